@@ -420,6 +420,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Each history of the catalog has an id](r5-histories.md)
 - [A balancer frees Kafka producers from a paused node](r5-kafka-balancer.md)
 - [A plain Kafka producer keeps its order at a join](r5-kafka-order-at-a-join.md)
+- [Lanes: a write waits for the store once](r5-lanes.md)
 - [Leaving format 3](r5-leaving-format-3.md)
 - [`load` finds a file's layout, and asks about its values](r5-load-asks.md)
 - [One wrong clock destroys no row](r5-one-clock.md)

@@ -19,21 +19,23 @@ The pack says what the holder is going to do. If the holder then does just that,
 | replay | Landing each table's next convoy, for as long as the store has it and the judge admits all of it. |
 
 1. **Open first, use later.** An uploader opens a lane by writing the group's lane key. It numbers no convoy until a stamp of that revision, with a version log
-   that has no gaps, is stored and confirmed. A new history ends all lanes. Every swap compares the lane key, so no version is foreseen in a former lane.
+   that has no gaps, is stored, and confirmed in the same history. A new history ends all lanes. Every swap compares the lane key, so no version is foreseen in a former lane.
 2. **Packs describe their writes.** An origin numbers and names an attempt before the upload. Only the first uploader that it asks gets the description.
    That one puts it into a convoy only if the origin's join is stamped, or a rollback could give its incarnation out again.
 3. **The uploader relays each durable convoy to the holder.** Origins forward as before, so a slow origin holds up no convoy, and a lost relay no write.
 4. **All or nothing.** The holder judges as before. Admitted writes that make up the next whole convoy become a foreseen version, with the convoy's time. The rest become one anchor.
    It waits for a missing convoy about as long as a PUT takes, and then passes it.
-5. **An answer waits for the stamp of the table's anchor,** which is nearly always stored long since. So does a final refusal of a write that has reached a lane.
-   Such a write is never `not_written`: a timeout, a fence or a closed epoch makes it `unknown`.
+5. **An answer waits for the stamp of the table's anchor,** which is nearly always stored long since. So does a final refusal of a write that has reached a lane, and its reason must be
+   one that no later change undoes. A timeout, a fence or a closed epoch makes such a write `unknown`. It is `not_written` only if its uploader says that it left the write out, or that the store turned down all its packs.
 6. **The next convoy** of a table is number 1 of the newest lane above its cursor's, if the store has one, and otherwise the next in the cursor's lane.
    A replay stops at the first convoy that is missing, whose epoch had closed, or of which the judge refuses any write.
-7. **Whoever begins a history replays first.** While it does, a key in the catalog bars every node's transactions, so nothing is read, swapped or collected.
-   Another node takes over a replay that has stopped. `restore` replays after it has read the version log.
+7. **Whoever begins a history replays first.** It claims all turns through a key in the catalog, under a new incarnation. Members acknowledge there or are fenced, and the key bars all their other transactions.
+   Replayed versions are anchors, since a late PUT could make a second replay choose otherwise. Another node takes over a replay that has stopped. `restore` replays after it has read the version log.
+   With pack stores one copy of a pack counts, and gets a second before it lands.
 8. **A foreseen version's pack is recent:** the swap is refused if the catalog has made a swap more than `table.ReplayReach` revisions after the pack's name. So a start reads only the last seconds of packs.
+   The claim pins that reach, since the replay's own swaps move it.
 9. **The parent must be in the store.** A table's first root, and the checkpoint of a table at rest, are logged only with the next version. That version is therefore an anchor.
-   Garbage collection saves any tail with a foreseen version before it gives up that tail's packs.
+   Garbage collection deletes packs only once the version log has caught up, and a marker shows that their epoch has closed.
 10. **Holders still ask for stamps,** a moment later and with no one waiting. They keep the version log close behind, and tell a lost pack from an old store.
 
 ### Why nothing that was told is lost
@@ -49,7 +51,7 @@ Whatever a replay adds beyond that was answered `unknown`, or not at all.
 | --- | --- | --- |
 | A foreseen version has those of a convoy's writes that the pure judge admits. | It has them all. | Holder and replay need not agree on refusals, only "admitted here, so admitted there". Three of its rules fall away. The price is that a repeat makes an anchor. |
 | The group's head names its lanes, and a change of lanes is an anchor for the group. | A lane is stamped before it is used. | A replay needs no state of the group. With the study's rule, a gap in the version log beside a change of lanes loses acknowledged writes, and a dead uploader causes both. |
-| A replay hands convoys to a holder. | It runs before any node acts, like a restore, under a ticket of its own. | No reader, collector or membership change has to know of a half-replayed catalog. |
+| A replay hands convoys to a holder. | It is a holder of its own, and all others are barred meanwhile. | No reader, collector or membership change has to know of a half-replayed catalog. |
 | Packs carry a low-water mark. | The swap compares the pack's age in revisions. | It needs no feedback from holders to uploaders. |
 
 ## What later steps need of the stored form

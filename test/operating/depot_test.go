@@ -161,6 +161,20 @@ func (d *depot) resumes() {
 	}
 }
 
+// repeatUnknown sends each write again whose outcome is unknown, so that check demands it once.
+func (d *depot) repeatUnknown() {
+	d.t.Helper()
+	for id := range d.attempts {
+		if a := &d.attempts[id]; a.Outcome == history.Unknown {
+			var receipt struct{ Version uint64 }
+			if status, answer := d.send(id); status != http.StatusOK || json.Unmarshal([]byte(answer), &receipt) != nil {
+				d.t.Fatalf("the repeat of write %d: %d %s", id, status, answer)
+			}
+			a.Outcome, a.Version, a.Status, a.Answered = history.Landed, receipt.Version, http.StatusOK, time.Since(d.began)
+		}
+	}
+}
+
 // refused expects every node to refuse writes cleanly, from the promised time after a fault on.
 func (d *depot) refused(fault time.Time) {
 	d.t.Helper()

@@ -220,6 +220,7 @@ func TestTwoPackStoresThatTakeNoPacks(t *testing.T) {
 			struck.Store(false)
 			d.resumes()
 			stop()
+			d.repeatUnknown()
 			d.check()
 		})
 	}

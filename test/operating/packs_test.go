@@ -145,6 +145,7 @@ func TestWithTwoPackStoresAwayWritesAreRefusedUntilOneReturns(t *testing.T) {
 	d.resumes()
 	c.Restart("pack-store-2")
 	c.AwaitReady(patience, "pack-store-2")
+	d.repeatUnknown()
 	d.check()
 }
 

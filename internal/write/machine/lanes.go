@@ -53,7 +53,11 @@ func (m *Machine) describe(a *Attempt) []byte {
 		m.current.number(a)
 	}
 	m.emit(Described{a})
-	return a.Describe(min(a.lastEpoch(), a.sent+table.OpenEpochs))
+	last := min(a.lastEpoch(), a.sent+table.OpenEpochs)
+	if a.Began != 0 { // Later than this, its fate would depend on which manifest a restore goes by.
+		last = min(last, a.Began+table.RequestEpochs-table.OpenEpochs)
+	}
+	return a.Describe(last)
 }
 
 // doubt returns the error for an attempt that has reached a lane, and that its origin gives up for a reason.

@@ -6,7 +6,7 @@ from harness import *
 
 
 def case():
-    c, holding, packed = Cluster("--nodes 1"), threading.Event(), threading.Event()
+    c, holding, packed = Cluster("--nodes 1 --turns classic"), threading.Event(), threading.Event()  # so that no pack can give the write back
 
     def lose_evidence(request):
         if holding.is_set() and request.command == "PUT" and re.search("/(stamps|rollback-markers)/", request.path):

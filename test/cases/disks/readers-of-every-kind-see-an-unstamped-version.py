@@ -6,7 +6,7 @@ from harness import *
 
 
 def case():
-    c, holding, followed = Cluster("--nodes 1"), threading.Event(), []
+    c, holding, followed = Cluster("--nodes 1 --turns classic"), threading.Event(), []  # so that no pack can give the write back
 
     def lose_evidence(request):
         if holding.is_set() and request.command == "PUT" and re.search("/(stamps|rollback-markers)/", request.path):
