@@ -132,6 +132,9 @@ func (c *Client) txn(ctx context.Context, timeout time.Duration, req *pb.TxnRequ
 	if err := c.barredFor(ctx); err != nil {
 		return nil, err
 	}
+	if err := c.checkNoneOwed(req); err != nil {
+		return nil, err
+	}
 	ctx = c.InOneLife(ctx)
 	if err := c.contact.check(ctx, false); err != nil {
 		return nil, err

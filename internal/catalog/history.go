@@ -46,6 +46,7 @@ func isRemembered(key []byte) bool {
 // history is what a node's client knows of the catalog's past.
 type history struct {
 	known atomic.Pointer[knownHistory]
+	owed  atomic.Bool // see OweHistory
 
 	mu   sync.Mutex // is held to change known
 	seen int64      // the last revision at which the node has seen a remembered key change
@@ -127,7 +128,7 @@ func (c *Client) sawChange(in *knownHistory, revision int64) error {
 
 // lastRemembered returns the revision of the last change to a remembered key that a transaction has made or shown.
 func lastRemembered(req *pb.TxnRequest, resp *pb.TxnResponse) (revision int64) {
-	if resp.Succeeded && slices.ContainsFunc(req.Success, func(op *pb.RequestOp) bool { return isRemembered(op.GetRequestPut().GetKey()) }) {
+	if resp.Succeeded && putsRemembered(req) {
 		return resp.Header.Revision
 	}
 	for i := range resp.Responses {
@@ -201,4 +202,25 @@ func (c *Client) BeginHistory(ctx context.Context, s Standing) error {
 		return err
 	}
 	return c.Confirm(EvenIfHeld(ctx))
+}
+
+// OweHistory says whether the node has accepted a catalog that was too full to take a new history. It then changes nothing
+// that nodes remember, and is in doubt again as soon as there is room.
+func (c *Client) OweHistory(owed bool) { c.history.owed.Store(owed) }
+
+func (c *Client) checkNoneOwed(req *pb.TxnRequest) error {
+	if !c.history.owed.Load() {
+		return nil
+	}
+	if c.contact.mu.Lock(); c.contact.silence != 0 && !c.contact.inDoubt && c.Full() == nil {
+		c.contact.doubt()
+	}
+	if c.contact.mu.Unlock(); putsRemembered(req) {
+		return errFull
+	}
+	return nil
+}
+
+func putsRemembered(req *pb.TxnRequest) bool {
+	return slices.ContainsFunc(req.Success, func(op *pb.RequestOp) bool { return isRemembered(op.GetRequestPut().GetKey()) })
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -41,19 +40,6 @@ func TestARestoreSaysWhichRequestsOfTheFormerGenerationMayGoOn(t *testing.T) {
 			t.Errorf("with %s lost, a second restore leaves %+v", name, later)
 		}
 	}
-}
-
-// The store and the backup are the same as if the write had been acknowledged, and the store had then lost the last part of the version log.
-func TestAWriteThatNeverLandedIsExpectedToLookLikeALoss(t *testing.T) {
-	s := newSite(t, openCatalog(t))
-	s.write(1)
-	b := s.backup()
-	s.write(1) // The site has no version log, so this leaves only the pack, as a node does that dies before its swap.
-	_, err := Restore(t.Context(), s.catalog, s.store, b, Options{Overwrite: true})
-	if errors.As(err, new(*LossError)) {
-		t.Skip("the restore asks for --accept-loss")
-	}
-	must(t, err)
 }
 
 // Nodes would take a write with the table's own generation to name another, and refuse it.

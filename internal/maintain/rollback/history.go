@@ -20,6 +20,7 @@ func (g *Guard) beginHistory(ctx context.Context, before catalog.Standing) error
 	if !g.Stamps { // Clients may then have been told of anything, so all evidence must go on counting.
 		return nil
 	}
+	g.Catalog.OweHistory(false)
 	// A full catalog takes no history, and needs nodes to free it.
 	switch err := g.recover(ctx, before); {
 	case !catalog.IsFull(err):
@@ -27,6 +28,7 @@ func (g *Guard) beginHistory(ctx context.Context, before catalog.Standing) error
 	case before.Claim.By != 0:
 		return g.unfinished(err)
 	}
+	g.Catalog.OweHistory(true)
 	return nil
 }
 

@@ -6,6 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -155,4 +160,25 @@ func TestNoHistoryBeginsOnACatalogThatHasMovedOrRestartedSinceTheLook(t *testing
 			t.Fatalf("one has begun after %s", what)
 		}
 	}
+}
+
+func TestAFullCatalogChangesNothingUntilItHasANewHistory(t *testing.T) {
+	t.Parallel()
+	f, ctx := newForgetful(t), t.Context()
+	conn, err := grpc.NewClient(f.config.Listen, grpc.WithTransportCredentials(credentials.NewTLS(f.at.TLS)))
+	must(t, err)
+	defer func() { _ = conn.Close() }()
+	alarm := func(action pb.AlarmRequest_AlarmAction) {
+		_, err := pb.NewMaintenanceClient(conn).Alarm(ctx, &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE})
+		must(t, err)
+	}
+	alarm(pb.AlarmRequest_ACTIVATE)
+	c := f.start().Catalog
+	doubts := c.DoubtAfter(time.Hour)
+	alarm(pb.AlarmRequest_DEACTIVATE)
+	if _, err := c.OpenLanes(ctx, []table.Group{0}); !catalog.IsFull(err) || c.Lineage() != nil {
+		t.Errorf("a change in the history %s got %v", c.Lineage().Current(), err)
+	}
+	go c.WatchRoom(ctx, false, f.config.Log)
+	await(t, "a doubt", func() bool { return c.Confirm(ctx) != nil && len(doubts) == 1 })
 }

@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+)
+
+// newWithLanes returns a cluster at the newest format, whose table has one logged version.
+func newWithLanes(t *testing.T, c *catalog.Client) *running {
+	r := &running{site: newSite(t, c)}
+	view := member.View{ID: 1, Format: table.NewestFormat()}
+	must(t, c.Overwrite(t.Context(), catalog.Contents{Cluster: "c", View: view, Epoch: 1, Tables: []table.Snapshot{r.snap}}))
+	must(t, r.settings(settingsKey).Tend(t.Context()))
+	r.start()
+	r.append(0)
+	return r
+}
+
+// convoys lands one version with so many convoys of one write each. No stamp follows.
+func (r *running) convoys(after uint64, n int) (packs []string) {
+	packs = r.write(slices.Repeat([]int{2}, n)...)
+	record := &r.snap.Tail[len(r.snap.Tail)-1]
+	for i := range record.Writes {
+		w := &record.Writes[i]
+		record.Cursor = table.Cursor{Lane: table.Lane{Revision: 1}, Convoy: after + uint64(i) + 1}
+		w.Name, w.Attempt = table.Name{Kind: table.ByKey, Key: fmt.Sprint(record.Cursor)}, table.Attempt{Origin: 1, Serial: record.Cursor.Convoy}
+		entry := commit.Entry{Write: *w, Change: table.Change{Kind: table.Append}, Generation: r.snap.Root.Generation, Fields: r.snap.Root.LastField}
+		index := table.MarshalIndex([]table.Convoy{{Table: scans, Cursor: record.Cursor, Time: record.Time, Entries: [][]byte{entry.Describe(1)}, Offsets: []int64{0}}})
+		body, err := r.store.Get(r.t.Context(), w.File.Object, 0, -1)
+		must(r.t, err)
+		must(r.t, r.store.Put(r.t.Context(), w.File.Object, slices.Concat(index, body)))
+		w.File.Offset = int64(len(index))
+	}
+	r.swap()
+	return packs
+}
+
+func TestARestoreMakesForeseenVersionsAgain(t *testing.T) {
+	c := openCatalog(t)
+	for name, before := range map[string]func(*running){
+		"after the log's end":                     func(r *running) { r.convoys(0, 1); r.convoys(1, 1); r.convoys(2, 1) },
+		"after an anchor that has merged convoys": func(r *running) { r.convoys(0, 3); r.acknowledge(0) },
+		"after a manifest that is beyond the log": func(r *running) {
+			for i := range uint64(3) {
+				r.convoys(i, 1)
+			}
+			unlanded := r.snap
+			r.checkpoint(0)
+			r.snap = unlanded
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newWithLanes(t, c)
+			b := r.take()
+			before(r)
+			r.convoys(3, 1)
+			told := r.snap
+			r.crash()
+			for range 2 {
+				r.restore(b, false)
+				r.hasAllBut()
+				got, err := c.ReadID(t.Context(), scans, 0)
+				must(t, err)
+				if got.Root.Generation != told.Root.Generation || !slices.ContainsFunc(got.Tail, func(v table.Record) bool { return sameVersion(v.Head(), told.Head) }) {
+					t.Errorf("a client was told of %+v, and the table has %+v", told.Head, got)
+				}
+			}
+		})
+	}
+}
+
+func TestRequestsThatNeverLandedAreNoLoss(t *testing.T) {
+	r := newWithLanes(t, openCatalog(t))
+	b, told := r.take(), r.snap
+	r.write(1)
+	r.delete(0)
+	_, err := Notes{Store: r.store}.Changing(t.Context(), &told, table.Change{Kind: table.AddColumn, Column: note})
+	must(t, err)
+	r.crash()
+	if got := r.restore(b, false).Tables[0]; got.Version != told.Head.Version || got.Rows != told.Head.Rows {
+		t.Errorf("restored %+v", got)
+	}
+}
+
+// The later part has nothing of this table, so only its place in the log tells of the lost one.
+func TestALostPartOfTheLogIsNoticedByTheNext(t *testing.T) {
+	r := newWithLanes(t, openCatalog(t))
+	early := r.take()
+	pack, late := r.append(0), r.take()
+	lost := r.parts[1]
+	next := table.Log{After: table.StampOf(lost), Through: table.StampOf(lost) + 5}
+	name := fmt.Sprint(table.StampPrefix, table.Position{Epoch: 1, Revision: next.Through}, "-0")
+	must(t, r.store.Put(t.Context(), table.Stamped(table.WithLog(name, 0), next.Through), next.Marshal()))
+	r.lose(lost)
+	r.crash()
+	r.refuses(early, "the part of the version log before "+name)
+	r.restore(late, false)
+	r.hasAllBut()
+	r.loseCatalog()
+	if report := r.restore(early, true); !slices.Contains(r.keys(report.SetAside), report.SetAside+pack) {
+		t.Errorf("its rows are not set aside: %+v", report)
+	}
+}
