@@ -14,7 +14,7 @@ import (
 // newWithLanes returns a cluster at the newest format, whose table has one logged version.
 func newWithLanes(t *testing.T, c *catalog.Client) *running {
 	r := &running{site: newSite(t, c)}
-	view := member.View{ID: 1, Format: table.NewestFormat()}
+	view := member.View{ID: 1, Issued: incarnationsPerEpoch, Format: table.NewestFormat()}
 	must(t, c.Overwrite(t.Context(), catalog.Contents{Cluster: "c", View: view, Epoch: 1, Tables: []table.Snapshot{r.snap}}))
 	must(t, r.settings(settingsKey).Tend(t.Context()))
 	r.start()
@@ -28,7 +28,7 @@ func (r *running) convoys(after uint64, n int) (packs []string) {
 	record := &r.snap.Tail[len(r.snap.Tail)-1]
 	for i := range record.Writes {
 		w := &record.Writes[i]
-		record.Cursor = table.Cursor{Lane: table.Lane{Revision: 1}, Convoy: after + uint64(i) + 1}
+		record.Cursor = table.Cursor{Lane: table.Lane{RestoredIn: 1, Revision: 1}, Convoy: after + uint64(i) + 1}
 		w.Name, w.Attempt = table.Name{Kind: table.ByKey, Key: fmt.Sprint(record.Cursor)}, table.Attempt{Origin: 1, Serial: record.Cursor.Convoy}
 		entry := commit.Entry{Write: *w, Change: table.Change{Kind: table.Append}, Generation: r.snap.Root.Generation, Fields: r.snap.Root.LastField}
 		index := table.MarshalIndex([]table.Convoy{{Table: scans, Cursor: record.Cursor, Time: record.Time, Entries: [][]byte{entry.Describe(1)}, Offsets: []int64{0}}})
@@ -94,7 +94,7 @@ func TestALostPartOfTheLogIsNoticedByTheNext(t *testing.T) {
 	early := r.take()
 	pack, late := r.append(0), r.take()
 	lost := r.parts[1]
-	next := table.Log{After: table.StampOf(lost), Through: table.StampOf(lost) + 5}
+	next := table.Log{RestoredIn: 1, After: table.StampOf(lost), Through: table.StampOf(lost) + 5}
 	name := fmt.Sprint(table.StampPrefix, table.Position{Epoch: 1, Revision: next.Through}, "-0")
 	must(t, r.store.Put(t.Context(), table.Stamped(table.WithLog(name, 0), next.Through), next.Marshal()))
 	r.lose(lost)

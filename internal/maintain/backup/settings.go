@@ -31,7 +31,7 @@ func (s *sources) rollSettings(ctx context.Context, objects store.Store, all *ca
 	}
 	all.SetLogged(log.Values)
 	report.SettingsGap, report.UnsignedSettings = log.Gap, log.Unsigned
-	continued := log.Found && from.SettingsRevision != 0
+	continued := log.BeganEarlier || log.Found && from.SettingsRevision != 0
 	report.NoSettingsLog = !log.Snapshot && !continued
 	for _, b := range s.all {
 		// Without the log, an earlier restore may have lost what only an older source has. All revocations then have notes.

@@ -21,8 +21,8 @@ type State struct {
 	Position
 	Values catalog.Logged
 
-	// Found says that the store has a log, and Snapshot that one of its snapshots was used.
-	Found, Snapshot bool
+	// Found says that the store has a log, BeganEarlier that some of it is older than the given state, and Snapshot that one of its snapshots was used.
+	Found, BeganEarlier, Snapshot bool
 	// Gap, if set, is the last object before or in which changes are missing. Any earlier token may have been revoked there, so Values has none.
 	Gap string
 	// Unsigned, if set, is an object that none of the keys has signed. Such objects have only taken values away.
@@ -57,6 +57,7 @@ func (r Reader) Replay(ctx context.Context, s *State) error {
 		return err
 	}
 	s.Found = len(all) > 0
+	s.BeganEarlier = s.Found && all[0].Before(s.Position)
 	steps, err := r.openAfter(ctx, all, s.Position)
 	if err != nil {
 		return err
