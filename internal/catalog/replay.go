@@ -115,20 +115,24 @@ func (c *Client) EndReplay(ctx context.Context, claim ReplayClaim) (bool, error)
 	return err == nil && resp.Succeeded, err
 }
 
-// HeadRecords returns the newest record of each of some tables. It leaves out those that have none, or a damaged one.
+// HeadRecords returns the newest record of each of some tables, or else its FirstRecord if that is kept. It leaves out those that have neither, or a damaged one.
 func (c *Client) HeadRecords(ctx context.Context, ids []table.ID) (map[table.ID]table.Record, error) {
 	heads := map[table.ID]table.Record{}
-	for some := range slices.Chunk(ids, maxOperations) {
+	for some := range slices.Chunk(ids, maxOperations/2) {
 		var operations []*pb.RequestOp
 		for _, id := range some {
-			operations = append(operations, getRecords(id, NoTail, 0, 1))
+			operations = append(operations, getRecords(id, NoTail, 0, 1), get(keptKey(id)))
 		}
 		resp, err := c.do(ctx, operations...)
 		if err != nil {
 			return nil, err
 		}
 		for i, id := range some {
-			if r, err := table.Unmarshal(valueOf(resp, i), table.RecordFromProto); err == nil && r.Version > 0 {
+			stored := valueOf(resp, 2*i)
+			if stored == nil {
+				stored = valueOf(resp, 2*i+1)
+			}
+			if r, ok := decodeKept(stored); ok {
 				heads[id] = r
 			}
 		}

@@ -154,7 +154,7 @@ func (c *Client) TrialSwap(ctx context.Context) error {
 	return err
 }
 
-// Load reads a group's head and up to 60 of its tables, atomically. No table may be asked for
+// Load reads a group's head and up to 40 of its tables, atomically. No table may be asked for
 // after a version that it has not reached. Unless whole is set, it leaves long tails out.
 //
 // A node that waits long for such a load is evicted. So its tables share one page of records, and longBytes of decoding.
@@ -164,6 +164,10 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 	operations := []*pb.RequestOp{get(groupKey(g)), get(epochKey)}
 	for _, t := range tables {
 		operations = append(operations, getRoot(t.Table), getRecords(t.Table, NoTail, below(t), int64(pageRecords/len(tables))))
+	}
+	firstKept := len(operations)
+	for _, t := range tables {
+		operations = append(operations, get(keptKey(t.Table)))
 	}
 	resp, err := c.do(ctx, append(operations, get(laneKey(g)), get(historyKey))...)
 	if err != nil {
@@ -197,6 +201,9 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 			continue
 		}
 		s.Changed = anchorOf(resp, 2+2*i)
+		if kept, ok := decodeKept(valueOf(resp, firstKept+i)); ok && kept.Version == s.Head.Version {
+			loaded.Kept = append(loaded.Kept, t.Table)
+		}
 		loaded.Tables = append(loaded.Tables, s)
 	}
 	return loaded, nil

@@ -53,6 +53,7 @@ type collector struct {
 	sweeping              atomic.Bool // and while staged files are being deleted
 	salvaging             atomic.Bool // and while writes are being copied out of their packs
 	releasing             atomic.Bool // and while their copies are being checked
+	keeping               atomic.Bool // and while resting tables' heads are being saved
 	nextSweep, nextCopies table.Epoch
 	// trimmed is up to where this node has trimmed each table that had gone quiet.
 	trimmed map[table.ID]uint64
@@ -122,6 +123,12 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 	if owner {
 		c.note("trim", 0, c.trimQuiet(ctx, snaps))
 		c.eraseDropped(ctx, snaps)
+		if c.keeping.CompareAndSwap(false, true) {
+			c.jobs.Go(func() {
+				defer c.keeping.Store(false)
+				_ = c.keepResting(ctx, snaps) // It only saves time, and the next epoch tries again.
+			})
+		}
 	}
 	if owner && c.roots.due(began, c.listingEpochs()) {
 		roots := make(map[table.ID]markedRoot, len(snaps))

@@ -94,6 +94,7 @@ type Config struct {
 	EachCopy func(context.Context, table.File) ([][]byte, error)
 	// SaveTails says that packs have the version log, which garbage collection must then keep whole.
 	SaveTails bool
+	Keeper    Keeper // may be nil
 	// AwaitLog, if set, returns once the version log has every version so far.
 	AwaitLog func(context.Context) error
 	// LookAgain makes a checkpoint look for its new files once its manifest is stored. See store.StillHas.

@@ -24,7 +24,7 @@ type Log struct {
 	Entries []LogEntry
 }
 
-// LogEntry has either a version's Record or the table's Root at version 0, in its stored form.
+// LogEntry has either a version's Record or the table's Root at version 0, in its stored form. Under CreatedPrefix it has both.
 type LogEntry struct {
 	Table             ID
 	Record, FirstRoot []byte

@@ -123,4 +123,6 @@ type GroupSnapshot struct {
 	Tables []Snapshot
 	// TooLong lists the tables whose tails were left out, so as not to hold up the others.
 	TooLong []ID
+	// Kept lists those of Tables whose head the store keeps by itself, since the version log may not.
+	Kept []ID
 }

@@ -62,6 +62,7 @@ const (
 	HoldersTime     Bug = "a foreseen version has its holder's time"
 	GloomyLane      Bug = "a write that has reached a lane is called not written"
 	GloomyPut       Bug = "a PUT that failed is taken to have stored nothing"
+	AllKept         Bug = "a holder takes the head of any table to be in the store"
 	HastyRefusal    Bug = "a write that has reached a lane is refused before the store shows why"
 )
 

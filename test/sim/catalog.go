@@ -113,8 +113,12 @@ func (c *catalog) addTable(g table.Group) {
 	name := "t" + strconv.Itoa(n)
 	c.tables = append(c.tables, &history{
 		id: table.ID(n*c.groupCount) + table.ID(g), name: name, landings: map[table.Name]table.Landing{}, ends: map[table.Name][]table.Landing{},
-		root: table.NewRoot(name, table.Schema{{Name: "parcel", Type: table.Type{Primitive: table.String}}}),
+		root: firstRoot(name),
 	})
+}
+
+func firstRoot(name string) table.Root {
+	return table.NewRoot(name, table.Schema{{Name: "parcel", Type: table.Type{Primitive: table.String}}})
 }
 
 func (c *catalog) table(id table.ID) *history { return c.tables[int(id)/c.groupCount-1] }
@@ -285,7 +289,9 @@ func (c *catalog) load(by *incarnation, e commit.Load) {
 				c.counts[TooLong]++
 				reply.TooLong = append(reply.TooLong, t.id)
 			default:
-				reply.Tables = append(reply.Tables, c.snapshot(t, asked.Version))
+				if reply.Tables = append(reply.Tables, c.snapshot(t, asked.Version)); c.isKept(t, t.head.Version) || c.Bug == AllKept {
+					reply.Kept = append(reply.Kept, t.id)
+				}
 			}
 		}
 		c.stage.happen(momentLoad, p)
@@ -355,6 +361,7 @@ func (c *catalog) land(by *incarnation, s *table.Swap) {
 		t, r := c.table(v.Table), v.Record
 		c.tracef("the catalog takes %s's version %d of %s", by.process.host.name, r.Version, t.name)
 		c.watch.onVersion(t, s, v)
+		c.checkParentIsKept(t, r)
 		if c.counts[Versions]++; r.Anchor != 0 {
 			c.counts[Foreseen]++
 		}

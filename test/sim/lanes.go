@@ -29,10 +29,10 @@ func (c *catalog) openLanes(p *process, e machine.OpenLanes) {
 
 func (s *stamps) lastSwap() int64 { return slices.Max(s.ofGroup[:]) }
 
-// of returns the revision at which a version landed, or 0 for version 0.
+// of returns the revision at which a version landed. All tables were created, and stamped, at revision 1.
 func (s *stamps) of(id table.ID, version uint64) int64 {
 	if version == 0 {
-		return 0
+		return 1
 	}
 	return s.ofTable[id][version-1]
 }

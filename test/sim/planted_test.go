@@ -83,6 +83,7 @@ var plants = []plant{
 	{HoldersTime, Outlives, Draw},
 	{GloomyLane, Outlives, Draw},
 	{GloomyPut, Outlives, func(uint64) string { return "turns shared 10s; nodes 2; load 20; wait 1s; fail 90% objects; wait 5s" }},
+	{AllKept, Outlives, Draw},
 	{HastyRefusal, Outlives, drawAltered},
 	{NoLaneCompare, Outlives, written("25-a-swap-is-overtaken-by-a-new-lane")},
 	{NoReachCompare, Outlives, written("25-a-swap-outlasts-the-reach-of-a-replay")},

@@ -28,12 +28,28 @@ func (w *world) noteConvoys(o *object) {
 	}
 }
 
+// isKept says of every other version that the store keeps it by itself.
+func (w *world) isKept(t *history, version uint64) bool {
+	return (w.Seed/4+uint64(t.id)+version)%2 == 0
+}
+
+// checkParentIsKept takes a version that is about to land. The log keeps no version 0, nor a checkpoint whose epoch has closed.
+func (w *world) checkParentIsKept(t *history, r *table.Record) {
+	n := t.head.Version
+	if r.Anchor == 0 || w.isKept(t, n) {
+		return
+	}
+	if n == 0 || t.records[n-1].Kind == table.Checkpoint && t.records[n-1].MadeIn.ClosedAt(w.catalog.epoch) {
+		w.violate(Outlives, "version %d of %s is foreseen, and the store may lack its parent", r.Version, t.name)
+	}
+}
+
 // asOf returns a table as a catalog at a revision has it.
 func (w *world) asOf(t *history, revision int64) table.Snapshot {
 	landed := w.stamps.ofTable[t.id]
 	n := sort.Search(len(landed), func(i int) bool { return landed[i] > revision })
 	if n == 0 {
-		return table.Snapshot{ID: t.id}
+		return table.Snapshot{ID: t.id, Root: firstRoot(t.name)}
 	}
 	root := t.roots[n-1]
 	return table.Snapshot{ID: t.id, Head: t.records[n-1].Head(), Root: root, Tail: t.records[root.Through:n:n]}
@@ -41,10 +57,12 @@ func (w *world) asOf(t *history, revision int64) table.Snapshot {
 
 // replay returns the records that the shipped replay adds to a table, from the packs that a node would read in a catalog at a revision.
 func (w *world) replay(t *history, s *table.Snapshot, revision int64) []table.Record {
-	if len(s.Tail) == 0 {
+	head := new(table.Record)
+	if len(s.Tail) > 0 {
+		head = &s.Tail[len(s.Tail)-1]
+	} else if !w.isKept(t, 0) {
 		return nil
 	}
-	head := &s.Tail[len(s.Tail)-1]
 	var found []table.Convoy
 	for i := range t.convoys {
 		if c := &t.convoys[i]; c.Cursor.Compare(head.Cursor) > 0 {

@@ -99,7 +99,7 @@ func (w *watch) onPut() {
 // onLoad checks what package catalog demands of a load.
 func (w *watch) onLoad(e commit.Load) {
 	for _, asked := range e.Tables {
-		if asked.Table.Group(w.groupCount) != e.Group || asked.Version > w.catalog.table(asked.Table).head.Version || len(e.Tables) > 60 {
+		if asked.Table.Group(w.groupCount) != e.Group || asked.Version > w.catalog.table(asked.Table).head.Version || len(e.Tables) > 40 {
 			w.violate(Protocol, "the catalog cannot serve %+v", e)
 		}
 	}

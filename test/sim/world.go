@@ -105,6 +105,7 @@ func newWorld(o Options) *world {
 	w.turnLength = commit.DefaultTurnLength >> w.rand.IntN(7) // short ones renew often enough to meet faults
 	w.network = network{world: w, blocked: map[link]time.Duration{}, latency: w.between(100*time.Microsecond, 2*time.Millisecond)}
 	w.catalog, w.stamps.ofTable = newCatalog(w), map[table.ID][]int64{}
+	w.stamps.revision, w.stamps.durable = 1, 1
 	w.store = store{world: w, objects: map[string]*object{}, latency: w.between(time.Millisecond, 40*time.Millisecond)}
 	w.clients.world, w.watch.world, w.demand.world = w, w, w
 	w.clients.attempts, w.maxTail = map[table.Attempt]*attempt{}, commit.DefaultMaxTail

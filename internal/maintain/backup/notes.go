@@ -44,12 +44,27 @@ func (n Notes) Created(ctx context.Context, name string) error {
 		return err
 	}
 	key := table.CreatedPrefixOf(t.ID) + t.FirstRoot().Name
-	if err = n.Store.Put(ctx, key, table.Log{Entries: []table.LogEntry{t.FirstRootEntry()}}.Marshal()); errors.Is(err, store.ErrFull) {
+	if err = n.keepFirst(ctx, key, &t); errors.Is(err, store.ErrFull) {
 		if earlier, _ := n.Store.Get(ctx, key, 0, -1); len(earlier) > 0 {
 			return nil
 		}
 	}
 	return err
+}
+
+// keepFirst stores all that a replay needs of a table at version 0, and then says so in the catalog.
+func (n Notes) keepFirst(ctx context.Context, key string, t *table.Snapshot) error {
+	first, err := n.Catalog.FirstRecord(ctx)
+	if err != nil {
+		return err
+	}
+	entry := t.FirstRootEntry()
+	entry.Record = table.Marshal(first.Proto())
+	if err := n.Store.Put(ctx, key, table.Log{Entries: []table.LogEntry{entry}}.Marshal()); err != nil {
+		return err
+	}
+	_ = n.Catalog.NoteKept(ctx, t.ID, &first) // Without it, the table's first write waits for a stamp.
+	return nil
 }
 
 // Changing notes a change to t, which must not be made if that fails. The caller withdraws the note if the

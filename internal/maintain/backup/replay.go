@@ -15,11 +15,17 @@ import (
 
 // foreseen returns the versions that follow the furthest of a table's states, which are in that order. They have no tickets yet.
 func (r *roller) foreseen(ctx context.Context, s *stock, states []*state) ([]table.Record, error) {
-	i := slices.IndexFunc(states, func(from *state) bool { return s.headRecord(from) != nil })
-	if i < 0 {
+	i := slices.IndexFunc(states, func(from *state) bool { return s.headRecord(from) != nil || from.head().Version == 0 })
+	if i < 0 || len(r.scanned.convoys[s.id]) == 0 {
 		return nil, nil
 	}
 	from, furthest := s.headRecord(states[i]), states[0].head()
+	if from == nil {
+		var err error
+		if from, err = r.firstRecord(ctx, s.id); from == nil {
+			return nil, err
+		}
+	}
 	lastRestore := max(r.sources.newest().RestoredIn, restoredIn(furthest.Ticket.Incarnation), states[0].logged.restoredIn)
 	next := commit.NextConvoys(from, r.sources.knownUntil(), r.scanned.convoysSince(s.id, lastRestore))
 	if len(next) == 0 {
@@ -39,6 +45,23 @@ func (r *roller) foreseen(ctx context.Context, s *stock, states []*state) ([]tab
 		return records[at+1:], nil
 	}
 	return nil, nil
+}
+
+// firstRecord returns catalog.Client.FirstRecord from the note of a table's creation, or nil if that has none.
+func (r *roller) firstRecord(ctx context.Context, id table.ID) (first *table.Record, _ error) {
+	for _, note := range r.created[id] {
+		log, err := archive.ReadLog(ctx, r.store, note.Key, 0, note.Size)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range log.Entries {
+			record, err := table.Unmarshal(e.Record, table.RecordFromProto)
+			if later := first == nil || first.Cursor.Compare(record.Cursor) < 0; e.Record != nil && err == nil && later {
+				first = &record
+			}
+		}
+	}
+	return first, nil
 }
 
 // sameVersion passes over the tickets, in which a replay differs.

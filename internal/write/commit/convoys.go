@@ -169,6 +169,10 @@ func (d *draft) mustWait(j *judge, c *convoy, cursor table.Cursor) bool {
 	if !d.maySwap || d.full() || d.holds.keepsBack(c.entries[0]) {
 		return true
 	}
+	if j.kind == table.Checkpoint && !j.headIsKept() && j.keptAsOf <= c.entries[0].stamp {
+		j.valid = false // It has probably been saved since this copy was loaded.
+		return true
+	}
 	reached := cursor.Or(j.passed).Or(table.Cursor{Lane: d.copies.lane()})
 	early := c.cursor.Compare(reached) > 0 && !c.cursor.Follows(reached)
 	return (early || c.count(lookingUp) > 0) && d.waitUntil(c.due)
@@ -190,10 +194,11 @@ func (d *draft) mayForesee(j *judge, c *convoy, cursor table.Cursor) bool {
 		(cursor != j.cursor || j.headIsKept()) && !j.tailIsFull(j.MaxTail, j.foreseen+c.size)
 }
 
-// headIsKept reports whether the store keeps a table's head, once that is logged. A table's first root is logged only with its
-// first version. A checkpoint's record is kept while its epoch is open, which the swap then checks. See draft.swap.
+// headIsKept reports whether the store keeps a table's head, once that is stamped. The version log keeps no table's version 0,
+// and a checkpoint's record only while its epoch is open, which the swap then checks. See draft.swap.
 func (j *judge) headIsKept() bool {
-	return j.anchor != 0 && (j.kind != table.Checkpoint || !j.madeIn.ClosedAt(j.epoch+1))
+	logged := j.head.Version > 0 && (j.kind != table.Checkpoint || !j.madeIn.ClosedAt(j.epoch+1))
+	return j.anchor != 0 && (j.kept || logged)
 }
 
 // takeWhole puts a convoy's entries into the swap. If the judge admits them all, they get a version of their own.

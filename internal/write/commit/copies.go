@@ -20,7 +20,7 @@ import (
 // it was loaded has been applied to it, which holds for as long as this node sees them all.
 
 const (
-	maxLoadTables = 60 // what one catalog transaction can read
+	maxLoadTables = 40 // what one catalog transaction can read
 	maxLoads      = 4  // in flight for one group, not counting those of long tails
 	maxLongLoads  = 8  // more would keep the catalog from answering swaps
 
@@ -71,11 +71,14 @@ type tableCopy struct {
 	index index
 	used  time.Duration
 
-	// These are of the head's record. anchor is 0 if there is none, and otherwise the revision whose stamp makes the head outlive the catalog.
+	// These are of the head's record. anchor, unless it is 0, is the revision whose stamp makes the head outlive the catalog.
 	kind   table.Kind
 	madeIn table.Epoch
 	cursor table.Cursor
 	anchor int64
+	// kept says that the store keeps the head by itself, as the load with the stamp keptAsOf found.
+	kept     bool
+	keptAsOf uint64
 	// passed is the last convoy that this node has disbanded.
 	passed table.Cursor
 
@@ -194,6 +197,7 @@ func (c *copies) onLoaded(e *Loaded) {
 			t.long, t.restUntil = true, 0
 		default:
 			t.adopt(&e.Tables[i], e.indexes[t.id])
+			t.kept, t.keptAsOf = slices.Contains(e.Kept, t.id) && t.head == e.Tables[i].Head, e.Load.Stamp
 			t.valid, t.asOf, t.long, t.restUntil = true, e.Head.Sequence, false, 0
 			c.readEpoch = max(c.readEpoch, e.Tables[i].Epoch)
 			c.epoch = max(c.epoch, c.readEpoch)
@@ -243,7 +247,7 @@ func (t *tableCopy) adopt(s *table.Snapshot, x *index) {
 			x = indexOf(s)
 		}
 		t.head, t.root, t.index = s.Head, s.Root, *x
-		if t.anchor = 0; len(s.Tail) > 0 {
+		if t.anchor = s.Changed; len(s.Tail) > 0 {
 			t.noteHead(&s.Tail[len(s.Tail)-1], s.Changed)
 		}
 	}
@@ -270,6 +274,7 @@ func (t *tableCopy) advance(r *table.Record, revision int64) bool {
 // noteHead takes the head's record. If that has been restored, its anchor may count in another catalog's revisions.
 func (t *tableCopy) noteHead(r *table.Record, revision int64) {
 	t.kind, t.madeIn, t.cursor, t.anchor = r.Kind, r.MadeIn, r.Cursor, min(cmp.Or(r.Anchor, revision), revision)
+	t.kept = false
 }
 
 func (c *copies) onNamesLoaded(e NamesLoaded) {

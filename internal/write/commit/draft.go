@@ -205,7 +205,7 @@ func (d *draft) swap(ticket table.Ticket) *table.Swap {
 		case v.convoy != nil:
 			reach := v.convoy.revision + table.ReplayReach(c.Groups)
 			base.Time, base.Cursor, base.MadeIn, base.Anchor, s.Reach = v.convoy.time, v.convoy.cursor, c.epoch, anchor, min(cmp.Or(s.Reach, reach), reach)
-			if v.table.kind == table.Checkpoint {
+			if v.table.kind == table.Checkpoint && !v.table.kept {
 				s.Oldest = min(s.Oldest, v.table.madeIn)
 			}
 		case c.view.Format.Allows(table.FormatLanes):
