@@ -18,7 +18,8 @@ import (
 
 // This file is what the version log needs of the catalog. Package versionlog has the rules.
 
-// loggedKey holds a revision up to which the log is known to be whole. It is no setting, so a restore removes it.
+// loggedKey holds the epoch and the stamp of a part up to which the log is known to be whole. Earlier releases leave the epoch out.
+// It is no setting, so a restore removes it.
 const loggedKey = Prefix + "logged"
 
 // A catch-up takes four calls one after another, and reads and keeps only so much, however far the log is behind.
@@ -52,7 +53,7 @@ type Changes struct {
 	// Gaps says whether the log has any, and Opened whether this catch-up has added to them.
 	Gaps, Opened bool
 	// Logged is what NoteLogged was last given, and Epoch is at least the one at Through. Either may be 0 if it has not changed.
-	Logged     int64
+	Logged     table.Position
 	Epoch      table.Epoch
 	RestoredIn table.Epoch // that of the last restore, or 0
 	History    table.History
@@ -117,7 +118,7 @@ func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) er
 			case key == epochKey:
 				changes.Epoch = table.Epoch(numberAtEnd(e.Kv.Value))
 			case key == loggedKey:
-				changes.Logged = int64(numberAtEnd(e.Kv.Value))
+				changes.Logged = decodeLogged(e.Kv.Value)
 			case strings.HasPrefix(key, versionPrefix):
 				changes.Landings = append(changes.Landings, landingOf(e.Kv))
 			case key == changeKey, strings.HasPrefix(key, groupPrefix):
@@ -214,8 +215,8 @@ func (c *Client) catchUp(ctx context.Context, after, through int64) (changes Cha
 		return changes, gaps, err
 	}
 	lastSwap := max(lastChange(resp, 5), lastChange(resp, 6))
-	changes = Changes{Through: min(through, lastSwap), Logged: int64(numberAtEnd(valueOf(resp, 0))), Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1)))}
-	changes.RestoredIn, after = epochOfRestore(valueOf(resp, 2)), max(after, changes.Logged)
+	changes = Changes{Through: min(through, lastSwap), Logged: decodeLogged(valueOf(resp, 0)), Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1)))}
+	changes.RestoredIn, after = epochOfRestore(valueOf(resp, 2)), max(after, changes.Logged.Revision)
 	gaps.read(resp, 4)
 	var tables []*newest
 	for _, kv := range found(resp, 3) {
@@ -301,10 +302,15 @@ func (c *Client) Parents(ctx context.Context, versions []Landing) ([]table.LogEn
 	})
 }
 
-// NoteLogged tells other nodes that the log is whole up to a revision. A late note only makes them log some versions again.
-func (c *Client) NoteLogged(ctx context.Context, revision int64) error {
-	_, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{put(loggedKey, number(uint64(revision)))}})
+// NoteLogged tells other nodes that the log is whole up to a part. A late note only makes them log some versions again.
+func (c *Client) NoteLogged(ctx context.Context, part table.Position) error {
+	value := slices.Concat(number(uint64(part.Epoch)), number(uint64(part.Revision)))
+	_, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{put(loggedKey, value)}})
 	return err
+}
+
+func decodeLogged(value []byte) table.Position {
+	return table.Position{Epoch: table.Epoch(numberAtEnd(value[:max(len(value)-8, 0)])), Revision: int64(numberAtEnd(value))}
 }
 
 func epochOfRestore(value []byte) table.Epoch {

@@ -99,8 +99,8 @@ func TestFollowCatchesUpWithManyTablesAndEndsAtARestore(t *testing.T) {
 	want := records - slices.IndexFunc(all.Landings, func(l catalog.Landing) bool { return l.Revision > middle })
 	must(t, c.Compact(t.Context(), c.Revision()))
 	later := catchUp(t, c, middle)
-	must(t, c.NoteLogged(t.Context(), middle))
-	if noted := catchUp(t, c, 0); len(later.Landings) != want || len(noted.Landings) != want || noted.Logged != middle {
+	must(t, c.NoteLogged(t.Context(), table.Position{Revision: middle}))
+	if noted := catchUp(t, c, 0); len(later.Landings) != want || len(noted.Landings) != want || noted.Logged.Revision != middle {
 		t.Errorf("got %d and %d of the %d later records", len(later.Landings), len(noted.Landings), want)
 	}
 	err := c.Follow(t.Context(), middle, func(catalog.Changes) { must(t, c.Overwrite(t.Context(), catalog.Contents{Epoch: 9})) })

@@ -89,6 +89,7 @@ type State struct {
 	Marker        string
 	MarkerRequest int64
 	History       table.History
+	Logged        table.Position // see NoteLogged
 }
 
 // State reads the catalog's state, even while other calls are barred. It fails with
@@ -97,7 +98,7 @@ type State struct {
 func (c *Client) State(ctx context.Context) (State, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
 		get(idBaseKey), get(idCounterKey), get(clusterKey), get(formatKey), get(epochKey), get(viewKey), get(groupsKey),
-		get(packStoresKey), get(markerKey), get(markerRequestKey), get(restoreKey), get(historyKey),
+		get(packStoresKey), get(markerKey), get(markerRequestKey), get(restoreKey), get(historyKey), get(loggedKey),
 	}})
 	if err != nil {
 		return State{}, err
@@ -126,7 +127,7 @@ func (c *Client) State(ctx context.Context) (State, error) {
 		Cluster:   string(valueOf(resp, 2)),
 		Position:  table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 4))), Revision: resp.Header.Revision},
 		Joined:    valueOf(resp, 5) != nil,
-		LastTable: lastID(resp), PackStores: string(valueOf(resp, 7)),
+		LastTable: lastID(resp), PackStores: string(valueOf(resp, 7)), Logged: decodeLogged(valueOf(resp, 12)),
 	}, nil
 }
 

@@ -19,8 +19,8 @@ type Log struct {
 	// History had made all the entries by the revision Through. Both are zero in a Log that was stored after its stamp.
 	History History
 	Through int64
-	// After is the stamp of the last part on which this one relies, or 0.
-	After   int64
+	// After is the epoch and the stamp of the last part on which this one relies, if any.
+	After   Position
 	Entries []LogEntry
 }
 
@@ -68,7 +68,7 @@ func (s *Snapshot) FirstRootEntry() LogEntry {
 // Marshal returns its stored form, which ends in a checksum.
 func (l Log) Marshal() []byte {
 	p := &pb.VersionLog{RestoredIn: uint64(l.RestoredIn), Entries: make([]*pb.VersionLog_Entry, len(l.Entries))}
-	p.History, p.Through, p.After = l.History.Proto(), l.Through, l.After
+	p.History, p.Through, p.After, p.AfterEpoch = l.History.Proto(), l.Through, l.After.Revision, uint64(l.After.Epoch)
 	for i, e := range l.Entries {
 		p.Entries[i] = &pb.VersionLog_Entry{Table: uint64(e.Table), Record: e.Record, FirstRoot: e.FirstRoot}
 	}
@@ -83,7 +83,7 @@ func ParseLog(b []byte) (Log, error) {
 		return Log{}, fmt.Errorf("%w: a part of the version log does not match its checksum", ErrMalformed)
 	}
 	return Unmarshal(b[:end], func(p *pb.VersionLog) (Log, error) {
-		l := Log{RestoredIn: Epoch(p.RestoredIn), History: HistoryFromProto(p.History), Through: p.Through, After: p.After}
+		l := Log{RestoredIn: Epoch(p.RestoredIn), History: HistoryFromProto(p.History), Through: p.Through, After: Position{Epoch(p.AfterEpoch), p.After}}
 		for _, e := range p.Entries {
 			l.Entries = append(l.Entries, LogEntry{ID(e.Table), e.Record, e.FirstRoot})
 		}

@@ -203,6 +203,7 @@ type VersionLog struct {
 	History       *History               `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	Through       int64                  `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
 	After         int64                  `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`
+	AfterEpoch    uint64                 `protobuf:"varint,6,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +269,13 @@ func (x *VersionLog) GetThrough() int64 {
 func (x *VersionLog) GetAfter() int64 {
 	if x != nil {
 		return x.After
+	}
+	return 0
+}
+
+func (x *VersionLog) GetAfterEpoch() uint64 {
+	if x != nil {
+		return x.AfterEpoch
 	}
 	return 0
 }
@@ -639,7 +647,7 @@ const file_backup_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\x06R\adigests\x1a1\n" +
 	"\aSetting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x98\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xb9\x02\n" +
 	"\n" +
 	"VersionLog\x12\x1f\n" +
 	"\vrestored_in\x18\x01 \x01(\x04R\n" +
@@ -647,7 +655,9 @@ const file_backup_proto_rawDesc = "" +
 	"\aentries\x18\x02 \x03(\v2\x1b.turntable.VersionLog.EntryR\aentries\x12,\n" +
 	"\ahistory\x18\x03 \x01(\v2\x12.turntable.HistoryR\ahistory\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x03R\athrough\x12\x14\n" +
-	"\x05after\x18\x05 \x01(\x03R\x05after\x1aT\n" +
+	"\x05after\x18\x05 \x01(\x03R\x05after\x12\x1f\n" +
+	"\vafter_epoch\x18\x06 \x01(\x04R\n" +
+	"afterEpoch\x1aT\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x1d\n" +

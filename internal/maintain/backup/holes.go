@@ -7,15 +7,13 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// Each part of the version log says after which revision it begins. So a part that the store has lost leaves a hole between others.
-// Garbage collection leaves holes too, but only among the oldest parts. The loss of the very last part leaves none.
+// Each part of the version log names the one before it, and rollback markers name the last. So a part that the store has lost leaves a hole.
+// Garbage collection leaves holes too, but only among the oldest parts.
 
-// extent is the revisions that a part covers, with the epoch of its pack.
+// extent is the revisions that a part covers. A marker covers none.
 type extent struct {
 	restoredIn     table.Epoch
-	after, through int64
-	epoch          table.Epoch
-	key            string
+	after, through table.Position
 }
 
 // addExtent passes over a part that is damaged, fills a gap or is a saved tail.
@@ -23,38 +21,52 @@ func (l *logReader) addExtent(key string, log table.Log) {
 	if log.Through != 0 && log.Through == table.StampOf(key) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.extents = append(l.extents, extent{log.RestoredIn, log.After, log.Through, epochOf(key), key})
+		l.extents = append(l.extents, extent{log.RestoredIn, log.After, table.Position{Epoch: epochOf(key), Revision: log.Through}})
 	}
 }
 
-// findHole returns the key of a part that follows a lost one, if that may have had anything which the newest source lacks.
-func (s *sources) findHole(parts []extent) string {
+// findHole returns the stamp of a lost part that may have had anything which the newest source lacks, or 0. The cluster has got to the epoch now.
+func (s *sources) findHole(parts []extent, now table.Epoch) int64 {
+	for _, m := range s.markers {
+		if restored := s.lastRestoreBy(m.Epoch); m.Logged.Revision != 0 && !s.forgot(restored, m.History, m.Logged.Revision) {
+			parts = append(parts, extent{restoredIn: restored, after: m.Logged})
+		}
+	}
 	newest := s.newest()
-	last := extent{restoredIn: newest.RestoredIn, through: cmp.Or(newest.LastSwap, newest.Position.Revision), epoch: max(newest.position().Epoch, 1)}
+	restored, reached := newest.RestoredIn, table.Position{Epoch: newest.position().Epoch, Revision: cmp.Or(newest.LastSwap, newest.Position.Revision)}
 	for _, p := range parts {
-		if p.restoredIn > last.restoredIn {
-			last = extent{restoredIn: p.restoredIn, epoch: p.restoredIn}
+		if p.restoredIn > restored {
+			restored, reached = p.restoredIn, table.Position{Epoch: p.restoredIn}
 		}
 	}
-	slices.SortFunc(parts, func(a, b extent) int { return cmp.Compare(a.after, b.after) })
-	unbrokenSince := last.epoch
+	parts = slices.DeleteFunc(parts, func(p extent) bool { return p.restoredIn != restored })
+	slices.SortFunc(parts, func(a, b extent) int { return cmp.Compare(a.after.Revision, b.after.Revision) })
+	var unbrokenSince table.Epoch // or 0, if no part has followed the last hole
 	for _, p := range parts {
-		if p.restoredIn != last.restoredIn {
-			continue
-		}
-		if p.after > last.through {
-			if uncollected := !last.epoch.ClosedAt(s.lastMarker().Epoch) || unbrokenSince.ClosedAt(last.epoch); uncollected {
-				return p.key
+		if p.after.Revision > reached.Revision {
+			tooYoung := p.after.Epoch != 0 && !p.after.Epoch.ClosedAt(now)
+			if earlierOnesStay := unbrokenSince != 0 && unbrokenSince.ClosedAt(reached.Epoch); tooYoung || earlierOnesStay {
+				return p.after.Revision
 			}
-			unbrokenSince = p.epoch
+			unbrokenSince = 0
 		}
-		if p.through > last.through {
-			last = p
+		if p.through.Revision > reached.Revision {
+			reached, unbrokenSince = p.through, cmp.Or(unbrokenSince, p.through.Epoch)
 		}
 	}
-	return ""
+	return 0
+}
+
+// lastRestoreBy returns the epoch of the last restore up to an epoch, or 0.
+func (s *sources) lastRestoreBy(epoch table.Epoch) (last table.Epoch) {
+	for name := range s.restores {
+		if began, _, _ := parseRestore(name); began <= epoch {
+			last = max(last, began)
+		}
+	}
+	return last
 }
 
 // reliesOnLog reports whether all that a client was told of is in the version log, or foreseen. Whatever else a request
 // has left in the store is then no loss. Before format 5 the log may have been off.
-func (r *roller) reliesOnLog() bool { return r.logWasOn && r.hole == "" }
+func (r *roller) reliesOnLog() bool { return r.logWasOn && r.hole == 0 }

@@ -63,7 +63,7 @@ func (r *roller) readLog(ctx context.Context, objects map[table.ID]map[string]in
 		return nil, err
 	}
 	if r.logWasOn {
-		r.hole = r.sources.findHole(all.extents)
+		r.hole = r.sources.findHole(all.extents, r.epoch-table.OpenEpochs)
 	}
 	reads, reading := errgroup.WithContext(ctx)
 	for _, sizes := range objects {

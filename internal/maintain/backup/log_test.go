@@ -110,7 +110,7 @@ func TestALongTailThatWasNeverLoggedIsWholeOnceItsNextVersionIsAcknowledged(t *t
 			case "in the log":
 				r.swap()
 				r.acknowledge(1)
-				must(t, c.NoteLogged(t.Context(), c.SwapSeen()))
+				must(t, c.NoteLogged(t.Context(), table.Position{Revision: c.SwapSeen()}))
 			default:
 				r.swap()
 			}
@@ -161,7 +161,7 @@ func TestALostCatalogCostsNoAcknowledgedVersion(t *testing.T) {
 						must(t, c.Trim(t.Context(), scans, r.snap.Root.Through))
 						r.acknowledge(random.IntN(len(r.nodes)))
 						if random.IntN(2) == 0 {
-							must(t, c.NoteLogged(t.Context(), c.SwapSeen()))
+							must(t, c.NoteLogged(t.Context(), table.Position{Revision: c.SwapSeen()}))
 						}
 						r.lose(append(r.keys(table.PackPrefix), r.parts...)...)
 					}

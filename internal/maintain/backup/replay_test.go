@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
@@ -16,6 +18,7 @@ func newWithLanes(t *testing.T, c *catalog.Client) *running {
 	r := &running{site: newSite(t, c)}
 	view := member.View{ID: 1, Issued: incarnationsPerEpoch, Format: table.NewestFormat()}
 	must(t, c.Overwrite(t.Context(), catalog.Contents{Cluster: "c", View: view, Epoch: 1, Tables: []table.Snapshot{r.snap}}))
+	must(t, r.store.Put(t.Context(), restoresPrefix+table.Position{Epoch: 1}.String(), nil)) // which that counts as
 	must(t, r.settings(settingsKey).Tend(t.Context()))
 	r.start()
 	r.append(0)
@@ -88,22 +91,37 @@ func TestRequestsThatNeverLandedAreNoLoss(t *testing.T) {
 	}
 }
 
-// The later part has nothing of this table, so only its place in the log tells of the lost one.
-func TestALostPartOfTheLogIsNoticedByTheNext(t *testing.T) {
-	r := newWithLanes(t, openCatalog(t))
-	early := r.take()
-	pack, late := r.append(0), r.take()
-	lost := r.parts[1]
-	next := table.Log{RestoredIn: 1, After: table.StampOf(lost), Through: table.StampOf(lost) + 5}
-	name := fmt.Sprint(table.StampPrefix, table.Position{Epoch: 1, Revision: next.Through}, "-0")
-	must(t, r.store.Put(t.Context(), table.Stamped(table.WithLog(name, 0), next.Through), next.Marshal()))
-	r.lose(lost)
-	r.crash()
-	r.refuses(early, "the part of the version log before "+name)
-	r.restore(late, false)
-	r.hasAllBut()
-	r.loseCatalog()
-	if report := r.restore(early, true); !slices.Contains(r.keys(report.SetAside), report.SetAside+pack) {
-		t.Errorf("its rows are not set aside: %+v", report)
+func TestALostPartOfTheLogIsNoticed(t *testing.T) {
+	c := openCatalog(t)
+	for name, witness := range map[string]func(lost table.Position) (key string, body []byte){
+		"by a part with nothing of its table": func(lost table.Position) (string, []byte) {
+			next := table.Log{RestoredIn: 1, After: lost, Through: lost.Revision + 5}
+			name := fmt.Sprint(table.StampPrefix, table.Position{Epoch: 1, Revision: next.Through}, "-0")
+			return table.Stamped(table.WithLog(name, 0), next.Through), next.Marshal()
+		},
+		"by a marker": func(lost table.Position) (string, []byte) {
+			return rollback.Marker{Cluster: "c", Position: lost, Count: 1, Logged: lost}.Key(), nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newWithLanes(t, c)
+			early := r.take()
+			pack, late := r.append(0), r.take()
+			var state catalog.State
+			for began := time.Now(); state.Logged.Revision != table.StampOf(r.parts[1]) && time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
+				state, _ = c.State(t.Context())
+			}
+			key, body := witness(state.Logged)
+			must(t, r.store.Put(t.Context(), key, body))
+			r.lose(r.parts[1])
+			r.crash()
+			r.refuses(early, "a part of the version log is lost")
+			r.restore(late, false)
+			r.hasAllBut()
+			r.loseCatalog()
+			if report := r.restore(early, true); !slices.Contains(r.keys(report.SetAside), report.SetAside+pack) {
+				t.Errorf("its rows are not set aside: %+v", report)
+			}
+		})
 	}
 }

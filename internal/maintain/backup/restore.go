@@ -171,7 +171,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 			contents.Settings[key] = parseAncestry(contents.Settings[key]).then(r.epoch, t.table.Head)
 		}
 	}
-	lostWrites := len(packs) > 0 || r.hole != "" || report.EmptyPackStores > 0 || report.StrayPacks > 0 || len(report.doubts()) > 0 ||
+	lostWrites := len(packs) > 0 || r.hole != 0 || report.EmptyPackStores > 0 || report.StrayPacks > 0 || len(report.doubts()) > 0 ||
 		slices.ContainsFunc(report.Foreign, func(f Foreign) bool { return f.Used })
 	if err := eachTable(ctx, all, repairsAtOnce, func(ctx context.Context, t *restored) error { return r.finish(ctx, t, lostWrites) }); err != nil {
 		return nil, err

@@ -40,7 +40,7 @@ type roller struct {
 	reading     *semaphore.Weighted // of packBytesAtOnce
 
 	scanned scanned
-	hole    string // see findHole
+	hole    int64 // see findHole
 
 	keepRetention, hasLanes, logWasOn bool
 }

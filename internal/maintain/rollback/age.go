@@ -11,6 +11,7 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // This file tells the right store from a snapshot or a copy of it, which have the cluster's id too.
@@ -38,6 +39,9 @@ func nextMarker(state catalog.State) Marker {
 	m := Marker{Position: state.Position, LastTable: state.LastTable, Cluster: state.Cluster, History: state.History}
 	if state.Joined {
 		m.Count = recordedIn(state).Count + 1
+	}
+	if state.Format.Allows(table.FormatHistories) {
+		m.Logged = state.Logged
 	}
 	return m
 }

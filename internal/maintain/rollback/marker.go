@@ -33,7 +33,7 @@ const (
 	oldPrefix = "watermarks/"
 )
 
-// Marker is one rollback marker. Its key is rollback-markers/POSITION-LASTTABLE[.COUNT[.HISTORY]]-CLUSTER.
+// Marker is one rollback marker. Its key is rollback-markers/POSITION-LASTTABLE[.COUNT[.HISTORY[_LOGGED]]]-CLUSTER.
 type Marker struct {
 	table.Position
 	// LastTable is an id that the catalog had given out. A table that has had no checkpoint leaves
@@ -44,6 +44,8 @@ type Marker struct {
 	// Unlike a revision, nothing but a node that has checked the catalog can raise it. A restore starts it anew.
 	Count   uint64
 	History table.History
+	// Logged, unless it is zero, is the epoch and the stamp of a part of the version log that had been stored.
+	Logged table.Position
 }
 
 // leftBehindBy reports whether m is of an earlier history than the catalog's. Whoever began that has seen m, unless m came too late to count.
@@ -59,6 +61,9 @@ func leftBehind(h table.History, state catalog.State) bool {
 
 // Key returns the name of its object.
 func (m Marker) Key() string {
+	if m.Logged != (table.Position{}) {
+		return fmt.Sprintf("%s%s-%d.%d.%s_%d.%d-%s", prefix, m.Position, m.LastTable, m.Count, m.History, m.Logged.Epoch, m.Logged.Revision, m.Cluster)
+	}
 	if m.History != (table.History{}) {
 		return fmt.Sprintf("%s%s-%d.%d.%s-%s", prefix, m.Position, m.LastTable, m.Count, m.History, m.Cluster)
 	}
@@ -78,9 +83,12 @@ func parseMarker(key string) (Marker, bool) {
 	position, ok := table.ParsePosition(fields[0])
 	lastTable, counted, _ := strings.Cut(fields[1], ".")
 	counted, history, _ := strings.Cut(counted, ".")
+	var logged table.Position
+	history, part, _ := strings.Cut(history, "_")
+	_, _ = fmt.Sscanf(part, "%d.%d", &logged.Epoch, &logged.Revision) // It may have none.
 	last, err := strconv.ParseUint(lastTable, 10, 64)
 	count, badCount := strconv.ParseUint(cmp.Or(counted, "0"), 10, 64)
-	return Marker{position, table.ID(last), fields[2], count, table.ParseHistory(history)}, ok && err == nil && badCount == nil
+	return Marker{position, table.ID(last), fields[2], count, table.ParseHistory(history), logged}, ok && err == nil && badCount == nil
 }
 
 // Leave stores m.

@@ -37,6 +37,8 @@ const (
 	// noteBytes is how much a node logs before it tells the others, and so about the most that they log needlessly.
 	// A version counts as at least leastBytes, so that a catch-up finds only few of them.
 	noteBytes, leastBytes = 64 << 10, 1 << 10
+	// noteAfter is when it tells them of less. Rollback markers repeat the note, so that a restore misses the log's last part if that is lost.
+	noteAfter = time.Second
 	// maxWatchedBytes ends a watch that has brought so much more than has been logged.
 	maxWatchedBytes = 16 << 20
 	// unusedFor ends one too.
@@ -50,7 +52,7 @@ const (
 type Catalog interface {
 	Follow(ctx context.Context, after int64, seen func(catalog.Changes)) error
 	Parents(ctx context.Context, versions []catalog.Landing) ([]table.LogEntry, error)
-	NoteLogged(ctx context.Context, revision int64) error
+	NoteLogged(ctx context.Context, part table.Position) error
 
 	Gaps(ctx context.Context) (catalog.Gaps, error)
 	ClaimGap(ctx context.Context, id table.ID, claim int64) (*catalog.Gap, error)
@@ -82,7 +84,7 @@ type Log struct {
 	changed chan struct{} // is closed and replaced whenever anything below has
 	// The store has every version up to the revision logged, and pending has the others up to seen, in order. Both leave out the gaps.
 	logged, seen      int64
-	covered           int64 // like logged, but only by parts that are not empty
+	covered           table.Position // the epoch and the stamp of the last of those parts that is not empty
 	hasGaps           bool
 	pending           []*version
 	epoch, restoredIn table.Epoch
@@ -166,16 +168,29 @@ func (l *Log) Stored(p Part) {
 	if l.unnoted += l.advance(p.Stamp); p.Bytes == nil {
 		return
 	}
-	if l.covered = max(l.covered, p.Stamp); l.unnoted < noteBytes || l.noting {
-		return
+	if l.cover(table.Position{Epoch: p.Epoch, Revision: p.Stamp}); !l.noting {
+		l.noting = true
+		go l.keepNoting()
 	}
-	l.unnoted, l.noting = 0, true
-	go func(logged int64) {
-		_ = l.catalog.NoteLogged(l.ctx, logged) // The next one makes up for it.
+}
+
+// keepNoting tells the catalog of the last part, until there is no newer one.
+func (l *Log) keepNoting() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for noted := (table.Position{}); l.ctx.Err() == nil; {
+		for began := time.Now(); l.unnoted < noteBytes && time.Since(began) < noteAfter && l.ctx.Err() == nil; {
+			l.wait(l.ctx)
+		}
+		if l.covered.Revision <= noted.Revision {
+			break
+		}
+		noted, l.unnoted = l.covered, 0
+		l.mu.Unlock()
+		_ = l.catalog.NoteLogged(l.ctx, noted) // The next one makes up for it.
 		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.noting = false
-	}(l.covered)
+	}
+	l.noting = false
 }
 
 // Failed says that a part could not be stored.
@@ -192,7 +207,7 @@ func (l *Log) enter(h table.History) {
 	if !l.history.Before(h) {
 		return
 	}
-	l.history, l.logged, l.covered, l.seen, l.pending = h, 0, 0, 0, nil
+	l.history, l.logged, l.covered, l.seen, l.pending = h, 0, table.Position{}, 0, nil
 	if w := l.watch; w != nil && !w.heard.IsZero() {
 		w.end()
 	}
@@ -229,6 +244,12 @@ func (l *Log) advance(logged int64) (bytes int) {
 	}
 	l.wake()
 	return bytes
+}
+
+func (l *Log) cover(part table.Position) {
+	if part.Revision > l.covered.Revision {
+		l.covered = part
+	}
 }
 
 func (l *Log) wake() {
@@ -391,8 +412,8 @@ func (l *Log) onChanges(w *watch, c catalog.Changes) {
 	}
 	l.seen, l.epoch, l.restoredIn, w.heard = max(l.seen, c.Through), max(l.epoch, c.Epoch), c.RestoredIn, time.Now()
 	w.wanted = time.Time{}
-	l.covered = max(l.covered, c.Logged)
-	l.advance(c.Logged)
+	l.cover(c.Logged)
+	l.advance(c.Logged.Revision)
 	if l.abandoned(w) {
 		w.end()
 	}

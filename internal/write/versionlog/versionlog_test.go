@@ -48,7 +48,7 @@ func (f *fake) Follow(ctx context.Context, after int64, seen func(catalog.Change
 	}
 	for first := true; ctx.Err() == nil; first = false {
 		if after = max(after, f.logged); first || number != f.deaf && int(after) < len(f.landings) {
-			seen(catalog.Changes{Through: int64(len(f.landings)), Landings: f.landings[after:], Logged: f.logged, Epoch: 7})
+			seen(catalog.Changes{Through: int64(len(f.landings)), Landings: f.landings[after:], Logged: table.Position{Revision: f.logged}, Epoch: 7})
 			after = int64(len(f.landings))
 		}
 		f.mu.Unlock()
@@ -69,10 +69,10 @@ func (f *fake) Parents(ctx context.Context, versions []catalog.Landing) ([]table
 	}
 }
 
-func (f *fake) NoteLogged(_ context.Context, revision int64) error {
+func (f *fake) NoteLogged(_ context.Context, part table.Position) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.logged = revision
+	f.logged = part.Revision
 	return nil
 }
 

@@ -1,6 +1,5 @@
-# fails: the delete got 409
 """Promise 5: clients never see a commit conflict. The nodes are killed in the middle of a write, and the catalog is restored from an earlier backup.
-Nothing is lost, but the restore cannot know that. A write with the former Turntable-Generation lands all the same. A delete gets 409."""
+Nothing is lost, so both a write and a delete with the former Turntable-Generation must land."""
 from harness import *
 import _durability_parts as parts
 
