@@ -96,6 +96,8 @@ type Convoy struct {
 	// Entries describe its writes, in package commit's form. Their rows lie at Offsets from Start in Object.
 	Entries [][]byte
 	Offsets []int64
+	// Pointer says that it has one entry and no rows: a checkpoint or a large write, whose objects were durable before.
+	Pointer bool
 	// Hedging puts a convoy into several packs, so only these differ between its copies.
 	Object string
 	Start  int64
@@ -103,7 +105,7 @@ type Convoy struct {
 
 // Proto returns its stored form, which lacks the Object.
 func (c *Convoy) Proto() *pb.Convoy {
-	return &pb.Convoy{Table: uint64(c.Table), Cursor: c.Cursor.Proto(), Time: c.Time, Entries: c.Entries, Offsets: c.Offsets, Start: c.Start}
+	return &pb.Convoy{Table: uint64(c.Table), Cursor: c.Cursor.Proto(), Time: c.Time, Entries: c.Entries, Offsets: c.Offsets, Start: c.Start, Pointer: c.Pointer}
 }
 
 // ConvoysFromProto is the inverse of Convoy.Proto, for some convoys of one pack.
@@ -116,7 +118,7 @@ func ConvoysFromProto(stored []*pb.Convoy, object string) ([]Convoy, error) {
 		if err := CheckKnown(p); err != nil {
 			return nil, err
 		}
-		convoys[i] = Convoy{ID(p.Table), CursorFromProto(p.Cursor), p.Time, p.Entries, p.Offsets, object, p.Start}
+		convoys[i] = Convoy{ID(p.Table), CursorFromProto(p.Cursor), p.Time, p.Entries, p.Offsets, p.Pointer, object, p.Start}
 	}
 	return convoys, nil
 }

@@ -38,6 +38,14 @@ type Version struct {
 	Root   *Root // the new root, if the version changes it
 }
 
+// RecordsOf returns copies of some versions' records.
+func RecordsOf(versions []Version) (records []Record) {
+	for _, v := range versions {
+		records = append(records, *v.Record)
+	}
+	return records
+}
+
 // Head returns the group's head once s has landed.
 func (s *Swap) Head() GroupHead { return GroupHead{Ticket: s.Ticket, Sequence: s.Parent.Sequence + 1} }
 

@@ -289,7 +289,9 @@ func (p *process) carryOut(effect machine.Effect) {
 		p.checkStamp(e)
 		p.checkAnswerOutlives(e.Caller.(*attempt), e.Result)
 	case machine.Described:
-		p.clients.onNumbered(e.Attempt)
+		if p.clients.onNumbered(e.Attempt); e.Write.File.Object != "" {
+			e.Caller.(*attempt).name(p.store.objects[e.Write.File.Object])
+		}
 	case machine.OpenLanes:
 		p.catalog.openLanes(p, e)
 	case machine.Committing:

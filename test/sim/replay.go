@@ -72,17 +72,16 @@ func (w *world) replay(t *history, s *table.Snapshot, revision int64) []table.Re
 			}
 		}
 	}
-	names := w.store.manifests[s.Root.Manifest]
-	r := commit.Replay{Table: s, Convoys: commit.NextConvoys(head, s.Epoch, found), Ticket: head.Ticket, Older: names}
-	r.Lookup = func(name table.Name) (table.Landing, error) {
-		landing, _ := names.find(name)
-		return landing, nil
+	r := commit.Replay{Table: s, Convoys: commit.NextConvoys(head, s.Epoch, found), Ticket: head.Ticket}
+	r.Names = func(root table.Root) (table.OlderNames, commit.LookupFunc, error) {
+		names := w.store.manifests[root.Manifest]
+		return names, func(name table.Name) (table.Landing, error) {
+			landing, _ := names.find(name)
+			return landing, nil
+		}, nil
 	}
-	if len(r.Convoys) == 0 {
-		return nil
-	}
-	records, _ := r.Records()
-	return records
+	versions, _ := r.Versions()
+	return table.RecordsOf(versions)
 }
 
 // checkOutlives demands that a replay gives a table's versions up to told again, and does not land an attempt that was refused.

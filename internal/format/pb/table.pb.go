@@ -1331,6 +1331,7 @@ type Convoy struct {
 	Entries       [][]byte               `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"` // each a CommitMessage.Entry
 	Offsets       []int64                `protobuf:"varint,5,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
 	Start         int64                  `protobuf:"varint,6,opt,name=start,proto3" json:"start,omitempty"`
+	Pointer       bool                   `protobuf:"varint,7,opt,name=pointer,proto3" json:"pointer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1405,6 +1406,13 @@ func (x *Convoy) GetStart() int64 {
 		return x.Start
 	}
 	return 0
+}
+
+func (x *Convoy) GetPointer() bool {
+	if x != nil {
+		return x.Pointer
+	}
+	return false
 }
 
 // What a pack with convoys begins with.
@@ -1985,14 +1993,15 @@ const file_table_proto_rawDesc = "" +
 	"\vrestored_in\x18\x01 \x01(\x04R\n" +
 	"restoredIn\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\x03R\x04lane\x12\x16\n" +
-	"\x06convoy\x18\x03 \x01(\x04R\x06convoy\"\xa7\x01\n" +
+	"\x06convoy\x18\x03 \x01(\x04R\x06convoy\"\xc1\x01\n" +
 	"\x06Convoy\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12)\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x11.turntable.CursorR\x06cursor\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x18\n" +
 	"\aentries\x18\x04 \x03(\fR\aentries\x12\x18\n" +
 	"\aoffsets\x18\x05 \x03(\x03R\aoffsets\x12\x14\n" +
-	"\x05start\x18\x06 \x01(\x03R\x05start\"8\n" +
+	"\x05start\x18\x06 \x01(\x03R\x05start\x12\x18\n" +
+	"\apointer\x18\a \x01(\bR\apointer\"8\n" +
 	"\tPackIndex\x12+\n" +
 	"\aconvoys\x18\x01 \x03(\v2\x11.turntable.ConvoyR\aconvoys\"Z\n" +
 	"\aHistory\x12\x1f\n" +

@@ -703,6 +703,9 @@ type CommitMessage_Entry struct {
 	Hold          int64                  `protobuf:"varint,72,opt,name=hold,proto3" json:"hold,omitempty"` // nanoseconds
 	Fields        int32                  `protobuf:"varint,8,opt,name=fields,proto3" json:"fields,omitempty"`
 	Relayed       bool                   `protobuf:"varint,9,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// In a convoy that is a pointer: the object with the write's rows, and the oldest epoch of the entry's objects.
+	Object        string `protobuf:"bytes,10,opt,name=object,proto3" json:"object,omitempty"`
+	ObjectsEpoch  uint64 `protobuf:"varint,11,opt,name=objects_epoch,json=objectsEpoch,proto3" json:"objects_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -840,6 +843,20 @@ func (x *CommitMessage_Entry) GetRelayed() bool {
 		return x.Relayed
 	}
 	return false
+}
+
+func (x *CommitMessage_Entry) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
+func (x *CommitMessage_Entry) GetObjectsEpoch() uint64 {
+	if x != nil {
+		return x.ObjectsEpoch
+	}
+	return 0
 }
 
 type CommitMessage_Relay struct {
@@ -1043,7 +1060,7 @@ const file_write_proto_rawDesc = "" +
 	"\vrestored_in\x18\x13 \x01(\x04R\n" +
 	"restoredIn\x12\x19\n" +
 	"\bleft_out\x18\x14 \x03(\bR\aleftOut\x12\x16\n" +
-	"\x06issued\x18\x15 \x01(\x04R\x06issuedJ\x04\b\x04\x10\x05\"\xda\f\n" +
+	"\x06issued\x18\x15 \x01(\x04R\x06issuedJ\x04\b\x04\x10\x05\"\x97\r\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -1067,7 +1084,7 @@ const file_write_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.turntable.CommitMessage.EntryR\aentries\x12\x1f\n" +
 	"\vholder_gone\x18\x03 \x01(\bR\n" +
-	"holderGone\x1a\xe8\x03\n" +
+	"holderGone\x1a\xa5\x04\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12&\n" +
 	"\x05write\x18\x02 \x01(\v2\x10.turntable.WriteR\x05write\x12)\n" +
@@ -1086,7 +1103,10 @@ const file_write_proto_rawDesc = "" +
 	"\x0esearched_below\x18G \x01(\x03R\rsearchedBelow\x12\x12\n" +
 	"\x04hold\x18H \x01(\x03R\x04hold\x12\x16\n" +
 	"\x06fields\x18\b \x01(\x05R\x06fields\x12\x18\n" +
-	"\arelayed\x18\t \x01(\bR\arelayedJ\x04\b\x05\x10\x06J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\x1ah\n" +
+	"\arelayed\x18\t \x01(\bR\arelayed\x12\x16\n" +
+	"\x06object\x18\n" +
+	" \x01(\tR\x06object\x12#\n" +
+	"\robjects_epoch\x18\v \x01(\x04R\fobjectsEpochJ\x04\b\x05\x10\x06J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\x1ah\n" +
 	"\x05Relay\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12+\n" +
 	"\aconvoys\x18\x02 \x03(\v2\x11.turntable.ConvoyR\aconvoys\x12\x1a\n" +

@@ -36,7 +36,8 @@ func (r *roller) foreseen(ctx context.Context, s *stock, states []*state) ([]tab
 		return nil, err
 	}
 	t.Epoch = r.sources.knownUntil()
-	records, err := replay.Table(ctx, r.archive, &t.Snapshot, next, table.Ticket{})
+	versions, err := replay.Versions(ctx, r.store, r.archive, commit.Replay{Table: &t.Snapshot, Convoys: next, Restoring: true})
+	records := table.RecordsOf(versions)
 	if err != nil || from.Head() == furthest {
 		return records, err
 	}

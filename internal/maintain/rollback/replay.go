@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -36,7 +35,7 @@ const (
 	replayPoll     = 25 * time.Millisecond
 	tablesAtOnce   = 16
 	// A replay's swap stays well within etcd's limits.
-	replayVersions, replayWrites = 100, 1024
+	replayVersions, replayWrites = 60, 1024
 )
 
 var errOvertaken = errors.New("another node has begun to replay the packs")
@@ -44,9 +43,10 @@ var errOvertaken = errors.New("another node has begun to replay the packs")
 // plan is the versions that a replay has to add. They have no ticket yet.
 type plan struct {
 	groups   int
-	from     int64 // as in catalog.ReplayClaim
-	restarts int64 // of the store, before it was read
-	records  map[table.ID][]table.Record
+	epoch    table.Epoch // the oldest that is open
+	from     int64       // as in catalog.ReplayClaim
+	restarts int64       // of the store, before it was read
+	versions map[table.ID][]table.Version
 	heads    [table.MaxGroups]table.GroupHead // that those follow
 	err      error
 }
@@ -127,34 +127,34 @@ func (g *Guard) self() table.Incarnation {
 
 // plan reads the catalog in many calls. They count only if it then still stands where it did before them.
 func (g *Guard) plan(ctx context.Context, before catalog.Standing) (p plan) {
-	p = plan{restarts: g.Catalog.StoreRestart().Count, records: map[table.ID][]table.Record{}}
+	p = plan{restarts: g.Catalog.StoreRestart().Count, versions: map[table.ID][]table.Version{}}
 	last, err := g.Catalog.LastSwap(ctx)
 	if p.groups, p.err = g.Catalog.Groups(ctx); err != nil || p.err != nil || last.Revision == 0 {
 		return plan{err: cmp.Or(err, p.err)}
 	}
-	p.groups = cmp.Or(p.groups, table.DefaultGroups)
+	p.groups, p.epoch = cmp.Or(p.groups, table.DefaultGroups), last.Epoch+1-min(last.Epoch+1, table.OpenEpochs)
 	if p.from = max(before.LastSwap-table.ReplayReach(p.groups), 0); before.Claim.By != 0 {
 		p.from = before.Claim.From
 	}
-	convoys, err := replay.Find(ctx, g.Store, table.Position{Epoch: last.Epoch + 1 - min(last.Epoch+1, table.OpenEpochs), Revision: p.from})
+	convoys, err := replay.Find(ctx, g.Store, table.Position{Epoch: p.epoch, Revision: p.from})
 	if err == nil {
-		err = g.planTables(ctx, convoys, last.Epoch, p.records)
+		err = g.planTables(ctx, convoys, last.Epoch, p.versions)
 	}
 	for group := range table.Group(p.groups) {
-		if err == nil && len(p.records) > 0 {
+		if err == nil && len(p.versions) > 0 {
 			var loaded table.GroupSnapshot
 			loaded, err = g.Catalog.Load(ctx, group, nil, false)
 			p.heads[group] = loaded.Head
 		}
 	}
 	if err == nil && last.PackStores {
-		err = replay.Secure(ctx, g.Store, slices.Concat(slices.Collect(maps.Values(p.records))...))
+		err = replay.Secure(ctx, g.Store, table.RecordsOf(slices.Concat(slices.Collect(maps.Values(p.versions))...)))
 	}
 	p.err = err
 	return p
 }
 
-func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Convoy, epoch table.Epoch, into map[table.ID][]table.Record) error {
+func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Convoy, epoch table.Epoch, into map[table.ID][]table.Version) error {
 	heads, err := g.Catalog.HeadRecords(ctx, slices.Collect(maps.Keys(convoys)))
 	if err != nil {
 		return err
@@ -169,17 +169,17 @@ func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Con
 			continue
 		}
 		tables.Go(func() error {
-			var records []table.Record
+			var versions []table.Version
 			t, err := g.Catalog.ReadID(ctx, id, 0)
 			if err == nil {
-				records, err = replay.Table(ctx, archived, &t, next, table.Ticket{})
+				versions, err = replay.Versions(ctx, g.Store, archived, commit.Replay{Table: &t, Convoys: next})
 			}
 			if errors.Is(err, catalog.ErrUnreadable) || archive.IsDamage(err) { // One table's damage must not stop the others.
 				g.Log.Error("cannot replay a damaged table's last packs; if the catalog has gone back, it may lack their writes", "id", id, "error", err)
-				return nil
+				err = nil
 			}
-			if mu.Lock(); len(records) > 0 {
-				into[id] = records
+			if mu.Lock(); len(versions) > 0 {
+				into[id] = versions
 			}
 			mu.Unlock()
 			return err
@@ -190,7 +190,7 @@ func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Con
 
 // carryOut does nothing if the catalog has moved.
 func (g *Guard) carryOut(ctx context.Context, before catalog.Standing, p plan) error {
-	if len(p.records) == 0 {
+	if len(p.versions) == 0 {
 		return g.Catalog.BeginHistory(ctx, before)
 	}
 	view, err := g.Catalog.View(ctx)
@@ -210,7 +210,7 @@ func (g *Guard) carryOut(ctx context.Context, before catalog.Standing, p plan) e
 	var groups errgroup.Group
 	for group := range table.Group(p.groups) {
 		groups.Go(func() error {
-			return g.swapAll(ctx, p, table.Swap{Group: group, View: view.ID, Ticket: table.Ticket{Incarnation: claim.By}})
+			return g.swapAll(ctx, p, table.Swap{Group: group, View: view.ID, Oldest: p.epoch, Ticket: table.Ticket{Incarnation: claim.By}})
 		})
 	}
 	if err := groups.Wait(); err != nil {
@@ -219,7 +219,7 @@ func (g *Guard) carryOut(ctx context.Context, before catalog.Standing, p plan) e
 	if ended, err := g.Catalog.EndReplay(ctx, claim); !ended {
 		return g.unfinished(cmp.Or(err, errOvertaken))
 	}
-	g.Log.Info("replayed the writes that the last packs had and the catalog did not", "tables", len(p.records))
+	g.Log.Info("replayed the writes that the last packs had and the catalog did not", "tables", len(p.versions))
 	return nil
 }
 
@@ -261,7 +261,7 @@ func (g *Guard) awaitTurns(ctx context.Context, before catalog.Standing, claim c
 	}
 }
 
-// swapAll lands one group's part of a plan. s has the group, the view and the ticket's incarnation.
+// swapAll lands one group's part of a plan. s has the group, the view, the epoch and the ticket's incarnation.
 func (g *Guard) swapAll(ctx context.Context, p plan, s table.Swap) error {
 	loaded, err := g.Catalog.Load(ctx, s.Group, nil, false)
 	if err != nil {
@@ -269,17 +269,16 @@ func (g *Guard) swapAll(ctx context.Context, p plan, s table.Swap) error {
 	}
 	s.Parent, s.Ticket.Counter, s.Lane, s.StoreRestarts = p.heads[s.Group], loaded.Head.Ticket.Counter+1, loaded.Lane, p.restarts
 	var versions []table.Version
-	for id, records := range p.records {
-		for i := 0; i < len(records) && id.Group(p.groups) == s.Group; i++ {
-			records[i].Ticket, versions = s.Ticket, append(versions, table.Version{Table: id, Record: &records[i]})
+	for id, some := range p.versions {
+		if id.Group(p.groups) == s.Group {
+			versions = append(versions, some...)
 		}
 	}
 	for len(versions) > 0 {
-		s.Versions, s.Oldest = nil, math.MaxUint64
+		s.Versions = nil
 		for writes := 0; len(versions) > 0 && len(s.Versions) < replayVersions && writes < replayWrites; versions = versions[1:] {
 			r := versions[0].Record
-			epoch, _ := table.EpochOf(r.Writes[0].File.Object)
-			s.Versions, s.Oldest, writes = append(s.Versions, versions[0]), min(s.Oldest, epoch), writes+len(r.Writes)
+			r.Ticket, s.Versions, writes = s.Ticket, append(s.Versions, versions[0]), writes+len(r.Writes)
 		}
 		refusal, head, err := g.Catalog.Swap(ctx, &s)
 		if err != nil || refusal != table.NotRefused {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -19,11 +21,11 @@ const relayWait = 20 * time.Millisecond
 
 // convoy is one that waits in its table's queue.
 type convoy struct {
-	cursor   table.Cursor
-	time     int64
-	revision int64 // in its pack's name
-	size     int
-	entries  []*waiting // fewer than size, if some were taken already
+	cursor  table.Cursor
+	time    int64
+	pack    table.Position // in its pack's name
+	size    int
+	entries []*waiting // fewer than size, if some were taken already
 	// due is when it has waited long enough for the convoy before it, or for a lookup.
 	due time.Duration
 }
@@ -39,11 +41,20 @@ func (c *convoy) count(state waitingState) (n int) {
 }
 
 // Describe returns what a pack's index says of an entry. No convoy can land it from a pack of a later epoch than last.
-func (e *Entry) Describe(last table.Epoch) []byte {
+func (e *Entry) Describe(last table.Epoch) []byte { return table.Marshal(e.description(last)) }
+
+// Point is Describe for an entry whose objects are durable. They stay committable for as long as any pack that can land it.
+func (e *Entry) Point(last table.Epoch) []byte {
+	p := e.description(min(last, e.Epoch))
+	p.Object, p.ObjectsEpoch, p.Write.Offset = e.Write.File.Object, uint64(e.Epoch), e.Write.File.Offset
+	return table.Marshal(p)
+}
+
+func (e *Entry) description(last table.Epoch) *pb.CommitMessage_Entry {
 	p := &pb.CommitMessage_Entry{Write: new(pb.Write)}
 	e.fillProto(p, new([]string))
 	p.Table, p.Epoch, p.Relayed, p.Write.Object, p.Write.Offset = 0, uint64(last), false, 0, 0
-	return table.Marshal(p)
+	return p
 }
 
 // entriesOf returns a convoy's entries, or nil if any is malformed or too old for its pack.
@@ -51,11 +62,19 @@ func entriesOf(c *table.Convoy) []Entry {
 	epoch, _ := table.EpochOf(c.Object)
 	entries := make([]Entry, len(c.Entries))
 	for i, description := range c.Entries {
-		e, err := table.Unmarshal(description, func(p *pb.CommitMessage_Entry) (Entry, error) { return entryFromProto(p, nil) })
-		if err != nil || e.Epoch < epoch || e.Change.Kind != table.Append {
+		p := new(pb.CommitMessage_Entry)
+		if proto.Unmarshal(description, p) != nil {
 			return nil
 		}
-		e.Table, e.Epoch, e.Write.File.Object, e.Write.File.Offset = c.Table, epoch, c.Object, c.Start+c.Offsets[i]
+		e, err := entryFromProto(p, nil)
+		if allowed := e.Change.Kind == table.Append || c.Pointer && e.Change.Kind == table.Checkpoint; err != nil || e.Epoch < epoch || !allowed {
+			return nil
+		}
+		if e.Table = c.Table; c.Pointer {
+			e.Epoch, e.Write.File.Object = table.Epoch(p.ObjectsEpoch), p.Object
+		} else {
+			e.Epoch, e.Write.File.Object, e.Write.File.Offset = epoch, c.Object, c.Start+c.Offsets[i]
+		}
 		entries[i] = e
 	}
 	return entries
@@ -100,7 +119,7 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 		}
 		t := g.copies.get(sent.Table)
 		needsLoad = needsLoad || !g.copies.follows(t)
-		c := &convoy{cursor: sent.Cursor, time: sent.Time, revision: named.Revision, size: len(sent.Entries), due: g.now + r.Patience}
+		c := &convoy{cursor: sent.Cursor, time: sent.Time, pack: named, size: len(sent.Entries), due: g.now + r.Patience}
 		for _, e := range entriesOf(sent) {
 			g.queue.board(c, &waiting{Entry: e, arrived: g.now, stamp: g.copies.stamp})
 		}
@@ -189,7 +208,7 @@ func (d *draft) waitUntil(t time.Duration) bool {
 // mayForesee reports whether a replay would take a convoy next, and would find both it and its parent.
 func (d *draft) mayForesee(j *judge, c *convoy, cursor table.Cursor) bool {
 	// A quarter of the reach is left for the swaps that this node has yet to hear of.
-	recent := c.revision+table.ReplayReach(j.Groups)*3/4 > d.copies.revision
+	recent := c.pack.Revision+table.ReplayReach(j.Groups)*3/4 > d.copies.revision && !c.pack.Epoch.ClosedAt(j.epoch)
 	return c.cursor.Lane == d.copies.lane() && c.cursor.Follows(cursor) && c.count(riding) == c.size && recent &&
 		(cursor != j.cursor || j.headIsKept()) && !j.tailIsFull(j.MaxTail, j.foreseen+c.size)
 }
@@ -208,8 +227,12 @@ func (d *draft) takeWhole(q *tableQueue, j *judge, c *convoy) bool {
 			return false
 		}
 	}
-	d.writes.convoy, j.foreseen = c, j.foreseen+c.size
-	d.foreseen, d.writes = append(d.foreseen, d.writes), appendTo(j.tableCopy)
+	v := &d.writes
+	if c.entries[0].Change.Kind != table.Append {
+		v = &d.change
+	}
+	d.foreseen = append(d.foreseen, version{v.table, v.change, v.entries, c})
+	v.entries, j.foreseen = nil, j.foreseen+c.size
 	return true
 }
 

@@ -115,7 +115,8 @@ func TestAReplayStopsAtTheFirstConvoyThatCannotHaveBeenForeseen(t *testing.T) {
 		head := table.Record{Version: 1, Kind: table.Append, Change: table.Change{Kind: table.Append}}
 		s := &table.Snapshot{ID: scans, Root: scansRoot, Head: head.Head(), Tail: []table.Record{head}}
 		next := NextConvoys(&head, table.OpenEpochs, []table.Convoy{convoyOf(5, 3, c), second, convoyOf(5, 1, a), convoyOf(5, 1, a)})
-		if records, err := (Replay{Table: s, Convoys: next}).Records(); err != nil || len(records) != 1 || records[0].Writes[0].Name != a.Write.Name {
+		none := func(table.Root) (table.OlderNames, LookupFunc, error) { return noNames{}, nil, nil }
+		if records, err := (Replay{Table: s, Convoys: next, Names: none}).Versions(); err != nil || len(records) != 1 || records[0].Record.Writes[0].Name != a.Write.Name {
 			t.Errorf("before %s it makes %+v: %v", name, records, err)
 		}
 	}

@@ -157,7 +157,7 @@ func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
 			d.bytes += len(w.Write.File.Object)
 		}
 		d.writes.entries = append(d.writes.entries, w)
-	case len(d.change.entries) == 0:
+	case d.change.change.Kind == 0: // A swap has one for each table, be it foreseen or not.
 		d.change.change, d.change.entries, d.operations = w.Change, []*waiting{w}, d.operations+2
 		d.bytes += j.root.Size() + w.Change.Edit.Size()
 	default:
@@ -203,9 +203,9 @@ func (d *draft) swap(ticket table.Ticket) *table.Swap {
 		base := table.Record{Time: c.wall, Ticket: ticket, Node: c.Name, Epoch: c.epoch, Future: c.view.Format.Future()}
 		switch {
 		case v.convoy != nil:
-			reach := v.convoy.revision + table.ReplayReach(c.Groups)
+			reach := v.convoy.pack.Revision + table.ReplayReach(c.Groups)
 			base.Time, base.Cursor, base.MadeIn, base.Anchor, s.Reach = v.convoy.time, v.convoy.cursor, c.epoch, anchor, min(cmp.Or(s.Reach, reach), reach)
-			if v.table.kind == table.Checkpoint && !v.table.kept {
+			if s.Oldest = min(s.Oldest, v.convoy.pack.Epoch); v.table.kind == table.Checkpoint && !v.table.kept {
 				s.Oldest = min(s.Oldest, v.table.madeIn)
 			}
 		case c.view.Format.Allows(table.FormatLanes):

@@ -36,38 +36,57 @@ type Replay struct {
 	Convoys []table.Convoy
 	// Ticket is that of the new versions.
 	Ticket table.Ticket
-	// Older has the names that the table's root has archived, and Lookup finds one of those, or else returns the zero Landing.
-	Older  table.OlderNames
-	Lookup func(table.Name) (table.Landing, error)
+	// Names returns those that a root has archived, and a function that finds one of them or else returns the zero Landing.
+	Names func(table.Root) (table.OlderNames, LookupFunc, error)
+	// Restoring is for a table whose manifest a restore has chosen. A checkpoint then gets its version, and leaves the root alone.
+	Restoring bool
 }
 
-// Records returns the versions to add. It fails only if Lookup does.
-func (r Replay) Records() (records []table.Record, _ error) {
+// LookupFunc is as in Replay.Names.
+type LookupFunc func(table.Name) (table.Landing, error)
+
+// Versions returns those to add. If the names cannot be read, it returns the ones before that with the error.
+func (r Replay) Versions() (versions []table.Version, err error) {
 	t := &tableCopy{id: r.Table.ID}
 	t.adopt(r.Table, nil)
-	t.index.adoptOlder(t.root, r.Older)
+	var lookup LookupFunc
 	for i := range r.Convoys {
-		c := &r.Convoys[i]
-		v, err := r.judge(t, entriesOf(c))
+		// The holder may have had the names of the checkpoint before it too, but no fewer.
+		if lookup == nil || t.index.olderRoot.Manifest != t.root.Manifest {
+			var older table.OlderNames
+			if older, lookup, err = r.Names(t.root); err != nil {
+				return versions, err
+			}
+			t.index.adoptOlder(t.root, older)
+		}
+		c, before := &r.Convoys[i], t.root
+		v, err := r.judge(t, entriesOf(c), lookup)
 		if err != nil || len(v.entries) == 0 {
-			return records, err
+			return versions, err
 		}
 		record := v.record(t.head, table.Record{Time: c.Time, Ticket: r.Ticket, Node: table.Replayer, Epoch: r.Table.Epoch})
 		record.Cursor, record.MadeIn = c.Cursor, cmp.Or(r.Table.Epoch, t.madeIn)
 		t.advance(record, 0)
-		records = append(records, *record)
+		if versions = append(versions, table.Version{Table: t.id, Record: record}); r.Restoring {
+			t.root = before
+		} else if record.Kind == table.Checkpoint {
+			versions[i].Root = new(t.root)
+		}
 	}
-	return records, nil
+	return versions, nil
 }
 
 // judge returns the version that some entries make, which is empty unless all of them are admitted.
-func (r Replay) judge(t *tableCopy, entries []Entry) (version, error) {
+func (r Replay) judge(t *tableCopy, entries []Entry, lookup LookupFunc) (version, error) {
 	j, v, names := &judge{tableCopy: t}, appendTo(t), map[table.Name]bool{}
 	for _, e := range entries {
 		w := &waiting{Entry: e}
+		if v.change = e.Change; r.Restoring && e.Change.Kind == table.Checkpoint {
+			w.Change.Base, w.Change.Through = t.root.Manifest, t.root.Through
+		}
 		verdict := j.rule(w)
 		for ; verdict.action == lookUp; verdict = j.rule(w) {
-			landing, err := r.Lookup(verdict.name)
+			landing, err := lookup(verdict.name)
 			if err != nil {
 				return version{}, err
 			}
@@ -92,4 +111,15 @@ func NamesIn(convoys []table.Convoy) (names []table.Name) {
 		}
 	}
 	return names
+}
+
+// PointedAt returns the last object that was stored for a convoy that is a pointer, and otherwise "".
+func PointedAt(c *table.Convoy) string {
+	if !c.Pointer {
+		return ""
+	}
+	if e := entriesOf(c); e != nil {
+		return cmp.Or(e[0].Change.Manifest, e[0].Write.File.Object)
+	}
+	return ""
 }

@@ -31,6 +31,7 @@ type Attempt struct {
 
 	taken, sent table.Epoch // in which its first upload began, and its last
 	numbered    bool        // before that upload
+	pointing    bool        // its objects are durable, and it is on its way through the lane as a pointer
 }
 
 // Event is one of the types below, or else an *Attempt, a peer's message (commit.Message, upload.Received,

@@ -25,6 +25,7 @@ const (
 	// A holder asks for a stamp after trailSwaps swaps with foreseen versions, or trailFor after the first.
 	// The next uploader can then catch up with the catalog without opening a gap.
 	trailSwaps, trailFor = 32, time.Second
+	busyFor              = 500 * time.Millisecond
 )
 
 type lanes struct {
@@ -34,6 +35,10 @@ type lanes struct {
 	// vouched is the last incarnation whose join is known to be stamped, so that no rollback can give it out again.
 	vouched table.Incarnation
 
+	// busyUntil is busyFor after one of this node's small writes last rode in a convoy. pointers wait for the end of this step.
+	busyUntil time.Duration
+	pointers  []*Attempt
+
 	// This node has made so many swaps with foreseen versions since it last asked for their stamp, the first at a time.
 	swaps int
 	since time.Duration
@@ -42,20 +47,48 @@ type lanes struct {
 // unawaited is the Caller of an attempt that this node makes only to have a stamp stored.
 type unawaited struct{}
 
+// mayRide reports whether an attempt is of a kind that a replay can land.
+func (m *Machine) mayRide(a *Attempt) bool {
+	plainWrite := a.Change.Kind == table.Append && len(a.Parts) == 0 && !a.Inquiry && len(a.Rows) > 0
+	return m.config.Commit.Mode == commit.Shared && m.status.View.Format.Allows(table.FormatLanes) && (plainWrite || a.Change.Kind == table.Checkpoint)
+}
+
+// mayPoint reports whether an attempt whose objects are durable should go through the lane, so as not to be an anchor.
+// That takes one more pack, which is worth it only if small writes are likely to follow it closely.
+func (m *Machine) mayPoint(a *Attempt) bool {
+	return m.refusal == nil && m.mayRide(a) && m.now.Monotonic < m.lanes.busyUntil
+}
+
+// point sends those attempts on their way.
+func (m *Machine) point() {
+	for l := &m.lanes; len(l.pointers) > 0; {
+		a := l.pointers[0]
+		if l.pointers[0], l.pointers = nil, l.pointers[1:]; m.refusal != nil {
+			m.commit([]*Attempt{a})
+			continue
+		}
+		m.lastID++
+		m.uploading[m.lastID], a.pointing = a, true
+		m.stepUploads(upload.Submit{ID: m.lastID, Rows: []byte{}, Table: a.Table, Description: m.describe(a)})
+	}
+}
+
 // describe numbers an attempt that may ride in a lane, and returns its description. For any other it returns nil.
 func (m *Machine) describe(a *Attempt) []byte {
-	allowed := m.config.Commit.Mode == commit.Shared && m.status.View.Format.Allows(table.FormatLanes)
-	if !allowed || a.Change.Kind != table.Append || len(a.Parts) > 0 || a.Inquiry || len(a.Rows) == 0 {
+	if !m.mayRide(a) {
 		return nil
 	}
 	// One that is uploaded again keeps its number, since a later copy of its first convoy may still land.
-	if a.numbered = a.InLane && a.Write.Attempt.Origin == m.current.Self; !a.numbered {
+	if a.numbered = (a.InLane || a.numbered) && a.Write.Attempt.Origin == m.current.Self; !a.numbered {
 		m.current.number(a)
 	}
 	m.emit(Described{a})
 	last := min(a.lastEpoch(), a.sent+table.OpenEpochs)
 	if a.Began != 0 { // Later than this, its fate would depend on which manifest a restore goes by.
 		last = min(last, a.Began+table.RequestEpochs-table.OpenEpochs)
+	}
+	if a.pointing {
+		return a.Point(last)
 	}
 	return a.Describe(last)
 }

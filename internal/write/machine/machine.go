@@ -121,6 +121,7 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 		m.settle()
 	}
 	m.uploadAgain()
+	m.point()
 	m.useLanes()
 	m.trail()
 	m.askForStamp()
@@ -233,7 +234,7 @@ func (m *Machine) noQuorum() error {
 		return errSlowCatalog
 	case m.status.NoCatalog:
 		return errNoCatalog
-	case m.status.Self == 0:
+	case m.current == nil:
 		return errNoMember
 	case m.status.Isolated:
 		return errIsolated
@@ -247,6 +248,9 @@ func (m *Machine) submit(a *Attempt) {
 	switch {
 	case a.Stamp != 0 || a.NeedsLog:
 		m.stampOnly(a)
+	case a.Change.Kind == table.Checkpoint && m.mayPoint(a):
+		a.taken, a.sent = m.epoch, m.epoch
+		m.lanes.pointers = append(m.lanes.pointers, a)
 	case a.Rows == nil:
 		m.commit([]*Attempt{a})
 	case m.refusal != nil:
@@ -303,12 +307,20 @@ func (m *Machine) onUploaded(results []upload.Result) []*Attempt {
 			continue
 		}
 		delete(m.uploading, r.ID)
-		a.InLane, a.Relayed = a.InLane || r.Described, r.Relayed
+		if a.InLane, a.Relayed = a.InLane || r.Described, r.Relayed; r.Relayed && !a.pointing {
+			m.lanes.busyUntil = m.now.Monotonic + busyFor
+		}
 		// The epoch is the pack's, which another node may have named: garbage collection goes by that.
 		switch epoch, ok := table.EpochOf(r.Object); {
+		case a.pointing: // Whatever became of that, its origin can still forward it.
+			a.pointing, a.Relayed, durable = false, ok && r.Relayed, append(durable, a)
 		case ok && epoch <= a.lastEpoch():
 			a.Write.File.Object, a.Write.File.Offset, a.Epoch = r.Object, r.Offset, epoch
-			durable = append(durable, a)
+			if r.Bulk && m.mayPoint(a) {
+				m.lanes.pointers = append(m.lanes.pointers, a)
+			} else {
+				durable = append(durable, a)
+			}
 		case m.store.state(m.now.Monotonic) == throttled:
 			m.fail(a, errThrottled)
 		default:

@@ -81,20 +81,33 @@ func Read(ctx context.Context, s store.Store, pack store.Object) (convoys []tabl
 	return convoys, err
 }
 
-// Table returns the versions that some convoys, which are from commit.NextConvoys, add to a table with its whole tail.
-func Table(ctx context.Context, a *archive.Archive, t *table.Snapshot, next []table.Convoy, ticket table.Ticket) ([]table.Record, error) {
-	if len(next) == 0 || t.Root.Erased {
+// Versions is commit.Replay.Versions, with the names from an archive. It stops at a pointer to an object that s lacks, as a snapshot of the store may.
+func Versions(ctx context.Context, s store.Store, a *archive.Archive, r commit.Replay) ([]table.Version, error) {
+	for i := range r.Convoys {
+		if key := commit.PointedAt(&r.Convoys[i]); key != "" {
+			if _, err := s.Get(ctx, key, 0, 0); errors.Is(err, store.ErrNotFound) {
+				r.Convoys = r.Convoys[:i]
+				break
+			} else if err != nil {
+				return nil, err
+			}
+		}
+	}
+	if r.Table.Root.Erased {
 		return nil, nil
 	}
-	names, err := a.Names(ctx, t.Root)
-	if err != nil {
-		return nil, err
+	r.Names = func(root table.Root) (table.OlderNames, commit.LookupFunc, error) {
+		names, err := a.Names(ctx, root)
+		if err != nil {
+			return nil, nil, err
+		}
+		return names, lookUpAll(ctx, names, r.Convoys), nil
 	}
-	return commit.Replay{Table: t, Convoys: next, Ticket: ticket, Older: names, Lookup: lookUpAll(ctx, names, next)}.Records()
+	return r.Versions()
 }
 
 // lookUpAll looks up the names of some convoys side by side. The judge asks for one at a time, and each may take several requests.
-func lookUpAll(ctx context.Context, names *archive.Names, convoys []table.Convoy) func(table.Name) (table.Landing, error) {
+func lookUpAll(ctx context.Context, names *archive.Names, convoys []table.Convoy) commit.LookupFunc {
 	var ahead errgroup.Group
 	ahead.SetLimit(packsAtOnce)
 	lookups := map[table.Name]func() (table.Landing, error){}
@@ -116,7 +129,7 @@ func lookUpAll(ctx context.Context, names *archive.Names, convoys []table.Convoy
 func Secure(ctx context.Context, s store.Store, records []table.Record) error {
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(packsAtOnce / 8)
-	seen := map[string]bool{}
+	seen := map[string]bool{"": true}
 	for i := range records {
 		key := records[i].Writes[0].File.Object // A convoy lies in one pack.
 		if seen[key] {

@@ -100,10 +100,10 @@ func (m *Machine) seat(b *block, w *request, offset int64) {
 	}
 	last := table.Cursor{Lane: l.id, Convoy: l.convoys[w.table]}
 	i := slices.IndexFunc(b.convoys, func(c table.Convoy) bool { return c.Table == w.table && c.Cursor == last })
-	if i < 0 || len(b.convoys[i].Entries) == table.MaxConvoyWrites {
+	if pointer := len(w.rows) == 0; i < 0 || pointer || b.convoys[i].Pointer || len(b.convoys[i].Entries) == table.MaxConvoyWrites {
 		last.Convoy++
 		l.convoys[w.table] = last.Convoy
-		i, b.convoys = len(b.convoys), append(b.convoys, table.Convoy{Table: w.table, Cursor: last, Time: m.wall})
+		i, b.convoys = len(b.convoys), append(b.convoys, table.Convoy{Table: w.table, Cursor: last, Time: m.wall, Pointer: pointer})
 	}
 	c := &b.convoys[i]
 	c.Entries, c.Offsets = append(c.Entries, w.description), append(c.Offsets, offset)

@@ -327,6 +327,7 @@ func (o *origin) fail(w *write, uploader string) {
 func (o *origin) finish(w *write, r Result) {
 	assert(w.state != finished, "a write gets one result")
 	r.ID, r.Described, w.rows, w.state, o.weight = w.id, w.described, nil, finished, o.weight-w.weight
+	r.Bulk = w.bulk
 	delete(o.byID, w.id)
 	o.m.results = append(o.m.results, r)
 }
