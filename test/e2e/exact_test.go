@@ -75,6 +75,7 @@ func testAnInferredTypeChangesNoValue(t *testing.T, s site) {
 	sh.write("east.csv", "zip\n02134\n")
 	sh.fails("load --table ticks ticks.parquet east.csv", "no one type")
 	sh.fails("load ticks.parquet", `row 2: column "at" is a timestamptz, which would drop the nanoseconds`)
+	sh.fails("describe ticks", "no such table")
 
 	for _, dir := range []string{"zip=10001/month=12", "zip=10001/month=01", "zip=02134/month=12"} {
 		writeBelow(t, sh, dir+"/part.csv", "n\n1\n")

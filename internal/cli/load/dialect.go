@@ -27,6 +27,7 @@ type Dialect struct {
 	DayFirst, MonthFirst       bool
 	SkipTotals, KeepTotals     bool
 
+	likely  byte         // the delimiter that the file's extension suggests
 	table   client.Table // that the file is for; it has no columns if it is yet to be created
 	diverts bool         // A bad row will be a reject, and so does not stop the load.
 }
@@ -63,8 +64,8 @@ func ParseDelimiter(s string) (byte, error) {
 
 func (d Dialect) forFile(name string) Dialect {
 	extension := filepath.Ext(strings.TrimSuffix(strings.ToLower(name), ".gz"))
-	if d.Delimiter == 0 && (extension == ".tsv" || extension == ".tab") {
-		d.Delimiter = '\t'
+	if extension == ".tsv" || extension == ".tab" {
+		d.likely = '\t'
 	}
 	return d
 }

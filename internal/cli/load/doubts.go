@@ -3,8 +3,10 @@ package load
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // The decimal mark and the order of day and month are never guessed: a later row could prove the
@@ -88,6 +90,14 @@ func (o *otherReadings) add(d *Dialect, value []byte) {
 		flags |= decimalComma
 	}
 	o.ruledOut |= ^flags
+}
+
+// decoratedNumber has an accountant's negatives, amounts with a currency or a percent sign, and digits of full width.
+var decoratedNumber = regexp.MustCompile(`^(\([\d.,]+\)|[\d.,]+ ?[-%\p{Sc}]|-?\p{Sc} ?[\d.,]+|[０-９．]+)$`)
+
+func isDecorated(value []byte) bool {
+	isPlain := isDigit(value[0]) && isDigit(value[len(value)-1])
+	return !isPlain && len(value) < 20 && bytes.ContainsFunc(value, unicode.IsDigit) && decoratedNumber.Match(value)
 }
 
 // markEvidence is what a column's numbers say about the file's decimal mark.

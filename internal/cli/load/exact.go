@@ -24,7 +24,7 @@ func (l *Loader) exactIn(t client.Table) exactTypes {
 	}
 	types := exactTypes{}
 	for _, c := range t.Columns {
-		if isNumeric(c.Type) || strings.HasPrefix(c.Type, "timestamp") {
+		if mayRound(c.Type) {
 			types[c.Name] = c.Type
 		}
 	}
@@ -35,6 +35,8 @@ func (l *Loader) exactIn(t client.Table) exactTypes {
 	}
 	return types
 }
+
+func mayRound(kind string) bool { return isNumeric(kind) || strings.HasPrefix(kind, "timestamp") }
 
 // changes says how a column of a type would change a value, or nothing if it would keep or refuse it.
 func changes(kind string, text []byte) string {

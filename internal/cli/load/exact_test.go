@@ -30,9 +30,27 @@ func TestDeltasOfOver32BitsAreRefused(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := openParquet(bytes.NewReader(file), int64(len(file))); !errors.Is(err, want) {
+		if err := readWhole(file); !errors.Is(err, want) {
 			t.Errorf("%s: got %v, want %v", name, err, want)
 		}
+	}
+}
+
+func readWhole(file []byte) error {
+	in, err := openParquet(bytes.NewReader(file), int64(len(file)))
+	if err != nil {
+		return err
+	}
+	return new(Loader).rehearseParquet(context.Background(), in, client.Table{Columns: in.declared})
+}
+
+func TestAPageThatFailsItsChecksumIsRefused(t *testing.T) {
+	var file bytes.Buffer
+	if err := parquet.Write(&file, []struct{ S string }{{"a"}, {"middle"}, {"z"}}); err != nil || readWhole(file.Bytes()) != nil {
+		t.Fatal("the whole file is not read:", err)
+	}
+	if err := readWhole(bytes.Replace(file.Bytes(), []byte("middle"), []byte("muddle"), 1)); err == nil || !strings.Contains(err.Error(), "checksum") {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -53,7 +71,7 @@ func TestDeltasOf32BitsAreRead(t *testing.T) {
 		var file bytes.Buffer
 		err := parquet.Write(&file, all, parquet.DataPageVersion(version), parquet.PageBufferSize(1000), parquet.Compression(&parquet.Snappy))
 		if err == nil {
-			_, err = openParquet(bytes.NewReader(file.Bytes()), int64(file.Len()))
+			err = readWhole(file.Bytes())
 		}
 		if err != nil {
 			t.Errorf("pages of version %d: %v", version, err)

@@ -55,6 +55,7 @@ type guess struct {
 	candidates []candidate
 	// whole and scale are the most digits that a number has before its point, and after it.
 	whole, scale int
+	decorated    string // a number such as (5) or $5, which the candidates have not been shown either
 	others       otherReadings
 }
 
@@ -85,7 +86,7 @@ func (g *inference) result() (columns []client.Column) {
 		switch {
 		case kind == "float" && c.seen:
 			kind = "double" // A float would round the numbers in the text files.
-		case kind == "" && c.seen && c.marker == "":
+		case kind == "" && c.seen && c.marker == "" && c.decorated == "":
 			kind = c.best().String()
 		}
 		columns = append(columns, client.Column{Name: c.name, Type: cmp.Or(kind, "string")})
@@ -128,6 +129,10 @@ func (g *inference) checkMarkers() error {
 		if flags := c.others.left(); flags != 0 && c.others.example != "" {
 			return fmt.Errorf("column %q would be a string, because of values such as %.40q. %s. If they are text, create the table first",
 				c.name, c.others.example, flags.advice())
+		}
+		if c.decorated != "" && c.seen && slices.Contains(numbers, c.candidates[0].kind) {
+			return fmt.Errorf("column %q would be a %s, but for values such as %.40q. Write them as plain numbers, "+
+				"or create the table first, with a string column", c.name, c.best(), c.decorated)
 		}
 		if c.marker != "" && c.seen && c.declared == "" && c.candidates[0].kind != table.String {
 			return fmt.Errorf("column %q would be a %s, but for the value %s. If that stands for null, give --null '%[3]s', "+
@@ -313,6 +318,10 @@ func (c *guess) narrowCSV(text []byte, d *Dialect) bool {
 	bare := bytes.TrimSpace(text)
 	if len(bare) == 0 {
 		return true // It is null in any column but a string.
+	}
+	if mayBeNumeric := c.candidates[0].kind != table.String; mayBeNumeric && isDecorated(bare) {
+		c.decorated = string(bare)
+		return true
 	}
 	c.others.add(d, bare)
 	return c.narrowAs(text, anyText, d.plain)

@@ -67,14 +67,14 @@ func lineEndOf(head []byte) byte {
 // findLayout returns the layout that fits the head best. It refuses to choose between two that fit equally well.
 func (d *Dialect) findLayout(head []byte) (layout, error) {
 	end := lineEndOf(head)
-	best := d.layoutWith(syntax{delimiter: cmp.Or(d.Delimiter, ','), lineEnd: end}, head)
-	if d.Delimiter != 0 || d.namesColumns(best.header()) {
+	best := d.layoutWith(syntax{delimiter: cmp.Or(d.Delimiter, d.likely, ','), lineEnd: end}, head)
+	if isAsNamed := d.likely != 0 && len(best.header()) > 1; d.Delimiter != 0 || isAsNamed || d.namesColumns(best.header()) {
 		return best, nil
 	}
 	var rival byte
-	for _, delimiter := range []byte(delimiters[1:]) {
+	for _, delimiter := range []byte(delimiters) {
 		switch l := d.layoutWith(syntax{delimiter: delimiter, lineEnd: end}, head); {
-		case len(l.header()) < 2:
+		case len(l.header()) < 2, delimiter == best.delimiter:
 		case d.namesColumns(l.header()):
 			return l, nil
 		case l.fit() > best.fit():
@@ -115,9 +115,10 @@ func (d *Dialect) layoutWith(s syntax, head []byte) layout {
 func (s syntax) allHave(records [][]byte, has func(field, space []byte) bool, side int) bool {
 	const enough = 10
 	for i, record := range records[:min(len(records), enough)] {
-		fields := bytes.Split(quotedText.ReplaceAll(trimLineEnd(record), []byte("q")), []byte{s.delimiter})
-		lacks := func(field []byte) bool { return len(field) > 0 && !has(field, []byte(" ")) }
-		if i == 0 && (len(fields) < 2 || len(fields[side]) == 0) || slices.ContainsFunc(fields[side:len(fields)-1+side], lacks) {
+		fields := bytes.Split(quotedText.ReplaceAll(trimLineEnd(record), []byte(`"`)), []byte{s.delimiter})
+		lacks := func(field []byte) bool { return len(field) > 0 && string(field) != `"` && !has(field, []byte(" ")) }
+		showsNone := len(fields) < 2 || !has(fields[side], []byte(" "))
+		if isPlainHeader := i == 0 && showsNone; isPlainHeader || slices.ContainsFunc(fields[side:len(fields)-1+side], lacks) {
 			return false
 		}
 	}
@@ -139,7 +140,7 @@ func (s syntax) rowsOf(records [][]byte) []headRow {
 }
 
 // countTitles finds the header. What stands above it must be narrower, and something else must set it apart:
-// an empty row, the table's own names, or numbers and dates that begin only below it.
+// an empty row, a # before it, the table's own names, or numbers and dates that begin only below it.
 func (d *Dialect) countTitles(all []headRow) int {
 	first := max(0, slices.IndexFunc(all, func(r headRow) bool { return !r.isEmpty() }))
 	if len(all) == 0 || d.NoHeader || d.namesColumns(all[first]) {
@@ -158,7 +159,7 @@ func (d *Dialect) countTitles(all []headRow) int {
 			continue
 		}
 		overValues := widest == 1 && !slices.ContainsFunc(all[i], isValue) && l.valueColumns(1) != nil
-		if setApart := above.isEmpty() || overValues; d.namesColumns(all[i]) || setApart && len(l.rows) > 1 && l.fit() > 0.5 {
+		if setApart := above.isEmpty() || widest == 1 && strings.HasPrefix(above[0], "#") || overValues; d.namesColumns(all[i]) || setApart && len(l.rows) > 1 && l.fit() > 0.5 {
 			return i
 		}
 	}

@@ -86,7 +86,7 @@ func (l *Loader) Load(ctx context.Context, paths []string) error {
 		if err != nil {
 			return err
 		}
-		if err = cmp.Or(in.checkTypes(t), r.exact.checkPartitions(in), in.fillPartitions(t)); err == nil {
+		if err = cmp.Or(l.checkFits(in, t), in.fillPartitions(t)); err == nil {
 			err = r.send(ctx, in)
 		}
 		if err := errors.Join(err, in.close()); err != nil {
@@ -94,6 +94,14 @@ func (l *Loader) Load(ctx context.Context, paths []string) error {
 		}
 	}
 	return nil
+}
+
+// checkFits makes the checks that need none of an input's rows.
+func (l *Loader) checkFits(in *input, t client.Table) error {
+	if in.parquet != nil && l.Divert {
+		return errors.New("--bad-rows divert is for CSV and NDJSON: a row of Parquet has no bytes of its own to keep")
+	}
+	return cmp.Or(in.checkTypes(t), l.exactIn(t).checkPartitions(in))
 }
 
 // opener returns the same input each time for standard input, which can be opened only once
@@ -148,6 +156,9 @@ func (l *Loader) infer(ctx context.Context, paths []string, open func(string) (*
 func (l *Loader) create(ctx context.Context, paths []string, open func(string) (*input, error)) error {
 	columns, err := l.infer(ctx, paths, open)
 	if err != nil {
+		return err
+	}
+	if err := l.rehearse(ctx, client.Table{Name: l.Table, Columns: columns}, paths, open); err != nil {
 		return err
 	}
 	created, err := l.Client.CreateInferred(ctx, l.Table, columns)

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"slices"
 	"strings"
@@ -17,8 +16,6 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/apache/arrow-go/v18/arrow/memory"
-	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/format/interchange"
@@ -60,35 +57,23 @@ func spoolParquet(r io.Reader) (*input, error) {
 	return in, nil
 }
 
-// parquetFile reads a file of flat columns as Arrow streams. Where it cuts depends only on the
+// parquetFile reads a file as Arrow streams. Where it cuts depends only on the
 // rows, and not on row groups or pages, which may change when a bad row is corrected.
 type parquetFile struct {
-	reader  parquet.RowReader
+	reader  *runReader
+	size    int64
 	columns []parquetColumn
 	// constants are the partition columns' values, as text. They follow the file's own columns.
 	constants []*string
 	builder   *array.RecordBuilder
 
-	buffer, unsent []parquet.Row
-	rows           int   // in the batches made so far
-	total          int64 // as the footer says
-	exact          exactTypes
-	firstRow       []byte
+	at, run  int   // the first row of the present run that is in no batch yet, and that run's length
+	rows     int   // in the batches made so far
+	total    int64 // as the footer says
+	exact    exactTypes
+	firstRow []byte
 	// ahead brings the next batch, which is made while the one before it is being written.
 	ahead chan madeBatch
-}
-
-type parquetColumn struct {
-	parquetType
-	name              string
-	size              int // what each of its values counts for
-	hasBytes, isFloat bool
-	mayChange         bool                     // the table's column was inferred, and may not keep all of this one's values
-	hasNanos          func(parquet.Value) bool // nil unless it has times in nanoseconds
-	isJulian          func(parquet.Value) bool // nil unless Spark may have stored its old days by that calendar
-	add               func(parquet.Value)
-
-	mayBeInfinite, mustBeFinite bool // see parquet_infinity.go
 }
 
 type madeBatch struct {
@@ -97,47 +82,38 @@ type madeBatch struct {
 	err  error
 }
 
-func openParquet(r io.ReaderAt, size int64) (*input, error) {
-	file, err := parquet.OpenFile(r, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+func openParquet(r io.ReaderAt, size int64) (_ *input, err error) {
+	defer recovering(&err)
+	foot, err := readFooter(r, size)
 	if err != nil {
 		return nil, err
 	}
-	f := &parquetFile{reader: parquet.NewReader(file), total: file.NumRows(), buffer: make([]parquet.Row, 64)}
+	f := &parquetFile{size: size, total: foot.bare.NumRows}
+	if f.reader, err = newRunReader(r, size, foot); err != nil {
+		return nil, err
+	}
 	in := &input{format: client.Arrow, unit: "row", parquet: f}
-	for _, field := range file.Schema().Fields() {
-		c := parquetColumn{name: field.Name(), size: valueSize}
-		if field.Leaf() && !field.Repeated() {
-			c.parquetType = typeFor(field.Type())
+	for _, field := range f.reader.file.Manifest.Fields {
+		c, err := foot.column(&field, field.Field.Name)
+		if err != nil {
+			return nil, err
 		}
-		if c.text == nil || (c.kind == binaryType.kind || isTemporal(c.kind)) && isAnnotatedFixed(file, c.name) {
-			return nil, fmt.Errorf("column %q has a type that no table column can have", field.Name())
-		}
-		c.hasNanos, c.isJulian = nanosTest(field.Type()), julianTest(file, field.Type())
-		c.mayBeInfinite = mayBeInfinite(file, c.kind)
-		c.hasBytes, c.isFloat = c.kind == "string" || c.kind == "binary", c.kind == "float" || c.kind == "double"
 		f.columns = append(f.columns, c)
 		in.declared = append(in.declared, client.Column{Name: c.name, Type: c.kind})
 	}
-	in.fraction = func() float64 { return float64(in.lines) / float64(max(file.NumRows(), 1)) }
-	return in, cmp.Or(in.readArrowNote(file), checkRangeIndex(file), checkDeltas(file))
-}
-
-// isAnnotatedFixed finds a float16 or an interval, which the library takes for plain bytes.
-func isAnnotatedFixed(file *parquet.File, name string) bool {
-	return slices.ContainsFunc(file.Metadata().Schema, func(e format.SchemaElement) bool {
-		return e.Name == name && e.Type.V == format.FixedLenByteArray && (e.ConvertedType.Valid || e.LogicalType.Value != nil)
-	})
+	in.fraction = func() float64 { return float64(in.lines) / float64(max(f.total, 1)) }
+	return in, cmp.Or(in.readArrowNote(foot.notes["ARROW:schema"]), in.checkRangeIndex(foot.notes["pandas"]))
 }
 
 // checkRangeIndex refuses a file whose ids are in no column. If a frame's index counts in even steps, pandas stores only its bounds.
-func checkRangeIndex(file *parquet.File) error {
+func (in *input) checkRangeIndex(noted string) error {
 	var pandas struct {
 		Index []struct{ Kind, Name any } `json:"index_columns"`
 	}
-	noted, _ := file.Lookup("pandas")
 	_ = json.Unmarshal([]byte(noted), &pandas) // An index that has a column is given as a string, and is passed over.
 	for _, index := range pandas.Index {
-		if _, isColumn := file.Schema().Lookup(fmt.Sprint(index.Name)); index.Kind == "range" && index.Name != nil && !isColumn {
+		isColumn := slices.ContainsFunc(in.declared, func(c client.Column) bool { return c.Name == fmt.Sprint(index.Name) })
+		if index.Kind == "range" && index.Name != nil && !isColumn {
 			return fmt.Errorf("pandas has saved its index %#v as a range, and not as a column, so its values would be left out. "+
 				"Save it with to_parquet(index=True), or with index=False to do without them", index.Name)
 		}
@@ -147,8 +123,7 @@ func checkRangeIndex(file *parquet.File) error {
 
 // readArrowNote reads the schema of their own that pandas, Polars and Arrow leave in a file, for what Parquet cannot say.
 // Of times in another zone than UTC it keeps only the instants, and of a duration or a period only a count without its unit.
-func (in *input) readArrowNote(file *parquet.File) error {
-	noted, _ := file.Lookup("ARROW:schema")
+func (in *input) readArrowNote(noted string) error {
 	reader, err := ipc.NewReader(base64.NewDecoder(base64.StdEncoding, strings.NewReader(noted)))
 	if err != nil && strings.Contains(err.Error(), "integers with more than 64 bits") {
 		return errors.New("it has integers of 128 bits, which would be taken for bytes. Cast them to 64 bits, or to a decimal")
@@ -190,12 +165,9 @@ func (in *input) checkTypes(t client.Table) error {
 // start begins to make batches for a table, with the partitions that the file has no column for.
 func (f *parquetFile) start(t client.Table, partitions []partition) {
 	var fields []arrow.Field
-	for _, c := range f.columns {
-		field := arrow.Field{Name: c.name, Type: c.native, Nullable: true}
-		if c.goesAsText(typeIn(t, c.name)) {
-			field.Type = arrow.BinaryTypes.String
-		}
-		fields = append(fields, field)
+	for i := range f.columns {
+		c := &f.columns[i]
+		fields = append(fields, arrow.Field{Name: c.name, Type: c.aimAt(typeIn(t, c.name), f.exact != nil), Nullable: true})
 	}
 	for _, p := range partitions {
 		if slices.ContainsFunc(f.columns, func(c parquetColumn) bool { return c.name == p.column }) {
@@ -209,19 +181,7 @@ func (f *parquetFile) start(t client.Table, partitions []partition) {
 	}
 	f.builder = array.NewRecordBuilder(memory.DefaultAllocator, arrow.NewSchema(fields, nil))
 	for i := range f.columns {
-		c, to := &f.columns[i], f.builder.Field(i)
-		kind := f.exact[c.name]
-		c.mayChange = kind != "" && (c.kind != kind || c.hasNanos != nil)
-		spell := c.sentText
-		if c.hasNanos != nil && typeIn(t, c.name) == "string" {
-			spell = c.exactText
-		}
-		spell = c.guardInfinity(typeIn(t, c.name), spell)
-		if text, ok := to.(*array.StringBuilder); ok && c.kind != "string" {
-			c.add, c.size = func(v parquet.Value) { text.Append(spell(v)) }, textSize
-		} else if c.add = appender(to); to.Type().ID() == arrow.DECIMAL128 {
-			c.size = arrow.Decimal128SizeBytes
-		}
+		f.columns[i].attach(f.builder.Field(i))
 	}
 	f.ahead = make(chan madeBatch, 1)
 	go f.makeAhead()
@@ -244,35 +204,31 @@ func (f *parquetFile) next() madeBatch {
 func (f *parquetFile) stop() { <-f.ahead }
 
 func (f *parquetFile) makeBatch() (b madeBatch) {
+	defer recovering(&b.err)
 	b.linesBefore = f.rows
 	size := 0
 	for ; b.rows < parquetBatchRows; b.rows++ {
-		row, err := f.peek()
-		if errors.Is(err, io.EOF) && int64(f.rows) < f.total {
-			return madeBatch{err: fmt.Errorf("it ends after %d of the %d rows that its footer counts: has it been cut short?", f.rows, f.total)}
-		} else if errors.Is(err, io.EOF) {
+		if err := f.peek(); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return madeBatch{err: fmt.Errorf("at or after row %d: %w", f.rows+1, err)}
+			return madeBatch{err: err}
 		}
-		more := f.sizeOf(row)
+		more := f.sizeOfRow()
 		if b.rows > 0 && size+more > parquetBatchSize {
 			break
 		}
-		if err := cmp.Or(f.checkCalendar(row), f.checkFinite(row)); err != nil {
-			return madeBatch{err: err}
+		if b.rows < sampledRows {
+			b.spelt = append(b.spelt, f.fieldsOfRow())
 		}
 		if f.rows == 0 {
-			f.firstRow = f.spell(row)
+			for _, field := range b.spelt[0] {
+				f.firstRow = fmt.Appendf(f.firstRow, "%q:%q ", field.name, field.text)
+			}
 		}
-		if b.rows < sampledRows {
-			b.spelt = append(b.spelt, f.fieldsOf(row))
+		if err := f.copyRow(&b); err != nil {
+			return madeBatch{err: fmt.Errorf("row %d: %w", f.rows+1, err)}
 		}
-		if b.inexact == nil {
-			b.inexact = f.checkExact(b.rows+1, row)
-		}
-		b.nans += f.add(row)
-		size, f.rows, f.unsent = size+more, f.rows+1, f.unsent[1:]
+		size, f.rows, f.at = size+more, f.rows+1, f.at+1
 	}
 	if b.rows == 0 {
 		return madeBatch{err: io.EOF}
@@ -319,24 +275,25 @@ func (f *parquetFile) reserveLike(record arrow.RecordBatch) {
 	}
 }
 
-// peek returns the first row that is in no batch yet.
-func (f *parquetFile) peek() (parquet.Row, error) {
-	if len(f.unsent) == 0 {
-		n, err := f.reader.ReadRows(f.buffer)
-		if n == 0 || err != nil && !errors.Is(err, io.EOF) {
-			return nil, cmp.Or(err, io.ErrNoProgress)
-		}
-		f.unsent = f.buffer[:n]
+// peek makes sure that there is a row at f.at, or returns io.EOF.
+func (f *parquetFile) peek() (err error) {
+	if f.at < f.run {
+		return nil
 	}
-	return f.unsent[0], nil
+	f.at = 0
+	f.run, err = f.reader.next(f.columns)
+	switch isShort := int64(f.rows) < f.total || f.reader.left > 0; {
+	case errors.Is(err, io.EOF) && isShort:
+		return fmt.Errorf("it ends after %d of the %d rows that its footer counts: has it been cut short?", f.rows, f.total)
+	case err != nil:
+		return fmt.Errorf("at or after row %d: %w", f.rows+1, err)
+	}
+	return nil
 }
 
-func (f *parquetFile) sizeOf(row parquet.Row) (size int) {
-	for i := range row {
-		c := &f.columns[i]
-		if size += c.size; c.hasBytes {
-			size += len(row[i].ByteArray())
-		}
+func (f *parquetFile) sizeOfRow() (size int) {
+	for i := range f.columns {
+		size += f.columns[i].sizeOf(f.at)
 	}
 	for _, text := range f.constants {
 		if size += valueSize; text != nil {
@@ -346,60 +303,26 @@ func (f *parquetFile) sizeOf(row parquet.Row) (size int) {
 	return size
 }
 
-func (f *parquetFile) checkExact(line int, row parquet.Row) error {
-	for i, v := range row {
-		c := &f.columns[i]
-		if !c.mayChange || v.IsNull() || c.hasNanos != nil && !c.hasNanos(v) {
-			continue
-		}
-		if err := f.exact.checkValue(line, c.name, []byte(c.exactText(v))); err != nil {
+func (f *parquetFile) copyRow(b *madeBatch) error {
+	for i := range f.columns {
+		if err := f.columns[i].copyTo(b, f.at); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-// add makes a null of each NaN, which is how NumPy spells a missing number, and counts them.
-func (f *parquetFile) add(row parquet.Row) (nans int64) {
-	for i := range row {
-		switch c := &f.columns[i]; {
-		case row[i].IsNull():
-			f.builder.Field(i).AppendNull()
-		case c.isFloat && isNaN(row[i]):
-			f.builder.Field(i).AppendNull()
-			nans++
-		default:
-			c.add(row[i])
-		}
-	}
 	for i, text := range f.constants {
-		if to, _ := f.builder.Field(len(row) + i).(*array.StringBuilder); text == nil {
+		if to, _ := f.builder.Field(len(f.columns) + i).(*array.StringBuilder); text == nil {
 			to.AppendNull()
 		} else {
 			to.Append(*text)
 		}
 	}
-	return nans
+	return nil
 }
 
-func isNaN(v parquet.Value) bool {
-	return v.Kind() == parquet.Double && math.IsNaN(v.Double()) || v.Kind() == parquet.Float && math.IsNaN(float64(v.Float()))
-}
-
-// spell gives a row the same text however a file stores it, since a producer is named after it.
-func (f *parquetFile) spell(row parquet.Row) (text []byte) {
-	for i, v := range row {
-		if !v.IsNull() && !isNaN(v) {
-			text = fmt.Appendf(text, "%q:%q ", f.columns[i].name, f.columns[i].text(v))
-		}
-	}
-	return text
-}
-
-func (f *parquetFile) fieldsOf(row parquet.Row) (fields []field) {
-	for i, v := range row {
-		if !v.IsNull() && !isNaN(v) {
-			fields = append(fields, field{f.columns[i].name, []byte(f.columns[i].text(v))})
+func (f *parquetFile) fieldsOfRow() (fields []field) {
+	for i := range f.columns {
+		if text, isNull := f.columns[i].spell(f.at); !isNull {
+			fields = append(fields, field{f.columns[i].name, []byte(text)})
 		}
 	}
 	return fields

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/format"
+	"github.com/apache/arrow-go/v18/parquet"
+	"github.com/apache/arrow-go/v18/parquet/schema"
 )
 
 // Spark 2 counts old days by the Julian calendar, and so does a later Spark in its LEGACY mode: 0001-01-01 is stored
@@ -20,42 +20,30 @@ const julianAdvice = "is so old that Spark has stored it by the Julian calendar,
 	"Write the file again with spark.sql.parquet.datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED"
 
 // julianTest returns nil if a file can have no such values in a column of type t.
-func julianTest(file *parquet.File, t parquet.Type) func(parquet.Value) bool {
+func (f *footer) julianTest(t *schema.PrimitiveNode) func(value) bool {
 	note, major, minor := "org.apache.spark.legacyDateTime", 0, 0
-	version, fromSpark := file.Lookup("org.apache.spark.version")
+	version, fromSpark := f.notes["org.apache.spark.version"]
 	_, _ = fmt.Sscanf(version, "%d.%d", &major, &minor) // One that can't be read counts as old.
 	old := major < 3
-	if t.Kind() == parquet.Int96 {
+	if t.PhysicalType() == parquet.Types.Int96 {
 		note, old = "org.apache.spark.legacyINT96", old || major == 3 && minor == 0
 	}
-	if _, noted := file.Lookup(note); !noted && (!fromSpark || !old) {
+	if _, noted := f.notes[note]; !noted && (!fromSpark || !old) {
 		return nil
 	}
-	if t.Kind() == parquet.Int96 {
-		return func(v parquet.Value) bool { return int96Micros(v) < firstSureTime.UnixMicro() }
+	if t.PhysicalType() == parquet.Types.Int96 {
+		return func(v value) bool { return int96Micros(v) < firstSureTime.UnixMicro() }
 	}
-	if t.LogicalType() == nil {
-		return nil
-	}
-	switch l := t.LogicalType().Value.(type) {
-	case *format.DateType:
-		return func(v parquet.Value) bool { return int64(v.Int32())*24*60*60 < firstSureDate.Unix() }
-	case *format.TimestampType:
+	switch l := t.LogicalType().(type) {
+	case schema.DateLogicalType:
+		return func(v value) bool { return v.number*24*60*60 < firstSureDate.Unix() }
+	case schema.TimestampLogicalType:
 		first := firstSureTime.UnixMicro()
-		if _, millis := l.Unit.Value.(*format.MilliSeconds); millis {
+		if l.TimeUnit() == schema.TimeUnitMillis {
 			first = firstSureTime.UnixMilli()
 		}
-		if l.IsAdjustedToUTC { // Spark never shifts a time without a zone.
-			return func(v parquet.Value) bool { return v.Int64() < first }
-		}
-	}
-	return nil
-}
-
-func (f *parquetFile) checkCalendar(row parquet.Row) error {
-	for i, v := range row {
-		if c := &f.columns[i]; c.isJulian != nil && !v.IsNull() && c.isJulian(v) {
-			return fmt.Errorf("row %d: the value of column %q %s", f.rows+1, c.name, julianAdvice)
+		if l.IsAdjustedToUTC() { // Spark never shifts a time without a zone.
+			return func(v value) bool { return v.number < first }
 		}
 	}
 	return nil

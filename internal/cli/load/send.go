@@ -26,9 +26,6 @@ type run struct {
 // follows a bad row is unsent when the row is corrected.
 func (r *run) send(ctx context.Context, in *input) error {
 	if in.parquet != nil {
-		if r.Divert {
-			return errors.New("--bad-rows divert is for CSV and NDJSON: a row of Parquet has no bytes of its own to keep")
-		}
 		in.parquet.exact = r.exact
 		in.parquet.start(r.table, in.partitions)
 		defer in.parquet.stop()

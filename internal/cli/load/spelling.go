@@ -84,6 +84,9 @@ func isExponent(text []byte) bool {
 
 // number returns a value as the API spells it, or as it is if it is no number or no flag names the decimal mark.
 func (d *Dialect) number(value []byte) []byte {
+	if digits, found := bytes.CutPrefix(value, []byte("\u2212")); found { // a typesetter's minus
+		value = append([]byte("-"), digits...)
+	}
 	if d.DecimalComma {
 		value, _ = plainNumber(value, ',')
 	} else if d.DecimalPoint {
