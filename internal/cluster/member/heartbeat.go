@@ -17,8 +17,14 @@ import (
 const (
 	heartbeatEvery = 500 * time.Millisecond
 	keepWritingFor = 2 * time.Second
-	// heartbeatTimeout is short because a failed heartbeat is also what finds a silent member of the catalog.
+	// heartbeatTimeout is short, so that a lost heartbeat is soon sent again. But once one has taken that long, the catalog
+	// may only be slow. Then for slowestKept each gets noCatalogAfter. The catalog's client adds to that if answers are slower still.
 	heartbeatTimeout = time.Second
+	// A catalog is called slow once so many answers in a row have each taken so long, or one heartbeatTimeout, and for slowCatalogFor after that.
+	slowCatalogBeats, slowCatalogTakes, slowCatalogFor = 3, 100 * time.Millisecond, 30 * time.Second
+	// It crawls once two in a row have taken heartbeatTimeout, until none has for slowestKept. Healthy peers then say for several
+	// round trips on end that they are stuck. So each of ours counts against them for only this long.
+	crawlingRoundTrip = 100 * time.Millisecond
 
 	slowHeartbeat  = 400 * time.Millisecond
 	stuckAfter     = 1200 * time.Millisecond // without an answer: we tell peers
@@ -39,8 +45,13 @@ type heartbeats struct {
 	unanswered time.Duration // when the first one after that was sent, or never
 	flowing    time.Duration // since when none has failed
 	prompt     time.Duration // since when each has also taken at most slowHeartbeat
+	overran    time.Duration // when one last took heartbeatTimeout or more, or never
+	slowBeats  int           // how many answers in a row have taken slowCatalogTakes
+	slowUntil  time.Duration // the catalog is called slow until then
+	crawlUntil time.Duration // and it crawls until then
 	count      uint64
 	view       uint64 // that the last one named
+	vets       bool   // the last one does
 	writes     bool   // the last one does
 
 	request    int64 // the last request for records that it saw
@@ -74,10 +85,36 @@ func (m *Machine) heartbeatIfDue() {
 		c.writeUntil = m.now + keepWritingFor
 	}
 	if m.tick.CatalogWait >= TickInterval || m.anyPeer(func(p *peer) bool { return m.mayHaveLostCatalog(p) && p.trouble.overtaken == never }) {
-		period = TickInterval
+		period = min(m.spaced(TickInterval), period)
 	}
 	if m.due(c.sent, period) {
 		m.heartbeat()
+	}
+}
+
+func (m *Machine) heartbeatPatience() time.Duration {
+	if m.now-m.catalog.overran < slowestKept {
+		return noCatalogAfter + m.ownStarvation()
+	}
+	return heartbeatTimeout + m.ownStarvation()
+}
+
+// noteCatalogPace takes the round trip of a heartbeat, less what the node's own lack of CPU explains.
+func (m *Machine) noteCatalogPace(took time.Duration, answered bool) {
+	c := &m.catalog
+	if took >= heartbeatTimeout {
+		c.overran = m.now
+	}
+	if paused := c.sent < m.paused; paused || !answered {
+		return
+	}
+	if again := c.took >= heartbeatTimeout || m.now < c.crawlUntil; again && took >= heartbeatTimeout {
+		c.crawlUntil = m.now + slowestKept
+	}
+	if took < slowCatalogTakes {
+		c.slowBeats = 0
+	} else if c.slowBeats++; c.slowBeats >= slowCatalogBeats || took >= heartbeatTimeout {
+		c.slowUntil = m.now + slowCatalogFor
 	}
 }
 
@@ -89,7 +126,7 @@ func (m *Machine) heartbeat() {
 	c.state, c.sent, c.count = inFlight, m.now, c.count+1
 	c.view = m.view.ID
 	m.mark(&c.unanswered, true)
-	h := Heartbeat{Self: m.me.Incarnation, View: m.view.ID, ReadRecords: m.anyPeer(m.cannotHear), Timeout: heartbeatTimeout + m.ownStarvation()}
+	h := Heartbeat{Self: m.me.Incarnation, View: m.view.ID, ReadRecords: m.anyPeer(m.cannotHear), Timeout: m.heartbeatPatience()}
 	// A node that joins at once has nothing to tell.
 	outside := m.role == joining && m.view.ID != 0 && m.age(m.census.began) >= unheardAfter
 	if outside {
@@ -98,6 +135,8 @@ func (m *Machine) heartbeat() {
 	if h.Self != 0 && (h.ReadRecords || m.now < c.writeUntil) {
 		h.Record = m.record()
 	}
+	h.Vet = m.needsVetting() && !h.ReadRecords // which it must get even if it fails, to propose by itself and be told why
+	c.vets = h.Vet
 	c.writes = h.Record != nil || h.ReadRecords
 	m.effects = append(m.effects, h)
 }
@@ -106,6 +145,7 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 	c := &m.catalog
 	assert(c.state == inFlight, "a heartbeat is answered once")
 	c.state = idle
+	m.noteCatalogPace(m.now-c.sent-m.ownStarvation(), !e.Failed)
 	if e.Failed || m.now-c.sent > slowHeartbeat {
 		c.prompt = m.now
 	}
@@ -126,11 +166,15 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 		c.sent, c.flowing, c.writeUntil = never, m.now, m.now+keepWritingFor
 		return
 	}
+	// The cap keeps an outage of the catalog from counting against a peer.
+	counts := 2 * heartbeatEvery
+	if m.now < c.crawlUntil {
+		counts = crawlingRoundTrip
+	}
 	for _, p := range m.peers {
 		t := &p.trouble
 		if t.stuck != never {
-			// The cap keeps an outage of the catalog from counting against the peer.
-			t.stuckAlone += min(m.now-max(c.answered, t.stuck), 2*heartbeatEvery)
+			t.stuckAlone += min(m.now-max(c.answered, t.stuck), counts)
 		}
 		m.mark(&t.overtaken, t.reported != never && c.sent >= t.reported)
 	}
@@ -139,6 +183,9 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 	m.pace.Catalog, m.pace.Wrote, c.took = min(m.now-c.sent, c.took), c.writes, m.now-c.sent
 	if e.Records != nil && m.role == joining && c.view == m.view.ID {
 		m.onRecords(e.Records)
+	}
+	if c.vets && e.View == nil {
+		m.candidacy.vetted = c.view
 	}
 	if e.View != nil {
 		m.adopt(*e.View)

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -115,29 +113,23 @@ func (s *Stores) identify(ctx context.Context, cluster string, urls []string) (L
 	if len(urls) != 0 && len(urls) != Zones {
 		return nil, mismatch("there must be %d pack stores, not %d", Zones, len(urls))
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
-	defer cancel()
 	l := make(List, len(urls))
-	var group errgroup.Group
-	for i, url := range urls {
-		l[i] = Member{Name: nameFrom(url), URL: url}
-		group.Go(func() error {
-			bucket, err := s.config.Open(url)
-			if err != nil {
-				return mismatch("a pack store: %v", err)
-			}
-			defer bucket.Close()
-			name, err := nameIn(ctx, bucket, url, cluster)
-			if l[i].silent, l[i].blank = err != nil, err == nil && name == ""; name != "" {
-				l[i].Name = name
-			}
-			if errors.Is(err, rollback.ErrMismatch) {
-				return err
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
+	if err := survey(ctx, len(urls), func(ctx context.Context, i int) (bool, error) {
+		l[i] = Member{Name: nameFrom(urls[i]), URL: urls[i]}
+		bucket, err := s.config.Open(urls[i])
+		if err != nil {
+			return false, mismatch("a pack store: %v", err)
+		}
+		defer bucket.Close()
+		name, err := nameIn(ctx, bucket, urls[i], cluster)
+		if l[i].silent, l[i].blank = err != nil, err == nil && name == ""; name != "" {
+			l[i].Name = name
+		}
+		if errors.Is(err, rollback.ErrMismatch) {
+			return true, err
+		}
+		return err == nil, nil
+	}); err != nil {
 		return nil, err
 	}
 	for i := range l { // An empty store may have the address that another first had.

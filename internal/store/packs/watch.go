@@ -359,18 +359,30 @@ func (s *Stores) catchUp(ctx context.Context, v *view, n Node) error {
 type check func(ctx context.Context, v *view, i int) error
 
 func (s *Stores) lookAtAll(ctx context.Context, c check) {
-	var looks sync.WaitGroup
 	v := s.view.Load()
-	for i := range v.zones {
-		looks.Go(func() { _ = s.look(ctx, v, i, c) }) // Away has the outcome
-	}
-	looks.Wait()
+	_ = survey(ctx, len(v.zones), func(limited context.Context, i int) (bool, error) {
+		return s.noteLook(ctx, v.zones[i], c(limited, v, i)) == nil, nil // Away has the outcome
+	})
 }
 
+// look fails if the store has been away at any time during a check. It counts as away once the check is late.
+// But the check goes on, so that a store which has only become slow is back with its answer.
 func (s *Stores) look(ctx context.Context, v *view, i int, c check) error {
-	limited, cancel := context.WithTimeout(ctx, lookTimeout)
+	z, done := v.zones[i], make(chan error, 1)
+	limited, cancel := store.WithTimeout(ctx, z, lookTimeout)
 	defer cancel()
-	z, err := v.zones[i], c(limited, v, i)
+	go func() { done <- c(ctx, v, i) }()
+	select {
+	case err := <-done:
+		return s.noteLook(ctx, z, err)
+	case <-limited.Done():
+		late := s.noteLook(ctx, z, limited.Err())
+		return cmp.Or(s.noteLook(ctx, z, <-done), late)
+	}
+}
+
+// noteLook takes the outcome of a check, and returns it.
+func (s *Stores) noteLook(ctx context.Context, z *zone, err error) error {
 	if was := z.away.Swap(err != nil); !was && err != nil && ctx.Err() == nil {
 		s.config.Log.Warn("a pack store is away", "store", z.url, "error", err)
 	} else if was && err == nil {
