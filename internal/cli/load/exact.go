@@ -97,22 +97,43 @@ func (types exactTypes) checkValue(line int, name string, text []byte) error {
 // checkNDJSON passes over what it cannot read, which is for a node to refuse or divert.
 func (types exactTypes) checkNDJSON(body []byte) error {
 	number, names, row := 0, slices.Sorted(maps.Keys(types)), map[string]json.RawMessage{}
+	safeDigits := doubleDigits
+	if slices.Contains(slices.Collect(maps.Values(types)), "float") {
+		safeDigits = floatDigits
+	}
 	for line := range bytes.Lines(body) {
 		number++
-		if clear(row); json.Unmarshal(line, &row) != nil {
+		if clear(row); !mayBeChanged(line, safeDigits) || json.Unmarshal(line, &row) != nil {
 			continue
 		}
 		for _, name := range names {
-			text := row[name]
-			if kind := types[name]; strings.HasPrefix(kind, "timestamp") || strings.HasPrefix(kind, "decimal") { // No other takes a string.
-				text = unquoted(text)
-			}
-			if err := types.checkValue(number, name, text); err != nil {
+			if err := types.checkValue(number, name, unquoted(row[name])); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// mayBeChanged spares most lines of JSON from being parsed. It is true for one with a long number,
+// over six decimals, an exponent, a string that starts as a code does, or an escape that could hide those.
+func mayBeChanged(line []byte, safeDigits int) bool {
+	run := 0 // of digits and points
+	for i, c := range line {
+		switch rest := line[i+1:]; {
+		case isDigit(c), c == '.':
+			if run++; run > safeDigits {
+				return true
+			} else if c == '.' && countDigits(rest) > 6 {
+				return true
+			}
+			continue
+		case run > 0 && c|' ' == 'e', c == '\\' && bytes.HasPrefix(rest, []byte("u")), c == '"' && isCode(rest):
+			return true
+		}
+		run = 0
+	}
+	return false
 }
 
 // unquoted returns the text of a JSON string, and any other value as it is.

@@ -54,6 +54,20 @@ func TestAPageThatFailsItsChecksumIsRefused(t *testing.T) {
 	}
 }
 
+func FuzzNoLineThatWouldBeChangedIsSpared(f *testing.F) {
+	for _, text := range []string{"007", "-01", "+4", "1E-400", "16777217", "9007199254740993", "2026-03-31T08:15:00.1234567Z"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		for kind, digits := range map[string]int{"float": floatDigits, "double": doubleDigits, "timestamp": doubleDigits} {
+			isDecimal := strings.Trim(text, "0123456789+-.eE:TZ") == ""
+			if isDecimal && changes(kind, []byte(text)) != "" && !mayBeChanged([]byte(`{"v":"`+text+`"}`), digits) {
+				t.Errorf("a %s would change %s", kind, text)
+			}
+		}
+	})
+}
+
 type deltaRow struct {
 	N int32 `parquet:"n,delta"`
 	O int32 `parquet:"o,optional,delta"` // null if it is 0

@@ -9,6 +9,7 @@ import (
 const (
 	maxPrecision = 38 // of a decimal
 	doubleDigits = 15 // A double keeps any number of so many digits.
+	floatDigits  = 6
 )
 
 // isQuantity is false for what is no number, and for what a number would mangle: 007, +44 or a 22-digit tracking code.

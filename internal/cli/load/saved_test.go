@@ -115,7 +115,8 @@ func TestPagesInTheOlderLZ4OrWithoutValuesAreRead(t *testing.T) {
 	root := schema.MustGroup(schema.NewGroupNode("t", parquet.Repetitions.Required, schema.FieldList{schema.NewInt64Node("n", parquet.Repetitions.Required, -1)}, -1))
 	w := file.NewParquetWriter(&out, root, file.WithWriterProps(parquet.NewWriterProperties(
 		parquet.WithCompression(compress.Codecs.Lz4), parquet.WithDictionaryDefault(false))))
-	column, _ := w.AppendRowGroup().NextColumn()
+	group, _ := w.AppendRowGroupChecked()
+	column, _ := group.NextColumn()
 	longs, _ := column.(*file.Int64ColumnChunkWriter)
 	plain, levels := parquet.Encodings.Plain, parquet.Encodings.RLE
 	if err := longs.WriteDataPage(file.NewDataPageV1(memory.NewBufferBytes([]byte{0}), 0, plain, levels, levels, 0)); err != nil {
