@@ -40,3 +40,8 @@ A file with every row corrected shares nothing with its former self, so no sampl
 It left no notes, and no mark on the types that it inferred. So no type now changes a value without `--allow-rounding`, whoever chose it.
 And the first unknown file is asked about if the table's history has a load without a note. Asking every time was rejected, because a pipe of `52f489f5` looks the same in the history, and would stop that table's jobs for good.
 After that one answer, or with a token that may not read the history, only the probe for other quotes is left. The changelog says to load such files again unchanged.
+
+## Variants
+
+Five small samples were saved again in 286 ways. That found padded files whose quoted fields have no space, `.tsv` files with other delimiters, `#` lines above a header,
+and columns that became strings because of one `(0.5)` or `−0.5`. Left as they are: a spreadsheet's serial dates, which are just numbers, columns of only `$4.50`, and JSON's strings.

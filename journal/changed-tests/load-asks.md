@@ -11,6 +11,7 @@
 | e2e `testLoadOfFilesThatLookAlike` | Files in another order are recognized, where they were refused. | The table must still have 4 rows. |
 | e2e `testLoadOfAFileThatIsAllHeader`, and `TestInference` | CR line ends, tabs and JSON arrays are no longer refused. | The cases `load-refuses-*` check their rows. |
 | the model-based test's `load` | It gives `--allow-rounding` and `--decimal-point`, since it writes nanoseconds and `7.000`. Rows of which one is empty in CSV go as NDJSON. | The same rows must come back. |
+| `TestDeltasOfOver32BitsAreRefused`, `TestDeltasOf32BitsAreRead` | They read the whole file, where they only opened it. | The same error is demanded. Arrow's library gives it at the page. |
 | `load/fields_test.go` | Removed with `fields.go`. | Any other contents now stop the load: `testLoadOfAPathWithOtherContents`. |
 
 Checked: not yet
