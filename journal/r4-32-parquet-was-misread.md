@@ -4,7 +4,7 @@
 
 **The cause.** DuckDB's v2 writes deltas of 33 bits, which parquet-go unpacks as 32 without a check. The library also reports a missing row group as the file's end.
 
-**The fix.** The decoder cannot be replaced, so [each such page is first decoded in 32 and in 64 bits](../internal/cli/load/parquet_delta.go), and the file is refused if they disagree. The rows are counted against the footer.
+**The fix.** The decoder cannot be replaced, so each such page is first decoded in 32 and in 64 bits, and the file is refused if they disagree. The rows are counted against the footer.
 The cost: those columns are read twice, and such a file must be written again.
 
 **The tests.** `TestDeltasOfOver32BitsAreRefused`, `TestDeltasOf32BitsAreRead`, `TestParquetThatIsCutShortWhileItIsReadIsAnError`, and the cases `load-garbles-ints-in-duckdb-parquet` and `load-takes-a-shortened-parquet-file-for-whole`.
