@@ -30,10 +30,42 @@ func TestDeltasOfOver32BitsAreRefused(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := openParquet(bytes.NewReader(file), int64(len(file))); !errors.Is(err, want) {
+		if err := readWhole(file); !errors.Is(err, want) {
 			t.Errorf("%s: got %v, want %v", name, err, want)
 		}
 	}
+}
+
+func readWhole(file []byte) error {
+	in, err := openParquet(bytes.NewReader(file), int64(len(file)))
+	if err != nil {
+		return err
+	}
+	return new(Loader).rehearseParquet(context.Background(), in, client.Table{Columns: in.declared})
+}
+
+func TestAPageThatFailsItsChecksumIsRefused(t *testing.T) {
+	var file bytes.Buffer
+	if err := parquet.Write(&file, []struct{ S string }{{"a"}, {"middle"}, {"z"}}); err != nil || readWhole(file.Bytes()) != nil {
+		t.Fatal("the whole file is not read:", err)
+	}
+	if err := readWhole(bytes.Replace(file.Bytes(), []byte("middle"), []byte("muddle"), 1)); err == nil || !strings.Contains(err.Error(), "checksum") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzNoLineThatWouldBeChangedIsSpared(f *testing.F) {
+	for _, text := range []string{"007", "-01", "+4", "1E-400", "16777217", "9007199254740993", "2026-03-31T08:15:00.1234567Z"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		for kind, digits := range map[string]int{"float": floatDigits, "double": doubleDigits, "timestamp": doubleDigits} {
+			isDecimal := strings.Trim(text, "0123456789+-.eE:TZ") == ""
+			if isDecimal && changes(kind, []byte(text)) != "" && !mayBeChanged([]byte(`{"v":"`+text+`"}`), digits) {
+				t.Errorf("a %s would change %s", kind, text)
+			}
+		}
+	})
 }
 
 type deltaRow struct {
@@ -53,7 +85,7 @@ func TestDeltasOf32BitsAreRead(t *testing.T) {
 		var file bytes.Buffer
 		err := parquet.Write(&file, all, parquet.DataPageVersion(version), parquet.PageBufferSize(1000), parquet.Compression(&parquet.Snappy))
 		if err == nil {
-			_, err = openParquet(bytes.NewReader(file.Bytes()), int64(file.Len()))
+			err = readWhole(file.Bytes())
 		}
 		if err != nil {
 			t.Errorf("pages of version %d: %v", version, err)
