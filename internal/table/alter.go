@@ -8,7 +8,9 @@ import (
 // An alteration renames, widens or drops a column, sets the rescue column, or renames, drops, brings back or erases
 // a table. Unlike an added column, it can make a write wrong that was right before.
 //
-// So each alteration raises the root's generation. Every version but a checkpoint
+// To give a struct more fields, or a column another unit, counts as widening it.
+//
+// Each alteration raises the root's generation. Every version but a checkpoint
 // names the generation that it was made for, and lands in no other. Generations only rise, so
 // whatever has been turned down for this reason can never land, however late a copy of it arrives.
 
@@ -56,6 +58,8 @@ func (t Type) WidensTo(to Type) bool {
 		return to.Primitive == Float || to.Primitive == Double
 	case Decimal:
 		return to.Primitive == Decimal && to.Scale == t.Scale && to.Precision >= t.Precision
+	case Struct, List, Map:
+		return to.Primitive == t.Primitive && t.Fields().widensTo(to.Fields())
 	default:
 		return t == to
 	}
@@ -108,17 +112,22 @@ func (r Root) alterColumn(c Change) (Root, error) {
 			return r, Invalidf("column %q is the table's only one: drop the table instead", c.Was.Name)
 		}
 	case WidenColumn:
-		if r.Schema[i].Type = c.Column.Type; !c.Was.Type.WidensTo(c.Column.Type) {
+		if !c.Was.Type.WidensTo(c.Column.Type) {
 			return r, Invalidf("column %q can't go from %s to %s: only int to long, float to double, "+
-				"and a decimal to more digits with the same scale", c.Was.Name, c.Was.Type, c.Column.Type)
+				"a decimal to more digits with the same scale, and a struct to more optional fields at its end", c.Was.Name, c.Was.Type, c.Column.Type)
 		}
+		wider := c.Was
+		wider.Type, wider.Unit = c.Column.Type.withIDsOf(c.Was.Type), c.Column.Unit
+		wider, err := r.number(wider, c.NewFields())
+		r.Schema[i] = wider
+		return r, cmp.Or(err, wider.validate(i), r.Schema.checkNested())
 	default:
 		name := folded(c.Column.Name)
 		if slices.ContainsFunc(r.Schema, func(other Column) bool { return other.ID != c.Was.ID && folded(other.Name) == name }) {
 			return r, ErrExists
 		}
 		r.Schema[i].Name = c.Column.Name
-		return r, cmp.Or(r.Schema[i].validate(i), r.Intake.check(r.Schema))
+		return r, cmp.Or(r.Schema[i].validate(i), r.Intake.check(r.Schema), r.Schema.checkNested())
 	}
 	return r, nil
 }
@@ -136,6 +145,7 @@ func (r Root) Before(records []Record) Root {
 }
 
 func (r *Root) undo(c *Change) {
+	r.LastField -= c.NewFields()
 	switch c.Kind {
 	case EditTable:
 		for i := range slices.Backward(c.Edit.Steps) {
@@ -143,7 +153,7 @@ func (r *Root) undo(c *Change) {
 		}
 		r.Annotations = c.Edit.Former
 	case AddColumn:
-		r.Schema, r.LastField = r.Schema[:len(r.Schema)-1], r.LastField-1
+		r.Schema = r.Schema[:len(r.Schema)-1]
 	case RenameColumn, WidenColumn:
 		r.Schema = r.Schema.With(c.Was)
 	case DropColumn:

@@ -75,15 +75,35 @@ func GroupHeadFromProto(p *pb.GroupHead) (GroupHead, error) {
 }
 
 func (c *Column) proto() *pb.Column {
-	return &pb.Column{Id: int32(c.ID), Name: c.Name, Type: c.Type.String(), Required: c.Required}
+	p := &pb.Column{Id: int32(c.ID), Name: c.Name, Required: c.Required, Unit: c.Unit.String()}
+	if c.Type.IsNested() {
+		p.Type, p.Fields = primitiveNames[c.Type.Primitive], c.Type.Fields().Proto()
+	} else {
+		p.Type = c.Type.String()
+	}
+	return p
 }
 
 func columnFromProto(p *pb.Column) (Column, error) {
-	t, err := ParseType(p.GetType())
-	if err != nil || p.GetId() < 0 {
+	t, err := typeFromProto(p)
+	c := Column{ID: FieldID(p.GetId()), Name: p.GetName(), Type: t, Required: p.GetRequired()}
+	if err != nil || c.ID < 0 || c.Unit.UnmarshalText([]byte(p.GetUnit())) != nil {
 		return Column{}, ErrMalformed
 	}
-	return Column{ID: FieldID(p.GetId()), Name: p.GetName(), Type: t, Required: p.GetRequired()}, CheckKnown(p)
+	return c, CheckKnown(p)
+}
+
+func typeFromProto(p *pb.Column) (Type, error) {
+	n := len(p.GetFields())
+	if n == 0 {
+		return parsePrimitive(p.GetType())
+	}
+	kind := nestedKind(p.GetType())
+	if fitting := map[Primitive]int{Struct: n, List: 1, Map: 2}; fitting[kind] != n {
+		return Type{}, ErrMalformed
+	}
+	fields, err := SchemaFromProto(p.GetFields())
+	return Type{Primitive: kind}.WithFields(fields), err
 }
 
 // Proto returns s's stored form.

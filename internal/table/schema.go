@@ -29,24 +29,36 @@ const (
 	UUID
 	Binary
 	JSON
+	// These are nested: see nested.go.
+	Struct
+	List
+	Map
 )
 
 var primitiveNames = []string{
 	Boolean: "boolean", Int: "int", Long: "long", Float: "float", Double: "double", Decimal: "decimal",
 	Date: "date", Timestamp: "timestamp", Timestamptz: "timestamptz", String: "string", UUID: "uuid",
-	Binary: "binary", JSON: "json",
+	Binary: "binary", JSON: "json", Struct: "struct", List: "list", Map: "map",
 }
 
-// Type is a column's type. Precision and Scale are set for a Decimal only.
+// Type is a column's type. Precision and Scale are set for a Decimal only. Nested types are equal if their fields are, ids included.
 type Type struct {
 	Primitive        Primitive
 	Precision, Scale int
+	nesting *nesting
 }
 
 var decimalPattern = regexp.MustCompile(`^decimal\(\s*(\d{1,2})\s*,\s*(\d{1,2})\s*\)$`)
 
-// ParseType reads a type as Iceberg spells it, such as "long" or "decimal(9,2)".
+// ParseType reads a type as Iceberg spells it, such as "long", "decimal(9,2)" or "list<string>".
 func ParseType(s string) (Type, error) {
+	if strings.Contains(s, "<") {
+		return parseNested(s)
+	}
+	return parsePrimitive(s)
+}
+
+func parsePrimitive(s string) (Type, error) {
 	if m := decimalPattern.FindStringSubmatch(s); m != nil {
 		t := Type{Primitive: Decimal}
 		_, err := fmt.Sscanf(m[1]+" "+m[2], "%d %d", &t.Precision, &t.Scale)
@@ -55,16 +67,23 @@ func ParseType(s string) (Type, error) {
 		}
 		return t, nil
 	}
-	if i := slices.Index(primitiveNames, s); i > 0 && Primitive(i) != Decimal {
+	if i := slices.Index(primitiveNames[:Struct], s); i > 0 && Primitive(i) != Decimal {
 		return Type{Primitive: Primitive(i)}, nil
 	}
-	return Type{}, Invalidf("unknown type %q: use boolean, int, long, float, double, decimal(P,S), date, "+
-		"timestamp, timestamptz, string, uuid, binary or json", s)
+	return Type{}, unknownType(s)
+}
+
+func unknownType(s string) error {
+	return Invalidf("unknown type %q: use boolean, int, long, float, double, decimal(P,S), date, "+
+		"timestamp, timestamptz, string, uuid, binary, json, struct<NAME:TYPE,...>, list<TYPE> or map<TYPE,TYPE>", s)
 }
 
 func (t Type) String() string {
 	if t.Primitive == Decimal {
 		return fmt.Sprintf("decimal(%d,%d)", t.Precision, t.Scale)
+	}
+	if t.IsNested() {
+		return primitiveNames[t.Primitive] + t.spellFields()
 	}
 	return primitiveNames[t.Primitive]
 }
@@ -88,16 +107,14 @@ type Column struct {
 	Name     string  `json:"name"`
 	Type     Type    `json:"type"`
 	Required bool    `json:"required"`
+	Unit Unit `json:"unit,omitzero"`
 }
 
 // Schema is a table's columns, in the order that reads show them.
 type Schema []Column
 
-// Same reports whether c and d have the same name, type and nullability.
-func (c Column) Same(d Column) bool {
-	c.ID = d.ID
-	return c == d
-}
+// Same reports whether c and d have the same name, type, nullability and unit, whatever their ids.
+func (c Column) Same(d Column) bool { return c.Name == d.Name && c.withoutIDs() == d.withoutIDs() }
 
 // Field returns the position of the column with this id, or -1.
 func (s Schema) Field(id FieldID) int {
@@ -201,10 +218,14 @@ func (s Schema) Validate() error {
 		}
 		seen[name] = true
 	}
-	return nil
+	return s.checkNested()
 }
 
 func (c Column) validate(position int) error {
+	return cmp.Or(c.checkShape(position), c.checkFields(0), c.checkUnit())
+}
+
+func (c Column) checkShape(position int) error {
 	switch {
 	case position >= MaxColumns:
 		return Invalidf("a table can have at most %d columns", MaxColumns)

@@ -238,19 +238,23 @@ type Root struct {
 
 // NewRoot returns the root of a new table, whose columns it numbers from 1.
 func NewRoot(name string, columns Schema) Root {
-	r := Root{Name: name, Schema: slices.Clone(columns), LastField: FieldID(len(columns))}
-	for i := range r.Schema {
-		r.Schema[i].ID = FieldID(i + 1)
-	}
+	r := Root{Name: name}
+	r.Schema = columns.mapIDs(func(FieldID) FieldID { r.LastField++; return r.LastField })
 	return r
 }
 
 // Size is at least how many bytes its columns, their earlier names and its annotations take when it is stored.
 func (r *Root) Size() int {
+	return r.Intake.renamedBytes() + r.Intake.droppedBytes() + r.Annotations.Size() + r.Schema.Size()
+}
+
+// Size is at least how many bytes the columns take when they are stored.
+func (s Schema) Size() (n int) {
 	const bytesPerColumn = 80 // besides its name
-	n := r.Intake.renamedBytes() + r.Intake.droppedBytes() + r.Annotations.Size()
-	for i := range r.Schema {
-		n += bytesPerColumn + len(r.Schema[i].Name)
+	for i := range s {
+		if n += bytesPerColumn + len(s[i].Name); s[i].Type.IsNested() {
+			n += s[i].Type.Fields().Size()
+		}
 	}
 	return n
 }
@@ -272,13 +276,9 @@ func (r Root) Apply(c Change) (Root, error) {
 		if c.Column.Required {
 			return r, Invalidf("column %q must be optional: older rows have no value for it", c.Column.Name)
 		}
-		if c.Column.ID != 0 && c.Column.ID != r.LastField+1 {
-			return r, ErrStale // An engine has chosen the id, and its files must not fill another column.
-		}
-		r.LastField++
-		c.Column.ID = r.LastField
-		r.Schema = append(slices.Clip(r.Schema), c.Column)
-		return r, c.Column.validate(len(r.Schema) - 1)
+		column, err := r.number(c.Column, c.NewFields())
+		r.Schema = append(slices.Clip(r.Schema), column)
+		return r, cmp.Or(err, column.validate(len(r.Schema)-1), r.Schema.checkNested())
 	case Checkpoint:
 		if c.Base != r.Manifest || c.Through < r.Through {
 			return r, ErrSuperseded

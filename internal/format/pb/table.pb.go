@@ -131,8 +131,10 @@ type Column struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            int32                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Type          string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"` // as Iceberg spells it
+	Type          string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"` // as Iceberg spells it, or just "struct", "list" or "map"
 	Required      bool                   `protobuf:"varint,4,opt,name=required,proto3" json:"required,omitempty"`
+	Fields        []*Column              `protobuf:"bytes,5,rep,name=fields,proto3" json:"fields,omitempty"` // of a nested type
+	Unit          string                 `protobuf:"bytes,6,opt,name=unit,proto3" json:"unit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +195,20 @@ func (x *Column) GetRequired() bool {
 		return x.Required
 	}
 	return false
+}
+
+func (x *Column) GetFields() []*Column {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *Column) GetUnit() string {
+	if x != nil {
+		return x.Unit
+	}
+	return ""
 }
 
 type Root struct {
@@ -1468,12 +1484,14 @@ const file_table_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"R\n" +
 	"\tGroupHead\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.turntable.TicketR\x06ticket\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\\\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x9b\x01\n" +
 	"\x06Column\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x05R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x1a\n" +
-	"\brequired\x18\x04 \x01(\bR\brequired\"\xb9\x03\n" +
+	"\brequired\x18\x04 \x01(\bR\brequired\x12)\n" +
+	"\x06fields\x18\x05 \x03(\v2\x11.turntable.ColumnR\x06fields\x12\x12\n" +
+	"\x04unit\x18\x06 \x01(\tR\x04unit\"\xb9\x03\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\acolumns\x18\x02 \x03(\v2\x11.turntable.ColumnR\acolumns\x12\x1d\n" +
@@ -1640,42 +1658,43 @@ var file_table_proto_goTypes = []any{
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
-	2,  // 1: turntable.Root.columns:type_name -> turntable.Column
-	6,  // 2: turntable.Root.retention:type_name -> turntable.Retention
-	4,  // 3: turntable.Root.intake:type_name -> turntable.Intake
-	5,  // 4: turntable.Root.annotations:type_name -> turntable.Annotations
-	2,  // 5: turntable.Intake.renamed:type_name -> turntable.Column
-	11, // 6: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
-	12, // 7: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
-	6,  // 8: turntable.Removal.rule:type_name -> turntable.Retention
-	2,  // 9: turntable.Change.add_column:type_name -> turntable.Column
-	15, // 10: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
-	7,  // 11: turntable.Change.delete:type_name -> turntable.Removal
-	7,  // 12: turntable.Change.expire:type_name -> turntable.Removal
-	6,  // 13: turntable.Change.set_retention:type_name -> turntable.Retention
-	7,  // 14: turntable.Change.update:type_name -> turntable.Removal
-	13, // 15: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	13, // 16: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	13, // 17: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	13, // 18: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	13, // 19: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	13, // 20: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	13, // 21: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	13, // 22: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
-	14, // 23: turntable.Change.edit_table:type_name -> turntable.Change.Edit
-	0,  // 24: turntable.Record.ticket:type_name -> turntable.Ticket
-	8,  // 25: turntable.Record.writes:type_name -> turntable.Write
-	9,  // 26: turntable.Record.change:type_name -> turntable.Change
-	2,  // 27: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 28: turntable.Change.Alteration.was:type_name -> turntable.Column
-	9,  // 29: turntable.Change.Edit.steps:type_name -> turntable.Change
-	5,  // 30: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
-	5,  // 31: turntable.Change.Edit.former:type_name -> turntable.Annotations
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	2,  // 1: turntable.Column.fields:type_name -> turntable.Column
+	2,  // 2: turntable.Root.columns:type_name -> turntable.Column
+	6,  // 3: turntable.Root.retention:type_name -> turntable.Retention
+	4,  // 4: turntable.Root.intake:type_name -> turntable.Intake
+	5,  // 5: turntable.Root.annotations:type_name -> turntable.Annotations
+	2,  // 6: turntable.Intake.renamed:type_name -> turntable.Column
+	11, // 7: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	12, // 8: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	6,  // 9: turntable.Removal.rule:type_name -> turntable.Retention
+	2,  // 10: turntable.Change.add_column:type_name -> turntable.Column
+	15, // 11: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	7,  // 12: turntable.Change.delete:type_name -> turntable.Removal
+	7,  // 13: turntable.Change.expire:type_name -> turntable.Removal
+	6,  // 14: turntable.Change.set_retention:type_name -> turntable.Retention
+	7,  // 15: turntable.Change.update:type_name -> turntable.Removal
+	13, // 16: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	13, // 17: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	13, // 18: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	13, // 19: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	13, // 20: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	13, // 21: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	13, // 22: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	13, // 23: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	14, // 24: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	0,  // 25: turntable.Record.ticket:type_name -> turntable.Ticket
+	8,  // 26: turntable.Record.writes:type_name -> turntable.Write
+	9,  // 27: turntable.Record.change:type_name -> turntable.Change
+	2,  // 28: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 29: turntable.Change.Alteration.was:type_name -> turntable.Column
+	9,  // 30: turntable.Change.Edit.steps:type_name -> turntable.Change
+	5,  // 31: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	5,  // 32: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }

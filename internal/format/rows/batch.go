@@ -3,7 +3,7 @@
 // NDJSON or, through a [Compactor], into a Parquet data file. It also knows what can be ruled out
 // without reading rows: see [Selection]. It does no I/O of its own.
 //
-// The package reads only the Parquet that it wrote: flat columns, version 1 data pages,
+// The package reads only the Parquet that it wrote: version 1 data pages,
 // plain, dictionary or delta encoding. That is also the dialect that every outside engine reads.
 package rows
 
@@ -21,12 +21,22 @@ type Vector struct {
 	Type table.Type
 
 	nulls []bool
-	// A type for which hasBytes is false keeps its values in nums, floats as float64 bits.
+	// A type for which hasOffsets is false keeps its values in nums, floats as float64 bits.
 	nums []int64
 	// The others keep value i in data[offsets[i]:offsets[i+1]].
 	data    []byte
 	offsets []uint32
+	// For a nested type the offsets count these instead: see nested.go.
+	inner *entries
 }
+
+func hasOffsets(t table.Type) bool { return typesWithOffsets[t.Primitive] }
+
+var typesWithOffsets = func() [256]bool {
+	types := typesWithBytes
+	types[table.Struct], types[table.List], types[table.Map] = true, true, true
+	return types
+}()
 
 func hasBytes(t table.Type) bool { return typesWithBytes[t.Primitive] }
 
@@ -63,12 +73,22 @@ func (v *Vector) Float(i int) float64 { return math.Float64frombits(uint64(v.num
 func (v *Vector) Bytes(i int) []byte { return v.data[v.offsets[i]:v.offsets[i+1]] }
 
 func (v *Vector) reset(t table.Type) {
-	*v = Vector{Type: t, nulls: v.nulls[:0], nums: v.nums[:0], data: v.data[:0], offsets: append(v.offsets[:0], 0)}
+	v.Type, v.nulls, v.nums, v.data = t, v.nulls[:0], v.nums[:0], v.data[:0]
+	v.offsets = append(v.offsets[:0], 0)
+	if !t.IsNested() {
+		v.inner = nil
+		return
+	}
+	if v.inner == nil {
+		v.inner = new(entries)
+	}
+	v.inner.of = Slot{}
+	v.inner.reset(t.Fields())
 }
 
 // reserve makes room for more rows, with so many bytes in all if the type has bytes.
 func (v *Vector) reserve(rows, bytes int) {
-	if v.nulls = grow(v.nulls, rows); hasBytes(v.Type) {
+	if v.nulls = grow(v.nulls, rows); hasOffsets(v.Type) {
 		v.offsets, v.data = grow(v.offsets, rows), grow(v.data, bytes)
 	} else {
 		v.nums = grow(v.nums, rows)
@@ -99,8 +119,8 @@ func (v *Vector) addBytes(b []byte) {
 
 func (v *Vector) addNull() {
 	v.nulls = append(v.nulls, true)
-	if hasBytes(v.Type) {
-		v.offsets = append(v.offsets, uint32(len(v.data)))
+	if hasOffsets(v.Type) {
+		v.offsets = append(v.offsets, v.end())
 	} else {
 		v.nums = append(v.nums, 0)
 	}
@@ -111,6 +131,9 @@ func (v *Vector) truncate(rows int) {
 	v.nulls = v.nulls[:rows]
 	if hasBytes(v.Type) {
 		v.data, v.offsets = v.data[:v.offsets[rows]], v.offsets[:rows+1]
+	} else if v.inner != nil {
+		v.offsets = v.offsets[:rows+1]
+		v.inner.truncate(int(v.end()))
 	} else {
 		v.nums = v.nums[:rows]
 	}
@@ -121,8 +144,8 @@ func (v *Vector) padTo(rows int) {
 	if n := rows - v.Len(); n > 0 {
 		v.reserve(n, 0)
 		v.nulls = appendRepeated(v.nulls, true, n)
-		if hasBytes(v.Type) {
-			v.offsets = appendRepeated(v.offsets, uint32(len(v.data)), n)
+		if hasOffsets(v.Type) {
+			v.offsets = appendRepeated(v.offsets, v.end(), n)
 		} else {
 			v.nums = append(v.nums, make([]int64, n)...)
 		}
@@ -163,7 +186,7 @@ func (v *Vector) extend(n int) []int64 {
 // spread moves the values that were added side by side after the first rows to the places that
 // v.nulls gives them. Decoders are faster if they need not think of nulls.
 func (v *Vector) spread(first int) {
-	if hasBytes(v.Type) {
+	if hasOffsets(v.Type) {
 		from := len(v.offsets) - 1
 		v.offsets = v.offsets[:v.Len()+1]
 		for i := v.Len() - 1; i >= first; i-- {
@@ -201,10 +224,12 @@ func (v *Vector) addFrom(src *Vector, i int) {
 	switch {
 	case src.nulls[i]:
 		v.addNull()
-	case hasBytes(v.Type):
+	case !hasOffsets(v.Type):
+		v.addInt(src.nums[i])
+	case v.inner == nil:
 		v.addBytes(src.Bytes(i))
 	default:
-		v.addInt(src.nums[i])
+		v.addRange(src, i, i+1)
 	}
 }
 
@@ -249,12 +274,20 @@ func (b *Batch) reset(s table.Schema) {
 	}
 }
 
+// truncate drops all but the first so many rows, and what there is of one that is being made.
+func (b *Batch) truncate(rows int) {
+	b.Rows = rows
+	for i := range b.Columns {
+		b.Columns[i].truncate(rows)
+	}
+}
+
 // size is about how much memory the rows take. A column whose vector is empty takes none.
 func (b *Batch) size() int {
 	n := 0
 	for i := range b.Columns {
 		if v := &b.Columns[i]; v.Len() > 0 {
-			n += b.Rows*valueSize + len(v.data)
+			n += b.Rows*valueSize + v.dataSize()
 		}
 	}
 	return n
@@ -266,7 +299,7 @@ func (b *Batch) Slice(lo, hi int) *Batch {
 	for i := range part.Columns {
 		v := &part.Columns[i]
 		v.nulls = v.nulls[lo:hi]
-		if hasBytes(v.Type) {
+		if hasOffsets(v.Type) {
 			v.offsets = v.offsets[lo : hi+1]
 		} else {
 			v.nums = v.nums[lo:hi]

@@ -18,7 +18,7 @@ type File struct {
 	Rejects int64
 	// Bad says why they were bad. It is for operators, and is not stored.
 	Bad []BadRows
-	// DataSize is the total length of its strings, or zero below minDataSize.
+	// DataSize is the total length of its strings and the size of what is in its nested values, or zero below minDataSize.
 	DataSize int64
 	// OtherNames says that some field had no column's name. The file is then right only if the schema
 	// was the newest, or else a column that has just been added under that name would lose its values.
@@ -53,6 +53,7 @@ type workspace struct {
 	batch   Batch // the rows of the block being built: a large write's are never all in memory
 	encoder blockEncoder
 	output  []byte
+	keyOrder []int
 	// These are zero while it is in the pool.
 	options Option
 	names
@@ -69,6 +70,9 @@ const smallWorkspace = 512 << 10
 type Builder struct {
 	*workspace
 	rows, data int64
+	// A row counts as width values, and each entry of a list or a map as its type's. rowValues is for the row being made.
+	width, innerValues int64
+	rowValues int
 	rejects    *Builder // nil until there is one
 	bad        []BadRows
 	// A full block is encoded by another goroutine while the next is being filled. That has the
@@ -82,44 +86,24 @@ func NewBuilder(s table.Schema, options ...Option) *Builder {
 	w := workspaces.Get().(*workspace)
 	w.batch.reset(s)
 	w.output = append(w.output[:0], compactFormat)
-	b := &Builder{workspace: w}
+	b := &Builder{workspace: w, width: int64(s.Width())}
 	for i := range options {
 		b.options.add(&options[i])
 	}
 	return b
 }
 
-// Text gives a column a value of any type, as JSON spells it but without quotes or escapes.
-func (b *Builder) Text(column int, text []byte) error {
-	if !b.batch.Columns[column].acceptText(text) {
-		return badValue(b.batch.Schema[column], excerpt(text))
-	}
-	return nil
-}
+// Text is [Slot.Text] for a column.
+func (b *Builder) Text(column int, text []byte) error { return b.Slot(column).Text(text) }
 
-// Int gives a column the value that [Vector.Int] will return.
-func (b *Builder) Int(column int, n int64) error {
-	if !b.batch.Columns[column].acceptInt(n) {
-		return badValue(b.batch.Schema[column], fmt.Sprint(n))
-	}
-	return nil
-}
+// Int is [Slot.Int] for a column.
+func (b *Builder) Int(column int, n int64) error { return b.Slot(column).Int(n) }
 
-// Float gives a column the value that [Vector.Float] will return.
-func (b *Builder) Float(column int, f float64) error {
-	if !b.batch.Columns[column].acceptFloat(f) {
-		return badValue(b.batch.Schema[column], fmt.Sprint(f))
-	}
-	return nil
-}
+// Float is [Slot.Float] for a column.
+func (b *Builder) Float(column int, f float64) error { return b.Slot(column).Float(f) }
 
-// Bytes gives a column the value that [Vector.Bytes] will return. It does not keep value.
-func (b *Builder) Bytes(column int, value []byte) error {
-	if !b.batch.Columns[column].acceptBytes(value) {
-		return badValue(b.batch.Schema[column], excerpt(value))
-	}
-	return nil
-}
+// Bytes is [Slot.Bytes] for a column.
+func (b *Builder) Bytes(column int, value []byte) error { return b.Slot(column).Bytes(value) }
 
 // EndRow completes a row.
 func (b *Builder) EndRow() error {
@@ -133,16 +117,15 @@ func (b *Builder) EndRow() error {
 		v := &batch.Columns[i]
 		if v.Len() == row {
 			v.addNull()
-		} else if v.Len() > row+1 {
-			return table.Invalidf("column %q is given twice", batch.Schema[i].Name)
 		}
-		if v.IsNull(row) && batch.Schema[i].Required {
-			return table.Invalidf("column %q is required, but has no value", batch.Schema[i].Name)
+		if lacking := v.IsNull(row) && batch.Schema[i].Required; lacking || v.Len() > row+1 {
+			return b.Slot(i).fill(row)
 		}
-		data += len(v.data)
+		data += v.dataSize()
 	}
 	batch.Rows++
 	b.rows++
+	b.innerValues, b.rowValues = b.innerValues+int64(b.rowValues), 0
 	if err := b.checkCount(); err != nil {
 		return err
 	}
@@ -164,7 +147,7 @@ func (b *Builder) checkCount() error {
 	if count > maxRows {
 		return overLimit{table.Invalidf("a write may hold %d rows: split it", maxRows)}
 	}
-	if count*int64(len(b.batch.Columns)) > maxValues {
+	if count*b.width+b.innerValues > maxValues {
 		return overLimit{table.Invalidf("a write may hold %d values, nulls included: split it", maxValues)}
 	}
 	return nil

@@ -15,7 +15,7 @@ import (
 //	body    = [a bit for each row, set for a null] values
 //
 // A block is the most that must be in memory at once. It leaves out the columns in which it has
-// no value. dataSize is the total length of a column's strings, so the header tells how much memory
+// no value. dataSize is the total length of a column's strings, or what is in its nested values, so the header tells how much memory
 // the rows will take, and a reader can pass over a column whose type and encoding it does not know.
 // The rows' blocks are followed by those of the write's rejects, which have other field ids.
 // See integers.go and strings.go for the values. There is no checksum: the version record has one.
@@ -27,6 +27,7 @@ const (
 	asScaled            // doubles as a number of decimal places, and then as integers
 	asStrings           // any type that has bytes
 	asDictionary        // a count, that many strings, and then their positions as integers
+	asEntries // a nested type: see nested_compact.go
 
 	hasNulls   = 0x40 // the body starts with a bitmap
 	compressed = 0x80 // the body is its own length and a zstd frame
@@ -63,10 +64,12 @@ func typeOfCode(code int) table.Type {
 }
 
 // read takes the next block from in.
-func (b *block) read(in *input) error {
-	b.rows, b.columns = in.count(maxBlockValues), b.columns[:0]
+func (b *block) read(in *input) error { return b.readUpTo(in, maxBlockValues) }
+
+func (b *block) readUpTo(in *input, values int) error {
+	b.rows, b.columns = in.count(values), b.columns[:0]
 	data := 0
-	for range in.count(min(table.MaxColumns, maxBlockValues/max(b.rows, 1))) {
+	for range in.count(min(table.MaxColumns, values/max(b.rows, 1))) {
 		c := storedColumn{
 			id: table.FieldID(in.count(VersionFieldID - 1)), typ: typeOfCode(in.count(1<<24 - 1)),
 			encoding: in.byte(), dataSize: in.count(maxBlockData - data),

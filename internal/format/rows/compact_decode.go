@@ -113,7 +113,7 @@ func (d *decoder) appendColumn(v *Vector, c *storedColumn, rows int) (ok bool) {
 		return false
 	}
 	d.addValues(v, &in, c, n)
-	if in.failed || len(in.rest) > 0 || len(v.data)-data != c.dataSize {
+	if otherSize := len(v.data)-data != c.dataSize && v.inner == nil; otherSize || in.failed || len(in.rest) > 0 {
 		return false
 	}
 	if v.nulls = v.nulls[:first+rows]; n < rows {
@@ -136,7 +136,7 @@ func (d *decoder) addValues(v *Vector, in *input, c *storedColumn, n int) {
 			v.data = append(v.data, b[:]...)
 			v.offsets = append(v.offsets, uint32(len(v.data)))
 		}
-	case encoding == asIntegers && !hasBytes(c.typ):
+	case encoding == asIntegers && !hasOffsets(c.typ):
 		added := v.extend(n)
 		in.integers(added)
 		for i := 0; p == table.Float && i < n; i++ {
@@ -148,6 +148,8 @@ func (d *decoder) addValues(v *Vector, in *input, c *storedColumn, n int) {
 		for i := range added {
 			added[i] = unscaled(added[i], places)
 		}
+	case encoding == asEntries && v.inner != nil:
+		d.addEntries(v, in, n, c.dataSize)
 	default:
 		in.fail()
 	}

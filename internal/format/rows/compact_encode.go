@@ -17,6 +17,7 @@ type blockEncoder struct {
 	body, frame         []byte
 	rows, distinct      []int32
 	integers, positions []int64
+	inner *blockEncoder // for the entries of a nested column
 }
 
 func (e *blockEncoder) appendBlock(dst []byte, b *Batch) []byte {
@@ -48,19 +49,22 @@ func (e *blockEncoder) appendColumn(dst []byte, id table.FieldID, v *Vector) []b
 		}
 	}
 	body, encoding := e.appendValues(body, v, rows)
-	if e.body = body; len(body) >= minCompressed {
+	if e.body = body; len(body) >= minCompressed && encoding != asEntries {
 		e.frame = appendCompressed(binary.AppendUvarint(e.frame[:0], uint64(len(body))), body)
 		if len(e.frame) < len(body)*7/8 {
 			body, flags = e.frame, flags|compressed
 		}
 	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(id)), typeCode(v.Type))
-	dst = binary.AppendUvarint(append(dst, encoding|flags), uint64(len(v.data)))
+	dst = binary.AppendUvarint(append(dst, encoding|flags), uint64(v.dataSize()))
 	return append(binary.AppendUvarint(dst, uint64(len(body))), body...)
 }
 
 // appendValues appends the listed rows of v in the encoding that suits them.
 func (e *blockEncoder) appendValues(dst []byte, v *Vector, rows []int32) (_ []byte, encoding byte) {
+	if v.inner != nil {
+		return e.appendEntries(dst, v, rows), asEntries
+	}
 	if !e.toIntegers(v, rows) {
 		if !e.findRepeats(v, rows) {
 			return e.appendStrings(dst, v, rows), asStrings

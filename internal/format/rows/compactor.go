@@ -73,7 +73,7 @@ var errSchemaTooOld = errors.New("a file to be compacted has columns that are ne
 // take groupBytes in memory; zero means the default. The number of rows to come is a hint, and may be zero.
 func NewCompactor(s table.Schema, w io.Writer, groupBytes int, rows int64) *Compactor {
 	m := &Compactor{out: splicer{w: w, schema: WithLineage(s)}, pool: &smallSpaces, groupBytes: groupBytes, expected: rows, Yield: func() {}}
-	if rows*int64(len(m.out.schema)) >= largeFile {
+	if rows*int64(m.out.schema.Width()) >= largeFile {
 		m.pool = &largeSpaces
 	}
 	m.compactionSpace, _ = m.pool.Get().(*compactionSpace)
@@ -81,10 +81,15 @@ func NewCompactor(s table.Schema, w io.Writer, groupBytes int, rows int64) *Comp
 		m.compactionSpace = &compactionSpace{pending: new(Batch)}
 	}
 	m.pending.reset(m.out.schema)
-	for _, c := range s {
-		m.LastField = max(m.LastField, c.ID)
-	}
+	m.LastField = lastField(s)
 	return m
+}
+
+func lastField(s table.Schema) (last table.FieldID) {
+	for _, c := range s {
+		last = max(last, c.ID, lastField(c.Type.Fields()))
+	}
+	return last
 }
 
 // full is the Batch.size of a full row group with values in so many columns.
@@ -94,12 +99,20 @@ func (m *Compactor) full(columns int) int { return cmp.Or(m.groupBytes, groupSiz
 // would give a narrow table a third more row groups, and each of its readers a footer that much larger.
 func (m *Compactor) size() int { return m.pending.size() - m.pending.Rows*valueSize }
 
-// width is how many columns the pending rows have values in.
+// width is how many columns the pending rows have values in, with their fields.
 func (m *Compactor) width() (n int) {
 	for c := range m.pending.Columns {
 		if m.pending.Columns[c].Len() > 0 {
-			n++
+			n += 1 + m.pending.Columns[c].Type.Width()
 		}
+	}
+	return n
+}
+
+func (m *Compactor) incomingWidth() int {
+	n := len(m.incoming)
+	for _, c := range m.incoming {
+		n += m.out.schema[c].Type.Width()
 	}
 	return n
 }
@@ -122,12 +135,12 @@ func (m *Compactor) place(id table.FieldID, t table.Type, next *int) (int, error
 func (m *Compactor) fit(rows int) error {
 	added := 0
 	for _, c := range m.incoming {
-		if m.pending.Columns[c].Len() == 0 {
-			added++
+		if v := &m.pending.Columns[c]; v.Len() == 0 {
+			added += 1 + v.Type.Width()
 		}
 	}
 	width := m.width() + added
-	if nulls := m.pending.Rows*added + rows*(width-len(m.incoming)); nulls*valueSize > m.full(width)/2 {
+	if nulls := m.pending.Rows*added + rows*(width-m.incomingWidth()); nulls*valueSize > m.full(width)/2 {
 		return m.flush()
 	}
 	return nil
@@ -156,8 +169,11 @@ func (m *Compactor) AddFile(at Place, file []byte) error {
 		if err := m.fit(from.rows); err != nil {
 			return err
 		}
+		d.lost = false
 		if err := d.appendBlock(m.pending, from, nil); err != nil {
 			return err
+		} else if d.lost {
+			return errSchemaTooOld
 		}
 		m.pending.Columns[m.versions()].addSeries(int64(at.Version), 0, from.rows)
 		m.pending.Columns[m.ids()].addSeries(int64(at.FirstRow), 1, from.rows)
@@ -194,7 +210,7 @@ func (m *Compactor) AddGroup(g *Group, chunks, index [][]byte) error {
 	if err := m.placeGroup(g); err != nil {
 		return err
 	}
-	full := m.full(len(m.incoming))
+	full := m.full(m.incomingWidth())
 	// Few pending rows join g rather than stay a small group for ever, which costs every scan a
 	// request; unless g is already so large that groups would grow without bound.
 	large := g.Size >= full/2
@@ -207,7 +223,7 @@ func (m *Compactor) AddGroup(g *Group, chunks, index [][]byte) error {
 		return err
 	}
 	// A file has one schema, and a chunk's metadata repeats its column's name and type.
-	if large && m.pending.Rows == 0 && slices.EqualFunc(m.out.schema, g.footer.schema, isStoredAs) {
+	if large && m.pending.Rows == 0 && slices.EqualFunc(m.out.schema, g.footer.columns, isStoredAs) {
 		notes := g.groupNotes
 		checksums, err := m.out.copyGroup(g.footer.meta, g.number, chunks)
 		notes.Checksums = checksums
@@ -222,7 +238,7 @@ func (m *Compactor) AddGroup(g *Group, chunks, index [][]byte) error {
 	for _, c := range m.incoming {
 		v := &m.pending.Columns[c]
 		v.padTo(m.pending.Rows)
-		if err := g.appendChunk(v, g.chunkOf(&m.out.schema[c]), chunks, nil); err != nil {
+		if err := g.appendColumn(v, g.footer.field(m.out.schema[c].ID), chunks, nil); err != nil {
 			return err
 		}
 	}
@@ -234,12 +250,16 @@ func (m *Compactor) AddGroup(g *Group, chunks, index [][]byte) error {
 func (m *Compactor) placeGroup(g *Group) error {
 	m.incoming = m.incoming[:0]
 	next := 0
-	for i, stored := range g.footer.schema {
+	for i := range g.footer.columns {
+		stored := &g.footer.columns[i]
 		c, err := m.place(stored.ID, stored.Type, &next)
 		if err != nil {
 			return err
 		}
-		if c >= 0 && g.hasValue(i) {
+		if c >= 0 && !takesFields(m.out.schema[c].Type, stored.Type) {
+			return errSchemaTooOld
+		}
+		if c >= 0 && g.hasValue(stored) {
 			m.incoming = append(m.incoming, c)
 		}
 	}
@@ -269,10 +289,10 @@ func (m *Compactor) flush() error {
 	if m.pending.Rows == 0 {
 		return nil
 	}
-	width := m.width()
+	width, size := m.width(), m.size()
 	narrow := Batch{Rows: m.pending.Rows}
 	for c, column := range m.out.schema {
-		if v := &m.pending.Columns[c]; v.Len() > 0 {
+		if v := &m.pending.Columns[c]; v.Len() > 0 || v.inner != nil {
 			v.padTo(narrow.Rows)
 			narrow.Schema, narrow.Columns = append(narrow.Schema, column), append(narrow.Columns, *v)
 		}
@@ -285,7 +305,7 @@ func (m *Compactor) flush() error {
 	}
 	filter := newGroupFilter(g.keys)
 	m.filters = append(m.filters, filter)
-	m.notes = append(m.notes, groupNotes{Size: m.size(), FilterSize: len(filter), Checksums: g.checksums})
+	m.notes = append(m.notes, groupNotes{Size: size, FilterSize: len(filter), Checksums: g.checksums})
 	m.pending.reset(m.pending.Schema)
 	m.pending.trim(5 * groupSize(width) / 2) // vectors grow by doubling
 	if m.encoder.output.Cap() > groupSize(width) {
@@ -320,20 +340,30 @@ func (m *Compactor) Close() (f table.DataFile, err error) {
 	}
 	f.Footer = table.Extent{Offset: offset, Length: int64(len(footer)), Checksum: table.Checksum(footer)}
 	f.Size, f.Checksum, f.Rows = m.out.offset, m.out.checksum, m.out.meta.NumRows
-	for c := range m.versions() {
-		f.Columns = append(f.Columns, m.statsOf(c))
-	}
-	versions, ids := m.statsOf(m.versions()), m.statsOf(m.ids())
+	f.Columns = m.appendStats(nil, m.out.schema[:m.versions()], false)
+	versions, ids := m.statsOf(len(f.Columns), lineage[0]), m.statsOf(len(f.Columns)+1, lineage[1])
 	f.First, f.Last, _ = lineageBounds(versions.Lower, versions.Upper)
 	least, greatest, _ := lineageBounds(ids.Lower, ids.Upper)
 	f.FirstRow, f.Holes = table.RowID(least), int64(greatest+1-least)-f.Rows
 	return f, nil
 }
 
-// statsOf sums up one column over all row groups.
-func (m *Compactor) statsOf(column int) (all table.ColumnStats) {
-	t := m.out.schema[column].Type
-	all.Field = m.out.schema[column].ID
+// appendStats appends those of the leaves of s, which are the file's next ones.
+func (m *Compactor) appendStats(all []table.ColumnStats, s table.Schema, repeated bool) []table.ColumnStats {
+	for _, c := range s {
+		if c.Type.IsNested() {
+			all = m.appendStats(all, c.Type.Fields(), repeated || c.Type.Repeats())
+		} else if all = append(all, m.statsOf(len(all), c)); repeated {
+			all[len(all)-1].Nulls = 0 // It would be taken for a number of rows.
+		}
+	}
+	return all
+}
+
+// statsOf sums up one leaf over all row groups.
+func (m *Compactor) statsOf(column int, leaf table.Column) (all table.ColumnStats) {
+	t := leaf.Type
+	all.Field = leaf.ID
 	var lowest, highest *Vector
 	bounded := true
 	for _, g := range m.out.meta.RowGroups {
@@ -341,7 +371,7 @@ func (m *Compactor) statsOf(column int) (all table.ColumnStats) {
 		all.Nulls += stats.Nulls
 		lower, upper := boundOf(t, stats.Lower), boundOf(t, stats.Upper)
 		if lower == nil || upper == nil {
-			bounded = bounded && stats.Nulls == g.NumRows
+			bounded = bounded && stats.Nulls == g.Columns[column].MetaData.NumValues
 			continue
 		}
 		if lowest == nil || lower.compare(0, lowest) < 0 {

@@ -71,6 +71,10 @@ func parseCondition(s table.Schema, text string) (condition, error) {
 	if column.Type.Primitive == table.JSON {
 		return c, table.Invalidf("column %q is json, whose equal values may be spelt differently: only is.null and is_not.null filter it", column.Name)
 	}
+	if column.Type.IsNested() {
+		return c, table.Invalidf("column %q is nested: only is.null and is_not.null filter it, or name a struct's field as COLUMN.FIELD", column.Name)
+	}
+	column.Unit = 0 // That is for writes.
 	if word == "in" {
 		var err error
 		if literals, err = parseList(column, literals[0]); err != nil {

@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/encoding/rle"
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -26,6 +25,9 @@ func malformed(format string, args ...any) error {
 // maxGroupRows is more than fit in any row group that we write.
 const maxGroupRows = 4 << 20
 
+// maxPageLevels is more than a leaf has in any such group, to whose size each adds valueSize.
+const maxPageLevels = 16 << 20
+
 // decoder reads compact batches and Parquet pages, and keeps its memory from one to the next. It
 // walks pages with the library's Thrift, RLE and zstd decoders, so that it needs only a column's own bytes.
 type decoder struct {
@@ -33,7 +35,10 @@ type decoder struct {
 	header format.PageHeader
 	block  block
 
-	page, levels []byte
+	inner *decoder // for the entries of a nested column in a block
+	lost bool // is set when such entries have a field that the vector lacks, or has with a narrower type
+
+	page, levels, repetitions []byte
 	indexes      []int32
 	integers     []int64
 	dictionary   Vector
@@ -42,24 +47,29 @@ type decoder struct {
 
 var decoders = sync.Pool{New: func() any { return &decoder{thrift: newThriftReader()} }}
 
-// chunk is one column of one row group.
+// chunk is one leaf of one row group.
 type chunk struct {
 	meta   *format.ColumnMetaData
 	pages  []byte
 	rows   int
 	stored *table.Column // as the file has it
+	// Only the pages with the rows from lo up to hi are read.
+	lo, hi int
+	// A value has the levels most, and a null at least those of around. The levels also fill the vectors of opens.
+	most, around levels
+	opens []filling
 }
 
 // appendChunk appends to v the rows listed, in rising order, in wanted, or all if that is
 // nil. Pages without a wanted row are not even decompressed.
-func (d *decoder) appendChunk(v *Vector, c chunk, wanted []int32) error {
+func (d *decoder) appendChunk(v *Vector, c *chunk, wanted []int32) error {
 	if kind, _ := storage(c.stored.Type); c.meta.Type != format.Type(kind) || !readsAs(c.stored.Type, v.Type) {
 		return malformed("a column of %s where %s belongs", c.stored.Type, v.Type)
 	}
 	d.dictionary.reset(v.Type)
 	row := 0
 	for len(c.pages) > 0 {
-		body, err := d.nextPage(&c)
+		body, err := d.nextPage(c)
 		if err != nil {
 			return err
 		}
@@ -70,14 +80,19 @@ func (d *decoder) appendChunk(v *Vector, c chunk, wanted []int32) error {
 			continue
 		}
 		n := int(d.header.DataPageHeader.V.NumValues)
+		if c.most.repetition > 0 && n <= maxPageLevels {
+			n = min(n, pageRows, c.rows-row) // The header counts levels, but pages are always cut by rows.
+		}
 		if d.header.Type != format.DataPage || n <= 0 || n > pageRows {
 			return malformed("a %s of %d rows", d.header.Type, n)
 		}
 		here, _ := slices.BinarySearch(wanted, int32(row+n))
-		if wanted == nil || here == n {
-			err = d.appendPage(v, c, body, n)
-		} else if here > 0 {
-			err = d.appendFromPage(v, c, body, n, wanted[:here], row)
+		switch {
+		case row < c.lo || row >= c.hi:
+		case wanted == nil || here == n:
+			err = d.appendPage(v, c, body)
+		case here > 0:
+			err = d.appendFromPage(v, c, body, wanted[:here], row)
 		}
 		if err != nil {
 			return err
@@ -105,7 +120,7 @@ func (d *decoder) nextPage(c *chunk) (body []byte, err error) {
 	return rest[:size], nil
 }
 
-func (d *decoder) decompress(c chunk, body []byte) (_ []byte, err error) {
+func (d *decoder) decompress(c *chunk, body []byte) (_ []byte, err error) {
 	if c.meta.Codec == format.Uncompressed {
 		return body, nil
 	}
@@ -116,7 +131,7 @@ func (d *decoder) decompress(c chunk, body []byte) (_ []byte, err error) {
 	return d.page, nil
 }
 
-func (d *decoder) readDictionary(c chunk, body []byte) error {
+func (d *decoder) readDictionary(c *chunk, body []byte) error {
 	body, err := d.decompress(c, body)
 	if err != nil {
 		return err
@@ -136,9 +151,9 @@ func (d *decoder) allDefined(n int) []byte {
 	return d.levels
 }
 
-func (d *decoder) appendFromPage(v *Vector, c chunk, body []byte, n int, wanted []int32, first int) error {
+func (d *decoder) appendFromPage(v *Vector, c *chunk, body []byte, wanted []int32, first int) error {
 	d.pageValues.reset(v.Type)
-	if err := d.appendPage(&d.pageValues, c, body, n); err != nil {
+	if err := d.appendPage(&d.pageValues, c, body); err != nil {
 		return err
 	}
 	for _, i := range wanted {
@@ -147,27 +162,16 @@ func (d *decoder) appendFromPage(v *Vector, c chunk, body []byte, n int, wanted 
 	return nil
 }
 
-var levelEncoding = rle.Encoding{BitWidth: 1}
-
-func (d *decoder) appendPage(v *Vector, c chunk, body []byte, n int) error {
+func (d *decoder) appendPage(v *Vector, c *chunk, body []byte) error {
 	body, err := d.decompress(c, body)
 	if err != nil {
 		return err
 	}
-	if v.reserve(n, len(body)); c.stored.Required {
-		d.allDefined(n)
-	} else {
-		var runs []byte
-		if runs, body, err = cutValue(body); err != nil {
-			return err
-		}
-		if !runsFit(runs, 1) {
-			return malformed("levels beyond their page")
-		}
-		if d.levels, err = levelEncoding.DecodeLevels(d.levels, runs); err != nil || len(d.levels) < n {
-			return malformed("too few levels")
-		}
+	if body, err = d.readPageLevels(c, body); err != nil {
+		return err
 	}
+	n := len(d.levels)
+	v.reserve(n, len(body))
 	switch encoding := d.header.DataPageHeader.V.Encoding; {
 	case encoding == format.DeltaBinaryPacked && isLineage(c.stored.ID) && !hasBytes(v.Type):
 		return d.addDeltas(v, body, n)
@@ -181,15 +185,16 @@ func (d *decoder) appendPage(v *Vector, c chunk, body []byte, n int) error {
 }
 
 // runsFit reports whether RLE runs of values with so many bits are whole, and no more than
-// a page's. The library takes both on trust: it would panic, or allocate gigabytes.
-func runsFit(runs []byte, bits uint64) bool {
+// a page's of n. The library takes both on trust: it would panic, or allocate gigabytes.
+func runsFit(runs []byte, bits uint64, n int) bool {
+	most := uint64(max(n, pageRows))
 	for values := uint64(0); len(runs) > 0; {
 		header, n := binary.Uvarint(runs)
-		count, size := min(header>>1, pageRows+1), (bits+7)/8
+		count, size := min(header>>1, most+1), (bits+7)/8
 		if packed := header&1 == 1; packed {
 			count, size = count*8, count*bits
 		}
-		if values += count; n <= 0 || count == 0 || values > pageRows+8 || size > uint64(len(runs)-n) {
+		if values += count; n <= 0 || count == 0 || values > most+8 || size > uint64(len(runs)-n) {
 			return false
 		}
 		runs = runs[n+int(size):]
@@ -205,7 +210,7 @@ func (d *decoder) addIndexed(v *Vector, body, levels []byte) (err error) {
 		v.padTo(v.Len() + len(levels))
 		return nil
 	}
-	if len(body) > 0 && !runsFit(body[1:], uint64(body[0])) {
+	if len(body) > 0 && !runsFit(body[1:], uint64(body[0]), values) {
 		return malformed("dictionary indexes beyond their page")
 	}
 	d.indexes, err = parquet.RLEDictionary.DecodeInt32(d.indexes, body)

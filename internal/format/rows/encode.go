@@ -113,26 +113,49 @@ const columnWriterBytes = 10 << 10
 
 // held is about how many bytes e keeps, apart from a small batch's writer.
 func (e *groupEncoder) held() int {
-	return e.output.Cap() + 8*(cap(e.keys)+cap(e.set.slots)) + 4*cap(e.set.rows)
+	return e.output.Cap() + 8*(cap(e.keys)+cap(e.set.slots)) + 4*cap(e.set.rows) + 24*max(cap(e.values)-2*pageRows, 0)
 }
 
-// newWriter gives a dictionary to the columns listed in repetitive.
-func newWriter(w io.Writer, s table.Schema, repetitive []int, options ...parquet.WriterOption) *parquet.GenericWriter[any] {
-	var root record
-	for i, c := range s {
-		node := parquet.Encoded(leaf(c.Type), &parquet.Plain)
-		if isLineage(c.ID) {
-			node = parquet.Encoded(leaf(c.Type), &parquet.DeltaBinaryPacked)
-		} else if slices.Contains(repetitive, i) {
-			node = parquet.Encoded(leaf(c.Type), &parquet.RLEDictionary)
-		}
+// nodeMaker makes a Parquet schema, with a dictionary for the leaves listed in repetitive.
+type nodeMaker struct {
+	repetitive []int
+	leaves     int
+}
+
+func (m *nodeMaker) record(s table.Schema) (r record) {
+	for _, c := range s {
+		node := m.node(c)
 		if !c.Required {
 			node = parquet.Optional(node)
 		}
-		root.fields = append(root.fields, field{parquet.FieldID(node, int(c.ID)), c.Name})
+		r.fields = append(r.fields, field{parquet.FieldID(node, int(c.ID)), c.Name})
 	}
+	return r
+}
+
+func (m *nodeMaker) node(c table.Column) parquet.Node {
+	switch inner := m.record(c.Type.Fields()); c.Type.Primitive {
+	case table.Struct:
+		return inner
+	case table.List:
+		return parquet.List(inner.fields[0])
+	case table.Map:
+		return parquet.Map(inner.fields[0], inner.fields[1])
+	default:
+	}
+	switch m.leaves++; {
+	case isLineage(c.ID):
+		return parquet.Encoded(leaf(c.Type), &parquet.DeltaBinaryPacked)
+	case slices.Contains(m.repetitive, m.leaves-1):
+		return parquet.Encoded(leaf(c.Type), &parquet.RLEDictionary)
+	}
+	return parquet.Encoded(leaf(c.Type), &parquet.Plain)
+}
+
+func newWriter(w io.Writer, s table.Schema, repetitive []int, options ...parquet.WriterOption) *parquet.GenericWriter[any] {
+	nodes := nodeMaker{repetitive: repetitive}
 	return parquet.NewGenericWriter[any](w, append(options,
-		parquet.NewSchema("table", root),
+		parquet.NewSchema("table", nodes.record(s)),
 		parquet.DataPageVersion(1),
 		parquet.DataPageStatistics(false),
 		parquet.DeprecatedDataPageStatistics(false),
@@ -145,18 +168,18 @@ func newWriter(w io.Writer, s table.Schema, repetitive []int, options ...parquet
 
 // writerFor returns a writer to e.output. Making one is a third of a small checkpoint's work, so the
 // writer of a small batch is used again for the next that has the same columns and dictionaries.
-func (e *groupEncoder) writerFor(b *Batch, repetitive []int) (w *parquet.GenericWriter[any], mayKeep bool) {
+func (e *groupEncoder) writerFor(b *Batch, paths []leafPath, repetitive []int) (w *parquet.GenericWriter[any], mayKeep bool) {
 	var skipped []parquet.WriterOption
-	for c := range b.Columns {
+	for _, path := range paths {
 		// As a bound, a long value would be copied several times over, only to be dropped.
-		if b.Columns[c].hasLong() {
-			skipped = append(skipped, parquet.SkipPageBounds(b.Schema[c].Name))
+		if path.leaf().hasLong() {
+			skipped = append(skipped, parquet.SkipPageBounds(path.names()...))
 		}
 	}
 	last := e.last
 	e.last = usedWriter{}
 	e.output.Reset()
-	mayKeep = skipped == nil && b.size()+len(b.Columns)*columnWriterBytes <= OrdinaryBytes/2
+	mayKeep = skipped == nil && b.size()+len(paths)*columnWriterBytes <= OrdinaryBytes/2
 	if mayKeep && last.writer != nil && slices.Equal(last.schema, b.Schema) && slices.Equal(last.repetitive, repetitive) {
 		last.writer.Reset(&e.output)
 		return last.writer, true
@@ -166,7 +189,8 @@ func (e *groupEncoder) writerFor(b *Batch, repetitive []int) (w *parquet.Generic
 
 // encode returns b as a file, which is valid until the next call, and that file's footer.
 func (e *groupEncoder) encode(b *Batch, repetitive ...int) ([]byte, *format.FileMetaData, error) {
-	writer, mayKeep := e.writerFor(b, repetitive)
+	paths := b.leafPaths()
+	writer, mayKeep := e.writerFor(b, paths, repetitive)
 	defer func() { clear(e.values[:cap(e.values)]) }() // they point into b
 	for c, column := range writer.ColumnWriters() {
 		for lo := 0; lo < b.Rows; lo += pageRows {
@@ -174,14 +198,18 @@ func (e *groupEncoder) encode(b *Batch, repetitive ...int) ([]byte, *format.File
 				e.yield()
 			}
 			n := min(pageRows, b.Rows-lo)
-			e.values = slices.Grow(e.values[:0], n)[:n]
-			b.Columns[c].toValues(e.values, lo, b.Schema[c].Required)
+			if path := paths[c]; len(path) > 1 {
+				e.values = path.appendValues(e.values[:0], lo, lo+n, 0)
+			} else {
+				e.values = slices.Grow(e.values[:0], n)[:n]
+				path[0].toValues(e.values, lo, path[0].column.Required)
+			}
 			_, err := column.WriteRowValues(e.values)
 			if err == nil {
 				err = column.Flush()
 			}
 			if err != nil {
-				return nil, nil, fmt.Errorf("encoding column %q: %w", b.Schema[c].Name, err)
+				return nil, nil, fmt.Errorf("encoding column %q: %w", paths[c][0].column.Name, err)
 			}
 		}
 	}

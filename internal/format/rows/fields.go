@@ -1,6 +1,9 @@
 package rows
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -21,7 +24,21 @@ func findField(s table.Schema, id table.FieldID, next *int) int {
 }
 
 // A Vector holds the values of a type and of a wider one in the same way, and they have the same keys in an index.
-func widens(from, to table.Type) bool { return inParquet(from).WidensTo(inParquet(to)) }
+// Of a nested type only the kind counts here, since its fields are matched by their own ids.
+func widens(from, to table.Type) bool {
+	if to.IsNested() || from.IsNested() {
+		return from.Primitive == to.Primitive
+	}
+	return inParquet(from).WidensTo(inParquet(to))
+}
+
+// takesFields reports whether t has all the fields of a stored type, at all depths, and none of them narrower.
+func takesFields(t, stored table.Type) bool {
+	n := len(stored.Fields())
+	return n <= len(t.Fields()) && slices.EqualFunc(t.Fields()[:n], stored.Fields(), func(c, f table.Column) bool {
+		return widens(f.Type, c.Type) && takesFields(c.Type, f.Type)
+	})
+}
 
 // inParquet returns the type that a footer shows for t. Polars cannot read a string that is annotated as JSON.
 func inParquet(t table.Type) table.Type {
@@ -32,9 +49,12 @@ func inParquet(t table.Type) table.Type {
 }
 
 // isStoredAs reports whether a file that is written with column c lists it as stored.
-func isStoredAs(c, stored table.Column) bool {
-	c.Type = inParquet(c.Type)
-	return c == stored
+func isStoredAs(c table.Column, stored storedField) bool {
+	if c.Type = inParquet(c.Type); c.Type.IsNested() && c.Type.Primitive == stored.Type.Primitive &&
+		slices.EqualFunc(c.Type.Fields(), stored.fields, isStoredAs) {
+		c.Type = stored.Type
+	}
+	return c.Name == stored.Name && c.ID == stored.ID && c.Type == stored.Type && c.Required == stored.Required
 }
 
 // readsAs also allows the way back. A read of an old version has that version's schema, and may
@@ -45,21 +65,110 @@ func errLacksRequired(c *table.Column) error {
 	return malformed("some rows lack the required column %q", c.Name)
 }
 
-// storedSchema returns the columns that a Parquet footer lists.
-func storedSchema(meta *format.FileMetaData) (table.Schema, error) {
-	if len(meta.Schema) < 2 {
-		return nil, malformed("a file without columns")
+// storedField is a column, or a field at any depth, as a data file has it.
+type storedField struct {
+	table.Column
+	around     levels // of the entries that it is in
+	first, end int    // its leaves are these chunks
+	fields     []storedField
+}
+
+func (f *storedField) valued() levels { return f.around.of(&f.Column) }
+
+// storedSchema is what a Parquet footer lists.
+type storedSchema struct {
+	columns []storedField
+	leaves  []*storedField                 // one for each chunk
+	inner   map[table.FieldID]*storedField // the fields of nested columns
+}
+
+// field returns nil if the file lacks it.
+func (s *storedSchema) field(id table.FieldID) *storedField {
+	if i := int(id) - 1; i >= 0 && i < len(s.columns) && s.columns[i].ID == id {
+		return &s.columns[i]
 	}
-	s := make(table.Schema, len(meta.Schema)-1)
-	for i := range s {
-		e := &meta.Schema[i+1]
-		t := typeOfLeaf(e)
-		if t.Primitive == 0 {
-			return nil, malformed("column %q is of an unknown type", e.Name)
+	for i := range s.columns {
+		if s.columns[i].ID == id {
+			return &s.columns[i]
 		}
-		s[i] = table.Column{ID: table.FieldID(e.FieldID), Name: e.Name, Type: t, Required: e.RepetitionType.V == format.Required}
 	}
-	return s, nil
+	return s.inner[id]
+}
+
+// schemaReader takes a footer's elements, which list the tree of fields depth first.
+type schemaReader struct {
+	storedSchema
+	rest []format.SchemaElement
+}
+
+func readSchema(meta *format.FileMetaData) (_ storedSchema, err error) {
+	if len(meta.Schema) < 2 {
+		return storedSchema{}, malformed("a file without columns")
+	}
+	r := schemaReader{rest: meta.Schema[1:]}
+	r.leaves = make([]*storedField, 0, len(r.rest))
+	if r.columns, err = r.readFields(&meta.Schema[0], levels{}, 0); err == nil && len(r.rest) > 0 {
+		err = malformed("a file with fields outside its columns")
+	}
+	return r.storedSchema, err
+}
+
+func (r *schemaReader) readFields(group *format.SchemaElement, around levels, depth int) ([]storedField, error) {
+	n := int(group.NumChildren.V)
+	if n < 1 || n > len(r.rest) || depth > table.MaxDepth {
+		return nil, malformed("the fields of %q", group.Name)
+	}
+	fields := make([]storedField, n)
+	for i := range fields {
+		f := &fields[i]
+		f.around, f.first = around, len(r.leaves)
+		if err := r.readField(f, depth); err != nil {
+			return nil, err
+		}
+		if f.end = len(r.leaves); depth > 0 {
+			r.inner[f.ID] = f
+		}
+	}
+	return fields, nil
+}
+
+// next returns an element without a type or fields if there is none left.
+func (r *schemaReader) next() (e *format.SchemaElement) {
+	if len(r.rest) == 0 {
+		return new(format.SchemaElement)
+	}
+	e, r.rest = &r.rest[0], r.rest[1:]
+	return e
+}
+
+func (r *schemaReader) readField(f *storedField, depth int) (err error) {
+	e := r.next()
+	f.Column = table.Column{ID: table.FieldID(e.FieldID), Name: e.Name, Required: e.RepetitionType.V == format.Required}
+	if e.Type.Valid {
+		if f.Type, r.leaves = typeOfLeaf(e), append(r.leaves, f); f.Type.Primitive == 0 {
+			return malformed("column %q is of an unknown type", e.Name)
+		}
+		return nil
+	}
+	switch e.LogicalType.Value.(type) {
+	case *format.ListType:
+		f.Type.Primitive, e = table.List, r.next()
+	case *format.MapType:
+		f.Type.Primitive, e = table.Map, r.next()
+	default:
+		f.Type.Primitive = table.Struct
+	}
+	if r.inner == nil {
+		r.inner = map[table.FieldID]*storedField{}
+	}
+	f.fields, err = r.readFields(e, f.around.inside(&f.Column), depth+1)
+	fields := make(table.Schema, len(f.fields))
+	for i := range fields {
+		fields[i] = f.fields[i].Column
+		fields[i].Name = strings.Clone(fields[i].Name) // The type may outlive the footer.
+	}
+	f.Type = f.Type.WithFields(fields)
+	return err
 }
 
 var plainTypes = map[format.Type]table.Primitive{

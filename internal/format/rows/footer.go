@@ -30,14 +30,14 @@ type Footer struct {
 	Groups []Group
 
 	meta    *format.FileMetaData
-	schema  table.Schema // the file's own columns
+	storedSchema
 	stripes int
 }
 
 // HasColumns reports whether the file has all these columns, under any names, and none with a narrower type.
 func (f *Footer) HasColumns(columns table.Schema) bool {
-	for _, c := range columns {
-		if i := f.schema.Field(c.ID); i < 0 || f.schema[i].Type != inParquet(c.Type) {
+	for _, c := range columns.Leaves() {
+		if stored := f.field(c.ID); stored == nil || stored.Type != inParquet(c.Type) {
 			return false
 		}
 	}
@@ -50,7 +50,7 @@ type Group struct {
 	First, Last uint64 // the versions of its first and last row; a version may span groups
 	// The ids of its rows are from FirstRow to EndRow-1. Erased rows leave gaps among them.
 	FirstRow, EndRow table.RowID
-	// Chunks has the columns that the table had when the file was written, then the lineage.
+	// Chunks has the leaves of the columns that the table had when the file was written, then the lineage.
 	Chunks []table.Extent
 
 	groupNotes
@@ -68,7 +68,7 @@ func ParseFooter(f *table.DataFile, data []byte) (*Footer, error) {
 	if f.Stripes != 1 && f.Stripes != maxStripes {
 		return nil, malformed("an index of %d stripes", f.Stripes)
 	}
-	if len(footer.schema) != len(f.Columns)+len(lineage) {
+	if len(footer.leaves) != len(f.Columns)+len(lineage) {
 		return nil, malformed("the footer's columns do not fit the file")
 	}
 	footer.stripes = f.Stripes
@@ -108,7 +108,7 @@ func Describe(size int64, get func(offset, length int64) ([]byte, error)) (f tab
 	first, last, filters := &footer.Groups[0], &footer.Groups[len(footer.Groups)-1], 0
 	f = table.DataFile{Size: size, First: first.First, Last: last.Last, FirstRow: first.FirstRow}
 	f.Footer = table.Extent{Offset: size - int64(trailerSize+len(data)), Length: int64(len(data)), Checksum: table.Checksum(data)}
-	for _, c := range footer.schema[:len(footer.schema)-len(lineage)] {
+	for _, c := range footer.leaves[:len(footer.leaves)-len(lineage)] {
 		f.Columns = append(f.Columns, table.ColumnStats{Field: c.ID})
 	}
 	for i := range footer.Groups {
@@ -148,14 +148,14 @@ func parseFooter(data []byte, fileSize int64) (*Footer, error) {
 		json.Unmarshal([]byte(kv[0].Value), &notes) != nil || len(notes) != len(meta.RowGroups) || len(notes) == 0 {
 		return nil, malformed("the footer lacks %s; another version of Turntable may have written it", notesKey)
 	}
-	schema, err := storedSchema(meta)
+	schema, err := readSchema(meta)
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Equal(schema[max(len(schema)-len(lineage), 0):], lineage) {
+	if !slices.EqualFunc(lineage, schema.columns[max(len(schema.columns)-len(lineage), 0):], isStoredAs) {
 		return nil, ErrNoLineage
 	}
-	footer := &Footer{Groups: make([]Group, len(notes)), meta: meta, schema: schema}
+	footer := &Footer{Groups: make([]Group, len(notes)), meta: meta, storedSchema: schema}
 	for i := range footer.Groups {
 		g := &footer.Groups[i]
 		*g = Group{groupNotes: notes[i], footer: footer, number: i}
@@ -173,7 +173,7 @@ func parseFooter(data []byte, fileSize int64) (*Footer, error) {
 func (g *Group) describe(fileSize int64) error {
 	meta := &g.footer.meta.RowGroups[g.number]
 	blocks := g.FilterSize / bloom.BlockSize
-	if meta.NumRows < 1 || meta.NumRows > maxGroupRows || len(meta.Columns) != len(g.footer.schema) ||
+	if meta.NumRows < 1 || meta.NumRows > maxGroupRows || len(meta.Columns) != len(g.footer.leaves) ||
 		len(g.Checksums) != len(meta.Columns) || blocks < 1 || int64(g.FilterSize) > fileSize ||
 		blocks%maxStripes != 0 && maxStripes%blocks != 0 {
 		return malformed("row group %d does not fit the file", g.number)
@@ -196,19 +196,24 @@ func (g *Group) describe(fileSize int64) error {
 	return nil
 }
 
-// columns is how many of the table's columns the group has.
+// columns is how many chunks the group has of the table's columns.
 func (g *Group) columns() int { return len(g.Chunks) - len(lineage) }
 
 func (g *Group) chunkMeta(c int) *format.ColumnMetaData {
 	return &g.footer.meta.RowGroups[g.number].Columns[c].MetaData
 }
 
-// chunkOf returns which chunk holds a column, or -1 if the file lacks it.
-func (g *Group) chunkOf(c *table.Column) int { return g.footer.schema.Field(c.ID) }
-
-// hasValue reports whether any of the group's rows has a value in a chunk, which may be -1.
-func (g *Group) hasValue(chunk int) bool {
-	return chunk >= 0 && (g.footer.schema[chunk].Required || g.chunkMeta(chunk).Statistics.NullCount != int64(g.Rows))
+// hasValue is false only if none of the group's rows has a value in a field, which may be nil.
+func (g *Group) hasValue(f *storedField) bool {
+	if f == nil || f.valued().definition == 0 {
+		return f != nil
+	}
+	m := g.chunkMeta(f.first)
+	if f.fields == nil {
+		return m.Statistics.NullCount != m.NumValues
+	}
+	counts, least := m.SizeStatistics.DefinitionLevelHistogram, int(f.valued().definition)
+	return len(counts) <= least || slices.Max(counts[least:]) > 0
 }
 
 // checkRequired fails if the group's rows may lack a value in a column that must have one.
@@ -216,7 +221,7 @@ func (g *Group) checkRequired(c *table.Column) error {
 	if !c.Required {
 		return nil
 	}
-	if i := g.chunkOf(c); i < 0 || !g.footer.schema[i].Required {
+	if f := g.footer.field(c.ID); f == nil || !f.Required {
 		return errLacksRequired(c)
 	}
 	return nil
@@ -232,7 +237,14 @@ func (g *Group) appendPages(v *Vector, i int, pages []byte, wanted []int32) erro
 	d := decoders.Get().(*decoder)
 	defer decoders.Put(d)
 	defer d.trim()
-	return d.appendChunk(v, chunk{g.chunkMeta(i), pages, g.Rows, &g.footer.schema[i]}, wanted)
+	c := g.chunk(i, pages)
+	return d.appendChunk(v, &c, wanted)
+}
+
+// chunk is for reading a leaf by itself. That gives a row for each value and each gap.
+func (g *Group) chunk(i int, pages []byte) chunk {
+	leaf := g.footer.leaves[i]
+	return chunk{meta: g.chunkMeta(i), pages: pages, rows: g.Rows, stored: &leaf.Column, most: leaf.valued(), hi: g.Rows}
 }
 
 // statsOf turns Parquet's statistics into Iceberg's. Only decimals differ.

@@ -14,7 +14,7 @@ import (
 // them. A bad row is a table.ErrInvalid that names its column, and its item if it is in an array.
 func FromJSON(s table.Schema, body []byte, options ...Option) (File, error) {
 	p := newParser(s, "body", options)
-	p.rest = body
+	p.rest = TrimByteOrderMark(body)
 	read := p.item
 	if p.take('[') {
 		read = p.items
@@ -80,7 +80,7 @@ func measure(s []byte) (length, deepest int) {
 		case c == '{' || c == '[':
 			depth++
 			deepest = max(deepest, depth)
-		case depth == 0 && (c == ',' || c == '}'):
+		case depth == 0 && (c == ',' || c == '}' || c == ']'):
 			return length, deepest
 		case c == '}' || c == ']':
 			depth--

@@ -69,7 +69,7 @@ func NewFileFilter(f *table.DataFile) *FileFilter {
 func (g *Group) KeyChunks() []table.Extent {
 	chunks := make([]table.Extent, len(g.Chunks))
 	for c := range g.columns() {
-		if isKey(g.footer.schema[c].Type) && g.hasValue(c) {
+		if leaf := g.footer.leaves[c]; isKey(leaf.Type) && leaf.around.repetition == 0 && g.hasValue(leaf) {
 			chunks[c] = g.Chunks[c]
 		}
 	}
@@ -82,7 +82,7 @@ func (f *FileFilter) AddGroup(g *Group, chunks [][]byte) error {
 		if extent.Length == 0 {
 			continue
 		}
-		column := &g.footer.schema[c]
+		column := g.footer.leaves[c]
 		f.values.reset(column.Type)
 		if err := g.appendChunk(&f.values, c, chunks, nil); err != nil {
 			return err

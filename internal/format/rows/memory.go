@@ -63,6 +63,21 @@ func decodedSize(m *format.ColumnMetaData, rows int) int64 {
 	}
 }
 
+// decodedSize is the same for a column or a field. Any of the rows may hold all the entries of its lists and maps.
+func (g *Group) decodedSize(f *storedField, rows int) (size int64) {
+	m := g.chunkMeta(f.first)
+	if f.fields == nil {
+		return decodedSize(m, rows+int(m.NumValues)-g.Rows)
+	}
+	for i := range f.fields {
+		size += g.decodedSize(&f.fields[i], rows)
+	}
+	if f.around.repetition > 0 {
+		rows += int(m.NumValues) - g.Rows
+	}
+	return size + int64(rows)*valueSize
+}
+
 // trim lets go of b's memory, and so of its rows, if that has grown beyond most bytes.
 // Otherwise each column would stay as large as the longest value that it ever held.
 func (b *Batch) trim(most int) {
@@ -80,12 +95,19 @@ func (b *Batch) held() (n int) {
 	return n
 }
 
-func (v *Vector) held() int { return cap(v.nulls) + 8*cap(v.nums) + cap(v.data) + 4*cap(v.offsets) }
+func (v *Vector) held() int {
+	n := cap(v.nulls) + 8*cap(v.nums) + cap(v.data) + 4*cap(v.offsets)
+	if v.inner != nil {
+		n += v.inner.held()
+	}
+	return n
+}
 
 // trim keeps a decoder that has met a long value from holding that much memory afterwards.
 func (d *decoder) trim() {
-	if cap(d.page)+d.dictionary.held()+d.pageValues.held() > OrdinaryBytes {
+	if cap(d.page)+cap(d.levels)+4*cap(d.indexes)+8*cap(d.integers)+d.dictionary.held()+d.pageValues.held() > OrdinaryBytes {
 		d.page, d.dictionary, d.pageValues = nil, Vector{}, Vector{}
+		d.levels, d.repetitions, d.indexes, d.integers = nil, nil, nil, nil
 	}
 }
 

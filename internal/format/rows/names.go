@@ -33,26 +33,39 @@ func (b *Builder) Find(name []byte, guess int) (int, error) {
 		return guess, nil
 	}
 	if b.positions == nil {
-		b.positions = make(map[string]int, len(b.batch.Schema))
-		for i, c := range b.batch.Schema {
-			b.positions[c.Name] = i
-		}
+		b.addNames()
 	}
 	column, known := b.positions[string(name)]
 	if !known && !b.otherNames {
 		b.addOtherNames()
 		column, known = b.positions[string(name)]
 	}
-	switch {
-	case known:
+	if known {
 		return column, nil
-	case !utf8.Valid(name):
-	case b.options.ignoreUnknown:
-		return Discarded, nil
-	case b.rescue >= 0:
-		return Rescued, nil
+	}
+	if fate, taken := b.unknown(); taken && utf8.Valid(name) {
+		return fate, nil
 	}
 	return 0, UnknownColumn(string(name))
+}
+
+// unknown returns Discarded or Rescued, if a row may have a field that the table does not know.
+func (b *Builder) unknown() (fate int, taken bool) {
+	if !b.otherNames {
+		b.addNames()
+		b.addOtherNames()
+	}
+	if b.options.ignoreUnknown {
+		return Discarded, true
+	}
+	return Rescued, b.rescue >= 0
+}
+
+func (b *Builder) addNames() {
+	b.positions = make(map[string]int, len(b.batch.Schema))
+	for i, c := range b.batch.Schema {
+		b.positions[c.Name] = i
+	}
 }
 
 func (b *Builder) addOtherNames() {

@@ -17,12 +17,12 @@ import (
 // FromNDJSON makes the file of one write from a body with one JSON object on each line.
 // Blank lines are passed over. A bad row is a table.ErrInvalid that names line and column.
 //
-// Rows are flat, so the grammar is small enough to read here without allocating. What nests is left to appendJSON.
+// The columns say what to expect, so the grammar is small enough to read here without allocating. A json value is left to appendJSON.
 // encoding/json would also let invalid UTF-8 and repeated keys through.
 func FromNDJSON(s table.Schema, body []byte, options ...Option) (File, error) {
 	p := newParser(s, "line", options)
 	line := 0
-	for text := range bytes.Lines(body) {
+	for text := range bytes.Lines(TrimByteOrderMark(body)) {
 		line++
 		p.rest = text
 		if p.skipSpace(); len(p.rest) == 0 {
@@ -47,6 +47,9 @@ type parser struct {
 func newParser(s table.Schema, unit string, options []Option) parser {
 	return parser{out: NewBuilder(s, options...), schema: s, unit: unit}
 }
+
+// TrimByteOrderMark returns text without the mark with which Windows programs like to start UTF-8.
+func TrimByteOrderMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\ufeff")) }
 
 // TrimLineEnd returns a line without its "\n" or "\r\n".
 func TrimLineEnd(line []byte) []byte {
@@ -75,7 +78,9 @@ func (p *parser) row(unit []byte) error {
 // fields reads an object into the row that is being built.
 func (p *parser) fields() error {
 	if !p.take('{') {
-		return p.expected("a JSON object")
+		if p.rest = TrimByteOrderMark(p.rest); !p.take('{') { // as where files have been joined
+			return p.expected("a JSON object")
+		}
 	}
 	for first, column, guess := true, noColumn, 0; !p.take('}'); first = false {
 		if !first && !p.take(',') {
@@ -92,7 +97,7 @@ func (p *parser) fields() error {
 				continue
 			}
 		}
-		if err := p.value(column); err != nil {
+		if err := p.value(p.out.Slot(column)); err != nil {
 			return err
 		}
 		guess = column + 1
@@ -104,39 +109,57 @@ const noColumn = -1
 
 // key reads a name and its colon. If the field is no column, it reads the value too, and returns noColumn.
 func (p *parser) key(guess int) (column int, err error) {
-	name, ok := p.text()
-	if !ok {
-		return 0, p.expected("a column's name in quotes")
-	}
-	if !p.take(':') {
-		return 0, p.expected("a colon after " + excerpt(name))
+	name, err := p.name()
+	if err != nil {
+		return 0, err
 	}
 	column, err = p.out.Find(name, guess)
 	if err != nil || column >= 0 {
 		return column, err
 	}
+	return noColumn, p.otherField(name, column)
+}
+
+// name reads a name and its colon. The result is valid until the next string is read.
+func (p *parser) name() ([]byte, error) {
+	name, ok := p.text()
+	if !ok {
+		return nil, p.expected("a column's name in quotes")
+	}
+	if !p.take(':') {
+		return nil, p.expected("a colon after " + excerpt(name))
+	}
+	return name, nil
+}
+
+// otherField reads the value of a field that is Discarded or Rescued.
+func (p *parser) otherField(name []byte, fate int) error {
 	value := p.rawValue()
-	if column == Rescued {
-		return noColumn, p.out.Rescue(name, value)
+	if fate == Rescued {
+		return p.out.Rescue(name, value)
 	}
 	if !json.Valid(value) || !utf8.Valid(value) {
-		return noColumn, badField(name, value)
+		return badField(name, value)
 	}
-	return noColumn, nil
+	return nil
+}
+
+// startsWithKey reports whether a name's very bytes come next, in quotes and before a colon.
+func (p *parser) startsWithKey(name string) bool {
+	s, end := p.rest, len(name)+1
+	return len(s) >= end+2 && s[0] == '"' && s[end] == '"' && s[end+1] == ':' && string(s[1:end]) == name
 }
 
 // takeKey reads a name and its colon if they are spelt in the plainest way.
 func (p *parser) takeKey(column int) bool {
 	name := p.schema[column].Name
-	s, end := p.rest, len(name)+1
-	if len(s) < end+2 || s[0] != '"' || s[end] != '"' || s[end+1] != ':' || string(s[1:end]) != name ||
-		column >= p.plain && plainPrefix(s[1:]) != len(name) {
+	if !p.startsWithKey(name) || column >= p.plain && plainPrefix(p.rest[1:]) != len(name) {
 		return false
 	}
 	if column == p.plain {
 		p.plain++
 	}
-	p.rest = s[end+2:]
+	p.rest = p.rest[len(name)+len(`"":`):]
 	return true
 }
 
@@ -158,7 +181,7 @@ func (p *parser) takeNumber(v *Vector) bool {
 		}
 	}
 	length := end - start
-	if length == 0 || length > 18 || end == len(s) || s[end] != ',' && s[end] != '}' ||
+	if length == 0 || length > 18 || end == len(s) || s[end] != ',' && s[end] != '}' && s[end] != ']' ||
 		point == end-1 || s[start] == '0' && length > 1 && point != start+1 {
 		return false
 	}
@@ -179,25 +202,29 @@ func (p *parser) takeNumber(v *Vector) bool {
 	return true
 }
 
-func (p *parser) value(column int) error {
-	c, v := &p.schema[column], &p.out.batch.Columns[column]
-	switch c.Type.Primitive {
+func (p *parser) value(s Slot) error {
+	v := s.v
+	switch v.Type.Primitive {
 	case table.Int, table.Long, table.Double:
 		if p.takeNumber(v) {
 			return nil
 		}
 	case table.JSON:
-		return p.out.Text(column, p.rawValue())
+		return s.Text(p.rawValue())
+	case table.Struct, table.List, table.Map:
+		if opening, closing := brackets(v.Type); p.take(opening) {
+			return p.nested(s, closing)
+		}
 	default:
 	}
 	if text, ok := p.text(); ok {
-		if !isQuoted(c.Type) || !v.acceptText(text) {
-			return badValue(*c, "the string "+excerpt(text))
+		if isQuoted(v.Type) && v.acceptText(text) || s.acceptQuotedNumber(text) {
+			return nil
 		}
-		return nil
+		return s.badText("the string ", text)
 	}
 	end := 0
-	for end < len(p.rest) && p.rest[end] != ',' && p.rest[end] != '}' && !isSpace(p.rest[end]) {
+	for end < len(p.rest) && !endsWord[p.rest[end]] {
 		end++
 	}
 	word := p.rest[:end]
@@ -207,10 +234,25 @@ func (p *parser) value(column int) error {
 		return nil
 	}
 	// A decimal is taken from the digits as they were sent, and never passes through a float.
-	if isQuoted(c.Type) && c.Type.Primitive != table.Decimal || c.Type.Primitive != table.Boolean && !isNumber(word) || !v.acceptText(word) {
-		return badValue(*c, "the JSON "+excerpt(word))
+	bare := !isQuoted(v.Type) || v.Type.Primitive == table.Decimal
+	if bare && (v.Type.Primitive == table.Boolean || isNumber(word)) && v.acceptText(word) || v.acceptCount(word, s.Unit()) {
+		return nil
 	}
-	return nil
+	return s.badText("the JSON ", word)
+}
+
+var endsWord = [256]bool{',': true, '}': true, ']': true, ' ': true, '\n': true, '\r': true, '\t': true}
+
+// acceptQuotedNumber takes a whole number in quotes, which is how JavaScript and Protobuf's JSON keep 64 bits exact.
+// "007" and "1.000" are refused: the first may be a code, and the second a thousand.
+func (s Slot) acceptQuotedNumber(text []byte) bool {
+	if !isNumber(text) || bytes.ContainsAny(text, ".eE") {
+		return false
+	}
+	if p := s.v.Type.Primitive; p == table.Int || p == table.Long {
+		return s.v.acceptText(text)
+	}
+	return s.v.acceptCount(text, s.Unit())
 }
 
 func (p *parser) expected(what string) error {
@@ -347,7 +389,7 @@ var quotedTypes = [256]bool{
 
 // AppendNDJSON appends a line for each row, with every column in order, nulls included.
 func (b *Batch) AppendNDJSON(dst []byte) []byte {
-	return b.StreamNDJSON(dst, func(text []byte) []byte { return text })
+	return b.StreamNDJSON(dst, keepText)
 }
 
 // StreamNDJSON is AppendNDJSON, but whenever there is more than a TextPiece it calls spill,
@@ -367,8 +409,8 @@ func (b *Batch) StreamNDJSON(dst []byte, spill func([]byte) []byte) []byte {
 			switch v := &b.Columns[c]; {
 			case v.IsNull(i):
 				dst = append(dst, "null"...)
-			case v.IsLong(i):
-				dst = appendLong(dst, v, i, spill)
+			case v.inner != nil || v.IsLong(i):
+				dst = v.StreamJSON(dst, i, spill) // That would do for all, at the cost of a call for each value.
 			case v.Type.Primitive == table.String:
 				dst = appendString(dst, v.Bytes(i))
 			case isQuoted(v.Type):

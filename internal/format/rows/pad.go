@@ -33,10 +33,11 @@ func (s *splicer) pad(has table.Schema, g format.RowGroup, chunks [][]byte) (*fo
 	encoded := map[physical]nulls{}
 	var columns []format.ColumnChunk
 	var padded [][]byte
-	had := 0
 	for _, column := range s.schema {
-		if has[had].ID == column.ID {
-			columns, padded, had = append(columns, g.Columns[had]), append(padded, chunks[had]), had+1
+		if has[0].ID == column.ID {
+			n := len(has[:1].Leaves())
+			columns, padded = append(columns, g.Columns[:n]...), append(padded, chunks[:n]...)
+			has, g.Columns, chunks = has[1:], g.Columns[n:], chunks[n:]
 			continue
 		}
 		var p physical

@@ -52,9 +52,8 @@ func (e overLimit) Unwrap() error { return e.error }
 func (b *Builder) Diverts() bool { return b.options.divert }
 
 func (b *Builder) abandonRow() {
-	for i := range b.batch.Columns {
-		b.batch.Columns[i].truncate(b.batch.Rows)
-	}
+	b.batch.truncate(b.batch.Rows)
+	b.innerValues, b.rowValues = b.innerValues+int64(b.rowValues), 0
 	b.rescued = b.rescued[:0]
 }
 

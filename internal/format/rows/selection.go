@@ -2,6 +2,7 @@ package rows
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -11,12 +12,14 @@ import (
 //
 // The batches that it makes have more columns than Schema: the row's version follows.
 type Selection struct {
-	source     table.Schema // the table's columns, table.VersionColumn and the row's id
+	source     table.Schema // the table's columns, the structs' fields that are named, table.VersionColumn and the row's id
+	fields [][]int // the paths to those fields
 	conditions []condition
 	columns    []int // of source
 	output     table.Schema
 	asked      int    // how many of output are in Schema
 	needed     []bool // for each column of source, whether it is asked for or tested
+	decoded []bool // the same for a write's file, from which a field comes with its whole column
 }
 
 const (
@@ -32,8 +35,15 @@ func NewSelection(s table.Schema, where, columns []string) (*Selection, error) {
 	if len(where) > maxConditions {
 		return nil, table.Invalidf("a read may have %d conditions, not %d", maxConditions, len(where))
 	}
-	named := WithVersion(s)
-	sel := &Selection{source: append(named, lineage[1])}
+	sel, named := new(Selection), slices.Clip(s)
+	for _, f := range s.StructFields() {
+		tested := slices.ContainsFunc(where, func(text string) bool { return strings.HasPrefix(text, f.Name) })
+		if tested || slices.Contains(columns, f.Name) {
+			named, sel.fields = append(named, f), append(sel.fields, pathTo(s, f.ID))
+		}
+	}
+	named = WithVersion(named)
+	sel.source = append(named, lineage[1]) //nolint:gocritic // named is not added to again
 	keys := 0
 	for _, text := range where {
 		c, err := parseCondition(named, text)
@@ -74,7 +84,7 @@ func Everything(s table.Schema) *Selection {
 
 // WithRowID returns a Selection like s, which NewSelection has made, with one more column asked for: table.RowColumn.
 func (s *Selection) WithRowID() *Selection {
-	with := &Selection{source: s.source, conditions: s.conditions, columns: append(slices.Clone(s.columns[:s.asked]), s.ids())}
+	with := &Selection{source: s.source, fields: s.fields, conditions: s.conditions, columns: append(slices.Clone(s.columns[:s.asked]), s.ids())}
 	with.complete(s.versions()).output[s.asked].Name = table.RowColumn
 	return with
 }
@@ -90,6 +100,12 @@ func (s *Selection) complete(further ...int) *Selection {
 		s.needed[c.column] = true
 	}
 	s.needed[s.ids()] = true // They take next to no bytes, and are decoded only if some rows are left out or sought.
+	if s.decoded = s.needed; len(s.fields) > 0 {
+		s.decoded = slices.Clone(s.needed)
+	}
+	for _, path := range s.fields {
+		s.decoded[path[0]] = true
+	}
 	return s
 }
 
@@ -117,7 +133,7 @@ func (s *Selection) NeedsFile(f *table.DataFile) bool {
 		column := s.source[c.column]
 		i := slices.IndexFunc(f.Columns, func(s table.ColumnStats) bool { return s.Field == column.ID })
 		if i < 0 {
-			return column.ID != VersionFieldID && !c.holdsForNull()
+			return column.ID != VersionFieldID && !column.Type.IsNested() && !c.holdsForNull()
 		}
 		return !c.mayHold(column.Type, f.Columns[i], f.Rows)
 	})
@@ -169,8 +185,11 @@ func (s *Selection) NeedsGroup(g *Group, stripes [][]byte) bool {
 			return false
 		}
 		stripes = stripes[len(c.keys):]
-		t, i := s.source[c.column].Type, g.chunkOf(&s.source[c.column])
-		if i < 0 && !c.holdsForNull() || i >= 0 && !c.mayHold(t, statsOf(g.footer.schema[i].Type, &g.chunkMeta(i).Statistics), int64(g.Rows)) {
+		t, f := s.source[c.column].Type, g.footer.field(s.source[c.column].ID)
+		if f == nil && !c.holdsForNull() {
+			return false
+		}
+		if f != nil && !t.IsNested() && !c.mayHold(t, statsOf(f.Type, &g.chunkMeta(f.first).Statistics), int64(g.Rows)) {
 			return false
 		}
 	}
@@ -184,8 +203,8 @@ func (s *Selection) Chunks(g *Group) []table.Extent {
 		if !needed {
 			continue
 		}
-		if i := g.chunkOf(&s.source[c]); i >= 0 {
-			chunks[i] = g.Chunks[i]
+		if f := g.footer.field(s.source[c].ID); f != nil {
+			copy(chunks[f.first:], g.Chunks[f.first:f.end])
 		}
 	}
 	return chunks
@@ -213,7 +232,7 @@ type Reader struct {
 	padded         Batch // out, with shared nulls for the columns in which a group has no value
 	tested         Vector
 	wanted         []int32 // rows of a group
-	chunkOf        []int   // for each column of source, the group's chunk, or -1 if that has no value
+	stored []*storedField // for each column of source, the group's, or nil if that has no value
 }
 
 // FromGroup passes on the matching rows of g, given the bytes of Chunks(g). It goes a page's
@@ -245,7 +264,7 @@ func (r *Reader) FromGroup(g *Group, chunks [][]byte, each func(*Batch) error) e
 		}
 		r.padded = Batch{Schema: r.output, Rows: r.out.Rows, Columns: append(r.padded.Columns[:0], r.out.Columns...)}
 		for i, c := range r.columns {
-			if r.chunkOf[c] < 0 {
+			if r.stored[c] == nil {
 				r.padded.Columns[i] = nullPage(r.source[c].Type, r.out.Rows)
 			}
 		}
@@ -274,18 +293,18 @@ func (r *Reader) wantPage(g *Group, chunks [][]byte, lo int, removed table.RowSe
 }
 
 func (r *Reader) findChunks(g *Group) error {
-	r.chunkOf = r.chunkOf[:0]
+	r.stored = r.stored[:0]
 	for c, needed := range r.needed {
-		i := -1
+		var f *storedField
 		if needed {
 			if err := g.checkRequired(&r.source[c]); err != nil {
 				return err
 			}
-			if i = g.chunkOf(&r.source[c]); !g.hasValue(i) {
-				i = -1
+			if f = g.footer.field(r.source[c].ID); !g.hasValue(f) {
+				f = nil
 			}
 		}
-		r.chunkOf = append(r.chunkOf, i)
+		r.stored = append(r.stored, f)
 	}
 	return nil
 }
@@ -293,10 +312,10 @@ func (r *Reader) findChunks(g *Group) error {
 // pageSize is the most that FromGroup holds of g at a time.
 func (r *Reader) pageSize(g *Group) (size int64) {
 	sizeOf := func(c int) int64 {
-		if r.chunkOf[c] < 0 {
+		if r.stored[c] == nil {
 			return 0
 		}
-		return decodedSize(g.chunkMeta(r.chunkOf[c]), min(g.Rows, pageRows))
+		return g.decodedSize(r.stored[c], min(g.Rows, pageRows))
 	}
 	for _, c := range r.conditions {
 		size = max(size, sizeOf(c.column))
@@ -321,14 +340,14 @@ func (r *Reader) trim() {
 func (r *Reader) pickWanted(g *Group, chunks [][]byte, conditions []condition) error {
 	r.out.reset(r.output)
 	for _, c := range conditions {
-		if r.chunkOf[c.column] < 0 {
+		if r.stored[c.column] == nil {
 			if c.holdsForNull() {
 				continue
 			}
 			return nil
 		}
 		r.tested.reset(r.source[c.column].Type)
-		if err := g.appendChunk(&r.tested, r.chunkOf[c.column], chunks, r.wanted); err != nil {
+		if err := g.appendColumn(&r.tested, r.stored[c.column], chunks, r.wanted); err != nil {
 			return err
 		}
 		kept := r.wanted[:0]
@@ -342,10 +361,10 @@ func (r *Reader) pickWanted(g *Group, chunks [][]byte, conditions []condition) e
 		}
 	}
 	for i, c := range r.columns {
-		if r.chunkOf[c] < 0 {
+		if r.stored[c] == nil {
 			continue
 		}
-		if err := g.appendChunk(&r.out.Columns[i], r.chunkOf[c], chunks, r.wanted); err != nil {
+		if err := g.appendColumn(&r.out.Columns[i], r.stored[c], chunks, r.wanted); err != nil {
 			return err
 		}
 	}
@@ -393,8 +412,11 @@ func (r *Reader) FromFiles(places []Place, files [][]byte, each func(*Batch) err
 				return err
 			}
 			r.in.reset(r.source)
-			if err := d.appendBlock(r.in, from, r.needed); err != nil {
+			if err := d.appendBlock(r.in, from, r.decoded); err != nil {
 				return err
+			}
+			for f, path := range r.fields {
+				r.in.Columns[r.versions()-len(r.fields)+f].addField(&r.in.Columns[path[0]], path[1:])
 			}
 			r.in.Columns[r.versions()].addSeries(int64(places[i].Version), 0, from.rows)
 			r.in.Columns[r.ids()].addSeries(int64(first), 1, from.rows)
@@ -416,6 +438,7 @@ func (r *Reader) FromFiles(places []Place, files [][]byte, each func(*Batch) err
 // whenever that is full.
 func (r *Reader) pickMatching(first table.RowID, pass func() error) error {
 	size, removed := r.out.size(), r.Removed.Within(first, first+table.RowID(r.in.Rows))
+	rowSize := r.rowSize()
 	for row := range r.in.Rows {
 		if slices.ContainsFunc(r.conditions, func(c condition) bool {
 			if v := r.input(c.column); v != nil {
@@ -428,9 +451,10 @@ func (r *Reader) pickMatching(first table.RowID, pass func() error) error {
 		if r.Found != nil {
 			r.Found(first + table.RowID(row))
 		}
+		size += rowSize
 		for i, c := range r.columns {
 			out := &r.out.Columns[i]
-			size += valueSize - len(out.data)
+			size -= len(out.data)
 			if v := r.input(c); v != nil {
 				out.addFrom(v, row)
 			} else {
@@ -446,6 +470,17 @@ func (r *Reader) pickMatching(first table.RowID, pass func() error) error {
 		}
 	}
 	return nil
+}
+
+// rowSize is what a row of r.in adds to r.out, apart from the bytes of flat columns. Nested values count as their average.
+func (r *Reader) rowSize() int {
+	size := len(r.columns) * valueSize
+	for _, c := range r.columns {
+		if v := &r.in.Columns[c]; v.inner != nil {
+			size += v.dataSize() / r.in.Rows
+		}
+	}
+	return size
 }
 
 // passBytes is the Batch.size at which rows of writes are passed on.

@@ -51,17 +51,23 @@ type encodedGroup struct {
 	checksums []uint32 // of each column's chunk
 }
 
-// encodeGroup takes a batch with some or all of the file's columns, in the file's order.
+// encodeGroup takes a batch with some or all of the file's columns, in the file's order. It must have the nested ones.
 func (s *splicer) encodeGroup(e *groupEncoder, b *Batch) (g encodedGroup, err error) {
 	var repetitive []int
 	g.keys = e.keys[:0]
-	for c := range b.Columns {
-		if !isKey(b.Schema[c].Type) || isLineage(b.Schema[c].ID) { // lineage is in order, so its bounds say it all
+	paths := b.leafPaths()
+	for c, path := range paths {
+		leaf := path.leaf()
+		if !isKey(leaf.Type) || isLineage(leaf.column.ID) { // lineage is in order, so its bounds say it all
 			continue
 		}
 		before := len(g.keys)
-		g.keys = e.set.appendDistinct(g.keys, b.Schema[c].ID, &b.Columns[c])
-		if n := len(g.keys) - before; n > 0 && n <= b.Rows/2 {
+		g.keys = e.set.appendDistinct(g.keys, leaf.column.ID, leaf.Vector)
+		n := len(g.keys) - before
+		if leaf.around.repetition > 0 { // No condition can name it.
+			g.keys = g.keys[:before]
+		}
+		if n > 0 && n <= max(b.Rows, leaf.Len())/2 {
 			repetitive = append(repetitive, c)
 		}
 	}
@@ -70,18 +76,18 @@ func (s *splicer) encodeGroup(e *groupEncoder, b *Batch) (g encodedGroup, err er
 	if err != nil {
 		return g, err
 	}
-	chunks := make([][]byte, len(b.Columns))
+	chunks := make([][]byte, len(paths))
 	for c := range chunks {
 		m := &meta.RowGroups[0].Columns[c].MetaData
-		correctBounds(b.Schema[c].Type, m)
+		correctBounds(paths[c].leaf().Type, m)
 		if parquet.Kind(m.Type) == parquet.ByteArray {
 			// The library leaves this out if there is a dictionary, and decodedSize needs it.
-			m.SizeStatistics.UnencodedByteArrayDataBytes = int64(len(b.Columns[c].data))
+			m.SizeStatistics.UnencodedByteArrayDataBytes = int64(len(paths[c].leaf().data))
 		}
 		offset, length := chunkRange(m)
 		chunks[c] = file[offset : offset+length]
 	}
-	if len(chunks) < len(s.schema) {
+	if len(b.Schema) < len(s.schema) {
 		if meta, chunks, err = s.pad(b.Schema, meta.RowGroups[0], chunks); err != nil {
 			return g, err
 		}

@@ -1,6 +1,9 @@
 package rows
 
-import "time"
+import (
+	"bytes"
+	"time"
+)
 
 // Times are parsed here because time.Parse takes more than RFC 3339 does (a comma before
 // the fraction, an hour of one digit), and has no fast path for a time without a zone.
@@ -43,20 +46,36 @@ func parseClock(text []byte) (minutes int64, ok bool) {
 // parseTime drops digits finer than a microsecond. If zoned, the text needs an offset;
 // if not, it may have none but UTC's.
 func parseTime(text []byte, zoned bool) (micros int64, ok bool) {
-	const size = len("2006-01-02T15:04:05")
-	if len(text) < size || text[16] != ':' || text[10] != 'T' && text[10] != 't' && text[10] != ' ' {
+	const size = len("2006-01-02T15:04")
+	if len(text) < size || text[10] != 'T' && text[10] != 't' && text[10] != ' ' {
 		return 0, false
 	}
 	days, dateOK := parseDate(text[:dateSize])
-	minutes, clockOK := parseClock(text[11:16])
-	seconds := int64(number(text[17:size]))
-	fraction, zone := parseFraction(text[size:])
+	minutes, clockOK := parseClock(text[11:size])
+	seconds, fraction, zone := int64(0), int64(0), text[size:]
+	if len(zone) >= len(":05") && zone[0] == ':' { // Java leaves out seconds that are zero.
+		seconds = int64(number(zone[1:3]))
+		fraction, zone = parseFraction(zone[3:])
+	}
 	offset, zoneOK := parseOffset(zone)
+	if !zoneOK && len(zone) > 0 {
+		offset, zoneOK = parseOffset(withoutZoneName(zone))
+	}
 	if !zoned {
 		zoneOK = len(zone) == 0 || zoneOK && offset == 0
 	}
 	micros = days*microsPerDay + (minutes*60+seconds-offset)*1_000_000 + fraction
 	return micros, dateOK && clockOK && zoneOK && seconds >= 0 && seconds < 60
+}
+
+// withoutZoneName cuts the name off +01:00[Europe/Berlin], as Java and RFC 9557 write it. The offset alone says which instant is meant.
+func withoutZoneName(zone []byte) []byte {
+	const letters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789/_+-:."
+	offset, name, _ := bytes.Cut(zone, []byte("["))
+	if len(name) > 1 && string(bytes.TrimLeft(name, letters)) == "]" {
+		return offset
+	}
+	return zone
 }
 
 func parseFraction(text []byte) (micros int64, rest []byte) {

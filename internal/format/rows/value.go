@@ -198,6 +198,8 @@ func (v *Vector) AppendText(dst []byte, i int) []byte {
 		return append(dst, uuid.UUID(v.Bytes(i)).String()...)
 	case table.Binary:
 		return base64.StdEncoding.AppendEncode(dst, v.Bytes(i))
+	case table.Struct, table.List, table.Map:
+		return v.streamNested(dst, i, keepText)
 	default:
 		return append(dst, v.Bytes(i)...)
 	}
@@ -217,6 +219,9 @@ var expectations = map[table.Primitive]string{
 	table.String:      "a string of valid UTF-8",
 	table.UUID:        `a string such as "` + exampleUUID + `"`,
 	table.Binary:      "a string of padded base64",
+	table.Struct: "a JSON object",
+	table.List: "a JSON array",
+	table.Map: "a JSON object",
 	table.JSON:        fmt.Sprintf("JSON in UTF-8, at most %d levels deep", maxDepth),
 }
 
@@ -227,7 +232,10 @@ func badValue(c table.Column, got string) error {
 		want = fmt.Sprintf("a number with at most %d digits before the point and %d after",
 			t.Precision-t.Scale, t.Scale)
 	}
-	return table.Invalidf("column %q (%s) needs %s, not %s", c.Name, c.Type, want, got)
+	if c.Unit != 0 && c.Type.IsTime() {
+		want += fmt.Sprintf(" or one as a number of %s since 1970", c.Unit)
+	}
+	return table.Invalidf("column %q (%.64s) needs %s, not %s", c.Name, c.Type, want, got)
 }
 
 // excerpt quotes the start of some input for an error message.

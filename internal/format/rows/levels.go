@@ -1,0 +1,119 @@
+package rows
+
+import (
+	"slices"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// Parquet stores a nested column as its leaves. Each value of a leaf, and each gap where something around it is null or
+// empty, has two levels: how much of its path is there (definition), and in which list it starts an entry (repetition).
+// The library encodes and decodes them. This file and levels_decode.go only turn offsets into levels and back, which
+// Arrow's pqarrow can do too, but for whole chunks and at a higher cost (journal/r5-nested-types.md). Tests compare the two.
+
+// levels is the greatest of each kind at some place in a schema.
+type levels struct{ repetition, definition byte }
+
+// of returns the levels of c's values that are not null, if l is those of the entries that c is in.
+func (l levels) of(c *table.Column) levels {
+	if !c.Required {
+		l.definition++
+	}
+	return l
+}
+
+// inside returns the levels of a nested column's own entries.
+func (l levels) inside(c *table.Column) levels {
+	if l = l.of(c); c.Type.Repeats() {
+		l.repetition++
+		l.definition++
+	}
+	return l
+}
+
+// step is one vector on the way from a column to a leaf.
+type step struct {
+	*Vector
+	column *table.Column
+	around levels
+}
+
+// leafPath leads from a column to one of its leaves. A flat column's has one step.
+type leafPath []step
+
+func (p leafPath) leaf() *step { return &p[len(p)-1] }
+
+// names returns the path as Parquet spells it.
+func (p leafPath) names() (names []string) {
+	for _, s := range p {
+		switch names = append(names, s.column.Name); s.Type.Primitive {
+		case table.List:
+			names = append(names, "list")
+		case table.Map:
+			names = append(names, "key_value")
+		default:
+		}
+	}
+	return names
+}
+
+// leafPaths returns a path for each chunk of a row group with b's rows.
+func (b *Batch) leafPaths() []leafPath {
+	paths, columns := make([]leafPath, 0, len(b.Columns)), make(leafPath, len(b.Columns))
+	for c := range columns {
+		columns[c] = step{Vector: &b.Columns[c], column: &b.Schema[c]}
+		paths = columns[c : c+1].appendLeaves(paths)
+	}
+	return paths
+}
+
+func (p leafPath) appendLeaves(paths []leafPath) []leafPath {
+	s := p.leaf()
+	if s.inner == nil {
+		return append(paths, p)
+	}
+	for f := range s.inner.Columns {
+		paths = append(slices.Clip(p), step{&s.inner.Columns[f], &s.inner.Schema[f], s.around.inside(s.column)}).appendLeaves(paths)
+	}
+	return paths
+}
+
+// appendValues appends the leaf's values and gaps within the first step's rows from lo up to hi.
+// The first of them has that repetition level.
+func (p leafPath) appendValues(dst []parquet.Value, lo, hi int, repetition byte) []parquet.Value {
+	s := &p[0]
+	valued := s.around.of(s.column).definition
+	for ; lo < hi; repetition = s.around.repetition {
+		end := lo + 1
+		switch {
+		case s.nulls[lo]:
+			dst = append(dst, parquet.Value{}.Level(int(repetition), int(s.around.definition), 0))
+		case s.Type.Repeats() && s.offsets[lo] == s.offsets[end]:
+			dst = append(dst, parquet.Value{}.Level(int(repetition), int(valued), 0))
+		default:
+			for !s.Type.Repeats() && end < hi && !s.nulls[end] {
+				end++
+			}
+			if len(p) > 1 {
+				dst = p[1:].appendValues(dst, int(s.offsets[lo]), int(s.offsets[end]), repetition)
+			} else {
+				dst = s.appendRun(dst, lo, end, repetition)
+			}
+		}
+		lo = end
+	}
+	return dst
+}
+
+// appendRun is appendValues for rows of a leaf that are not null.
+func (s *step) appendRun(dst []parquet.Value, lo, hi int, repetition byte) []parquet.Value {
+	dst = grow(dst, hi-lo)[:len(dst)+hi-lo]
+	run, valued := dst[len(dst)-(hi-lo):], s.around.of(s.column)
+	s.makeValues(run, lo)
+	for i := range run {
+		run[i], repetition = run[i].Level(int(repetition), int(valued.definition), 0), valued.repetition
+	}
+	return dst
+}
