@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,6 +22,19 @@ func putFormatsReached(reached table.Format) (puts []*pb.RequestOp) {
 		puts = append(puts, put(formatReachedKey(f), nil))
 	}
 	return puts
+}
+
+// CheckColumns refuses columns that some node of the cluster may not understand yet.
+func (c *Client) CheckColumns(ctx context.Context, columns table.Schema) error {
+	needed := columns.Format()
+	if needed <= table.OldestFormat {
+		return nil
+	}
+	resp, err := c.do(ctx, get(formatReachedKey(needed)))
+	if err == nil && len(found(resp, 0)) == 0 {
+		return table.Invalidf("nested types and units need the cluster to be at format %d: upgrade every node, and run turntable finish-upgrade", needed)
+	}
+	return err
 }
 
 var (

@@ -49,6 +49,9 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 	if err := c.CheckRoom(ctx); err != nil {
 		return 0, err
 	}
+	if err := c.CheckColumns(ctx, root.Schema); err != nil {
+		return 0, err
+	}
 	if err := c.checkShare(ctx); err != nil {
 		return 0, err
 	}

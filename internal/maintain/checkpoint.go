@@ -94,7 +94,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 		return nil, fmt.Errorf("the tail does not start after version %d, where the manifest ends", base.Through)
 	}
 
-	parts, taken := m.Limits.parts(snap.Tail, len(snap.Root.Schema))
+	parts, taken := m.Limits.parts(snap.Tail, snap.Root.Schema.Width())
 	var lost table.RowSet
 	if err = m.archiveTail(ctx, &snap, extraLead, parts, taken, next); archive.IsDamage(err) {
 		taken = len(snap.Tail)

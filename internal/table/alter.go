@@ -120,14 +120,14 @@ func (r Root) alterColumn(c Change) (Root, error) {
 		wider.Type, wider.Unit = c.Column.Type.withIDsOf(c.Was.Type), c.Column.Unit
 		wider, err := r.number(wider, c.NewFields())
 		r.Schema[i] = wider
-		return r, cmp.Or(err, wider.validate(i), r.Schema.checkNested())
+		return r, cmp.Or(err, wider.validate(i), r.Schema.checkWidth())
 	default:
 		name := folded(c.Column.Name)
 		if slices.ContainsFunc(r.Schema, func(other Column) bool { return other.ID != c.Was.ID && folded(other.Name) == name }) {
 			return r, ErrExists
 		}
 		r.Schema[i].Name = c.Column.Name
-		return r, cmp.Or(r.Schema[i].validate(i), r.Intake.check(r.Schema), r.Schema.checkNested())
+		return r, cmp.Or(r.Schema[i].validate(i), r.Intake.check(r.Schema), r.Schema.checkWidth())
 	}
 	return r, nil
 }

@@ -15,7 +15,7 @@ type DataFile struct {
 	Holes int64  `json:"holes,omitempty"`
 	First uint64 `json:"first"`
 	Last  uint64 `json:"last"`
-	// Columns has an entry for each column that the table had when the file was written.
+	// Columns has an entry for each of the Schema.Leaves that the table had when the file was written.
 	// Later columns are null throughout.
 	Columns []ColumnStats `json:"columns"`
 	// Footer is Parquet's, which has the checksums of the row groups. Just before it lies
@@ -47,7 +47,7 @@ func (w *Write) Weight(columns int) int64 {
 // IsOutdated reports whether f's statistics show that it lacks one of these columns, or has a narrower number for one.
 func (f *DataFile) IsOutdated(columns Schema) bool {
 	rest := f.Columns
-	for _, c := range columns {
+	for _, c := range columns.Leaves() {
 		i := slices.IndexFunc(rest, func(s ColumnStats) bool { return s.Field == c.ID }) // Both are in the table's order.
 		if i < 0 || len(rest[i].Lower) == 4 && (c.Type.Primitive == Long || c.Type.Primitive == Double) {
 			return true
@@ -60,6 +60,7 @@ func (f *DataFile) IsOutdated(columns Schema) bool {
 // HidesWidth reports whether f may have a narrower number for one of these columns without its statistics showing it,
 // as when the column has only nulls. Only its footer tells.
 func (f *DataFile) HidesWidth(columns Schema) bool {
+	columns = columns.Leaves()
 	return slices.ContainsFunc(f.Columns, func(s ColumnStats) bool {
 		if len(s.Lower) > 0 {
 			return false

@@ -93,6 +93,14 @@ func (e *Edit) Size() int {
 	return len(Marshal(e.proto())) + len(e.Steps)*MaxColumnNameSize + e.Annotations.Size()
 }
 
+// FieldsSize is the most bytes that the fields of the nested columns which c changes add to a swap, in its record and in the root.
+func (c *Change) FieldsSize() (n int) {
+	for _, step := range c.Steps() {
+		n += 2*step.Column.Type.Fields().Size() + step.Was.Type.Fields().Size()
+	}
+	return n
+}
+
 // edit leaves the generation as it is.
 func (r Root) edit(e *Edit) (_ Root, err error) {
 	if len(e.Steps) > MaxEditSteps {

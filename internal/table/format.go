@@ -30,7 +30,7 @@ const (
 const OldestFormat = FormatGuarded
 
 // NewestFormat returns the highest that this build can run at.
-func NewestFormat() Format { return FormatGuarded + rehearsedFormats }
+func NewestFormat() Format { return FormatNested + rehearsedFormats }
 
 // Allows reports whether a cluster at format f may use what came with feature.
 func (f Format) Allows(feature Format) bool { return f >= feature }

@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
 	"slices"
@@ -20,6 +19,9 @@ const (
 	// maxPathSize bounds the names on the way to a field, which a Parquet footer repeats for each row group.
 	maxPathSize = 1024
 )
+
+// FormatNested is the format from which a table may have nested columns, and columns with a Unit.
+const FormatNested = FormatGuarded + 1
 
 // nesting is what a nested Type holds. Equal ones are one object, so that types can be compared with ==.
 type nesting struct {
@@ -202,26 +204,9 @@ func (c Column) checkFields(depth int) error {
 
 var errTooDeep = Invalidf("a type may nest %d levels deep", MaxDepth)
 
-// checkNested reports why columns that are each valid can't be in one table. Iceberg's libraries know a field by
-// its path, and fail to load a table in which a column "a.b" stands beside a struct "a" with the field "b".
-func (s Schema) checkNested() error {
-	switch width := s.Width(); {
-	case width > MaxColumns:
+func (s Schema) checkWidth() error {
+	if width := s.Width(); width > MaxColumns {
 		return Invalidf("a table can have at most %d columns, counting the fields in them, not %d", MaxColumns, width)
-	case width == len(s):
-		return nil
 	}
-	return s.checkPaths("", map[string]bool{})
-}
-
-func (s Schema) checkPaths(prefix string, seen map[string]bool) (err error) {
-	for _, c := range s {
-		path := prefix + c.Name
-		if seen[foldedByJava(path)] {
-			return Invalidf("%q would name two columns or fields, which Iceberg engines can't tell apart", path)
-		}
-		seen[foldedByJava(path)] = true
-		err = cmp.Or(err, c.Type.Fields().checkPaths(path+".", seen))
-	}
-	return err
+	return nil
 }

@@ -19,6 +19,22 @@ func (s Schema) mapIDs(f func(FieldID) FieldID) Schema {
 
 func (c Column) withoutIDs() Column { return Schema{c}.mapIDs(func(FieldID) FieldID { return 0 })[0] }
 
+// FieldIDs returns the ids of t's fields at all depths.
+func (t Type) FieldIDs() (ids []FieldID) {
+	t.Fields().mapIDs(func(id FieldID) FieldID { ids = append(ids, id); return id })
+	return ids
+}
+
+// WithFieldIDs gives back to a type that has been read from its text what FieldIDs returned.
+func (t Type) WithFieldIDs(ids []FieldID) (Type, error) {
+	if len(ids) != t.Width() {
+		return t, ErrMalformed
+	} else if len(ids) == 0 {
+		return t, nil
+	}
+	return t.WithFields(t.Fields().mapIDs(func(FieldID) (id FieldID) { id, ids = ids[0], ids[1:]; return id })), nil
+}
+
 // NewFields returns how many field ids c gives out, apart from those of its Steps.
 func (c *Change) NewFields() FieldID {
 	switch c.Kind {

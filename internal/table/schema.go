@@ -45,7 +45,7 @@ var primitiveNames = []string{
 type Type struct {
 	Primitive        Primitive
 	Precision, Scale int
-	nesting *nesting
+	nesting          *nesting
 }
 
 var decimalPattern = regexp.MustCompile(`^decimal\(\s*(\d{1,2})\s*,\s*(\d{1,2})\s*\)$`)
@@ -107,7 +107,7 @@ type Column struct {
 	Name     string  `json:"name"`
 	Type     Type    `json:"type"`
 	Required bool    `json:"required"`
-	Unit Unit `json:"unit,omitzero"`
+	Unit     Unit    `json:"unit,omitzero"`
 }
 
 // Schema is a table's columns, in the order that reads show them.
@@ -218,7 +218,7 @@ func (s Schema) Validate() error {
 		}
 		seen[name] = true
 	}
-	return s.checkNested()
+	return s.checkWidth()
 }
 
 func (c Column) validate(position int) error {

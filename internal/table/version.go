@@ -278,7 +278,7 @@ func (r Root) Apply(c Change) (Root, error) {
 		}
 		column, err := r.number(c.Column, c.NewFields())
 		r.Schema = append(slices.Clip(r.Schema), column)
-		return r, cmp.Or(err, column.validate(len(r.Schema)-1), r.Schema.checkNested())
+		return r, cmp.Or(err, column.validate(len(r.Schema)-1), r.Schema.checkWidth())
 	case Checkpoint:
 		if c.Base != r.Manifest || c.Through < r.Through {
 			return r, ErrSuperseded

@@ -114,7 +114,7 @@ func (s *Service) past(ctx context.Context, key succession) (*pastTable, error) 
 		return nil, err
 	}
 	past := &pastTable{erased: err != nil, root: snap.Root, tail: map[table.Name]uint64{}}
-	size := pastTableBytes + len(snap.Root.Schema)*formerBytes
+	size := pastTableBytes + snap.Root.Schema.Width()*formerBytes
 	for _, record := range snap.Tail {
 		for _, w := range record.Writes {
 			if w.Name.Kind == table.ByProducer {

@@ -173,6 +173,6 @@ func (c *Schemas) addAll() {
 func (c *Schemas) add(snap table.Snapshot, forgotten uint64) {
 	old, _ := c.known.Get(snap.Root.Name)
 	if supersedes(snap, old) && c.forgotten.Load() == forgotten {
-		c.known.Add(snap.Root.Name, snap, int64(len(snap.Root.Schema)+len(snap.Root.Intake.Renamed)+len(snap.Root.Intake.Dropped)+snap.Root.Annotations.Size()/64))
+		c.known.Add(snap.Root.Name, snap, int64(snap.Root.Schema.Width()+len(snap.Root.Intake.Renamed)+len(snap.Root.Intake.Dropped)+snap.Root.Annotations.Size()/64))
 	}
 }

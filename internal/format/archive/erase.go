@@ -226,7 +226,7 @@ func (m *Manifest) droppedColumns() []table.FieldID {
 			}
 		}
 	}
-	for _, c := range m.Schema {
+	for _, c := range m.Schema.Leaves() {
 		delete(stored, c.ID)
 	}
 	return slices.Sorted(maps.Keys(stored))

@@ -153,7 +153,7 @@ func (m *Manifest) StandIn(snap *table.Snapshot) *Manifest {
 	s.Unchunk()
 	s.Extend(&table.Snapshot{ID: snap.ID, Root: snap.Root, Tail: append([]table.Record{before}, snap.Tail...)}, 1, nil, Addition{})
 	s.Trimmed, s.Segments[History] = s.Through, nil
-	if int(s.LastField)-len(s.Schema) > int(m.LastField)-len(m.Schema) { // A column was dropped in between.
+	if int(s.LastField)-s.Schema.Width() > int(m.LastField)-m.Schema.Width() { // A column was dropped in between.
 		s.Removed.ColumnsSince = cmp.Or(s.Removed.ColumnsSince, next.Epoch+1)
 	}
 	return s

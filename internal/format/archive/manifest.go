@@ -126,9 +126,10 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 		r := &snap.Tail[i]
 		for _, c := range r.Change.Steps() {
 			m.Intake = m.Intake.After(&c)
-			switch c.Kind {
-			case table.AddColumn:
+			for range c.NewFields() {
 				m.Added = append(m.Added, r.Version)
+			}
+			switch c.Kind {
 			case table.RenameColumn, table.WidenColumn:
 				m.Former = append(m.Former, FormerColumn{r.Version, c.Was})
 			case table.DropColumn:
@@ -223,7 +224,7 @@ func (m *Manifest) prepend(chunk *Manifest) {
 
 func (m *Manifest) weight() int {
 	const perEntry, perColumn = 200, 80
-	n := perEntry + perColumn*len(m.Schema)
+	n := perEntry + perColumn*m.Schema.Width()
 	if m.rejects != nil {
 		n += m.rejects.weight()
 	}

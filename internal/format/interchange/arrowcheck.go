@@ -39,6 +39,9 @@ const (
 // binary, and the large and view forms of binary and utf8.
 var flatKinds = []byte{1, 2, 3, 4, 5, 6, 7, 8, timestampKind, 15, 19, 20, binaryViewKind, utf8ViewKind}
 
+// kindsWithChildren are list, struct, fixed-size list, map and large list.
+var kindsWithChildren = []byte{12, 13, 16, 17, 21}
+
 // maxSchemaText bounds all the names and metadata that a schema's offsets lead to.
 const maxSchemaText = 4 << 20
 
@@ -88,11 +91,12 @@ func (c *arrowCheck) stream(stream []byte) error {
 // arrowCheck remembers from the schema how many columns are views. The library reads that
 // many buffer counts from each batch, without looking how many there are.
 type arrowCheck struct {
-	rows            int64
-	views           int
-	dictionaryViews map[int64]int
-	hasSchema       bool
-	metadataLeft    int // for the custom metadata of all messages
+	rows               int64
+	views              int
+	dictionaryViews    map[int64]int
+	hasSchema          bool
+	fields, schemaText int // at all depths
+	metadataLeft       int // for the custom metadata of all messages
 }
 
 func (c *arrowCheck) message(message flatTable) error {
@@ -124,26 +128,44 @@ func (c *arrowCheck) schema(schema flatTable) error {
 	if count == 0 || count > table.MaxColumns {
 		return fmt.Errorf("it has %d columns", count)
 	}
-	text := schema.metadataSize(schemaMetadata)
+	c.schemaText = schema.metadataSize(schemaMetadata)
 	for i := range count {
-		field := schema.at(start + 4*i)
-		name, size := field.vector(fieldName, 1)
-		if _, children := field.vector(fieldChildren, 4); children > 0 || !slices.Contains(flatKinds, field.byteAt(fieldKind)) {
-			return fmt.Errorf("column %.64q has a type that no table column can have", field.Bytes[name:name+size])
+		if err := c.field(schema.at(start+4*i), 0, &c.views); err != nil {
+			return err
 		}
-		switch field.byteAt(fieldKind) {
-		case timestampKind:
-			_, zone := field.child(fieldType).vector(timestampZone, 1)
-			text += zone
-		case binaryViewKind, utf8ViewKind:
-			if field.table().Offset(slot(fieldDictionary)) == 0 {
-				c.views++
-			} else {
-				c.dictionaryViews[field.child(fieldDictionary).int64At(dictionaryID)] = 1
-			}
-		}
-		if text += size + field.metadataSize(fieldMetadata); text > maxSchemaText {
-			return errors.New("its schema is too large")
+	}
+	return nil
+}
+
+// field adds to views those in a field at some depth. A map counts as two levels, and as a field more than in a table.
+func (c *arrowCheck) field(field flatTable, depth int, views *int) error {
+	name, size := field.vector(fieldName, 1)
+	first, children := field.vector(fieldChildren, 4)
+	kind := field.byteAt(fieldKind)
+	if flat := children == 0 && slices.Contains(flatKinds, kind); !flat && !slices.Contains(kindsWithChildren, kind) {
+		return fmt.Errorf("column %.64q has a type that no table column can have", field.Bytes[name:name+size])
+	}
+	if c.fields++; c.fields > 2*table.MaxColumns || depth > 2*table.MaxDepth {
+		return errors.New("its columns nest too deeply, or have too many fields")
+	}
+	if field.table().Offset(slot(fieldDictionary)) != 0 {
+		id := field.child(fieldDictionary).int64At(dictionaryID)
+		views = new(int)
+		defer func() { c.dictionaryViews[id] = max(c.dictionaryViews[id], *views) }()
+	}
+	switch kind {
+	case timestampKind:
+		_, zone := field.child(fieldType).vector(timestampZone, 1)
+		c.schemaText += zone
+	case binaryViewKind, utf8ViewKind:
+		*views++
+	}
+	if c.schemaText += size + field.metadataSize(fieldMetadata); c.schemaText > maxSchemaText {
+		return errors.New("its schema is too large")
+	}
+	for i := range children {
+		if err := c.field(field.at(first+4*i), depth+1, views); err != nil {
+			return err
 		}
 	}
 	return nil

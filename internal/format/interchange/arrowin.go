@@ -3,7 +3,6 @@ package interchange
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -105,6 +104,7 @@ type arrowInput struct {
 	row     int
 	left    int64 // a value costs 1 and its bytes, if it is a string or binary
 	text    []byte
+	byID    bool // A struct's fields are matched by their ids in Parquet, and not by their names.
 }
 
 func (in *arrowInput) addBatch(batch arrow.RecordBatch) error {
@@ -125,85 +125,96 @@ func (in *arrowInput) addBatch(batch arrow.RecordBatch) error {
 }
 
 func (in *arrowInput) addRow(adders []adder, i int) error {
-	for _, add := range adders {
-		if err := add(i); err != nil {
+	for c, add := range adders {
+		if err := in.charge(add(in.builder.Slot(max(in.targets[c].column, 0)), i)); err != nil {
 			return err
-		}
-		if in.left--; in.left < 0 {
-			return ErrTooLarge
 		}
 	}
 	return in.builder.EndRow()
 }
 
-// adder gives the builder one column's value from a row of a batch.
-type adder func(row int) error
+// charge counts a value, unless it has failed with err.
+func (in *arrowInput) charge(err error) error {
+	if in.left--; err == nil && in.left < 0 {
+		return ErrTooLarge
+	}
+	return err
+}
 
-// adderFor looks at the types once for a whole batch. Values that are as the column keeps them
-// are copied, and the others go through add.
+// adder gives a slot its value from a row of an array.
+type adder func(to rows.Slot, row int) error
+
+// adderFor's result ignores the slot if the values go to no column.
 func (in *arrowInput) adderFor(to target, values arrow.Array) adder {
-	column := to.column
-	switch column {
+	switch to.column {
 	case rows.Discarded:
-		return func(int) error { return nil }
+		return func(rows.Slot, int) error { return nil }
 	case rows.Rescued:
 		name := []byte(to.name)
-		return func(i int) error { return in.rescue(name, values, i) }
+		return func(_ rows.Slot, i int) error { return in.rescue(name, values, i) }
 	}
-	copyValue := in.copierFor(column, values)
+	return in.valueAdder(in.schema[to.column].Type, values)
+}
+
+// valueAdder looks at the types once for a whole batch. Values that are as the column keeps them
+// are copied, and the others go through add.
+func (in *arrowInput) valueAdder(t table.Type, values arrow.Array) adder {
+	copyValue := in.copierFor(t, values)
 	switch {
 	case copyValue == nil:
-		return func(i int) error { return in.add(column, values, i) }
+		return func(to rows.Slot, i int) error { return in.add(to, values, i) }
 	case len(values.NullBitmapBytes()) == 0:
 		return copyValue
 	}
-	return func(i int) error {
+	return func(to rows.Slot, i int) error {
 		if values.IsNull(i) {
 			return nil
 		}
-		return copyValue(i)
+		return copyValue(to, i)
 	}
 }
 
 // copierFor returns nil if the values must be converted. Its result is not for nulls.
-func (in *arrowInput) copierFor(column int, values arrow.Array) adder {
-	b, t := in.builder, in.schema[column].Type
+func (in *arrowInput) copierFor(t table.Type, values arrow.Array) adder {
+	if t.IsNested() {
+		return in.nestedAdder(t, values)
+	}
 	whole := t.Primitive == table.Int || t.Primitive == table.Long
 	switch a := values.(type) {
 	case *array.Int32:
 		if whole {
-			return func(i int) error { return b.Int(column, int64(a.Value(i))) }
+			return func(to rows.Slot, i int) error { return to.Int(int64(a.Value(i))) }
 		}
 	case *array.Int64:
 		if whole {
-			return func(i int) error { return b.Int(column, a.Value(i)) }
+			return func(to rows.Slot, i int) error { return to.Int(a.Value(i)) }
 		}
 	case *array.Date32:
 		if t.Primitive == table.Date {
-			return func(i int) error { return b.Int(column, int64(a.Value(i))) }
+			return func(to rows.Slot, i int) error { return to.Int(int64(a.Value(i))) }
 		}
 	case *array.Float64:
 		if t.Primitive == table.Double {
-			return func(i int) error { return b.Float(column, a.Value(i)) }
+			return func(to rows.Slot, i int) error { return to.Float(a.Value(i)) }
 		}
 	case *array.Decimal128:
 		if from, _ := a.DataType().(*arrow.Decimal128Type); t.Primitive == table.Decimal && int(from.Scale) == t.Scale {
 			unscaled := make([]byte, arrow.Decimal128SizeBytes)
-			return func(i int) error {
+			return func(to rows.Slot, i int) error {
 				binary.BigEndian.PutUint64(unscaled, uint64(a.Value(i).HighBits()))
 				binary.BigEndian.PutUint64(unscaled[8:], a.Value(i).LowBits())
-				if b.Bytes(column, unscaled) == nil {
+				if to.Bytes(unscaled) == nil {
 					return nil
 				}
-				return in.add(column, values, i) // whose error shows the number
+				return in.add(to, values, i) // whose error shows the number
 			}
 		}
 	case interface{ Value(int) string }:
 		if t.Primitive == table.String {
-			return func(i int) error {
+			return func(to rows.Slot, i int) error {
 				in.text = append(in.text[:0], a.Value(i)...)
 				in.left -= int64(len(in.text))
-				return b.Bytes(column, in.text)
+				return to.Bytes(in.text)
 			}
 		}
 	}
@@ -211,90 +222,103 @@ func (in *arrowInput) copierFor(column int, values arrow.Array) adder {
 }
 
 // add converts one value, if that loses nothing that the column could have kept.
-func (in *arrowInput) add(column int, values arrow.Array, i int) error {
-	if values.DataType().ID() == arrow.NULL || values.IsNull(i) {
+func (in *arrowInput) add(to rows.Slot, values arrow.Array, i int) error {
+	if isNull(values, i) {
 		return nil
 	}
-	b, kind := in.builder, in.schema[column].Type.Primitive
+	kind := to.Type().Primitive
 	switch a := values.(type) {
 	case *array.Dictionary:
-		return in.add(column, a.Dictionary(), a.GetValueIndex(i))
+		return in.add(to, a.Dictionary(), a.GetValueIndex(i))
 	case array.ExtensionArray:
 		if _, isUUID := a.(*extensions.UUIDArray); isUUID && kind == table.String {
-			return b.Text(column, []byte(a.ValueStr(i))) // and not its 16 bytes, which may happen to be UTF-8
+			return to.Text([]byte(a.ValueStr(i))) // and not its 16 bytes, which may happen to be UTF-8
 		}
-		return in.add(column, a.Storage(), i)
+		return in.add(to, a.Storage(), i)
 	case interface{ Value(int) string }:
 		in.left -= int64(len(a.Value(i)))
 		in.text = append(in.text[:0], a.Value(i)...)
-		return AddText(b, column, kind, in.text)
+		return addText(to, in.text)
 	case interface{ Value(int) []byte }:
 		in.left -= int64(len(a.Value(i)))
 		if kind == table.Binary || kind == table.UUID || kind == table.String || kind == table.JSON {
-			return b.Bytes(column, a.Value(i))
+			return to.Bytes(a.Value(i))
 		}
 	case *array.Boolean:
 		if kind == table.Boolean {
-			return b.Text(column, strconv.AppendBool(in.text[:0], a.Value(i)))
+			return to.Text(strconv.AppendBool(in.text[:0], a.Value(i)))
 		}
 	case *array.Date32:
 		if kind == table.Date {
-			return b.Int(column, int64(a.Value(i)))
+			return to.Int(int64(a.Value(i)))
 		}
 	case *array.Date64:
 		if kind == table.Date {
-			return b.Int(column, floorDiv(int64(a.Value(i)), 24*60*60*1000))
+			return to.Int(floorDiv(int64(a.Value(i)), 24*60*60*1000))
 		}
 	case *array.Timestamp:
 		// A time without a zone names no instant, so it is no timestamptz.
 		t, _ := a.DataType().(*arrow.TimestampType)
 		if kind == table.Timestamp && !HasOtherZone(t) || kind == table.Timestamptz && t.TimeZone != "" {
-			return b.Int(column, microseconds(int64(a.Value(i)), t.Unit))
+			return to.Int(microseconds(int64(a.Value(i)), t.Unit))
+		}
+	case *array.Struct, array.ListLike:
+		if add := in.nestedAdder(to.Type(), values); add != nil { // It was in a dictionary or an extension.
+			return add(to, i)
+		}
+		if kind == table.JSON {
+			return in.addAsJSON(to, values, i)
 		}
 	default:
+		if to.Type().IsTime() && to.Unit() != 0 {
+			kind = table.Decimal
+		}
 		if text, ok := appendNumber(in.text[:0], values, i, kind); ok {
 			in.text = text
-			return b.Text(column, text)
+			return to.Text(text)
 		}
 	}
-	return table.Invalidf("column %q is %s, and cannot take Arrow's %s", in.schema[column].Name, in.schema[column].Type, values.DataType())
+	return table.Invalidf("column %q is %s, and cannot take Arrow's %s", to.Name(), to.Type(), values.DataType())
 }
 
-// rescue spells a value as a read of a column of its type would, and leaves out a null.
-func (in *arrowInput) rescue(name []byte, values arrow.Array, i int) error {
-	if values.DataType().ID() == arrow.NULL || values.IsNull(i) {
+func (in *arrowInput) addAsJSON(to rows.Slot, values arrow.Array, i int) (err error) {
+	if in.text, err = in.appendJSON(in.text[:0], values, i); err != nil {
+		return err
+	}
+	return to.Text(in.text)
+}
+
+// rescue leaves out a null.
+func (in *arrowInput) rescue(name []byte, values arrow.Array, i int) (err error) {
+	if in.text, err = in.appendJSON(in.text[:0], values, i); err != nil {
+		return fmt.Errorf("the field %.64q cannot be rescued: %w", name, err)
+	} else if string(in.text) == "null" {
 		return nil
 	}
-	var text string
+	return in.builder.Rescue(name, in.text)
+}
+
+// spell returns a flat value that is not null as a read of a column of its type would, and whether JSON has it in quotes.
+func spell(values arrow.Array, i int) (text string, quoted bool, _ error) {
 	switch a := values.(type) {
-	case *array.Dictionary:
-		return in.rescue(name, a.Dictionary(), a.GetValueIndex(i))
 	case *extensions.UUIDArray, *array.Date32, *array.Date64, interface{ Value(int) string }, interface{ Value(int) []byte }:
-		text = values.ValueStr(i)
+		return values.ValueStr(i), true, nil
 	case array.ExtensionArray:
-		return in.rescue(name, a.Storage(), i)
+		return spell(a.Storage(), i)
 	case *array.Timestamp:
 		t, _ := a.DataType().(*arrow.TimestampType)
-		text = a.Value(i).ToTime(t.Unit).Format(time.RFC3339Nano)
-		if t.TimeZone == "" {
+		if text = a.Value(i).ToTime(t.Unit).Format(time.RFC3339Nano); t.TimeZone == "" {
 			text = strings.TrimSuffix(text, "Z")
 		}
+		return text, true, nil
 	case *array.Boolean, *array.Float32, *array.Float64:
-		// JSON has no NaN and no infinity, so those are kept as strings.
-		if text = values.ValueStr(i); json.Valid([]byte(text)) {
-			return in.builder.Rescue(name, []byte(text))
-		}
-	default:
-		number, ok := appendNumber(in.text[:0], values, i, table.Decimal)
-		if !ok {
-			return table.Invalidf("the field %.64q cannot be rescued from Arrow's %s", name, values.DataType())
-		}
-		if arrow.IsInteger(values.DataType().ID()) {
-			return in.builder.Rescue(name, number)
-		}
-		text = string(number)
+		return values.ValueStr(i), false, nil
 	}
-	return in.builder.RescueString(name, []byte(text))
+	number, ok := appendNumber(nil, values, i, table.Decimal)
+	if !ok {
+		return "", false, table.Invalidf("Arrow's %s has no spelling in JSON", values.DataType())
+	}
+	return string(number), !arrow.IsInteger(values.DataType().ID()), nil
 }
 
 // HasOtherZone reports whether t is a time in another zone than UTC. Arrow keeps such a time in

@@ -29,19 +29,33 @@ var arrowTypes = map[table.Primitive]arrow.DataType{
 	table.JSON:        arrow.BinaryTypes.String,
 }
 
-func arrowSchema(schema table.Schema) *arrow.Schema {
+func arrowType(t table.Type) arrow.DataType {
+	switch fields := arrowFields(t.Fields()); t.Primitive {
+	case table.Decimal:
+		return &arrow.Decimal128Type{Precision: int32(t.Precision), Scale: int32(t.Scale)}
+	case table.Struct:
+		return arrow.StructOf(fields...)
+	case table.List:
+		return arrow.ListOfField(fields[0])
+	case table.Map:
+		return arrow.MapOfFields(fields[0], fields[1])
+	default:
+		return arrowTypes[t.Primitive]
+	}
+}
+
+func arrowSchema(schema table.Schema) *arrow.Schema { return arrow.NewSchema(arrowFields(schema), nil) }
+
+func arrowFields(schema table.Schema) []arrow.Field {
 	fields := make([]arrow.Field, len(schema))
 	for i, c := range schema {
-		fields[i] = arrow.Field{Name: c.Name, Type: arrowTypes[c.Type.Primitive], Nullable: !c.Required}
-		if c.Type.Primitive == table.Decimal {
-			fields[i].Type = &arrow.Decimal128Type{Precision: int32(c.Type.Precision), Scale: int32(c.Type.Scale)}
-		}
+		fields[i] = arrow.Field{Name: c.Name, Type: arrowType(c.Type), Nullable: !c.Required}
 		if c.Type.Primitive == table.UUID {
 			fields[i].Metadata = arrow.NewMetadata(
 				[]string{ipc.ExtensionTypeKeyName, ipc.ExtensionMetadataKeyName}, []string{"arrow.uuid", ""})
 		}
 	}
-	return arrow.NewSchema(fields, nil)
+	return fields
 }
 
 // A table's newest rows come in batches of one small write each, which Arrow's readers
@@ -91,7 +105,7 @@ func appendValue(to array.Builder, v *rows.Vector, i int) int {
 	const fixed = 8
 	if v.IsNull(i) {
 		to.AppendNull()
-		return fixed
+		return fixed * (1 + v.Type.Width())
 	}
 	switch b := to.(type) {
 	case *array.BooleanBuilder:
@@ -118,6 +132,25 @@ func appendValue(to array.Builder, v *rows.Vector, i int) int {
 	case *array.BinaryBuilder:
 		b.Append(v.Bytes(i))
 		return fixed + len(v.Bytes(i))
+	case *array.StructBuilder:
+		b.Append(true)
+		return fixed + appendEntries(b.FieldBuilder, v, i)
+	case *array.ListBuilder:
+		b.Append(true)
+		return fixed + appendEntries(func(int) array.Builder { return b.ValueBuilder() }, v, i)
+	case *array.MapBuilder:
+		b.Append(true)
+		return fixed + appendEntries(func(f int) array.Builder { return [...]array.Builder{b.KeyBuilder(), b.ItemBuilder()}[f] }, v, i)
 	}
 	return fixed
+}
+
+func appendEntries(field func(int) array.Builder, v *rows.Vector, i int) (size int) {
+	entries, lo, hi := v.Entries(i)
+	for f := range entries.Columns {
+		for to, entry := field(f), lo; entry < hi; entry++ {
+			size += appendValue(to, &entries.Columns[f], entry)
+		}
+	}
+	return size
 }

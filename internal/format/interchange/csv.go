@@ -184,7 +184,7 @@ func addRecord(b *rows.Builder, schema table.Schema, targets []target, record []
 		case column >= 0:
 			// Some tools quote every field, so "" is null too where it can't be a value.
 			if kind := schema[column].Type.Primitive; len(field.Value) > 0 || kind == table.String || kind == table.Binary {
-				err = AddText(b, column, kind, field.Value)
+				err = addText(b.Slot(column), field.Value)
 			}
 		case column == rows.Rescued:
 			err = b.RescueString([]byte(targets[i].name), field.Value)
@@ -197,11 +197,15 @@ func addRecord(b *rows.Builder, schema table.Schema, targets []target, record []
 }
 
 // AddText takes what JSON would, and also the True and FALSE that pandas and spreadsheets write.
-func AddText(b *rows.Builder, column int, kind table.Primitive, text []byte) error {
-	if kind == table.Boolean {
+func AddText(b *rows.Builder, column int, _ table.Primitive, text []byte) error {
+	return addText(b.Slot(column), text)
+}
+
+func addText(to rows.Slot, text []byte) error {
+	if to.Type().Primitive == table.Boolean {
 		text = bytes.ToLower(text)
 	}
-	return b.Text(column, text)
+	return to.Text(text)
 }
 
 // AppendCSVField appends one field that is not null.
@@ -223,6 +227,16 @@ func appendLongField(dst []byte, v *rows.Vector, i int, spill func([]byte) []byt
 		dst = spill(appendDoubled(dst, piece))
 	}
 	return append(dst, quote...)
+}
+
+// appendNestedField appends a value's JSON in quotes. It makes that in text, which it returns for the next value.
+func appendNestedField(dst, text []byte, v *rows.Vector, i int, spill func([]byte) []byte) (_, _ []byte) {
+	dst = append(dst, '"')
+	text = v.StreamJSON(text, i, func(piece []byte) []byte {
+		dst = spill(appendDoubled(dst, piece))
+		return piece[:0]
+	})
+	return append(appendDoubled(dst, text), '"'), text
 }
 
 func appendDoubled(dst, value []byte) []byte {
@@ -250,6 +264,8 @@ func WriteCSV(w io.Writer, schema table.Schema, batches Batches) error {
 			for c := range batch.Columns {
 				switch v := &batch.Columns[c]; {
 				case v.IsNull(i):
+				case v.Type.IsNested():
+					out, text = appendNestedField(out, text[:0], v, i, spill)
 				case v.IsLong(i):
 					out = appendLongField(out, v, i, spill)
 				default:

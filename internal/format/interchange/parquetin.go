@@ -15,6 +15,7 @@ import (
 	"github.com/apache/arrow-go/v18/parquet"
 	"github.com/apache/arrow-go/v18/parquet/file"
 	"github.com/apache/arrow-go/v18/parquet/metadata"
+	"github.com/apache/arrow-go/v18/parquet/pqarrow"
 	"github.com/apache/arrow-go/v18/parquet/schema"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -31,7 +32,7 @@ const (
 	valuesAtOnce = 256
 )
 
-// Value is one value of a row. Number and Bytes are as in a rows.Vector, with a float as its 64 bits.
+// Value is one value of a row. Number and Bytes are as in a rows.Vector, with a float as its 64 bits, and a nested value as its JSON.
 type Value struct {
 	Present bool
 	Number  int64
@@ -43,6 +44,8 @@ func AddRow(b *rows.Builder, columns table.Schema, row []Value) (err error) {
 	for i, v := range row {
 		switch p := columns[i].Type.Primitive; {
 		case !v.Present:
+		case columns[i].Type.IsNested():
+			err = b.Text(i, v.Bytes)
 		case p == table.Float || p == table.Double:
 			err = b.Float(i, math.Float64frombits(uint64(v.Number)))
 		case v.Bytes != nil:
@@ -98,7 +101,7 @@ func ReadParquet(body []byte, columns table.Schema, options ParquetOptions, each
 	row := make([]Value, len(columns))
 	for g := range in.file.NumRowGroups() {
 		group := in.file.RowGroup(g)
-		readers, err := in.openGroup(group)
+		readers, err := in.openGroup(g)
 		if err != nil {
 			return err
 		}
@@ -121,6 +124,7 @@ type parquetInput struct {
 	columns   table.Schema
 	places    []int // for each of the file's columns, the table's, or -1
 	file      *file.Reader
+	arrow     *pqarrow.FileReader
 	allocator boundedAllocator
 
 	unclaimed    int64 // how many of the file's bytes no column chunk has claimed so far
@@ -155,7 +159,7 @@ func (in *parquetInput) open(body []byte) error {
 	footer := body[end-size : end]
 	var err error
 	if !in.Own {
-		footer, err = rows.FlatFooter(footer)
+		footer, err = rows.CheckedFooter(footer)
 	}
 	if err != nil {
 		return err
@@ -165,37 +169,46 @@ func (in *parquetInput) open(body []byte) error {
 		return err
 	}
 	meta.SetSourceFileSize(int64(len(body)))
-	for i := range meta.Schema.NumColumns() {
-		c := meta.Schema.Column(i)
-		id := table.FieldID(c.SchemaNode().FieldID())
-		place := in.columns.Field(id)
-		switch {
-		case id <= 0 || place < 0 && (in.Ignore == nil || !in.Ignore(id)):
-			return fmt.Errorf("its column %q has no field id of the table's", c.Name())
-		case place >= 0 && slices.Contains(in.places, place):
-			return fmt.Errorf("it has the column %q twice", in.columns[place].Name)
-		case place >= 0 && !storedAs(in.columns[place].Type, c):
-			return fmt.Errorf("column %q is %s, but the file has %s (%s)", in.columns[place].Name, in.columns[place].Type, c.PhysicalType(), c.LogicalType())
-		}
-		if place >= 0 && in.CheckName != nil {
-			if err := in.CheckName(c.Name()); err != nil {
-				return err
-			}
-		}
-		in.places = append(in.places, place)
-	}
 	properties := parquet.NewReaderProperties(&in.allocator)
 	properties.BufferedStreamEnabled = true // or each column would copy as much of the file as it claims
 	in.unclaimed = int64(len(body))
 	in.file, err = file.NewParquetReader(interruptible{bytes.NewReader(body), in}, file.WithMetadata(meta), file.WithReadProps(properties))
-	return err
+	if err != nil {
+		return err
+	}
+	if in.arrow, err = pqarrow.NewFileReader(in.file, pqarrow.ArrowReadProperties{}, lendingAllocator{&in.allocator}); err != nil {
+		return err
+	}
+	return in.findPlaces()
+}
+
+func (in *parquetInput) findPlaces() error {
+	for i := range in.arrow.Manifest.Fields {
+		c := in.file.MetaData().Schema.Root().Field(i)
+		id := table.FieldID(c.FieldID())
+		place := in.columns.Field(id)
+		var err error
+		switch {
+		case id <= 0 || place < 0 && (in.Ignore == nil || !in.Ignore(id)):
+			return fmt.Errorf("its column %q has no field id of the table's", c.Name())
+		case place < 0:
+		case slices.Contains(in.places, place):
+			return fmt.Errorf("it has the column %q twice", in.columns[place].Name)
+		default:
+			if err = in.checkField(in.columns[place], &in.arrow.Manifest.Fields[i]); err == nil && in.CheckName != nil {
+				err = in.CheckName(c.Name())
+			}
+		}
+		if err != nil {
+			return err
+		}
+		in.places = append(in.places, place)
+	}
+	return nil
 }
 
 // storedAs reports whether Iceberg stores a column of type t like c, or did before it was widened.
 func storedAs(t table.Type, c *schema.Column) bool {
-	if c.MaxRepetitionLevel() > 0 {
-		return false
-	}
 	physical, types := c.PhysicalType(), parquet.Types
 	plain := c.LogicalType().IsNone()
 	switch logical := c.LogicalType().(type) {
@@ -235,7 +248,7 @@ func storedAs(t table.Type, c *schema.Column) bool {
 type columnReader func(*Value) error
 
 // openGroup returns a reader for each of the table's columns that the file has.
-func (in *parquetInput) openGroup(group *file.RowGroupReader) ([]columnReader, error) {
+func (in *parquetInput) openGroup(group int) (_ []columnReader, err error) {
 	in.allocator.left = maxGroupMemory
 	buffers := &sync.Pool{New: func() any { return memory.NewResizableBuffer(&in.allocator) }}
 	readers := make([]columnReader, len(in.columns))
@@ -243,12 +256,19 @@ func (in *parquetInput) openGroup(group *file.RowGroupReader) ([]columnReader, e
 		if place < 0 {
 			continue
 		}
-		pages, err := in.vetPages(group, i)
+		if in.columns[place].Type.IsNested() {
+			if readers[place], err = in.nestedReader(group, i, in.columns[place]); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		leaf := in.arrow.Manifest.Fields[i].ColIndex
+		pages, err := in.vetPages(in.file.RowGroup(group), leaf)
 		if err != nil {
 			return nil, err
 		}
 		//nolint:staticcheck // It is the only way to see a page before it is decoded.
-		chunk := file.NewColumnReader(in.file.MetaData().Schema.Column(i), pages, &in.allocator, buffers)
+		chunk := file.NewColumnReader(in.file.MetaData().Schema.Column(leaf), pages, &in.allocator, buffers)
 		readers[place] = readerOf(chunk)
 		if in.columns[place].Type.Primitive == table.Decimal {
 			readers[place] = asDecimals(readers[place])

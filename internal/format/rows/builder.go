@@ -50,9 +50,9 @@ const (
 
 // workspace is a Builder's memory.
 type workspace struct {
-	batch   Batch // the rows of the block being built: a large write's are never all in memory
-	encoder blockEncoder
-	output  []byte
+	batch    Batch // the rows of the block being built: a large write's are never all in memory
+	encoder  blockEncoder
+	output   []byte
 	keyOrder []int
 	// These are zero while it is in the pool.
 	options Option
@@ -72,9 +72,9 @@ type Builder struct {
 	rows, data int64
 	// A row counts as width values, and each entry of a list or a map as its type's. rowValues is for the row being made.
 	width, innerValues int64
-	rowValues int
-	rejects    *Builder // nil until there is one
-	bad        []BadRows
+	rowValues          int
+	rejects            *Builder // nil until there is one
+	bad                []BadRows
 	// A full block is encoded by another goroutine while the next is being filled. That has the
 	// encoder, the output and full to itself, until encoding is done.
 	full     Batch

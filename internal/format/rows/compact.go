@@ -27,7 +27,7 @@ const (
 	asScaled            // doubles as a number of decimal places, and then as integers
 	asStrings           // any type that has bytes
 	asDictionary        // a count, that many strings, and then their positions as integers
-	asEntries // a nested type: see nested_compact.go
+	asEntries           // a nested type: see nested_compact.go
 
 	hasNulls   = 0x40 // the body starts with a bitmap
 	compressed = 0x80 // the body is its own length and a zstd frame

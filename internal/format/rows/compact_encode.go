@@ -17,7 +17,7 @@ type blockEncoder struct {
 	body, frame         []byte
 	rows, distinct      []int32
 	integers, positions []int64
-	inner *blockEncoder // for the entries of a nested column
+	inner               *blockEncoder // for the entries of a nested column
 }
 
 func (e *blockEncoder) appendBlock(dst []byte, b *Batch) []byte {

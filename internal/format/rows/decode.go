@@ -36,13 +36,13 @@ type decoder struct {
 	block  block
 
 	inner *decoder // for the entries of a nested column in a block
-	lost bool // is set when such entries have a field that the vector lacks, or has with a narrower type
+	lost  bool     // is set when such entries have a field that the vector lacks, or has with a narrower type
 
 	page, levels, repetitions []byte
-	indexes      []int32
-	integers     []int64
-	dictionary   Vector
-	pageValues   Vector
+	indexes                   []int32
+	integers                  []int64
+	dictionary                Vector
+	pageValues                Vector
 }
 
 var decoders = sync.Pool{New: func() any { return &decoder{thrift: newThriftReader()} }}
@@ -57,7 +57,7 @@ type chunk struct {
 	lo, hi int
 	// A value has the levels most, and a null at least those of around. The levels also fill the vectors of opens.
 	most, around levels
-	opens []filling
+	opens        []filling
 }
 
 // appendChunk appends to v the rows listed, in rising order, in wanted, or all if that is

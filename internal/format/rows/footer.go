@@ -29,7 +29,7 @@ type groupNotes struct {
 type Footer struct {
 	Groups []Group
 
-	meta    *format.FileMetaData
+	meta *format.FileMetaData
 	storedSchema
 	stripes int
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // maxForeignElements is for all of a footer's lists together, since an element of three bytes may take 650 once
@@ -14,10 +16,10 @@ const maxForeignElements, maxForeignFrames = 1 << 18, 500
 
 var errStrangeFooter = errors.New("its footer nests too deeply, or lists too much")
 
-// FlatFooter checks the footer of someone else's Parquet file, whose columns must not be nested, and
+// CheckedFooter checks the footer of someone else's Parquet file, and
 // encodes it anew. Libraries allocate for whatever a footer claims, and running out of memory or of stack
 // cannot be recovered from. The new encoding leaves no room for another parser to read it differently.
-func FlatFooter(data []byte) ([]byte, error) {
+func CheckedFooter(data []byte) ([]byte, error) {
 	r := &foreignReader{thriftReader: newThriftReader()}
 	r.decoder = thrift.NewDecoder(r)
 	footer, err := r.readFooter(data)
@@ -26,15 +28,29 @@ func FlatFooter(data []byte) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	for i, element := range footer.Schema {
-		if children := int(element.NumChildren.V); i == 0 && children != len(footer.Schema)-1 || i > 0 && children != 0 {
-			return nil, errors.New("it has nested columns")
-		}
+	const mostLevels = 2*table.MaxDepth + 2 // A list or a map takes two, and the root and a leaf one each.
+	if rest, ok := skipField(footer.Schema, mostLevels); !ok || len(rest) > 0 || len(footer.Schema) > 4*table.MaxColumns {
+		return nil, errors.New("its columns are nested too deeply, or are too many, or are not all listed")
 	}
 	return thrift.Marshal(new(thrift.CompactProtocol), &format.FileMetaData{
 		Version: footer.Version, Schema: footer.Schema, NumRows: footer.NumRows, RowGroups: footer.RowGroups,
 	})
 }
+
+// skipField returns what follows a field and all that is in it, if that is whole and has at most so many levels.
+func skipField(elements []format.SchemaElement, levels int) (rest []format.SchemaElement, ok bool) {
+	if len(elements) == 0 || levels == 0 || elements[0].NumChildren.V < 0 {
+		return nil, false
+	}
+	rest, ok = elements[1:], true
+	for i := int32(0); ok && i < elements[0].NumChildren.V; i++ {
+		rest, ok = skipField(rest, levels-1)
+	}
+	return rest, ok && len(elements[0].Name) <= maxForeignName
+}
+
+// maxForeignName allows for writers that spell each odd byte of a name with four. The library repeats a group's name for each of its leaves.
+const maxForeignName = 4 * table.MaxColumnNameSize
 
 // foreignReader adds the bounds that only a hostile footer needs.
 type foreignReader struct {

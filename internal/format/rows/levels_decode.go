@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"github.com/parquet-go/parquet-go/encoding/rle"
-
-	"github.com/turntable-db/turntable/internal/table"
 )
 
 // readLevels takes n levels of up to most off the start of a page. If that is 0, the page has none.

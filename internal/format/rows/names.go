@@ -97,7 +97,7 @@ func (b *Builder) RescueString(name, value []byte) error {
 	if !utf8.Valid(value) {
 		return table.Invalidf("the field %s needs valid UTF-8, not %s", excerpt(name), excerpt(value))
 	}
-	return b.endField(appendString(b.startField(name), value))
+	return b.endField(AppendString(b.startField(name), value))
 }
 
 func badField(name, value []byte) error {
@@ -110,7 +110,7 @@ func (b *Builder) startField(name []byte) []byte {
 	if len(b.rescued) == 0 {
 		separator = '{'
 	}
-	return append(appendString(append(b.rescued, separator), name), ':')
+	return append(AppendString(append(b.rescued, separator), name), ':')
 }
 
 func (b *Builder) endField(object []byte) error {

@@ -400,7 +400,7 @@ func (b *Batch) StreamNDJSON(dst []byte, spill func([]byte) []byte) []byte {
 		if c > 0 {
 			keys[c] = []byte{','}
 		}
-		keys[c] = append(appendString(keys[c], []byte(b.Schema[c].Name)), ':')
+		keys[c] = append(AppendString(keys[c], []byte(b.Schema[c].Name)), ':')
 	}
 	for i := range b.Rows {
 		dst = append(dst, '{')
@@ -412,7 +412,7 @@ func (b *Batch) StreamNDJSON(dst []byte, spill func([]byte) []byte) []byte {
 			case v.inner != nil || v.IsLong(i):
 				dst = v.StreamJSON(dst, i, spill) // That would do for all, at the cost of a call for each value.
 			case v.Type.Primitive == table.String:
-				dst = appendString(dst, v.Bytes(i))
+				dst = AppendString(dst, v.Bytes(i))
 			case isQuoted(v.Type):
 				dst = append(v.AppendText(append(dst, '"'), i), '"')
 			default:
@@ -441,7 +441,8 @@ func appendLong(dst []byte, v *Vector, i int, spill func([]byte) []byte) []byte 
 	return append(dst, '"')
 }
 
-func appendString(dst, s []byte) []byte { return append(appendEscaped(append(dst, '"'), s), '"') }
+// AppendString appends s as a JSON string.
+func AppendString(dst, s []byte) []byte { return append(appendEscaped(append(dst, '"'), s), '"') }
 
 func appendEscaped(dst, s []byte) []byte {
 	for {

@@ -51,6 +51,9 @@ func (d *decoder) addEntries(v *Vector, in *input, n, most int) {
 		d.inner.appendBlock(&v.inner.Batch, from, nil) != nil {
 		in.fail()
 	}
+	for f := range v.inner.Columns {
+		v.inner.Columns[f].padTo(v.inner.Rows)
+	}
 	next := 0
 	for i := range from.columns {
 		f := findField(v.inner.Schema, from.columns[i].id, &next)

@@ -95,7 +95,7 @@ func (v *Vector) StreamJSON(dst []byte, i int, spill func([]byte) []byte) []byte
 	case v.IsLong(i):
 		return appendLong(dst, v, i, spill)
 	case v.Type.Primitive == table.String:
-		return appendString(dst, v.Bytes(i))
+		return AppendString(dst, v.Bytes(i))
 	case isQuoted(v.Type):
 		return append(v.AppendText(append(dst, '"'), i), '"')
 	}
@@ -133,7 +133,7 @@ func (v *Vector) appendName(dst []byte, field string) []byte {
 	if v.Type.HasPlainNames() {
 		return append(append(append(dst, '"'), field...), '"', ':')
 	}
-	return append(appendString(dst, []byte(field)), ':')
+	return append(AppendString(dst, []byte(field)), ':')
 }
 
 func (v *Vector) streamKey(dst []byte, i int, spill func([]byte) []byte) []byte {

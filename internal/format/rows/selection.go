@@ -13,13 +13,13 @@ import (
 // The batches that it makes have more columns than Schema: the row's version follows.
 type Selection struct {
 	source     table.Schema // the table's columns, the structs' fields that are named, table.VersionColumn and the row's id
-	fields [][]int // the paths to those fields
+	fields     [][]int      // the paths to those fields
 	conditions []condition
 	columns    []int // of source
 	output     table.Schema
 	asked      int    // how many of output are in Schema
 	needed     []bool // for each column of source, whether it is asked for or tested
-	decoded []bool // the same for a write's file, from which a field comes with its whole column
+	decoded    []bool // the same for a write's file, from which a field comes with its whole column
 }
 
 const (
@@ -103,8 +103,8 @@ func (s *Selection) complete(further ...int) *Selection {
 	if s.decoded = s.needed; len(s.fields) > 0 {
 		s.decoded = slices.Clone(s.needed)
 	}
-	for _, path := range s.fields {
-		s.decoded[path[0]] = true
+	for f, path := range s.fields {
+		s.decoded[path[0]], s.decoded[s.field(f)] = true, false
 	}
 	return s
 }
@@ -112,6 +112,9 @@ func (s *Selection) complete(further ...int) *Selection {
 // versions and ids are the last columns of source.
 func (s *Selection) versions() int { return len(s.source) - 2 }
 func (s *Selection) ids() int      { return len(s.source) - 1 }
+
+// field returns which column of source is that of s.fields[f].
+func (s *Selection) field(f int) int { return s.versions() - len(s.fields) + f }
 
 // Schema returns the columns that were asked for.
 func (s *Selection) Schema() table.Schema { return slices.Clip(s.output[:s.asked]) }
@@ -231,8 +234,8 @@ type Reader struct {
 	in, out        *Batch
 	padded         Batch // out, with shared nulls for the columns in which a group has no value
 	tested         Vector
-	wanted         []int32 // rows of a group
-	stored []*storedField // for each column of source, the group's, or nil if that has no value
+	wanted         []int32        // rows of a group
+	stored         []*storedField // for each column of source, the group's, or nil if that has no value
 }
 
 // FromGroup passes on the matching rows of g, given the bytes of Chunks(g). It goes a page's
@@ -416,7 +419,7 @@ func (r *Reader) FromFiles(places []Place, files [][]byte, each func(*Batch) err
 				return err
 			}
 			for f, path := range r.fields {
-				r.in.Columns[r.versions()-len(r.fields)+f].addField(&r.in.Columns[path[0]], path[1:])
+				r.in.Columns[r.field(f)].addField(&r.in.Columns[path[0]], path[1:])
 			}
 			r.in.Columns[r.versions()].addSeries(int64(places[i].Version), 0, from.rows)
 			r.in.Columns[r.ids()].addSeries(int64(first), 1, from.rows)

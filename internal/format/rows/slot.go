@@ -171,7 +171,9 @@ func (s Slot) Name() string {
 }
 
 // RescueName returns the name under which a field that the struct lacks is rescued, such as "items[2].colour".
-func (s Slot) RescueName(field []byte) []byte { return append(append(s.appendPlace(nil), '.'), field...) }
+func (s Slot) RescueName(field []byte) []byte {
+	return append(append(s.appendPlace(nil), '.'), field...)
+}
 
 func (s Slot) appendPlace(dst []byte) []byte {
 	if s.outer == nil {

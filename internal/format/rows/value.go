@@ -219,9 +219,9 @@ var expectations = map[table.Primitive]string{
 	table.String:      "a string of valid UTF-8",
 	table.UUID:        `a string such as "` + exampleUUID + `"`,
 	table.Binary:      "a string of padded base64",
-	table.Struct: "a JSON object",
-	table.List: "a JSON array",
-	table.Map: "a JSON object",
+	table.Struct:      "a JSON object",
+	table.List:        "a JSON array",
+	table.Map:         "a JSON object",
 	table.JSON:        fmt.Sprintf("JSON in UTF-8, at most %d levels deep", maxDepth),
 }
 

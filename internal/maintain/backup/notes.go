@@ -239,6 +239,9 @@ func undone(c table.Change) string {
 	case table.RenameColumn:
 		return fmt.Sprintf("the renaming of the column %s to %s is undone", c.Was.Name, c.Column.Name)
 	case table.WidenColumn:
+		if c.Was.Unit != c.Column.Unit {
+			return fmt.Sprintf("the change of the column %s from the unit %q to %q is undone", c.Was.Name, c.Was.Unit, c.Column.Unit)
+		}
 		return fmt.Sprintf("the widening of the column %s from %s to %s is undone", c.Was.Name, c.Was.Type, c.Column.Type)
 	case table.EditTable:
 		var parts []string

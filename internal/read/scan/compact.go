@@ -137,7 +137,7 @@ func leaveCore(cores *semaphore.Weighted) (retake func()) {
 }
 
 func (s *Scanner) write(ctx context.Context, root table.Root, p plan, count int64, w io.Writer) (table.DataFile, error) {
-	if size := p.compactionSize(len(root.Schema)); size > largeCompaction {
+	if size := p.compactionSize(root.Schema.Width()); size > largeCompaction {
 		release, err := s.wide.Await(ctx, size)
 		if err != nil {
 			return table.DataFile{}, err

@@ -34,7 +34,7 @@ func (r *Result) Prepare(q Query) *Prepared {
 	schema := r.source.schemaAt(r.Version)
 	return &Prepared{
 		Table: r.source.ID, Key: sha256.Sum256(fmt.Appendf(nil, "%q %q %#v %v", q.Where, q.Columns, schema, r.Generation)),
-		Bytes:   columnBytes*int64(len(schema)) + r.selection.ConditionBytes(),
+		Bytes:   columnBytes*int64(schema.Width()) + r.selection.ConditionBytes(),
 		scanner: r.scanner, name: r.source.Root.Name, selection: r.selection, generation: r.Generation,
 	}
 }

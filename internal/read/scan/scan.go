@@ -203,10 +203,7 @@ func (src *source) schemaAt(version uint64) table.Schema {
 	schema, lastField := src.Root.Schema, src.Root.LastField
 	for i := len(src.Tail) - 1; i >= 0 && src.Tail[i].Version > version; i-- {
 		for _, c := range slices.Backward(src.Tail[i].Change.Steps()) {
-			switch c.Kind {
-			case table.AddColumn:
-				lastField--
-			case table.RenameColumn, table.WidenColumn:
+			if lastField -= c.NewFields(); c.Kind == table.RenameColumn || c.Kind == table.WidenColumn {
 				schema = schema.With(c.Was)
 			}
 		}

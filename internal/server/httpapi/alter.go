@@ -195,25 +195,27 @@ func columnChange(r *http.Request, plan func(was table.Column) table.Change) alt
 }
 
 func (h *handler) patchColumn(w http.ResponseWriter, r *http.Request) error {
-	const example = `{"name": "other"} or {"type": "long"}`
+	const example = `{"name": "other"}, {"type": "long"} or {"unit": "ms"}`
 	var request struct {
 		Name *string     `json:"name"`
 		Type *table.Type `json:"type"`
+		Unit *table.Unit `json:"unit"`
 	}
 	if err := h.receiveJSON(w, r, &request, example); err != nil {
 		return err
 	}
-	if (request.Name == nil) == (request.Type == nil) {
-		return table.Invalidf("give either a name or a type, as in %s", example)
+	if (request.Name == nil) == (request.Type == nil && request.Unit == nil) {
+		return table.Invalidf("give either a name, or a type or unit, as in %s", example)
 	}
 	return h.alterAndDescribe(w, r, h.byName, columnChange(r, func(was table.Column) table.Change {
 		change := table.Change{Column: was}
 		if request.Name != nil {
 			change.Kind, change.Column.Name = table.RenameColumn, *request.Name
 		} else {
-			change.Kind, change.Column.Type = table.WidenColumn, *request.Type
+			change.Kind, change.Column.Type = table.WidenColumn, *cmp.Or(request.Type, &was.Type)
+			change.Column.Unit = *cmp.Or(request.Unit, &was.Unit)
 		}
-		if change.Column == was {
+		if change.Column.Same(was) {
 			return table.Change{}
 		}
 		return change

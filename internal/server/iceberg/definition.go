@@ -16,17 +16,9 @@ import (
 
 // schemaRequest is a schema as an engine sends it.
 type schemaRequest struct {
-	ID          int   `json:"schema-id"`
-	Identifiers []int `json:"identifier-field-ids"`
-	Fields      []struct {
-		ID             table.FieldID `json:"id"`
-		Name           string        `json:"name"`
-		Type           any           `json:"type"`
-		Required       bool          `json:"required"`
-		Doc            string        `json:"doc"`
-		InitialDefault any           `json:"initial-default"`
-		WriteDefault   any           `json:"write-default"`
-	} `json:"fields"`
+	ID          int            `json:"schema-id"`
+	Identifiers []int          `json:"identifier-field-ids"`
+	Fields      []fieldRequest `json:"fields"`
 }
 
 // columns returns the schema's columns, with the engine's ids, and their comments in the same order.
@@ -35,17 +27,11 @@ func (q *schemaRequest) columns() (columns table.Schema, comments []string, _ er
 		return nil, nil, unsupported("identifier fields: a table has no key")
 	}
 	for _, f := range q.Fields {
-		spelt, primitive := f.Type.(string)
-		t, err := table.ParseType(spelt)
-		switch {
-		case !primitive:
-			return nil, nil, unsupported("nested types, which column %q has: store it as a string of JSON", f.Name)
-		case err != nil:
-			return nil, nil, unsupported("the type of column %q: %v", f.Name, err)
-		case f.InitialDefault != nil || f.WriteDefault != nil:
-			return nil, nil, unsupported("default values, which column %q has", f.Name)
+		c, err := f.column(0)
+		if err != nil {
+			return nil, nil, err
 		}
-		columns, comments = append(columns, table.Column{ID: f.ID, Name: f.Name, Type: t, Required: f.Required}), append(comments, f.Doc)
+		columns, comments = append(columns, c), append(comments, f.Doc)
 	}
 	return columns, comments, nil
 }
@@ -122,16 +108,13 @@ func steps(root *table.Root, wanted table.Schema) ([]table.Change, error) {
 			drops = append(drops, table.Change{Kind: table.DropColumn, Alteration: table.Alteration{Was: was}})
 		}
 	}
-	lastField := root.LastField
 	for i, c := range wanted {
 		at := root.Schema.Field(c.ID)
 		switch {
 		case i > 0 && c.ID <= wanted[i-1].ID:
 			return nil, unsupported("moving columns: a new one goes at the end, and %q stays where it is", c.Name)
-		case at < 0 && c.ID != lastField+1:
-			return nil, table.Invalidf("the new column %q must have the field id %d, not %d", c.Name, lastField+1, c.ID)
 		case at < 0:
-			changes, lastField = append(changes, table.Change{Kind: table.AddColumn, Column: c}), c.ID
+			changes = append(changes, table.Change{Kind: table.AddColumn, Column: c})
 			continue
 		}
 		was := root.Schema[at]
@@ -147,11 +130,34 @@ func steps(root *table.Root, wanted table.Schema) ([]table.Change, error) {
 		renamed := was
 		renamed.Name = c.Name
 		step(table.RenameColumn, renamed)
-		if !typeOf(c.Type).Equals(typeOf(was.Type)) { // An engine sees json as a string, and sends it back so.
-			widened := was
-			widened.Type = c.Type
-			step(table.WidenColumn, widened)
+		widened, err := was, error(nil)
+		if widened.Type, err = evolvedType(was, c.Type); err != nil {
+			return nil, err
+		}
+		step(table.WidenColumn, widened)
+	}
+	err := orderByNewIDs(changes, root.LastField)
+	return append(drops, changes...), err // A dropped column's name is free for the others.
+}
+
+// orderByNewIDs puts the changes that add fields last, so that each takes the ids that follow those given out before it.
+func orderByNewIDs(changes []table.Change, last table.FieldID) error {
+	newIDs := func(c table.Change) []table.FieldID {
+		had := append(c.Was.Type.FieldIDs(), c.Was.ID)
+		ids := slices.DeleteFunc(append(c.Column.Type.FieldIDs(), c.Column.ID), func(id table.FieldID) bool { return id != 0 && slices.Contains(had, id) })
+		return slices.Sorted(slices.Values(ids))
+	}
+	slices.SortStableFunc(changes, func(a, b table.Change) int { return slices.Compare(newIDs(a), newIDs(b)) })
+	for _, c := range changes {
+		ids := newIDs(c)
+		if len(ids) < int(c.NewFields()) {
+			return table.Invalidf("column %q has a field id twice", c.Column.Name)
+		}
+		for _, id := range ids {
+			if last++; id != last {
+				return table.Invalidf("the new column %q, or a new field in it, must have the field id %d, not %d: add them one at a time", c.Column.Name, last, id)
+			}
 		}
 	}
-	return append(drops, changes...), nil // A dropped column's name is free for the others.
+	return nil
 }

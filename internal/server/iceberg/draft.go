@@ -102,7 +102,7 @@ func (d *draft) extend(ctx context.Context, after uint64, id int64) error {
 	if err != nil {
 		return err
 	}
-	c := planCopies(manifest.Files, d.snap.Tail, after, len(d.Schema))
+	c := planCopies(manifest.Files, d.snap.Tail, after, d.snap.Root.Schema.Width())
 	newBase := after == 0 || d.removing > 0 || d.baseIsDue(c)
 	if !newBase {
 		c.older = nil

@@ -12,21 +12,6 @@ import (
 
 const formatVersion = 2
 
-var primitives = map[table.Primitive]spec.Type{
-	table.Boolean: spec.PrimitiveTypes.Bool, table.Int: spec.PrimitiveTypes.Int32, table.Long: spec.PrimitiveTypes.Int64,
-	table.Float: spec.PrimitiveTypes.Float32, table.Double: spec.PrimitiveTypes.Float64,
-	table.Date: spec.PrimitiveTypes.Date, table.Timestamp: spec.PrimitiveTypes.Timestamp,
-	table.Timestamptz: spec.PrimitiveTypes.TimestampTz, table.String: spec.PrimitiveTypes.String,
-	table.UUID: spec.PrimitiveTypes.UUID, table.Binary: spec.PrimitiveTypes.Binary, table.JSON: spec.PrimitiveTypes.String,
-}
-
-func typeOf(t table.Type) spec.Type {
-	if t.Primitive == table.Decimal {
-		return spec.DecimalTypeOf(t.Precision, t.Scale)
-	}
-	return primitives[t.Primitive]
-}
-
 // schemaOf returns columns as an Iceberg schema.
 func schemaOf(id int, columns []column) *spec.Schema {
 	fields := make([]spec.NestedField, len(columns))
@@ -44,7 +29,7 @@ func schemaOf(id int, columns []column) *spec.Schema {
 func (d *draft) addManifests(files []file) error {
 	since := d.sinceBase()
 	hasNulls := func(f file) bool {
-		return slices.ContainsFunc(f.Columns, func(c table.ColumnStats) bool { return c.Nulls > 0 }) || !f.hasAll(d.Schema)
+		return slices.ContainsFunc(f.Columns, func(c table.ColumnStats) bool { return c.Nulls > 0 }) || !f.hasAll(d.snap.Root.Schema)
 	}
 	if err := d.addManifestsAs(files, "", false); err != nil || !since[0].ForWriters && !slices.ContainsFunc(files, hasNulls) {
 		return err
@@ -54,8 +39,8 @@ func (d *draft) addManifests(files []file) error {
 }
 
 // hasAll reports whether f has statistics of all these columns. Both are in the table's order.
-func (f *file) hasAll(columns []column) bool {
-	rest := columns
+func (f *file) hasAll(columns table.Schema) bool {
+	rest := columns.Leaves()
 	for _, c := range f.Columns {
 		if len(rest) > 0 && rest[0].ID == c.Field {
 			rest = rest[1:]
@@ -144,7 +129,7 @@ func (s *Server) dataFile(columns []column, f table.DataFile, forWriters bool) (
 	values, nulls := map[int]int64{}, map[int]int64{}
 	lower, upper := map[int][]byte{}, map[int][]byte{}
 	types := make(map[int]table.Type, len(columns))
-	for _, c := range columns {
+	for _, c := range tableSchema(columns).SingleLeaves() {
 		types[int(c.ID)] = c.Type
 		// A column that the file has no statistics for was added after the file was written.
 		values[int(c.ID)], nulls[int(c.ID)] = f.Rows, f.Rows

@@ -42,10 +42,10 @@ func misled(r *http.Request, outdated, floats bool) bool {
 // outdates reports whether files with the earlier columns are outdated by these, and whether they have floats for a double.
 func outdates(columns, earlier []column) (outdated, floats bool) {
 	types := make(map[table.FieldID]table.Type, len(earlier))
-	for _, c := range earlier {
+	for _, c := range tableSchema(earlier).Leaves() {
 		types[c.ID] = c.Type
 	}
-	for _, c := range columns {
+	for _, c := range tableSchema(columns).Leaves() {
 		if was, ok := types[c.ID]; !ok || was != c.Type {
 			outdated, floats = true, floats || ok && was.Primitive == table.Float
 		}
@@ -110,17 +110,19 @@ func (d *draft) mayBeOutdated(f *table.DataFile) bool {
 	if strings.HasPrefix(f.Object, table.IcebergPrefix(d.Table)) {
 		return false // It has just been copied.
 	}
-	return !(&file{DataFile: *f}).hasAll(d.Schema) || d.Generation > 0 && slices.ContainsFunc(f.Columns, func(c table.ColumnStats) bool {
-		i := d.snap.Root.Schema.Field(c.Field)
-		return i >= 0 && len(c.Lower) < 8 && (d.Schema[i].Type.Primitive == table.Long || d.Schema[i].Type.Primitive == table.Double)
+	leaves := d.snap.Root.Schema.Leaves()
+	return !(&file{DataFile: *f}).hasAll(leaves) || d.Generation > 0 && slices.ContainsFunc(f.Columns, func(c table.ColumnStats) bool {
+		i := leaves.Field(c.Field)
+		return i >= 0 && len(c.Lower) < 8 && (leaves[i].Type.Primitive == table.Long || leaves[i].Type.Primitive == table.Double)
 	})
 }
 
 // hasFloats reports whether f has floats for a double.
 func (d *draft) hasFloats(f table.DataFile) bool {
+	leaves := d.snap.Root.Schema.Leaves()
 	return slices.ContainsFunc(f.Columns, func(c table.ColumnStats) bool {
-		i := d.snap.Root.Schema.Field(c.Field)
-		return i >= 0 && len(c.Lower) == 4 && d.Schema[i].Type.Primitive == table.Double
+		i := leaves.Field(c.Field)
+		return i >= 0 && len(c.Lower) == 4 && leaves[i].Type.Primitive == table.Double
 	})
 }
 

@@ -65,23 +65,6 @@ type publication struct {
 	Removed int64 `json:"removed,omitempty"`
 }
 
-// column is a table.Column with its id, which the HTTP API's JSON leaves out.
-type column struct {
-	ID       table.FieldID `json:"id"`
-	Name     string        `json:"name"`
-	Type     table.Type    `json:"type"`
-	Required bool          `json:"required"`
-	Comment  string        `json:"comment,omitempty"`
-}
-
-func columnsOf(root *table.Root) []column {
-	columns := make([]column, len(root.Schema))
-	for i, c := range root.Schema {
-		columns[i] = column{ID: c.ID, Name: c.Name, Type: c.Type, Required: c.Required, Comment: root.Annotations.Comments[c.ID]}
-	}
-	return columns
-}
-
 // file is a data file, with the snapshot that added it.
 type file struct {
 	table.DataFile

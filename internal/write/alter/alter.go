@@ -35,6 +35,7 @@ type Writes interface {
 type Catalog interface {
 	FreeAt(ctx context.Context, name string) (revision int64, err error)
 	CheckRoom(ctx context.Context) error
+	CheckColumns(ctx context.Context, columns table.Schema) error
 	PadLog(ctx context.Context, root *table.Root) error
 }
 
@@ -157,6 +158,9 @@ func (a Alterer) try(ctx context.Context, before *table.Root, change table.Chang
 	}
 	if err == nil && before.Schema.CheckTwins() == nil {
 		err = root.Schema.CheckTwins()
+	}
+	if err == nil && root.Schema.Format() > before.Schema.Format() {
+		err = a.Catalog.CheckColumns(ctx, root.Schema)
 	}
 	// New columns take room in the catalog, and so does a new name, whose namespace stays.
 	if err == nil && (!change.Kind.KeepsColumns() || root.Name != before.Name) {

@@ -147,7 +147,7 @@ func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
 		d.writes.entries = append(d.writes.entries, w)
 	case len(d.change.entries) == 0:
 		d.change.change, d.change.entries, d.operations = w.Change, []*waiting{w}, d.operations+2
-		d.bytes += j.root.Size() + w.Change.Edit.Size()
+		d.bytes += j.root.Size() + w.Change.Edit.Size() + w.Change.FieldsSize()
 	default:
 		return false
 	}
