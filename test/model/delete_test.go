@@ -35,7 +35,7 @@ func (r *run) drawDeletion() *deletion {
 	s, random := r.model.now(), data.NewRandom(r.random.Uint64())
 	d := new(deletion)
 	for range data.Pick(random, 1, 1, 2, 2, 3) {
-		d.where = append(d.where, drawCondition(random, data.Pick(random, append(slices.Clone(s.columns), versionColumn)...), s.rows))
+		d.where = append(d.where, drawCondition(random, data.Pick(random, s.readable()...), s.rows))
 	}
 	d.request = r.request("DELETE", r.path("/rows?"+query{where: d.where}.parameters().Encode()))
 	r.writes++

@@ -19,6 +19,7 @@ import (
 type published struct {
 	columns []column
 	files   []dataFile
+	schema  *iceberg.Schema
 }
 
 type dataFile struct {
@@ -29,11 +30,13 @@ type dataFile struct {
 // checkIceberg reads the table as an engine does, and holds each file's statistics against its rows.
 func (r *run) checkIceberg() {
 	s, p := r.model.now(), r.icebergFiles(data.Pick(r.random, r.nodes...))
-	if !slices.EqualFunc(p.columns, s.columns, func(got, c column) bool { return got == column{c.ForEngines(), c.id} }) {
+	if !slices.EqualFunc(p.columns, s.columns, func(got, c column) bool {
+		return got.Column == c.ForEngines() && (got.id == c.id || r.random.Nests)
+	}) {
 		r.Fatalf("Iceberg's columns are %v, want %v", p.columns, s.columns)
 	}
 	var ids []int
-	for _, c := range s.columns {
+	for _, c := range p.columns {
 		ids = append(ids, c.id)
 	}
 	columns, want := s.answer(query{})
@@ -48,8 +51,13 @@ func (r *run) checkIceberg() {
 		if f.Count() != int64(len(rows)) || f.FileSizeBytes() != int64(len(f.content)) {
 			r.Fatalf("%s has %d rows in %d bytes, but claims %d in %d", f.FilePath(), len(rows), len(f.content), f.Count(), f.FileSizeBytes())
 		}
-		for i, c := range s.columns {
+		for i, c := range p.columns {
 			r.must(checkStatistics(f, c, i, rows), "the manifest's statistics of ", c, " in ", f.FilePath())
+			for _, field := range c.StructFields() {
+				found, _ := p.schema.FindFieldByName(field.Name)
+				r.must(checkStatistics(f, column{field, found.ID}, 0, field.RowsWithin(rows, i)), "the manifest's statistics of ", field, " in ", f.FilePath())
+				r.reached.add("bounds of fields", min(1, len(f.LowerBoundValues()[found.ID])))
+			}
 		}
 		r.reached.add("bounds", len(f.LowerBoundValues()))
 		if opened, _ := file.NewParquetReader(bytes.NewReader(f.content)); opened.NumRowGroups() > 1 {
@@ -148,8 +156,7 @@ func (r *run) loadIceberg(node string) (p published, err error) {
 	for _, schema := range loaded.Metadata.Schemas {
 		if schema.ID == loaded.Metadata.SchemaID {
 			for _, f := range schema.Fields() {
-				typ := strings.ReplaceAll(f.Type.String(), " ", "")
-				p.columns = append(p.columns, column{data.Column{Name: f.Name, Type: typ, Required: f.Required}, f.ID})
+				p.columns, p.schema = append(p.columns, column{fromIceberg(f), f.ID}), schema
 			}
 		}
 	}
@@ -159,6 +166,19 @@ func (r *run) loadIceberg(node string) (p published, err error) {
 		}
 	}
 	return p, err
+}
+
+func fromIceberg(f iceberg.NestedField) data.Column {
+	c := data.Column{Name: f.Name, Type: strings.ReplaceAll(f.Type.String(), " ", ""), Required: f.Required}
+	nested, ok := f.Type.(iceberg.NestedType)
+	if !ok {
+		return c
+	}
+	var fields []data.Column
+	for _, inner := range nested.Fields() {
+		fields = append(fields, fromIceberg(inner))
+	}
+	return c.WithFields(f.Type.Type(), fields...)
 }
 
 func (r *run) fetchFiles(manifestList string) (files []dataFile, err error) {

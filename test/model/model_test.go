@@ -28,7 +28,7 @@ type state struct {
 	rows    []row
 }
 
-// column has an id, by which rows know it whatever its name or place. Ids count from 1, as Iceberg's do.
+// column has an id, by which rows know it whatever its name or place. Ids count from 1, as Iceberg's do in a flat table.
 type column struct {
 	data.Column
 	id int
@@ -57,8 +57,19 @@ func (r row) value(c column) data.Value {
 	case c.id > len(r.values):
 		return nil
 	default:
-		return r.values[c.id-1]
+		return c.Within(r.values[c.id-1])
 	}
+}
+
+// readable returns all that a read can name: the columns, the version, and structs' fields, which have their column's id.
+func (s state) readable() []column {
+	all := append(slices.Clone(s.columns), versionColumn)
+	for _, c := range s.columns {
+		for _, f := range c.StructFields() {
+			all = append(all, column{f, c.id})
+		}
+	}
+	return all
 }
 
 func (m model) head() uint64 { return m[len(m)-1].version }

@@ -43,7 +43,7 @@ func (r *run) drawQuery(timeTravel bool) (q query) {
 		q.after = &after
 	}
 	s := r.model.at(version)
-	all := append(slices.Clone(s.columns), versionColumn)
+	all := s.readable()
 	if random.OneIn(2) {
 		for _, i := range random.Perm(len(all))[:random.UpTo(len(all))] {
 			q.columns = append(q.columns, all[i])
@@ -60,7 +60,7 @@ func (r *run) drawQuery(timeTravel bool) (q query) {
 
 func drawCondition(random data.Random, c column, rows []row) condition {
 	switch {
-	case c.Type == "json" || random.OneIn(6):
+	case c.Type == "json" || c.IsNested() || random.OneIn(6):
 		return condition{column: c, op: data.Pick(random, "is", "is_not")}
 	case !random.OneIn(5):
 		return drawComparison(random, c, rows)
@@ -154,6 +154,9 @@ func (r *run) compare(s state, q query, format string, body []byte) error {
 		return err
 	}
 	r.reached.add("reads with rows", min(1, len(want)))
+	if slices.ContainsFunc(columns, data.Column.IsNested) {
+		r.reached.add("reads with nested values", min(1, len(want)))
+	}
 	return data.Diff(columns, got, want)
 }
 

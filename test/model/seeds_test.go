@@ -32,6 +32,8 @@ var (
 const (
 	// Every node polls all tables, so a cluster is replaced after this many.
 	seedsPerCluster = 250
+	// The seeds from this one on draw nested columns. Half of the others bring along their twin among these.
+	firstNestedSeed = 1_000_000
 	// A quiet table gets a checkpoint after two or three epochs.
 	epochLength = "300ms"
 	eraseWithin = "36s" // the least for such epochs
@@ -76,7 +78,7 @@ func TestEveryReadAgreesWithTheModel(t *testing.T) {
 			sites := []*site{newSite(t, false), newSite(t, true)}
 			var seeds errgroup.Group
 			seeds.SetLimit(*atOnce)
-			for seed := first; seed < min(end, first+seedsPerCluster); seed++ {
+			for _, seed := range withNestedTwins(first, min(end, first+seedsPerCluster)) {
 				seeds.Go(func() error {
 					t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { newRun(t, sites[seed%2], seed, &reached).play() })
 					return nil
@@ -91,11 +93,21 @@ func TestEveryReadAgreesWithTheModel(t *testing.T) {
 	}
 	// The test must not go on passing once it no longer gets as far as these.
 	for _, event := range []string{"await a checkpoint", "data files", "writes that shared a version", "reads with rows", "Kafka batches", "bounds", "widened columns",
-		"deletes with rows", "position deletes", "erasures", "expiries", "deleted rejects", "earlier names", "rescued fields", "discarded fields"} {
+		"deletes with rows", "position deletes", "erasures", "expiries", "deleted rejects", "earlier names", "rescued fields", "discarded fields",
+		"reads with nested values", "bounds of fields"} {
 		if reached.counts[event] == 0 {
 			t.Errorf("no seed reached %q", event)
 		}
 	}
+}
+
+func withNestedTwins(first, end uint64) (seeds []uint64) {
+	for seed := first; seed < end; seed++ {
+		if seeds = append(seeds, seed); seed%8 < 4 && seed < firstNestedSeed && *seedCount > 1 && *exportDir == "" {
+			seeds = append(seeds, firstNestedSeed+seed)
+		}
+	}
+	return seeds
 }
 
 func newSite(t *testing.T, erases bool) *site {
@@ -138,6 +150,7 @@ type run struct {
 
 func newRun(t *testing.T, s *site, seed uint64, reached *tally) *run {
 	r := &run{T: t, site: s, random: data.NewRandom(seed), table: fmt.Sprint("seed_", seed), reached: reached}
+	r.random.Nests = seed >= firstNestedSeed
 	r.valueRoom = data.Pick(r.random, 1000, 1000, 20_000, 20_000, 60_000, 60_000, 150_000, 150_000)
 	r.longBytes = data.Pick(r.random, 0, 0, 2000, 100_000)
 	if seed%4 >= 2 {

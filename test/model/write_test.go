@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -68,9 +69,13 @@ func (r *run) drawRows(most int) (columns []data.Column, rows, byID []data.Row) 
 	if kept := data.Pick(r.random, all...); r.random.OneIn(4) {
 		given = slices.DeleteFunc(slices.Clone(all), func(c column) bool { return c != kept && !c.Required && r.random.OneIn(2) })
 	}
-	most = max(1, min(most, r.valueRoom/len(all)))
+	width := len(all)
+	for _, c := range all {
+		width += 3 * strings.Count(c.Type, "<")
+	}
+	most = max(1, min(most, r.valueRoom/width))
 	n := data.Pick(r.random, r.random.Count(most), r.random.Count(most), r.random.Count(most), most)
-	r.valueRoom -= n * len(all)
+	r.valueRoom -= n * width
 	rows = r.random.Rows(plain(given), n, r.longBytes)
 	for _, values := range rows {
 		full := make(data.Row, all[len(all)-1].id)

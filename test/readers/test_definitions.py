@@ -59,7 +59,7 @@ class SQL:
 
 class DuckDB(SQL, writers.DuckDB):
     changes = ["RENAME COLUMN v TO w", "ALTER COLUMN lane TYPE bigint", "DROP COLUMN n", "ADD COLUMN a varchar", "ADD COLUMN b bigint"]
-    refused = [("CREATE TABLE {1} (n int[])", "nested types"), ("CREATE TABLE {1} (n time)", "the type of column"),
+    refused = [("CREATE TABLE {1} (n time[])", "the type of column"), ("CREATE TABLE {1} (n time)", "the type of column"),
                ("CREATE TABLE {1} (n int) PARTITIONED BY (n)", "partition specs"), ("ALTER TABLE {0} SET PARTITIONED BY (lane)", "partition specs"),
                ("CREATE TABLE {1} (n int) WITH ('format-version' = 3)", "always 2")]
 
@@ -69,7 +69,7 @@ class DuckDB(SQL, writers.DuckDB):
 
 class Spark(SQL, writers.Spark):
     changes = ["RENAME COLUMN v TO w", "ALTER COLUMN lane TYPE bigint", "DROP COLUMN n", "ADD COLUMNS (a string, b bigint)"]
-    refused = [("CREATE TABLE {1} (n array<int>)", "nested types"), ("CREATE TABLE {1} (n int) PARTITIONED BY (n)", "partition specs"),
+    refused = [("CREATE TABLE {1} (n map<double,int>)", "keys of the map"), ("CREATE TABLE {1} (n int) PARTITIONED BY (n)", "partition specs"),
                ("CREATE TABLE {1} (n int) LOCATION 's3://other/t'", "location"), ("ALTER TABLE {0} WRITE ORDERED BY v", "sort orders"),
                ("ALTER TABLE {0} CREATE BRANCH audit", "branches"), ("ALTER TABLE {0} ALTER COLUMN v FIRST", "moving columns"),
                ("ALTER TABLE {0} SET TBLPROPERTIES ('format-version' = '3')", "format version 3"),
@@ -107,7 +107,7 @@ class PyIceberg(writers.PyIceberg):
 
     def refusals(self, table):
         loaded = self.catalog.load_table(table)
-        return {"nested types": lambda: self.catalog.create_table(f"{table}_x", pyarrow.schema({"n": pyarrow.list_(pyarrow.int32())})),
+        return {"the type of column": lambda: self.catalog.create_table(f"{table}_x", pyarrow.schema({"n": pyarrow.list_(pyarrow.time64("us"))})),
                 "partition specs": lambda: loaded.update_spec().add_identity("lane").commit(),
                 "sort orders": lambda: loaded.update_sort_order().asc("v", IdentityTransform()).commit(),
                 "branches or tags": lambda: loaded.manage_snapshots().create_tag(loaded.current_snapshot().snapshot_id, "audit").commit(),

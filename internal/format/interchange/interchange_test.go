@@ -147,7 +147,8 @@ func TestArrowTypesConvertOnlyWithoutLoss(t *testing.T) {
 		{"string", arrow.BinaryTypes.StringView, `["more than twelve bytes"]`, "more than twelve bytes"},
 		{"string", arrow.PrimitiveTypes.Int8, "[1]", "cannot take"},
 		{"string", arrow.Null, "[null]", `"string":null`},
-		{"string", arrow.ListOf(arrow.Null), "[[]]", "no table column can have"},
+		{"string", arrow.ListOf(arrow.Null), "[[]]", "cannot take Arrow's list"},
+		{"string", arrow.ListOf(arrow.FixedWidthTypes.Duration_s), "[[]]", "no table column can have"},
 	} {
 		f, err := FromArrow(allTypes, arrowStream(c.column, arrayOf(c.from, c.values)), limit)
 		expect(t, allTypes, c, f, err, c.want)

@@ -137,7 +137,11 @@ func (d *decoder) readDictionary(c *chunk, body []byte) error {
 		return err
 	}
 	n := int(d.header.DictionaryPageHeader.V.NumValues)
-	if n < 0 || n > c.rows {
+	most := c.rows
+	if c.most.repetition > 0 {
+		most = maxPageLevels
+	}
+	if n < 0 || n > most {
 		return malformed("a dictionary of %d values", n)
 	}
 	return d.dictionary.addPlain(c.stored.Type, body, d.allDefined(n))

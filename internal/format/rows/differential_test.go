@@ -17,10 +17,12 @@ import (
 func FuzzAgainstArrowsReader(f *testing.F) {
 	for seed := range uint64(60) {
 		f.Add(seed)
+		f.Add(^seed) // with nested columns
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
 		o := &oddTable{t: t, r: data.NewRandom(seed)}
+		o.r.Nests = int64(seed) < 0
 		for _, c := range o.r.Columns() {
 			o.addColumn(c)
 		}
@@ -31,14 +33,17 @@ func FuzzAgainstArrowsReader(f *testing.F) {
 			if o.r.OneIn(3) {
 				o.addColumn(o.r.Column(len(o.columns)))
 			}
-			first, m := len(o.rows), rows.NewCompactor(o.schema, &out, groupBytes, 0)
+			if o.r.Nests && o.r.OneIn(2) {
+				o.widen(o.r.IntN(len(o.columns)))
+			}
+			first, m := len(o.rows), rows.NewCompactor(o.Schema, &out, groupBytes, 0)
 			for range o.r.UpTo(4) {
 				file := o.write()
 				o.must(m.AddFile(at(o.version), file))
 			}
 			parts = append(parts, o.closeAndCheck(m, &out, o.rows[first:]))
 		}
-		m := rows.NewCompactor(o.schema, &out, groupBytes, int64(len(o.rows)))
+		m := rows.NewCompactor(o.Schema, &out, groupBytes, int64(len(o.rows)))
 		for _, p := range parts {
 			for i := range p.footer.Groups {
 				g := &p.footer.Groups[i]
@@ -51,9 +56,9 @@ func FuzzAgainstArrowsReader(f *testing.F) {
 
 // oddTable is a table of random rows. Each row starts with its version.
 type oddTable struct {
-	t       *testing.T
-	r       data.Random
-	schema  table.Schema
+	t *testing.T
+	r data.Random
+	table.Root
 	columns []data.Column
 	rows    []data.Row
 	version uint64
@@ -75,26 +80,36 @@ func (o *oddTable) must(err error) {
 func (o *oddTable) addColumn(c data.Column) {
 	typ, err := table.ParseType(c.Type)
 	o.must(err)
-	o.schema, o.columns = append(o.schema, table.Column{ID: table.FieldID(len(o.schema) + 1), Name: c.Name, Type: typ, Required: c.Required}), append(o.columns, c)
+	o.Root, err = o.Apply(table.Change{Kind: table.AddColumn, Generation: o.Generation, Column: table.Column{Name: c.Name, Type: typ}})
+	o.must(err)
+	o.Schema[len(o.columns)].Required, o.columns = c.Required, append(o.columns, c)
 	for i := range o.rows {
 		o.rows[i] = append(o.rows[i], nil)
 	}
 }
 
+func (o *oddTable) widen(c int) {
+	o.columns[c] = o.r.Wider(o.columns[c])
+	typ, err := table.ParseType(o.columns[c].Type)
+	o.must(err)
+	o.Root, err = o.Apply(table.Change{Kind: table.WidenColumn, Generation: o.Generation, Column: table.Column{Type: typ}, Alteration: table.Alteration{Was: o.Schema[c]}})
+	o.must(err)
+}
+
 func (o *oddTable) fieldIDs() (ids []int) {
-	for c := range o.columns {
-		ids = append(ids, c+1)
+	for _, c := range o.Schema {
+		ids = append(ids, int(c.ID))
 	}
 	return ids
 }
 
 func (o *oddTable) write() []byte {
-	most := min(50_000, data.Pick(o.r, 100, 2000, 2000, 60_000)/len(o.columns)+1)
+	most := min(50_000, data.Pick(o.r, 100, 2000, 2000, 60_000)/o.Schema.Width()+1)
 	want := o.r.Rows(o.columns, o.r.Count(most), data.Pick(o.r, 0, 0, 1000, 300_000))
-	f, err := rows.FromNDJSON(o.schema, o.r.NDJSON(o.columns, want))
+	f, err := rows.FromNDJSON(o.Schema, o.r.NDJSON(o.columns, want))
 	o.must(err)
 
-	ours, err := data.FromNDJSON(o.columns, []byte(readBack(o.t, o.schema, f)))
+	ours, err := data.FromNDJSON(o.columns, []byte(readBack(o.t, o.Schema, f)))
 	o.must(err)
 	o.must(data.Diff(o.columns, ours, want))
 
@@ -118,16 +133,28 @@ func (o *oddTable) closeAndCheck(m *rows.Compactor, out *bytes.Buffer, want []da
 	theirs, err := data.FromParquet(columns, append([]int{rows.VersionFieldID}, o.fieldIDs()...), f.bytes, true)
 	o.must(err)
 	o.must(data.Diff(columns, theirs, want))
-	for c, s := range f.Columns {
+	for _, s := range f.Columns {
+		c := o.Schema.Field(s.Field)
+		if c < 0 {
+			continue // It is a field's, by which the reads below skip.
+		}
 		if err := (data.Statistics{Nulls: &s.Nulls, Lower: s.Lower, Upper: s.Upper}).Check(o.columns[c], c+1, want); err != nil {
 			o.t.Fatalf("the file's statistics of %v: %v", o.columns[c], err)
 		}
 	}
 
+	for c, column := range columns {
+		for _, field := range column.StructFields() {
+			columns, want = append(columns, field), slices.Clone(want)
+			for i, row := range want {
+				want[i] = append(slices.Clip(row), field.Within(row[c]))
+			}
+		}
+	}
 	o.checkRead(f, columns, nil, want)
 	for range 8 {
 		c, op := o.r.IntN(len(columns)), data.Pick(o.r, data.Operators...)
-		if columns[c].Type == "json" {
+		if columns[c].Type == "json" || columns[c].IsNested() {
 			continue // It cannot be compared.
 		}
 		constant := data.Pick(o.r, want...)[c]
@@ -146,7 +173,7 @@ func (o *oddTable) checkRead(f oddFile, columns []data.Column, where []string, w
 	for _, c := range columns {
 		names = append(names, c.Name)
 	}
-	selection, err := rows.NewSelection(o.schema, where, names)
+	selection, err := rows.NewSelection(o.Schema, where, names)
 	o.must(err)
 	var text []byte
 	for i := range f.footer.Groups {

@@ -24,7 +24,19 @@ var arrowTypes = map[string]arrow.DataType{
 
 // arrowType is the type that docs/api.md gives the column.
 func (c Column) arrowType() arrow.DataType {
-	if c.Kind() != "decimal" {
+	var fields []arrow.Field
+	for _, f := range c.Fields() {
+		fields = append(fields, arrow.Field{Name: f.Name, Type: f.arrowType(), Nullable: !f.Required})
+	}
+	switch c.Kind() {
+	case "struct":
+		return arrow.StructOf(fields...)
+	case "list":
+		return arrow.ListOfField(fields[0])
+	case "map":
+		return arrow.MapOfFields(fields[0], fields[1])
+	case "decimal":
+	default:
 		return arrowTypes[c.Type]
 	}
 	precision, scale := c.digits()
@@ -107,10 +119,27 @@ func appendArrow(to array.Builder, c Column, v Value) error {
 		b.AppendString(v.(string))
 	case *array.BinaryDictionaryBuilder:
 		return b.AppendString(v.(string))
+	case *array.StructBuilder:
+		b.Append(true)
+		return appendMembers(b.FieldBuilder, c, v)
+	case *array.ListBuilder:
+		b.Append(true)
+		return appendMembers(func(int) array.Builder { return b.ValueBuilder() }, c, v)
+	case *array.MapBuilder:
+		b.Append(true)
+		return appendMembers(func(f int) array.Builder { return []array.Builder{b.KeyBuilder(), b.ItemBuilder()}[f] }, c, v)
 	default:
 		to.(array.StringLikeBuilder).Append(c.Text(v))
 	}
 	return nil
+}
+
+func appendMembers(to func(field int) array.Builder, c Column, v Value) (err error) {
+	fields := c.Fields()
+	for i, member := range c.members(v) {
+		err = errors.Join(err, appendArrow(to(i%len(fields)), fields[i%len(fields)], member))
+	}
+	return err
 }
 
 // FromArrow reads a whole IPC stream that has exactly these columns.
@@ -144,7 +173,23 @@ func arrowValue(from arrow.Array, i int) Value {
 	if from.IsNull(i) {
 		return nil
 	}
+	var members []Value
 	switch a := from.(type) {
+	case *array.Struct:
+		for f := range a.NumField() {
+			members = append(members, arrowValue(a.Field(f), i))
+		}
+		return structOf(members)
+	case *array.Map:
+		for entry, end := a.ValueOffsets(i); entry < end; entry++ {
+			members = append(members, arrowValue(a.Keys(), int(entry)), arrowValue(a.Items(), int(entry)))
+		}
+		return chain(members)
+	case *array.List:
+		for entry, end := a.ValueOffsets(i); entry < end; entry++ {
+			members = append(members, arrowValue(a.ListValues(), int(entry)))
+		}
+		return chain(members)
 	case *array.Boolean:
 		return a.Value(i)
 	case *array.Int32:

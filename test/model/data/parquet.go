@@ -52,15 +52,16 @@ func FromParquet(columns []Column, ids []int, content []byte, checkStatistics bo
 		for i := range group {
 			group[i] = make(Row, len(columns))
 		}
-		for leaf := range meta.Schema.NumColumns() {
-			c := slices.Index(ids, int(meta.Schema.Column(leaf).SchemaNode().FieldID()))
+		for i := range reader.Manifest.Fields {
+			c := slices.Index(ids, int(meta.Schema.Root().Field(i).FieldID()))
 			if c < 0 {
 				continue
 			}
-			stored := columns[c].storedAs(reader.Manifest.Fields[leaf].Field.Type)
-			err := readChunk(reader.RowGroup(g).Column(leaf), stored, c, group)
+			field := &reader.Manifest.Fields[i]
+			stored := columns[c].storedAs(field.Field.Type)
+			err := readChunk(reader.RowGroup(g).Column(i), stored, c, group)
 			if err == nil && checkStatistics {
-				err = checkChunk(meta, g, leaf, stored, c, group)
+				err = checkField(meta, g, field, stored, stored.RowsWithin(group, c))
 			}
 			if err != nil {
 				return nil, fmt.Errorf("row group %d, column %q (%s): %w", g, columns[c].Name, columns[c].Type, err)
@@ -77,6 +78,8 @@ func FromParquet(columns []Column, ids []int, content []byte, checkStatistics bo
 // storedAs returns c as it was before it was widened, if that explains a file's type.
 func (c Column) storedAs(t arrow.DataType) Column {
 	switch decimal, _ := t.(*arrow.Decimal128Type); {
+	case c.IsNested():
+		return c.nestedAs(t)
 	case c.Type == "long" && t.ID() == arrow.INT32:
 		c.Type = "int"
 	case c.Type == "double" && t.ID() == arrow.FLOAT32:
@@ -88,12 +91,54 @@ func (c Column) storedAs(t arrow.DataType) Column {
 	return c
 }
 
+// fieldsIn returns those that a table's type would have.
+func fieldsIn(t arrow.DataType) []arrow.Field {
+	switch t := t.(type) {
+	case *arrow.MapType:
+		return []arrow.Field{t.KeyField(), t.ItemField()}
+	case arrow.NestedType:
+		return t.Fields()
+	}
+	return nil
+}
+
+// sameType is arrow.TypeEqual, but for the fields' metadata.
+func sameType(a, b arrow.DataType) bool {
+	if len(fieldsIn(a)) == 0 {
+		return arrow.TypeEqual(a, b)
+	}
+	return a.ID() == b.ID() && slices.EqualFunc(fieldsIn(a), fieldsIn(b), func(f, g arrow.Field) bool {
+		return f.Name == g.Name && f.Nullable == g.Nullable && sameType(f.Type, g.Type)
+	})
+}
+
+func (c Column) nestedAs(t arrow.DataType) Column {
+	fields := slices.Clone(c.Fields()[:min(len(c.Fields()), len(fieldsIn(t)))])
+	for i := range fields {
+		fields[i] = fields[i].storedAs(fieldsIn(t)[i].Type)
+	}
+	return c.WithFields(c.Kind(), fields...)
+}
+
+// checkField checks the statistics by which engines can skip rows, which are those outside lists and maps. rows has only that field.
+func checkField(meta *metadata.FileMetaData, group int, field *pqarrow.SchemaField, c Column, rows []Row) error {
+	if !c.IsNested() {
+		return checkChunk(meta, group, field.ColIndex, c, 0, rows)
+	}
+	for i := 0; c.Kind() == "struct" && i < len(field.Children); i++ {
+		if err := checkField(meta, group, &field.Children[i], c.Fields()[i], Column{path: string(rune(i))}.RowsWithin(rows, 0)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func readChunk(from pqarrow.ColumnChunkReader, column Column, c int, rows []Row) error {
 	values, err := from.Read(context.Background())
 	if err != nil {
 		return err
 	}
-	if values.Len() != len(rows) || !arrow.TypeEqual(values.DataType(), column.arrowType()) {
+	if values.Len() != len(rows) || !sameType(values.DataType(), column.arrowType()) {
 		return fmt.Errorf("%d values of %v for %d rows", values.Len(), values.DataType(), len(rows))
 	}
 	for _, part := range values.Chunks() {

@@ -12,10 +12,13 @@ import (
 )
 
 // Random draws columns and rows that are unlike a benchmark's.
-type Random struct{ *rand.Rand }
+type Random struct {
+	*rand.Rand
+	Nests bool // whether it draws nested columns
+}
 
 // NewRandom returns a source whose every draw follows from seed.
-func NewRandom(seed uint64) Random { return Random{rand.New(rand.NewPCG(seed, 0))} }
+func NewRandom(seed uint64) Random { return Random{Rand: rand.New(rand.NewPCG(seed, 0))} }
 
 // Pick returns one of the choices.
 func Pick[T any](r Random, choices ...T) T { return choices[r.IntN(len(choices))] }
@@ -38,12 +41,17 @@ func (r Random) Column(number int) Column {
 		precision := Pick(r, 1, 9, 10, 18, 19, 38, 1+r.IntN(38), 1+r.IntN(38))
 		c.Type = fmt.Sprintf("decimal(%d,%d)", precision, Pick(r, 0, precision, r.IntN(precision+1)))
 	}
+	if r.Nests && r.OneIn(2) {
+		return r.nest(c, Pick(r, 1, 1, 1, 2, 2, 3, r.UpTo(8)))
+	}
 	return c
 }
 
 // Wider returns c with a type that Iceberg lets it take, or as it is if there is none.
 func (r Random) Wider(c Column) Column {
 	switch c.Kind() {
+	case "struct", "list", "map":
+		return r.widerFields(c)
 	case "int":
 		c.Type = "long"
 	case "float":
@@ -58,7 +66,7 @@ func (r Random) Wider(c Column) Column {
 // Columns draws a new table's columns.
 func (r Random) Columns() []Column {
 	columns := make([]Column, r.UpTo(12))
-	if r.OneIn(25) {
+	if r.OneIn(25) && !r.Nests {
 		columns = make([]Column, 60+r.IntN(40)) // a write's Bloom filter covers only the first 64
 	}
 	for i := range columns {
@@ -85,6 +93,8 @@ const (
 // Value draws a value that is not null: an extreme, a small one that may recur, or any at all.
 func (r Random) Value(c Column) Value {
 	switch c.Kind() {
+	case "struct", "list", "map":
+		return r.nestedValue(c)
 	case "boolean":
 		return r.OneIn(2)
 	case "int":

@@ -14,7 +14,7 @@ import (
 // quotedInJSON reports whether the column's values are JSON strings.
 func (c Column) quotedInJSON() bool {
 	t := c.Type
-	return t != "boolean" && t != "int" && t != "long" && t != "float" && t != "double" && t != "json"
+	return t != "boolean" && t != "int" && t != "long" && t != "float" && t != "double" && t != "json" && !c.IsNested()
 }
 
 // offsetForms are the ways to spell an offset, each with the step in seconds that it can show.
@@ -26,6 +26,9 @@ var offsetForms = []struct {
 
 // spell is Text, or now and then another spelling that a write takes.
 func (r Random) spell(c Column, v Value) string {
+	if c.IsNested() {
+		return c.nestedText(v, &r)
+	}
 	text := c.Text(v)
 	if !r.OneIn(8) {
 		return text
@@ -122,21 +125,12 @@ func fromJSON(columns []Column, line []byte) (row Row, err error) {
 	}
 	row, line = make(Row, len(columns)), line[1:]
 	for c, column := range columns {
-		var name, text string
-		var quoted bool
+		var name string
 		if name, _, line = cutJSON(line); name != column.Name {
 			return nil, fmt.Errorf("column %d is %q, want %q", c, name, column.Name)
 		}
-		if column.Type == "json" {
-			text, quoted, line = cutRawJSON(line)
-		} else {
-			text, quoted, line = cutJSON(line)
-		}
-		if !quoted && text == "null" {
-			continue
-		}
-		if row[c], err = column.Parse(text); err != nil || quoted != column.quotedInJSON() {
-			return nil, errors.Join(fmt.Errorf("%q has no %s", name, column.Type), err)
+		if row[c], line, err = column.cutValue(line); err != nil {
+			return nil, err
 		}
 	}
 	if string(line) != "\n" {
@@ -145,10 +139,32 @@ func fromJSON(columns []Column, line []byte) (row Row, err error) {
 	return row, nil
 }
 
+// cutValue takes a value of c, and the separator after it, off the rest of valid JSON.
+func (c Column) cutValue(b []byte) (v Value, rest []byte, err error) {
+	if c.IsNested() && b[0] != 'n' {
+		if v, rest, err = c.cutNested(b); err != nil {
+			return nil, nil, err
+		}
+		return v, rest[1:], nil
+	}
+	cut := cutJSON
+	if c.Type == "json" {
+		cut = cutRawJSON
+	}
+	text, quoted, rest := cut(b)
+	if !quoted && text == "null" {
+		return nil, rest, nil
+	}
+	if v, err = c.Parse(text); err != nil || quoted != c.quotedInJSON() {
+		return nil, nil, errors.Join(fmt.Errorf("%q has no %s", c.Name, c.Type), err)
+	}
+	return v, rest, nil
+}
+
 // cutJSON takes a name or a value, and the separator after it, off the rest of a valid object.
 func cutJSON(b []byte) (text string, quoted bool, rest []byte) {
 	if b[0] != '"' {
-		end := bytes.IndexAny(b, ",}")
+		end := bytes.IndexAny(b, ",}]")
 		if end < 0 {
 			return "", false, b
 		}

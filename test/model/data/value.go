@@ -6,6 +6,7 @@ package data
 import (
 	"cmp"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"math"
 	"math/big"
@@ -22,11 +23,13 @@ type Column struct {
 	Name     string `json:"name"`
 	Type     string `json:"type"`
 	Required bool   `json:"required"`
+
+	path string // of one of StructFields: its positions
 }
 
 // Value is nil for a null, a bool, a float64, a decimal's unscaled decimal128.Num, a string
 // with the bytes of a string, binary or uuid or with compact JSON, or else an int64. Dates are in days since 1970,
-// and times in microseconds.
+// and times in microseconds. For nested values see nested.go.
 type Value = any
 
 // Row has a value for each of some columns.
@@ -34,8 +37,10 @@ type Row []Value
 
 // Kind is the column's type without its parameters.
 func (c Column) Kind() string {
-	kind, _, _ := strings.Cut(c.Type, "(")
-	return kind
+	if i := strings.IndexAny(c.Type, "(<"); i >= 0 {
+		return c.Type[:i]
+	}
+	return c.Type
 }
 
 func (c Column) digits() (precision, scale int) {
@@ -61,6 +66,8 @@ func Compare(a, b Value) int {
 		return cmp.Compare(a, b.(int64))
 	case float64:
 		return cmp.Compare(a, b.(float64))
+	case cell, chainEnd:
+		return 0 // They have no order.
 	case decimal128.Num:
 		return a.Cmp(b.(decimal128.Num))
 	default:
@@ -73,6 +80,9 @@ func exact(v Value) any {
 	if f, ok := v.(float64); ok {
 		return math.Float64bits(f)
 	}
+	if c, ok := v.(cell); ok {
+		return cell{exact(c.first), exact(c.rest)}
+	}
 	return v
 }
 
@@ -84,6 +94,8 @@ const (
 // Text spells a value that is not null as docs/rows.md says that a read does, without JSON's quotes.
 func (c Column) Text(v Value) string {
 	switch c.Kind() {
+	case "struct", "list", "map":
+		return c.nestedText(v, nil)
 	case "boolean":
 		return strconv.FormatBool(v.(bool))
 	case "int", "long":
@@ -118,6 +130,12 @@ func (c Column) Text(v Value) string {
 // Parse is the inverse of Text, and takes no other spelling, except of a float or double.
 func (c Column) Parse(text string) (v Value, err error) {
 	switch c.Kind() {
+	case "struct", "list", "map":
+		if !json.Valid([]byte(text)) {
+			return nil, fmt.Errorf("%.80q is no JSON", text)
+		}
+		v, _, err = c.cutNested([]byte(text))
+		return v, err
 	case "string", "json":
 		return text, nil
 	case "float", "double":
@@ -160,6 +178,9 @@ func (c Column) show(v Value) string {
 
 // ForEngines returns c as Iceberg engines see it.
 func (c Column) ForEngines() Column {
+	if c.IsNested() {
+		return c.mapFields(Column.ForEngines)
+	}
 	if c.Type == "json" {
 		c.Type = "string"
 	}
