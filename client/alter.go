@@ -81,9 +81,14 @@ func (c *Client) RenameColumn(ctx context.Context, t Table, column, name string)
 	return c.alter(ctx, t, http.MethodPatch, columnPath(column), map[string]string{"name": name})
 }
 
-// WidenColumn makes an int a long, a float a double, or gives a decimal more digits.
+// WidenColumn makes an int a long, a float a double, or gives a decimal more digits or a struct more fields.
 func (c *Client) WidenColumn(ctx context.Context, t Table, column, columnType string) (Table, error) {
 	return c.alter(ctx, t, http.MethodPatch, columnPath(column), map[string]string{"type": columnType})
+}
+
+// SetUnit sets a column's Unit. An empty one has numbers refused again.
+func (c *Client) SetUnit(ctx context.Context, t Table, column, unit string) (Table, error) {
+	return c.alter(ctx, t, http.MethodPatch, columnPath(column), map[string]string{"unit": unit})
 }
 
 // SetRescue makes an optional json column take each row's fields that are no column. An empty name turns that off.

@@ -108,11 +108,13 @@ func Code(err error) string {
 	return ""
 }
 
-// Column is one column of a table. Type is spelt as in Iceberg: "long", "decimal(9,2)".
+// Column is one column of a table. Type is spelt as in Iceberg: "long", "decimal(9,2)", "struct<zip:string>", "list<long>", "map<string,double>".
 type Column struct {
 	Name     string `json:"name"`
 	Type     string `json:"type"`
 	Required bool   `json:"required"`
+	// Unit lets writes give dates and times as numbers since 1970: "days", "s", "ms", "us" or "ns".
+	Unit string `json:"unit,omitempty"`
 }
 
 // Table describes a table at its newest version.
@@ -157,7 +159,12 @@ func (c *Client) CreateTable(ctx context.Context, name string, columns []Column)
 
 // AddColumn adds an optional column. It succeeds also if the column is there already with this type.
 func (c *Client) AddColumn(ctx context.Context, table, name, columnType string) (Table, error) {
-	return c.alterAsItIs(ctx, table, http.MethodPost, "/columns", Column{Name: name, Type: columnType})
+	return c.AddColumnLike(ctx, table, Column{Name: name, Type: columnType})
+}
+
+// AddColumnLike is AddColumn for a column that may have a Unit.
+func (c *Client) AddColumnLike(ctx context.Context, table string, column Column) (Table, error) {
+	return c.alterAsItIs(ctx, table, http.MethodPost, "/columns", column)
 }
 
 // Table describes one table.

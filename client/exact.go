@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding"
 	"encoding/json"
@@ -163,67 +162,4 @@ func spellsItself(v reflect.Value) bool {
 		t = reflect.PointerTo(t)
 	}
 	return t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]())
-}
-
-// noteBytes adds to names those of a row's own fields that JSON spells in base64.
-func noteBytes(names map[string]bool, row reflect.Value, depth int) {
-	switch row = held(row); {
-	case depth > maxWalk:
-	case row.Kind() == reflect.Map && row.Type().Key().Kind() == reflect.String:
-		for key, value := range row.Seq2() {
-			if isBase64(value) {
-				names[key.String()] = true
-			}
-		}
-	case row.Kind() == reflect.Struct:
-		for field, value := range row.Fields() {
-			if !field.Anonymous && !isBase64(value) || field.Tag.Get("json") == "-" {
-				continue
-			}
-			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); field.IsExported() && isBase64(value) {
-				names[cmp.Or(name, field.Name)] = true
-			} else if field.Anonymous && name == "" {
-				noteBytes(names, value, depth+1)
-			}
-		}
-	}
-}
-
-func isBase64(v reflect.Value) bool {
-	v = held(v)
-	return v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8 && v.Len() > 0
-}
-
-// held returns what is behind pointers and interfaces, or no value if that is nil or spells itself.
-func held(v reflect.Value) reflect.Value {
-	for range maxWalk {
-		switch kind := v.Kind(); {
-		case kind == reflect.Interface, kind == reflect.Pointer && !spellsItself(v):
-			v = v.Elem()
-		case (kind == reflect.Slice || kind == reflect.Map || kind == reflect.Struct) && !spellsItself(v):
-			return v
-		default:
-			return reflect.Value{}
-		}
-	}
-	return reflect.Value{}
-}
-
-// checkBytes refuses bytes for a string column. Drivers of database/sql give text as bytes.
-func (c *Client) checkBytes(ctx context.Context, table string, names map[string]bool) error {
-	if len(names) == 0 {
-		return nil
-	}
-	t, err := c.Columns(ctx, table)
-	if err != nil && !unsupported(err) {
-		return err
-	}
-	for name := range names {
-		for _, column := range t.Columns {
-			if column.Type == "string" && column.Name == cmp.Or(t.EarlierNames[name], name) {
-				return fmt.Errorf("column %q is a string, and was given bytes: convert them to a string first", name)
-			}
-		}
-	}
-	return nil
 }

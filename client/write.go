@@ -99,7 +99,7 @@ func Append[Row any](ctx context.Context, c *Client, table string, rows []Row) (
 		if err != nil {
 			return Receipt{}, fmt.Errorf("row %d: %w", i+1, err)
 		}
-		noteBytes(withBytes, reflect.ValueOf(&rows[i]), 0)
+		noteBytes(withBytes, nil, reflect.ValueOf(&rows[i]), 0)
 	}
 	if err := c.checkBytes(ctx, table, withBytes); err != nil {
 		return Receipt{}, err

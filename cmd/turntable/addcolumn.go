@@ -10,7 +10,7 @@ import (
 
 func addColumnCommand() *cobra.Command {
 	return withSession(&cobra.Command{
-		Use:         "add-column TABLE NAME:TYPE",
+		Use:         "add-column TABLE NAME:TYPE[:UNIT]",
 		Short:       "Add an optional column, which is null in older rows",
 		Example:     "  turntable add-column scans note:string",
 		Args:        arguments(2, 2),

@@ -21,10 +21,14 @@ func alterCommands() []*cobra.Command {
 			func(ctx context.Context, c *client.Client, t client.Table, args []string) (client.Table, error) {
 				return c.RenameColumn(ctx, t, args[1], args[2])
 			}),
-		alteration("widen-column TABLE COLUMN TYPE", "Make an int a long or a float a double, or give a decimal more digits",
+		alteration("widen-column TABLE COLUMN TYPE", "Make an int a long or a float a double, or give a decimal more digits or a struct more fields",
 			"widen-column scans grams long", 3,
 			func(ctx context.Context, c *client.Client, t client.Table, args []string) (client.Table, error) {
 				return c.WidenColumn(ctx, t, args[1], args[2])
+			}),
+		alteration("set-unit TABLE COLUMN UNIT", "Let writes give a column's times as numbers since 1970: days, s, ms, us, ns, or '' for none", "set-unit scans at ms", 3,
+			func(ctx context.Context, c *client.Client, t client.Table, args []string) (client.Table, error) {
+				return c.SetUnit(ctx, t, args[1], args[2])
 			}),
 		rescueCommand(), dropColumnCommand(), dropCommand(), undropCommand(),
 	}

@@ -10,10 +10,12 @@ import (
 
 func createCommand() *cobra.Command {
 	return withSession(&cobra.Command{
-		Use:   "create TABLE NAME:TYPE[:required]...",
+		Use:   "create TABLE NAME:TYPE[:UNIT][:required]...",
 		Short: "Create a table",
 		Long: "Create a table, unless it is there already with these columns.\n\n" +
-			"Types: boolean int long float double decimal(P,S) date timestamp timestamptz string uuid binary json.",
+			"Types: boolean int long float double decimal(P,S) date timestamp timestamptz string uuid binary json\n" +
+			"struct<NAME:TYPE,...> list<TYPE> map<TYPE,TYPE>.\n" +
+			"A UNIT lets writes give a date or time as a number since 1970: days s ms us ns.",
 		Example: "  turntable create scans parcel:string:required at:timestamptz grams:int 'charge:decimal(9,2)'",
 		Args:    arguments(2, -1),
 	}, func(ctx context.Context, s *cli.Session, args []string) error {

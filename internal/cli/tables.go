@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,14 +16,16 @@ import (
 	"github.com/turntable-db/turntable/internal/sys/duration"
 )
 
-// parseColumn reads NAME:TYPE or NAME:TYPE:required.
+// columnSpec splits NAME:TYPE[:UNIT][:required]. Both the name and a nested type may have colons of their own.
+var columnSpec = regexp.MustCompile(`(?s)^(.*?):(\w+\s*<.*>|[^:]*)(?::(days|s|ms|us|ns))?$`)
+
 func parseColumn(spec string) (client.Column, error) {
 	rest, required := strings.CutSuffix(spec, ":required")
-	colon := strings.LastIndexByte(rest, ':')
-	if colon < 0 {
+	parts := columnSpec.FindStringSubmatch(rest)
+	if parts == nil {
 		return client.Column{}, fmt.Errorf("column %q needs a type, as in %s:string or %[2]s:long:required", spec, rest)
 	}
-	return client.Column{Name: rest[:colon], Type: rest[colon+1:], Required: required}, nil
+	return client.Column{Name: parts[1], Type: parts[2], Unit: parts[3], Required: required}, nil
 }
 
 // Create makes a table from columns spelt NAME:TYPE[:required].
@@ -45,7 +48,7 @@ func (s *Session) AddColumn(ctx context.Context, name, spec string) error {
 	if column.Required {
 		return fmt.Errorf("a new column can't be required, as older rows have no value for it: use %s:%s", column.Name, column.Type)
 	}
-	return s.showTable(s.Client.AddColumn(ctx, name, column.Name, column.Type))
+	return s.showTable(s.Client.AddColumnLike(ctx, name, column))
 }
 
 // Describe shows one table.
@@ -73,6 +76,9 @@ func (s *Session) showTable(t client.Table, err error) error {
 			fmt.Fprintf(s.Out, "Writes may still say %s for %s.\n\n", name, t.EarlierNames[name])
 		}
 		return printGrid(s.Out, t.Columns, func(c client.Column) []string {
+			if c.Unit != "" {
+				c.Type += " (" + c.Unit + ")"
+			}
 			return []string{c.Name, c.Type, yesOrNo(c.Required)}
 		}, "COLUMN", "TYPE", "REQUIRED")
 	})

@@ -12,7 +12,7 @@ from urllib.parse import quote, urlencode
 
 import pyarrow as pa
 
-from . import frames
+from . import frames, nested
 from .encode import ARROW, NDJSON, as_json, as_ndjson
 from .errors import OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
 from .nodes import Nodes
@@ -57,20 +57,24 @@ class Client:
     def __exit__(self, *_):
         self.close()
 
-    def create_table(self, table, columns, required=()):
+    def create_table(self, table, columns, required=(), units=None):
         """Creates a table from {name: type}, a frame or a pyarrow.Schema, unless it is there already with these columns.
 
-        Of a frame it takes the columns only. Use append for the rows.
+        Of a frame it takes the columns only. Use append for the rows. units is {name: unit}, as for set_unit.
         """
         columns = frames.columns_of(columns)
         if unknown := set(required) - set(columns):
             raise ValueError(f"required names what is not among the columns: {sorted(unknown)}")
         listed = [{"name": name, "type": kind, "required": name in required} for name, kind in columns.items()]
+        for name, unit in (units or {}).items():
+            if name not in columns:
+                raise ValueError(f"units names what is not among the columns: {name!r}")
+            listed[list(columns).index(name)]["unit"] = unit
         return self._on_name("PUT", _path(table), {"columns": listed})
 
-    def add_column(self, table, name, kind):
+    def add_column(self, table, name, kind, unit=None):
         """Adds an optional column, unless it is there already with this type."""
-        return self._alter_as_it_is("POST", table, "/columns", {"name": name, "type": kind}).json()
+        return self._alter_as_it_is("POST", table, "/columns", {"name": name, "type": kind} | ({"unit": unit} if unit else {})).json()
 
     def drop_table(self, table):
         """Drops a table. undrop_table can bring it back until it has been erased."""
@@ -99,8 +103,12 @@ class Client:
         return self._alter("PATCH", table, _column_path(column), {"name": name}).json()
 
     def widen_column(self, table, column, kind):
-        """Makes an int a long, a float a double, or gives a decimal more digits."""
+        """Makes an int a long, a float a double, or gives a decimal more digits or a struct more fields."""
         return self._alter("PATCH", table, _column_path(column), {"type": kind}).json()
+
+    def set_unit(self, table, column, unit):
+        """Lets writes give a column's dates and times as numbers since 1970: "days", "s", "ms", "us" or "ns". None ends that."""
+        return self._alter("PATCH", table, _column_path(column), {"unit": unit or ""}).json()
 
     def set_rescue(self, table, column):
         """Makes an optional json column take each row's fields that are no column. None turns that off."""
@@ -192,10 +200,11 @@ class Client:
 
     def _check_bytes(self, table, rows):
         # JSON spells bytes in base64, which a string column would take for the text.
-        names = {name for row in rows for name, value in row.items() if isinstance(value, (bytes, bytearray, memoryview))}
-        for name, kind in self._types_among(table, names).items():
-            if kind == "string":
-                raise ValueError(f"column {name!r} is a string, and was given bytes: decode them first")
+        paths = {path for row in rows for path in nested.paths_of_bytes(row if isinstance(row, dict) else dict(row.items()))}
+        types = self._types_among(table, {path[0] for path in paths})
+        for path in paths:
+            if nested.type_at(types.get(path[0]) or "", path[1:]) == "string":
+                raise ValueError(f"column {'.'.join(path)!r} is a string, and was given bytes: decode them first")
 
     def _check_index(self, table, rows):
         for name in self._types_among(table, frames.index_names(rows)):

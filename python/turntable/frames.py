@@ -7,6 +7,8 @@ import sys
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from . import nested
+
 # What a node takes in one write by default.
 MAX_BODY = 16 << 20
 MAX_ROWS = 4 << 20
@@ -67,6 +69,20 @@ def _check_kinds(name, values):
         kinds = {_kind_of(t) for t in set(map(type, values.dropna()))}
         if len(kinds) > 1 and kinds not in ({"int", "float"}, {"int", "Decimal"}):
             raise ValueError(f"column {name!r} mixes values of the kinds {', '.join(sorted(kinds))}: convert them to one first")
+        if kinds & {"dict", "list", "tuple"}:
+            _check_inner_kinds(name, values.dropna())
+
+
+def _check_inner_kinds(name, values):
+    inner = {}
+    for value in values:
+        for field, item in value.items() if isinstance(value, dict) else (("element", item) for item in value):
+            inner.setdefault(f"{name}.{field}", []).append(item)
+    for path, items in inner.items():
+        items = sys.modules["pandas"].Series(items, dtype=object).dropna()
+        _check_kinds(path, items)
+        if len({time.utcoffset() is None for time in items if isinstance(time, datetime.datetime)}) > 1:
+            raise ValueError(f"column {path!r} has times with a zone and times without one")
 
 
 def _kind_of(t):
@@ -111,11 +127,23 @@ def _type_of(t):
         return _type_of(t.value_type)
     if isinstance(t, pa.BaseExtensionType):
         return "uuid" if t.extension_name == "arrow.uuid" else None
+    if t.num_fields:
+        return _nested_type_of(t)
     if pa.types.is_timestamp(t):
         return "timestamptz" if t.tz else "timestamp"
     if pa.types.is_decimal128(t):
         return f"decimal({t.precision},{t.scale})"
     return "binary" if pa.types.is_fixed_size_binary(t) else _TYPES.get(t)
+
+
+def _nested_type_of(t):
+    if pa.types.is_struct(t):
+        kind, members = "struct", [(nested.spelt(field.name) + ":", _type_of(field.type)) for field in t]
+    elif pa.types.is_map(t):
+        kind, members = "map", [("", _type_of(t.key_type)), ("", _type_of(t.item_type))]
+    else:
+        kind, members = "list", [("", nested.is_list(t) and _type_of(t.value_type))]
+    return f"{kind}<{','.join(map(''.join, members))}>" if all(inner for _, inner in members) else None
 
 
 def as_one_body(table):
@@ -151,9 +179,25 @@ def piece(table, start, end):
 def _row_sizes(table, per_value):
     sizes = pa.repeat(per_value * table.num_columns, table.num_rows)
     for column in table.columns:
-        if _type_of(column.type) in _LARGE:
-            sizes = pc.add(sizes, pa.chunked_array([_lengths(chunk) for chunk in column.chunks], pa.int64()))
+        if _type_of(column.type) in _LARGE or column.type.num_fields:
+            sizes = pc.add(sizes, pa.chunked_array([_inner_sizes(chunk, per_value) for chunk in column.chunks], pa.int64()))
     return sizes
+
+
+def _inner_sizes(values, per_value):
+    """Returns the size of what each value holds: its bytes, or its fields and entries."""
+    t, sizes = values.type, pa.repeat(0, len(values))
+    if pa.types.is_struct(t):
+        for field in values.flatten():
+            sizes = pc.add(sizes, pc.add(_inner_sizes(field, per_value), per_value))
+    elif pa.types.is_fixed_size_list(t):
+        return _inner_sizes(values.cast(pa.large_list(t.value_type)), per_value)
+    elif pa.types.is_map(t) or nested.is_list(t):
+        first, end = values.offsets[0].as_py(), values.offsets[-1].as_py()
+        entries = pc.add(_inner_sizes(values.values[first:end], per_value), per_value)
+        ends = pa.concat_arrays([pa.array([0]), pc.cumulative_sum(entries)]).take(pc.subtract(values.offsets, first))
+        return pc.if_else(values.is_valid(), pc.subtract(ends[1:], ends[:-1]), 0)
+    return _lengths(values) if _type_of(t) in _LARGE else sizes
 
 
 def _lengths(values):
@@ -181,6 +225,8 @@ def _packed(column, decode):
             chunks = [pa.DictionaryArray.from_arrays(c.indices, c.dictionary.cast(kind)) for c in chunks]
     elif column.type in (pa.string_view(), pa.binary_view()):
         chunks = [chunk.cast(kind) for chunk in chunks]
+    elif column.type.num_fields:
+        chunks = [chunk.cast(nested.plain_type(column.type)) for chunk in chunks]
     if not len(column):
         return column
     values = pa.chunked_array(chunks).combine_chunks()

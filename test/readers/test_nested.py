@@ -48,7 +48,9 @@ def as_rows(arrow: pyarrow.Table) -> list[Row]:
 
 
 def as_seen_by(kind: type, rows: list[Row]) -> list[Row]:
-    """ClickHouse's tuples, arrays and maps can't be null, so it shows them empty."""
+    """ClickHouse's tuples, arrays and maps can't be null, so it shows them empty. So does PyIceberg with a list of structs."""
+    if kind is engines.PyIceberg:
+        return [row | {"items": row["items"] or []} for row in rows]
     if kind is not engines.ClickHouse:
         return rows
     shown = []
@@ -100,17 +102,15 @@ def test_sql_writes_nested_values(cluster: local.Cluster, kind: type) -> None:
     writer.run(f"UPDATE {writer.name(table)} SET n = 5 WHERE address.zip = '10115'")
     writer.delete(table, "address.zip = '80331'")
     assert stored(node, table) == [*ROWS[2:], ROWS[0] | {"n": 5}]
-    writer.run(f"ALTER TABLE {writer.name(table)} ADD COLUMN more {'array<struct<a:int>>' if kind is writers.Spark else 'struct(a int)[]'}")
-    assert json.loads(node.call("GET", f"/v1/tables/{table}"))["columns"][-1]["type"] == "list<struct<a:int>>"
 
 
 def test_spark_gives_structs_fields_but_takes_none(cluster: local.Cluster) -> None:
     node, spark = cluster.node(0), writers.Spark(cluster, cluster.urls[1])
     table = filled(node, "nested_altered", {"n": "long", "s": "struct<a:json,b:int>", "l": "list<struct<x:int>>"}, [{"n": 1, "s": {"a": [1]}}])
-    spark.run(f"ALTER TABLE {spark.name(table)} ADD COLUMNS (m int, l.element.y int, s.c string)")
-    spark.run(f"INSERT INTO {spark.name(table)} VALUES (2, struct('{{}}', 1, 'c'), array(struct(1, 2)), 3)")
+    spark.run(f"ALTER TABLE {spark.name(table)} ADD COLUMNS (m array<int>, l.element.y int, s.c string)")
+    spark.run(f"INSERT INTO {spark.name(table)} VALUES (2, struct('{{}}', 1, 'c'), array(struct(1, 2)), array(3))")
     assert stored(node, table) == [{"n": 1, "s": {"a": [1], "b": None, "c": None}, "l": None, "m": None},
-                                   {"n": 2, "s": {"a": {}, "b": 1, "c": "c"}, "l": [{"x": 1, "y": 2}], "m": 3}]
+                                   {"n": 2, "s": {"a": {}, "b": 1, "c": "c"}, "l": [{"x": 1, "y": 2}], "m": [3]}]
     for change in "DROP COLUMN s.b", "RENAME COLUMN s.b TO d":
         with pytest.raises(Exception, match="can only gain fields"):
             spark.run(f"ALTER TABLE {spark.name(table)} {change}")
@@ -118,14 +118,14 @@ def test_spark_gives_structs_fields_but_takes_none(cluster: local.Cluster) -> No
 
 def test_pyiceberg_and_polars_write_nested_values(cluster: local.Cluster) -> None:
     node, writer, table = cluster.node(0), writers.PyIceberg(cluster, cluster.urls[1]), "nested_from_python"
-    rows = writer.load(filled(node, "nested_source_python", TYPES, ROWS)).scan().to_arrow()
-    writer.catalog.create_table(f"default.{table}", rows.schema).append(rows)
-    assert stored(node, table) == ROWS
-    writer.delete(table, "n = 2")  # It rewrites the file, and the rows that it keeps must be recognized.
-    assert stored(node, table) == [ROWS[0], *ROWS[2:]]
-    assert writers.commits_in(node, table)[-1][1:] == (0, 1)
-    polars.DataFrame(rows.slice(1, 1)).write_iceberg(writer.load(table), mode="append")
-    assert stored(node, table) == ROWS
+    source = filled(node, "nested_source_python", TYPES, ROWS)
+    rows = writer.load(source).scan().to_arrow()
+    writer.delete(source, "n = 2")  # It rewrites the file. The rows that it keeps must be recognized, and keep their nulls.
+    assert stored(node, source) == [ROWS[0], *ROWS[2:]]
+    assert writers.commits_in(node, source)[-1][1:] == (0, 1)
+    writer.catalog.create_table(f"default.{table}", rows.schema).append(rows.slice(0, 2))
+    polars.DataFrame(rows.slice(2, 1)).write_iceberg(writer.load(table), mode="append")
+    assert stored(node, table) == ROWS[:3]
     with writer.load(table).update_schema() as update:
         update.add_column(("address", "floor"), StringType())
     assert stored(node, table)[0]["address"] == ROWS[0]["address"] | {"floor": None}

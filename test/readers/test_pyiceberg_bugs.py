@@ -48,3 +48,12 @@ def test_no_file_serves_both_an_incremental_read_and_time_travel_after_a_widenin
     assert len(incremental.to_arrow()) == 1
     with pytest.raises(ResolveError):
         earlier.to_arrow()
+
+
+def test_a_null_list_of_structs_becomes_an_empty_one(tmp_path):
+    catalog = InMemoryCatalog("own", warehouse=tmp_path.as_uri())
+    catalog.create_namespace("default")
+    rows = pa.table({"c": pa.array([None, [{"a": 1}]])})
+    table = catalog.create_table("default.t", rows.schema)
+    table.append(rows)
+    assert table.scan().to_arrow()["c"].to_pylist() == [[], [{"a": 1}]]

@@ -105,6 +105,7 @@ type arrowInput struct {
 	left    int64 // a value costs 1 and its bytes, if it is a string or binary
 	text    []byte
 	byID    bool // A struct's fields are matched by their ids in Parquet, and not by their names.
+	blurs   bool // see Value.Blurred
 }
 
 func (in *arrowInput) addBatch(batch arrow.RecordBatch) error {
@@ -166,11 +167,14 @@ func (in *arrowInput) valueAdder(t table.Type, values arrow.Array) adder {
 	case len(values.NullBitmapBytes()) == 0:
 		return copyValue
 	}
+	emptied := in.blurs && repeatsStructs(t)
 	return func(to rows.Slot, i int) error {
-		if values.IsNull(i) {
-			return nil
+		if !values.IsNull(i) {
+			return copyValue(to, i)
+		} else if emptied {
+			return to.End()
 		}
-		return copyValue(to, i)
+		return nil
 	}
 }
 

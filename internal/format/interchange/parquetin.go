@@ -37,6 +37,8 @@ type Value struct {
 	Present bool
 	Number  int64
 	Bytes   []byte
+	// Blurred, unless it is nil, is a nested value as PyIceberg reads it: with each list or map of structs that is null made empty.
+	Blurred []byte
 }
 
 // AddRow gives b a row from ReadParquet, which it checks like any other.

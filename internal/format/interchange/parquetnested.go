@@ -1,9 +1,11 @@
 package interchange
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/memory"
@@ -83,45 +85,76 @@ func (in *parquetInput) nestedReader(group, field int, column table.Column) (col
 	if err != nil {
 		return nil, err
 	}
-	const bytesAtOnce = 1 << 20
-	atOnce := max(1, min(valuesAtOnce, in.file.RowGroup(group).NumRows()/(1+size/bytesAtOnce)))
-	checker := arrowInput{builder: rows.NewBuilder(table.Schema{column}), byID: true}
-	var batch *arrow.Chunked
-	var add adder
-	var text []byte
-	row := 0
-	return func(v *Value) (err error) {
-		if batch == nil || row == batch.Len() {
-			if batch, err = nextBatch(chunks, batch, atOnce); err != nil {
-				return fmt.Errorf("column %q: %w", column.Name, err)
-			}
-			add, row = checker.valueAdder(column.Type, batch.Chunk(0)), 0
-		}
-		*v, checker.left, row = Value{}, maxRowSize, row+1
-		if batch.Chunk(0).IsNull(row - 1) {
-			return nil
-		}
-		if err := add(checker.builder.Slot(0), row-1); err != nil {
-			return err
-		}
-		text = checker.builder.Slot(0).TakeText(text[:0])
-		*v = Value{Present: true, Bytes: text}
-		if len(text) > bytesAtOnce/len(in.columns) { // or each column would keep the memory of its longest value
-			text, checker.builder = nil, rows.NewBuilder(table.Schema{column})
-		}
-		return nil
-	}, nil
+	r := &nestedColumn{arrowInput: arrowInput{schema: table.Schema{column}, byID: true}, chunks: chunks, mostKept: bytesAtOnce / len(in.columns)}
+	r.atOnce = max(1, min(valuesAtOnce, in.file.RowGroup(group).NumRows()/(1+size/bytesAtOnce)))
+	return r.read, nil
 }
 
-func nextBatch(chunks *pqarrow.ColumnReader, last *arrow.Chunked, rows int64) (*arrow.Chunked, error) {
-	if last != nil {
-		last.Release()
+// bytesAtOnce is about how much of a nested column is decoded together.
+const bytesAtOnce = 1 << 20
+
+// nestedColumn spells values by way of a Builder, so that equal ones have the same text whichever engine has stored them.
+type nestedColumn struct {
+	arrowInput
+	chunks          *pqarrow.ColumnReader
+	atOnce          int64
+	batch           *arrow.Chunked
+	add, addBlurred adder // for batch. The second is nil if it would make no difference.
+	mostKept        int   // bytes of text, or each column would keep the memory of its longest value
+}
+
+func (r *nestedColumn) read(v *Value) (err error) {
+	if r.builder == nil || len(r.text) > r.mostKept {
+		r.text, r.builder = nil, rows.NewBuilder(r.schema)
 	}
-	batch, err := chunks.NextBatch(rows)
-	if err == nil && (batch == nil || batch.Len() == 0 || len(batch.Chunks()) != 1) {
-		err = io.ErrUnexpectedEOF
+	if r.row++; r.batch == nil || r.row == r.batch.Len() {
+		if err := r.nextBatch(); err != nil {
+			return fmt.Errorf("column %q: %w", r.schema[0].Name, err)
+		}
 	}
-	return batch, err
+	*v, r.text = Value{}, r.text[:0]
+	if v.Bytes, err = r.spellWith(r.add); err == nil && r.addBlurred != nil {
+		v.Blurred, err = r.spellWith(r.addBlurred)
+	}
+	v.Present = v.Bytes != nil
+	return err
+}
+
+// spellWith returns nil for a null.
+func (r *nestedColumn) spellWith(add adder) ([]byte, error) {
+	start := len(r.text)
+	r.left = maxRowSize
+	if err := add(r.builder.Slot(0), r.row); err != nil {
+		return nil, err
+	}
+	if r.text = r.builder.Slot(0).TakeText(r.text); len(r.text) == start {
+		return nil, nil
+	}
+	return r.text[start:], nil
+}
+
+func (r *nestedColumn) nextBatch() (err error) {
+	if r.batch != nil {
+		r.batch.Release()
+	}
+	if r.batch, err = r.chunks.NextBatch(r.atOnce); err != nil || r.batch == nil || r.batch.Len() == 0 || len(r.batch.Chunks()) != 1 {
+		return cmp.Or(err, io.ErrUnexpectedEOF)
+	}
+	t := r.schema[0].Type
+	r.row, r.blurs = 0, false
+	r.add = r.valueAdder(t, r.batch.Chunk(0))
+	if r.blurs = mayBlur(r.schema[0]); r.blurs {
+		r.addBlurred = r.valueAdder(t, r.batch.Chunk(0))
+	}
+	return nil
+}
+
+func repeatsStructs(t table.Type) bool {
+	return t.Repeats() && t.Fields()[len(t.Fields())-1].Type.Primitive == table.Struct
+}
+
+func mayBlur(c table.Column) bool {
+	return repeatsStructs(c.Type) || slices.ContainsFunc(c.Type.Fields(), mayBlur)
 }
 
 // lendingAllocator is a boundedAllocator that gives credit back, for arrays that are released batch by batch.

@@ -91,7 +91,7 @@ func TestValues(t *testing.T) {
 		{"int", `[1]`, refused},
 		{"long", `9007199254740993`, `9007199254740993`},
 		{"long", `-9223372036854775809`, refused},
-		{"long", `"7"`, refused},
+		{"long", `"7"`, `7`},
 		{"float", `3.4028235e38`, `3.4028235e+38`},
 		{"float", `1e39`, refused},
 		{"double", `7`, `7`},

@@ -441,7 +441,7 @@ func (r *Reader) FromFiles(places []Place, files [][]byte, each func(*Batch) err
 // whenever that is full.
 func (r *Reader) pickMatching(first table.RowID, pass func() error) error {
 	size, removed := r.out.size(), r.Removed.Within(first, first+table.RowID(r.in.Rows))
-	rowSize := r.rowSize()
+	rowSize, lo := r.rowSize(), 0 // The rows from lo on match, and are yet to be added.
 	for row := range r.in.Rows {
 		if slices.ContainsFunc(r.conditions, func(c condition) bool {
 			if v := r.input(c.column); v != nil {
@@ -449,41 +449,51 @@ func (r *Reader) pickMatching(first table.RowID, pass func() error) error {
 			}
 			return !c.holdsForNull()
 		}) || removed.Has(first+table.RowID(row)) {
+			if lo < row {
+				r.pickRange(lo, row)
+			}
+			lo = row + 1
 			continue
 		}
 		if r.Found != nil {
 			r.Found(first + table.RowID(row))
 		}
-		size += rowSize
-		for i, c := range r.columns {
-			out := &r.out.Columns[i]
-			size -= len(out.data)
-			if v := r.input(c); v != nil {
-				out.addFrom(v, row)
-			} else {
-				out.addNull()
-			}
-			size += len(out.data)
-		}
-		if r.out.Rows++; size >= passBytes {
+		if size += rowSize; size >= passBytes {
+			r.pickRange(lo, row+1)
 			if err := pass(); err != nil {
 				return err
 			}
-			size = 0
+			size, lo = 0, row+1
 		}
+	}
+	if lo < r.in.Rows {
+		r.pickRange(lo, r.in.Rows)
 	}
 	return nil
 }
 
-// rowSize is what a row of r.in adds to r.out, apart from the bytes of flat columns. Nested values count as their average.
-func (r *Reader) rowSize() int {
-	size := len(r.columns) * valueSize
-	for _, c := range r.columns {
-		if v := &r.in.Columns[c]; v.inner != nil {
-			size += v.dataSize() / r.in.Rows
+// pickRange adds r.in's rows from lo up to hi to r.out.
+func (r *Reader) pickRange(lo, hi int) {
+	r.out.Rows += hi - lo
+	for i, c := range r.columns {
+		switch out, v := &r.out.Columns[i], r.input(c); {
+		case v == nil:
+			out.padTo(r.out.Rows)
+		case hi-lo == 1:
+			out.addFrom(v, lo)
+		default:
+			out.addRange(v, lo, hi)
 		}
 	}
-	return size
+}
+
+// rowSize is what a row of r.in adds to r.out on average.
+func (r *Reader) rowSize() int {
+	data := 0
+	for _, c := range r.columns {
+		data += r.in.Columns[c].dataSize()
+	}
+	return len(r.columns)*valueSize + data/r.in.Rows
 }
 
 // passBytes is the Batch.size at which rows of writes are passed on.

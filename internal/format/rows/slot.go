@@ -156,10 +156,13 @@ func (s Slot) checkKeys() error {
 	return nil
 }
 
-// TakeText appends the JSON of a column that has just been given a value, and forgets the row.
+// TakeText appends the JSON of the value that a column has just been given, if any, and forgets the row.
 func (s Slot) TakeText(dst []byte) []byte {
 	defer s.b.abandonRow()
-	return s.v.AppendText(dst, s.v.Len()-1)
+	if row := s.b.batch.Rows; s.v.Len() > row && !s.v.IsNull(row) {
+		return s.v.AppendText(dst, row)
+	}
+	return dst
 }
 
 // Name returns the slot's path as Iceberg spells it, such as "items.element.price".

@@ -152,9 +152,9 @@ paths:
       - {name: column, in: path, required: true, schema: {type: string}}
     patch:
       operationId: alterColumn
-      summary: Rename or widen a column (admin)
+      summary: Rename or widen a column, or set its unit (admin)
       description: >-
-        Give a name or a type. An int can become a long, a float a double, and a decimal can get more digits.
+        Give a name, or else a type or a unit. An int can become a long, a float a double, a decimal can get more digits, and a struct more fields at its end.
       parameters: *sameGeneration
       requestBody:
         required: true
@@ -166,6 +166,7 @@ paths:
               properties:
                 name: {type: string}
                 type: {type: string}
+                unit: {type: string, enum: [days, s, ms, us, ns, ""]}
       responses:
         "200": *described
         "400": *refused
@@ -750,8 +751,10 @@ components:
         name: {type: string, minLength: 1, maxLength: 255}
         type:
           type: string
-          pattern: '^(boolean|int|long|float|double|decimal\(\s*\d+\s*,\s*\d+\s*\)|date|timestamp|timestamptz|string|uuid|binary|json)$'
+          pattern: '^(boolean|int|long|float|double|decimal\(\s*\d+\s*,\s*\d+\s*\)|date|timestamp|timestamptz|string|uuid|binary|json|(struct|list|map)<[\s\S]+>)$'
+          example: "struct<zip:string,tags:list<string>,rates:map<string,double>>"
         required: {type: boolean, default: false}
+        unit: {type: string, enum: [days, s, ms, us, ns], description: What a number counts since 1970 when it is written for one of the column's dates or times.}
     Table:
       type: object
       required: [name, columns, version, rows]

@@ -110,6 +110,9 @@ type digester struct{ text []byte }
 func (d *digester) of(row []interchange.Value) digest {
 	d.text = d.text[:0]
 	for i, v := range row {
+		if v.Blurred != nil { // Or the rows that PyIceberg keeps would be taken for new ones, and lose those nulls.
+			v.Present, v.Bytes = true, v.Blurred
+		}
 		if v.Present {
 			d.text = binary.AppendUvarint(d.text, uint64(i))
 			d.text = binary.AppendVarint(d.text, v.Number)
