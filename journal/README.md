@@ -412,9 +412,9 @@ Each test that this round changed has its record in [changed-tests](changed-test
 <!-- go generate ./test/docs writes the rest. -->
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
+- [Each history of the catalog has an id](r5-histories.md)
 - [Leaving format 3](r5-leaving-format-3.md)
 - [One wrong clock destroys no row](r5-one-clock.md)
-- [The peak day as a load](r5-peak-day-load.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
 - [Planted bugs without patches](r5-planted-bugs.md)
 - [A request that could be for either of two tables is refused](r5-requests-without-a-generation.md)
@@ -429,7 +429,9 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)
 - [Leaving format 3](r5-leaving-format-3.md)
+- [`load` finds a file's layout, and asks about its values](r5-load-asks.md)
 - [One wrong clock destroys no row](r5-one-clock.md)
+- [The peak day as a load](r5-peak-day-load.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
 - [Planted bugs without patches](r5-planted-bugs.md)
 - [A request that could be for either of two tables is refused](r5-requests-without-a-generation.md)

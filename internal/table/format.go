@@ -24,13 +24,15 @@ const (
 	FormatShortRoots
 	// FormatGuarded has the evidence by which late requests, old disks and restores are noticed.
 	FormatGuarded
+	// FormatHistories gives each History an id, which packs, markers, the version log and peers' messages carry.
+	FormatHistories
 )
 
 // OldestFormat is the lowest that this build can run at.
 const OldestFormat = FormatGuarded
 
 // NewestFormat returns the highest that this build can run at.
-func NewestFormat() Format { return FormatNested + rehearsedFormats }
+func NewestFormat() Format { return FormatHistories + rehearsedFormats }
 
 // Allows reports whether a cluster at format f may use what came with feature.
 func (f Format) Allows(feature Format) bool { return f >= feature }

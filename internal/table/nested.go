@@ -21,7 +21,7 @@ const (
 )
 
 // FormatNested is the format from which a table may have nested columns, and columns with a Unit.
-const FormatNested = FormatGuarded + 1
+const FormatNested = FormatHistories
 
 // nesting is what a nested Type holds. Equal ones are one object, so that types can be compared with ==.
 type nesting struct {

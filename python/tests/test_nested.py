@@ -19,7 +19,7 @@ def test_dicts_and_each_kind_of_frame_come_back_as_they_went(db: turntable.Clien
     for rows in ROWS, arrow, polars.DataFrame(arrow), pandas.DataFrame(ROWS):
         db.append("nested", rows)
     assert db.read("nested").to_pylist() == ROWS * 4
-    assert db.read("nested", where=["to.floor.eq.2"], columns=["to.floor"]).to_pylist() == [{"to.floor": 2}]
+    assert db.read("nested", where=["to.floor.eq.2"], columns=["to.floor"]).to_pylist() == [{"to.floor": 2}] * 4
 
 
 def test_a_map_survives_polars(db: turntable.Client) -> None:

@@ -115,11 +115,12 @@ func (b *Builder) EndRow() error {
 	batch, row, data := &b.batch, b.batch.Rows, 0
 	for i := range batch.Columns {
 		v := &batch.Columns[i]
-		if v.Len() == row {
+		if len(v.nulls) == row && !batch.Schema[i].Required {
 			v.addNull()
-		}
-		if lacking := v.IsNull(row) && batch.Schema[i].Required; lacking || v.Len() > row+1 {
-			return b.Slot(i).fill(row)
+		} else if len(v.nulls) != row+1 || v.nulls[row] && batch.Schema[i].Required {
+			if err := b.Slot(i).fill(row); err != nil {
+				return err
+			}
 		}
 		data += v.dataSize()
 	}

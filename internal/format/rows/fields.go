@@ -26,8 +26,8 @@ func findField(s table.Schema, id table.FieldID, next *int) int {
 // A Vector holds the values of a type and of a wider one in the same way, and they have the same keys in an index.
 // Of a nested type only the kind counts here, since its fields are matched by their own ids.
 func widens(from, to table.Type) bool {
-	if to.IsNested() || from.IsNested() {
-		return from.Primitive == to.Primitive
+	if from.Primitive == to.Primitive && to.Primitive != table.Decimal {
+		return true
 	}
 	return inParquet(from).WidensTo(inParquet(to))
 }

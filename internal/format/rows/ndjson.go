@@ -82,13 +82,11 @@ func (p *parser) fields() error {
 			return p.expected("a JSON object")
 		}
 	}
-	for first, column, guess := true, noColumn, 0; !p.take('}'); first = false {
-		if !first && !p.take(',') {
-			if column == noColumn {
-				return p.expected("a comma or a closing brace")
-			}
-			return p.expected(fmt.Sprintf("a comma or a closing brace after column %q", p.schema[column].Name))
-		}
+	if p.take('}') {
+		return nil
+	}
+	column := noColumn
+	for more, guess := true, 0; more; more = p.take(',') {
 		if column = guess; guess == len(p.schema) || !p.takeKey(guess) {
 			var err error
 			if column, err = p.key(guess); err != nil {
@@ -102,7 +100,12 @@ func (p *parser) fields() error {
 		}
 		guess = column + 1
 	}
-	return nil
+	if p.take('}') {
+		return nil
+	} else if column == noColumn {
+		return p.expected("a comma or a closing brace")
+	}
+	return p.expected(fmt.Sprintf("a comma or a closing brace after column %q", p.schema[column].Name))
 }
 
 const noColumn = -1

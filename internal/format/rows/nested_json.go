@@ -28,10 +28,10 @@ func brackets(t table.Type) (opening, closing byte) {
 // nested reads what follows a nested value's opening bracket.
 func (p *parser) nested(s Slot, closing byte) (err error) {
 	e, guess := s.open(), 0
-	for first := true; !p.take(closing); first = false {
-		if !first && !p.take(',') {
-			return p.expected(fmt.Sprintf("a comma or %c in column %q", closing, s.Name()))
-		}
+	if p.take(closing) {
+		return s.End()
+	}
+	for more := true; more; more = p.take(',') {
 		switch {
 		case s.v.Type.Repeats():
 			err = p.entry(e)
@@ -45,6 +45,9 @@ func (p *parser) nested(s Slot, closing byte) (err error) {
 		if err != nil {
 			return err
 		}
+	}
+	if !p.take(closing) {
+		return p.expected(fmt.Sprintf("a comma or %c in column %q", closing, s.Name()))
 	}
 	return s.End()
 }

@@ -40,6 +40,7 @@ type sources struct {
 	since   int64    // the revision at which that was read
 	kept    []string // the keys of those under overwrittenPrefix
 	markers []rollback.Marker
+	forks   []table.Fork // that the store has notes of, in order
 	// knownPackStores is the last table.PackStoresSetting that the cluster is known to have had.
 	knownPackStores string
 
@@ -108,6 +109,10 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 	if err != nil {
 		return nil, err
 	}
+	if from.forks, err = rollback.ListForks(ctx, s, table.History{}); err != nil {
+		return nil, err
+	}
+	from.passOverForgotten()
 	if rest := from.passOverForeign(cluster, isRestore(view.Issued)); len(from.all) == 0 {
 		from.all = []*Backup{rest}
 	}
