@@ -81,7 +81,7 @@ def test_types_that_need_more_than_a_lookup(db):
     db.create_table("categories", categories)
     db.append("categories", categories)
     assert db.read("categories").to_pydict() == {"c": ["a", None]}
-    for values in [None], [[1]]:
+    for values in [None], [[None]]:
         with pytest.raises(ValueError, match="column 'v'"):
             db.create_table("never", pd.DataFrame({"v": values}))
     with pytest.raises(turntable.Refused, match="at least one row"):

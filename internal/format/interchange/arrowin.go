@@ -197,6 +197,10 @@ func (in *arrowInput) copierFor(t table.Type, values arrow.Array) adder {
 		if t.Primitive == table.Date {
 			return func(to rows.Slot, i int) error { return to.Int(int64(a.Value(i))) }
 		}
+	case *array.Timestamp:
+		if from, _ := a.DataType().(*arrow.TimestampType); takesTimes(t.Primitive, from) {
+			return func(to rows.Slot, i int) error { return to.Int(microseconds(int64(a.Value(i)), from.Unit)) }
+		}
 	case *array.Float64:
 		if t.Primitive == table.Double {
 			return func(to rows.Slot, i int) error { return to.Float(a.Value(i)) }
@@ -261,9 +265,7 @@ func (in *arrowInput) add(to rows.Slot, values arrow.Array, i int) error {
 			return to.Int(floorDiv(int64(a.Value(i)), 24*60*60*1000))
 		}
 	case *array.Timestamp:
-		// A time without a zone names no instant, so it is no timestamptz.
-		t, _ := a.DataType().(*arrow.TimestampType)
-		if kind == table.Timestamp && !HasOtherZone(t) || kind == table.Timestamptz && t.TimeZone != "" {
+		if t, _ := a.DataType().(*arrow.TimestampType); takesTimes(kind, t) {
 			return to.Int(microseconds(int64(a.Value(i)), t.Unit))
 		}
 	case *array.Struct, array.ListLike:
@@ -323,6 +325,11 @@ func spell(values arrow.Array, i int) (text string, quoted bool, _ error) {
 		return "", false, table.Invalidf("Arrow's %s has no spelling in JSON", values.DataType())
 	}
 	return string(number), !arrow.IsInteger(values.DataType().ID()), nil
+}
+
+// takesTimes reports whether a column can take t. A time without a zone names no instant, so it is no timestamptz.
+func takesTimes(kind table.Primitive, t *arrow.TimestampType) bool {
+	return kind == table.Timestamp && !HasOtherZone(t) || kind == table.Timestamptz && t.TimeZone != ""
 }
 
 // HasOtherZone reports whether t is a time in another zone than UTC. Arrow keeps such a time in

@@ -77,9 +77,9 @@ func (r *CSVReader) skip(prefix string) (found bool) {
 
 func (r *CSVReader) field() (f CSVField, closed bool) {
 	if !r.skip(`"`) {
-		end := bytes.IndexAny(r.rest, csvSpecial)
-		if end < 0 {
-			end = len(r.rest)
+		end := 0
+		for end < len(r.rest) && !endsField[r.rest[end]] {
+			end++
 		}
 		f, r.rest = CSVField{Value: r.rest[:end], Null: end == 0}, r.rest[end:]
 		return f, true
@@ -102,6 +102,9 @@ func (r *CSVReader) field() (f CSVField, closed bool) {
 }
 
 const csvSpecial = ",\"\r\n"
+
+// endsField marks the bytes of csvSpecial, which bytes.IndexAny would do anew for each field.
+var endsField = [256]bool{',': true, '"': true, '\r': true, '\n': true}
 
 // FromCSV parses a body whose first line names its columns, in any order.
 func FromCSV(schema table.Schema, body []byte, options ...rows.Option) (rows.File, error) {

@@ -193,8 +193,9 @@ func parseAnything(t *testing.T, body []byte) {
 	_, laxArrowErr := FromArrow(allTypes[:6], body, limit, rows.IgnoreUnknown)
 	_, rescuedCSVErr := FromCSV(schemaOf("json int"), body, rescuing)
 	_, rescuedArrowErr := FromArrow(schemaOf("json int"), body, limit, rescuing)
+	_, nestedErr := FromArrow(nestedTypes, body, limit)
 	runtime.ReadMemStats(&after)
-	for _, err := range []error{csvErr, arrowErr, laxCSVErr, laxArrowErr, rescuedCSVErr, rescuedArrowErr} {
+	for _, err := range []error{nestedErr, csvErr, arrowErr, laxCSVErr, laxArrowErr, rescuedCSVErr, rescuedArrowErr} {
 		if err != nil && !errors.Is(err, table.ErrInvalid) && !errors.Is(err, ErrTooLarge) {
 			t.Fatalf("%q: %v", body, err)
 		}
@@ -204,12 +205,15 @@ func parseAnything(t *testing.T, body []byte) {
 	}
 }
 
+var nestedTypes = tableWith("v", "list<map<string,struct<a:int,b:string>>>")
+
 func seeds() [][]byte {
 	return [][]byte{
 		written(WriteArrow, allTypes, allValues),
 		arrowStream("string", arrayOf(dictionary, `["a", null]`), ipc.WithLZ4()),
 		arrowStream("string", arrayOf(arrow.BinaryTypes.StringView, `["more than twelve bytes"]`), ipc.WithZstd()),
 		written(WriteCSV, allTypes, allValues),
+		written(WriteArrow, nestedTypes, `{"v":[{"k":{"a":1,"b":"x"}},null]}`),
 	}
 }
 

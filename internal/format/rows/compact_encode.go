@@ -98,6 +98,8 @@ func (e *blockEncoder) toIntegers(v *Vector, rows []int32) bool {
 		for i, row := range rows {
 			e.integers[i] = int64(math.Float32bits(float32(v.Float(int(row)))))
 		}
+	case len(rows) == v.Len():
+		copy(e.integers, v.nums)
 	default:
 		for i, row := range rows {
 			e.integers[i] = v.nums[row]

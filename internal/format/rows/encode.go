@@ -240,12 +240,13 @@ func (v *Vector) toValues(dst []parquet.Value, lo int, required bool) {
 			end++
 		}
 		start := end
-		for end < len(dst) && !nulls[end] {
-			end++
+		if end += slices.Index(nulls[start:], true); end < start {
+			end = len(dst)
 		}
-		v.makeValues(dst[start:end], lo+start)
-		for i := start; i < end; i++ {
-			dst[i] = dst[i].Level(0, 1, 0) // a column's writer looks only at the definition level
+		run := dst[start:end]
+		v.makeValues(run, lo+start)
+		for i := range run {
+			run[i] = run[i].Level(0, 1, 0) // a column's writer looks only at the definition level
 		}
 	}
 }
