@@ -126,8 +126,9 @@ func (in *arrowInput) addBatch(batch arrow.RecordBatch) error {
 }
 
 func (in *arrowInput) addRow(adders []adder, i int) error {
+	b, targets := in.builder, in.targets[:len(adders)]
 	for c, add := range adders {
-		if err := in.charge(add(in.builder.Slot(max(in.targets[c].column, 0)), i)); err != nil {
+		if err := in.charge(add(b.Slot(max(targets[c].column, 0)), i)); err != nil {
 			return err
 		}
 	}
@@ -381,6 +382,9 @@ func AppendDecimal(dst []byte, unscaled *big.Int, scale int) []byte {
 
 // microseconds drops what is finer, and saturates, which the builder then refuses as out of range.
 func microseconds(t int64, unit arrow.TimeUnit) int64 {
+	if unit == arrow.Microsecond {
+		return t
+	}
 	if unit == arrow.Nanosecond {
 		return floorDiv(t, 1000)
 	}

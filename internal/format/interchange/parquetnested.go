@@ -100,19 +100,20 @@ type nestedColumn struct {
 	atOnce          int64
 	batch           *arrow.Chunked
 	add, addBlurred adder // for batch. The second is nil if it would make no difference.
-	mostKept        int   // bytes of text, or each column would keep the memory of its longest value
+	spelt           []byte
+	mostKept        int // bytes of text, or each column would keep the memory of its longest value
 }
 
 func (r *nestedColumn) read(v *Value) (err error) {
-	if r.builder == nil || len(r.text) > r.mostKept {
-		r.text, r.builder = nil, rows.NewBuilder(r.schema)
+	if r.builder == nil || len(r.spelt) > r.mostKept {
+		r.spelt, r.builder = nil, rows.NewBuilder(r.schema)
 	}
 	if r.row++; r.batch == nil || r.row == r.batch.Len() {
 		if err := r.nextBatch(); err != nil {
 			return fmt.Errorf("column %q: %w", r.schema[0].Name, err)
 		}
 	}
-	*v, r.text = Value{}, r.text[:0]
+	*v, r.spelt = Value{}, r.spelt[:0]
 	if v.Bytes, err = r.spellWith(r.add); err == nil && r.addBlurred != nil {
 		v.Blurred, err = r.spellWith(r.addBlurred)
 	}
@@ -122,15 +123,15 @@ func (r *nestedColumn) read(v *Value) (err error) {
 
 // spellWith returns nil for a null.
 func (r *nestedColumn) spellWith(add adder) ([]byte, error) {
-	start := len(r.text)
+	start := len(r.spelt)
 	r.left = maxRowSize
 	if err := add(r.builder.Slot(0), r.row); err != nil {
 		return nil, err
 	}
-	if r.text = r.builder.Slot(0).TakeText(r.text); len(r.text) == start {
+	if r.spelt = r.builder.Slot(0).TakeText(r.spelt); len(r.spelt) == start {
 		return nil, nil
 	}
-	return r.text[start:], nil
+	return r.spelt[start:], nil
 }
 
 func (r *nestedColumn) nextBatch() (err error) {
