@@ -308,6 +308,8 @@ func (f *fake) DroppedTables(context.Context) ([]table.Snapshot, error) { return
 
 func (f *fake) PadLog(context.Context, *table.Root) error { return nil }
 
+func (f *fake) CheckColumns(context.Context, table.Schema) error { return nil }
+
 func (f *fake) CheckRoom(context.Context) error { return nil }
 
 func (f *fake) FreeAt(context.Context, string) (int64, error) { return 1, nil }
