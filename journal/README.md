@@ -411,8 +411,10 @@ Each test that this round changed has its record in [changed-tests](changed-test
 
 <!-- go generate ./test/docs writes the rest. -->
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
+- [Evictions that fed on themselves](r5-crowded-clusters.md)
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)
+- [An etcd user that is not root](r5-etcd-without-root.md)
 - [Each history of the catalog has an id](r5-histories.md)
 - [A balancer frees Kafka producers from a paused node](r5-kafka-balancer.md)
 - [A plain Kafka producer keeps its order at a join](r5-kafka-order-at-a-join.md)
@@ -428,6 +430,9 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore dates its evidence, and asks for the time that it can't know](r5-restore-dates-its-evidence.md)
 - [A restore sets little aside, and nodes delete it in time](r5-restore-sets-little-aside.md)
 - [Simulating what ships](r5-simulator-defaults.md)
+- [A slow disk under the catalog](r5-slow-catalog.md)
 - [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
+- [A slow store is waited for](r5-slow-store.md)
 - [Each token lists all its makers](r5-who-made-a-token.md)
 - [An earlier version is whole or refused](r5-whole-versions.md)
+- [Roles are spread over zones](r5-zones.md)

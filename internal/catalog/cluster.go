@@ -37,6 +37,15 @@ func viewIs(id uint64) []*pb.Compare {
 	return []*pb.Compare{is(viewIDKey, number(id))}
 }
 
+// sameSettings is the condition on which a node may change the view, or ask another to admit it.
+func (c *Client) sameSettings() []*pb.Compare {
+	if c.config.Groups == 0 {
+		return c.sameTiming()
+	}
+	// A restore may have changed the groups while this node was frozen or cut off.
+	return append(c.sameTiming(), is(groupsKey, number(uint64(c.config.Groups))))
+}
+
 // Heartbeat carries out a member.Heartbeat, and reads the epoch on the way. A transaction
 // without a put is a read to etcd, and does not go through its log.
 func (c *Client) Heartbeat(ctx context.Context, h member.Heartbeat) (member.HeartbeatDone, table.Epoch, error) {
@@ -45,16 +54,22 @@ func (c *Client) Heartbeat(ctx context.Context, h member.Heartbeat) (member.Hear
 		Success: []*pb.RequestOp{get(epochKey), get(requestKey)},
 		Failure: []*pb.RequestOp{get(epochKey), get(viewKey)},
 	}
+	if h.Vet {
+		req.Compare = append(req.Compare, c.sameSettings()...)
+	}
 	if h.ReadRecords {
 		req.Success = append(req.Success, getAll(heartbeatPrefix), put(requestKey, nil))
 	}
 	if h.Record != nil {
 		req.Success = append(req.Success, put(heartbeatKey(h.Self), table.Marshal(h.Record.Proto())))
 	}
+	sent := time.Now()
+	defer time.AfterFunc(c.router.lateAfter()+c.config.Latency, c.router.reconsider).Stop()
 	resp, err := c.txn(ctx, h.Timeout, req)
 	if err != nil {
 		return member.HeartbeatDone{Failed: true}, 0, err
 	}
+	c.router.pace.note(min(time.Since(sent), max(h.Timeout, c.router.pace.patience()))) // Any longer, and this process was paused.
 	epoch := table.Epoch(numberAtEnd(valueOf(resp, 0)))
 	if !resp.Succeeded {
 		view, err := decodeView(valueOf(resp, 1))
@@ -86,10 +101,7 @@ func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bo
 		},
 		Failure: []*pb.RequestOp{get(viewKey), get(groupsKey), get(epochKey)},
 	}
-	if c.config.Groups != 0 { // A restore may have changed them while this node was frozen or cut off.
-		req.Compare = append(req.Compare, is(groupsKey, number(uint64(c.config.Groups))))
-	}
-	req.Compare = append(req.Compare, c.sameTiming()...)
+	req.Compare = append(req.Compare, c.sameSettings()...)
 	if len(p.Removed) > 0 {
 		// One operation however many leave. Those who stay write theirs again when asked.
 		req.Success = append(req.Success, remove(heartbeatPrefix, endOf(heartbeatPrefix)))
@@ -137,6 +149,8 @@ func (c *Client) watch(ctx context.Context, key string, seen func(value []byte))
 func (c *Client) watchOnce(ctx context.Context, key string, seen func(value []byte)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// A leader that has handed over because it is slow would bring the news late.
+	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
 	stream, err := pb.NewWatchClient(c.router.current().conn).Watch(ctx)
 	if err != nil {
 		return

@@ -99,7 +99,7 @@ func (v *Vendor) Keys(ctx context.Context, access Access) (aws.Credentials, erro
 }
 
 func (v *Vendor) assumeRole(ctx context.Context, policy, session string) vended {
-	ctx, cancel := context.WithTimeout(ctx, stsTimeout)
+	ctx, cancel := WithTimeout(ctx, v.store, stsTimeout)
 	defer cancel()
 	asked := time.Now()
 	answer, err := v.sts.AssumeRole(ctx, &sts.AssumeRoleInput{
