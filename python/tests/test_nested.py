@@ -6,7 +6,6 @@ import pandas
 import polars
 import pyarrow as pa
 import pytest
-
 import turntable
 
 TYPES = {"to": "struct<`post code`:string,floor:long>", "tags": "list<string>"}

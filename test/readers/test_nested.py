@@ -4,14 +4,13 @@ import json
 from collections.abc import Iterator
 from typing import Any
 
+import engines
+import local
 import polars
 import pyarrow
 import pytest
-from pyiceberg.types import StringType
-
-import engines
-import local
 import writers
+from pyiceberg.types import StringType
 from test_statements import cluster_with
 
 pytestmark = pytest.mark.xdist_group("nested")

@@ -144,7 +144,8 @@ func steps(root *table.Root, wanted table.Schema) ([]table.Change, error) {
 		renamed := was
 		renamed.Name = c.Name
 		step(table.RenameColumn, renamed)
-		widened, err := was, error(nil)
+		widened := was
+		var err error
 		if widened.Type, err = evolvedType(was, c.Type); err != nil {
 			return nil, err
 		}
