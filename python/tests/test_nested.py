@@ -1,12 +1,16 @@
 """Structs, lists and maps, and times as numbers."""
 
 import datetime
+import pathlib
+import subprocess
 
 import pandas
 import polars
 import pyarrow as pa
 import pytest
 import turntable
+from conftest import BINARY
+from pyarrow import parquet
 
 TYPES = {"to": "struct<`post code`:string,floor:long>", "tags": "list<string>"}
 ROWS = [{"to": {"post code": "10115", "floor": None}, "tags": ["a", None]}, {"to": None, "tags": []}, {"to": {"post code": None, "floor": 2}, "tags": None}]
@@ -54,3 +58,16 @@ def test_a_number_is_a_time_only_with_a_unit(db: turntable.Client) -> None:
     db.append("units", pa.table({"day": [1], "later": [86_400_000], "added": [86_400.0]}))
     assert set(db.read("units").to_pylist()[0].values()) == {datetime.date(1970, 1, 2)}
     assert "unit" not in db.set_unit("units", "later", None)["columns"][1]
+
+
+def test_load_makes_a_table_of_nested_parquet(db: turntable.Client, directory: pathlib.Path, tmp_path: pathlib.Path) -> None:
+    def load(name: str) -> str:
+        done = subprocess.run([BINARY, "load", "--dir", directory, "--table", "loaded", tmp_path / name], capture_output=True, text=True, check=False)
+        return done.stderr if done.returncode else "loaded"
+
+    parquet.write_table(pa.Table.from_pylist(ROWS), tmp_path / "a.parquet")
+    assert [load("a.parquet"), load("a.parquet")] == ["loaded"] * 2
+    assert db.read("loaded").to_pylist() == ROWS
+    for words, tags in {"is binary": [b"bytes"], "durations": [datetime.timedelta(1)]}.items():
+        polars.DataFrame({"tags": [tags]}).write_parquet(tmp_path / "b.parquet")
+        assert words in load("b.parquet")

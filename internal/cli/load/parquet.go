@@ -132,13 +132,13 @@ func (in *input) readArrowNote(noted string) error {
 	}
 	defer reader.Release()
 	for _, field := range reader.Schema().Fields() {
-		if values, ok := field.Type.(*arrow.DictionaryType); ok {
-			field.Type = values.ValueType
-		}
-		if extension, _ := field.Metadata.GetValue(ipc.ExtensionTypeKeyName); extension == "pandas.period" || field.Type.ID() == arrow.DURATION {
+		if hasLeaf(field, func(f arrow.Field) bool {
+			extension, _ := f.Metadata.GetValue(ipc.ExtensionTypeKeyName)
+			return extension == "pandas.period" || f.Type.ID() == arrow.DURATION
+		}) {
 			return fmt.Errorf("column %q has durations or periods, whose unit would be lost. Turn them into numbers, times or strings", field.Name)
 		}
-		if interchange.HasOtherZone(field.Type) {
+		if hasLeaf(field, func(f arrow.Field) bool { return interchange.HasOtherZone(f.Type) }) {
 			in.zoned = append(in.zoned, field.Name)
 		}
 	}
@@ -148,15 +148,17 @@ func (in *input) readArrowNote(noted string) error {
 // checkTypes refuses the pairs of types for which a node would store other values than the file has.
 // It would take bytes for a string's, a string for base64, and a time in UTC for the local one.
 func (in *input) checkTypes(t client.Table) error {
-	for _, name := range in.zoned {
-		if typeIn(t, name) == "timestamp" {
-			return fmt.Errorf("its column %q has a time zone, but that of %s is a timestamp, which has none. "+
-				"Drop the zone, or convert the times to UTC", name, t.Name)
-		}
+	if in.parquet == nil {
+		return nil
 	}
-	for _, c := range in.declared {
-		if kind := typeIn(t, c.Name); kind != "" && c.Type != "" && (kind == binaryType.kind) != (c.Type == binaryType.kind) {
-			return fmt.Errorf("its column %q is %s, but that of %s is %s", c.Name, c.Type, t.Name, kind)
+	for _, c := range in.parquet.columns {
+		target := typeIn(t, c.name)
+		if slices.Contains(in.zoned, c.name) && c.dropsZone(target) {
+			return fmt.Errorf("its column %q has a time zone, but that of %s is a timestamp, which has none. "+
+				"Drop the zone, or convert the times to UTC", c.name, t.Name)
+		}
+		if err := c.checkBytes(target, t.Name); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -7,6 +7,8 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/parquet"
 	"github.com/apache/arrow-go/v18/parquet/pqarrow"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // parquetColumn takes one column's values from a file to a batch.
@@ -28,12 +30,15 @@ type parquetColumn struct {
 	add       func(value)
 
 	values arrow.Array // of the present run
+
+	nested table.Type // see parquet_nested.go
+	fields []parquetColumn
 }
 
 func (f *footer) column(field *pqarrow.SchemaField, name string) (parquetColumn, error) {
 	c := parquetColumn{name: name, size: valueSize}
 	if !field.IsLeaf() {
-		return c, errNoSuchType(name)
+		return f.nestedColumn(field, name)
 	}
 	leaf := f.leaves[field.ColIndex]
 	if c.parquetType, c.stored = typeFor(leaf), leaf.PhysicalType(); c.text == nil {
@@ -46,6 +51,9 @@ func (f *footer) column(field *pqarrow.SchemaField, name string) (parquetColumn,
 
 // aimAt returns the type in which the values go to a table's column of the type target.
 func (c *parquetColumn) aimAt(target string, exact bool) arrow.DataType {
+	if c.fields != nil {
+		return c.aimFieldsAt(target, exact)
+	}
 	c.target, c.mayChange = target, exact && mayRound(target) && (c.kind != target || c.hasNanos != nil)
 	if c.goesAsText(target) {
 		return arrow.BinaryTypes.String
@@ -55,6 +63,10 @@ func (c *parquetColumn) aimAt(target string, exact bool) arrow.DataType {
 
 // attach takes a builder of that type.
 func (c *parquetColumn) attach(to array.Builder) {
+	if c.fields != nil {
+		c.attachFields(to)
+		return
+	}
 	spell := c.sentText
 	if c.hasNanos != nil && c.target == "string" {
 		spell = c.exactText
@@ -67,9 +79,10 @@ func (c *parquetColumn) attach(to array.Builder) {
 	}
 }
 
-func (c *parquetColumn) bind(values arrow.Array) { c.values = values }
-
 func (c *parquetColumn) sizeOf(i int) int {
+	if c.fields != nil {
+		return c.size + c.sizeOfMembers(i)
+	}
 	if c.hasBytes && c.values.IsValid(i) {
 		return c.size + len(c.at(i).bytes)
 	}
@@ -81,6 +94,9 @@ func (c *parquetColumn) copyTo(b *madeBatch, i int) error {
 	if c.values.IsNull(i) {
 		c.to.AppendNull()
 		return nil
+	}
+	if c.fields != nil {
+		return c.copyMembers(b, i)
 	}
 	v := c.at(i)
 	switch {
@@ -106,6 +122,9 @@ func (c *parquetColumn) copyTo(b *madeBatch, i int) error {
 func (c *parquetColumn) spell(i int) (text string, isNull bool) {
 	if c.values.IsNull(i) || c.at(i).isNaN() {
 		return "", true
+	}
+	if c.fields != nil {
+		return c.spellMembers(i), false
 	}
 	return c.text(c.at(i)), false
 }

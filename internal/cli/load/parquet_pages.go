@@ -89,7 +89,7 @@ func (s *pageSource) vet(chunk *metadata.ColumnChunkMetaData) error {
 	if dictionary := chunk.DictionaryPageOffset(); dictionary > 0 && dictionary < at {
 		at = dictionary
 	}
-	for start, end := at, at + chunk.TotalCompressedSize(); at < end; {
+	for start, end := at, at+chunk.TotalCompressedSize(); at < end; {
 		page := io.NewSectionReader(s.file, at, end-at)
 		buffered := bufio.NewReader(page)
 		h, ok := readPageHeader(thrift.NewTCompactProtocolConf(&thrift.StreamTransport{Reader: buffered}, nil))
