@@ -358,5 +358,5 @@ func (c *guess) holds(t *candidate, text []byte) bool {
 	case t.builder == nil:
 		t.builder = rows.NewBuilder(table.Schema{{Name: c.name, Type: table.Type{Primitive: t.kind}}})
 	}
-	return interchange.AddText(t.builder, 0, t.kind, text) == nil && t.builder.EndRow() == nil
+	return interchange.AddText(t.builder.Slot(0), text) == nil && t.builder.EndRow() == nil
 }

@@ -247,7 +247,7 @@ func (in *arrowInput) add(to rows.Slot, values arrow.Array, i int) error {
 	case interface{ Value(int) string }:
 		in.left -= int64(len(a.Value(i)))
 		in.text = append(in.text[:0], a.Value(i)...)
-		return addText(to, in.text)
+		return AddText(to, in.text)
 	case interface{ Value(int) []byte }:
 		in.left -= int64(len(a.Value(i)))
 		if kind == table.Binary || kind == table.UUID || kind == table.String || kind == table.JSON {

@@ -187,7 +187,7 @@ func addRecord(b *rows.Builder, schema table.Schema, targets []target, record []
 		case column >= 0:
 			// Some tools quote every field, so "" is null too where it can't be a value.
 			if kind := schema[column].Type.Primitive; len(field.Value) > 0 || kind == table.String || kind == table.Binary {
-				err = addText(b.Slot(column), field.Value)
+				err = AddText(b.Slot(column), field.Value)
 			}
 		case column == rows.Rescued:
 			err = b.RescueString([]byte(targets[i].name), field.Value)
@@ -200,11 +200,7 @@ func addRecord(b *rows.Builder, schema table.Schema, targets []target, record []
 }
 
 // AddText takes what JSON would, and also the True and FALSE that pandas and spreadsheets write.
-func AddText(b *rows.Builder, column int, _ table.Primitive, text []byte) error {
-	return addText(b.Slot(column), text)
-}
-
-func addText(to rows.Slot, text []byte) error {
+func AddText(to rows.Slot, text []byte) error {
 	if to.Type().Primitive == table.Boolean {
 		text = bytes.ToLower(text)
 	}
