@@ -9,5 +9,6 @@ Both are taken now. Each test still checks a refusal in the same place.
 | `test_definitions.py`, each engine's refusals | a list of ints | a list of `time`, or for Spark a map with `double` keys |
 | `test_types_that_need_more_than_a_lookup` | a frame's list of ints has no type | A list of only `None` has none. |
 | the model-based test, `FuzzAgainstArrowsReader` | | The seeds that there were draw what they drew. New ones draw nested types. Only these take the field ids from Iceberg's schema, where the others predict them. |
+| the model's read with the command | After a table of the same name, `--after` without `--generation` was rightly refused, which failed seed 1000126. | It gives the generation, as its HTTP reads do. |
 
 Checked: not yet

@@ -204,6 +204,9 @@ func (r *run) readWithCommand() {
 			}
 		}
 	}
+	if q.after != nil && r.hasNamesake {
+		args = append(args, "--generation="+r.forThisTable(request{node: r.nodes[0]}).header["Turntable-Generation"])
+	}
 	for _, c := range q.columns { // the flag's value is CSV
 		args = append(args, `--columns="`+strings.ReplaceAll(c.Name, `"`, `""`)+`"`)
 	}
