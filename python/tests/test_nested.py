@@ -61,8 +61,8 @@ def test_a_number_is_a_time_only_with_a_unit(db: turntable.Client) -> None:
 
 
 def test_load_makes_a_table_of_nested_parquet(db: turntable.Client, directory: pathlib.Path, tmp_path: pathlib.Path) -> None:
-    def load(name: str) -> str:
-        done = subprocess.run([BINARY, "load", "--dir", directory, "--table", "loaded", tmp_path / name], capture_output=True, text=True, check=False)
+    def load(name: str, table: str = "loaded") -> str:
+        done = subprocess.run([BINARY, "load", "--dir", directory, "--table", table, tmp_path / name], capture_output=True, text=True, check=False)
         return done.stderr if done.returncode else "loaded"
 
     parquet.write_table(pa.Table.from_pylist(ROWS), tmp_path / "a.parquet")
@@ -71,3 +71,7 @@ def test_load_makes_a_table_of_nested_parquet(db: turntable.Client, directory: p
     for words, tags in {"is binary": [b"bytes"], "durations": [datetime.timedelta(1)]}.items():
         polars.DataFrame({"tags": [tags]}).write_parquet(tmp_path / "b.parquet")
         assert words in load("b.parquet")
+    parquet.write_table(pa.table({"rates": [[{"fuel": 0.5}]]}), tmp_path / "c.parquet")
+    (tmp_path / "d.ndjson").write_text('{"rates": [{"fuel": 9007199254740993}]}\n')
+    assert load("c.parquet", "rounded") == "loaded"
+    assert '"rates.element.fuel" is a double' in load("d.ndjson", "rounded")

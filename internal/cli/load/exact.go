@@ -24,7 +24,7 @@ func (l *Loader) exactIn(t client.Table) exactTypes {
 	}
 	types := exactTypes{}
 	for _, c := range t.Columns {
-		if mayRound(c.Type) {
+		if mayRound(c.Type) || isNested(c.Type) {
 			types[c.Name] = c.Type
 		}
 	}
@@ -79,6 +79,9 @@ func finerThanMicros(text []byte) bool {
 const roundingAdvice = "Give --allow-rounding to store such values as that type can, or create a table with another type"
 
 func checkKept(name, kind string, text []byte) error {
+	if isNested(kind) {
+		return checkNestedKept(name, kind, text)
+	}
 	if how := changes(kind, text); how != "" {
 		return fmt.Errorf("column %q is a %s, which would %s %.40s. %s", name, kind, how, text, roundingAdvice)
 	}

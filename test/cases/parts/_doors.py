@@ -1,6 +1,7 @@
 """Sends the same record through each door."""
 import itertools
 
+from _loading import expect_loaded
 from harness import expect
 
 _numbers = itertools.count()
