@@ -410,7 +410,9 @@ The names of packages, tests and scripts in an entry are also those of its time.
 Each test that this round changed has its record in [changed-tests](changed-tests).
 
 <!-- go generate ./test/docs writes the rest. -->
+- [The fixes for wrong answers were tried as a user could break them](r5-attack-on-right-answers.md)
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
+- [Cloud keys, and Amazon's kinds of bucket](r5-cloud-keys-and-buckets.md)
 - [Evictions that fed on themselves](r5-crowded-clusters.md)
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)
@@ -420,6 +422,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A plain Kafka producer keeps its order at a join](r5-kafka-order-at-a-join.md)
 - [Leaving format 3](r5-leaving-format-3.md)
 - [`load` finds a file's layout, and asks about its values](r5-load-asks.md)
+- [One library reads foreign Parquet](r5-load-parquet-library.md)
 - [Nested types as vectors of entries](r5-nested-types.md)
 - [One wrong clock destroys no row](r5-one-clock.md)
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)
@@ -430,6 +433,8 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore records from which version each table went on](r5-restore-ancestry.md)
 - [A restore dates its evidence, and asks for the time that it can't know](r5-restore-dates-its-evidence.md)
 - [A restore sets little aside, and nodes delete it in time](r5-restore-sets-little-aside.md)
+- [Tokens, namespaces and settings outlive the catalog](r5-settings-log.md)
+- [Objects without checksums are written again](r5-signing-old-objects.md)
 - [Simulating what ships](r5-simulator-defaults.md)
 - [A slow disk under the catalog](r5-slow-catalog.md)
 - [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
