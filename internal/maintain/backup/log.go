@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -29,8 +28,15 @@ type run struct {
 type logReader struct {
 	mu      sync.Mutex
 	roots   map[table.ID]firstRoot
-	records map[place][]byte // empty where two parts disagree
+	records map[place]*table.Record // nil where two parts disagree
+	seen    map[storedRecord]bool
 	extents []extent
+}
+
+type storedRecord struct {
+	table      table.ID
+	restoredIn table.Epoch
+	bytes      string
 }
 
 // firstRoot is the one from after the latest restore, which may have given the id of a table that it did not know to another.
@@ -40,7 +46,7 @@ type firstRoot struct {
 }
 
 func newLogReader() *logReader {
-	return &logReader{roots: map[table.ID]firstRoot{}, records: map[place][]byte{}}
+	return &logReader{roots: map[table.ID]firstRoot{}, records: map[place]*table.Record{}, seen: map[storedRecord]bool{}}
 }
 
 type place struct {
@@ -112,23 +118,36 @@ func (r *roller) readCreated(ctx context.Context, all *logReader) error {
 }
 
 func (l *logReader) add(log table.Log) {
-	for _, e := range log.Entries {
+	for _, e := range l.unseen(log) {
 		record, err := table.Unmarshal(e.Record, table.RecordFromProto)
+		if err != nil {
+			continue
+		}
 		at := place{e.Table, progress{log.RestoredIn, record.Version}}
 		l.mu.Lock()
-		switch other, again := l.records[at]; {
-		case e.FirstRoot != nil:
-			if log.RestoredIn >= l.roots[e.Table].restoredIn {
-				l.roots[e.Table] = firstRoot{log.RestoredIn, e.FirstRoot}
-			}
-		case err != nil:
-		case !again:
-			l.records[at] = e.Record
-		case !bytes.Equal(other, e.Record): // The history has forked, as it could with an earlier release's --trust-catalog.
+		if _, forked := l.records[at]; forked {
 			l.records[at] = nil
+		} else {
+			l.records[at] = &record
 		}
 		l.mu.Unlock()
 	}
+}
+
+// unseen takes a part's first roots, and returns those of its records that no other part has had. Under load most are in several.
+func (l *logReader) unseen(log table.Log) (entries []table.LogEntry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range log.Entries {
+		if e.FirstRoot != nil {
+			if log.RestoredIn >= l.roots[e.Table].restoredIn {
+				l.roots[e.Table] = firstRoot{log.RestoredIn, e.FirstRoot}
+			}
+		} else if !l.seen[storedRecord{e.Table, log.RestoredIn, string(e.Record)}] {
+			l.seen[storedRecord{e.Table, log.RestoredIn, string(e.Record)}], entries = true, append(entries, e)
+		}
+	}
+	return entries
 }
 
 func (l *logReader) byTable() map[table.ID]logged {
@@ -142,7 +161,7 @@ func (l *logReader) byTable() map[table.ID]logged {
 		if l.records[at] == nil {
 			continue
 		}
-		record, _ := table.Unmarshal(l.records[at], table.RecordFromProto) // as add has done before
+		record := *l.records[at]
 		t := tables[at.table]
 		if n := len(t.runs); n == 0 || t.runs[n-1].restoredIn != at.restoredIn || !follows(&record, t.runs[n-1].head()) {
 			t.runs = append(t.runs, run{restoredIn: at.restoredIn})

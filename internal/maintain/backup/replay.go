@@ -97,8 +97,7 @@ func (s *stock) headRecord(of *state) *table.Record {
 	return nil
 }
 
-// addForeseen gives t those versions, if they follow its head. They take its ticket, since one of the restore's own would
-// say that no client has been told of them. unknown is why they could not be made.
+// addForeseen gives t those versions, if they follow its head. unknown is why they could not be made.
 func (r *roller) addForeseen(t *rolled, records []table.Record, unknown error) error {
 	if archive.IsDamage(unknown) {
 		t.lose("the writes after version %d are only in packs, and can't be told from repeats: %v", t.reached, unknown)
@@ -106,14 +105,20 @@ func (r *roller) addForeseen(t *rolled, records []table.Record, unknown error) e
 	}
 	t.Tail = slices.Clip(t.Tail)
 	for _, record := range records {
-		if record.Ticket, record.Epoch = t.Head.Ticket, r.epoch; !follows(&record, t.Head) {
+		if record.Ticket, record.Epoch = replayTicket(t.Head.Ticket, record.Cursor.Lane), r.epoch; !follows(&record, t.Head) {
 			t.lose("the writes after version %d are only in packs, and do not follow it", t.reached)
 			break
 		}
 		t.Tail, t.replayed = append(t.Tail, record), append(t.replayed, record)
-		t.Head, t.reached, t.progress.version = record.Head(), record.Version, record.Version
+		t.Head, t.reached, t.progress = record.Head(), record.Version, progress{restoredIn(record.Ticket.Incarnation), record.Version}
 	}
 	return unknown
+}
+
+// replayTicket has the last incarnation of the lane's history, which no node gets to. The restore's own would say that no client was told of the version.
+func replayTicket(parent table.Ticket, lane table.Lane) table.Ticket {
+	restored := max(lane.RestoredIn, restoredIn(parent.Incarnation))
+	return table.Ticket{Counter: parent.Counter, Incarnation: table.Incarnation(restored+1)*incarnationsPerEpoch - 1}
 }
 
 // secureReplayed is for pack stores. See replay.Secure.

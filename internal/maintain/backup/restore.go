@@ -87,7 +87,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		return nil, err
 	}
 	known := max(table.FormatTagged, b.Format, view.Format)
-	report := &Report{Format: max(noted, known), FormatRaised: noted > known}
+	report := &Report{Format: max(noted, known), FormatRaised: noted > known && (given != nil || state.Cluster != "")}
 	if err := report.Format.Check("the cluster"); err != nil {
 		return nil, err
 	}

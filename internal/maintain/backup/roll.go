@@ -223,6 +223,10 @@ func (r *roller) states(ctx context.Context, s *stock) (states []*state, _ error
 		return 1
 	}
 	source := func(of *state) int {
+		// Nodes have logged a later restore's own versions, so readers may have seen them.
+		if of.logged.restoredIn > r.sources.newest().RestoredIn && !madeByRestore(of.key, of.manifest) {
+			return -1
+		}
 		if i := slices.Index(s.saved, of.saved); i >= 0 && of.logged.records == nil {
 			return i
 		}
