@@ -39,7 +39,7 @@ func (s *stamps) of(id table.ID, version uint64) int64 {
 
 // anchorOf returns the revision of the last version, up to a given one, that was not foreseen.
 func (w *world) anchorOf(t *history, version uint64) int64 {
-	for t.records[version-1].Anchor != 0 && w.stamps.of(t.id, version) > w.stamps.durable {
+	for w.stamps.of(t.id, version) > w.stamps.durable && t.records[version-1].Anchor != 0 {
 		version--
 	}
 	return w.stamps.of(t.id, version)

@@ -94,6 +94,9 @@ func (w *world) checkOutlives(t *history, told uint64, refused table.Attempt) {
 	if dice.Uint64N(t.head.Version-t.root.Through+1) > 32 {
 		return
 	}
+	if stamped := w.asOf(t, w.stamps.durable).Tail; len(stamped) > 0 {
+		t.convoys = slices.DeleteFunc(t.convoys, func(c table.Convoy) bool { return c.Cursor.Compare(stamped[len(stamped)-1].Cursor) <= 0 })
+	}
 	revision := w.stamps.durable + dice.Int64N(2)*dice.Int64N(w.stamps.revision-w.stamps.durable+1)
 	s := w.asOf(t, revision)
 	again := w.replay(t, &s, revision)
