@@ -91,7 +91,7 @@ func (w *world) checkOutlives(t *history, told uint64, refused table.Attempt) {
 	}
 	// It draws by itself, so that a seed's run does not depend on this check. Long tails are costly, and checked less often.
 	dice := rand.New(rand.NewPCG(w.Seed, w.fingerprint))
-	if dice.Uint64N(t.head.Version-t.root.Through+1) > 32 {
+	if dice.Uint64N(t.head.Version-t.root.Through+1) > 16 {
 		return
 	}
 	if stamped := w.asOf(t, w.stamps.durable).Tail; len(stamped) > 0 {

@@ -74,7 +74,9 @@ type Guard struct {
 	Stamps bool
 	Log    *slog.Logger
 
-	cluster string
+	cluster  string
+	admitted bool
+	ownClaim catalog.ReplayClaim // the last. If that replay has failed, this node need not wait for it
 	// So many replays in a row have been found to stop, the last at that catalog.Recovery.Progress. Only one comparison runs at a time.
 	stoppedReplays int
 	stoppedAt      int64
@@ -97,6 +99,7 @@ func (g *Guard) Admit(ctx context.Context) error {
 			err = g.Catalog.Reassure(life)
 		}
 		if err == nil {
+			g.admitted = true
 			g.Catalog.Release()
 			return nil
 		}

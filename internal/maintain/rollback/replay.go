@@ -38,7 +38,10 @@ const (
 	replayVersions, replayWrites = 60, 1024
 )
 
-var errOvertaken = errors.New("another node has begun to replay the packs")
+var (
+	errOvertaken  = errors.New("another node has begun to replay the packs")
+	errUnfinished = errors.New("its replay of the packs has failed")
+)
 
 // plan is the versions that a replay has to add. They have no ticket yet.
 type plan struct {
@@ -93,7 +96,9 @@ func (g *Guard) awaitOthers(ctx context.Context, before catalog.Standing) (done 
 		case now.Claim.By == 0:
 			g.stoppedReplays = 0
 			return now.Moved, nil
-		case now.Progress == g.stoppedAt && !now.Moved:
+		case now.Claim == g.ownClaim && now.Moved:
+			return false, errUnfinished
+		case now.Claim == g.ownClaim, now.Progress == g.stoppedAt && !now.Moved:
 			return false, nil
 		}
 		if !slices.Contains(now.Acknowledged, g.self()) {
@@ -197,6 +202,12 @@ func (g *Guard) carryOut(ctx context.Context, before catalog.Standing, p plan) e
 	if err != nil {
 		return err
 	}
+	// A node that wakes to find itself evicted has probably been alone in losing touch. Any member's marker shows that, and a starting node has asked for one already.
+	if _, isMember := view.Find(g.self()); g.admitted && !isMember && len(view.Members) > 0 && before.Claim.By == 0 {
+		if err := g.awaitFreshMarker(ctx); err != nil {
+			return g.unfinished(err)
+		}
+	}
 	claim := catalog.ReplayClaim{By: view.Issued + 1, From: p.from}
 	switch claimed, err := g.Catalog.ClaimReplay(ctx, before, claim); {
 	case err != nil:
@@ -204,6 +215,7 @@ func (g *Guard) carryOut(ctx context.Context, before catalog.Standing, p plan) e
 	case !claimed:
 		return nil
 	}
+	g.ownClaim = claim
 	if view, err = g.awaitTurns(ctx, before, claim, view); err != nil {
 		return g.unfinished(err)
 	}

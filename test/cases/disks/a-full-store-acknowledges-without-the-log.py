@@ -5,7 +5,7 @@ from harness import *
 
 
 def case():
-    c, full = Cluster("--nodes 1"), []
+    c, full = Cluster("--nodes 1 --turns classic"), []  # so that no pack can give the write back
 
     def keep_quota(request):
         if full and request.command == "PUT" and "/stamps/" in request.path and int(request.headers["Content-Length"]):
