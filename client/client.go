@@ -150,6 +150,7 @@ type Node struct {
 	Incarnation  uint64 `json:"incarnation"`
 	URL          string `json:"url"`
 	Zone         string `json:"zone,omitempty"`
+	Memory int64 `json:"memory,omitempty"` // in bytes
 	NewestFormat uint32 `json:"newest_format"` // the highest that its release has
 }
 

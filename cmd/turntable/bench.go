@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/bench"
 	"github.com/turntable-db/turntable/internal/bench/fault"
 	"github.com/turntable-db/turntable/internal/bench/load"
@@ -25,6 +26,9 @@ import (
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/store"
 )
+
+// peakDayMemory is what each node gets for the peak day, if the machine has it.
+const peakDayMemory = 8 << 30
 
 type benchFlags struct {
 	config bench.Config
@@ -201,6 +205,8 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 			"probes": fmt.Sprint(bench.Lookup, "=", scale*load.PeakLookups), "followers": fmt.Sprint(int(scale * load.PeakFollowers)),
 		})
 		imply(c.Door == bench.HTTP, map[string]string{"tls": "true"})
+		tuning.FindMemory(0)
+		f.up.Memory = min(tuning.Memory(), int64(f.up.Nodes)*peakDayMemory)
 	}
 	imply(f.cloud, map[string]string{"catalog-members": "3", "catalog-latency": "5ms", "peer-latency": "1ms"})
 	imply(f.cloud && f.up.StoreProfile == "", map[string]string{"store-latency": "25ms"})

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/turntable-db/turntable/internal/local/up"
@@ -32,6 +34,7 @@ func nodeCommand() *cobra.Command {
 		serving   servingFlags
 		plaintext bool
 		turns     string
+		memory    string
 		profiles  profileFlags
 	)
 	cmd := &cobra.Command{
@@ -68,6 +71,12 @@ func nodeCommand() *cobra.Command {
 			}
 			if config.FileBytes < 1<<10 || config.FileBytes > 1<<30 {
 				return errors.New("--file-bytes must be from 1 KiB to 1 GiB")
+			}
+			if err := findMemory(memory); err != nil {
+				return err
+			}
+			if !cmd.Flags().Changed("cache-bytes") {
+				config.CacheBytes = tuning.Grown(config.CacheBytes)
 			}
 			least := maintain.MinEraseEpochs * config.EpochLength
 			if config.EraseWithin == maintain.DefaultEraseWithin {
@@ -148,7 +157,8 @@ func nodeCommand() *cobra.Command {
 	flags.Float64Var(&config.PutBudget, "put-budget", 0,
 		"the most PUT-priced requests a second for the whole cluster, the same on all nodes; writes wait longer instead (default: no limit)")
 	flags.Int64Var(&config.MaxBody, "max-body", httpapi.DefaultMaxBody, "the largest body of a write, in bytes")
-	flags.Int64Var(&config.CacheBytes, "cache-bytes", 16<<20, "memory for data read from the store")
+	flags.StringVar(&memory, "memory", "", "how much the node may use, such as 8GiB (default: GOMEMLIMIT, or its container's limit, or a quarter of the machine's)")
+	flags.Int64Var(&config.CacheBytes, "cache-bytes", 16<<20, "memory for data read from the store; the default is for 1 GiB of --memory, and grows with that")
 	flags.Int64Var(&config.FileBytes, "file-bytes", maintain.DefaultLimits.FileBytes, "the size of a data file at which compaction ends, the same on all nodes")
 	// Saves each write a second wait for the store. With imitated S3 the median wait was 73 ms before stamps and 132-145 with them, which
 	// compares two builds, and not this flag (journal/r4-35-costs.md). Off because a catalog that is rolled back or lost can then cost
@@ -177,6 +187,15 @@ func nodeCommand() *cobra.Command {
 	etcd.register(flags)
 	serving.register(flags)
 	return cmd
+}
+
+func findMemory(flag string) error {
+	given, err := humanize.ParseBytes(cmp.Or(flag, "0"))
+	if outOfRange := given < tuning.LeastMemory || given > 1<<50; err != nil || flag != "" && outOfRange {
+		return errors.New("--memory must be a size of 1GiB or more")
+	}
+	tuning.FindMemory(int64(given))
+	return nil
 }
 
 func checkKafkaAdvertise(c *node.Config) error {

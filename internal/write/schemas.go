@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -28,6 +29,8 @@ const (
 	// catalogWait leaves time to answer 503 within the 5 s that a cut-off node has.
 	catalogWait = 4 * time.Second
 )
+
+func roomForColumns() int64 { return tuning.Grown[int64](maxCachedColumns) }
 
 // SchemaSource is what Schemas needs of *catalog.Client.
 type SchemaSource interface {
@@ -59,7 +62,7 @@ func supersedes(snap, old table.Snapshot) bool {
 
 // NewSchemas returns an empty cache, which may read in the background until ctx ends.
 func NewSchemas(ctx context.Context, source SchemaSource) *Schemas {
-	known := lru.New[string, table.Snapshot](lru.Config{Bytes: maxCachedColumns})
+	known := lru.New[string, table.Snapshot](lru.Config{Bytes: roomForColumns()})
 	return &Schemas{ctx: ctx, catalog: source, reads: limit.Fresh[string, table.Snapshot]{Gap: readGap}, known: known}
 }
 
@@ -142,7 +145,7 @@ func (c *Schemas) read(asker limit.Client, name string) (table.Snapshot, error) 
 	if _, had := c.known.Get(name); !had {
 		c.misses++
 	}
-	if c.misses >= missesBeforeAll && time.Since(c.readAll) >= allAtMostEvery && c.known.Bytes() < maxCachedColumns/2 {
+	if c.misses >= missesBeforeAll && time.Since(c.readAll) >= allAtMostEvery && c.known.Bytes() < roomForColumns()/2 {
 		c.misses, c.readAll = 0, time.Now()
 		go c.addAll()
 	}
@@ -164,7 +167,7 @@ func (c *Schemas) addAll() {
 				c.add(snap, forgotten)
 			}
 		}
-		after, full = page[len(page)-1].ID, c.known.Bytes() >= maxCachedColumns/2
+		after, full = page[len(page)-1].ID, c.known.Bytes() >= roomForColumns()/2
 		c.mu.Unlock()
 	}
 }

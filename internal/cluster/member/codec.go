@@ -25,7 +25,7 @@ func (v *View) Proto() *pb.View {
 func (m Member) proto() *pb.View_Member {
 	p := &pb.View_Member{
 		Incarnation: uint64(m.Incarnation), Process: m.Process, Name: m.Name, Url: m.URL, Address: m.Address, Kafka: m.Kafka,
-		Zone: m.Zone, NewestFormat: uint32(m.NewestFormat),
+		Zone: m.Zone, Memory: m.Memory, NewestFormat: uint32(m.NewestFormat),
 	}
 	p.ProtoReflect().SetUnknown([]byte(m.unknown))
 	return p
@@ -34,7 +34,7 @@ func (m Member) proto() *pb.View_Member {
 func memberFromProto(p *pb.View_Member) Member {
 	return Member{
 		Incarnation: table.Incarnation(p.Incarnation), Process: p.Process, Name: p.Name, URL: p.Url, Address: p.Address, Kafka: p.Kafka,
-		Zone: p.Zone, NewestFormat: table.Format(p.NewestFormat), unknown: string(p.ProtoReflect().GetUnknown()),
+		Zone: p.Zone, Memory: p.Memory, NewestFormat: table.Format(p.NewestFormat), unknown: string(p.ProtoReflect().GetUnknown()),
 	}
 }
 

@@ -20,6 +20,8 @@ type Member struct {
 	Address string `json:"-"`               // where peers dial it
 	Kafka   string `json:"kafka,omitempty"` // where Kafka producers do, if anywhere
 	Zone    string `json:"zone,omitempty"`  // shared by the nodes that may fail together
+	// Memory is how many bytes it may use, or 0 if its release does not say.
+	Memory int64 `json:"memory,omitempty"`
 	// NewestFormat is the highest that its build can run at.
 	NewestFormat table.Format `json:"newest_format"`
 
@@ -90,6 +92,14 @@ func (v View) Incarnations() []table.Incarnation {
 		all[i] = m.Incarnation
 	}
 	return all
+}
+
+// LeastMemory returns the lowest Memory of any member, or 0 if there is none.
+func (v View) LeastMemory() int64 {
+	if len(v.Members) == 0 {
+		return 0
+	}
+	return slices.MinFunc(v.Members, func(a, b Member) int { return cmp.Compare(a.Memory, b.Memory) }).Memory
 }
 
 // tookOver reports whether v was made by a node from outside the view before it.

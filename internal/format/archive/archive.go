@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
@@ -48,11 +49,11 @@ const (
 	// chunkCacheBytes holds the lists of about 40,000 final files. Among the manifests, each new
 	// one of an old table would push out its chunk.
 	chunkCacheBytes = 32 << 20
-	// summaryCacheBytes holds the filters of 85 million names. A table that takes 60,000 writes
-	// with keys a second must remember 61 million.
-	summaryCacheBytes = 256 << 20
 	maxDamagedRuns    = 1 << 12
 )
+
+// summaryCacheBytes holds the filters of 85 million names for each GiB of the node.
+func summaryCacheBytes() int64 { return tuning.Memory() / 4 }
 
 // Archive reads and writes the archives of all tables in one store. It is safe for
 // concurrent use.
@@ -81,13 +82,13 @@ type Archive struct {
 func New(s store.Store) *Archive {
 	return &Archive{
 		store:     s,
-		manifests: newCache[*Manifest](manifestCacheBytes),
+		manifests: newCache[*Manifest](tuning.Grown[int64](manifestCacheBytes)),
 		rowLists:  newCache[*rowList](rowListCacheBytes),
 		rowSets:   NewSharedSets(),
 		unions:    NewSharedSets(),
-		buckets:   newCache[bucket](bucketCacheBytes),
-		chunks:    newCache[*Manifest](chunkCacheBytes),
-		summaries: summaryCache{limit: summaryCacheBytes, runs: map[place]weak.Pointer[run]{}},
+		buckets:   newCache[bucket](tuning.Grown[int64](bucketCacheBytes)),
+		chunks:    newCache[*Manifest](tuning.Grown[int64](chunkCacheBytes)),
+		summaries: summaryCache{limit: summaryCacheBytes(), runs: map[place]weak.Pointer[run]{}},
 		damaged:   lru.New[place, struct{}](lru.Config{Bytes: maxDamagedRuns}),
 
 		standIns:     newCache[*standIn](standInCacheBytes),

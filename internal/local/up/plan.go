@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/local/objects"
 	"github.com/turntable-db/turntable/internal/local/ports"
@@ -50,6 +51,8 @@ type Config struct {
 	// Env is added to this process's environment. Of both, nodes get the TURNTABLE_*
 	// variables, by which any of their flags can be set, and all parts get Go's own.
 	Env []string
+	// Memory is shared out among the nodes, unless the environment says what each has. None gets less than tuning.LeastMemory.
+	Memory int64
 	// NodeArgs and NodeEnv are added to every node's command and environment, and to no other part's.
 	NodeArgs, NodeEnv []string
 	// NodeCores, if set, confines each node to that many cores of its own, and the other parts to the rest.
@@ -253,6 +256,10 @@ func (c *Config) plan(tr *trust.Trust, leash string) Info {
 			forNodes = append(forNodes, name+"="+value)
 		}
 	}
+	if inherited["GOMEMLIMIT"]+inherited["TURNTABLE_MEMORY"] == "" && !slices.ContainsFunc(c.NodeEnv, isGoMemoryLimit) {
+		// Each node would otherwise take a large part of the machine for its own.
+		forNodes = append(forNodes, fmt.Sprint("TURNTABLE_MEMORY=", max(c.Memory/int64(c.Nodes), tuning.LeastMemory)))
+	}
 	var forCatalog, forStore []string
 	if inherited["GOMAXPROCS"] == "" {
 		// Dozens of schedulers that each spin on every core would spend the machine on looking for work.
@@ -337,6 +344,8 @@ func (c *Config) dealZones(parts []Process) {
 		}
 	}
 }
+
+func isGoMemoryLimit(entry string) bool { return strings.HasPrefix(entry, "GOMEMLIMIT=") }
 
 // environment sorts entries, and keeps the last of each name.
 func environment(entries []string) []string {

@@ -237,7 +237,7 @@ const unboundedIDs = math.MaxInt
 const copiesOfNew, copiesOfRemoved = 8, 3
 
 var errTooManyIDs = table.Invalidf("a node has too little memory for the ids of these rows, beside those that await erasure. " +
-	"Remove a part of them, and the rest once that is erased; or give all nodes over 1 GiB, and say so in GOMEMLIMIT")
+	"Remove a part of them, and the rest once that is erased; or give all nodes more, and say so in --memory or GOMEMLIMIT")
 
 // checkRoom refuses a removal that would take this node, or any that reads the table afterwards, over its memory.
 func (s *Scanner) checkRoom(ids table.RowSet, removed table.RowSets) error {
@@ -245,7 +245,7 @@ func (s *Scanner) checkRoom(ids table.RowSet, removed table.RowSets) error {
 	for _, set := range removed {
 		needed += copiesOfRemoved * set.Size()
 	}
-	if needed > s.memory && !ids.IsEmpty() {
+	if needed > s.memory() && !ids.IsEmpty() {
 		return errTooManyIDs
 	}
 	return nil
@@ -253,7 +253,7 @@ func (s *Scanner) checkRoom(ids table.RowSet, removed table.RowSets) error {
 
 // FindAll is Find, but fails rather than stop short. Its result can take a bit for each row of the table.
 func (s *Scanner) FindAll(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (Found, error) {
-	found, err := s.search(ctx, name, generation, content, where, s.memory/copiesOfNew)
+	found, err := s.search(ctx, name, generation, content, where, s.memory()/copiesOfNew)
 	if err == nil && found.Partial {
 		return Found{}, errTooManyIDs
 	}

@@ -43,7 +43,7 @@ func TestATailOfScatteredDeletesIsReadInAboutABitARow(t *testing.T) {
 // A node of 1 GiB is scaled down to 256 KiB, and a billion rows to 250,000.
 func TestARemovalWhoseIDsWouldNotFitIntoMemoryIsRefused(t *testing.T) {
 	const stretch = 1 << 16 // rows, whose scattered ids take 8 KiB
-	w := newWorld(table.Schema{column("n", "long", false)}, scan.Config{Memory: 256 << 10})
+	w := newWorld(table.Schema{column("n", "long", false)}, scan.Config{Memory: func() int { return 256 << 10 }})
 	for range 12 {
 		w.write(t, strings.Repeat("{\"n\":0}\n{\"n\":1}\n", stretch/2))
 	}

@@ -55,8 +55,8 @@ type Config struct {
 	Peers   PeerCache // optional
 	// CacheBytes bounds the cache of footers and small files. Zero turns it off.
 	CacheBytes int64
-	// Memory is how much the node has, which bounds the ids of removed rows. Zero means no bound.
-	Memory int
+	// Memory, if set, returns how much the smallest node has, which bounds the ids of removed rows.
+	Memory func() int
 	// GroupBytes is for tests and measurements: see rows.NewCompactor.
 	GroupBytes int
 }
@@ -67,7 +67,7 @@ type Scanner struct {
 	// damaged. It must not block.
 	OnLostIndex func(id table.ID, object string)
 
-	memory   int
+	memory   func() int
 	catalog  Catalog
 	archive  Archive
 	fetcher  *fetcher
@@ -85,8 +85,11 @@ type Scanner struct {
 
 // New returns a Scanner.
 func New(c Config) *Scanner {
+	if c.Memory == nil {
+		c.Memory = func() int { return math.MaxInt }
+	}
 	return &Scanner{
-		memory:          cmp.Or(c.Memory, math.MaxInt),
+		memory:          c.Memory,
 		catalog:         c.Catalog,
 		archive:         c.Archive,
 		fetcher:         &fetcher{store: c.Store, cache: newCache(c.CacheBytes)},

@@ -855,6 +855,7 @@ components:
               url: {type: string}
               kafka: {type: string, description: "HOST:PORT for Kafka producers, if the node has that door"}
               zone: {type: string, description: "Its --zone, if it has one"}
+              memory: {type: integer, description: "How many bytes it may use"}
               newest_format: *count
     Token:
       type: object

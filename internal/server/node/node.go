@@ -159,6 +159,7 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 	}
 	me := member.Member{Process: rand.Uint64(), URL: scheme + advertised(c.Advertise, clients), Address: advertised(c.Advertise, peers)}
 	me.Name, me.Zone, me.NewestFormat = cmp.Or(c.Name, me.Address), c.Zone, table.NewestFormat()
+	me.Memory = tuning.Memory()
 	if producers != nil {
 		me.Kafka = cmp.Or(c.KafkaAdvertise, advertised(c.Advertise, producers))
 	}
@@ -197,7 +198,7 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 
 	server := httpapi.NewServer(n.handler, n.door)
 	go func() { failed <- server.Serve(clients) }()
-	n.log.Info("serving", "url", me.URL, "peers", me.Address, "turns", c.Turns)
+	n.log.Info("serving", "url", me.URL, "peers", me.Address, "turns", c.Turns, "memory_mib", me.Memory>>20)
 	select {
 	case <-ctx.Done():
 	case err = <-failed:
@@ -312,12 +313,12 @@ func (n *Node) connect() (err error) {
 		OnEpoch: n.door.SetEpoch, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.peerCache = peercache.New(peercache.Config{
-		Standing: n.writes.Standing, EpochLength: c.EpochLength,
+		Standing: n.writes.Standing, EpochLength: c.EpochLength, Bytes: tuning.Grown[int64](peercache.DefaultBytes),
 		Send:     func(address string, m *pb.CacheMessage) { n.mesh.Send(address, mesh.Cache, m) },
 		OnWrites: func(id table.ID, writes int, bytes int64) { n.maintainer.Notice(id, writes, bytes) },
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
-	scanner := scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: tuning.Memory()})
+	scanner := scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: n.leastMemory})
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
 	})
@@ -369,6 +370,9 @@ func (n *Node) beforeShowing(ctx context.Context, revision int64) error {
 	}
 	return n.guard.AwaitEvidence(ctx, revision, n.writes.AwaitStamp)
 }
+
+// leastMemory is that of the smallest member.
+func (n *Node) leastMemory() int { return int(max(n.writes.Status().View.LeastMemory(), tuning.LeastMemory)) }
 
 // readersPuts returns this node's part of the quarter of the budget that Iceberg loads may spend.
 func (n *Node) readersPuts() func() float64 {

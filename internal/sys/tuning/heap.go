@@ -24,20 +24,11 @@ const (
 	// One with very many writes takes all the room below that ceiling, since each collection must
 	// scan them all. Large writes and reads, which can use as much CPU, need that room themselves.
 	strainedFactor       = 3
-	strainedCeilingBytes = 768 << 20
+	strainedPercent = 75 // of its memory
 	// Changing a setting stops the world, so small changes are skipped.
 	percentStep = 20
 	ceilingStep = 8 << 20
 )
-
-// Memory returns how many bytes a node may count on: 1 GiB, unless GOMEMLIMIT says that it has more.
-func Memory() int {
-	const least = 1 << 30
-	if os.Getenv("GOMEMLIMIT") == "" {
-		return least
-	}
-	return int(max(debug.SetMemoryLimit(-1), least))
-}
 
 type collector struct {
 	percent, ceiling uint64
@@ -60,10 +51,10 @@ func (c *collector) fit(strained bool) {
 	percent, ceiling := settings(live, overhead)
 	if strained {
 		percent, _ = settings(live/strainedFactor, 0)
-		ceiling = max(ceiling, strainedCeilingBytes)
+		ceiling = max(ceiling, uint64(Memory())*strainedPercent/100)
 	}
 	if c.hungry {
-		percent, ceiling = maxPercent, max(ceiling, strainedCeilingBytes)
+		percent, ceiling = maxPercent, max(ceiling, uint64(Memory())*strainedPercent/100)
 	}
 	if percent != c.percent {
 		debug.SetGCPercent(int(percent))

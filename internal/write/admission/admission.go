@@ -43,7 +43,7 @@ type Account struct {
 // New returns an empty account. slack is how much longer than usual writes are meant to take.
 func New(maxBody int64, slack time.Duration) *Account {
 	return &Account{
-		arriving:  limit.New(2*max(maxBytes, 2*maxBody), 0, busy("its room for unfinished requests is full, and this token has the largest share")),
+		arriving:  limit.New(2*max(tuning.Grown[int64](maxBytes), 2*maxBody), 0, busy("its room for unfinished requests is full, and this token has the largest share")),
 		expanding: Places("compressed, Arrow or mostly null bodies", 2),
 		cores:     Places("large bodies", int64(max(tuning.Cores-1, 1))), // One core is left for small writes.
 		paced:     newLanes(),

@@ -3,11 +3,12 @@ package admission
 import (
 	"time"
 
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 )
 
 const (
-	// Writes in progress may hold maxBytes, and those of small holders an eighth more. Each counts as
+	// Writes in progress may hold maxBytes for each GiB of the node, and those of small holders an eighth more. Each counts as
 	// leastCharge at least, which bounds their number too.
 	maxBytes    = 64 << 20
 	leastCharge = 4 << 10
@@ -46,7 +47,8 @@ type Write struct {
 
 // NewGate takes how much longer than usual writes are meant to take.
 func NewGate(slack time.Duration) Gate {
-	return Gate{room: limit.Room{Size: maxBytes, Spare: maxBytes / 8}, queue: queue{slack: slack}}
+	size := tuning.Grown[int64](maxBytes)
+	return Gate{room: limit.Room{Size: size, Spare: size / 8}, queue: queue{slack: slack}}
 }
 
 // Screen says whether to take on a client's next write. unread is how long requests are waiting to be read.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -23,6 +24,13 @@ type TailSize struct{ Writes, Versions int }
 
 // DefaultMaxTail is a few seconds of the busiest table that one holder can serve.
 var DefaultMaxTail = TailSize{Writes: 1 << 18, Versions: 1 << 15}
+
+// grownFor returns the bound for a cluster whose smallest member has so much memory, since any member may have to load any tail.
+// The number of versions stays: it goes by the rate of swaps, which no load raises, and each costs the catalog.
+func (s TailSize) grownFor(memory int64) TailSize {
+	const mostGrowth = 3 // A node of the least size may join at any time.
+	return TailSize{min(tuning.GrownFor(memory, s.Writes), mostGrowth*s.Writes), s.Versions}
+}
 
 // backlogLasts outlasts the replacement of a holder that has gone silent, on a starved machine too.
 // It also bounds how long a node refuses writes if it has missed the end of a backlog.

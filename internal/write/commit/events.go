@@ -29,6 +29,7 @@ type (
 		ID      uint64
 		Members []table.Incarnation // in order
 		Zones   placement.Zones
+		Memory  int64 // of the smallest member
 		Format  table.Format
 	}
 	// QuorumChanged says whether the node reaches most of its peers, and the catalog.

@@ -107,13 +107,15 @@ type Machine struct {
 	groups []group
 
 	briefing briefing
+	// leastTail is MaxTail as it was given, for the smallest nodes.
+	leastTail TailSize
 }
 
 // New returns a machine that is active, and needs a ViewChanged first.
 func New(c Config) *Machine {
 	c.TurnLength, c.MaxTail = cmp.Or(c.TurnLength, DefaultTurnLength), cmp.Or(c.MaxTail, DefaultMaxTail)
 	c.Groups = cmp.Or(c.Groups, table.DefaultGroups)
-	m := &Machine{env: env{Config: c}, groups: make([]group, c.Groups)}
+	m := &Machine{env: env{Config: c}, groups: make([]group, c.Groups), leastTail: c.MaxTail}
 	m.roles.env, m.trial.env = &m.env, &m.env
 	for i := range m.groups {
 		m.roles.lines[i] = turn.NewLine(c.Self)
@@ -233,6 +235,7 @@ func (m *Machine) adopt(v ViewChanged) {
 	old := m.peers
 	m.roles.rememberZones()
 	m.view, m.peers = v, difference(v.Members, []table.Incarnation{m.Self})
+	m.MaxTail = m.leastTail.grownFor(v.Memory)
 	if !m.alive(m.Self) {
 		m.membership, m.changed = fenced, m.now
 		m.each((*group).onFenced)

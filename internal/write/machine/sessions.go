@@ -39,6 +39,7 @@ func (m *Machine) Session(self table.Incarnation) *Session {
 func (m *Machine) onStatus(status member.Status) {
 	m.status = status
 	view := commit.ViewChanged{ID: status.View.ID, Members: status.View.Incarnations(), Zones: placement.ZonesOf(&status.View), Format: status.View.Format}
+	view.Memory = status.View.LeastMemory()
 	if old := m.current; old != nil && old.Self != status.Self {
 		m.current, m.fenced = nil, append(m.fenced, old)
 		m.stepSession(old, view)
