@@ -150,8 +150,8 @@ type Node struct {
 	Incarnation  uint64 `json:"incarnation"`
 	URL          string `json:"url"`
 	Zone         string `json:"zone,omitempty"`
-	Memory int64 `json:"memory,omitempty"` // in bytes
-	NewestFormat uint32 `json:"newest_format"` // the highest that its release has
+	Memory       int64  `json:"memory,omitempty"` // in bytes
+	NewestFormat uint32 `json:"newest_format"`    // the highest that its release has
 }
 
 // CreateTable succeeds also if the table is there already with these columns.

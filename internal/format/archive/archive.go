@@ -18,9 +18,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/lru"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -49,7 +49,7 @@ const (
 	// chunkCacheBytes holds the lists of about 40,000 final files. Among the manifests, each new
 	// one of an old table would push out its chunk.
 	chunkCacheBytes = 32 << 20
-	maxDamagedRuns    = 1 << 12
+	maxDamagedRuns  = 1 << 12
 )
 
 // summaryCacheBytes holds the filters of 85 million names for each GiB of the node.

@@ -334,6 +334,7 @@ type View_Member struct {
 	NewestFormat  uint32                 `protobuf:"varint,6,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	Kafka         string                 `protobuf:"bytes,7,opt,name=kafka,proto3" json:"kafka,omitempty"`
 	Zone          string                 `protobuf:"bytes,8,opt,name=zone,proto3" json:"zone,omitempty"`
+	Memory        int64                  `protobuf:"varint,9,opt,name=memory,proto3" json:"memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +425,13 @@ func (x *View_Member) GetZone() string {
 	return ""
 }
 
+func (x *View_Member) GetMemory() int64 {
+	if x != nil {
+		return x.Memory
+	}
+	return 0
+}
+
 type View_Departure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -512,7 +520,7 @@ var File_member_proto protoreflect.FileDescriptor
 
 const file_member_proto_rawDesc = "" +
 	"\n" +
-	"\fmember.proto\x12\tturntable\"\xa1\x04\n" +
+	"\fmember.proto\x12\tturntable\"\xb9\x04\n" +
 	"\x04View\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06issued\x18\x02 \x01(\x04R\x06issued\x120\n" +
@@ -520,7 +528,7 @@ const file_member_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x04 \x03(\v2\x19.turntable.View.DepartureR\n" +
 	"departures\x12\x16\n" +
-	"\x06format\x18\x05 \x01(\rR\x06format\x1a\xd3\x01\n" +
+	"\x06format\x18\x05 \x01(\rR\x06format\x1a\xeb\x01\n" +
 	"\x06Member\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x12\n" +
@@ -529,7 +537,8 @@ const file_member_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12#\n" +
 	"\rnewest_format\x18\x06 \x01(\rR\fnewestFormat\x12\x14\n" +
 	"\x05kafka\x18\a \x01(\tR\x05kafka\x12\x12\n" +
-	"\x04zone\x18\b \x01(\tR\x04zone\x1a\x95\x01\n" +
+	"\x04zone\x18\b \x01(\tR\x04zone\x12\x16\n" +
+	"\x06memory\x18\t \x01(\x03R\x06memory\x1a\x95\x01\n" +
 	"\tDeparture\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

@@ -15,11 +15,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/local/objects"
 	"github.com/turntable-db/turntable/internal/local/ports"
 	"github.com/turntable-db/turntable/internal/store/packs"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
 
 // Config describes a cluster. Only Dir is needed.

@@ -372,7 +372,9 @@ func (n *Node) beforeShowing(ctx context.Context, revision int64) error {
 }
 
 // leastMemory is that of the smallest member.
-func (n *Node) leastMemory() int { return int(max(n.writes.Status().View.LeastMemory(), tuning.LeastMemory)) }
+func (n *Node) leastMemory() int {
+	return int(max(n.writes.Status().View.LeastMemory(), tuning.LeastMemory))
+}
 
 // readersPuts returns this node's part of the quarter of the budget that Iceberg loads may spend.
 func (n *Node) readersPuts() func() float64 {

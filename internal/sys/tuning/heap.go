@@ -23,7 +23,7 @@ const (
 	// A node that is short of CPU spends memory instead: a higher ceiling, and so many times the garbage.
 	// One with very many writes takes all the room below that ceiling, since each collection must
 	// scan them all. Large writes and reads, which can use as much CPU, need that room themselves.
-	strainedFactor       = 3
+	strainedFactor  = 3
 	strainedPercent = 75 // of its memory
 	// Changing a setting stops the world, so small changes are skipped.
 	percentStep = 20

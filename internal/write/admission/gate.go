@@ -3,8 +3,8 @@ package admission
 import (
 	"time"
 
-	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
 
 const (
