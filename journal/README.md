@@ -424,6 +424,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [`load` finds a file's layout, and asks about its values](r5-load-asks.md)
 - [One library reads foreign Parquet](r5-load-parquet-library.md)
 - [Nested types as vectors of entries](r5-nested-types.md)
+- [Limits that follow a node's memory](r5-node-memory.md)
 - [One wrong clock destroys no row](r5-one-clock.md)
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)
 - [The peak day as a load](r5-peak-day-load.md)

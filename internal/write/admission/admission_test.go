@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
 
 const (
@@ -378,5 +379,14 @@ func TestWritesThatWaitForAnEarlierOneAreNoQueue(t *testing.T) {
 		if refused := offer(&g, now.Add(250*ms), 0, "flood", 100) == nil; refused != (early == 0) {
 			t.Errorf("with %d of %d writes waiting for an earlier one, refused is %v", early, waiting, refused)
 		}
+	}
+}
+
+func TestALargerNodeTakesMoreWritesAtOnce(t *testing.T) {
+	tuning.FindMemory(2 * tuning.LeastMemory)
+	defer tuning.FindMemory(tuning.LeastMemory)
+	g := NewGate(0)
+	if n := len(fill(t, &g, time.Now(), 100)); n != 2*maxWrites {
+		t.Fatalf("took %d writes, want %d", n, 2*maxWrites)
 	}
 }

@@ -207,3 +207,17 @@ func TestUnderClassicTurnsAFailedLoadEndsABacklog(t *testing.T) {
 	r.wait(member.TickInterval)
 	r.check(!r.Backlogged(2*scans), "a node whose loads fail keeps the others' writes refused")
 }
+
+func TestATailsBoundFollowsTheSmallestMember(t *testing.T) {
+	for memory, want := range map[int64]bool{0: true, 1 << 30: true, 2 << 30: false} {
+		m := New(Config{Self: 1, Mode: Shared})
+		m.Step(Now{}, ViewChanged{ID: 1, Members: []table.Incarnation{1}, Memory: 8 << 30})
+		m.Step(Now{}, ViewChanged{ID: 2, Members: []table.Incarnation{1}, Memory: memory})
+		old := table.Record{Version: 1, Kind: table.Append, Writes: make([]table.Write, DefaultMaxTail.Writes)}
+		load := effectOf[Load](t, m.Step(Now{}, Submit{[]Entry{sampleEntry(table.Attempt{Origin: 1, Serial: 1})}}))
+		m.Step(Now{}, loadedWith(load, table.GroupHead{Sequence: 1}, table.Snapshot{Head: old.Head(), Root: scansRoot, Tail: []table.Record{old}}))
+		if m.Step(Now{}, Swapped{Swap: flying(m)}); m.Backlogged(scans) != want {
+			t.Errorf("with %d GiB, backlogged is %v", memory>>30, !want)
+		}
+	}
+}
