@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"strconv"
@@ -385,8 +386,11 @@ func TestWritesThatWaitForAnEarlierOneAreNoQueue(t *testing.T) {
 func TestALargerNodeTakesMoreWritesAtOnce(t *testing.T) {
 	tuning.FindMemory(2 * tuning.LeastMemory)
 	defer tuning.FindMemory(tuning.LeastMemory)
-	g := NewGate(0)
-	if n := len(fill(t, &g, time.Now(), 100)); n != 2*maxWrites {
+	g, n := NewGate(0), 0
+	for n <= 2*maxWrites && g.Admit(&Write{Hold: limit.Hold{Client: limit.Client{Token: fmt.Sprint(n), Table: fmt.Sprint(n)}}}, 100) == nil {
+		n++
+	}
+	if n != 2*maxWrites {
 		t.Fatalf("took %d writes, want %d", n, 2*maxWrites)
 	}
 }
