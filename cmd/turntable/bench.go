@@ -73,7 +73,6 @@ func benchCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("scale", "rate")
 	cmd.MarkFlagsMutuallyExclusive("burst", "flood")
 	cmd.MarkFlagsMutuallyExclusive("door", "real-depots")
-	cmd.MarkFlagsMutuallyExclusive("door", "tls")
 	cmd.MarkFlagsMutuallyExclusive("tables", "single-table")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "faults")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "flood-cpu")
@@ -94,8 +93,8 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.singleTable, "single-table", false, "send every write to one table")
 	flags.StringVar(&c.TablePrefix, "table-prefix", "bench", "the tables are PREFIX_000, PREFIX_001, ...")
 	flags.StringVar((*string)(&c.Shape.Names), "names", string(load.Mixed), "how writes are named: key, producer or mixed")
-	// Choose kafka to time and check that door (journal/r2-5-kafka.md).
-	flags.StringVar(&c.Door, "door", bench.HTTP, "send the writes by http, or as the batches of idempotent kafka producers")
+	// Choose gateway or kafka to time and check that door (journal/r5-many-writes-in-a-request.md, journal/r2-5-kafka.md).
+	flags.StringVar(&c.Door, "door", bench.HTTP, "send the writes by http, many in a request as a gateway does, or as the batches of idempotent kafka producers")
 	// To check the order of a producer that has several batches in flight. No journal entry covers the flag: see docs/bench.md.
 	flags.IntVar(&c.KafkaProducers, "kafka-producers", 0, "the depots share this many producers, whose batches must land in order (default: one each)")
 	// To see whether a result holds under a load that is less even (journal/3-uneven-traffic.md).
@@ -200,7 +199,7 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 			"tables": fmt.Sprint(load.PeakTables), "depots": fmt.Sprint(load.PeakDepots),
 			"probes": fmt.Sprint(bench.Lookup, "=", scale*load.PeakLookups), "followers": fmt.Sprint(int(scale * load.PeakFollowers)),
 		})
-		imply(c.Door == bench.HTTP, map[string]string{"tls": "true"})
+		imply(c.Door != bench.Kafka, map[string]string{"tls": "true"})
 	}
 	imply(f.cloud, map[string]string{"catalog-members": "3", "catalog-latency": "5ms", "peer-latency": "1ms"})
 	imply(f.cloud && f.up.StoreProfile == "", map[string]string{"store-latency": "25ms"})
@@ -234,8 +233,11 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 	if c.Retention != 0 && (c.Retention < 0 || len(c.Probes) > 0 || c.Followers.Count > 0 || c.Shape.Shards > 1) {
 		return errors.New("--retention must be above 0, and can't be checked beside probes, faults, followers or other shards")
 	}
-	if c.Door != bench.HTTP && c.Door != bench.Kafka || c.KafkaProducers < 0 {
-		return errors.New("--door must be http or kafka, and --kafka-producers not below 0")
+	if !slices.Contains([]string{bench.HTTP, bench.Gateway, bench.Kafka}, c.Door) || c.KafkaProducers < 0 {
+		return errors.New("--door must be http, gateway or kafka, and --kafka-producers not below 0")
+	}
+	if c.Door == bench.Kafka && f.up.TLS {
+		return errors.New("--door kafka can't be used with --tls")
 	}
 	if c.Duration <= 0 || c.Warmup < 0 || c.ProbeRate <= 0 {
 		return errors.New("--duration and --probe-rate must be above 0, and --warmup not below it")
@@ -338,6 +340,8 @@ func (f *benchFlags) startCluster(ctx context.Context) (stop func(), err error) 
 	}
 	if c.Conditions = conditions(f.up); c.Door == bench.Kafka {
 		c.Conditions += "; through the Kafka door"
+	} else if c.Door == bench.Gateway {
+		c.Conditions += "; through gateways"
 	}
 	if f.floodCPU {
 		c.Flood.Squeeze = cluster.ShareNodeCores

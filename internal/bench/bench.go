@@ -40,7 +40,7 @@ type Config struct {
 
 	Shape       load.Shape
 	TablePrefix string
-	// Door is HTTP, by default, or Kafka. Each depot is then a producer, unless they share KafkaProducers.
+	// Door is HTTP, by default, Gateway or Kafka. With Kafka each depot is a producer, unless they share KafkaProducers.
 	Door           string
 	KafkaProducers int
 	// StartAt, if set, is when the warm-up begins: the same moment for all shards.
@@ -96,6 +96,7 @@ type run struct {
 	Config
 	cluster       *cluster
 	links         []*link
+	gateways      []gateway  // one for each node; nil for the other doors
 	kafka         *kafkaDoor // nil for HTTP
 	plan          *load.Plan
 	depots        *depots         // nil unless they have their own connections
@@ -188,6 +189,9 @@ func prepare(ctx context.Context, c Config) (*run, error) {
 	r.links = newLinks(r.cluster, cmp.Or(c.Connections, DefaultConnections))
 	if slices.Contains(c.Probes, ReadBack) {
 		r.readBackEvery = int32(max(c.Shape.Rate/c.rateOf(ReadBack), 1))
+	}
+	if c.Door == Gateway {
+		r.gateways = make([]gateway, len(r.links))
 	}
 	if c.Door == Kafka {
 		if err := r.openKafka(); err != nil {

@@ -23,8 +23,9 @@ import (
 
 // The doors through which writes can be sent.
 const (
-	HTTP  = "http"
-	Kafka = "kafka"
+	HTTP    = "http"
+	Gateway = "gateway"
+	Kafka   = "kafka"
 )
 
 // kafkaTimeout is shorter than attemptTimeout, since a write also waits for those before it.

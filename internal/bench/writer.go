@@ -187,6 +187,8 @@ func (r *run) attempt(i int32, node int) (attempt history.Attempt, retryAfter ti
 	l := r.links[node]
 	if r.depots != nil {
 		retryAfter = r.tryAsDepot(&attempt)
+	} else if r.gateways != nil {
+		retryAfter = r.tryByGateway(&attempt)
 	} else if r.acquire(l) {
 		if r.kafka != nil {
 			r.kafka.exchange(&attempt)
@@ -236,10 +238,7 @@ func (r *run) exchange(tables, bearer string, attempt *history.Attempt, send fun
 	defer fasthttp.ReleaseRequest(request)
 	defer fasthttp.ReleaseResponse(response)
 
-	request.SetRequestURI(tables + r.record.Tables[w.Table] + "/rows")
-	request.Header.SetMethod(http.MethodPost)
-	request.Header.SetContentType("application/x-ndjson")
-	request.Header.Set("Authorization", bearer)
+	address(request, tables+r.record.Tables[w.Table]+"/rows", bearer)
 	if w.Sequence == 0 {
 		request.Header.Set("Idempotency-Key", r.plan.Key(attempt.Write))
 	} else {
@@ -255,17 +254,29 @@ func (r *run) exchange(tables, bearer string, attempt *history.Attempt, send fun
 		}
 		return 0
 	}
-	attempt.Status = int16(response.StatusCode())
-	if attempt.Status == http.StatusOK {
-		if version, ok := usualReceipt(response.Body(), r.record.Tables[w.Table], w.Rows); ok {
+	return r.judge(attempt, response.StatusCode(), response.Body(), string(response.Header.Peek("Retry-After")))
+}
+
+func address(request *fasthttp.Request, url, bearer string) {
+	request.SetRequestURI(url)
+	request.Header.SetMethod(http.MethodPost)
+	request.Header.SetContentType("application/x-ndjson")
+	request.Header.Set("Authorization", bearer)
+}
+
+// judge records the answer to an attempt, and returns how long the node has asked to be left alone.
+func (r *run) judge(attempt *history.Attempt, status int, answer []byte, retryAfter string) time.Duration {
+	w := &r.plan.Writes[attempt.Write]
+	if attempt.Status = int16(status); status == http.StatusOK {
+		if version, ok := usualReceipt(answer, r.record.Tables[w.Table], w.Rows); ok {
 			attempt.Outcome, attempt.Version = history.Landed, version
 			return 0
 		}
 	}
-	seconds, err := strconv.Atoi(string(response.Header.Peek("Retry-After")))
-	if !r.interpret(attempt, response.Body(), err == nil) {
+	seconds, err := strconv.Atoi(retryAfter)
+	if !r.interpret(attempt, answer, err == nil) {
 		r.findings.Add(history.Violationf(history.WrongAnswer, "%s answered write %s to %s with %d %s",
-			r.record.Nodes[attempt.Node], r.plan.Key(attempt.Write), r.record.Tables[w.Table], attempt.Status, response.Body()))
+			r.record.Nodes[attempt.Node], r.plan.Key(attempt.Write), r.record.Tables[w.Table], status, answer))
 	}
 	return time.Duration(seconds) * time.Second
 }

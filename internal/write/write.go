@@ -228,21 +228,29 @@ func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Roo
 //
 // After table.ErrStale the door may prepare the write again, but must not append it to another table.
 // With table.ErrSuperseded, the receipt has the version in which the write's stream ends.
-func (s *Service) Append(w Write) (table.Receipt, error) {
+func (s *Service) Append(w Write) (table.Receipt, error) { return s.Submit(&w)() }
+
+// Submit is Append for a door that has other writes to see to meanwhile. It must call outcome once, and leave w alone until then.
+func (s *Service) Submit(w *Write) (outcome func() (table.Receipt, error)) {
 	a := &machine.Attempt{Rows: w.Bytes, Entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
 		ResumesBefore: w.ResumesBefore, Began: w.Began,
 		Write: table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize, File: fileOf(w.Bytes)},
 	}}
 	began := time.Since(s.started)
-	receipt, err := s.submit(a)
-	if err == nil {
-		ended := time.Since(s.started)
-		s.metrics.wrote(&w, receipt, a.Uploaded-began, ended-a.Uploaded)
-	} else if errors.Is(err, table.ErrStale) {
-		s.schemas.Forget(w.TableName)
+	if err := s.crowdedOut(a); err != nil {
+		return func() (table.Receipt, error) { return table.Receipt{}, err }
 	}
-	return receipt, err
+	done := s.begin(a)
+	return func() (table.Receipt, error) {
+		receipt, err := s.end(a, done)
+		if err == nil {
+			s.metrics.wrote(w, receipt, a.Uploaded-began, time.Since(s.started)-a.Uploaded)
+		} else if errors.Is(err, table.ErrStale) {
+			s.schemas.Forget(w.TableName)
+		}
+		return receipt, err
+	}
 }
 
 func fileOf(b []byte) table.File {
@@ -373,17 +381,31 @@ func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
 }
 
 func (s *Service) submit(a *machine.Attempt) (table.Receipt, error) {
-	if err := s.config.Catalog.Crowded(); err != nil && a.LengthensTail() {
-		return table.Receipt{}, cmp.Or(s.Ready(), err)
+	if err := s.crowdedOut(a); err != nil {
+		return table.Receipt{}, err
 	}
 	return s.await(a)
 }
 
-// await also ends with the service. The ticks stop then, and with them every deadline.
-func (s *Service) await(a *machine.Attempt) (table.Receipt, error) {
+func (s *Service) crowdedOut(a *machine.Attempt) error {
+	if err := s.config.Catalog.Crowded(); err != nil && a.LengthensTail() {
+		return cmp.Or(s.Ready(), err)
+	}
+	return nil
+}
+
+func (s *Service) await(a *machine.Attempt) (table.Receipt, error) { return s.end(a, s.begin(a)) }
+
+// begin hands an attempt to the machine, which owns it until the channel is closed.
+func (s *Service) begin(a *machine.Attempt) <-chan struct{} {
 	done := make(chan struct{})
 	a.Caller = done
 	s.post(a)
+	return done
+}
+
+// end also returns when the service stops. The ticks stop then, and with them every deadline.
+func (s *Service) end(a *machine.Attempt, done <-chan struct{}) (table.Receipt, error) {
 	select {
 	case <-done:
 	case <-s.ctx.Done():

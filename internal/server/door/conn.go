@@ -257,6 +257,9 @@ func (c *Conn) Hold(bytes int) {
 	c.wire.settle()
 }
 
+// Pace is called for each write of a request that has many. Now and then it lets the work under way run first, as between requests.
+func (c *Conn) Pace() { c.wire.door.listener.Accepted() }
+
 // Stranger returns who is charged for a request that shows no token.
 func (c *Conn) Stranger() limit.Client { return c.wire.stranger }
 

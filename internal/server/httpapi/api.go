@@ -38,7 +38,7 @@ import (
 type Writes interface {
 	Ready() error
 	Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (write.Write, error)
-	Append(write.Write) (table.Receipt, error)
+	Submit(*write.Write) (outcome func() (table.Receipt, error))
 	Recall(write.Write) (version uint64, err error)
 	Taken(*table.Snapshot, table.Name) (bool, error)
 	Settle(ctx context.Context, w write.Write, meant table.ID) (write.Earlier, error)
@@ -149,6 +149,7 @@ type handler struct {
 	alterer               alter.Alterer
 	reads, deletes, pages *limit.Limit
 	json                  *limit.Limit // see json.go
+	bundles               *limit.Limit // see writes.go
 	tails                 limit.Fresh[string, table.Snapshot]
 	followers             *follow.Hub
 	gaveWay               prometheus.Counter
@@ -173,6 +174,7 @@ func newHandler(c Config) *handler {
 		deletes:  admission.Places("deletes", maxDeletes),
 		pages:    admission.Places("requests for metrics or pages", 1),
 		json:     limit.New(jsonBytes, 0, errTooMuchJSON).SetSize(jsonBytes, spareJSONBytes),
+		bundles:  limit.New(bundleBytes, 0, errTooManyBundles).SetSize(bundleBytes, bundleBytes/8),
 		problems: metric.Counters(c.Registerer, "turntable_http_problems_total", "Requests answered with an error, by the error's code.", "code"),
 	}
 	h.followers = follow.New(follow.Config{

@@ -146,6 +146,11 @@ func (f *fake) nameOf(id table.ID) string {
 	return ""
 }
 
+func (f *fake) Submit(w *write.Write) func() (table.Receipt, error) {
+	receipt, err := f.Append(*w)
+	return func() (table.Receipt, error) { return receipt, err }
+}
+
 func (f *fake) Append(w write.Write) (table.Receipt, error) {
 	name, file := w.Name, w.File
 	f.mu.Lock()

@@ -65,8 +65,7 @@ func (h *handler) formOf(r *http.Request) (f form, err error) {
 		return f, fmt.Errorf("%w: Content-Encoding may be gzip or zstd", errMediaType)
 	}
 	f.rows = countLines
-	mediaType, _, _ := strings.Cut(header.Get("Content-Type"), ";")
-	switch strings.ToLower(strings.TrimSpace(mediaType)) {
+	switch mediaTypeOf(r) {
 	case ndjsonType, "":
 		f.parse = rows.FromNDJSON
 	case jsonType:
@@ -87,6 +86,11 @@ func (h *handler) formOf(r *http.Request) (f form, err error) {
 			errMediaType, ndjsonType, jsonType, csvType, arrowType)
 	}
 	return f, nil
+}
+
+func mediaTypeOf(r *http.Request) string {
+	mediaType, _, _ := strings.Cut(r.Header.Get("Content-Type"), ";")
+	return strings.ToLower(strings.TrimSpace(mediaType))
 }
 
 // parseOptions reads a write's two parameters into f.

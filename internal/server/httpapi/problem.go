@@ -102,8 +102,8 @@ func (k problemKind) problem(err error) problem {
 	return p
 }
 
-// fail answers with err. It is the only place where an error becomes a status.
-func (h *handler) fail(w http.ResponseWriter, r *http.Request, err error) {
+// count returns the kind of an error that is about to be sent. It is the only place where an error becomes a status.
+func (h *handler) count(r *http.Request, err error) problemKind {
 	kind, known := kindOf(err)
 	if !known {
 		if r.Context().Err() == nil {
@@ -112,7 +112,12 @@ func (h *handler) fail(w http.ResponseWriter, r *http.Request, err error) {
 		kind, _ = kindOf(table.ErrUnavailable)
 	}
 	h.problems.WithLabelValues(kind.code).Inc()
+	return kind
+}
 
+// fail answers with err.
+func (h *handler) fail(w http.ResponseWriter, r *http.Request, err error) {
+	kind := h.count(r, err)
 	p := kind.problem(err)
 	if strings.HasPrefix(r.URL.Path, "/iceberg/") {
 		p.Iceberg = iceberg.Refusal(p.Status, p.Detail)

@@ -21,6 +21,7 @@ type parameters struct {
 var knownParameters = map[string][]string{
 	"GET /v1/tables":                    {"dropped"},
 	"POST /v1/tables/{table}/rows":      {"unknown", "bad_rows"},
+	"POST /v1/writes":                   {"unknown", "bad_rows"},
 	"GET /v1/tables/{table}/rows":       readParameters,
 	"DELETE /v1/tables/{table}/rows":    deleteParameters,
 	"GET /v1/tables/{table}/rejects":    rejectsParameters,

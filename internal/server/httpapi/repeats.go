@@ -14,16 +14,15 @@ import (
 
 // This file answers the writes that have landed before. write/repeats.go says how they are found.
 
-// meantFor adds the generation in a write's header, if it has one, to its table.Start.
-func (h *handler) meantFor(r *http.Request) (context.Context, error) {
-	text := r.Header.Get(generationHeader)
-	if text == "" {
-		return r.Context(), nil
+// meantFor adds the generation that a write names, if any, to its table.Start.
+func (h *handler) meantFor(in *incoming) (context.Context, error) {
+	if in.generation == "" {
+		return in.ctx, nil
 	}
-	generation, err := scan.ParseGeneration(text)
-	start := table.StartOf(r.Context())
+	generation, err := scan.ParseGeneration(in.generation)
+	start := table.StartOf(in.ctx)
 	start.Table, start.Generation = generation.Table, h.renewed(generation, false).Number
-	return table.WithStart(r.Context(), start), err
+	return table.WithStart(in.ctx, start), err
 }
 
 // checkAfter refuses a request for what follows a version, if that may be a version of another table than the one found.
@@ -35,35 +34,35 @@ func (h *handler) checkAfter(ctx context.Context, r *http.Request, after uint64,
 }
 
 // meantAnew is meantFor after a look at the catalog, for a write that has found its generation over in the table that has its name.
-func (h *handler) meantAnew(r *http.Request, tried table.Start, found table.ID) (context.Context, error) {
+func (h *handler) meantAnew(in *incoming, tried table.Start, found table.ID) (context.Context, error) {
 	if found == tried.Table {
-		if err := h.readRenewal(r.Context(), found); err != nil {
+		if err := h.readRenewal(in.ctx, found); err != nil {
 			return nil, err
 		}
 	}
-	return h.meantFor(r)
+	return h.meantFor(in)
 }
 
 // settle answers a write whose generation is over. It cannot land, but may have.
-func (h *handler) settle(w http.ResponseWriter, r *http.Request, form form, repeat write.Write, meant table.ID) error {
-	if repeat.Name == (table.Name{}) {
+func (h *handler) settle(in *incoming, meant table.ID) error {
+	if in.name == (table.Name{}) {
 		return scan.ErrAltered
 	}
-	earlier, err := h.Writes.Settle(r.Context(), repeat, meant)
+	earlier, err := h.Writes.Settle(in.ctx, in.prepared, meant)
 	if err != nil || earlier.Version == 0 {
 		return cmp.Or(err, scan.ErrAltered)
 	}
-	return h.sendRepeat(w, r, form, repeat, earlier)
+	return h.countRepeat(in, earlier)
 }
 
 // recall answers a named write whose rows do not fit the table. They may have fitted
 // when it was first sent, and then it is a duplicate.
-func (h *handler) recall(w http.ResponseWriter, r *http.Request, form form, repeat write.Write, misfit error) error {
-	version, err := h.Writes.Recall(repeat)
+func (h *handler) recall(in *incoming, misfit error) error {
+	version, err := h.Writes.Recall(in.prepared)
 	if err != nil || version == 0 {
 		return cmp.Or(err, misfit)
 	}
-	return h.sendRepeat(w, r, form, repeat, write.Earlier{Table: repeat.Table, TableName: repeat.TableName, Version: version})
+	return h.countRepeat(in, write.Earlier{Table: in.prepared.Table, TableName: in.prepared.TableName, Version: version})
 }
 
 // mayHaveRejects spares most repeats a look at the history.
@@ -74,14 +73,15 @@ func (h *handler) mayHaveRejects(ctx context.Context, id table.ID) bool {
 	return err != nil || snap.Head.Rejects.Received > 0
 }
 
-// sendRepeat answers with the counts of a write's first landing, which only the history knows.
-func (h *handler) sendRepeat(w http.ResponseWriter, r *http.Request, form form, repeat write.Write, earlier write.Earlier) error {
-	release, err := h.reads.TakeFor(r.Context(), clientOf(r), 1)
+// countRepeat gives a write the receipt and the counts of its first landing, which only the history knows.
+func (h *handler) countRepeat(in *incoming, earlier write.Earlier) error {
+	repeat := &in.prepared
+	release, err := h.reads.TakeFor(in.ctx, in.charge.Client, 1)
 	if err != nil {
 		return err
 	}
 	defer release()
-	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
+	ctx, cancel := context.WithTimeout(in.ctx, catalogWait)
 	defer cancel()
 	snap, err := h.Catalog.ReadID(ctx, earlier.Table, earlier.Version-1)
 	if errors.Is(err, table.ErrNotFound) {
@@ -90,7 +90,7 @@ func (h *handler) sendRepeat(w http.ResponseWriter, r *http.Request, form form, 
 		return err
 	}
 	answer := receipt{table: earlier.TableName, Receipt: table.Receipt{Version: earlier.Version, Duplicate: true}, former: earlier.Table != repeat.Table}
-	for record, err := range h.Archive.History(r.Context(), snap, earlier.Version-1) {
+	for record, err := range h.Archive.History(in.ctx, snap, earlier.Version-1) {
 		if errors.Is(err, table.ErrExpired) {
 			// It has landed all the same. If every row fits now, and none has ever been diverted, they all fitted then.
 			answer.uncounted = repeat.Rows == 0 || repeat.Rejects > 0 || snap.Head.Rejects.Received > 0
@@ -103,6 +103,6 @@ func (h *handler) sendRepeat(w http.ResponseWriter, r *http.Request, form form, 
 		}
 		break
 	}
-	sendReceipt(w, answer, form, repeat.File)
+	in.receipt = answer
 	return nil
 }

@@ -30,15 +30,17 @@ type route struct {
 }
 
 const (
-	open      auth.Right = 0 // needs no token
-	anyMethod            = ""
-	rowsPath             = "/v1/tables/{table}/rows"
+	open       auth.Right = 0 // needs no token
+	anyMethod             = ""
+	rowsPath              = "/v1/tables/{table}/rows"
+	writesPath            = "/v1/writes"
 )
 
 // routes lists what this package answers itself. A test holds openapi.yaml to it.
 func (h *handler) routes() []route {
 	return []route{
 		{http.MethodPost, rowsPath, auth.Append, h.write},
+		{http.MethodPost, writesPath, auth.Append, h.writeBundle},
 		{http.MethodOptions, "/v1/tables/{table}/rows", auth.Append, h.describeWrites},
 		{http.MethodGet, "/v1/tables/{table}/producers/{producer}", auth.Any, h.lastSequence},
 		{http.MethodGet, "/v1/tables/{table}/load-notes/{name}", auth.Append, h.getNote},
@@ -246,7 +248,7 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 		}
 		return h.serveWatched(w, r, rt.serve)
 	}
-	if rt.path != rowsPath {
+	if rt.path != rowsPath && rt.path != writesPath {
 		return h.holdingJSON(w, r, rt.serve)
 	}
 	return rt.serve(w, r)

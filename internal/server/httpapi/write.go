@@ -17,6 +17,27 @@ import (
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
+// incoming is one write on its way through the node, whether it has a request to itself or shares one (writes.go).
+// It is admitted, then submitted, and then concluded.
+type incoming struct {
+	// ctx is the request's, with the write's client.
+	ctx        context.Context
+	name       table.Name
+	generation string // as the client spelt it, if it named one
+	form       *form
+	body       body
+	// charge says whose write it is, and for which table. It goes on standing for the file that is made from the body.
+	charge admission.Write
+
+	digest   pendingDigest
+	meant    context.Context // ctx, with the generation in which the write may land
+	parses   int
+	prepared write.Write
+	// outcome waits for the version. It is nil if the write turned out to have landed before, and receipt is then set.
+	outcome func() (table.Receipt, error)
+	receipt receipt
+}
+
 // write is the main path: screen, read, admit, parse, and wait for the version.
 func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	if _, err := tableName(r); err != nil {
@@ -30,111 +51,148 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	client := clientOf(r)
+	if err := h.screen(client); err != nil {
+		return err
+	}
+	in := &incoming{ctx: r.Context(), name: name, generation: r.Header.Get(generationHeader), form: &form}
+	in.charge.Client = client
+	defer h.release(in)
+	if err := h.receive(w, r, &in.body, h.MaxBody, func(size int64) error { return h.wouldAdmit(client, size) }); err != nil {
+		return err
+	}
+	if err := h.admit(in); err != nil {
+		return err
+	}
+	if err := h.submit(in); err != nil {
+		return err
+	}
+	if err := h.conclude(in); err != nil {
+		return err
+	}
+	w.Header()["Content-Type"] = jsonHeader
+	_, _ = w.Write(in.appendReceipt(append(make([]byte, 0, 128), '{'))) // a client that has gone will ask again
+	return nil
+}
+
+// screen refuses a write as early as that can be done.
+func (h *handler) screen(c limit.Client) error {
 	if err := h.Writes.Ready(); err != nil {
 		return err
 	}
-	if err := h.Account.Screen(clientOf(r)); err != nil {
-		return err
-	}
-	var b body
-	defer b.drop()
-	if err := h.receive(w, r, &b, h.MaxBody, func(size int64) error { return h.wouldAdmit(clientOf(r), size) }); err != nil {
-		return err
-	}
-	// Its charge goes on standing for the file that is made from the body.
-	charge := &admission.Write{Hold: limit.Hold{Client: clientOf(r)}}
-	defer h.Account.Release(charge, false)
-	if err := h.admit(r.Context(), charge, &b, form.inflate); err != nil {
-		return err
-	}
-	return h.land(w, r, form, &b, name, charge)
+	return h.Account.Screen(c)
 }
 
-// admit makes a body that has arrived a write in progress.
-func (h *handler) admit(ctx context.Context, charge *admission.Write, b *body, compression inflater) error {
-	if err := h.Account.Admit(charge, int64(cap(b.bytes))); err != nil {
+// admit makes a body that has arrived a write in progress. release must follow, even if it fails.
+func (h *handler) admit(in *incoming) error {
+	if err := h.charge(in.ctx, &in.charge, &in.body, in.form.inflate); err != nil {
 		return err
 	}
-	if compression != nil {
-		if err := h.inflate(ctx, charge, b, compression); err != nil {
-			return err
-		}
-	}
-	if err := h.Account.Begin(ctx, charge); err != nil {
+	if err := h.Account.Begin(in.ctx, &in.charge); err != nil {
 		return err
 	}
 	return h.Writes.Ready()
 }
 
+// charge accounts for a body, and replaces a compressed one by what it stands for.
+func (h *handler) charge(ctx context.Context, charge *admission.Write, b *body, compression inflater) error {
+	if err := h.Account.Admit(charge, int64(cap(b.bytes))); err != nil || compression == nil {
+		return err
+	}
+	return h.inflate(ctx, charge, b, compression)
+}
+
+// release gives back all that a write holds. For one that has failed, it may take as long as a refusal.
+func (h *handler) release(in *incoming) {
+	h.Account.Release(&in.charge, false)
+	in.body.drop()
+}
+
 // maxParses bounds how often a write is parsed again because its table was altered on the way.
 const maxParses = 8
 
-// land parses a write, and waits for its version.
-func (h *handler) land(w http.ResponseWriter, r *http.Request, form form, b *body, name table.Name, charge *admission.Write) error {
-	tbl, digest := r.PathValue("table"), digestOf(b.bytes)
-	ctx, err := h.meantFor(r)
-	if err != nil {
-		digest.wait() // It reads the body.
-		return err
-	}
-	for acceptedFor, parses := table.ID(0), 1; ; parses++ {
-		prepared, err := h.Writes.Prepare(ctx, tbl, func(root table.Root) (rows.File, error) {
-			return h.parse(r.Context(), charge.Client, form, &root, b.bytes)
-		})
-		prepared.Name, prepared.Digest = name, digest.wait()
-		switch {
-		case errors.Is(err, write.ErrOtherGeneration):
-			tried := table.StartOf(ctx)
-			if ctx, err = h.meantAnew(r, tried, prepared.Table); err != nil {
-				return err
-			}
-			if table.StartOf(ctx) == tried {
-				return h.settle(w, r, form, prepared, tried.Table)
-			}
-			continue
-		case acceptedFor != 0 && prepared.Table != 0 && prepared.Table != acceptedFor:
-			return table.ErrStale
-		case err != nil && (!errors.Is(err, table.ErrInvalid) || prepared.Table == 0 || name == table.Name{}):
+// submit parses a write and sends it on its way, unless it finds that the write has landed before.
+func (h *handler) submit(in *incoming) (err error) {
+	if in.parses == 0 {
+		if in.meant, err = h.meantFor(in); err != nil {
 			return err
 		}
-		switch earlier, askErr := h.Writes.InFormerTables(ctx, prepared, r.Header.Get(generationHeader) == ""); {
+		in.digest = digestOf(in.body.bytes)
+	}
+	in.outcome = nil
+	for acceptedFor := in.prepared.Table; ; {
+		in.parses++
+		in.prepared, err = h.Writes.Prepare(in.meant, in.charge.Client.Table, func(root table.Root) (rows.File, error) {
+			return h.parse(in.ctx, in.charge.Client, *in.form, &root, in.body.bytes)
+		})
+		found := in.prepared.Table
+		in.prepared.Name, in.prepared.Digest = in.name, in.digest.wait()
+		switch {
+		case errors.Is(err, write.ErrOtherGeneration):
+			tried := table.StartOf(in.meant)
+			if in.meant, err = h.meantAnew(in, tried, found); err != nil {
+				return err
+			}
+			if table.StartOf(in.meant) == tried {
+				return h.settle(in, tried.Table)
+			}
+			continue
+		case acceptedFor != 0 && found != 0 && found != acceptedFor:
+			return table.ErrStale
+		case err != nil && (!errors.Is(err, table.ErrInvalid) || found == 0 || in.name == table.Name{}):
+			return err
+		}
+		switch earlier, askErr := h.Writes.InFormerTables(in.meant, in.prepared, in.generation == ""); {
 		case len(earlier) > 0 && !earlier[0].Certain:
 			return write.ErrWhichTable
 		case len(earlier) > 0:
-			return h.sendRepeat(w, r, form, prepared, earlier[0])
+			return h.countRepeat(in, earlier[0])
 		case askErr != nil:
 			return askErr
 		case err != nil:
-			return h.recall(w, r, form, prepared, err)
+			return h.recall(in, err)
 		}
 		// A large body is not kept in memory just in case. Its client has to send it again instead.
 		// But one with fields that have no column's name is overtaken by every added column, so it is kept.
-		last := parses >= maxParses || len(b.bytes) > mediumBody && !prepared.OtherNames
-		if last {
-			b.drop()
+		if in.parses >= maxParses || len(in.body.bytes) > mediumBody && !in.prepared.OtherNames {
+			in.body.drop()
 		}
 		// The token may have been revoked while the body came, or waited to be parsed.
-		if err := h.stillValid(bearer(r)); err != nil {
+		if err := h.stillValid(in.charge.Client.Token); err != nil {
 			return err
 		}
-		landed, err := h.Writes.Append(prepared)
-		if err == nil {
-			h.Account.Release(charge, true)
-		}
-		if err == nil && !landed.Duplicate {
-			h.Refusals.Diverted(charge.Client, prepared.Bad)
-		}
-		if err == nil && landed.Duplicate && (form.diverts || h.mayHaveRejects(ctx, prepared.Table)) { // Other rows may have been bad then.
-			return h.sendRepeat(w, r, form, prepared, write.Earlier{Table: prepared.Table, TableName: tbl, Version: landed.Version})
-		}
-		if err == nil {
-			sendReceipt(w, receipt{Receipt: landed, table: tbl}, form, prepared.File)
-			return nil
-		}
-		if acceptedFor = prepared.Table; last || !errors.Is(err, table.ErrStale) {
-			return table.AfterSubmitting(err)
-		}
+		in.outcome = h.Writes.Submit(&in.prepared)
+		return nil
 	}
+}
+
+// conclude waits for a submitted write's version, and sets its receipt.
+func (h *handler) conclude(in *incoming) error {
+	if in.outcome == nil {
+		return nil
+	}
+	landed, err := in.outcome()
+	return h.concludeWith(in, landed, err)
+}
+
+// concludeWith takes what in.outcome has returned. It does not wait if the write has landed for the first time.
+func (h *handler) concludeWith(in *incoming, landed table.Receipt, err error) error {
+	if errors.Is(err, table.ErrStale) && in.body.bytes != nil {
+		if err := h.submit(in); err != nil {
+			return err
+		}
+		return h.conclude(in)
+	} else if err != nil {
+		return table.AfterSubmitting(err)
+	}
+	h.Account.Release(&in.charge, true)
+	in.receipt = receipt{Receipt: landed, table: in.charge.Client.Table}
+	if !landed.Duplicate {
+		h.Refusals.Diverted(in.charge.Client, in.prepared.Bad)
+	} else if in.form.diverts || h.mayHaveRejects(in.meant, in.prepared.Table) { // Other rows may have been bad then.
+		return h.countRepeat(in, write.Earlier{Table: in.prepared.Table, TableName: in.receipt.table, Version: landed.Version})
+	}
+	return nil
 }
 
 // pendingDigest is a body's digest. That of a large body is worked out while the body is parsed.
@@ -175,35 +233,42 @@ func (h *handler) parse(ctx context.Context, c limit.Client, f form, root *table
 	}
 	defer done()
 	if !root.Intake.IsZero() { // This spares most writes an allocation.
-		f.options = append(f.options, rows.WithIntake(root.Intake))
+		f.options = append(slices.Clip(f.options), rows.WithIntake(root.Intake))
 	}
 	return f.parse(root.Schema, body, f.options...)
 }
 
 const maxNameSize, seriesHeader = 128, "Turntable-Series"
 
+// givenName has the values that a client gave for each part of a write's name.
+type givenName struct{ key, producer, series, sequence []string }
+
 // scopedName returns the name of a request's write, as far as its token may choose it.
 func (h *handler) scopedName(r *http.Request) (table.Name, error) {
-	name, err := writeName(r.Header)
+	return h.scope(bearer(r), givenName{r.Header["Idempotency-Key"], r.Header["Turntable-Producer"], r.Header[seriesHeader], r.Header["Turntable-Sequence"]})
+}
+
+func (h *handler) scope(token string, given givenName) (table.Name, error) {
+	name, err := given.parse()
 	if err != nil {
 		return name, err
 	}
-	holder, err := h.Auth.Identify(bearer(r))
+	holder, err := h.Auth.Identify(token)
 	if err != nil {
 		return name, err
 	}
-	if r.Header[seriesHeader] != nil {
+	if given.series != nil {
 		name.Key = holder.Series(name.Key)
 		return name, nil
 	}
 	return holder.Scope(name)
 }
 
-// writeName returns the name that the client gave its write, or the zero Name.
-func writeName(header http.Header) (table.Name, error) {
-	key, producer, sequence := header["Idempotency-Key"], header["Turntable-Producer"], header["Turntable-Sequence"]
-	if series := header[seriesHeader]; series != nil {
-		producer = slices.Concat(producer, series)
+// parse returns the zero Name if the client gave none.
+func (g givenName) parse() (table.Name, error) {
+	key, producer, sequence := g.key, g.producer, g.sequence
+	if g.series != nil {
+		producer = slices.Concat(producer, g.series)
 	}
 	switch {
 	case len(key)+len(producer)+len(sequence) == 0:
@@ -240,9 +305,10 @@ type receipt struct {
 	uncounted bool
 }
 
-// sendReceipt spells the JSON by hand, which is safe because a table's name needs no escaping.
-func sendReceipt(w http.ResponseWriter, receipt receipt, form form, landed rows.File) {
-	b := append(make([]byte, 0, 80+len(receipt.table)), `{"table":"`...)
+// appendReceipt ends a JSON object with the receipt's fields. It spells them by hand, which is safe because a table's name needs no escaping.
+func (in *incoming) appendReceipt(b []byte) []byte {
+	receipt, landed := &in.receipt, &in.prepared.File
+	b = append(b, `"table":"`...)
 	b = append(b, receipt.table...)
 	b = strconv.AppendUint(append(b, `","version":`...), receipt.Version, 10)
 	if receipt.uncounted {
@@ -250,13 +316,12 @@ func sendReceipt(w http.ResponseWriter, receipt receipt, form form, landed rows.
 	} else {
 		b = strconv.AppendInt(append(b, `,"rows":`...), landed.Rows, 10)
 	}
-	if !receipt.uncounted && (form.diverts || landed.Rejects > 0) {
+	if !receipt.uncounted && (in.form.diverts || landed.Rejects > 0) {
 		b = strconv.AppendInt(append(b, `,"rejected":`...), landed.Rejects, 10)
 	}
 	b = strconv.AppendBool(append(b, `,"duplicate":`...), receipt.Duplicate)
 	if receipt.former {
 		b = append(b, `,"former":true`...)
 	}
-	w.Header()["Content-Type"] = jsonHeader
-	_, _ = w.Write(append(b, "}\n"...)) // a client that has gone will ask again
+	return append(b, "}\n"...)
 }

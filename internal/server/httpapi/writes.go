@@ -1,0 +1,226 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"runtime/debug"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/admission"
+)
+
+// This file serves POST /v1/writes. Each write of a bundle takes the steps in write.go, as if it had come alone.
+
+const (
+	// bundleBytes bounds what the bundles under way hold until they are answered: their bodies, and bundledCost
+	// for each write. That is for its state and its answer, and for a goroutine if it has to wait.
+	bundleBytes, bundledCost = 192 << 20, 8 << 10
+	// A write that takes longer than this to be submitted, or to land, no longer holds up the next ones.
+	slowSubmit, slowLanding = 2 * time.Millisecond, 200 * time.Millisecond
+)
+
+var (
+	errTooManyBundles = fmt.Errorf("%w: the requests under way have more writes than it has memory for", table.ErrBusy)
+	errPanicked       = fmt.Errorf("%w: the node has a bug, which its log shows", table.ErrOutcomeUnknown)
+)
+
+// bundled is one write of a bundle.
+type bundled struct {
+	incoming
+	given givenName
+	err   error
+}
+
+func (h *handler) writeBundle(w http.ResponseWriter, r *http.Request) error {
+	form, err := h.formOf(r)
+	if mediaType := mediaTypeOf(r); mediaType != "" && mediaType != ndjsonType {
+		return fmt.Errorf("%w: send Content-Type: %s", errMediaType, ndjsonType)
+	} else if err != nil {
+		return err
+	}
+	var b body
+	defer b.drop()
+	if err := h.receiveBundle(w, r, &b, form.inflate); err != nil {
+		return err
+	}
+	form.inflate = nil
+	sections, err := split(b.bytes)
+	if err != nil {
+		return err
+	}
+	hold := &limit.Hold{Client: clientOf(r)}
+	if err := h.bundles.Resize(hold, int64(cap(b.bytes)+len(sections)*bundledCost)); err != nil {
+		return err
+	}
+	answer := func() []byte {
+		defer func() { _ = h.bundles.Resize(hold, 0) }() // which cannot fail
+		defer b.drop()
+		return h.answerBundle(r, h.landBundle(r, &form, sections))
+	}()
+	w.Header().Set("Content-Type", ndjsonType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(answer)))
+	_, _ = w.Write(answer) // a client that has gone will ask again
+	return nil
+}
+
+// receiveBundle fills b with whole lines.
+func (h *handler) receiveBundle(w http.ResponseWriter, r *http.Request, b *body, compression inflater) error {
+	if err := h.Writes.Ready(); err != nil {
+		return err
+	}
+	whole := &admission.Write{Hold: limit.Hold{Client: clientOf(r)}}
+	defer h.Account.Release(whole, false)
+	if err := h.receive(w, r, b, h.MaxBody, func(size int64) error { return h.wouldAdmit(whole.Client, size) }); err != nil {
+		return err
+	}
+	if err := h.charge(r.Context(), whole, b, compression); err != nil {
+		return err
+	}
+	if !bytes.HasSuffix(b.bytes, []byte("\n")) {
+		b.bytes = append(b.bytes, '\n')
+	}
+	return nil
+}
+
+// landBundle returns once each write has a receipt or an error.
+func (h *handler) landBundle(r *http.Request, form *form, sections []section) []bundled {
+	type nameInTable struct {
+		table string
+		name  table.Name
+	}
+	all, seen, token := make([]bundled, len(sections)), make(map[nameInTable]bool, len(sections)), bearer(r)
+	// Of two writes with one name, the first is to land, and the second to be the repeat.
+	var firsts, repeats []*bundled
+	for i, s := range sections {
+		in := &all[i]
+		in.form, in.body.bytes, in.charge.Client.Token = form, s.rows, token
+		if in.err = in.address(s.heading); in.err != nil {
+			continue
+		}
+		in.ctx = limit.WithRequest(r.Context(), in.charge.Client, nil)
+		if key := (nameInTable{in.charge.Client.Table, in.name}); seen[key] {
+			repeats = append(repeats, in)
+		} else {
+			firsts, seen[key] = append(firsts, in), in.name != table.Name{}
+		}
+	}
+	h.landTogether(connOf(r), firsts)
+	h.landTogether(connOf(r), repeats)
+	return all
+}
+
+// address gives a write the table, the name and the generation in its heading. It never waits, and leaves the token to start.
+func (in *bundled) address(line []byte) error {
+	heading, err := parseHeading(line)
+	if err != nil {
+		return err
+	}
+	tbl := table.CanonicalName(heading.Table)
+	if err := table.CheckName(tbl); err != nil {
+		return err
+	}
+	in.charge.Client.Table, in.generation, in.given = tbl, heading.Generation, heading.name()
+	in.name, err = in.given.parse()
+	return err
+}
+
+// start takes a write as far as handler.write does before it waits for the version.
+func (h *handler) start(in *bundled) (err error) {
+	client := in.charge.Client
+	if err := h.Auth.Authorize(client.Token, auth.Append, client.Table); err != nil {
+		return err
+	}
+	if in.name, err = h.scope(client.Token, in.given); err != nil {
+		return err
+	}
+	if err := h.screen(client); err != nil {
+		return err
+	}
+	if err := h.admit(&in.incoming); err != nil {
+		return err
+	}
+	return h.submit(&in.incoming)
+}
+
+// landTogether concludes the first writes while it submits the rest, since those may be waiting for their room. c may be nil.
+func (h *handler) landTogether(c *conn, writes []*bundled) {
+	if len(writes) == 0 {
+		return
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	started := make(chan *bundled, len(writes))
+	running.Go(func() {
+		oneByOne(len(writes), slowSubmit, func(i int) {
+			in := writes[i]
+			if c != nil {
+				c.Pace()
+			}
+			in.err = h.guarded(func() error { return h.start(in) })
+			started <- in
+		})
+	})
+	oneByOne(len(writes), slowLanding, func(int) {
+		in := <-started
+		if in.err != nil || in.outcome == nil {
+			running.Go(func() { h.release(&in.incoming) })
+			return
+		}
+		landed, err := in.outcome()
+		conclude := func() {
+			in.err = h.guarded(func() error { return h.concludeWith(&in.incoming, landed, err) })
+			h.release(&in.incoming)
+		}
+		if err == nil && !landed.Duplicate {
+			conclude()
+		} else {
+			running.Go(conclude)
+		}
+	})
+}
+
+// guarded keeps one write's panic from ending the process, as the Server does for a request's own goroutine.
+func (h *handler) guarded(step func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			h.Log.Error("a write panicked", "cause", cause, "stack", string(debug.Stack()))
+			err = errPanicked
+		}
+	}()
+	return step()
+}
+
+// bundledProblem is the line of a write that has failed.
+type bundledProblem struct {
+	problem
+	RetryAfter json.Number `json:"retry_after,omitempty"` // in place of the header
+}
+
+func (h *handler) answerBundle(r *http.Request, all []bundled) []byte {
+	answer := make([]byte, 0, 96*len(all))
+	for i := range all {
+		in := &all[i]
+		if in.err == nil {
+			answer = in.appendReceipt(append(answer, `{"status":200,`...))
+			continue
+		}
+		p := bundledProblem{problem: h.count(r, in.err).problem(in.err)}
+		if p.Outcome = "unknown"; p.Status != http.StatusGatewayTimeout {
+			p.Outcome = notWritten
+			h.Refusals.Refused(in.charge.Client, p.Code, in.err)
+		}
+		if p.Status == http.StatusTooManyRequests || p.Status == http.StatusServiceUnavailable {
+			p.RetryAfter = retryAfter
+		}
+		line, _ := json.Marshal(p) // only strings and numbers
+		answer = append(append(answer, line...), '\n')
+	}
+	return answer
+}
