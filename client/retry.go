@@ -209,6 +209,9 @@ func (c *Client) attempt(ctx context.Context, n *node, r *request) (retryAfter t
 	}
 	defer response.Body.Close()
 	if response.StatusCode < http.StatusMultipleChoices {
+		if b, ok := r.into.(*bundle); ok {
+			return b.take(r, response.Body)
+		}
 		return 0, decodeAnswer(response, r.into)
 	}
 	refusal := &Error{}

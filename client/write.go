@@ -88,6 +88,14 @@ func (e *UnknownOutcomeError) Unwrap() error { return e.Err }
 // Append writes rows as one write. A row is anything that encoding/json turns into an
 // object, such as a struct or a map. A string that is not valid UTF-8 is refused, as are bytes for a string column.
 func Append[Row any](ctx context.Context, c *Client, table string, rows []Row) (Receipt, error) {
+	body, err := encodeRows(ctx, c, table, rows)
+	if err != nil {
+		return Receipt{}, err
+	}
+	return c.Write(ctx, table, Write{Body: body})
+}
+
+func encodeRows[Row any](ctx context.Context, c *Client, table string, rows []Row) ([]byte, error) {
 	var body bytes.Buffer
 	encoder, withBytes := json.NewEncoder(&body), map[string]bool{}
 	for i := range rows {
@@ -97,76 +105,105 @@ func Append[Row any](ctx context.Context, c *Client, table string, rows []Row) (
 			err = keepExact(&body, start, &rows[i])
 		}
 		if err != nil {
-			return Receipt{}, fmt.Errorf("row %d: %w", i+1, err)
+			return nil, fmt.Errorf("row %d: %w", i+1, err)
 		}
 		noteBytes(withBytes, reflect.ValueOf(&rows[i]), 0)
 	}
 	if err := c.checkBytes(ctx, table, withBytes); err != nil {
-		return Receipt{}, err
+		return nil, err
 	}
-	return c.Write(ctx, table, Write{Body: body.Bytes()})
+	return body.Bytes(), nil
 }
 
 // Write returns once w is durable.
 func (c *Client) Write(ctx context.Context, table string, w Write) (Receipt, error) {
-	if !printable(w.Key + w.Producer + w.Series) {
-		return Receipt{}, fmt.Errorf("the write's name %q must be printable ASCII", w.Key+w.Producer+w.Series)
+	out, err := named(table, w)
+	if err != nil {
+		return Receipt{}, err
 	}
-	header := http.Header{"Content-Type": {string(cmp.Or(w.Format, NDJSON))}}
-	callersName := w.Key+w.Producer+w.Series != ""
-	if w.Producer+w.Series != "" || w.Sequence != 0 {
-		header.Set("Turntable-Sequence", strconv.FormatUint(w.Sequence, 10))
-	} else if w.Key == "" {
+	return c.send(ctx, out)
+}
+
+// outgoing is a write that has a name. All its attempts are tied to one generation of one table. If that
+// is over, and the write is sure not to have landed, it starts anew with the present one.
+type outgoing struct {
+	table       string
+	write       Write
+	callersName bool
+	repeat      bool // its caller gave the generation
+}
+
+func named(table string, w Write) (outgoing, error) {
+	name := w.Key + w.Producer + w.Series
+	if !printable(name) {
+		return outgoing{}, fmt.Errorf("the write's name %q must be printable ASCII", name)
+	}
+	if name == "" && w.Sequence == 0 {
 		w.Key = rand.Text()
 	}
-	for name, value := range map[string]string{"Idempotency-Key": w.Key, "Turntable-Producer": w.Producer, "Turntable-Series": w.Series} {
-		if value != "" {
-			header.Set(name, value)
-		}
-	}
+	return outgoing{table: table, write: w, callersName: name != ""}, nil
+}
+
+// send gives a write a request to itself.
+func (c *Client) send(ctx context.Context, out outgoing) (Receipt, error) {
 	for range c.restarts {
-		receipt, again, err := c.writeToOneTable(ctx, table, header, w, callersName)
-		if err != nil {
-			c.forgetGeneration(table)
+		if err := out.tie(func() (string, error) { return c.generationToWrite(ctx, out.table, out.callersName) }); err != nil {
+			c.forgetGeneration(out.table)
+			return Receipt{}, err
 		}
-		if !again {
+		var receipt Receipt
+		r := &request{method: http.MethodPost, path: tablePath(out.table) + "/rows", header: headerOf(&out.write), body: out.write.Body, into: &receipt}
+		if out.write.Divert {
+			r.path += "?bad_rows=divert"
+		}
+		err := c.do(ctx, r)
+		if again, err := c.judge(&out, &receipt, err, r.mayLand); !again {
 			return receipt, err
 		}
-		w.Generation = ""
 	}
 	return Receipt{}, errKeptChanging
 }
 
-// writeToOneTable ties all its attempts to one generation of one table. If that is over, and
-// the write is sure not to have landed, it reports that the write may be sent to the present one.
-func (c *Client) writeToOneTable(ctx context.Context, table string, header http.Header, w Write, callersName bool) (receipt Receipt, again bool, err error) {
-	repeat := w.Generation != ""
-	if !repeat {
-		if w.Generation, err = c.generationToWrite(ctx, table, callersName); err != nil {
-			return receipt, false, err
-		}
-		if w.Within != "" && w.Generation != "" && tableOf(w.Within) != tableOf(w.Generation) {
-			return receipt, false, &Error{
-				Status: http.StatusConflict, Code: "table_altered", Outcome: "not_written", Detail: "another table has taken the name " + table,
-			}
+func headerOf(w *Write) http.Header {
+	header := http.Header{"Content-Type": {string(cmp.Or(w.Format, NDJSON))}}
+	if w.Producer+w.Series != "" || w.Sequence != 0 {
+		header.Set("Turntable-Sequence", strconv.FormatUint(w.Sequence, 10))
+	}
+	for name, value := range map[string]string{"Idempotency-Key": w.Key, "Turntable-Producer": w.Producer, "Turntable-Series": w.Series, generationHeader: w.Generation} {
+		if value != "" {
+			header.Set(name, value)
 		}
 	}
-	r := &request{method: http.MethodPost, path: tablePath(table) + "/rows", header: header.Clone(), body: w.Body, into: &receipt}
-	if w.Generation != "" {
-		r.header.Set(generationHeader, w.Generation)
+	return header
+}
+
+// tie gives the write its table's present generation, unless it has one.
+func (out *outgoing) tie(present func() (string, error)) (err error) {
+	w := &out.write
+	if out.repeat = w.Generation != ""; out.repeat {
+		return nil
 	}
-	if w.Divert {
-		r.path += "?bad_rows=divert"
+	if w.Generation, err = present(); err != nil {
+		return err
 	}
-	err = c.do(ctx, r)
-	receipt.Retried = receipt.Duplicate && r.mayLand
-	switch {
-	case Code(err) == "table_altered":
-		return receipt, true, err
-	case err != nil && r.mayLand:
-		return receipt, false, &UnknownOutcomeError{Write: w, Err: err}
+	if w.Within != "" && w.Generation != "" && tableOf(w.Within) != tableOf(w.Generation) {
+		return &Error{Status: http.StatusConflict, Code: "table_altered", Outcome: "not_written", Detail: "another table has taken the name " + out.table}
 	}
-	return receipt, Code(err) == "table_erased" && !repeat, err
+	return nil
+}
+
+// judge takes the end of a write's attempts at one generation. It returns what the caller is told, unless the write is to start anew.
+func (c *Client) judge(out *outgoing, receipt *Receipt, err error, mayLand bool) (again bool, _ error) {
+	if err == nil {
+		receipt.Retried = receipt.Duplicate && mayLand
+		return false, nil
+	}
+	c.forgetGeneration(out.table)
+	if mayLand && Code(err) != "table_altered" {
+		return false, &UnknownOutcomeError{Write: out.write, Err: err}
+	}
+	out.write.Generation = ""
+	return Code(err) == "table_altered" || Code(err) == "table_erased" && !out.repeat, err
 }
 
 func tableOf(generation string) string {

@@ -4,7 +4,9 @@ Every write is named before its first attempt, so the client can send it again, 
 whenever it is unsure, and the rows still land once.
 """
 
-from .client import Client, Receipt
+from .client import Client
 from .errors import OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
+from .receipt import Receipt
+from .writer import Writer
 
-__all__ = ["Client", "OutcomeUnknown", "PartlyWritten", "Receipt", "Refused", "TurntableError", "Unavailable"]
+__all__ = ["Client", "OutcomeUnknown", "PartlyWritten", "Receipt", "Refused", "TurntableError", "Unavailable", "Writer"]

@@ -1,7 +1,6 @@
 """The calls."""
 
 import base64
-import dataclasses
 import datetime
 import hashlib
 import itertools
@@ -16,22 +15,12 @@ from . import frames
 from .encode import ARROW, NDJSON, as_json, as_ndjson
 from .errors import OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
 from .nodes import Nodes
+from .receipt import Receipt, receipt_of
+from .writer import Writer
 
 # After so many seconds without an answer, a write first asks for its table's generation again, and so learns the epoch.
 _QUIET_FOR = 120
 _MAX_GENERATIONS = 4096
-
-
-@dataclasses.dataclass(frozen=True)
-class Receipt:
-    """Says that a write is durable, and readable on every node."""
-
-    table: str
-    version: int
-    rows: int | None  # None for a repeat whose version has left the history
-    duplicate: bool  # an earlier attempt had landed already, in this version
-    rejected: int = 0  # the bad rows that divert has kept as rejects, which are not among rows
-    former: bool = False  # the earlier attempt landed in a table that has given up the name since, and is now called table
 
 
 class Client:
@@ -166,6 +155,10 @@ class Client:
                     raise
         return self._write_pieces(table, frame, name, generation, made_up)
 
+    def writer(self, *, linger: float = 0.005, max_bytes: int = 32 << 20) -> Writer:
+        """Returns a Writer, in which a write waits linger seconds for others to share its request."""
+        return Writer(self, linger, max_bytes)
+
     def _has_landed(self, table, name, generation):
         """Returns whether a write of that name has landed, or None if that can't be told."""
         try:
@@ -279,14 +272,16 @@ class Client:
             try:
                 response = self._nodes.request("POST", _path(table) + "/rows" + query, headers, body, name)
             except TurntableError as error:
-                self._generations.pop(table, None)
-                code = getattr(error.__cause__ if isinstance(error, OutcomeUnknown) else error, "code", None)
-                if code == "table_altered" or (code == "table_erased" and isinstance(error, Refused) and not repeat):
+                if self._goes_anew(table, error, repeat):
                     continue
                 raise
-            answer = response.json()
-            counts = answer.get("rows"), answer["duplicate"], answer.get("rejected", 0)
-            return Receipt(answer["table"], answer["version"], *counts, answer.get("former", False))
+            return receipt_of(response.json())
+
+    def _goes_anew(self, table: str, error: TurntableError, repeat: bool) -> bool:
+        """Returns whether a write that has failed is to be sent to its table's present generation."""
+        self._generations.pop(table, None)
+        code = getattr(error.__cause__ if isinstance(error, OutcomeUnknown) else error, "code", None)
+        return code == "table_altered" or (code == "table_erased" and isinstance(error, Refused) and not repeat)
 
     def _generation_to_write(self, table, made_up):
         """Returns a table's generation, or None if a proxy does not pass the question on.

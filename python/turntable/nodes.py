@@ -85,8 +85,8 @@ class Nodes:
                     raise Unavailable("other changes came first at every attempt, and this one was not made")
                 time.sleep(_RESTART_PAUSE)
 
-    def request(self, method, path, headers=None, body=None, name=None):
-        """Returns a whole response. A request with a name is a write.
+    def request(self, method, path, headers=None, body=None, name=None, bundle=None):
+        """Returns a whole response. A request with a name is a write. A Bundle gives each attempt its body, and is told how that went.
 
         A Refused says in may_land whether an earlier attempt may have landed.
         """
@@ -102,7 +102,8 @@ class Nodes:
             if last and _elapsed(started) > MAX_RETRY_FOR:
                 break
             try:
-                return self._watched(url, quiet, functools.partial(self._try, method, url + path, headers, body, timeout))
+                send = functools.partial(self._send, url, quiet, method, path, headers, timeout)
+                return _send_bundle(bundle, send) if bundle else send(body)
             except Refused as refusal:
                 refusal.may_land = may_land or refusal.may_land
                 if name and refusal.may_land:
@@ -148,8 +149,8 @@ class Nodes:
         self._heard_from[url] = time.monotonic()
         return response.status == 200
 
-    def _watched(self, url, quiet, attempt):
-        began = time.monotonic()
+    def _send(self, url, quiet, method, path, headers, timeout, body):
+        began, attempt = time.monotonic(), functools.partial(self._try, method, url + path, headers, body, timeout)
         try:
             response = unless_outrun(attempt, quiet, url, [other for other in self._urls if other != url], self._is_ready)
         except Outrun as error:
@@ -183,14 +184,29 @@ class Nodes:
             return response
         is_problem = response.headers.get("Content-Type") == "application/problem+json"
         problem = json.loads(response.data) if is_problem else {}  # else a proxy answered
-        code, detail = problem.get("code"), problem.get("detail", f"{url} answered {response.status}")
-        if (response.status >= 500 and response.status != 501) or response.status == 429 or code == "incomplete_body":
-            retry_after = response.headers.get("Retry-After", "")
-            rest = min(int(retry_after), MAX_RETRY_FOR) if retry_after.isdecimal() else 0
-            raise _Passing(detail, may_land=problem.get("outcome") != "not_written", rest=rest, code=code)
-        refusal = Refused(response.status, code, detail)
-        refusal.may_land = not is_problem  # A proxy may have passed the request on before it refused.
-        raise refusal
+        failure = failure_of(response.status, {"detail": f"{url} answered {response.status}", **problem}, response.headers.get("Retry-After", ""))
+        failure.may_land = failure.may_land or not is_problem  # A proxy may have passed the request on before it refused.
+        raise failure
+
+
+def failure_of(status: int, problem: dict, retry_after: str) -> _Passing | Refused:
+    """Sorts a refusal by whether another attempt may fare better."""
+    code, detail = problem.get("code"), problem.get("detail")
+    if (status >= 500 and status != 501) or status == 429 or code == "incomplete_body":
+        rest = min(int(retry_after), MAX_RETRY_FOR) if retry_after.isdecimal() else 0
+        return _Passing(detail, may_land=problem.get("outcome") != "not_written", rest=rest, code=code)
+    return Refused(status, code, detail)
+
+
+def _send_bundle(bundle, send):
+    try:
+        response = send(bundle.body())
+    except (_Passing, Refused) as failure:
+        if failure.may_land:
+            bundle.doubt()
+        raise
+    bundle.take(response.data)
+    return response
 
 
 def _elapsed(started):

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -89,9 +90,10 @@ func (h *heading) name() givenName {
 	return givenName{key: listOf(h.Key), producer: listOf(h.Producer), series: listOf(h.Series), sequence: listOf(h.Sequence)}
 }
 
+// listOf drops the spaces around a value, as HTTP does in a header. So a name is the same at either door.
 func listOf[T ~string](value *T) []string {
 	if value == nil {
 		return nil
 	}
-	return []string{string(*value)}
+	return []string{strings.Trim(string(*value), " ")}
 }

@@ -247,15 +247,18 @@ paths:
           schema: {type: integer, format: int64, minimum: 1}
         - {$ref: "#/components/parameters/Generation"}
         - {$ref: "#/components/parameters/Epoch"}
-        - name: unknown
+        - &unknownFields
+          name: unknown
           in: query
           description: What becomes of a field that is no column. With ignore it is dropped.
           schema: {type: string, enum: [refuse, ignore], default: refuse}
-        - name: bad_rows
+        - &badRows
+          name: bad_rows
           in: query
           description: What becomes of a bad row. With divert it is kept as a reject, and the others land. Not for Arrow.
           schema: {type: string, enum: [refuse, divert], default: refuse}
-        - name: Content-Encoding
+        - &compressed
+          name: Content-Encoding
           in: header
           schema: {type: string, enum: [identity, gzip, zstd]}
       requestBody:
@@ -543,6 +546,33 @@ paths:
         "403": *refused
         "404": *refused
         "413": *refused
+        "429": *later
+        "503": *later
+
+  /v1/writes:
+    post:
+      operationId: writeMany
+      summary: Send up to 10,000 writes, for any tables
+      description: >-
+        Each write begins with a line such as {"_turntable_write": {"table": "scans", "key": "K"}}, and its rows follow.
+        That line may have producer or series, and sequence, in place of key, and it may have generation.
+        Each write lands or fails by itself, in any order, as if it had been sent to its table's rows.
+      parameters: [{$ref: "#/components/parameters/Epoch"}, *unknownFields, *badRows, *compressed]
+      requestBody:
+        required: true
+        description: At most 16 MiB by default, both as sent and once decompressed.
+        content:
+          application/x-ndjson: {}
+      responses:
+        "200":
+          description: One line for each write, in order. It is a Receipt with a status of 200, or a Problem, which has retry_after if it is worth another try later.
+          content:
+            application/x-ndjson: {}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "413": *refused
+        "415": *refused
         "429": *later
         "503": *later
 

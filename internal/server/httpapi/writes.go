@@ -45,6 +45,11 @@ func (h *handler) writeBundle(w http.ResponseWriter, r *http.Request) error {
 	} else if err != nil {
 		return err
 	}
+	for _, header := range []string{"Idempotency-Key", "Turntable-Producer", seriesHeader, "Turntable-Sequence", generationHeader} {
+		if r.Header[header] != nil { // If it were passed over, a repeat would land twice.
+			return table.Invalidf("%s is for a single write: here each write's first line has its name and generation", header)
+		}
+	}
 	var b body
 	defer b.drop()
 	if err := h.receiveBundle(w, r, &b, form.inflate); err != nil {

@@ -1,0 +1,194 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// WriterConfig says how a Writer gathers writes. All of it is optional.
+type WriterConfig struct {
+	// Linger is how long a write waits for others to share its request. The default is 5 ms.
+	Linger time.Duration
+	// MaxBytes bounds the writes that have not ended yet. Beyond it, Write waits. The default is 32 MiB.
+	MaxBytes int
+}
+
+// Each write counts as writeCost besides its body, and a request is sent once it has bundleBytes.
+const writeCost, bundleBytes = 1 << 10, 512 << 10
+
+// ErrWriterClosed refuses a write that comes after Writer.Close.
+var ErrWriterClosed = errors.New("the writer is closed")
+
+// Writer sends many small writes, to any tables, in few requests. Each write has its own name, retries and receipt,
+// as with Client.Write, and they may land in any order. A Writer is safe for concurrent use.
+type Writer struct {
+	client *Client
+	config WriterConfig
+
+	mu      sync.Mutex
+	filling *bundle
+	open    map[*Pending]struct{}
+	bytes   int           // of those
+	freed   chan struct{} // is closed when one of them ends; nil if no one waits for that
+	closed  bool
+	// These are since the last Flush.
+	failed       int
+	firstFailure error
+}
+
+// Pending is a write that a Writer has taken. It is not durable until Wait has returned its receipt.
+type Pending struct {
+	outgoing
+	writer  *Writer
+	ended   chan struct{}
+	mayLand bool
+	receipt Receipt
+	err     error
+}
+
+// NewWriter returns an empty Writer.
+func (c *Client) NewWriter(config WriterConfig) *Writer {
+	config.Linger, config.MaxBytes = cmp.Or(config.Linger, 5*time.Millisecond), cmp.Or(config.MaxBytes, 32<<20)
+	return &Writer{client: c, config: config, open: map[*Pending]struct{}{}}
+}
+
+// AppendTo is Append through a Writer.
+func AppendTo[Row any](ctx context.Context, w *Writer, table string, rows []Row) (*Pending, error) {
+	body, err := encodeRows(ctx, w.client, table, rows)
+	if err != nil {
+		return nil, err
+	}
+	return w.Write(ctx, table, Write{Body: body})
+}
+
+// Write takes a copy of a write, and sends it soon. ctx bounds only the wait for room. After an error, nothing is sent.
+func (w *Writer) Write(ctx context.Context, table string, write Write) (*Pending, error) {
+	write.Body = bytes.Clone(write.Body)
+	out, err := named(table, write)
+	if err != nil {
+		return nil, err
+	}
+	p := &Pending{outgoing: out, writer: w, ended: make(chan struct{})}
+	alone := !canShare(&out)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := w.awaitRoom(ctx, p.cost()); err != nil {
+		return nil, err
+	}
+	w.open[p], w.bytes = struct{}{}, w.bytes+p.cost()
+	if alone {
+		go func() { p.end(w.client.send(context.WithoutCancel(ctx), out)) }()
+		return p, nil
+	}
+	if w.filling == nil {
+		b := &bundle{client: w.client}
+		w.filling = b
+		time.AfterFunc(w.config.Linger, func() {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			if w.filling == b {
+				w.dispatch()
+			}
+		})
+	}
+	w.filling.writes, w.filling.bytes = append(w.filling.writes, p), w.filling.bytes+p.cost()
+	if w.filling.bytes >= bundleBytes {
+		w.dispatch()
+	}
+	return p, nil
+}
+
+// awaitRoom needs mu, and lets go of it while it waits.
+func (w *Writer) awaitRoom(ctx context.Context, bytes int) error {
+	for ctx.Err() == nil && !w.closed && w.bytes > 0 && w.bytes+bytes > w.config.MaxBytes {
+		w.dispatch()
+		if w.freed == nil {
+			w.freed = make(chan struct{})
+		}
+		freed := w.freed
+		w.mu.Unlock()
+		select {
+		case <-freed:
+		case <-ctx.Done():
+		}
+		w.mu.Lock()
+	}
+	if w.closed {
+		return ErrWriterClosed
+	}
+	return ctx.Err()
+}
+
+// dispatch needs mu.
+func (w *Writer) dispatch() {
+	if w.filling != nil {
+		go w.filling.send(context.Background())
+		w.filling = nil
+	}
+}
+
+// Flush sends what has been gathered, and waits until every write so far has ended. It fails if ctx ends,
+// or if any write has failed since the last Flush. Only each Pending can say what became of its write.
+func (w *Writer) Flush(ctx context.Context) error {
+	w.mu.Lock()
+	w.dispatch()
+	open := slices.Collect(maps.Keys(w.open))
+	w.mu.Unlock()
+	for _, p := range open {
+		select {
+		case <-p.ended:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	failed, first := w.failed, w.firstFailure
+	if w.failed, w.firstFailure = 0, nil; failed > 0 {
+		return fmt.Errorf("%d of the writes failed, the first with: %w", failed, first)
+	}
+	return nil
+}
+
+// Close is Flush, and refuses further writes.
+func (w *Writer) Close(ctx context.Context) error {
+	w.mu.Lock()
+	w.closed = true
+	w.mu.Unlock()
+	return w.Flush(ctx)
+}
+
+// Wait returns what Client.Write would have. It may be called any number of times.
+func (p *Pending) Wait() (Receipt, error) {
+	<-p.ended
+	return p.receipt, p.err
+}
+
+// Done is closed once Wait will not block.
+func (p *Pending) Done() <-chan struct{} { return p.ended }
+
+func (p *Pending) cost() int { return len(p.write.Body) + writeCost }
+
+func (p *Pending) end(receipt Receipt, err error) {
+	w := p.writer
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.open, p)
+	w.bytes -= p.cost()
+	if w.freed != nil {
+		close(w.freed)
+		w.freed = nil
+	}
+	if err != nil {
+		w.failed, w.firstFailure = w.failed+1, cmp.Or(w.firstFailure, err)
+	}
+	p.receipt, p.err, p.write.Body = receipt, err, nil
+	close(p.ended)
+}

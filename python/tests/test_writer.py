@@ -1,0 +1,49 @@
+"""Many writes in few requests."""
+
+import json
+
+import pytest
+
+import turntable
+
+
+def test_each_write_gets_its_own_receipt(db):
+    for table in "gathered_a", "gathered_b":
+        db.create_table(table, {"n": "long", "spare": "long"})
+    db.append("gathered_a", {"n": -1}, key="alone")
+    with db.writer(max_bytes=100_000) as writer:
+        futures = [writer.append("gathered_" + "ab"[n % 2], {"n": n}) for n in range(500)]
+        repeat = writer.append("gathered_a", {"n": -1}, key="alone")
+        writer.flush()
+        db.drop_column("gathered_a", "spare")
+        futures += [writer.append("gathered_a", {"n": 500}), writer.append("gathered_b", {"n": 501}, producer="p", sequence=1)]
+    assert all(future.result().rows == 1 for future in futures) and repeat.result().duplicate
+    assert sorted(db.read("gathered_a")["n"].to_pylist()) == [-1, *range(0, 502, 2)]
+
+    writer = db.writer(linger=60)
+    smuggled = [{"_turntable_write": {"table": "gathered_b"}}, {"n": 0}]
+    failing = [writer.append("gathered_a", {"n": []}), writer.append("gathered_none", {"n": 1}), writer.append("gathered_a", smuggled)]
+    good = writer.append("gathered_b", {"n": 503})
+    with pytest.raises(turntable.Refused):
+        writer.close()
+    assert [future.exception().status for future in failing] == [400, 404, 400] and good.result().rows == 1
+    assert sorted(db.read("gathered_b")["n"].to_pylist()) == list(range(1, 504, 2))
+
+
+def test_only_the_writes_that_may_have_landed_are_in_doubt(db, monkeypatch):
+    db.create_table("gathered_c", {"n": "long"})
+    script = [[200, 503, 504, 503], [200, 400, 400]]
+    take = turntable.bundle.Bundle.take
+
+    def as_scripted(bundle, answer):
+        lines = [json.loads(line) | {"status": status, "outcome": "unknown" if status == 504 else "not_written"} for line, status in zip(answer.splitlines(), script.pop(0), strict=True)]
+        take(bundle, "\n".join(map(json.dumps, lines)).encode())
+
+    monkeypatch.setattr(turntable.bundle.Bundle, "take", as_scripted)
+    writer = db.writer(linger=60)
+    futures = [writer.append("gathered_c", {"n": n}) for n in range(4)]
+    with pytest.raises(turntable.OutcomeUnknown):
+        writer.close()
+    assert [future.result().duplicate for future in futures[:2]] == [False, True]
+    assert db.append("gathered_c", {"n": 2}, **futures[2].exception().name).duplicate
+    assert isinstance(futures[3].exception(), turntable.Refused)

@@ -1,0 +1,121 @@
+"""Sends many small writes in few requests."""
+
+import concurrent.futures
+import os
+import threading
+import uuid
+from typing import TYPE_CHECKING, Any
+
+from .bundle import Bundle, Pending
+from .encode import NDJSON, as_ndjson
+from .receipt import Receipt
+
+if TYPE_CHECKING:
+    from .client import Client
+
+# Each write counts as _WRITE_COST besides its body, and a request is sent once it has _BUNDLE_BYTES.
+_WRITE_COST, _BUNDLE_BYTES = 1 << 10, 512 << 10
+
+
+class Writer:
+    """Gathers writes for any tables. Each has its own name, retries and receipt, and they may land in any order.
+
+    Threads may share a writer, but a forked process needs its own.
+    """
+
+    def __init__(self, client: "Client", linger: float, max_bytes: int) -> None:
+        self._client, self._linger, self._max_bytes = client, linger, max_bytes
+        self._process = os.getpid()
+        self._changed = threading.Condition()  # guards all that follows
+        self._filling: list[Pending] = []
+        self._open: set[Pending] = set()
+        self._filling_bytes = self._open_bytes = 0
+        self._failure: BaseException | None = None  # the first since the last flush
+        self._closed = False
+
+    def append(
+        self, table: str, rows: Any, *, key: str | None = None, producer: str | None = None, sequence: int | None = None, generation: str | None = None
+    ) -> concurrent.futures.Future[Receipt]:
+        """Takes a dict, or several, as one write. The future gets what Client.append would have returned or raised.
+
+        The rows are not durable until then. It waits while the writer holds max_bytes.
+        """
+        if os.getpid() != self._process:
+            raise RuntimeError("a forked process needs a writer of its own")
+        if hasattr(rows, "columns"):
+            raise TypeError("a writer takes dicts: give a frame to Client.append")
+        rows = [rows] if isinstance(rows, dict) else list(rows)
+        given = {"key": key, "producer": producer, "sequence": sequence}
+        name: dict[str, Any] = {part: value for part, value in given.items() if value is not None}
+        write = Pending(table, as_ndjson(rows), (name or {"key": uuid.uuid4().hex}) | ({"generation": generation} if generation else {}), made_up=not name)
+        self._client._check_bytes(table, rows)
+        write.future.set_running_or_notify_cancel()  # It can't be taken back.
+        write.future.add_done_callback(lambda _: self._ended(write))
+        cost = len(write.body) + _WRITE_COST
+        with self._changed:
+            while not self._closed and self._open and self._open_bytes + cost > self._max_bytes:
+                self._dispatch()
+                self._changed.wait()
+            if self._closed:
+                raise ValueError("the writer is closed")
+            self._open.add(write)
+            self._open_bytes += cost
+            if cost > _BUNDLE_BYTES or b"_turntable_write" in write.body:  # Such a row could pass for the start of another write.
+                threading.Thread(target=self._send_alone, args=[write]).start()
+            else:
+                self._gather(write, cost)
+        return write.future
+
+    def flush(self) -> None:
+        """Waits until every write so far has ended. If any has failed since the last flush, it raises the first such error."""
+        with self._changed:
+            self._dispatch()
+            awaited = set(self._open)
+            self._changed.wait_for(lambda: awaited.isdisjoint(self._open))
+            failure, self._failure = self._failure, None
+        if failure:
+            raise failure
+
+    def close(self) -> None:
+        """Is flush, and refuses further writes."""
+        with self._changed:
+            self._closed = True
+        self.flush()
+
+    def __enter__(self) -> "Writer":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _gather(self, write: Pending, cost: int) -> None:
+        if not self._filling:
+            threading.Thread(target=self._send, args=[self._filling]).start()
+        self._filling.append(write)
+        self._filling_bytes += cost
+        if self._filling_bytes >= _BUNDLE_BYTES:
+            self._dispatch()
+
+    def _dispatch(self) -> None:
+        if self._filling:
+            self._filling, self._filling_bytes = [], 0
+            self._changed.notify_all()
+
+    def _send(self, writes: list[Pending]) -> None:
+        with self._changed:
+            if not self._changed.wait_for(lambda: self._filling is not writes, self._linger):
+                self._dispatch()
+        Bundle(self._client, writes).send()
+
+    def _send_alone(self, write: Pending) -> None:
+        try:
+            write.future.set_result(self._client._write(write.table, NDJSON, write.body, write.name, made_up=write.made_up))
+        except Exception as error:
+            write.future.set_exception(error)
+
+    def _ended(self, write: Pending) -> None:
+        with self._changed:
+            self._open.remove(write)
+            self._open_bytes -= len(write.body) + _WRITE_COST
+            self._failure, write.body = self._failure or write.future.exception(), b""
+            self._changed.notify_all()
