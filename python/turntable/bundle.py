@@ -49,7 +49,7 @@ class Bundle:
                 self._writes, self._anew = self._anew, []
                 if not self._writes:
                     return
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001 - a future raises it
             for write in everyone:
                 if not write.future.done():
                     write.future.set_exception(error if isinstance(error, Unavailable) else OutcomeUnknown(write.name, error))
@@ -66,7 +66,7 @@ class Bundle:
                     answers[question] = outage or self._client._generation_to_write(*question)
                 except Unavailable as error:
                     answers[question] = outage = error  # or else each table would take retry_for in turn
-                except Exception as error:
+                except Exception as error:  # noqa: BLE001 - a future raises it
                     answers[question] = error
             answer = write.name.get("generation") or answers[question]
             if isinstance(answer, Exception):

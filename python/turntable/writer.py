@@ -82,7 +82,7 @@ class Writer:
             self._closed = True
         self.flush()
 
-    def __enter__(self) -> "Writer":
+    def __enter__(self) -> "Writer":  # noqa: PYI034 - Self needs Python 3.11
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -110,7 +110,7 @@ class Writer:
     def _send_alone(self, write: Pending) -> None:
         try:
             write.future.set_result(self._client._write(write.table, NDJSON, write.body, write.name, made_up=write.made_up))
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001 - a future raises it
             write.future.set_exception(error)
 
     def _ended(self, write: Pending) -> None:

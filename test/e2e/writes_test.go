@@ -88,9 +88,7 @@ func TestTheGoWriterRidesOutKilledNodesAndAlterations(t *testing.T) {
 	})
 	s.expect(201, 0, "POST /v1/tables/gathered/columns", `{"name": "spare", "type": "int"}`)
 	s.awaitWrites("gathered")
-	if err := c.DropColumn(t.Context(), "gathered", "spare"); err != nil {
-		t.Fatal(err)
-	}
+	s.expect(204, 0, "DELETE /v1/tables/gathered/columns/spare", "")
 	eachNodeGoes(s, s.Kill)
 	stopped.Store(true)
 	writing.Wait()
