@@ -107,7 +107,7 @@ func encodeRows[Row any](ctx context.Context, c *Client, table string, rows []Ro
 		if err != nil {
 			return nil, fmt.Errorf("row %d: %w", i+1, err)
 		}
-		noteBytes(withBytes, reflect.ValueOf(&rows[i]), 0)
+		noteBytes(withBytes, nil, reflect.ValueOf(&rows[i]), 0)
 	}
 	if err := c.checkBytes(ctx, table, withBytes); err != nil {
 		return nil, err

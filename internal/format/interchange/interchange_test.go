@@ -147,7 +147,8 @@ func TestArrowTypesConvertOnlyWithoutLoss(t *testing.T) {
 		{"string", arrow.BinaryTypes.StringView, `["more than twelve bytes"]`, "more than twelve bytes"},
 		{"string", arrow.PrimitiveTypes.Int8, "[1]", "cannot take"},
 		{"string", arrow.Null, "[null]", `"string":null`},
-		{"string", arrow.ListOf(arrow.Null), "[[]]", "no table column can have"},
+		{"string", arrow.ListOf(arrow.Null), "[[]]", "cannot take Arrow's list"},
+		{"string", arrow.ListOf(arrow.FixedWidthTypes.Duration_s), "[[]]", "no table column can have"},
 	} {
 		f, err := FromArrow(allTypes, arrowStream(c.column, arrayOf(c.from, c.values)), limit)
 		expect(t, allTypes, c, f, err, c.want)
@@ -192,8 +193,9 @@ func parseAnything(t *testing.T, body []byte) {
 	_, laxArrowErr := FromArrow(allTypes[:6], body, limit, rows.IgnoreUnknown)
 	_, rescuedCSVErr := FromCSV(schemaOf("json int"), body, rescuing)
 	_, rescuedArrowErr := FromArrow(schemaOf("json int"), body, limit, rescuing)
+	_, nestedErr := FromArrow(nestedTypes, body, limit)
 	runtime.ReadMemStats(&after)
-	for _, err := range []error{csvErr, arrowErr, laxCSVErr, laxArrowErr, rescuedCSVErr, rescuedArrowErr} {
+	for _, err := range []error{nestedErr, csvErr, arrowErr, laxCSVErr, laxArrowErr, rescuedCSVErr, rescuedArrowErr} {
 		if err != nil && !errors.Is(err, table.ErrInvalid) && !errors.Is(err, ErrTooLarge) {
 			t.Fatalf("%q: %v", body, err)
 		}
@@ -203,12 +205,15 @@ func parseAnything(t *testing.T, body []byte) {
 	}
 }
 
+var nestedTypes = tableWith("v", "list<map<string,struct<a:int,b:string>>>")
+
 func seeds() [][]byte {
 	return [][]byte{
 		written(WriteArrow, allTypes, allValues),
 		arrowStream("string", arrayOf(dictionary, `["a", null]`), ipc.WithLZ4()),
 		arrowStream("string", arrayOf(arrow.BinaryTypes.StringView, `["more than twelve bytes"]`), ipc.WithZstd()),
 		written(WriteCSV, allTypes, allValues),
+		written(WriteArrow, nestedTypes, `{"v":[{"k":{"a":1,"b":"x"}},null]}`),
 	}
 }
 
