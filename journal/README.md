@@ -423,6 +423,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Leaving format 3](r5-leaving-format-3.md)
 - [`load` finds a file's layout, and asks about its values](r5-load-asks.md)
 - [One library reads foreign Parquet](r5-load-parquet-library.md)
+- [Many writes in a request](r5-many-writes-in-a-request.md)
 - [Nested types as vectors of entries](r5-nested-types.md)
 - [One wrong clock destroys no row](r5-one-clock.md)
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)

@@ -88,7 +88,7 @@ func TestTheGoWriterRidesOutKilledNodesAndAlterations(t *testing.T) {
 	})
 	s.expect(201, 0, "POST /v1/tables/gathered/columns", `{"name": "spare", "type": "int"}`)
 	s.awaitWrites("gathered")
-	s.expect(204, 0, "DELETE /v1/tables/gathered/columns/spare", "")
+	s.expect(200, 0, "PATCH /v1/tables/gathered/columns/spare", `{"name": "other"}`)
 	eachNodeGoes(s, s.Kill)
 	stopped.Store(true)
 	writing.Wait()

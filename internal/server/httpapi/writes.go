@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -24,10 +25,13 @@ const (
 	bundleBytes, bundledCost = 192 << 20, 8 << 10
 	// A write that takes longer than this to be submitted, or to land, no longer holds up the next ones.
 	slowSubmit, slowLanding = 2 * time.Millisecond, 200 * time.Millisecond
+	// queueWait bounds the wait in a tableQueue, and leaves time to answer before a client gives up.
+	queueWait = 5 * time.Second
 )
 
 var (
 	errTooManyBundles = fmt.Errorf("%w: the requests under way have more writes than it has memory for", table.ErrBusy)
+	errLongQueue      = fmt.Errorf("%w: it could not take on so many writes in time", table.ErrBusy)
 	errPanicked       = fmt.Errorf("%w: the node has a bug, which its log shows", table.ErrOutcomeUnknown)
 )
 
@@ -35,7 +39,16 @@ var (
 type bundled struct {
 	incoming
 	given givenName
+	queue *tableQueue
 	err   error
+}
+
+// tableQueue admits a bundle's writes to one table one at a time. A client that is paced then gets its whole allowance.
+// If thousands waited for it side by side, most would run out of patience together.
+type tableQueue struct {
+	mu      sync.Mutex
+	until   time.Time
+	refusal error // is for all that follow, since each would otherwise wait as long again to be told the same
 }
 
 func (h *handler) writeBundle(w http.ResponseWriter, r *http.Request) error {
@@ -103,11 +116,16 @@ func (h *handler) landBundle(r *http.Request, form *form, sections []section) []
 	all, seen, token := make([]bundled, len(sections)), make(map[nameInTable]bool, len(sections)), bearer(r)
 	// Of two writes with one name, the first is to land, and the second to be the repeat.
 	var firsts, repeats []*bundled
+	queues, until := map[string]*tableQueue{}, time.Now().Add(queueWait)
 	for i, s := range sections {
 		in := &all[i]
 		in.form, in.body.bytes, in.charge.Client.Token = form, s.rows, token
 		if in.err = in.address(s.heading); in.err != nil {
 			continue
+		}
+		if in.queue = queues[in.charge.Client.Table]; in.queue == nil {
+			in.queue = &tableQueue{until: until}
+			queues[in.charge.Client.Table] = in.queue
 		}
 		in.ctx = limit.WithRequest(r.Context(), in.charge.Client, nil)
 		if key := (nameInTable{in.charge.Client.Table, in.name}); seen[key] {
@@ -145,13 +163,28 @@ func (h *handler) start(in *bundled) (err error) {
 	if in.name, err = h.scope(client.Token, in.given); err != nil {
 		return err
 	}
-	if err := h.screen(client); err != nil {
-		return err
-	}
-	if err := h.admit(&in.incoming); err != nil {
+	if err := h.admitInTurn(in); err != nil {
 		return err
 	}
 	return h.submit(&in.incoming)
+}
+
+func (h *handler) admitInTurn(in *bundled) error {
+	q := in.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	began := time.Now()
+	if q.refusal != nil || began.After(q.until) {
+		return cmp.Or(q.refusal, errLongQueue)
+	}
+	err := h.screen(in.charge.Client)
+	if err == nil {
+		err = h.admit(&in.incoming)
+	}
+	if err != nil && time.Since(began) > slowSubmit {
+		q.refusal = err
+	}
+	return err
 }
 
 // landTogether concludes the first writes while it submits the rest, since those may be waiting for their room. c may be nil.
