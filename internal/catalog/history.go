@@ -46,6 +46,7 @@ func isRemembered(key []byte) bool {
 // history is what a node's client knows of the catalog's past.
 type history struct {
 	known atomic.Pointer[knownHistory]
+	owed  atomic.Bool // see OweHistory
 
 	mu   sync.Mutex // is held to change known
 	seen int64      // the last revision at which the node has seen a remembered key change
@@ -127,7 +128,7 @@ func (c *Client) sawChange(in *knownHistory, revision int64) error {
 
 // lastRemembered returns the revision of the last change to a remembered key that a transaction has made or shown.
 func lastRemembered(req *pb.TxnRequest, resp *pb.TxnResponse) (revision int64) {
-	if resp.Succeeded && slices.ContainsFunc(req.Success, func(op *pb.RequestOp) bool { return isRemembered(op.GetRequestPut().GetKey()) }) {
+	if resp.Succeeded && putsRemembered(req) {
 		return resp.Header.Revision
 	}
 	for i := range resp.Responses {
@@ -147,13 +148,16 @@ func laterRemembered(revision int64, kv *mvccpb.KeyValue) int64 {
 
 // Standing is where the catalog stood before a node compared it with the store.
 type Standing struct {
+	LastSwap int64 // the revision of any group's
+	Claim    ReplayClaim
+
 	next  table.Lineage // with a history that forks there, or nil if the format allows none
 	still []*pb.Compare // that it stands there
 }
 
 // Standing reads it, even while other calls are barred.
 func (c *Client) Standing(ctx context.Context) (s Standing, _ error) {
-	operations := []*pb.RequestOp{get(formatReachedKey(table.FormatHistories)), get(restoreKey), get(lineageKey)}
+	operations := []*pb.RequestOp{get(formatReachedKey(table.FormatHistories)), get(restoreKey), get(lineageKey), get(replayKey)}
 	first := len(operations)
 	for _, keys := range milestones {
 		operations = append(operations, getRange(keys[0], keys[1]))
@@ -170,23 +174,53 @@ func (c *Client) Standing(ctx context.Context) (s Standing, _ error) {
 	for i := range milestones {
 		fork.Revision = max(fork.Revision, lastChange(resp, first+i))
 	}
-	s = Standing{lineage.Then(fork), []*pb.Compare{is(lineageKey, valueOf(resp, 2))}}
+	s = Standing{LastSwap: lastChange(resp, first), Claim: decodeClaim(valueOf(resp, 3)), next: lineage.Then(fork)}
+	s.still = []*pb.Compare{is(lineageKey, valueOf(resp, 2)), is(replayKey, valueOf(resp, 3))}
 	for _, keys := range milestones {
 		s.still = append(s.still, unchangedSince(fork.Revision, keys[0], keys[1]))
 	}
 	return s, nil
 }
 
-// BeginHistory follows a comparison that has found nothing in the store against the catalog. Both, and Standing, need one ctx from InOneLife.
+// HasHistories reports whether the cluster's format does.
+func (s Standing) HasHistories() bool { return s.next != nil }
+
+func (s Standing) begin() []*pb.RequestOp {
+	return []*pb.RequestOp{
+		put(lineageKey, table.Marshal(s.next.Proto())), put(historyKey, []byte(s.next.Current().String())), remove(replayAckPrefix, endOf(replayAckPrefix)),
+	}
+}
+
+// BeginHistory follows a comparison that has found nothing in the store against the catalog, and nothing to replay. Both, and Standing, need one ctx from InOneLife.
 //
 // It does nothing if the catalog has moved since s. Whoever moved it has then either begun a history, or never lost touch with this one.
 func (c *Client) BeginHistory(ctx context.Context, s Standing) error {
 	if s.next == nil {
 		return nil
 	}
-	begin := []*pb.RequestOp{put(lineageKey, table.Marshal(s.next.Proto())), put(historyKey, []byte(s.next.Current().String()))}
-	if _, err := c.send(ctx, callTimeout, &pb.TxnRequest{Compare: s.still, Success: begin}); err != nil {
+	if _, err := c.send(ctx, callTimeout, &pb.TxnRequest{Compare: s.still, Success: append(s.begin(), remove(replayKey, ""))}); err != nil {
 		return err
 	}
 	return c.Confirm(EvenIfHeld(ctx))
+}
+
+// OweHistory says whether the node has accepted a catalog that was too full to take a new history. It then changes nothing
+// that nodes remember, and is in doubt again as soon as there is room.
+func (c *Client) OweHistory(owed bool) { c.history.owed.Store(owed) }
+
+func (c *Client) checkNoneOwed(req *pb.TxnRequest) error {
+	if !c.history.owed.Load() {
+		return nil
+	}
+	if c.contact.mu.Lock(); c.contact.silence != 0 && !c.contact.inDoubt && c.Full() == nil {
+		c.contact.doubt()
+	}
+	if c.contact.mu.Unlock(); putsRemembered(req) {
+		return errFull
+	}
+	return nil
+}
+
+func putsRemembered(req *pb.TxnRequest) bool {
+	return slices.ContainsFunc(req.Success, func(op *pb.RequestOp) bool { return isRemembered(op.GetRequestPut().GetKey()) })
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -39,7 +40,20 @@ func (m *Maintainer) forRestore(ctx context.Context) context.Context {
 	if m.Crowded != nil && m.Crowded() {
 		return ctx
 	}
-	return catalog.Showing(ctx)
+	return catalog.Archiving(ctx)
+}
+
+// awaitLog comes before packs are deleted. They may have the only record of a version from which later, foreseen ones would be replayed.
+// A full store may take no log until they are gone, so there it fails nothing.
+func (c *collector) awaitLog(ctx context.Context, now table.Epoch) error {
+	if c.AwaitLog == nil {
+		return nil
+	}
+	err := c.AwaitLog(ctx)
+	if err != nil && errors.Is(c.Store.Put(ctx, table.PackPrefix+table.Position{Epoch: now}.String()+"-room", []byte{0}), store.ErrFull) {
+		return nil
+	}
+	return err
 }
 
 // saveTail logs a tail again, under its table's prefix, before a mark in epoch e gives up the packs in which it was logged.
@@ -55,7 +69,8 @@ func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snaps
 	}
 	if !slices.ContainsFunc(snap.Tail, func(r table.Record) bool {
 		loggedAgain := r.Kind == table.Checkpoint && r.Version == snap.Root.Through+1 // with the next version
-		return r.Version > saved && !loggedAgain && r.Epoch.ClosedAt(e)
+		unlogged := r.Anchor != 0 || r.Node == table.Replayer                         // perhaps, since no answer has waited for its stamp
+		return r.Version > saved && !loggedAgain && (unlogged || r.Epoch.ClosedAt(e))
 	}) {
 		return nil
 	}

@@ -92,6 +92,9 @@ func (a *words) direct(verb string) bool {
 		}
 	case "tables":
 		a.addTables()
+	case "busy":
+		a.stamps.revision += int64(a.number())
+		a.stamps.ofGroup[table.MaxGroups-1] = a.stamps.revision
 	case "pack-stores":
 		a.usePackStores()
 	case "budget":

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -63,12 +64,23 @@ type Guard struct {
 	Migrate func(context.Context) error
 	// Address is the node's own among its peers. A member with that address is an earlier start of it, and dead.
 	Address string
+	// Self, if set, returns the node's incarnation, or 0 while it is no member.
+	Self func() table.Incarnation
+	// MakeRoom, if set, is called when the catalog is too full for a replay.
+	MakeRoom func()
+	// Archive, if set, is the node's own, which a replay then warms.
+	Archive *archive.Archive
 	// Stamps says that acknowledgments wait for stamps, without which CheckLastObjects would take a lost pack for an old store.
 	Stamps bool
 	Log    *slog.Logger
 
-	cluster string
-	noted   atomic.Pointer[table.History] // see NoteHistory
+	cluster  string
+	admitted bool
+	ownClaim catalog.ReplayClaim // the last. If that replay has failed, this node need not wait for it
+	// So many replays in a row have been found to stop, the last at that catalog.Recovery.Progress. Only one comparison runs at a time.
+	stoppedReplays int
+	stoppedAt      int64
+	noted          atomic.Pointer[table.History] // see NoteHistory
 
 	mu       sync.Mutex
 	required Marker    // the last that is known to have been recorded
@@ -87,6 +99,7 @@ func (g *Guard) Admit(ctx context.Context) error {
 			err = g.Catalog.Reassure(life)
 		}
 		if err == nil {
+			g.admitted = true
 			g.Catalog.Release()
 			return nil
 		}
@@ -359,6 +372,7 @@ func (g *Guard) settleDoubt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	g.acknowledge(ctx, standing.Claim) // which must not wait for the store
 	_, state, err := g.compare(ctx, table.Position{})
 	if err != nil {
 		return err
