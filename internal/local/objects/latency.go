@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -13,6 +14,9 @@ import (
 // shorter tail, and its slow moments hit all requests together, so a second copy of a request
 // gains much less.
 const ProfileS3 = "s3"
+
+// ProfileS3Together is ProfileS3, but PUTs that begin in the same tenth of a second share half of their variance. Copies gain less still.
+const ProfileS3Together = "s3-together"
 
 // ProfileExpress imitates S3 Express One Zone, whose listings come in no order and cannot start after a key.
 const ProfileExpress = "s3-express"
@@ -39,8 +43,8 @@ const (
 // CheckLatency reports what is wrong with a Config's Latency and Profile.
 func CheckLatency(latency time.Duration, profile string) error {
 	switch {
-	case profile != "" && profile != ProfileS3 && profile != ProfileExpress:
-		return fmt.Errorf("there is no store profile %q: there are %s and %s", profile, ProfileS3, ProfileExpress)
+	case !slices.Contains([]string{"", ProfileS3, ProfileS3Together, ProfileExpress}, profile):
+		return fmt.Errorf("there is no store profile %q: there are %s, %s and %s", profile, ProfileS3, ProfileS3Together, ProfileExpress)
 	case profile != "" && latency != 0:
 		return errors.New("give the store a profile or a latency, not both")
 	}
@@ -50,7 +54,9 @@ func CheckLatency(latency time.Duration, profile string) error {
 // delay returns how much longer a request is to take.
 func (s *Server) delay(r *http.Request) time.Duration {
 	switch {
-	case s.profile == ProfileS3:
+	case s.profile == ProfileS3Together && r.Method == http.MethodPut:
+		return drawPutTogether(r.ContentLength, time.Since(s.started))
+	case s.profile == ProfileS3 || s.profile == ProfileS3Together:
 		return drawS3Latency(r.Method, r.ContentLength, time.Since(s.started))
 	case s.profile == ProfileExpress:
 		return drawExpressLatency(r.Method, r.ContentLength, time.Since(s.started)+s.phase)
@@ -71,6 +77,13 @@ func drawS3Latency(method string, size int64, uptime time.Duration) time.Duratio
 		d = logNormal(s3PutMedian, s3PutSpread) + timeFor(size, s3PerMiB)
 	}
 	return slowed(d, uptime)
+}
+
+func drawPutTogether(size int64, uptime time.Duration) time.Duration {
+	const spread = s3PutSpread / math.Sqrt2
+	shared := rand.New(rand.NewPCG(uint64(uptime/(time.Second/10)), 0)).NormFloat64()
+	median := time.Duration(float64(s3PutMedian) * math.Exp(spread*shared))
+	return slowed(logNormal(median, spread)+timeFor(size, s3PerMiB), uptime)
 }
 
 func drawExpressLatency(method string, size int64, uptime time.Duration) time.Duration {

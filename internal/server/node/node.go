@@ -241,6 +241,7 @@ func (n *Node) connect() (err error) {
 	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget}
 	if len(c.PackStores) > 0 { // the third store does the hedging
 		uploads.Copies, uploads.RequestsPerPack, uploads.Gap = 1, packs.Copies, packs.Gap
+		uploads.LeastGap = packs.LeastGap(c.PackStores)
 	}
 	slack := uploads.SlowestGap()
 	if !c.TrustCatalog { // a write waits for a second pack, which has its stamp
@@ -293,7 +294,9 @@ func (n *Node) connect() (err error) {
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 		Migrate:  n.migrate, Archive: n.archive, Self: func() table.Incarnation { return n.writes.Status().Self },
-		MakeRoom: sync.OnceFunc(func() { n.background.Go(func() { n.catalog.WatchRoom(catalog.EvenIfHeld(n.ctx), c.CompactCatalog, n.log) }) }),
+		MakeRoom: sync.OnceFunc(func() {
+			n.background.Go(func() { n.catalog.WatchRoom(catalog.EvenIfHeld(n.ctx), c.CompactCatalog, n.log) })
+		}),
 	}
 	if n.guard.Stamps {
 		rollback.GuardRestarts(n.catalog, n.bucket)

@@ -38,9 +38,16 @@ const (
 	maxSorted = 100_000
 )
 
-// Gap is the time between packs. A shorter one costs more than it gains, since a pack's writes
-// would only wait longer for the swap of those before them.
+// Gap is the longest time between packs.
 const Gap = 7 * time.Millisecond
+
+// LeastGap is the shortest for some stores, or 0 if their requests are free. Amazon charges for each.
+func LeastGap(urls []string) time.Duration {
+	if slices.ContainsFunc(urls, func(url string) bool { return strings.HasPrefix(url, "s3://") }) {
+		return 4 * time.Millisecond
+	}
+	return 0
+}
 
 // ErrAway means that too few pack stores answer.
 var ErrAway = errors.New("two of the three pack stores are away")

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -353,6 +354,8 @@ func (c *cluster) check(n *node, r Result) {
 		c.t.Fatalf("%+v is not where the write's rows are", r)
 	}
 	c.waits = append(c.waits, c.now-w.at)
+	uploader, _, _ := strings.Cut(r.Object, "-")
+	c.stored = append(c.stored, storedWrite{uploader, w.at, c.now})
 }
 
 type appointment struct {

@@ -20,7 +20,25 @@ type load struct {
 }
 
 // figures is what has happened since measure began.
+type storedWrite struct {
+	uploader     string
+	sent, stored time.Duration
+}
+
+// waitInOrder is wait for a table so hot that each write waits for all that its uploader was sent before it.
+func (f *figures) waitInOrder(quantile float64) time.Duration {
+	var ordered figures
+	latest := map[string]time.Duration{}
+	for _, w := range slices.SortedFunc(slices.Values(f.stored), func(a, b storedWrite) int { return int(a.sent - b.sent) }) {
+		latest[w.uploader] = max(latest[w.uploader], w.stored)
+		ordered.waits = append(ordered.waits, latest[w.uploader]-w.sent)
+	}
+	slices.Sort(ordered.waits)
+	return ordered.wait(quantile)
+}
+
 type figures struct {
+	stored                     []storedWrite
 	length                     time.Duration
 	writes, failed, turnedAway int
 	waits                      []time.Duration

@@ -31,6 +31,8 @@ const Never = time.Duration(math.MaxInt64)
 const (
 	// These suit S3 Standard.
 	defaultGap, defaultCopies, defaultMinLate = 4 * time.Millisecond, 6, 100 * time.Millisecond
+	// Hardly any store is both quick enough for this and charges for requests.
+	defaultLeastGap = time.Millisecond
 	// recent is how long what was seen of the store, a peer or the load is taken to hold.
 	recent = time.Second
 	// lostAfter is how long a write waits behind others that are being stored, or for a store that throttles.
@@ -45,6 +47,7 @@ type Config struct {
 	RequestsPerPack int
 	Groups          int           // of tables
 	Gap             time.Duration // between packs, while the cluster has one uploader
+	LeastGap        time.Duration // to which that shrinks on a store that answers within two gaps
 	Copies          int           // the most packs that a write goes in; 1 turns hedging off
 	MinLate         time.Duration // the least time that an uploader gets before the next is asked too
 }
@@ -75,10 +78,10 @@ type Machine struct {
 func New(c Config) *Machine {
 	c.RequestsPerPack, c.Copies = cmp.Or(c.RequestsPerPack, 1), cmp.Or(c.Copies, defaultCopies)
 	c.Gap, c.MinLate = cmp.Or(c.Gap, defaultGap), cmp.Or(c.MinLate, defaultMinLate)
-	c.Groups = cmp.Or(c.Groups, table.DefaultGroups)
+	c.Groups, c.LeastGap = cmp.Or(c.Groups, table.DefaultGroups), cmp.Or(c.LeastGap, defaultLeastGap)
 	m := &Machine{Config: c, rank: -1}
 	m.origin = origin{m: m, byID: map[uint64]*write{}, peers: peers{}, sweepAt: Never}
-	m.shared = uploader{m: m, copies: c.Copies, maxFlying: math.MaxInt, sharers: 1, window: minPacks, spare: copyRate}
+	m.shared = uploader{m: m, copies: c.Copies, maxFlying: math.MaxInt, sharers: 1, window: minPacks, spare: spare{bytes: copyRate}}
 	m.bulk = uploader{m: m, copies: 1, maxFlying: batchBytes, sharers: maxStretch, window: minPacks}
 	m.budget = budget{m: m, counts: map[string]count{c.Self: {}}}
 	return m
@@ -163,8 +166,11 @@ type median struct {
 	seen  int
 }
 
+// steadyAfter is from how many durations on the steps are short.
+const steadyAfter = 64
+
 func (m *median) observe(d time.Duration) {
-	m.seen = min(m.seen+1, 64)
+	m.seen = min(m.seen+1, steadyAfter)
 	step := m.value/time.Duration(max(m.seen, 2)) + time.Microsecond
 	m.value = cmp.Or(m.value, d)
 	m.value += step * time.Duration(cmp.Compare(d, m.value))

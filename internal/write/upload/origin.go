@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -23,7 +24,7 @@ const (
 	// An uploader's users split above this many bytes a second, and join below a quarter of it.
 	splitAbove = 16 << 20
 	// sendGap is the least time between two requests to an uploader. A busy node so sends
-	// many writes with each system call, and a quiet one waits for nothing.
+	// many writes with each system call, and a quiet one waits for nothing. On a quick store it is shorter.
 	sendGap = 2 * time.Millisecond
 	// batchBytes fills a request or a block. A write above smallRows goes in bulk if it
 	// would give its node more than that in progress of such writes.
@@ -201,7 +202,7 @@ func (o *origin) sendAll() {
 	}
 	for _, r := range requests {
 		if r.To != o.m.Self {
-			o.nextSend = o.m.now + sendGap
+			o.nextSend = o.m.now + min(sendGap, cmp.Or(o.wait.value/8, sendGap))
 		}
 		o.m.send(r.To, r.Message)
 	}

@@ -9,7 +9,7 @@ import (
 
 // The writes that arrive between two packs form a block. A block goes into the next pack, and
 // then, until it is durable, into some of the packs after that: at once while there are bytes
-// to spare, and in any case once it is late.
+// to spare, and in any case once it is late. If no other writes come to fill those packs, it gets a few of its own.
 
 const (
 	// Uploaders share the cluster's packs, so that its PUTs do not grow with its load. But neither
@@ -26,9 +26,8 @@ const (
 	maxWaitingBytes = 48 << 20
 	// A block whose packs fail is uploaded at most maxAttempts times.
 	maxAttempts = 12
-	// Copies may take this many bytes a second, shared among the uploaders, and a third as
-	// many again as there are new bytes.
-	copyRate = 10 << 20
+	// A block is worth so many packs for its own sake, without being late.
+	equalPacks = 4
 )
 
 // uploader is rows that are on their way to the store.
@@ -45,9 +44,9 @@ type uploader struct {
 	paced, free               time.Duration // when the next would go if they were evenly spaced, and when it may
 	latency                   median        // of the store
 
-	spare             float64 // the bytes that copies may take now, up to a second's worth
-	refilled, counted time.Duration
-	load, taken       int64 // bytes a second before counted, and bytes since
+	spare       spare
+	counted     time.Duration
+	load, taken int64 // bytes a second before counted, and bytes since
 }
 
 type block struct {
@@ -104,16 +103,22 @@ func (u *uploader) take(origin string, msg *Message, mayRide bool) {
 		}
 		r.mayRide = mayRide
 		b.writes, b.bytes = append(b.writes, r), b.bytes+size
-		u.waitingBytes, u.spare = u.waitingBytes+size, u.spare+float64(size)/3
+		u.waitingBytes += size
+		u.spare.earn(size)
 	}
 }
 
 // lateAfter is how long a pack may take. A store that answers within a few gaps has no tail worth a request.
 func (u *uploader) lateAfter() time.Duration { return max(u.latency.value*3/2, burst*u.m.Gap) }
 
-// gap returns the time between packs. However slow the store, they are spread over its latency and don't go in one bunch.
+// isQuick reports whether the store is such a one.
+func (u *uploader) isQuick() bool { return u.latency.value > 0 && u.lateAfter() == burst*u.m.Gap }
+
+// gap returns the time between packs. A quick store gets two in the time that it takes for one.
+// However slow the store, they are spread over its latency and don't go in one bunch.
 func (u *uploader) gap() time.Duration {
-	return max(u.m.Gap*time.Duration(min(u.sharers, maxStretch)), u.lateAfter()/maxPacks, u.m.gap(u.m.budget.balance, u.sharers))
+	alone := min(u.m.Gap, max(u.latency.value/2, u.m.LeastGap))
+	return max(alone*time.Duration(min(u.sharers, maxStretch)), u.lateAfter()/maxPacks, u.m.gap(u.m.budget.balance, u.sharers))
 }
 
 // crowded reports whether bulk writes are queueing, which shows that the link has no bytes to spare.
@@ -124,8 +129,11 @@ func (u *uploader) dueAt(b *block) time.Duration {
 	if b.flying == 0 {
 		return 0
 	}
-	if b.copies >= u.copies || !b.small() && u.crowded() || u.spare <= 0 || u.latency.value == 0 {
+	if b.copies >= u.copies || !b.small() && u.crowded() || u.spare.bytes <= 0 || u.latency.value == 0 {
 		return Never
+	}
+	if affordable := u.m.origin.thrift() == 1; affordable && b.early > 0 && b.copies < equalPacks && b.bytes > 0 {
+		return b.sent
 	}
 	return b.sent + u.lateAfter()
 }
@@ -153,10 +161,10 @@ func (u *uploader) advance() {
 	// Origins let recent pass after a split, so the load that they hear then is of a time after it.
 	if elapsed := now - u.counted; elapsed >= recent/3 {
 		u.load, u.taken, u.counted = int64(float64(u.taken)/elapsed.Seconds()), 0, now
+		u.spare.review(u.latency)
 	}
-	u.spare, u.refilled = min(u.spare+(now-u.refilled).Seconds()*copyRate/float64(u.sharers), copyRate), now
-	if u.m.health.Throttled {
-		u.spare = 0
+	if u.spare.refill(now, u.sharers); u.m.health.Throttled {
+		u.spare.bytes = 0
 	}
 	for u.next() <= now {
 		u.sendPack()
@@ -171,15 +179,15 @@ func (u *uploader) sendPack() {
 		switch {
 		case p.bytes >= min(maxPackBytes, u.maxFlying-u.flyingBytes):
 			continue
-		case b.flying == 0 && !b.small(): // it goes, and gets no early copies
+		case b.flying == 0 && (!b.small() || u.isQuick()): // it goes, and gets no early copies
 		case b.flying == 0:
 			// The fewer bytes there are to spare, the fewer early copies, down to none.
-			b.early = int(max(u.spare, 0) / copyRate * float64(u.copies))
+			b.early = int(max(u.spare.bytes, 0) / copyRate * float64(u.copies))
 			if u.crowded() {
 				b.early = min(b.early, 1)
 			}
 		case b.early > 0 && b.copies < u.copies || now >= u.dueAt(b):
-			b.early, u.spare = b.early-1, u.spare-float64(b.bytes)
+			b.early, u.spare.bytes = b.early-1, u.spare.bytes-float64(b.bytes)
 		default:
 			continue
 		}
