@@ -61,6 +61,7 @@ const (
 	ReorderedConvoy Bug = "a holder lands a convoy's writes in another order"
 	HoldersTime     Bug = "a foreseen version has its holder's time"
 	GloomyLane      Bug = "a write that has reached a lane is called not written"
+	GloomyPut       Bug = "a PUT that failed is taken to have stored nothing"
 	HastyRefusal    Bug = "a write that has reached a lane is refused before the store shows why"
 )
 
@@ -125,6 +126,8 @@ func (b Bug) onReceive(to *incarnation, m commit.Message) commit.Message {
 		m.From = to.Self
 	case b == PartialSwap && m.Swap != nil:
 		m.Swap.Versions = m.Swap.Versions[1:]
+	case b == NoWaitForStamp:
+		m.LastSwap = 0
 	case b == ReorderedConvoy:
 		for _, c := range m.Relay.Convoys {
 			slices.Reverse(c.Entries)

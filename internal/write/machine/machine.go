@@ -39,9 +39,6 @@ type Config struct {
 	Upload upload.Config
 	// Random starts the ids of its uploads, so that no answer to an earlier process is taken for its own.
 	Random uint64
-	// AwaitStamps makes acknowledgments wait for evidence in the store. See evidence.go.
-	// A node sets it unless it has --trust-catalog, which is explained in cmd/turntable/node.go.
-	AwaitStamps bool
 }
 
 // Machine is one process's writes.
@@ -98,7 +95,7 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 		m.submit(e)
 	case upload.Received:
 		m.takeStamp(e.Message)
-		e.MayRide = m.believe(e)
+		e.ForSelf, e.MayRide = m.believe(e)
 		m.stepUploads(e)
 	case commit.Wake:
 		m.stepUploads(upload.Wake{})
