@@ -149,16 +149,16 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 		return k.catalog.PutToken(ctx, asker, id, value)
 	})
 	if err == nil {
-		if err := k.AwaitStamp(ctx); err != nil {
+		if err := k.AwaitLog(ctx); err != nil {
 			return "", fmt.Errorf("%w, so revoke the token and make it again", err)
 		}
-		k.NoteNames(ctx, true, t.Name)
 	}
 	return secret, err
 }
 
 // ErrNotNoted means that only the catalog knows of a revocation, which is therefore in force but not yet safe.
-var ErrNotNoted = errors.New("the token is revoked, but the store could not be told, so a restore from an earlier backup could bring it back")
+var ErrNotNoted = errors.New("the catalog has taken the revocation, but the store could not be told, so the token is back if the catalog " +
+	"goes back or is restored. List the tokens once the store answers, and revoke it again if it is there")
 
 // Revoke removes a token. Within MaxAge no node accepts it, even after ErrNotNoted.
 func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
@@ -179,7 +179,7 @@ func (k *Keyring) revoke(ctx context.Context, by, name string, only func(hash st
 	})
 	var unnoted error
 	if k.NoteRevocation != nil && revoked != "" && (err == nil || errors.Is(err, table.ErrOutcomeUnknown)) {
-		unnoted = k.NoteRevocation(revoked, name)
+		unnoted = k.NoteRevocation(revoked)
 	}
 	if err == nil && expired {
 		return ErrNoSuchToken
@@ -187,7 +187,10 @@ func (k *Keyring) revoke(ctx context.Context, by, name string, only func(hash st
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, refreshWait)
 		defer cancel()
-		_ = k.load(ctx, time.Now()) // so that this node follows at once; failing that, within MaxAge
+		// So this node follows at once, or failing that within MaxAge.
+		if failure := k.load(ctx, time.Now()); errors.Is(failure, catalog.ErrReplaced) {
+			return fmt.Errorf("%w, because the catalog has gone back meanwhile: revoke the token again", table.ErrOutcomeUnknown)
+		}
 	}
 	if err == nil && unnoted == nil {
 		unnoted = k.AwaitStamp(ctx)
@@ -214,21 +217,15 @@ func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
 			return
 		case <-ticks:
 		}
-		var swept []string
 		if !isMyJob() || len(k.expiredNames(time.Now())) == 0 {
 			continue
 		}
 		now := k.SlowestClock(ctx)
 		for _, name := range k.expiredNames(now) {
-			outcome, err := k.catalog.RevokeToken(ctx, catalog.TokenID{}, name, k.expiredBy(now))
-			if err != nil {
+			if _, err := k.catalog.RevokeToken(ctx, catalog.TokenID{}, name, k.expiredBy(now)); err != nil {
 				break // until the next sweep
 			}
-			if outcome == catalog.TokenChanged {
-				swept = append(swept, name)
-			}
 		}
-		k.NoteNames(ctx, false, swept...)
 	}
 }
 

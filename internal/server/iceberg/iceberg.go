@@ -17,6 +17,7 @@ import (
 	"context"
 	"iter"
 	"log/slog"
+	"maps"
 	"net/http"
 	"sync"
 	"time"
@@ -72,10 +73,14 @@ type Bucket struct {
 	Location string // s3://bucket or s3://bucket/prefix
 	Endpoint string // the server, without the bucket
 	Region   string
+	// Encryption has the properties that make an engine's uploads ask for it.
+	Encryption map[string]string
 }
 
 func (b Bucket) settings() map[string]string {
-	return map[string]string{"s3.endpoint": b.Endpoint, "s3.path-style-access": "true", "client.region": b.Region}
+	settings := map[string]string{"s3.endpoint": b.Endpoint, "s3.path-style-access": "true", "client.region": b.Region}
+	maps.Copy(settings, b.Encryption)
+	return settings
 }
 
 // Config is what a Server is made from.
@@ -97,8 +102,8 @@ type Config struct {
 	Renew func(table.ID)
 	// MayHaveForgotten reports whether Statements.FormerTables may lack a table that has had a name. It may be nil.
 	MayHaveForgotten func(ctx context.Context, name string) (bool, error)
-	// NoteNamespace is told of each namespace that has been created, changed or dropped. It may be nil.
-	NoteNamespace func(ctx context.Context, exists bool, names ...string)
+	// AwaitSettings must succeed before a change to a namespace is acknowledged. It may be nil.
+	AwaitSettings func(context.Context) error
 	// StoreClock returns the time of the store's last answer by its own clock, or zero. It may be nil.
 	StoreClock func() time.Time
 	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.
