@@ -243,7 +243,7 @@ func (n *Node) connect() (err error) {
 	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget}
 	if len(c.PackStores) > 0 { // the third store does the hedging
 		uploads.Copies, uploads.RequestsPerPack, uploads.Gap = 1, packs.Copies, packs.Gap
-		uploads.LeastGap = packs.LeastGap(c.PackStores)
+		uploads.LeastGap = packs.LeastGap(c.PackStores, upload.DefaultLeastGap)
 	}
 	slack := 2 * uploads.SlowestGap() // A write may wait for a second pack, which has its stamp.
 	n.account = admission.New(c.MaxBody, slack)

@@ -41,12 +41,12 @@ const (
 // Gap is the longest time between packs.
 const Gap = 7 * time.Millisecond
 
-// LeastGap is the shortest for some stores, or 0 if their requests are free. Amazon charges for each.
-func LeastGap(urls []string) time.Duration {
+// LeastGap is the shortest for some stores, given that for free requests. Amazon charges for each.
+func LeastGap(urls []string, free time.Duration) time.Duration {
 	if slices.ContainsFunc(urls, func(url string) bool { return strings.HasPrefix(url, "s3://") }) {
 		return 4 * time.Millisecond
 	}
-	return 0
+	return free
 }
 
 // ErrAway means that too few pack stores answer.

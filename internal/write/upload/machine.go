@@ -30,9 +30,9 @@ const Never = time.Duration(math.MaxInt64)
 
 const (
 	// These suit S3 Standard.
-	defaultGap, defaultCopies, defaultMinLate = 4 * time.Millisecond, 6, 100 * time.Millisecond
-	// Hardly any store is both quick enough for this and charges for requests.
-	defaultLeastGap = time.Millisecond
+	defaultGap, defaultCopies, defaultOwnPacks, defaultMinLate = 4 * time.Millisecond, 6, 4, 100 * time.Millisecond
+	// DefaultLeastGap is for a store whose requests are free, as those of nearly any so quick are.
+	DefaultLeastGap = time.Millisecond
 	// recent is how long what was seen of the store, a peer or the load is taken to hold.
 	recent = time.Second
 	// lostAfter is how long a write waits behind others that are being stored, or for a store that throttles.
@@ -49,6 +49,7 @@ type Config struct {
 	Gap             time.Duration // between packs, while the cluster has one uploader
 	LeastGap        time.Duration // to which that shrinks on a store that answers within two gaps
 	Copies          int           // the most packs that a write goes in; 1 turns hedging off
+	OwnPacks        int           // how many of those it gets at once, even if no other write fills them
 	MinLate         time.Duration // the least time that an uploader gets before the next is asked too
 }
 
@@ -78,8 +79,9 @@ type Machine struct {
 // New returns a machine that uploads everything itself, until it is told of other members.
 func New(c Config) *Machine {
 	c.RequestsPerPack, c.Copies = cmp.Or(c.RequestsPerPack, 1), cmp.Or(c.Copies, defaultCopies)
-	c.Gap, c.MinLate = cmp.Or(c.Gap, defaultGap), cmp.Or(c.MinLate, defaultMinLate)
-	c.Groups, c.LeastGap = cmp.Or(c.Groups, table.DefaultGroups), cmp.Or(c.LeastGap, defaultLeastGap)
+	c.Gap, c.LeastGap = cmp.Or(c.Gap, defaultGap), cmp.Or(c.LeastGap, c.Gap, DefaultLeastGap)
+	c.OwnPacks, c.MinLate = cmp.Or(c.OwnPacks, defaultOwnPacks), cmp.Or(c.MinLate, defaultMinLate)
+	c.Groups = cmp.Or(c.Groups, table.DefaultGroups)
 	m := &Machine{Config: c, rank: -1, described: map[string]described{}}
 	m.origin = origin{m: m, byID: map[uint64]*write{}, peers: peers{}, sweepAt: Never}
 	m.shared = uploader{m: m, copies: c.Copies, maxFlying: math.MaxInt, sharers: 1, window: minPacks, spare: spare{bytes: copyRate}}

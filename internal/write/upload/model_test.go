@@ -32,14 +32,14 @@ func TestPutsStayWithinTheirBudgetAndNoFileStarves(t *testing.T) {
 		p99, longest  time.Duration
 		packs, copies float64
 	}{
-		{"cloud", load{times: 0.01}, 90 * ms, 200 * ms, 45, 2.5},
-		{"cloud", load{times: 0.1}, 50 * ms, 100 * ms, 280, 6},
-		{"cloud", once, 50 * ms, 100 * ms, 280, 6},
-		{"s3", once, 95 * ms, 150 * ms, 280, 6},
-		{"cloud", load{times: 1, sticky: true}, 50 * ms, 100 * ms, 280, 6},
-		{"cloud", load{times: 1, uneven: true}, 80 * ms, 200 * ms, 300, 2.2},
-		{"cloud", load{times: 10}, 115 * ms, 200 * ms, 280, 2},
-		{"cloud", load{times: 22}, 115 * ms, 200 * ms, 280, 1.6},
+		{"cloud", load{times: 0.01}, 50 * ms, 100 * ms, 110, 4.5},
+		{"cloud", load{times: 0.1}, 50 * ms, 100 * ms, 280, 6.1},
+		{"cloud", once, 50 * ms, 100 * ms, 280, 6.1},
+		{"s3", once, 80 * ms, 150 * ms, 280, 6.1},
+		{"cloud", load{times: 1, sticky: true}, 50 * ms, 100 * ms, 280, 6.1},
+		{"cloud", load{times: 1, uneven: true}, 60 * ms, 200 * ms, 300, 2.5},
+		{"cloud", load{times: 10}, 70 * ms, 150 * ms, 280, 3.5},
+		{"cloud", load{times: 22}, 80 * ms, 150 * ms, 280, 2.5},
 	} {
 		for _, nodes := range []int{3, 48} {
 			t.Run(fmt.Sprintf("%s,%+v,%d nodes", want.store, want.load, nodes), func(t *testing.T) {
@@ -58,7 +58,20 @@ func TestThereIsNoCliffAtAnyLatencyOfTheStore(t *testing.T) {
 	for _, median := range []time.Duration{ms, 5 * ms, 75 * ms, 150 * ms, 500 * ms} {
 		c := warm(t, 48, 0, logNormal(median), once)
 		f := c.measure(once, 10*sec)
-		c.expect(f, f.wait(0.99) <= 2*median+10*ms && f.packRate() <= 280 && f.uploaders() <= 4)
+		c.expect(f, f.wait(0.99) <= 2*median+10*ms && f.packRate() <= max(280, min(2.2/median.Seconds(), 1000)) && f.uploaders() <= 4)
+	}
+}
+
+func TestAHighLoadGetsMoreCopiesOnlyIfTheLinkHasRoom(t *testing.T) {
+	for link, p99 := range map[float64]time.Duration{0: 105 * ms, 70 << 20: 135 * ms} {
+		t.Run(fmt.Sprint(link), func(t *testing.T) {
+			t.Parallel()
+			c, l := newCluster(t, 4, 0, s3), load{times: 10}
+			c.link = link
+			c.measure(l, 10*sec)
+			f := c.measure(l, 5*sec)
+			c.expect(f, f.waitInOrder(0.99) <= p99)
+		})
 	}
 }
 

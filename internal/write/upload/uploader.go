@@ -26,8 +26,6 @@ const (
 	maxWaitingBytes = 48 << 20
 	// A block whose packs fail is uploaded at most maxAttempts times.
 	maxAttempts = 12
-	// A block is worth so many packs for its own sake, without being late.
-	equalPacks = 4
 )
 
 // uploader is rows that are on their way to the store.
@@ -126,6 +124,15 @@ func (u *uploader) gap() time.Duration {
 // crowded reports whether bulk writes are queueing, which shows that the link has no bytes to spare.
 func (u *uploader) crowded() bool { return len(u.m.bulk.blocks) > minPacks }
 
+// ownPacks returns how many packs a block may get without being late. An uploader that only steps in for another adds none,
+// since the store is then likely to be slow for all. Nor does one that is short of requests.
+func (u *uploader) ownPacks() int {
+	if u.m.rank >= u.sharers || u.m.origin.thrift() > 1 {
+		return 1
+	}
+	return u.m.OwnPacks
+}
+
 // dueAt returns when a block is worth a pack for its own sake.
 func (u *uploader) dueAt(b *block) time.Duration {
 	if b.flying == 0 {
@@ -134,7 +141,7 @@ func (u *uploader) dueAt(b *block) time.Duration {
 	if b.copies >= u.copies || !b.small() && u.crowded() || u.spare.bytes <= 0 || u.latency.value == 0 {
 		return Never
 	}
-	if affordable := u.m.origin.thrift() == 1; affordable && b.early > 0 && b.copies < equalPacks && b.bytes > 0 {
+	if b.early > 0 && b.copies < u.ownPacks() && b.bytes > 0 {
 		return b.sent
 	}
 	return b.sent + u.lateAfter()
@@ -236,6 +243,7 @@ func (u *uploader) onStored(e Stored) bool {
 	if e.Object != "" {
 		u.m.stored, u.window = u.m.now, min(u.window+0.25, maxPacks)
 		u.latency.observe(u.m.now - p.sent)
+		u.spare.stored(u.m.now - p.sent)
 		convoys := convoysOf(p.blocks, e.Object, int64(p.index))
 		u.settle(p.blocks, e.Object, int64(p.index))
 		if len(convoys) > 0 {

@@ -29,7 +29,7 @@ type solo struct {
 // newSolo returns a machine that has timed the store, and has since been idle for a minute.
 func newSolo(t *testing.T, budget float64, fates ...fate) *solo {
 	s := &solo{
-		Machine: New(Config{Self: "self", Budget: budget}), t: t, clock: time.Minute, fates: fates,
+		Machine: New(Config{Self: "self", Budget: budget, OwnPacks: 1}), t: t, clock: time.Minute, fates: fates,
 		flying: map[time.Duration]Stored{}, results: map[uint64]Result{}, ended: map[uint64]time.Duration{},
 	}
 	s.shared.latency = median{25 * ms, 64}
@@ -119,6 +119,17 @@ func TestASlowPutIsOvertakenByTheNextFilesPack(t *testing.T) {
 		t.Errorf("%+v", s.results[2])
 	}
 	checkIdle(t, s.Machine)
+}
+
+func TestALoneWriteGetsPacksOfItsOwnUnlessRequestsAreShort(t *testing.T) {
+	for budget, packs := range map[float64]int{0: 4, 60: 1} {
+		s := newSolo(t, budget)
+		s.OwnPacks = defaultOwnPacks
+		s.write(1, 1000)
+		s.run(2 * sec)
+		s.want(1, true, 25*ms)
+		s.wantPacks(slices.Repeat([]int{1000}, packs)...)
+	}
 }
 
 func TestASlowPutIsOvertakenWithNoNextWrite(t *testing.T) {
