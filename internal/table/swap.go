@@ -38,6 +38,14 @@ type Version struct {
 	Root   *Root // the new root, if the version changes it
 }
 
+// RecordsOf returns copies of some versions' records.
+func RecordsOf(versions []Version) (records []Record) {
+	for _, v := range versions {
+		records = append(records, *v.Record)
+	}
+	return records
+}
+
 // Head returns the group's head once s has landed.
 func (s *Swap) Head() GroupHead { return GroupHead{Ticket: s.Ticket, Sequence: s.Parent.Sequence + 1} }
 
@@ -123,4 +131,6 @@ type GroupSnapshot struct {
 	Tables []Snapshot
 	// TooLong lists the tables whose tails were left out, so as not to hold up the others.
 	TooLong []ID
+	// Kept lists those of Tables whose head the store keeps by itself, since the version log may not.
+	Kept []ID
 }
