@@ -73,7 +73,7 @@ func storeCommand() *cobra.Command {
 	// This and --store-profile make a benchmark on one machine wait as it would for cloud storage. They are off because they only add
 	// delay, so there is no gain to measure. Set one for benchmarks and tests (journal/r2-3-measuring-cost.md).
 	flags.DurationVar(&config.Latency, "latency", 0, "imitate cloud storage: add this to each request at the median, and five times this at p99")
-	flags.StringVar(&config.Profile, "store-profile", "", "in place of --latency: s3 imitates S3 Standard, and s3-express S3 Express One Zone")
+	flags.StringVar(&config.Profile, "store-profile", "", "in place of --latency: s3 or s3-together imitates S3 Standard, and s3-express S3 Express One Zone")
 	// Lets a store with the s3-express profile be a main store, which is no gain to measure. Off because real directory buckets list in no
 	// order (journal/r3-3-pack-stores.md), and tests must meet that. Turn it on for such a main store. No journal entry covers the flag.
 	flags.BoolVar(&config.OrderedListings, "ordered-listings", false, "list in order even with s3-express, as a main store must")

@@ -30,14 +30,14 @@ func (s *spare) refill(now time.Duration, sharers int) {
 	s.bytes, s.refilled = min(s.bytes+(now-s.refilled).Seconds()*copyRate/float64(sharers), copyRate), now
 }
 
-// stored takes a pack's time. Packs queue once copies fill the link, the store or the node's CPU. The copies
-// then stop for a moment, and the share is slow to pass half of what it was.
+// stored takes a pack's time. Packs queue once copies fill the link, the store or the node's CPU. The share
+// then starts again from the least, and is slow to pass half of what it was.
 func (s *spare) stored(took time.Duration) {
 	if s.slow++; s.quickest == 0 || took < s.quickest*5/4 {
 		s.slow = 0
 	}
 	if s.slow == queueAfter && s.share > leastShare {
-		s.withheld, s.share, s.bytes = mostShare-s.share/2, 0, 0
+		s.withheld, s.share = mostShare-s.share/2, 0
 	}
 }
 
