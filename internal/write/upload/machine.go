@@ -30,7 +30,9 @@ const Never = time.Duration(math.MaxInt64)
 
 const (
 	// These suit S3 Standard.
-	defaultGap, defaultCopies, defaultMinLate = 4 * time.Millisecond, 6, 100 * time.Millisecond
+	defaultGap, defaultCopies, defaultOwnPacks, defaultMinLate = 4 * time.Millisecond, 6, 4, 100 * time.Millisecond
+	// DefaultLeastGap is for a store whose requests are free, as those of nearly any so quick are.
+	DefaultLeastGap = time.Millisecond
 	// recent is how long what was seen of the store, a peer or the load is taken to hold.
 	recent = time.Second
 	// lostAfter is how long a write waits behind others that are being stored, or for a store that throttles.
@@ -45,7 +47,9 @@ type Config struct {
 	RequestsPerPack int
 	Groups          int           // of tables
 	Gap             time.Duration // between packs, while the cluster has one uploader
+	LeastGap        time.Duration // to which that shrinks on a store that answers within two gaps
 	Copies          int           // the most packs that a write goes in; 1 turns hedging off
+	OwnPacks        int           // how many of those it gets at once, even if no other write fills them
 	MinLate         time.Duration // the least time that an uploader gets before the next is asked too
 }
 
@@ -75,11 +79,12 @@ type Machine struct {
 // New returns a machine that uploads everything itself, until it is told of other members.
 func New(c Config) *Machine {
 	c.RequestsPerPack, c.Copies = cmp.Or(c.RequestsPerPack, 1), cmp.Or(c.Copies, defaultCopies)
-	c.Gap, c.MinLate = cmp.Or(c.Gap, defaultGap), cmp.Or(c.MinLate, defaultMinLate)
+	c.Gap, c.LeastGap = cmp.Or(c.Gap, defaultGap), cmp.Or(c.LeastGap, c.Gap, DefaultLeastGap)
+	c.OwnPacks, c.MinLate = cmp.Or(c.OwnPacks, defaultOwnPacks), cmp.Or(c.MinLate, defaultMinLate)
 	c.Groups = cmp.Or(c.Groups, table.DefaultGroups)
 	m := &Machine{Config: c, rank: -1, described: map[string]described{}}
 	m.origin = origin{m: m, byID: map[uint64]*write{}, peers: peers{}, sweepAt: Never}
-	m.shared = uploader{m: m, copies: c.Copies, maxFlying: math.MaxInt, sharers: 1, window: minPacks, spare: copyRate}
+	m.shared = uploader{m: m, copies: c.Copies, maxFlying: math.MaxInt, sharers: 1, window: minPacks, spare: spare{bytes: copyRate}}
 	m.bulk = uploader{m: m, copies: 1, maxFlying: batchBytes, sharers: maxStretch, window: minPacks}
 	m.budget = budget{m: m, counts: map[string]count{c.Self: {}}}
 	return m
@@ -165,8 +170,11 @@ type median struct {
 	seen  int
 }
 
+// steadyAfter is from how many durations on the steps are short.
+const steadyAfter = 64
+
 func (m *median) observe(d time.Duration) {
-	m.seen = min(m.seen+1, 64)
+	m.seen = min(m.seen+1, steadyAfter)
 	step := m.value/time.Duration(max(m.seen, 2)) + time.Microsecond
 	m.value = cmp.Or(m.value, d)
 	m.value += step * time.Duration(cmp.Compare(d, m.value))
