@@ -436,6 +436,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A request that could be for either of two tables is refused](r5-requests-without-a-generation.md)
 - [A restore records from which version each table went on](r5-restore-ancestry.md)
 - [A restore dates its evidence, and asks for the time that it can't know](r5-restore-dates-its-evidence.md)
+- [A restore relies on the version log, and reads each pack once](r5-restore-relies-on-the-log.md)
 - [A restore sets little aside, and nodes delete it in time](r5-restore-sets-little-aside.md)
 - [Tokens, namespaces and settings outlive the catalog](r5-settings-log.md)
 - [Objects without checksums are written again](r5-signing-old-objects.md)

@@ -4,4 +4,6 @@
 
 **`http-delete-beside-a-lost-write-gets-a-conflict`** is unchanged, and is no longer expected to fail.
 
+**`cluster.LoseVersionLog`** promises that a restore then has only its backup and the checkpoints. For that it now damages the packs' indexes too. The tests that call it are unchanged.
+
 Checked: not yet

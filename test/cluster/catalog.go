@@ -22,7 +22,7 @@ func (c *Cluster) EmptyCatalog() {
 	}
 }
 
-// LoseVersionLog damages every part of the version log, but no row and no stamp. A restore then has
+// LoseVersionLog damages every part of the version log and every index of convoys, but no row and no stamp. A restore then has
 // only its backup and the checkpoints. No node may be running.
 func (c *Cluster) LoseVersionLog() {
 	c.t.Helper()
@@ -42,10 +42,15 @@ func (c *Cluster) LoseVersionLog() {
 		if table.IsPack(o.Key) {
 			offset, isLog = table.LogOffset(o.Key)
 		}
-		if isLog || strings.HasPrefix(o.Key, table.CreatedPrefix) {
+		if isLog = isLog || strings.HasPrefix(o.Key, table.CreatedPrefix); isLog || table.IsPack(o.Key) {
 			body, err := bucket.Get(ctx, o.Key, 0, -1)
 			check(err)
-			clear(body[offset:])
+			if end := table.IndexLength(body); end > 0 {
+				clear(body[table.IndexHeaderBytes:end])
+			}
+			if isLog {
+				clear(body[offset:])
+			}
 			check(bucket.Put(ctx, o.Key, body))
 		}
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -23,6 +24,20 @@ func (l *logReader) addExtent(key string, log table.Log) {
 		defer l.mu.Unlock()
 		l.extents = append(l.extents, extent{log.RestoredIn, log.After, table.Position{Epoch: epochOf(key), Revision: log.Through}})
 	}
+}
+
+// describeHole names a pack without which the log is not whole, if there is one.
+func (r *roller) describeHole(parts []extent) string {
+	if !r.logWasOn {
+		return ""
+	}
+	if key := r.scanned.damaged.Load(); key != nil {
+		return *key
+	}
+	if stamp := r.sources.findHole(parts, r.epoch-table.OpenEpochs); stamp != 0 {
+		return fmt.Sprintf("a pack whose name has the stamp .%x", stamp)
+	}
+	return ""
 }
 
 // findHole returns the stamp of a lost part that may have had anything which the newest source lacks, or 0. The cluster has got to the epoch now.
@@ -69,4 +84,4 @@ func (s *sources) lastRestoreBy(epoch table.Epoch) (last table.Epoch) {
 
 // reliesOnLog reports whether all that a client was told of is in the version log, or foreseen. Whatever else a request
 // has left in the store is then no loss. Before format 5 the log may have been off.
-func (r *roller) reliesOnLog() bool { return r.logWasOn && r.hole == 0 }
+func (r *roller) reliesOnLog() bool { return r.logWasOn && r.hole == "" }

@@ -68,9 +68,7 @@ func (r *roller) readLog(ctx context.Context, objects map[table.ID]map[string]in
 	if err := r.scanPacks(ctx, add); err != nil {
 		return nil, err
 	}
-	if r.logWasOn {
-		r.hole = r.sources.findHole(all.extents, r.epoch-table.OpenEpochs)
-	}
+	r.hole = r.describeHole(all.extents)
 	reads, reading := errgroup.WithContext(ctx)
 	for _, sizes := range objects {
 		for key, size := range sizes {

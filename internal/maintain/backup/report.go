@@ -19,8 +19,8 @@ type Report struct {
 	FormatRaised bool `json:"format_raised,omitempty"`
 	// Migrated says that the cluster was at format 3, which the restore has raised.
 	Migrated bool `json:"migrated,omitempty"`
-	// LogHole is the stamp of a lost part of the version log.
-	LogHole int64 `json:"log_hole,omitempty"`
+	// LogHole says where a part of the version log is lost or damaged.
+	LogHole string `json:"log_hole,omitempty"`
 	// LostPacks counts the packs that are newer than the backup, and may have rows that no restored table has.
 	LostPacks int `json:"lost_packs,omitempty"`
 	// EmptyPackStores counts those that are empty or no longer the cluster's, if they are enough to have had all copies of writes after the backup.
@@ -131,8 +131,8 @@ func (r *Report) Losses() (losses []string) {
 		losses = append(losses, fmt.Sprintf("%d pack stores are empty, or not those that the cluster had last, and nodes have run since the backup. "+
 			"Writes that no checkpoint has, from before or after it, may have had all their copies there.", r.EmptyPackStores))
 	}
-	if r.LogHole != 0 {
-		losses = append(losses, fmt.Sprintf("a part of the version log is lost or damaged, and may have had a table's last versions. Its pack's name has the stamp .%x.", r.LogHole))
+	if r.LogHole != "" {
+		losses = append(losses, "a part of the version log is lost or damaged, in "+r.LogHole+". It may have had a table's last versions, and later writes may get other versions than they had.")
 	}
 	if r.LostPacks > 0 {
 		losses = append(losses, fmt.Sprintf("the store has %d packs that may be newer than the backup, with rows that no checkpoint and no logged version accounts for. "+

@@ -143,8 +143,12 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	if packs, err = r.addLostCopies(ctx, all, packs); err != nil {
 		return nil, err
 	}
-	report.LostPacks, report.LogHole = len(packs), r.hole
+	report.LostPacks = len(packs)
 	report.describe(all)
+	// A hole is harmless if nothing is left over. But a replay may have passed a lost anchor by.
+	if len(report.Losses()) > 0 || slices.ContainsFunc(all, func(t restored) bool { return t.table != nil && t.table.replayed != nil }) {
+		report.LogHole = r.hole
+	}
 	losses := report.Losses()
 	if len(losses) > 0 && !o.AcceptLoss {
 		return nil, &LossError{losses}
@@ -171,7 +175,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 			contents.Settings[key] = parseAncestry(contents.Settings[key]).then(r.epoch, t.table.Head)
 		}
 	}
-	lostWrites := len(packs) > 0 || r.hole != 0 || report.EmptyPackStores > 0 || report.StrayPacks > 0 || len(report.doubts()) > 0 ||
+	lostWrites := len(packs) > 0 || report.LogHole != "" || report.EmptyPackStores > 0 || report.StrayPacks > 0 || len(report.doubts()) > 0 ||
 		slices.ContainsFunc(report.Foreign, func(f Foreign) bool { return f.Used })
 	if err := eachTable(ctx, all, repairsAtOnce, func(ctx context.Context, t *restored) error { return r.finish(ctx, t, lostWrites) }); err != nil {
 		return nil, err

@@ -40,7 +40,7 @@ type roller struct {
 	reading     *semaphore.Weighted // of packBytesAtOnce
 
 	scanned scanned
-	hole    int64 // see findHole
+	hole    string // see describeHole
 
 	keepRetention, hasLanes, logWasOn bool
 }

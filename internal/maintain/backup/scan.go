@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,8 @@ const smallPack = 256 << 10
 
 // scanned is the last two of those.
 type scanned struct {
+	damaged atomic.Pointer[string] // a pack whose part of the log or whose index is
+
 	mu      sync.Mutex
 	convoys map[table.ID]map[table.Cursor]table.Convoy
 	sound   map[string][]fingerprint // each pack's batches in order, from its first byte
@@ -70,6 +73,12 @@ func (r *roller) scanPack(ctx context.Context, p packToRead, addLog func(string,
 	}
 	if !ok && p.forConvoys && err == nil {
 		convoys, err = replay.Read(ctx, r.store, p.Object)
+	}
+	if unreadable := log.Through == 0 && log.Entries == nil; p.forLog && unreadable || archive.IsDamage(err) {
+		r.scanned.damaged.Store(&p.Key)
+	}
+	if archive.IsDamage(err) {
+		convoys, err = nil, nil
 	}
 	addLog(p.Key, log)
 	r.scanned.add(convoys)

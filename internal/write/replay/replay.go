@@ -31,6 +31,10 @@ func Find(ctx context.Context, s store.Store, from table.Position) (map[table.ID
 	err := list(reading, s, from, func(pack store.Object) {
 		reads.Go(func() error {
 			convoys, err := Read(reading, s, pack)
+			if archive.IsDamage(err) { // Its convoys may have other copies, and one pack must not stop all tables.
+				slog.Warn("a replay goes without a pack that is lost or damaged", "pack", pack.Key, "error", err)
+				return nil
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			for _, c := range convoys {
@@ -59,7 +63,7 @@ func list(ctx context.Context, s store.Store, from table.Position, found func(st
 	return nil
 }
 
-// Read returns one pack's convoys. It passes over a pack that is damaged or gone. Its convoys may have other copies, and one pack must not stop all tables.
+// Read returns one pack's convoys.
 func Read(ctx context.Context, s store.Store, pack store.Object) (convoys []table.Convoy, err error) {
 	sound := store.WithCheck(ctx, func(b []byte) (err error) {
 		if table.IndexLength(b) <= int64(len(b)) {
@@ -73,10 +77,6 @@ func Read(ctx context.Context, s store.Store, pack store.Object) (convoys []tabl
 	}
 	if err == nil {
 		convoys, err = table.ParseIndex(pack.Key, b)
-	}
-	if archive.IsDamage(err) {
-		slog.Warn("a replay goes without a pack that is lost or damaged", "pack", pack.Key, "error", err)
-		return nil, nil
 	}
 	return convoys, err
 }
