@@ -106,6 +106,7 @@ func TestALostPartOfTheLogIsNoticed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newWithLanes(t, c)
 			early := r.take()
+			early.Quiet = false // The nodes here are no members.
 			pack, late := r.append(0), r.take()
 			var state catalog.State
 			for began := time.Now(); state.Logged.Revision != table.StampOf(r.parts[1]) && time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) {
