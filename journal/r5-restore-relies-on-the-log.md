@@ -28,11 +28,12 @@ Two mistakes got as far as other tests:
 ## The time
 
 Six nodes and three catalog members took 3,000 writes a second to 400 tables for ten minutes, on S3's latency. All were killed, and the catalog's disks emptied. The tables had 36.5 million rows.
-Each row is one run on a shared machine, at load averages of 70 to 130 on 32 cores.
+Each row is one run on a shared machine, at load averages of about 90 and 200 on 32 cores. The restore took 2.0 and 2.9 GB of memory. Each time, 18,300 writes of a second load were checked, and none that was acknowledged was lost or moved.
 
 | build | the restore's CPU | writes again after |
 | --- | --- | --- |
 | one run, with one GET for each pack's log, index and checksums | 129 s | 56 s |
+| and each logged record decoded once | 91 s | 47 s |
 
 I expected the requests to be the limit: 90,000 packs take 16 s at S3's 5,500 GETs a second. But a profile had 40 s of CPU in gathering records, since each is in several parts and was decoded for each.
 Decoding each once took the reading of that same store from 36 s to 11.5 s, and its CPU from 134 s to 74 s, although only the second run had S3's latency. Up to seven seconds are fixed waits for signs of running nodes.
