@@ -7,7 +7,8 @@ from _mixed_model import ALTERATIONS, NEVER, SLACK, Table, described, seconds, t
 BOUND = 15
 LONGEST_EXCUSED = 60  # seconds; no known issue covers a longer wait
 LOSS = "lose the catalog"
-RESTORES = "overwrite the catalog", "move the catalog", LOSS
+RESTORES = "overwrite the catalog", "move the catalog", LOSS, "the catalog forgets"
+REMAKERS = "replay", "restore"
 PAUSES = "pause", "stutter"
 WRONG_STORES = "old store", "empty store"
 
@@ -69,6 +70,8 @@ class Judge:
             self.check("P2", "gap", [(entry["parent"], entry["version"]) for entry in entries] == [(v - 1, v) for v in range(first, event["version"] + 1)], lambda: self.show(event))
             for entry in entries:
                 known = table.history.setdefault(entry["version"], entry)
+                if entry["node"] in REMAKERS:  # A version that is made again may differ in these two, and in nothing else.
+                    known.update(node=entry["node"], ticket=entry["ticket"])
                 self.check("P2", "fork", known == entry, lambda: f"{table.id}: {known} and {entry}")
         for table in self.tables.values():
             table.replay()
@@ -485,7 +488,8 @@ class Judge:
 
     def unplayed(self):
         """What a run must have had for its verdict to mean anything."""
-        return [kind for kind in ("keyed", "numbered", "unnamed", "kafka", "engine", "delete", "expire", "add_column") if not self.acknowledged()[kind]]
+        rarer = () if self.start.get("steady") else ("engine", "delete", "expire", "add_column")
+        return [kind for kind in ("keyed", "numbered", "unnamed", "kafka", *rarer) if not self.acknowledged()[kind]]
 
     def report(self):
         by_promise = grouped(self.counts.items(), lambda item: int(item[0][0][1:]))
@@ -494,6 +498,7 @@ class Judge:
             "faults: " + ", ".join(f"{fault['begin'] - self.start['begin']:.1f}-{fault['end'] - self.start['begin']:.1f} {fault['kind']}"
                                    + f" {' '.join(fault['excused'])}" * (fault["excused"] not in ([], self.start["nodes"])) for fault in self.events["fault"]),
             f"acknowledged: {dict(self.acknowledged())}, {len(self.reads)} reads, {len(self.events['follow'])} followers",
+            f"versions that were made again: {sum(entry['node'] in REMAKERS for table in self.tables.values() for entry in table.history.values())}",
             "checks: " + " ".join(f"P{number}={sum(count for _, count in items)}" for number, items in sorted(by_promise.items())),
             f"longest waits: {self.longest}",
             *[f"BROKEN {promise} {kind} ({len(found)}): {str(detail)[:1200]}" for (promise, kind), found in self.findings.items() for detail in found[:3]]])
