@@ -7,4 +7,4 @@ The model-based test repeats a refused `after=` with the generation, but only on
 
 The mixed histories no longer excuse `http-write-in-two-tables-after-a-drop`.
 
-Checked: not yet
+Checked by someone who did not write the change: as strict. The four rows demand the refusal, no row, and then the former landing. One narrowing: once a table has a namesake, the model's follower begins with `where=_turntable_version.gt` in place of `after=`.

@@ -10,4 +10,4 @@ Nodes [no longer serve snapshot isolation unasked](../r5-engines-right-or-refuse
 - `test_a_truncate_takes_every_row_from_before_it` demands a landing again, with Spark's documented settings. The 409 without them has its own test.
 - DuckDB's travel by timestamp is tested through `/iceberg/history`.
 
-Checked: not yet
+Checked by someone who did not write the change: as strict about lost and doubled rows, with two narrowings. No history under faults runs an engine at the default isolation level any more. And `test_an_overwrite_that_is_run_again_from_the_same_dataframe_loses_no_row` has lost its last step, that the overwrite lands once the refusal's advice is followed.

@@ -6,4 +6,4 @@ line `# fails:` in its header. Nothing else in them has changed. The durations o
 **`TestTheJournalsIndexListsEveryEntry`** demanded a line in the index for each entry, so 116 of 499 commits edited the index.
 It now generates those lines, and demands of each entry the title that its line needs. It is no fault test.
 
-Checked: not yet
+Checked by someone who did not write the change: stricter. Each case that was listed and is still excused has a pattern that names its own bug, and no case that had to hold is excused now.

@@ -6,4 +6,4 @@ In 13 runs of 13, on a busy machine, the first look found them all. No write wai
 **`TestManyDeletes`** keeps its extra minute. Without it, no delete ended within 5 s in three runs of three, at a load average of 50 to 170 on 32 cores.
 Its searches use only idle CPU. To run them one at a time would end the first sooner, but would slow deletes on a machine that has cores to spare.
 
-Checked: not yet
+Checked by someone who did not write the change: stricter. The same runs are checked, without the 15 s.

@@ -28,4 +28,4 @@ Nodes [no longer run at format 3](../r5-leaving-format-3.md), nor tell unrelease
 | `TestLibrdkafkaHearsOfANewLeaderOnlyOnceItHasSortedItsRecords` | For the same reason it begins with two nodes, so that the producer is still dismissed. |
 | `TestFollowBeginsAfterAVersionOnANodeThatCannotResume` | Now `TestFollowBeginsAfterAVersion`, without the node that refuses `from_row`. |
 
-Checked: not yet
+Checked by someone who did not write the change: as strict for what is still offered, with the same loads, epochs and limits, and the two cases that accepted a refusal no longer do. Nothing tests any more that a cluster of an unreleased build, such as `258a35c`, is left unharmed.

@@ -14,4 +14,4 @@
 | `TestDeltasOfOver32BitsAreRefused`, `TestDeltasOf32BitsAreRead` | They read the whole file, where they only opened it. | The same error is demanded. Arrow's library gives it at the page. |
 | `load/fields_test.go` | Removed with `fields.go`. | Any other contents now stop the load: `testLoadOfAPathWithOtherContents`. |
 
-Checked: not yet
+Checked by someone who did not write the change: as strict. Each corrected file is still loaded without a flag, and the counts are the same. The model-based test no longer sends a row without values as CSV, which `load` now passes over.

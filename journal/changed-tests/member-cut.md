@@ -9,4 +9,4 @@ No known issue excuses a wait of over 60 s any more. That for kafka-python had n
 
 `TestAnotherRunIsExpectedToPassForOneOfAnEarlierRelease` skipped on its bug. `TestNoOtherRunPassesForTheCopyOfAnEarlierReleases` and the case `an-earlier-releases-object-passes-for-another` replace it.
 
-Checked: not yet
+Checked by someone who did not write the change: stricter. The cut takes the same one draw as before, and the new excuse for a 409 covers only a write that has landed in a dropped table.

@@ -10,4 +10,4 @@
 
 The reasons are in [r5-planted-bugs](../r5-planted-bugs.md).
 
-Checked: not yet
+Checked by someone who did not write the change: the simulator's 28 bugs keep their rules, but their searches may be up to 100 times as long, so a sweep that has become worse at finding one is noticed later. Removing test/planted is **weaker**: no fault test has changed, but nothing shows any more that the tests outside the simulator can fail.

@@ -5,4 +5,4 @@
 
 **The errand for P46** in `parts/_errands.py` excused values under `set-aside/`. It no longer does.
 
-Checked: not yet
+Checked by someone who did not write the change: as strict. Only the step that prepares each case has changed, and the errand is stricter.

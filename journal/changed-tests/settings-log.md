@@ -9,4 +9,4 @@
 | `TestARestoreCountsTheEpochsSinceItsBackupUntilTheyMayHaveBeenShorter` | It shortens the epochs through the log. Its last figure has gained 400 s, the true length of the 400 shorter epochs, which used to count for nothing. |
 | `TestAChangeFromNoSettingsLeavesThePastUnknown` | It no longer checks that a failed note stops the change. `TestEpochsGetShorterOnlyOnceTheLogSaysSo` checks the rule that took its place. |
 
-Checked: not yet
+Checked by someone who did not write the change: stricter. What had only to be named, or was skipped, must now come back. Nothing tests any more that a restore at format 4 names the tokens that it loses, and the changelog says that it does not.

@@ -18,4 +18,4 @@ These went with the write path's branches for format 3:
 - The cases for format 3 in `TestAWriteIsCommittedThoughItsOriginIsEpochsBehind`, `TestAWriteThatOutlastsItsPackStartsAnew` and `TestOnlyWhatAClientTakesForSavedWaitsForAStamp`.
 - The rig of write/commit is now told that there are no backlogs, as any joiner is. `TestMessagesThatOvertakeTheirViewWaitForItWithinABound` does not count such messages.
 
-Checked: not yet
+Checked by someone who did not write the change: as strict, with the same seeds and limits, but for the two rows that say otherwise: `24-…` allows `unknown` for a landed write, and `17-…` has 60 ms more. The halves of `14-…` that still demand a refusal now cut the store off, so a refusal there no longer shows by itself that the epoch stopped the swap; the first halves show that.

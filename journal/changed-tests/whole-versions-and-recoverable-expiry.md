@@ -23,4 +23,4 @@
 
 `one-wrong-clock-expires-young-rows` takes its build from `parts/_wrong_clock.py`, and is otherwise the same. `test_delete_and_retention` has one more read.
 
-Checked: not yet
+Checked by someone who did not write the change: as strict, and the judge and the model are stricter. `TestATableAtSteadyLoadStaysLevel` is **weaker**, as its promise is: with its former deadline a table now grows until erasure begins.

@@ -184,7 +184,7 @@ class UpgradeFaults(ReplayFaults):
             self.verdict("P90", "upgrade-stalls", restart(self.cluster, part, THIS), part)
             self.client.note("fault", kind="upgrade", excused=[part] if part in self.nodes else self.nodes, refusing=[], begin=begin, end=now())
         self.backup()
-        must(tool(self.cluster, "finish-upgrade"))
+        assert not (finished := self.cluster.cli("finish-upgrade")).returncode, finished.stderr
         time.sleep(self.random.choice([0, 0.2, 0.5, 2]))
         self.age = self.random.choice([0.02, 0.5, None])
         self.snapshot()
