@@ -486,6 +486,10 @@ class Judge:
         return collections.Counter([kind(write) for w, write in self.writes.items() if any(attempt["status"] == 200 for attempt in self.attempts[w])]
                                    + [entry["kind"] for table in self.tables.values() for entry in table.history.values() if entry["kind"] != "append"])
 
+    def remade(self):
+        return collections.Counter(maker for table in self.tables.values() for w, version in table.landed.items() if (maker := table.history[version]["node"]) in REMAKERS
+                                   and self.writes[w]["door"] == "http" and any(one["status"] == 200 and not one["answer"]["duplicate"] for one in self.attempts[w]))
+
     def unplayed(self):
         """What a run must have had for its verdict to mean anything."""
         rarer = () if self.start.get("steady") else ("engine", "delete", "expire", "add_column")
@@ -498,7 +502,7 @@ class Judge:
             "faults: " + ", ".join(f"{fault['begin'] - self.start['begin']:.1f}-{fault['end'] - self.start['begin']:.1f} {fault['kind']}"
                                    + f" {' '.join(fault['excused'])}" * (fault["excused"] not in ([], self.start["nodes"])) for fault in self.events["fault"]),
             f"acknowledged: {dict(self.acknowledged())}, {len(self.reads)} reads, {len(self.events['follow'])} followers",
-            f"versions that were made again: {sum(entry['node'] in REMAKERS for table in self.tables.values() for entry in table.history.values())}",
+            f"acknowledged writes whose versions were made again: {dict(self.remade())}",
             "checks: " + " ".join(f"P{number}={sum(count for _, count in items)}" for number, items in sorted(by_promise.items())),
             f"longest waits: {self.longest}",
             *[f"BROKEN {promise} {kind} ({len(found)}): {str(detail)[:1200]}" for (promise, kind), found in self.findings.items() for detail in found[:3]]])

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+import harness
 from _durability_parts import lose_catalog, must, tool
 from _known_builds import THIS, restart
 from _mixed_clients import Client, now, stamp
@@ -16,7 +17,6 @@ from harness import wait_until
 
 FORGETTING = "the catalog forgets"
 OBJECTION = "the catalog is older than it has been"
-AGES = 0.01, 0.01, 0.02, 0.04, 0.07, 0.15, 0.5, 3  # seconds by which the catalog goes back
 
 
 class ReplayFaults(Faults):
@@ -24,6 +24,7 @@ class ReplayFaults(Faults):
         super().__init__(client)
         self.backups: list[pathlib.Path] = []
         self.late_puts: threading.Event | None = None
+        self.late_share = 0.0
         if client.run.proxy:
             client.run.proxy.on_request = self.hold_up
 
@@ -34,7 +35,7 @@ class ReplayFaults(Faults):
         self.client.note("verdict", promise=promise, kind=kind, holds=bool(holds), detail=f"{stamp(now())} {detail}")
 
     def hold_up(self, request: Any) -> None:
-        if (release := self.late_puts) and request.command == "PUT" and self.client.chance(0.3):
+        if (release := self.late_puts) and request.command == "PUT" and self.client.chance(self.late_share):
             release.wait()
 
     def uploader(self) -> str:
@@ -45,12 +46,17 @@ class ReplayFaults(Faults):
         time.sleep(0.2)
         return max(self.nodes, key=lambda node: packs(node) - before[node])
 
-    def snapshot(self) -> None:
+    def snapshot(self, unseen: bool = False) -> None:
+        """After an `unseen` one, only the PUTs that are under way reach the store. Their writes are acknowledged, and nothing shows the snapshot to be old."""
         copies = self.cluster.directory / "snapshot"
         shutil.rmtree(copies, ignore_errors=True)
         copies.mkdir()
         self.cluster.pause(*self.members)
         subprocess.run(["cp", "-a", *[self.cluster.directory / member for member in self.members], copies], check=True)
+        if unseen and self.client.run.proxy:
+            self.late_puts, self.late_share = self.late_puts or threading.Event(), 1
+        elif unseen:
+            self.cluster.cut(self.nodes, self.stores, "meta length > 100 reject with tcp reset", one_way=True)
         self.cluster.resume(*self.members)
 
     def go_back(self) -> None:
@@ -77,7 +83,7 @@ class ReplayFaults(Faults):
         elif kind == "harm the store" and self.packs:
             self.random.choice([self.cluster.kill, self.cluster.pause])(self.random.choice(self.packs))
         elif kind == "harm the store":
-            self.late_puts = threading.Event()
+            self.late_puts, self.late_share = threading.Event(), 0.3
         time.sleep(self.random.choice([0.02, 0.2, 0.6, 0.9, 1.5]) * (kind != "nothing"))
 
     def restore(self, failed_at: float, *words: object) -> None:
@@ -101,19 +107,23 @@ class ReplayFaults(Faults):
         must(tool(self.cluster, "backup", self.backups[-1]))
         return self.backups[-1]
 
-    def starts(self, nodes: list[str]) -> bool:
-        """Starts nodes, perhaps crashes them as they recover, and returns whether they took the catalog."""
+    def starts(self, nodes: list[str], may_go_back: bool = False) -> bool:
+        """Starts or wakes nodes, perhaps crashes them as they recover, and returns whether they took the catalog."""
         cluster = self.cluster
 
         def objections() -> int:
             return sum(cluster.log(node).count(OBJECTION) for node in nodes)
         before = objections()
-        cluster.start(*nodes)
+        cluster.resume(*nodes)
+        cluster.start(*[node for node in nodes if not cluster.is_running(node)])
         while self.client.chance(0.3):
-            time.sleep(self.random.uniform(0.1, 1.5))
+            time.sleep(self.random.uniform(0.1, 2.5))
             victims = self.random.sample(nodes, self.random.choice([1, len(nodes), len(nodes)]))
             self.say(f"{victims} crash as they recover")
             cluster.kill(*victims)
+            if may_go_back and len(victims) == len(nodes) and self.client.chance(0.5):
+                self.say("the catalog goes back again")
+                self.go_back()
             cluster.start(*victims)
         settled = wait_until(lambda: objections() > before or cluster.await_ready(*nodes, seconds=0), 15)
         self.verdict("P72", "no-recovery", settled, "".join(cluster.log(node)[-300:] for node in nodes))
@@ -127,7 +137,12 @@ class ReplayFaults(Faults):
         failed_at, late, self.late_puts = now(), self.late_puts, None
         sleepers = [node for node in self.random.sample(self.nodes, self.random.choice([0, 0, 1, len(self.nodes) // 2])) if cluster.is_running(node)]
         self.say(f"the catalog {'is lost' if age is None else f'goes back by {age} s'}, while {sleepers} sleep")
-        cluster.kill(*(awake := self.others(sleepers)), *self.members)
+        awake = self.others(sleepers)
+        if age and self.client.chance(0.25):
+            self.say("the others sleep too, and wake first")
+        else:
+            cluster.kill(*awake)
+        cluster.kill(*self.members)
         cluster.heal()
         cluster.resume(*self.packs)
         cluster.start(*[part for part in self.packs if not cluster.is_running(part)])
@@ -138,7 +153,7 @@ class ReplayFaults(Faults):
             self.restore(failed_at, *self.random.choice([[], self.backups[:1], self.backups[-1:]]))
         else:
             self.go_back()
-        taken = self.starts(awake)
+        taken = self.starts(awake, may_go_back=bool(age))
         if not taken and age is not None:
             self.say("the catalog is refused")
             cluster.kill(*awake)
@@ -162,14 +177,16 @@ class ReplayFaults(Faults):
         return (self.forget(self.age), self.nodes, []) if kind == FORGETTING else super().of_services(kind)
 
     def play(self, until: float, only_long: bool = False) -> None:
+        time.sleep(3)
         while now() < until - 6:
             if self.client.chance(0.2):
                 self.backup()
             time.sleep(self.random.choice([0, 0.3, 1, 2, 3]))
             self.trouble()
-            self.age = self.random.choice([*AGES, None, None, None])
+            unseen = self.client.chance(0.65)
+            self.age = self.random.choice([0.01, 0.05, 0.15, 0.3, 1] if unseen else [0.01, 0.1, 0.5, 3, None, None, None])
             if self.age:
-                self.snapshot()
+                self.snapshot(unseen)
             self.begin(FORGETTING)(now())
             self.check_parts()
 
@@ -184,6 +201,7 @@ class UpgradeFaults(ReplayFaults):
             self.verdict("P90", "upgrade-stalls", restart(self.cluster, part, THIS), part)
             self.client.note("fault", kind="upgrade", excused=[part] if part in self.nodes else self.nodes, refusing=[], begin=begin, end=now())
         self.backup()
+        harness.BINARY = THIS
         assert not (finished := self.cluster.cli("finish-upgrade")).returncode, finished.stderr
         time.sleep(self.random.choice([0, 0.2, 0.5, 2]))
         self.age = self.random.choice([0.02, 0.5, None])
