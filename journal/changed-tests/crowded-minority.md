@@ -5,4 +5,4 @@ The survivors are a minority until they have heard of that view and counted each
 
 Now all survivors must be ready within 4 s of the eviction, and the write must land within 11 s more. The seeds, the load and the other limits are the same.
 
-Checked: not yet
+Checked by someone who did not write the change: as strict. The two limits add up to the former 15 s, the bound on every survivor's stall is the same, and the test is newer than `52f489f5`.
