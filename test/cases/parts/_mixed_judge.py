@@ -8,7 +8,6 @@ BOUND = 15
 LONGEST_EXCUSED = 60  # seconds; no known issue covers a longer wait
 LOSS = "lose the catalog"
 RESTORES = "overwrite the catalog", "move the catalog", LOSS, "the catalog forgets"
-REMAKERS = "replay", "restore"
 PAUSES = "pause", "stutter"
 WRONG_STORES = "old store", "empty store"
 
@@ -70,9 +69,10 @@ class Judge:
             self.check("P2", "gap", [(entry["parent"], entry["version"]) for entry in entries] == [(v - 1, v) for v in range(first, event["version"] + 1)], lambda: self.show(event))
             for entry in entries:
                 known = table.history.setdefault(entry["version"], entry)
-                if entry["node"] in REMAKERS:  # A version that is made again may differ in these two, and in nothing else.
+                why = "-between-two-restores" * all((one["node"], one["kind"]) == ("restore", "edit_table") for one in (known, entry))
+                if entry["node"] == "replay":  # A version that is made again may differ in these two, and in nothing else.
                     known.update(node=entry["node"], ticket=entry["ticket"])
-                self.check("P2", "fork", known == entry, lambda: f"{table.id}: {known} and {entry}")
+                self.check("P2", f"fork{why}", known == entry, lambda: f"{table.id}: {known} and {entry}")
         for table in self.tables.values():
             table.replay()
             tickets = [tuple(map(int, table.history[version]["ticket"].split("."))) for version in sorted(table.history)]
@@ -487,8 +487,8 @@ class Judge:
                                    + [entry["kind"] for table in self.tables.values() for entry in table.history.values() if entry["kind"] != "append"])
 
     def remade(self):
-        return collections.Counter(maker for table in self.tables.values() for w, version in table.landed.items() if (maker := table.history[version]["node"]) in REMAKERS
-                                   and self.writes[w]["door"] == "http" and any(one["status"] == 200 and not one["answer"]["duplicate"] for one in self.attempts[w]))
+        return sum(1 for table in self.tables.values() for w, version in table.landed.items() if table.history[version]["node"] == "replay"
+                   and self.writes[w]["door"] == "http" and any(one["status"] == 200 and not one["answer"]["duplicate"] for one in self.attempts[w]))
 
     def unplayed(self):
         """What a run must have had for its verdict to mean anything."""
@@ -502,7 +502,7 @@ class Judge:
             "faults: " + ", ".join(f"{fault['begin'] - self.start['begin']:.1f}-{fault['end'] - self.start['begin']:.1f} {fault['kind']}"
                                    + f" {' '.join(fault['excused'])}" * (fault["excused"] not in ([], self.start["nodes"])) for fault in self.events["fault"]),
             f"acknowledged: {dict(self.acknowledged())}, {len(self.reads)} reads, {len(self.events['follow'])} followers",
-            f"acknowledged writes whose versions were made again: {dict(self.remade())}",
+            f"acknowledged writes whose versions were made again: {self.remade()}",
             "checks: " + " ".join(f"P{number}={sum(count for _, count in items)}" for number, items in sorted(by_promise.items())),
             f"longest waits: {self.longest}",
             *[f"BROKEN {promise} {kind} ({len(found)}): {str(detail)[:1200]}" for (promise, kind), found in self.findings.items() for detail in found[:3]]])

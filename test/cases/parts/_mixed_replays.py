@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 import harness
-from _durability_parts import lose_catalog, must, tool
+from _durability_parts import empty, lose_catalog, must, tool
 from _known_builds import THIS, restart
 from _mixed_clients import Client, now, stamp
 from _mixed_faults import Faults
@@ -99,6 +99,9 @@ class ReplayFaults(Faults):
                 return
             words = *words, "--overwrite"
         done = tool(self.cluster, *words)
+        if "a node has used the store meanwhile" in done.said and self.late_share:  # It can't tell a late PUT from a node that runs.
+            words = *words, "--overwrite"
+            done = tool(self.cluster, *words)
         self.verdict("P109", "restore-sees-a-loss", "--accept-loss" not in done.said, done.said)
         must(tool(self.cluster, *words, "--accept-loss") if done.returncode and "--accept-loss" in done.said else done)
 
@@ -145,6 +148,9 @@ class ReplayFaults(Faults):
         cluster.kill(*self.members)
         cluster.heal()
         cluster.resume(*self.packs)
+        if self.packs and self.client.chance(0.2):  # It is always the same one, so a pack never loses two copies.
+            self.say(f"{self.packs[0]} loses its disk")
+            empty(cluster, self.packs[0])
         cluster.start(*[part for part in self.packs if not cluster.is_running(part)])
         if late:
             threading.Timer(self.random.uniform(0, 8), late.set).start()
