@@ -116,6 +116,10 @@ class ReplayFaults(Faults):
 
         def objections() -> int:
             return sum(cluster.log(node).count(OBJECTION) for node in nodes)
+
+        def all_serve() -> bool:
+            """A node that has just woken is still ready, so it must answer a read too."""
+            return all(cluster.call("GET", path, node=node, timeout=2).status == 200 for node in nodes for path in ("/v1/tables/plain", "/readyz"))
         before = objections()
         cluster.resume(*nodes)
         cluster.start(*[node for node in nodes if not cluster.is_running(node)])
@@ -128,7 +132,7 @@ class ReplayFaults(Faults):
                 self.say("the catalog goes back again")
                 self.go_back()
             cluster.start(*victims)
-        settled = wait_until(lambda: objections() > before or cluster.await_ready(*nodes, seconds=0), 15)
+        settled = wait_until(lambda: objections() > before or all_serve(), 15)
         self.verdict("P72", "no-recovery", settled, "".join(cluster.log(node)[-300:] for node in nodes))
         return objections() == before
 
