@@ -41,8 +41,6 @@ import (
 type Config struct {
 	Commit commit.Config // without Self
 	Upload upload.Config
-	// AwaitStamps is machine.Config's.
-	AwaitStamps bool
 
 	Catalog *catalog.Client
 	Store   store.Store
@@ -99,7 +97,7 @@ type Service struct {
 func New(ctx context.Context, c Config) *Service {
 	s := &Service{
 		config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
-		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64(), AwaitStamps: c.AwaitStamps}),
+		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()}),
 		events:  make(chan machine.Event, maxEvents), Ticked: make(chan member.Tick, 1),
 		schemas: NewSchemas(ctx, c.Catalog),
 		formers: lru.New[tenure, catalog.Tenures](lru.Config{Bytes: formerCacheBytes}),
@@ -203,6 +201,7 @@ type Write struct {
 	TableName  string
 	Generation uint64
 	LastField  table.FieldID // see commit.Entry
+	Fields     table.FieldID // likewise
 	Began      table.Epoch   // likewise
 	rows.File
 	// Name is made up by the node if it is zero. Digest is the table.Digest of the body.
@@ -228,21 +227,29 @@ func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Roo
 //
 // After table.ErrStale the door may prepare the write again, but must not append it to another table.
 // With table.ErrSuperseded, the receipt has the version in which the write's stream ends.
-func (s *Service) Append(w Write) (table.Receipt, error) {
+func (s *Service) Append(w Write) (table.Receipt, error) { return s.Submit(&w)() }
+
+// Submit is Append for a door that has other writes to see to meanwhile. It must call outcome once, and leave w alone until then.
+func (s *Service) Submit(w *Write) (outcome func() (table.Receipt, error)) {
 	a := &machine.Attempt{Rows: w.Bytes, Entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
-		ResumesBefore: w.ResumesBefore, Began: w.Began,
+		Fields: w.Fields, ResumesBefore: w.ResumesBefore, Began: w.Began,
 		Write: table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize, File: fileOf(w.Bytes)},
 	}}
 	began := time.Since(s.started)
-	receipt, err := s.submit(a)
-	if err == nil {
-		ended := time.Since(s.started)
-		s.metrics.wrote(&w, receipt, a.Uploaded-began, ended-a.Uploaded)
-	} else if errors.Is(err, table.ErrStale) {
-		s.schemas.Forget(w.TableName)
+	if err := s.crowdedOut(a); err != nil {
+		return func() (table.Receipt, error) { return table.Receipt{}, err }
 	}
-	return receipt, err
+	done := s.begin(a)
+	return func() (table.Receipt, error) {
+		receipt, err := s.end(a, done)
+		if err == nil {
+			s.metrics.wrote(w, receipt, a.Uploaded-began, time.Since(s.started)-a.Uploaded)
+		} else if errors.Is(err, table.ErrStale) {
+			s.schemas.Forget(w.TableName)
+		}
+		return receipt, err
+	}
 }
 
 func fileOf(b []byte) table.File {
@@ -298,7 +305,7 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 // LeaveSpare stores the table.SpareKey that an entry needs, if any. It vouches for all of the entry's objects, so those are then looked for.
 func (s *Service) LeaveSpare(ctx context.Context, c *table.Change, parts []table.Write) error {
 	objects := table.SparedObjects(c, parts)
-	if len(objects) == 0 || !s.config.AwaitStamps {
+	if len(objects) == 0 {
 		return nil
 	}
 	err := s.config.Store.Put(ctx, table.SpareKey(objects[0]), nil) // one entry has one
@@ -319,9 +326,6 @@ func (s *Service) LeaveSpare(ctx context.Context, c *table.Change, parts []table
 // AwaitStamp returns once the store has a stamp of all that the catalog has done so far. It comes before the acknowledgment
 // of a change that is no swap, and of one that is found to be made already, perhaps by an attempt that got no stamp.
 func (s *Service) AwaitStamp(ctx context.Context) error {
-	if !s.config.AwaitStamps {
-		return nil
-	}
 	// The request has had its turn at the catalog. Behind its client's other calls, a change that is made would be left unacknowledged.
 	ctx, cancel := context.WithTimeout(limit.WithRequest(ctx, limit.Client{}, nil), catalogWait)
 	defer cancel()
@@ -337,13 +341,18 @@ func (s *Service) AwaitStamp(ctx context.Context) error {
 
 // AwaitLog follows AwaitStamp if the change is a table's version, and returns once the version log has that table's versions up to the stamp.
 func (s *Service) AwaitLog(id table.ID) error {
-	if !s.config.AwaitStamps {
-		return nil
-	}
 	if _, err := s.await(&machine.Attempt{NeedsLog: true}); err != nil || s.awaitLog(id, catalogWait) != nil {
 		return errUnstamped
 	}
 	return nil
+}
+
+// AwaitWholeLog returns once the version log has every version so far.
+func (s *Service) AwaitWholeLog(ctx context.Context) error {
+	if err := s.AwaitStamp(ctx); err != nil {
+		return err
+	}
+	return s.AwaitLog(versionlog.AnyTable)
 }
 
 // Stamped returns the highest stamp that this node knows to be in the store.
@@ -373,17 +382,31 @@ func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
 }
 
 func (s *Service) submit(a *machine.Attempt) (table.Receipt, error) {
-	if err := s.config.Catalog.Crowded(); err != nil && a.LengthensTail() {
-		return table.Receipt{}, cmp.Or(s.Ready(), err)
+	if err := s.crowdedOut(a); err != nil {
+		return table.Receipt{}, err
 	}
 	return s.await(a)
 }
 
-// await also ends with the service. The ticks stop then, and with them every deadline.
-func (s *Service) await(a *machine.Attempt) (table.Receipt, error) {
+func (s *Service) crowdedOut(a *machine.Attempt) error {
+	if err := s.config.Catalog.Crowded(); err != nil && a.LengthensTail() {
+		return cmp.Or(s.Ready(), err)
+	}
+	return nil
+}
+
+func (s *Service) await(a *machine.Attempt) (table.Receipt, error) { return s.end(a, s.begin(a)) }
+
+// begin hands an attempt to the machine, which owns it until the channel is closed.
+func (s *Service) begin(a *machine.Attempt) <-chan struct{} {
 	done := make(chan struct{})
 	a.Caller = done
 	s.post(a)
+	return done
+}
+
+// end also returns when the service stops. The ticks stop then, and with them every deadline.
+func (s *Service) end(a *machine.Attempt, done <-chan struct{}) (table.Receipt, error) {
 	select {
 	case <-done:
 	case <-s.ctx.Done():

@@ -1,7 +1,6 @@
 """The calls."""
 
 import base64
-import dataclasses
 import datetime
 import hashlib
 import itertools
@@ -12,26 +11,16 @@ from urllib.parse import quote, urlencode
 
 import pyarrow as pa
 
-from . import frames
+from . import frames, nested
 from .encode import ARROW, NDJSON, as_json, as_ndjson
 from .errors import OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
 from .nodes import Nodes
+from .receipt import Receipt, receipt_of
+from .writer import Writer
 
 # After so many seconds without an answer, a write first asks for its table's generation again, and so learns the epoch.
 _QUIET_FOR = 120
 _MAX_GENERATIONS = 4096
-
-
-@dataclasses.dataclass(frozen=True)
-class Receipt:
-    """Says that a write is durable, and readable on every node."""
-
-    table: str
-    version: int
-    rows: int | None  # None for a repeat whose version has left the history
-    duplicate: bool  # an earlier attempt had landed already, in this version
-    rejected: int = 0  # the bad rows that divert has kept as rejects, which are not among rows
-    former: bool = False  # the earlier attempt landed in a table that has given up the name since, and is now called table
 
 
 class Client:
@@ -57,20 +46,24 @@ class Client:
     def __exit__(self, *_):
         self.close()
 
-    def create_table(self, table, columns, required=()):
+    def create_table(self, table, columns, required=(), units=None):
         """Creates a table from {name: type}, a frame or a pyarrow.Schema, unless it is there already with these columns.
 
-        Of a frame it takes the columns only. Use append for the rows.
+        Of a frame it takes the columns only. Use append for the rows. units is {name: unit}, as for set_unit.
         """
         columns = frames.columns_of(columns)
         if unknown := set(required) - set(columns):
             raise ValueError(f"required names what is not among the columns: {sorted(unknown)}")
         listed = [{"name": name, "type": kind, "required": name in required} for name, kind in columns.items()]
+        for name, unit in (units or {}).items():
+            if name not in columns:
+                raise ValueError(f"units names what is not among the columns: {name!r}")
+            listed[list(columns).index(name)]["unit"] = unit
         return self._on_name("PUT", _path(table), {"columns": listed})
 
-    def add_column(self, table, name, kind):
+    def add_column(self, table, name, kind, unit=None):
         """Adds an optional column, unless it is there already with this type."""
-        return self._alter_as_it_is("POST", table, "/columns", {"name": name, "type": kind}).json()
+        return self._alter_as_it_is("POST", table, "/columns", {"name": name, "type": kind} | ({"unit": unit} if unit else {})).json()
 
     def drop_table(self, table):
         """Drops a table. undrop_table can bring it back until it has been erased."""
@@ -99,8 +92,12 @@ class Client:
         return self._alter("PATCH", table, _column_path(column), {"name": name}).json()
 
     def widen_column(self, table, column, kind):
-        """Makes an int a long, a float a double, or gives a decimal more digits."""
+        """Makes an int a long, a float a double, or gives a decimal more digits or a struct more fields."""
         return self._alter("PATCH", table, _column_path(column), {"type": kind}).json()
+
+    def set_unit(self, table, column, unit):
+        """Lets writes give a column's dates and times as numbers since 1970: "days", "s", "ms", "us" or "ns". None ends that."""
+        return self._alter("PATCH", table, _column_path(column), {"unit": unit or ""}).json()
 
     def set_rescue(self, table, column):
         """Makes an optional json column take each row's fields that are no column. None turns that off."""
@@ -166,6 +163,10 @@ class Client:
                     raise
         return self._write_pieces(table, frame, name, generation, made_up)
 
+    def writer(self, *, linger: float = 0.005, max_bytes: int = 32 << 20) -> Writer:
+        """Returns a Writer, in which a write waits linger seconds for others to share its request."""
+        return Writer(self, linger, max_bytes)
+
     def _has_landed(self, table, name, generation):
         """Returns whether a write of that name has landed, or None if that can't be told."""
         try:
@@ -192,10 +193,11 @@ class Client:
 
     def _check_bytes(self, table, rows):
         # JSON spells bytes in base64, which a string column would take for the text.
-        names = {name for row in rows for name, value in row.items() if isinstance(value, (bytes, bytearray, memoryview))}
-        for name, kind in self._types_among(table, names).items():
-            if kind == "string":
-                raise ValueError(f"column {name!r} is a string, and was given bytes: decode them first")
+        paths = {path for row in rows for path in nested.paths_of_bytes(row if isinstance(row, dict) else dict(row.items()))}
+        types = self._types_among(table, {path[0] for path in paths})
+        for path in paths:
+            if nested.type_at(types.get(path[0]) or "", path[1:]) == "string":
+                raise ValueError(f"column {'.'.join(path)!r} is a string, and was given bytes: decode them first")
 
     def _check_index(self, table, rows):
         for name in self._types_among(table, frames.index_names(rows)):
@@ -279,14 +281,16 @@ class Client:
             try:
                 response = self._nodes.request("POST", _path(table) + "/rows" + query, headers, body, name)
             except TurntableError as error:
-                self._generations.pop(table, None)
-                code = getattr(error.__cause__ if isinstance(error, OutcomeUnknown) else error, "code", None)
-                if code == "table_altered" or (code == "table_erased" and isinstance(error, Refused) and not repeat):
+                if self._goes_anew(table, error, repeat):
                     continue
                 raise
-            answer = response.json()
-            counts = answer.get("rows"), answer["duplicate"], answer.get("rejected", 0)
-            return Receipt(answer["table"], answer["version"], *counts, answer.get("former", False))
+            return receipt_of(response.json())
+
+    def _goes_anew(self, table: str, error: TurntableError, repeat: bool) -> bool:
+        """Returns whether a write that has failed is to be sent to its table's present generation."""
+        self._generations.pop(table, None)
+        code = getattr(error.__cause__ if isinstance(error, OutcomeUnknown) else error, "code", None)
+        return code == "table_altered" or (code == "table_erased" and isinstance(error, Refused) and not repeat)
 
     def _generation_to_write(self, table, made_up):
         """Returns a table's generation, or None if a proxy does not pass the question on.

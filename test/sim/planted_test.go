@@ -76,6 +76,17 @@ var plants = []plant{
 
 	// What was acknowledged outlives the catalog.
 	{NoWaitForStamp, Stamped, Draw},
+	{UnstampedLane, Stamped, Draw},
+	{ForgottenAnchor, Stamped, Draw},
+	{NoIndex, Outlives, Draw},
+	{ReorderedConvoy, Outlives, Draw},
+	{HoldersTime, Outlives, Draw},
+	{GloomyLane, Outlives, Draw},
+	{GloomyPut, Outlives, func(uint64) string { return "turns shared 10s; nodes 2; load 20; wait 1s; fail 90% objects; wait 5s" }},
+	{AllKept, Outlives, Draw},
+	{HastyRefusal, Outlives, drawAltered},
+	{NoLaneCompare, Outlives, written("25-a-swap-is-overtaken-by-a-new-lane")},
+	{NoReachCompare, Outlives, written("25-a-swap-outlasts-the-reach-of-a-replay")},
 }
 
 // rare is for a bug that Draw finds once in a thousand seeds. A short sweep gets a script that is aimed at it.

@@ -146,6 +146,11 @@ func (f *fake) nameOf(id table.ID) string {
 	return ""
 }
 
+func (f *fake) Submit(w *write.Write) func() (table.Receipt, error) {
+	receipt, err := f.Append(*w)
+	return func() (table.Receipt, error) { return receipt, err }
+}
+
 func (f *fake) Append(w write.Write) (table.Receipt, error) {
 	name, file := w.Name, w.File
 	f.mu.Lock()
@@ -307,6 +312,8 @@ func (f *fake) DroppedAs(ctx context.Context, _ string) ([]table.Snapshot, error
 func (f *fake) DroppedTables(context.Context) ([]table.Snapshot, error) { return nil, nil }
 
 func (f *fake) PadLog(context.Context, *table.Root) error { return nil }
+
+func (f *fake) CheckColumns(context.Context, table.Schema) error { return nil }
 
 func (f *fake) CheckRoom(context.Context) error { return nil }
 

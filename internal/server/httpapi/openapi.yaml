@@ -152,9 +152,9 @@ paths:
       - {name: column, in: path, required: true, schema: {type: string}}
     patch:
       operationId: alterColumn
-      summary: Rename or widen a column (admin)
+      summary: Rename or widen a column, or set its unit (admin)
       description: >-
-        Give a name or a type. An int can become a long, a float a double, and a decimal can get more digits.
+        Give a name, or else a type or a unit. An int can become a long, a float a double, a decimal can get more digits, and a struct more fields at its end.
       parameters: *sameGeneration
       requestBody:
         required: true
@@ -166,6 +166,7 @@ paths:
               properties:
                 name: {type: string}
                 type: {type: string}
+                unit: {type: string, enum: [days, s, ms, us, ns, ""]}
       responses:
         "200": *described
         "400": *refused
@@ -247,15 +248,18 @@ paths:
           schema: {type: integer, format: int64, minimum: 1}
         - {$ref: "#/components/parameters/Generation"}
         - {$ref: "#/components/parameters/Epoch"}
-        - name: unknown
+        - &unknownFields
+          name: unknown
           in: query
           description: What becomes of a field that is no column. With ignore it is dropped.
           schema: {type: string, enum: [refuse, ignore], default: refuse}
-        - name: bad_rows
+        - &badRows
+          name: bad_rows
           in: query
           description: What becomes of a bad row. With divert it is kept as a reject, and the others land. Not for Arrow.
           schema: {type: string, enum: [refuse, divert], default: refuse}
-        - name: Content-Encoding
+        - &compressed
+          name: Content-Encoding
           in: header
           schema: {type: string, enum: [identity, gzip, zstd]}
       requestBody:
@@ -546,6 +550,33 @@ paths:
         "429": *later
         "503": *later
 
+  /v1/writes:
+    post:
+      operationId: writeMany
+      summary: Send up to 10,000 writes, for any tables
+      description: >-
+        Each write begins with a line such as {"_turntable_write": {"table": "scans", "key": "K"}}, and its rows follow.
+        That line may have producer or series, and sequence, in place of key, and it may have generation.
+        Each write lands or fails by itself, in any order, as if it had been sent to its table's rows.
+      parameters: [{$ref: "#/components/parameters/Epoch"}, *unknownFields, *badRows, *compressed]
+      requestBody:
+        required: true
+        description: At most 16 MiB by default, both as sent and once decompressed.
+        content:
+          application/x-ndjson: {}
+      responses:
+        "200":
+          description: One line for each write, in order. It is a Receipt with a status of 200, or a Problem, which has retry_after if it is worth another try later.
+          content:
+            application/x-ndjson: {}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "413": *refused
+        "415": *refused
+        "429": *later
+        "503": *later
+
   /v1/cluster:
     get:
       operationId: cluster
@@ -750,8 +781,10 @@ components:
         name: {type: string, minLength: 1, maxLength: 255}
         type:
           type: string
-          pattern: '^(boolean|int|long|float|double|decimal\(\s*\d+\s*,\s*\d+\s*\)|date|timestamp|timestamptz|string|uuid|binary|json)$'
+          pattern: '^(boolean|int|long|float|double|decimal\(\s*\d+\s*,\s*\d+\s*\)|date|timestamp|timestamptz|string|uuid|binary|json|(struct|list|map)<[\s\S]+>)$'
+          example: "struct<zip:string,tags:list<string>,rates:map<string,double>>"
         required: {type: boolean, default: false}
+        unit: {type: string, enum: [days, s, ms, us, ns], description: What a number counts since 1970 when it is written for one of the column's dates or times.}
     Table:
       type: object
       required: [name, columns, version, rows]
@@ -852,6 +885,7 @@ components:
               url: {type: string}
               kafka: {type: string, description: "HOST:PORT for Kafka producers, if the node has that door"}
               zone: {type: string, description: "Its --zone, if it has one"}
+              memory: {type: integer, description: "How many bytes it may use"}
               newest_format: *count
     Token:
       type: object
