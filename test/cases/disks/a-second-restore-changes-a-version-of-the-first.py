@@ -1,4 +1,3 @@
-# fails: the history had .*'node': 'restore'.* and now has
 """P2 and P107. A restore adds a version to a table with a retention rule, and a client reads it. The table gets no write, while another does.
 After a second restore from the same backup, that version must be as it was read."""
 import time
