@@ -69,10 +69,9 @@ class Judge:
             self.check("P2", "gap", [(entry["parent"], entry["version"]) for entry in entries] == [(v - 1, v) for v in range(first, event["version"] + 1)], lambda: self.show(event))
             for entry in entries:
                 known = table.history.setdefault(entry["version"], entry)
-                why = "-between-two-restores" * all((one["node"], one["kind"]) == ("restore", "edit_table") for one in (known, entry))
                 if entry["node"] == "replay":  # A version that is made again may differ in these two, and in nothing else.
                     known.update(node=entry["node"], ticket=entry["ticket"])
-                self.check("P2", f"fork{why}", known == entry, lambda: f"{table.id}: {known} and {entry}")
+                self.check("P2", "fork", known == entry, lambda: f"{table.id}: {known} and {entry}")
         for table in self.tables.values():
             table.replay()
             tickets = [tuple(map(int, table.history[version]["ticket"].split("."))) for version in sorted(table.history)]

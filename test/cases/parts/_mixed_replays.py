@@ -25,8 +25,8 @@ class ReplayFaults(Faults):
         self.backups: list[pathlib.Path] = []
         self.late_puts: threading.Event | None = None
         self.late_share = 0.0
-        if client.run.proxy:
-            client.run.proxy.on_request = self.hold_up
+        if client.run.relay:
+            client.run.relay.on_put = self.hold_up
 
     def say(self, what: str) -> None:
         print(f"{stamp(now())} {what}")
@@ -34,8 +34,8 @@ class ReplayFaults(Faults):
     def verdict(self, promise: str, kind: str, holds: object, detail: str) -> None:
         self.client.note("verdict", promise=promise, kind=kind, holds=bool(holds), detail=f"{stamp(now())} {detail}")
 
-    def hold_up(self, request: Any) -> None:
-        if (release := self.late_puts) and request.command == "PUT" and self.client.chance(self.late_share):
+    def hold_up(self) -> None:
+        if (release := self.late_puts) and self.client.chance(self.late_share):
             release.wait()
 
     def uploader(self) -> str:
@@ -53,7 +53,7 @@ class ReplayFaults(Faults):
         copies.mkdir()
         self.cluster.pause(*self.members)
         subprocess.run(["cp", "-a", *[self.cluster.directory / member for member in self.members], copies], check=True)
-        if unseen and self.client.run.proxy:
+        if unseen and self.client.run.relay:
             self.late_puts, self.late_share = self.late_puts or threading.Event(), 1
         elif unseen:
             self.cluster.cut(self.nodes, self.stores, "meta length > 100 reject with tcp reset", one_way=True)
