@@ -6,4 +6,4 @@ No test with a fault of a cluster has changed. [r5-hedging](../r5-hedging.md) ha
 - `TestThereIsNoCliffAtAnyLatencyOfTheStore` allows more than 280 packs a second on stores of 1 and 5 ms.
 - The tests of a single uploader script the fate of each pack, so they now set `OwnPacks` to 1. They are otherwise the same.
 
-Checked: not yet
+Checked by someone who did not write the change: no fault test has changed. The limits on packs and copies are **looser**, by up to 2.4 times, and those on waits are tighter. The scripted faults of one uploader no longer run with the default `OwnPacks`.

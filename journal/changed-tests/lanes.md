@@ -17,4 +17,4 @@ A replay may land any write that an uploader was told of ([r5-lanes](../r5-lanes
 
 These went with `--trust-catalog`: `TestSeedsWithATrustedCatalog`, `TestScriptsWithATrustedCatalog`, and one case of `TestOnlyWhatAClientTakesForSavedWaitsForAStamp`.
 
-Checked by someone who did not write the change: the seeds, loads and deadlines are the same, and the simulator is as strict: `given-up` still fails a run in which the attempt lands. `TestTwoPackStoresThatTakeNoPacks` is **weaker** than it need be: any probe of its 10 s may get 504, even once the node knows that it has lost the stores.
+Checked by someone who did not write the change: the seeds, loads and deadlines are the same, and the simulator is as strict: `given-up` still fails a run in which the attempt lands. `TestTwoPackStoresThatTakeNoPacks` is **weaker** than it need be: any probe of its 10 s may get 504, even once the node knows that it has lost the stores. The three cases that now use classic turns demand the same, but no longer of the default setting.

@@ -11,4 +11,4 @@ Both are taken now. Each test still checks a refusal in the same place.
 | the model-based test, `FuzzAgainstArrowsReader` | | The seeds that there were draw what they drew. New ones draw nested types. Only these take the field ids from Iceberg's schema, where the others predict them. |
 | the model's read with the command | After a table of the same name, `--after` without `--generation` was rightly refused, which failed seed 1000126. | It gives the generation, as its HTTP reads do. |
 
-Checked: not yet
+Checked by someone who did not write the change: as strict. None is a fault test, and each refusal that has gone has another in its place.

@@ -4,4 +4,4 @@
 
 **`http-delete-beside-a-lost-write-gets-a-conflict`** is unchanged, and is no longer expected to fail.
 
-Checked: not yet
+Checked by someone who did not write the change: stricter. A test that skipped must now pass, and so must the case.
