@@ -1,5 +1,6 @@
 """The mixed history's faults for replays: the catalog is lost or goes back while every node crashes or sleeps, and its right disk never returns."""
 import pathlib
+import re
 import shutil
 import subprocess
 import tempfile
@@ -99,7 +100,8 @@ class ReplayFaults(Faults):
                 return
             words = *words, "--overwrite"
         done = tool(self.cluster, *words)
-        if "a node has used the store meanwhile" in done.said and self.late_share:  # It can't tell a late PUT from a node that runs.
+        while done.returncode and re.search("used the store.* meanwhile", done.said) and self.late_share and now() < failed_at + 30:
+            lose_catalog(self.cluster)  # A restore can't tell a late PUT from a node that runs, and says to begin again.
             words = *words, "--overwrite"
             done = tool(self.cluster, *words)
         self.verdict("P109", "restore-sees-a-loss", "--accept-loss" not in done.said, done.said)
