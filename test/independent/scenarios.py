@@ -373,25 +373,30 @@ def checkpoints(s, node):
     return sum(v["kind"] == "checkpoint" for v in flood_history(s.client, node))
 
 
-def write_without_store(s, node):
-    """Sends a new write, which must be answered in time, and returns its status."""
+def write_without_store(s, node, unknown=None):
+    """Sends a new write, which must be answered in time, and returns its status. If `unknown` is given, one that had gone to an uploader may get 504, and is added to it."""
     body = f"storeless-{node}-{s.record.now() * 1000:.0f}"
     answer = s.client.write(node, Write("hot", body, 2, body))
-    in_time = answer["status"] in (200, 503) and answer["end"] - answer["start"] <= STORELESS_REFUSES_WITHIN
+    if in_lane := unknown is not None and answer["status"] == 504 and "had gone to an uploader" in answer["problem"]["detail"]:
+        unknown.append(Write("hot", body, 2, body))
+    in_time = (answer["status"] in (200, 503) or in_lane) and answer["end"] - answer["start"] <= STORELESS_REFUSES_WITHIN
     s.record.require(in_time, "answers", f"{node} takes or refuses a write in time without the store: {answer}")
     return answer["status"]
 
 
 def all_lose_store(s):
-    """With no node left that could upload, the very next write is refused, whichever node takes it."""
+    """With no node left that could upload, the very next write fails, whichever node takes it. If its outcome is unknown, its repeat lands once."""
     nodes = s.cluster.names()
     for verdict in (RESET, DROP):
         for victim in (find_uploader(s), origin(s)):
             s.cluster.cut(nodes, ["store"], verdict)
-            status = write_without_store(s, victim)
-            s.record.require(status == 503, "answers", f"{victim} refuses writes without the store: {status}")
+            status = write_without_store(s, victim, unknown := [])
+            s.record.require(status == 503 or bool(unknown), "answers", f"{victim} refuses writes without the store: {status}")
             s.cluster.heal()
             s.recover()
+            for write in unknown:
+                status = s.client.write(victim, write)["status"]
+                s.record.require(status == 200, "answers", f"the repeat of {write.body} lands: {status}")
 
 
 def refuses_without_store(s, victim, verdict):
