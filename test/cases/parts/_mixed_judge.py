@@ -36,7 +36,10 @@ class Judge:
         self.reads = [{**read, "rows": lines(read["answer"])} for read in self.events["read"] if read["status"] == 200]
         for step in (self.chains, self.landings, self.evidence, self.appends, self.removals, self.rows, self.followers, self.counts_of_rows, self.refusals,
                      self.alterations, self.rejects, self.producers, self.tokens, self.delays, self.recovery):
-            step()
+            try:
+                step()
+            except LookupError as error:  # A forked history may make no sense.
+                raise AssertionError(f"the record can't be judged to its end, and so far breaks {list(self.findings)}") from error
 
     def check(self, promise, kind, holds, detail):
         """`kind` names what would be wrong, and `detail` is a function that says more."""
