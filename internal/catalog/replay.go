@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -19,6 +20,7 @@ const (
 	replayKey = Prefix + "replay"
 	// replayAckPrefix has a key for each member that has acknowledged that claim.
 	replayAckPrefix = replayKey + "/"
+	plannedKey      = Prefix + "planned" // see FirstToPlan
 )
 
 // ReplayClaim is one node's claim on the turns of all groups. It is zero if there is none.
@@ -81,6 +83,20 @@ func (c *Client) Recovery(ctx context.Context, since Standing) (r Recovery, _ er
 		r.Acknowledged = append(r.Acknowledged, table.Incarnation(numberAtEnd(kv.Key)))
 	}
 	return r, nil
+}
+
+// FirstToPlan reports whether no other node has asked this since the catalog last moved. It only saves work, and is true after an error.
+func (c *Client) FirstToPlan(ctx context.Context, s Standing, node string) bool {
+	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{get(plannedKey)}})
+	if err != nil {
+		return true
+	}
+	at, was := slices.Concat(number(uint64(s.next.Last().Revision)), number(uint64(s.next.Current().Number))), valueOf(resp, 0)
+	if first, asked := bytes.CutPrefix(was, at); asked {
+		return string(first) == node
+	}
+	resp, err = c.send(ctx, callTimeout, swapOf(plannedKey, was, append(at, node...)))
+	return err != nil || resp.Succeeded
 }
 
 // ClaimReplay is BeginHistory for a node that has something to replay. The claim's incarnation is the next that the view gives out.

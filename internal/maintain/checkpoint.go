@@ -124,15 +124,14 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	if err != nil {
 		return nil, err
 	}
-	if m.LookAgain {
-		added := objectSet(next)
-		for object := range base.Objects() {
-			delete(added, object)
-		}
-		delete(added, key) // which Change looks for
-		if err := store.StillHas(ctx, m.Store, slices.Collect(maps.Keys(added))); err != nil {
-			return nil, err
-		}
+	// The store may have restarted on a snapshot since the new files were stored.
+	added := objectSet(next)
+	for object := range base.Objects() {
+		delete(added, object)
+	}
+	delete(added, key) // which Change looks for
+	if err := store.StillHas(ctx, m.Store, slices.Collect(maps.Keys(added))); err != nil {
+		return nil, err
 	}
 
 	change := table.Change{Kind: table.Checkpoint, Base: snap.Root.Manifest, Manifest: key, Through: next.Through, Unerased: next.Unerased()}

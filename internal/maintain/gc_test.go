@@ -138,7 +138,7 @@ func TestATailThatOutlivesItsLogIsSavedOnceAndKeptUntilACheckpoint(t *testing.T)
 		c.tables[0].Root = table.NewRoot("t", table.Schema{{Name: "id", Type: table.Type{Primitive: table.Long}}})
 		c.write(1, "key", table.PackPrefixOf(1)+"a")
 		gc := newCollector(c.maintainer())
-		gc.Node, gc.SaveTails = guarded{c}, true
+		gc.Node = guarded{c}
 		collect := func() (tails []string) {
 			for range 2 * DefaultLimits.GraceEpochs {
 				_ = gc.step(t.Context())
@@ -182,7 +182,7 @@ func TestAFullStoreKeepsTheLogOfATailThatItCannotSave(t *testing.T) {
 		log := table.StampPrefix + table.Position{Epoch: c.Epoch()}.String()
 		_, _ = c.Memory.Put(t.Context(), garbage, nil), c.Memory.Put(t.Context(), log, nil)
 		gc := newCollector(c.maintainer())
-		gc.Node, gc.SaveTails = guarded{c}, true
+		gc.Node = guarded{c}
 		left := func(s store.Store) (keys []string) {
 			gc.jobs.Wait()
 			gc.Store = s

@@ -92,13 +92,9 @@ type Config struct {
 	Deletable func(ctx context.Context, keys []string) ([]string, error)
 	// EachCopy, if set, is the method of *packs.Stores. Without it, a pack that has a damaged write is never deleted.
 	EachCopy func(context.Context, table.File) ([][]byte, error)
-	// SaveTails says that packs have the version log, which garbage collection must then keep whole.
-	SaveTails bool
-	Keeper    Keeper // may be nil
+	Keeper   Keeper // may be nil
 	// AwaitLog, if set, returns once the version log has every version so far.
 	AwaitLog func(context.Context) error
-	// LookAgain makes a checkpoint look for its new files once its manifest is stored. See store.StillHas.
-	LookAgain bool
 	// Narrower, if set, is the method of *scan.Scanner. It finds more files to renew.
 	Narrower func(context.Context, *table.Root, []table.DataFile) (map[string]bool, error)
 	// Marks, if set, lets the marks of garbage collection outlive this node.

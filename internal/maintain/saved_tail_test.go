@@ -26,7 +26,7 @@ func TestATailIsSavedBeforeASavedMarkGivesUpItsLog(t *testing.T) {
 		var gone bool
 		for range 2 * DefaultLimits.GraceEpochs {
 			m := c.maintainer()
-			m.Node, m.Marks, m.SaveTails = c, c, true
+			m.Node, m.Marks = c, c
 			life, end := context.WithTimeout(t.Context(), table.EpochLength)
 			newCollector(m).run(life)
 			m.jobs.Wait()

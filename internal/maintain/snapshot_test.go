@@ -18,7 +18,7 @@ func TestACheckpointBringsInNoFileThatTheStoreNoLongerHas(t *testing.T) {
 	limits, files := DefaultLimits, archive.New(&a.store)
 	limits.MinInputs, limits.Growth, limits.FileBytes, limits.LargeBytes, limits.ChunkEntries, limits.SegmentBytes = 3, 2, 16<<10, 8<<10, 3, 1<<10
 	a.Scanner = scan.New(scan.Config{Catalog: a, Store: &a.store, Archive: files, GroupBytes: 8 << 10})
-	a.m = New(Config{Node: a, Catalog: a, Store: &a.store, Archive: files, Compactor: a, Rows: a, Limits: limits, EraseWithin: time.Hour, LookAgain: true})
+	a.m = New(Config{Node: a, Catalog: a, Store: &a.store, Archive: files, Compactor: a, Rows: a, Limits: limits, EraseWithin: time.Hour})
 	refused := 0
 	for i := range 60 {
 		if a.append(); i%3 == 0 {

@@ -60,7 +60,7 @@ func (c *collector) awaitLog(ctx context.Context, now table.Epoch) error {
 // Keeping those instead would let one table without checkpoints hold on to the rows of all others.
 func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snapshot, e table.Epoch) error {
 	view, _, _ := c.Node.Standing()
-	if !c.SaveTails || view == nil {
+	if view == nil {
 		return nil
 	}
 	var saved, last uint64

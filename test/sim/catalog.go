@@ -364,6 +364,8 @@ func (c *catalog) land(by *incarnation, s *table.Swap) {
 		c.checkParentIsKept(t, r)
 		if c.counts[Versions]++; r.Anchor != 0 {
 			c.counts[Foreseen]++
+		} else {
+			c.counts[Anchors]++
 		}
 		t.head, t.records = r.Head(), append(t.records, *r)
 		if v.Root != nil {

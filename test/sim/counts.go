@@ -72,6 +72,7 @@ const (
 	// FailedLooks comes only with Options.Restarts.
 	FailedLooks
 	Foreseen   // versions
+	Anchors    // the other versions
 	Lanes      // times that some were opened
 	LanesMoved // swaps that were refused for that
 	Replayed   // versions, by the check of each answer
@@ -88,7 +89,7 @@ var counterNames = [counters]string{
 	"removals", "overlaps", "outdated",
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
 	"inserts", "updates", "conflicts", "too-late", "failed-looks",
-	"foreseen", "lanes", "lanes-moved", "replayed",
+	"foreseen", "anchors", "lanes", "lanes-moved", "replayed",
 }
 
 func (c Counter) String() string { return counterNames[c] }

@@ -70,9 +70,7 @@ type Guard struct {
 	MakeRoom func()
 	// Archive, if set, is the node's own, which a replay then warms.
 	Archive *archive.Archive
-	// Stamps says that acknowledgments wait for stamps, without which CheckLastObjects would take a lost pack for an old store.
-	Stamps bool
-	Log    *slog.Logger
+	Log     *slog.Logger
 
 	cluster  string
 	admitted bool
@@ -170,10 +168,8 @@ func (g *Guard) admit(ctx context.Context) error {
 			return err
 		}
 	}
-	if g.Stamps {
-		if err := CheckLastObjects(ctx, g.Catalog, g.Store, true); err != nil {
-			return err
-		}
+	if err := CheckLastObjects(ctx, g.Catalog, g.Store, true); err != nil {
+		return err
 	}
 	if state.Format == table.FormatShortRoots {
 		if err := g.Migrate(ctx); err != nil {

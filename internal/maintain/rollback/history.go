@@ -17,9 +17,6 @@ import (
 
 // beginHistory ends a comparison that the catalog has passed.
 func (g *Guard) beginHistory(ctx context.Context, before catalog.Standing) error {
-	if !g.Stamps { // Clients may then have been told of anything, so all evidence must go on counting.
-		return nil
-	}
 	g.Catalog.OweHistory(false)
 	// A full catalog takes no history, and needs nodes to free it.
 	switch err := g.recover(ctx, before); {

@@ -70,7 +70,6 @@ func (f *forgetful) snapshot() string {
 
 func (f *forgetful) node() (*rollback.Guard, error) {
 	g := guard(f.T, f.at, f.bucket)
-	g.Stamps = true
 	return g, g.Admit(f.Context())
 }
 

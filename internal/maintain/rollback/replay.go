@@ -33,7 +33,7 @@ const (
 	// It doubles each time that it runs out, so that on a slow catalog some replay ends.
 	replayPatience = ackPatience + 1500*time.Millisecond
 	replayPoll     = 25 * time.Millisecond
-	tablesAtOnce   = 16
+	tablesAtOnce   = 64
 	// A replay's swap stays well within etcd's limits.
 	replayVersions, replayWrites = 60, 1024
 )
@@ -51,6 +51,7 @@ type plan struct {
 	restarts int64       // of the store, before it was read
 	versions map[table.ID][]table.Version
 	heads    [table.MaxGroups]table.GroupHead // that those follow
+	began    time.Time
 	err      error
 }
 
@@ -62,12 +63,17 @@ func (g *Guard) recover(ctx context.Context, before catalog.Standing) error {
 	ctx, cancel := context.WithCancel(catalog.EvenIfHeld(ctx))
 	defer cancel()
 	var planned chan plan
-	for {
-		// On a busy cluster this returns at once, and when all nodes start together it spares all but one the rest of their reads.
+	for planAt := (time.Time{}); ; {
+		// On a busy cluster this returns at once, and when all nodes start together only the first has to read the packs.
 		if done, err := g.awaitOthers(ctx, before); done || err != nil {
 			return err
 		}
-		if planned == nil {
+		if planAt.IsZero() {
+			if planAt = time.Now(); !g.Catalog.FirstToPlan(ctx, before, g.Address) {
+				planAt = planAt.Add(replayPatience)
+			}
+		}
+		if planned == nil && !time.Now().Before(planAt) {
 			planned = make(chan plan, 1)
 			go func() { planned <- g.plan(ctx, before) }()
 		}
@@ -132,7 +138,7 @@ func (g *Guard) self() table.Incarnation {
 
 // plan reads the catalog in many calls. They count only if it then still stands where it did before them.
 func (g *Guard) plan(ctx context.Context, before catalog.Standing) (p plan) {
-	p = plan{restarts: g.Catalog.StoreRestart().Count, versions: map[table.ID][]table.Version{}}
+	p = plan{began: time.Now(), restarts: g.Catalog.StoreRestart().Count, versions: map[table.ID][]table.Version{}}
 	last, err := g.Catalog.LastSwap(ctx)
 	if p.groups, p.err = g.Catalog.Groups(ctx); err != nil || p.err != nil || last.Revision == 0 {
 		return plan{err: cmp.Or(err, p.err)}
@@ -198,6 +204,7 @@ func (g *Guard) carryOut(ctx context.Context, before catalog.Standing, p plan) e
 	if len(p.versions) == 0 {
 		return g.Catalog.BeginHistory(ctx, before)
 	}
+	reading := time.Since(p.began)
 	view, err := g.Catalog.View(ctx)
 	if err != nil {
 		return err
@@ -231,7 +238,8 @@ func (g *Guard) carryOut(ctx context.Context, before catalog.Standing, p plan) e
 	if ended, err := g.Catalog.EndReplay(ctx, claim); !ended {
 		return g.unfinished(cmp.Or(err, errOvertaken))
 	}
-	g.Log.Info("replayed the writes that the last packs had and the catalog did not", "tables", len(p.versions))
+	g.Log.Info("replayed the writes that the last packs had and the catalog did not",
+		"tables", len(p.versions), "reading", reading.Round(time.Millisecond), "total", time.Since(p.began).Round(time.Millisecond))
 	return nil
 }
 

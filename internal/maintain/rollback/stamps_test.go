@@ -110,7 +110,6 @@ func TestAStoreThatLacksTheLastPackAndItsStampIsOld(t *testing.T) {
 		}
 	}
 	g := guard(t, at, old)
-	g.Stamps = true
 	if err := g.Admit(t.Context()); !errors.Is(err, rollback.ErrMismatch) {
 		t.Errorf("the snapshot: %v", err)
 	}

@@ -293,7 +293,7 @@ func (n *Node) connect() (err error) {
 	objects, reader := n.packs.Over(bucket), n.packs.Over(store.Hedge(bucket))
 	n.archive = archive.New(reader)
 	n.guard = &rollback.Guard{
-		Catalog: n.catalog, Store: n.packs.Over(n.bucket), Packs: n.packs, Keeps: n.ownsClusterJobs, Stamps: true, Log: n.log,
+		Catalog: n.catalog, Store: n.packs.Over(n.bucket), Packs: n.packs, Keeps: n.ownsClusterJobs, Log: n.log,
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 		Migrate:  n.migrate, Archive: n.archive, Self: func() table.Incarnation { return n.writes.Status().Self },
@@ -301,9 +301,7 @@ func (n *Node) connect() (err error) {
 			n.background.Go(func() { n.catalog.WatchRoom(catalog.EvenIfHeld(n.ctx), c.CompactCatalog, n.log) })
 		}),
 	}
-	if n.guard.Stamps {
-		rollback.GuardRestarts(n.catalog, n.bucket)
-	}
+	rollback.GuardRestarts(n.catalog, n.bucket)
 	n.writes = write.New(n.ctx, write.Config{
 		Commit:  commit.Config{Name: n.me.Name, Mode: c.Turns, Groups: c.Groups, TurnLength: c.TurnLength},
 		Upload:  uploads,
@@ -327,11 +325,11 @@ func (n *Node) connect() (err error) {
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Marks: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Crowded: crowded, Pressed: func() bool { return n.packs.Degraded() > 0 || crowded() },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
-		Narrower: scanner.Narrower, LookAgain: true,
+		Narrower: scanner.Narrower,
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
-		SaveTails: true, Keeper: n.catalog, AwaitLog: n.writes.AwaitWholeLog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
+		Keeper: n.catalog, AwaitLog: n.writes.AwaitWholeLog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
 	scanner.OnLostIndex = n.maintainer.LostIndex

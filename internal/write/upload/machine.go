@@ -67,6 +67,7 @@ type Machine struct {
 	stored       time.Duration // when either last stored a pack
 	lastPack     uint64
 	budget       budget
+	spread       spread
 	described    map[string]described // by address
 	lanes        [table.MaxGroups]lane
 
@@ -134,6 +135,7 @@ func (m *Machine) gone(address string) bool {
 }
 
 func (m *Machine) receive(e Received) {
+	m.hearSplits(e.Message)
 	switch from, msg := e.From, e.Message; {
 	case len(msg.Ids) == 0:
 		m.budget.charge(from, msg.Requests)
@@ -148,6 +150,9 @@ func (m *Machine) receive(e Received) {
 }
 
 func (m *Machine) send(to string, msg *Message) {
+	if len(msg.Ids) > 0 && m.spread.round > 0 {
+		msg.Round, msg.Splits = m.spread.round, uint32(m.origin.splits)
+	}
 	if to == m.Self {
 		m.receive(Received{to, msg, true, true})
 	} else {

@@ -13,7 +13,7 @@ import (
 // A node sends its writes to the member whose rank is its own rank modulo 2^splits, so with no
 // splits everyone uses the fittest. Each answer says how busy that uploader is. If it is too busy
 // its users split once more, which moves half of them to a new uploader; if it is nearly idle they
-// undo a split. No one coordinates this.
+// undo a split. No one coordinates this. With lanes they go by the group instead of their rank, and must agree: see spread.go.
 //
 // An uploader can die, hang or lose the store. A write that is late is therefore sent to the
 // next member as well, and then to the one after that. If all three are late, the trouble is
@@ -104,6 +104,7 @@ func (o *origin) submit(e Submit) {
 		w.weight = min(size, room/2)
 		o.weight += w.weight
 	}
+	o.m.spread.inUse = o.m.spread.inUse || e.Description != nil
 	w.asked, o.byID[e.ID], o.all = w.place[:0], w, append(o.all, w)
 	o.queue(w)
 }
@@ -268,7 +269,7 @@ func (o *origin) onAnswer(from string, msg *Message) {
 			o.finish(w, Result{Object: msg.Object, Offset: msg.Offsets[i], Relayed: len(msg.Relayed) > 0 && msg.Relayed[i]})
 		}
 	}
-	if now >= o.settled && from == o.choose(&write{}) {
+	if !o.m.spread.inUse && now >= o.settled && from == o.choose(&write{}) {
 		o.adjust(msg.Load)
 	}
 }

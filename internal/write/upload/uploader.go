@@ -100,6 +100,7 @@ func (u *uploader) take(origin string, msg *Message, first, mayRide bool) {
 		r := request{origin: origin, id: id, rows: msg.Rows[i]}
 		if len(msg.Tables) > 0 {
 			r.table, r.description = table.ID(msg.Tables[i]), msg.Descriptions[i]
+			m.spread.bytes[r.table.Group(m.Groups)] += int64(size)
 		}
 		r.first, r.mayRide = first, mayRide
 		b.writes, b.bytes = append(b.writes, r), b.bytes+size
@@ -170,7 +171,9 @@ func (u *uploader) advance() {
 	// Origins let recent pass after a split, so the load that they hear then is of a time after it.
 	if elapsed := now - u.counted; elapsed >= recent/3 {
 		u.load, u.taken, u.counted = int64(float64(u.taken)/elapsed.Seconds()), 0, now
-		u.spare.review(u.latency)
+		if u.spare.review(u.latency); u == &u.m.shared {
+			u.m.chooseSplits(u.load)
+		}
 	}
 	if u.spare.refill(now, u.sharers); u.m.health.Throttled {
 		u.spare.bytes = 0
