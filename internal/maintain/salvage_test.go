@@ -35,7 +35,6 @@ func newStuck(t *testing.T) *stuck {
 		s.land(table.Change{Kind: table.Append}, table.Write{Rows: 1, File: s.files[len(s.files)-1]})
 	}
 	s.collector = newCollector(New(Config{Node: s, Catalog: s.aging, Store: s, Archive: archive.New(s), EachCopy: stores.EachCopy}))
-	s.collector.saved.Store(s.snap.ID, s.snap.Head.Version)
 	return s
 }
 

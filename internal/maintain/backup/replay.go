@@ -121,12 +121,6 @@ func replayTicket(parent table.Ticket, lane table.Lane) table.Ticket {
 	return table.Ticket{Counter: parent.Counter, Incarnation: table.Incarnation(restored+1)*incarnationsPerEpoch - 1}
 }
 
-// replayTicket follows a parent's with the last incarnation from before this restore, which no node has had.
-// One of the restore's own would say that no client has been told of the version.
-func replayTicket(parent table.Ticket, lane table.Lane) table.Ticket {
-	return table.Ticket{Counter: max(parent.Counter, 1), Incarnation: table.Incarnation(lane.RestoredIn+1)*incarnationsPerEpoch - 1}
-}
-
 // secureReplayed is for pack stores. See replay.Secure.
 func (r *roller) secureReplayed(ctx context.Context, all []restored) error {
 	var records []table.Record
