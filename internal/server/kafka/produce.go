@@ -161,8 +161,9 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		c.keeping.lands(c.client, 1)
 		release = func() { c.keeping.lands(c.client, -1) }
 	}
+	outcome := c.Writes.Submit(&w) // here, so that a stream's batches reach their lane in order
 	go func() {
-		receipt, err := c.Writes.Append(w)
+		receipt, err := outcome()
 		release()
 		c.Account.Release(charge, err == nil)
 		if err == nil && !receipt.Duplicate {
