@@ -170,8 +170,8 @@ func ParseIndex(key string, pack []byte) ([]Convoy, error) {
 }
 
 // ReplayReach is for how many of the catalog's revisions after the one in its name a pack may give foreseen versions.
-// That is a few seconds under load, and so bounds the packs that a starting node reads.
-func ReplayReach(groups int) int64 { return int64(max(2048, 256*groups)) }
+// That is a second or two under load, and so bounds the packs that a starting node reads.
+func ReplayReach(groups int) int64 { return int64(256 * max(groups, DefaultGroups)) }
 
 // Replayer is the Node of a version that a replay has made.
 const Replayer = "replay"

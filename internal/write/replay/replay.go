@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	packsAtOnce = 96
+	packsAtOnce = 256
 	// firstBytes of a pack hold the index of some 400 writes. A longer one takes a second request.
 	firstBytes = 32 << 10
 )
