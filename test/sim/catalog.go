@@ -66,6 +66,7 @@ type history struct {
 	root     table.Root
 	records  []table.Record
 	roots    []table.Root   // after each of those
+	kept     uint64         // the last version that the last rollback has left
 	convoys  []table.Convoy // in all packs that were ever sent
 	landings map[table.Name]table.Landing
 	ends     map[table.Name][]table.Landing // every one that each stream has had
@@ -355,11 +356,17 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 func (c *catalog) land(by *incarnation, s *table.Swap) {
 	c.watch.onLanding(by, s)
 	c.watch.checkSurvived(s)
+	c.apply(by.process.host.name, s)
+	c.stage.happen(momentLanding, by.process)
+}
+
+func (c *catalog) apply(by string, s *table.Swap) {
+	c.stamps.epochBegan, c.stamps.epoch = c.stamps.beforeEpoch(c.epoch), c.epoch
 	c.stamps.onLanding(s)
 	c.groups[s.Group].head = s.Head()
 	for _, v := range s.Versions {
 		t, r := c.table(v.Table), v.Record
-		c.tracef("the catalog takes %s's version %d of %s", by.process.host.name, r.Version, t.name)
+		c.tracef("the catalog takes %s's version %d of %s", by, r.Version, t.name)
 		c.watch.onVersion(t, s, v)
 		c.checkParentIsKept(t, r)
 		if c.counts[Versions]++; r.Anchor != 0 {
@@ -383,5 +390,4 @@ func (c *catalog) land(by *incarnation, s *table.Swap) {
 		}
 		c.watch.noteTail(t)
 	}
-	c.stage.happen(momentLanding, by.process)
 }

@@ -312,7 +312,7 @@ func (t *attempt) entry() commit.Entry {
 	e := commit.Entry{Table: w.table.id, Write: table.Write{Name: w.name, Digest: t.digest}, Change: w.change}
 	if w.change.Kind == 0 {
 		e.Change.Kind, e.Write.Rows, e.Write.File = table.Append, rowsInAWrite, table.File{Length: int64(len(t.rows)), Checksum: table.Checksum(t.rows)}
-		e.Generation, e.LastField = t.generation, t.lastField
+		e.Generation, e.LastField, e.Fields = t.generation, t.lastField, t.lastField
 	}
 	if w.parts > 0 {
 		e.Generation, e.Parts = t.generation, t.parts

@@ -75,6 +75,7 @@ const (
 	Anchors    // the other versions
 	Lanes      // times that some were opened
 	LanesMoved // swaps that were refused for that
+	Forgotten  // versions, by the command go-back
 	Replayed   // versions, by the check of each answer
 	counters
 )
@@ -89,7 +90,7 @@ var counterNames = [counters]string{
 	"removals", "overlaps", "outdated",
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
 	"inserts", "updates", "conflicts", "too-late", "failed-looks",
-	"foreseen", "anchors", "lanes", "lanes-moved", "replayed",
+	"foreseen", "anchors", "lanes", "lanes-moved", "forgotten", "replayed",
 }
 
 func (c Counter) String() string { return counterNames[c] }

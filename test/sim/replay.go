@@ -55,8 +55,8 @@ func (w *world) asOf(t *history, revision int64) table.Snapshot {
 	return table.Snapshot{ID: t.id, Head: t.records[n-1].Head(), Root: root, Tail: t.records[root.Through:n:n]}
 }
 
-// replay returns the records that the shipped replay adds to a table, from the packs that a node would read in a catalog at a revision.
-func (w *world) replay(t *history, s *table.Snapshot, revision int64) []table.Record {
+// replay returns the versions that the shipped replay adds to a table, from the packs that a node would read in a catalog at a revision.
+func (w *world) replay(t *history, s *table.Snapshot, revision int64) []table.Version {
 	head := new(table.Record)
 	if len(s.Tail) > 0 {
 		head = &s.Tail[len(s.Tail)-1]
@@ -81,7 +81,7 @@ func (w *world) replay(t *history, s *table.Snapshot, revision int64) []table.Re
 		}, nil
 	}
 	versions, _ := r.Versions()
-	return table.RecordsOf(versions)
+	return versions
 }
 
 // checkOutlives demands that a replay gives a table's versions up to told again, and does not land an attempt that was refused.
@@ -99,7 +99,7 @@ func (w *world) checkOutlives(t *history, told uint64, refused table.Attempt) {
 	}
 	revision := w.stamps.durable + dice.Int64N(2)*dice.Int64N(w.stamps.revision-w.stamps.durable+1)
 	s := w.asOf(t, revision)
-	again := w.replay(t, &s, revision)
+	again := table.RecordsOf(w.replay(t, &s, revision))
 	w.counts[Replayed] += len(again)
 	if reached := s.Head.Version + uint64(len(again)); reached < told {
 		w.violate(Outlives, "version %d of %s was told, and a replay from revision %d ends at version %d", told, t.name, revision, reached)

@@ -252,6 +252,8 @@ func (a *words) disturb(verb string) {
 	switch verb {
 	case "kill":
 		a.each((*process).kill)
+	case "go-back":
+		a.goBack()
 	case "destroy":
 		a.each(func(p *process) { p.kill(); p.host.destroyed = true })
 	case "restart":

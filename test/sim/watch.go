@@ -222,7 +222,7 @@ func (w *watch) onVersion(t *history, s *table.Swap, v table.Version) {
 		w.checkChange(t, v)
 	case v.Root != nil:
 		w.violate(OneChain, "an append replaces the root of %s", t.name)
-	case w.tailReaches(t, 5):
+	case w.tailReaches(t, 5) && r.Node != table.Replayer:
 		w.violate(BoundedTail, "%s takes more writes with a tail of %+v", t.name, t.tail())
 	}
 	for i := 0; i < len(r.Writes); i++ {
@@ -258,12 +258,12 @@ func (w *watch) checkWrite(t *history, r *table.Record, landing *table.Write) {
 		w.violate(ExactlyOnce, "version %d of %s has %+v, which no one sent", r.Version, t.name, landing)
 	case attempt.write.landed != nil:
 		w.violate(ExactlyOnce, "%s is in versions %d and %d of %s", landing.Name, attempt.write.landed.landedIn, r.Version, t.name)
-	case attempt.outcome != 0 && !attempt.mayLandDespite(attempt.outcome):
+	case attempt.outcome != 0 && !attempt.mayLandDespite(attempt.outcome) && !attempt.landsAgainIn(r):
 		w.violate(TrueAnswers, "attempt %v of %s lands after outcome %d", attempt.id, landing.Name, attempt.outcome)
 	case r.Kind == table.Append && (attempt.generation != t.root.Generation || t.root.Dropped != 0 ||
 		attempt.lastField != 0 && attempt.lastField != t.root.LastField):
 		w.violate(AsParsed, "attempt %v of generation %d lands in %+v", attempt.id, attempt.generation, t.root)
-	case !w.catalog.alive(attempt.id.Origin):
+	case !w.catalog.alive(attempt.id.Origin) && r.Node != table.Replayer:
 		w.violate(Fencing, "attempt %v lands after its origin was fenced", attempt.id)
 	case attempt.object.deleted:
 		w.violate(Readable, "attempt %v lands with an object that garbage collection has deleted", attempt.id)
