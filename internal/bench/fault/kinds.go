@@ -44,7 +44,7 @@ var kinds = []kind{
 	{name: "pause-two-thirds", help: "freeze two thirds of the nodes at once", do: some(twoThirds, (*strike).pause)},
 	{name: "kill-zone", help: "kill a node's whole zone, with its catalog members and pack store", do: onZone((*strike).kill), needs: needZones},
 	{name: "pause-zone", help: "freeze that zone, so that it is silent", do: onZone((*strike).pause), needs: needZones},
-	{name: "kill-all", help: "kill -9 every part, and start all again after 1.5 s; stalls count from then", do: outage((*strike).kill, allRoles...), length: blip},
+	{name: "kill-all", help: "kill -9 every part, and start all again after 1.5 s; stalls count from then", do: outage((*strike).killTogether, allRoles...), length: blip},
 	{name: "slow-catalog-leader", help: "add 500 ms to each sync of the catalog leader's disk, with strace", do: slowCatalogLeader, needs: needStrace},
 	{name: "pause-catalog", help: "freeze the whole catalog; stalls count from when it wakes", do: outage((*strike).pause, up.RoleCatalog)},
 	{name: "pause-store", help: "freeze the store; likewise", do: outage((*strike).pause, up.RoleStore)},
@@ -91,6 +91,12 @@ func (s *strike) start(node string) error    { return s.cluster.Restart(node) }
 func (s *strike) kill(nodes []string) error  { return s.stop(nodes, s.cluster.Kill, s.start) }
 func (s *strike) drain(nodes []string) error { return s.stop(nodes, s.cluster.Terminate, s.start) }
 func (s *strike) pause(nodes []string) error { return s.stop(nodes, s.cluster.Pause, s.cluster.Resume) }
+
+func (s *strike) killTogether(parts []string) error {
+	err := s.kill(parts)
+	s.undo = []func() error{func() error { return s.cluster.RestartAll(parts) }}
+	return err
+}
 
 func some(count func(int) int, how func(*strike, []string) error) action {
 	return func(_ context.Context, s *strike, nodes []string) error { return how(s, nodes[:count(len(nodes))]) }

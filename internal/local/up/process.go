@@ -121,8 +121,23 @@ func (c *Cluster) child(name string) (*child, error) {
 // Restart starts a part that has ended, with any extra arguments for this one start, and
 // updates cluster.json. It does not wait for the part to be ready.
 func (c *Cluster) Restart(name string, extraArgs ...string) error {
+	return c.RestartAll([]string{name}, extraArgs...)
+}
+
+// RestartAll is Restart for several parts, which start at nearly the same moment.
+func (c *Cluster) RestartAll(names []string, extraArgs ...string) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for _, name := range names {
+		err = errors.Join(err, c.restart(name, extraArgs))
+	}
+	if c.started && !c.stopping {
+		err = errors.Join(err, c.writeInfo())
+	}
+	return err
+}
+
+func (c *Cluster) restart(name string, extraArgs []string) error {
 	i := slices.IndexFunc(c.info.Processes, func(p Process) bool { return p.Name == name })
 	switch old := c.children[name]; {
 	case i < 0:
@@ -140,9 +155,6 @@ func (c *Cluster) Restart(name string, extraArgs ...string) error {
 	}
 	c.children[name], c.info.Processes[i].PID = ch, ch.PID
 	go c.reportExit(ch)
-	if c.started {
-		return c.writeInfo()
-	}
 	return nil
 }
 

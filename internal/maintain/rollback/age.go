@@ -141,8 +141,8 @@ func (g *Guard) proveShared(ctx context.Context, before catalog.Standing) error 
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(view.Members, func(m member.Member) bool { return m.Address != g.Address }) {
-		if err := g.awaitFreshMarker(ctx); err != nil && !catalog.IsFull(err) {
+	if others := slices.DeleteFunc(slices.Clone(view.Members), func(m member.Member) bool { return m.Address == g.Address }); len(others) > 0 {
+		if err := g.awaitFreshMarker(ctx, others); err != nil && !catalog.IsFull(err) {
 			return err
 		}
 	}
@@ -165,11 +165,14 @@ func (g *Guard) proveShared(ctx context.Context, before catalog.Standing) error 
 	return g.checkAge(ctx)
 }
 
-func (g *Guard) awaitFreshMarker(ctx context.Context) error {
+func (g *Guard) awaitFreshMarker(ctx context.Context, members []member.Member) error {
 	requested, err := g.Catalog.RequestMarker(ctx)
 	for began := time.Now(); err == nil && time.Since(began) < answerPatience; time.Sleep(answerPoll) {
 		var state catalog.State
 		if state, err = g.Catalog.State(ctx); recordedIn(state).Revision >= requested {
+			break
+		}
+		if g.Ended != nil && g.Ended(members) {
 			break
 		}
 	}

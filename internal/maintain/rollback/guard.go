@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -63,6 +64,8 @@ type Guard struct {
 	Migrate func(context.Context) error
 	// Address is the node's own among its peers. A member with that address is an earlier start of it, and dead.
 	Address string
+	// Ended, if set, reports whether these members are all known to have ended. It is asked again and again, and must not wait.
+	Ended func([]member.Member) bool
 	// Stamps says that acknowledgments wait for stamps, without which CheckLastObjects would take a lost pack for an old store.
 	Stamps bool
 	Log    *slog.Logger

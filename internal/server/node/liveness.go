@@ -20,6 +20,7 @@ const reportPatience = member.TickInterval / 2
 type liveness struct {
 	*Node
 	catalogError atomic.Value // the text of the last one logged
+	rollCall     *rollCall
 
 	mu      sync.Mutex
 	machine *member.Machine
@@ -29,10 +30,17 @@ func newLiveness(n *Node) *liveness {
 	l := &liveness{Node: n, machine: member.New(n.me, time.Since(n.started))}
 	mesh.Handle(n.mesh, mesh.Probes, func(from string, p *pb.Probe) error {
 		probe, err := member.ProbeFromProto(p)
-		if err == nil {
+		switch {
+		case err != nil:
+		case probe.Pong && probe.Sent == rollCallMark:
+			l.rollCall.hear(from, probe.Process)
+		default:
 			l.step(member.Received{Address: from, Probe: probe})
 		}
 		return err
+	})
+	l.rollCall = newRollCall(func(address string) {
+		n.mesh.Send(address, mesh.Probes, (&member.Probe{Process: n.me.Process, Sent: rollCallMark}).Proto())
 	})
 	return l
 }

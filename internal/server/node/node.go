@@ -292,7 +292,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: n.packs.Over(n.bucket), Packs: n.packs, Keeps: n.ownsClusterJobs, Stamps: !c.TrustCatalog, Log: n.log,
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
-		Migrate:  n.migrate,
+		Migrate:  n.migrate, Ended: n.liveness.rollCall.allReplaced,
 	}
 	if n.guard.Stamps {
 		rollback.GuardRestarts(n.catalog, n.bucket)

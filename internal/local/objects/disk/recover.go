@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 )
 
@@ -16,11 +17,12 @@ func (d *Disk) recover() error {
 		return err
 	}
 	logged := make(map[uint64]bool)
+	var buffer []byte
 	for i, id := range ids {
 		if id != ids[0]+uint64(i) {
 			return fmt.Errorf("%s has lost the segment before %s: %w", d.logDir(), fileName(id), ErrDamaged)
 		}
-		if err := d.replay(id, i == len(ids)-1, logged); err != nil {
+		if err := d.replay(id, i == len(ids)-1, logged, &buffer); err != nil {
 			return err
 		}
 	}
@@ -46,18 +48,42 @@ func (d *Disk) recover() error {
 }
 
 // replay adds to logged the large files that the segment names.
-func (d *Disk) replay(id uint64, last bool, logged map[uint64]bool) error {
+func (d *Disk) replay(id uint64, last bool, logged map[uint64]bool, buffer *[]byte) error {
 	path := filepath.Join(d.logDir(), fileName(id))
-	contents, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	s := &segment{id: id, file: f}
 	d.segments = append(d.segments, s)
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	*buffer = slices.Grow((*buffer)[:0], int(info.Size()))
+	contents := (*buffer)[:info.Size()]
+	take := func(r record) {
+		if r.large != 0 {
+			logged[r.large] = true
+		}
+		d.apply(r.key, r.entry(id, s.size))
+		s.size += r.length()
+	}
+
+	// Only the last segment can be torn. Of the others the headers are enough, until one is damaged.
+	for !last && s.size < info.Size() {
+		if _, err := f.ReadAt(contents[s.size:min(s.size+headerSize+MaxKey, info.Size())], s.size); err != nil {
+			return err
+		}
+		r, ok := parseRecord(contents, id, s.size)
+		if !ok || r.kind > lastKind {
+			break
+		}
+		take(r)
+	}
+	if _, err := f.ReadAt(contents[s.size:], s.size); err != nil {
+		return err
+	}
 
 	var durable int64 // all below it is known to have been
 	for s.size < int64(len(contents)) {
@@ -83,11 +109,7 @@ func (d *Disk) replay(id uint64, last bool, logged map[uint64]bool) error {
 			}
 			continue
 		}
-		if r.large != 0 {
-			logged[r.large] = true
-		}
-		d.apply(r.key, r.entry(id, s.size))
-		s.size += r.length()
+		take(r)
 	}
 	return nil
 }
