@@ -32,9 +32,10 @@ In a real run, joiners took the view over from members whose records were late, 
 | --- | --- | --- |
 | simulator: evictions among 36 nodes that wait up to 700 ms, in 25 s, ten seeds | 53 to 61 | 0 |
 | 15 join 64 on three cores, 400 writes a second, one run | 254 evictions, and 7,772 of 16,602 writes waited over 15 s | 0 evictions, and the longest wait was 12.1 s |
-| 30 join 128 on nine cores, 1,000 writes a second | 758 evictions, on a quieter machine | 187 evictions, and 50 with the last two rules; most writes waited over 15 s in both |
+| 30 join 128 on nine cores, 1,000 writes a second | 758 evictions | on a quiet machine, once: 0 evictions, all joined in 7.3 s, and the longest wait was 5.5 s |
+| the same, beside other work | not run | 187 evictions, and 50 with the last two rules; most writes waited over 15 s in both |
 
-Other work shared those cores, with a load average of 160 to 310 on 32. In the last row's second run writes were late before any node joined.
-So that row is open, and has not been run on a quiet machine. The real runs are from before the last change to the reprieve.
+But for the quiet run, other work shared those cores, with a load average of 160 to 310 on 32. In the last row's second run writes were late before any node joined.
+So slack does not save a cluster that cannot carry its load at all. Those runs are from before the last change to the reprieve.
 
 The price is that a silent or hung node of a crowded cluster stays for up to 12 s. The simulator does not charge for messages, so it shows the verdicts and not the feedback.

@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -49,4 +50,12 @@ func TestACrowdedClusterKeepsItsBounds(t *testing.T) {
 
 func TestNodesThatStartTogetherJoinTogether(t *testing.T) {
 	runSeeds(t, cloud+"nodes 4; load 50; wait 3s; slow catalog 300ms; "+strings.Repeat("join; ", 20)+"expect all ready within 4s; expect evictions = 0")
+}
+
+func TestARestartedClusterFormsAgainQuickly(t *testing.T) {
+	script := cloud + "nodes 48; load 50; wait 3s; kill all; wait 1s; "
+	for n := range 48 {
+		script += fmt.Sprintf("restart n%d; wait 10ms; ", n+1)
+	}
+	runSeeds(t, script+"expect all ready within 1s")
 }

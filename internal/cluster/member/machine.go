@@ -136,7 +136,11 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 		m.adopt(e.View)
 	case HeartbeatDone:
 		overdue := now-m.catalog.sent >= heartbeatTimeout
+		vetting := m.needsVetting()
 		m.onHeartbeatDone(e)
+		if vetting && !m.needsVetting() {
+			m.decide()
+		}
 		if overdue { // On a starved node the next tick may be long in coming.
 			m.heartbeat()
 		}
@@ -252,6 +256,7 @@ func (m *Machine) adopt(v View) {
 		if was == 0 && tookOver {
 			m.join.probation = 0 // our side has taken over, and must fill the view before the other counts itself
 		}
+		m.candidacy.raced = m.candidacy.raced || v.followsRestart()
 		m.pingDue()
 	case was == 0:
 		m.census, m.join.joined, m.candidacy = newCensus(), m.now, candidacy{applied: never}

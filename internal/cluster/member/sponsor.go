@@ -8,6 +8,7 @@ import (
 // Of the nodes that propose to join at once, the catalog takes one. If they went on like that, thirty joiners would make thirty
 // views, each of which goes to every node and has the swaps in flight refused. So a node that has lost such a race applies to the
 // oldest member, its sponsor, which admits all applicants in one view. If the sponsor does not, the node proposes again by itself.
+// After a restart of the whole cluster, all but the first apply at once.
 //
 // The catalog takes a node's proposal only on some conditions, such as that its settings are the cluster's. So a node applies only
 // after a heartbeat has met the same conditions, and only for the view which that found. An application is then no more than a
@@ -28,7 +29,7 @@ type Application struct {
 
 // candidacy is the state of a joining node's application.
 type candidacy struct {
-	raced   bool          // its last proposal has lost to another's
+	raced   bool          // its last proposal has lost to another's, or its first would
 	ignored bool          // a sponsor has not acted, as one of an earlier release does not, and it has not joined since
 	vetted  uint64        // the last view in which it has met the catalog's conditions
 	applied time.Duration // since when it has applied in this view, or never

@@ -97,6 +97,18 @@ func (v View) tookOver() bool {
 	return slices.ContainsFunc(v.Departures, func(d Departure) bool { return d.View == v.ID && d.Reason == Outnumbered })
 }
 
+// followsRestart reports whether one of the last few views found many members replaced, so that many nodes are about to join.
+func (v View) followsRestart() bool {
+	const many, fewViews = 8, 8
+	replaced := 0
+	for _, d := range v.Departures {
+		if d.Reason == Replaced && v.ID-d.View < fewViews {
+			replaced++
+		}
+	}
+	return replaced >= many
+}
+
 // evictionsOf counts how often a node is among the latest departures, other than by its own wish.
 func (v View) evictionsOf(name string) (n int) {
 	for _, d := range v.Departures {

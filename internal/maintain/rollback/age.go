@@ -137,11 +137,11 @@ func (g *Guard) extend(ctx context.Context, state catalog.State) error {
 // was made a moment ago has all the earlier ones. The members get to record it first, so that their store stays
 // the cluster's. If they were only paused, and this node is on a copy, they stop when they miss its marker.
 func (g *Guard) proveShared(ctx context.Context, before catalog.Standing) error {
-	view, err := g.Catalog.View(ctx)
+	others, err := g.otherMembers(ctx)
 	if err != nil {
 		return err
 	}
-	if others := slices.DeleteFunc(slices.Clone(view.Members), func(m member.Member) bool { return m.Address == g.Address }); len(others) > 0 {
+	if len(others) > 0 {
 		if err := g.awaitFreshMarker(ctx, others); err != nil && !catalog.IsFull(err) {
 			return err
 		}
@@ -163,6 +163,18 @@ func (g *Guard) proveShared(ctx context.Context, before catalog.Standing) error 
 		return err
 	}
 	return g.checkAge(ctx)
+}
+
+func (g *Guard) otherMembers(ctx context.Context) ([]member.Member, error) {
+	view, err := g.Catalog.View(ctx)
+	return slices.DeleteFunc(slices.Clone(view.Members), func(m member.Member) bool { return m.Address == g.Address }), err
+}
+
+// askEarly lets Ended find its answer while the store is being compared.
+func (g *Guard) askEarly(ctx context.Context) {
+	if others, err := g.otherMembers(ctx); err == nil && g.Ended != nil {
+		g.Ended(others)
+	}
 }
 
 func (g *Guard) awaitFreshMarker(ctx context.Context, members []member.Member) error {

@@ -114,6 +114,20 @@ func TestANodeOnAFreshCopyOfTheStoreIsRefused(t *testing.T) {
 	must(t, first.Look(t.Context()))
 }
 
+func TestANodeDoesNotWaitForMembersThatHaveEnded(t *testing.T) {
+	t.Parallel()
+	etcd, _, bucket := founded(t, table.FormatGuarded)
+	second, asked := guard(t, etcd, bucket), 0
+	second.Address, second.Ended = "second", func(members []member.Member) bool {
+		asked++
+		return len(members) == 1 && members[0].Address == "first"
+	}
+	must(t, second.Admit(t.Context()))
+	if asked != 2 {
+		t.Errorf("it asked %d times whether the members have ended, and not once ahead and once in its wait", asked)
+	}
+}
+
 func TestAMemberAnswersARequestForAMarker(t *testing.T) {
 	t.Parallel()
 	etcd, c, bucket := founded(t, table.FormatGuarded)

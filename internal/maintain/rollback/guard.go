@@ -119,6 +119,7 @@ func (g *Guard) admit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	g.askEarly(ctx)
 	if before.Cluster == "" { // otherwise the catalog has said which format the cluster is at
 		if err := CheckStore(ctx, g.Store); err != nil {
 			return err
