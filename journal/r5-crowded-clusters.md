@@ -13,7 +13,8 @@ A joiner pings every member, and so does a member that doubts a peer. Those ping
 | --- | --- |
 | a small jury in place of half the members | Tried earlier: 77 false evictions. |
 | longer fixed timeouts | Every failover of a healthy cluster would pay for them. Not built. |
-| slack that follows the median of the last nine pongs, or the node's own wait for a CPU | Chosen. One late or silent peer causes none, and a cluster of up to 13 has none. |
+| slack that follows the median of the last nine pongs, or the node's own wait for a CPU | Chosen. One late or silent peer causes none, and a cluster of up to 13 has none for late pongs. |
+| slack in any cluster for a node whose own ticks are 200 ms late on average | Chosen. One pause cannot raise the average so far. Starved nodes of three no longer stay out, on 20 seeds of each of two scripts. With waits of a second they can still evict each other. |
 | the oldest member admits those who lost a race to join | Chosen. In the simulator 20 joiners on a catalog 300 ms away are ready within 4 s, which they were not before. |
 
 ## What failed

@@ -59,3 +59,19 @@ func TestARestartedClusterFormsAgainQuickly(t *testing.T) {
 	}
 	runSeeds(t, script+"expect all ready within 1s")
 }
+
+func TestVeryStarvedNodesComeBack(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{
+		"on probation":            onProbation + "starve n2,n3 700ms",
+		"behind a cut-off member": cloud + "nodes 3; load 20; wait 3s; cut n1 others; wait 3s; starve n2,n3 1s; pause n2; wait 2s; resume n2; wait 1s",
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(20) {
+				if _, err := Run(script+"; expect n2 ready within 15s", options(seed+1)); err != nil {
+					t.Errorf("seed %d: %v", seed+1, err)
+				}
+			}
+		})
+	}
+}

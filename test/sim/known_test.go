@@ -33,19 +33,6 @@ func TestTwoSlowNodesOfThreeAreExpectedToKeepTheirRoles(t *testing.T) {
 	}
 }
 
-func TestVeryStarvedNodesAreExpectedToStayOut(t *testing.T) {
-	for name, script := range map[string]string{
-		"on probation":            onProbation + "starve n2,n3 700ms",
-		"behind a cut-off member": cloud + "nodes 3; load 20; wait 3s; cut n1 others; wait 3s; starve n2,n3 1s; pause n2; wait 2s; resume n2; wait 1s",
-	} {
-		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(20) {
-				skipIfBroken(t, Expected, seed+1, script+"; expect n2 ready within 15s")
-			}
-		})
-	}
-}
-
 func TestVeryStarvedNodesAreExpectedToEvictEachOther(t *testing.T) {
 	for seed := range uint64(20) {
 		skipIfBroken(t, Expected, seed+1, cloud+"nodes 3; load 200; wait 3s; starve all 1s; wait 10s; expect evictions = 0")

@@ -22,6 +22,8 @@ const (
 	maxSlack = 2 * time.Second
 	// The pings of up to fewPeers are no load. Each further peer allows for slackPerPeer.
 	fewPeers, slackPerPeer = 12, 100 * time.Millisecond
+	// A node whose own ticks are later than starvedAfter has slack however few its peers are.
+	starvedAfter = 200 * time.Millisecond
 	// Slack shrinks by slackFades at each tick. It must outlast the relief that it brings.
 	slackFades = TickInterval / 10
 )
@@ -43,7 +45,7 @@ func (m *Machine) judgeCrowding() {
 	c, sorted := &m.crowding, m.crowding.roundTrips
 	slices.Sort(sorted[:])
 	usual := max(sorted[len(sorted)/2], m.pace.Lag)
-	limit := min(time.Duration(len(m.peers)-fewPeers)*slackPerPeer, maxSlack)
+	limit := min(max(time.Duration(len(m.peers)-fewPeers)*slackPerPeer, slackFactor*(m.pace.Lag-starvedAfter)), maxSlack)
 	c.slack = max(min(slackFactor*(usual-crowdedAfter), limit), c.slack-slackFades, 0)
 }
 
@@ -62,7 +64,7 @@ func (m *Machine) mayBeCutOff() bool {
 			silent++
 		}
 	}
-	return m.crowding.slack > 0 && 2*silent >= sampledPeers
+	return m.crowding.slack > 0 && silent > 0 && 2*silent >= min(sampledPeers, len(m.peers))
 }
 
 // keptOutByCrowding reports whether half the members answer this node, however late. Their records may then be
