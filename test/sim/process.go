@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -129,15 +130,11 @@ func (w *world) host(name string) *host {
 func (w *world) start(h *host, name string) {
 	p := &process{world: w, host: h, id: w.rand.Uint64(), timerAt: upload.Never}
 	uploads := upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget)}
-	slack := uploads.SlowestGap()
-	if !w.TrustCatalog {
-		slack *= 2
-	}
-	p.account.gate = admission.NewGate(slack)
+	p.account.gate = admission.NewGate(2 * uploads.SlowestGap())
 	p.writes = machine.New(machine.Config{
 		Commit: commit.Config{Name: h.name, Mode: w.Mode, Groups: w.groupCount, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)},
 		Upload: uploads,
-		Random: w.rand.Uint64(), AwaitStamps: !w.TrustCatalog && w.Bug != NoWaitForStamp,
+		Random: w.rand.Uint64(),
 	})
 	p.members = member.New(member.Member{Process: p.id, Name: name, Address: h.name, Zone: h.zone, NewestFormat: table.NewestFormat()}, w.now)
 	h.process, h.destroyed = p, false
@@ -282,11 +279,21 @@ func (p *process) step(event machine.Event) {
 func (p *process) carryOut(effect machine.Effect) {
 	switch e := effect.(type) {
 	case *machine.Attempt:
-		if e.Err != nil {
+		if e.Err != nil && p.Bug == GloomyLane {
 			e.Result.Outcome = commit.NotWritten
+		} else if e.Err != nil {
+			e.Result.Outcome = cmp.Or(e.Result.Outcome, commit.NotWritten)
 		}
+		e.Caller.(*attempt).inLane = e.InLane
 		p.clients.answer(e.Caller.(*attempt), e.Result)
 		p.checkStamp(e)
+		p.checkAnswerOutlives(e.Caller.(*attempt), e.Result)
+	case machine.Described:
+		if p.clients.onNumbered(e.Attempt); e.Write.File.Object != "" {
+			e.Caller.(*attempt).name(p.store.objects[e.Write.File.Object])
+		}
+	case machine.OpenLanes:
+		p.catalog.openLanes(p, e)
 	case machine.Committing:
 		for _, a := range e.Attempts {
 			p.clients.onCommitting(a)

@@ -20,6 +20,8 @@ type Member struct {
 	Address string `json:"-"`               // where peers dial it
 	Kafka   string `json:"kafka,omitempty"` // where Kafka producers do, if anywhere
 	Zone    string `json:"zone,omitempty"`  // shared by the nodes that may fail together
+	// Memory is how many bytes it may use, or 0 if its release does not say.
+	Memory int64 `json:"memory,omitempty"`
 	// NewestFormat is the highest that its build can run at.
 	NewestFormat table.Format `json:"newest_format"`
 
@@ -41,6 +43,7 @@ const (
 	BrokenLink   Reason = "its link to one member is broken"
 	Outnumbered  Reason = "more nodes were cut off from the members than were members"
 	SmallerSide  Reason = "it was on the smaller side of a cut"
+	NoReplayAck  Reason = "it did not acknowledge the claim of a node that replayed the last packs"
 	OldFormat    Reason = "it was not running when the cluster was raised from format 3"
 )
 
@@ -92,17 +95,25 @@ func (v View) Incarnations() []table.Incarnation {
 	return all
 }
 
+// LeastMemory returns the lowest Memory of any member, or 0 if there is none.
+func (v View) LeastMemory() int64 {
+	if len(v.Members) == 0 {
+		return 0
+	}
+	return slices.MinFunc(v.Members, func(a, b Member) int { return cmp.Compare(a.Memory, b.Memory) }).Memory
+}
+
 // tookOver reports whether v was made by a node from outside the view before it.
 func (v View) tookOver() bool {
 	return slices.ContainsFunc(v.Departures, func(d Departure) bool { return d.View == v.ID && d.Reason == Outnumbered })
 }
 
-// followsRestart reports whether one of the last few views found many members replaced, so that many nodes are about to join.
+// followsRestart reports whether one of the last few views found many members replaced or silent at a replay, so that many nodes are about to join.
 func (v View) followsRestart() bool {
 	const many, fewViews = 8, 8
 	replaced := 0
 	for _, d := range v.Departures {
-		if d.Reason == Replaced && v.ID-d.View < fewViews {
+		if ended := d.Reason == Replaced || d.Reason == NoReplayAck; ended && v.ID-d.View < fewViews {
 			replaced++
 		}
 	}
@@ -180,4 +191,20 @@ func (v View) Migrated(by string) View {
 	next := v.without(all, by)
 	next.Format = table.OldestFormat
 	return next
+}
+
+// Issuing returns the next view, whose Issued is a new incarnation for a replay.
+func (v View) Issuing() View {
+	next := v.without(nil, "")
+	next.Issued++
+	return next
+}
+
+// WithoutSilent returns the next view, less some members that have not acknowledged a replay's claim.
+func (v View) WithoutSilent(silent []table.Incarnation, by string) View {
+	verdicts := map[table.Incarnation]Reason{}
+	for _, m := range silent {
+		verdicts[m] = NoReplayAck
+	}
+	return v.without(verdicts, by)
 }

@@ -43,6 +43,7 @@ func (r *running) start() {
 	r.view, err = r.catalog.View(ctx)
 	must(r.t, err)
 	r.head, r.snap, r.origin, r.stop = loaded.Head, loaded.Tables[0], r.view.Issued+1, stop
+	r.snap.Changed = 0 // A restore starts the revisions anew.
 	for i := range r.nodes {
 		r.nodes[i] = versionlog.New(ctx, r.catalog, func(gap versionlog.Part) error {
 			name := fmt.Sprint(table.StampPrefix, table.Position{Epoch: gap.Epoch}, "-", rand.Uint64())
@@ -109,7 +110,7 @@ func TestALongTailThatWasNeverLoggedIsWholeOnceItsNextVersionIsAcknowledged(t *t
 			case "in the log":
 				r.swap()
 				r.acknowledge(1)
-				must(t, c.NoteLogged(t.Context(), c.SwapSeen()))
+				must(t, c.NoteLogged(t.Context(), table.Position{Revision: c.SwapSeen()}))
 			default:
 				r.swap()
 			}
@@ -160,7 +161,7 @@ func TestALostCatalogCostsNoAcknowledgedVersion(t *testing.T) {
 						must(t, c.Trim(t.Context(), scans, r.snap.Root.Through))
 						r.acknowledge(random.IntN(len(r.nodes)))
 						if random.IntN(2) == 0 {
-							must(t, c.NoteLogged(t.Context(), c.SwapSeen()))
+							must(t, c.NoteLogged(t.Context(), table.Position{Revision: c.SwapSeen()}))
 						}
 						r.lose(append(r.keys(table.PackPrefix), r.parts...)...)
 					}

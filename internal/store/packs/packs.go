@@ -38,9 +38,16 @@ const (
 	maxSorted = 100_000
 )
 
-// Gap is the time between packs. A shorter one costs more than it gains, since a pack's writes
-// would only wait longer for the swap of those before them.
+// Gap is the longest time between packs.
 const Gap = 7 * time.Millisecond
+
+// LeastGap is the shortest for some stores, given that for free requests. Amazon charges for each.
+func LeastGap(urls []string, free time.Duration) time.Duration {
+	if slices.ContainsFunc(urls, func(url string) bool { return strings.HasPrefix(url, "s3://") }) {
+		return 4 * time.Millisecond
+	}
+	return free
+}
 
 // ErrAway means that too few pack stores answer.
 var ErrAway = errors.New("two of the three pack stores are away")
@@ -113,7 +120,7 @@ func (r *routed) Put(ctx context.Context, key string, body []byte) error {
 			}
 			return nil, err
 		})
-	return err
+	return errors.Join(err) // which is never store.IsNotStored, since another store may have taken it
 }
 
 func (r *routed) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
 
 const (
@@ -378,5 +380,17 @@ func TestWritesThatWaitForAnEarlierOneAreNoQueue(t *testing.T) {
 		if refused := offer(&g, now.Add(250*ms), 0, "flood", 100) == nil; refused != (early == 0) {
 			t.Errorf("with %d of %d writes waiting for an earlier one, refused is %v", early, waiting, refused)
 		}
+	}
+}
+
+func TestALargerNodeTakesMoreWritesAtOnce(t *testing.T) {
+	tuning.FindMemory(2 * tuning.LeastMemory)
+	defer tuning.FindMemory(tuning.LeastMemory)
+	g, n := NewGate(0), 0
+	for n <= 2*maxWrites && g.Admit(&Write{Hold: limit.Hold{Client: limit.Client{Token: fmt.Sprint(n), Table: fmt.Sprint(n)}}}, 100) == nil {
+		n++
+	}
+	if n != 2*maxWrites {
+		t.Fatalf("took %d writes, want %d", n, 2*maxWrites)
 	}
 }

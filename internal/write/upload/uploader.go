@@ -3,11 +3,13 @@ package upload
 import (
 	"slices"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // The writes that arrive between two packs form a block. A block goes into the next pack, and
 // then, until it is durable, into some of the packs after that: at once while there are bytes
-// to spare, and in any case once it is late.
+// to spare, and in any case once it is late. If no other writes come to fill those packs, it gets a few of its own.
 
 const (
 	// Uploaders share the cluster's packs, so that its PUTs do not grow with its load. But neither
@@ -24,9 +26,6 @@ const (
 	maxWaitingBytes = 48 << 20
 	// A block whose packs fail is uploaded at most maxAttempts times.
 	maxAttempts = 12
-	// Copies may take this many bytes a second, shared among the uploaders, and a third as
-	// many again as there are new bytes.
-	copyRate = 10 << 20
 )
 
 // uploader is rows that are on their way to the store.
@@ -43,17 +42,19 @@ type uploader struct {
 	paced, free               time.Duration // when the next would go if they were evenly spaced, and when it may
 	latency                   median        // of the store
 
-	spare             float64 // the bytes that copies may take now, up to a second's worth
-	refilled, counted time.Duration
-	load, taken       int64 // bytes a second before counted, and bytes since
+	spare       spare
+	counted     time.Duration
+	load, taken int64 // bytes a second before counted, and bytes since
 }
 
 type block struct {
-	writes []request
-	bytes  int
+	writes  []request
+	convoys []table.Convoy // once it has been in a pack
+	bytes   int
 	// It has been put in copies packs, of which flying are in flight, and is to go in early
 	// more without waiting to be late.
 	copies, flying, early int
+	perhaps               int           // how many of them the store may have
 	began, sent           time.Duration // when its first write came, and it was last put in a pack
 	settled               bool          // its origins have been told that it is durable, or has failed
 }
@@ -66,21 +67,27 @@ type request struct {
 	origin string
 	id     uint64
 	rows   []byte
+	// It rides in a convoy of its table if it has a description, may ride, and finds a lane.
+	table           table.ID
+	description     []byte
+	mayRide, riding bool
+	first           bool // see isFirst
 }
 
 type pack struct {
 	id     uint64
 	blocks []*block
-	bytes  int
+	bytes  int // of rows
+	index  int // the bytes before those
 	sent   time.Duration
 }
 
 // take accepts or refuses a request. Admission control bounds this node's own rows, so for
 // them there is nearly always room.
-func (u *uploader) take(origin string, msg *Message) {
+func (u *uploader) take(origin string, msg *Message, first, mayRide bool) {
 	m := u.m
 	if origin != m.Self && (!m.health.Fit || u.waitingBytes >= maxWaitingBytes) || u.waitingBytes >= 4*maxWaitingBytes {
-		m.send(origin, &Message{Ids: msg.Ids, Refused: true, Load: m.shared.load})
+		m.send(origin, &Message{Ids: msg.Ids, Refused: true, Load: m.shared.load, LeftOut: slices.Repeat([]bool{first}, len(msg.Descriptions))})
 		return
 	}
 	u.taken += msg.Load
@@ -90,29 +97,52 @@ func (u *uploader) take(origin string, msg *Message) {
 			u.blocks = append(u.blocks, &block{began: m.now})
 		}
 		b := u.blocks[len(u.blocks)-1]
-		b.writes, b.bytes = append(b.writes, request{origin, id, msg.Rows[i]}), b.bytes+size
-		u.waitingBytes, u.spare = u.waitingBytes+size, u.spare+float64(size)/3
+		r := request{origin: origin, id: id, rows: msg.Rows[i]}
+		if len(msg.Tables) > 0 {
+			r.table, r.description = table.ID(msg.Tables[i]), msg.Descriptions[i]
+		}
+		r.first, r.mayRide = first, mayRide
+		b.writes, b.bytes = append(b.writes, r), b.bytes+size
+		u.waitingBytes += size
+		u.spare.earn(size)
 	}
 }
 
 // lateAfter is how long a pack may take. A store that answers within a few gaps has no tail worth a request.
 func (u *uploader) lateAfter() time.Duration { return max(u.latency.value*3/2, burst*u.m.Gap) }
 
-// gap returns the time between packs. However slow the store, they are spread over its latency and don't go in one bunch.
+// isQuick reports whether the store is such a one.
+func (u *uploader) isQuick() bool { return u.latency.value > 0 && u.lateAfter() == burst*u.m.Gap }
+
+// gap returns the time between packs. A quick store gets two in the time that it takes for one.
+// However slow the store, they are spread over its latency and don't go in one bunch.
 func (u *uploader) gap() time.Duration {
-	return max(u.m.Gap*time.Duration(min(u.sharers, maxStretch)), u.lateAfter()/maxPacks, u.m.gap(u.m.budget.balance, u.sharers))
+	alone := min(u.m.Gap, max(u.latency.value/2, u.m.LeastGap))
+	return max(alone*time.Duration(min(u.sharers, maxStretch)), u.lateAfter()/maxPacks, u.m.gap(u.m.budget.balance, u.sharers))
 }
 
 // crowded reports whether bulk writes are queueing, which shows that the link has no bytes to spare.
 func (u *uploader) crowded() bool { return len(u.m.bulk.blocks) > minPacks }
+
+// ownPacks returns how many packs a block may get without being late. An uploader that only steps in for another adds none,
+// since the store is then likely to be slow for all. Nor does one that is short of requests.
+func (u *uploader) ownPacks() int {
+	if u.m.rank >= u.sharers || u.m.origin.thrift() > 1 {
+		return 1
+	}
+	return u.m.OwnPacks
+}
 
 // dueAt returns when a block is worth a pack for its own sake.
 func (u *uploader) dueAt(b *block) time.Duration {
 	if b.flying == 0 {
 		return 0
 	}
-	if b.copies >= u.copies || !b.small() && u.crowded() || u.spare <= 0 || u.latency.value == 0 {
+	if b.copies >= u.copies || !b.small() && u.crowded() || u.spare.bytes <= 0 || u.latency.value == 0 {
 		return Never
+	}
+	if b.early > 0 && b.copies < u.ownPacks() && b.bytes > 0 {
+		return b.sent
 	}
 	return b.sent + u.lateAfter()
 }
@@ -140,10 +170,10 @@ func (u *uploader) advance() {
 	// Origins let recent pass after a split, so the load that they hear then is of a time after it.
 	if elapsed := now - u.counted; elapsed >= recent/3 {
 		u.load, u.taken, u.counted = int64(float64(u.taken)/elapsed.Seconds()), 0, now
+		u.spare.review(u.latency)
 	}
-	u.spare, u.refilled = min(u.spare+(now-u.refilled).Seconds()*copyRate/float64(u.sharers), copyRate), now
-	if u.m.health.Throttled {
-		u.spare = 0
+	if u.spare.refill(now, u.sharers); u.m.health.Throttled {
+		u.spare.bytes = 0
 	}
 	for u.next() <= now {
 		u.sendPack()
@@ -158,25 +188,31 @@ func (u *uploader) sendPack() {
 		switch {
 		case p.bytes >= min(maxPackBytes, u.maxFlying-u.flyingBytes):
 			continue
-		case b.flying == 0 && !b.small(): // it goes, and gets no early copies
+		case b.flying == 0 && (!b.small() || u.isQuick()): // it goes, and gets no early copies
 		case b.flying == 0:
 			// The fewer bytes there are to spare, the fewer early copies, down to none.
-			b.early = int(max(u.spare, 0) / copyRate * float64(u.copies))
+			b.early = int(max(u.spare.bytes, 0) / copyRate * float64(u.copies))
 			if u.crowded() {
 				b.early = min(b.early, 1)
 			}
 		case b.early > 0 && b.copies < u.copies || now >= u.dueAt(b):
-			b.early, u.spare = b.early-1, u.spare-float64(b.bytes)
+			b.early, u.spare.bytes = b.early-1, u.spare.bytes-float64(b.bytes)
 		default:
 			continue
 		}
-		b.copies, b.flying, b.sent = b.copies+1, b.flying+1, now
+		if b.copies == 0 {
+			u.m.formConvoys(b)
+		}
+		b.copies, b.flying, b.perhaps, b.sent = b.copies+1, b.flying+1, b.perhaps+1, now
 		p.blocks, p.bytes = append(p.blocks, b), p.bytes+b.bytes
 		for i := range b.writes {
 			parts = append(parts, b.writes[i].rows)
 		}
 	}
 	assert(len(parts) > 0, "a pack that is due is not empty")
+	if index := table.MarshalIndex(convoysOf(p.blocks, "", 0)); index != nil {
+		p.index, parts = len(index), slices.Insert(parts, 0, index)
+	}
 	gap := u.gap()
 	u.paced = min(max(u.paced, now)+gap, now+burst*gap)
 	u.free = u.paced - (burst-1)*gap
@@ -194,7 +230,9 @@ func (u *uploader) onStored(e Stored) bool {
 	p := u.packs[i]
 	u.packs, u.flyingBytes = slices.Delete(u.packs, i, i+1), u.flyingBytes-p.bytes
 	for _, b := range p.blocks {
-		b.flying--
+		if b.flying--; e.Never {
+			b.perhaps--
+		}
 	}
 	// A slow bulk pack has filled the link. More bytes would only hold up the small writes, and time out.
 	if u == &u.m.bulk && u.m.now-p.sent > 2*u.m.origin.patience() {
@@ -205,7 +243,12 @@ func (u *uploader) onStored(e Stored) bool {
 	if e.Object != "" {
 		u.m.stored, u.window = u.m.now, min(u.window+0.25, maxPacks)
 		u.latency.observe(u.m.now - p.sent)
-		u.settle(p.blocks, e.Object)
+		u.spare.stored(u.m.now - p.sent)
+		convoys := convoysOf(p.blocks, e.Object, int64(p.index))
+		u.settle(p.blocks, e.Object, int64(p.index))
+		if len(convoys) > 0 {
+			u.m.emit(Durable{convoys, u.lateAfter()})
+		}
 		return true
 	}
 	u.window = max(u.window/2, minPacks)
@@ -214,7 +257,7 @@ func (u *uploader) onStored(e Stored) bool {
 		for _, b := range u.blocks {
 			b.copies = maxAttempts
 		}
-		u.settle(slices.DeleteFunc(slices.Clone(u.blocks), func(b *block) bool { return b.flying > 0 }), "")
+		u.settle(slices.DeleteFunc(slices.Clone(u.blocks), func(b *block) bool { return b.flying > 0 }), "", 0)
 	}
 	return true
 }
@@ -228,19 +271,19 @@ func (u *uploader) hopeless(b *block) bool {
 	return !b.settled && (u.m.now-u.m.stored > recent || b.flying == 0 && b.copies >= maxAttempts)
 }
 
-// settle tells the origins that blocks lie side by side in an object, or with "" that they failed.
-func (u *uploader) settle(blocks []*block, object string) {
+// settle tells the origins that blocks lie side by side in an object from an offset on, or with "" that they failed.
+func (u *uploader) settle(blocks []*block, object string, start int64) {
 	var answers outbox
-	var start int64
 	for _, b := range blocks {
 		offset := start
 		for _, w := range b.writes { // a block that is settled already has none
 			a := answers.to(w.origin, 0)
 			a.Object, a.Refused, a.Load = object, object == "", u.m.shared.load
 			a.Ids, a.Offsets = append(a.Ids, w.id), append(a.Offsets, offset)
+			noteFate(a, &w, b)
 			offset, u.waitingBytes = offset+int64(len(w.rows)), u.waitingBytes-len(w.rows)
 		}
-		b.settled, b.writes, start = true, nil, start+int64(b.bytes)
+		b.settled, b.writes, b.convoys, start = true, nil, nil, start+int64(b.bytes)
 	}
 	u.blocks = slices.DeleteFunc(u.blocks, func(b *block) bool { return b.settled })
 	assert(len(u.blocks) > 0 || u.waitingBytes == 0, "only blocks wait")
