@@ -1,6 +1,6 @@
 # Everything is killed at once
 
-Writes flow again about 4 s after all parts are started. The longest wait is 7 to 8 s, which misses the target of 5.
+Writes flow again about 4 s after all parts are started. The longest wait is 7 to 8 s, which misses the target of 5. Both figures are from before a start had to replay packs.
 
 ## The problem
 
@@ -32,6 +32,12 @@ That looks like a pause of the machine, but was not shown to be one.
 | 3.7 | 47 nodes have joined |
 | about 4 | writes are acknowledged |
 | 8.0 | the backlog is gone, at up to 10,000 writes a second |
+
+## With the replay
+
+Every starting node read the last packs, although only one replays them. Now the one with the lowest address gets a head start of 3 s, once all members are known to have ended.
+With six nodes, 500 writes a second and a load average above 200, that read took 1.0 s in place of 2 to 3, and the longest wait was 6.1 s in place of 7.1. That is one run each, after 20 s of load.
+After 60 s of load, and without the head start, it was 11.5 s. 48 nodes have not been measured with the replay.
 
 ## Still open
 

@@ -24,6 +24,9 @@ import (
 // answerPatience is how long a starting node waits for the members to record a marker, before it takes them for dead.
 const answerPatience, answerPoll = 2 * time.Second, 20 * time.Millisecond
 
+// headStart is how long the nodes of a restarted cluster leave its replay to the one with the lowest address.
+const headStart = 3 * time.Second
+
 const storeRemedy = "check --store, or put the right disk back. If that is lost, take a `turntable backup` and `restore` it with --overwrite"
 
 // recordedIn returns the marker that the right store has: the recorded one, or else the cluster-id object.
@@ -189,6 +192,10 @@ func (g *Guard) awaitFreshMarker(ctx context.Context, members []member.Member) e
 			break
 		}
 		if g.Ended != nil && g.Ended(members) {
+			// All nodes are starting, and one is enough to read the last packs.
+			if slices.ContainsFunc(members, func(m member.Member) bool { return m.Address < g.Address }) {
+				g.planAfter = time.Now().Add(headStart)
+			}
 			break
 		}
 	}

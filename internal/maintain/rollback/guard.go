@@ -77,6 +77,8 @@ type Guard struct {
 	Stamps bool
 	Log    *slog.Logger
 
+	planAfter time.Time // see awaitFreshMarker
+
 	cluster  string
 	admitted bool
 	ownClaim catalog.ReplayClaim // the last. If that replay has failed, this node need not wait for it

@@ -67,7 +67,7 @@ func (g *Guard) recover(ctx context.Context, before catalog.Standing) error {
 		if done, err := g.awaitOthers(ctx, before); done || err != nil {
 			return err
 		}
-		if planned == nil {
+		if planned == nil && time.Now().After(g.planAfter) {
 			planned = make(chan plan, 1)
 			go func() { planned <- g.plan(ctx, before) }()
 		}
