@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -64,6 +65,8 @@ type Guard struct {
 	Migrate func(context.Context) error
 	// Address is the node's own among its peers. A member with that address is an earlier start of it, and dead.
 	Address string
+	// Ended, if set, reports whether these members are all known to have ended. It is asked again and again, and must not wait.
+	Ended func([]member.Member) bool
 	// Self, if set, returns the node's incarnation, or 0 while it is no member.
 	Self func() table.Incarnation
 	// MakeRoom, if set, is called when the catalog is too full for a replay.
@@ -127,6 +130,7 @@ func (g *Guard) admit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	g.askEarly(ctx)
 	if before.Cluster == "" { // otherwise the catalog has said which format the cluster is at
 		if err := CheckStore(ctx, g.Store); err != nil {
 			return err

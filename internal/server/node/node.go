@@ -296,6 +296,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: n.packs.Over(n.bucket), Packs: n.packs, Keeps: n.ownsClusterJobs, Log: n.log,
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
+		Ended:    n.liveness.rollCall.allReplaced,
 		Migrate:  n.migrate, Archive: n.archive, Self: func() table.Incarnation { return n.writes.Status().Self },
 		MakeRoom: sync.OnceFunc(func() {
 			n.background.Go(func() { n.catalog.WatchRoom(catalog.EvenIfHeld(n.ctx), c.CompactCatalog, n.log) })
