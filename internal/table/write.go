@@ -127,6 +127,12 @@ type OlderNames interface {
 	MayHold(Name) bool
 }
 
+// Sieve is OlderNames that may be too large for MayHold to rule any name out.
+type Sieve interface {
+	// Overflows reports whether that is so. Many names are then much cheaper to look for together. It does no I/O.
+	Overflows() bool
+}
+
 // Digest tells one request body from another.
 func Digest(body []byte) uint64 {
 	sum := sha256.Sum256(body)

@@ -233,6 +233,10 @@ func (s *Service) call(request commit.Effect) commit.Event {
 	case commit.LoadNames:
 		names, err := s.loadNames(e)
 		return commit.NamesLoaded{Table: e.Table, Root: e.Root, Names: names, Undelivered: undelivered(err)}
+	case commit.Sift:
+		ctx, cancel := store.WithTimeout(s.ctx, s.config.Store, storeWait)
+		defer cancel()
+		return commit.Sifted{Sift: e, In: e.In.(*archive.Names).Sift(ctx, e.Names)}
 	default:
 		lookup := e.(commit.Lookup)
 		ctx, cancel := store.WithTimeout(s.ctx, s.config.Store, storeWait)

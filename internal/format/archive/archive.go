@@ -68,6 +68,7 @@ type Archive struct {
 	manifests *cache[*Manifest] // by key
 	chunks    *cache[*Manifest]
 	summaries summaryCache
+	sifting   *semaphore.Weighted // filters that are being read past that cache
 	buckets   *cache[bucket]
 	rowLists  *cache[*rowList] // by object
 	rowSets   *SharedSets      // what reads need of those
@@ -89,6 +90,7 @@ func New(s store.Store) *Archive {
 		buckets:   newCache[bucket](tuning.Grown[int64](bucketCacheBytes)),
 		chunks:    newCache[*Manifest](tuning.Grown[int64](chunkCacheBytes)),
 		summaries: summaryCache{limit: summaryCacheBytes(), runs: map[place]weak.Pointer[run]{}},
+		sifting:   semaphore.NewWeighted(maxFiltersAtOnce),
 		damaged:   lru.New[place, struct{}](lru.Config{Bytes: maxDamagedRuns}),
 
 		standIns:     newCache[*standIn](standInCacheBytes),

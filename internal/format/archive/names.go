@@ -267,7 +267,7 @@ func (n *Names) Prefetch(ctx context.Context) {
 			if p.chain != nil {
 				slots, size = p.spans, p.spanBytes()
 			}
-			if budget -= size; budget < 0 || p.chain == nil && p.Filter != nil || n.archive.Damaged(&p.Segment) {
+			if budget -= size; budget < 0 || p.chain == nil && p.Filter != nil || p.spilled.Load() || n.archive.Damaged(&p.Segment) {
 				continue
 			}
 			if p.chain != nil && len(slots) > 1 && p.index.get() == nil {

@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"weak"
 
 	"golang.org/x/sync/singleflight"
@@ -21,6 +24,8 @@ type run struct {
 
 	index        slot[pb.SegmentIndex]
 	bloom, spans []slot[[]byte]
+	// spilled says that the cache has no room for its filter. See sift.go.
+	spilled atomic.Bool
 }
 
 // slot holds a block while it is loaded. Reading one takes no lock, since every write does that
@@ -40,7 +45,7 @@ func (s *slot[T]) get() *T {
 }
 
 // load returns the block, which it fetches once for all who ask meanwhile.
-func (s *slot[T]) load(ctx context.Context, r *run, fetch func(context.Context) (*T, int64, error)) (*T, error) {
+func (s *slot[T]) load(ctx context.Context, r *run, isFilter bool, fetch func(context.Context) (*T, int64, error)) (*T, error) {
 	if v := s.get(); v != nil {
 		return v, nil
 	}
@@ -53,15 +58,23 @@ func (s *slot[T]) load(ctx context.Context, r *run, fetch func(context.Context) 
 		if err != nil {
 			return nil, r.failed(err)
 		}
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.bytes+bytes > c.limit {
-			c.sweep()
+		if !isFilter || c.admits(r) {
+			s.keep(r, v, bytes)
 		}
-		s.value.Store(v)
-		s.bytes, c.bytes = bytes, c.bytes+bytes
 		return v, nil
 	})
+}
+
+// keep puts a block of r into the cache.
+func (s *slot[T]) keep(r *run, v *T, bytes int64) {
+	c := &r.archive.summaries
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.bytes+bytes > c.limit {
+		c.sweep(bytes)
+	}
+	s.value.Store(v)
+	s.bytes, c.bytes = bytes, c.bytes-s.bytes+bytes
 }
 
 // age gives the block a second chance if it has been used, and otherwise drops it.
@@ -74,7 +87,7 @@ func (s *slot[T]) age(force bool) (freed int64) {
 }
 
 func (r *run) loadIndex(ctx context.Context) (*pb.SegmentIndex, error) {
-	return r.index.load(ctx, r, func(ctx context.Context) (*pb.SegmentIndex, int64, error) {
+	return r.index.load(ctx, r, false, func(ctx context.Context) (*pb.SegmentIndex, int64, error) {
 		index, err := r.readIndex(ctx)
 		if err == nil && (int64(len(index.Lengths)) != bucketsFor(r.Count) || len(index.Fences) != len(r.spans)*spanSize) {
 			err = fmt.Errorf("%s: %w", r.Object, table.ErrMalformed)
@@ -84,15 +97,18 @@ func (r *run) loadIndex(ctx context.Context) (*pb.SegmentIndex, error) {
 }
 
 func (r *run) loadBloom(ctx context.Context, i int) (bloom, error) {
-	return r.loadBlock(ctx, &r.bloom[i], func(ctx context.Context) ([][]byte, error) {
-		length := r.bloomBytes() / int64(len(r.bloom))
-		offset := r.Offset + r.bucketBytes() + int64(i)*length
-		blocks, err := r.archive.read(ctx, r.Object, offset, length)
-		if signature := r.signature(); err == nil && signature != nil && !bloom(blocks[0]).mayHold(signature) {
-			blocks, err = nil, misplaced(r.Object)
-		}
-		return r.orStandIn(ctx, blocks, err, offset, length)
-	})
+	return r.loadBlock(ctx, &r.bloom[i], true, func(ctx context.Context) ([][]byte, error) { return r.readBloom(ctx, i, i+1) })
+}
+
+// readBloom fetches the blocks from … to-1 of r's filter.
+func (r *run) readBloom(ctx context.Context, from, to int) ([][]byte, error) {
+	length := r.bloomBytes() / int64(len(r.bloom))
+	offset, lengths := r.Offset+r.bucketBytes()+int64(from)*length, slices.Repeat([]int64{length}, to-from)
+	blocks, err := r.archive.read(ctx, r.Object, offset, lengths...)
+	if signature := r.signature(); signature != nil && slices.ContainsFunc(blocks, func(b []byte) bool { return !bloom(b).mayHold(signature) }) {
+		blocks, err = nil, misplaced(r.Object)
+	}
+	return r.orStandIn(ctx, blocks, err, offset, lengths...)
 }
 
 func (r *run) loadSpans(ctx context.Context, i int) (spans, error) {
@@ -100,7 +116,7 @@ func (r *run) loadSpans(ctx context.Context, i int) (spans, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.loadBlock(ctx, &r.spans[i], func(ctx context.Context) ([][]byte, error) {
+	return r.loadBlock(ctx, &r.spans[i], false, func(ctx context.Context) ([][]byte, error) {
 		offset, length := r.spanBlock(i)
 		return r.read(ctx, checksums, i, offset, length)
 	})
@@ -120,8 +136,8 @@ func (r *run) spanBlock(i int) (offset, length int64) {
 	return offset, min(r.Spans-int64(i)*spansPerBlock, spansPerBlock)*spanSize + checksumSize
 }
 
-func (r *run) loadBlock(ctx context.Context, s *slot[[]byte], read func(context.Context) ([][]byte, error)) ([]byte, error) {
-	block, err := s.load(ctx, r, func(ctx context.Context) (*[]byte, int64, error) {
+func (r *run) loadBlock(ctx context.Context, s *slot[[]byte], isFilter bool, read func(context.Context) ([][]byte, error)) ([]byte, error) {
+	block, err := s.load(ctx, r, isFilter, func(ctx context.Context) (*[]byte, int64, error) {
 		blocks, err := read(ctx)
 		if err != nil {
 			return nil, 0, err
@@ -149,8 +165,9 @@ type summaryCache struct {
 
 	mu    sync.Mutex
 	runs  map[place]weak.Pointer[run]
-	swept int   // how many runs the last sweep left
-	bytes int64 // as of that sweep, and all that has been loaded since
+	swept int       // how many runs the last sweep left
+	bytes int64     // as of that sweep, and all that has been loaded since
+	aged  time.Time // when unused blocks were last dropped
 }
 
 // run returns a run of a table, without reading anything.
@@ -179,29 +196,82 @@ func (c *summaryCache) count() (live []*run) {
 			delete(c.runs, at)
 			continue
 		}
-		live, c.bytes = append(live, r), c.bytes+r.index.bytes
-		for _, slots := range [][]slot[[]byte]{r.bloom, r.spans} {
-			for i := range slots {
-				c.bytes += slots[i].bytes
-			}
-		}
+		live, c.bytes = append(live, r), c.bytes+r.loadedBytes()
 	}
 	c.swept = len(live)
 	return live
 }
 
-// sweep frees an eighth of the cache, by the clock algorithm. The second pass drops even
-// blocks that are in constant use.
-func (c *summaryCache) sweep() {
-	live, target := c.count(), c.limit-c.limit/8
-	for _, force := range []bool{false, true} {
-		for i := 0; i < len(live) && c.bytes > target; i++ {
-			c.bytes -= live[i].index.age(force)
-			for _, slots := range [][]slot[[]byte]{live[i].bloom, live[i].spans} {
-				for j := range slots {
-					c.bytes -= slots[j].age(force)
-				}
-			}
+// agingEvery is how often a spilled filter that is needed may push out blocks that are not.
+const agingEvery = 10 * time.Second
+
+// admits reports whether to keep the blocks of r's filter.
+func (c *summaryCache) admits(r *run) bool {
+	if !r.spilled.Load() {
+		return true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.aged) > agingEvery {
+		c.dropUnused(c.count())
+	}
+	fits := c.bytes+r.bloomBytes() <= c.limit-c.limit/8
+	r.spilled.Store(!fits)
+	return fits
+}
+
+// dropUnused frees up to a quarter of the cache, by the clock algorithm.
+func (c *summaryCache) dropUnused(live []*run) {
+	c.aged = time.Now()
+	for i := 0; i < len(live) && c.bytes > c.limit-c.limit/4; i++ {
+		c.bytes -= live[i].age(false)
+	}
+}
+
+// sweep makes room for so many bytes, and for a sixteenth of the cache at least.
+//
+// If all is in use, it spills the oldest runs of the largest table, which then stay out. Every write asks every
+// filter of its table, so if they took turns in the cache, each would be dropped just before it is needed.
+func (c *summaryCache) sweep(room int64) {
+	live, target := c.count(), c.limit-max(c.limit/16, room)
+	if c.dropUnused(live); c.bytes <= target {
+		return
+	}
+	sizes := map[table.ID]int64{}
+	for _, r := range live {
+		sizes[r.table] += r.loadedBytes()
+	}
+	slices.SortFunc(live, func(a, b *run) int {
+		return cmp.Or(cmp.Compare(sizes[b.table], sizes[a.table]), cmp.Compare(a.First, b.First))
+	})
+	for i := 0; i < len(live) && c.bytes > target; i++ {
+		if freed := ageAll(live[i].bloom, true); freed > 0 {
+			c.bytes -= freed
+			live[i].spilled.Store(true)
 		}
 	}
+	for i := 0; i < len(live) && c.bytes > target; i++ {
+		c.bytes -= live[i].age(true)
+	}
+}
+
+func (r *run) age(force bool) (freed int64) {
+	return r.index.age(force) + ageAll(r.bloom, force) + ageAll(r.spans, force)
+}
+
+func ageAll(slots []slot[[]byte], force bool) (freed int64) {
+	for i := range slots {
+		freed += slots[i].age(force)
+	}
+	return freed
+}
+
+func (r *run) loadedBytes() int64 {
+	bytes := r.index.bytes
+	for _, slots := range [][]slot[[]byte]{r.bloom, r.spans} {
+		for i := range slots {
+			bytes += slots[i].bytes
+		}
+	}
+	return bytes
 }

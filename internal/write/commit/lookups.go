@@ -11,11 +11,13 @@ type lookups struct {
 	*env
 	tables   map[table.ID]*tableLookups
 	inFlight int
+	toSift   []table.ID // those that have unsifted names, and no Sift in flight
 }
 
 type tableLookups struct {
-	waiting  []lookup
-	inFlight int
+	// While the summaries overflow, a lookup is unsifted, then sifting, and only then perhaps waiting. See sift.go.
+	unsifted, sifting, waiting []lookup
+	inFlight                   int
 }
 
 type lookup struct {
@@ -30,15 +32,25 @@ func (l *lookups) add(w *waiting, name table.Name, x *index) {
 		l.tables[w.Table] = t
 	}
 	w.state, w.blocked = lookingUp, true
-	t.waiting = append(t.waiting, lookup{Lookup{w.Table, w.Write.Attempt, name, x.older, x.olderRoot.Through}, w})
-	l.send(t)
+	asked := lookup{Lookup{w.Table, w.Write.Attempt, name, x.older, x.olderRoot.Through}, w}
+	if !overflows(x.older) {
+		t.waiting = append(t.waiting, asked)
+		l.send(t)
+	} else if t.unsifted = append(t.unsifted, asked); len(t.unsifted) == 1 && t.sifting == nil {
+		l.toSift = append(l.toSift, w.Table)
+	}
 }
 
 func (l *lookups) onDone(id table.ID) {
 	t := l.tables[id]
 	t.inFlight, l.inFlight = t.inFlight-1, l.inFlight-1
-	l.send(t)
-	if t.inFlight == 0 {
+	l.carryOn(id)
+}
+
+// carryOn sends a table's next lookups, or forgets it if it has none.
+func (l *lookups) carryOn(id table.ID) {
+	t := l.tables[id]
+	if l.send(t); t.inFlight+len(t.unsifted)+len(t.sifting) == 0 {
 		delete(l.tables, id)
 	}
 }

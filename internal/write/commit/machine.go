@@ -154,6 +154,8 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 	case NamesLoaded:
 		m.groups[e.Table.Group(m.Groups)].copies.onNamesLoaded(e)
 		m.groups[e.Table.Group(m.Groups)].advance()
+	case Sifted:
+		m.groups[e.Sift.Table.Group(m.Groups)].onSifted(e)
 	case LookedUp:
 		m.groups[e.Lookup.Table.Group(m.Groups)].onLookedUp(e)
 	case Wake:
@@ -172,6 +174,7 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		m.epoch = max(m.epoch, e.Epoch)
 	}
 	m.brief()
+	m.each(func(g *group) { g.lookups.sendSifts() })
 	if len(m.answers) > 0 {
 		m.emit(Answer{m.answers})
 	}
