@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -135,6 +136,17 @@ type Table struct {
 	EarlierNames map[string]string `json:"earlier_names,omitempty"`
 	// Inferred lists the columns that CreateInferred made. Only Columns fills it in.
 	Inferred []string `json:"inferred,omitempty"`
+}
+
+// TablesAfter describes up to limit of those tables, in order of name, beginning with the first whose name sorts after a text.
+// next is the after of the next page, or empty if this is the last.
+func (c *Client) TablesAfter(ctx context.Context, after string, limit int) (page []Table, next string, _ error) {
+	query := url.Values{"after": {after}, "limit": {strconv.Itoa(limit)}}
+	list, err := call[struct {
+		Tables []Table
+		Next   string
+	}](ctx, c, http.MethodGet, "/v1/tables?"+query.Encode(), nil)
+	return list.Tables, list.Next, err
 }
 
 // Cluster lists the live nodes.

@@ -30,11 +30,11 @@ func withSession(cmd *cobra.Command, run func(ctx context.Context, s *cli.Sessio
 		return cli.Advise(run(cmd.Context(), s, args))
 	}
 	if cmd.ValidArgsFunction == nil {
-		cmd.ValidArgsFunction = func(cmd *cobra.Command, args []string, _ string) ([]string, cobra.ShellCompDirective) {
+		cmd.ValidArgsFunction = func(cmd *cobra.Command, args []string, typed string) ([]string, cobra.ShellCompDirective) {
 			if len(args) > 0 || cmd.Annotations[firstArgument] != "table" || flagsFromEnvironment(flags, io.Discard) != nil {
 				return nil, cobra.ShellCompDirectiveNoFileComp
 			}
-			return cli.TableNames(cmd.Context(), options), cobra.ShellCompDirectiveNoFileComp
+			return cli.TableNames(cmd.Context(), options, typed), cobra.ShellCompDirectiveNoFileComp
 		}
 	}
 	return cmd

@@ -24,15 +24,15 @@ func (c *Client) DroppedAs(ctx context.Context, name string) ([]table.Snapshot, 
 
 // perhapsNamed leaves out the tables whose short root is current and has another name. It also returns the revision of the last of those roots.
 func (c *Client) perhapsNamed(ctx context.Context, name string) (_ []table.Snapshot, revision int64, _ error) {
+	ids, err := c.namelessIDs(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
 	ctx, release, err := c.awaitTurn(ctx, clientCalls)
 	if err != nil {
 		return nil, 0, err
 	}
 	defer release()
-	ids, err := c.TableIDs(ctx)
-	if err != nil {
-		return nil, 0, err
-	}
 	var kept []table.ID
 	for chunk := range slices.Chunk(ids, maxOperations/2) {
 		var operations []*pb.RequestOp
@@ -54,6 +54,6 @@ func (c *Client) perhapsNamed(ctx context.Context, name string) (_ []table.Snaps
 			}
 		}
 	}
-	all, err := c.heads(ctx, kept, func(r *table.Root) bool { return r.Name == name })
+	all, err := c.heads(ctx, kept, 1, func(r *table.Root) bool { return r.Name == name })
 	return all, revision, err
 }

@@ -228,28 +228,12 @@ func (c *Client) RootsAfter(ctx context.Context, after table.ID) ([]table.Snapsh
 	return nil, nil
 }
 
-// Names returns the canonical name of every table, in order.
-func (c *Client) Names(ctx context.Context) ([]string, error) {
-	resp, err := c.do(ctx, getAll(namePrefix), getAll(releasedPrefix))
-	if err == nil {
-		err = c.show(ctx, resp, 0, 1)
-	}
-	if err != nil {
-		return nil, err
-	}
-	names := make([]string, len(found(resp, 0)))
-	for i, kv := range found(resp, 0) {
-		names[i] = string(kv.Key[len(namePrefix):])
-	}
-	return names, nil
-}
-
 // Heads returns these tables without their tails or their columns, leaving out any that does
 // not exist. Each is read atomically, but not all at the same moment.
 //
 // Like the lists below, it returns the others together with an *UnreadableTables if the catalog's copy of some is damaged.
 func (c *Client) Heads(ctx context.Context, ids []table.ID) ([]table.Snapshot, error) {
-	return c.heads(ctx, ids, noColumns)
+	return c.heads(ctx, ids, 1, noColumns)
 }
 
 // UnreadableTables is the error of a list that lacks some tables. Whoever deletes by such a list must spare what they may need.
@@ -263,79 +247,50 @@ func (e *UnreadableTables) Unwrap() error { return e.first }
 
 func noColumns(*table.Root) bool { return false }
 
-// heads lets go of unwanted columns as it reads, because all tables' columns may not fit into memory.
-func (c *Client) heads(ctx context.Context, ids []table.ID, withColumns func(*table.Root) bool) ([]table.Snapshot, error) {
-	all := make([]table.Snapshot, 0, len(ids))
-	var unreadable UnreadableTables
-	for chunk := range slices.Chunk(ids, maxOperations/2) {
-		operations := []*pb.RequestOp{get(epochKey)}
-		for _, id := range chunk {
-			operations = append(operations, getRoot(id), getRecords(id, NoTail, 0, 1))
-		}
-		resp, err := c.do(ctx, operations...)
-		if err != nil {
-			return nil, err
-		}
-		for i, id := range chunk {
-			switch s, err := decodeSnapshot(id, valueOf(resp, 0), found(resp, 1+2*i), found(resp, 2+2*i), NoTail); {
-			case err == nil:
+// heads makes so many calls at once. It lets go of unwanted columns as it reads, because all tables' columns may not fit into memory.
+func (c *Client) heads(ctx context.Context, ids []table.ID, atOnce int, withColumns func(*table.Root) bool) ([]table.Snapshot, error) {
+	all, failures := make([]table.Snapshot, len(ids)), make([]error, len(ids))
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(atOnce)
+	for first := 0; first < len(ids); first += maxOperations / 2 {
+		chunk := ids[first:min(first+maxOperations/2, len(ids))]
+		calls.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return fmt.Errorf("%w: the catalog did not answer: %w", table.ErrUnavailable, err)
+			}
+			operations := []*pb.RequestOp{get(epochKey)}
+			for _, id := range chunk {
+				operations = append(operations, getRoot(id), getRecords(id, NoTail, 0, 1))
+			}
+			resp, err := c.do(ctx, operations...)
+			if err != nil {
+				return err
+			}
+			for i, id := range chunk {
+				s, err := decodeSnapshot(id, valueOf(resp, 0), found(resp, 1+2*i), found(resp, 2+2*i), NoTail)
 				if !withColumns(&s.Root) {
 					s.Root.Schema, s.Root.Annotations = nil, table.Annotations{}
 				}
 				s.Changed = max(lastChange(resp, 1+2*i), lastChange(resp, 2+2*i))
-				all = append(all, s)
-			case !errors.Is(err, table.ErrNotFound):
-				unreadable.IDs, unreadable.first = append(unreadable.IDs, id), cmp.Or(unreadable.first, err)
+				all[first+i], failures[first+i] = s, err
 			}
+			return nil
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	var unreadable UnreadableTables
+	readable := all[:0]
+	for i, err := range failures {
+		if err == nil {
+			readable = append(readable, all[i])
+		} else if !errors.Is(err, table.ErrNotFound) {
+			unreadable.IDs, unreadable.first = append(unreadable.IDs, ids[i]), cmp.Or(unreadable.first, err)
 		}
 	}
 	if unreadable.IDs != nil {
-		return all, &unreadable
+		return readable, &unreadable
 	}
-	return all, nil
-}
-
-// Tables returns every table that is not dropped, without tails, in order of name.
-func (c *Client) Tables(ctx context.Context) ([]table.Snapshot, error) {
-	all, err := c.list(ctx, func(r *table.Root) bool { return r.Dropped == 0 })
-	return slices.DeleteFunc(all, func(s table.Snapshot) bool { return s.Root.Dropped != 0 }), err
-}
-
-// DroppedTables is Tables for those that can still be brought back. Several may have had one name.
-func (c *Client) DroppedTables(ctx context.Context) ([]table.Snapshot, error) {
-	all, err := c.list(ctx, func(r *table.Root) bool { return r.Dropped != 0 })
-	return slices.DeleteFunc(all, func(s table.Snapshot) bool { return s.Root.Dropped == 0 }), err
-}
-
-// AllTables is Tables and DroppedTables together, without their columns.
-func (c *Client) AllTables(ctx context.Context) ([]table.Snapshot, error) {
-	return c.list(ctx, noColumns)
-}
-
-func (c *Client) list(ctx context.Context, withColumns func(*table.Root) bool) ([]table.Snapshot, error) {
-	all, err := c.listInTurn(ctx, withColumns)
-	var revision int64
-	for i := range all {
-		revision = max(revision, all[i].Changed)
-	}
-	if err := c.showChange(ctx, revision); err != nil {
-		return nil, err
-	}
-	return all, err
-}
-
-func (c *Client) listInTurn(ctx context.Context, withColumns func(*table.Root) bool) ([]table.Snapshot, error) {
-	ctx, release, err := c.awaitTurn(ctx, clientCalls)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	ids, err := c.TableIDs(ctx)
-	if err != nil {
-		return nil, err
-	}
-	all, err := c.heads(ctx, ids, withColumns)
-	all = slices.DeleteFunc(all, func(s table.Snapshot) bool { return s.Root.Erased })
-	slices.SortStableFunc(all, func(a, b table.Snapshot) int { return cmp.Compare(a.Root.Name, b.Root.Name) })
-	return all, err
+	return readable, nil
 }

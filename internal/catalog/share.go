@@ -46,7 +46,7 @@ func (c *Client) checkShare(ctx context.Context) error {
 		return fmt.Errorf("%w for tokens that are limited to some tables", table.ErrNoRoom)
 	}
 	counts := func(r *table.Root) bool { return r.Dropped != 0 && covers(r.Name) }
-	all, err := c.list(ctx, counts)
+	all, err := c.list(ctx, c.namelessIDs, counts)
 	if err != nil {
 		return err
 	}

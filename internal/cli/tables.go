@@ -91,29 +91,47 @@ func yesOrNo(b bool) string {
 	return "no"
 }
 
-// Tables lists the tables.
-func (s *Session) Tables(ctx context.Context) error {
-	tables, err := s.Client.Tables(ctx)
+// Tables lists the tables whose names sort after a text. A limit of zero means all.
+func (s *Session) Tables(ctx context.Context, after string, limit int) (err error) {
+	var list struct {
+		Tables []client.Table `json:"tables"`
+		Next   string         `json:"next,omitempty"`
+	}
+	if limit == 0 {
+		list.Tables, err = s.Client.Tables(ctx)
+		list.Tables = slices.DeleteFunc(list.Tables, func(t client.Table) bool { return t.Name <= after })
+	} else {
+		list.Tables, list.Next, err = s.Client.TablesAfter(ctx, after, limit)
+	}
 	if err != nil {
 		return err
 	}
-	return s.show(map[string]any{"tables": tables}, func() error {
-		if len(tables) == 0 {
+	return s.show(list, func() error {
+		if list.Next != "" {
+			defer fmt.Fprintln(s.Err, "There are more. Add --after", list.Next)
+		}
+		if len(list.Tables) == 0 && after == "" {
 			fmt.Fprintln(s.Err, "There are no tables yet. Make one with `turntable create` or `turntable load`.")
 			return nil
 		}
-		return printGrid(s.Out, tables, func(t client.Table) []string {
+		return printGrid(s.Out, list.Tables, func(t client.Table) []string {
 			return []string{t.Name, strconv.Itoa(len(t.Columns)), strconv.FormatUint(t.Version, 10), thousands(t.Rows)}
 		}, "TABLE", "COLUMNS", "VERSION", "ROWS")
 	})
 }
 
 // TableNames is for the shell's completion, so it is quick and silent.
-func TableNames(ctx context.Context, o Options) (names []string) {
+func TableNames(ctx context.Context, o Options, typed string) (names []string) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	if s, err := Connect(o, io.Discard, io.Discard); err == nil {
-		tables, _ := s.Client.Tables(ctx)
+		const most = 1000
+		before := []byte(typed) // what sorts just before the names that start with it
+		if len(before) > 0 {
+			before[len(before)-1]--
+			before = append(before, '~')
+		}
+		tables, _, _ := s.Client.TablesAfter(ctx, string(before), most)
 		for _, t := range tables {
 			names = append(names, t.Name)
 		}

@@ -122,9 +122,13 @@ class Client:
         """Returns the table's name, columns, version and number of rows."""
         return self._json("GET", _path(table))
 
-    def tables(self):
-        """Returns the names of the tables that the token may read."""
-        return [table["name"] for table in self._json("GET", "/v1/tables")["tables"]]
+    def tables(self, *, after: str | None = None, limit: int | None = None) -> list[str]:
+        """Returns the names of the tables that the token may read, in order.
+
+        For a page, give a limit, and the last name of the page before as after.
+        """
+        query = urlencode({name: value for name, value in (("after", after), ("limit", limit)) if value is not None})
+        return [table["name"] for table in self._json("GET", "/v1/tables" + (query and "?" + query))["tables"]]
 
     # in_pieces lets a frame that landed in part carry on without doubling rows, which is no gain to measure. Off because pieces do not
     # land together. Pass it when an error's name has it, or if a node finds a frame too large (journal/r2-5-backfill.md,

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/follow"
@@ -63,7 +64,8 @@ type Catalog interface {
 	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)
 	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	StartRevision() int64
-	Tables(ctx context.Context) ([]table.Snapshot, error)
+	NamesAfter(ctx context.Context, after string, limit int) ([]catalog.Named, error)
+	Describe(context.Context, []catalog.Named) iter.Seq2[[]table.Snapshot, error]
 	DroppedTables(ctx context.Context) ([]table.Snapshot, error)
 	DroppedAs(ctx context.Context, name string) ([]table.Snapshot, error)
 	LastReleased(ctx context.Context, name string) (map[table.ID]int64, error)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -220,13 +222,23 @@ func (f *fake) News(_ context.Context, tables []table.TailAfter) (news []table.N
 	return news, f.readErr
 }
 
-func (f *fake) Tables(context.Context) (all []table.Snapshot, _ error) {
+func (f *fake) NamesAfter(context.Context, string, int) (all []catalog.Named, _ error) {
 	f.with(func() {
-		for _, snap := range f.tables {
-			all = append(all, *snap)
+		for name := range f.tables {
+			all = append(all, catalog.Named{Name: name})
 		}
 	})
 	return all, nil
+}
+
+func (f *fake) Describe(_ context.Context, named []catalog.Named) iter.Seq2[[]table.Snapshot, error] {
+	var all []table.Snapshot
+	f.with(func() {
+		for _, t := range named {
+			all = append(all, *f.tables[t.Name])
+		}
+	})
+	return func(yield func([]table.Snapshot, error) bool) { yield(all, nil) }
 }
 
 type answer struct {

@@ -16,8 +16,16 @@ paths:
       parameters:
         - name: dropped
           in: query
-          description: List instead the dropped tables that can still be brought back.
+          description: List instead the dropped tables that can still be brought back. That list has no pages.
           schema: {type: boolean}
+        - name: after
+          in: query
+          description: List only the tables whose names sort after this.
+          schema: {type: string}
+        - name: limit
+          in: query
+          description: List at most so many. Without it the list is whole.
+          schema: {type: integer, minimum: 1, maximum: 10000}
       responses:
         "200":
           description: The tables.
@@ -28,6 +36,7 @@ paths:
                 required: [tables]
                 properties:
                   tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+                  next: {type: string, description: "The `after` of the next page, if there is one."}
                   unreadable: {type: array, items: {type: integer}, description: The ids of tables that are missing here because the catalog's copy of them is damaged.}
         "400": &refused {$ref: "#/components/responses/Refused"}
         "401": *refused

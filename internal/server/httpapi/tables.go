@@ -167,49 +167,6 @@ func (h *handler) describeTable(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// listTables shows the tables that the token may read.
-func (h *handler) listTables(w http.ResponseWriter, r *http.Request) error {
-	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
-	defer cancel()
-	list, p := h.Catalog.Tables, parseParameters(r)
-	if p.flag("dropped") {
-		list = h.Catalog.DroppedTables
-	}
-	if p.err != nil {
-		return p.err
-	}
-	snaps, err := list(ctx)
-	answer := map[string]any{}
-	if lacking, ok := errors.AsType[*catalog.UnreadableTables](err); ok {
-		answer["unreadable"] = lacking.IDs
-	} else if err != nil {
-		return err
-	}
-	tables, namesakes := []description{}, map[string][]table.Snapshot{}
-	for _, snap := range snaps {
-		if h.Auth.Authorize(bearer(r), auth.Read, snap.Root.Name) == nil {
-			tables = append(tables, describe(snap))
-			if snap.Root.Dropped != 0 {
-				namesakes[snap.Root.Name] = append(namesakes[snap.Root.Name], snap)
-			}
-		}
-	}
-	last := map[string]bool{} // by generation
-	for _, dropped := range namesakes {
-		if snap, err := h.lastOf(ctx, dropped); err == nil {
-			last[describe(snap).Generation] = true
-		} else if !errors.Is(err, table.ErrInvalid) {
-			return err
-		}
-	}
-	for i := range tables {
-		tables[i].DroppedLast = last[tables[i].Generation]
-	}
-	answer["tables"] = tables
-	sendJSON(w, http.StatusOK, jsonType, answer)
-	return nil
-}
-
 // receiveJSON reads a small body into v, whatever its Content-Type says. A field that v
 // lacks is an error: a misspelt "required" must not pass unnoticed.
 func (h *handler) receiveJSON(w http.ResponseWriter, r *http.Request, v any, example string) error {
