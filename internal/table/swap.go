@@ -8,7 +8,7 @@ type GroupHead struct {
 }
 
 // Swap is the one catalog transaction that makes versions, for any tables of one group. A table
-// gets one, or more if all but its last are removals. It may be sent any number of times: at most one copy lands, and every condition that
+// may get several. It may be sent any number of times: at most one copy lands, and every condition that
 // refuses one copy, once it has failed, fails for ever. So any definite answer settles all
 // earlier copies too.
 type Swap struct {
@@ -25,6 +25,10 @@ type Swap struct {
 	Oldest   Epoch     // of the objects that the versions bring in
 	// StoreRestarts is how many restarts of the store those objects are known to have survived or followed.
 	StoreRestarts int64
+	// Lane is the revision at which the group's lane was last opened or ended, as the holder knew it.
+	Lane int64
+	// Reach, unless it is 0, is the revision from which a replay might not find the packs of its foreseen versions. See ReplayReach.
+	Reach int64
 }
 
 // Version is one table's part in a swap.
@@ -32,6 +36,14 @@ type Version struct {
 	Table  ID
 	Record *Record
 	Root   *Root // the new root, if the version changes it
+}
+
+// RecordsOf returns copies of some versions' records.
+func RecordsOf(versions []Version) (records []Record) {
+	for _, v := range versions {
+		records = append(records, *v.Record)
+	}
+	return records
 }
 
 // Head returns the group's head once s has landed.
@@ -52,10 +64,12 @@ const (
 	NameTaken
 	// StoreRestarted: the catalog has noted more than Swap.StoreRestarts. Check does not cover that either.
 	StoreRestarted
+	// LaneMoved: the group has another lane than Swap.Lane, or some group has had a swap at Swap.Reach or later. CheckLane covers that.
+	LaneMoved
 )
 
 func (r Refusal) String() string {
-	return [...]string{"none", "view_moved", "head_moved", "ticket_too_low", "epoch_closed", "name_taken", "store_restarted"}[r]
+	return [...]string{"none", "view_moved", "head_moved", "ticket_too_low", "epoch_closed", "name_taken", "store_restarted", "lane_moved"}[r]
 }
 
 // Check is the swap's condition. The catalog evaluates the same four comparisons
@@ -74,6 +88,28 @@ func (s *Swap) Check(view uint64, head GroupHead, now Epoch) Refusal {
 	return NotRefused
 }
 
+// CheckLane is the rest of the swap's condition, given the revisions of its group's lane and of the last swap of any group.
+func (s *Swap) CheckLane(lane, lastSwap int64) Refusal {
+	switch {
+	case s.HasCursors() && lane > s.Lane, s.Reach != 0 && lastSwap >= s.Reach:
+		return LaneMoved
+	}
+	return NotRefused
+}
+
+// Foreseen counts its foreseen versions.
+func (s *Swap) Foreseen() (n int) {
+	for _, v := range s.Versions {
+		if v.Record.Anchor != 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// HasCursors reports whether its records are of FormatLanes, and so depend on Lane.
+func (s *Swap) HasCursors() bool { return len(s.Versions) > 0 && s.Versions[0].Record.MadeIn != 0 }
+
 // TailAfter asks for a table with its records above a version.
 type TailAfter struct {
 	Table   ID
@@ -91,7 +127,10 @@ type News struct {
 // A table that was asked for and is in none of the lists could not be read.
 type GroupSnapshot struct {
 	Head   GroupHead
+	Lane   int64 // as in Swap
 	Tables []Snapshot
 	// TooLong lists the tables whose tails were left out, so as not to hold up the others.
 	TooLong []ID
+	// Kept lists those of Tables whose head the store keeps by itself, since the version log may not.
+	Kept []ID
 }

@@ -12,7 +12,7 @@
 // puts whatever it is sent into packs. budget.go keeps the whole cluster within --put-budget.
 //
 // Nothing here is needed for safety, except that a write is reported durable only once a pack
-// that holds it is. Any node may upload any write, any number of times.
+// that holds it is, and that no two convoys (lanes.go) get one number. Any node may upload any write, any number of times.
 package upload
 
 import (
@@ -21,6 +21,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // Never is a time that does not come.
@@ -28,7 +30,9 @@ const Never = time.Duration(math.MaxInt64)
 
 const (
 	// These suit S3 Standard.
-	defaultGap, defaultCopies, defaultMinLate = 4 * time.Millisecond, 6, 100 * time.Millisecond
+	defaultGap, defaultCopies, defaultOwnPacks, defaultMinLate = 4 * time.Millisecond, 6, 4, 100 * time.Millisecond
+	// DefaultLeastGap is for a store whose requests are free, as those of nearly any so quick are.
+	DefaultLeastGap = time.Millisecond
 	// recent is how long what was seen of the store, a peer or the load is taken to hold.
 	recent = time.Second
 	// lostAfter is how long a write waits behind others that are being stored, or for a store that throttles.
@@ -41,8 +45,11 @@ type Config struct {
 	// Budget is how many PUT-priced requests a second the cluster may make, or 0 for any number.
 	Budget          float64
 	RequestsPerPack int
+	Groups          int           // of tables
 	Gap             time.Duration // between packs, while the cluster has one uploader
+	LeastGap        time.Duration // to which that shrinks on a store that answers within two gaps
 	Copies          int           // the most packs that a write goes in; 1 turns hedging off
+	OwnPacks        int           // how many of those it gets at once, even if no other write fills them
 	MinLate         time.Duration // the least time that an uploader gets before the next is asked too
 }
 
@@ -60,8 +67,11 @@ type Machine struct {
 	stored       time.Duration // when either last stored a pack
 	lastPack     uint64
 	budget       budget
+	described    map[string]described // by address
+	lanes        [table.MaxGroups]lane
 
 	now     time.Duration
+	wall    int64
 	effects []Effect
 	results []Result
 }
@@ -69,10 +79,12 @@ type Machine struct {
 // New returns a machine that uploads everything itself, until it is told of other members.
 func New(c Config) *Machine {
 	c.RequestsPerPack, c.Copies = cmp.Or(c.RequestsPerPack, 1), cmp.Or(c.Copies, defaultCopies)
-	c.Gap, c.MinLate = cmp.Or(c.Gap, defaultGap), cmp.Or(c.MinLate, defaultMinLate)
-	m := &Machine{Config: c, rank: -1}
+	c.Gap, c.LeastGap = cmp.Or(c.Gap, defaultGap), cmp.Or(c.LeastGap, c.Gap, DefaultLeastGap)
+	c.OwnPacks, c.MinLate = cmp.Or(c.OwnPacks, defaultOwnPacks), cmp.Or(c.MinLate, defaultMinLate)
+	c.Groups = cmp.Or(c.Groups, table.DefaultGroups)
+	m := &Machine{Config: c, rank: -1, described: map[string]described{}}
 	m.origin = origin{m: m, byID: map[uint64]*write{}, peers: peers{}, sweepAt: Never}
-	m.shared = uploader{m: m, copies: c.Copies, maxFlying: math.MaxInt, sharers: 1, window: minPacks, spare: copyRate}
+	m.shared = uploader{m: m, copies: c.Copies, maxFlying: math.MaxInt, sharers: 1, window: minPacks, spare: spare{bytes: copyRate}}
 	m.bulk = uploader{m: m, copies: 1, maxFlying: batchBytes, sharers: maxStretch, window: minPacks}
 	m.budget = budget{m: m, counts: map[string]count{c.Self: {}}}
 	return m
@@ -86,7 +98,7 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 	case Submit:
 		m.origin.submit(e)
 	case Received:
-		m.receive(e.From, e.Message)
+		m.receive(e)
 	case Stored:
 		assert(m.shared.onStored(e) || m.bulk.onStored(e), "only a pack in flight ends")
 	case MembersChanged:
@@ -121,8 +133,8 @@ func (m *Machine) gone(address string) bool {
 	return address != m.Self && !slices.Contains(m.members, address)
 }
 
-func (m *Machine) receive(from string, msg *Message) {
-	switch {
+func (m *Machine) receive(e Received) {
+	switch from, msg := e.From, e.Message; {
 	case len(msg.Ids) == 0:
 		m.budget.charge(from, msg.Requests)
 	case len(msg.Rows) == 0:
@@ -130,13 +142,14 @@ func (m *Machine) receive(from string, msg *Message) {
 	default:
 		// A peer with another view may have split further than this one's has room for.
 		m.shared.sharers = 1 << min(int(msg.Splits), m.origin.mostSplits())
-		m.shared.take(from, msg)
+		first := m.isFirst(from, msg) && e.ForSelf
+		m.shared.take(from, msg, first, first && e.MayRide)
 	}
 }
 
 func (m *Machine) send(to string, msg *Message) {
 	if to == m.Self {
-		m.receive(to, msg)
+		m.receive(Received{to, msg, true, true})
 	} else {
 		m.emit(Send{To: to, Message: msg})
 	}
@@ -157,8 +170,11 @@ type median struct {
 	seen  int
 }
 
+// steadyAfter is from how many durations on the steps are short.
+const steadyAfter = 64
+
 func (m *median) observe(d time.Duration) {
-	m.seen = min(m.seen+1, 64)
+	m.seen = min(m.seen+1, steadyAfter)
 	step := m.value/time.Duration(max(m.seen, 2)) + time.Microsecond
 	m.value = cmp.Or(m.value, d)
 	m.value += step * time.Duration(cmp.Compare(d, m.value))

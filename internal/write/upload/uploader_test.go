@@ -29,7 +29,7 @@ type solo struct {
 // newSolo returns a machine that has timed the store, and has since been idle for a minute.
 func newSolo(t *testing.T, budget float64, fates ...fate) *solo {
 	s := &solo{
-		Machine: New(Config{Self: "self", Budget: budget}), t: t, clock: time.Minute, fates: fates,
+		Machine: New(Config{Self: "self", Budget: budget, OwnPacks: 1}), t: t, clock: time.Minute, fates: fates,
 		flying: map[time.Duration]Stored{}, results: map[uint64]Result{}, ended: map[uint64]time.Duration{},
 	}
 	s.shared.latency = median{25 * ms, 64}
@@ -52,7 +52,7 @@ func (s *solo) step(event Event) {
 			for s.flying[at].Pack != 0 {
 				at++
 			}
-			s.packs, s.flying[at] = append(s.packs, size), Stored{e.Pack, map[bool]string{false: "pack"}[f.fails]}
+			s.packs, s.flying[at] = append(s.packs, size), Stored{Pack: e.Pack, Object: map[bool]string{false: "pack"}[f.fails]}
 		case Send:
 			s.sends = append(s.sends, e)
 		case Done:
@@ -119,6 +119,17 @@ func TestASlowPutIsOvertakenByTheNextFilesPack(t *testing.T) {
 		t.Errorf("%+v", s.results[2])
 	}
 	checkIdle(t, s.Machine)
+}
+
+func TestALoneWriteGetsPacksOfItsOwnUnlessRequestsAreShort(t *testing.T) {
+	for budget, packs := range map[float64]int{0: 4, 60: 1} {
+		s := newSolo(t, budget)
+		s.OwnPacks = defaultOwnPacks
+		s.write(1, 1000)
+		s.run(2 * sec)
+		s.want(1, true, 25*ms)
+		s.wantPacks(slices.Repeat([]int{1000}, packs)...)
+	}
 }
 
 func TestASlowPutIsOvertakenWithNoNextWrite(t *testing.T) {
@@ -190,7 +201,7 @@ func TestAFullPackDoesNotWaitToGather(t *testing.T) {
 	}
 	s.run(90 * ms)
 	for id := range uint64(maxPackBytes/megabyte + 1) {
-		s.step(Received{"peer", &Message{Ids: []uint64{id}, Rows: [][]byte{allRows[:megabyte]}}})
+		s.step(Received{From: "peer", Message: &Message{Ids: []uint64{id}, Rows: [][]byte{allRows[:megabyte]}}})
 	}
 	s.run(25 * ms)
 	if len(s.sends) != 1 || s.packs[burst] != maxPackBytes || len(s.packs) != burst+1 {
@@ -211,7 +222,7 @@ func TestAPackThatIsDueIsNeverEmpty(t *testing.T) {
 func TestABlockThatHasFilledUpIsStillHedged(t *testing.T) {
 	s := newSolo(t, 0, slow)
 	const writes = batchBytes/30_000 + 1
-	s.step(Received{"peer", &Message{Ids: make([]uint64, writes), Rows: slices.Repeat([][]byte{allRows[:30_000]}, writes)}})
+	s.step(Received{From: "peer", Message: &Message{Ids: make([]uint64, writes), Rows: slices.Repeat([][]byte{allRows[:30_000]}, writes)}})
 	if s.run(100 * ms); len(s.sends) != 1 {
 		t.Errorf("%d answers, after packs of %v", len(s.sends), s.packs)
 	}
@@ -247,7 +258,7 @@ func TestAnUploaderHoldsOnlySoManyBytes(t *testing.T) {
 	s := newSolo(t, 0, slices.Repeat([]fate{slow}, minPacks)...)
 	const room = maxWaitingBytes / megabyte
 	for id := range uint64(2 * room) {
-		s.step(Received{"peer", &Message{Ids: []uint64{id}, Rows: [][]byte{allRows[:megabyte]}}})
+		s.step(Received{From: "peer", Message: &Message{Ids: []uint64{id}, Rows: [][]byte{allRows[:megabyte]}}})
 	}
 	if len(s.sends) != room || !s.sends[0].Message.Refused || !s.Busy() {
 		t.Errorf("%d were refused", len(s.sends))
@@ -265,7 +276,7 @@ func TestAnUploaderHoldsOnlySoManyBytes(t *testing.T) {
 func TestAnUnfitNodeRefusesOthersWrites(t *testing.T) {
 	s := newSolo(t, 0)
 	s.step(HealthChanged{Fit: false})
-	s.step(Received{"peer", &Message{Ids: []uint64{1}, Rows: [][]byte{allRows[:10]}}})
+	s.step(Received{From: "peer", Message: &Message{Ids: []uint64{1}, Rows: [][]byte{allRows[:10]}}})
 	if len(s.sends) != 1 || !s.sends[0].Message.Refused || len(s.packs) > 0 {
 		t.Errorf("sent %+v and packs of %v", s.sends, s.packs)
 	}
@@ -282,7 +293,7 @@ func TestNothingIsCopiedOnceTheStoreIsGivenUp(t *testing.T) {
 func TestAPeersSplitsAreBoundedByTheView(t *testing.T) {
 	s := newSolo(t, 0)
 	s.step(MembersChanged{[]string{"self", "peer"}})
-	s.step(Received{"peer", &Message{Ids: []uint64{1}, Rows: [][]byte{allRows[:10]}, Splits: 64}})
+	s.step(Received{From: "peer", Message: &Message{Ids: []uint64{1}, Rows: [][]byte{allRows[:10]}, Splits: 64}})
 	if gap := s.shared.gap(); gap != 2*defaultGap {
 		t.Errorf("a gap of %v", gap)
 	}

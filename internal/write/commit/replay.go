@@ -1,0 +1,125 @@
+package commit
+
+import (
+	"cmp"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A replay makes again the foreseen versions (table/lane.go) that a catalog has forgotten. It uses the holder's own judge and
+// records, without the checks that depend on the moment. So it admits every convoy that a holder has, and gives the same rows the same ids.
+
+// NextConvoys returns those of a table's convoys that may follow a record, in order. They may come in any order and with any
+// copies. now is an epoch that had begun before any later version was made, or 0.
+func NextConvoys(head *table.Record, now table.Epoch, convoys []table.Convoy) (next []table.Convoy) {
+	cursor, open := head.Cursor, map[table.Cursor]*table.Convoy{}
+	for i := range convoys {
+		c := &convoys[i]
+		// A lane is used only once the log has all versions from before it, so no earlier lane has anything to add.
+		cursor = cursor.Or(table.Cursor{Lane: c.Cursor.Lane})
+		epoch, _ := table.EpochOf(c.Object)
+		if other := open[c.Cursor]; !epoch.ClosedAt(max(now, head.MadeIn)) && (other == nil || other.Object < c.Object) {
+			open[c.Cursor] = c
+		}
+	}
+	for cursor.Convoy++; open[cursor] != nil; cursor.Convoy++ {
+		next = append(next, *open[cursor])
+	}
+	return next
+}
+
+// Replay is one table's.
+type Replay struct {
+	// Table must have its whole tail.
+	Table *table.Snapshot
+	// Convoys are from NextConvoys.
+	Convoys []table.Convoy
+	// Ticket is that of the new versions.
+	Ticket table.Ticket
+	// Names returns those that a root has archived, and a function that finds one of them or else returns the zero Landing.
+	Names func(table.Root) (table.OlderNames, LookupFunc, error)
+	// Restoring is for a table whose manifest a restore has chosen. A checkpoint then gets its version, and leaves the root alone.
+	Restoring bool
+}
+
+// LookupFunc is as in Replay.Names.
+type LookupFunc func(table.Name) (table.Landing, error)
+
+// Versions returns those to add. If the names cannot be read, it returns the ones before that with the error.
+func (r Replay) Versions() (versions []table.Version, err error) {
+	t := &tableCopy{id: r.Table.ID}
+	t.adopt(r.Table, nil)
+	var lookup LookupFunc
+	for i := range r.Convoys {
+		// The holder may have had the names of the checkpoint before it too, but no fewer.
+		if lookup == nil || t.index.olderRoot.Manifest != t.root.Manifest {
+			var older table.OlderNames
+			if older, lookup, err = r.Names(t.root); err != nil {
+				return versions, err
+			}
+			t.index.adoptOlder(t.root, older)
+		}
+		c, before := &r.Convoys[i], t.root
+		v, err := r.judge(t, entriesOf(c), lookup)
+		if err != nil || len(v.entries) == 0 {
+			return versions, err
+		}
+		record := v.record(t.head, table.Record{Time: c.Time, Ticket: r.Ticket, Node: table.Replayer, Epoch: r.Table.Epoch})
+		record.Cursor, record.MadeIn = c.Cursor, cmp.Or(r.Table.Epoch, t.madeIn)
+		t.advance(record, 0)
+		if versions = append(versions, table.Version{Table: t.id, Record: record}); r.Restoring {
+			t.root = before
+		} else if record.Kind == table.Checkpoint {
+			versions[i].Root = new(t.root)
+		}
+	}
+	return versions, nil
+}
+
+// judge returns the version that some entries make, which is empty unless all of them are admitted.
+func (r Replay) judge(t *tableCopy, entries []Entry, lookup LookupFunc) (version, error) {
+	j, v, names := &judge{tableCopy: t}, appendTo(t), map[table.Name]bool{}
+	for _, e := range entries {
+		w := &waiting{Entry: e}
+		if v.change = e.Change; r.Restoring && e.Change.Kind == table.Checkpoint {
+			w.Change.Base, w.Change.Through = t.root.Manifest, t.root.Through
+		}
+		verdict := j.rule(w)
+		for ; verdict.action == lookUp; verdict = j.rule(w) {
+			landing, err := lookup(verdict.name)
+			if err != nil {
+				return version{}, err
+			}
+			*w.about(verdict.name) = archived{t.index.olderRoot.Through, landing}
+		}
+		if verdict.action != admit || names[w.Write.Name] {
+			return version{}, nil
+		}
+		j.note(w)
+		v.entries, names[w.Write.Name] = append(v.entries, w), true
+	}
+	return v, nil
+}
+
+// NamesIn returns all names that a replay of some convoys may look up.
+func NamesIn(convoys []table.Convoy) (names []table.Name) {
+	for i := range convoys {
+		for _, e := range entriesOf(&convoys[i]) {
+			if names = append(names, e.Write.Name); e.Write.Name.Kind == table.ByStream {
+				names = append(names, e.Write.Name.End())
+			}
+		}
+	}
+	return names
+}
+
+// PointedAt returns the last object that was stored for a convoy that is a pointer, and otherwise "".
+func PointedAt(c *table.Convoy) string {
+	if !c.Pointer {
+		return ""
+	}
+	if e := entriesOf(c); e != nil {
+		return cmp.Or(e[0].Change.Manifest, e[0].Write.File.Object)
+	}
+	return ""
+}
