@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,7 +28,7 @@ func TestPagesOfTablesAddUpToTheWholeList(t *testing.T) {
 	}
 	_ = creations.Wait()
 	slices.Sort(all)
-	s.send(0, "DELETE /v1/tables/t000", "")
+	s.Caller("node-1", time.Minute).Expect(t, http.StatusNoContent, http.MethodDelete, "/v1/tables/t000", "")
 
 	admin, some := s.client(), []string{"t001", "t300", "t301", "t598"}
 	token, err := admin.CreateToken(t.Context(), client.Token{Name: "few", Right: "read", Tables: some})

@@ -202,8 +202,8 @@ func (c *summaryCache) count() (live []*run) {
 	return live
 }
 
-// agingEvery is how often a spilled filter that is needed may push out blocks that are not.
-const agingEvery = 10 * time.Second
+// agingEvery is the least time for which a block must go unused to be dropped. It outlasts a pass over the filters.
+const agingEvery = 5 * time.Second
 
 // admits reports whether to keep the blocks of r's filter.
 func (c *summaryCache) admits(r *run) bool {
@@ -234,7 +234,10 @@ func (c *summaryCache) dropUnused(live []*run) {
 // filter of its table, so if they took turns in the cache, each would be dropped just before it is needed.
 func (c *summaryCache) sweep(room int64) {
 	live, target := c.count(), c.limit-max(c.limit/16, room)
-	if c.dropUnused(live); c.bytes <= target {
+	if time.Since(c.aged) > agingEvery {
+		c.dropUnused(live)
+	}
+	if c.bytes <= target {
 		return
 	}
 	sizes := map[table.ID]int64{}

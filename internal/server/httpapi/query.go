@@ -19,7 +19,7 @@ type parameters struct {
 
 // knownParameters has every route that takes any.
 var knownParameters = map[string][]string{
-	"GET /v1/tables":                    {"dropped"},
+	"GET /v1/tables":                    {"dropped", "after", "limit"},
 	"POST /v1/tables/{table}/rows":      {"unknown", "bad_rows"},
 	"POST /v1/writes":                   {"unknown", "bad_rows"},
 	"GET /v1/tables/{table}/rows":       readParameters,
