@@ -415,6 +415,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Cloud keys, and Amazon's kinds of bucket](r5-cloud-keys-and-buckets.md)
 - [Evictions that fed on themselves](r5-crowded-clusters.md)
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
+- [A dedup index that is larger than memory](r5-dedup-beyond-memory.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)
 - [An etcd user that is not root](r5-etcd-without-root.md)
 - [Hedging at a light load, at a high one, and on a quick store](r5-hedging.md)
