@@ -148,7 +148,7 @@ func nodeCommand() *cobra.Command {
 	flags.Float64Var(&config.PutBudget, "put-budget", 0,
 		"the most PUT-priced requests a second for the whole cluster, the same on all nodes; writes wait longer instead (default: no limit)")
 	flags.Int64Var(&config.MaxBody, "max-body", httpapi.DefaultMaxBody, "the largest body of a write, in bytes")
-	flags.Int64Var(&config.CacheBytes, "cache-bytes", 16<<20, "memory for data read from the store")
+	flags.Int64Var(&config.CacheBytes, "cache-bytes", int64(tuning.Memory()/4), "memory for the rows, indexes and footers that reads have fetched; a quarter of the node's unless given")
 	flags.Int64Var(&config.FileBytes, "file-bytes", maintain.DefaultLimits.FileBytes, "the size of a data file at which compaction ends, the same on all nodes")
 	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")
 	flags.DurationVar(&config.EpochLength, "epoch-length", table.EpochLength,

@@ -81,7 +81,9 @@ func (c *Client) finishRead(ctx context.Context, resp *pb.TxnResponse, id table.
 	if err := c.showTable(ctx, resp, 1); err != nil {
 		return s, err
 	}
-	return decodeSnapshot(id, valueOf(resp, 0), found(resp, 1), records, after)
+	s, err = decodeSnapshot(id, valueOf(resp, 0), found(resp, 1), records, after)
+	s.Changed = anchorOf(resp, 1)
+	return s, err
 }
 
 // getRecords reads up to limit records, newest first, from version newest down to the one above after.

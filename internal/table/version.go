@@ -311,6 +311,6 @@ type Snapshot struct {
 	// after Root.Through, or after the version that the reader asked from if that is later.
 	Tail  []Record
 	Epoch Epoch // the cluster's, at that moment
-	// Changed is the catalog's revision of the table's last change but for foreseen versions. Only a read of many tables, or a holder's load, sets it.
+	// Changed is the catalog's revision of the table's last change but for foreseen versions.
 	Changed int64
 }

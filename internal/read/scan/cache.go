@@ -8,6 +8,12 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
+// Config.CacheBytes is divided among the row cache, stored bytes such as the stripes of indexes, and parsed footers.
+const (
+	rowShares, extentShares, footerShares = 11, 4, 1
+	cacheShares                           = rowShares + extentShares + footerShares
+)
+
 const (
 	maxCachedSize = 256 << 10
 	entryOverhead = 256 // about what the key and the list's element take
@@ -26,7 +32,7 @@ type cacheKey struct {
 type cache struct{ entries *lru.Cache[cacheKey, []byte] }
 
 func newCache(size int64) *cache {
-	return &cache{lru.New[cacheKey, []byte](lru.Config{Bytes: size, MaxIdle: idleLife})}
+	return &cache{lru.New[cacheKey, []byte](lru.Config{Bytes: size, MaxIdle: idleLife, Sweeps: true})}
 }
 
 func (c *cache) get(key cacheKey) []byte {
@@ -40,4 +46,9 @@ func (c *cache) add(key cacheKey, data []byte) {
 		data = bytes.Clone(data)
 		c.entries.Add(key, data, int64(cap(data))+entryOverhead)
 	}
+}
+
+// CachedBytes returns about how much memory the caches take.
+func (s *Scanner) CachedBytes() int64 {
+	return s.rows.Bytes() + s.fetcher.cache.entries.Bytes() + s.parsed.Bytes()
 }

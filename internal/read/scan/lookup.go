@@ -29,16 +29,24 @@ func indexesAtOnce(keys int) int { return min(max(maxStripesAtOnce/keys, 1), max
 // wanted is a file that a read must open.
 type wanted struct {
 	*table.DataFile
-	early func() (*opened, error) // set if that has begun
+	early  func() (*opened, error) // set if that has begun
+	cached *part                   // set if there is no need to
 }
 
-// wantedFiles returns the files that neither their bounds nor a lookup index rule out.
+// wantedFiles returns the files that neither the row cache, their bounds nor a lookup index rule out.
 func (s *Scanner) wantedFiles(ctx context.Context, p *plan) ([]wanted, error) {
 	var files []wanted
 	byIndex, indexed, keys := map[string][]int{}, 0, p.selection.LookupKeys()
 	for i := range p.files {
 		f := &p.files[i]
-		if !p.overlaps(f.First, f.Last) || !p.selection.NeedsFile(f) || p.allRemoved(f.FirstRow, f.EndRow()) {
+		if !p.overlaps(f.First, f.Last) || p.allRemoved(f.FirstRow, f.EndRow()) {
+			continue
+		}
+		cached, known := p.cachedPart(&p.inFiles, f.FirstRow, f.EndRow(), f.Rows)
+		if cached != nil {
+			files = append(files, wanted{DataFile: f, cached: cached})
+		}
+		if known || !p.selection.NeedsFile(f) {
 			continue
 		}
 		if keys > 0 && rows.HasFilter(f) {
@@ -86,6 +94,9 @@ func (s *Scanner) openEarly(ctx context.Context, p *plan, files []wanted) {
 	var bytes int64
 	for i := len(files) - 1; i >= 0 && !rows.HasFilter(files[i].DataFile); i-- {
 		f := files[i].DataFile
+		if files[i].cached != nil {
+			continue
+		}
 		extents := append(p.selection.Stripes(f), f.Footer)
 		if bytes += max(length(extents), requestWeight/2); bytes > ownBytes || parsedSize(f) > 0 {
 			return

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/rowcache"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
@@ -21,12 +23,14 @@ type plan struct {
 	tail           []table.Record
 	after, through uint64
 	selection      *rows.Selection
-	removed        table.RowSets // rows that are not wanted
-	wholeIndex     bool          // fetch each data file's index in full, as a compaction needs it
-	cached         bool          // keep what is fetched in the cache
-	window         int64         // see ahead
-	large          *limit.Limit  // likewise
-	previewed      *previewed    // may be nil
+	removed        table.RowSets  // rows that are not wanted
+	wholeIndex     bool           // fetch each data file's index in full, as a compaction needs it
+	cached         bool           // keep what is fetched in the cache
+	window         int64          // see ahead
+	large          *limit.Limit   // likewise
+	previewed      *previewed     // may be nil
+	lookup         *lookup        // nil unless it is one
+	inFiles        rowcache.Found // what the row cache has said about the files
 }
 
 func (p *plan) overlaps(first, last uint64) bool { return last > p.after && first <= p.through }
@@ -51,6 +55,7 @@ type opened struct {
 	file    *table.DataFile
 	footer  *rows.Footer
 	stripes [][]byte
+	cached  *part // if set, the row cache has had all that is needed of the file, and there is nothing else
 }
 
 // A part of the tail has at most so many writes, and ends once it has so many bytes. It takes
@@ -72,9 +77,14 @@ func (s *Scanner) parts(ctx context.Context, p plan) iter.Seq2[*part, error] {
 				return err
 			}
 		}
-		return s.planTail(&p, add)
+		return s.planTail(ctx, &p, add)
 	})
 	return func(yield func(*part, error) bool) {
+		p.inFiles = s.findInFiles(ctx, &p)
+		if cached, ok := s.allCached(ctx, &p); ok {
+			slices.Values(cached)(func(next *part) bool { return yield(next, nil) })
+			return
+		}
 		if !p.isBrief() {
 			defer tuning.Busy()()
 		}
@@ -110,6 +120,12 @@ func (s *Scanner) open(ctx context.Context, p *plan) iter.Seq2[*opened, error] {
 			return err
 		}
 		for _, w := range files {
+			if w.cached != nil {
+				if err := add(job[*opened]{run: func(context.Context) (*opened, error) { return &opened{cached: w.cached}, nil }}); err != nil {
+					return err
+				}
+				continue
+			}
 			f := w.DataFile
 			extents := p.selection.Stripes(f)
 			if p.wholeIndex {
@@ -140,28 +156,42 @@ func parsedSize(f *table.DataFile) int64 {
 
 // openFile takes the extents of some stripes and, last, of the footer.
 func (s *Scanner) openFile(ctx context.Context, f *table.DataFile, extents []table.Extent, cached bool) (*opened, error) {
-	// The next lookup will almost surely need another stripe, unless there is only one.
-	data, err := s.fetcher.fetch(ctx, f.Object, extents, cached && f.Stripes == 1)
+	last, key := len(extents)-1, cacheKey{f.Object, f.Footer}
+	footer, known := s.parsed.Get(key)
+	if known {
+		extents = extents[:last]
+	}
+	data, err := s.fetcher.fetch(ctx, f.Object, extents, cached)
 	if err != nil {
 		return nil, err
 	}
-	last := len(data) - 1
-	footer, err := rows.ParseFooter(f, data[last])
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", f.Object, err)
-	}
-	if cached {
-		s.fetcher.cache.add(cacheKey{f.Object, f.Footer}, data[last])
+	if !known {
+		if footer, err = rows.ParseFooter(f, bytes.Clone(data[last])); err != nil {
+			return nil, fmt.Errorf("%s: %w", f.Object, err)
+		}
+		if cached && parsedSize(f) == 0 {
+			s.parsed.Add(key, footer, parsedFooterRatio*f.Footer.Length)
+		}
 	}
 	return &opened{file: f, footer: footer, stripes: data[:last]}, nil
 }
 
 func (s *Scanner) planGroups(p *plan, o *opened, add func(job[*part]) error) error {
+	if o.cached != nil {
+		return addCached(o.cached, add)
+	}
 	for i := range o.footer.Groups {
 		g := &o.footer.Groups[i]
 		if !p.overlaps(g.First, g.Last) || !p.selection.NeedsGroup(g, o.stripes) || p.allRemoved(g.FirstRow, g.EndRow) {
 			continue
 		}
+		if cached, ok := p.cachedPart(&p.inFiles, g.FirstRow, g.EndRow, int64(g.Rows)); ok {
+			if err := addCached(cached, add); err != nil {
+				return err
+			}
+			continue
+		}
+		s.missed(p.lookup, o.file.Object, g)
 		extents := p.selection.Chunks(g)
 		// Large groups stay out of the cache: one scan would push out all that lookups need.
 		cached := p.cached && length(extents) <= maxCachedSize
@@ -181,18 +211,18 @@ func (s *Scanner) planGroups(p *plan, o *opened, add func(job[*part]) error) err
 	return add(job[*part]{requests: p.window/requestWeight + 1, run: func(context.Context) (*part, error) { return new(part), nil }})
 }
 
-func (s *Scanner) planTail(p *plan, add func(job[*part]) error) error {
+func (s *Scanner) planTail(ctx context.Context, p *plan, add func(job[*part]) error) error {
+	found, all := s.findInTail(ctx, p), p.tailRows()
+	if cached, ok := p.cachedPart(&found, all.First, all.End, int64(all.End-all.First)); ok {
+		return addCached(cached, add)
+	}
 	var places []rows.Place
 	var writes []*table.Write
 	var bytes int64
 	flush := func() error {
 		next, its := &part{places: places, next: places[len(places)-1].FirstRow + table.RowID(writes[len(writes)-1].Rows)}, writes
 		j := job[*part]{bytes: bytes, requests: int64(min(len(its), partRequests)), run: func(ctx context.Context) (_ *part, err error) {
-			data, ok := p.previewed.takeWrites(its)
-			if !ok {
-				data, err = s.fetchWrites(ctx, p.table, its, p.cached, partRequests)
-			}
-			next.data = data
+			next.data, err = s.fetchWrites(ctx, p.table, its, p.cached, partRequests)
 			return next, err
 		}}
 		places, writes, bytes = nil, nil, 0
@@ -203,6 +233,9 @@ func (s *Scanner) planTail(p *plan, add func(job[*part]) error) error {
 		most = partRequests
 	}
 	for place, w := range p.writes {
+		if cached, ok := p.cachedPart(&found, place.FirstRow, place.FirstRow+table.RowID(w.Rows), w.Rows); ok && cached == nil {
+			continue
+		}
 		places, writes, bytes = append(places, place), append(writes, w), bytes+w.File.Length
 		if len(writes) == most || bytes >= partBytes {
 			if err := flush(); err != nil {

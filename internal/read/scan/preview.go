@@ -12,10 +12,8 @@ import (
 
 // previewed is the stripes that a cold node has asked for while it waits for a manifest chunk. That
 // has the files, and takes about as long to fetch and decode as the stripes do to arrive.
-// It is also the tail, which is slow to fetch from the store when the table's owner has just changed.
 type previewed struct {
 	byObject sync.Map
-	tail     func() map[cacheKey][]byte // nil unless that has been asked for
 }
 
 type previewedStripes struct {
@@ -41,52 +39,6 @@ func (s *Scanner) preview(ctx context.Context, where []string) (context.Context,
 			go func() { _, _ = wait() }()
 		}
 	}), p
-}
-
-// previewTail begins to fetch the first ownBytes of a lookup's tail. The lookup needs all of that, but would get to it
-// only after three waits for the store, and could ask for few packs at a time.
-func (s *Scanner) previewTail(ctx context.Context, p *previewed, snap *table.Snapshot, q *Query) {
-	if p == nil || q.After >= snap.Root.Through || q.Version != nil || q.Content != table.OfRows {
-		return
-	}
-	if selection, err := rows.NewSelection(snap.Root.Schema, q.Where, nil); err != nil || selection.LookupKeys() == 0 {
-		return
-	}
-	var writes []*table.Write
-	var bytes int64
-	for _, w := range (&plan{tail: snap.Tail, through: snap.Head.Version}).writes {
-		if bytes += w.File.Length; bytes > ownBytes || len(writes) == maxPreviewedWrites {
-			break
-		}
-		writes = append(writes, w)
-	}
-	id, fetched, done := snap.ID, make(map[cacheKey][]byte, len(writes)), make(chan struct{})
-	p.tail = func() map[cacheKey][]byte { <-done; return fetched }
-	go func() {
-		defer close(done)
-		data, _ := s.fetchWrites(ctx, id, writes, true, previewRequests) // The read asks again for what is missing.
-		for i, w := range writes {
-			fetched[keyOf(&w.File)] = data[i]
-		}
-	}()
-}
-
-// previewRequests is as many as a node has in flight to the store. The lookup's other requests take turns with them.
-const previewRequests, maxPreviewedWrites = 256, 4096
-
-// takeWrites returns the files of some writes, if all were asked for and have come. p may be nil.
-func (p *previewed) takeWrites(writes []*table.Write) (data [][]byte, ok bool) {
-	if p == nil || p.tail == nil {
-		return nil, false
-	}
-	for _, w := range writes {
-		file := p.tail()[keyOf(&w.File)]
-		if file == nil {
-			return nil, false
-		}
-		data = append(data, file)
-	}
-	return data, true
 }
 
 // take returns the bytes of some stripes, if just those were asked for and have come. p may be nil.

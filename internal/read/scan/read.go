@@ -84,7 +84,7 @@ func (c *cursor) read(ctx context.Context) error {
 	p := plan{
 		table: c.source.ID, files: c.source.manifest.Files, tail: c.source.Tail, previewed: c.source.previewed,
 		after: c.version - 1, through: c.Version, selection: c.selection, window: c.window, large: c.scanner.fetched, cached: true,
-		removed: c.skip,
+		removed: c.skip, lookup: c.lookup,
 	}
 	reader := c.selection.Reader(p.after, p.through)
 	reader.Removed, reader.Found = c.skip, c.found

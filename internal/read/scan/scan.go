@@ -18,9 +18,11 @@ import (
 	"strings"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/rowcache"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
@@ -53,7 +55,7 @@ type Config struct {
 	Store   store.Store
 	Archive Archive
 	Peers   PeerCache // optional
-	// CacheBytes bounds the cache of footers and small files. Zero turns it off.
+	// CacheBytes bounds the caches of rows, footers, indexes and small files together. Zero turns them off.
 	CacheBytes int64
 	// Memory is how much the node has, which bounds the ids of removed rows. Zero means no bound.
 	Memory int
@@ -72,6 +74,10 @@ type Scanner struct {
 	archive  Archive
 	fetcher  *fetcher
 	peers    PeerCache
+	parsed   *lru.Cache[cacheKey, *rows.Footer]
+	rows     *rowcache.Cache
+	fills    singleflight.Group // of that, from tails
+	warmer   *warmer
 	removals *archive.SharedSets        // the large ones in tails
 	unions   *archive.SharedSets        // of many of those
 	spare    *semaphore.Weighted        // see ahead
@@ -89,7 +95,10 @@ func New(c Config) *Scanner {
 		memory:          cmp.Or(c.Memory, math.MaxInt),
 		catalog:         c.Catalog,
 		archive:         c.Archive,
-		fetcher:         &fetcher{store: c.Store, cache: newCache(c.CacheBytes)},
+		fetcher:         &fetcher{store: c.Store, cache: newCache(c.CacheBytes / cacheShares * extentShares)},
+		parsed:          lru.New[cacheKey, *rows.Footer](lru.Config{Bytes: c.CacheBytes / cacheShares * footerShares, MaxIdle: idleLife, Sweeps: true}),
+		rows:            rowcache.New(c.CacheBytes / cacheShares * rowShares),
+		warmer:          newWarmer(),
 		peers:           c.Peers,
 		removals:        archive.NewSharedSets(),
 		unions:          archive.NewSharedSets(),
@@ -134,6 +143,7 @@ type Result struct {
 	altered   bool // it must fail with ErrAltered
 	scanner   *Scanner
 	selection *rows.Selection
+	lookup    *lookup // nil unless it is one
 	window    int64
 	source    source
 	after     uint64
@@ -275,13 +285,14 @@ func (s *Scanner) start(ctx context.Context, name string, q Query) (*Result, err
 		from = min(from, *q.Version)
 	}
 	previewing, previewed := s.preview(ctx, q.Where)
-	src, err := s.locate(previewing, name, from, func(snap *table.Snapshot) { s.previewTail(ctx, previewed, snap, &q) })
+	var l *lookup
+	src, err := s.locate(previewing, name, from, func(snap *table.Snapshot) { l = s.beginLookup(ctx, snap, &q) })
 	src.previewed = previewed
 	if err != nil {
 		return nil, err
 	}
 	src = src.of(q.Content)
-	r := &Result{Version: src.Head.Version, scanner: s, window: readWindow, source: src, after: q.After, left: q.Limit}
+	r := &Result{Version: src.Head.Version, scanner: s, lookup: l, window: readWindow, source: src, after: q.After, left: q.Limit}
 	r.Generation = GenerationOf(&src.Snapshot)
 	if err := r.Generation.Check(q.Generation); err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync"
 	"time"
+	"weak"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
@@ -14,6 +15,8 @@ type Config struct {
 	Bytes int64
 	// MaxIdle, if set, lets an addition evict values that have not been used for this long.
 	MaxIdle time.Duration
+	// Sweeps evicts those values even if nothing is added, before they have been idle for twice as long.
+	Sweeps bool
 	// KeepNewest keeps the value added last even if it alone is over the bound.
 	KeepNewest bool
 }
@@ -22,9 +25,10 @@ type Config struct {
 type Cache[K comparable, V any] struct {
 	config Config
 
-	mu      sync.Mutex
-	bytes   int64
-	entries *simplelru.LRU[K, *entry[V]]
+	mu         sync.Mutex
+	bytes      int64
+	entries    *simplelru.LRU[K, *entry[V]]
+	sweepIsDue bool
 }
 
 type entry[V any] struct {
@@ -61,12 +65,33 @@ func (c *Cache[K, V]) Add(key K, value V, bytes int64) {
 	c.entries.Remove(key)
 	c.entries.Add(key, added)
 	c.bytes += bytes
+	c.evict(added.used, added)
+}
+
+func (c *Cache[K, V]) sweep() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sweepIsDue = false
+	c.evict(time.Now(), nil)
+}
+
+func (c *Cache[K, V]) evict(now time.Time, added *entry[V]) {
+	if c.config.Sweeps && !c.sweepIsDue && c.entries.Len() > 0 {
+		c.sweepIsDue = true
+		// The timer must not keep a cache that has been given up.
+		cache := weak.Make(c)
+		time.AfterFunc(c.config.MaxIdle, func() {
+			if c := cache.Value(); c != nil {
+				c.sweep()
+			}
+		})
+	}
 	for {
 		_, oldest, ok := c.entries.GetOldest()
 		if !ok || oldest == added && c.config.KeepNewest {
 			return
 		}
-		if idle := c.config.MaxIdle > 0 && added.used.Sub(oldest.used) >= c.config.MaxIdle; !idle && c.bytes <= c.config.Bytes {
+		if idle := c.config.MaxIdle > 0 && now.Sub(oldest.used) >= c.config.MaxIdle; !idle && c.bytes <= c.config.Bytes {
 			return
 		}
 		c.entries.RemoveOldest()

@@ -1,0 +1,212 @@
+package scan
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sort"
+
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/rowcache"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A lookup is a read with "eq" or "in" on a column that has keys. It goes through the table's files, their row groups and
+// the tail like any read, but asks the row cache about each of those first. If that has all its rows, nothing is fetched.
+
+const (
+	// A write is cached if it has at most so many bytes, and about so many once one column is decoded.
+	maxCachedWrite, maxCachedColumn = 512 << 10, 2 << 20
+	// fillRequests is as many as a node has in flight to the store, which has the tail if the table's owner is new.
+	fillRequests = 256
+	// The tail is fetched in rounds, each of which the peer cache can answer at once.
+	fillWrites, fillBytes = 4096, 2 << 20
+	// A lookup waits for at most so many fills of others before it does without the cache.
+	maxFillsAwaited = 4
+	// indexedRows bounds the work of the first lookups in a column, which find no index for it.
+	indexedRows = 256 << 10
+)
+
+// lookup is a read's dealings with the row cache.
+type lookup struct {
+	key    rowcache.Key
+	schema table.Schema
+	sought []rows.Sought
+	filled chan struct{} // closed once the cache has been given the tail; nil if it had that already
+	misses int           // row groups that it has had to fetch
+}
+
+// beginLookup returns nil unless the read is one. It starts to bring the tail into the cache, which then overlaps with the waits for files.
+func (s *Scanner) beginLookup(ctx context.Context, snap *table.Snapshot, q *Query) *lookup {
+	if len(q.Where) == 0 || q.Version != nil || q.Content != table.OfRows || s.rows.Limit() == 0 {
+		return nil
+	}
+	selection, err := rows.NewSelection(snap.Root.Schema, q.Where, nil)
+	if err != nil {
+		return nil
+	}
+	l := &lookup{key: rowcache.Key{Table: snap.ID, Generation: snap.Root.Generation}, schema: snap.Root.Schema, sought: selection.Sought()}
+	if len(l.sought) == 0 {
+		return nil
+	}
+	if tail := (&plan{tail: snap.Tail, after: q.After, through: snap.Head.Version}); len(s.rows.Missing(l.key, tail.tailRows())) > 0 {
+		l.filled = make(chan struct{})
+		go func() {
+			defer close(l.filled)
+			s.fillInTurn(ctx, l.key, tail)
+		}()
+	}
+	return l
+}
+
+// fillInTurn lets one lookup of a table at a time fetch what the cache lacks of its tail. The others then mostly find nothing left to do.
+func (s *Scanner) fillInTurn(ctx context.Context, key rowcache.Key, p *plan) {
+	for range maxFillsAwaited {
+		result := s.fills.DoChan(fmt.Sprint(key), func() (any, error) {
+			ctx, cancel := store.WithTimeout(context.WithoutCancel(ctx), s.fetcher.store, requestTimeout)
+			defer cancel()
+			return p, s.fill(ctx, key, p)
+		})
+		select {
+		case <-ctx.Done():
+			return
+		case r := <-result:
+			if r.Val == p || r.Err != nil || len(s.rows.Missing(key, p.tailRows())) == 0 {
+				return // The read fetches what is still missing by itself, and so meets any error.
+			}
+		}
+	}
+}
+
+// fill stops at half of the cache, since a longer tail would only push out its own beginning.
+func (s *Scanner) fill(ctx context.Context, key rowcache.Key, p *plan) error {
+	var pieces []rows.Piece
+	var writes []*table.Write
+	var bytes, total int64
+	flush := func() error {
+		files, err := s.fetchWrites(ctx, key.Table, writes, false, fillRequests)
+		if err != nil {
+			return err
+		}
+		for i := range pieces {
+			pieces[i].File = files[i]
+		}
+		s.rows.Add(key, pieces)
+		pieces, writes, bytes = nil, nil, 0
+		return nil
+	}
+	for _, gap := range s.rows.Missing(key, p.tailRows()) {
+		for place, w := range p.around(gap).writes {
+			if place.FirstRow < gap.First || place.FirstRow >= gap.End || !isCacheable(w) {
+				continue
+			}
+			if total += w.File.Length; total > s.rows.Limit()/2 {
+				return flush()
+			}
+			pieces, writes, bytes = append(pieces, rows.Piece{Place: place, Rows: w.Rows}), append(writes, w), bytes+w.File.Length
+			if len(writes) == fillWrites || bytes >= fillBytes {
+				if err := flush(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return flush()
+}
+
+func isCacheable(w *table.Write) bool {
+	const valueSize = 32 // with its key, and its number
+	return w.File.Length <= maxCachedWrite && w.Rows*valueSize+w.DataSize <= maxCachedColumn
+}
+
+// tailRows returns the ids of the rows that the wanted versions of the tail have added.
+func (p *plan) tailRows() rowcache.Range {
+	tail := p.tail[:sort.Search(len(p.tail), func(i int) bool { return p.tail[i].Version > p.through })]
+	if tail = tail[sort.Search(len(tail), func(i int) bool { return tail[i].Version > p.after }):]; len(tail) == 0 {
+		return rowcache.Range{}
+	}
+	return rowcache.Range{First: tail[0].FirstRow, End: tail[len(tail)-1].Head().NextRow}
+}
+
+// around returns a plan of just those records of the tail that have any of some of its rows.
+func (p *plan) around(r rowcache.Range) *plan {
+	tail := p.tail[:sort.Search(len(p.tail), func(i int) bool { return p.tail[i].FirstRow >= r.End })]
+	from := sort.Search(len(tail), func(i int) bool { return tail[i].FirstRow > r.First })
+	return &plan{tail: tail[max(from-1, 0):], after: p.after, through: p.through}
+}
+
+// findInFiles asks the cache about the wanted files.
+func (s *Scanner) findInFiles(ctx context.Context, p *plan) rowcache.Found {
+	files := p.files[sort.Search(len(p.files), func(i int) bool { return p.files[i].Last > p.after }):]
+	if p.lookup == nil || len(files) == 0 {
+		return rowcache.Found{}
+	}
+	return s.rows.Find(ctx, p.lookup.key, rowcache.Range{First: files[0].FirstRow, End: files[len(files)-1].EndRow()}, p.lookup.sought, indexedRows)
+}
+
+// findInTail asks the cache about the tail, once it has been given that.
+func (s *Scanner) findInTail(ctx context.Context, p *plan) rowcache.Found {
+	if p.lookup == nil {
+		return rowcache.Found{}
+	}
+	if p.lookup.filled != nil {
+		select {
+		case <-p.lookup.filled:
+		case <-ctx.Done():
+		}
+	}
+	return s.rows.Find(ctx, p.lookup.key, p.tailRows(), p.lookup.sought, math.MaxInt) // To index a write costs less than to read it.
+}
+
+// cachedPart returns all that may match of the rows from first to end-1, or nil if none does. It is false if they must be fetched.
+// The table has only so many of them left. If any have been erased, the cache can't tell which, and is not believed.
+func (p *plan) cachedPart(found *rowcache.Found, first, end table.RowID, left int64) (cached *part, ok bool) {
+	if left != int64(end-first) {
+		return nil, false
+	}
+	pieces, ok := found.In(rowcache.Range{First: first, End: end})
+	if !ok {
+		return nil, false
+	}
+	for _, piece := range pieces {
+		if !p.overlaps(piece.Version, piece.Version) {
+			continue
+		}
+		if cached == nil {
+			cached = new(part)
+		}
+		cached.places, cached.data, cached.next = append(cached.places, piece.Place), append(cached.data, piece.File), piece.EndRow()
+	}
+	return cached, true
+}
+
+// addCached gives a part, unless it is nil, its place among those that are being fetched.
+func addCached(cached *part, add func(job[*part]) error) error {
+	if cached == nil {
+		return nil
+	}
+	return add(job[*part]{run: func(context.Context) (*part, error) { return cached, nil }})
+}
+
+// allCached returns the parts of a lookup that need fetch nothing. It is false for any other read, and waits for nothing if files must be fetched.
+func (s *Scanner) allCached(ctx context.Context, p *plan) (parts []*part, ok bool) {
+	take := func(found *rowcache.Found, first, end table.RowID, left int64) bool {
+		cached, ok := p.cachedPart(found, first, end, left)
+		if cached != nil {
+			parts = append(parts, cached)
+		}
+		return ok
+	}
+	if p.lookup == nil {
+		return nil, false
+	}
+	for i := range p.files {
+		if f := &p.files[i]; p.overlaps(f.First, f.Last) && !take(&p.inFiles, f.FirstRow, f.EndRow(), f.Rows) {
+			return nil, false
+		}
+	}
+	r := p.tailRows()
+	ok = r.First == r.End || take(new(s.findInTail(ctx, p)), r.First, r.End, int64(r.End-r.First))
+	return parts, ok
+}
