@@ -27,10 +27,11 @@ const (
 //
 // A kept record can't be out of date: it never changes, and if the catalog forgets one that the node has seen, the node starts afresh.
 type Tails struct {
-	client *Client
-	calls  limit.Fresh[string, table.Snapshot]
-	shows  singleflight.Group
-	kept   *lru.Cache[string, keptTail]
+	client   *Client
+	prefetch func(table.Root)
+	calls    limit.Fresh[string, table.Snapshot]
+	shows    singleflight.Group
+	kept     *lru.Cache[string, keptTail]
 
 	mu sync.Mutex
 	// wanted has, for each name, the lowest version after which the readers of its next call want the records.
@@ -39,15 +40,20 @@ type Tails struct {
 
 // keptTail is what the last call for a name has found. Readers share its records, so they are only ever appended to.
 type keptTail struct {
-	id      table.ID
-	head    uint64
-	records []table.Record // consecutive, and ending at head
-	bytes   int64
+	id       table.ID
+	head     uint64
+	manifest string         // the last that was prefetched
+	records  []table.Record // consecutive, and ending at head
+	bytes    int64
 }
 
-// Tails returns one that keeps so many bytes of records.
-func (c *Client) Tails(bytes int64) *Tails {
-	return &Tails{client: c, kept: lru.New[string, keptTail](lru.Config{Bytes: bytes, MaxIdle: tailIdleLife, Sweeps: true}), wanted: map[string]uint64{}}
+// Tails returns one that keeps so many bytes of records. It calls prefetch when readers are going to need a root's manifest,
+// which can then be fetched while they wait for evidence of its checkpoint.
+func (c *Client) Tails(bytes int64, prefetch func(table.Root)) *Tails {
+	return &Tails{
+		client: c, prefetch: prefetch, wanted: map[string]uint64{},
+		kept: lru.New[string, keptTail](lru.Config{Bytes: bytes, MaxIdle: tailIdleLife, Sweeps: true}),
+	}
 }
 
 // Read is Client.Read. With a context from Showing the result is shared, and must not be changed.
@@ -97,7 +103,7 @@ func (t *Tails) advance(ctx context.Context, name string) (table.Snapshot, error
 	ctx = limit.WithRequest(NotShowing(ctx), limit.Client{Table: name}, nil)
 	after := t.takeWanted(name)
 	kept, _ := t.kept.Get(name)
-	from := after
+	from, manifest := after, kept.manifest
 	if isNear := after <= kept.head+maxUnwantedVersions || after == NoTail; kept.id != 0 && isNear {
 		from = kept.head
 	}
@@ -110,13 +116,17 @@ func (t *Tails) advance(ctx context.Context, name string) (table.Snapshot, error
 	if err != nil {
 		return s, err
 	}
+	if after < s.Root.Through && s.Root.Manifest != manifest {
+		manifest = s.Root.Manifest
+		go t.prefetch(s.Root)
+	}
 	left := recordsAfter(kept.records, s.Root.Through)
 	bytes := kept.bytes - sizeOf(kept.records[:len(kept.records)-len(left)]) + sizeOf(s.Tail)
 	if len(left) < len(kept.records) {
 		left = slices.Clone(left) // to let go of the archived records
 	}
 	s.Tail = append(left, s.Tail...) //nolint:gocritic // No reader sees beyond the end of left.
-	t.kept.Add(name, keptTail{s.ID, s.Head.Version, s.Tail, bytes}, bytes+rememberedIDBytes)
+	t.kept.Add(name, keptTail{s.ID, s.Head.Version, manifest, s.Tail, bytes}, bytes+rememberedIDBytes)
 	return s, nil
 }
 

@@ -228,6 +228,8 @@ type Reader struct {
 	// Removed is rows to leave out. Found, if set, is told the id of each row that matches.
 	Removed table.RowSets
 	Found   func(table.RowID)
+	// RuledOut, unless it is nil, marks the pages of the next row group that are to be passed over.
+	RuledOut []bool
 
 	after, through uint64
 	pageIDs        Vector // of a page's rows, if they are needed
@@ -253,6 +255,9 @@ func (r *Reader) FromGroup(g *Group, chunks [][]byte, each func(*Batch) error) e
 	conditions := slices.Concat(r.conditions, r.versionConditions(g))
 	removed := r.Removed.Within(g.FirstRow, g.EndRow)
 	for lo := 0; lo < g.Rows; lo += pageRows {
+		if r.RuledOut != nil && r.RuledOut[lo/pageRows] {
+			continue
+		}
 		if err := r.wantPage(g, chunks, lo, removed); err != nil {
 			return err
 		}
@@ -280,10 +285,7 @@ func (r *Reader) FromGroup(g *Group, chunks [][]byte, each func(*Batch) error) e
 
 // wantPage sets r.wanted to those of a page's rows, from lo on, that are not removed.
 func (r *Reader) wantPage(g *Group, chunks [][]byte, lo int, removed table.RowSet) error {
-	r.wanted = r.wanted[:0]
-	for row := lo; row < min(lo+pageRows, g.Rows); row++ {
-		r.wanted = append(r.wanted, int32(row))
-	}
+	r.wanted = g.appendPageRows(r.wanted[:0], lo)
 	if removed.IsEmpty() && r.Found == nil {
 		return nil
 	}

@@ -93,6 +93,16 @@ func (c *Cache) Missing(key Key, r Range) (missing []Range) {
 	return missing
 }
 
+// Touch counts the rows r as just used.
+func (c *Cache) Touch(key Key, r Range) {
+	stretches := c.within(key, r)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range stretches {
+		c.use(s)
+	}
+}
+
 // Add keeps copies of pieces, which are in order. It leaves out any of which it has a row already.
 func (c *Cache) Add(key Key, pieces []rows.Piece) {
 	for len(pieces) > 0 {

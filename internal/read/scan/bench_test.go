@@ -3,6 +3,7 @@ package scan_test
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"net/http/httptest"
 	"slices"
@@ -95,9 +96,34 @@ func BenchmarkLookup(b *testing.B) {
 	h.send(b, checkpointWrites, 1)
 	h.moveToCloud(b)
 	b.Logf("%d rows in %d files", h.snap.Head.Rows, len(h.manifest.Files))
-	for name, cache := range map[string]int64{"no cache": 0, "cache": 16 << 20} {
+	for name, cache := range map[string]int64{"no cache": 0, "cache": 256 << 20} {
 		s := scan.New(scan.Config{Catalog: h, Store: store.Hedge(h), Archive: h, CacheBytes: cache})
 		b.Run(name, func(b *testing.B) { h.lookUp(b, s) })
+	}
+}
+
+// BenchmarkLookupCPU finds one parcel among 2 million rows in a store without latency, once the caches have settled.
+func BenchmarkLookupCPU(b *testing.B) {
+	h := newHotTable(b)
+	for _, checkpoints := range slices.Concat([]int{144}, slices.Repeat([]int{12}, 9), slices.Repeat([]int{1}, 11)) {
+		h.addFile(b, checkpoints)
+	}
+	h.send(b, 4000, 1)
+	for _, mib := range []int64{0, 48, 256} {
+		s := scan.New(scan.Config{Catalog: h, Store: h, Archive: h, CacheBytes: mib << 20})
+		for range 40 * mib {
+			h.lookUpOne(b, s)
+		}
+		b.Run(fmt.Sprint(mib, " MiB"), func(b *testing.B) { h.lookUp(b, s) })
+	}
+}
+
+func (h *hotTable) lookUpOne(b *testing.B, s *scan.Scanner) {
+	parcel := string(h.plan.AppendParcel(nil, rand.Int32N(h.sent), 0))
+	r, err := s.Open(b.Context(), "scans", scan.Query{Where: []string{"parcel.eq." + parcel}, Limit: -1})
+	must(b, err)
+	if got, err := drain(b.Context(), r, func() {}); err != nil || strings.Count(got, parcel) != 1 {
+		b.Fatalf("looking up %s gave %q: %v", parcel, got, err)
 	}
 }
 
@@ -130,12 +156,8 @@ func (h *hotTable) lookUp(b *testing.B, s *scan.Scanner) {
 	b.ReportAllocs()
 	var waits []time.Duration
 	for b.Loop() {
-		parcel, start := string(h.plan.AppendParcel(nil, rand.Int32N(h.sent), 0)), time.Now()
-		r, err := s.Open(b.Context(), "scans", scan.Query{Where: []string{"parcel.eq." + parcel}, Limit: -1})
-		must(b, err)
-		if got, err := drain(b.Context(), r, func() {}); err != nil || strings.Count(got, parcel) != 1 {
-			b.Fatalf("looking up %s gave %q: %v", parcel, got, err)
-		}
+		start := time.Now()
+		h.lookUpOne(b, s)
 		waits = append(waits, time.Since(start))
 	}
 	slices.Sort(waits)

@@ -10,7 +10,7 @@ import (
 
 // Config.CacheBytes is divided among the row cache, stored bytes such as the stripes of indexes, and parsed footers.
 const (
-	rowShares, extentShares, footerShares = 11, 4, 1
+	rowShares, extentShares, footerShares = 10, 5, 1
 	cacheShares                           = rowShares + extentShares + footerShares
 )
 
@@ -43,9 +43,12 @@ func (c *cache) get(key cacheKey) []byte {
 // add keeps a copy of data, which may be a small part of a large buffer.
 func (c *cache) add(key cacheKey, data []byte) {
 	if len(data) <= maxCachedSize && c.get(key) == nil {
-		data = bytes.Clone(data)
-		c.entries.Add(key, data, int64(cap(data))+entryOverhead)
+		c.keep(key, bytes.Clone(data))
 	}
+}
+
+func (c *cache) keep(key cacheKey, data []byte) {
+	c.entries.Add(key, data, int64(cap(data))+entryOverhead)
 }
 
 // CachedBytes returns about how much memory the caches take.

@@ -156,6 +156,8 @@ func (s *Scanner) findInTail(ctx context.Context, p *plan) rowcache.Found {
 		case <-ctx.Done():
 		}
 	}
+	// The tail has no filters in the store, so every lookup needs it whether or not it matches.
+	s.rows.Touch(p.lookup.key, p.tailRows())
 	return s.rows.Find(ctx, p.lookup.key, p.tailRows(), p.lookup.sought, math.MaxInt) // To index a write costs less than to read it.
 }
 

@@ -44,10 +44,11 @@ func (p *plan) allRemoved(first, end table.RowID) bool {
 // part is checked bytes: of one row group, or else of the files of some consecutive writes.
 type part struct {
 	*opened
-	group  *rows.Group
-	places []rows.Place // of the writes
-	next   table.RowID  // the id after their last row's
-	data   [][]byte     // the group's chunks, or the writes' files
+	group    *rows.Group
+	ruledOut []bool       // see rows.Reader
+	places   []rows.Place // of the writes
+	next     table.RowID  // the id after their last row's
+	data     [][]byte     // the group's chunks, or the writes' files
 }
 
 // opened is a data file with what it takes to choose among its row groups.
@@ -191,13 +192,21 @@ func (s *Scanner) planGroups(p *plan, o *opened, add func(job[*part]) error) err
 			}
 			continue
 		}
+		ruledOut, unfiltered := s.ruledOut(p.lookup, o.file.Object, g)
+		if ruledOut != nil && !slices.Contains(ruledOut, false) {
+			continue
+		}
 		s.missed(p.lookup, o.file.Object, g)
 		extents := p.selection.Chunks(g)
 		// Large groups stay out of the cache: one scan would push out all that lookups need.
 		cached := p.cached && length(extents) <= maxCachedSize
 		err := add(job[*part]{bytes: length(extents), requests: 1, run: func(ctx context.Context) (*part, error) {
 			data, err := s.fetcher.fetch(ctx, o.file.Object, extents, cached)
-			return &part{opened: o, group: g, data: data}, err
+			if err != nil {
+				return nil, err
+			}
+			next := &part{opened: o, group: g, ruledOut: ruledOut, data: data}
+			return next, s.filterPages(ctx, next, unfiltered)
 		}})
 		if err != nil {
 			return err

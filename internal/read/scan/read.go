@@ -120,6 +120,7 @@ func (p *part) decode(reader *rows.Reader, each func(*rows.Batch) error) error {
 	if p.group == nil {
 		return reader.FromFiles(p.places, p.data, each)
 	}
+	reader.RuledOut = p.ruledOut
 	if err := reader.FromGroup(p.group, p.data, each); err != nil {
 		return fmt.Errorf("%s: %w", p.file.Object, err)
 	}

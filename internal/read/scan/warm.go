@@ -65,13 +65,17 @@ func (w *warmer) end(key groupKey) {
 	delete(w.warming, key)
 }
 
+func (s *Scanner) mayCache(g *rows.Group) bool {
+	return int64(g.Size) <= min(maxWarmedSize, s.rows.Limit()/2)
+}
+
 // missed is told of each row group that a read is about to fetch. l is nil unless that is a lookup.
 func (s *Scanner) missed(l *lookup, object string, g *rows.Group) {
 	if l == nil {
 		return
 	}
 	size, hasHoles := length(g.Chunks), int(g.EndRow-g.FirstRow) != g.Rows
-	if l.misses++; l.misses > countedMisses || hasHoles || int64(g.Size) > min(maxWarmedSize, s.rows.Limit()/2) {
+	if l.misses++; l.misses > countedMisses || hasHoles || !s.mayCache(g) {
 		return
 	}
 	key, within := groupKey{l.key, rowcache.Range{First: g.FirstRow, End: g.EndRow}}, rowcache.IdleLife

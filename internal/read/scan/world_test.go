@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -70,7 +71,7 @@ func (w *world) Read(_ context.Context, _ string, after uint64) (table.Snapshot,
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	snap := w.snap
-	snap.Tail = slices.DeleteFunc(slices.Clone(snap.Tail), func(r table.Record) bool { return r.Version <= after })
+	snap.Tail = slices.Clip(snap.Tail[sort.Search(len(snap.Tail), func(i int) bool { return snap.Tail[i].Version > after }):])
 	return snap, nil
 }
 

@@ -317,9 +317,8 @@ func (n *Node) connect() (err error) {
 		OnWrites: func(id table.ID, writes int, bytes int64) { n.maintainer.Notice(id, writes, bytes) },
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
-	scanner := scan.New(scan.Config{
-		Catalog: n.catalog.Tails(int64(tuning.Memory() / 16)), Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: tuning.Memory(),
-	})
+	tails := n.catalog.Tails(int64(tuning.Memory()/16), func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
+	scanner := scan.New(scan.Config{Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: tuning.Memory()})
 	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
