@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"sync"
@@ -17,41 +18,49 @@ import (
 )
 
 const (
+	// Calls for one table overlap, or a reader would wait half as long again for the end of the last (journal/r5-reads.md).
+	callGap, callsAtOnce = 2 * time.Millisecond, 4
 	// A kept tail is continued through up to so many versions that no reader has asked for. The next lookup would need them all.
 	maxUnwantedVersions = 64
 	tailIdleLife        = 30 * time.Second
 )
 
 // Tails reads tables for a node's readers, at a cost that grows neither with their number nor with the length of the tail.
-// Those who come together share one call, and that call asks only for the records that the last one did not bring.
+// Those who come together share one call, which begins after they all have come. It asks only for the records that earlier calls did not bring.
 //
 // A kept record can't be out of date: it never changes, and if the catalog forgets one that the node has seen, the node starts afresh.
 type Tails struct {
 	client   *Client
 	prefetch func(table.Root)
-	calls    limit.Fresh[string, table.Snapshot]
 	shows    singleflight.Group
-	kept     *lru.Cache[string, keptTail]
 
-	mu sync.Mutex
-	// wanted has, for each name, the lowest version after which the readers of its next call want the records.
-	wanted map[string]uint64
+	mu sync.Mutex // is also held to change a kept tail
+	// next has every name for which dispatch is running, and the call to follow if anyone waits for one.
+	next map[string]*sharedCall
+	kept *lru.Cache[string, keptTail]
 }
 
-// keptTail is what the last call for a name has found. Readers share its records, so they are only ever appended to.
+type sharedCall struct {
+	after uint64 // the lowest of its readers'
+	found table.Snapshot
+	err   error
+	done  chan struct{}
+}
+
+// keptTail is what the calls for a name have found. Readers share its records, so they are only ever appended to.
 type keptTail struct {
 	id       table.ID
 	head     uint64
-	manifest string         // the last that was prefetched
 	records  []table.Record // consecutive, and ending at head
 	bytes    int64
+	manifest string // the last that was prefetched
 }
 
 // Tails returns one that keeps so many bytes of records. It calls prefetch when readers are going to need a root's manifest,
 // which can then be fetched while they wait for evidence of its checkpoint.
 func (c *Client) Tails(bytes int64, prefetch func(table.Root)) *Tails {
 	return &Tails{
-		client: c, prefetch: prefetch, wanted: map[string]uint64{},
+		client: c, prefetch: prefetch, next: map[string]*sharedCall{},
 		kept: lru.New[string, keptTail](lru.Config{Bytes: bytes, MaxIdle: tailIdleLife, Sweeps: true}),
 	}
 }
@@ -61,78 +70,100 @@ func (t *Tails) Read(ctx context.Context, name string, after uint64) (table.Snap
 	if ctx.Value(showingKey{}) != true {
 		return t.client.Read(ctx, name, after)
 	}
-	for {
-		t.want(name, after)
-		s, err := t.calls.Get(ctx, name, func() (table.Snapshot, error) { return t.advance(context.WithoutCancel(ctx), name) })
+	call := t.join(name, after)
+	select {
+	case <-call.done:
+	case <-ctx.Done():
+		return table.Snapshot{}, fmt.Errorf("%w: the catalog did not answer: %w", table.ErrUnavailable, ctx.Err())
+	}
+	if errors.Is(call.err, table.ErrNotFound) {
+		return t.client.Read(ctx, name, after) // That a table has gone needs evidence too.
+	} else if call.err != nil {
+		return table.Snapshot{}, call.err
+	}
+	s := call.found
+	s.Tail = slices.Clip(recordsAfter(s.Tail, after))
+	return s, t.show(ctx, s.Changed)
+}
+
+// join returns a call that has not begun.
+func (t *Tails) join(name string, after uint64) *sharedCall {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	call, running := t.next[name]
+	if call == nil {
+		call = &sharedCall{after: after, done: make(chan struct{})}
+		t.next[name] = call
+	}
+	if call.after = min(call.after, after); !running {
+		go t.dispatch(name)
+	}
+	return call
+}
+
+// dispatch begins a name's calls for as long as they are wanted.
+func (t *Tails) dispatch(name string) {
+	// They are charged to no token, or all readers would wait behind that one's other calls.
+	ctx := limit.WithRequest(context.Background(), limit.Client{Table: name}, nil)
+	for places := make(chan struct{}, callsAtOnce); ; time.Sleep(callGap) {
+		places <- struct{}{}
+		t.mu.Lock()
+		call, isIdle := t.next[name], t.next[name] == nil && len(places) == 1
+		if t.next[name] = nil; isIdle {
+			delete(t.next, name)
+		}
+		t.mu.Unlock()
 		switch {
-		case errors.Is(err, table.ErrNotFound):
-			return t.client.Read(ctx, name, after) // That a table has gone needs evidence too.
-		case err != nil:
-			t.takeWanted(name) // No call may follow. Others whose wish is lost here ask again.
+		case isIdle:
+			return
+		case call == nil:
+			<-places
+		default:
+			go func() {
+				call.found, call.err = t.read(ctx, name, call.after)
+				close(call.done)
+				<-places
+			}()
+		}
+	}
+}
+
+func (t *Tails) read(ctx context.Context, name string, after uint64) (table.Snapshot, error) {
+	if kept, ok := t.kept.Get(name); ok && after <= kept.head+maxUnwantedVersions {
+		s, err := t.client.Read(ctx, name, kept.head)
+		if err != nil {
 			return s, err
-		case s.Head.Version-uint64(len(s.Tail)) > max(after, s.Root.Through):
-			continue // The call before ours has taken our wish.
 		}
-		s.Tail = slices.Clip(recordsAfter(s.Tail, after))
-		return s, t.show(ctx, s.Changed)
-	}
-}
-
-func (t *Tails) want(name string, after uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if lowest, ok := t.wanted[name]; !ok || after < lowest {
-		t.wanted[name] = after
-	}
-}
-
-// takeWanted returns NoTail if there is no wish.
-func (t *Tails) takeWanted(name string) uint64 {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	after, ok := t.wanted[name]
-	if delete(t.wanted, name); !ok {
-		return NoTail
-	}
-	return after
-}
-
-// advance makes one shared call. It does not wait for evidence, since that would hold up the next.
-func (t *Tails) advance(ctx context.Context, name string) (table.Snapshot, error) {
-	// It is charged to no token, or all would wait behind that one's other calls.
-	ctx = limit.WithRequest(NotShowing(ctx), limit.Client{Table: name}, nil)
-	after := t.takeWanted(name)
-	kept, _ := t.kept.Get(name)
-	from, manifest := after, kept.manifest
-	if isNear := after <= kept.head+maxUnwantedVersions || after == NoTail; kept.id != 0 && isNear {
-		from = kept.head
-	}
-	s, err := t.client.Read(ctx, name, from)
-	if err == nil && !kept.isContinuedBy(&s, after) {
-		if kept = (keptTail{}); from > max(after, s.Root.Through) {
-			s, err = t.client.Read(ctx, name, after)
+		if s.Tail = t.keep(name, &s, after); s.Head.Version-uint64(len(s.Tail)) <= max(after, s.Root.Through) {
+			return s, nil
 		}
 	}
-	if err != nil {
-		return s, err
+	s, err := t.client.Read(ctx, name, after)
+	if err == nil {
+		t.keep(name, &s, after)
 	}
-	if after < s.Root.Through && s.Root.Manifest != manifest {
-		manifest = s.Root.Manifest
+	return s, err
+}
+
+// keep adds s's records to the kept ones, and returns all of those up to its head. A later call may have been quicker.
+func (t *Tails) keep(name string, s *table.Snapshot, after uint64) []table.Record {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	k, _ := t.kept.Get(name)
+	if from := s.Head.Version - uint64(len(s.Tail)); k.id != s.ID || from > k.head || from < k.head-uint64(len(k.records)) {
+		k = keptTail{id: s.ID, head: from, manifest: k.manifest}
+	}
+	if left := recordsAfter(k.records, s.Root.Through); len(left) < len(k.records) {
+		k.records, k.bytes = slices.Clone(left), sizeOf(left)
+	}
+	added := recordsAfter(s.Tail, k.head)
+	k.records, k.bytes, k.head = append(k.records, added...), k.bytes+sizeOf(added), max(k.head, s.Head.Version)
+	if after < s.Root.Through && s.Root.Manifest != k.manifest {
+		k.manifest = s.Root.Manifest
 		go t.prefetch(s.Root)
 	}
-	left := recordsAfter(kept.records, s.Root.Through)
-	bytes := kept.bytes - sizeOf(kept.records[:len(kept.records)-len(left)]) + sizeOf(s.Tail)
-	if len(left) < len(kept.records) {
-		left = slices.Clone(left) // to let go of the archived records
-	}
-	s.Tail = append(left, s.Tail...) //nolint:gocritic // No reader sees beyond the end of left.
-	t.kept.Add(name, keptTail{s.ID, s.Head.Version, manifest, s.Tail, bytes}, bytes+rememberedIDBytes)
-	return s, nil
-}
-
-// isContinuedBy reports whether k's records and then s's are consecutive, and include all of the tail above after.
-func (k *keptTail) isContinuedBy(s *table.Snapshot, after uint64) bool {
-	return k.id == s.ID && k.head+uint64(len(s.Tail)) == s.Head.Version && k.head-uint64(len(k.records)) <= max(after, s.Root.Through)
+	t.kept.Add(name, k, k.bytes+rememberedIDBytes)
+	return k.records[:len(k.records)-len(recordsAfter(k.records, s.Head.Version))]
 }
 
 // show lets the readers of one change share their wait for its evidence.

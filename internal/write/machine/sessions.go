@@ -46,6 +46,7 @@ func (m *Machine) onStatus(status member.Status) {
 		return !isMember && origin <= status.View.Issued
 	})
 	view := commit.ViewChanged{ID: status.View.ID, Members: status.View.Incarnations(), Zones: placement.ZonesOf(&status.View), Format: status.View.Format}
+	view.Memory = status.View.LeastMemory()
 	if old := m.current; old != nil && old.Self != status.Self {
 		m.current, m.fenced = nil, append(m.fenced, old)
 		if m.endLanes(); len(m.uploading) > 0 { // They may have been numbered in its name.
