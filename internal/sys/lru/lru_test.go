@@ -36,3 +36,21 @@ func TestWhatIsEvicted(t *testing.T) {
 		add('g', 1, "g")
 	})
 }
+
+func TestASweepNeedsNoAddition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New[rune, bool](Config{Bytes: 10, MaxIdle: time.Minute, Sweeps: true})
+		c.Add('a', true, 1)
+		c.Add('b', true, 1)
+		for range 5 {
+			time.Sleep(50 * time.Second)
+			c.Get('b')
+		}
+		if c.Bytes() != 1 {
+			t.Errorf("it holds %d values, of which one is in use", c.Bytes())
+		}
+		if time.Sleep(2 * time.Minute); c.Bytes() != 0 {
+			t.Error("an idle value is still there")
+		}
+	})
+}
