@@ -29,17 +29,17 @@ func (c *catalog) openLanes(p *process, e machine.OpenLanes) {
 
 func (s *stamps) lastSwap() int64 { return slices.Max(s.ofGroup[:]) }
 
-// of returns the revision at which a version landed, or 0 for version 0.
+// of returns the revision at which a version landed. All tables were created, and stamped, at revision 1.
 func (s *stamps) of(id table.ID, version uint64) int64 {
 	if version == 0 {
-		return 0
+		return 1
 	}
 	return s.ofTable[id][version-1]
 }
 
 // anchorOf returns the revision of the last version, up to a given one, that was not foreseen.
 func (w *world) anchorOf(t *history, version uint64) int64 {
-	for t.records[version-1].Anchor != 0 && w.stamps.of(t.id, version) > w.stamps.durable {
+	for w.stamps.of(t.id, version) > w.stamps.durable && t.records[version-1].Anchor != 0 {
 		version--
 	}
 	return w.stamps.of(t.id, version)

@@ -15,11 +15,17 @@ import (
 
 // foreseen returns the versions that follow the furthest of a table's states, which are in that order. They have no tickets yet.
 func (r *roller) foreseen(ctx context.Context, s *stock, states []*state) ([]table.Record, error) {
-	i := slices.IndexFunc(states, func(from *state) bool { return s.headRecord(from) != nil })
-	if i < 0 {
+	i := slices.IndexFunc(states, func(from *state) bool { return s.headRecord(from) != nil || from.head().Version == 0 })
+	if i < 0 || len(r.scanned.convoys[s.id]) == 0 {
 		return nil, nil
 	}
 	from, furthest := s.headRecord(states[i]), states[0].head()
+	if from == nil {
+		var err error
+		if from, err = r.firstRecord(ctx, s.id); from == nil {
+			return nil, err
+		}
+	}
 	lastRestore := max(r.sources.newest().RestoredIn, restoredIn(furthest.Ticket.Incarnation), states[0].logged.restoredIn)
 	next := commit.NextConvoys(from, r.sources.knownUntil(), r.scanned.convoysSince(s.id, lastRestore))
 	if len(next) == 0 {
@@ -30,7 +36,8 @@ func (r *roller) foreseen(ctx context.Context, s *stock, states []*state) ([]tab
 		return nil, err
 	}
 	t.Epoch = r.sources.knownUntil()
-	records, err := replay.Table(ctx, r.archive, &t.Snapshot, next, table.Ticket{})
+	versions, err := replay.Versions(ctx, r.store, r.archive, commit.Replay{Table: &t.Snapshot, Convoys: next, Restoring: true})
+	records := table.RecordsOf(versions)
 	if err != nil || from.Head() == furthest {
 		return records, err
 	}
@@ -39,6 +46,23 @@ func (r *roller) foreseen(ctx context.Context, s *stock, states []*state) ([]tab
 		return records[at+1:], nil
 	}
 	return nil, nil
+}
+
+// firstRecord returns catalog.Client.FirstRecord from the note of a table's creation, or nil if that has none.
+func (r *roller) firstRecord(ctx context.Context, id table.ID) (first *table.Record, _ error) {
+	for _, note := range r.created[id] {
+		log, err := archive.ReadLog(ctx, r.store, note.Key, 0, note.Size)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range log.Entries {
+			record, err := table.Unmarshal(e.Record, table.RecordFromProto)
+			if later := first == nil || first.Cursor.Compare(record.Cursor) < 0; e.Record != nil && err == nil && later {
+				first = &record
+			}
+		}
+	}
+	return first, nil
 }
 
 // sameVersion passes over the tickets, in which a replay differs.
@@ -73,8 +97,7 @@ func (s *stock) headRecord(of *state) *table.Record {
 	return nil
 }
 
-// addForeseen gives t those versions, if they follow its head. They take its ticket, since one of the restore's own would
-// say that no client has been told of them. unknown is why they could not be made.
+// addForeseen gives t those versions, if they follow its head. unknown is why they could not be made.
 func (r *roller) addForeseen(t *rolled, records []table.Record, unknown error) error {
 	if archive.IsDamage(unknown) {
 		t.lose("the writes after version %d are only in packs, and can't be told from repeats: %v", t.reached, unknown)
@@ -82,14 +105,20 @@ func (r *roller) addForeseen(t *rolled, records []table.Record, unknown error) e
 	}
 	t.Tail = slices.Clip(t.Tail)
 	for _, record := range records {
-		if record.Ticket, record.Epoch = t.Head.Ticket, r.epoch; !follows(&record, t.Head) {
+		if record.Ticket, record.Epoch = replayTicket(t.Head.Ticket, record.Cursor.Lane), r.epoch; !follows(&record, t.Head) {
 			t.lose("the writes after version %d are only in packs, and do not follow it", t.reached)
 			break
 		}
 		t.Tail, t.replayed = append(t.Tail, record), append(t.replayed, record)
-		t.Head, t.reached, t.progress.version = record.Head(), record.Version, record.Version
+		t.Head, t.reached, t.progress = record.Head(), record.Version, progress{restoredIn(record.Ticket.Incarnation), record.Version}
 	}
 	return unknown
+}
+
+// replayTicket has the last incarnation of the lane's history, which no node gets to. The restore's own would say that no client was told of the version.
+func replayTicket(parent table.Ticket, lane table.Lane) table.Ticket {
+	restored := max(lane.RestoredIn, restoredIn(parent.Incarnation))
+	return table.Ticket{Counter: parent.Counter, Incarnation: table.Incarnation(restored+1)*incarnationsPerEpoch - 1}
 }
 
 // secureReplayed is for pack stores. See replay.Secure.

@@ -87,7 +87,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		return nil, err
 	}
 	known := max(table.FormatTagged, b.Format, view.Format)
-	report := &Report{Format: max(noted, known), FormatRaised: noted > known}
+	report := &Report{Format: max(noted, known), FormatRaised: noted > known && (given != nil || state.Cluster != "")}
 	if err := report.Format.Check("the cluster"); err != nil {
 		return nil, err
 	}
@@ -171,7 +171,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 			contents.Settings[key] = parseAncestry(contents.Settings[key]).then(r.epoch, t.table.Head)
 		}
 	}
-	lostWrites := len(packs) > 0 || r.hole != "" || report.EmptyPackStores > 0 || report.StrayPacks > 0 || len(report.doubts()) > 0 ||
+	lostWrites := len(packs) > 0 || r.hole != 0 || report.EmptyPackStores > 0 || report.StrayPacks > 0 || len(report.doubts()) > 0 ||
 		slices.ContainsFunc(report.Foreign, func(f Foreign) bool { return f.Used })
 	if err := eachTable(ctx, all, repairsAtOnce, func(ctx context.Context, t *restored) error { return r.finish(ctx, t, lostWrites) }); err != nil {
 		return nil, err

@@ -40,7 +40,7 @@ type roller struct {
 	reading     *semaphore.Weighted // of packBytesAtOnce
 
 	scanned scanned
-	hole    string // see findHole
+	hole    int64 // see findHole
 
 	keepRetention, hasLanes, logWasOn bool
 }
@@ -223,6 +223,10 @@ func (r *roller) states(ctx context.Context, s *stock) (states []*state, _ error
 		return 1
 	}
 	source := func(of *state) int {
+		// Nodes have logged a later restore's own versions, so readers may have seen them.
+		if of.logged.restoredIn > r.sources.newest().RestoredIn && !madeByRestore(of.key, of.manifest) {
+			return -1
+		}
 		if i := slices.Index(s.saved, of.saved); i >= 0 && of.logged.records == nil {
 			return i
 		}

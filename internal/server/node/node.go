@@ -245,6 +245,7 @@ func (n *Node) connect() (err error) {
 	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget}
 	if len(c.PackStores) > 0 { // the third store does the hedging
 		uploads.Copies, uploads.RequestsPerPack, uploads.Gap = 1, packs.Copies, packs.Gap
+		uploads.LeastGap = packs.LeastGap(c.PackStores, upload.DefaultLeastGap)
 	}
 	slack := 2 * uploads.SlowestGap() // A write may wait for a second pack, which has its stamp.
 	n.account = admission.New(c.MaxBody, slack)
@@ -333,7 +334,7 @@ func (n *Node) connect() (err error) {
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
-		SaveTails: true, AwaitLog: n.writes.AwaitWholeLog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
+		SaveTails: true, Keeper: n.catalog, AwaitLog: n.writes.AwaitWholeLog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
 	scanner.OnLostIndex = n.maintainer.LostIndex
