@@ -417,18 +417,23 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)
 - [An etcd user that is not root](r5-etcd-without-root.md)
+- [Hedging at a light load, at a high one, and on a quick store](r5-hedging.md)
 - [Each history of the catalog has an id](r5-histories.md)
 - [A balancer frees Kafka producers from a paused node](r5-kafka-balancer.md)
 - [A plain Kafka producer keeps its order at a join](r5-kafka-order-at-a-join.md)
+- [Lanes: a write waits for the store once](r5-lanes.md)
 - [Leaving format 3](r5-leaving-format-3.md)
 - [`load` finds a file's layout, and asks about its values](r5-load-asks.md)
 - [One library reads foreign Parquet](r5-load-parquet-library.md)
+- [Many writes in a request](r5-many-writes-in-a-request.md)
 - [Nested types as vectors of entries](r5-nested-types.md)
+- [Limits that follow a node's memory](r5-node-memory.md)
 - [One wrong clock destroys no row](r5-one-clock.md)
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)
 - [The peak day as a load](r5-peak-day-load.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
 - [Planted bugs without patches](r5-planted-bugs.md)
+- [Lookups and fresh reads from memory](r5-reads.md)
 - [A request that could be for either of two tables is refused](r5-requests-without-a-generation.md)
 - [A restore records from which version each table went on](r5-restore-ancestry.md)
 - [A restore dates its evidence, and asks for the time that it can't know](r5-restore-dates-its-evidence.md)

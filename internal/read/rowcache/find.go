@@ -85,7 +85,7 @@ func (s *stretch) search(sought []rows.Sought, mayIndex *int) (in *contents, num
 	in = s.now()
 	for i := range sought {
 		x := s.indexOf(sought[i].Column.ID)
-		if behind := in.rows() - x.rows(); behind > 0 {
+		if behind := in.rows - x.rows(); behind > 0 {
 			if *mayIndex <= 0 {
 				return nil, nil, false
 			}

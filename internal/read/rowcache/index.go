@@ -54,10 +54,10 @@ func (s *stretch) indexOf(field table.FieldID) *index {
 
 // catchUp reads those of c's pieces that are new to x.
 func (x *index) catchUp(c *contents, column table.Column) error {
-	if x.filter == nil && c.rows() >= minFilteredRows {
+	if x.filter == nil && c.rows >= minFilteredRows {
 		*x = index{field: x.field, filter: make(bloom.SplitBlockFilter, filterBlocks)}
 	}
-	x.fingerprints = slices.Grow(x.fingerprints, fingerprintSize*(c.rows()-x.rows()))
+	x.fingerprints = slices.Grow(x.fingerprints, fingerprintSize*(c.rows-x.rows()))
 	for reader := rows.NewKeyReader(column); x.pieces < len(c.marks); x.pieces++ {
 		keys, err := reader.Keys(new(c.piece(x.pieces)))
 		if err != nil {

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A stretch takes no further piece once it has so many rows or bytes.
-	stretchRows, stretchBytes = 32 << 10, 2 << 20
+	stretchRows, stretchBytes = 64 << 10, 3 << 20
 	stretchOverhead           = 512
 	markSize                  = 16
 )
@@ -40,6 +40,7 @@ type stretch struct {
 // Later contents may share its memory, and only append to it.
 type contents struct {
 	first table.RowID
+	rows  int
 	data  []byte
 	marks []mark
 }
@@ -69,8 +70,8 @@ func (s *stretch) extend(pieces []rows.Piece) (n int) {
 	c := *s.now()
 	for ; n < len(pieces) && pieces[n].FirstRow == c.end() && !c.isFull(); n++ {
 		p := &pieces[n]
-		c.data = append(c.data, p.File...)
-		c.marks = append(c.marks, mark{p.Version, uint32(p.EndRow() - c.first), uint32(len(c.data))})
+		c.data, c.rows = append(c.data, p.File...), c.rows+int(p.Rows)
+		c.marks = append(c.marks, mark{p.Version, uint32(c.rows), uint32(len(c.data))})
 	}
 	if c.isFull() {
 		c.data, c.marks = slices.Clone(c.data), slices.Clone(c.marks) // without the room to grow
@@ -87,9 +88,8 @@ func (c *contents) before(i int) mark {
 	return c.marks[i-1]
 }
 
-func (c *contents) rows() int        { return int(c.before(len(c.marks)).rows) }
-func (c *contents) end() table.RowID { return c.first + table.RowID(c.rows()) }
-func (c *contents) isFull() bool     { return c.rows() >= stretchRows || len(c.data) >= stretchBytes }
+func (c *contents) end() table.RowID { return c.first + table.RowID(c.rows) }
+func (c *contents) isFull() bool     { return c.rows >= stretchRows || len(c.data) >= stretchBytes }
 
 func (c *contents) piece(i int) rows.Piece {
 	from, to := c.before(i), c.marks[i]

@@ -13,7 +13,9 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-func lookupOf(n int) scan.Query { return scan.Query{Where: []string{"parcel.eq." + parcel(n)}, Limit: -1} }
+func lookupOf(n int) scan.Query {
+	return scan.Query{Where: []string{"parcel.eq." + parcel(n)}, Limit: -1}
+}
 
 // untilCached repeats a read until it fetches nothing.
 func (w *world) untilCached(t *testing.T, q scan.Query, want string) {
@@ -116,10 +118,10 @@ func TestACachedRowGroupKeepsValuesOfEveryKind(t *testing.T) {
 	kinds["map<long,list<boolean>>"] = []string{`{"2":[true],"1":[]}`, `{}`}
 	kinds["list<int>"] = nil // It has only nulls.
 	for kind, some := range kinds {
-		w := newWorld(table.Schema{column("n", "long", true), column("v", kind, false)}, scan.Config{CacheBytes: 1 << 20})
+		w := newWorld(table.Schema{column("v", kind, false), column("n", "long", true)}, scan.Config{CacheBytes: 1 << 20})
 		var all string
 		for n := range 300 {
-			all += fmt.Sprintf(`{"n":7,"v":%s}`+"\n", append(slices.Clip(some), "null")[n%(len(some)+1)])
+			all += fmt.Sprintf(`{"v":%s,"n":7}`+"\n", append(slices.Clip(some), "null")[n%(len(some)+1)])
 		}
 		w.write(t, all)
 		w.checkpoint(t, 0, 1)

@@ -83,7 +83,11 @@ func (s *Scanner) parts(ctx context.Context, p plan) iter.Seq2[*part, error] {
 	return func(yield func(*part, error) bool) {
 		p.inFiles = s.findInFiles(ctx, &p)
 		if cached, ok := s.allCached(ctx, &p); ok {
-			slices.Values(cached)(func(next *part) bool { return yield(next, nil) })
+			for _, next := range cached {
+				if !yield(next, nil) {
+					break
+				}
+			}
 			return
 		}
 		if !p.isBrief() {

@@ -49,6 +49,7 @@ type Writes interface {
 
 // Account is what requests need of *admission.Account.
 type Account interface {
+	ShortOfCPU() bool
 	Screen(limit.Client) error
 	Arriving() *limit.Limit
 	Admit(w *admission.Write, bytes int64) error

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -65,6 +66,10 @@ func (h *handler) sendRows(ctx context.Context, w http.ResponseWriter, s *stream
 		return err
 	}
 	defer release()
+	// While requests queue for the CPU, a read begins only when a core is idle. Further reads then wait for its place, and writes do not.
+	if h.Account.ShortOfCPU() {
+		limit.GiveWay(ctx)
+	}
 	result, err := h.Scanner.Open(ctx, name, q)
 	if err != nil {
 		return err

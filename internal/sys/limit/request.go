@@ -69,12 +69,17 @@ func Yield(ctx context.Context) {
 		if time.Since(*last) < time.Millisecond {
 			return
 		}
-		if release, err := yielding.TakeFor(ctx, c.Client, 1); err == nil {
-			delay.Sleep(time.Nanosecond)
-			release()
-		}
+		GiveWay(ctx)
 	}
 	c.yielded.Store(new(time.Now()))
+}
+
+// GiveWay is one turn in Yield's queue, for work that is too short to have come to that.
+func GiveWay(ctx context.Context) {
+	if release, err := yielding.TakeFor(ctx, ClientOf(ctx), 1); err == nil {
+		delay.Sleep(time.Nanosecond)
+		release()
+	}
 }
 
 // Send calls send, which passes a small piece of the response to the client. Once the request

@@ -149,6 +149,9 @@ func (a *Account) Observe(early int, throttled bool, storeWait time.Duration) {
 	})
 }
 
+// ShortOfCPU reports whether requests are queueing to be read.
+func (a *Account) ShortOfCPU() bool { return a.Listener.Wait() > time.Millisecond }
+
 // InProgress returns how many writes have been admitted and not yet released.
 func (a *Account) InProgress() (writes int) {
 	a.locked(func() { writes = a.gate.writes })
