@@ -47,9 +47,9 @@ func TestCachedLookupsSeeEveryChangeThroughAnotherNode(t *testing.T) {
 		}
 		writer.Expect(t, http.StatusOK, "DELETE", fmt.Sprint(path, "/rows?where=n.lt.", 10*life+9), "")
 		expect(last)
-		writer.Expect(t, http.StatusOK, "DELETE", path+"/columns/n", "")
+		writer.Expect(t, http.StatusNoContent, "DELETE", path+"/columns/n", "")
 		expect(`{"parcel":"P"}` + "\n")
-		writer.Expect(t, http.StatusOK, "DELETE", path, "")
+		writer.Expect(t, http.StatusNoContent, "DELETE", path, "")
 		reader.Expect(t, http.StatusNotFound, "GET", path+"/rows?where=parcel.eq.P", "")
 	}
 }

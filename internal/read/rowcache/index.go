@@ -14,10 +14,10 @@ import (
 
 const (
 	fingerprintSize = 2
-	// filterBlocks gives a full stretch 12 bits for each row, so that about one in 200 is searched in vain.
-	filterBlocks = stretchRows * 12 / 8 / bloom.BlockSize
+	// With filterBits for each row, about one stretch in 200 is searched in vain.
+	filterBits = 12
 	// Fewer rows than this are searched about as soon as a filter is asked.
-	minFilteredRows = 2048
+	minFilteredRows = 1024
 	indexOverhead   = 128
 )
 
@@ -52,10 +52,22 @@ func (s *stretch) indexOf(field table.FieldID) *index {
 	return x
 }
 
+// filterBlocks leaves room to grow, since a larger filter means reading every piece again.
+func filterBlocks(rows int) int {
+	if rows <= minFilteredRows {
+		return 0
+	}
+	room := minFilteredRows
+	for room < min(rows, stretchRows) {
+		room *= 4
+	}
+	return room * filterBits / 8 / bloom.BlockSize
+}
+
 // catchUp reads those of c's pieces that are new to x.
 func (x *index) catchUp(c *contents, column table.Column) error {
-	if x.filter == nil && c.rows >= minFilteredRows {
-		*x = index{field: x.field, filter: make(bloom.SplitBlockFilter, filterBlocks)}
+	if blocks := filterBlocks(c.rows); blocks > len(x.filter) {
+		*x = index{field: x.field, filter: make(bloom.SplitBlockFilter, blocks)}
 	}
 	x.fingerprints = slices.Grow(x.fingerprints, fingerprintSize*(c.rows-x.rows()))
 	for reader := rows.NewKeyReader(column); x.pieces < len(c.marks); x.pieces++ {
