@@ -117,8 +117,15 @@ func (f *finder) awaitIndexes() (objects []string) {
 
 // Each write makes a final file here, so indexes are made and compacted all the time. Each fault lasts
 // until it has hit requests for indexes, and lookups have been answered.
-func TestLookupsAreRightWhileTheirIndexesFail(t *testing.T) {
-	f := &finder{backstage: start(t, "TURNTABLE_EPOCH_LENGTH=500ms", "TURNTABLE_FILE_BYTES=1024").backstage()}
+func TestLookupsAreRightWhileTheirIndexesFail(t *testing.T) { lookUpWhileIndexesFail(t) }
+
+// The row cache answers most of those lookups without any index. Here they all need one.
+func TestUncachedLookupsAreRightWhileTheirIndexesFail(t *testing.T) {
+	lookUpWhileIndexesFail(t, "TURNTABLE_CACHE_BYTES=0")
+}
+
+func lookUpWhileIndexesFail(t *testing.T, env ...string) {
+	f := &finder{backstage: start(t, append(env, "TURNTABLE_EPOCH_LENGTH=500ms", "TURNTABLE_FILE_BYTES=1024")...).backstage()}
 	var urls []string
 	for _, node := range nodes {
 		urls = append(urls, f.Part(node).URL)
