@@ -158,7 +158,7 @@ func nodeCommand() *cobra.Command {
 		"the most PUT-priced requests a second for the whole cluster, the same on all nodes; writes wait longer instead (default: no limit)")
 	flags.Int64Var(&config.MaxBody, "max-body", httpapi.DefaultMaxBody, "the largest body of a write, in bytes")
 	flags.StringVar(&memory, "memory", "", "how much the node may use, such as 8GiB (default: GOMEMLIMIT, or its container's limit, or a quarter of the machine's)")
-	flags.Int64Var(&config.CacheBytes, "cache-bytes", 16<<20, "memory for data read from the store; the default is for 1 GiB of --memory, and grows with that")
+	flags.Int64Var(&config.CacheBytes, "cache-bytes", 256<<20, "the most memory for rows, indexes and footers that reads have fetched; the default is for 1 GiB of --memory, and grows with that")
 	flags.Int64Var(&config.FileBytes, "file-bytes", maintain.DefaultLimits.FileBytes, "the size of a data file at which compaction ends, the same on all nodes")
 	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")
 	flags.DurationVar(&config.EpochLength, "epoch-length", table.EpochLength,

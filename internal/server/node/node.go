@@ -38,6 +38,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/store/packs"
+	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/sys/socket"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
@@ -317,7 +318,9 @@ func (n *Node) connect() (err error) {
 		OnWrites: func(id table.ID, writes int, bytes int64) { n.maintainer.Notice(id, writes, bytes) },
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
-	scanner := scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: n.leastMemory})
+	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
+	scanner := scan.New(scan.Config{Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: n.leastMemory})
+	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
 	})
