@@ -75,11 +75,12 @@ type Service struct {
 	formers *lru.Cache[tenure, catalog.Tenures]
 	pasts   *lru.Cache[succession, *pastTable]
 
-	log     *versionlog.Log
-	machine *machine.Machine // only Run touches it
-	events  chan machine.Event
-	process string // keeps this process's keys apart from all others
-	packs   atomic.Uint64
+	log      *versionlog.Log
+	machine  *machine.Machine // only Run touches it
+	events   chan machine.Event
+	gatherer gatherer
+	process  string // keeps this process's keys apart from all others
+	packs    atomic.Uint64
 
 	looks [table.MaxGroups]look // that of each group's last swap; only Run touches them
 
@@ -107,6 +108,7 @@ func New(ctx context.Context, c Config) *Service {
 		_, err := s.storePack(s.Epoch(), nil, part)
 		return err
 	})
+	s.gatherer.post = s.post
 	s.status.Store(new(member.Status))
 	s.refusal.Store(new(s.machine.Ready()))
 	s.report.Store(new(machine.Report))
@@ -227,29 +229,58 @@ func (s *Service) Prepare(ctx context.Context, name string, parse func(table.Roo
 //
 // After table.ErrStale the door may prepare the write again, but must not append it to another table.
 // With table.ErrSuperseded, the receipt has the version in which the write's stream ends.
-func (s *Service) Append(w Write) (table.Receipt, error) { return s.Submit(&w)() }
+func (s *Service) Append(w Write) (table.Receipt, error) { return s.Submit(&w).Result() }
 
-// Submit is Append for a door that has other writes to see to meanwhile. It must call outcome once, and leave w alone until then.
-func (s *Service) Submit(w *Write) (outcome func() (table.Receipt, error)) {
-	a := &machine.Attempt{Rows: w.Bytes, Entry: commit.Entry{
+// Outcome is that of a submitted write. It is for one goroutine at a time.
+type Outcome interface {
+	// Wait returns once Result will not block, and reports whether the write has landed for the first time. It needs hardly any stack.
+	Wait() (landed bool)
+	// Result must be called once, and returns what Append would have.
+	Result() (table.Receipt, error)
+}
+
+// Submit is Append for a door that has other things to do meanwhile. It must leave w alone until it has the result.
+func (s *Service) Submit(w *Write) Outcome {
+	o := &submitted{service: s, write: w, began: time.Since(s.started)}
+	o.attempt = machine.Attempt{Rows: w.Bytes, Entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
 		Fields: w.Fields, ResumesBefore: w.ResumesBefore, Began: w.Began,
 		Write: table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize, File: fileOf(w.Bytes)},
 	}}
-	began := time.Since(s.started)
-	if err := s.crowdedOut(a); err != nil {
-		return func() (table.Receipt, error) { return table.Receipt{}, err }
+	if o.err = s.crowdedOut(&o.attempt); o.err == nil {
+		o.done = make(chan struct{})
+		o.attempt.Caller = o.done
+		s.gatherer.add(&o.attempt, o.began)
 	}
-	done := s.begin(a)
-	return func() (table.Receipt, error) {
-		receipt, err := s.end(a, done)
-		if err == nil {
-			s.metrics.wrote(w, receipt, a.Uploaded-began, time.Since(s.started)-a.Uploaded)
-		} else if errors.Is(err, table.ErrStale) {
-			s.schemas.Forget(w.TableName)
-		}
-		return receipt, err
+	return o
+}
+
+type submitted struct {
+	service *Service
+	write   *Write
+	began   time.Duration
+	attempt machine.Attempt // is the machine's until done is closed
+	done    chan struct{}   // nil once receipt and err are set
+	receipt table.Receipt
+	err     error
+}
+
+func (o *submitted) Wait() bool {
+	if o.done != nil {
+		o.receipt, o.err = o.service.end(&o.attempt, o.done)
+		o.done = nil
 	}
+	return o.err == nil && !o.receipt.Duplicate
+}
+
+func (o *submitted) Result() (table.Receipt, error) {
+	s := o.service
+	if o.Wait(); o.err == nil {
+		s.metrics.wrote(o.write, o.receipt, o.attempt.Uploaded-o.began, time.Since(s.started)-o.attempt.Uploaded)
+	} else if errors.Is(o.err, table.ErrStale) {
+		s.schemas.Forget(o.write.TableName)
+	}
+	return o.receipt, o.err
 }
 
 func fileOf(b []byte) table.File {
@@ -395,14 +426,11 @@ func (s *Service) crowdedOut(a *machine.Attempt) error {
 	return nil
 }
 
-func (s *Service) await(a *machine.Attempt) (table.Receipt, error) { return s.end(a, s.begin(a)) }
-
-// begin hands an attempt to the machine, which owns it until the channel is closed.
-func (s *Service) begin(a *machine.Attempt) <-chan struct{} {
+func (s *Service) await(a *machine.Attempt) (table.Receipt, error) {
 	done := make(chan struct{})
 	a.Caller = done
 	s.post(a)
-	return done
+	return s.end(a, done)
 }
 
 // end also returns when the service stops. The ticks stop then, and with them every deadline.

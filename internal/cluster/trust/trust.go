@@ -183,6 +183,9 @@ func (t *Trust) AdminToken() string { return "tt_" + hex.EncodeToString(t.derive
 // ProducerKey returns the key that ties Kafka producers' ids to their tokens.
 func (t *Trust) ProducerKey() []byte { return t.derive("kafka producers", 32) }
 
+// SessionKey returns the key that seals clients' TLS sessions, so that any node can resume them.
+func (t *Trust) SessionKey() []byte { return t.derive("tls sessions", 32) }
+
 // StoreKeys returns the bundled store's default keys.
 func (t *Trust) StoreKeys() (access, secret string) {
 	return "TT" + strings.ToUpper(hex.EncodeToString(t.derive("store access key", 9))),

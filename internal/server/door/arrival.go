@@ -117,6 +117,13 @@ func (d *Door) accept(l net.Listener) (net.Conn, table.Epoch, error) {
 	}
 }
 
+// awaitBytes returns when there is something to receive. That may be an error, which receive then meets too.
+func (w *wire) awaitBytes() {
+	for nudged := true; nudged; nudged = w.inlet.wasNudged(socket.AwaitBytes(w.Conn)) {
+		w.inlet.look(w.door.Epoch())
+	}
+}
+
 // receive reads from the socket, and notes when those bytes may have arrived.
 func (w *wire) receive(p []byte) (int, error) {
 	for {

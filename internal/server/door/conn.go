@@ -22,7 +22,7 @@ import (
 const (
 	// BufferSize is that of a connection's reader, and takes an ordinary write in one system call.
 	BufferSize = 8 << 10
-	// keptBuffers is how many plain connections may keep theirs between requests.
+	// keptBuffers is how many connections may have one before they have a byte to put in it.
 	keptBuffers = 4096
 	// A byte may be kept in a growing buffer of TLS, and once more by a parser. So it is charged when it is read, and
 	// again when it is passed on. An ordinary write's token is in a TLS record with its body, and that may take several reads.
@@ -44,7 +44,10 @@ var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, Buffer
 type Conn struct {
 	net.Conn // above TLS, if there is any
 	wire     *wire
-	// In is what to read from. It is valid from one call of Await to the next.
+	records  *records // nil without TLS
+	// A connection is bare from when it has shed its buffers until Await, and has then rested once its socket has bytes.
+	bare, rested bool
+	// In is what to read from. It is valid from Await until the next Shed, Rest or Await.
 	In *bufio.Reader
 	// BeforeRead, if set, is called whenever In has run out of bytes, and may refuse it more.
 	BeforeRead func() error
@@ -96,7 +99,8 @@ func (d *Door) newConn(ctx context.Context, raw net.Conn, made table.Epoch) *Con
 	w.owing.Abort = w.use.Abort
 	w.charge = limit.Hold{Request: &w.owing}
 	if d.tls != nil {
-		return &Conn{Conn: tls.Server(w, d.tls), wire: w}
+		secure := tls.Server(w, d.tls)
+		return &Conn{Conn: secure, wire: w, records: recordsOf(secure)}
 	}
 	return &Conn{Conn: w, wire: w}
 }
@@ -163,18 +167,36 @@ func (c *Conn) Handshake(hint string) error {
 	return err
 }
 
-// Await waits for the first byte of the next request, as a rule without a buffer. Under TLS that costs
-// nothing. A plain connection pays with a system call, so a few thousand of them keep theirs.
+// Shed gives back the connection's buffers, unless they hold unread bytes.
+func (c *Conn) Shed() {
+	if !c.bare && (c.In == nil || c.In.Buffered() == 0) {
+		c.dropBuffer()
+		c.bare = c.wire.door.tls == nil || c.records.shed()
+	}
+}
+
+// Rest is the part of Await that may take minutes. It holds no buffer, and needs hardly any stack after Shed.
+func (c *Conn) Rest() {
+	if c.Shed(); c.bare && !c.rested {
+		c.wire.settle()
+		c.wire.awaitBytes()
+		c.rested = true
+	}
+}
+
+// Await waits for the first byte of the next request. A part of a TLS record ends the rest,
+// but yields no byte, so only a few thousand connections may wait on with a reader.
 func (c *Conn) Await() error {
 	if c.In != nil && c.In.Buffered() > 0 {
 		return c.wire.queue(1) // Otherwise one read could bring hundreds of requests in.
 	}
-	d := c.wire.door
-	if d.tls == nil && d.keeping.Load() < keptBuffers {
+	c.Rest()
+	c.bare, c.rested = false, false
+	if d := c.wire.door; d.keeping.Load() < keptBuffers {
 		d.keeping.Add(1)
 		defer d.keeping.Add(-1)
+		c.records.lend()
 	} else {
-		c.dropBuffer()
 		if n, err := c.Conn.Read(c.first[:]); n == 0 {
 			return err
 		}

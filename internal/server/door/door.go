@@ -33,8 +33,9 @@ const (
 
 	// A node that runs out of file descriptors can dial neither its peers, the catalog nor the store.
 	// So ownDescriptors are kept from clients, or half of all if the limit is low.
-	maxConns       = 1 << 15
 	ownDescriptors = 4096
+	// maxConns is for each GiB of a node's memory. It has room for connections that all stall in mid-request, and so hold far more than idle ones.
+	maxConns = 1 << 15
 	// Any connection that has been unused for keptFor makes room for a new one. That is longer than
 	// a request waits to be read under overload, so that none is pushed out just before its turn.
 	keptFor = 4 * time.Second
@@ -48,9 +49,11 @@ var errFull = errors.New("the node has no room for this connection")
 
 // Config is what a Door is made from. All of it is optional.
 type Config struct {
-	TLS      *tls.Config // nil for plain text
-	Listener *admission.Listener
-	// MaxConns is by default what the limit on open files allows.
+	TLS *tls.Config // nil for plain text
+	// SessionKey has 32 bytes. A TLS session can be resumed at every door that has the same.
+	SessionKey []byte
+	Listener   *admission.Listener
+	// MaxConns is by default what the node's memory and its limit on open files allow.
 	MaxConns int
 }
 
@@ -73,13 +76,16 @@ func New(c Config) *Door {
 		inlets:   map[any]*inlet{},
 		listener: cmp.Or(c.Listener, admission.NewListener()),
 		conns:    limit.New(int64(cmp.Or(c.MaxConns, connLimit(socket.DescriptorLimit()))), 0, errFull).SetIdle(keptFor),
-		memory:   limit.New(memoryBytes, 0, errFull),
+		memory:   limit.New(tuning.Grown[int64](memoryBytes), 0, errFull),
 		// A handshake costs as much CPU as a few writes, and when a node dies thousands of its clients
 		// arrive at the others together. Half of the cores are kept for the clients that are here already.
 		handshakes: limit.New(int64(max(tuning.Cores/2, 1)), GreetingWait, errFull),
 	}
 	if c.TLS != nil {
 		d.tls = c.TLS.Clone()
+		if c.SessionKey != nil {
+			shareSessions(d.tls, [32]byte(c.SessionKey))
+		}
 		d.tls.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			if err := hello.Conn.(*wire).beginHandshake(); err != nil || c.TLS.GetConfigForClient == nil {
 				return nil, err
@@ -91,7 +97,7 @@ func New(c Config) *Door {
 }
 
 func connLimit(descriptors int) int {
-	return min(maxConns, max(descriptors/2, descriptors-ownDescriptors))
+	return min(int(maxConns*tuning.Memory()/tuning.LeastMemory), max(descriptors/2, descriptors-ownDescriptors))
 }
 
 // Conns returns how many connections are open.

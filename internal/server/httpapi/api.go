@@ -27,6 +27,7 @@ import (
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/metric"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
@@ -38,7 +39,7 @@ import (
 type Writes interface {
 	Ready() error
 	Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (write.Write, error)
-	Submit(*write.Write) (outcome func() (table.Receipt, error))
+	Submit(*write.Write) write.Outcome
 	Recall(write.Write) (version uint64, err error)
 	Taken(*table.Snapshot, table.Name) (bool, error)
 	Settle(ctx context.Context, w write.Write, meant table.ID) (write.Earlier, error)
@@ -177,7 +178,7 @@ func newHandler(c Config) *handler {
 		deletes:  admission.Places("deletes", maxDeletes),
 		pages:    admission.Places("requests for metrics or pages", 1),
 		json:     limit.New(jsonBytes, 0, errTooMuchJSON).SetSize(jsonBytes, spareJSONBytes),
-		bundles:  limit.New(bundleBytes, 0, errTooManyBundles).SetSize(bundleBytes, bundleBytes/8),
+		bundles:  limit.New(bundleBytes, 0, errTooManyBundles).SetSize(tuning.Grown[int64](bundleBytes), bundleBytes/8),
 		problems: metric.Counters(c.Registerer, "turntable_http_problems_total", "Requests answered with an error, by the error's code.", "code"),
 	}
 	h.followers = follow.New(follow.Config{

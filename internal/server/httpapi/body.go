@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"net/http"
 	"sync"
 	"time"
@@ -16,15 +17,13 @@ import (
 // it has really sent, not to what it announced.
 const (
 	tinyBody   = 4 << 10             // the first step
-	smallBody  = admission.SmallBody // most writes fit; up to here buffers are pooled, and never refused
+	smallBody  = admission.SmallBody // most writes fit; up to here buffers are never refused
 	mediumBody = 64 << 10
 	bodyGrowth = 4
 )
 
-var (
-	tinyBodies  = sync.Pool{New: func() any { return new(make([]byte, tinyBody)) }}
-	smallBodies = sync.Pool{New: func() any { return new(make([]byte, smallBody)) }}
-)
+// bodies has a pool for tinyBody, and for each doubling of that up to 1 MiB.
+var bodies [9]sync.Pool
 
 // body is a request's bytes.
 type body struct {
@@ -44,18 +43,28 @@ func (b *body) drop() {
 // grow makes room for size bytes in all.
 func (b *body) grow(size int64) {
 	var grown body
-	if size > smallBody {
+	if class := classOf(size); class >= len(bodies) {
 		grown.bytes = make([]byte, 0, size)
 	} else {
-		if grown.pool = &tinyBodies; size > tinyBody {
-			grown.pool = &smallBodies
+		grown.pool = &bodies[class]
+		if grown.pooled, _ = grown.pool.Get().(*[]byte); grown.pooled == nil {
+			grown.pooled = new(make([]byte, tinyBody<<class))
 		}
-		grown.pooled = grown.pool.Get().(*[]byte)
 		grown.bytes = (*grown.pooled)[:0:size]
 	}
 	grown.bytes = append(grown.bytes, b.bytes...)
 	b.drop()
 	*b = grown
+}
+
+func classOf(size int64) int { return bits.Len64(uint64(size-1) / tinyBody) }
+
+// memoryFor returns what grow takes for size bytes.
+func memoryFor(size int64) int64 {
+	if class := classOf(size); class < len(bodies) {
+		return tinyBody << class
+	}
+	return size
 }
 
 // fill reads src, which holds length bytes, or an unknown number if that is negative.
@@ -127,7 +136,7 @@ func (h *handler) receive(w http.ResponseWriter, r *http.Request, b *body, most 
 			request.allowTimeFor(size)
 		}
 		large.Request.WaitsSince(time.Now())
-		return h.Account.Arriving().Resize(large, size)
+		return h.Account.Arriving().Resize(large, memoryFor(size))
 	})
 	if large != nil {
 		_ = h.Account.Arriving().Resize(large, 0) // which cannot fail

@@ -18,6 +18,7 @@ import (
 const (
 	maxBundled     = 10_000
 	maxHeadingSize = 4 << 10
+	headingField   = `"_turntable_write"`
 	headingExample = `{"_turntable_write": {"table": "scans", "key": "K"}}`
 )
 
@@ -45,16 +46,48 @@ func split(bundle []byte) (sections []section, _ error) {
 }
 
 // isHeading reports whether a line begins an object whose first field is _turntable_write. No column can have that name.
-func isHeading(line []byte) bool {
-	line, isObject := bytes.CutPrefix(skipBlanks(line), []byte("{"))
-	return isObject && bytes.HasPrefix(skipBlanks(line), []byte(`"_turntable_write"`))
-}
+func isHeading(line cursor) bool { return line.take("{") && line.take(headingField) }
 
-func skipBlanks(b []byte) []byte {
+// cursor is the rest of a line. Its methods pass over blanks first.
+type cursor []byte
+
+func (c *cursor) take(word string) (found bool) {
+	b := *c
 	for len(b) > 0 && (b[0] == ' ' || b[0] == '\t' || b[0] == '\r') {
 		b = b[1:]
 	}
-	return b
+	*c, found = bytes.CutPrefix(b, []byte(word))
+	return found
+}
+
+// text takes a string of printable ASCII without escapes, or returns nothing.
+func (c *cursor) text() []byte {
+	if !c.take(`"`) {
+		return nil
+	}
+	text := c.while(func(b byte) bool { return b >= ' ' && b <= '~' && b != '"' && b != '\\' })
+	if !bytes.HasPrefix(*c, []byte(`"`)) {
+		return nil
+	}
+	*c = (*c)[1:]
+	return text
+}
+
+// number takes a whole number from 1 up, or returns nothing.
+func (c *cursor) number() []byte {
+	if c.take("0") {
+		return nil
+	}
+	return c.while(func(b byte) bool { return b >= '0' && b <= '9' })
+}
+
+func (c *cursor) while(belongs func(byte) bool) (taken []byte) {
+	n := 0
+	for n < len(*c) && belongs((*c)[n]) {
+		n++
+	}
+	taken, *c = (*c)[:n], (*c)[n:]
+	return taken
 }
 
 // heading says what the path and the headers say of a write that has a request to itself.
@@ -67,11 +100,18 @@ type heading struct {
 	Generation string       `json:"generation"`
 }
 
-// parseHeading refuses a field that it does not know: with a misspelt key, a repeat would land twice.
 func parseHeading(line []byte) (heading, error) {
 	if len(line) > maxHeadingSize {
 		return heading{}, table.Invalidf("a write's first line may have %d bytes", maxHeadingSize)
 	}
+	if plain, ok := plainHeading(line); ok {
+		return plain, nil
+	}
+	return decodeHeading(line)
+}
+
+// decodeHeading refuses a field that it does not know: with a misspelt key, a repeat would land twice.
+func decodeHeading(line []byte) (heading, error) {
 	var object struct {
 		Heading heading `json:"_turntable_write"`
 	}
@@ -84,6 +124,47 @@ func parseHeading(line []byte) (heading, error) {
 		return heading{}, table.Invalidf("a write's rows must begin on the line after _turntable_write")
 	}
 	return object.Heading, nil
+}
+
+// plainHeading reads the usual heading, which has no escapes, in a fraction of decodeHeading's time. FuzzHeading holds it to that.
+func plainHeading(line cursor) (h heading, ok bool) {
+	if !line.take("{") || !line.take(headingField) || !line.take(":") || !line.take("{") {
+		return h, false
+	}
+	for more := true; more; more = line.take(",") {
+		field := line.text()
+		if !line.take(":") {
+			return h, false
+		}
+		var value string
+		if string(field) == "sequence" {
+			value = string(line.number())
+		} else {
+			value = string(line.text())
+		}
+		if value == "" || !h.set(field, value) {
+			return h, false
+		}
+	}
+	return h, line.take("}") && line.take("}") && line.take("\n") && len(line) == 0 //nolint:staticcheck // each call takes one brace
+}
+
+func (h *heading) set(field []byte, value string) (known bool) {
+	switch string(field) {
+	case "table":
+		h.Table = value
+	case "key":
+		h.Key = new(value)
+	case "producer":
+		h.Producer = new(value)
+	case "sequence":
+		h.Sequence = new(json.Number(value))
+	case "generation":
+		h.Generation = value
+	default:
+		return false
+	}
+	return true
 }
 
 func (h *heading) name() givenName {

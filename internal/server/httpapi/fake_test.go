@@ -146,10 +146,18 @@ func (f *fake) nameOf(id table.ID) string {
 	return ""
 }
 
-func (f *fake) Submit(w *write.Write) func() (table.Receipt, error) {
+func (f *fake) Submit(w *write.Write) write.Outcome {
 	receipt, err := f.Append(*w)
-	return func() (table.Receipt, error) { return receipt, err }
+	return ended{receipt, err}
 }
+
+type ended struct {
+	receipt table.Receipt
+	err     error
+}
+
+func (e ended) Wait() bool                     { return e.err == nil }
+func (e ended) Result() (table.Receipt, error) { return e.receipt, e.err }
 
 func (f *fake) Append(w write.Write) (table.Receipt, error) {
 	name, file := w.Name, w.File

@@ -20,6 +20,10 @@ type response struct {
 	header  http.Header
 	out     *bufio.Writer
 
+	cancel       func() // ends the request's context
+	unwatch      func() // ends conn.watch, if the request has no body
+	wait, answer func() // see later
+
 	status int // 0 until the handler's headers have been written to out
 	// length is what the handler has announced or the response has, or -1 until that is known.
 	length, written int64
@@ -48,10 +52,10 @@ var responses = sync.Pool{New: func() any {
 	return &response{header: http.Header{}, out: bufio.NewWriterSize(nil, 2*shortBody), pending: make([]byte, 0, shortBody)}
 }}
 
-func newResponse(c *conn, r *http.Request) *response {
+func newResponse(c *conn, r *http.Request, cancel func()) *response {
 	w := responses.Get().(*response)
 	w.out.Reset(c.Conn.Conn)
-	w.conn, w.request, w.length, w.last = c, r, -1, r.Close
+	w.conn, w.request, w.cancel, w.length, w.last = c, r, cancel, -1, r.Close
 	w.body, w.unread = r.Body, r.ContentLength
 	if r.ContentLength != 0 {
 		r.Body = (*requestBody)(w)

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/turntable-db/turntable/internal/server/door"
+	"github.com/turntable-db/turntable/internal/sys/stacks"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
@@ -32,7 +33,9 @@ const (
 	answerWait  = 2 * time.Minute
 	idleWait    = 5 * time.Minute
 	// A connection whose requests are further apart than seldom is made to wait in as little memory as it can.
-	seldom        = time.Second
+	seldom = time.Second
+	// lentStacks is how many requests can be at work, or wait for their clients, without growing their connections' stacks.
+	lentStacks    = 2048
 	slowestBody   = admission.SlowestRate
 	maxHeaderSize = 64 << 10
 	// maxHeaderLines keeps the memory of a request's headers close to their size. Each takes lineCost besides.
@@ -46,6 +49,8 @@ var longAgo = time.Unix(1, 0)
 // used: that costs a goroutine and two wake-ups for each request, and keeps 8 KiB of buffers for each
 // idle connection (journal/r3-4-connections.md). FuzzServer holds this one to its behaviour.
 //
+// A connection's goroutine only waits: for the next request, and for a write's version. All work is done on borrowed stacks.
+//
 // Setting a deadline fails only on a closed connection, which the next read or write reports.
 // So this file and response.go ignore those errors.
 type Server struct {
@@ -54,6 +59,7 @@ type Server struct {
 
 	handler http.Handler
 	door    *door.Door
+	stacks  *stacks.Pool
 	// closing ends when the server takes no more requests, and closed when it breaks off those that it has.
 	closing, closed context.Context
 	stop, abort     context.CancelFunc
@@ -62,8 +68,9 @@ type Server struct {
 
 // NewServer returns a server for h.
 func NewServer(h http.Handler, d *door.Door) *Server {
-	s := &Server{ReadHeaderTimeout: door.GreetingWait, ReadTimeout: requestWait, WriteTimeout: answerWait, handler: h, door: d}
+	s := &Server{ReadHeaderTimeout: door.GreetingWait, ReadTimeout: requestWait, WriteTimeout: answerWait, handler: h, door: d, stacks: stacks.NewPool(lentStacks)}
 	s.closed, s.abort = context.WithCancel(context.Background())
+	context.AfterFunc(s.closed, s.stacks.Close)
 	s.closing, s.stop = context.WithCancel(s.closed)
 	s.running.Add(1) // for Serve
 	return s
@@ -108,8 +115,11 @@ type conn struct {
 	idle      atomic.Bool
 	unwatch   func() bool // the server's shutdown
 	afterPost bool
-	began     time.Time   // of the current request
-	epoch     table.Epoch // had begun before that request was sent
+	reusable  bool // it can take another request
+	// waiting is the current request's response, from when its handler has called later until it has ended.
+	waiting *response
+	began   time.Time   // of the current request
+	epoch   table.Epoch // had begun before that request was sent
 
 	// These count what the parser has been given of a request's head, and perhaps of what follows.
 	inHead, tooLong      bool
@@ -137,34 +147,38 @@ func headerBytes(r *http.Request) int {
 }
 
 func (c *conn) serve() {
+	if c.server.stacks.Run(c.greet); c.reusable {
+		c.serveRequests()
+	} else {
+		c.end()
+	}
+}
+
+func (c *conn) greet() {
 	c.idle.Store(true)
 	c.unwatch = context.AfterFunc(c.server.closing, func() {
 		if c.idle.Load() {
 			c.Abort()
 		}
 	})
-	if c.Handshake("HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n") != nil {
-		c.end()
-		return
-	}
+	c.reusable = c.Handshake("HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n") == nil
 	c.base = context.WithValue(c.Context(), connKey{}, c)
 	c.BeforeRead, c.OnRead = c.checkHead, c.countHead
 	_ = c.SetReadDeadline(time.Now().Add(c.server.ReadHeaderTimeout))
-	c.serveRequests()
+	c.Shed()
 }
 
 func (c *conn) serveRequests() {
-	for c.server.closing.Err() == nil && c.Await() == nil {
-		c.idle.Store(false)
+	begin, resume := c.beginRequest, c.resumeRequest
+	for c.reusable && c.server.closing.Err() == nil {
 		previous := c.began
-		if !c.serveRequest() {
-			break
+		c.Rest()
+		if c.server.stacks.Run(begin); c.waiting != nil {
+			c.waiting.wait()
+			c.server.stacks.Run(resume)
 		}
-		c.Distrust()
-		c.idle.Store(true)
-		_ = c.SetReadDeadline(time.Now().Add(idleWait))
-		if c.began.Sub(previous) > seldom {
-			go c.serveRequests() // A request leaves a deep stack behind, and a new goroutine waits in less.
+		if c.reusable && c.began.Sub(previous) > seldom {
+			go c.serveRequests() // This stack may have grown, and a new goroutine waits in less.
 			return
 		}
 	}
@@ -177,8 +191,12 @@ func (c *conn) end() {
 	c.server.running.Done()
 }
 
-// serveRequest reports whether the connection can take another.
-func (c *conn) serveRequest() bool {
+// beginRequest serves a request to its end, or until its handler waits.
+func (c *conn) beginRequest() {
+	if c.reusable = false; c.Await() != nil {
+		return
+	}
+	c.idle.Store(false)
 	c.began, c.epoch = time.Now(), c.Began()
 	_ = c.SetWriteDeadline(c.began.Add(c.server.WriteTimeout))
 	r, status := c.readRequest()
@@ -187,33 +205,69 @@ func (c *conn) serveRequest() bool {
 			_, _ = fmt.Fprintf(c, "HTTP/1.1 %[1]d %[2]s\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n%[1]d %[2]s", status, http.StatusText(status))
 			c.hangUp()
 		}
-		return false
+		return
 	}
 	ctx, cancel := context.WithCancel(c.base)
-	defer cancel()
 	*r = *r.WithContext(ctx)
-	w := newResponse(c, r)
-	defer w.recycle()
+	w := newResponse(c, r, cancel)
 	if r.ContentLength == 0 {
-		defer c.watch(cancel)()
+		w.unwatch = c.watch(cancel)
 	} else if r.ContentLength < 0 || r.ContentLength > int64(c.In.Buffered()) {
 		_ = c.SetReadDeadline(c.began.Add(c.server.ReadTimeout))
 	}
-	return c.handle(w, r) && w.finish()
+	whole := c.handle(w, func() { c.server.handler.ServeHTTP(w, r) })
+	if w.wait == nil {
+		c.endRequest(w, whole)
+		return
+	}
+	c.waiting = w
+	c.Shed()
 }
 
-// handle reports false if the handler has broken the response off.
-func (c *conn) handle(w *response, r *http.Request) (ended bool) {
+// later ends a handler with wait and then with answer. If it can, it returns at once, so that the request waits
+// without a borrowed stack or its connection's buffers. wait must do no more than wait, and the body must have been read.
+func later(w http.ResponseWriter, wait, answer func()) {
+	if own, ok := w.(*response); ok && own.unwatch == nil {
+		own.wait, own.answer = wait, answer
+		return
+	}
+	wait()
+	answer()
+}
+
+func (c *conn) resumeRequest() {
+	w := c.waiting
+	c.waiting = nil
+	c.endRequest(w, c.handle(w, w.answer))
+}
+
+// endRequest takes whether the handler has written its whole response.
+func (c *conn) endRequest(w *response, whole bool) {
+	if c.reusable = whole && w.finish(); w.unwatch != nil {
+		w.unwatch()
+	}
+	w.cancel()
+	w.recycle()
+	if c.reusable {
+		c.Distrust()
+		c.idle.Store(true)
+		_ = c.SetReadDeadline(time.Now().Add(idleWait))
+		c.Shed()
+	}
+}
+
+// handle reports false if serve has broken the response off.
+func (c *conn) handle(w *response, serve func()) (ended bool) {
 	defer func() {
 		if ended {
 			return
 		}
 		if cause := recover(); cause != http.ErrAbortHandler { //nolint:errorlint // it is that very value
-			slog.Error("a request panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+			slog.Error("a request panicked", "path", w.request.URL.Path, "cause", cause, "stack", string(debug.Stack()))
 		}
 		w.breakOff()
 	}()
-	c.server.handler.ServeHTTP(w, r)
+	serve()
 	return true
 }
 

@@ -33,8 +33,8 @@ type incoming struct {
 	meant    context.Context // ctx, with the generation in which the write may land
 	parses   int
 	prepared write.Write
-	// outcome waits for the version. It is nil if the write turned out to have landed before, and receipt is then set.
-	outcome func() (table.Receipt, error)
+	// outcome is nil if the write turned out to have landed before, and receipt is then set.
+	outcome write.Outcome
 	receipt receipt
 }
 
@@ -57,7 +57,12 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	}
 	in := &incoming{ctx: r.Context(), name: name, generation: r.Header.Get(generationHeader), form: &form}
 	in.charge.Client = client
-	defer h.release(in)
+	submitted := false
+	defer func() {
+		if !submitted {
+			h.release(in)
+		}
+	}()
 	if err := h.receive(w, r, &in.body, h.MaxBody, func(size int64) error { return h.wouldAdmit(client, size) }); err != nil {
 		return err
 	}
@@ -67,12 +72,19 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	if err := h.submit(in); err != nil {
 		return err
 	}
+	submitted = true
+	later(w, in.await, func() { h.answer(w, r, in) })
+	return nil
+}
+
+// answer ends a write that has a request to itself.
+func (h *handler) answer(w http.ResponseWriter, r *http.Request, in *incoming) {
 	if err := h.conclude(in); err != nil {
-		return err
+		h.fail(w, r, err)
+		return
 	}
 	w.Header()["Content-Type"] = jsonHeader
 	_, _ = w.Write(in.appendReceipt(append(make([]byte, 0, 128), '{'))) // a client that has gone will ask again
-	return nil
 }
 
 // screen refuses a write as early as that can be done.
@@ -166,17 +178,20 @@ func (h *handler) submit(in *incoming) (err error) {
 	}
 }
 
-// conclude waits for a submitted write's version, and sets its receipt.
+// await returns once a submitted write has ended.
+func (in *incoming) await() {
+	if in.outcome != nil {
+		in.outcome.Wait()
+	}
+}
+
+// conclude follows await. It sets the write's receipt, and releases it. It does not wait if the write has landed for the first time.
 func (h *handler) conclude(in *incoming) error {
+	defer h.release(in)
 	if in.outcome == nil {
 		return nil
 	}
-	landed, err := in.outcome()
-	return h.concludeWith(in, landed, err)
-}
-
-// concludeWith takes what in.outcome has returned. It does not wait if the write has landed for the first time.
-func (h *handler) concludeWith(in *incoming, landed table.Receipt, err error) error {
+	landed, err := in.outcome.Result()
 	if errors.Is(err, table.ErrStale) && in.body.bytes != nil {
 		if err := h.submit(in); err != nil {
 			return err

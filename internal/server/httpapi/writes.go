@@ -74,7 +74,7 @@ func (h *handler) writeBundle(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	hold := &limit.Hold{Client: clientOf(r)}
-	if err := h.bundles.Resize(hold, int64(cap(b.bytes)+len(sections)*bundledCost)); err != nil {
+	if err := h.bundles.Resize(hold, memoryFor(int64(cap(b.bytes)))+int64(len(sections))*bundledCost); err != nil {
 		return err
 	}
 	answer := func() []byte {
@@ -207,18 +207,13 @@ func (h *handler) landTogether(c *conn, writes []*bundled) {
 	})
 	oneByOne(len(writes), slowLanding, func(int) {
 		in := <-started
-		if in.err != nil || in.outcome == nil {
+		conclude := func() { in.err = h.guarded(func() error { return h.conclude(&in.incoming) }) }
+		switch {
+		case in.err != nil:
 			running.Go(func() { h.release(&in.incoming) })
-			return
-		}
-		landed, err := in.outcome()
-		conclude := func() {
-			in.err = h.guarded(func() error { return h.concludeWith(&in.incoming, landed, err) })
-			h.release(&in.incoming)
-		}
-		if err == nil && !landed.Duplicate {
+		case in.outcome != nil && in.outcome.Wait():
 			conclude()
-		} else {
+		default:
 			running.Go(conclude)
 		}
 	})

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"net/http"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -95,6 +96,23 @@ func FuzzSplit(f *testing.F) {
 		}
 		if before, ok := bytes.CutSuffix(bundle, joined); err == nil && (!ok || len(bytes.Trim(before, "\ufeff \t\r\n")) > 0) {
 			t.Fatalf("the sections add up to %q", joined)
+		}
+	})
+}
+
+const usualHeading = `{"_turntable_write": {"table": "scans", "producer": "depot-7", "sequence": 41, "generation": "3.0"}}` + "\n"
+
+func FuzzHeading(f *testing.F) {
+	f.Add([]byte(usualHeading))
+	f.Add([]byte(`{"_turntable_write":{"key":"a","key":"b\u0041","sequence":01}}` + "\r\n"))
+	if _, ok := plainHeading(cursor(usualHeading)); !ok {
+		f.Error("the usual heading is not read as a plain one")
+	}
+	f.Fuzz(func(t *testing.T, line []byte) {
+		if got, ok := plainHeading(line); ok {
+			if want, err := decodeHeading(line); err != nil || !reflect.DeepEqual(got, want) {
+				t.Fatalf("got %+v, but encoding/json has %+v and %v", got, want, err)
+			}
 		}
 	})
 }

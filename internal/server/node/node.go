@@ -247,7 +247,7 @@ func (n *Node) connect() (err error) {
 	}
 	slack := 2 * uploads.SlowestGap() // A write may wait for a second pack, which has its stamp.
 	n.account = admission.New(c.MaxBody, slack)
-	n.door = door.New(door.Config{TLS: c.TLS, Listener: n.account.Listener})
+	n.door = door.New(door.Config{TLS: c.TLS, SessionKey: c.Trust.SessionKey(), Listener: n.account.Listener})
 	n.metrics = newMetrics(n)
 	access, secret := c.Trust.StoreKeys()
 	open := func(url, label string, onThrottled func()) (*store.S3, error) {

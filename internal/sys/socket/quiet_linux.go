@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // A larger transfer takes long enough that the runtime should know of it.
@@ -24,7 +26,7 @@ func Quiet(conn net.Conn) net.Conn {
 		return tcp
 	}
 	c := &quietConn{TCPConn: tcp, raw: raw}
-	c.in.step, c.out.step = c.in.read, c.out.write
+	c.in.step, c.out.step, c.look = c.in.read, c.out.write, c.hasBytes
 	return c
 }
 
@@ -32,6 +34,8 @@ type quietConn struct {
 	*net.TCPConn
 	raw     syscall.RawConn
 	in, out transfer
+	look    func(fd uintptr) bool // see AwaitBytes
+	looked  bool
 }
 
 // transfer is one direction's call in progress. It lives in the connection so that a call
@@ -100,4 +104,27 @@ func (c *quietConn) run(op string, t *transfer, poll func(func(uintptr) bool) er
 		err = &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(op, t.errno)}
 	}
 	return t.moved, err
+}
+
+// AwaitBytes waits until a read is unlikely to, with no buffer and little stack. It obeys the read deadline.
+// It returns at once for a connection that is not Quiet.
+func AwaitBytes(conn net.Conn) error {
+	c, ok := conn.(*quietConn)
+	if !ok {
+		return nil
+	}
+	c.looked = false
+	return c.raw.Read(c.look)
+}
+
+// hasBytes asks the kernel only the first time. After that the poller has just said so.
+func (c *quietConn) hasBytes(fd uintptr) bool {
+	if c.looked {
+		return true
+	}
+	c.looked = true
+	asked := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}
+	var noWait unix.Timespec
+	ready, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&asked)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
+	return ready != 0 // After an error, the read finds out.
 }

@@ -17,11 +17,15 @@ func Readable(connOrListener any) bool {
 	readable := true
 	if raw, err := conn.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { // fails only on a closed socket, which the next read reports
-			n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-			readable = n > 0 || err != nil
+			readable = isReadable(fd)
 		})
 	}
 	return readable
+}
+
+func isReadable(fd uintptr) bool {
+	n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	return n > 0 || err != nil
 }
 
 // Unread returns how many bytes wait in a connection, up to most. It does not wait, and returns 0 if it cannot tell.
