@@ -111,6 +111,7 @@ func TestARefusedBodyThatNeverComesGetsNoLongerThanAnyOther(t *testing.T) {
 		writes.busy.Store(true)
 		c.Account = writes
 		server, began := newServer(New(c)), time.Now()
+		defer server.Close()
 		accepted, _ := server.door.Open(t.Context(), ours)
 		server.running.Add(1)
 		go (&conn{Conn: accepted, server: server}).serve()
