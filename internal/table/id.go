@@ -1,7 +1,6 @@
 package table
 
 import (
-	"regexp"
 	"strings"
 )
 
@@ -24,11 +23,20 @@ func (id ID) Group(groups int) Group { return Group(id % ID(groups)) }
 // DefaultNamespace holds the tables whose names have no namespace.
 const DefaultNamespace = "default"
 
-var namePattern = regexp.MustCompile(`^([a-z][a-z0-9_]{0,62}\.)?[a-z][a-z0-9_]{0,62}$`)
+// isName is spelt out because a regular expression took 1% of a write's CPU.
+func isName(s string) bool {
+	for i, c := range []byte(s) {
+		letter, other := 'a' <= c && c <= 'z', '0' <= c && c <= '9' || c == '_'
+		if !letter && (i == 0 || !other) {
+			return false
+		}
+	}
+	return 0 < len(s) && len(s) <= 63
+}
 
 // CheckName reports why a table cannot have this name, which is "table" or "namespace.table".
 func CheckName(name string) error {
-	if !namePattern.MatchString(name) {
+	if namespace, bare := SplitName(name); !isName(namespace) || !isName(bare) {
 		return Invalidf("table name %q must be a lower-case letter followed by up to 62 lower-case letters, "+
 			"digits or underscores, and may follow a namespace of the same form and a dot", name)
 	}

@@ -112,6 +112,9 @@ func tooLarge(limit int64) error {
 // done the request holds nothing but its buffer, and afterwards its token must be checked again.
 // Before each large step, wanted may refuse the rest.
 func (h *handler) receive(w http.ResponseWriter, r *http.Request, b *body, most int64, wanted func(size int64) error) error {
+	if c := connOf(r); c != nil && 0 < r.ContentLength && r.ContentLength <= int64(c.In.Buffered()) { // It is all here already.
+		return b.fill(r.Body, r.ContentLength, most, func(int64) error { return nil })
+	}
 	request := h.begin(w, r, nil)
 	var large *limit.Hold
 	var steps int
