@@ -413,6 +413,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The fixes for wrong answers were tried as a user could break them](r5-attack-on-right-answers.md)
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
 - [Cloud keys, and Amazon's kinds of bucket](r5-cloud-keys-and-buckets.md)
+- [The CPU of a write, and the memory of a connection](r5-cpu-of-a-write.md)
 - [Evictions that fed on themselves](r5-crowded-clusters.md)
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)

@@ -75,12 +75,11 @@ type Service struct {
 	formers *lru.Cache[tenure, catalog.Tenures]
 	pasts   *lru.Cache[succession, *pastTable]
 
-	log      *versionlog.Log
-	machine  *machine.Machine // only Run touches it
-	events   chan machine.Event
-	gatherer gatherer
-	process  string // keeps this process's keys apart from all others
-	packs    atomic.Uint64
+	log     *versionlog.Log
+	machine *machine.Machine // only Run touches it
+	events  chan machine.Event
+	process string // keeps this process's keys apart from all others
+	packs   atomic.Uint64
 
 	looks [table.MaxGroups]look // that of each group's last swap; only Run touches them
 
@@ -108,7 +107,6 @@ func New(ctx context.Context, c Config) *Service {
 		_, err := s.storePack(s.Epoch(), nil, part)
 		return err
 	})
-	s.gatherer.post = s.post
 	s.status.Store(new(member.Status))
 	s.refusal.Store(new(s.machine.Ready()))
 	s.report.Store(new(machine.Report))
@@ -248,9 +246,7 @@ func (s *Service) Submit(w *Write) Outcome {
 		Write: table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize, File: fileOf(w.Bytes)},
 	}}
 	if o.err = s.crowdedOut(&o.attempt); o.err == nil {
-		o.done = make(chan struct{})
-		o.attempt.Caller = o.done
-		s.gatherer.add(&o.attempt, o.began)
+		o.done = s.begin(&o.attempt)
 	}
 	return o
 }
@@ -426,11 +422,14 @@ func (s *Service) crowdedOut(a *machine.Attempt) error {
 	return nil
 }
 
-func (s *Service) await(a *machine.Attempt) (table.Receipt, error) {
+func (s *Service) await(a *machine.Attempt) (table.Receipt, error) { return s.end(a, s.begin(a)) }
+
+// begin hands an attempt to the machine, which owns it until the channel is closed.
+func (s *Service) begin(a *machine.Attempt) chan struct{} {
 	done := make(chan struct{})
 	a.Caller = done
 	s.post(a)
-	return s.end(a, done)
+	return done
 }
 
 // end also returns when the service stops. The ticks stop then, and with them every deadline.

@@ -34,7 +34,7 @@ func keptKiB(t *testing.T, node up.Process) (kiB float64) {
 }
 
 func TestIdleTLSConnectionsTakeLittleAndResumeOnAnyNode(t *testing.T) {
-	c := cluster.Start(t, up.Config{Nodes: 2, TLS: true, Env: []string{"TURNTABLE_DEBUG_LISTEN=127.0.0.1:0"}})
+	c := cluster.Start(t, up.Config{Nodes: 2, TLS: true, Env: []string{"TURNTABLE_DEBUG_LISTEN=127.0.0.1:0", "TURNTABLE_EPOCH_LENGTH=2s"}}) // Epochs wake idle connections.
 	config, err := trust.Files{Authority: c.Info().CAFile}.Dialing()
 	if err != nil {
 		t.Fatal(err)

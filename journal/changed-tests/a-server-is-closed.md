@@ -1,0 +1,5 @@
+# A test closes its server
+
+`TestARefusedBodyThatNeverComesGetsNoLongerThanAnyOther` now closes its server at the end. A server keeps idle stacks until then, which `synctest` takes for stuck goroutines. Its request, its limit and its checks are the same.
+
+Checked: not yet
