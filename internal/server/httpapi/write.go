@@ -118,6 +118,7 @@ func (h *handler) charge(ctx context.Context, charge *admission.Write, b *body, 
 func (h *handler) release(in *incoming) {
 	h.Account.Release(&in.charge, false)
 	in.body.drop()
+	in.prepared.Bytes, in.outcome = nil, nil
 }
 
 // maxParses bounds how often a write is parsed again because its table was altered on the way.

@@ -25,6 +25,8 @@ const (
 	bundleBytes, bundledCost = 192 << 20, 8 << 10
 	// A write that takes longer than this to be submitted, or to land, no longer holds up the next ones.
 	slowSubmit, slowLanding = 2 * time.Millisecond, 200 * time.Millisecond
+	// refusalWait keeps a client that retries at once from taking the CPU that it was refused.
+	refusalWait = 400 * time.Millisecond
 	// queueWait bounds the wait in a tableQueue, and leaves time to answer before a client gives up.
 	queueWait = 5 * time.Second
 )
@@ -75,6 +77,8 @@ func (h *handler) writeBundle(w http.ResponseWriter, r *http.Request) error {
 	}
 	hold := &limit.Hold{Client: clientOf(r)}
 	if err := h.bundles.Resize(hold, memoryFor(int64(cap(b.bytes)))+int64(len(sections))*bundledCost); err != nil {
+		b.drop()
+		time.Sleep(refusalWait)
 		return err
 	}
 	answer := func() []byte {
@@ -118,6 +122,7 @@ func (h *handler) landBundle(r *http.Request, form *form, sections []section) []
 	var firsts, repeats []*bundled
 	queues, until := map[string]*tableQueue{}, time.Now().Add(queueWait)
 	for i, s := range sections {
+		limit.Yield(r.Context()) // A few compressed bytes can bring thousands, and none has been screened yet.
 		in := &all[i]
 		in.form, in.body.bytes, in.charge.Client.Token = form, s.rows, token
 		if in.err = in.address(s.heading); in.err != nil {
@@ -244,6 +249,7 @@ func (h *handler) answerBundle(r *http.Request, all []bundled) []byte {
 			answer = in.appendReceipt(append(answer, `{"status":200,`...))
 			continue
 		}
+		limit.Yield(r.Context())
 		p := bundledProblem{problem: h.count(r, in.err).problem(in.err)}
 		if p.Outcome = "unknown"; p.Status != http.StatusGatewayTimeout {
 			p.Outcome = notWritten
