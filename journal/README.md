@@ -414,6 +414,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
 - [Cloud keys, and Amazon's kinds of bucket](r5-cloud-keys-and-buckets.md)
 - [Everything is killed at once](r5-cold-restart.md)
+- [The CPU of a write, and the memory of a connection](r5-cpu-of-a-write.md)
 - [Evictions that fed on themselves](r5-crowded-clusters.md)
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
 - [A dedup index that is larger than memory](r5-dedup-beyond-memory.md)
