@@ -33,26 +33,39 @@ func (b *Builder) Find(name []byte, guess int) (int, error) {
 		return guess, nil
 	}
 	if b.positions == nil {
-		b.positions = make(map[string]int, len(b.batch.Schema))
-		for i, c := range b.batch.Schema {
-			b.positions[c.Name] = i
-		}
+		b.addNames()
 	}
 	column, known := b.positions[string(name)]
 	if !known && !b.otherNames {
 		b.addOtherNames()
 		column, known = b.positions[string(name)]
 	}
-	switch {
-	case known:
+	if known {
 		return column, nil
-	case !utf8.Valid(name):
-	case b.options.ignoreUnknown:
-		return Discarded, nil
-	case b.rescue >= 0:
-		return Rescued, nil
+	}
+	if fate, taken := b.unknown(); taken && utf8.Valid(name) {
+		return fate, nil
 	}
 	return 0, UnknownColumn(string(name))
+}
+
+// unknown returns Discarded or Rescued, if a row may have a field that the table does not know.
+func (b *Builder) unknown() (fate int, taken bool) {
+	if !b.otherNames {
+		b.addNames()
+		b.addOtherNames()
+	}
+	if b.options.ignoreUnknown {
+		return Discarded, true
+	}
+	return Rescued, b.rescue >= 0
+}
+
+func (b *Builder) addNames() {
+	b.positions = make(map[string]int, len(b.batch.Schema))
+	for i, c := range b.batch.Schema {
+		b.positions[c.Name] = i
+	}
 }
 
 func (b *Builder) addOtherNames() {
@@ -84,7 +97,7 @@ func (b *Builder) RescueString(name, value []byte) error {
 	if !utf8.Valid(value) {
 		return table.Invalidf("the field %s needs valid UTF-8, not %s", excerpt(name), excerpt(value))
 	}
-	return b.endField(appendString(b.startField(name), value))
+	return b.endField(AppendString(b.startField(name), value))
 }
 
 func badField(name, value []byte) error {
@@ -97,7 +110,7 @@ func (b *Builder) startField(name []byte) []byte {
 	if len(b.rescued) == 0 {
 		separator = '{'
 	}
-	return append(appendString(append(b.rescued, separator), name), ':')
+	return append(AppendString(append(b.rescued, separator), name), ':')
 }
 
 func (b *Builder) endField(object []byte) error {
