@@ -3,15 +3,21 @@ KAFKA := .venv-kafka
 # Java's producer, and what it needs for logging and compression.
 KAFKA_JARS := org.apache.kafka:kafka-clients:4.1.0 org.slf4j:slf4j-api:1.7.36 org.slf4j:slf4j-nop:1.7.36 \
 	com.github.luben:zstd-jni:1.5.6-10 org.lz4:lz4-java:1.8.0 org.xerial.snappy:snappy-java:1.1.10.7
+# Apache Avro's and Google's own encoders.
+KAFKA_JARS += org.apache.avro:avro:1.12.1 com.google.protobuf:protobuf-java:4.33.5 \
+	$(foreach part,core databind annotations,com.fasterxml.jackson.core:jackson-$(part):2.18.2)
 CI_TARGETS += test-kafka
 
-.PHONY: test-kafka bench-kafka compare-kafka
+.PHONY: test-kafka bench-kafka bench-formats compare-kafka
 
-test-kafka: build $(KAFKA)/Client.class $(KAFKA)/bin/kafkago $(KAFKA)/rsyslog ## Send to a real cluster with six Kafka clients
+test-kafka: build $(KAFKA)/Client.class $(KAFKA)/bin/kafkago $(KAFKA)/rsyslog $(KAFKA)/registry ## Send to a real cluster with six Kafka clients
 	KAFKA_CLASSPATH='$(KAFKA):$(KAFKA)/jars/*' $(KAFKA)/bin/pytest $(PYTEST_FLAGS) test/kafka $(KAFKA_FLAGS)
 
 bench-kafka: build $(KAFKA)/Client.class ## Measure one Java producer with default settings, at cloud latency
 	KAFKA_CLASSPATH='$(KAFKA):$(KAFKA)/jars/*' $(KAFKA)/bin/python test/kafka/measure.py
+
+bench-formats: ## Measure Kafka records of each format on three nodes of four cores (needs 24)
+	go test ./test/kafka -run '^$$' -bench Formats -benchtime 16000000x
 
 compare-kafka: build $(KAFKA)/broker ## Count what clients double and lose, here and with Kafka itself
 	KAFKA_BROKER_CLASSPATH='$(KAFKA)/broker/*' PYTHONPATH=test/cases:test/cases/parts TEST_TURNTABLE_BINARY=bin/turntable $(KAFKA)/bin/python -B test/kafka/own_faults.py
@@ -19,6 +25,12 @@ compare-kafka: build $(KAFKA)/broker ## Count what clients double and lose, here
 
 $(KAFKA)/broker: test/kafka/broker.xml $(KAFKA)/installed
 	mvn -q -B -f $< dependency:copy-dependencies -DoutputDirectory=$(CURDIR)/$@
+
+# Apicurio Registry, which has Confluent's API. Confluent's own is not on Maven Central.
+$(KAFKA)/registry: $(KAFKA)/installed
+	mvn -q -B dependency:copy -Dartifact=io.apicurio:apicurio-registry-app:2.6.13.Final:tar.gz:all -DoutputDirectory=$@.part
+	cd $@.part && tar -xzf *.tar.gz && rm *.tar.gz
+	mv $@.part $@ && touch $@
 
 $(KAFKA)/bin/kafkago: $(wildcard test/kafka/kafkago/*) $(KAFKA)/installed
 	go -C test/kafka/kafkago build -o $(CURDIR)/$@ .

@@ -14,6 +14,7 @@ import (
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
+	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/server/node"
 	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
@@ -50,6 +51,11 @@ func nodeCommand() *cobra.Command {
 			}
 			if !utf8.ValidString(config.Name + config.Advertise + config.KafkaAdvertise) {
 				return errors.New("--name, --advertise and --kafka-advertise must be UTF-8")
+			}
+			if address := cmd.Flag("schema-registry").Value.String(); address != "" {
+				if config.SchemaRegistry, err = registry.ParseURL(address); err != nil {
+					return fmt.Errorf("--schema-registry: %w", err)
+				}
 			}
 			if err := checkKafkaAdvertise(&config); err != nil {
 				return err
@@ -111,6 +117,9 @@ func nodeCommand() *cobra.Command {
 	// node then hangs up to send a producer elsewhere. Set it behind NAT or a load balancer (journal/r3-5-depots.md).
 	flags.StringVar(&config.KafkaAdvertise, "kafka-advertise", "",
 		"the HOST:PORT to which Kafka producers are sent, behind NAT or a load balancer (default: --advertise and the port of --kafka-listen)")
+	// Makes rows of Avro and Protobuf records, which are otherwise rejects. Off because only you know the address.
+	// Set it if your producers' serializers use a registry (journal/r5-schema-registry.md).
+	flags.String("schema-registry", "", "the URL of a schema registry with Confluent's API, for Kafka records in Avro, Protobuf or JSON Schema (default: none)")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "the address to serve peers on (default: on 127.0.0.1, 600 above the port of --listen)")
 	flags.StringVar(&config.Advertise, "advertise", "127.0.0.1", "the host by which peers and clients reach this node")
 	flags.IPVar(&config.DialFrom, "dial-from", nil, "the local address to dial peers, the catalog and the store from")

@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -59,8 +61,8 @@ func (c *Client) NoteFormerTable(ctx context.Context, name string, id table.ID, 
 // Forgotten stands for the notes that have made room, of one name and of those that share its hash. It is zero if there are none.
 // A restore also leaves one for all names, if it cannot tell which ones a table has had.
 type Forgotten struct {
-	Epoch table.Epoch // of the newest
-	At    time.Time   // when that was removed, by the clock of the node that did it
+	Epoch table.Epoch `json:"epoch"` // of the newest
+	At    time.Time   `json:"at"`    // when that was removed, by the clock of the node that did it
 }
 
 func (f Forgotten) with(g Forgotten) Forgotten {
@@ -84,8 +86,28 @@ func forgottenKey(name string, f Forgotten) string {
 
 // Tenures is what is known of the tables that have had a name.
 type Tenures struct {
-	Tables    map[table.ID]table.Epoch // see FormerTables
-	Forgotten Forgotten
+	Tables    map[table.ID]table.Epoch `json:"tables,omitempty"` // see FormerTables
+	Forgotten Forgotten                `json:"forgotten,omitzero"`
+}
+
+// With returns what t and u know together, in a map of its own.
+func (t Tenures) With(u Tenures) Tenures {
+	both := Tenures{map[table.ID]table.Epoch{}, t.Forgotten.with(u.Forgotten)}
+	maps.Copy(both.Tables, t.Tables)
+	for id, epoch := range u.Tables {
+		both.Tables[id] = max(both.Tables[id], epoch)
+	}
+	return both
+}
+
+// Newest removes all but so many tables from t's map, and leaves a mark for them.
+func (t Tenures) Newest(count int) Tenures {
+	oldestFirst := slices.SortedFunc(maps.Keys(t.Tables), func(a, b table.ID) int { return cmp.Compare(t.Tables[a], t.Tables[b]) })
+	for _, id := range oldestFirst[:max(len(oldestFirst)-count, 0)] {
+		t.Forgotten = t.Forgotten.with(Forgotten{t.Tables[id], time.Now()})
+		delete(t.Tables, id)
+	}
+	return t
 }
 
 // FormerTables returns the tables that were noted for a name, each with its newest epoch.

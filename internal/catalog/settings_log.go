@@ -26,7 +26,7 @@ const (
 
 // loggedPrefixes start the keys that the log carries. It need not know what they mean.
 var loggedPrefixes = []string{
-	tokenPageKey, tokenNamePrefix, tokenRecordPrefix, namespacePrefix, declaredPrefix,
+	tokenPageKey, tokenNamePrefix, tokenRecordPrefix, namespacePrefix, declaredPrefix, topicPrefix,
 	groupsKey, settingPrefix + timingSetting, settingPrefix + calendarSetting,
 }
 

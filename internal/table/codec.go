@@ -154,6 +154,7 @@ func RootFromProto(p *pb.Root) (Root, error) {
 func (w *Write) FillProto(p *pb.Write, objects *[]string) {
 	p.NameKind, p.Key, p.Sequence, p.Digest = uint32(w.Name.Kind), []byte(w.Name.Key), w.Name.Sequence, w.Digest
 	p.Origin, p.Serial, p.Rows, p.Rejects = uint64(w.Attempt.Origin), w.Attempt.Serial, w.Rows, w.Rejects
+	p.ExtraLines = w.ExtraLines
 	p.Offset, p.Length, p.Checksum, p.DataSize = w.File.Offset, w.File.Length, w.File.Checksum, w.DataSize
 	if w.File.Object == "" {
 		return
@@ -170,13 +171,13 @@ func (w *Write) FillProto(p *pb.Write, objects *[]string) {
 
 // WriteFromProto is the inverse of Write.FillProto.
 func WriteFromProto(p *pb.Write, objects []string) (Write, error) {
-	if p == nil || p.NameKind > uint32(ByPart) || int(p.Object) > len(objects) || min(p.Rows, p.Rejects, p.Offset, p.Length, p.DataSize) < 0 {
+	if p == nil || p.NameKind > uint32(ByPart) || int(p.Object) > len(objects) || min(p.Rows, p.Rejects, p.ExtraLines, p.Offset, p.Length, p.DataSize) < 0 {
 		return Write{}, ErrMalformed
 	}
 	w := Write{
 		Name:   Name{Kind: NameKind(p.NameKind), Key: string(p.Key), Sequence: p.Sequence},
 		Digest: p.Digest, Attempt: Attempt{Origin: Incarnation(p.Origin), Serial: p.Serial}, Rows: p.Rows, Rejects: p.Rejects,
-		File: File{Offset: p.Offset, Length: p.Length, Checksum: p.Checksum}, DataSize: p.DataSize,
+		File: File{Offset: p.Offset, Length: p.Length, Checksum: p.Checksum}, DataSize: p.DataSize, ExtraLines: p.ExtraLines,
 	}
 	if p.Object > 0 {
 		w.File.Object = objects[p.Object-1]

@@ -20,7 +20,9 @@ func columnOf(t *testing.T, name, spelt string) table.Column {
 	return table.Column{Name: name, Type: parsed}
 }
 
-func lists(depth int) string { return strings.Repeat("list<", depth) + "int" + strings.Repeat(">", depth) }
+func lists(depth int) string {
+	return strings.Repeat("list<", depth) + "int" + strings.Repeat(">", depth)
+}
 
 func TestNestedTypesHaveOneSpelling(t *testing.T) {
 	for given, want := range map[string]string{

@@ -78,7 +78,7 @@ func (n Name) End() Name { return Name{Kind: ByStream, Key: n.Key, Sequence: mat
 func (n Name) IsEnd() bool { return n == n.End() }
 
 // End returns the place after the last record of a stream's write, be that a row or a reject.
-func (w *Write) End() Place { return w.Name.Place().Plus(w.Rows + w.Rejects) }
+func (w *Write) End() Place { return w.Name.Place().Plus(w.Rows + w.Rejects - w.ExtraLines) }
 
 // EndLanding returns what the dedup index keeps under w.Name.End().
 func (w *Write) EndLanding(version uint64) Landing {

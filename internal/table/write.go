@@ -93,7 +93,9 @@ type Write struct {
 	Attempt Attempt
 	Rows    int64
 	Rejects int64 // in the same File, and not among its Rows
-	File    File
+	// ExtraLines is how many more rows and rejects a stream's write has than records. It is 0 before FormatHistories.
+	ExtraLines int64
+	File       File
 	// DataSize is the total length of its strings, or zero if that is too small to matter to Weight.
 	DataSize int64
 }

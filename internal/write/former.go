@@ -43,6 +43,9 @@ func (s *Service) tenures(ctx context.Context, w *Write) (all catalog.Tenures, e
 		}
 		s.formers.Add(key, all, int64(1+len(all.Tables))*formerBytes)
 	}
+	if len(w.Former.Tables) > 0 || !w.Former.Forgotten.At.IsZero() {
+		all = all.With(w.Former)
+	}
 	return all, nil
 }
 

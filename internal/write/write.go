@@ -211,6 +211,8 @@ type Write struct {
 	// ResumesBefore is commit.Entry's. The door must know that the write is in no table, and that at
 	// some time after the version before this one, it was the oldest that its sender still waited for.
 	ResumesBefore uint64
+	// Former has the tables that a stream's topic has left. They count like those that have had TableName.
+	Former catalog.Tenures
 }
 
 // Prepare finds the table with a canonical name, and has parse make rows for its columns.
@@ -232,7 +234,7 @@ func (s *Service) Append(w Write) (table.Receipt, error) {
 	a := &machine.Attempt{Rows: w.Bytes, Entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
 		ResumesBefore: w.ResumesBefore, Began: w.Began,
-		Write: table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, DataSize: w.DataSize, File: fileOf(w.Bytes)},
+		Write: table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, ExtraLines: w.ExtraLines, DataSize: w.DataSize, File: fileOf(w.Bytes)},
 	}}
 	began := time.Since(s.started)
 	receipt, err := s.submit(a)

@@ -391,6 +391,20 @@ class Client:
         """
         return self._on_name("DELETE", "/v1/tokens/" + quote(name, safe="") + ("?made=revoke" if made else "")).get("made", [])
 
+    # evolve spares making the table and its columns by hand. Off because any token that may append can then change the table.
+    # Pass it if the producers' schemas are to decide the columns (journal/r5-topics.md).
+    def set_topic(self, name: str, table: str, *, evolve: bool = False) -> dict:
+        """Leads a Kafka topic to a table. With evolve, records may create the table, and add and widen its columns."""
+        return self._on_name("PUT", "/v1/topics/" + quote(name, safe=""), {"table": table, "evolve": evolve})
+
+    def topics(self) -> list[dict]:
+        """Returns a dict for each topic, in the order of their names."""
+        return self._json("GET", "/v1/topics")["topics"]
+
+    def delete_topic(self, name: str) -> None:
+        """Deletes a topic, and leaves its table."""
+        self._on_name("DELETE", "/v1/topics/" + quote(name, safe=""))
+
     def delete(self, table, where, *, key=None, generation=None, rejects=False):
         """Removes the rows that match all the filters in where, and returns a Receipt that counts them.
 

@@ -1,7 +1,10 @@
+import com.google.protobuf.*;
 import java.io.*;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.*;
+import org.apache.avro.generic.*;
+import org.apache.avro.io.*;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.*;
 import org.apache.kafka.common.TopicPartition;
@@ -16,6 +19,7 @@ public class Client {
         }
         switch (args[0]) {
             case "produce" -> produce(args[1], settings);
+            case "avro", "protobuf" -> sendFramed(args[1], settings, args[0].equals("avro"));
             case "flood" -> flood(args[1], settings);
             default -> consume(args[1], settings, args[0].equals("assign"));
         }
@@ -23,6 +27,32 @@ public class Client {
 
     static KafkaProducer<byte[], byte[]> producer(Properties settings) {
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    /** Reads a schema's id and the schema, and sends each further line in a registry's frame. Avro is given as JSON, and Protobuf in its text format. */
+    static void sendFramed(String topic, Properties settings, boolean avro) throws Exception {
+        var lines = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+        byte[] frame = java.nio.ByteBuffer.allocate(5).putInt(1, Integer.parseInt(lines.readLine())).array();
+        String schema = lines.readLine();
+        try (var producer = producer(settings)) {
+            for (String line; (line = lines.readLine()) != null; ) {
+                var value = new ByteArrayOutputStream();
+                value.write(frame);
+                if (avro) {
+                    var type = new org.apache.avro.Schema.Parser().parse(schema);
+                    Object record = new GenericDatumReader<>(type).read(null, DecoderFactory.get().jsonDecoder(type, line));
+                    new GenericDatumWriter<>(type).write(record, EncoderFactory.get().directBinaryEncoder(value, null));
+                } else {
+                    var file = DescriptorProtos.FileDescriptorProto.parseFrom(Base64.getDecoder().decode(schema));
+                    var imports = new Descriptors.FileDescriptor[] {TimestampProto.getDescriptor()};
+                    var message = DynamicMessage.newBuilder(Descriptors.FileDescriptor.buildFrom(file, imports, true).getMessageTypes().get(0));
+                    TextFormat.merge(line, message);
+                    value.write(0); // the file's first message
+                    message.build().writeTo(value);
+                }
+                producer.send(new ProducerRecord<>(topic, 0, null, value.toByteArray())).get();
+            }
+        }
     }
 
     /** Sends each input line "PARTITION VALUE", and prints "NUMBER ERROR" when it is answered. */

@@ -680,8 +680,10 @@ type Write struct {
 	Length   int64  `protobuf:"varint,10,opt,name=length,proto3" json:"length,omitempty"`
 	Checksum uint32 `protobuf:"fixed32,11,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The total length of its strings, if that is large. It only guides maintenance.
-	DataSize      int64 `protobuf:"varint,15,opt,name=data_size,json=dataSize,proto3" json:"data_size,omitempty"`
-	Rejects       int64 `protobuf:"varint,14,opt,name=rejects,proto3" json:"rejects,omitempty"`
+	DataSize int64 `protobuf:"varint,15,opt,name=data_size,json=dataSize,proto3" json:"data_size,omitempty"`
+	Rejects  int64 `protobuf:"varint,14,opt,name=rejects,proto3" json:"rejects,omitempty"`
+	// From format 5 on: how many more rows and rejects a stream's write has than records.
+	ExtraLines    int64 `protobuf:"varint,16,opt,name=extra_lines,json=extraLines,proto3" json:"extra_lines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +805,13 @@ func (x *Write) GetDataSize() int64 {
 func (x *Write) GetRejects() int64 {
 	if x != nil {
 		return x.Rejects
+	}
+	return 0
+}
+
+func (x *Write) GetExtraLines() int64 {
+	if x != nil {
+		return x.ExtraLines
 	}
 	return 0
 }
@@ -1701,7 +1710,7 @@ const file_table_proto_rawDesc = "" +
 	"\n" +
 	"of_rejects\x18\x14 \x01(\bR\tofRejects\x12 \n" +
 	"\vrecoverable\x18- \x01(\bR\vrecoverable\x12\x16\n" +
-	"\x06coarse\x18. \x01(\bR\x06coarse\"\xc9\x02\n" +
+	"\x06coarse\x18. \x01(\bR\x06coarse\"\xea\x02\n" +
 	"\x05Write\x12\x1b\n" +
 	"\tname_kind\x18\x01 \x01(\rR\bnameKind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -1716,7 +1725,9 @@ const file_table_proto_rawDesc = "" +
 	" \x01(\x03R\x06length\x12\x1a\n" +
 	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x1b\n" +
 	"\tdata_size\x18\x0f \x01(\x03R\bdataSize\x12\x18\n" +
-	"\arejects\x18\x0e \x01(\x03R\arejects\"\xbb\v\n" +
+	"\arejects\x18\x0e \x01(\x03R\arejects\x12\x1f\n" +
+	"\vextra_lines\x18\x10 \x01(\x03R\n" +
+	"extraLines\"\xbb\v\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +

@@ -23,6 +23,10 @@ type File struct {
 	// OtherNames says that some field had no column's name. The file is then right only if the schema
 	// was the newest, or else a column that has just been added under that name would lose its values.
 	OtherNames bool
+	// UnknownNames says that some record became a reject for a field that the table has no place for.
+	UnknownNames bool
+	// ExtraLines is table.Write's.
+	ExtraLines int64
 }
 
 // minDataSize keeps the version records of ordinary writes as short as they can be.
@@ -75,6 +79,7 @@ type Builder struct {
 	rowValues          int
 	rejects            *Builder // nil until there is one
 	bad                []BadRows
+	unknownNames       bool
 	// A full block is encoded by another goroutine while the next is being filled. That has the
 	// encoder, the output and full to itself, until encoding is done.
 	full     Batch
@@ -189,7 +194,7 @@ func (b *Builder) File() (File, error) {
 		b.output, b.data, small = append(b.output, rejects.Bytes[1:]...), b.data+rejects.DataSize, small && len(rejects.Bytes) <= smallWorkspace
 	}
 	// A copy has no spare capacity, which caches and queues would hold without counting it.
-	f := File{Bytes: bytes.Clone(b.output), Rows: b.rows, Rejects: rejects.Rows, Bad: b.bad, OtherNames: b.otherNames}
+	f := File{Bytes: bytes.Clone(b.output), Rows: b.rows, Rejects: rejects.Rows, Bad: b.bad, OtherNames: b.otherNames, UnknownNames: b.unknownNames}
 	if b.data >= minDataSize {
 		f.DataSize = b.data
 	}

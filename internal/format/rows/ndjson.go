@@ -60,7 +60,10 @@ func TrimLineEnd(line []byte) []byte {
 }
 
 // row takes a unit that must be one object and nothing else.
-func (p *parser) row(unit []byte) error {
+func (p *parser) row(unit []byte) error { return p.rowIn(unit, unit) }
+
+// rowIn is row for a unit whose reject would keep all of record.
+func (p *parser) rowIn(record, unit []byte) error {
 	p.rest = unit
 	err := p.fields()
 	if p.skipSpace(); err == nil && len(p.rest) > 0 {
@@ -70,7 +73,7 @@ func (p *parser) row(unit []byte) error {
 		err = p.out.EndRow()
 	}
 	if err != nil {
-		return p.out.Reject(unit, err)
+		return p.out.Reject(record, err)
 	}
 	return nil
 }

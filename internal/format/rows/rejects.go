@@ -3,7 +3,6 @@ package rows
 import (
 	"cmp"
 	"errors"
-	"iter"
 	"strings"
 	"time"
 
@@ -88,15 +87,4 @@ func (b *block) isOf(s table.Schema) bool {
 	hasRejects := len(b.columns) > 0 && b.columns[0].id >= table.FirstRejectField
 	wantsRejects := len(s) > 0 && s[0].ID == table.FirstRejectField
 	return hasRejects == wantsRejects
-}
-
-// FromRecords makes the file of one write from records that are each one JSON object.
-func FromRecords(s table.Schema, records iter.Seq[[]byte], options ...Option) (File, error) {
-	p := newParser(s, "record", options)
-	for record := range records {
-		if err := p.row(record); err != nil {
-			return File{}, err
-		}
-	}
-	return p.out.File()
 }

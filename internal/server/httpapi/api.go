@@ -106,6 +106,7 @@ type Config struct {
 	Notes   alter.Notes
 	Auth    auth.Authorizer
 	Tokens  Tokens
+	Topics  Topics
 	// LoadNotes has the notes of `turntable load`. It must not cache.
 	LoadNotes store.Store
 	// Setting, if set, is that of *catalog.Client.

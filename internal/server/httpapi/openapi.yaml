@@ -659,6 +659,67 @@ paths:
         "503": *later
         "504": *unknown
 
+  /v1/topics:
+    get:
+      operationId: listTopics
+      summary: List the topics of Kafka producers (admin of all tables)
+      responses:
+        "200":
+          description: In the order of their names.
+          content:
+            application/json:
+              schema: {type: object, required: [topics], properties: {topics: {type: array, items: {$ref: "#/components/schemas/Topic"}}}}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "429": *later
+        "503": *later
+  /v1/topics/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string, pattern: "^[a-zA-Z0-9._-]{1,249}$"}}]
+    get:
+      operationId: getTopic
+      summary: Describe a topic (admin of all tables)
+      responses:
+        "200": &topic {description: The topic., content: {application/json: {schema: {$ref: "#/components/schemas/Topic"}}}}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "429": *later
+        "503": *later
+    put:
+      operationId: setTopic
+      parameters: [$ref: "#/components/parameters/Revision"]
+      summary: Lead a topic to a table, which must exist unless the topic evolves (admin of all tables)
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Topic"}}}}
+      responses:
+        "200": *topic
+        "201": *topic
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "409": *refused
+        "429": *later
+        "503": *later
+        "504": *unknown
+    delete:
+      operationId: deleteTopic
+      parameters: [$ref: "#/components/parameters/Revision"]
+      summary: Delete a topic, and leave its table (admin of all tables)
+      responses:
+        "200":
+          description: No more batches land through it.
+          content: {application/json: {schema: {type: object, required: [deleted], properties: {deleted: {type: string}}}}}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "404": *refused
+        "409": *refused
+        "429": *later
+        "503": *later
+        "504": *unknown
+
   /healthz:
     get:
       operationId: healthy
@@ -743,6 +804,13 @@ components:
       content: *problem
 
   schemas:
+    Topic:
+      type: object
+      required: [table]
+      properties:
+        name: {type: string}
+        table: {type: string}
+        evolve: {type: boolean, description: "Records may create the table, and add and widen its columns."}
     Column:
       type: object
       required: [name, type]
@@ -883,6 +951,6 @@ components:
             [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
              method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
              body_too_large, unsupported_media_type, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased,
-             key_reused, version_expired, token_not_found, token_exists, overloaded, unavailable, outcome_unknown]
+             key_reused, version_expired, token_not_found, token_exists, topic_not_found, overloaded, unavailable, outcome_unknown]
         detail: {type: string}
         outcome: {type: string, enum: [not_written, unknown]}

@@ -14,6 +14,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/alter"
+	"github.com/turntable-db/turntable/internal/write/topics"
 )
 
 // Errors that arise in HTTP itself.
@@ -55,6 +56,7 @@ var problemKinds = []problemKind{
 	{write.ErrErased, http.StatusGone, "table_erased", "no one can tell whether an earlier attempt had landed in it"},
 	{auth.ErrNoSuchToken, http.StatusNotFound, "token_not_found", ""},
 	{auth.ErrTokenExists, http.StatusConflict, "token_exists", "revoke it first, or choose another name"},
+	{topics.ErrNotFound, http.StatusNotFound, "topic_not_found", ""},
 	{errNoRoute, http.StatusNotFound, "not_found", ""},
 	{errMethod, http.StatusMethodNotAllowed, "method_not_allowed", ""},
 	{table.ErrExists, http.StatusConflict, "table_exists", "GET the table to see its columns"},

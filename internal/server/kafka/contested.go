@@ -146,8 +146,9 @@ func (c *conn) breaksOff(q *kmsg.ProduceRequest) bool {
 // sketch returns a batch's write without its rows, its stream, and whether all its records have keys. The stream is nil if the batch can't be taken.
 func (c *conn) sketch(key streamKey, records *kmsg.RecordBatch) (w write.Write, _ *stream, keyed bool) {
 	key.topic = strings.Clone(key.topic) // so that the frame can be freed
-	name := table.CanonicalName(key.topic)
-	if c.Auth.Authorize(c.token, right, name) != nil || c.Writes.Ready() != nil {
+	route, err := c.routeOf(c.ctx, key.topic)
+	name := route.Table
+	if err != nil || c.Writes.Ready() != nil {
 		return w, nil, false
 	}
 	charge := &admission.Write{Hold: limit.Hold{Client: limit.Client{Token: c.token, Table: name}}}

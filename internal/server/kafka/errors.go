@@ -1,12 +1,14 @@
 package kafka
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/kafka/order"
+	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -32,6 +34,7 @@ var codes = []struct {
 	// Producers retry these.
 	{table.ErrOutcomeUnknown, kerr.RequestTimedOut},
 	{table.ErrBusy, kerr.NotEnoughReplicas},
+	{registry.ErrUnavailable, kerr.NotEnoughReplicas},
 	{order.ErrSendAgain, kerr.KafkaStorageError},
 	{table.ErrNotFound, kerr.UnknownTopicOrPartition},
 	{errNoPartition, kerr.UnknownTopicOrPartition},
@@ -51,7 +54,8 @@ var codes = []struct {
 // noteRefusal leaves out the answers that only keep a stream in order, and those of a batch that may land.
 func (c *conn) noteRefusal(topic string, err error) {
 	if !errors.Is(err, order.ErrSendAgain) && !errors.Is(err, table.ErrOutcomeUnknown) {
-		c.Refusals.Refused(limit.Client{Token: c.token, Table: table.CanonicalName(topic)}, codeOf(err).Message, err)
+		route, _ := c.Topics.Route(topic)
+		c.Refusals.Refused(limit.Client{Token: c.token, Table: cmp.Or(route.Table, topic)}, codeOf(err).Message, err)
 	}
 }
 

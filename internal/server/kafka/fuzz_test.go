@@ -16,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/turntable-db/turntable/internal/bench/producer"
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -23,6 +24,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
+	"github.com/turntable-db/turntable/internal/write/topics"
 )
 
 const testMaxBody = 64 << 10
@@ -69,10 +71,17 @@ func (*fake) LastReleased(context.Context, string) (map[table.ID]int64, error) {
 
 func (*fake) Status() *member.Status { return new(member.Status) }
 
+type noTopics struct{ topics.Catalog }
+
+func (noTopics) Topics(_ context.Context, known *catalog.Topics) (*catalog.Topics, error) {
+	return known, nil
+}
+
 func newServer(f *fake) *Server {
 	return New(Config{
 		Writes: f, Account: admission.New(0, 0), Catalog: f, Auth: auth.AdminToken("token"), MaxBody: testMaxBody,
 		Door: door.New(door.Config{}), Watchlist: &door.Watchlist{Auth: auth.AdminToken("token")},
+		Topics:  topics.New(context.Background(), topics.Config{Catalog: noTopics{}}),
 		Members: func() []member.Member { return nil },
 		Brokers: func() []member.Member { return []member.Member{{Incarnation: 1, Kafka: "host:1"}} },
 	})

@@ -1,4 +1,4 @@
-// Package kafka is the door for Kafka producers. A topic is a table, a record's value is a row,
+// Package kafka is the door for Kafka producers. A topic leads to a table, a record's value is a row,
 // and a batch is one write, which goes through package write like any other. Nothing can be consumed.
 //
 // Package kmsg is the codec. conn.go reads requests and answers them in order, produce.go makes
@@ -21,6 +21,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
+	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
@@ -28,6 +29,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
+	"github.com/turntable-db/turntable/internal/write/topics"
 )
 
 // Writes is what the door needs of *write.Service.
@@ -53,10 +55,12 @@ type Catalog interface {
 
 // Config is what a Server stands on.
 type Config struct {
-	Writes  Writes
-	Account *admission.Account
-	Catalog Catalog
-	Auth    auth.Authorizer
+	Writes   Writes
+	Account  *admission.Account
+	Catalog  Catalog
+	Auth     auth.Authorizer
+	Topics   *topics.Service
+	Registry *registry.Client // optional
 	// Door and Watchlist are shared with the HTTP door.
 	Door      *door.Door
 	Watchlist *door.Watchlist

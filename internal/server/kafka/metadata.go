@@ -1,12 +1,14 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"net"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -35,7 +37,8 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.on(""), catalogWait)
 	defer cancel()
-	names, err := c.topics(ctx, q)
+	refresh := sync.OnceValue(func() error { return c.Topics.Refresh(ctx) })
+	names, err := c.topics(ctx, q, refresh)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +72,7 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	known := kept.known(&view)
 	for _, name := range names {
 		topic := kmsg.NewMetadataResponseTopic()
-		topic.Topic, topic.ErrorCode = &name, c.checkTopic(ctx, q.Version, table.CanonicalName(name))
+		topic.Topic, topic.ErrorCode = &name, c.checkTopic(ctx, q.Version, name, refresh)
 		for i := int32(0); i < Partitions && topic.ErrorCode == 0; i++ {
 			partition := kmsg.NewMetadataResponseTopicPartition()
 			picked := placement.Pick(kept.among(&view, known, name, i, q.Version <= kafkajsMetadata), c.dealtBy(q.Version, name, i))
@@ -104,7 +107,7 @@ func (c *conn) dealtBy(version int16, topic string, partition int32) uint64 {
 // brokerID outlasts a restart, since some clients never forget a broker.
 func brokerID(m member.Member) int32 { return int32(table.Checksum([]byte(m.Kafka)) & math.MaxInt32) }
 
-func (c *conn) topics(ctx context.Context, q *kmsg.MetadataRequest) (names []string, err error) {
+func (c *conn) topics(ctx context.Context, q *kmsg.MetadataRequest, refresh func() error) (names []string, err error) {
 	for _, topic := range q.Topics {
 		if topic.Topic != nil {
 			names = append(names, *topic.Topic)
@@ -114,12 +117,12 @@ func (c *conn) topics(ctx context.Context, q *kmsg.MetadataRequest) (names []str
 	if wantsAll && c.Auth.Authorize(c.token, right, "") == nil {
 		// Each kafka-go producer asks every few seconds.
 		tables, err := c.listing.Get(ctx, struct{}{}, func() ([]string, error) { return c.Catalog.Names(context.WithoutCancel(c.ctx)) })
-		if err != nil {
+		if err = cmp.Or(err, refresh()); err != nil {
 			return nil, err
 		}
-		for i := 0; i < len(tables) && len(names) < maxTopics; i++ {
-			if c.Auth.Authorize(c.token, right, tables[i]) == nil {
-				names = append(names, tables[i])
+		for _, name := range slices.Concat(c.Topics.Names(), tables) {
+			if _, err := c.allowedRoute(name); err == nil && len(names) < maxTopics {
+				names = append(names, name)
 			}
 		}
 	}
@@ -130,11 +133,21 @@ func (c *conn) topics(ctx context.Context, q *kmsg.MetadataRequest) (names []str
 	return names, nil
 }
 
-// checkTopic returns an error code.
-func (c *conn) checkTopic(ctx context.Context, version int16, name string) int16 {
-	err := c.Auth.Authorize(c.token, right, name)
-	if err == nil {
-		_, err = c.Writes.Find(ctx, name)
+// checkTopic returns an error code. refresh brings the node's copy of the topics up to date.
+func (c *conn) checkTopic(ctx context.Context, version int16, topic string, refresh func() error) int16 {
+	route, err := c.allowedRoute(topic)
+	if err == nil && !route.Evolve {
+		_, err = c.Writes.Find(ctx, route.Table)
+	}
+	if err != nil {
+		if refresh() != nil {
+			return kerr.LeaderNotAvailable.Code
+		}
+		if now, refusal := c.allowedRoute(topic); refusal != nil {
+			err = refusal
+		} else if now.Table != route.Table || now.Evolve != route.Evolve || route.Moving {
+			return c.checkTopic(ctx, version, topic, refresh)
+		}
 	}
 	switch {
 	case err == nil:
@@ -142,11 +155,11 @@ func (c *conn) checkTopic(ctx context.Context, version int16, name string) int16
 	case errors.Is(err, table.ErrInvalid):
 		return kerr.InvalidTopicException.Code
 	case errors.Is(err, table.ErrNotFound), errors.Is(err, auth.ErrForbidden):
-		c.noteRefusal(name, err) // Its producer will not get as far as sending a batch.
+		c.noteRefusal(topic, err) // Its producer will not get as far as sending a batch.
 		// kafkajs would go on asking for a topic without a leader, and fail the sends to all its other topics.
-		if errors.Is(err, table.ErrNotFound) && version != kafkajsMetadata {
+		if errors.Is(err, table.ErrNotFound) && version != kafkajsMetadata && route.Table != "" {
 			// The name may be on its way to another table, and librdkafka fails all records of a topic that has vanished.
-			if former, err := c.Catalog.LastReleased(ctx, name); err != nil || len(former) > 0 {
+			if former, err := c.Catalog.LastReleased(ctx, route.Table); err != nil || len(former) > 0 {
 				break
 			}
 		}

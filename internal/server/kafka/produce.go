@@ -10,11 +10,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/kafka/order"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
-	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
@@ -97,10 +96,11 @@ func countBatches(version int16, body []byte) (count int, ok bool) {
 // start is the main path: check, admit, parse, and begin the write. Unless it fails, b ends in time.
 // A batch whose request has a refusal still joins its stream, or the next one could pass for the oldest that is unanswered.
 func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusal error) (err error) {
-	name := table.CanonicalName(topic)
-	if err := c.Auth.Authorize(c.token, right, name); err != nil {
+	route, err := c.routeOf(c.ctx, topic)
+	if errors.Is(err, auth.ErrForbidden) || errors.Is(err, auth.ErrUnauthenticated) {
 		return err
 	}
+	name, refusal := route.Table, cmp.Or(refusal, err)
 	if partition < 0 || partition >= Partitions {
 		return errNoPartition
 	}
@@ -131,11 +131,11 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 			c.Account.Abandon(charge)
 		}
 	}()
-	w, err := c.prepare(name, &records, charge)
+	w, err := c.prepare(topic, &records, charge)
 	if err != nil {
 		return err
 	}
-	w.Name = writeName
+	name, w.Name = w.TableName, writeName
 	if records.ProducerID >= 0 && !c.route(b, &records, &w) {
 		var landed bool
 		if b.locked(func() { landed = b.Landed() }); landed {
@@ -179,36 +179,6 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		close(b.done)
 	}()
 	return nil
-}
-
-// prepare sets the table and the digest even if the batch has more values than a write may.
-func (c *conn) prepare(name string, records *kmsg.RecordBatch, charge *admission.Write) (write.Write, error) {
-	body, err := c.expand(records, charge)
-	if err == nil {
-		err = c.Account.Begin(c.ctx, charge)
-	}
-	if err == nil {
-		body, err = toValues(body, records.NumRecords)
-	}
-	if err != nil {
-		return write.Write{}, err
-	}
-	sender, err := c.Auth.Identify(c.token)
-	if err != nil {
-		return write.Write{}, err
-	}
-	// A batch that failed for a bad record would make its producer lose or double good ones.
-	divert := rows.Divert(sender.TokenName(), c.Clock())
-	w, err := c.Writes.Prepare(c.on(name), name, func(root table.Root) (rows.File, error) {
-		done, err := c.Account.Parse(c.ctx, charge.Client, len(body), int64(records.NumRecords)*int64(len(root.Schema)), false)
-		if err != nil {
-			return rows.File{}, err
-		}
-		defer done()
-		return rows.FromRecords(root.Schema, eachValue(body), divert, rows.WithIntake(root.Intake))
-	})
-	w.Digest = c.digestOf(body, records)
-	return w, err
 }
 
 // digestOf does not go by the batch's bytes, since a producer may compress it differently when it sends it again.

@@ -10,17 +10,22 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/server/kafka"
+	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 )
 
 func (n *Node) serveKafka(l net.Listener) *kafka.Server {
 	c := n.config
+	var schemas *registry.Client
+	if c.SchemaRegistry != nil {
+		schemas = registry.New(n.ctx, c.SchemaRegistry, n.metrics.registry)
+	}
 	server := kafka.New(kafka.Config{
 		Writes: n.writes, Account: n.account, Catalog: stampedSerials{n.catalog, n.writes}, Auth: n.keyring, Secret: c.Trust.ProducerKey(), Brokers: n.brokers, Clock: n.receivedAt,
 		Door: n.door, Watchlist: n.watchlist, Refusals: n.refusals, Proxied: c.KafkaAdvertise != "", MaxBody: c.MaxBody,
 		EpochLength: c.EpochLength, Stopped: &n.stopped, Registerer: n.metrics.registry, Log: n.log,
-		Members: func() []member.Member { return n.writes.Status().View.Members },
+		Topics: n.topics, Registry: schemas, Members: func() []member.Member { return n.writes.Status().View.Members },
 		Address: n.me.Address, Send: func(address string, m *pb.KeptMessage) { n.mesh.Send(address, mesh.Kafka, m) },
 	})
 	mesh.Handle(n.mesh, mesh.Kafka, server.Receive)

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/url"
 	"strconv"
 	"sync"
 	"time"
@@ -47,6 +48,7 @@ import (
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/remove"
+	"github.com/turntable-db/turntable/internal/write/topics"
 	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
@@ -56,9 +58,10 @@ type Config struct {
 	Name           string // defaults to its peer address
 	Listen         string
 	PeerListen     string
-	KafkaListen    string // empty for no Kafka door
-	Advertise      string // the host by which peers and clients reach it
-	KafkaAdvertise string // the HOST:PORT to which producers are sent, if not Advertise and the door's port
+	KafkaListen    string   // empty for no Kafka door
+	Advertise      string   // the host by which peers and clients reach it
+	KafkaAdvertise string   // the HOST:PORT to which producers are sent, if not Advertise and the door's port
+	SchemaRegistry *url.URL // nil for none
 	DialFrom       net.IP
 
 	TLS        *tls.Config    // towards clients; nil for plain HTTP
@@ -100,6 +103,7 @@ type Node struct {
 	catalog    *catalog.Client
 	keyring    *auth.Keyring
 	settings   *settingslog.Log
+	topics     *topics.Service
 	vendor     *store.Vendor
 	door       *door.Door
 	watchlist  *door.Watchlist
@@ -334,8 +338,10 @@ func (n *Node) connect() (err error) {
 	n.logSettings(notes)
 	n.vendor = n.bucket.Vendor(c.EngineRole)
 	n.keyring.OnRevoked = n.vendor.Revoke
+	alterer := alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes}
+	n.topics = topics.New(n.ctx, topics.Config{Catalog: n.catalog, Alterer: alterer, Epoch: n.writes.Epoch, AwaitSettings: n.settings.Await})
 	exports := iceberg.New(iceberg.Config{
-		Alterer: alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes},
+		Alterer: alterer,
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket: iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region()}, Vendor: n.vendor,
 		HasColumns: scanner.HasColumns, Narrower: scanner.Narrower, Renew: n.maintainer.Renew, StoreClock: n.bucket.Clock,
@@ -352,7 +358,7 @@ func (n *Node) connect() (err error) {
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,
-		Process: n.me.Process, Standing: n.writes.Status,
+		Process: n.me.Process, Standing: n.writes.Status, Topics: n.topics,
 	})
 	return nil
 }

@@ -34,7 +34,7 @@ type Account struct {
 	arriving  *limit.Limit
 	expanding *limit.Limit // places for decoders, whose memory cannot be told from a body's size
 	cores     *limit.Limit // for parsing
-	paced     *lanes       // the bytes that dominant clients have under way
+	paced     *sizeQueues  // the bytes that dominant clients have under way
 
 	mu   sync.Mutex
 	gate Gate
@@ -46,7 +46,7 @@ func New(maxBody int64, slack time.Duration) *Account {
 		arriving:  limit.New(2*max(maxBytes, 2*maxBody), 0, busy("its room for unfinished requests is full, and this token has the largest share")),
 		expanding: Places("compressed, Arrow or mostly null bodies", 2),
 		cores:     Places("large bodies", int64(max(tuning.Cores-1, 1))), // One core is left for small writes.
-		paced:     newLanes(),
+		paced:     newSizeQueues(),
 		Listener:  NewListener(), gate: NewGate(slack),
 	}
 }

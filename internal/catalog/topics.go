@@ -1,0 +1,101 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// This file is what package topics needs of the catalog.
+
+const (
+	topicPrefix = settingPrefix + "topic/"
+	// topicsChangedKey is written with every topic. Only its revision matters.
+	topicsChangedKey = Prefix + "topics-changed"
+)
+
+// Topic is stored as JSON. One that has been deleted stays, without a Table, for the sake of Former.
+type Topic struct {
+	Table  string `json:"table,omitempty"`
+	Evolve bool   `json:"evolve,omitempty"`
+	// Leaving is the table that the topic led to before, for as long as its batches may still land there.
+	Leaving string    `json:"leaving,omitempty"`
+	Changed time.Time `json:"changed"`
+	// Former has the tables that it has left.
+	Former Tenures `json:"former,omitzero"`
+
+	revision int64 // 0 if it is not stored
+}
+
+// Topics is all of them at one moment.
+type Topics struct {
+	ByName   map[string]Topic
+	revision int64
+}
+
+func writtenAt(key string, revision int64) *pb.Compare {
+	return &pb.Compare{Key: []byte(key), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}
+}
+
+// Topics returns known, which may be zero, if that is still true. That costs the catalog one comparison.
+func (c *Client) Topics(ctx context.Context, known *Topics) (*Topics, error) {
+	unchanged := writtenAt(topicsChangedKey, -1)
+	if known.ByName != nil {
+		unchanged = writtenAt(topicsChangedKey, known.revision)
+	}
+	resp, err := c.retry(ctx, &pb.TxnRequest{Compare: []*pb.Compare{unchanged}, Failure: []*pb.RequestOp{get(topicsChangedKey), getAll(topicPrefix)}})
+	if err != nil || resp.Succeeded {
+		return known, err
+	}
+	all := &Topics{ByName: map[string]Topic{}, revision: lastChange(resp, 0)}
+	for _, kv := range found(resp, 1) {
+		name, topic := string(kv.Key[len(topicPrefix):]), Topic{revision: kv.ModRevision}
+		if err := json.Unmarshal(kv.Value, &topic); err != nil {
+			return nil, damaged("topic "+name, err)
+		}
+		all.ByName[name] = topic
+	}
+	return all, nil
+}
+
+// SwapTopic stores a changed copy of a topic, unless another change has come first. It also removes the topics in forget, on the same terms.
+func (c *Client) SwapTopic(ctx context.Context, name string, topic Topic, forget map[string]Topic) (bool, error) {
+	stored, err := json.Marshal(topic)
+	if err == nil && topic.revision == 0 {
+		err = c.CheckRoom(ctx)
+	}
+	if err != nil {
+		return false, err
+	} else if c.beganBeforeRestore(ctx) {
+		return false, table.ErrOvertaken
+	}
+	key, format := topicPrefix+name, formatReachedKey(table.FormatHistories)
+	reached := &pb.Compare{Key: []byte(format), Target: pb.Compare_VERSION, Result: pb.Compare_GREATER, TargetUnion: &pb.Compare_Version{}}
+	req := &pb.TxnRequest{
+		Compare: append(append(notWrittenSinceStart(ctx, key), notTooLate(ctx)...), writtenAt(key, topic.revision), reached),
+		Success: []*pb.RequestOp{put(key, stored), put(topicsChangedKey, nil)},
+		Failure: []*pb.RequestOp{get(format), get(epochKey), get(key)},
+	}
+	for other, was := range forget {
+		req.Compare, req.Success = append(req.Compare, writtenAt(topicPrefix+other, was.revision)), append(req.Success, remove(topicPrefix+other, ""))
+	}
+	req.Success = andLog(req.Success...)
+	switch resp, err := c.txn(ctx, callTimeout, req); {
+	case err != nil:
+		return false, fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
+	case resp.Succeeded:
+		return true, nil
+	case len(found(resp, 0)) == 0:
+		return false, table.Invalidf("topics need the cluster to be at format %d: upgrade every node, and run turntable finish-upgrade", table.FormatHistories)
+	case tooLate(ctx, resp, 1):
+		return false, table.ErrTooLate
+	case writtenSinceStart(ctx, resp, 2):
+		return false, table.ErrOvertaken
+	}
+	return false, nil
+}

@@ -1,0 +1,187 @@
+package framed
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/bufbuild/protocompile"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/descriptorpb"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+var errNoMessage = table.Invalidf("the record names no message of its schema")
+
+func compileProtobuf(text string, references []Reference) (*Schema, error) {
+	const own = "(schema)"
+	texts := map[string]string{own: text}
+	for _, r := range references {
+		texts[r.Name] = r.Text
+	}
+	// The built-in files come first, so that a well-known message always has the shape that is expected of it.
+	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: protocompile.CompositeResolver{builtInFiles, protobufTexts(texts)}}
+	files, err := compiler.Compile(context.Background(), own)
+	if err != nil {
+		return nil, err
+	}
+	types := map[protoreflect.MessageDescriptor]*recordType{}
+	addMessages(types, files[0].Messages())
+	return &Schema{open: func(body []byte) (*recordType, []byte, error) {
+		message, body := chosenMessage(files[0], body)
+		if message == nil {
+			return nil, nil, errNoMessage
+		}
+		return types[message], body, nil
+	}}, nil
+}
+
+// protobufTexts has each file in Protobuf's language, or as a descriptor in base64, as some clients register it.
+type protobufTexts map[string]string
+
+func (texts protobufTexts) FindFileByPath(path string) (protocompile.SearchResult, error) {
+	text, ok := texts[path]
+	if !ok {
+		return protocompile.SearchResult{}, table.Invalidf("the schema has no reference for %q", path)
+	}
+	descriptor, err := base64.StdEncoding.DecodeString(text)
+	if err != nil {
+		return protocompile.SearchResult{Source: strings.NewReader(text)}, nil //nolint:nilerr // then it is no descriptor
+	}
+	file := new(descriptorpb.FileDescriptorProto)
+	err = proto.UnmarshalOptions{RecursionLimit: maxSchemaDepth}.Unmarshal(descriptor, file)
+	file.Name = &path
+	return protocompile.SearchResult{Proto: file}, err
+}
+
+func addMessages(types map[protoreflect.MessageDescriptor]*recordType, messages protoreflect.MessageDescriptors) {
+	for i := range messages.Len() {
+		m := messages.Get(i)
+		types[m] = &recordType{
+			columns: sync.OnceValue(func() table.Schema { return fitted(protobufFields(&typer{inside: []any{m}}, m)) }),
+			decode:  func(t *tape, body []byte) error { return t.decodeProtobuf(m, body) },
+		}
+		addMessages(types, m.Messages())
+	}
+}
+
+// chosenMessage reads the positions that lead to a record's message in its file: their count, and then each. None means the first message.
+func chosenMessage(file protoreflect.FileDescriptor, body []byte) (message protoreflect.MessageDescriptor, rest []byte) {
+	count, size := binary.Varint(body)
+	messages := file.Messages()
+	if size <= 0 || messages.Len() == 0 {
+		return nil, nil
+	} else if body = body[size:]; count == 0 {
+		return messages.Get(0), body
+	}
+	for range count {
+		position, size := binary.Varint(body)
+		if size <= 0 || position < 0 || position >= int64(messages.Len()) {
+			return nil, nil
+		}
+		message, body = messages.Get(int(position)), body[size:]
+		messages = message.Messages()
+	}
+	return message, body
+}
+
+// wrapper is no kind of value. It stands for a message that only makes its one field optional.
+const wrapper = object + 1
+
+var wellKnownKinds = map[protoreflect.FullName]kind{
+	"google.protobuf.Timestamp": instant, "google.type.Date": date, "confluent.type.Decimal": decimal,
+	"google.protobuf.Struct": rawJSON, "google.protobuf.Value": rawJSON, "google.protobuf.ListValue": rawJSON,
+	"google.protobuf.BoolValue": wrapper, "google.protobuf.StringValue": wrapper, "google.protobuf.BytesValue": wrapper,
+	"google.protobuf.Int32Value": wrapper, "google.protobuf.Int64Value": wrapper, "google.protobuf.UInt32Value": wrapper,
+	"google.protobuf.UInt64Value": wrapper, "google.protobuf.FloatValue": wrapper, "google.protobuf.DoubleValue": wrapper,
+}
+
+// kindOfMessage returns object for one that is not well known.
+func kindOfMessage(m protoreflect.MessageDescriptor) kind {
+	if k, ok := wellKnownKinds[m.FullName()]; ok {
+		if _, err := builtInFiles.FindFileByPath(m.ParentFile().Path()); err == nil {
+			return k
+		}
+	}
+	return object
+}
+
+func protobufFields(y *typer, m protoreflect.MessageDescriptor) (fields table.Schema) {
+	for i := range m.Fields().Len() {
+		f := m.Fields().Get(i)
+		column := table.Column{Name: string(f.Name())}
+		switch {
+		case f.IsMap():
+			column.Type = y.nested(f, 2, func() table.Type { return table.MapOf(protobufType(y, f.MapKey()), protobufType(y, f.MapValue())) })
+		case f.IsList():
+			column.Type = y.nested(f, 1, func() table.Type { return table.ListOf(protobufType(y, f)) })
+		default:
+			column.Type = protobufType(y, f)
+		}
+		fields = append(fields, column)
+	}
+	return fields
+}
+
+var protobufPrimitives = map[protoreflect.Kind]table.Primitive{
+	protoreflect.BoolKind: table.Boolean, protoreflect.FloatKind: table.Float, protoreflect.DoubleKind: table.Double,
+	protoreflect.Int32Kind: table.Int, protoreflect.Sint32Kind: table.Int, protoreflect.Sfixed32Kind: table.Int,
+	protoreflect.Int64Kind: table.Long, protoreflect.Sint64Kind: table.Long, protoreflect.Sfixed64Kind: table.Long,
+	protoreflect.Uint32Kind: table.Long, protoreflect.Fixed32Kind: table.Long,
+	protoreflect.StringKind: table.String, protoreflect.EnumKind: table.String, protoreflect.BytesKind: table.Binary,
+}
+
+// protobufType returns that of one of a field's values.
+func protobufType(y *typer, f protoreflect.FieldDescriptor) table.Type {
+	m := f.Message()
+	if p, ok := protobufPrimitives[f.Kind()]; ok {
+		return primitive(p)
+	} else if m == nil {
+		return decimalType(len("18446744073709551615"), 0) // 64 bits without a sign
+	}
+	switch k := kindOfMessage(m); k {
+	case object:
+		return y.nested(m, m.Fields().Len(), func() table.Type { return table.StructOf(protobufFields(y, m)...) })
+	case wrapper:
+		return protobufType(y, m.Fields().Get(0))
+	case decimal:
+		return decimalType(confluentParameter(f, "precision"), confluentParameter(f, "scale"))
+	case rawJSON:
+		return jsonType
+	default:
+		return primitive(typesOfKinds[k])
+	}
+}
+
+// confluentParameter returns 0 if the field has none of that name. It goes by the option's bytes, since one that came in a descriptor is never parsed.
+func confluentParameter(f protoreflect.FieldDescriptor, name string) (n int) {
+	const fieldMeta, params, key, value = 1088, 2, 1, 2
+	options, _ := proto.Marshal(f.Options())
+	for _, entry := range contentsOf(slices.Concat(contentsOf(options, fieldMeta)...), params) {
+		if string(slices.Concat(contentsOf(entry, key)...)) == name {
+			n, _ = strconv.Atoi(string(slices.Concat(contentsOf(entry, value)...)))
+		}
+	}
+	return n
+}
+
+// contentsOf returns the strings or messages that have a number in an encoded message.
+func contentsOf(message []byte, wanted protowire.Number) (all [][]byte) {
+	for {
+		number, wire, size := protowire.ConsumeField(message)
+		if size < 0 {
+			return all
+		} else if number == wanted && wire == protowire.BytesType {
+			content, _ := protowire.ConsumeBytes(message[protowire.SizeTag(number):])
+			all = append(all, content)
+		}
+		message = message[size:]
+	}
+}

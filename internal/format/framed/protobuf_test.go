@@ -1,0 +1,118 @@
+package framed
+
+import (
+	"bytes"
+	"encoding/base64"
+	"slices"
+	"testing"
+
+	"github.com/bufbuild/protocompile"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protodesc"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/dynamicpb"
+)
+
+func protobufFile(fields string) string {
+	return `syntax = "proto3"; import "google/protobuf/timestamp.proto"; import "google/protobuf/wrappers.proto"; import "google/protobuf/struct.proto";
+		import "google/type/date.proto"; import "google/type/interval.proto"; import "confluent/meta.proto"; import "confluent/type/decimal.proto";
+		message M { ` + fields + ` } enum E { X = 0; Y = 1; }`
+}
+
+func compiled(t testing.TB, text string) protoreflect.FileDescriptor {
+	files, err := (&protocompile.Compiler{Resolver: protocompile.CompositeResolver{builtInFiles, protobufTexts{"f": text}}}).Compile(t.Context(), "f")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return files[0]
+}
+
+func encoded(t testing.TB, file, record string) []byte {
+	m := dynamicpb.NewMessage(compiled(t, file).Messages().Get(0))
+	if err := prototext.Unmarshal([]byte(record), m); err != nil {
+		t.Fatal(err)
+	}
+	body, _ := proto.MarshalOptions{}.MarshalAppend([]byte{0}, m)
+	return body
+}
+
+func TestEachProtobufTypeGetsAColumnThatHoldsIt(t *testing.T) {
+	for _, test := range [][4]string{
+		{"int32 a = 1;", "", "int", "0"},
+		{"optional int32 a = 1;", "", "int", "null"},
+		{"oneof o { string a = 1; }", `a: ""`, "string", `""`},
+		{"sint64 a = 1;", "a: -9223372036854775808", "long", "-9223372036854775808"},
+		{"fixed32 a = 1;", "a: 4294967295", "long", "4294967295"},
+		{"uint64 a = 1;", "a: 18446744073709551615", "decimal(20,0)", `"18446744073709551615"`},
+		{"uint64 a = 1;", "a: 1", "decimal(20,0)", `"1"`},
+		{"bool a = 1;", "a: true", "boolean", "true"},
+		{"bytes a = 1;", `a: "\xff"`, "binary", `"/w=="`},
+		{"repeated float a = 1;", "a: [0.1, 2]", "list<float>", "[0.1,2]"},
+		{"repeated E a = 1;", "a: [Y, 7]", "list<string>", `["Y","7"]`},
+		{"map<int32, double> a = 1;", "a { key: 2 value: 0.5 } a { key: 1 }", "map<int,double>", `{"1":0,"2":0.5}`},
+		{"message N { int32 b = 1; } N a = 1;", "a {}", "struct<b:int>", `{"b":0}`},
+		{"M a = 1;", "a { a {} }", "json", `{"a":{"a":null}}`},
+		{"google.protobuf.Timestamp a = 1;", "a { seconds: 253402300799 nanos: 1000 }", "timestamptz", `"9999-12-31T23:59:59.000001Z"`},
+		{"google.protobuf.Int64Value a = 1;", "a {}", "long", "0"},
+		{"google.protobuf.Struct a = 1;", `a { fields { key: "k" value { bool_value: true } } }`, "json", `{"k":true}`},
+		{"google.type.Date a = 1;", "a { year: 2027 month: 1 day: 8 }", "date", `"2027-01-08"`},
+		{"google.type.Interval a = 1;", "a { end_time {} }", "struct<start_time:timestamptz,end_time:timestamptz>", `{"start_time":null,"end_time":"1970-01-01T00:00:00.000000Z"}`},
+		{"confluent.type.Decimal a = 1;", `a { value: "\xfb" scale: 3 }`, "string", `"-0.005"`},
+		{
+			`confluent.type.Decimal a = 1 [(confluent.field_meta) = { params: [{ key: "precision", value: "8" }, { key: "scale", value: "2" }] }];`,
+			`a { value: "\x05" scale: 1 }`, "decimal(8,2)", `"0.50"`,
+		},
+	} {
+		file := protobufFile(test[0])
+		descriptor, _ := proto.Marshal(protodesc.ToFileDescriptorProto(compiled(t, file)))
+		for _, text := range []string{file, base64.StdEncoding.EncodeToString(descriptor)} {
+			s, body := Compile("PROTOBUF", text, nil), encoded(t, file, test[1])
+			expect(t, test[0], columnsFor(s, body)+".", "a:"+test[2]+".")
+			expect(t, test[0], stored(t, s, "a:"+test[2], body), `{"a":`+test[3]+"}")
+		}
+	}
+}
+
+func TestARecordChoosesItsMessage(t *testing.T) {
+	s := Compile("PROTOBUF", `syntax = "proto3"; import "geo.proto"; message A { int32 a = 1; } message B { message C { geo.Zip zip = 1; } }`,
+		[]Reference{{"geo.proto", `syntax = "proto2"; package geo; message Zip { optional int32 code = 1; }`}})
+	body := append(longs(2, 1, 0), 0x0a, 2, 0x08, 5)
+	expect(t, "a nested message", stored(t, s, columnsFor(s, body), body), `{"zip":{"code":5}}`)
+	for _, positions := range [][]byte{nil, longs(1, 2), longs(-1), longs(1, -1), longs(1 << 60)} {
+		expect(t, "wrong positions", stored(t, s, "a:int", positions), errNoMessage.Error())
+	}
+}
+
+func TestABadProtobufRecordIsRejectedByName(t *testing.T) {
+	file := protobufFile("M inner = 1; repeated int32 many = 2; repeated M others = 3; google.type.Date day = 4; string text = 5;")
+	field := func(number protowire.Number, content []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), content)
+	}
+	var deep []byte
+	for range 200 {
+		deep = field(1, deep)
+	}
+	for want, body := range map[string][]byte{
+		errTooDeep.Error():                                                deep,
+		`"many" can't be read: a record may take`:                         field(2, make([]byte, 1<<20)),
+		`"others" can't be read: a record may take`:                       bytes.Repeat(field(3, nil), 1<<20),
+		`"inner" can't be read: the record has a field with the number 9`: field(1, field(9, nil)),
+		`"inner.text" can't be read`:                                      field(1, []byte{5 << 3, 1}),
+		`"text" can't be read: the record is cut off`:                     field(5, []byte("abc"))[:3],
+		`"text" can't be read: expected valid UTF-8`:                      field(5, []byte{0xff}),
+		`"day" can't be read: expected a whole date`:                      field(4, nil),
+	} {
+		expect(t, "a bad record", stored(t, Compile("PROTOBUF", file, nil), "rest:json", slices.Concat([]byte{0}, body)), want)
+	}
+}
+
+func FuzzProtobuf(f *testing.F) {
+	file := protobufFile("M m = 1; map<string, google.protobuf.Value> v = 2; repeated confluent.type.Decimal d = 3; google.protobuf.Timestamp t = 4; oneof o { E e = 5; uint64 u = 6; }")
+	s := Compile("PROTOBUF", file, nil)
+	body := encoded(f, file, `m { u: 1 } v { key: "k" value { number_value: 1 } } d { value: "a" scale: 1 } t { seconds: 1 } e: Y`)
+	columns := columnsFor(s, body)
+	f.Add(body)
+	f.Fuzz(func(t *testing.T, body []byte) { stored(t, s, columns, body) }) // which demands one row or one reject
+}

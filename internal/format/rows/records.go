@@ -1,0 +1,78 @@
+package rows
+
+import (
+	"bytes"
+	"encoding/json"
+	"iter"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// Records makes the file of one write from Kafka's records. It reads those in JSON, and the caller gives any other to the Builder.
+type Records struct {
+	*Builder
+	// SplitLines lets a record have an object on each line.
+	SplitLines bool
+
+	parser     parser
+	extraLines int64
+}
+
+// NewRecords is NewBuilder.
+func NewRecords(s table.Schema, options ...Option) *Records {
+	p := newParser(s, "record", options)
+	return &Records{Builder: p.out, parser: p}
+}
+
+// JSON takes a record that is one object. If it has one on each line, each line is a row or a reject by itself.
+func (r *Records) JSON(record []byte) error {
+	if !r.SplitLines || !hasLines(record) {
+		return r.parser.row(record)
+	}
+	r.extraLines--
+	for line := range bytes.Lines(record) {
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		r.extraLines++
+		if err := r.parser.row(TrimLineEnd(line)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasLines reports whether the first line is a whole object, and more follow that each look like one.
+// So no part of an indented object is ever taken for a row.
+func hasLines(record []byte) bool {
+	first, rest, more := bytes.Cut(bytes.TrimSpace(TrimByteOrderMark(record)), []byte("\n"))
+	for line := range bytes.Lines(rest) {
+		if line = bytes.TrimSpace(line); len(line) > 0 && (line[0] != '{' || line[len(line)-1] != '}') {
+			return false
+		}
+	}
+	return more && first[0] == '{' && json.Valid(first)
+}
+
+// FramedJSON takes a record that is one object after a frame of so many bytes. Its reject keeps the frame.
+func (r *Records) FramedJSON(record []byte, frame int) error {
+	return r.parser.rowIn(record, record[frame:])
+}
+
+// File is that of the Builder.
+func (r *Records) File() (File, error) {
+	f, err := r.Builder.File()
+	f.ExtraLines = r.extraLines
+	return f, err
+}
+
+// FromRecords makes the file of one write from records that are each one JSON object.
+func FromRecords(s table.Schema, records iter.Seq[[]byte], options ...Option) (File, error) {
+	r := NewRecords(s, options...)
+	for record := range records {
+		if err := r.JSON(record); err != nil {
+			return File{}, err
+		}
+	}
+	return r.File()
+}

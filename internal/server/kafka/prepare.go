@@ -1,0 +1,143 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/turntable-db/turntable/internal/format/framed"
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
+	"github.com/turntable-db/turntable/internal/write/admission"
+	"github.com/turntable-db/turntable/internal/write/topics"
+)
+
+// This file finds a batch's table, and makes rows for it.
+
+// maxFits bounds how often a batch is parsed anew: its topic may have moved, and its table may lack columns, and then a rescue column.
+const maxFits = 4
+
+var (
+	errMoved = fmt.Errorf("%w: the topic or its table has just changed", table.ErrUnavailable)
+	// errOutgrown is ErrInvalid only so that Prepare looks for newer columns.
+	errOutgrown = table.Invalidf("the table lacks columns for the batch")
+)
+
+// routeOf returns where a topic leads, if the connection's token may append there. It refuses only after a look at the catalog.
+func (c *conn) routeOf(ctx context.Context, topic string) (topics.Route, error) {
+	route, err := c.allowedRoute(topic)
+	if err == nil || errors.Is(err, auth.ErrUnauthenticated) {
+		return route, err
+	} else if err := c.Writes.Ready(); err != nil {
+		return route, err
+	} else if err := c.Topics.Refresh(ctx); err != nil {
+		return route, err
+	}
+	return c.allowedRoute(topic)
+}
+
+// allowedRoute goes by the node's copy of the topics.
+func (c *conn) allowedRoute(topic string) (topics.Route, error) {
+	route, err := c.Topics.Route(topic)
+	if err == nil {
+		err = c.Auth.Authorize(c.token, right, route.Table)
+	}
+	return route, err
+}
+
+// parsing is one batch on its way to rows.
+type parsing struct {
+	*conn
+	topic   string
+	values  []byte
+	count   int64
+	schemas framed.Schemas
+	sender  string
+	client  limit.Client
+	needs   topics.Needs
+}
+
+// prepare sets the table and the digest even if the batch has more values than a write may.
+func (c *conn) prepare(topic string, records *kmsg.RecordBatch, charge *admission.Write) (w write.Write, err error) {
+	p := parsing{conn: c, topic: topic, count: int64(records.NumRecords), client: charge.Client}
+	if p.values, err = c.expand(records, charge); err != nil {
+		return w, err
+	}
+	if p.values, err = toValues(p.values, records.NumRecords); err == nil {
+		p.schemas, err = c.Registry.Schemas(c.ctx, eachValue(p.values))
+	}
+	// Only now, or the registry's time would count as the node's. A batch that has failed is paced too.
+	if refusal := c.Account.Begin(c.ctx, charge); err != nil || refusal != nil {
+		return w, cmp.Or(err, refusal)
+	}
+	sender, err := c.Auth.Identify(c.token)
+	if err != nil {
+		return w, err
+	}
+	p.sender, err = sender.TokenName(), errMoved
+	for try := 0; try < maxFits && errors.Is(err, errMoved); try++ {
+		w, err = p.fit()
+	}
+	w.Digest = c.digestOf(p.values, records)
+	return w, err
+}
+
+// fit returns errMoved if it should be tried again.
+func (p *parsing) fit() (write.Write, error) {
+	route, err := p.routeOf(p.ctx, p.topic)
+	if err != nil {
+		return write.Write{}, err
+	}
+	if route.Evolve && p.needs.Columns == nil {
+		p.needs.Columns = p.schemas.Columns(eachValue(p.values))
+	}
+	ctx := p.on(route.Table)
+	w, err := p.Writes.Prepare(ctx, route.Table, func(root table.Root) (rows.File, error) { return p.parse(&root, route.Evolve) })
+	lacks := errors.Is(err, errOutgrown) || errors.Is(err, table.ErrNotFound)
+	if err != nil && !lacks {
+		return w, err
+	}
+	if lacks || w.UnknownNames { // Only the catalog can say whether the topic evolves.
+		if err := p.Topics.Refresh(ctx); err != nil {
+			return w, err
+		}
+	}
+	switch now, routeErr := p.Topics.RouteAt(ctx, p.topic, w.Table, w.Generation); {
+	case routeErr != nil:
+		return w, routeErr
+	case now.Table != route.Table || now.Evolve != route.Evolve:
+		return w, errMoved
+	case !lacks || !route.Evolve:
+		w.Former = now.Former
+		return w, err
+	}
+	if err := p.Topics.Evolve(ctx, p.sender, route.Table, &p.needs); err != nil {
+		return w, fmt.Errorf("%w: the table could not be made to fit the batch: %v", table.ErrUnavailable, err) //nolint:errorlint // no record is at fault
+	}
+	return w, errMoved
+}
+
+func (p *parsing) parse(root *table.Root, evolves bool) (rows.File, error) {
+	if p.needs.Rescue = false; evolves && !p.needs.MetBy(root) {
+		return rows.File{}, errOutgrown
+	}
+	done, err := p.Account.Parse(p.ctx, p.client, len(p.values), p.count*int64(root.Schema.Width()), p.schemas != nil)
+	if err != nil {
+		return rows.File{}, err
+	}
+	defer done()
+	// A batch that failed for a bad record would make its producer lose or double good ones.
+	out := rows.NewRecords(root.Schema, rows.Divert(p.sender, p.Clock()), rows.WithIntake(root.Intake))
+	out.SplitLines = p.Writes.Status().View.Format.Allows(table.FormatHistories)
+	file, err := p.schemas.Read(out, eachValue(p.values))
+	if p.needs.Rescue = file.UnknownNames; evolves && p.needs.Rescue && !p.needs.MetBy(root) {
+		return rows.File{}, errOutgrown
+	}
+	return file, err
+}

@@ -1,0 +1,178 @@
+package topics
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// MaxTopics counts the deleted ones too, of which the oldest makes room.
+	MaxTopics = 10_000
+	// maxFormer bounds the tables that one topic remembers having left.
+	maxFormer = 16
+	// maxAttempts bounds how often a change is made anew because another has overtaken it.
+	maxAttempts = 32
+	// abandonedAfter is when other nodes finish a move. Doing so early would cost only a needless version.
+	abandonedAfter = 5 * time.Second
+)
+
+// Topic is what a user has defined.
+type Topic struct {
+	Name   string `json:"name"`
+	Table  string `json:"table"`
+	Evolve bool   `json:"evolve"`
+}
+
+// List returns them in the order of their names.
+func (s *Service) List(ctx context.Context) ([]Topic, error) {
+	all, err := s.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	topics := []Topic{}
+	for _, name := range slices.Sorted(maps.Keys(all.ByName)) {
+		if t := all.ByName[name]; t.Table != "" {
+			topics = append(topics, Topic{name, t.Table, t.Evolve})
+		}
+	}
+	return topics, nil
+}
+
+// Get returns one.
+func (s *Service) Get(ctx context.Context, name string) (Topic, error) {
+	all, err := s.read(ctx)
+	if err = cmp.Or(checkName(name), err); err != nil {
+		return Topic{}, err
+	}
+	t := all.ByName[name]
+	if t.Table == "" {
+		return Topic{}, ErrNotFound
+	}
+	return Topic{name, t.Table, t.Evolve}, nil
+}
+
+// Set defines a topic, whose Table must be canonical, in the name of the token by. It is safe to repeat.
+func (s *Service) Set(ctx context.Context, by string, t Topic) (existed bool, _ error) {
+	if err := table.CheckName(t.Table); err != nil {
+		return false, err
+	}
+	if !t.Evolve { // A misspelt name would otherwise show only as producers that wait.
+		if _, err := s.readTable(ctx, t.Table); err != nil {
+			return false, err
+		}
+	}
+	return s.change(ctx, by, t)
+}
+
+// Delete leaves the table as it is.
+func (s *Service) Delete(ctx context.Context, by, name string) error {
+	existed, err := s.change(ctx, by, Topic{Name: name})
+	if err == nil && !existed {
+		return ErrNotFound
+	}
+	return err
+}
+
+func (s *Service) change(ctx context.Context, by string, wanted Topic) (existed bool, err error) {
+	if err := checkName(wanted.Name); err != nil {
+		return false, err
+	}
+	stored := false
+	for attempt := 0; err == nil; attempt++ {
+		var all *reading
+		if all, err = s.read(ctx); err != nil {
+			break
+		}
+		t := all.ByName[wanted.Name]
+		if !stored {
+			existed = t.Table != ""
+		}
+		switch asWanted := (Topic{wanted.Name, t.Table, t.Evolve}) == wanted; {
+		case attempt == maxAttempts:
+			err = fmt.Errorf("%w: topic %s is being changed by too many at once", table.ErrBusy, wanted.Name)
+		case t.Leaving != "":
+			err = s.finishMove(ctx, by, wanted.Name, t)
+		case stored || asWanted:
+			return existed, s.config.AwaitSettings(ctx)
+		default:
+			stored, err = s.store(ctx, all.ByName, wanted)
+		}
+	}
+	if stored {
+		err = fmt.Errorf("%w: the topic has begun to move: %v", table.ErrOutcomeUnknown, err) //nolint:errorlint // the cause must not decide the status
+	}
+	return existed, err
+}
+
+// store is the first step of a move, and all of any other change.
+func (s *Service) store(ctx context.Context, all map[string]catalog.Topic, wanted Topic) (bool, error) {
+	t, known := all[wanted.Name]
+	var forget map[string]catalog.Topic
+	if !known && len(all) >= MaxTopics {
+		if forget = oldestDeleted(all); forget == nil {
+			return false, table.Invalidf("a cluster may have %d topics", MaxTopics)
+		}
+	}
+	from := leadsTo(wanted.Name, &t)
+	t.Table, t.Evolve, t.Changed = wanted.Table, wanted.Evolve, time.Now().UTC()
+	if from != leadsTo(wanted.Name, &t) {
+		t.Leaving = from
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	return s.config.Catalog.SwapTopic(ctx, wanted.Name, t, forget)
+}
+
+func oldestDeleted(all map[string]catalog.Topic) (one map[string]catalog.Topic) {
+	var oldest time.Time
+	for name, t := range all {
+		if deleted := t.Table == "" && t.Leaving == ""; deleted && (one == nil || t.Changed.Before(oldest)) {
+			one, oldest = map[string]catalog.Topic{name: t}, t.Changed
+		}
+	}
+	return one
+}
+
+// finishMove takes the second and the third step. If another node is quicker with the third, that is as good.
+func (s *Service) finishMove(ctx context.Context, by, name string, t catalog.Topic) error {
+	ctx = table.WithStart(ctx, table.Start{}) // These steps are right whenever they come.
+	left, err := s.alter(ctx, by, t.Leaving, func(snap *table.Snapshot) (table.Change, error) { return edit(&snap.Root, nil), nil })
+	if errors.Is(err, table.ErrNotFound) {
+		left.ID = 0 // A drop or a rename has raised the generation too.
+	} else if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	namesakes, err := s.config.Catalog.Tenures(ctx, t.Leaving)
+	if err != nil {
+		return err
+	}
+	if left.ID != 0 {
+		namesakes.Tables[left.ID] = s.config.Epoch()
+	}
+	t.Leaving, t.Former = "", t.Former.With(namesakes).Newest(maxFormer)
+	_, err = s.config.Catalog.SwapTopic(ctx, name, t, nil)
+	return err
+}
+
+// finishIfAbandoned does not wait. A change that seems to lie in the future counts as old, so that a wrong clock holds up nothing.
+func (s *Service) finishIfAbandoned(name string, t catalog.Topic) {
+	if time.Since(t.Changed).Abs() < abandonedAfter || !s.finishing.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer s.finishing.Store(false)
+		if all, err := s.read(s.ctx); err == nil && all.ByName[name].Leaving != "" && s.finishMove(s.ctx, "", name, all.ByName[name]) == nil {
+			_ = s.config.AwaitSettings(s.ctx) // The log also catches up by itself.
+		}
+	}()
+}

@@ -1,0 +1,170 @@
+// Package topics says which table a Kafka topic leads to. A name that nobody has defined leads to the table of that name.
+//
+// A batch whose answer was lost must not land again when its topic has moved to another table. So a move takes three steps:
+//
+//  1. The topic is marked as leaving its table. A node that sees this takes no batches for it.
+//  2. That table's generation is raised, so no batch that was prepared earlier can land in it any more.
+//  3. The table is noted as a former one of the topic, in which repeats are looked for, and the mark goes.
+//
+// A node reads the topics again whenever it meets a new generation of a table. So however old its copy is, it can't
+// send a batch to the table that a topic has left. Any node can finish a move that another has begun.
+package topics
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"sync/atomic"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/lru"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/alter"
+)
+
+const (
+	// maxAge is how soon a node sees a change that moves nothing.
+	maxAge = time.Second
+	// readGap bounds what unknown topics cost the catalog, however fast they are asked for.
+	readGap = 5 * time.Millisecond
+	// catalogWait leaves time to answer within the 5 s that a cut-off node has.
+	catalogWait = 4 * time.Second
+	// maxTenures bounds the generations that a node remembers having met.
+	maxTenures = 1 << 16
+)
+
+// ErrNotFound means that no topic of that name is defined.
+var ErrNotFound = errors.New("there is no such topic")
+
+// Catalog is what this package needs of *catalog.Client.
+type Catalog interface {
+	Topics(ctx context.Context, known *catalog.Topics) (*catalog.Topics, error)
+	SwapTopic(ctx context.Context, name string, topic catalog.Topic, forget map[string]catalog.Topic) (bool, error)
+	Tenures(ctx context.Context, name string) (catalog.Tenures, error)
+	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)
+	CreateRoot(ctx context.Context, root table.Root) (table.ID, error)
+}
+
+// Config is what a Service stands on.
+type Config struct {
+	Catalog Catalog
+	Alterer alter.Alterer
+	Epoch   func() table.Epoch
+	// AwaitSettings returns once all changes to topics would outlive the catalog.
+	AwaitSettings func(context.Context) error
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	config    Config
+	ctx       context.Context
+	known     atomic.Pointer[reading]
+	reads     limit.Fresh[struct{}, *reading]
+	met       *lru.Cache[tenure, struct{}] // those that the table had reached before known was read
+	finishing atomic.Bool
+}
+
+type reading struct {
+	*catalog.Topics
+	at time.Time
+}
+
+type tenure struct {
+	id         table.ID
+	generation uint64
+}
+
+// New returns a service that works until ctx ends.
+func New(ctx context.Context, c Config) *Service {
+	s := &Service{config: c, ctx: ctx, met: lru.New[tenure, struct{}](lru.Config{Bytes: maxTenures})}
+	s.reads.Gap = readGap
+	s.known.Store(&reading{Topics: new(catalog.Topics)})
+	return s
+}
+
+// Route is where a topic's batches go.
+type Route struct {
+	Table  string // a canonical name, though no table may have it
+	Evolve bool
+	Moving bool
+	Former catalog.Tenures
+}
+
+var namePattern = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
+
+func checkName(name string) error {
+	if !namePattern.MatchString(name) || name == "." || name == ".." {
+		return table.Invalidf("topic name %.260q must be 1 to 249 letters, digits, dots, underscores or hyphens", name)
+	}
+	return nil
+}
+
+// leadsTo returns nothing for a topic that is not defined, and whose name no table could have.
+func leadsTo(name string, t *catalog.Topic) string {
+	if own := table.CanonicalName(name); t.Table == "" && table.CheckName(own) == nil {
+		return own
+	}
+	return t.Table
+}
+
+// Refresh brings the node's copy up to date.
+func (s *Service) Refresh(ctx context.Context) error {
+	_, err := s.read(ctx)
+	return err
+}
+
+func (s *Service) read(ctx context.Context) (*reading, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	r, err := s.reads.Get(ctx, struct{}{}, func() (*reading, error) {
+		all, err := s.config.Catalog.Topics(s.ctx, s.known.Load().Topics)
+		if err == nil {
+			s.known.Store(&reading{all, time.Now()})
+		}
+		return s.known.Load(), err
+	})
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("%w: the catalog did not answer: %w", table.ErrUnavailable, err)
+	}
+	return r, err
+}
+
+// Route goes by the node's copy, however old, and never waits. A caller that would refuse a batch because of the answer must Refresh, and ask again.
+func (s *Service) Route(name string) (Route, error) {
+	t := s.known.Load().ByName[name]
+	route := Route{Table: leadsTo(name, &t), Evolve: t.Evolve, Moving: t.Leaving != "", Former: t.Former}
+	switch {
+	case route.Moving:
+		s.finishIfAbandoned(name, t)
+		return route, fmt.Errorf("%w: topic %s is moving to another table", table.ErrUnavailable, name)
+	case route.Table != "":
+		return route, nil
+	case checkName(name) != nil:
+		return route, checkName(name)
+	}
+	return route, fmt.Errorf("%w: topic %s leads to none; define it with turntable topic set", table.ErrNotFound, name)
+}
+
+// Names returns those of the defined topics, by the node's copy.
+func (s *Service) Names() (names []string) {
+	for name, t := range s.known.Load().ByName {
+		if t.Table != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// RouteAt is Route for a batch that has been prepared for a generation of a table. The batch may be sent there only if this leads there too.
+func (s *Service) RouteAt(ctx context.Context, name string, id table.ID, generation uint64) (Route, error) {
+	if _, met := s.met.Get(tenure{id, generation}); !met || time.Since(s.known.Load().at) > maxAge {
+		if err := s.Refresh(ctx); err != nil {
+			return Route{}, err
+		}
+		s.met.Add(tenure{id, generation}, struct{}{}, 1)
+	}
+	return s.Route(name)
+}
