@@ -120,6 +120,12 @@ func (l life) GetRequestMetadata(context.Context, ...string) (map[string]string,
 	return nil, nil
 }
 
+func (k *contact) doubting() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.inDoubt
+}
+
 // part notes that the last connection has ended.
 func (k *contact) part() {
 	k.mu.Lock()
