@@ -157,7 +157,8 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 }
 
 // ErrNotNoted means that only the catalog knows of a revocation, which is therefore in force but not yet safe.
-var ErrNotNoted = errors.New("the token is revoked, but the store could not be told, so a restore from an earlier backup could bring it back")
+var ErrNotNoted = errors.New("the catalog has taken the revocation, but the store could not be told, so the token is back if the catalog " +
+	"goes back or is restored. List the tokens once the store answers, and revoke it again if it is there")
 
 // Revoke removes a token. Within MaxAge no node accepts it, even after ErrNotNoted.
 func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
@@ -186,7 +187,10 @@ func (k *Keyring) revoke(ctx context.Context, by, name string, only func(hash st
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, refreshWait)
 		defer cancel()
-		_ = k.load(ctx, time.Now()) // so that this node follows at once; failing that, within MaxAge
+		// So this node follows at once, or failing that within MaxAge.
+		if failure := k.load(ctx, time.Now()); errors.Is(failure, catalog.ErrReplaced) {
+			return fmt.Errorf("%w, because the catalog has gone back meanwhile: revoke the token again", table.ErrOutcomeUnknown)
+		}
 	}
 	if err == nil && unnoted == nil {
 		unnoted = k.AwaitStamp(ctx)
