@@ -126,8 +126,9 @@ func (in *arrowInput) addBatch(batch arrow.RecordBatch) error {
 }
 
 func (in *arrowInput) addRow(adders []adder, i int) error {
+	b, targets := in.builder, in.targets[:len(adders)]
 	for c, add := range adders {
-		if err := in.charge(add(in.builder.Slot(max(in.targets[c].column, 0)), i)); err != nil {
+		if err := in.charge(add(b.Slot(max(targets[c].column, 0)), i)); err != nil {
 			return err
 		}
 	}
@@ -197,6 +198,10 @@ func (in *arrowInput) copierFor(t table.Type, values arrow.Array) adder {
 		if t.Primitive == table.Date {
 			return func(to rows.Slot, i int) error { return to.Int(int64(a.Value(i))) }
 		}
+	case *array.Timestamp:
+		if from, _ := a.DataType().(*arrow.TimestampType); takesTimes(t.Primitive, from) {
+			return func(to rows.Slot, i int) error { return to.Int(microseconds(int64(a.Value(i)), from.Unit)) }
+		}
 	case *array.Float64:
 		if t.Primitive == table.Double {
 			return func(to rows.Slot, i int) error { return to.Float(a.Value(i)) }
@@ -261,9 +266,7 @@ func (in *arrowInput) add(to rows.Slot, values arrow.Array, i int) error {
 			return to.Int(floorDiv(int64(a.Value(i)), 24*60*60*1000))
 		}
 	case *array.Timestamp:
-		// A time without a zone names no instant, so it is no timestamptz.
-		t, _ := a.DataType().(*arrow.TimestampType)
-		if kind == table.Timestamp && !HasOtherZone(t) || kind == table.Timestamptz && t.TimeZone != "" {
+		if t, _ := a.DataType().(*arrow.TimestampType); takesTimes(kind, t) {
 			return to.Int(microseconds(int64(a.Value(i)), t.Unit))
 		}
 	case *array.Struct, array.ListLike:
@@ -325,6 +328,11 @@ func spell(values arrow.Array, i int) (text string, quoted bool, _ error) {
 	return string(number), !arrow.IsInteger(values.DataType().ID()), nil
 }
 
+// takesTimes reports whether a column can take t. A time without a zone names no instant, so it is no timestamptz.
+func takesTimes(kind table.Primitive, t *arrow.TimestampType) bool {
+	return kind == table.Timestamp && !HasOtherZone(t) || kind == table.Timestamptz && t.TimeZone != ""
+}
+
 // HasOtherZone reports whether t is a time in another zone than UTC. Arrow keeps such a time in
 // UTC, so a timestamp column would show another hour than its sender sees.
 func HasOtherZone(t arrow.DataType) bool {
@@ -374,6 +382,9 @@ func AppendDecimal(dst []byte, unscaled *big.Int, scale int) []byte {
 
 // microseconds drops what is finer, and saturates, which the builder then refuses as out of range.
 func microseconds(t int64, unit arrow.TimeUnit) int64 {
+	if unit == arrow.Microsecond {
+		return t
+	}
 	if unit == arrow.Nanosecond {
 		return floorDiv(t, 1000)
 	}
