@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/bufbuild/protocompile"
+	"github.com/bufbuild/protocompile/walk"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -26,8 +27,7 @@ func compileProtobuf(text string, references []Reference) (*Schema, error) {
 	for _, r := range references {
 		texts[r.Name] = r.Text
 	}
-	// The built-in files come first, so that a well-known message always has the shape that is expected of it.
-	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: protocompile.CompositeResolver{builtInFiles, protobufTexts(texts)}}
+	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: protobufTexts(texts)}
 	files, err := compiler.Compile(context.Background(), own)
 	if err != nil {
 		return nil, err
@@ -47,6 +47,10 @@ func compileProtobuf(text string, references []Reference) (*Schema, error) {
 type protobufTexts map[string]string
 
 func (texts protobufTexts) FindFileByPath(path string) (protocompile.SearchResult, error) {
+	// The built-in files come first, so that a well-known message always has the shape that is expected of it.
+	if found, err := builtInFiles.FindFileByPath(path); err == nil {
+		return found, nil
+	}
 	text, ok := texts[path]
 	if !ok {
 		return protocompile.SearchResult{}, table.Invalidf("the schema has no reference for %q", path)
@@ -58,6 +62,12 @@ func (texts protobufTexts) FindFileByPath(path string) (protocompile.SearchResul
 	file := new(descriptorpb.FileDescriptorProto)
 	err = proto.UnmarshalOptions{RecursionLimit: maxSchemaDepth}.Unmarshal(descriptor, file)
 	file.Name = &path
+	_ = walk.DescriptorProtos(file, func(_ protoreflect.FullName, part proto.Message) error {
+		if field, ok := part.(*descriptorpb.FieldDescriptorProto); ok && field.Extendee == nil {
+			field.JsonName = field.Name // Python's descriptors have none, and the library would take them all for the same.
+		}
+		return nil
+	})
 	return protocompile.SearchResult{Proto: file}, err
 }
 

@@ -22,7 +22,7 @@ func protobufFile(fields string) string {
 }
 
 func compiled(t testing.TB, text string) protoreflect.FileDescriptor {
-	files, err := (&protocompile.Compiler{Resolver: protocompile.CompositeResolver{builtInFiles, protobufTexts{"f": text}}}).Compile(t.Context(), "f")
+	files, err := (&protocompile.Compiler{Resolver: protobufTexts{"f": text}}).Compile(t.Context(), "f")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,6 +9,7 @@ from harness import Cluster, expect, main
 def case():
     c = Cluster("--nodes 2")
     c.create("old"), c.create("new")
+    c.append("new", [{"id": 0}]).ok()
     for name in "scans-v1", "gone":
         c.call("PUT", f"/v1/topics/{name}", {"table": "old"}).ok()
     link = Connection(c)
@@ -26,7 +27,7 @@ def case():
     link = Connection(c)
     codes = [link.deliver("scans-v1", records) for records in (first, batch([{"id": 2}], producer, 0, 1))]
     ids = [[row["id"] for row in c.rows(table)] for table in ("old", "new")]
-    expect((codes, ids) == ([0, 0], [[1], [2]]), f"the batches got the codes {codes}, and the tables have {ids}")
+    expect((codes, ids) == ([0, 0], [[1], [0, 2]]), f"the batches got the codes {codes}, and the tables have {ids}")
 
 
 main(case)
