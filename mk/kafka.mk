@@ -17,7 +17,7 @@ bench-kafka: build $(KAFKA)/Client.class ## Measure one Java producer with defau
 	KAFKA_CLASSPATH='$(KAFKA):$(KAFKA)/jars/*' $(KAFKA)/bin/python test/kafka/measure.py
 
 bench-formats: ## Measure Kafka records of each format on three nodes of four cores (needs 24)
-	go test ./test/kafka -run '^$$' -bench Formats -benchtime 16000000x
+	go test ./test/kafka -run '^$$' -bench Formats -benchtime 8000000x
 
 compare-kafka: build $(KAFKA)/broker ## Count what clients double and lose, here and with Kafka itself
 	KAFKA_BROKER_CLASSPATH='$(KAFKA)/broker/*' PYTHONPATH=test/cases:test/cases/parts TEST_TURNTABLE_BINARY=bin/turntable $(KAFKA)/bin/python -B test/kafka/own_faults.py

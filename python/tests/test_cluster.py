@@ -245,3 +245,10 @@ def test_divert_changes_no_json_value_and_keeps_half_a_surrogate_pair(db):
     receipt = db.append("texts", [{"s": "cut \ud83d"}, {"doc": "cut \ud83d"}], divert=True)
     assert (receipt.rows, receipt.rejected) == (1, 1)
     assert json.loads(db.read("texts")["doc"][0].as_py()) == "cut \ud83d"
+
+
+def test_topics(db):
+    topic = {"name": "depot.scans-v1", "table": "later", "evolve": True}
+    assert [db.set_topic(topic["name"], "later", evolve=True)] == db.topics() == [topic]
+    db.delete_topic(topic["name"])
+    assert db.topics() == []

@@ -44,6 +44,8 @@ func scan(format, fields int) []byte {
 	record := append(make([]byte, 0, 24*fields), frame(fields*10+format)...)
 	if formats[format] == "plain" {
 		record = record[:0]
+	} else if formats[format] == "PROTOBUF" {
+		record = append(record, 0) // the first message
 	}
 	for i := range fields {
 		n, text := rand.Int64N(100_000), strconv.AppendInt(append(make([]byte, 0, 32), "depot "...), int64(rand.ExpFloat64()*20), 10)
@@ -100,7 +102,7 @@ func BenchmarkFormats(b *testing.B) {
 				began, spent := time.Now(), cpu()
 				var sending sync.WaitGroup
 				for range producers {
-					p := newProducer(b, c, kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.MaxBufferedRecords(300_000/fields))
+					p := newProducer(b, c, kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.MaxBufferedRecords(1<<20), kgo.MaxBufferedBytes(10<<20))
 					sending.Go(func() {
 						for n := range each {
 							p.Produce(b.Context(), &kgo.Record{Topic: topic, Partition: int32(n % 16), Value: scan(format, fields)}, nil)
@@ -116,7 +118,7 @@ func BenchmarkFormats(b *testing.B) {
 				if json.Unmarshal([]byte(admin.Expect(b, http.StatusOK, "GET", "/v1/tables/"+topic, "").Body), &table); table.Rows != each*producers+1 {
 					b.Fatalf("the table has %d rows for %d records", table.Rows, each*producers+1)
 				}
-				admin.Expect(b, http.StatusOK, "DELETE", "/v1/tables/"+topic, "") // or its maintenance would count for the next
+				admin.Expect(b, http.StatusNoContent, "DELETE", "/v1/tables/"+topic, "") // or its maintenance would count for the next
 			})
 		}
 	}

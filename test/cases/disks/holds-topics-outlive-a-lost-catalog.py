@@ -14,7 +14,8 @@ def case():
         c.call("PUT", f"/v1/topics/{name}", {"table": "old"}).ok()
     link = Connection(c)
     producer = link.new_id()
-    assert link.deliver("scans-v1", first := batch([{"id": 1}], producer, 0, 0)) == 0
+    first = batch([{"id": 1}], producer, 0, 0)
+    assert link.deliver("scans-v1", first) == 0
     c.call("PUT", "/v1/topics/scans-v1", {"table": "new", "evolve": True}).ok()
     c.call("DELETE", "/v1/topics/gone").ok()
     c.kill(*c.nodes)
