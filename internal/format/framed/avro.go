@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/google/uuid"
@@ -128,7 +127,7 @@ func (r *avroReader) scalar(a *avroType, name []byte) error {
 	case "long":
 		v.n = r.long()
 	case "float":
-		v.n = int64(math.Float64bits(float64(math.Float32frombits(uint32(r.littleEndian(4))))))
+		v.n = widenedBits(r.littleEndian(4))
 	case "double":
 		v.n = int64(r.littleEndian(8))
 	case "string", "bytes":

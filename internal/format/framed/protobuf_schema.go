@@ -33,7 +33,7 @@ func compileProtobuf(text string, references []Reference) (*Schema, error) {
 		return nil, err
 	}
 	types := map[protoreflect.MessageDescriptor]*recordType{}
-	addMessages(types, files[0].Messages())
+	messageTypes{}.addRecords(types, files[0].Messages())
 	return &Schema{open: func(body []byte) (*recordType, []byte, error) {
 		message, body := chosenMessage(files[0], body)
 		if message == nil {
@@ -71,14 +71,79 @@ func (texts protobufTexts) FindFileByPath(path string) (protocompile.SearchResul
 	return protocompile.SearchResult{Proto: file}, err
 }
 
-func addMessages(types map[protoreflect.MessageDescriptor]*recordType, messages protoreflect.MessageDescriptors) {
+// messageType has what reading needs of a descriptor.
+type messageType struct {
+	descriptor protoreflect.MessageDescriptor
+	kind       kind
+	fields     []messageField
+	hasOneof   bool
+}
+
+type messageField struct {
+	name   []byte
+	number protowire.Number
+	kind   protoreflect.Kind
+	wire   protowire.Type
+	// packs says that several values can come in one piece.
+	isList, isMap, packs, nullable bool
+	oneof                          int // its position among the message's, from 1 on
+	message                        *messageType
+	symbols                        protoreflect.EnumValueDescriptors
+}
+
+// find returns the position of a field. Most come in order, so guess is tried first.
+func (m *messageType) find(number protowire.Number, guess int32) (position int32, known bool) {
+	if int(guess) < len(m.fields) && m.fields[guess].number == number {
+		return guess, true
+	} else if f := m.descriptor.Fields().ByNumber(number); f != nil {
+		return int32(f.Index()), true
+	}
+	return 0, false
+}
+
+// wireTypes leaves out the varints.
+var wireTypes = map[protoreflect.Kind]protowire.Type{
+	protoreflect.StringKind: protowire.BytesType, protoreflect.BytesKind: protowire.BytesType, protoreflect.MessageKind: protowire.BytesType,
+	protoreflect.FloatKind: protowire.Fixed32Type, protoreflect.Fixed32Kind: protowire.Fixed32Type, protoreflect.Sfixed32Kind: protowire.Fixed32Type,
+	protoreflect.DoubleKind: protowire.Fixed64Type, protoreflect.Fixed64Kind: protowire.Fixed64Type, protoreflect.Sfixed64Kind: protowire.Fixed64Type,
+	protoreflect.GroupKind: protowire.StartGroupType,
+}
+
+type messageTypes map[protoreflect.MessageDescriptor]*messageType
+
+func (known messageTypes) of(d protoreflect.MessageDescriptor) *messageType {
+	if d == nil || known[d] != nil {
+		return known[d]
+	}
+	m := &messageType{descriptor: d, kind: kindOfMessage(d)}
+	known[d] = m
+	for i := range d.Fields().Len() {
+		from := d.Fields().Get(i)
+		f := messageField{
+			name: []byte(from.Name()), number: from.Number(), kind: from.Kind(), wire: wireTypes[from.Kind()],
+			isList: from.IsList(), isMap: from.IsMap(), nullable: from.HasPresence() && !d.IsMapEntry(), message: known.of(from.Message()),
+		}
+		f.packs = f.message == nil && f.wire != protowire.BytesType
+		if oneof := from.ContainingOneof(); oneof != nil && oneof.Fields().Len() > 1 {
+			f.oneof, m.hasOneof = oneof.Index()+1, true
+		}
+		if from.Enum() != nil {
+			f.symbols = from.Enum().Values()
+		}
+		m.fields = append(m.fields, f)
+	}
+	return m
+}
+
+// addRecords makes a type for each of some messages, and of those that are defined in them.
+func (known messageTypes) addRecords(types map[protoreflect.MessageDescriptor]*recordType, messages protoreflect.MessageDescriptors) {
 	for i := range messages.Len() {
 		m := messages.Get(i)
 		types[m] = &recordType{
 			columns: sync.OnceValue(func() table.Schema { return fitted(protobufFields(&typer{inside: []any{m}}, m)) }),
-			decode:  func(t *tape, body []byte) error { return t.decodeProtobuf(m, body) },
+			decode:  known.of(m).decodeRecord,
 		}
-		addMessages(types, m.Messages())
+		known.addRecords(types, m.Messages())
 	}
 }
 

@@ -3,10 +3,13 @@ package framed
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/bufbuild/protocompile"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -108,11 +111,57 @@ func TestABadProtobufRecordIsRejectedByName(t *testing.T) {
 	}
 }
 
+// loosely spells JSON without what Protobuf's own differs in: it leaves nulls out, and puts long numbers in quotes.
+func loosely(text []byte) string {
+	var parsed any
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	_ = decoder.Decode(&parsed)
+	var plain func(any) any
+	plain = func(v any) any {
+		switch v := v.(type) {
+		case map[string]any:
+			for name := range v {
+				if v[name] = plain(v[name]); v[name] == nil {
+					delete(v, name)
+				}
+			}
+		case []any:
+			for i := range v {
+				v[i] = plain(v[i])
+			}
+		}
+		return v
+	}
+	return fmt.Sprint(plain(parsed))
+}
+
+// FuzzProtobuf holds the reader against the library's.
 func FuzzProtobuf(f *testing.F) {
-	file := protobufFile("M m = 1; map<string, google.protobuf.Value> v = 2; repeated confluent.type.Decimal d = 3; google.protobuf.Timestamp t = 4; oneof o { E e = 5; uint64 u = 6; }")
-	s := Compile("PROTOBUF", file, nil)
-	body := encoded(f, file, `m { u: 1 } v { key: "k" value { number_value: 1 } } d { value: "a" scale: 1 } t { seconds: 1 } e: Y`)
-	columns := columnsFor(s, body)
-	f.Add(body)
-	f.Fuzz(func(t *testing.T, body []byte) { stored(t, s, columns, body) }) // which demands one row or one reject
+	const file = `syntax = "proto2"; enum E { X = 0; Y = 1; } message M { optional M m = 1; map<uint64, M> v = 2; map<string, E> w = 3; repeated M l = 4;
+		oneof o { bool b = 5; M n = 6; string s = 7; } repeated sint32 z = 8; repeated sfixed32 x = 9 [packed = true]; optional int32 i = 10; optional uint32 u = 11;
+		optional fixed64 y = 12; optional sint64 k = 13; repeated bytes t = 14; optional group G = 15 { optional int64 j = 1; } }`
+	r, _, _ := Compile("PROTOBUF", file, nil).open([]byte{0})
+	var joined []byte
+	for _, record := range []string{
+		`m { u: 4294967295 } v { key: 18446744073709551615 value { i: -1 } } n { i: 1 } z: [-1, 2] x: [-3] G { j: -4 }`, `b: true w { key: "k" value: Y } l {} t: "a"`,
+		`m { y: 18446744073709551615 } v { key: 18446744073709551615 } n { k: -5 } z: 3 w {}`, `n { s: "é" }`,
+	} {
+		joined = append(joined, encoded(f, file, record)[1:]...)
+		f.Add(joined)
+	}
+	descriptor := compiled(f, file).Messages().Get(0)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		message, decoded := dynamicpb.NewMessage(descriptor), tape{recordLeft: maxRecordCost, batchLeft: maxBatchCost}
+		err := r.decode(&decoded, body)
+		if err != nil && bytes.Equal(body, joined) {
+			t.Fatal(err)
+		} else if err != nil || proto.Unmarshal(body, message) != nil { // The library sets unknown fields aside, and also checks overruled ones.
+			return
+		}
+		want, _ := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message)
+		if got := decoded.json(0); loosely(got) != loosely(want) {
+			t.Fatalf("%s, but the library reads %s", got, want)
+		}
+	})
 }

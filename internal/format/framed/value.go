@@ -71,7 +71,8 @@ type value struct {
 // tape is one record's values in the order of their beginnings, so the first is the record itself.
 type tape struct {
 	values                []value
-	bytes, spelt          []byte // what the values point to outside the record; one value's text or JSON
+	pieces                []piece // see protobuf.go
+	bytes, spelt          []byte  // what the values point to outside the record; one value's text or JSON
 	recordLeft, batchLeft int64
 	depth                 int
 }
@@ -150,6 +151,11 @@ func (t *tape) addDecimal(name, unscaled []byte, scale int) error {
 }
 
 func (v *value) float() float64 { return math.Float64frombits(uint64(v.n)) }
+
+// widenedBits returns those of the double that equals a float.
+func widenedBits(bits uint64) int64 {
+	return int64(math.Float64bits(float64(math.Float32frombits(uint32(bits)))))
+}
 
 // count returns the number that a time was sent as.
 func (v *value) count() int64 {
