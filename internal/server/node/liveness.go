@@ -105,6 +105,9 @@ func (l *liveness) propose(p member.Propose) {
 		l.catalog.Bar(errOlderNodesRun)
 	}
 	view, taken, err := l.catalog.Propose(l.ctx, p)
+	if err == nil {
+		l.writes.SetEpoch(1) // It begins with the first view. A founder's heartbeat has seen none, and 0 means "never" in what is stored.
+	}
 	if err != nil {
 		l.step(member.Proposed{})
 		return
