@@ -434,12 +434,14 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore records from which version each table went on](r5-restore-ancestry.md)
 - [A restore dates its evidence, and asks for the time that it can't know](r5-restore-dates-its-evidence.md)
 - [A restore sets little aside, and nodes delete it in time](r5-restore-sets-little-aside.md)
+- [Records from a schema registry's serializers](r5-schema-registry.md)
 - [Tokens, namespaces and settings outlive the catalog](r5-settings-log.md)
 - [Objects without checksums are written again](r5-signing-old-objects.md)
 - [Simulating what ships](r5-simulator-defaults.md)
 - [A slow disk under the catalog](r5-slow-catalog.md)
 - [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
 - [A slow store is waited for](r5-slow-store.md)
+- [Topics, and how one moves without doubling a batch](r5-topics.md)
 - [Each token lists all its makers](r5-who-made-a-token.md)
 - [An earlier version is whole or refused](r5-whole-versions.md)
 - [Roles are spread over zones](r5-zones.md)
