@@ -45,6 +45,7 @@ const (
 	WithinBudget    Rule = "in any minute the cluster keeps to its budget of PUTs, or reports by how much it has not"
 	Admits          Rule = "a node refuses writes as overloaded only under load, and its account forgets those that have ended"
 	Stamped         Rule = "the store has a stamp of each swap that was acknowledged, and of none that has not landed"
+	Outlives        Rule = "every answer stays true if the catalog goes back, all nodes crash, and the packs are replayed"
 	Protocol        Rule = "the machines keep to their interfaces"
 	Expected        Rule = "the script's expectation"
 	Enough          Rule = "a run does enough to prove something"
@@ -98,7 +99,7 @@ func (w *watch) onPut() {
 // onLoad checks what package catalog demands of a load.
 func (w *watch) onLoad(e commit.Load) {
 	for _, asked := range e.Tables {
-		if asked.Table.Group(w.groupCount) != e.Group || asked.Version > w.catalog.table(asked.Table).head.Version || len(e.Tables) > 60 {
+		if asked.Table.Group(w.groupCount) != e.Group || asked.Version > w.catalog.table(asked.Table).head.Version || len(e.Tables) > 40 {
 			w.violate(Protocol, "the catalog cannot serve %+v", e)
 		}
 	}
@@ -131,12 +132,13 @@ func (w *watch) checkRows(write *table.Write) {
 	switch {
 	case attempt == nil:
 		w.violate(ExactlyOnce, "a swap has %+v, which no one sent", write)
-	case o == nil || !o.durable || o != attempt.object:
+	case o == nil || !o.durable || !slices.Contains(attempt.named, o) && !o.describes(write):
 		w.violate(Readable, "attempt %v is in a swap, and its pack %q is not durable", attempt.id, f.Object)
 	case f.Offset+f.Length > int64(len(o.bytes)) || !bytes.Equal(o.bytes[f.Offset:][:f.Length], attempt.rows) ||
 		f.Checksum != table.Checksum(attempt.rows):
 		w.violate(Readable, "%+v does not hold the rows of attempt %v", f, attempt.id)
 	}
+	attempt.name(o)
 }
 
 // reaches reports whether a tail is at least so many quarters of a bound.
@@ -247,6 +249,9 @@ func (w *watch) checkChange(t *history, s table.Version) {
 
 func (w *watch) checkWrite(t *history, r *table.Record, landing *table.Write) {
 	attempt := w.clients.attempts[landing.Attempt]
+	if attempt != nil && attempt.rows != nil { // A convoy may land it from another pack than the one that its origin hears of.
+		attempt.object = w.store.objects[landing.File.Object]
+	}
 	switch {
 	case attempt == nil || attempt.write.table != t || attempt.write.name != landing.Name || attempt.digest != landing.Digest ||
 		r.Change != attempt.write.change && r.Kind != table.Append && r.Change.Removal == nil:
@@ -506,6 +511,8 @@ func describe(v any) string {
 		return text
 	case *machine.Attempt:
 		return fmt.Sprintf("Attempt %v of %v at %d, %d bytes: %+v %v", e.Write.Attempt, e.Write.Name, e.Table, len(e.Rows), e.Result, e.Err)
+	case machine.Described:
+		return "Described " + describe(e.Attempt)
 	case machine.Committing:
 		return fmt.Sprintf("Committing %d", len(e.Attempts))
 	case upload.Put:

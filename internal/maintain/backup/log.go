@@ -1,8 +1,6 @@
 package backup
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -30,7 +28,15 @@ type run struct {
 type logReader struct {
 	mu      sync.Mutex
 	roots   map[table.ID]firstRoot
-	records map[place][]byte // empty where two parts disagree
+	records map[place]*table.Record // nil where two parts disagree
+	seen    map[storedRecord]bool
+	extents []extent
+}
+
+type storedRecord struct {
+	table      table.ID
+	restoredIn table.Epoch
+	bytes      string
 }
 
 // firstRoot is the one from after the latest restore, which may have given the id of a table that it did not know to another.
@@ -40,7 +46,7 @@ type firstRoot struct {
 }
 
 func newLogReader() *logReader {
-	return &logReader{roots: map[table.ID]firstRoot{}, records: map[place][]byte{}}
+	return &logReader{roots: map[table.ID]firstRoot{}, records: map[place]*table.Record{}, seen: map[storedRecord]bool{}}
 }
 
 type place struct {
@@ -52,33 +58,28 @@ type place struct {
 func (r *roller) readLog(ctx context.Context, objects map[table.ID]map[string]int64) (map[table.ID]logged, error) {
 	newest := r.sources.newest()
 	all := newLogReader()
-	reads, reading := errgroup.WithContext(ctx)
-	reads.SetLimit(packsAtOnce)
-	read := func(key string, offset, size int64) {
-		reads.Go(func() error {
-			log, err := archive.ReadLog(reading, r.store, key, offset, size)
-			dealtWith := log.RestoredIn < newest.RestoredIn // by that restore
-			if !dealtWith && !r.sources.forgot(log.RestoredIn, log.History, log.Through) {
-				all.add(log)
-			}
-			return err
-		})
-	}
-	for _, prefix := range []string{table.PackPrefix, table.StampPrefix} {
-		for o, err := range r.store.List(reading, prefix, "") {
-			if err != nil {
-				return nil, cmp.Or(reads.Wait(), err)
-			}
-			// A pack is named after an epoch by which its versions had landed.
-			if offset, ok := table.LogOffset(o.Key); ok && (epochOf(o.Key) >= newest.position().Epoch || newest.Unreadable != nil) {
-				read(o.Key, offset, o.Size)
-			}
+	add := func(key string, log table.Log) {
+		dealtWith := log.RestoredIn < newest.RestoredIn // by that restore
+		if !dealtWith && !r.sources.forgot(log.RestoredIn, log.History, log.Through) {
+			all.add(log)
+			all.addExtent(key, log)
 		}
 	}
+	if err := r.scanPacks(ctx, add); err != nil {
+		return nil, err
+	}
+	if r.logWasOn {
+		r.hole = r.sources.findHole(all.extents, r.epoch-table.OpenEpochs)
+	}
+	reads, reading := errgroup.WithContext(ctx)
 	for _, sizes := range objects {
 		for key, size := range sizes {
 			if _, ok := table.TailVersion(key); ok {
-				read(key, 0, size)
+				r.goRead(reading, reads, size, func() error {
+					log, err := archive.ReadLog(reading, r.store, key, 0, size)
+					add(key, log)
+					return err
+				})
 			}
 		}
 	}
@@ -117,23 +118,36 @@ func (r *roller) readCreated(ctx context.Context, all *logReader) error {
 }
 
 func (l *logReader) add(log table.Log) {
-	for _, e := range log.Entries {
+	for _, e := range l.unseen(log) {
 		record, err := table.Unmarshal(e.Record, table.RecordFromProto)
+		if err != nil {
+			continue
+		}
 		at := place{e.Table, progress{log.RestoredIn, record.Version}}
 		l.mu.Lock()
-		switch other, again := l.records[at]; {
-		case e.FirstRoot != nil:
-			if log.RestoredIn >= l.roots[e.Table].restoredIn {
-				l.roots[e.Table] = firstRoot{log.RestoredIn, e.FirstRoot}
-			}
-		case err != nil:
-		case !again:
-			l.records[at] = e.Record
-		case !bytes.Equal(other, e.Record): // The history has forked, as it can with --trust-catalog.
+		if _, forked := l.records[at]; forked {
 			l.records[at] = nil
+		} else {
+			l.records[at] = &record
 		}
 		l.mu.Unlock()
 	}
+}
+
+// unseen takes a part's first roots, and returns those of its records that no other part has had. Under load most are in several.
+func (l *logReader) unseen(log table.Log) (entries []table.LogEntry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range log.Entries {
+		if e.FirstRoot != nil {
+			if log.RestoredIn >= l.roots[e.Table].restoredIn {
+				l.roots[e.Table] = firstRoot{log.RestoredIn, e.FirstRoot}
+			}
+		} else if !l.seen[storedRecord{e.Table, log.RestoredIn, string(e.Record)}] {
+			l.seen[storedRecord{e.Table, log.RestoredIn, string(e.Record)}], entries = true, append(entries, e)
+		}
+	}
+	return entries
 }
 
 func (l *logReader) byTable() map[table.ID]logged {
@@ -147,7 +161,7 @@ func (l *logReader) byTable() map[table.ID]logged {
 		if l.records[at] == nil {
 			continue
 		}
-		record, _ := table.Unmarshal(l.records[at], table.RecordFromProto) // as add has done before
+		record := *l.records[at]
 		t := tables[at.table]
 		if n := len(t.runs); n == 0 || t.runs[n-1].restoredIn != at.restoredIn || !follows(&record, t.runs[n-1].head()) {
 			t.runs = append(t.runs, run{restoredIn: at.restoredIn})
@@ -207,6 +221,18 @@ func (l *logged) replay(states []*state) (further []*state) {
 		}
 	}
 	return further
+}
+
+// find returns the log's copy of a version, or none.
+func (l *logged) find(head table.Head) []table.Record {
+	for _, run := range l.runs {
+		if first := run.records[0].Version; first <= head.Version && head.Version-first < uint64(len(run.records)) {
+			if found := run.records[head.Version-first:][:1]; found[0].Head() == head {
+				return found
+			}
+		}
+	}
+	return nil
 }
 
 // findGap notes a loss if the log has versions beyond t's, which it could not reach.

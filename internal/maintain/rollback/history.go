@@ -20,10 +20,15 @@ func (g *Guard) beginHistory(ctx context.Context, before catalog.Standing) error
 	if !g.Stamps { // Clients may then have been told of anything, so all evidence must go on counting.
 		return nil
 	}
+	g.Catalog.OweHistory(false)
 	// A full catalog takes no history, and needs nodes to free it.
-	if err := g.Catalog.BeginHistory(ctx, before); !catalog.IsFull(err) {
+	switch err := g.recover(ctx, before); {
+	case !catalog.IsFull(err):
 		return err
+	case before.Claim.By != 0:
+		return g.unfinished(err)
 	}
+	g.Catalog.OweHistory(true)
 	return nil
 }
 

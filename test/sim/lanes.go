@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/machine"
+	"github.com/turntable-db/turntable/internal/write/upload"
+)
+
+func (c *catalog) openLanes(p *process, e machine.OpenLanes) {
+	fail := func() { p.step(machine.LanesOpened{OpenLanes: e}) }
+	c.call(p, callTimeout, p.host.losesSwaps(), fail, func(r *request) func() {
+		r.writes = true
+		c.counts[Lanes]++
+		c.stamps.revision++
+		reply := machine.LanesOpened{OpenLanes: e, Revision: c.stamps.revision}
+		for _, g := range e.Groups {
+			c.groups[g].lane = reply.Revision
+		}
+		return func() {
+			if p.step(reply); c.Bug == UnstampedLane {
+				p.step(upload.Received{Message: &upload.Message{Ids: []uint64{0}, Refused: true, Confirmed: reply.Revision}})
+			}
+		}
+	})
+}
+
+func (s *stamps) lastSwap() int64 { return slices.Max(s.ofGroup[:]) }
+
+// of returns the revision at which a version landed. All tables were created, and stamped, at revision 1.
+func (s *stamps) of(id table.ID, version uint64) int64 {
+	if version == 0 {
+		return 1
+	}
+	return s.ofTable[id][version-1]
+}
+
+// anchorOf returns the revision of the last version, up to a given one, that was not foreseen.
+func (w *world) anchorOf(t *history, version uint64) int64 {
+	for w.stamps.of(t.id, version) > w.stamps.durable && t.records[version-1].Anchor != 0 {
+		version--
+	}
+	return w.stamps.of(t.id, version)
+}
+
+// describes reports whether a pack's index has a write at that write's place.
+func (o *object) describes(w *table.Write) bool {
+	convoys, _ := table.ParseIndex(o.key, o.bytes)
+	return slices.ContainsFunc(convoys, func(c table.Convoy) bool { return slices.Contains(c.Offsets, w.File.Offset-c.Start) })
+}
+
+// name notes that an attempt is to land from an object. Its holder may hear of that before its origin does.
+func (t *attempt) name(o *object) {
+	if !slices.Contains(t.named, o) {
+		t.named, o.named = append(t.named, o), o.named+1
+	}
+}
+
+// givenUp reports whether an attempt was called not written, or else unknown because it had reached a lane.
+// Only a replay could land that one, so the checks then hold it to not written too.
+func (t *attempt) givenUp() bool {
+	if t.inLane && t.outcome == commit.Unknown && t.landedIn == 0 {
+		t.outcome = commit.NotWritten
+	}
+	return t.outcome == commit.NotWritten
+}
