@@ -6,7 +6,7 @@ model: spin ## Check the model, and that it fails without each of its guards
 	nice spec/check
 
 model-deep: spin ## Check the model's larger configurations
-	JOBS=1 MEMORY_MB=20000 spec/check spec/configurations-deep
+	SEARCHES=1 MEMORY_MB=20000 spec/check spec/configurations-deep
 
 model-whole: spin ## Check the largest of them without CUT_OFF, in 38 GB
 	MEMORY_MB=44000 spec/check --one shared holds DISSENTERS=1 EVICTIONS=1 PROMPT_ACKS=1 VICTIMS=2

@@ -73,7 +73,7 @@ func (r *run) openKafka() error {
 				return fmt.Errorf("asking for a producer id: %w", err)
 			}
 		}
-		b, stream := &k.batches[i], [2]int32{sender, int32(w.Table)}
+		b, stream := &k.batches[i], [2]int32{sender, w.Table}
 		if b.producer, b.after = ids[sender], last[stream]; b.after != 0 {
 			b.sequence = k.batches[b.after-1].sequence + r.plan.Writes[b.after-1].Rows
 		}

@@ -51,7 +51,7 @@ func TestHarrowgateLoad(t *testing.T) {
 	rows, depots, keys := 0.0, map[int32]bool{}, map[string]bool{}
 	for i, w := range p.Writes {
 		rows += float64(w.Rows)
-		depots[w.Depot], keys[string(rune(w.Table))+p.Key(int32(i))] = true, true
+		depots[w.Depot], keys[string(w.Table)+p.Key(int32(i))] = true, true
 	}
 	near(t, "rows/s", rows/60, 60000)
 	near(t, "depots", float64(len(depots)), Depots)

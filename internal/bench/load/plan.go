@@ -263,7 +263,7 @@ func (s Shape) address(writes []Write, nodes int) {
 			w.Node = 0
 		}
 		if !w.Spare && (s.Names == ByProducer || s.Names == Mixed && int(w.Depot)/s.Shards%2 == 0) {
-			stream := [2]int32{w.Depot, int32(w.Table)}
+			stream := [2]int32{w.Depot, w.Table}
 			sequences[stream]++
 			w.Sequence = sequences[stream]
 		}

@@ -38,7 +38,7 @@ type Writes interface {
 	Epoch() table.Epoch
 	Find(ctx context.Context, name string) (table.ID, error)
 	Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (write.Write, error)
-	Submit(*write.Write) (outcome func() (table.Receipt, error))
+	Submit(*write.Write) write.Outcome
 	FormerTables(ctx context.Context, w *write.Write, since table.Epoch) ([]table.ID, error)
 	Landing(ctx context.Context, w write.Write, former []table.ID) (version, head uint64, err error)
 	CheckNotLost(ctx context.Context, w *write.Write, since table.Epoch, made time.Time, epochLength time.Duration) error

@@ -163,7 +163,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 	}
 	outcome := c.Writes.Submit(&w) // here, so that a stream's batches reach their lane in order
 	go func() {
-		receipt, err := outcome()
+		receipt, err := outcome.Result()
 		release()
 		c.Account.Release(charge, err == nil)
 		if err == nil && !receipt.Duplicate {

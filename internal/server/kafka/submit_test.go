@@ -1,20 +1,29 @@
 package kafka
 
 import (
+	"sync"
+
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 )
 
 // Each stand-in for the write service has an Append, which may block. These call it once the door waits for the outcome.
 
-type outcomeFunc = func() (table.Receipt, error)
+type lazyOutcome func() (table.Receipt, error)
 
-func lazily(do func(write.Write) (table.Receipt, error), w *write.Write) outcomeFunc {
-	return func() (table.Receipt, error) { return do(*w) }
+func (o lazyOutcome) Result() (table.Receipt, error) { return o() }
+
+func (o lazyOutcome) Wait() bool {
+	receipt, err := o()
+	return err == nil && !receipt.Duplicate
 }
 
-func (f *fake) Submit(w *write.Write) outcomeFunc     { return lazily(f.Append, w) }
-func (u *draining) Submit(w *write.Write) outcomeFunc { return lazily(u.Append, w) }
-func (u *loaded) Submit(w *write.Write) outcomeFunc   { return lazily(u.Append, w) }
-func (g *gated) Submit(w *write.Write) outcomeFunc    { return lazily(g.Append, w) }
-func (s *slow) Submit(w *write.Write) outcomeFunc     { return lazily(s.Append, w) }
+func lazily(do func(write.Write) (table.Receipt, error), w *write.Write) write.Outcome {
+	return lazyOutcome(sync.OnceValues(func() (table.Receipt, error) { return do(*w) }))
+}
+
+func (f *fake) Submit(w *write.Write) write.Outcome     { return lazily(f.Append, w) }
+func (u *draining) Submit(w *write.Write) write.Outcome { return lazily(u.Append, w) }
+func (u *loaded) Submit(w *write.Write) write.Outcome   { return lazily(u.Append, w) }
+func (g *gated) Submit(w *write.Write) write.Outcome    { return lazily(g.Append, w) }
+func (s *slow) Submit(w *write.Write) write.Outcome     { return lazily(s.Append, w) }
