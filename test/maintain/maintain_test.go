@@ -107,7 +107,7 @@ func (s *site) awaitArchived(version uint64) {
 	})
 }
 
-// awaitTidy waits until the catalog has one version record, and the store only what the manifest lists.
+// awaitTidy waits until the catalog has one version record, and the store only a copy of that and what the manifest lists.
 func (s *site) awaitTidy() {
 	etcd := must(clientv3.New(clientv3.Config{Endpoints: s.Info().Catalog.Endpoints, TLS: s.Trust().ClientTLS()}))
 	defer etcd.Close()
@@ -117,7 +117,12 @@ func (s *site) awaitTidy() {
 		}
 		want := slices.AppendSeq([]string{s.snapshot().Root.Manifest}, s.manifest().Objects())
 		slices.Sort(want)
-		if got := append(s.objects(table.PackPrefix), s.objects(table.TablesPrefix)...); !slices.Equal(got, slices.Compact(want)) {
+		head := s.snapshot().Head.Version
+		got := slices.DeleteFunc(append(s.objects(table.PackPrefix), s.objects(table.TablesPrefix)...), func(key string) bool {
+			version, isTail := table.TailVersion(key)
+			return isTail && version == head
+		})
+		if !slices.Equal(got, slices.Compact(want)) {
 			return fmt.Errorf("the store has %v, and needs %v", got, want)
 		}
 		return nil

@@ -139,13 +139,25 @@ func (r *run) hasLostRows(q query) bool {
 	if q.version == nil {
 		return false
 	}
+	_, had := r.unerasedAt(*q.version).answer(query{after: q.after})
+	_, left := r.model.at(*q.version).answer(query{after: q.after})
+	return len(left) < len(had)
+}
+
+func (r *run) unerasedAt(version uint64) state {
 	unerased := slices.Clone(r.model)
 	for i := range unerased {
 		unerased[i].erased = false
 	}
-	_, had := unerased.at(*q.version).answer(query{after: q.after})
-	_, left := r.model.at(*q.version).answer(query{after: q.after})
-	return len(left) < len(had)
+	return unerased.at(version)
+}
+
+// hasGapAfter reports whether a row that was appended after a version has expired or been erased.
+func (r *run) hasGapAfter(version uint64) bool {
+	return slices.ContainsFunc(r.model, func(c change) bool {
+		return (c.erased || c.history.Kind == "expire") &&
+			slices.ContainsFunc(r.unerasedAt(c.version-1).rows, func(gone row) bool { return gone.version > version && c.removes[gone.key()] })
+	})
 }
 
 // mayBeTrimmed reports whether a later version has expired rows, and all of this one's are gone.

@@ -225,6 +225,9 @@ func (r *run) follow() {
 	parameters.Set("marks", "true")
 	req := r.request("GET", r.path("/rows?"+parameters.Encode()))
 	resp, err := r.open(req)
+	if refused, _ := errors.AsType[refusal](err); refused.status == 410 && q.after != nil && r.hasGapAfter(*q.after) {
+		return // A follower never passes a gap.
+	}
 	r.must(err, req.path)
 	defer resp.Body.Close()
 	if q.columns == nil {
