@@ -6,4 +6,4 @@
 
 **`cluster.LoseVersionLog`** promises that a restore then has only its backup and the checkpoints. For that it now damages the packs' indexes too. The tests that call it are unchanged.
 
-Checked by someone who did not write the change: stricter. A test that skipped must now pass, and so must the case.
+Checked by someone who did not write the change: stricter. A test that skipped must now pass, and so must the case. `LoseVersionLog` does more damage, and no less.
