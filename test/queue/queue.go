@@ -15,6 +15,8 @@ const (
 	busyFill = 1.5
 	// A lane whose cores are used more than this is fuller than its weights say.
 	crowded = 0.85
+	// Below this it is emptier than they say, and gains room for one more core's worth each second.
+	slack = 0.6
 	// With fewer cores than this the lanes run one after the other.
 	leastToSplit = 8
 )
@@ -35,6 +37,7 @@ type lane struct {
 	running map[*job]float64
 	// Fading sums of the cores' ticks, over about 2 s and 20 s.
 	now, lately ticks
+	extra       float64 // the room that it has gained so
 }
 
 func (l *lane) empty() bool { return len(l.waiting)+len(l.running) == 0 }
@@ -55,7 +58,7 @@ func (l *lane) room() float64 {
 	case l.now.used() > crowded:
 		return cores * timedFill * l.lately.granted() / 2
 	default:
-		return cores * timedFill * l.lately.granted()
+		return cores*timedFill*l.lately.granted() + l.extra
 	}
 }
 
@@ -86,6 +89,11 @@ func (l *lane) observe(before, after map[int]ticks) {
 		second = second.plus(1, after[core]).plus(-1, before[core])
 	}
 	l.now, l.lately = second.plus(0.5, l.now), second.plus(0.95, l.lately)
+	if max(l.now.used(), l.lately.used()) < slack {
+		l.extra = min(l.extra+1, float64(len(l.cores))*l.lately.granted())
+	} else {
+		l.extra *= 0.95
+	}
 }
 
 // compilerCores is the least that the busy lane keeps, for the compilers that tests start.

@@ -64,7 +64,7 @@ func play(t *testing.T, cores int, second ticks, jobs []*job, started func(at ti
 	return took
 }
 
-var quiet = ticks{worked: 50, idle: 50}
+var quiet = ticks{worked: 70, idle: 30}
 
 func TestBusyJobsShareNoCoreWithOthers(t *testing.T) {
 	for _, cores := range []int{1, 2, 8, 32} {
@@ -98,8 +98,9 @@ func TestFewerJobsRunOnCoresThatOthersTake(t *testing.T) {
 	// Four of the 32 cores are kept for compilers, and timedFill of the rest is 23.8.
 	for second, want := range map[ticks]int{
 		quiet:                              23,
-		{worked: 50, niced: 50}:            23,
-		{worked: 30, stolen: 20, idle: 50}: 14,
+		{worked: 70, niced: 30}:            23,
+		{worked: 42, stolen: 28, idle: 30}: 14,
+		{worked: 20, idle: 80}:             23 + 28,
 		{worked: 100}:                      11,
 	} {
 		most := 0
