@@ -10,7 +10,21 @@
 | The libraries' generic values. | Built for Protobuf (ffd7fbd5). A few bytes can stand for millions of values, so each record first needed a walk of ours to bound it. |
 | That walk alone, into one flat list of typed values. | Kept. Fuzzers hold both readers against the libraries. |
 
-With dynamic messages, a Protobuf record of ten fields cost the nodes 9.6 µs, where Avro cost 3.7, in one run on a busy machine.
+**Measured** by `BenchmarkFormats` at ffd7fbd5, which has dynamic messages and no lanes: three nodes of four cores, S3's latency, and eight producers.
+This is one run of a few seconds for each cell, on a machine with a load of about 150, so the rates are rough. No quiet machine was free. The CPU is all that the nodes spent.
+
+| format | 10 fields: records/s | µs each | 100 fields: records/s | µs each |
+| --- | --- | --- | --- | --- |
+| Avro | 416,000 | 3.7 | 66,000 | 39 |
+| Protobuf | 388,000 | 9.6 | 19,000 | 122 |
+| framed JSON | 736,000 | 3.5 | 39,000 | 45 |
+| plain JSON | 532,000 | 4.3 | 36,000 | 49 |
+
+An earlier run, with smaller buffers in the producers, gave 416,000 and 47,000 for Avro, and 291,000 and 35,000 for plain JSON.
+At 3.7 µs twelve cores would allow 3.2 million records a second. What held the rate below that was not traced.
+
+Protobuf was the worst, so it got the walk. On one core, making rows of a record of ten fields took 7.3, 7.5 and 6.7 µs of CPU with dynamic messages, and takes 1.6, 1.6 and 1.5, in alternating runs.
+The cluster has not been timed since.
 
 **Choices.**
 
