@@ -23,7 +23,7 @@ const (
 	// A catalog is called slow once so many answers in a row have each taken so long, or one heartbeatTimeout, and for slowCatalogFor after that.
 	slowCatalogBeats, slowCatalogTakes, slowCatalogFor = 3, 100 * time.Millisecond, 30 * time.Second
 	// It crawls once two in a row have taken heartbeatTimeout, until none has for slowestKept. Healthy peers then say for several
-	// round trips on end that they are stuck. So each of ours counts against them for only this long.
+	// round trips on end that they are stuck. So each of ours counts against them for only this long. See also leftBehind.
 	crawlingRoundTrip = 100 * time.Millisecond
 
 	slowHeartbeat  = 400 * time.Millisecond
@@ -175,6 +175,9 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 		t := &p.trouble
 		if t.stuck != never {
 			t.stuckAlone += min(m.now-max(c.answered, t.stuck), counts)
+		}
+		if t.reported != never {
+			t.ownSilence = max(t.ownSilence, m.now-c.answered)
 		}
 		m.mark(&t.overtaken, t.reported != never && c.sent >= t.reported)
 	}

@@ -56,6 +56,8 @@ type trouble struct {
 	reported time.Duration // when we first heard of that silence, or never
 	// overtaken is when a heartbeat of ours, sent after that, came back; or never.
 	overtaken time.Duration
+	// ownSilence is the longest that we have gone without an answer ourselves, since we heard of its silence.
+	ownSilence time.Duration
 }
 
 var noTrouble = trouble{stuck: never, reported: never, overtaken: never}
@@ -152,7 +154,7 @@ func (m *Machine) onPong(p *peer, pong Probe) {
 		t.stuckAlone = 0
 	}
 	if pong.CatalogSilence < max(t.silence, TickInterval) || pong.Sent-pong.CatalogSilence > t.reported {
-		t.reported, t.overtaken = never, never // any silence that it reports now is a new one
+		t.reported, t.overtaken, t.ownSilence = never, never, 0 // any silence that it reports now is a new one
 	}
 	t.silence = pong.CatalogSilence
 	m.mark(&t.reported, t.silence >= TickInterval)

@@ -19,6 +19,8 @@ const (
 	stuckFor, sluggishStuckFor = time.Second, 2500 * time.Millisecond
 	// When a stalled catalog wakes, it does not answer everyone in the same instant.
 	overtakenFor = 200 * time.Millisecond
+	// A catalog that crawls keeps no healthy peer waiting so many times longer than it has kept us.
+	leftBehindFactor = 5
 
 	// A peer is dead if its record stays the same for so long, and for so many heartbeats of
 	// ours. The count matters when the catalog is slow. A living peer's changes within stillInDoubt.
@@ -115,7 +117,7 @@ func (m *Machine) convictions() verdicts {
 		reason, guilty := m.provenDead(p)
 		switch {
 		case guilty:
-		case m.lostCatalog(p):
+		case m.lostCatalog(p), m.leftBehind(p):
 			reason, guilty = LostCatalog, true
 		case m.cannotCommit(p):
 			reason, guilty = CannotCommit, true
@@ -149,6 +151,14 @@ func (m *Machine) lostCatalog(p *peer) bool {
 	t := &p.trouble
 	return m.mayHaveLostCatalog(p) && m.starvation(p) == 0 && t.silence > m.catalogAllowance(p) &&
 		t.overtaken != never && p.heard-t.overtaken >= overtakenFor
+}
+
+// leftBehind is lostCatalog for a catalog that crawls, where cannotCommit would take half a minute.
+// All nodes are then stuck by turns, but only one that has lost the catalog gets no answer at all.
+func (m *Machine) leftBehind(p *peer) bool {
+	t := &p.trouble
+	limit := leftBehindFactor * max(t.ownSilence, m.now-m.catalog.answered, heartbeatTimeout)
+	return m.now < m.catalog.crawlUntil && p.awaited && m.hears(p) && min(t.silence, m.age(t.reported)) >= limit
 }
 
 // cannotCommit asks only that our own heartbeats get through, however slowly and with whatever
