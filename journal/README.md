@@ -416,6 +416,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Everything is killed at once](r5-cold-restart.md)
 - [The CPU of a write, and the memory of a connection](r5-cpu-of-a-write.md)
 - [Evictions that fed on themselves](r5-crowded-clusters.md)
+- [Cuts on a busy machine](r5-cuts-on-a-busy-machine.md)
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
 - [A dedup index that is larger than memory](r5-dedup-beyond-memory.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)
