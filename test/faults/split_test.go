@@ -19,7 +19,11 @@ import (
 func whileSplit(t *testing.T, faults ...string) {
 	verifying(t, func(c *cluster.Cluster) bench.Config {
 		nodes := []string{"node-1", "node-2", "node-3", "node-4"}
-		c.Caller(nodes[0], time.Minute).Expect(t, http.StatusCreated, http.MethodPut, "/v1/tables/ballast", `{"columns":[{"name":"s","type":"string"}]}`)
+		// All of a group's small writes go to one uploader, and tables that are made in a row are in different groups.
+		ballast := []string{"/v1/tables/ballast_1", "/v1/tables/ballast_2"}
+		for _, path := range ballast {
+			c.Caller(nodes[0], time.Minute).Expect(t, http.StatusCreated, http.MethodPut, path, `{"columns":[{"name":"s","type":"string"}]}`)
+		}
 		var body strings.Builder
 		for body.Len() < 30_000 {
 			fmt.Fprintf(&body, "{\"s\":%q}\n", rand.Text()+rand.Text()+rand.Text()+rand.Text())
@@ -34,7 +38,7 @@ func whileSplit(t *testing.T, faults ...string) {
 			writers.Go(func() {
 				for t.Context().Err() == nil {
 					next := time.After(time.Duration(period.Load()))
-					caller.Call(http.MethodPost, "/v1/tables/ballast/rows", body.String())
+					caller.Call(http.MethodPost, ballast[i/len(nodes)%len(ballast)]+"/rows", body.String())
 					<-next
 				}
 			})
