@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -49,4 +50,28 @@ func TestACrowdedClusterKeepsItsBounds(t *testing.T) {
 
 func TestNodesThatStartTogetherJoinTogether(t *testing.T) {
 	runSeeds(t, cloud+"nodes 4; load 50; wait 3s; slow catalog 300ms; "+strings.Repeat("join; ", 20)+"expect all ready within 4s; expect evictions = 0")
+}
+
+func TestARestartedClusterFormsAgainQuickly(t *testing.T) {
+	script := cloud + "nodes 48; load 50; wait 3s; kill all; wait 1s; "
+	for n := range 48 {
+		script += fmt.Sprintf("restart n%d; wait 10ms; ", n+1)
+	}
+	runSeeds(t, script+"expect all ready within 1s")
+}
+
+func TestVeryStarvedNodesComeBack(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{
+		"on probation":            onProbation + "starve n2,n3 700ms",
+		"behind a cut-off member": cloud + "nodes 3; load 20; wait 3s; cut n1 others; wait 3s; starve n2,n3 1s; pause n2; wait 2s; resume n2; wait 1s",
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(20) {
+				if _, err := Run(script+"; expect n2 ready within 15s", options(seed+1)); err != nil {
+					t.Errorf("seed %d: %v", seed+1, err)
+				}
+			}
+		})
+	}
 }
