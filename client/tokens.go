@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 )
 
@@ -27,7 +28,35 @@ type Token struct {
 // CreateToken makes a token with t's name, right, tables, producer and expiry. If an answer is lost on the way,
 // it fails with token_exists: revoke that token, whose secret no one has, and call it again.
 func (c *Client) CreateToken(ctx context.Context, t Token) (Token, error) {
-	return callOnName[Token](ctx, c, http.MethodPost, "/v1/tokens", Token{Name: t.Name, Right: t.Right, Tables: t.Tables, Producer: t.Producer, ExpiresAt: t.ExpiresAt})
+	return callOnName[Token](ctx, c, http.MethodPost, "/v1/tokens", t.asked())
+}
+
+// asked leaves out what a node fills in.
+func (t Token) asked() Token {
+	t.Created, t.MadeBy, t.Secret = time.Time{}, "", ""
+	return t
+}
+
+// CreateTokens is CreateToken for up to 1,000 tokens. It makes all of them or none, and returns them in the same order.
+func (c *Client) CreateTokens(ctx context.Context, tokens []Token) ([]Token, error) {
+	asked := make([]Token, len(tokens))
+	for i, t := range tokens {
+		asked[i] = t.asked()
+	}
+	return callOnName[[]Token](ctx, c, http.MethodPost, "/v1/tokens", asked)
+}
+
+// TokensAfter is TablesAfter for tokens. A limit of 0 means all.
+func (c *Client) TokensAfter(ctx context.Context, after string, limit int) (page []Token, next string, _ error) {
+	query := url.Values{"after": {after}}
+	if limit != 0 {
+		query.Set("limit", strconv.Itoa(limit))
+	}
+	list, err := call[struct {
+		Tokens []Token
+		Next   string
+	}](ctx, c, http.MethodGet, "/v1/tokens?"+query.Encode(), nil)
+	return list.Tokens, list.Next, err
 }
 
 // Tokens lists the tokens that CreateToken has made.

@@ -16,10 +16,10 @@ func tokenCommand() *cobra.Command {
 	var token client.Token
 	var create *cobra.Command
 	create = withSession(&cobra.Command{
-		Use:     "create NAME",
-		Short:   "Make a token, and print it",
+		Use:     "create NAME...",
+		Short:   "Make a token for each name, and print it",
 		Example: "  turntable token create depot-9 --right append --tables scans,weights --producer depot-9",
-		Args:    arguments(1, 1),
+		Args:    arguments(1, 1000),
 	}, func(ctx context.Context, s *cli.Session, args []string) error {
 		// A script's unset variable must not turn into a token for every table.
 		if token.Name = args[0]; token.Tables != nil && len(token.Tables) == 0 {
@@ -27,6 +27,9 @@ func tokenCommand() *cobra.Command {
 		}
 		if token.Producer == "" && create.Flags().Changed("producer") {
 			return errors.New("--producer is empty: name one, or leave it out to allow any")
+		}
+		if len(args) > 1 {
+			return s.CreateTokens(ctx, token, args)
 		}
 		return s.CreateToken(ctx, token)
 	})
@@ -39,12 +42,15 @@ func tokenCommand() *cobra.Command {
 		Use: "token", Short: "Make, list and revoke tokens",
 		Example: "  turntable token create analysts\n  turntable token list\n  turntable token revoke analysts",
 	}
-	cmd.AddCommand(create, firstTokenCommand(),
-		withSession(&cobra.Command{
-			Use: "list", Short: "List the tokens", Example: "  turntable token list", Args: arguments(0, 0),
-		}, func(ctx context.Context, s *cli.Session, _ []string) error { return s.Tokens(ctx) }),
-		revokeTokenCommand())
+	cmd.AddCommand(create, firstTokenCommand(), listTokensCommand(), revokeTokenCommand())
 	return cmd
+}
+
+func listTokensCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the tokens", Example: "  turntable token list", Args: arguments(0, 0)}
+	after := cmd.Flags().String("after", "", "list only the tokens whose names sort after this")
+	limit := cmd.Flags().Int("limit", 0, "list at most so many, up to 10,000, in order of name (default: all)")
+	return withSession(cmd, func(ctx context.Context, s *cli.Session, _ []string) error { return s.Tokens(ctx, *after, *limit) })
 }
 
 func revokeTokenCommand() *cobra.Command {

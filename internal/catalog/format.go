@@ -26,13 +26,17 @@ func putFormatsReached(reached table.Format) (puts []*pb.RequestOp) {
 
 // CheckColumns refuses columns that some node of the cluster may not understand yet.
 func (c *Client) CheckColumns(ctx context.Context, columns table.Schema) error {
-	needed := columns.Format()
+	return c.RequireFormat(ctx, columns.Format(), "nested types and units")
+}
+
+// RequireFormat refuses some things unless the cluster has reached the format that they need.
+func (c *Client) RequireFormat(ctx context.Context, needed table.Format, things string) error {
 	if needed <= table.OldestFormat {
 		return nil
 	}
 	resp, err := c.do(ctx, get(formatReachedKey(needed)))
 	if err == nil && len(found(resp, 0)) == 0 {
-		return table.Invalidf("nested types and units need the cluster to be at format %d: upgrade every node, and run turntable finish-upgrade", needed)
+		return table.Invalidf("%s need the cluster to be at format %d: upgrade every node, and run turntable finish-upgrade", things, needed)
 	}
 	return err
 }

@@ -28,6 +28,7 @@ const (
 var loggedPrefixes = []string{
 	tokenPageKey, tokenNamePrefix, tokenRecordPrefix, namespacePrefix, declaredPrefix,
 	groupsKey, settingPrefix + timingSetting, settingPrefix + calendarSetting,
+	tombstonePrefix, tokenBatchPrefix,
 }
 
 func isLogged(key string) bool {
@@ -133,10 +134,13 @@ func (c *Client) AllLogged(ctx context.Context) iter.Seq2[[]byte, error] {
 type Logged map[string][]byte
 
 // Apply makes some changes. With onlyRemovals it passes over those that put a key.
+// A tombstone takes a token away, so it is always put, and goes only once its batch has (mendTokens).
 func (l Logged) Apply(changes []byte, onlyRemovals bool) error {
 	entries, err := table.Unmarshal(changes, func(p *forms.SettingsLog) ([]*forms.SettingsLog_Entry, error) { return p.Entries, nil })
 	for _, e := range entries {
-		if key := Prefix + string(e.Key); e.Removed {
+		if key := Prefix + string(e.Key); strings.HasPrefix(key, tombstonePrefix) {
+			l[key] = nil
+		} else if e.Removed {
 			delete(l, key)
 		} else if !onlyRemovals && isLogged(key) {
 			l[key] = e.Value
@@ -145,12 +149,18 @@ func (l Logged) Apply(changes []byte, onlyRemovals bool) error {
 	return err
 }
 
-// KeepOnly removes the keys that other lacks, or has with another value.
+// KeepOnly removes the keys that other lacks, or has with another value. It keeps the tombstones of both.
 func (l Logged) KeepOnly(other Logged) {
 	maps.DeleteFunc(l, func(key string, value []byte) bool {
 		same, has := other[key]
-		return !has || !bytes.Equal(same, value)
+		alike := has && bytes.Equal(same, value)
+		return !alike && !strings.HasPrefix(key, tombstonePrefix)
 	})
+	for key := range other {
+		if strings.HasPrefix(key, tombstonePrefix) {
+			l[key] = nil
+		}
+	}
 }
 
 // RemoveAllTokens leaves the other keys.

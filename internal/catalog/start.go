@@ -14,9 +14,11 @@ import (
 // taken just as the first did. So such a request carries a revision (table.Start), and is refused if the
 // name has changed hands since. Names share the keys that record it, so a refusal may be for another's sake.
 
+const tokenReleasedPrefix = releasedPrefix + "token-"
+
 // tokenReleasedKey is releasedKey for the names of tokens.
 func tokenReleasedKey(name string) string {
-	return fmt.Sprintf("%stoken-%02x", releasedPrefix, byte(table.Checksum([]byte(name))))
+	return fmt.Sprintf("%s%02x", tokenReleasedPrefix, byte(table.Checksum([]byte(name))))
 }
 
 // notWrittenSinceStart returns the condition that a key is as it was when the request began, if that is known.

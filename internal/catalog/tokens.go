@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 // Every node keeps a copy of all tokens, so it must be able to read only what has changed. Each
@@ -54,6 +56,9 @@ type TokenChanges struct {
 	Whole   bool     // Made is every token, and the old copy must be dropped
 	Made    [][]byte // records
 	Revoked []string // hashes, none of which is in Made
+	Batches []TokenBatch
+	// Tombstones, if Whole, has the start of the hash of each revoked token in Batches.
+	Tombstones []string
 }
 
 // TokenOutcome is what became of a change to the tokens.
@@ -71,10 +76,29 @@ const (
 	TokenOvertaken
 	// TokenTooLate means that the request has been under way for too long.
 	TokenTooLate
+	// TokenCopyOld means that a name may have been taken since the caller looked for it in its copy.
+	TokenCopyOld
 )
 
 // TokenID is a token's name and the SHA-256 of its secret, in hexadecimal.
-type TokenID struct{ Name, Hash string }
+type TokenID struct {
+	Name, Hash string
+	Batch      string // the place of its batch, if it has one
+	// FreeUntil, for a new token, is a page before which no batch holds its name.
+	FreeUntil uint64
+}
+
+// exists returns the conditions that the token has not been revoked. The zero TokenID has none.
+func (id TokenID) exists() []*pb.Compare {
+	switch key := tokenNamePrefix + id.Name; {
+	case id.Batch != "":
+		return []*pb.Compare{compare(tokenBatchPrefix+id.Batch, pb.Compare_GREATER, []byte{0}), is(tombstoneKey(id.Hash), nil)}
+	case id.Name != "":
+		// Together these say that the value starts with the hash. Both fail for an absent key.
+		return []*pb.Compare{compare(key, pb.Compare_GREATER, []byte(id.Hash)), compare(key, pb.Compare_LESS, []byte(id.Hash+"~"))}
+	}
+	return nil
+}
 
 func pageName(page uint64) string { return fmt.Sprintf("%0*d", pageDigits, page) }
 
@@ -91,9 +115,9 @@ func pageOf(resp *pb.TxnResponse, i int) uint64 {
 	return page
 }
 
-func someRecords(from string) *pb.RequestOp {
-	op := getRange(from, endOf(tokenRecordPrefix))
-	op.GetRequestRange().Limit = tokensPerRead
+func someOf(prefix, from string, limit int64) *pb.RequestOp {
+	op := getRange(prefix+from, endOf(prefix))
+	op.GetRequestRange().Limit = limit
 	return op
 }
 
@@ -101,14 +125,17 @@ func someRecords(from string) *pb.RequestOp {
 // If there are none, it costs the catalog one comparison.
 func (c *Client) TokenChanges(ctx context.Context, known TokenCursor) (TokenChanges, error) {
 	from := pageName(known.Page)
+	anyBatch := someOf(tokenBatchPrefix, from, 1)
+	anyBatch.GetRequestRange().KeysOnly = true
 	resp, err := c.retry(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{{Key: []byte(tokenPageKey), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: known.Revision}}},
-		Failure: []*pb.RequestOp{get(tokenPageKey), getRange(revocationPrefix+from, endOf(revocationPrefix)), someRecords(tokenRecordPrefix + from)},
+		Failure: []*pb.RequestOp{get(tokenPageKey), getRange(revocationPrefix+from, endOf(revocationPrefix)), someOf(tokenRecordPrefix, from, tokensPerRead), anyBatch},
 	})
 	if err != nil || resp.Succeeded {
 		return TokenChanges{Cursor: known}, err
 	}
 	changes := TokenChanges{Cursor: TokenCursor{Page: pageOf(resp, 0)}, Whole: known == TokenCursor{}}
+	c.tokenPage.Store(changes.Cursor.Page)
 	if kvs := found(resp, 0); len(kvs) > 0 {
 		changes.Cursor.Revision = kvs[0].ModRevision
 	}
@@ -127,25 +154,39 @@ func (c *Client) TokenChanges(ctx context.Context, known TokenCursor) (TokenChan
 		}
 		changes.Made = append(changes.Made, record)
 	}
-	return changes, nil
+	if len(found(resp, 3)) > 0 {
+		err = c.readBatches(ctx, from, &changes)
+	}
+	return changes, err
 }
 
 // Tokens yields the record of every token, oldest first.
 func (c *Client) Tokens(ctx context.Context) iter.Seq2[[]byte, error] { return c.recordsFrom(ctx, nil) }
 
-// recordsFrom goes on from an answer to someRecords, or starts at the beginning.
+// recordsFrom is inParts for the records of single tokens.
 func (c *Client) recordsFrom(ctx context.Context, part *pb.RangeResponse) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		for next := tokenRecordPrefix; ; {
+		for kv, err := range c.inParts(ctx, tokenRecordPrefix, "", tokensPerRead, part) {
+			if !yield(kv.GetValue(), err) {
+				return
+			}
+		}
+	}
+}
+
+// inParts yields the keys under a prefix from some place on. It goes on from an answer to someOf, if it is given one.
+func (c *Client) inParts(ctx context.Context, prefix, from string, limit int64, part *pb.RangeResponse) iter.Seq2[*mvccpb.KeyValue, error] {
+	return func(yield func(*mvccpb.KeyValue, error) bool) {
+		for {
 			for _, kv := range part.GetKvs() {
-				if next = string(kv.Key) + "\x00"; !yield(kv.Value, nil) {
+				if from = string(kv.Key[len(prefix):]) + "\x00"; !yield(kv, nil) {
 					return
 				}
 			}
 			if part != nil && !part.More {
 				return
 			}
-			resp, err := c.do(ctx, someRecords(next))
+			resp, err := c.do(ctx, someOf(prefix, from, limit))
 			if err != nil {
 				yield(nil, err)
 				return
@@ -161,9 +202,14 @@ func (c *Client) PutToken(ctx context.Context, asker, token TokenID, record []by
 	if err := c.CheckRoom(ctx); err != nil {
 		return 0, err
 	}
-	return c.changeToken(ctx, asker, token.Name, nil, func(page uint64) []*pb.RequestOp {
-		place := fmt.Sprintf("%s/%016d/%s", pageName(page), time.Now().UnixMicro(), token.Name)
-		return []*pb.RequestOp{put(tokenRecordPrefix+place, record), put(tokenNamePrefix+token.Name, []byte(token.Hash+place))}
+	noLaterBatch := is(tokenBatchPrefix+pageName(token.FreeUntil), nil)
+	noLaterBatch.RangeEnd = []byte(endOf(tokenBatchPrefix))
+	return c.changeTokens(ctx, asker, tokenChange{
+		nameFits: []*pb.Compare{is(tokenNamePrefix+token.Name, nil)}, copyIsNew: []*pb.Compare{noLaterBatch}, watched: tokenReleasedKey(token.Name),
+		apply: func(page uint64) []*pb.RequestOp {
+			place := fmt.Sprintf("%s/%016d/%s", pageName(page), time.Now().UnixMicro(), token.Name)
+			return []*pb.RequestOp{put(tokenRecordPrefix+place, record), put(tokenNamePrefix+token.Name, []byte(token.Hash+place))}
+		},
 	})
 }
 
@@ -179,42 +225,55 @@ func (c *Client) RevokeToken(ctx context.Context, asker TokenID, name string, on
 		entry = make([]byte, hashDigits+1) // which is refused, after the asker has been checked
 	}
 	hash, place := string(entry[:hashDigits]), string(entry[hashDigits:])
-	return c.changeToken(ctx, asker, name, entry, func(page uint64) []*pb.RequestOp {
-		return []*pb.RequestOp{
-			remove(tokenRecordPrefix+place, ""), remove(tokenNamePrefix+name, ""),
-			remove(revocationPrefix, revocationPrefix+pageName(page-min(page, revocationPages))),
-			put(revocationPrefix+pageName(page)+hash, nil), put(tokenReleasedKey(name), nil),
-		}
+	return c.changeTokens(ctx, asker, tokenChange{
+		nameFits: []*pb.Compare{is(tokenNamePrefix+name, entry)}, watched: tokenNamePrefix + name,
+		apply: func(page uint64) []*pb.RequestOp {
+			return append(fileRevocation(page, hash), remove(tokenRecordPrefix+place, ""), remove(tokenNamePrefix+name, ""), put(tokenReleasedKey(name), nil))
+		},
 	})
 }
 
-// changeToken applies a change if the name's key has the value entry. A transaction that was not
-// answered is not sent again: the first could land after a revocation, and bring the token back.
-func (c *Client) changeToken(ctx context.Context, asker TokenID, name string, entry []byte, change func(page uint64) []*pb.RequestOp) (TokenOutcome, error) {
-	nameKey, askerKey := tokenNamePrefix+name, tokenNamePrefix+asker.Name
-	watched := nameKey // by a revocation, which must spare a later token of that name
-	if entry == nil {
-		watched = tokenReleasedKey(name)
+func fileRevocation(page uint64, hash string) []*pb.RequestOp {
+	return []*pb.RequestOp{remove(revocationPrefix, revocationPrefix+pageName(page-min(page, revocationPages))), put(revocationPrefix+pageName(page)+hash, nil)}
+}
+
+// tokenChange is a change with its conditions.
+type tokenChange struct {
+	nameFits, copyIsNew []*pb.Compare
+	// This key, or range of keys, is written when the name changes hands.
+	watched, watchedTo string
+	// endsPage is for a large change, which nodes would otherwise read again with each later one of its page.
+	endsPage bool
+	apply    func(page uint64) []*pb.RequestOp
+}
+
+// whether asks if some conditions hold.
+func whether(conditions []*pb.Compare) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Compare: conditions}}}
+}
+
+// changeTokens applies a change. A transaction that was not answered is not sent again: the first
+// could land after a revocation, and bring the token back.
+func (c *Client) changeTokens(ctx context.Context, asker TokenID, change tokenChange) (TokenOutcome, error) {
+	sameHands := notWrittenSinceStart(ctx, change.watched)
+	for _, condition := range sameHands {
+		condition.RangeEnd = []byte(change.watchedTo)
 	}
 	for range maxPageTurns {
 		page := c.tokenPage.Load()
-		next := page
-		if page == 0 || rand.N(changesPerPage) == 0 {
+		filed, next := page, page
+		if change.endsPage {
 			next++
+		} else if page == 0 || rand.N(changesPerPage) == 0 {
+			filed, next = page+1, page+1
 		}
 		request := &pb.TxnRequest{
-			Compare: append(notWrittenSinceStart(ctx, watched), is(tokenPageKey, pageValue(page)), is(nameKey, entry)),
-			Success: andLog(append(change(next), put(tokenPageKey, pageValue(next)))...),
-			Failure: []*pb.RequestOp{get(tokenPageKey), get(nameKey), get(askerKey), get(watched), get(epochKey)},
+			Compare: slices.Concat([]*pb.Compare{is(tokenPageKey, pageValue(page))}, sameHands, notTooLate(ctx), asker.exists(), change.nameFits, change.copyIsNew),
+			Success: andLog(append(change.apply(filed), put(tokenPageKey, pageValue(next)))...),
+			Failure: []*pb.RequestOp{get(tokenPageKey), get(epochKey), whether(asker.exists()), whether(change.nameFits), whether(sameHands), whether(change.copyIsNew)},
 		}
-		request.Compare = append(request.Compare, notTooLate(ctx)...)
 		if c.beganBeforeRestore(ctx) { // which keeps no record of when a token's name has changed hands
 			request.Compare = append(request.Compare, is(clusterKey, nil)) // which is false
-		}
-		if asker != (TokenID{}) {
-			// Together these say that the value starts with the hash. Both fail for an absent key.
-			request.Compare = append(request.Compare,
-				compare(askerKey, pb.Compare_GREATER, []byte(asker.Hash)), compare(askerKey, pb.Compare_LESS, []byte(asker.Hash+"~")))
 		}
 		resp, err := c.txn(ctx, callTimeout, request)
 		if err != nil {
@@ -225,17 +284,17 @@ func (c *Client) changeToken(ctx context.Context, asker TokenID, name string, en
 			return TokenChanged, nil
 		}
 		c.tokenPage.CompareAndSwap(page, pageOf(resp, 0))
-		if found := valueOf(resp, 2); asker != (TokenID{}) && string(found[:min(len(found), hashDigits)]) != asker.Hash {
+		switch holds := func(i int) bool { return resp.Responses[i].GetResponseTxn().GetSucceeded() }; {
+		case !holds(2):
 			return TokenAskerRevoked, nil
-		}
-		if tooLate(ctx, resp, 4) {
+		case tooLate(ctx, resp, 1):
 			return TokenTooLate, nil
-		}
-		if string(valueOf(resp, 1)) != string(entry) {
+		case !holds(3):
 			return TokenNameRefused, nil
-		}
-		if writtenSinceStart(ctx, resp, 3) || c.beganBeforeRestore(ctx) {
+		case !holds(4) || c.beganBeforeRestore(ctx):
 			return TokenOvertaken, nil
+		case !holds(5):
+			return TokenCopyOld, nil
 		}
 	}
 	return TokenContended, nil

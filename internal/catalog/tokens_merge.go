@@ -2,9 +2,14 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"path"
+	"strconv"
 	"strings"
+
+	forms "github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // These work on settings as Client.Settings returns them, for a restore.
@@ -40,7 +45,7 @@ func (c *Client) Revocations(ctx context.Context) (hashes []string, _ error) {
 	return hashes, err
 }
 
-// RemoveTokens takes out the tokens with these hashes, and any that settings itself lists as revoked. It returns their names.
+// RemoveTokens takes out the tokens with these hashes, and any that settings itself lists as revoked. It returns the names of the single ones.
 func RemoveTokens(settings map[string][]byte, hashes map[string]bool) (names []string) {
 	hashes = maps.Clone(hashes)
 	for key := range settings {
@@ -55,7 +60,35 @@ func RemoveTokens(settings map[string][]byte, hashes map[string]bool) (names []s
 			names = append(names, name)
 		}
 	}
+	places := batchPlaces(settings)
+	for hash := range hashes {
+		if place, ok := places[hash[:min(len(hash), BatchIDDigits)]]; ok && hash == HashOfBatch(place) {
+			delete(settings, asSetting(tokenBatchPrefix)+place)
+		} else if ok {
+			settings[asSetting(tombstoneKey(hash))] = nil
+		}
+	}
+	removeIdleTombstones(settings)
 	return names
+}
+
+// batchPlaces returns them by the batches' ids.
+func batchPlaces(settings map[string][]byte) map[string]string {
+	places := map[string]string{}
+	for key := range settings {
+		if place, ok := strings.CutPrefix(key, asSetting(tokenBatchPrefix)); ok {
+			places[BatchID(place)] = place
+		}
+	}
+	return places
+}
+
+func removeIdleTombstones(settings map[string][]byte) {
+	places := batchPlaces(settings)
+	maps.DeleteFunc(settings, func(key string, _ []byte) bool {
+		digits, ok := strings.CutPrefix(key, asSetting(tombstonePrefix))
+		return ok && places[digits[:max(len(digits)-indexDigits, 0)]] == ""
+	})
 }
 
 // EndedTokens returns the names of the tokens that earlier has and later lacks. A name may since have passed to another token.
@@ -63,6 +96,19 @@ func EndedTokens(earlier, later map[string][]byte) (names []string) {
 	for key, value := range earlier {
 		if name, ok := strings.CutPrefix(key, asSetting(tokenNamePrefix)); ok && string(later[key]) != string(value) {
 			names = append(names, name)
+		}
+	}
+	for id, place := range batchPlaces(earlier) {
+		key := asSetting(tokenBatchPrefix) + place
+		lines, _ := table.Unmarshal(earlier[key], func(p *forms.TokenBatch) (string, error) { return p.Lines, nil }) // A damaged one has no names.
+		for i, line := range strings.Split(lines, "\n") {
+			tombstone := fmt.Sprintf("%s%s%0*x", asSetting(tombstonePrefix), id, indexDigits, i)
+			_, before := earlier[tombstone]
+			_, revoked := later[tombstone]
+			ended := revoked || later[key] == nil
+			if name, _, _ := strings.Cut(line, "\t"); name != "" && ended && !before {
+				names = append(names, name)
+			}
 		}
 	}
 	return names
@@ -78,4 +124,21 @@ func mendTokens(settings map[string][]byte) {
 		}
 		return strings.HasPrefix(key, names) && settings[records+placeOf(value)] == nil
 	})
+	removeIdleTombstones(settings)
+	// A log that is not signed may have cost the page's number. Nodes need it to be past all that has been filed.
+	for key := range settings {
+		for _, prefix := range []string{records, asSetting(tokenBatchPrefix)} {
+			place, ok := strings.CutPrefix(key, prefix)
+			if !ok || len(place) < pageDigits {
+				continue
+			}
+			page, _ := strconv.ParseUint(place[:pageDigits], 10, 64)
+			if prefix != records {
+				page++
+			}
+			if least := pageValue(page); string(least) > string(settings[asSetting(tokenPageKey)]) {
+				settings[asSetting(tokenPageKey)] = least
+			}
+		}
+	}
 }

@@ -23,14 +23,47 @@ func (s *Session) CreateToken(ctx context.Context, t client.Token) error {
 	})
 }
 
-// Tokens lists the tokens.
-func (s *Session) Tokens(ctx context.Context) error {
-	tokens, err := s.Client.Tokens(ctx)
+// CreateTokens makes a token like t for each name, and prints each name with its secret.
+func (s *Session) CreateTokens(ctx context.Context, t client.Token, names []string) error {
+	tokens := make([]client.Token, len(names))
+	for i, name := range names {
+		t.Name = name
+		tokens[i] = t
+	}
+	tokens, err := s.Client.CreateTokens(ctx, tokens)
 	if err != nil {
 		return err
 	}
-	return s.show(map[string]any{"tokens": tokens}, func() error {
-		return printGrid(s.Out, tokens, func(t client.Token) []string {
+	return s.show(tokens, func() error {
+		fmt.Fprintf(s.Err, "These tokens have the right to %s on %s. They cannot be shown again:\n", t.Right, tablesOf(t))
+		for _, t := range tokens {
+			if _, err := fmt.Fprintln(s.Out, t.Name, t.Secret); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Tokens lists the tokens, or a page of them.
+func (s *Session) Tokens(ctx context.Context, after string, limit int) (err error) {
+	var list struct {
+		Tokens []client.Token `json:"tokens"`
+		Next   string         `json:"next,omitempty"`
+	}
+	if after == "" && limit == 0 {
+		list.Tokens, err = s.Client.Tokens(ctx)
+	} else {
+		list.Tokens, list.Next, err = s.Client.TokensAfter(ctx, after, limit)
+	}
+	if err != nil {
+		return err
+	}
+	return s.show(list, func() error {
+		if list.Next != "" {
+			defer fmt.Fprintf(s.Err, "There are more: add --after %s\n", list.Next)
+		}
+		return printGrid(s.Out, list.Tokens, func(t client.Token) []string {
 			expires := "never"
 			if !t.ExpiresAt.IsZero() {
 				expires = t.ExpiresAt.Format(time.RFC3339)

@@ -31,6 +31,9 @@ const (
 // FormatLanes begins packs with an index of their convoys, and gives each record a Cursor.
 const FormatLanes = FormatHistories
 
+// FormatTokenBatches stores tokens that are made together as one record.
+const FormatTokenBatches = FormatHistories
+
 // OldestFormat is the lowest that this build can run at.
 const OldestFormat = FormatGuarded
 

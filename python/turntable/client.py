@@ -116,8 +116,7 @@ class Client:
 
         For a page, give a limit, and the last name of the page before as after.
         """
-        query = urlencode({name: value for name, value in (("after", after), ("limit", limit)) if value is not None})
-        return [table["name"] for table in self._json("GET", "/v1/tables" + (query and "?" + query))["tables"]]
+        return [table["name"] for table in self._json("GET", "/v1/tables" + _page(after, limit))["tables"]]
 
     # in_pieces lets a frame that landed in part carry on without doubling rows, which is no gain to measure. Off because pieces do not
     # land together. Pass it when an error's name has it, or if a node finds a frame too large (journal/r2-5-backfill.md,
@@ -374,18 +373,21 @@ class Client:
         a producer can use no other producer's sequence numbers or keys. From expires_at on it is
         as if revoked: that is a datetime with a zone, or a timedelta from now.
         """
-        if isinstance(expires_at, datetime.timedelta):
-            expires_at += datetime.datetime.now(datetime.timezone.utc)
         token = {"name": name, "right": right, "tables": tables, "producer": producer, "expires_at": expires_at}
-        return self._on_name("POST", "/v1/tokens", {k: v for k, v in token.items() if v is not None})["token"]
+        return self._on_name("POST", "/v1/tokens", _asked_token(token))["token"]
+
+    def create_tokens(self, tokens: list[dict[str, object]]) -> dict[str, str]:
+        """Makes all or none of up to 1,000 tokens, each a dict of create_token's arguments. Returns their secrets by name."""
+        made = self._on_name("POST", "/v1/tokens", [_asked_token({"right": "read", **token}) for token in tokens])
+        return {token["name"]: token["token"] for token in made}
 
     def nodes(self) -> list[dict[str, object]]:
         """Returns a dict for each live node, with its name, its url and, if it has one, its zone."""
         return self._json("GET", "/v1/cluster")["nodes"]
 
-    def tokens(self):
-        """Returns a dict for each token, oldest first, without its secret."""
-        return self._json("GET", "/v1/tokens")["tokens"]
+    def tokens(self, *, after: str | None = None, limit: int | None = None) -> list[dict[str, object]]:
+        """Returns a dict for each token, oldest first, without its secret. A page, as for tables, is in order of name."""
+        return self._json("GET", "/v1/tokens" + _page(after, limit))["tokens"]
 
     def revoke_token(self, name, *, made=False):
         """Ends a token on every node within five seconds. Returns the names of the tokens that it has made, and of theirs.
@@ -451,6 +453,18 @@ def _piece_name(own, number):
 def _with_generation(name, generation):
     """Adds a generation to a name that has none."""
     return {"generation": generation, **name} if generation else name
+
+
+def _page(after: str | None, limit: int | None) -> str:
+    query = urlencode({name: value for name, value in (("after", after), ("limit", limit)) if value is not None})
+    return query and "?" + query
+
+
+def _asked_token(arguments: dict[str, object]) -> dict[str, object]:
+    token = {name: value for name, value in arguments.items() if value is not None}
+    if isinstance(life := token.get("expires_at"), datetime.timedelta):
+        token["expires_at"] = life + datetime.datetime.now(datetime.timezone.utc)
+    return token
 
 
 def _path(table):

@@ -325,6 +325,88 @@ func (x *SettingsLog) GetEntries() []*SettingsLog_Entry {
 	return nil
 }
 
+// Tokens that were made together, in the order of their names.
+type TokenBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 bytes of each secret's SHA-256.
+	Hashes []byte `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	// A line for each token. It has the name, a tab, and what else is that token's alone.
+	Lines string `protobuf:"bytes,2,opt,name=lines,proto3" json:"lines,omitempty"`
+	// What tokens have in common, as records without a name.
+	Kinds [][]byte `protobuf:"bytes,3,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	// Each token's index in kinds. Empty if there is only one.
+	KindOf []uint32 `protobuf:"varint,4,rep,packed,name=kind_of,json=kindOf,proto3" json:"kind_of,omitempty"`
+	// In Unix microseconds, or 0 for never. Empty if none expires.
+	Expires       []int64 `protobuf:"varint,5,rep,packed,name=expires,proto3" json:"expires,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenBatch) Reset() {
+	*x = TokenBatch{}
+	mi := &file_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenBatch) ProtoMessage() {}
+
+func (x *TokenBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenBatch.ProtoReflect.Descriptor instead.
+func (*TokenBatch) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TokenBatch) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *TokenBatch) GetLines() string {
+	if x != nil {
+		return x.Lines
+	}
+	return ""
+}
+
+func (x *TokenBatch) GetKinds() [][]byte {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
+func (x *TokenBatch) GetKindOf() []uint32 {
+	if x != nil {
+		return x.KindOf
+	}
+	return nil
+}
+
+func (x *TokenBatch) GetExpires() []int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return nil
+}
+
 type Backup_Table struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -337,7 +419,7 @@ type Backup_Table struct {
 
 func (x *Backup_Table) Reset() {
 	*x = Backup_Table{}
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +431,7 @@ func (x *Backup_Table) String() string {
 func (*Backup_Table) ProtoMessage() {}
 
 func (x *Backup_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +484,7 @@ type Backup_Packs struct {
 
 func (x *Backup_Packs) Reset() {
 	*x = Backup_Packs{}
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +496,7 @@ func (x *Backup_Packs) String() string {
 func (*Backup_Packs) ProtoMessage() {}
 
 func (x *Backup_Packs) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +529,7 @@ type Backup_Setting struct {
 
 func (x *Backup_Setting) Reset() {
 	*x = Backup_Setting{}
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +541,7 @@ func (x *Backup_Setting) String() string {
 func (*Backup_Setting) ProtoMessage() {}
 
 func (x *Backup_Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +583,7 @@ type VersionLog_Entry struct {
 
 func (x *VersionLog_Entry) Reset() {
 	*x = VersionLog_Entry{}
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +595,7 @@ func (x *VersionLog_Entry) String() string {
 func (*VersionLog_Entry) ProtoMessage() {}
 
 func (x *VersionLog_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[6]
+	mi := &file_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +643,7 @@ type SettingsLog_Entry struct {
 
 func (x *SettingsLog_Entry) Reset() {
 	*x = SettingsLog_Entry{}
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +655,7 @@ func (x *SettingsLog_Entry) String() string {
 func (*SettingsLog_Entry) ProtoMessage() {}
 
 func (x *SettingsLog_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[7]
+	mi := &file_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +750,14 @@ const file_backup_proto_rawDesc = "" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aremoved\x18\x03 \x01(\bR\aremovedB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
+	"\aremoved\x18\x03 \x01(\bR\aremoved\"\x83\x01\n" +
+	"\n" +
+	"TokenBatch\x12\x16\n" +
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x14\n" +
+	"\x05lines\x18\x02 \x01(\tR\x05lines\x12\x14\n" +
+	"\x05kinds\x18\x03 \x03(\fR\x05kinds\x12\x17\n" +
+	"\akind_of\x18\x04 \x03(\rR\x06kindOf\x12\x18\n" +
+	"\aexpires\x18\x05 \x03(\x03R\aexpiresB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -682,30 +771,31 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_backup_proto_goTypes = []any{
 	(*Backup)(nil),            // 0: turntable.Backup
 	(*VersionLog)(nil),        // 1: turntable.VersionLog
 	(*SettingsLog)(nil),       // 2: turntable.SettingsLog
-	(*Backup_Table)(nil),      // 3: turntable.Backup.Table
-	(*Backup_Packs)(nil),      // 4: turntable.Backup.Packs
-	(*Backup_Setting)(nil),    // 5: turntable.Backup.Setting
-	(*VersionLog_Entry)(nil),  // 6: turntable.VersionLog.Entry
-	(*SettingsLog_Entry)(nil), // 7: turntable.SettingsLog.Entry
-	(*History)(nil),           // 8: turntable.History
-	(*Root)(nil),              // 9: turntable.Root
-	(*Record)(nil),            // 10: turntable.Record
+	(*TokenBatch)(nil),        // 3: turntable.TokenBatch
+	(*Backup_Table)(nil),      // 4: turntable.Backup.Table
+	(*Backup_Packs)(nil),      // 5: turntable.Backup.Packs
+	(*Backup_Setting)(nil),    // 6: turntable.Backup.Setting
+	(*VersionLog_Entry)(nil),  // 7: turntable.VersionLog.Entry
+	(*SettingsLog_Entry)(nil), // 8: turntable.SettingsLog.Entry
+	(*History)(nil),           // 9: turntable.History
+	(*Root)(nil),              // 10: turntable.Root
+	(*Record)(nil),            // 11: turntable.Record
 }
 var file_backup_proto_depIdxs = []int32{
-	3,  // 0: turntable.Backup.tables:type_name -> turntable.Backup.Table
-	5,  // 1: turntable.Backup.settings:type_name -> turntable.Backup.Setting
-	4,  // 2: turntable.Backup.packs:type_name -> turntable.Backup.Packs
-	8,  // 3: turntable.Backup.history:type_name -> turntable.History
-	6,  // 4: turntable.VersionLog.entries:type_name -> turntable.VersionLog.Entry
-	8,  // 5: turntable.VersionLog.history:type_name -> turntable.History
-	7,  // 6: turntable.SettingsLog.entries:type_name -> turntable.SettingsLog.Entry
-	9,  // 7: turntable.Backup.Table.root:type_name -> turntable.Root
-	10, // 8: turntable.Backup.Table.tail:type_name -> turntable.Record
+	4,  // 0: turntable.Backup.tables:type_name -> turntable.Backup.Table
+	6,  // 1: turntable.Backup.settings:type_name -> turntable.Backup.Setting
+	5,  // 2: turntable.Backup.packs:type_name -> turntable.Backup.Packs
+	9,  // 3: turntable.Backup.history:type_name -> turntable.History
+	7,  // 4: turntable.VersionLog.entries:type_name -> turntable.VersionLog.Entry
+	9,  // 5: turntable.VersionLog.history:type_name -> turntable.History
+	8,  // 6: turntable.SettingsLog.entries:type_name -> turntable.SettingsLog.Entry
+	10, // 7: turntable.Backup.Table.root:type_name -> turntable.Root
+	11, // 8: turntable.Backup.Table.tail:type_name -> turntable.Record
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -725,7 +815,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

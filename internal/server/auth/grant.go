@@ -9,26 +9,45 @@ import (
 
 // grant is what a node remembers of a token. It is small, because every node holds them all.
 type grant struct {
-	names    string // the token's name, and then its producer
-	shared   unique.Handle[shared]
-	expires  int64 // in Unix microseconds; zero for never
-	nameSize uint8
-	right    Right
+	names                string // starts with the token's name, and ends with its producer
+	shared               unique.Handle[shared]
+	expires              int64  // in Unix microseconds; zero for never
+	created              uint32 // in Unix seconds
+	nameSize, producerAt uint8
+	right                Right
 }
 
 // shared is the part of a grant that like tokens have in common.
 type shared struct {
 	tables string // joined by commas; empty for all
 	makers makers
+	madeBy string
 }
 
 func grantOf(t *Token) grant {
-	g := grant{names: t.Name + t.Producer, nameSize: uint8(len(t.Name)), right: t.Right, shared: unique.Make(shared{strings.Join(t.Tables, ","), t.makers})}
-	if !t.Expires.IsZero() {
-		g.expires = t.Expires.UnixMicro()
+	return grant{
+		names: t.Name + t.Producer, nameSize: uint8(len(t.Name)), producerAt: uint8(len(t.Name)), right: t.Right, expires: t.expiry(), created: uint32(t.Created.Unix()),
+		shared: unique.Make(shared{strings.Join(t.Tables, ","), t.makers, t.MadeBy}),
 	}
-	return g
 }
+
+func (t *Token) expiry() int64 {
+	if t.Expires.IsZero() {
+		return 0
+	}
+	return t.Expires.UnixMicro()
+}
+
+func (g grant) token() Token {
+	id, shared := g.identity(), g.shared.Value()
+	t := Token{Name: id.Name, Right: g.right, Producer: id.Producer, Created: time.Unix(int64(g.created), 0).UTC(), Expires: id.Expires.UTC(), MadeBy: shared.madeBy}
+	if shared.tables != "" {
+		t.Tables = strings.Split(shared.tables, ",")
+	}
+	return t
+}
+
+func (g grant) name() string { return g.names[:g.nameSize] }
 
 func (g grant) expired(now time.Time) bool { return g.expires != 0 && now.UnixMicro() >= g.expires }
 
@@ -36,7 +55,7 @@ func (g grant) expired(now time.Time) bool { return g.expires != 0 && now.UnixMi
 func (g grant) size() int { return 108 + len(g.names) + len(g.shared.Value().tables) }
 
 func (g grant) identity() Identity {
-	id := Identity{Name: g.names[:g.nameSize], Producer: g.names[g.nameSize:]}
+	id := Identity{Name: g.name(), Producer: g.names[g.producerAt:]}
 	if g.expires != 0 {
 		id.Expires = time.UnixMicro(g.expires)
 	}

@@ -30,6 +30,10 @@ type Catalog interface {
 	Tokens(ctx context.Context) iter.Seq2[[]byte, error]
 	PutToken(ctx context.Context, asker, token catalog.TokenID, record []byte) (catalog.TokenOutcome, error)
 	RevokeToken(ctx context.Context, asker catalog.TokenID, name string, only func(hash string) bool) (catalog.TokenOutcome, error)
+	PutTokenBatch(ctx context.Context, asker catalog.TokenID, checked catalog.TokenCursor, id string, record []byte) (catalog.TokenOutcome, error)
+	RevokeInBatch(ctx context.Context, asker, token catalog.TokenID, names []string) (catalog.TokenOutcome, error)
+	RequireFormat(ctx context.Context, needed table.Format, things string) error
+	CheckRoom(ctx context.Context) error
 }
 
 // Keyring is an Authorizer that knows the admin token and those made through it, on any node.
@@ -50,15 +54,17 @@ type Keyring struct {
 	key      markKey
 	catalog  Catalog
 	changing chan struct{} // a place for each change under way
+	batching sync.Mutex
 
-	// loading is held by the one goroutine that may change what follows, and guards cursor.
+	// loading is held by the one goroutine that may change what follows.
 	loading chan struct{}
-	cursor  catalog.TokenCursor
 
-	mu     sync.RWMutex
-	grants map[digest]grant
-	size   int       // of grants
-	asked  time.Time // grants has every change that was made before this
+	mu      sync.RWMutex
+	cursor  catalog.TokenCursor
+	batches map[batchID]*batch
+	grants  map[digest]grant // of single tokens, which are in no batch
+	size    int              // of grants
+	asked   time.Time        // grants has every change that was made before this
 
 	flightMu sync.Mutex
 	flight   *flight // the refresh that is running, or else the last one
@@ -73,13 +79,15 @@ type flight struct {
 // NewKeyring does no I/O. All nodes must have the same key.
 func NewKeyring(admin AdminToken, key []byte, c Catalog) *Keyring {
 	return &Keyring{
-		SlowestClock: func(context.Context) time.Time { return time.Now() },
+		SlowestClock: ownClock,
 		AwaitLog:     func(context.Context) error { return nil },
 		AwaitStamp:   func(context.Context) error { return nil },
-		admin:        admin, key: key, catalog: c, grants: map[digest]grant{},
+		admin:        admin, key: key, catalog: c, grants: map[digest]grant{}, batches: map[batchID]*batch{},
 		changing: make(chan struct{}, maxChanging), loading: make(chan struct{}, 1),
 	}
 }
+
+func ownClock(context.Context) time.Time { return time.Now() }
 
 // Run refreshes the copy until ctx ends, so that no request has to wait for that.
 func (k *Keyring) Run(ctx context.Context) {
@@ -146,8 +154,30 @@ func (k *Keyring) find(secret string) (grant, error) {
 func (k *Keyring) lookUp(key digest) (g grant, known bool, asked time.Time) {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
+	if id, i := addressOf(key); k.batches[id] != nil && k.batches[id].accepts(key) {
+		return k.batches[id].grant(i), true, k.asked
+	}
 	g, known = k.grants[key]
 	return g, known, k.asked
+}
+
+// idOfHolder returns what the catalog needs to check that a token still exists.
+func (k *Keyring) idOfHolder(name string, key digest) catalog.TokenID {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	token := catalog.TokenID{Name: name, Hash: hexOf(key)}
+	if id, _ := addressOf(key); k.batches[id] != nil {
+		token.Batch = k.batches[id].place
+	}
+	return token
+}
+
+func (k *Keyring) eachSingle(visit func(digest, grant)) {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	for key, g := range k.grants {
+		visit(key, g)
+	}
 }
 
 func (k *Keyring) state() (asked time.Time, size int) {
@@ -223,10 +253,19 @@ func (k *Keyring) load(ctx context.Context, t time.Time) error {
 		g := grantOf(&r.Token)
 		made[digestOf(r.SHA256)], size = g, size+g.size()
 	}
+	batches := make(map[batchID]*batch, len(changes.Batches))
+	for i, stored := range changes.Batches {
+		b, err := decodeBatch(stored)
+		if err != nil {
+			return err
+		}
+		batches[b.id()], changes.Batches[i].Record = b, nil // so that they are not all in memory twice
+	}
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.cursor, k.asked = changes.Cursor, asked
+	k.updateBatches(batches, &changes)
 	if changes.Whole {
 		for key, g := range k.grants {
 			if _, kept := made[key]; !kept {
@@ -246,7 +285,7 @@ func (k *Keyring) load(ctx context.Context, t time.Time) error {
 			delete(k.grants, digestOf(revoked))
 			k.size -= g.size()
 			k.noteRevoked(digestOf(revoked), g)
-		} else {
+		} else if !k.endInBatch(digestOf(revoked)) {
 			k.noteRevoked(digestOf(revoked), grant{right: Read}) // It has come and gone since the last refresh.
 		}
 	}

@@ -21,6 +21,8 @@ import (
 
 // fakeCatalog is a catalog that sends all of its tokens whenever any has changed.
 type fakeCatalog struct {
+	Catalog // It has no batches.
+
 	mu       sync.Mutex
 	records  map[string][]byte // by name
 	revision int64

@@ -48,18 +48,37 @@ func (k *Keyring) makersOfNew(by string, holder Identity) (makers, error) {
 	return makers(strings.Join(append(list, holder.Name+"="+hexOf(hash(by)), ""), " ")), nil
 }
 
-// descendants returns the names, by hash, of the tokens in the copy that descend from maker. Without its hash, any token of its name counts.
-func (k *Keyring) descendants(maker catalog.TokenID) map[string]string {
-	k.mu.RLock()
-	defer k.mu.RUnlock()
-	found, entry := map[string]string{}, maker.Name+"="+maker.Hash
+// descendants returns what in the copy descends from maker: the names of single tokens by hash, and batches.
+// Without its hash, any token of its name counts.
+func (k *Keyring) descendants(maker catalog.TokenID) (singles map[string]string, batches []*batch) {
+	singles, entry := map[string]string{}, maker.Name+"="+maker.Hash
 	later := " " + entry
+	descends := func(g grant) bool {
+		list := string(g.shared.Value().makers)
+		return strings.HasPrefix(list, entry) || strings.Contains(list, later)
+	}
+	k.mu.RLock() // for both, or a thief could slip from one kind to the other between them
+	defer k.mu.RUnlock()
 	for key, g := range k.grants {
-		if list := string(g.shared.Value().makers); strings.HasPrefix(list, entry) || strings.Contains(list, later) {
-			found[hexOf(key)] = g.identity().Name
+		if descends(g) {
+			singles[hexOf(key)] = g.name()
 		}
 	}
-	return found
+	for _, b := range k.batches {
+		if descends(b.kinds[0]) {
+			batches = append(batches, b)
+		}
+	}
+	return singles, batches
+}
+
+func namesOf(singles map[string]string, batches []*batch) []string {
+	names := slices.Collect(maps.Values(singles))
+	for _, b := range batches {
+		names = append(names, b.liveNames()...)
+	}
+	slices.Sort(names)
+	return names
 }
 
 // RevokeAndTrace is Revoke, and returns the names of the tokens that this one has made, and of theirs.
@@ -87,7 +106,7 @@ func (k *Keyring) RevokeAndTrace(ctx context.Context, by, name string, all bool)
 	if err != nil || !mayHaveMade {
 		return nil, err
 	}
-	return slices.Sorted(maps.Values(k.descendants(maker))), nil
+	return namesOf(k.descendants(maker)), nil
 }
 
 // revokeDescendants goes on until a fresh copy shows none, since they may be making more meanwhile.
@@ -98,15 +117,21 @@ func (k *Keyring) revokeDescendants(ctx context.Context, maker catalog.TokenID) 
 		if err := k.load(ctx, time.Now()); err != nil {
 			return nil, errSomeMayBeLeft(err)
 		}
-		found := k.descendants(maker)
-		if len(found) == 0 {
+		found, batches := k.descendants(maker)
+		if len(found)+len(batches) == 0 {
 			slices.Sort(made)
 			return slices.Compact(made), unnoted
 		}
 		var group errgroup.Group
 		group.SetLimit(maxRevokedAtOnce)
+		made = append(made, namesOf(found, batches)...)
+		for _, b := range batches {
+			group.Go(func() error {
+				err := k.change(ctx, string(k.admin), ErrNoSuchToken, func(catalog.TokenID) (catalog.TokenOutcome, error) { return k.removeBatch(ctx, b) })
+				return k.secure(ctx, hexOf(b.key()), false, err)
+			})
+		}
 		for hash, name := range found {
-			made = append(made, name)
 			// The asker has been checked, and may be one of these.
 			group.Go(func() error { return k.revoke(ctx, string(k.admin), name, func(h string) bool { return h == hash }) })
 		}

@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
+	"math/rand/v2"
 	"regexp"
 	"time"
 
@@ -15,12 +15,14 @@ import (
 )
 
 const (
-	// maxCopySize bounds a node's copy, but for the tokens made since its last refresh. It has
+	// maxCopySize bounds a node's copy of single tokens, but for those made since its last refresh. It has
 	// room for about 240,000 depots.
 	maxCopySize = 32 << 20
 	// maxChanging keeps a rush of new tokens from filling the catalog's queue ahead of swaps.
 	maxChanging = 16
 	sweepEvery  = 5 * time.Second
+	// A change that others overtake is tried again for so long, after a pause of up to contendedPause.
+	contendedWait, contendedPause = 5 * time.Second, 10 * time.Millisecond
 )
 
 var (
@@ -28,6 +30,9 @@ var (
 	ErrNoSuchToken = errors.New("no such token")
 	// ErrTokenExists means that one has.
 	ErrTokenExists = errors.New("a token with this name exists")
+
+	errDamaged = fmt.Errorf("%w: the catalog holds a token that is damaged, or in a form that this build does not know", table.ErrUnavailable)
+	errTooMany = table.Invalidf("the cluster has too many tokens: revoke some, make them in larger arrays, or let several clients share one")
 
 	tokenName    = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 	producerName = regexp.MustCompile(`^[ -~]{1,128}$`)
@@ -79,7 +84,7 @@ type record struct {
 
 func decode(value []byte) (r record, err error) {
 	if err := json.Unmarshal(value, &r); err != nil {
-		return r, fmt.Errorf("%w: the catalog holds a token that is damaged, or in a form that this build does not know", table.ErrUnavailable)
+		return r, errDamaged
 	}
 	r.makers = r.Makers
 	return r, nil
@@ -94,51 +99,45 @@ func digestOf(digits string) (d digest) {
 	return d
 }
 
-// List yields every token that has not expired, oldest first.
-func (k *Keyring) List(ctx context.Context) iter.Seq2[Token, error] {
-	return func(yield func(Token, error) bool) {
-		for value, err := range k.catalog.Tokens(ctx) {
-			var r record
-			if err == nil {
-				r, err = decode(value)
-			}
-			if err == nil && grantOf(&r.Token).expired(time.Now()) {
-				continue
-			}
-			if !yield(r.Token, err) || err != nil {
-				return
-			}
-		}
-	}
-}
-
-// Create stores t, with the time filled in, and returns its secret, which no one can learn later.
-func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret string, err error) {
+// fillIn checks a new token, and adds when and by whom it is made.
+func (k *Keyring) fillIn(by string, t *Token) error {
 	if err := t.validate(); err != nil {
-		return "", err
+		return err
 	}
 	for i, name := range t.Tables {
 		t.Tables[i] = table.CanonicalName(name)
 	}
 	holder, err := k.Identify(by)
 	if err != nil {
+		return err
+	}
+	t.MadeBy, t.Created = holder.TokenName(), time.Now().UTC().Truncate(time.Second)
+	t.makers, err = k.makersOfNew(by, holder)
+	return err
+}
+
+// Create stores t, with the time filled in, and returns its secret, which no one can learn later.
+func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret string, err error) {
+	if err := k.fillIn(by, t); err != nil {
 		return "", err
 	}
-	if t.makers, err = k.makersOfNew(by, holder); err != nil {
-		return "", err
-	}
-	t.MadeBy = holder.TokenName()
-	t.Created, secret = time.Now().UTC().Truncate(time.Second), k.key.newSecret()
+	secret = k.key.newSecret()
 	id := catalog.TokenID{Name: t.Name, Hash: hexOf(hash(secret))}
 	value, err := json.Marshal(record{*t, id.Hash, t.makers})
 	if err != nil {
 		return "", err
 	}
 	if _, size := k.state(); size+grantOf(t).size() > maxCopySize {
-		return "", table.Invalidf("the cluster has too many tokens: revoke some, or let several clients share one")
+		return "", errTooMany
 	}
-	err = k.change(ctx, by, fmt.Errorf("%w: %s", ErrTokenExists, t.Name), func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
-		outcome, err := k.catalog.PutToken(ctx, asker, id, value)
+	taken := &nameTaken{t.Name}
+	err = k.change(ctx, by, taken, func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
+		checked, outcome, err := k.freeNames(ctx, asker, []string{t.Name}, false, taken)
+		if err != nil || outcome != catalog.TokenChanged {
+			return outcome, err
+		}
+		id.FreeUntil = checked.Page
+		outcome, err = k.catalog.PutToken(ctx, asker, id, value)
 		if outcome != catalog.TokenNameRefused || k.load(ctx, time.Now()) != nil {
 			return outcome, err
 		}
@@ -148,12 +147,21 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 		}
 		return k.catalog.PutToken(ctx, asker, id, value)
 	})
-	if err == nil {
-		if err := k.AwaitLog(ctx); err != nil {
-			return "", fmt.Errorf("%w, so revoke the token and make it again", err)
-		}
+	if err = k.acknowledge(ctx, err); err != nil {
+		return "", err
 	}
-	return secret, err
+	return secret, nil
+}
+
+// acknowledge waits until new tokens would outlive the catalog, unless making them has failed.
+func (k *Keyring) acknowledge(ctx context.Context, failure error) error {
+	if failure != nil {
+		return failure
+	}
+	if err := k.AwaitLog(ctx); err != nil {
+		return fmt.Errorf("%w, so revoke the token and make it again", err)
+	}
+	return nil
 }
 
 // ErrNotNoted means that only the catalog knows of a revocation, which is therefore in force but not yet safe.
@@ -169,7 +177,7 @@ func (k *Keyring) Revoke(ctx context.Context, by, name string) error {
 func (k *Keyring) revoke(ctx context.Context, by, name string, only func(hash string) bool) error {
 	expired, revoked := false, ""
 	err := k.change(ctx, by, ErrNoSuchToken, func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
-		return k.catalog.RevokeToken(ctx, asker, name, func(hash string) bool {
+		return k.removeByName(ctx, asker, name, func(hash string) bool {
 			if !only(hash) {
 				return false
 			}
@@ -177,6 +185,11 @@ func (k *Keyring) revoke(ctx context.Context, by, name string, only func(hash st
 			return true // By the other nodes' clocks it may still be valid.
 		})
 	})
+	return k.secure(ctx, revoked, expired, err)
+}
+
+// secure follows the revocation of a hash, which has ended with err, and makes it outlive the catalog.
+func (k *Keyring) secure(ctx context.Context, revoked string, expired bool, err error) error {
 	var unnoted error
 	if k.NoteRevocation != nil && revoked != "" && (err == nil || errors.Is(err, table.ErrOutcomeUnknown)) {
 		unnoted = k.NoteRevocation(revoked)
@@ -217,7 +230,7 @@ func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
 			return
 		case <-ticks:
 		}
-		if !isMyJob() || len(k.expiredNames(time.Now())) == 0 {
+		if !isMyJob() || len(k.expiredNames(time.Now()))+len(k.endedBatches(time.Now())) == 0 {
 			continue
 		}
 		now := k.SlowestClock(ctx)
@@ -226,17 +239,20 @@ func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
 				break // until the next sweep
 			}
 		}
+		for _, b := range k.endedBatches(now) {
+			if _, err := k.removeBatch(ctx, b); err != nil {
+				break
+			}
+		}
 	}
 }
 
 func (k *Keyring) expiredNames(now time.Time) (names []string) {
-	k.mu.RLock()
-	defer k.mu.RUnlock()
-	for _, g := range k.grants {
+	k.eachSingle(func(_ digest, g grant) {
 		if g.expired(now) {
-			names = append(names, g.identity().Name)
+			names = append(names, g.name())
 		}
-	}
+	})
 	return names
 }
 
@@ -259,9 +275,16 @@ func (k *Keyring) change(ctx context.Context, by string, nameRefused error, appl
 	if holder, err := k.Identify(by); err != nil {
 		return err
 	} else if holder.Name != "" {
-		asker = catalog.TokenID{Name: holder.Name, Hash: hexOf(hash(by))}
+		asker = k.idOfHolder(holder.Name, hash(by))
 	}
-	switch outcome, err := apply(asker); {
+	until := time.Now().Add(contendedWait)
+	outcome, err := apply(asker)
+	for ; err == nil && outcome == catalog.TokenCopyOld && time.Now().Before(until); outcome, err = apply(asker) {
+		if time.Sleep(rand.N(contendedPause)); k.load(ctx, time.Now()) != nil {
+			return errCannotCheck
+		}
+	}
+	switch {
 	case errors.Is(err, table.ErrNoRoom):
 		return err
 	case err != nil:
@@ -274,7 +297,7 @@ func (k *Keyring) change(ctx context.Context, by string, nameRefused error, appl
 		return table.ErrOvertaken
 	case outcome == catalog.TokenTooLate:
 		return table.ErrTooLate
-	case outcome == catalog.TokenContended:
+	case outcome == catalog.TokenContended, outcome == catalog.TokenCopyOld:
 		return fmt.Errorf("%w: others keep changing the tokens", table.ErrBusy)
 	}
 	return nil

@@ -15,24 +15,30 @@ import (
 )
 
 const (
-	maxPageTables = 10_000
+	maxPage = 10_000
 	// maxAfterBytes is longer than any table's name.
 	maxAfterBytes = 1024
 )
 
+// page returns the parameters of a list. The limit is negative if there is none.
+func (p *parameters) page() (after string, limit int64, isPaged bool) {
+	after, hasAfter := p.text("after")
+	if limit = p.number("limit"); p.err == nil && (limit == 0 || limit > maxPage) {
+		p.err = table.Invalidf("limit must be from 1 to %d", maxPage)
+	} else if len(after) > maxAfterBytes {
+		p.fail("after must be a name, or the start of one")
+	}
+	return after, limit, hasAfter || limit > 0
+}
+
 // listTables shows the tables that the token may read.
 func (h *handler) listTables(w http.ResponseWriter, r *http.Request) error {
 	p := parseParameters(r)
-	after, hasAfter := p.text("after")
-	limit, dropped := p.number("limit"), p.flag("dropped")
-	switch {
+	after, limit, isPaged := p.page()
+	switch dropped := p.flag("dropped"); {
 	case p.err != nil:
 		return p.err
-	case limit == 0 || limit > maxPageTables:
-		return table.Invalidf("limit must be from 1 to %d", maxPageTables)
-	case len(after) > maxAfterBytes:
-		return table.Invalidf("after must be a table's name, or the start of one")
-	case dropped && (hasAfter || limit > 0):
+	case dropped && isPaged:
 		return table.Invalidf("the list of dropped tables has no pages, since their names may repeat")
 	case dropped:
 		return h.listDropped(w, r)

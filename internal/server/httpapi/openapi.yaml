@@ -633,18 +633,21 @@ paths:
     post:
       operationId: createToken
       parameters: [{$ref: "#/components/parameters/Revision"}]
-      summary: Make a token (admin of all tables)
+      summary: Make a token, or all or none of an array (admin of all tables)
       requestBody:
         required: true
         content:
           application/json:
-            schema: &token {$ref: "#/components/schemas/Token"}
+            schema: &tokens
+              oneOf:
+                - &token {$ref: "#/components/schemas/Token"}
+                - {type: array, minItems: 1, maxItems: 1000, items: *token}
       responses:
         "201":
-          description: The token, with its secret, which cannot be had again.
+          description: The token, with its secret, which cannot be had again. For an array, an array in the same order.
           content:
             application/json:
-              schema: *token
+              schema: *tokens
         "400": *refused
         "401": *refused
         "403": *refused
@@ -656,12 +659,21 @@ paths:
     get:
       operationId: listTokens
       summary: List the tokens, without their secrets (admin of all tables)
+      parameters:
+        - name: after
+          in: query
+          description: List only the tokens whose names sort after this.
+          schema: {type: string}
+        - name: limit
+          in: query
+          description: List at most so many. Without it the list is whole.
+          schema: {type: integer, minimum: 1, maximum: 10000}
       responses:
         "200":
-          description: The tokens, oldest first.
+          description: The tokens, oldest first. With `after` or `limit` they are in order of name, and `next` is the `after` of the next page, if there is one.
           content:
             application/json:
-              schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: *token}}}
+              schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: *token}, next: {type: string}}}
         "400": *refused
         "401": *refused
         "403": *refused

@@ -26,6 +26,7 @@ var knownParameters = map[string][]string{
 	"DELETE /v1/tables/{table}/rows":    deleteParameters,
 	"GET /v1/tables/{table}/rejects":    rejectsParameters,
 	"DELETE /v1/tables/{table}/rejects": deleteParameters,
+	"GET /v1/tokens":                    {"after", "limit"},
 	"DELETE /v1/tokens/{name}":          {"made"},
 	"GET /v1/tables/{table}/versions":   historyParameters,
 }
