@@ -17,6 +17,7 @@ import (
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
+	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/server/node"
 	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
@@ -56,6 +57,11 @@ func nodeCommand() *cobra.Command {
 			}
 			if !utf8.ValidString(config.Name + config.Advertise + config.KafkaAdvertise) {
 				return errors.New("--name, --advertise and --kafka-advertise must be UTF-8")
+			}
+			if address := cmd.Flag("schema-registry").Value.String(); address != "" {
+				if config.SchemaRegistry, err = registry.ParseURL(address); err != nil {
+					return fmt.Errorf("--schema-registry: %w", err)
+				}
 			}
 			if !zoneName.MatchString(config.Zone) {
 				return errors.New("--zone must be up to 63 letters, digits, dots, hyphens and underscores")
@@ -129,6 +135,9 @@ func nodeCommand() *cobra.Command {
 	// node then hangs up to send a producer elsewhere. Set it behind NAT or a load balancer (journal/r3-5-depots.md).
 	flags.StringVar(&config.KafkaAdvertise, "kafka-advertise", "",
 		"the HOST:PORT to which Kafka producers are sent, behind NAT or a load balancer (default: --advertise and the port of --kafka-listen)")
+	// Makes rows of Avro and Protobuf records, which are otherwise rejects. Off because only you know the address.
+	// Set it if your producers' serializers use a registry (journal/r5-schema-registry.md).
+	flags.String("schema-registry", "", "the URL of a schema registry with Confluent's API, for Kafka records in Avro, Protobuf or JSON Schema (default: none)")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "the address to serve peers on (default: on 127.0.0.1, 600 above the port of --listen)")
 	flags.StringVar(&config.Advertise, "advertise", "127.0.0.1", "the host by which peers and clients reach this node")
 	flags.IPVar(&config.DialFrom, "dial-from", nil, "the local address to dial peers, the catalog and the store from")
@@ -158,7 +167,7 @@ func nodeCommand() *cobra.Command {
 		"the most PUT-priced requests a second for the whole cluster, the same on all nodes; writes wait longer instead (default: no limit)")
 	flags.Int64Var(&config.MaxBody, "max-body", httpapi.DefaultMaxBody, "the largest body of a write, in bytes")
 	flags.StringVar(&memory, "memory", "", "how much the node may use, such as 8GiB (default: GOMEMLIMIT, or its container's limit, or a quarter of the machine's)")
-	flags.Int64Var(&config.CacheBytes, "cache-bytes", 16<<20, "memory for data read from the store; the default is for 1 GiB of --memory, and grows with that")
+	flags.Int64Var(&config.CacheBytes, "cache-bytes", 256<<20, "the most memory for rows, indexes and footers that reads have fetched; the default is for 1 GiB of --memory, and grows with that")
 	flags.Int64Var(&config.FileBytes, "file-bytes", maintain.DefaultLimits.FileBytes, "the size of a data file at which compaction ends, the same on all nodes")
 	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")
 	flags.DurationVar(&config.EpochLength, "epoch-length", table.EpochLength,

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/url"
 	"strconv"
 	"sync"
 	"time"
@@ -38,6 +39,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/store/packs"
+	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/sys/socket"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
@@ -47,6 +49,7 @@ import (
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
 	"github.com/turntable-db/turntable/internal/write/remove"
+	"github.com/turntable-db/turntable/internal/write/topics"
 	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
@@ -57,9 +60,10 @@ type Config struct {
 	Zone           string
 	Listen         string
 	PeerListen     string
-	KafkaListen    string // empty for no Kafka door
-	Advertise      string // the host by which peers and clients reach it
-	KafkaAdvertise string // the HOST:PORT to which producers are sent, if not Advertise and the door's port
+	KafkaListen    string   // empty for no Kafka door
+	Advertise      string   // the host by which peers and clients reach it
+	KafkaAdvertise string   // the HOST:PORT to which producers are sent, if not Advertise and the door's port
+	SchemaRegistry *url.URL // nil for none
 	DialFrom       net.IP
 
 	TLS        *tls.Config    // towards clients; nil for plain HTTP
@@ -100,6 +104,7 @@ type Node struct {
 	catalog    *catalog.Client
 	keyring    *auth.Keyring
 	settings   *settingslog.Log
+	topics     *topics.Service
 	vendor     *store.Vendor
 	door       *door.Door
 	watchlist  *door.Watchlist
@@ -248,7 +253,7 @@ func (n *Node) connect() (err error) {
 	}
 	slack := 2 * uploads.SlowestGap() // A write may wait for a second pack, which has its stamp.
 	n.account = admission.New(c.MaxBody, slack)
-	n.door = door.New(door.Config{TLS: c.TLS, Listener: n.account.Listener})
+	n.door = door.New(door.Config{TLS: c.TLS, SessionKey: c.Trust.SessionKey(), Listener: n.account.Listener})
 	n.metrics = newMetrics(n)
 	access, secret := c.Trust.StoreKeys()
 	open := func(url, label string, onThrottled func()) (*store.S3, error) {
@@ -317,7 +322,9 @@ func (n *Node) connect() (err error) {
 		OnWrites: func(id table.ID, writes int, bytes int64) { n.maintainer.Notice(id, writes, bytes) },
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
-	scanner := scan.New(scan.Config{Catalog: n.catalog, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: n.leastMemory})
+	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
+	scanner := scan.New(scan.Config{Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: n.leastMemory})
+	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
 	})
@@ -338,8 +345,10 @@ func (n *Node) connect() (err error) {
 	n.logSettings(notes)
 	n.vendor = n.bucket.Vendor(c.EngineRole)
 	n.keyring.OnRevoked = n.vendor.Revoke
+	alterer := alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes}
+	n.topics = topics.New(n.ctx, topics.Config{Catalog: n.catalog, Alterer: alterer, Epoch: n.writes.Epoch, AwaitSettings: n.settings.Await})
 	exports := iceberg.New(iceberg.Config{
-		Alterer: alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes},
+		Alterer: alterer,
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket:     iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region(), Encryption: n.bucket.EncryptionSettings()},
 		Vendor:     n.vendor,
@@ -357,7 +366,7 @@ func (n *Node) connect() (err error) {
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,
-		Process: n.me.Process, Standing: n.writes.Status, Stamped: n.writes.Stamped,
+		Process: n.me.Process, Standing: n.writes.Status, Stamped: n.writes.Stamped, Topics: n.topics,
 	})
 	return nil
 }
