@@ -410,11 +410,15 @@ The names of packages, tests and scripts in an entry are also those of its time.
 Each test that this round changed has its record in [changed-tests](changed-tests).
 
 <!-- go generate ./test/docs writes the rest. -->
+- [A million tokens](r5-a-million-tokens.md)
 - [The fixes for wrong answers were tried as a user could break them](r5-attack-on-right-answers.md)
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
 - [Cloud keys, and Amazon's kinds of bucket](r5-cloud-keys-and-buckets.md)
+- [Everything is killed at once](r5-cold-restart.md)
+- [The CPU of a write, and the memory of a connection](r5-cpu-of-a-write.md)
 - [Evictions that fed on themselves](r5-crowded-clusters.md)
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
+- [A dedup index that is larger than memory](r5-dedup-beyond-memory.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)
 - [An etcd user that is not root](r5-etcd-without-root.md)
 - [Hedging at a light load, at a high one, and on a quick store](r5-hedging.md)
@@ -433,17 +437,20 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The peak day as a load](r5-peak-day-load.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
 - [Planted bugs without patches](r5-planted-bugs.md)
+- [Lookups and fresh reads from memory](r5-reads.md)
 - [A request that could be for either of two tables is refused](r5-requests-without-a-generation.md)
 - [A restore records from which version each table went on](r5-restore-ancestry.md)
 - [A restore dates its evidence, and asks for the time that it can't know](r5-restore-dates-its-evidence.md)
 - [A restore relies on the version log, and reads each pack once](r5-restore-relies-on-the-log.md)
 - [A restore sets little aside, and nodes delete it in time](r5-restore-sets-little-aside.md)
+- [Records from a schema registry's serializers](r5-schema-registry.md)
 - [Tokens, namespaces and settings outlive the catalog](r5-settings-log.md)
 - [Objects without checksums are written again](r5-signing-old-objects.md)
 - [Simulating what ships](r5-simulator-defaults.md)
 - [A slow disk under the catalog](r5-slow-catalog.md)
 - [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
 - [A slow store is waited for](r5-slow-store.md)
+- [Topics, and how one moves without doubling a batch](r5-topics.md)
 - [Each token lists all its makers](r5-who-made-a-token.md)
 - [An earlier version is whole or refused](r5-whole-versions.md)
 - [Roles are spread over zones](r5-zones.md)
