@@ -19,13 +19,19 @@ type Token struct {
 	Created  time.Time `json:"created,omitzero"`
 	// ExpiresAt, if set, is the time from which the token is as if revoked.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	Quota     Quota     `json:"quota,omitzero"`
 	// MadeBy is the name of the token that made this one. It is empty if that was not recorded.
 	MadeBy string `json:"made_by,omitempty"`
 	// Secret is what a client sends. Only CreateToken returns it.
 	Secret string `json:"token,omitempty"`
 }
 
-// CreateToken makes a token with t's name, right, tables, producer and expiry. If an answer is lost on the way,
+// Quota limits what a token may write to the whole cluster. The zero value is no limit.
+type Quota struct {
+	BytesPerSecond int64 `json:"bytes_per_second"`
+}
+
+// CreateToken makes a token with t's name, right, tables, producer, expiry and quota. If an answer is lost on the way,
 // it fails with token_exists: revoke that token, whose secret no one has, and call it again.
 func (c *Client) CreateToken(ctx context.Context, t Token) (Token, error) {
 	return callOnName[Token](ctx, c, http.MethodPost, "/v1/tokens", t.asked())

@@ -42,6 +42,22 @@ Single runs on a shared machine, at a load average near 140 on 32 cores. `go tes
 | making 40,000 through three nodes, four arrays at once, with scattered names | 0.8 s |
 | listing those in pages | 0.4 s |
 
+One more run made a million such tokens by HTTP, eight arrays at once. Three nodes, the catalog, the store and the client shared two cores of that machine, with no added latency.
+
+| | with one token | with a million |
+| --- | --- | --- |
+| making them | | 44 s |
+| the peak memory of a node and of the catalog meanwhile | | 230 and 918 MiB |
+| a killed node is ready again, three times | 0.46, 0.49, 0.47 s | 0.49, 0.53, 0.48 s |
+| it accepts a token | 0.19, 0.20, 0.20 s | 0.43, 0.50, 0.44 s |
+| its peak memory by then, garbage included | 63 MiB | 151 to 154 MiB |
+| a revocation holds on all nodes | | 0.8 s |
+| a page of 1,000; the whole list | | 11 ms; 1.6 s |
+| a backup | | 41 MB |
+| a restore from the store alone | | 8.3 s |
+
+After it, one token of each array was tried. All worked but the revoked one.
+
 ## What is left
 
 A node is ready without its tokens, but a request with one waits until the node has fetched them all. Looking for a batch's names reads every other batch whose names overlap.

@@ -28,6 +28,9 @@ func tokenCommand() *cobra.Command {
 		if token.Producer == "" && create.Flags().Changed("producer") {
 			return errors.New("--producer is empty: name one, or leave it out to allow any")
 		}
+		if token.Quota.BytesPerSecond < 1 && create.Flags().Changed("bytes-per-second") {
+			return errors.New("--bytes-per-second must be 1 or more: leave it out for no quota")
+		}
 		if len(args) > 1 {
 			return s.CreateTokens(ctx, token, args)
 		}
@@ -35,6 +38,7 @@ func tokenCommand() *cobra.Command {
 	})
 	create.Flags().StringVar(&token.Right, "right", "read", "read, append (rows, and nothing else), write (both of those) or admin")
 	create.Flags().StringVar(&token.Producer, "producer", "", "bind it to this producer: it can use no other's sequence numbers or keys")
+	create.Flags().Int64Var(&token.Quota.BytesPerSecond, "bytes-per-second", 0, "its quota for writes to the whole cluster (default: none)")
 	create.Flags().TimeVar(&token.ExpiresAt, "expires-at", time.Time{}, []string{time.RFC3339, time.DateOnly}, "end it at this RFC 3339 time, or as this date begins in UTC (default: never)")
 	create.Flags().StringSliceVar(&token.Tables, "tables", nil, "limit it to these tables (default: all)")
 

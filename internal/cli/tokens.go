@@ -68,8 +68,12 @@ func (s *Session) Tokens(ctx context.Context, after string, limit int) (err erro
 			if !t.ExpiresAt.IsZero() {
 				expires = t.ExpiresAt.Format(time.RFC3339)
 			}
-			return []string{t.Name, t.Right, tablesOf(t), cmp.Or(t.Producer, "any"), t.Created.Format(time.RFC3339), expires, cmp.Or(t.MadeBy, "unknown")}
-		}, "TOKEN", "RIGHT", "TABLES", "PRODUCER", "CREATED", "EXPIRES", "MADE BY")
+			quota := "none"
+			if t.Quota.BytesPerSecond != 0 {
+				quota = fmt.Sprint(t.Quota.BytesPerSecond, " B/s")
+			}
+			return []string{t.Name, t.Right, tablesOf(t), cmp.Or(t.Producer, "any"), t.Created.Format(time.RFC3339), expires, cmp.Or(t.MadeBy, "unknown"), quota}
+		}, "TOKEN", "RIGHT", "TABLES", "PRODUCER", "CREATED", "EXPIRES", "MADE BY", "QUOTA")
 	})
 }
 

@@ -159,6 +159,7 @@ func (a *attempts) roundTrip(ctx context.Context, e *exchange, body io.ReadClose
 	}
 	defer resp.Body.Close()
 	a.noteClock(resp)
+	a.noteRoom(resp)
 	a.versioning.note(resp)
 	e.header = resp.Header
 	if resp.StatusCode/100 != 2 {

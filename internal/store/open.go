@@ -80,6 +80,7 @@ type S3 struct {
 	required       atomic.Pointer[requirement]
 	restarts       restarts
 	date           atomic.Pointer[string] // see Clock
+	room           atomic.Pointer[int64]  // see Room
 	signer         *v4.Signer
 	transport      *http.Transport
 	onRequest      func(method string, bodyBytes int)

@@ -34,6 +34,9 @@ const FormatLanes = FormatHistories
 // FormatTokenBatches stores tokens that are made together as one record.
 const FormatTokenBatches = FormatHistories
 
+// FormatQuotas lets a token have a quota.
+const FormatQuotas = FormatHistories
+
 // OldestFormat is the lowest that this build can run at.
 const OldestFormat = FormatGuarded
 

@@ -17,6 +17,7 @@ const (
 	Schemas
 	Fitness
 	Kafka
+	Quotas
 	channels
 )
 

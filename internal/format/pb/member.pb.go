@@ -324,6 +324,52 @@ func (x *Probe) GetSponsor() uint64 {
 	return 0
 }
 
+// What tokens with a quota have written through the sender since its last report.
+type QuotaReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By 64 bits of each token's hash, as the time in which its quota allows those bytes.
+	Nanoseconds   map[uint64]int64 `protobuf:"bytes,1,rep,name=nanoseconds,proto3" json:"nanoseconds,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaReport) Reset() {
+	*x = QuotaReport{}
+	mi := &file_member_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaReport) ProtoMessage() {}
+
+func (x *QuotaReport) ProtoReflect() protoreflect.Message {
+	mi := &file_member_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaReport.ProtoReflect.Descriptor instead.
+func (*QuotaReport) Descriptor() ([]byte, []int) {
+	return file_member_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *QuotaReport) GetNanoseconds() map[uint64]int64 {
+	if x != nil {
+		return x.Nanoseconds
+	}
+	return nil
+}
+
 type View_Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -341,7 +387,7 @@ type View_Member struct {
 
 func (x *View_Member) Reset() {
 	*x = View_Member{}
-	mi := &file_member_proto_msgTypes[3]
+	mi := &file_member_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +399,7 @@ func (x *View_Member) String() string {
 func (*View_Member) ProtoMessage() {}
 
 func (x *View_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_member_proto_msgTypes[3]
+	mi := &file_member_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +492,7 @@ type View_Departure struct {
 
 func (x *View_Departure) Reset() {
 	*x = View_Departure{}
-	mi := &file_member_proto_msgTypes[4]
+	mi := &file_member_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +504,7 @@ func (x *View_Departure) String() string {
 func (*View_Departure) ProtoMessage() {}
 
 func (x *View_Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_member_proto_msgTypes[4]
+	mi := &file_member_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +613,12 @@ const file_member_proto_rawDesc = "" +
 	" \x01(\bR\x05wrote\x12\x10\n" +
 	"\x03lag\x18\v \x01(\x03R\x03lag\x124\n" +
 	"\tapplicant\x18\f \x01(\v2\x16.turntable.View.MemberR\tapplicant\x12\x18\n" +
-	"\asponsor\x18\r \x01(\x06R\asponsorB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
+	"\asponsor\x18\r \x01(\x06R\asponsor\"\x98\x01\n" +
+	"\vQuotaReport\x12I\n" +
+	"\vnanoseconds\x18\x01 \x03(\v2'.turntable.QuotaReport.NanosecondsEntryR\vnanoseconds\x1a>\n" +
+	"\x10NanosecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
 
 var (
 	file_member_proto_rawDescOnce sync.Once
@@ -581,23 +632,26 @@ func file_member_proto_rawDescGZIP() []byte {
 	return file_member_proto_rawDescData
 }
 
-var file_member_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_member_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_member_proto_goTypes = []any{
 	(*View)(nil),           // 0: turntable.View
 	(*Heartbeat)(nil),      // 1: turntable.Heartbeat
 	(*Probe)(nil),          // 2: turntable.Probe
-	(*View_Member)(nil),    // 3: turntable.View.Member
-	(*View_Departure)(nil), // 4: turntable.View.Departure
+	(*QuotaReport)(nil),    // 3: turntable.QuotaReport
+	(*View_Member)(nil),    // 4: turntable.View.Member
+	(*View_Departure)(nil), // 5: turntable.View.Departure
+	nil,                    // 6: turntable.QuotaReport.NanosecondsEntry
 }
 var file_member_proto_depIdxs = []int32{
-	3, // 0: turntable.View.members:type_name -> turntable.View.Member
-	4, // 1: turntable.View.departures:type_name -> turntable.View.Departure
-	3, // 2: turntable.Probe.applicant:type_name -> turntable.View.Member
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: turntable.View.members:type_name -> turntable.View.Member
+	5, // 1: turntable.View.departures:type_name -> turntable.View.Departure
+	4, // 2: turntable.Probe.applicant:type_name -> turntable.View.Member
+	6, // 3: turntable.QuotaReport.nanoseconds:type_name -> turntable.QuotaReport.NanosecondsEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_member_proto_init() }
@@ -611,7 +665,7 @@ func file_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_member_proto_rawDesc), len(file_member_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

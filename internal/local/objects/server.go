@@ -161,6 +161,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		c.query = r.URL.Query()
 	}
 	err := s.authenticate(c)
+	if err == nil && c.policy == nil {
+		w.Header().Set(store.RoomHeader, strconv.FormatInt(s.disk.Room(), 10))
+	}
 	if err == nil {
 		err = s.throttle.allow(r)
 	}

@@ -74,6 +74,8 @@ type Identity struct {
 	Name     string
 	Producer string    // that the token is bound to, if any
 	Expires  time.Time // zero for never
+	// BytesPerSecond is its quota, or 0 if it has none.
+	BytesPerSecond int64
 }
 
 // FirstTokenName stands for the token that is derived from the secret.

@@ -22,12 +22,13 @@ type shared struct {
 	tables string // joined by commas; empty for all
 	makers makers
 	madeBy string
+	quota  Quota
 }
 
 func grantOf(t *Token) grant {
 	return grant{
 		names: t.Name + t.Producer, nameSize: uint8(len(t.Name)), producerAt: uint8(len(t.Name)), right: t.Right, expires: t.expiry(), created: uint32(t.Created.Unix()),
-		shared: unique.Make(shared{strings.Join(t.Tables, ","), t.makers, t.MadeBy}),
+		shared: unique.Make(shared{strings.Join(t.Tables, ","), t.makers, t.MadeBy, t.Quota}),
 	}
 }
 
@@ -40,7 +41,7 @@ func (t *Token) expiry() int64 {
 
 func (g grant) token() Token {
 	id, shared := g.identity(), g.shared.Value()
-	t := Token{Name: id.Name, Right: g.right, Producer: id.Producer, Created: time.Unix(int64(g.created), 0).UTC(), Expires: id.Expires.UTC(), MadeBy: shared.madeBy}
+	t := Token{Name: id.Name, Right: g.right, Producer: id.Producer, Created: time.Unix(int64(g.created), 0).UTC(), Expires: id.Expires.UTC(), MadeBy: shared.madeBy, Quota: shared.quota}
 	if shared.tables != "" {
 		t.Tables = strings.Split(shared.tables, ",")
 	}
@@ -56,6 +57,9 @@ func (g grant) size() int { return 108 + len(g.names) + len(g.shared.Value().tab
 
 func (g grant) identity() Identity {
 	id := Identity{Name: g.name(), Producer: g.names[g.producerAt:]}
+	if g.shared != (unique.Handle[shared]{}) { // which the zero grant lacks
+		id.BytesPerSecond = g.shared.Value().quota.BytesPerSecond
+	}
 	if g.expires != 0 {
 		id.Expires = time.UnixMicro(g.expires)
 	}

@@ -47,7 +47,13 @@ type Token struct {
 	Created  time.Time `json:"created"`
 	Expires  time.Time `json:"expires_at,omitzero"` // zero means never
 	MadeBy   string    `json:"made_by,omitempty"`   // the name of the token that asked for it; empty if that was not recorded
+	Quota    Quota     `json:"quota,omitzero"`
 	makers   makers
+}
+
+// Quota limits what a token may write to the whole cluster. The zero value is no limit.
+type Quota struct {
+	BytesPerSecond int64 `json:"bytes_per_second"`
 }
 
 func (t *Token) validate() error {
@@ -120,6 +126,11 @@ func (k *Keyring) fillIn(by string, t *Token) error {
 func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret string, err error) {
 	if err := k.fillIn(by, t); err != nil {
 		return "", err
+	}
+	if t.Quota != (Quota{}) {
+		if err := k.catalog.RequireFormat(ctx, table.FormatQuotas, "quotas"); err != nil {
+			return "", err
+		}
 	}
 	secret = k.key.newSecret()
 	id := catalog.TokenID{Name: t.Name, Hash: hexOf(hash(secret))}

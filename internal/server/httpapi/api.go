@@ -24,6 +24,7 @@ import (
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
+	"github.com/turntable-db/turntable/internal/server/quota"
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -106,6 +107,7 @@ type Config struct {
 
 	Writes  Writes
 	Account Account
+	Quotas  *quota.Meter // optional
 	Catalog Catalog
 	Scanner Scanner
 	Archive Archive

@@ -989,6 +989,11 @@ components:
           description: The only producer under which the token may number its writes. Its idempotency keys are that producer's own.
         expires_at: {type: string, format: date-time, description: From then on the token is as if revoked. Left out for never.}
         created: {type: string, format: date-time, readOnly: true}
+        quota:
+          type: object
+          required: [bytes_per_second]
+          properties: {bytes_per_second: {type: integer, minimum: 1}}
+          description: What the token may write to the whole cluster. Left out for no limit.
         made_by: {type: string, readOnly: true, description: The name of the token that made this one. Left out if that was not recorded.}
         token: {type: string, readOnly: true, description: What a client sends as its bearer token.}
     Problem:
@@ -1004,6 +1009,6 @@ components:
             [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
              method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
              body_too_large, unsupported_media_type, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased,
-             key_reused, version_expired, token_not_found, token_exists, topic_not_found, overloaded, unavailable, outcome_unknown]
+             key_reused, version_expired, token_not_found, token_exists, topic_not_found, overloaded, quota_exceeded, unavailable, outcome_unknown]
         detail: {type: string}
         outcome: {type: string, enum: [not_written, unknown]}

@@ -11,6 +11,7 @@ import (
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
+	"github.com/turntable-db/turntable/internal/server/quota"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/alter"
@@ -43,6 +44,7 @@ var problemKinds = []problemKind{
 	{table.ErrForgotten, http.StatusGatewayTimeout, "key_forgotten", lateAdvice},
 	{table.ErrOutcomeUnknown, http.StatusGatewayTimeout, "outcome_unknown", "send it again under the same name, to any node"},
 	{auth.ErrNotNoted, http.StatusGatewayTimeout, "revocation_not_noted", "take a new backup, or keep this node running until the store is back"},
+	{quota.ErrExceeded, http.StatusTooManyRequests, "quota_exceeded", "wait, since other nodes will say the same"},
 	{table.ErrBusy, http.StatusTooManyRequests, "overloaded", "wait, or try another node"},
 	{table.ErrTooLate, http.StatusServiceUnavailable, "too_late", lateAdvice},
 	{table.ErrUnavailable, http.StatusServiceUnavailable, "unavailable", "wait, or try another node"},
@@ -93,7 +95,6 @@ type problem struct {
 const (
 	problemType = "application/problem+json"
 	notWritten  = "not_written"
-	retryAfter  = "1" // second
 )
 
 func (k problemKind) problem(err error) problem {
@@ -137,7 +138,7 @@ func (h *handler) fail(w http.ResponseWriter, r *http.Request, err error) {
 	}
 	switch kind.status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		w.Header().Set("Retry-After", retryAfter)
+		w.Header().Set("Retry-After", retryAfter(err))
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", `Bearer realm="turntable"`)
 	}

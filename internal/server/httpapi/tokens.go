@@ -50,6 +50,7 @@ type askedToken struct {
 	Tables   given[[]string] `json:"tables"`
 	Producer given[string]   `json:"producer"`
 	Expires  *time.Time      `json:"expires_at"`
+	Quota    *auth.Quota     `json:"quota"`
 }
 
 func (asked *askedToken) token() (*auth.Token, error) {
@@ -60,6 +61,11 @@ func (asked *askedToken) token() (*auth.Token, error) {
 	}
 	if token.Producer = asked.Producer.value; asked.Producer.present && token.Producer == "" {
 		return nil, table.Invalidf("producer is empty: name one, or leave it out to allow any")
+	}
+	if asked.Quota != nil {
+		if token.Quota = *asked.Quota; token.Quota.BytesPerSecond < 1 {
+			return nil, table.Invalidf("a quota needs bytes_per_second of 1 or more: give that, or leave the quota out for none")
+		}
 	}
 	if asked.Expires != nil {
 		token.Expires = asked.Expires.UTC()

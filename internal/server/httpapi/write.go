@@ -92,18 +92,28 @@ func (h *handler) screen(c limit.Client) error {
 	if err := h.Writes.Ready(); err != nil {
 		return err
 	}
+	if err := h.takeQuota(c.Token, 0); err != nil {
+		return err
+	}
 	return h.Account.Screen(c)
 }
 
 // admit makes a body that has arrived a write in progress. release must follow, even if it fails.
 func (h *handler) admit(in *incoming) error {
+	token, sent := in.charge.Client.Token, len(in.body.bytes)
 	if err := h.charge(in.ctx, &in.charge, &in.body, in.form.inflate); err != nil {
 		return err
 	}
 	if err := h.Account.Begin(in.ctx, &in.charge); err != nil {
 		return err
 	}
-	return h.Writes.Ready()
+	if err := h.Writes.Ready(); err != nil {
+		return err
+	}
+	if err := h.takeQuota(token, sent); err != nil {
+		return err
+	}
+	return h.Quotas.TakeRoom(token, sent)
 }
 
 // charge accounts for a body, and replaces a compressed one by what it stands for.

@@ -256,7 +256,7 @@ func (h *handler) answerBundle(r *http.Request, all []bundled) []byte {
 			h.Refusals.Refused(in.charge.Client, p.Code, in.err)
 		}
 		if p.Status == http.StatusTooManyRequests || p.Status == http.StatusServiceUnavailable {
-			p.RetryAfter = retryAfter
+			p.RetryAfter = json.Number(retryAfter(in.err))
 		}
 		line, _ := json.Marshal(p) // only strings and numbers
 		answer = append(append(answer, line...), '\n')

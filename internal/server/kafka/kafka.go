@@ -22,6 +22,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/server/kafka/registry"
+	"github.com/turntable-db/turntable/internal/server/quota"
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
@@ -57,6 +58,7 @@ type Catalog interface {
 type Config struct {
 	Writes   Writes
 	Account  *admission.Account
+	Quotas   *quota.Meter // optional
 	Catalog  Catalog
 	Auth     auth.Authorizer
 	Topics   *topics.Service

@@ -42,6 +42,11 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 		return errMalformed
 	}
 	response := q.ResponseKind().(*kmsg.ProduceResponse)
+	pause, err := c.throttle(len(body), time.Duration(q.TimeoutMillis)*time.Millisecond)
+	if err != nil {
+		return err
+	}
+	response.ThrottleMillis = int32(pause.Milliseconds())
 	r.response, r.silent = response, q.Acks == 0
 	r.deadline = time.Now().Add(max(time.Duration(q.TimeoutMillis)*time.Millisecond, time.Second))
 	c.unanswered.CompareAndSwap(false, r.silent)
@@ -133,6 +138,9 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 	}()
 	w, err := c.prepare(topic, &records, charge)
 	if err != nil {
+		return err
+	}
+	if err := c.Quotas.TakeRoom(c.token, len(raw)); err != nil {
 		return err
 	}
 	name, w.Name = w.TableName, writeName

@@ -36,6 +36,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
 	"github.com/turntable-db/turntable/internal/server/kafka"
+	"github.com/turntable-db/turntable/internal/server/quota"
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/store/packs"
@@ -103,6 +104,7 @@ type Node struct {
 
 	catalog    *catalog.Client
 	keyring    *auth.Keyring
+	quotas     *quota.Meter
 	settings   *settingslog.Log
 	topics     *topics.Service
 	vendor     *store.Vendor
@@ -227,6 +229,7 @@ func (n *Node) start() {
 	n.background.Go(func() { relayEpochs(n.ctx, n.catalog, n.config.EpochLength, n.writes.Epoch, n.relaysEpochs) })
 	n.guard.MakeRoom()
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
+	n.background.Go(func() { n.quotas.Run(n.ctx) })
 	n.background.Go(func() { n.settings.Run(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.vendor.Run(n.ctx) })
 	n.background.Go(func() { n.keyring.Sweep(n.ctx, n.ownsClusterJobs) })
@@ -360,9 +363,9 @@ func (n *Node) connect() (err error) {
 		},
 		Statements: iceberg.Statements{Store: bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
-	n.monitor = n.newMonitor()
+	n.monitor, n.quotas = n.newMonitor(), n.newMeter()
 	n.handler = httpapi.New(httpapi.Config{
-		Writes: n.writes, Account: n.account, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
+		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,

@@ -1,4 +1,3 @@
-# fails: a write to the other table gets 5
 """docs/security.md: a token does only what its right and its tables allow. One that may append to one table fills the bundled store.
 Writes to another table must go on."""
 from harness import *

@@ -81,6 +81,9 @@ func (d *Disk) put(key string, body io.Reader, size int64, condition Condition, 
 	return ch.Info, err
 }
 
+// Room returns about how many more bytes Put takes.
+func (d *Disk) Room() int64 { return max(d.free.Load()-reserve, 0) }
+
 func fits(size, free, spare int64) bool {
 	return free-size >= spare || size == 0 && free >= lastReserve
 }
