@@ -135,6 +135,10 @@ def test_a_depots_token(own_cluster):
         assert refusal.value.code == "forbidden"
     db.revoke_token("depot-9")
     assert db.tokens() == []
+    quota = {"bytes_per_second": 1000}
+    secrets = db.create_tokens([{"name": name, "quota": quota, "expires_at": datetime.timedelta(days=1)} for name in "cab"])
+    assert turntable.Client(urls, secrets["a"]).tables() == ["scans"]
+    assert [(t["name"], t["quota"]) for t in db.tokens(after="a", limit=1)] == [("b", quota)]
 
 
 def test_a_stolen_tokens_tokens_are_named_and_can_be_revoked(own_cluster):
