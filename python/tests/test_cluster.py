@@ -122,7 +122,7 @@ def test_alterations(db):
     assert db.read("back").to_pylist() == [{"m": 1}]
 
 
-def test_a_depots_token(own_cluster):
+def test_tokens_are_made_listed_and_revoked(own_cluster):
     urls = [p["url"] for p in own_cluster["processes"] if p["role"] == "node"]
     db = turntable.Client(urls, own_cluster["token"])
     db.create_table("scans", {"n": "long"})
