@@ -107,7 +107,9 @@ func (q queue) compilerCores() int {
 // lanes divides the jobs, and the cores in proportion to their work, so that both lanes end at about the same time.
 func (q queue) lanes(jobs []*job) (timed, busy *lane) {
 	timed, busy = &lane{running: map[*job]float64{}}, &lane{running: map[*job]float64{}, busy: true}
-	longestFirst := func(a, b *job) int { return cmp.Compare(b.seconds, a.seconds) }
+	longestFirst := func(a, b *job) int {
+		return cmp.Or(int(b.weight/alone)-int(a.weight/alone), cmp.Compare(b.seconds, a.seconds))
+	}
 	for _, j := range slices.SortedStableFunc(slices.Values(jobs), longestFirst) {
 		if j.busy {
 			busy.waiting = append(busy.waiting, j)

@@ -35,9 +35,13 @@ func lines(text string) []string {
 	return slices.DeleteFunc(strings.Split(text, "\n"), func(line string) bool { return line == "" || line[0] == '#' })
 }
 
+// alone is a weight beside which no other job fits. Such a job runs first, or the queue would have to drain for it.
+const alone = 60
+
 // leastWeights are for the jobs whose bursts are far above their averages.
 var leastWeights = map[string]float64{
 	"*":                  0.4,
+	"make/test-cuts":     alone, // its 28 clusters need about a core each
 	"go/test/memory":     2,
 	"go/test/neighbours": 4, // a flood must find the four cores that each node is given
 }
