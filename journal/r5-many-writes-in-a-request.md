@@ -21,3 +21,7 @@ An idle node that was sent 10,000 writes twice landed 2,969 of them. A bundle's 
 **Choices that the interface left open.** An unknown field in a heading is refused, as is a name in the request's headers, since either would let a repeat land twice.
 Writes may land in any order, because uploads are hedged. The clients send a write alone if any of its rows could pass for a heading.
 They retry only the writes that are left, together: sending those alone would multiply the requests just when a node is overloaded.
+
+**Repeats.** Each repeat asked the catalog whether its table has rejects. A bundle of 10,000 repeats then timed those reads out on a crowded machine. Repeats now share them, and their looks at the history.
+
+**What it gains.** At 12,000 writes/s a write takes 158 µs in place of 234, where the aim was 70. [The runs and the profile](r5-cpu-of-a-write.md#cpu) show what is left.

@@ -69,6 +69,7 @@ func TestEachWriteOfABundleKeepsItsOwnPromises(t *testing.T) {
 	}
 	s.expectLines("", most.String(), strings.Repeat("200 ", 10_000))
 	s.expectLines("", most.String(), strings.Repeat("200* ", 10_000))
+	s.expectLines("?bad_rows=divert", most.String(), strings.Repeat("200* ", 10_000))
 	s.expectEachOnce("b", 10_001)
 }
 

@@ -161,6 +161,8 @@ type handler struct {
 	json                  *limit.Limit // see json.go
 	bundles               *limit.Limit // see writes.go
 	tails                 limit.Fresh[string, table.Snapshot]
+	hasRejects            limit.Fresh[table.ID, bool] // see repeats.go
+	counts                limit.Fresh[tableVersion, versionCounts]
 	followers             *follow.Hub
 	gaveWay               prometheus.Counter
 	problems              *prometheus.CounterVec

@@ -158,7 +158,7 @@ type ended struct {
 	err     error
 }
 
-func (e ended) Wait() bool                     { return e.err == nil }
+func (e ended) Wait() bool                     { return e.err == nil && !e.receipt.Duplicate }
 func (e ended) Result() (table.Receipt, error) { return e.receipt, e.err }
 
 func (f *fake) Append(w write.Write) (table.Receipt, error) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 )
@@ -65,44 +66,74 @@ func (h *handler) recall(in *incoming, misfit error) error {
 	return h.countRepeat(in, write.Earlier{Table: in.prepared.Table, TableName: in.prepared.TableName, Version: version})
 }
 
-// mayHaveRejects spares most repeats a look at the history.
+// mayHaveRejects spares most repeats a look at the history. Repeats share their reads, since one bundle may have thousands.
 func (h *handler) mayHaveRejects(ctx context.Context, id table.ID) bool {
-	ctx, cancel := context.WithTimeout(ctx, catalogWait)
-	defer cancel()
-	snap, err := h.Catalog.ReadID(ctx, id, noTail)
-	return err != nil || snap.Head.Rejects.Received > 0
+	has, err := h.hasRejects.Get(ctx, id, func() (bool, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), catalogWait)
+		defer cancel()
+		snap, err := h.Catalog.ReadID(ctx, id, noTail)
+		return snap.Head.Rejects.Received > 0, err
+	})
+	return has || err != nil
 }
 
 // countRepeat gives a write the receipt and the counts of its first landing, which only the history knows.
 func (h *handler) countRepeat(in *incoming, earlier write.Earlier) error {
-	repeat := &in.prepared
-	release, err := h.reads.TakeFor(in.ctx, in.charge.Client, 1)
+	ctx, version := context.WithoutCancel(in.ctx), tableVersion{earlier.Table, earlier.Version}
+	found, err := h.counts.Get(in.ctx, version, func() (versionCounts, error) { return h.readCounts(ctx, version) })
 	if err != nil {
 		return err
 	}
-	defer release()
-	ctx, cancel := context.WithTimeout(in.ctx, catalogWait)
-	defer cancel()
-	snap, err := h.Catalog.ReadID(ctx, earlier.Table, earlier.Version-1)
-	if errors.Is(err, table.ErrNotFound) {
-		return table.ErrStale
-	} else if err != nil {
-		return err
+	repeat := &in.prepared
+	in.receipt = receipt{table: earlier.TableName, Receipt: table.Receipt{Version: earlier.Version, Duplicate: true}, former: earlier.Table != repeat.Table}
+	if first, ok := found.byName[repeat.Name]; ok {
+		repeat.Rows, repeat.Rejects = first.rows, first.rejects
+	} else if found.expired {
+		// It has landed all the same. If every row fits now, and none has ever been diverted, they all fitted then.
+		in.receipt.uncounted = repeat.Rows == 0 || repeat.Rejects > 0 || found.everRejects
 	}
-	answer := receipt{table: earlier.TableName, Receipt: table.Receipt{Version: earlier.Version, Duplicate: true}, former: earlier.Table != repeat.Table}
-	for record, err := range h.Archive.History(in.ctx, snap, earlier.Version-1) {
-		if errors.Is(err, table.ErrExpired) {
-			// It has landed all the same. If every row fits now, and none has ever been diverted, they all fitted then.
-			answer.uncounted = repeat.Rows == 0 || repeat.Rejects > 0 || snap.Head.Rejects.Received > 0
-			break
-		} else if err != nil {
-			return err
+	return nil
+}
+
+type tableVersion struct {
+	table   table.ID
+	version uint64
+}
+
+// versionCounts is what the history says of one version's writes.
+type versionCounts struct {
+	byName      map[table.Name]writeCounts
+	expired     bool // it has left the history
+	everRejects bool // of its table
+}
+
+type writeCounts struct{ rows, rejects int64 }
+
+func (h *handler) readCounts(ctx context.Context, of tableVersion) (found versionCounts, _ error) {
+	ctx, end := context.WithTimeout(ctx, requestWait)
+	defer end()
+	release, err := h.reads.TakeFor(ctx, limit.ClientOf(ctx), 1)
+	if err != nil {
+		return found, err
+	}
+	defer release()
+	inCatalog, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	snap, err := h.Catalog.ReadID(inCatalog, of.table, of.version-1)
+	if errors.Is(err, table.ErrNotFound) {
+		return found, table.ErrStale
+	} else if err != nil {
+		return found, err
+	}
+	found = versionCounts{byName: map[table.Name]writeCounts{}, everRejects: snap.Head.Rejects.Received > 0}
+	for record, err := range h.Archive.History(ctx, snap, of.version-1) {
+		if found.expired = errors.Is(err, table.ErrExpired); err != nil && !found.expired {
+			return found, err
 		}
-		if i := slices.IndexFunc(record.Writes, func(w table.Write) bool { return w.Name == repeat.Name }); i >= 0 {
-			repeat.Rows, repeat.Rejects = record.Writes[i].Rows, record.Writes[i].Rejects
+		for _, w := range slices.Backward(record.Writes) { // The first of a name counts.
+			found.byName[w.Name] = writeCounts{w.Rows, w.Rejects}
 		}
 		break
 	}
-	in.receipt = answer
-	return nil
+	return found, nil
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"reflect"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
 )
 
 const postWrites, toScans = "POST /v1/writes", `{"_turntable_write":{"table":"scans"}}` + "\n"
@@ -115,4 +117,35 @@ func FuzzHeading(f *testing.F) {
 			}
 		}
 	})
+}
+
+// repeating calls every write a repeat, and counts the reads of a slow catalog.
+type repeating struct {
+	*fake
+	reads atomic.Int64
+}
+
+func (*repeating) Submit(*write.Write) write.Outcome {
+	return ended{receipt: table.Receipt{Version: 1, Duplicate: true}}
+}
+
+func (r *repeating) ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error) {
+	r.reads.Add(1)
+	time.Sleep(100 * time.Millisecond)
+	return r.fake.ReadID(ctx, id, after)
+}
+
+func TestTheRepeatsOfABundleShareTheirReadsOfTheCatalog(t *testing.T) {
+	f, config := newFake()
+	f.url = listen(t, newServer(New(config)))
+	f.send(t, postRows, oneRow).expect(t, 200)
+	node := &repeating{fake: f}
+	config.Writes, config.Catalog = node, node
+	f.url = listen(t, newServer(New(config)))
+	for _, query := range []string{"", "?bad_rows=divert"} {
+		answer := f.send(t, postWrites+query, strings.Repeat(toScans+oneRow, 1000)).body
+		if repeats, reads := strings.Count(answer, `"duplicate":true`), node.reads.Swap(0); repeats != 1000 || reads > 100 {
+			t.Errorf("%q: %d repeats took %d reads", query, repeats, reads)
+		}
+	}
 }
