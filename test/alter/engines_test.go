@@ -149,7 +149,7 @@ func TestWhatAnEngineAsksForIsHonouredOrRefused(t *testing.T) {
 		return `{"action":"set-snapshot-ref","snapshot-id":7,"type":"branch",` + rest + `}`
 	}
 	for updates, words := range map[string]string{
-		more(`"type":{"type":"list"}`):                 "nested types",
+		more(`"type":{"type":"list"}`):                 "unknown type",
 		more(`"type":"time"`):                          "the type of column",
 		more(`"type":"int","required":true`):           "must be optional",
 		more(`"type":"int","write-default":0`):         "default values",
