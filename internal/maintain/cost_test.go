@@ -113,6 +113,7 @@ func (c *instant) write(id table.ID, key, pack string) {
 }
 
 func (c *instant) Change(_ context.Context, id table.ID, change table.Change, _ table.Epoch) (uint64, error) {
+	c.puts.Add(1) // its spare
 	return 0, c.land(id, table.Record{Kind: change.Kind, Change: change})
 }
 

@@ -40,6 +40,9 @@ const (
 type collector struct {
 	*Maintainer
 	epoch table.Epoch // the catalog's, at the last look
+	// heads is what the last look found, which began in the epoch looked. See idle.go.
+	heads  []table.Snapshot
+	looked table.Epoch
 	// tookOver is set once it has the marks that earlier nodes have saved. See saved.go.
 	tookOver bool
 	// roots holds each table's manifest.
@@ -74,7 +77,9 @@ func (c *collector) step(ctx context.Context) (err error) {
 	if owner {
 		c.note("mark", 0, c.takeOver(ctx))
 	}
-	if owner || len(c.pending) > 0 {
+	if !owner && len(c.pending) == 0 {
+		c.heads = nil
+	} else if owner || c.slowdown() == 1 || c.Node.Epoch() >= c.looked+c.slowdown() {
 		err = c.mark(ctx, owner)
 	}
 	now := max(c.Node.Epoch(), c.epoch)
@@ -105,7 +110,7 @@ func (c *collector) step(ctx context.Context) (err error) {
 // references to objects that were closed when the first read began, but never gain one. Nor
 // can a table that is created later.
 func (c *collector) mark(ctx context.Context, owner bool) error {
-	began, snaps, err := c.allHeads(ctx)
+	began, snaps, err := c.look(ctx)
 	c.epoch = max(c.epoch, began)
 	// An unreadable table is missing from the marks of roots, which spares its objects.
 	var unreadable []table.ID
@@ -130,7 +135,7 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 			})
 		}
 	}
-	if owner && c.roots.due(began, c.listingEpochs()) {
+	if owner && c.sweepsIn(began) && c.roots.due(began, c.listingEpochs()) {
 		roots := make(map[table.ID]markedRoot, len(snaps))
 		for i := range snaps {
 			roots[snaps[i].ID] = markedRoot{snaps[i].Root.Manifest, snaps[i].Root.Through}
@@ -143,7 +148,7 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 	for i := range c.pending {
 		c.pending[i].update(snaps)
 	}
-	if n := len(c.pending); owner && (n == 0 || c.pending[n-1].epoch < began) {
+	if n := len(c.pending); owner && (n == 0 || c.pending[n-1].epoch+c.slowdown() <= began) {
 		p := newPendingMark(began, snaps)
 		for _, id := range unreadable {
 			p.waiting[id] = math.MaxUint64 // Only its records can say which packs it needs.
@@ -151,7 +156,7 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 		c.pending = append(c.pending, p)
 	}
 	for i, p := range slices.Backward(c.pending) {
-		if len(p.waiting) == 0 || began >= p.epoch+c.Limits.TailEpochs {
+		if len(p.waiting) == 0 || began >= p.epoch+c.tailEpochs() {
 			c.pending = slices.Delete(c.pending, 0, i+1) // all that is garbage by the older ones is garbage by p
 			return c.markPacks(ctx, p, ended)
 		}
@@ -161,15 +166,11 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 
 // allHeads returns the epoch in which it began, and every table's head. They are nil if there has never been a table.
 func (m *Maintainer) allHeads(ctx context.Context) (table.Epoch, []table.Snapshot, error) {
-	last, began, err := m.Catalog.LastID(ctx)
+	last, began, err := m.countTables(ctx)
 	if err != nil || last == 0 {
 		return began, nil, err
 	}
-	ids := make([]table.ID, last)
-	for i := range ids {
-		ids[i] = table.ID(i + 1)
-	}
-	snaps, err := m.Catalog.Heads(ctx, ids)
+	snaps, err := m.Catalog.Heads(ctx, idsUpTo(last))
 	return began, snaps, err
 }
 

@@ -42,6 +42,8 @@ const (
 	maxFullPartsAtOnce = 6
 	// ticksPerEpoch is how often a Maintainer looks for checkpoints that are due.
 	ticksPerEpoch = 300
+	// tablesPerTick is how many it looks at in each, on average, besides those that are stirred.
+	tablesPerTick = 1024
 	minTick       = 10 * time.Millisecond
 )
 
@@ -109,6 +111,10 @@ type Config struct {
 	LongTails func() (held, refused []table.ID)
 	// Pressed, if set, reports whether some packs have a single copy, or the catalog is nearly full. Checkpoints then come sooner.
 	Pressed func() bool
+	// RoomUsed, if set, returns how full the catalog or the peer cache is, whichever is fuller. Both hold tails.
+	RoomUsed func() float64
+	// Moved, if set, is the method of *catalog.Client. It saves reading idle tables.
+	Moved func(context.Context, []table.TailAfter) ([]table.ID, table.Epoch, error)
 	// Crowded, if set, reports whether all writes are refused until tails have become shorter.
 	Crowded func() bool
 	// Clock, if set, returns the time that most nodes agree on, or the zero time if that is not known.
@@ -133,10 +139,16 @@ type Maintainer struct {
 	jobs                                                       sync.WaitGroup
 	expiryFailed                                               atomic.Bool // see tendRemovalsOnJoining
 
+	lastID atomic.Uint64       // of any table, as last seen
+	idleAt map[table.ID]uint64 // the poll's own; see idle.go
+
 	// mu is taken on the write path, by Notice. No call leaves this package while it is held.
 	mu          sync.Mutex
 	tables      map[table.ID]*tableState
 	checkpoints int // running
+	// stirred is the tables that the next tick must look at. The others can only become due with age, which is seen a little later.
+	stirred map[table.ID]*tableState
+	ticks   int
 }
 
 // tableState is what a Maintainer remembers of one table. All of it may be lost at any time.
@@ -165,6 +177,11 @@ type tableState struct {
 }
 
 func (t *tableState) lanes() []*lane { return []*lane{&t.small, &t.large, &t.repairs, &t.indexes} }
+
+// busy reports whether any work on the table has begun and not ended.
+func (t *tableState) busy() bool {
+	return t.checkpointing || t.damaged || t.expiry.running || slices.ContainsFunc(t.lanes(), func(l *lane) bool { return l.state != idle })
+}
 
 // backoff spaces out the attempts at something that keeps failing, as it does while a file is damaged.
 type backoff struct {
@@ -206,6 +223,8 @@ func New(c Config) *Maintainer {
 		repairSlots:      semaphore.NewWeighted(maxRepairsAtOnce),
 		indexSlots:       semaphore.NewWeighted(1),
 		tables:           map[table.ID]*tableState{},
+		stirred:          map[table.ID]*tableState{},
+		idleAt:           map[table.ID]uint64{},
 	}
 }
 
@@ -273,6 +292,7 @@ func (m *Maintainer) table(id table.ID) *tableState {
 		t = &tableState{id: id}
 		m.tables[id] = t
 	}
+	m.stirred[id] = t
 	return t
 }
 
@@ -282,20 +302,29 @@ func (m *Maintainer) table(id table.ID) *tableState {
 // since it has the copies of those writes.
 func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 	unit := m.EpochLength // in which a tail's age is counted
+	limits := m.Limits.slowedBy(m.Slowdown())
 	if m.Pressed != nil && m.Pressed() {
-		unit /= haste
+		unit, limits = unit/haste, &m.Limits
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
 	var due []*tableState
-	for _, t := range m.tables {
+	looked := m.stirred
+	if m.ticks++; m.ticks*tablesPerTick >= len(m.tables) {
+		looked, m.ticks = m.tables, 0
+	}
+	m.stirred = map[table.ID]*tableState{}
+	for _, t := range looked {
 		if t.damaged {
 			m.startRepair(ctx, t, now)
 		}
-		if !t.checkpointing && !t.backoff.until.After(now) &&
-			(m.Limits.due(&t.backlog, now, unit) || t.small.expiring(epoch)) {
+		isDue := limits.due(&t.backlog, now, unit) || t.small.expiring(epoch)
+		if isDue && !t.checkpointing && !t.backoff.until.After(now) {
 			due = append(due, t)
+		}
+		if isDue || t.busy() {
+			m.stirred[t.id] = t
 		}
 	}
 	slices.SortFunc(due, func(a, b *tableState) int {

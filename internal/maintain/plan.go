@@ -19,6 +19,7 @@ type Limits struct {
 	TailEpochs      table.Epoch
 	TailWrites      int
 	TailBytes       int64
+	slowdown        float64 // see quiet.go
 	// A checkpoint takes at most Parts parts of the tail. Each becomes one file, and
 	// ends with the version that brings it to PartWrites writes or PartBytes bytes.
 	Parts, PartWrites int

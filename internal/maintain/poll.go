@@ -3,7 +3,6 @@ package maintain
 import (
 	"context"
 	"errors"
-	"maps"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -50,7 +49,7 @@ func (m *Maintainer) poll(ctx context.Context) error {
 	if !active {
 		return nil
 	}
-	last, epoch, err := m.Catalog.LastID(ctx)
+	last, epoch, err := m.countTables(ctx)
 	if err != nil {
 		return err
 	}
@@ -63,27 +62,30 @@ func (m *Maintainer) poll(ctx context.Context) error {
 			ids = append(ids, id)
 		}
 	}
-	snaps, err := m.Catalog.Heads(ctx, ids)
+	snaps, err := m.headsToTend(ctx, ids, last, epoch)
 	if errors.Is(err, catalog.ErrUnreadable) {
 		m.note("poll", 0, err) // The other tables go on.
 	} else if err != nil {
 		return err
 	}
 	var suspect []*table.Snapshot
+	limits := m.Limits.slowedBy(float64(m.slowdown()))
 	m.mu.Lock()
 	for i := range snaps {
 		m.tendRemovals(ctx, &snaps[i], owned[snaps[i].ID])
 		switch snap := &snaps[i]; {
 		case owned[snap.ID]:
 			m.observe(snap)
-		case m.Limits.mayBeOverdue(snap):
+		case limits.mayBeOverdue(snap):
 			suspect = append(suspect, snap)
 		}
 	}
-	maps.DeleteFunc(m.tables, func(id table.ID, t *tableState) bool {
-		return !owned[id] && t.backlog.since.IsZero() && !t.checkpointing && t.small.state == idle && t.large.state == idle &&
-			!t.damaged && t.repairs.state == idle && !t.expiry.running && t.indexes.state == idle
-	})
+	for id, t := range m.tables {
+		if !owned[id] && t.backlog.since.IsZero() && !t.busy() {
+			delete(m.tables, id)
+			delete(m.stirred, id)
+		}
+	}
 	m.mu.Unlock()
 
 	for _, snap := range suspect {
@@ -96,9 +98,12 @@ func (m *Maintainer) poll(ctx context.Context) error {
 
 // observe takes in the head of a table that this node owns. It must be called with mu held.
 func (m *Maintainer) observe(snap *table.Snapshot) {
+	if settled(snap) {
+		return
+	}
 	t := m.table(snap.ID)
-	if t.checkpointing || snap.Root.Through < t.through || settled(snap) {
-		return // there is nothing to archive, or a checkpoint has overtaken the poll
+	if t.checkpointing || snap.Root.Through < t.through {
+		return // A checkpoint has overtaken the poll.
 	}
 	t.through = snap.Root.Through
 	t.backlog.start(t.id, time.Now())
@@ -108,7 +113,7 @@ func (m *Maintainer) observe(snap *table.Snapshot) {
 // standBy takes a table's checkpoint if it is overdue.
 func (m *Maintainer) standBy(ctx context.Context, id table.ID) error {
 	snap, err := m.Catalog.ReadID(ctx, id, 0)
-	if err == nil && m.Limits.overdue(&snap) {
+	if err == nil && m.Limits.slowedBy(float64(m.slowdown())).overdue(&snap) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.table(id).backlog.hurry(id, time.Now())

@@ -110,7 +110,7 @@ func (m *Maintainer) makeRoom(ctx context.Context) error {
 	if !active {
 		return nil
 	}
-	last, _, err := m.Catalog.LastID(ctx)
+	last, _, err := m.countTables(ctx)
 	if err != nil {
 		return err
 	}

@@ -78,7 +78,7 @@ func HasLostPeers(view *member.View, name string) bool {
 }
 
 func (m *Maintainer) tendOwnRemovals(ctx context.Context, view *member.View, self table.Incarnation) error {
-	last, _, err := m.Catalog.LastID(ctx)
+	last, _, err := m.countTables(ctx)
 	if err != nil {
 		return err
 	}

@@ -92,8 +92,8 @@ func (c *collector) takeOver(ctx context.Context) error {
 // markOldPacks takes and saves a mark of the packs that checkpoints have had their time for. It reads
 // the tails at once, since this node may not live to wait for more checkpoints.
 func (c *collector) markOldPacks(ctx context.Context) error {
-	began, snaps, err := c.allHeads(ctx)
-	e := began - min(began, c.Limits.TailEpochs)
+	began, snaps, err := c.look(ctx)
+	e := began - min(began, c.tailEpochs())
 	if err != nil || snaps == nil || !c.packs.due(e, c.Limits.TailEpochs) {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 
 // This file decides when a table's checkpoint is due. It does no I/O and reads no clock.
 //
-// A checkpoint costs two PUTs whatever its size, and a tail costs memory for as long as each
+// A checkpoint costs three PUTs whatever its size, and a tail costs memory for as long as each
 // of its writes waits. For a given total of waiting writes, the PUTs are fewest if each table's
 // interval is in inverse proportion to the square root of its rate. That is what a bound on
 // (writes in the tail) × (age of the oldest) gives.
@@ -64,6 +64,9 @@ func (l *Limits) due(b *backlog, now time.Time, epochLength time.Duration) bool 
 
 // exceeded reports whether a tail of this size, and this age in epochs, should be archived.
 func (l *Limits) exceeded(writes int, bytes int64, age float64) bool {
+	if writes < quietWrites {
+		age /= max(l.slowdown, 1)
+	}
 	return writes >= l.TailWrites || bytes >= l.TailBytes || age >= float64(l.TailEpochs) || float64(writes)*age >= l.TailWriteEpochs
 }
 
@@ -79,7 +82,9 @@ const standbyEpochs = 2
 
 // mayBeOverdue tells from a table's head and root whether its tail is worth a standby's reading.
 func (l *Limits) mayBeOverdue(s *table.Snapshot) bool {
-	if settled(s) {
+	// A tail that ages slowly is looked at as rarely.
+	skipped := s.Head.Version-s.Root.Through < quietWrites && (s.Epoch+table.Epoch(s.ID))%table.Epoch(max(l.slowdown, 1)) != 0
+	if settled(s) || skipped {
 		return false
 	}
 	named, ok := table.EpochOf(s.Root.Manifest)

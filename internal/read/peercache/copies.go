@@ -92,8 +92,8 @@ func (c *copies) remove(id table.ID, writes []table.Write) {
 	})
 }
 
-// age drops the copies that have been here for maxAgeEpochs calls.
-func (c *copies) age() {
+// age drops the copies that have been here for over so many calls.
+func (c *copies) age(most int) {
 	c.mu.Lock()
 	c.now++
 	ids := slices.Collect(maps.Keys(c.tables))
@@ -101,7 +101,7 @@ func (c *copies) age() {
 	for _, id := range ids {
 		c.change(id, func(t *tableCopies) {
 			for key, e := range t.entries {
-				if c.now-e.added > maxAgeEpochs {
+				if c.now-e.added > most {
 					t.drop(key, e)
 				}
 			}

@@ -51,6 +51,7 @@ type Config struct {
 	// Zero means the default for each of these.
 	Bytes       int64
 	EpochLength time.Duration
+	Slowdown    func() float64 // how many times longer than usual tails may wait
 }
 
 // Cache is one node's part of the peer cache. It is safe for concurrent use.
@@ -67,6 +68,9 @@ type Cache struct {
 // New returns an empty Cache.
 func New(c Config) *Cache {
 	c.EpochLength = cmp.Or(c.EpochLength, table.EpochLength)
+	if c.Slowdown == nil {
+		c.Slowdown = func() float64 { return 1 }
+	}
 	return &Cache{
 		config:    c,
 		copies:    copies{limit: cmp.Or(c.Bytes, DefaultBytes), tables: map[table.ID]*tableCopies{}},
@@ -88,7 +92,7 @@ func (c *Cache) Run(ctx context.Context) {
 		case <-heat:
 			c.announceHot()
 		case <-ticker.C:
-			c.copies.age()
+			c.copies.age(int(maxAgeEpochs * c.config.Slowdown()))
 		}
 	}
 }

@@ -312,8 +312,9 @@ func (n *Node) connect() (err error) {
 		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
 		OnEpoch: n.door.SetEpoch, Registerer: n.metrics.registry, Log: n.log,
 	})
+	peerBytes := tuning.Grown[int64](peercache.DefaultBytes)
 	n.peerCache = peercache.New(peercache.Config{
-		Standing: n.writes.Standing, EpochLength: c.EpochLength, Bytes: tuning.Grown[int64](peercache.DefaultBytes),
+		Standing: n.writes.Standing, EpochLength: c.EpochLength, Bytes: peerBytes, Slowdown: func() float64 { return n.maintainer.Slowdown() },
 		Send:     func(address string, m *pb.CacheMessage) { n.mesh.Send(address, mesh.Cache, m) },
 		OnWrites: func(id table.ID, writes int, bytes int64) { n.maintainer.Notice(id, writes, bytes) },
 	})
@@ -328,6 +329,7 @@ func (n *Node) connect() (err error) {
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Crowded: crowded, Pressed: func() bool { return n.packs.Degraded() > 0 || crowded() },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 		Narrower: scanner.Narrower, LookAgain: true,
+		Moved: n.catalog.Moved, RoomUsed: func() float64 { return max(n.catalog.RoomUsed(), float64(n.peerCache.Bytes())/float64(peerBytes)) },
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
