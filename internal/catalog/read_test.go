@@ -166,6 +166,9 @@ func TestNewsIsGaplessOrSaysThatItIsNot(t *testing.T) {
 				t.Fatalf("after %d: %d records, incomplete: %v", after, len(n.Records), n.Incomplete)
 			}
 		}
+		if moved, _, err := c.Moved(ctx, asked); err != nil || len(moved) != head {
+			t.Fatalf("the table has moved on from %d versions, %v", len(moved), err)
+		}
 		must(t, c.Trim(ctx, 4, head-archived))
 	}
 }
