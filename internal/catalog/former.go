@@ -95,18 +95,35 @@ func (c *Client) FormerTables(ctx context.Context, name string) (map[table.ID]ta
 }
 
 // Tenures is FormerTables, and says what that may lack.
-func (c *Client) Tenures(ctx context.Context, name string) (t Tenures, _ error) {
-	resp, err := c.do(ctx, getAll(formerPrefix+name+"/"), getAll(formerPrefix+everyName+"/"), getAll(forgottenGroup(name)), getAll(forgottenGroup(everyName)))
+func (c *Client) Tenures(ctx context.Context, name string) (Tenures, error) {
+	all, err := c.TenuresOf(ctx, []string{name})
 	if err != nil {
-		return t, err
+		return Tenures{}, err
 	}
-	for _, kv := range slices.Concat(found(resp, 2), found(resp, 3)) {
-		t.Forgotten = t.Forgotten.with(Forgotten{table.Epoch(numberAtEnd(kv.Key[:len(kv.Key)-8])), time.UnixMilli(int64(numberAtEnd(kv.Key)))})
+	return all[0], nil
+}
+
+// TenuresOf is Tenures for up to 62 names.
+func (c *Client) TenuresOf(ctx context.Context, names []string) ([]Tenures, error) {
+	var operations []*pb.RequestOp
+	for _, name := range append([]string{everyName}, names...) {
+		operations = append(operations, getAll(formerPrefix+name+"/"), getAll(forgottenGroup(name)))
 	}
-	t.Tables = map[table.ID]table.Epoch{}
-	for _, kv := range slices.Concat(found(resp, 0), found(resp, 1)) { // in order of id, and then of epoch
-		id, epoch := endOfNote(kv.Key)
-		t.Tables[id] = epoch
+	resp, err := c.do(ctx, operations...)
+	if err != nil {
+		return nil, err
 	}
-	return t, nil
+	all := make([]Tenures, len(names))
+	for i := range all {
+		t := &all[i]
+		for _, kv := range slices.Concat(found(resp, 3+2*i), found(resp, 1)) {
+			t.Forgotten = t.Forgotten.with(Forgotten{table.Epoch(numberAtEnd(kv.Key[:len(kv.Key)-8])), time.UnixMilli(int64(numberAtEnd(kv.Key)))})
+		}
+		t.Tables = map[table.ID]table.Epoch{}
+		for _, kv := range slices.Concat(found(resp, 2+2*i), found(resp, 0)) { // in order of id, and then of epoch
+			id, epoch := endOfNote(kv.Key)
+			t.Tables[id] = epoch
+		}
+	}
+	return all, nil
 }

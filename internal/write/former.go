@@ -34,16 +34,39 @@ func (s *Service) Find(ctx context.Context, name string) (table.ID, error) {
 func (s *Service) tenures(ctx context.Context, w *Write) (all catalog.Tenures, err error) {
 	// They were all noted before w's table got the name, so a copy that was read since then is complete.
 	key := tenure{w.Table, w.Generation}
-	all, ok := s.formers.Get(key)
-	if !ok {
-		ctx, cancel := context.WithTimeout(ctx, catalogWait)
-		defer cancel()
-		if all, err = s.config.Catalog.Tenures(ctx, w.TableName); err != nil {
-			return all, err
-		}
-		s.formers.Add(key, all, int64(1+len(all.Tables))*formerBytes)
+	if all, ok := s.formers.Get(key); ok {
+		return all, nil
 	}
-	return all, nil
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	defer s.formerRush.Miss(ctx, namedTenure{key, w.TableName})()
+	if all, ok := s.formers.Get(key); ok {
+		return all, nil
+	}
+	if all, err = s.config.Catalog.Tenures(ctx, w.TableName); err == nil {
+		s.keepTenures(key, all)
+	}
+	return all, err
+}
+
+type namedTenure struct {
+	tenure
+	name string
+}
+
+func (s *Service) keepTenures(key tenure, all catalog.Tenures) {
+	s.formers.Add(key, all, int64(1+len(all.Tables))*formerBytes)
+}
+
+func (s *Service) fillTenures(keys []namedTenure) {
+	names := make([]string, len(keys))
+	for i, key := range keys {
+		names[i] = key.name
+	}
+	all, _ := s.config.Catalog.TenuresOf(s.ctx, names) // Each write then asks for itself, and reports the failure.
+	for i := range all {
+		s.keepTenures(keys[i].tenure, all[i])
+	}
 }
 
 // FormerTables returns the other tables that may have had w's table's name in epoch since, or later.

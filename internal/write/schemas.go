@@ -46,6 +46,7 @@ type Schemas struct {
 	ctx     context.Context
 	catalog SchemaSource
 	reads   limit.Fresh[string, table.Snapshot]
+	rush    limit.Rush[string]
 
 	mu      sync.Mutex // is held to change known, but not to read it
 	known   *lru.Cache[string, table.Snapshot]
@@ -115,6 +116,15 @@ func (c *Schemas) get(ctx context.Context, name string) (table.Snapshot, error) 
 	if known, ok := c.known.Get(name); ok {
 		return known, nil
 	}
+	if err := table.CheckName(name); err != nil {
+		return table.Snapshot{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	defer c.rush.Miss(ctx, name)()
+	if known, ok := c.known.Get(name); ok {
+		return known, nil
+	}
 	return c.refresh(ctx, name)
 }
 
@@ -155,21 +165,30 @@ func (c *Schemas) read(asker limit.Client, name string) (table.Snapshot, error) 
 
 // addAll reads no more than it can keep. Any other table is read when it is first written to.
 func (c *Schemas) addAll() {
-	for after, full := table.ID(0), false; !full; {
-		forgotten := c.forgotten.Load()
-		page, err := c.catalog.RootsAfter(c.ctx, after)
-		if err != nil || len(page) == 0 {
+	for after := table.ID(0); c.known.Bytes() < roomForColumns()/2; {
+		page := c.addRead(func() ([]table.Snapshot, error) { return c.catalog.RootsAfter(c.ctx, after) })
+		if len(page) == 0 {
 			return
 		}
-		c.mu.Lock()
-		for _, snap := range page {
-			if snap.Root.Dropped == 0 {
-				c.add(snap, forgotten)
-			}
-		}
-		after, full = page[len(page)-1].ID, c.known.Bytes() >= roomForColumns()/2
-		c.mu.Unlock()
+		after = page[len(page)-1].ID
 	}
+}
+
+// addRead keeps and returns the tables that read finds. A failure is left for the writes that need them to report.
+func (c *Schemas) addRead(read func() ([]table.Snapshot, error)) []table.Snapshot {
+	forgotten := c.forgotten.Load()
+	tables, err := read()
+	if err != nil {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, snap := range tables {
+		if snap.Root.Dropped == 0 {
+			c.add(snap, forgotten)
+		}
+	}
+	return tables
 }
 
 // add keeps a table, unless something has been forgotten since it was read. mu must be held.

@@ -30,6 +30,7 @@ import (
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
@@ -69,11 +70,12 @@ type Service struct {
 	started time.Time
 	metrics *metrics
 
-	schemas *Schemas
-	notices atomic.Uint64 // how many have been sent
-	awaited sync.Map      // by a notice's serial number, the context.CancelFunc that ends its wait
-	formers *lru.Cache[tenure, catalog.Tenures]
-	pasts   *lru.Cache[succession, *pastTable]
+	schemas    *Schemas
+	notices    atomic.Uint64 // how many have been sent
+	awaited    sync.Map      // by a notice's serial number, the context.CancelFunc that ends its wait
+	formers    *lru.Cache[tenure, catalog.Tenures]
+	formerRush limit.Rush[namedTenure]
+	pasts      *lru.Cache[succession, *pastTable]
 
 	log     *versionlog.Log
 	machine *machine.Machine // only Run touches it
@@ -100,8 +102,12 @@ func New(ctx context.Context, c Config) *Service {
 		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()}),
 		events:  make(chan machine.Event, maxEvents), Ticked: make(chan member.Tick, 1),
 		schemas: NewSchemas(ctx, c.Catalog),
-		formers: lru.New[tenure, catalog.Tenures](lru.Config{Bytes: formerCacheBytes}),
+		formers: lru.New[tenure, catalog.Tenures](lru.Config{Bytes: tuning.Grown[int64](formerCacheBytes)}),
 		pasts:   lru.New[succession, *pastTable](lru.Config{Bytes: pastCacheBytes}),
+	}
+	s.formerRush.Fill = s.fillTenures
+	s.schemas.rush.Fill = func(names []string) {
+		s.schemas.addRead(func() ([]table.Snapshot, error) { return c.Catalog.RootsOf(ctx, names) })
 	}
 	s.log = versionlog.New(ctx, c.Catalog, func(part versionlog.Part) error {
 		_, err := s.storePack(s.Epoch(), nil, part)
