@@ -164,14 +164,13 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 	return nil
 }
 
-// allHeads returns the epoch in which it began, and every table's head. They are nil if there has never been a table.
-func (m *Maintainer) allHeads(ctx context.Context) (table.Epoch, []table.Snapshot, error) {
-	last, began, err := m.countTables(ctx)
-	if err != nil || last == 0 {
-		return began, nil, err
+// allHeads returns every table's head.
+func (m *Maintainer) allHeads(ctx context.Context) ([]table.Snapshot, error) {
+	last, _, err := m.countTables(ctx)
+	if err != nil {
+		return nil, err
 	}
-	snaps, err := m.Catalog.Heads(ctx, idsUpTo(last))
-	return began, snaps, err
+	return m.Catalog.Heads(ctx, idsUpTo(last))
 }
 
 // AwaitCheckpoints returns once no table refers to a pack of epoch e or an earlier one, nor ever will.
@@ -181,7 +180,7 @@ func (m *Maintainer) AwaitCheckpoints(ctx context.Context, e table.Epoch) error 
 		if !e.ClosedAt(m.Node.Epoch()) {
 			continue
 		}
-		_, snaps, err := m.allHeads(ctx)
+		snaps, err := m.allHeads(ctx)
 		if err != nil {
 			return err
 		}

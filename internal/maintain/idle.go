@@ -56,7 +56,8 @@ func (m *Maintainer) headsToTend(ctx context.Context, ids []table.ID, last table
 	return snaps, err
 }
 
-// look is allHeads, in no order. The heads are kept for the next look, and must not be changed.
+// look returns the epoch in which it began, and allHeads in no order, or nil if there has never been a table.
+// The heads are kept for the next look, and must not be changed.
 func (c *collector) look(ctx context.Context) (table.Epoch, []table.Snapshot, error) {
 	last, began, err := c.countTables(ctx)
 	if err != nil || last == 0 {

@@ -13,7 +13,7 @@ import (
 
 // PacksOfTails returns the packs that the tables' tails refer to, each with their files in it. It holds one tail at a time.
 func (m *Maintainer) PacksOfTails(ctx context.Context) (map[string][]table.File, error) {
-	_, heads, err := m.allHeads(ctx)
+	heads, err := m.allHeads(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (c *collector) awaitLog(ctx context.Context, now table.Epoch) error {
 // Keeping those instead would let one table without checkpoints hold on to the rows of all others.
 func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snapshot, e table.Epoch) error {
 	view, _, _ := c.Node.Standing()
-	if !c.SaveTails || view == nil {
+	if view == nil {
 		return nil
 	}
 	var saved, last uint64

@@ -31,7 +31,15 @@ func (s *Service) Find(ctx context.Context, name string) (table.ID, error) {
 	return known.ID, err
 }
 
-func (s *Service) tenures(ctx context.Context, w *Write) (all catalog.Tenures, err error) {
+func (s *Service) tenures(ctx context.Context, w *Write) (catalog.Tenures, error) {
+	all, err := s.tenuresOfName(ctx, w)
+	if hasMore := len(w.Former.Tables) > 0 || !w.Former.Forgotten.At.IsZero(); err == nil && hasMore {
+		all = all.With(w.Former)
+	}
+	return all, err
+}
+
+func (s *Service) tenuresOfName(ctx context.Context, w *Write) (all catalog.Tenures, err error) {
 	// They were all noted before w's table got the name, so a copy that was read since then is complete.
 	key := tenure{w.Table, w.Generation}
 	if all, ok := s.formers.Get(key); ok {

@@ -141,12 +141,12 @@ func (g *Guard) extend(ctx context.Context, state catalog.State) error {
 // was made a moment ago has all the earlier ones. The members get to record it first, so that their store stays
 // the cluster's. If they were only paused, and this node is on a copy, they stop when they miss its marker.
 func (g *Guard) proveShared(ctx context.Context, before catalog.Standing) error {
-	view, err := g.Catalog.View(ctx)
+	others, err := g.otherMembers(ctx)
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(view.Members, func(m member.Member) bool { return m.Address != g.Address }) {
-		if err := g.awaitFreshMarker(ctx); err != nil && !catalog.IsFull(err) {
+	if len(others) > 0 {
+		if err := g.awaitFreshMarker(ctx, others); err != nil && !catalog.IsFull(err) {
 			return err
 		}
 	}
@@ -169,11 +169,26 @@ func (g *Guard) proveShared(ctx context.Context, before catalog.Standing) error 
 	return g.checkAge(ctx)
 }
 
-func (g *Guard) awaitFreshMarker(ctx context.Context) error {
+func (g *Guard) otherMembers(ctx context.Context) ([]member.Member, error) {
+	view, err := g.Catalog.View(ctx)
+	return slices.DeleteFunc(slices.Clone(view.Members), func(m member.Member) bool { return m.Address == g.Address }), err
+}
+
+// askEarly lets Ended find its answer while the store is being compared.
+func (g *Guard) askEarly(ctx context.Context) {
+	if others, err := g.otherMembers(ctx); err == nil && g.Ended != nil {
+		g.Ended(others)
+	}
+}
+
+func (g *Guard) awaitFreshMarker(ctx context.Context, members []member.Member) error {
 	requested, err := g.Catalog.RequestMarker(ctx)
 	for began := time.Now(); err == nil && time.Since(began) < answerPatience; time.Sleep(answerPoll) {
 		var state catalog.State
 		if state, err = g.Catalog.State(ctx); recordedIn(state).Revision >= requested {
+			break
+		}
+		if g.Ended != nil && g.Ended(members) {
 			break
 		}
 	}

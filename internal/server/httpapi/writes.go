@@ -25,6 +25,8 @@ const (
 	bundleBytes, bundledCost = 192 << 20, 8 << 10
 	// A write that takes longer than this to be submitted, or to land, no longer holds up the next ones.
 	slowSubmit, slowLanding = 2 * time.Millisecond, 200 * time.Millisecond
+	// refusalWait keeps a client that retries at once from taking the CPU that it was refused.
+	refusalWait = 400 * time.Millisecond
 	// queueWait bounds the wait in a tableQueue, and leaves time to answer before a client gives up.
 	queueWait = 5 * time.Second
 )
@@ -74,7 +76,9 @@ func (h *handler) writeBundle(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	hold := &limit.Hold{Client: clientOf(r)}
-	if err := h.bundles.Resize(hold, int64(cap(b.bytes)+len(sections)*bundledCost)); err != nil {
+	if err := h.bundles.Resize(hold, memoryFor(int64(cap(b.bytes)))+int64(len(sections))*bundledCost); err != nil {
+		b.drop()
+		time.Sleep(refusalWait)
 		return err
 	}
 	answer := func() []byte {
@@ -118,6 +122,7 @@ func (h *handler) landBundle(r *http.Request, form *form, sections []section) []
 	var firsts, repeats []*bundled
 	queues, until := map[string]*tableQueue{}, time.Now().Add(queueWait)
 	for i, s := range sections {
+		limit.Yield(r.Context()) // A few compressed bytes can bring thousands, and none has been screened yet.
 		in := &all[i]
 		in.form, in.body.bytes, in.charge.Client.Token = form, s.rows, token
 		if in.err = in.address(s.heading); in.err != nil {
@@ -207,18 +212,13 @@ func (h *handler) landTogether(c *conn, writes []*bundled) {
 	})
 	oneByOne(len(writes), slowLanding, func(int) {
 		in := <-started
-		if in.err != nil || in.outcome == nil {
+		conclude := func() { in.err = h.guarded(func() error { return h.conclude(&in.incoming) }) }
+		switch {
+		case in.err != nil:
 			running.Go(func() { h.release(&in.incoming) })
-			return
-		}
-		landed, err := in.outcome()
-		conclude := func() {
-			in.err = h.guarded(func() error { return h.concludeWith(&in.incoming, landed, err) })
-			h.release(&in.incoming)
-		}
-		if err == nil && !landed.Duplicate {
+		case in.outcome != nil && in.outcome.Wait():
 			conclude()
-		} else {
+		default:
 			running.Go(conclude)
 		}
 	})
@@ -249,6 +249,7 @@ func (h *handler) answerBundle(r *http.Request, all []bundled) []byte {
 			answer = in.appendReceipt(append(answer, `{"status":200,`...))
 			continue
 		}
+		limit.Yield(r.Context())
 		p := bundledProblem{problem: h.count(r, in.err).problem(in.err)}
 		if p.Outcome = "unknown"; p.Status != http.StatusGatewayTimeout {
 			p.Outcome = notWritten
