@@ -633,18 +633,21 @@ paths:
     post:
       operationId: createToken
       parameters: [{$ref: "#/components/parameters/Revision"}]
-      summary: Make a token (admin of all tables)
+      summary: Make a token, or all or none of an array (admin of all tables)
       requestBody:
         required: true
         content:
           application/json:
-            schema: &token {$ref: "#/components/schemas/Token"}
+            schema: &tokens
+              oneOf:
+                - &token {$ref: "#/components/schemas/Token"}
+                - {type: array, minItems: 1, maxItems: 1000, items: *token}
       responses:
         "201":
-          description: The token, with its secret, which cannot be had again.
+          description: The token, with its secret, which cannot be had again. For an array, an array in the same order.
           content:
             application/json:
-              schema: *token
+              schema: *tokens
         "400": *refused
         "401": *refused
         "403": *refused
@@ -656,12 +659,21 @@ paths:
     get:
       operationId: listTokens
       summary: List the tokens, without their secrets (admin of all tables)
+      parameters:
+        - name: after
+          in: query
+          description: List only the tokens whose names sort after this.
+          schema: {type: string}
+        - name: limit
+          in: query
+          description: List at most so many. Without it the list is whole.
+          schema: {type: integer, minimum: 1, maximum: 10000}
       responses:
         "200":
-          description: The tokens, oldest first.
+          description: The tokens, oldest first. With `after` or `limit` they are in order of name, and `next` is the `after` of the next page, if there is one.
           content:
             application/json:
-              schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: *token}}}
+              schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: *token}, next: {type: string}}}
         "400": *refused
         "401": *refused
         "403": *refused
@@ -977,6 +989,11 @@ components:
           description: The only producer under which the token may number its writes. Its idempotency keys are that producer's own.
         expires_at: {type: string, format: date-time, description: From then on the token is as if revoked. Left out for never.}
         created: {type: string, format: date-time, readOnly: true}
+        quota:
+          type: object
+          required: [bytes_per_second]
+          properties: {bytes_per_second: {type: integer, minimum: 1}}
+          description: What the token may write to the whole cluster. Left out for no limit.
         made_by: {type: string, readOnly: true, description: The name of the token that made this one. Left out if that was not recorded.}
         token: {type: string, readOnly: true, description: What a client sends as its bearer token.}
     Problem:
@@ -992,6 +1009,6 @@ components:
             [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
              method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
              body_too_large, unsupported_media_type, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased,
-             key_reused, version_expired, token_not_found, token_exists, topic_not_found, overloaded, unavailable, outcome_unknown]
+             key_reused, version_expired, token_not_found, token_exists, topic_not_found, overloaded, quota_exceeded, unavailable, outcome_unknown]
         detail: {type: string}
         outcome: {type: string, enum: [not_written, unknown]}
