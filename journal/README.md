@@ -410,12 +410,14 @@ The names of packages, tests and scripts in an entry are also those of its time.
 Each test that this round changed has its record in [changed-tests](changed-tests).
 
 <!-- go generate ./test/docs writes the rest. -->
+- [A million tokens](r5-a-million-tokens.md)
 - [The fixes for wrong answers were tried as a user could break them](r5-attack-on-right-answers.md)
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
 - [Cloud keys, and Amazon's kinds of bucket](r5-cloud-keys-and-buckets.md)
 - [Everything is killed at once](r5-cold-restart.md)
 - [The CPU of a write, and the memory of a connection](r5-cpu-of-a-write.md)
 - [Evictions that fed on themselves](r5-crowded-clusters.md)
+- [Cuts on a busy machine](r5-cuts-on-a-busy-machine.md)
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
 - [A dedup index that is larger than memory](r5-dedup-beyond-memory.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)
@@ -437,6 +439,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The peak day as a load](r5-peak-day-load.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
 - [Planted bugs without patches](r5-planted-bugs.md)
+- [A token's quota, and a nearly full store](r5-quotas.md)
 - [Lookups and fresh reads from memory](r5-reads.md)
 - [A request that could be for either of two tables is refused](r5-requests-without-a-generation.md)
 - [A restore records from which version each table went on](r5-restore-ancestry.md)

@@ -20,7 +20,7 @@ type stuck struct {
 	store.Store
 	collector *collector
 	files     []table.File
-	refuse    bool // PUTs
+	refuse    bool // PUTs of copies
 }
 
 const sharedPack, sharedBody = table.PackPrefix + "00000001/000000000001-node-1_9.7", "firstSECRETsecond"
@@ -43,7 +43,7 @@ func (*stuck) Standing() (*member.View, table.Incarnation, bool) {
 }
 
 func (s *stuck) Put(ctx context.Context, key string, body []byte) error {
-	if s.refuse {
+	if _, isTail := table.TailVersion(key); s.refuse && !isTail {
 		return errors.New("refused")
 	}
 	return s.Store.Put(ctx, key, body)
