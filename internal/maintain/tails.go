@@ -13,7 +13,7 @@ import (
 
 // PacksOfTails returns the packs that the tables' tails refer to, each with their files in it. It holds one tail at a time.
 func (m *Maintainer) PacksOfTails(ctx context.Context) (map[string][]table.File, error) {
-	_, heads, err := m.allHeads(ctx)
+	heads, err := m.allHeads(ctx)
 	if err != nil {
 		return nil, err
 	}
