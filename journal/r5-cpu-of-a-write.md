@@ -25,7 +25,7 @@ If the fields change, the door keeps working, and a test fails.
 ## CPU
 
 Two nodes of two cores with TLS, 400 uneven tables, and 25 ms at the store. 17 s after 10 of warm-up, so with little compaction. Three alternating runs on a quiet machine,
-with four such clusters side by side, and every answer checked. The first run before had the least CPU from its host. The branch `door-trial` has the script.
+with four such clusters side by side, and every answer checked. The first run before had the least CPU from its host. Each was `bench --nodes 2 --node-cores 2 --tls --store-latency 25ms --catalog-latency 5ms --rate 12000`.
 
 | µs a write | before | after |
 | --- | --- | --- |

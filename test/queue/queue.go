@@ -15,8 +15,8 @@ const (
 	busyFill = 1.5
 	// A lane whose cores are used more than this is fuller than its weights say.
 	crowded = 0.85
-	// Below this it is emptier than they say, and gains room for one more core's worth each second.
-	slack = 0.6
+	// Below this it is emptier than they say, and may start one more job each second, up to twice its room.
+	slack = 0.5
 	// With fewer cores than this the lanes run one after the other.
 	leastToSplit = 8
 )
@@ -37,7 +37,7 @@ type lane struct {
 	running map[*job]float64
 	// Fading sums of the cores' ticks, over about 2 s and 20 s.
 	now, lately ticks
-	extra       float64 // the room that it has gained so
+	oneMore     bool // see slack
 }
 
 func (l *lane) empty() bool { return len(l.waiting)+len(l.running) == 0 }
@@ -58,7 +58,7 @@ func (l *lane) room() float64 {
 	case l.now.used() > crowded:
 		return cores * timedFill * l.lately.granted() / 2
 	default:
-		return cores*timedFill*l.lately.granted() + l.extra
+		return cores * timedFill * l.lately.granted()
 	}
 }
 
@@ -77,7 +77,10 @@ func (l *lane) next() *job {
 		sum += w
 	}
 	if len(l.running) > 0 && sum > l.room() {
-		return nil
+		if !l.oneMore || sum > 2*l.room() {
+			return nil
+		}
+		l.oneMore = false
 	}
 	l.waiting, l.running[j] = l.waiting[1:], weight
 	return j
@@ -89,11 +92,7 @@ func (l *lane) observe(before, after map[int]ticks) {
 		second = second.plus(1, after[core]).plus(-1, before[core])
 	}
 	l.now, l.lately = second.plus(0.5, l.now), second.plus(0.95, l.lately)
-	if max(l.now.used(), l.lately.used()) < slack {
-		l.extra = min(l.extra+1, float64(len(l.cores))*l.lately.granted())
-	} else {
-		l.extra *= 0.95
-	}
+	l.oneMore = max(l.now.used(), l.lately.used()) < slack
 }
 
 // compilerCores is the least that the busy lane keeps, for the compilers that tests start.

@@ -100,7 +100,7 @@ func TestFewerJobsRunOnCoresThatOthersTake(t *testing.T) {
 		quiet:                              23,
 		{worked: 70, niced: 30}:            23,
 		{worked: 42, stolen: 28, idle: 30}: 14,
-		{worked: 20, idle: 80}:             23 + 28,
+		{worked: 20, idle: 80}:             23 + 1,
 		{worked: 100}:                      11,
 	} {
 		most := 0
