@@ -47,6 +47,14 @@ A compaction forces several such commits, and took up to 6 s. The nodes asked fo
 A stall of 3 s puts a node in doubt, and it then needs several answers in a row. Its heartbeats are not sent meanwhile, so it never learned the pace.
 Those nodes stayed stuck while luckier ones recovered and evicted them.
 
+## A compaction as the disk turns slow
+
+Heartbeats take seconds to show a slow disk, and a compaction in that time put all nodes in doubt. Since [lanes](r5-lanes.md) they then replay the last packs,
+which took 12 s with syncs of 600 ms, and 17 s with 900. The wrong guess was that nodes took that replay over from each other: in three runs none did. It is just many calls in a row.
+
+So a node now times a write before each compaction, and puts that off if the write takes 250 ms. Before, the case had 0, 1,022 and 2,558 writes over 15 s, at a load average of 150 to 230.
+RESULT
+
 ## Still open
 
-A compaction that begins just as the disk turns slow still puts nodes in doubt, and some writes then wait over 15 s. The case keeps that limit, and only that failure of it is excused.
+Any other stall of 3 s on so slow a disk still puts nodes in doubt, and writes then wait over 15 s. The case keeps that limit, and only that failure of it is excused.

@@ -26,3 +26,19 @@ func TestANodeWithOtherSettingsFailsItsVetting(t *testing.T) {
 		was = next
 	}
 }
+
+func TestATimedWriteTellsASlowCatalogAndChangesNothing(t *testing.T) {
+	const latency = 200 * time.Millisecond
+	etcd := etcdtest.Start(t)
+	c, err := catalog.Open(catalog.Config{Endpoints: etcd.Endpoints, TLS: etcd.TLS, Latency: latency})
+	must(t, err)
+	defer c.Close()
+	_, err = c.Timing(t.Context())
+	must(t, err)
+	before := c.Revision()
+	for limit, want := range map[time.Duration]bool{latency / 2: false, time.Minute: true} {
+		if got := c.WritesWithin(t.Context(), limit); got != want || c.Revision() != before {
+			t.Errorf("within %v: %v, and the revision went from %d to %d", limit, got, before, c.Revision())
+		}
+	}
+}

@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 const (
@@ -19,4 +22,15 @@ func (p *pace) note(took time.Duration) { p.average.Add((int64(took) - p.average
 
 func (p *pace) patience() time.Duration {
 	return min(patientRoundTrips*time.Duration(p.average.Load()), longestPatience)
+}
+
+// WritesWithin reports whether the catalog now answers a write in so long. The write changes nothing, but waits for etcd's disk.
+func (c *Client) WritesWithin(ctx context.Context, limit time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_, err := c.txn(ctx, limit, &pb.TxnRequest{
+		Compare: []*pb.Compare{is(viewIDKey, number(0))}, // views count from 1
+		Success: []*pb.RequestOp{put(requestKey, nil)},
+	})
+	return ctx.Err() == nil && (err == nil || IsFull(err))
 }

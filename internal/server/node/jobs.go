@@ -7,19 +7,24 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// compactEvery is also how much history etcd keeps, and so bounds its size under load.
-const compactEvery = 5 * time.Second
+const (
+	// compactEvery is also how much history etcd keeps, and so bounds its size under load.
+	compactEvery, longestUncompacted = 5 * time.Second, 2 * time.Minute
+	// A dozen syncs of slowCatalogWrite put every node in doubt of the catalog.
+	slowCatalogWrite = 250 * time.Millisecond
+)
 
 // ownsClusterJobs only spreads the work: nothing breaks if two nodes think so, or for a while none.
 func (n *Node) ownsClusterJobs() bool { return maintain.OwnsClusterJobs(n.writes) }
 
-// compactionPause is longer while the catalog is slow and has room, since a compaction holds every call up for a dozen syncs of its disk.
-func (n *Node) compactionPause() time.Duration {
-	status := n.writes.Status()
-	if slow := status.SlowCatalog || status.NoCatalog; slow && n.catalog.RoomUsed() < 0.5 {
-		return 2 * time.Minute
+// mayCompact puts a compaction off while the catalog is slow and has room, since one holds every call up for a dozen syncs of its disk.
+// Heartbeats take seconds to show that a disk has turned slow, so it also times a write of its own.
+func (n *Node) mayCompact(last time.Time) bool {
+	if time.Since(last) >= longestUncompacted || n.catalog.RoomUsed() >= 0.5 {
+		return true
 	}
-	return compactEvery
+	status := n.writes.Status()
+	return !status.SlowCatalog && !status.NoCatalog && n.catalog.WritesWithin(n.ctx, slowCatalogWrite)
 }
 
 // tendCatalog advances the epoch and compacts etcd's history, when those are this node's jobs.
@@ -29,6 +34,7 @@ func (n *Node) tendCatalog() {
 		seen      time.Time // when we first saw epoch; it began no later
 		revision  int64
 		compacted time.Time
+		due       time.Time // when to consider the next compaction
 	)
 	punctual := maintain.NeedsPunctualEpochs(n.config.EraseWithin, n.config.EpochLength)
 	look := func() {
@@ -49,11 +55,14 @@ func (n *Node) tendCatalog() {
 			_ = n.catalog.AdvanceEpoch(n.ctx, epoch)
 			look()
 		}
-		if owns && n.config.CompactCatalog && time.Since(compacted) >= n.compactionPause() {
-			if revision != 0 {
-				_ = n.catalog.Compact(n.ctx, revision)
+		if owns && n.config.CompactCatalog && time.Now().After(due) {
+			if n.mayCompact(compacted) {
+				if revision != 0 {
+					_ = n.catalog.Compact(n.ctx, revision)
+				}
+				revision, compacted = n.catalog.Revision(), time.Now()
 			}
-			revision, compacted = n.catalog.Revision(), time.Now()
+			due = time.Now().Add(compactEvery)
 		}
 		select {
 		case <-tick:

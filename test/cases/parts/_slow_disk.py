@@ -31,7 +31,7 @@ def leader(c):
     time.sleep(2)
     sent = re.findall(r"bytes (\d+)", subprocess.check_output(["nft", "list", "table", "ip", "sent"], text=True))
     *_, (second, _), (most, name) = sorted(zip(map(int, sent), members))
-    assert most > 2 * second, "no member stands out as the leader"
+    assert most > 1.3 * second, "no member stands out as the leader"  # At rest it sends only 1.6 to 2.2 times as much.
     return name
 
 
