@@ -47,3 +47,5 @@ On a disk whose delays scatter, that limit grows with the scatter: `slow-etcd-ge
 - A write that waits for a stamp now also waits for [its confirmation](r5-histories.md), which is one more call to the catalog. Kafka batches that overtake each other make anchors, and so wait for both.
   With the catalog 150 ms away and the store 50 ms, a retried batch took about 455 ms where it had taken 310, and a cut stalled producers for 4.1 s and not 1.6.
   So [a backlog that drains one batch at a time](r4-34-kafka-backlog-drained-one-by-one.md) passes 15 s sooner than before.
+- In the same seconds of the second failing run, Kafka records in `mixed-history-classic-turns` waited 16 s beside a node whose links flapped. Its logs were not kept.
+  In the simulator such a node is evicted within 8 s in as many runs as at `52f489f5`. But with waits of 500 ms for a CPU the longest write takes 9.8 s, where it took 7.5.

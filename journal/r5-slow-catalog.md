@@ -53,7 +53,7 @@ Heartbeats take seconds to show a slow disk, and a compaction in that time put a
 which took 12 s with syncs of 600 ms, and 17 s with 900. The wrong guess was that nodes took that replay over from each other: in three runs none did. It is just many calls in a row.
 
 So a node now times a write before each compaction, and puts that off if the write takes 250 ms. Before, the case had 0, 1,022 and 2,558 writes over 15 s, at a load average of 150 to 230.
-RESULT
+After, four runs had none, and the longest wait was 9.8 s. But the load average had fallen to about 30 by their ends, so that comparison is weak.
 
 ## Still open
 
