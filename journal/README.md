@@ -430,10 +430,12 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Leaving format 3](r5-leaving-format-3.md)
 - [`load` finds a file's layout, and asks about its values](r5-load-asks.md)
 - [One library reads foreign Parquet](r5-load-parquet-library.md)
+- [Many tables: listed, idle, quiet and cold](r5-many-tables.md)
 - [Many writes in a request](r5-many-writes-in-a-request.md)
 - [Nested types as vectors of entries](r5-nested-types.md)
 - [Limits that follow a node's memory](r5-node-memory.md)
 - [One wrong clock destroys no row](r5-one-clock.md)
+- [One wait for the store, measured](r5-one-wait-measured.md)
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)
 - [The peak day as a load](r5-peak-day-load.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
