@@ -93,7 +93,9 @@ type Write struct {
 	Attempt Attempt
 	Rows    int64
 	Rejects int64 // in the same File, and not among its Rows
-	File    File
+	// ExtraLines is how many more rows and rejects a stream's write has than records. It is 0 before FormatHistories.
+	ExtraLines int64
+	File       File
 	// DataSize is the total length of its strings, or zero if that is too small to matter to Weight.
 	DataSize int64
 }
@@ -125,6 +127,12 @@ type Receipt struct {
 type OlderNames interface {
 	// MayHold is false only if no archived write has this name. It does no I/O.
 	MayHold(Name) bool
+}
+
+// Sieve is OlderNames that may be too large for MayHold to rule any name out.
+type Sieve interface {
+	// Overflows reports whether that is so. Many names are then much cheaper to look for together. It does no I/O.
+	Overflows() bool
 }
 
 // Digest tells one request body from another.

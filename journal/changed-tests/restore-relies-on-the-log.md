@@ -4,4 +4,6 @@
 
 **`http-delete-beside-a-lost-write-gets-a-conflict`** is unchanged, and is no longer expected to fail.
 
-Checked: not yet
+**`cluster.LoseVersionLog`** promises that a restore then has only its backup and the checkpoints. For that it now damages the packs' indexes too. The tests that call it are unchanged.
+
+Checked by someone who did not write the change: stricter. A test that skipped must now pass, and so must the case.

@@ -111,9 +111,13 @@ class Client:
         """Returns the table's name, columns, version and number of rows."""
         return self._json("GET", _path(table))
 
-    def tables(self):
-        """Returns the names of the tables that the token may read."""
-        return [table["name"] for table in self._json("GET", "/v1/tables")["tables"]]
+    def tables(self, *, after: str | None = None, limit: int | None = None) -> list[str]:
+        """Returns the names of the tables that the token may read, in order.
+
+        For a page, give a limit, and the last name of the page before as after.
+        """
+        query = urlencode({name: value for name, value in (("after", after), ("limit", limit)) if value is not None})
+        return [table["name"] for table in self._json("GET", "/v1/tables" + (query and "?" + query))["tables"]]
 
     # in_pieces lets a frame that landed in part carry on without doubling rows, which is no gain to measure. Off because pieces do not
     # land together. Pass it when an error's name has it, or if a node finds a frame too large (journal/r2-5-backfill.md,
@@ -389,6 +393,20 @@ class Client:
         With made, those end too, even if this one has gone already.
         """
         return self._on_name("DELETE", "/v1/tokens/" + quote(name, safe="") + ("?made=revoke" if made else "")).get("made", [])
+
+    # evolve spares making the table and its columns by hand. Off because any token that may append can then change the table.
+    # Pass it if the producers' schemas are to decide the columns (journal/r5-topics.md).
+    def set_topic(self, name: str, table: str, *, evolve: bool = False) -> dict:
+        """Leads a Kafka topic to a table. With evolve, records may create the table, and add and widen its columns."""
+        return self._on_name("PUT", "/v1/topics/" + quote(name, safe=""), {"table": table, "evolve": evolve})
+
+    def topics(self) -> list[dict]:
+        """Returns a dict for each topic, in the order of their names."""
+        return self._json("GET", "/v1/topics")["topics"]
+
+    def delete_topic(self, name: str) -> None:
+        """Deletes a topic, and leaves its table."""
+        self._on_name("DELETE", "/v1/topics/" + quote(name, safe=""))
 
     def delete(self, table, where, *, key=None, generation=None, rejects=False):
         """Removes the rows that match all the filters in where, and returns a Receipt that counts them.

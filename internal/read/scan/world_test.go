@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -70,7 +71,7 @@ func (w *world) Read(_ context.Context, _ string, after uint64) (table.Snapshot,
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	snap := w.snap
-	snap.Tail = slices.DeleteFunc(slices.Clone(snap.Tail), func(r table.Record) bool { return r.Version <= after })
+	snap.Tail = slices.Clip(snap.Tail[sort.Search(len(snap.Tail), func(i int) bool { return snap.Tail[i].Version > after }):])
 	return snap, nil
 }
 
@@ -149,7 +150,7 @@ func (w *world) checkpoint(t tester, files, records int) {
 		for _, earlier := range next.Files[:kept] {
 			before += earlier.Rows
 		}
-		if last := len(f.Columns) - 1; f.FirstRow != table.RowID(before) || f.Columns[last].Field != w.snap.Root.Schema[last].ID {
+		if last := len(f.Columns) - 1; f.FirstRow != table.RowID(before) || f.Columns[last].Field != w.snap.Root.Schema.Leaves()[last].ID {
 			t.Fatal("the file after ", before, " rows is described as ", f)
 		}
 		next.Files = append(next.Files[:kept], f)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/follow"
@@ -27,6 +28,7 @@ import (
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/metric"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
@@ -38,7 +40,7 @@ import (
 type Writes interface {
 	Ready() error
 	Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (write.Write, error)
-	Submit(*write.Write) (outcome func() (table.Receipt, error))
+	Submit(*write.Write) write.Outcome
 	Recall(write.Write) (version uint64, err error)
 	Taken(*table.Snapshot, table.Name) (bool, error)
 	Settle(ctx context.Context, w write.Write, meant table.ID) (write.Earlier, error)
@@ -49,6 +51,7 @@ type Writes interface {
 
 // Account is what requests need of *admission.Account.
 type Account interface {
+	ShortOfCPU() bool
 	Screen(limit.Client) error
 	Arriving() *limit.Limit
 	Admit(w *admission.Write, bytes int64) error
@@ -63,7 +66,8 @@ type Catalog interface {
 	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)
 	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	StartRevision() int64
-	Tables(ctx context.Context) ([]table.Snapshot, error)
+	NamesAfter(ctx context.Context, after string, limit int) ([]catalog.Named, error)
+	Describe(context.Context, []catalog.Named) iter.Seq2[[]table.Snapshot, error]
 	DroppedTables(ctx context.Context) ([]table.Snapshot, error)
 	DroppedAs(ctx context.Context, name string) ([]table.Snapshot, error)
 	LastReleased(ctx context.Context, name string) (map[table.ID]int64, error)
@@ -109,6 +113,7 @@ type Config struct {
 	Notes   alter.Notes
 	Auth    auth.Authorizer
 	Tokens  Tokens
+	Topics  Topics
 	// LoadNotes has the notes of `turntable load`. It must not cache.
 	LoadNotes store.Store
 	// Setting, if set, is that of *catalog.Client.
@@ -177,7 +182,7 @@ func newHandler(c Config) *handler {
 		deletes:  admission.Places("deletes", maxDeletes),
 		pages:    admission.Places("requests for metrics or pages", 1),
 		json:     limit.New(jsonBytes, 0, errTooMuchJSON).SetSize(jsonBytes, spareJSONBytes),
-		bundles:  limit.New(bundleBytes, 0, errTooManyBundles).SetSize(bundleBytes, bundleBytes/8),
+		bundles:  limit.New(bundleBytes, 0, errTooManyBundles).SetSize(tuning.Grown[int64](bundleBytes), bundleBytes/8),
 		problems: metric.Counters(c.Registerer, "turntable_http_problems_total", "Requests answered with an error, by the error's code.", "code"),
 	}
 	h.followers = follow.New(follow.Config{

@@ -7,7 +7,7 @@ from _mixed_model import ALTERATIONS, NEVER, SLACK, Table, described, seconds, t
 BOUND = 15
 LONGEST_EXCUSED = 60  # seconds; no known issue covers a longer wait
 LOSS = "lose the catalog"
-RESTORES = "overwrite the catalog", "move the catalog", LOSS
+RESTORES = "overwrite the catalog", "move the catalog", LOSS, "the catalog forgets"
 PAUSES = "pause", "stutter"
 WRONG_STORES = "old store", "empty store"
 
@@ -36,7 +36,10 @@ class Judge:
         self.reads = [{**read, "rows": lines(read["answer"])} for read in self.events["read"] if read["status"] == 200]
         for step in (self.chains, self.landings, self.evidence, self.appends, self.removals, self.rows, self.followers, self.counts_of_rows, self.refusals,
                      self.alterations, self.rejects, self.producers, self.tokens, self.delays, self.recovery):
-            step()
+            try:
+                step()
+            except LookupError as error:  # A forked history may make no sense.
+                raise AssertionError(f"the record can't be judged to its end, and so far breaks {list(self.findings)}") from error
 
     def check(self, promise, kind, holds, detail):
         """`kind` names what would be wrong, and `detail` is a function that says more."""
@@ -69,6 +72,8 @@ class Judge:
             self.check("P2", "gap", [(entry["parent"], entry["version"]) for entry in entries] == [(v - 1, v) for v in range(first, event["version"] + 1)], lambda: self.show(event))
             for entry in entries:
                 known = table.history.setdefault(entry["version"], entry)
+                if entry["node"] == "replay":  # A version that is made again may differ in these two, and in nothing else.
+                    known.update(node=entry["node"], ticket=entry["ticket"])
                 self.check("P2", "fork", known == entry, lambda: f"{table.id}: {known} and {entry}")
         for table in self.tables.values():
             table.replay()
@@ -483,9 +488,14 @@ class Judge:
         return collections.Counter([kind(write) for w, write in self.writes.items() if any(attempt["status"] == 200 for attempt in self.attempts[w])]
                                    + [entry["kind"] for table in self.tables.values() for entry in table.history.values() if entry["kind"] != "append"])
 
+    def remade(self):
+        return sum(1 for table in self.tables.values() for w, version in table.landed.items() if table.history[version]["node"] == "replay"
+                   and self.writes[w]["door"] == "http" and any(one["status"] == 200 and not one["answer"]["duplicate"] for one in self.attempts[w]))
+
     def unplayed(self):
         """What a run must have had for its verdict to mean anything."""
-        return [kind for kind in ("keyed", "numbered", "unnamed", "kafka", "engine", "delete", "expire", "add_column") if not self.acknowledged()[kind]]
+        rarer = () if self.start.get("steady") else ("engine", "delete", "expire", "add_column")
+        return [kind for kind in ("keyed", "numbered", "unnamed", "kafka", *rarer) if not self.acknowledged()[kind]]
 
     def report(self):
         by_promise = grouped(self.counts.items(), lambda item: int(item[0][0][1:]))
@@ -494,6 +504,7 @@ class Judge:
             "faults: " + ", ".join(f"{fault['begin'] - self.start['begin']:.1f}-{fault['end'] - self.start['begin']:.1f} {fault['kind']}"
                                    + f" {' '.join(fault['excused'])}" * (fault["excused"] not in ([], self.start["nodes"])) for fault in self.events["fault"]),
             f"acknowledged: {dict(self.acknowledged())}, {len(self.reads)} reads, {len(self.events['follow'])} followers",
+            f"acknowledged writes whose versions were made again: {self.remade()}",
             "checks: " + " ".join(f"P{number}={sum(count for _, count in items)}" for number, items in sorted(by_promise.items())),
             f"longest waits: {self.longest}",
             *[f"BROKEN {promise} {kind} ({len(found)}): {str(detail)[:1200]}" for (promise, kind), found in self.findings.items() for detail in found[:3]]])
