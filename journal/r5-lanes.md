@@ -22,7 +22,8 @@ The pack says what the holder is going to do. If the holder then does just that,
    that has no gaps, is stored, and confirmed in the same history. A new history ends all lanes. Every swap compares the lane key, so no version is foreseen in a former lane.
 2. **Packs describe their writes.** An origin numbers and names an attempt before the upload. Only the first uploader that it asks gets the description.
    That one puts it into a convoy only if the origin's join is stamped, or a rollback could give its incarnation out again.
-3. **The uploader relays each durable convoy to the holder.** Origins forward as before, so a slow origin holds up no convoy, and a lost relay no write.
+3. **The uploader relays each durable convoy to the holder.** So a slow origin holds up no convoy. An origin forwards its write only if it knows of another holder, or has no result at a tick 50 ms later.
+   A checkpoint or a large write is stored first, and then rides as a *pointer*: a convoy of one entry and no rows. That takes one more pack, so only a busy node does it.
 4. **All or nothing.** The holder judges as before. Admitted writes that make up the next whole convoy become a foreseen version, with the convoy's time. The rest become one anchor.
    It waits for a missing convoy about as long as a PUT takes, and then passes it.
 5. **An answer waits for the stamp of the table's anchor,** which is nearly always stored long since. So does a final refusal of a write that has reached a lane, and its reason must be
@@ -34,7 +35,7 @@ The pack says what the holder is going to do. If the holder then does just that,
    With pack stores one copy of a pack counts, and gets a second before it lands.
 8. **A foreseen version's pack is recent:** the swap is refused if the catalog has made a swap more than `table.ReplayReach` revisions after the pack's name. So a start reads only the last seconds of packs.
    The claim pins that reach, since the replay's own swaps move it.
-9. **The parent must be in the store.** A table's first root, and the checkpoint of a table at rest, are logged only with the next version. That version is therefore an anchor.
+9. **The parent must be in the store.** The log does not keep a table's first root, or the checkpoint of a table at rest. Those are stored by themselves, and a key in the catalog says so. Without that key the next version is an anchor.
    Garbage collection deletes packs only once the version log has caught up, and a marker shows that their epoch has closed.
 10. **Holders still ask for stamps,** a moment later and with no one waiting. They keep the version log close behind, and tell a lost pack from an old store.
 
@@ -53,6 +54,32 @@ Whatever a replay adds beyond that was answered `unknown`, or not at all.
 | The group's head names its lanes, and a change of lanes is an anchor for the group. | A lane is stamped before it is used. | A replay needs no state of the group. With the study's rule, a gap in the version log beside a change of lanes loses acknowledged writes, and a dead uploader causes both. |
 | A replay hands convoys to a holder. | It is a holder of its own, and all others are barred meanwhile. | No reader, collector or membership change has to know of a half-replayed catalog. |
 | Packs carry a low-water mark. | The swap compares the pack's age in revisions. | It needs no feedback from holders to uploaders. |
+
+## What failed
+
+- **One sweep of the simulator** found that a write which is uploaded again under a new number can land from a late copy of its first convoy. It now keeps its number.
+- **Every failure after an uploader was `unknown` at first,** so a full store answered 504. The store's client now says when every attempt at a PUT was turned down, and the uploader passes that on.
+- **The claim wrote the view in the transaction that began the history.** The node took its own change for one of the forgotten history, and started afresh without end.
+- **A node that woke from a pause replayed on a quiet cluster** whose members had never lost touch, and so landed its own fenced write. It now asks them for a marker first.
+- **Origins chose their uploaders each by itself.** With lanes they must agree, so the uploaders choose (`upload/spread.go`).
+- **Without the origin's forward,** an uploader that died between its answer and its relay cost 591 ms in the simulator, where 250 are allowed. Hence the 50 ms.
+- **A wrong guess:** 3% of versions were anchors with six Kafka producers on one table, and we blamed the door's goroutines. Submitting in order changed nothing. The benchmark sends each batch through any node, so they overtake each other on purpose.
+
+## What it costs, and what is left
+
+| | 52f489f5 | now |
+| --- | --- | --- |
+| lines in `rollback`, `backup`, `versionlog` and `replay`, with the other changes to them | 5,808 | 7,191 |
+| kinds of stored object that lanes add or remove | | none |
+| kinds of catalog key that they add | | five |
+
+So lanes replace only `--trust-catalog`. Anchors still need all of the version log, and the kinds have not become fewer.
+
+- A repeat, a batch out of order, and a write that came by a second uploader each make an anchor. That table's writes then wait twice for a moment, as all did before.
+- A repeat that begins some 38 minutes after its key has landed may be refused, and then be replayed if a checkpoint forgets the key within 90 s, under another holder. Keys are promised for 15 minutes.
+- On a store too full for the version log, garbage collection deletes packs without it.
+- A replay passes over a damaged pack or table with a line in the log. If the catalog has also gone back, that loses writes.
+- The simulator rolls back the tables, but not the view or the epoch, and its version log is a model. The claim is tested only on real processes.
 
 ## What later steps need of the stored form
 
