@@ -71,3 +71,20 @@ func TestAReadWaitsForItsTablesAnchor(t *testing.T) {
 	expect(catalog.Archiving(t.Context()), l.SwapSeen())
 	expect(catalog.Showing(t.Context()), anchor)
 }
+
+func TestASwapOfHundredsOfVersionsLandsWhole(t *testing.T) {
+	const versions = 512
+	l := newLaned(t)
+	s := &table.Swap{Group: l.id.Group(table.DefaultGroups), View: 1, Oldest: 1}
+	for n := range uint64(versions) {
+		s.Versions = append(s.Versions, table.Version{Table: l.id, Record: &table.Record{Version: n + 1}})
+	}
+	for _, want := range []table.Refusal{table.NotRefused, table.HeadMoved} {
+		if refusal, _, err := l.Swap(t.Context(), s); err != nil || refusal != want {
+			t.Fatal(refusal, err)
+		}
+	}
+	if got, err := l.ReadID(t.Context(), l.id, 0); err != nil || len(got.Tail) != versions {
+		t.Errorf("the table has %d versions: %v", len(got.Tail), err)
+	}
+}

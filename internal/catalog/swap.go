@@ -65,7 +65,7 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 			addNaming(req, v)
 		}
 	}
-	req.Success = append(req.Success, listLanded(s)...)
+	req.Success = nested(append(req.Success, listLanded(s)...))
 	resp, err := c.txn(ctx, callTimeout, req)
 	if err != nil {
 		return table.NotRefused, s.Head(), err
@@ -91,6 +91,20 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 		err = damaged(fmt.Sprint("group ", s.Group), errors.New("a swap was refused for no reason that it shows"))
 	}
 	return refusal, head, err
+}
+
+// nested fits up to 2,900 operations into one transaction. etcd allows 128 in it, but also those that are left over in each transaction within it.
+// The first operation stays outside.
+func nested(operations []*pb.RequestOp) []*pb.RequestOp {
+	const inEach = 96
+	if len(operations) <= maxOperations {
+		return operations
+	}
+	outer := []*pb.RequestOp{operations[0]}
+	for some := range slices.Chunk(operations[1:], inEach) {
+		outer = append(outer, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Success: some}}})
+	}
+	return outer
 }
 
 // SwapSeen returns the revision of the last swap that Swap has made, or whose effects it or Load has seen.

@@ -115,7 +115,7 @@ func (w *watch) onSwapSent(s *table.Swap) {
 		if c := &v.Record.Change; c.Name != "" || c.Releases() != "" {
 			operations, naming = operations+4, naming+1
 		}
-		if v.Table.Group(w.groupCount) != s.Group || operations > 128 || naming > 1 {
+		if v.Table.Group(w.groupCount) != s.Group || operations > 512 || naming > 1 {
 			w.violate(Protocol, "the catalog cannot take %s", describe(commit.Swap{Swap: s}))
 		}
 		for i := range v.Record.Writes {

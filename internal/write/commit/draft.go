@@ -8,9 +8,9 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// A swap stays within etcd's default limits of 128 operations and 1.5 MiB.
+// A swap stays within etcd's default limit of 1.5 MiB, and within what package catalog can nest in one transaction.
 const (
-	maxSwapOperations = 120
+	maxSwapOperations = 500
 	maxSwapBytes      = 768 << 10
 	// bytesPerItem is what a write takes in a record at most, besides its name and its pack's key.
 	bytesPerItem = 80
@@ -39,7 +39,7 @@ type draft struct {
 	holds   holds
 	maySwap bool
 	naming  bool
-	crowded bool // the last draft was full
+	crowded bool // the last drafts were full
 
 	versions []version
 	results  []Result

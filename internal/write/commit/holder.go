@@ -14,6 +14,9 @@ import (
 // others, for one part in gatherShare of the time that a swap takes. A relay needs no such wait.
 const gatherShare = 8
 
+// Convoys are merged into anchors only after crowdedAfter full swaps in a row. A shorter queue is gone sooner than a stamp would come.
+const crowdedAfter = 4
+
 // holder is what a group keeps from one swap to the next.
 type holder struct {
 	// flight is the one swap that has had no definite answer yet, or nil.
@@ -22,9 +25,9 @@ type holder struct {
 	landed *table.Swap
 	// swapTime is how long the quicker swaps take. gathered, unless it is 0, is when the next may go.
 	swapTime, gathered time.Duration
-	// again, unless it is 0, is when an entry that the last draft left waiting has waited enough. crowded says that that draft was full.
-	again   time.Duration
-	crowded bool
+	// again, unless it is 0, is when an entry that the last draft left waiting has waited enough. full counts the last drafts in a row that were so.
+	again time.Duration
+	full  int
 	// badView is a view in which a swap was refused because a newer one exists.
 	badView uint64
 	// namingDue says that the next draft is for a change of a name. Two are never in a row while anything else waits.
@@ -103,13 +106,16 @@ func (g *group) serve() {
 // next one may be far off. If this node may swap, it also returns the draft of that swap.
 func (g *group) choose(maySwap bool) draft {
 	d := draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: g.namingDue, names: g.names}
-	d.holds, d.crowded = g.holds, g.crowded
+	d.holds, d.crowded = g.holds, g.full >= crowdedAfter
 	d.fill()
 	if len(d.versions) == 0 && d.passedOver { // It is still empty, so it can be of the other sort.
 		d.naming, d.passedOver = !d.naming, false
 		d.fill()
 	}
-	g.namingDue, g.crowded, g.again = !d.naming && d.passedOver, !d.naming && d.full(), d.again
+	g.namingDue, g.again = !d.naming && d.passedOver, d.again
+	if g.full++; d.naming || !d.full() {
+		g.full = 0
+	}
 	g.queue.tidy()
 	g.conclude(d.results)
 	return d
