@@ -65,6 +65,18 @@ Whatever a replay adds beyond that was answered `unknown`, or not at all.
 - **Without the origin's forward,** an uploader that died between its answer and its relay cost 591 ms in the simulator, where 250 are allowed. Hence the 50 ms.
 - **A wrong guess:** 3% of versions were anchors with six Kafka producers on one table, and we blamed the door's goroutines. Submitting in order changed nothing. The benchmark sends each batch through any node, so they overtake each other on purpose.
 
+## Ten times the load
+
+The target of 130 ms is missed. One group has one uploader, which made some 9,600 versions a second. Swaps of 120 versions fell behind, and merged convoys into anchors, which wait twice.
+
+| | simulator's p99, catalog at 8 and 20 ms | 12 real nodes, p99 of three runs | anchors in 10 s, real |
+| --- | --- | --- | --- |
+| merge after one full swap | 151, 216 ms | | |
+| merge after four | 107, 230 ms | 511, 149, 308 ms | 58 to 2,295 |
+| and 500 versions in a swap | 106, 120 ms | 309, 199, 229 ms | 0 |
+
+The anchors are gone, but the real runs show no gain beyond the noise: their host was short of CPU, which the simulator does not model.
+
 ## What it costs, and what is left
 
 | | 52f489f5 | now |

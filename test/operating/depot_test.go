@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -246,10 +247,10 @@ func (d *depot) check() {
 	}
 }
 
-// members returns the cluster's view, which any eviction changes.
+// members returns the cluster's view, in which any eviction changes an incarnation. It leaves out the view's number, which a replay raises.
 func (d *depot) members() string {
 	d.t.Helper()
-	return d.expect(d.t, http.StatusOK, http.MethodGet, "/v1/cluster", "")
+	return regexp.MustCompile(`"view":\d+,`).ReplaceAllString(d.expect(d.t, http.StatusOK, http.MethodGet, "/v1/cluster", ""), "")
 }
 
 // turntable runs a command to its end, and returns all that it printed.

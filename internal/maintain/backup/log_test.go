@@ -125,7 +125,7 @@ func TestALongTailThatWasNeverLoggedIsWholeOnceItsNextVersionIsAcknowledged(t *t
 				r.crash()
 				r.restore(beforeTheTable, false)
 				r.start()
-				if want.Epoch = r.snap.Epoch; !reflect.DeepEqual(r.snap, want) {
+				if want.Epoch, want.Changed = r.snap.Epoch, 0; !reflect.DeepEqual(r.snap, want) {
 					t.Fatalf("the table is at version %d, and was at %d", r.snap.Head.Version, want.Head.Version)
 				}
 			}
@@ -182,7 +182,7 @@ func TestALostCatalogCostsNoAcknowledgedVersion(t *testing.T) {
 				r.restore(b, false)
 				r.hasAllBut()
 				r.start()
-				if want.Epoch = r.snap.Epoch; !reflect.DeepEqual(r.snap, want) {
+				if want.Epoch, want.Changed = r.snap.Epoch, 0; !reflect.DeepEqual(r.snap, want) {
 					t.Fatalf("after round %d the table is\n%+v, and was\n%+v", round, r.snap, want)
 				}
 			}

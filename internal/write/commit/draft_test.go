@@ -30,17 +30,17 @@ func (r *rig) swapOf(entries ...Entry) *table.Swap {
 func TestASwapHasFewEnoughOperationsAndNoTableIsLeftOutTwice(t *testing.T) {
 	r := newHolder(t)
 	r.submit(r.write(scans))
-	r.submit(r.writes(200)...)
+	r.submit(r.writes(800)...)
 	served := map[table.ID]bool{}
 	for range 3 {
-		r.submit(r.writes(200)...)
+		r.submit(r.writes(800)...)
 		s := r.land()
-		r.check(len(s.Versions) < 128, "etcd refuses so many operations")
+		r.check(len(s.Versions) <= 512, "etcd refuses so many operations")
 		for _, v := range s.Versions {
 			served[v.Table] = true
 		}
 	}
-	r.check(len(served) == 201, "the same tables are served again while others wait")
+	r.check(len(served) == 801, "the same tables are served again while others wait")
 }
 
 func TestASwapHasFewEnoughBytes(t *testing.T) {

@@ -9,7 +9,7 @@ ROWS = 20_000
 
 
 def case():
-    c = Cluster("--nodes 1")
+    c = Cluster("--nodes 1 --turns classic")  # With shared turns, the start replays the first piece.
     c.create("t")
     db = turntable.Client(c.url(), c.token)
     frame = pyarrow.table({"id": range(ROWS), "val": ["x" * 2000] * ROWS})
