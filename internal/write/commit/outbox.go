@@ -41,7 +41,7 @@ type outbox struct {
 	// vacant is since when attempts have gone to successors that have not claimed, or 0.
 	vacant time.Duration
 	// overtaking has the landings of this tick and the last that found no attempt, by serial number. They may have overtaken their uploader's answer.
-	overtaking [2]map[uint64]Result
+	overtaking [2]map[table.Attempt]Result
 }
 
 type attemptState uint8
@@ -133,7 +133,7 @@ func (o *outbox) unrelayed(attempts []*attempt) []*attempt {
 func (o *outbox) takeOvertaking(attempts []*attempt) {
 	for _, a := range attempts {
 		for _, results := range o.overtaking {
-			if r, ok := results[a.Write.Attempt.Serial]; ok && a.state == exposed {
+			if r, ok := results[a.Write.Attempt]; ok && a.state == exposed {
 				o.answer(a, r)
 			}
 		}
@@ -168,9 +168,9 @@ func (o *outbox) hear(from table.Incarnation, results []Result) {
 		switch a := o.find(r.Attempt); {
 		case a == nil && r.Outcome == Landed:
 			if o.overtaking[0] == nil {
-				o.overtaking[0] = map[uint64]Result{}
+				o.overtaking[0] = map[table.Attempt]Result{}
 			}
-			o.overtaking[0][r.Attempt.Serial] = r
+			o.overtaking[0][r.Attempt] = r
 		case a == nil || a.state == unexposed && from != o.Self:
 		case r.Outcome == Blocked:
 			a.blocked = true
@@ -194,7 +194,7 @@ func (o *outbox) answer(a *attempt, r Result) {
 // giveUp answers the attempts that have waited too long, and returns them. Once this node is
 // fenced, that includes all that cannot have landed.
 func (o *outbox) giveUp() (ended []table.Attempt) {
-	o.overtaking = [2]map[uint64]Result{nil, o.overtaking[0]}
+	o.overtaking = [2]map[table.Attempt]Result{nil, o.overtaking[0]}
 	all := o.membership == cutOff && o.since(o.changed) >= cutOffGrace
 	for _, a := range slices.Clone(o.attempts) {
 		deadline, outcome := writeDeadline, Unknown
