@@ -22,7 +22,7 @@ The pack says what the holder is going to do. If the holder then does just that,
    that has no gaps, is stored, and confirmed in the same history. A new history ends all lanes. Every swap compares the lane key, so no version is foreseen in a former lane.
 2. **Packs describe their writes.** An origin numbers and names an attempt before the upload. Only the first uploader that it asks gets the description.
    That one puts it into a convoy only if the origin's join is stamped, or a rollback could give its incarnation out again.
-3. **The uploader relays each durable convoy to the holder.** So a slow origin holds up no convoy. An origin forwards its write only if it knows of another holder, or has no result at a tick 50 ms later.
+3. **The uploader relays each durable convoy to the holder.** So a slow origin holds up no convoy. Each origin still forwards its own write too.
    A checkpoint or a large write is stored first, and then rides as a *pointer*: a convoy of one entry and no rows. That takes one more pack, so only a busy node does it.
 4. **All or nothing.** The holder judges as before. Admitted writes that make up the next whole convoy become a foreseen version, with the convoy's time. The rest become one anchor.
    It waits for a missing convoy about as long as a PUT takes, and then passes it.
@@ -62,7 +62,8 @@ Whatever a replay adds beyond that was answered `unknown`, or not at all.
 - **The claim wrote the view in the transaction that began the history.** The node took its own change for one of the forgotten history, and started afresh without end.
 - **A node that woke from a pause replayed on a quiet cluster** whose members had never lost touch, and so landed its own fenced write. It now asks them for a marker first.
 - **Origins chose their uploaders each by itself.** With lanes they must agree, so the uploaders choose (`upload/spread.go`).
-- **Without the origin's forward,** an uploader that died between its answer and its relay cost 591 ms in the simulator, where 250 are allowed. Hence the 50 ms.
+- **Without the origin's forward,** an uploader that died between its answer and its relay cost 591 ms in the simulator, where 250 are allowed. Forwarding only after 50 ms without a result mended that,
+  but then a holder that hung on a crawling catalog was not evicted in time (`TestACrawlingCatalogHidesNoFailedNode`). We took it back (5e3339c9), so each write reaches the holder twice.
 - **A wrong guess:** 3% of versions were anchors with six Kafka producers on one table, and we blamed the door's goroutines. Submitting in order changed nothing. The benchmark sends each batch through any node, so they overtake each other on purpose.
 
 ## Ten times the load

@@ -59,9 +59,7 @@ type UploadMessage struct {
 	// In a request: the last incarnation that its origin knew of.
 	Issued uint64 `protobuf:"varint,21,opt,name=issued,proto3" json:"issued,omitempty"`
 	// Unless it is 0, splits is the uploaders' choice of this round, in an answer too.
-	Round uint64 `protobuf:"varint,22,opt,name=round,proto3" json:"round,omitempty"`
-	// In an answer with relayed: the incarnation to which the uploader relays each group's convoys, or 0.
-	Holders       []uint64 `protobuf:"varint,23,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	Round         uint64 `protobuf:"varint,22,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,13 +239,6 @@ func (x *UploadMessage) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
-}
-
-func (x *UploadMessage) GetHolders() []uint64 {
-	if x != nil {
-		return x.Holders
-	}
-	return nil
 }
 
 type CommitMessage struct {
@@ -720,6 +711,7 @@ type CommitMessage_Entry struct {
 	SearchedBelow int64                  `protobuf:"varint,71,opt,name=searched_below,json=searchedBelow,proto3" json:"searched_below,omitempty"`
 	Hold          int64                  `protobuf:"varint,72,opt,name=hold,proto3" json:"hold,omitempty"` // nanoseconds
 	Fields        int32                  `protobuf:"varint,8,opt,name=fields,proto3" json:"fields,omitempty"`
+	Relayed       bool                   `protobuf:"varint,9,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// In a convoy that is a pointer: the object with the write's rows, and the oldest epoch of the entry's objects.
 	Object        string `protobuf:"bytes,10,opt,name=object,proto3" json:"object,omitempty"`
 	ObjectsEpoch  uint64 `protobuf:"varint,11,opt,name=objects_epoch,json=objectsEpoch,proto3" json:"objects_epoch,omitempty"`
@@ -853,6 +845,13 @@ func (x *CommitMessage_Entry) GetFields() int32 {
 		return x.Fields
 	}
 	return 0
+}
+
+func (x *CommitMessage_Entry) GetRelayed() bool {
+	if x != nil {
+		return x.Relayed
+	}
+	return false
 }
 
 func (x *CommitMessage_Entry) GetObject() string {
@@ -1046,7 +1045,7 @@ var File_write_proto protoreflect.FileDescriptor
 
 const file_write_proto_rawDesc = "" +
 	"\n" +
-	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\xe7\x04\n" +
+	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\xcd\x04\n" +
 	"\rUploadMessage\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x16\n" +
@@ -1071,8 +1070,7 @@ const file_write_proto_rawDesc = "" +
 	"restoredIn\x12\x19\n" +
 	"\bleft_out\x18\x14 \x03(\bR\aleftOut\x12\x16\n" +
 	"\x06issued\x18\x15 \x01(\x04R\x06issued\x12\x14\n" +
-	"\x05round\x18\x16 \x01(\x04R\x05round\x12\x18\n" +
-	"\aholders\x18\x17 \x03(\x04R\aholdersJ\x04\b\x04\x10\x05\"\x83\r\n" +
+	"\x05round\x18\x16 \x01(\x04R\x05roundJ\x04\b\x04\x10\x05\"\x97\r\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -1096,7 +1094,7 @@ const file_write_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\x128\n" +
 	"\aentries\x18\x02 \x03(\v2\x1e.turntable.CommitMessage.EntryR\aentries\x12\x1f\n" +
 	"\vholder_gone\x18\x03 \x01(\bR\n" +
-	"holderGone\x1a\x91\x04\n" +
+	"holderGone\x1a\xa5\x04\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12&\n" +
 	"\x05write\x18\x02 \x01(\v2\x10.turntable.WriteR\x05write\x12)\n" +
@@ -1114,11 +1112,11 @@ const file_write_proto_rawDesc = "" +
 	"\rby_conditions\x18F \x01(\bR\fbyConditions\x12%\n" +
 	"\x0esearched_below\x18G \x01(\x03R\rsearchedBelow\x12\x12\n" +
 	"\x04hold\x18H \x01(\x03R\x04hold\x12\x16\n" +
-	"\x06fields\x18\b \x01(\x05R\x06fields\x12\x16\n" +
+	"\x06fields\x18\b \x01(\x05R\x06fields\x12\x18\n" +
+	"\arelayed\x18\t \x01(\bR\arelayed\x12\x16\n" +
 	"\x06object\x18\n" +
 	" \x01(\tR\x06object\x12#\n" +
-	"\robjects_epoch\x18\v \x01(\x04R\fobjectsEpochJ\x04\b\x05\x10\x06J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\t\x10\n" +
-	"\x1ah\n" +
+	"\robjects_epoch\x18\v \x01(\x04R\fobjectsEpochJ\x04\b\x05\x10\x06J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\x1ah\n" +
 	"\x05Relay\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12+\n" +
 	"\aconvoys\x18\x02 \x03(\v2\x11.turntable.ConvoyR\aconvoys\x12\x1a\n" +

@@ -16,6 +16,9 @@ import (
 // order, each as a foreseen version. A convoy that cannot land so is disbanded: its entries go on as if their origins alone
 // had forwarded them, and the version that takes them is an anchor. Disbanding is always safe, and only costs a wait for a stamp.
 
+// relayWait is how long an entry that has overtaken its convoy's relay waits for that.
+const relayWait = 20 * time.Millisecond
+
 // convoy is one that waits in its table's queue.
 type convoy struct {
 	cursor  table.Cursor
@@ -50,7 +53,7 @@ func (e *Entry) Point(last table.Epoch) []byte {
 func (e *Entry) description(last table.Epoch) *pb.CommitMessage_Entry {
 	p := &pb.CommitMessage_Entry{Write: new(pb.Write)}
 	e.fillProto(p, new([]string))
-	p.Table, p.Epoch, p.Write.Object, p.Write.Offset = 0, uint64(last), 0, 0
+	p.Table, p.Epoch, p.Relayed, p.Write.Object, p.Write.Offset = 0, uint64(last), false, 0, 0
 	return p
 }
 
@@ -88,14 +91,6 @@ func (g *group) relay(r Relay) {
 		to = g.roles.successor(g.id)
 	}
 	g.deliver(to, Message{Kind: Convoys, Relay: r})
-}
-
-// RelaysTo returns the holder to which a group's convoys would now go, or 0 if it has none.
-func (m *Machine) RelaysTo(g table.Group) table.Incarnation {
-	if m.membership != active {
-		return 0
-	}
-	return m.roles.holder(g)
 }
 
 // deliver is send for a message that may be for this node.

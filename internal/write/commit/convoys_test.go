@@ -74,19 +74,13 @@ func TestAMissingConvoyHoldsUpTheNextOnlyForAWhile(t *testing.T) {
 	r.expectVersions("1@20 2@0 ")
 }
 
-func TestARelayedWriteIsForwardedOnlyIfItsResultIsLate(t *testing.T) {
-	r := newRig(t, Shared)
-	r.claimBy(3, 0, 1)
-	relayed := func(e *Entry) { e.InLane, e.RelayedTo = true, 3 }
-	quick, lost := r.write(scans, relayed), r.write(scans, relayed)
-	forwarded := func(e Effect) bool { return is[Message](e) && e.(Message).Kind == Forward }
-	r.do(Message{From: 3, Kind: Results, Results: []Result{{Attempt: quick.Write.Attempt, Outcome: Landed, Version: 2}}})
-	if r.submit(quick, lost); slices.ContainsFunc(r.log, forwarded) || r.results[1].Version != 2 {
-		t.Errorf("it is forwarded at once, or a result that came first is lost: %+v", r.results)
-	}
-	if r.wait(resendAfter); !slices.ContainsFunc(r.log, forwarded) {
-		t.Error("a lost relay loses it")
-	}
+func TestAForwardThatOvertakesItsRelayWaitsForIt(t *testing.T) {
+	r := inLane(t)
+	e := r.write(scans, ofPeer, func(e *Entry) { e.Relayed = true })
+	r.forward(e)
+	r.expectVersions("")
+	r.relay(convoyOf(5, 1, e))
+	r.expectVersions("1@10 ")
 }
 
 func TestAnUploaderIsToldThatItsLaneHasEnded(t *testing.T) {

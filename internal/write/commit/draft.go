@@ -45,7 +45,7 @@ type draft struct {
 	results  []Result
 	// passedOver: an entry waits for a draft of the other sort. unchecked: one waits for the group's head to be read.
 	passedOver, unchecked bool
-	// again, unless it is 0, is when a convoy that waits stops doing so.
+	// again, unless it is 0, is when an entry that waits for a convoy stops doing so.
 	again time.Duration
 
 	operations, bytes int
@@ -117,7 +117,8 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 	}
 	switch r := j.rule(w); {
 	case r.action == admit:
-		return d.maySwap && d.add(j, w, r.change)
+		awaitsRelay := w.Relayed && d.waitUntil(w.arrived+relayWait)
+		return d.maySwap && !awaitsRelay && d.add(j, w, r.change)
 	case w.state == parked:
 	case r.action == postpone:
 	case r.outcome == Outdated && w.Hold > 0 && !d.holds.isFor(w):

@@ -184,8 +184,8 @@ type Entry struct {
 	Waited time.Duration
 	// InLane says that it has been described to an uploader, and so may land without being forwarded. It stays on its origin too.
 	InLane bool
-	// RelayedTo, unless it is 0, is the holder to which its uploader has sent it in a convoy, and which so needs no forward. That stays there too.
-	RelayedTo table.Incarnation
+	// Relayed says that its uploader has put it into a convoy, and sent that to the holder.
+	Relayed bool
 }
 
 // LengthensTail reports whether a table whose tail is too long must do without the entry.

@@ -49,15 +49,13 @@ func newGroup(e *env, id table.Group, r *roles, t *trial) group {
 }
 
 func (g *group) onSubmitted(attempts []*attempt) {
-	first := attempts[0].Table
-	g.outbox.takeOvertaking(attempts)
 	if !g.follow() {
-		g.forward(g.outbox.unrelayed(attempts), g.outbox.to)
+		g.forward(attempts, g.outbox.to)
 	}
 	// A new holder's longest waits are for whole tails and for manifests. So whoever would succeed the holder
 	// keeps loading tables. It takes those of its own writes, which favours the busiest, and one for each tick at most.
 	if g.maySample && g.outbox.to != g.Self && g.roles.succeeds(g.id, g.outbox.to) {
-		g.copies.want(g.copies.get(first))
+		g.copies.want(g.copies.get(attempts[0].Table))
 		g.copies.sendLoad(true)
 	}
 	g.maySample = false

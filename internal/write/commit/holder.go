@@ -11,7 +11,7 @@ import (
 
 // The writes of one pack reach the holder from many origins within a millisecond or so. Were the first to
 // start a swap, all the others would wait for that swap before their own. So the first waits for the
-// others, for one part in gatherShare of the time that a swap takes. A relay needs no such wait.
+// others, for one part in gatherShare of the time that a swap takes.
 const gatherShare = 8
 
 // Convoys are merged into anchors only after crowdedAfter full swaps in a row. A shorter queue is gone sooner than a stamp would come.
@@ -67,7 +67,9 @@ func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool
 		// Most of the work of judging it can be done now, while the previous swap is in flight.
 		t.index.ruleOut(e.Write.Name, &w.own)
 		repeated = !g.queue.add(w) || repeated
-		g.gathered = cmp.Or(g.gathered, g.now+g.swapTime/gatherShare)
+		if !e.Relayed { // A relay brings all of a pack's writes at once.
+			g.gathered = cmp.Or(g.gathered, g.now+g.swapTime/gatherShare)
+		}
 	}
 	// These would wait as long on any other node. An answer keeps their origin from taking the turn for them.
 	serving := g.turns.holding() && g.membership == active && g.roles.fit(g.Self) && g.catalogWait() < member.StuckAfter

@@ -120,7 +120,7 @@ func (m *Message) forwardProto() *pb.CommitMessage_Forward {
 // fillProto is table.Write.FillProto for an entry. p must have a Write.
 func (e *Entry) fillProto(p *pb.CommitMessage_Entry, objects *[]string) {
 	p.Table, p.Change, p.Epoch, p.Began, p.ResumesBefore = uint64(e.Table), e.Change.Proto(), uint64(e.Epoch), uint64(e.Began), e.ResumesBefore
-	p.Generation, p.LastField, p.Fields, p.Inquiry = e.Generation, int32(e.LastField), int32(e.Fields), e.Inquiry
+	p.Generation, p.LastField, p.Fields, p.Inquiry, p.Relayed = e.Generation, int32(e.LastField), int32(e.Fields), e.Inquiry, e.Relayed
 	p.ByConditions, p.SearchedBelow, p.Hold = e.ByConditions, int64(e.SearchedBelow), int64(e.Hold)
 	e.Write.FillProto(p.Write, objects)
 	for j := range e.Parts {
@@ -203,7 +203,7 @@ func (m *Message) readForward(p *pb.CommitMessage_Forward) (err error) {
 
 func entryFromProto(p *pb.CommitMessage_Entry, objects []string) (e Entry, err error) {
 	e.Table, e.Epoch, e.Began, e.ResumesBefore = table.ID(p.Table), table.Epoch(p.Epoch), table.Epoch(p.Began), p.ResumesBefore
-	e.Generation, e.LastField, e.Fields, e.Inquiry = p.Generation, table.FieldID(p.LastField), table.FieldID(p.Fields), p.Inquiry
+	e.Generation, e.LastField, e.Fields, e.Inquiry, e.Relayed = p.Generation, table.FieldID(p.LastField), table.FieldID(p.Fields), p.Inquiry, p.Relayed
 	e.ByConditions, e.SearchedBelow, e.Hold = p.ByConditions, table.RowID(p.SearchedBelow), time.Duration(p.Hold)
 	var changeErr error
 	e.Write, err = table.WriteFromProto(p.Write, objects)

@@ -16,9 +16,6 @@ const (
 	blockedDeadline = 10 * time.Second
 	cutOffGrace     = 1500 * time.Millisecond
 
-	// relayWait is how long a write is left to its uploader's relay. That node may have died before it could send it.
-	relayWait = 50 * time.Millisecond
-
 	// patience is how long a holder may ignore what this node forwards, before this node claims
 	// the turn. A holder that is dead has been evicted by then; this is for one that is useless.
 	patience = 2500 * time.Millisecond
@@ -40,8 +37,6 @@ type outbox struct {
 	unheard time.Duration
 	// vacant is since when attempts have gone to successors that have not claimed, or 0.
 	vacant time.Duration
-	// overtaking has the landings of this tick and the last that found no attempt, by serial number. They may have overtaken their uploader's answer.
-	overtaking [2]map[table.Attempt]Result
 }
 
 type attemptState uint8
@@ -108,36 +103,12 @@ func (o *outbox) send(attempts []*attempt, to table.Incarnation) []Entry {
 		if a.state == answered {
 			continue
 		}
-		entries, a.sent, a.RelayedTo = append(entries, a.Entry), o.now, 0
+		entries, a.sent = append(entries, a.Entry), o.now
 		if to != o.Self {
 			a.state, o.unheard = exposed, cmp.Or(o.unheard, o.now)
 		}
 	}
 	return entries
-}
-
-// unrelayed leaves out the new attempts that their uploader has sent where this node would. They count as sent.
-func (o *outbox) unrelayed(attempts []*attempt) []*attempt {
-	return slices.DeleteFunc(attempts, func(a *attempt) bool {
-		if a.state == answered || a.RelayedTo == 0 || a.RelayedTo != o.to {
-			return false
-		}
-		if a.sent = o.now; o.to != o.Self {
-			o.unheard = cmp.Or(o.unheard, o.now)
-		}
-		return true
-	})
-}
-
-// takeOvertaking answers those of some new attempts that are known to have landed.
-func (o *outbox) takeOvertaking(attempts []*attempt) {
-	for _, a := range attempts {
-		for _, results := range o.overtaking {
-			if r, ok := results[a.Write.Attempt]; ok && a.state == exposed {
-				o.answer(a, r)
-			}
-		}
-	}
 }
 
 // expose notes that an attempt is in a swap of this node's.
@@ -166,11 +137,6 @@ func (o *outbox) hear(from table.Incarnation, results []Result) {
 	}
 	for _, r := range results {
 		switch a := o.find(r.Attempt); {
-		case a == nil && r.Outcome == Landed:
-			if o.overtaking[0] == nil {
-				o.overtaking[0] = map[table.Attempt]Result{}
-			}
-			o.overtaking[0][r.Attempt] = r
 		case a == nil || a.state == unexposed && from != o.Self:
 		case r.Outcome == Blocked:
 			a.blocked = true
@@ -194,7 +160,6 @@ func (o *outbox) answer(a *attempt, r Result) {
 // giveUp answers the attempts that have waited too long, and returns them. Once this node is
 // fenced, that includes all that cannot have landed.
 func (o *outbox) giveUp() (ended []table.Attempt) {
-	o.overtaking = [2]map[table.Attempt]Result{nil, o.overtaking[0]}
 	all := o.membership == cutOff && o.since(o.changed) >= cutOffGrace
 	for _, a := range slices.Clone(o.attempts) {
 		deadline, outcome := writeDeadline, Unknown
@@ -218,9 +183,7 @@ func (o *outbox) giveUp() (ended []table.Attempt) {
 // message lost, so repeats thin out.
 func (o *outbox) overdue() (due []*attempt) {
 	for _, a := range o.attempts {
-		if a.RelayedTo != 0 && o.since(a.sent) >= relayWait {
-			due = append(due, a)
-		} else if o.since(a.sent) >= min(max(resendAfter, a.sent-max(a.began, o.moved)), patience) {
+		if o.since(a.sent) >= min(max(resendAfter, a.sent-max(a.began, o.moved)), patience) {
 			due = append(due, a)
 		}
 	}

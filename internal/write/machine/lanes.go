@@ -105,24 +105,7 @@ func (m *Machine) vouch(msg *upload.Message) {
 		msg.Issued = uint64(s.view.Issued)
 	} else if len(msg.Relayed) > 0 {
 		msg.Confirmed, msg.History, msg.RestoredIn = m.evidence.confirmed.whole, m.History().Proto(), uint64(m.status.View.Issued.RestoredIn())
-		for g := table.Group(0); s != nil && int(g) < s.Groups; g++ {
-			msg.Holders = append(msg.Holders, uint64(s.RelaysTo(g)))
-		}
 	}
-}
-
-// relayedTo returns commit.Entry.RelayedTo for a write to a table.
-func (m *Machine) relayedTo(r *upload.Result, id table.ID) table.Incarnation {
-	s := m.current
-	switch {
-	case !r.Relayed || r.Object == "" || s == nil:
-		return 0
-	case len(r.Holders) == s.Groups:
-		return table.Incarnation(r.Holders[id.Group(s.Groups)])
-	case r.Here:
-		return s.RelaysTo(id.Group(s.Groups))
-	}
-	return 0
 }
 
 func (s *Session) joinStamped(e *evidence) bool {

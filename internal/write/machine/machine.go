@@ -307,13 +307,13 @@ func (m *Machine) onUploaded(results []upload.Result) []*Attempt {
 			continue
 		}
 		delete(m.uploading, r.ID)
-		if a.InLane, a.RelayedTo = a.InLane || r.Described, m.relayedTo(&r, a.Table); r.Relayed && !a.pointing {
+		if a.InLane, a.Relayed = a.InLane || r.Described, r.Relayed; r.Relayed && !a.pointing {
 			m.lanes.busyUntil = m.now.Monotonic + busyFor
 		}
 		// The epoch is the pack's, which another node may have named: garbage collection goes by that.
 		switch epoch, ok := table.EpochOf(r.Object); {
 		case a.pointing: // Whatever became of that, its origin can still forward it.
-			a.pointing, durable = false, append(durable, a)
+			a.pointing, a.Relayed, durable = false, ok && r.Relayed, append(durable, a)
 		case ok && epoch <= a.lastEpoch():
 			a.Write.File.Object, a.Write.File.Offset, a.Epoch = r.Object, r.Offset, epoch
 			if r.Bulk && m.mayPoint(a) {

@@ -85,10 +85,7 @@ type Result struct {
 	Offset int64
 	// Described says that an uploader was given its description, and has not said that it left it out. Relayed says that it is in a convoy in Object.
 	Described, Relayed bool
-	// Holders is its uploader's Message.Holders.
-	Holders []uint64
-	Here    bool // this node has uploaded it
-	Bulk    bool // it went apart from the small writes
+	Bulk               bool // it went apart from the small writes
 }
 
 // Message is a request to upload, which has Rows, the answer to one, or without Ids a count of Requests.

@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"maps"
+	"slices"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -73,7 +74,6 @@ func noteFate(a *Message, w *request, b *block) {
 // formConvoys numbers the described writes of a block that is about to go into its first pack.
 func (m *Machine) formConvoys(b *block) {
 	var offset int64
-	clear(m.seats)
 	for i := range b.writes {
 		w := &b.writes[i]
 		if len(w.description) > 0 {
@@ -99,13 +99,12 @@ func (m *Machine) seat(b *block, w *request, offset int64) {
 		return
 	}
 	last := table.Cursor{Lane: l.id, Convoy: l.convoys[w.table]}
-	i, found := m.seats[w.table]
-	if pointer := len(w.rows) == 0; !found || pointer || b.convoys[i].Pointer || len(b.convoys[i].Entries) == table.MaxConvoyWrites {
+	i := slices.IndexFunc(b.convoys, func(c table.Convoy) bool { return c.Table == w.table && c.Cursor == last })
+	if pointer := len(w.rows) == 0; i < 0 || pointer || b.convoys[i].Pointer || len(b.convoys[i].Entries) == table.MaxConvoyWrites {
 		last.Convoy++
 		l.convoys[w.table] = last.Convoy
 		i, b.convoys = len(b.convoys), append(b.convoys, table.Convoy{Table: w.table, Cursor: last, Time: m.wall, Pointer: pointer})
 	}
-	m.seats[w.table] = i
 	c := &b.convoys[i]
 	c.Entries, c.Offsets = append(c.Entries, w.description), append(c.Offsets, offset)
 }

@@ -67,7 +67,6 @@ type Machine struct {
 	stored       time.Duration // when either last stored a pack
 	lastPack     uint64
 	budget       budget
-	seats        map[table.ID]int // a buffer: each table's last convoy in a block
 	spread       spread
 	described    map[string]described // by address
 	lanes        [table.MaxGroups]lane
@@ -84,7 +83,7 @@ func New(c Config) *Machine {
 	c.Gap, c.LeastGap = cmp.Or(c.Gap, defaultGap), cmp.Or(c.LeastGap, c.Gap, DefaultLeastGap)
 	c.OwnPacks, c.MinLate = cmp.Or(c.OwnPacks, defaultOwnPacks), cmp.Or(c.MinLate, defaultMinLate)
 	c.Groups = cmp.Or(c.Groups, table.DefaultGroups)
-	m := &Machine{Config: c, rank: -1, described: map[string]described{}, seats: map[table.ID]int{}}
+	m := &Machine{Config: c, rank: -1, described: map[string]described{}}
 	m.origin = origin{m: m, byID: map[uint64]*write{}, peers: peers{}, sweepAt: Never}
 	m.shared = uploader{m: m, copies: c.Copies, maxFlying: math.MaxInt, sharers: 1, window: minPacks, spare: spare{bytes: copyRate}}
 	m.bulk = uploader{m: m, copies: 1, maxFlying: batchBytes, sharers: maxStretch, window: minPacks}

@@ -266,7 +266,7 @@ func (o *origin) onAnswer(from string, msg *Message) {
 				// The writes of one answer all waited for the same pack, so they make one sample.
 				o.learn(w, from, i == len(msg.Ids)/2)
 			}
-			o.finish(w, Result{Object: msg.Object, Offset: msg.Offsets[i], Relayed: len(msg.Relayed) > 0 && msg.Relayed[i], Holders: msg.Holders, Here: from == o.m.Self})
+			o.finish(w, Result{Object: msg.Object, Offset: msg.Offsets[i], Relayed: len(msg.Relayed) > 0 && msg.Relayed[i]})
 		}
 	}
 	if !o.m.spread.inUse && now >= o.settled && from == o.choose(&write{}) {
