@@ -23,6 +23,9 @@ type WriterConfig struct {
 // Each write counts as writeCost besides its body, and a request is sent once it has bundleBytes.
 const writeCost, bundleBytes = 1 << 10, 512 << 10
 
+// While bundlesAtOnce requests are under way, as in an outage, the next one goes on gathering.
+const bundlesAtOnce = 64
+
 // ErrWriterClosed refuses a write that comes after Writer.Close.
 var ErrWriterClosed = errors.New("the writer is closed")
 
@@ -31,6 +34,7 @@ var ErrWriterClosed = errors.New("the writer is closed")
 type Writer struct {
 	client *Client
 	config WriterConfig
+	places chan struct{}
 
 	mu      sync.Mutex
 	filling *bundle
@@ -56,7 +60,7 @@ type Pending struct {
 // NewWriter returns an empty Writer.
 func (c *Client) NewWriter(config WriterConfig) *Writer {
 	config.Linger, config.MaxBytes = cmp.Or(config.Linger, 5*time.Millisecond), cmp.Or(config.MaxBytes, 32<<20)
-	return &Writer{client: c, config: config, open: map[*Pending]struct{}{}}
+	return &Writer{client: c, config: config, places: make(chan struct{}, bundlesAtOnce), open: map[*Pending]struct{}{}}
 }
 
 // AppendTo is Append through a Writer.
@@ -90,13 +94,7 @@ func (w *Writer) Write(ctx context.Context, table string, write Write) (*Pending
 	if w.filling == nil {
 		b := &bundle{client: w.client}
 		w.filling = b
-		time.AfterFunc(w.config.Linger, func() {
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			if w.filling == b {
-				w.dispatch()
-			}
-		})
+		time.AfterFunc(w.config.Linger, func() { w.sendLingering(b) })
 	}
 	w.filling.writes, w.filling.bytes = append(w.filling.writes, p), w.filling.bytes+p.cost()
 	if w.filling.bytes >= bundleBytes {
@@ -124,6 +122,21 @@ func (w *Writer) awaitRoom(ctx context.Context, bytes int) error {
 		return ErrWriterClosed
 	}
 	return ctx.Err()
+}
+
+// sendLingering waits for a place. Meanwhile b may be sent without one, since it is full or flushed.
+func (w *Writer) sendLingering(b *bundle) {
+	w.places <- struct{}{}
+	defer func() { <-w.places }()
+	w.mu.Lock()
+	lingers := w.filling == b
+	if lingers {
+		w.filling = nil
+	}
+	w.mu.Unlock()
+	if lingers {
+		b.send(context.Background())
+	}
 }
 
 // dispatch needs mu.

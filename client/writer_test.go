@@ -79,3 +79,20 @@ func TestAFullWriterMakesItsCallerWait(t *testing.T) {
 		t.Error(first, second, third, closed, fourth)
 	}
 }
+
+func TestWritesGoOnGatheringWhileEveryPlaceIsTaken(t *testing.T) {
+	c, _ := play(t, 1, Config{}, answerLines(landedLine, landedLine, landedLine))
+	w := c.NewWriter(WriterConfig{Linger: time.Microsecond})
+	for range bundlesAtOnce {
+		w.places <- struct{}{}
+	}
+	var last *Pending
+	for range 3 {
+		last, _ = AppendTo(t.Context(), w, "t", oneRow)
+		time.Sleep(10 * time.Millisecond)
+	}
+	<-w.places
+	if _, err := last.Wait(); err != nil {
+		t.Errorf("the three writes did not share one request: %v", err)
+	}
+}

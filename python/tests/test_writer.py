@@ -1,6 +1,8 @@
 """Many writes in few requests."""
 
 import json
+import threading
+import time
 
 import pytest
 import turntable
@@ -46,3 +48,15 @@ def test_only_the_writes_that_may_have_landed_are_in_doubt(db, monkeypatch):
     assert [future.result().duplicate for future in futures[:2]] == [False, True]
     assert db.append("gathered_c", {"n": 2}, **futures[2].exception().name).duplicate
     assert isinstance(futures[3].exception(), turntable.Refused)
+
+
+def test_an_outage_does_not_cost_a_request_for_each_write(db, monkeypatch):
+    db.create_table("gathered_d", {"n": "long"})
+    over, bundles, send = threading.Event(), [], turntable.bundle.Bundle.send
+    monkeypatch.setattr(turntable.bundle.Bundle, "send", lambda bundle: (bundles.append(bundle), over.wait(), send(bundle)))
+    with db.writer(linger=0) as writer:
+        for n in range(100):
+            writer.append("gathered_d", {"n": n})
+            time.sleep(0.002)
+        over.set()
+    assert len(bundles) <= 17 and sorted(db.read("gathered_d")["n"].to_pylist()) == list(range(100))

@@ -15,6 +15,8 @@ if TYPE_CHECKING:
 
 # Each write counts as _WRITE_COST besides its body, and a request is sent once it has _BUNDLE_BYTES.
 _WRITE_COST, _BUNDLE_BYTES = 1 << 10, 512 << 10
+# While so many requests are under way, as in an outage, the next one goes on gathering.
+_REQUESTS_AT_ONCE = 16
 
 
 class Writer:
@@ -26,6 +28,7 @@ class Writer:
     def __init__(self, client: "Client", linger: float, max_bytes: int) -> None:
         self._client, self._linger, self._max_bytes = client, linger, max_bytes
         self._process = os.getpid()
+        self._places = threading.Semaphore(_REQUESTS_AT_ONCE)
         self._changed = threading.Condition()  # guards all that follows
         self._filling: list[Pending] = []
         self._open: set[Pending] = set()
@@ -103,9 +106,12 @@ class Writer:
 
     def _send(self, writes: list[Pending]) -> None:
         with self._changed:
-            if not self._changed.wait_for(lambda: self._filling is not writes, self._linger):
-                self._dispatch()
-        Bundle(self._client, writes).send()
+            self._changed.wait_for(lambda: self._filling is not writes, self._linger)
+        with self._places:
+            with self._changed:
+                if self._filling is writes:
+                    self._dispatch()
+            Bundle(self._client, writes).send()
 
     def _send_alone(self, write: Pending) -> None:
         try:

@@ -1,4 +1,4 @@
-"""docs/api.md: a request with a Turntable-Generation acts on that table as it was, or gets 409. A restore takes an unfinished delete for a lost version.
+"""docs/api.md: a request with a Turntable-Generation acts on that table as it was, or gets 409. A restore without a settings log takes an unfinished delete for a lost version.
 Writes and plain deletes of the former generation go on. Readers, deletes by version, and all that comes after an alteration do not."""
 from harness import *
 import _durability_parts as parts
@@ -19,6 +19,8 @@ def case():
     parts.set_flag(c, "--store", c.parts["store"]["url"])
     parts.must(parts.tool(c, "backup", "b"))
     parts.lose_catalog(c)
+    for key in parts.keys(c, "settings/"):
+        parts.lose(c, key)
     parts.must(parts.restore_anyway(c, "b"))
     parts.start(c)
 
