@@ -5,4 +5,5 @@ That write may now get 504 within the same 5 s, if the answer says that it had g
 
 **The mixed history's judge** demanded that every listing of a version is the same. One that a replay has made again may now have another ticket and node, and nothing else. Tickets still must not fall.
 
-Checked: not yet
+Checked by someone who did not write the change: both are weaker, because the product promises less. `storeless` no longer demands a sure refusal of that write, and allows the 504 under a cut that resets too.
+The changelog names this break, a 200 still fails, and the repeat is a new demand. The judge excuses only the node and ticket of a listing whose node is `replay`. Neither can hide a lost or doubled row.

@@ -5,4 +5,5 @@
 - The model-based test took every 410 to a follower for a failure, though docs/api.md promises one at a gap. No seed had drawn that until 1000035 and 1000193, which came with nested types.
   It now takes a 410 only if the model has a row that was appended after that version, and has expired or been erased. The seeds are the same.
 
-Checked: not yet
+Checked by someone who did not write the change: each allows one thing more, and neither hides a bug. `awaitTidy` still fails on a pack or an older tail, but would pass several copies of the head's tail.
+The model takes a 410 only where docs/api.md promises one, but does not demand it there.

@@ -6,4 +6,4 @@ unless a second node happened to step in for a late one.
 
 The same 128 writers now send the same bytes, half to each of two tables in different groups. The faults, limits, timing and measured load are the same.
 
-Checked: not yet
+Checked by someone who did not write the change: as strict. Every node sends to both tables, and the tests still fail unless two uploaders are at work before the fault.
