@@ -448,6 +448,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore relies on the version log, and reads each pack once](r5-restore-relies-on-the-log.md)
 - [A restore sets little aside, and nodes delete it in time](r5-restore-sets-little-aside.md)
 - [Records from a schema registry's serializers](r5-schema-registry.md)
+- [The check after the last fixes](r5-second-check.md)
 - [Tokens, namespaces and settings outlive the catalog](r5-settings-log.md)
 - [Objects without checksums are written again](r5-signing-old-objects.md)
 - [Simulating what ships](r5-simulator-defaults.md)
