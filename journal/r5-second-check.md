@@ -18,6 +18,7 @@ Each run was made once, with three nodes on three cores of a busy machine, at ab
 In the last run 247 buffered writes gave up, though most had lived through 20 s in which the cluster took writes. Their errors were true.
 The writer started a thread for each bundle, with no limit, and each waiting attempt started more to ask the nodes whether they were ready.
 Alone, at 100 writes a second with every node paused, it had 2,900 threads and 2,300 open files after 8 s, and then starved its own process for a minute.
+A second run, in which another process woke the nodes after 10 s, reached 2,500 threads and was starved too.
 
 ## Not checked
 

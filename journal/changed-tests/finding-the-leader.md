@@ -5,4 +5,4 @@ An idle leader sent 1.6 to 2.2 times as much in six samples, three of them below
 
 It now asks for 1.3 times as much. It picks the same member, and no case's faults, limits, timing or load change.
 
-Checked: not yet
+Checked by someone who did not write the change: every promise is judged as strictly, and the same member is picked. The guard against harming a follower by mistake is weaker, since its margin is smaller.
