@@ -455,6 +455,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A slow disk under the catalog](r5-slow-catalog.md)
 - [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
 - [A slow store is waited for](r5-slow-store.md)
+- [One queue for the tests](r5-test-queue.md)
 - [Topics, and how one moves without doubling a batch](r5-topics.md)
 - [Each token lists all its makers](r5-who-made-a-token.md)
 - [An earlier version is whole or refused](r5-whole-versions.md)
