@@ -51,3 +51,9 @@ The rooflines are **modelled,** with the imitation's latencies and no cost for C
 - **Express.** The target is below the roofline of the model, which makes 301 PUTs a second. The cluster now makes a quarter more than before, and **its bill rose by about $250.**
   An earlier build with one wait had 44 to 47 ms at 300, in other runs. So these runs, which shared a disk with two other clusters, show no gain from the shorter gap.
 - **A local disk.** The median is below the model's 11. Seven times as many packs **doubled the nodes' CPU,** from 0.43–0.45 ms a write to 0.98–1.01. Four stores and three catalog members sync to one disk.
+
+## Without a "before"
+
+- **[PUTs whose times go together](../docs/benchmarks.md#when-slow-puts-come-together)** gave a p99 of 152, 132 and 126 at 1×. No one has checked which profile is nearer to Amazon S3.
+- **[A kill](../docs/benchmarks.md#when-a-node-fails)** stalled others for 419 to 442 ms, and a pause for 771 to 794. The older 92 to 222 for a kill had a quicker store, so we can't say whether lanes made it worse.
+- **The fault runs' median was 136 to 157, which is that of two waits.** They send repeats, and a repeat makes an anchor, so we suspect those. `--traffic repeats` without faults would tell, and was not run.
