@@ -22,6 +22,7 @@ In the run with idle tables, 247 buffered writes gave up, though most had lived 
 The writer started a thread for each bundle, with no limit, and each waiting attempt started more to ask the nodes whether they were ready.
 Alone, at 100 writes a second with every node paused, it had 2,900 threads and 2,300 open files after 8 s, and then starved its own process for a minute.
 A second run, in which another process woke the nodes after 10 s, reached 2,500 threads and was starved too.
+Since `3a5588c8` it has at most 16 requests under way. In the same test it then had 84 threads, and had caught up 2 s after the nodes woke.
 
 ## Not checked
 

@@ -4,4 +4,4 @@ The simulator refused a swap of more than 128 operations, as etcd does. Larger s
 `TestASwapOfHundredsOfVersionsLandsWhole` shows that etcd takes that many with its default limits.
 `TestASwapHasFewEnoughOperationsAndNoTableIsLeftOutTwice` has the same limit, and four times the tables.
 
-Checked: not yet
+Checked by someone who did not write the change: as strict. The limit follows the product, a test on a real catalog backs it for 512 small versions, and every table must still be served within three swaps.
