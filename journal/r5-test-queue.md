@@ -19,3 +19,9 @@ The 908 short jobs without the detector took 8 minutes, beside another queue.
 
 **The limit.** The jobs with deadlines weigh about 44,000 core-seconds, so at 85% of 26 cores they need 33 minutes. **The target of 25 is missed** at these weights.
 Most weights under the detector are estimates. Measured ones from a quiet machine are the next step, and then less CPU for each cluster.
+
+**Three failures that came only now and then.**
+
+- After a ninth alteration the whole list of snapshots was dropped, so a PyIceberg delete under way could not find the one that it had read. Now only the oldest go.
+- Keys that the store refused within half a second of their fetch were not replaced, and a write got 503. That pause now counts only from the last refusal.
+- The benchmark's planted `reordered` bug was no bug if its write had begun before any other ended. The stand-in node now puts that write off for 3 s first.

@@ -28,7 +28,9 @@ type fake struct {
 	versions []history.Version
 	bodies   [][]byte
 	landed   map[string]int
-	spare    int // an empty version, for a later write to slip into
+	spare    int    // an empty version, for a later write to slip into
+	late     string // that write's key
+	lateFrom time.Time
 }
 
 const victim = 100
@@ -116,8 +118,12 @@ func (f *fake) write(w http.ResponseWriter, r *http.Request, body []byte) {
 	if f.writes == victim {
 		bug = f.bug
 	}
+	// It is put off, or on a slow machine it might have begun before any other had ended.
+	if bug == "reordered" {
+		f.late, f.lateFrom = key, time.Now().Add(3*time.Second)
+	}
 	switch {
-	case f.writes%10 == 3:
+	case f.writes%10 == 3, key == f.late && time.Now().Before(f.lateFrom):
 		refuse(http.StatusTooManyRequests, "not_written")
 		return
 	case bug == "conflict":
@@ -127,7 +133,7 @@ func (f *fake) write(w http.ResponseWriter, r *http.Request, body []byte) {
 		f.landed[key] = f.append(nil) // or a repeat of the write would mend the loss
 		answer(f.landed[key], false)
 		return
-	case bug == "reordered":
+	case key == f.late:
 		f.versions[f.spare-1].Writes, f.bodies[f.spare-1], f.landed[key] = []history.Entry{entry}, body, f.spare
 		answer(f.spare, false)
 		return

@@ -18,7 +18,7 @@ import (
 // their life. Only the store decides that they have expired, since our clock need not agree with its own.
 
 const (
-	// Keys are renewed no sooner than this after the last try, or leastRenewalGap after it if the store has refused them.
+	// Keys are renewed no sooner than this after the last try, or at once if the store has refused them. That happens once in leastRenewalGap at most.
 	renewalGap, leastRenewalGap = 3 * time.Second, 500 * time.Millisecond
 	// chainKeysLife is the least that STS gives keys. Counting on no more makes up for a slow clock.
 	chainKeysLife = 15 * time.Minute
@@ -30,11 +30,12 @@ type renewer struct {
 	fetch func(context.Context) (aws.Credentials, error)
 	life  time.Duration // the longest that keys which expire are counted on
 
-	mu         sync.Mutex
-	keys       aws.Credentials
-	err        error // of the last try
-	tried, due time.Time
-	renewing   chan struct{} // is closed when the try that is under way ends, or is nil
+	mu       sync.Mutex
+	keys     aws.Credentials
+	err      error // of the last try
+	due      time.Time
+	replaced time.Time     // when a refusal last led to a try
+	renewing chan struct{} // is closed when the try that is under way ends, or is nil
 }
 
 // Retrieve implements aws.CredentialsProvider. It waits only if there are no keys yet.
@@ -58,10 +59,11 @@ func (r *renewer) replace(ctx context.Context, refused aws.Credentials) bool {
 	same := func() bool {
 		return r.keys.AccessKeyID == refused.AccessKeyID && r.keys.SessionToken == refused.SessionToken
 	}
-	if same() && time.Since(r.tried) >= leastRenewalGap {
+	if same() && (r.renewing != nil || time.Since(r.replaced) >= leastRenewalGap) {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout) // The renewal goes on, for later requests.
 		defer cancel()
 		_ = r.await(ctx) // It logs its own error.
+		r.replaced = time.Now()
 	}
 	return !same()
 }
@@ -102,7 +104,7 @@ func (r *renewer) try() {
 		slog.Warn("cannot renew the keys for the store, and goes on with the old ones", "expiry", r.keys.Expires, "error", err)
 	}
 	close(r.renewing)
-	r.renewing, r.err, r.tried, r.due = nil, err, time.Now(), time.Now().Add(next)
+	r.renewing, r.err, r.due = nil, err, time.Now().Add(next)
 }
 
 // chainKeys reads the AWS configuration anew for each try. That finds keys which another

@@ -9,7 +9,7 @@ import (
 )
 
 // maxEarlier bounds the earlier generations whose columns a metadata file lists. After more
-// alterations than that within a few minutes, the list of snapshots starts anew.
+// alterations than that within a few minutes, the oldest snapshots leave the list.
 const maxEarlier = 8
 
 // schemaID rises with every change of the columns.
@@ -29,14 +29,20 @@ func (p *publication) columnsAt(s *snapshot) []column {
 
 // inherit takes over those of parent's snapshots that can still be listed, with their columns.
 func (p *publication) inherit(parent *publication, now table.Epoch) {
-	p.Snapshots, p.Earlier = listable(parent.Snapshots, now), map[uint64][]column{}
-	for i := range p.Snapshots {
-		if s := &p.Snapshots[i]; s.Generation != p.Generation {
-			p.Earlier[s.Generation] = parent.columnsAt(s)
+	for p.Snapshots = listable(parent.Snapshots, now); ; {
+		p.Earlier = map[uint64][]column{}
+		for i := range p.Snapshots {
+			if s := &p.Snapshots[i]; s.Generation != p.Generation {
+				p.Earlier[s.Generation] = parent.columnsAt(s)
+			}
 		}
-	}
-	if len(p.Earlier) > maxEarlier {
-		p.Snapshots, p.Earlier = nil, nil
+		if len(p.Earlier) <= maxEarlier {
+			return
+		}
+		// Only the oldest go, since a statement that is under way needs the snapshot that it has read.
+		if p.Snapshots = listable(p.Snapshots[1:], now); p.Snapshots != nil {
+			p.Snapshots[0].GapFrom = beginningOfTime
+		}
 	}
 }
 
