@@ -78,6 +78,11 @@ The target of 130 ms is missed. One group has one uploader, which made some 9,60
 
 The anchors are gone, but the real runs show no gain beyond the noise: their host was short of CPU, which the simulator does not model.
 
+## A late copy hid a convoy
+
+The simulator's 200 seeds passed, but about one run in several thousand lost an acknowledged write in a replay. Hedging had copied a convoy into a pack of the next epoch, which was too late for its entries.
+The holder landed the first copy. Replays and restores took the newest, could not use it, and stopped there. They now take the newest that is in time.
+
 ## What it costs, and what is left
 
 | | 52f489f5 | now |

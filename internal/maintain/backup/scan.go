@@ -15,6 +15,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/replay"
 )
 
@@ -126,9 +127,10 @@ func (s *scanned) add(convoys []table.Convoy) {
 		if s.convoys[c.Table] == nil {
 			s.convoys[c.Table] = map[table.Cursor]table.Convoy{}
 		}
-		if s.convoys[c.Table][c.Cursor].Object < c.Object {
-			s.convoys[c.Table][c.Cursor] = c
+		if other, ok := s.convoys[c.Table][c.Cursor]; ok {
+			c = *commit.BetterCopy(&other, &c)
 		}
+		s.convoys[c.Table][c.Cursor] = c
 	}
 }
 

@@ -130,3 +130,14 @@ func FuzzRelay(f *testing.F) {
 		Message{From: 2, To: 1, Kind: Results, Results: []Result{{Attempt: table.Attempt{Origin: 1, Serial: 1}, Outcome: Landed, Version: 2, Anchor: 10}}},
 	)
 }
+
+func TestACopyInTooLateAPackHidesNoConvoyFromAReplay(t *testing.T) {
+	inTime := convoyOf(1, 1, newRig(t, Shared).write(scans))
+	late := inTime
+	late.Object = table.PackPrefix + table.Position{Epoch: 2, Revision: 1}.String() + "-a"
+	for _, copies := range [][]table.Convoy{{inTime, late}, {late, inTime}} {
+		if next := NextConvoys(new(table.Record), 0, copies); len(next) != 1 || next[0].Object != inTime.Object {
+			t.Errorf("a replay takes %+v", next)
+		}
+	}
+}

@@ -18,14 +18,26 @@ func NextConvoys(head *table.Record, now table.Epoch, convoys []table.Convoy) (n
 		// A lane is used only once the log has all versions from before it, so no earlier lane has anything to add.
 		cursor = cursor.Or(table.Cursor{Lane: c.Cursor.Lane})
 		epoch, _ := table.EpochOf(c.Object)
-		if other := open[c.Cursor]; !epoch.ClosedAt(max(now, head.MadeIn)) && (other == nil || other.Object < c.Object) {
-			open[c.Cursor] = c
+		if !epoch.ClosedAt(max(now, head.MadeIn)) {
+			open[c.Cursor] = BetterCopy(cmp.Or(open[c.Cursor], c), c)
 		}
 	}
 	for cursor.Convoy++; open[cursor] != nil; cursor.Convoy++ {
 		next = append(next, *open[cursor])
 	}
 	return next
+}
+
+// BetterCopy returns the newer of two copies of a convoy, unless its pack's epoch is too late for an entry. A holder can then have landed only the older.
+func BetterCopy(older, newer *table.Convoy) *table.Convoy {
+	if newer.Object < older.Object {
+		older, newer = newer, older
+	}
+	before, _ := table.EpochOf(older.Object)
+	if epoch, _ := table.EpochOf(newer.Object); epoch > before && entriesOf(newer) == nil {
+		return older
+	}
+	return newer
 }
 
 // Replay is one table's.

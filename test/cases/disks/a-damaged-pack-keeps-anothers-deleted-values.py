@@ -14,9 +14,11 @@ def case():
     c.create("stuck"), c.create("people")
     write(c, "stuck", 0)
     first = keys(c, "packs/")
-    with concurrent.futures.ThreadPoolExecutor(16) as pool:
-        list(pool.map(lambda i: c.append(["stuck", "people"][i % 2], [{"id": i, "val": [NEEDED, SECRET][i % 2]}]).ok(), range(64)))
-    shared = {key for key in keys(c, "packs/") if all(text.encode() in get(c, key) for text in (SECRET, NEEDED))}
+    for _ in range(10):  # On a quick store, few writes share a pack.
+        with concurrent.futures.ThreadPoolExecutor(16) as pool:
+            list(pool.map(lambda i: c.append(["stuck", "people"][i % 2], [{"id": i, "val": [NEEDED, SECRET][i % 2]}]).ok(), range(64)))
+        if shared := {key for key in keys(c, "packs/") if all(text.encode() in get(c, key) for text in (SECRET, NEEDED))}:
+            break
     assert shared
     stop(c)
     for key in first:
