@@ -159,6 +159,7 @@ type handler struct {
 	alterer               alter.Alterer
 	reads, deletes, pages *limit.Limit
 	json                  *limit.Limit // see json.go
+	lists                 *limit.Limit // see list.go
 	bundles               *limit.Limit // see writes.go
 	tails                 limit.Fresh[string, table.Snapshot]
 	hasRejects            limit.Fresh[table.ID, bool] // see repeats.go
@@ -183,6 +184,7 @@ func newHandler(c Config) *handler {
 		Config:   c,
 		alterer:  alter.Alterer{Writes: c.Writes, Catalog: c.Catalog, Notes: c.Notes},
 		reads:    admission.Places("reads", maxReads),
+		lists:    admission.Places("lists of tables", maxLists),
 		deletes:  admission.Places("deletes", maxDeletes),
 		pages:    admission.Places("requests for metrics or pages", 1),
 		json:     limit.New(jsonBytes, 0, errTooMuchJSON).SetSize(jsonBytes, spareJSONBytes),

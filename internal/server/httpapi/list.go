@@ -16,6 +16,8 @@ import (
 
 const (
 	maxPage = 10_000
+	// maxLists bounds the lists of tables under way. Each holds the columns of hundreds while its client reads.
+	maxLists = 8
 	// maxAfterBytes is longer than any table's name.
 	maxAfterBytes = 1024
 )
@@ -48,6 +50,11 @@ func (h *handler) listTables(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	ctx, s := newStream(w, r)
+	release, err := h.lists.Take(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer release()
 	s.contentType = jsonType
 	return h.send(ctx, s, func(out *bufio.Writer) error { return h.writeList(ctx, out, r, named, next) })
 }
