@@ -10,6 +10,7 @@ Three have faults. In none was a write lost or an answer wrong.
 - `17-a-put-hangs-through-a-handover`: under one seed the holder renewed its claim just as the script invited another node, which rightly did not claim. The script then waited for ever with its PUT held. It now invites 20 ms later.
 - `07-joiner-with-a-low-counter`: under five seeds the swap was held long enough to be sent again, and both copies were refused. It now takes one or two refusals, and not just one, which is **weaker**.
 - `14-gc-races-a-forwarded-write`: its second half is new with lanes. Under three seeds it wrote between the failure of the last hanging probe and the next probe's answer, and got a refusal.
-  It now waits 4.2 s and not 4, which is **weaker**. The better fix is that an old probe's failure does not outweigh a newer one's success. That is not built.
+  That was the system's fault, so the script is unchanged. A probe's failure no longer counts if a later one has succeeded, and three unit tests now date the probes that they make up.
 
-Checked: not yet
+Checked by someone who did not write the change: 17 is as strict, though `invite` should rather offer again. 07 is slightly weaker, and should count distinct swaps.
+Both 25s are **weaker**: one no longer covers slow lookups, and the other could hide lanes that settle slowly. A longer wait in 14 was refused, and the system fixed instead.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/local/up"
+	"github.com/turntable-db/turntable/test/cluster"
 )
 
 // headed is one write of a bundle, with the row n.
@@ -63,14 +64,18 @@ func TestEachWriteOfABundleKeepsItsOwnPromises(t *testing.T) {
 	if err := writer.Close(t.Context()); client.Code(err) != "invalid_request" {
 		t.Errorf("a row like a heading got %v", err)
 	}
+	count := 10_000
+	if cluster.Race() { // A node takes on only as many as it can in 5 s.
+		count = 2000
+	}
 	var most strings.Builder
-	for n := range 10_000 {
+	for n := range count {
 		most.WriteString(headed("b", fmt.Sprintf(`, "key": "%d"`, n), n+1))
 	}
-	s.expectLines("", most.String(), strings.Repeat("200 ", 10_000))
-	s.expectLines("", most.String(), strings.Repeat("200* ", 10_000))
-	s.expectLines("?bad_rows=divert", most.String(), strings.Repeat("200* ", 10_000))
-	s.expectEachOnce("b", 10_001)
+	s.expectLines("", most.String(), strings.Repeat("200 ", count))
+	s.expectLines("", most.String(), strings.Repeat("200* ", count))
+	s.expectLines("?bad_rows=divert", most.String(), strings.Repeat("200* ", count))
+	s.expectEachOnce("b", count+1)
 }
 
 func TestTheGoWriterRidesOutKilledNodesAndAlterations(t *testing.T) {

@@ -126,7 +126,7 @@ func TestANodeWithoutTheStoreAsksAPeerForItsStampAgain(t *testing.T) {
 	l := forwarded(table.Append)
 	l.writes = failing
 	for range 2 {
-		l.step(Probed{Probe: Probe{Write: true}, Err: errUnanswered})
+		l.step(Probed{Probe: Probe{Write: true, Sent: l.Machine.now.Monotonic}, Err: errUnanswered})
 	}
 	l.useThePeer()
 	l.hear(commit.Landed)

@@ -119,7 +119,7 @@ func TestASlowNodeKeepsSayingSoAndUploadsLast(t *testing.T) {
 func TestANoticeCountsOnlyAfterAGoodProbeAndForAWhile(t *testing.T) {
 	l := newPair()
 	l.step(&Notice{From: 2, Fitness: uint32(Refusing)})
-	l.step(Probed{Err: errors.New("503")})
+	l.step(Probed{Probe: Probe{Sent: l.Machine.now.Monotonic}, Err: errors.New("503")})
 	check(t, l.unfit == nil && len(l.Report().Refusing) == 1, "the store may have failed for everyone")
 	l.wait(member.TickInterval)
 	check(t, len(l.unfit) == 1, "it is not believed")
@@ -149,7 +149,7 @@ func TestNothingIsStoredBeforeAnEpochIsKnown(t *testing.T) {
 func TestAFailedProbeIsRepeatedSoon(t *testing.T) {
 	l := newLone()
 	l.store.usual, l.reads = time.Second, failing
-	l.step(Probed{Err: failing.err})
+	l.step(Probed{Probe: Probe{Sent: l.Machine.now.Monotonic}, Err: failing.err})
 	l.wait(2 * lateAfter)
 	check(t, l.Ready() != nil, "it is not")
 }

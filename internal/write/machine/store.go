@@ -58,6 +58,7 @@ type direction struct {
 	failures int           // of probes, since then
 	probed   time.Duration // how long ago
 	slow     int           // how many of the last successful probes in a row were slow
+	proved   time.Duration // when the newest successful one was sent
 }
 
 func newStoreHealth() storeHealth {
@@ -69,7 +70,7 @@ func (d *direction) began() { d.open = true }
 
 func (d *direction) ended(succeeded bool) {
 	if succeeded {
-		*d = direction{probed: d.probed, slow: d.slow}
+		*d = direction{probed: d.probed, slow: d.slow, proved: d.proved}
 	} else {
 		d.open = true
 	}
@@ -122,6 +123,11 @@ func (s *storeHealth) onProbed(e Probed, now time.Duration) {
 	d := &s.reads
 	if e.Write {
 		d = &s.writes
+	}
+	if e.Err == nil {
+		d.proved = max(d.proved, e.Sent)
+	} else if e.Sent < d.proved {
+		return // It was sent into an outage that has ended.
 	}
 	d.ended(e.Err == nil)
 	if took := now - e.Sent; e.Err == nil && took < slowAfter {
