@@ -2,10 +2,8 @@ package rows
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"math/bits"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -90,8 +88,15 @@ func (p *parser) fields() error {
 	}
 	column := noColumn
 	for more, guess := true, 0; more; more = p.take(',') {
-		if column = guess; guess == len(p.schema) || !p.takeKey(guess) {
-			var err error
+		var err error
+		var next position
+		switch guess, next = p.takeUsual(guess); next {
+		case afterValue:
+			column = guess - 1
+			continue
+		case atValue:
+			column = guess
+		case atName:
 			if column, err = p.key(guess); err != nil {
 				return err
 			} else if column == noColumn {
@@ -150,71 +155,14 @@ func (p *parser) otherField(name []byte, fate int) error {
 	return nil
 }
 
-// startsWithKey reports whether a name's very bytes come next, in quotes and before a colon.
-func (p *parser) startsWithKey(name string) bool {
-	s, end := p.rest, len(name)+1
-	return len(s) >= end+2 && s[0] == '"' && s[end] == '"' && s[end+1] == ':' && string(s[1:end]) == name
-}
-
-// takeKey reads a name and its colon if they are spelt in the plainest way.
-func (p *parser) takeKey(column int) bool {
-	name := p.schema[column].Name
-	if !p.startsWithKey(name) || column >= p.plain && plainPrefix(p.rest[1:]) != len(name) {
-		return false
-	}
-	if column == p.plain {
-		p.plain++
-	}
-	p.rest = p.rest[len(name)+len(`"":`):]
-	return true
-}
-
-// takeNumber reads the usual kind of number in one pass: few digits, no exponent, and no space
-// after it. It leaves any other to value, and so too any that v cannot hold.
-func (p *parser) takeNumber(v *Vector) bool {
-	s, start := p.rest, 0
-	if len(s) > 0 && s[0] == '-' {
-		start = 1
-	}
-	n, point, end := int64(0), -1, start
-	for ; end < len(s); end++ {
-		if digit := s[end] - '0'; digit <= 9 {
-			n = n*10 + int64(digit)
-		} else if s[end] == '.' && point < 0 && end > start {
-			point = end
-		} else {
-			break
-		}
-	}
-	length := end - start
-	if length == 0 || length > 18 || end == len(s) || s[end] != ',' && s[end] != '}' && s[end] != ']' ||
-		point == end-1 || s[start] == '0' && length > 1 && point != start+1 {
-		return false
-	}
-	if v.Type.Primitive == table.Double && length < len(exactPowers) {
-		// Both numbers are exact as doubles, so their quotient is rounded correctly.
-		f := float64(n)
-		if point >= 0 {
-			f /= exactPowers[end-point-1]
-		}
-		if start == 1 {
-			f = -f
-		}
-		v.addFloat(f)
-	} else if point >= 0 || !v.acceptInt(n*int64(1-2*start)) {
-		return false
-	}
-	p.rest = s[end:]
-	return true
-}
-
 func (p *parser) value(s Slot) error {
 	v := s.v
+	p.skipSpace()
+	if end := v.acceptUsual(p.rest, 0); end > 0 {
+		p.rest = p.rest[end:]
+		return nil
+	}
 	switch v.Type.Primitive {
-	case table.Int, table.Long, table.Double:
-		if p.takeNumber(v) {
-			return nil
-		}
 	case table.JSON:
 		return s.Text(p.rawValue())
 	case table.Struct, table.List, table.Map:
@@ -310,23 +258,6 @@ func (p *parser) text() ([]byte, bool) {
 	}
 	p.rest = s[1:]
 	return text, true
-}
-
-// plainPrefix counts the leading bytes that stand for themselves in a JSON string.
-func plainPrefix(s []byte) int {
-	const ones, highBits = 0x0101010101010101, 0x8080808080808080
-	i := 0
-	for ; i+8 <= len(s); i += 8 {
-		// Subtracting n from a byte below n sets its high bit. The borrow can mislead only about later bytes.
-		w := binary.LittleEndian.Uint64(s[i:])
-		if found := ((w - ' '*ones) | ((w ^ '"'*ones) - ones) | ((w ^ '\\'*ones) - ones)) &^ w & highBits; found != 0 {
-			return i + bits.TrailingZeros64(found)/8
-		}
-	}
-	for i < len(s) && s[i] >= ' ' && s[i] != '"' && s[i] != '\\' {
-		i++
-	}
-	return i
 }
 
 // The short escapes, and what each stands for.

@@ -35,7 +35,7 @@ func (p *parser) nested(s Slot, closing byte) (err error) {
 		switch {
 		case s.v.Type.Repeats():
 			err = p.entry(e)
-		case guess < len(e.Schema) && s.v.Type.HasPlainNames() && p.startsWithKey(e.Schema[guess].Name):
+		case guess < len(e.Schema) && s.v.Type.HasPlainNames() && startsWithKey(p.rest, e.Schema[guess].Name):
 			p.rest = p.rest[len(e.Schema[guess].Name)+len(`"":`):]
 			err = p.value(e.slot(guess))
 			guess++

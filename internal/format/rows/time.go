@@ -28,18 +28,26 @@ func number(digits []byte) int {
 	return n
 }
 
+// twoDigits is number for the first two bytes.
+func twoDigits(text []byte) int {
+	if tens, units := text[0]-'0', text[1]-'0'; tens <= 9 && units <= 9 {
+		return int(tens*10 + units)
+	}
+	return -1
+}
+
 func parseDate(text []byte) (days int64, ok bool) {
 	if len(text) != dateSize || text[4] != '-' || text[7] != '-' {
 		return 0, false
 	}
-	year, month, day := number(text[:4]), number(text[5:7]), number(text[8:])
+	year, month, day := number(text[:4]), twoDigits(text[5:]), twoDigits(text[8:])
 	t := time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC)
 	return t.Unix() / secondsPerDay, year >= 0 && month >= 1 && month <= 12 && day >= 1 && (day <= 28 || t.Day() == day)
 }
 
 // parseClock reads "15:04" as minutes.
 func parseClock(text []byte) (minutes int64, ok bool) {
-	h, m := number(text[:2]), number(text[3:5])
+	h, m := twoDigits(text), twoDigits(text[3:])
 	return int64(h*60 + m), text[2] == ':' && h >= 0 && h < 24 && m >= 0 && m < 60
 }
 
@@ -54,7 +62,7 @@ func parseTime(text []byte, zoned bool) (micros int64, ok bool) {
 	minutes, clockOK := parseClock(text[11:size])
 	seconds, fraction, zone := int64(0), int64(0), text[size:]
 	if len(zone) >= len(":05") && zone[0] == ':' { // Java leaves out seconds that are zero.
-		seconds = int64(number(zone[1:3]))
+		seconds = int64(twoDigits(zone[1:]))
 		fraction, zone = parseFraction(zone[3:])
 	}
 	offset, zoneOK := parseOffset(zone)
@@ -78,13 +86,15 @@ func withoutZoneName(zone []byte) []byte {
 	return zone
 }
 
+var fractionWeights = [...]int64{100_000, 10_000, 1000, 100, 10, 1, 0}
+
 func parseFraction(text []byte) (micros int64, rest []byte) {
 	if len(text) == 0 || text[0] != '.' {
 		return 0, text
 	}
-	weights, i := [...]int64{100_000, 10_000, 1000, 100, 10, 1, 0}, 1
+	i := 1
 	for ; i < len(text) && text[i]-'0' <= 9; i++ {
-		micros += int64(text[i]-'0') * weights[min(i, len(weights))-1]
+		micros += int64(text[i]-'0') * fractionWeights[min(i, len(fractionWeights))-1]
 	}
 	if i == 1 {
 		return 0, text
