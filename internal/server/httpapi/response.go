@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -115,10 +116,27 @@ func (w *response) WriteHeader(status int) {
 	b = strconv.AppendInt(b, int64(min(w.request.ProtoMinor, 1)), 10)
 	b = strconv.AppendInt(append(b, ' '), int64(status), 10)
 	b = append(append(b, ' '), http.StatusText(status)...)
-	b = time.Now().UTC().AppendFormat(append(b, "\r\nDate: "...), http.TimeFormat)
+	b = append(append(b, "\r\nDate: "...), date(time.Now())...)
 	// The writer keeps its first error, which every Flush reports.
 	_, _ = w.out.Write(append(b, "\r\n"...))
 	_ = w.header.WriteSubset(w.out, ownHeaders)
+}
+
+type speltDate struct {
+	second int64
+	text   string
+}
+
+var lastDate atomic.Pointer[speltDate]
+
+// date spells each second only once.
+func date(now time.Time) string {
+	d := lastDate.Load()
+	if d == nil || d.second != now.Unix() {
+		d = &speltDate{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		lastDate.Store(d)
+	}
+	return d.text
 }
 
 // begin ends the headers. whole says that the handler has written all of the body.

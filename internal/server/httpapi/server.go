@@ -45,8 +45,8 @@ const (
 // longAgo is a deadline that ends a read or a write at once.
 var longAgo = time.Unix(1, 0)
 
-// Server serves HTTP/1 on a door's connections. Requests are parsed by net/http, but its server is not
-// used: that costs a goroutine and two wake-ups for each request, and keeps 8 KiB of buffers for each
+// Server serves HTTP/1 on a door's connections. Requests other than usual writes (usual.go) are parsed by net/http, but its
+// server is not used: that costs a goroutine and two wake-ups for each request, and keeps 8 KiB of buffers for each
 // idle connection (journal/r3-4-connections.md). FuzzServer holds this one to its behaviour.
 //
 // A connection's goroutine only waits: for the next request, and for a write's version. All work is done on borrowed stacks.
@@ -118,8 +118,9 @@ type conn struct {
 	reusable  bool // it can take another request
 	// waiting is the current request's response, from when its handler has called later until it has ended.
 	waiting *response
-	began   time.Time   // of the current request
-	epoch   table.Epoch // had begun before that request was sent
+	usual   *usualRequest // the memory of the current request, if that is a usual write
+	began   time.Time     // of the current request
+	epoch   table.Epoch   // had begun before that request was sent
 
 	// These count what the parser has been given of a request's head, and perhaps of what follows.
 	inHead, tooLong      bool
@@ -207,7 +208,10 @@ func (c *conn) beginRequest() {
 		}
 		return
 	}
-	ctx, cancel := context.WithCancel(c.base)
+	ctx, cancel := c.base, context.CancelFunc(func() {})
+	if c.usual == nil { // A write leaves nothing running that the end of its context would have to stop.
+		ctx, cancel = context.WithCancel(ctx)
+	}
 	*r = *r.WithContext(ctx)
 	w := newResponse(c, r, cancel)
 	if r.ContentLength == 0 {
@@ -226,6 +230,7 @@ func (c *conn) beginRequest() {
 
 // later ends a handler with wait and then with answer. If it can, it returns at once, so that the request waits
 // without a borrowed stack or its connection's buffers. wait must do no more than wait, and the body must have been read.
+// Once answer has returned, the request and its headers may become another's.
 func later(w http.ResponseWriter, wait, answer func()) {
 	if own, ok := w.(*response); ok && own.unwatch == nil {
 		own.wait, own.answer = wait, answer
@@ -246,6 +251,10 @@ func (c *conn) endRequest(w *response, whole bool) {
 	if c.reusable = whole && w.finish(); w.unwatch != nil {
 		w.unwatch()
 	}
+	if c.usual != nil && w.wait != nil {
+		c.usual.recycle()
+	}
+	c.usual = nil
 	w.cancel()
 	w.recycle()
 	if c.reusable {
@@ -327,7 +336,24 @@ func (c *conn) checkHead() error {
 }
 
 // readRequest returns a request, or the status that refuses it, or neither if the client has gone or is too slow.
-func (c *conn) readRequest() (*http.Request, int) {
+func (c *conn) readRequest() (r *http.Request, status int) {
+	c.usual = usualRequests.Get().(*usualRequest)
+	if r = c.usual.read(c.In); r == nil {
+		c.usual.recycle()
+		c.usual = nil
+		if r, status = c.readAnyRequest(); r == nil {
+			return nil, status
+		}
+	}
+	c.afterPost = r.Method == http.MethodPost
+	r.Close = r.Close || c.isFarBehind()
+	if status = c.vet(r); status != 0 {
+		return nil, status
+	}
+	return r, 0
+}
+
+func (c *conn) readAnyRequest() (*http.Request, int) {
 	c.inHead, c.headBytes, c.headLines, c.chargedLines, c.lengths = true, 0, 0, 0, lengths{}
 	buffered, _ := c.In.Peek(c.In.Buffered())
 	c.countHead(buffered)
@@ -348,11 +374,7 @@ func (c *conn) readRequest() (*http.Request, int) {
 	case err != nil:
 		return nil, http.StatusBadRequest
 	}
-	c.afterPost = r.Method == http.MethodPost
-	r.Close = r.Close || c.lengths.isAmbiguous(r) || c.isFarBehind()
-	if status := c.vet(r); status != 0 {
-		return nil, status
-	}
+	r.Close = r.Close || c.lengths.isAmbiguous(r)
 	return r, 0
 }
 
