@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/turntable-db/turntable/internal/format/pb"
@@ -291,6 +292,20 @@ func (r *Record) Proto() *pb.Record {
 	}
 	r.Future.addTo(p)
 	return p
+}
+
+var changeField = new(pb.Record).ProtoReflect().Descriptor().Fields().ByName("change").Number()
+
+// HasChange reports whether a stored record may be other than an append, in a fraction of the time that decoding it takes.
+func HasChange(record []byte) bool {
+	for len(record) > 0 {
+		number, _, size := protowire.ConsumeField(record)
+		if size < 0 || number == changeField {
+			return true
+		}
+		record = record[size:]
+	}
+	return false
 }
 
 // RecordFromProto is the inverse of Record.Proto.

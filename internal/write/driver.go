@@ -26,6 +26,8 @@ import (
 const (
 	// maxEvents may wait for the machine. Beyond that, whoever has one waits too.
 	maxEvents = 1 << 12
+	// lentStacks is how many requests to the catalog and the store can be under way without each growing a stack anew.
+	lentStacks = 64
 	// storeWait bounds a request for archived names.
 	storeWait = 10 * time.Second
 	// summariesWait bounds how long a holder keeps names in memory that a checkpoint has archived.
@@ -35,6 +37,11 @@ const (
 )
 
 func (s *Service) post(event machine.Event) {
+	select {
+	case s.events <- event: // This spares the lock of the context's channel, on which every write waits.
+		return
+	default:
+	}
 	select {
 	case s.events <- event:
 	case <-s.ctx.Done():
@@ -56,6 +63,7 @@ func handle[E, M any, P mesh.Message[M]](s *Service, c mesh.Channel, decode func
 func (s *Service) Run() {
 	timer, timerAt := time.AfterFunc(upload.Never, func() { s.post(commit.Wake{}) }), upload.Never
 	defer timer.Stop()
+	defer s.stacks.Close()
 	var told *member.Status
 	for {
 		var event machine.Event
@@ -119,7 +127,8 @@ func (s *Service) carryOut(effect machine.Effect) {
 	case upload.OverBudget:
 		s.metrics.overspent(e.Requests)
 	case upload.Put:
-		go s.putPack(e, s.machine.History())
+		askedIn := s.machine.History()
+		go s.stacks.Run(func() { s.putPack(e, askedIn) })
 	case machine.Confirm:
 		go func() { s.post(machine.Confirmed{Confirm: e, Failed: s.config.Catalog.Confirm(s.ctx) != nil}) }()
 	case machine.OpenLanes:
@@ -134,7 +143,7 @@ func (s *Service) carryOut(effect machine.Effect) {
 		if swap, ok := e.Effect.(commit.Swap); ok {
 			call = s.swap(swap.Swap)
 		}
-		go func() { s.post(machine.Returned{Session: e.Session, Event: call()}) }()
+		go s.stacks.Run(func() { s.post(machine.Returned{Session: e.Session, Event: call()}) })
 	}
 }
 

@@ -30,6 +30,7 @@ import (
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
+	"github.com/turntable-db/turntable/internal/sys/stacks"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
@@ -80,6 +81,7 @@ type Service struct {
 	log     *versionlog.Log
 	machine *machine.Machine // only Run touches it
 	events  chan machine.Event
+	stacks  *stacks.Pool
 	process string // keeps this process's keys apart from all others
 	packs   atomic.Uint64
 
@@ -101,6 +103,7 @@ func New(ctx context.Context, c Config) *Service {
 		config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
 		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()}),
 		events:  make(chan machine.Event, maxEvents), Ticked: make(chan member.Tick, 1),
+		stacks:  stacks.NewPool(lentStacks),
 		schemas: NewSchemas(ctx, c.Catalog),
 		formers: lru.New[tenure, catalog.Tenures](lru.Config{Bytes: tuning.Grown[int64](formerCacheBytes)}),
 		pasts:   lru.New[succession, *pastTable](lru.Config{Bytes: pastCacheBytes}),

@@ -321,7 +321,7 @@ func (l *Log) findParents(orphans []*version) {
 // ifCheckpoint returns a record if it is a checkpoint's, and otherwise nil. Most others are too long to be worth decoding.
 func ifCheckpoint(record []byte) []byte {
 	const longest = 4 << 10
-	if record == nil || len(record) > longest {
+	if len(record) > longest || !table.HasChange(record) {
 		return nil
 	}
 	if r, err := table.Unmarshal(record, table.RecordFromProto); err != nil || r.Kind != table.Checkpoint {
