@@ -24,17 +24,19 @@ func headed(table, fields string, n int) string {
 func (s site) expectLines(query, body, want string, headers ...string) {
 	s.t.Helper()
 	answer := s.expect(200, 1, "POST /v1/writes"+query, body, headers...).body
-	var got []string
-	for line := range strings.Lines(answer) {
+	wanted, lines := strings.Fields(want), slices.Collect(strings.Lines(answer))
+	if len(lines) != len(wanted) {
+		s.t.Fatalf("want %d lines, got %d: %.2000s", len(wanted), len(lines), answer)
+	}
+	for i, line := range lines {
 		var l struct {
 			Status    int
 			Duplicate bool
 		}
 		_ = json.Unmarshal([]byte(line), &l)
-		got = append(got, fmt.Sprint(l.Status, map[bool]string{true: "*"}[l.Duplicate]))
-	}
-	if !slices.Equal(got, strings.Fields(want)) {
-		s.t.Errorf("want %.200s, got %.2000s", want, answer)
+		if fmt.Sprint(l.Status, map[bool]string{true: "*"}[l.Duplicate]) != wanted[i] {
+			s.t.Fatalf("line %d of %d: want %s, got %s", i+1, len(lines), wanted[i], line)
+		}
 	}
 }
 
