@@ -54,6 +54,7 @@ type Writes interface {
 type Account interface {
 	ShortOfCPU() bool
 	Screen(limit.Client) error
+	Screener() func(limit.Client) error
 	Arriving() *limit.Limit
 	Admit(w *admission.Write, bytes int64) error
 	Begin(context.Context, *admission.Write) error

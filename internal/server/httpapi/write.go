@@ -52,7 +52,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	client := clientOf(r)
-	if err := h.screen(client); err != nil {
+	if err := h.screen(client, h.Account.Screen); err != nil {
 		return err
 	}
 	in := &incoming{ctx: r.Context(), name: name, generation: r.Header.Get(generationHeader), form: &form}
@@ -88,14 +88,14 @@ func (h *handler) answer(w http.ResponseWriter, r *http.Request, in *incoming) {
 }
 
 // screen refuses a write as early as that can be done.
-func (h *handler) screen(c limit.Client) error {
+func (h *handler) screen(c limit.Client, byLoad func(limit.Client) error) error {
 	if err := h.Writes.Ready(); err != nil {
 		return err
 	}
 	if err := h.takeQuota(c.Token, 0); err != nil {
 		return err
 	}
-	return h.Account.Screen(c)
+	return byLoad(c)
 }
 
 // admit makes a body that has arrived a write in progress. release must follow, even if it fails.

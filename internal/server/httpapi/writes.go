@@ -50,6 +50,7 @@ type bundled struct {
 type tableQueue struct {
 	mu      sync.Mutex
 	until   time.Time
+	screen  func(limit.Client) error
 	refusal error // is for all that follow, since each would otherwise wait as long again to be told the same
 }
 
@@ -120,7 +121,7 @@ func (h *handler) landBundle(r *http.Request, form *form, sections []section) []
 	all, seen, token := make([]bundled, len(sections)), make(map[nameInTable]bool, len(sections)), bearer(r)
 	// Of two writes with one name, the first is to land, and the second to be the repeat.
 	var firsts, repeats []*bundled
-	queues, until := map[string]*tableQueue{}, time.Now().Add(queueWait)
+	queues, until, screen := map[string]*tableQueue{}, time.Now().Add(queueWait), h.Account.Screener()
 	for i, s := range sections {
 		limit.Yield(r.Context()) // A few compressed bytes can bring thousands, and none has been screened yet.
 		in := &all[i]
@@ -129,7 +130,7 @@ func (h *handler) landBundle(r *http.Request, form *form, sections []section) []
 			continue
 		}
 		if in.queue = queues[in.charge.Client.Table]; in.queue == nil {
-			in.queue = &tableQueue{until: until}
+			in.queue = &tableQueue{until: until, screen: screen}
 			queues[in.charge.Client.Table] = in.queue
 		}
 		in.ctx = limit.WithRequest(r.Context(), in.charge.Client, nil)
@@ -182,7 +183,7 @@ func (h *handler) admitInTurn(in *bundled) error {
 	if q.refusal != nil || began.After(q.until) {
 		return cmp.Or(q.refusal, errLongQueue)
 	}
-	err := h.screen(in.charge.Client)
+	err := h.screen(in.charge.Client, q.screen)
 	if err == nil {
 		err = h.admit(&in.incoming)
 	}

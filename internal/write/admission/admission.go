@@ -66,17 +66,37 @@ func (a *Account) Arriving() *limit.Limit { return a.arriving }
 // it knows the client, since that is when refusing is cheapest. A refusal comes only once the write has waited
 // for queueTime in all, or a client that retries at once would take the CPU that it was refused.
 func (a *Account) Screen(c limit.Client) error {
-	now, unread := time.Now(), a.Listener.Wait()
-	a.mu.Lock()
-	before := a.gate.pace.allowed()
-	err := a.gate.Screen(now, unread, c)
-	if after := a.gate.pace.allowed(); after != before {
-		a.paced.allow(after)
-	}
-	a.mu.Unlock()
+	unread := a.Listener.Wait()
+	err := a.offer(a.gate.Screen, unread, c)
 	if err != nil {
 		time.AfterFunc(queueTime, func() { a.locked(func() { a.gate.Forgive(c) }) })
 		time.Sleep(queueTime - unread)
+	}
+	return err
+}
+
+// Screener returns what stands for Screen for all the writes of one request. If the node is not overloaded now, that only
+// counts them. They come all at once, and would otherwise be refused for the queue that they make themselves.
+func (a *Account) Screener() (screen func(limit.Client) error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.gate.overloaded(time.Now()) {
+		return a.Screen
+	}
+	return func(c limit.Client) error {
+		_ = a.offer(a.gate.offer, a.Listener.Wait(), c)
+		return nil
+	}
+}
+
+func (a *Account) offer(to func(time.Time, time.Duration, limit.Client) error, unread time.Duration, c limit.Client) error {
+	now := time.Now()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	before := a.gate.pace.allowed()
+	err := to(now, unread, c)
+	if after := a.gate.pace.allowed(); after != before {
+		a.paced.allow(after)
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -393,4 +394,32 @@ func TestALargerNodeTakesMoreWritesAtOnce(t *testing.T) {
 	if n != 2*maxWrites {
 		t.Fatalf("took %d writes, want %d", n, 2*maxWrites)
 	}
+}
+
+func TestARequestOfManyWritesIsRefusedOnlyForAnOverloadThatItFinds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := New(0, 0)
+		send := func() (taken []*Write) {
+			screen := a.Screener()
+			for range 5000 { // None lands meanwhile.
+				w := writeOf("gateway")
+				if screen(w.Client) != nil || a.Admit(w, 100) != nil {
+					break
+				}
+				taken = append(taken, w)
+				time.Sleep(ms)
+			}
+			return taken
+		}
+		first := send()
+		if second := send(); len(first) != 5000 || len(second) != 0 {
+			t.Errorf("took %d writes, and then %d", len(first), len(second))
+		}
+		for _, w := range first {
+			a.Release(w, false)
+		}
+		if third := send(); len(third) != 5000 {
+			t.Errorf("took %d writes once the node was idle again", len(third))
+		}
+	})
 }

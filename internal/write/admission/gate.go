@@ -16,6 +16,8 @@ const (
 	// A refusal costs a third of a write, and a flood can take all the CPU. So a node that is short of it lets
 	// the queue hold the clients back, and refuses only once they wait so long that they are near to giving up.
 	longWait = 3 * time.Second
+	// With fewer writes in progress than leastWork, a node refuses none.
+	leastWork = minQueue / 4
 )
 
 // These are made once, so that a refusal costs little.
@@ -35,6 +37,8 @@ type Gate struct {
 	early  int
 	queue  queue
 	pace   pace
+
+	overloadedAt time.Time
 }
 
 // Write is one write's entry in the account. A door sets only its Client.
@@ -54,20 +58,35 @@ func NewGate(slack time.Duration) Gate {
 // Screen says whether to take on a client's next write. unread is how long requests are waiting to be read.
 // A refusal is charged until Forgive. Otherwise a flood that is being refused would soon hold less than its neighbours.
 func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error {
+	overload := g.offer(now, unread, c)
+	if overload == nil || !g.room.Large(c, leastCharge) {
+		return nil
+	}
+	g.room.Add(c, leastCharge)
+	return overload
+}
+
+// offer counts a write, and returns how the node is overloaded, if it is.
+func (g *Gate) offer(now time.Time, unread time.Duration, c limit.Client) (overload error) {
 	if g.queue.advance(now, g.writes) {
 		g.pace.advance(now, unread)
 	}
 	g.pace.notice(now, c)
-	behind := g.queue.offer(now, g.writes-g.early)
-	noCPU := unread >= longWait && g.writes >= minQueue/4
-	if !behind && !noCPU || !g.room.Large(c, leastCharge) {
+	switch {
+	case g.queue.offer(now, g.writes-g.early):
+		overload = errBehind
+	case unread >= longWait && g.writes >= leastWork:
+		overload = errNoCPU
+	default:
 		return nil
 	}
-	g.room.Add(c, leastCharge)
-	if behind {
-		return errBehind
-	}
-	return errNoCPU
+	g.overloadedAt = now
+	return overload
+}
+
+// overloaded reports whether an overload was seen lately, and may not have passed.
+func (g *Gate) overloaded(now time.Time) bool {
+	return now.Sub(g.overloadedAt) < stallTime && g.writes >= leastWork
 }
 
 // Forgive ends the charge for one refusal.
