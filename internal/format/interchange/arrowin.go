@@ -104,6 +104,7 @@ type arrowInput struct {
 	row     int
 	left    int64 // a value costs 1 and its bytes, if it is a string or binary
 	text    []byte
+	run     run
 	byID    bool // A struct's fields are matched by their ids in Parquet, and not by their names.
 	blurs   bool // see Value.Blurred
 }
@@ -116,10 +117,17 @@ func (in *arrowInput) addBatch(batch arrow.RecordBatch) error {
 	for c, values := range batch.Columns() {
 		adders[c] = in.adderFor(in.targets[c], values)
 	}
-	for i := range int(batch.NumRows()) {
-		in.row++
-		if err := in.addRow(adders, i); err != nil {
-			return fmt.Errorf("row %d: %w", in.row, err)
+	copiers, all, step := in.runCopiers(batch), int(batch.NumRows()), in.builder.RunRows()
+	for lo := 0; lo < all; lo += step {
+		hi := min(lo+step, all)
+		if copiers != nil && in.addRun(batch, copiers, lo, hi-lo) {
+			continue
+		}
+		for i := lo; i < hi; i++ {
+			in.row++
+			if err := in.addRow(adders, i); err != nil {
+				return fmt.Errorf("row %d: %w", in.row, err)
+			}
 		}
 	}
 	return nil

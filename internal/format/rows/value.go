@@ -18,26 +18,29 @@ import (
 // nothing, if the vector's type cannot hold it.
 
 func (v *Vector) acceptInt(n int64) bool {
-	var lo, hi int64
-	switch v.Type.Primitive {
-	case table.Boolean:
-		lo, hi = 0, 1
-	case table.Int:
-		lo, hi = math.MinInt32, math.MaxInt32
-	case table.Long:
-		lo, hi = math.MinInt64, math.MaxInt64
-	case table.Date:
-		lo, hi = minDay, maxDay
-	case table.Timestamp, table.Timestamptz:
-		lo, hi = minDay*microsPerDay, (maxDay+1)*microsPerDay-1
-	default:
-		return false
-	}
-	if n < lo || n > hi {
+	if lo, hi, ok := intRange(v.Type.Primitive); !ok || n < lo || n > hi {
 		return false
 	}
 	v.addInt(n)
 	return true
+}
+
+// intRange is false for a type whose values are no integers.
+func intRange(p table.Primitive) (lo, hi int64, ok bool) {
+	switch p {
+	case table.Boolean:
+		return 0, 1, true
+	case table.Int:
+		return math.MinInt32, math.MaxInt32, true
+	case table.Long:
+		return math.MinInt64, math.MaxInt64, true
+	case table.Date:
+		return minDay, maxDay, true
+	case table.Timestamp, table.Timestamptz:
+		return minDay * microsPerDay, (maxDay+1)*microsPerDay - 1, true
+	default:
+		return 0, 0, false
+	}
 }
 
 // acceptFloat refuses NaN and the infinities, which no NDJSON read could return.
