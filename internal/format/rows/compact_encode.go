@@ -57,7 +57,7 @@ func (e *blockEncoder) appendColumn(dst []byte, id table.FieldID, v *Vector) []b
 	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(id)), typeCode(v.Type))
 	dst = binary.AppendUvarint(append(dst, encoding|flags), uint64(v.dataSize()))
-	return append(binary.AppendUvarint(dst, uint64(len(body))), body...)
+	return append(grow(binary.AppendUvarint(dst, uint64(len(body))), len(body)), body...)
 }
 
 // appendValues appends the listed rows of v in the encoding that suits them.
