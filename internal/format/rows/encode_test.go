@@ -159,3 +159,26 @@ func TestANameThatNeedsEscapesIsNeverTakenWithoutThem(t *testing.T) {
 		}
 	}
 }
+
+// Each of these is one byte away from a value that is read on the quick path.
+func TestNearlyUsualValuesAreRefused(t *testing.T) {
+	s := schemaOf(t, "z:boolean n:int d:double s:string t:timestamptz")
+	const good = `{"z": true, "n": -7, "d": 0.5, "s": "more than eight bytes é", "t": "2026-02-28T10:00:00.000000Z"}`
+	if got, want := readBack(t, s, mustFile(t, s, good)), strings.NewReplacer(": ", ":", ", ", ",").Replace(good)+"\n"; got != want {
+		t.Errorf("got %s", got)
+	}
+	for right, wrongs := range map[string][]string{
+		"true":  {"truee", "tru", "nulll", "1", `"true"`},
+		"-7":    {"-", "-07", "7.5", "7-", "2147483648", "true", "7]"},
+		"0.5":   {"0.", ".5", "00.5", "0.5.5", "-.5"},
+		"é":     {"\xc3", "\t", `"`, `\`},
+		"02-28": {"02-29", "0a-28", "02-2:"},
+		`Z"`:    {`"`, `Z",`, "Z"},
+	} {
+		for _, wrong := range wrongs {
+			if _, err := rows.FromNDJSON(s, []byte(strings.Replace(good, right, wrong, 1))); err == nil {
+				t.Errorf("%s was taken in place of %s", wrong, right)
+			}
+		}
+	}
+}
