@@ -242,6 +242,8 @@ type origin struct {
 	peers    map[string]string // peer URLs by name
 }
 
+var errNotStarted = errors.New("starting etcd")
+
 // run starts etcd, which from then on votes unless it was added as a learner.
 func (m *Member) run(from origin) error {
 	c := embed.NewConfig()
@@ -283,7 +285,7 @@ func (m *Member) run(from origin) error {
 	}
 	e, err := embed.StartEtcd(c)
 	if err != nil {
-		return fmt.Errorf("starting etcd: %w", errors.Join(err, peerPort.Close()))
+		return fmt.Errorf("%w: %w", errNotStarted, errors.Join(err, peerPort.Close()))
 	}
 	m.closePeerPort = servePeers(peerPort, e)
 	m.mu.Lock()

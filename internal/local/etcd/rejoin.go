@@ -22,6 +22,8 @@ import (
 const (
 	pollInterval   = 50 * time.Millisecond
 	requestTimeout = 3 * time.Second
+	// copyRest follows a failed start as a learner, since each one changes the catalog's members twice.
+	copyRest = time.Second
 )
 
 // standing is what a member tells the others about itself.
@@ -243,6 +245,7 @@ func (m *Member) join(ctx context.Context) error {
 	for {
 		all := m.askAll(ctx)
 		var obstacle error
+		rest := pollInterval
 		switch d, founders := decide(m.self, all); {
 		case d == found && !m.cfg.Replace:
 			return m.found(founders)
@@ -257,13 +260,18 @@ func (m *Member) join(ctx context.Context) error {
 			} else if obstacle == nil {
 				m.cfg.Log.Info("this member's disk was empty or cannot be used: copying from the others before it votes")
 				m.held = holdings{sums: &sums{}}
-				return m.run(origin{existing: true, peers: peers})
+				// etcd asks each other member once for the list of members. If this one ended for that, the others might wait for it for good.
+				if obstacle = m.run(origin{existing: true, peers: peers}); !errors.Is(obstacle, errNotStarted) {
+					return obstacle
+				}
+				m.cfg.Log.Warn("this member could not begin to copy, and will try again", "error", obstacle)
+				rest = copyRest
 			}
 		}
 		complain("this member's disk is empty or may be old, so it waits for a quorum of the others, or for all "+
 			"to answer; a member of another catalog counts as silent; if one is lost for good, see --trust-disk", "silent", m.silent(all), "error", obstacle)
 		select {
-		case <-time.After(pollInterval):
+		case <-time.After(rest):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
