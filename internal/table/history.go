@@ -33,6 +33,9 @@ func (h History) String() string {
 
 // ParseHistory is the inverse of String. It returns the zero History for anything else.
 func ParseHistory(s string) (h History) {
+	if s == "" { // as in most keys, for which Sscanf is slow
+		return History{}
+	}
 	if _, err := fmt.Sscanf(s, "%x.%x.%x", &h.RestoredIn, &h.Number, &h.Random); err != nil {
 		return History{}
 	}

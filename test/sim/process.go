@@ -110,6 +110,11 @@ func (c *incarnation) turn(g table.Group) (t commit.Turn) {
 	return t
 }
 
+func (c *incarnation) holds(g table.Group) bool {
+	session := c.process.writes.Session(c.Self)
+	return session != nil && session.Holds(g)
+}
+
 func (w *world) addHost() *host {
 	h := &host{name: "n" + strconv.Itoa(len(w.hosts)+1)}
 	if w.zones > 0 {
@@ -262,6 +267,7 @@ func (p *process) step(event machine.Event) {
 	}
 	// Carrying out an effect can give this process its next event at once.
 	effects := slices.Clone(p.writes.Step(commit.Now{Monotonic: p.now, Wall: (time.Hour + p.now + p.skew).Microseconds()}, event))
+	p.lastReplays = p.lastReplays[:0]
 	for _, effect := range effects {
 		if p.Trace != nil {
 			p.tracef("%s does %s", p.host.name, describe(effect))
@@ -270,8 +276,9 @@ func (p *process) step(event machine.Event) {
 	}
 	p.setTimer(event == commit.Wake{})
 	if p.status.Self != 0 && (!routine || len(effects) > 0) {
+		c := p.incarnation(p.status.Self)
 		for g := range table.Group(p.groupCount) {
-			p.watch.checkHolders(p.incarnation(p.status.Self), g)
+			p.watch.checkHolders(c, g)
 		}
 	}
 }

@@ -22,6 +22,9 @@ func (w *world) noteConvoys(o *object) {
 	if w.Bug == NoIndex {
 		return
 	}
+	if len(convoys) > 0 {
+		o.position, _ = table.ParsePosition(strings.TrimPrefix(o.key, table.PackPrefix))
+	}
 	for _, c := range convoys {
 		t := w.catalog.table(c.Table)
 		t.convoys = append(t.convoys, c)
@@ -66,8 +69,7 @@ func (w *world) replay(t *history, s *table.Snapshot, revision int64) []table.Ve
 	var found []table.Convoy
 	for i := range t.convoys {
 		if c := &t.convoys[i]; c.Cursor.Compare(head.Cursor) > 0 {
-			at, _ := table.ParsePosition(strings.TrimPrefix(c.Object, table.PackPrefix))
-			if o := w.store.objects[c.Object]; o.durable && at.Revision >= revision-table.ReplayReach(w.groupCount) {
+			if o := w.store.objects[c.Object]; o.durable && o.position.Revision >= revision-table.ReplayReach(w.groupCount) {
 				found = append(found, *c)
 			}
 		}
@@ -94,25 +96,47 @@ func (w *world) checkOutlives(t *history, told uint64, refused table.Attempt) {
 	if dice.Uint64N(t.head.Version-t.root.Through+1) > 16 {
 		return
 	}
-	if stamped := w.asOf(t, w.stamps.durable).Tail; len(stamped) > 0 {
-		t.convoys = slices.DeleteFunc(t.convoys, func(c table.Convoy) bool { return c.Cursor.Compare(stamped[len(stamped)-1].Cursor) <= 0 })
+	again := w.replayOnce(t, w.stamps.durable+dice.Int64N(2)*dice.Int64N(w.stamps.revision-w.stamps.durable+1))
+	w.counts[Replayed] += len(again.versions)
+	if reached := again.from + uint64(len(again.versions)); reached < told {
+		w.violate(Outlives, "version %d of %s was told, and a replay from revision %d ends at version %d", told, t.name, again.revision, reached)
 	}
-	revision := w.stamps.durable + dice.Int64N(2)*dice.Int64N(w.stamps.revision-w.stamps.durable+1)
-	s := w.asOf(t, revision)
-	again := table.RecordsOf(w.replay(t, &s, revision))
-	w.counts[Replayed] += len(again)
-	if reached := s.Head.Version + uint64(len(again)); reached < told {
-		w.violate(Outlives, "version %d of %s was told, and a replay from revision %d ends at version %d", told, t.name, revision, reached)
-	}
-	for i := range again {
-		r := &again[i]
-		if r.Version <= told && !sameVersion(r, &t.records[r.Version-1]) {
-			w.violate(Outlives, "a replay from revision %d makes %+v in place of %+v", revision, r, t.records[r.Version-1])
+	for _, v := range again.versions {
+		r := v.Record
+		if r.Version > again.compared && r.Version <= told && !sameVersion(r, &t.records[r.Version-1]) {
+			w.violate(Outlives, "a replay from revision %d makes %+v in place of %+v", again.revision, r, t.records[r.Version-1])
 		}
 		if slices.ContainsFunc(r.Writes, func(landed table.Write) bool { return landed.Attempt == refused }) {
-			w.violate(Outlives, "attempt %v was refused, and a replay from revision %d lands it", refused, revision)
+			w.violate(Outlives, "attempt %v was refused, and a replay from revision %d lands it", refused, again.revision)
 		}
 	}
+	again.compared = max(again.compared, told)
+}
+
+// replayed is what a replay from some revision adds to a table.
+type replayed struct {
+	table    *history
+	revision int64
+	from     uint64 // the table's version at that revision
+	versions []table.Version
+	compared uint64 // the versions up to this one are known to be the true ones
+}
+
+// replayOnce shares a replay among the answers of one step of a machine, which may be hundreds. Neither the catalog nor the store changes meanwhile.
+func (w *world) replayOnce(t *history, revision int64) *replayed {
+	for _, r := range w.lastReplays {
+		if r.table == t && r.revision == revision {
+			return r
+		}
+	}
+	if stamped := w.asOf(t, w.stamps.durable).Tail; len(stamped) > 0 {
+		last := stamped[len(stamped)-1].Cursor
+		t.convoys = slices.DeleteFunc(t.convoys, func(c table.Convoy) bool { return c.Cursor.Compare(last) <= 0 })
+	}
+	s := w.asOf(t, revision)
+	r := &replayed{table: t, revision: revision, from: s.Head.Version, versions: w.replay(t, &s, revision)}
+	w.lastReplays = append(w.lastReplays, r)
+	return r
 }
 
 // sameVersion allows for other tickets, nodes and copies of the rows.

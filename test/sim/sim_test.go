@@ -31,8 +31,12 @@ var (
 var modes = []commit.Mode{commit.Shared, commit.Classic, commit.Shared}
 
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(800) // runs are short and small: collecting after each is most of their cost
-	os.Exit(m.Run())
+	// Most runs are small, and collecting after each would be most of their cost. The ballast is never touched, and only spaces the
+	// collections out. A higher percentage would do that too, but let the few large runs take 14 GB.
+	ballast := make([]byte, runtime.GOMAXPROCS(0)<<26)
+	debug.SetGCPercent(200)
+	m.Run()
+	runtime.KeepAlive(ballast)
 }
 
 func options(seed uint64) Options {

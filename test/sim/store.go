@@ -43,6 +43,8 @@ type object struct {
 	bytes []byte
 	named int // by so many attempts
 
+	position table.Position // in its key, if it has convoys
+
 	held, durable, deleted bool
 
 	// These are for Options.Restarts.

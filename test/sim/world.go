@@ -98,6 +98,8 @@ type world struct {
 	stamps  stamps
 
 	restarts restarts
+
+	lastReplays []*replayed // those of the effects that are being carried out
 }
 
 func newWorld(o Options) *world {

@@ -59,6 +59,9 @@ type Turn struct {
 	Queued   map[table.ID]int // how many writes wait for this node's swaps
 }
 
+// Holds reports whether this node has a group's turn.
+func (m *Machine) Holds(id table.Group) bool { return !m.groups[id].turns.Held().IsZero() }
+
 // Turn describes one group.
 func (m *Machine) Turn(id table.Group) Turn {
 	g := &m.groups[id]
