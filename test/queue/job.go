@@ -34,6 +34,7 @@ func (c cost) work() float64 { return c.seconds * c.weight }
 type result struct {
 	job       *job
 	wall, cpu time.Duration
+	fullest   float64 // see booking
 	skipped   bool
 	err       error
 }
@@ -83,7 +84,8 @@ var goFlags = sync.OnceValue(func() string {
 // command returns a command that ends, with its children, when ctx does.
 func command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	// Linux may share the CPU out by sessions. In a common one, all jobs together would get no more than a node that a test has restarted.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
 	cmd.WaitDelay = 10 * time.Second
 	return cmd

@@ -13,10 +13,15 @@ const (
 	timedFill = 0.85
 	// Busy jobs overbook theirs, so that one's serial parts leave no core idle.
 	busyFill = 1.5
-	// A lane whose cores are used more than this is fuller than its weights say.
-	crowded = 0.85
-	// Below this it is emptier than they say, and may start one more job each second, up to twice its room.
-	slack = 0.5
+	// Weights can be wrong. So a test starts only if its cores, as measured, would be no fuller than this with it.
+	timedUse = 0.7
+	// A job that has just started does not show in that measure. Its weight is added, and fades by this factor each second.
+	fading = 0.7
+	// So much of a lane's room is filled whatever the measure says, or the jobs would run singly on a machine that others use too.
+	leastRoom = 1.0 / 3
+	// While its cores are used less than slack, a lane may start one more light job each second, up to overbooked times its room.
+	// A heavy job may still be setting up its cluster, so the measure says little about what more of those would need.
+	slack, light, overbooked = 0.5, 2, 1.5
 	// With fewer cores than this the lanes run one after the other.
 	leastToSplit = 8
 )
@@ -34,10 +39,17 @@ type lane struct {
 	busy    bool
 	cores   []int
 	waiting []*job // the longest first
-	running map[*job]float64
+	running map[*job]*booking
 	// Fading sums of the cores' ticks, over about 2 s and 20 s.
 	now, lately ticks
 	oneMore     bool // see slack
+}
+
+// booking is what a lane knows of a running job.
+type booking struct {
+	weight  float64
+	unseen  float64 // see fading
+	fullest float64 // the most that the lane's cores have been used since its start
 }
 
 func (l *lane) empty() bool { return len(l.waiting)+len(l.running) == 0 }
@@ -49,17 +61,26 @@ func (l *lane) work() (sum float64) {
 	return sum
 }
 
-// room is the most that the running jobs' weights may add up to.
-func (l *lane) room() float64 {
-	cores := float64(len(l.cores))
+// hasRoomFor reports whether a job of this weight may start beside those that run.
+func (l *lane) hasRoomFor(weight float64) bool {
+	cores, booked, unseen := float64(len(l.cores)), weight, weight
+	for _, b := range l.running {
+		booked, unseen = booked+b.weight, unseen+b.unseen
+	}
+	room := cores * timedFill * l.lately.granted()
 	switch {
 	case l.busy:
-		return cores * busyFill
-	case l.now.used() > crowded:
-		return cores * timedFill * l.lately.granted() / 2
-	default:
-		return cores * timedFill * l.lately.granted()
+		return booked <= cores*busyFill
+	case booked <= room*leastRoom:
+		return true
+	case l.now.used()+unseen/cores > timedUse:
+		return false
+	case booked <= room:
+		return true
 	}
+	may := l.oneMore && weight < light && booked <= room*overbooked
+	l.oneMore = false
+	return may
 }
 
 // next takes the first waiting job, if it fits or would run alone. No job overtakes, since a heavy one would then start last.
@@ -72,17 +93,10 @@ func (l *lane) next() *job {
 	if l.busy {
 		weight = min(weight, float64(len(l.cores))/2)
 	}
-	sum := weight
-	for _, w := range l.running {
-		sum += w
+	if len(l.running) > 0 && !l.hasRoomFor(weight) {
+		return nil
 	}
-	if len(l.running) > 0 && sum > l.room() {
-		if !l.oneMore || sum > 2*l.room() {
-			return nil
-		}
-		l.oneMore = false
-	}
-	l.waiting, l.running[j] = l.waiting[1:], weight
+	l.waiting, l.running[j] = l.waiting[1:], &booking{weight: weight, unseen: weight}
 	return j
 }
 
@@ -93,6 +107,9 @@ func (l *lane) observe(before, after map[int]ticks) {
 	}
 	l.now, l.lately = second.plus(0.5, l.now), second.plus(0.95, l.lately)
 	l.oneMore = max(l.now.used(), l.lately.used()) < slack
+	for _, b := range l.running {
+		b.unseen, b.fullest = b.unseen*fading, max(b.fullest, l.now.used())
+	}
 }
 
 // compilerCores is the least that the busy lane keeps, for the compilers that tests start.
@@ -105,7 +122,7 @@ func (q queue) compilerCores() int {
 
 // lanes divides the jobs, and the cores in proportion to their work, so that both lanes end at about the same time.
 func (q queue) lanes(jobs []*job) (timed, busy *lane) {
-	timed, busy = &lane{running: map[*job]float64{}}, &lane{running: map[*job]float64{}, busy: true}
+	timed, busy = &lane{running: map[*job]*booking{}}, &lane{running: map[*job]*booking{}, busy: true}
 	longestFirst := func(a, b *job) int {
 		return cmp.Or(int(b.weight/alone)-int(a.weight/alone), cmp.Compare(b.seconds, a.seconds))
 	}
@@ -153,6 +170,9 @@ func (q queue) drain(ctx context.Context, jobs []*job) {
 		}
 		select {
 		case r := <-results:
+			if b := timed.running[r.job]; b != nil {
+				r.fullest = b.fullest
+			}
 			delete(timed.running, r.job)
 			delete(busy.running, r.job)
 			q.done(r)

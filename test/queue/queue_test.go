@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -64,7 +65,7 @@ func play(t *testing.T, cores int, second ticks, jobs []*job, started func(at ti
 	return took
 }
 
-var quiet = ticks{worked: 70, idle: 30}
+var quiet = ticks{worked: 55, idle: 45}
 
 func TestBusyJobsShareNoCoreWithOthers(t *testing.T) {
 	for _, cores := range []int{1, 2, 8, 32} {
@@ -89,7 +90,7 @@ func TestBusyJobsShareNoCoreWithOthers(t *testing.T) {
 
 func TestTheLongestJobDoesNotEndTheRunAlone(t *testing.T) {
 	jobs := slices.Concat(someJobs(20, "short", cost{10, 1}, false), someJobs(1, "long", cost{100, 1}, false))
-	if took := play(t, 4, quiet, jobs, func(time.Duration, map[*job]placement) {}); took != 100*time.Second {
+	if took := play(t, 4, ticks{idle: 100}, jobs, func(time.Duration, map[*job]placement) {}); took != 100*time.Second {
 		t.Errorf("it took %v", took)
 	}
 }
@@ -98,19 +99,47 @@ func TestFewerJobsRunOnCoresThatOthersTake(t *testing.T) {
 	// Four of the 32 cores are kept for compilers, and timedFill of the rest is 23.8.
 	for second, want := range map[ticks]int{
 		quiet:                              23,
-		{worked: 70, niced: 30}:            23,
-		{worked: 42, stolen: 28, idle: 30}: 14,
-		{worked: 20, idle: 80}:             23 + 1,
-		{worked: 100}:                      11,
+		{worked: 55, niced: 45}:            23,
+		{worked: 33, stolen: 22, idle: 45}: 14,
+		{worked: 20, idle: 80}:             35,
+		{worked: 70, idle: 30}:             7,
+		{worked: 100}:                      7,
 	} {
 		most := 0
-		play(t, 32, second, someJobs(200, "job", cost{10, 1}, false), func(at time.Duration, running map[*job]placement) {
-			if at > 10*time.Second {
+		play(t, 32, second, someJobs(200, "job", cost{60, 1}, false), func(at time.Duration, running map[*job]placement) {
+			if at > 60*time.Second {
 				most = max(most, len(running))
 			}
 		})
 		if most != want {
 			t.Errorf("with %+v, %d jobs ran at once, and not %d", second, most, want)
+		}
+	}
+}
+
+func TestHeavyJobsStartAFewAtATimeAndAreNeverOverbooked(t *testing.T) {
+	play(t, 32, ticks{idle: 100}, someJobs(30, "job", cost{60, 4}, false), func(at time.Duration, running map[*job]placement) {
+		if len(running) > 5 || at == 0 && len(running) > 4 {
+			t.Errorf("at %v, %d jobs ran", at, len(running))
+		}
+	})
+}
+
+func TestKeyLines(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(dir+"/a_test.go", []byte("t.Logf()\nt.Fatal()\n"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	for log, want := range map[string]string{
+		"    a_test.go:1: all is well\n    a_test.go:2: too late\n--- FAIL: TestA\nFAIL\n":      "a_test.go:2: too late",
+		"--- a/b printed:\nwords\nBUG   a/b (3 s) too late\n\nOf 1 cases, 0 held\n":             "BUG   a/b (3 s) too late",
+		"F.\nFAILED a.py::test_b - 1 != 2\n1 failed\nmake: *** Error 1\n":                       "FAILED a.py::test_b - 1 != 2",
+		"WARNING: DATA RACE\n  f()\n      /a/internal/b.go:7 +0x1\n      /a/test/c.go:8 +0x1\n": "WARNING: DATA RACE at internal/b.go:7",
+		"one\ntwo\nthree\n\nmake[1]: *** Error 1\n":                                             "two|three",
+		"": "it printed nothing",
+	} {
+		if got := strings.Join(keyLines(log, dir), "|"); got != want {
+			t.Errorf("%q gives %q, and not %q", log, got, want)
 		}
 	}
 }
@@ -122,13 +151,15 @@ func TestAFailedJobFailsTheRunAndShowsItsOutput(t *testing.T) {
 		"a/TestGood": "echo all is well", "a/TestBad": "echo a row is lost >&2; exit 1", "a/TestNot": "echo; echo '--- SKIP: TestNot (0.00s)'",
 	} {
 		j := &job{name: name, suite: "a", args: []string{"sh", "-c", script}}
-		r.add(j.run(t.Context(), placement{allowedCores(), allowedCores()}, r.logs))
+		ended := j.run(t.Context(), placement{allowedCores(), allowedCores()}, r.logs)
+		ended.wall = time.Second
+		r.add(ended)
 	}
 	if err := r.close(); !errors.Is(err, errFailed) {
 		t.Errorf("the run ended with %v", err)
 	}
 	got := out.String()
-	if !strings.HasSuffix(got, "FAIL a/TestBad\n1 passed, 1 failed, 1 skipped\n") || !strings.Contains(got, "a row is lost") || strings.Contains(got, "all is well") {
+	if !strings.HasSuffix(got, "FAIL a/TestBad (1 s, cores up to 0% full)\n    a row is lost\n1 passed, 1 failed, 1 skipped\n") || strings.Contains(got, "all is well") {
 		t.Errorf("it printed:\n%s", got)
 	}
 }

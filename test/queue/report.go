@@ -83,9 +83,7 @@ func (r *report) close() error {
 	}
 	_, cpu := total(r.results)
 	r.printf("\n%s in all. The jobs took %.0f minutes of CPU.\n", r.clock(), cpu/60)
-	for _, x := range failures {
-		r.printf("FAIL %s\n", x.job.name)
-	}
+	r.summarize(failures)
 	r.printf("%d passed, %d failed, %d skipped\n", len(r.results)-len(failures)-skipped, len(failures), skipped)
 	err := os.WriteFile(filepath.Join(r.logs, "times.txt"), []byte(formatTimes(r.results)), 0o644)
 	if len(failures) > 0 {

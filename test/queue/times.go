@@ -40,10 +40,11 @@ const alone = 60
 
 // leastWeights are for the jobs whose bursts are far above their averages.
 var leastWeights = map[string]float64{
-	"*":                  0.4,
-	"make/test-cuts":     alone, // its 28 clusters need about a core each
-	"go/test/memory":     2,
-	"go/test/neighbours": 4, // a flood must find the four cores that each node is given
+	"*":                       0.4,
+	"make/test-cuts":          alone, // its 28 clusters need about a core each
+	"go/test/memory":          2,
+	"cases/*/mixed-history-*": 3, // each begins with twelve Pythons and a JVM
+	"go/test/neighbours":      4, // a flood must find the four cores that each node is given
 }
 
 func (t times) estimate(j *job) cost {
