@@ -24,7 +24,8 @@ const (
 
 var errOutrun = errors.New("no answer, although another node answers")
 
-// isOutrun asks n, and then one node after another. n must answer within twice the time that it takes to find one that is ready.
+// isOutrun asks n, and then one node after another. n is outrun once one of them is ready, and n has had twice as long as
+// if that one had been asked first. So the silent nodes that were asked in between do not add to the wait twice.
 func (c *Client) isOutrun(ctx context.Context, n *node) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -32,7 +33,7 @@ func (c *Client) isOutrun(ctx context.Context, n *node) bool {
 		c.isReady(ctx, n) // Any answer will do, even a refused connection: a node that drains still finishes its requests.
 		cancel()
 	}()
-	began, others, ready := time.Now(), rand.Perm(len(c.nodes)), make(chan struct{}, len(c.nodes))
+	began, others, ready := time.Now(), rand.Perm(len(c.nodes)), make(chan time.Duration, len(c.nodes))
 	for ticks := time.Tick(questionGap); ; {
 		select {
 		case <-ctx.Done():
@@ -43,17 +44,17 @@ func (c *Client) isOutrun(ctx context.Context, n *node) bool {
 			}
 			if len(others) > 0 {
 				go func(other *node) {
-					if c.isReady(ctx, other) {
-						ready <- struct{}{}
+					if asked := time.Now(); c.isReady(ctx, other) {
+						ready <- time.Since(asked)
 					}
 				}(c.nodes[others[0]])
 				others = others[1:]
 			}
-		case <-ready:
+		case took := <-ready:
 			select {
 			case <-ctx.Done():
 				return false
-			case <-time.After(time.Since(began)):
+			case <-time.After(max(2*(questionGap+took)-time.Since(began), took)):
 				c.mu.Lock()
 				defer c.mu.Unlock()
 				c.silentSince = began

@@ -204,30 +204,66 @@ func (r *router) lateAfter() time.Duration {
 	if r.guessing.Load() {
 		return surveyTimeout / 2
 	}
-	return time.Second
+	return time.Second / 2 // With the wait for the next heartbeat, that is about when the bundled catalog can have a new leader.
+}
+
+// report is one member's answer in a survey.
+type report struct {
+	from  *endpoint
+	first bool
+	seen  sighting
+	err   error
+}
+
+// canvass asks a member until it leads, fails or ctx ends. So an election is seen at once, although the survey still waits for a silent member.
+func (r *router) canvass(ctx context.Context, e *endpoint, reports chan<- report, over <-chan struct{}) {
+	for first := true; ; first = false {
+		seen, err := r.sight(ctx, e)
+		if err != nil && !first {
+			return
+		}
+		select {
+		case reports <- report{e, first, seen, err}:
+		case <-over:
+			return
+		}
+		if err != nil || seen.best {
+			return
+		}
+		select {
+		case <-time.After(surveyPause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// crown begins the reign of a leader, unless it has begun.
+func (r *router) crown(term uint64) {
+	if old := r.reign.Load(); term != old.term {
+		if r.reign.Store(newReign(term)); old.term != 0 {
+			old.end()
+		}
+	}
 }
 
 // survey asks every member who leads, moves to the best, and reports whether that is the leader.
 func (r *router) survey(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	type report struct {
-		at   int
-		seen sighting
-		err  error
-	}
-	reports := make(chan report, len(r.all))
-	for i, e := range r.all {
-		go func() {
-			seen, err := r.sight(ctx, e)
-			reports <- report{i, seen, err}
-		}()
+	reports, over := make(chan report), make(chan struct{})
+	defer close(over)
+	for _, e := range r.all {
+		go r.canvass(ctx, e, reports, over)
 	}
 	was := r.current()
 	var chosen sighting
-	for range r.all {
+	for unheard := len(r.all); unheard > 0; {
 		got := <-reports
-		e := r.all[got.at]
+		e := got.from
+		if got.first {
+			unheard--
+		}
 		if got.err != nil {
 			if e.silent.IsZero() {
 				e.silent = time.Now()
@@ -238,6 +274,9 @@ func (r *router) survey(ctx context.Context) bool {
 		if got.seen.rank() > chosen.rank() {
 			chosen = got.seen
 			r.chosen.Store(e)
+		}
+		if chosen.best && chosen.term > r.reign.Load().term {
+			r.crown(chosen.term)
 		}
 	}
 	for i, e := range r.all {
@@ -253,10 +292,8 @@ func (r *router) survey(ctx context.Context) bool {
 			}
 		}
 	}
-	if old := r.reign.Load(); chosen.best && chosen.term != old.term {
-		if r.reign.Store(newReign(chosen.term)); old.term != 0 {
-			old.end()
-		}
+	if chosen.best {
+		r.crown(chosen.term) // even of an earlier term, since a restored catalog counts anew
 	}
 	return chosen.best
 }

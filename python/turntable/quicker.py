@@ -45,16 +45,17 @@ def unless_outrun(attempt: Callable[[], T], quiet: float, url: str, others: list
 
 
 def _is_outrun(own: list[Future], others: Iterable[str], is_ready: Callable[[str], bool]) -> bool:
-    """One of own must end within twice the time that it takes to find another node that is ready."""
+    """One of own must end within twice the time that it would take to find a ready node, if that were the first to be asked."""
     began, unasked = time.monotonic(), iter(others)
-    asked: list[Future[bool]] = []
+    asked: dict[Future[bool], float] = {}
     while True:
-        wait(own + asked, _QUESTION_GAP, FIRST_COMPLETED)
+        wait([*own, *asked], _QUESTION_GAP, FIRST_COMPLETED)
         if any(future.done() for future in own):
             return False
-        answered = [question for question in asked if question.done()]
-        if any(question.result() for question in answered):
-            return not wait(own, time.monotonic() - began, FIRST_COMPLETED).done
-        asked = [question for question in asked if question not in answered]
+        now = time.monotonic()
+        for question in [question for question in asked if question.done()]:
+            took = now - asked.pop(question)
+            if question.result():
+                return not wait(own, max(began + 2 * (_QUESTION_GAP + took) - now, took), FIRST_COMPLETED).done
         if other := next(unasked, None):
-            asked.append(in_background(is_ready, other))
+            asked[in_background(is_ready, other)] = now
