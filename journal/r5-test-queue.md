@@ -12,7 +12,7 @@
 | Six cut tests at a time | Taken back, since it [makes the tests easier](r4-35-crowded-host.md). |
 | The cut tests first and alone | They passed in 118 s, with 761 s of CPU. This stays. |
 | Weights of 0.6 times under the race detector, and room that grows while cores are idle | The room grew while the cut tests ended, and 38 jobs then started within 90 s. At about 88% of the cores, seven tests missed deadlines or timed out, three of them erasure's 48 s. Without the detector those take 29 to 34 s. |
-| The former weights, and one more job a second while the cores are under half in use | This stays. |
+| The former weights, and one more job a second while the cores are under half in use | This stays for light jobs, under [a bound on measured use](r5-headroom-in-the-queue.md). |
 | The simulator on four cores | It had used 3,460 s of CPU after 18 minutes and was not done. Its estimate now gives it more. A job keeps the cores that it starts on. |
 
 The 908 short jobs without the detector took 8 minutes, beside another queue.
