@@ -68,6 +68,8 @@ type conn struct {
 	habits
 	asksVersions, follows bool
 	dismissed             atomic.Bool
+	// owedLeaders says that a batch with an id was told that this node does not lead, since the last Metadata request.
+	owedLeaders atomic.Bool
 
 	ordering sync.Mutex // see batch
 
@@ -255,7 +257,9 @@ func (c *conn) dequeue() *reply {
 func (c *conn) answer(r *reply) {
 	var failure *kerr.Error
 	for ; r != nil; r = c.dequeue() {
-		failure = c.settle(r)
+		if failure = c.settle(r); failure == kerr.NotLeaderForPartition && c.idempotent.Load() {
+			c.owedLeaders.Store(true)
+		}
 		if r.silent && failure != nil || !r.silent && c.send(r) != nil {
 			c.close() // which is how a broker tells a producer that asked for no answers
 		}

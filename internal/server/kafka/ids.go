@@ -79,19 +79,21 @@ func (o owner) stream(id int64, topic string, partition int32) string {
 }
 
 // initProducerID always gives a new id, as a broker does for a producer without transactions.
-func (c *conn) initProducerID(q *kmsg.InitProducerIDRequest) kmsg.Response {
+// A node that has none hangs up after its answer, or the producer would go on asking it.
+func (c *conn) initProducerID(q *kmsg.InitProducerIDRequest) (kmsg.Response, error) {
 	response := q.ResponseKind().(*kmsg.InitProducerIDResponse)
 	response.ProducerID, response.ProducerEpoch = -1, -1
 	if q.TransactionalID != nil {
 		response.ErrorCode = kerr.TransactionalIDAuthorizationFailed.Code
-		return response
+		return response, nil
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, catalogWait)
 	defer cancel()
-	if id, err := c.ids.issue(ctx, c.Writes.Epoch()); err != nil {
+	id, err := c.ids.issue(ctx, c.Writes.Epoch())
+	if err != nil {
 		response.ErrorCode = kerr.CoordinatorLoadInProgress.Code
 	} else {
 		response.ProducerID, response.ProducerEpoch = c.owner.sign(id), 0
 	}
-	return response
+	return response, err
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -26,16 +27,25 @@ const Partitions = 16
 // maxTopics bounds one answer.
 const maxTopics = 4096
 
+// handOffWait is how long a node that refuses writes may look for a topic. It may have lost the catalog.
+const handOffWait = 200 * time.Millisecond
+
 var errNoBrokers = errors.New("no node takes produce requests")
 
 // metadata deals the partitions out among the live nodes. Any node takes any partition's batches,
 // so a client's idea of the leaders may be old. joins.go and kept.go have the exceptions.
+//
+// Producers ask their idlest node, and a node that refuses writes is always idle. So if it has just refused
+// a batch with an id, which may go to any node, it answers once, and deals the partitions out among the others.
 func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	// This node's view may be that of the cut-off. Losing the connection makes the client ask another.
-	if err := c.Writes.Ready(); err != nil {
-		return nil, err
+	refusal, wait := c.Writes.Ready(), catalogWait
+	if owed := c.owedLeaders.Swap(false); refusal != nil && !owed {
+		return nil, refusal
+	} else if refusal != nil {
+		wait = handOffWait
 	}
-	ctx, cancel := context.WithTimeout(c.on(""), catalogWait)
+	ctx, cancel := context.WithTimeout(c.on(""), wait)
 	defer cancel()
 	refresh := sync.OnceValue(func() error { return c.Topics.Refresh(ctx) })
 	names, err := c.topics(ctx, q, refresh)
@@ -43,11 +53,13 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 		return nil, err
 	}
 	var kept keepers
-	if len(names) > 0 {
-		kept = c.keepers()
-	}
-	if err := c.Writes.Ready(); err != nil { // The peers' silence may have been this node's.
-		return nil, err
+	if refusal == nil {
+		if len(names) > 0 {
+			kept = c.keepers()
+		}
+		if err := c.Writes.Ready(); err != nil { // The peers' silence may have been this node's.
+			return nil, err
+		}
 	}
 	brokers := c.brokers()
 	view := brokers.View
@@ -70,9 +82,18 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	response.ClusterID, response.ControllerID = new("turntable"), response.Brokers[0].NodeID
 
 	known := kept.known(&view)
+	if refusal != nil {
+		known = &member.View{Members: slices.DeleteFunc(slices.Clone(view.Members), func(m member.Member) bool { return m.Address == c.Address })}
+		if behindOneBalancer := c.Proxied && len(listed) == 1; behindOneBalancer || len(known.Members) == 0 {
+			return nil, refusal
+		}
+	}
 	for _, name := range names {
 		topic := kmsg.NewMetadataResponseTopic()
 		topic.Topic, topic.ErrorCode = &name, c.checkTopic(ctx, q.Version, name, refresh)
+		if refusal != nil && topic.ErrorCode != 0 { // The producer would forget the leaders that it has.
+			return nil, refusal
+		}
 		for i := int32(0); i < Partitions && topic.ErrorCode == 0; i++ {
 			partition := kmsg.NewMetadataResponseTopicPartition()
 			picked := placement.Pick(kept.among(&view, known, name, i, q.Version <= kafkajsMetadata), c.dealtBy(q.Version, name, i))

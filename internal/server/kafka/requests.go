@@ -92,7 +92,7 @@ func (c *conn) respond(request kmsg.Request) (kmsg.Response, error) {
 	case *kmsg.MetadataRequest:
 		return c.metadata(q)
 	case *kmsg.InitProducerIDRequest:
-		return c.initProducerID(q), nil
+		return c.initProducerID(q)
 	default:
 		return refuseConsumer(request), nil
 	}
