@@ -31,7 +31,7 @@ func rescueCommand() *cobra.Command {
 
 func rejectsCommand() *cobra.Command {
 	var q client.Query
-	var records, resend bool
+	var records, resend, kafka bool
 	cmd := &cobra.Command{
 		Use:         "rejects TABLE",
 		Short:       "Show the records that were acknowledged but could not be rows",
@@ -43,6 +43,7 @@ func rejectsCommand() *cobra.Command {
 	cmd.Flags().StringVar(&q.Generation, "generation", "", generationUsage)
 	cmd.Flags().Int64Var(&q.Limit, "limit", 0, "at most so many; 0 for all")
 	cmd.Flags().BoolVar(&records, "records", false, "print only the records, each followed by a newline, and CSV below its header")
+	cmd.Flags().BoolVar(&kafka, "kafka", false, "also show each Kafka record's partition and key, and with --json its headers and timestamp")
 	// Turns rejects into rows without losing or doubling any, which is no gain to measure. Off because it writes and deletes, where the
 	// command otherwise only shows. Give it once the table can take those rows (journal/r4-32-rejects-were-lost-when-reloaded.md).
 	cmd.Flags().BoolVar(&resend, "resend", false, "send them again, and delete those that have landed as rows or as new rejects")
@@ -51,6 +52,9 @@ func rejectsCommand() *cobra.Command {
 			return errors.New("--resend goes with neither --records nor --limit")
 		} else if resend {
 			return s.Resend(ctx, args[0], q)
+		}
+		if kafka {
+			q.Columns = client.KafkaColumns("version", "token", "received_at", "error", "record")
 		}
 		return s.Rejects(ctx, args[0], q, records)
 	})

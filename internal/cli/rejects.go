@@ -5,22 +5,33 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/format/interchange"
 )
 
-// Rejects lists a table's rejects, or prints only their records.
+// Rejects lists a table's rejects, or prints only their records. q.Columns is set only to add Kafka's to the usual ones.
 func (s *Session) Rejects(ctx context.Context, name string, q client.Query, records bool) error {
 	if records {
 		return s.printRecords(ctx, name, q)
 	}
-	g := newGrid(s.Out, "VERSION", "TOKEN", "RECORD", "ERROR")
+	heading, kafka := []string{"VERSION", "TOKEN", "RECORD", "ERROR"}, len(q.Columns) > 0
+	if kafka {
+		heading = slices.Insert(heading, 2, "PARTITION", "KEY")
+	}
+	g := newGrid(s.Out, heading...)
 	for r, err := range s.Client.Rejects(ctx, name, q) {
 		if err == nil {
 			err = s.show(r, func() error {
-				return g.add(strconv.FormatUint(r.Version, 10), r.Token, fmt.Sprintf("%.60s", r.Record), r.Error)
+				cells := []string{strconv.FormatUint(r.Version, 10), r.Token, fmt.Sprintf("%.60s", r.Record), r.Error}
+				if kafka && r.Partition != nil {
+					cells = slices.Insert(cells, 2, strconv.Itoa(int(*r.Partition)), fmt.Sprintf("%.40s", r.Key))
+				} else if kafka {
+					cells = slices.Insert(cells, 2, "", "")
+				}
+				return g.add(cells...)
 			})
 		}
 		if err != nil {

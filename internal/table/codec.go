@@ -154,7 +154,7 @@ func RootFromProto(p *pb.Root) (Root, error) {
 func (w *Write) FillProto(p *pb.Write, objects *[]string) {
 	p.NameKind, p.Key, p.Sequence, p.Digest = uint32(w.Name.Kind), []byte(w.Name.Key), w.Name.Sequence, w.Digest
 	p.Origin, p.Serial, p.Rows, p.Rejects = uint64(w.Attempt.Origin), w.Attempt.Serial, w.Rows, w.Rejects
-	p.ExtraLines = w.ExtraLines
+	p.ExtraLines, p.Partition = w.ExtraLines, uint32(w.Partition)
 	p.Offset, p.Length, p.Checksum, p.DataSize = w.File.Offset, w.File.Length, w.File.Checksum, w.DataSize
 	if w.File.Object == "" {
 		return
@@ -178,6 +178,7 @@ func WriteFromProto(p *pb.Write, objects []string) (Write, error) {
 		Name:   Name{Kind: NameKind(p.NameKind), Key: string(p.Key), Sequence: p.Sequence},
 		Digest: p.Digest, Attempt: Attempt{Origin: Incarnation(p.Origin), Serial: p.Serial}, Rows: p.Rows, Rejects: p.Rejects,
 		File: File{Offset: p.Offset, Length: p.Length, Checksum: p.Checksum}, DataSize: p.DataSize, ExtraLines: p.ExtraLines,
+		Partition: Partition(p.Partition),
 	}
 	if p.Object > 0 {
 		w.File.Object = objects[p.Object-1]

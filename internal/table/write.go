@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
+	"iter"
 	"strconv"
 	"strings"
 )
@@ -95,6 +96,7 @@ type Write struct {
 	Rejects int64 // in the same File, and not among its Rows
 	// ExtraLines is how many more rows and rejects a stream's write has than records. It is 0 before FormatHistories.
 	ExtraLines int64
+	Partition  Partition
 	File       File
 	// DataSize is the total length of its strings, or zero if that is too small to matter to Weight.
 	DataSize int64
@@ -139,6 +141,15 @@ type Sieve interface {
 func Digest(body []byte) uint64 {
 	sum := sha256.Sum256(body)
 	return binary.BigEndian.Uint64(sum[:])
+}
+
+// DigestOfPieces is the Digest of the pieces put together.
+func DigestOfPieces(pieces iter.Seq[[]byte]) uint64 {
+	h := sha256.New()
+	for piece := range pieces {
+		h.Write(piece)
+	}
+	return binary.BigEndian.Uint64(h.Sum(nil))
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

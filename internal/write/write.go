@@ -251,7 +251,10 @@ func (s *Service) Submit(w *Write) Outcome {
 	o.attempt = machine.Attempt{Rows: w.Bytes, Entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
 		Fields: w.Fields, ResumesBefore: w.ResumesBefore, Began: w.Began,
-		Write: table.Write{Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, ExtraLines: w.ExtraLines, DataSize: w.DataSize, File: fileOf(w.Bytes)},
+		Write: table.Write{
+			Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, ExtraLines: w.ExtraLines, Partition: w.Partition,
+			DataSize: w.DataSize, File: fileOf(w.Bytes),
+		},
 	}}
 	if o.err = s.crowdedOut(&o.attempt); o.err == nil {
 		o.done = s.begin(&o.attempt)

@@ -314,11 +314,14 @@ class Client:
         self._generations[table] = generation
         return generation
 
-    def rejects(self, table, *, where=(), after=None, limit=None, generation=None):
-        """Returns a dict for each reject, oldest first. Its record is the bytes as sent, or None for a Kafka tombstone."""
-        query = {k: v for k, v in {"where": where, "after": after, "limit": limit}.items() if v is not None}
+    def rejects(self, table, *, where=(), after=None, limit=None, generation=None, columns=None):
+        """Returns a dict for each reject, oldest first. Its record is the bytes as sent, or None for a Kafka tombstone.
+
+        columns may also name _turntable_key, _turntable_headers, _turntable_timestamp and _turntable_partition. The key and the headers' values are bytes.
+        """
+        query = {k: v for k, v in {"where": where, "columns": ",".join(columns or ()) or None, "after": after, "limit": limit}.items() if v is not None}
         lines = self._nodes.request("GET", f"{_path(table)}/rejects?{urlencode(query, doseq=True)}", _headers_of(_with_generation({}, generation))).data.splitlines()
-        return [r if r["record"] is None else {**r, "record": base64.b64decode(r["record"])} for r in map(json.loads, lines)]
+        return [json.loads(line, object_hook=_with_bytes) for line in lines]
 
     def last_sequence(self, table, producer):
         """Returns the highest of a producer's sequence numbers that has landed, or 0. Lower ones may be missing."""
@@ -480,6 +483,11 @@ def _asked_token(arguments: dict[str, object]) -> dict[str, object]:
     if isinstance(life := token.get("expires_at"), datetime.timedelta):
         token["expires_at"] = life + datetime.datetime.now(datetime.timezone.utc)
     return token
+
+
+def _with_bytes(fields):
+    """Decodes the binary fields of a reject, or of one of its headers."""
+    return fields | {name: base64.b64decode(fields[name]) for name in ("record", "_turntable_key", "value") if fields.get(name) is not None}
 
 
 def _path(table):

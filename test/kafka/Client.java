@@ -20,6 +20,7 @@ public class Client {
         switch (args[0]) {
             case "produce" -> produce(args[1], settings);
             case "avro", "protobuf" -> sendFramed(args[1], settings, args[0].equals("avro"));
+            case "keyed" -> sendKeyed(args[1], settings);
             case "flood" -> flood(args[1], settings);
             default -> consume(args[1], settings, args[0].equals("assign"));
         }
@@ -66,6 +67,21 @@ public class Client {
                 int number = count++;
                 var record = new ProducerRecord<byte[], byte[]>(topic, Integer.valueOf(parts[0]), null, parts[1].getBytes(StandardCharsets.UTF_8));
                 producer.send(record, (where, error) -> System.out.println(number + " " + (error == null ? "" : error)));
+            }
+        }
+    }
+
+    /** Sends as many records as the input says, as test_kafka_columns.py describes them, and prints each one's number and partition. */
+    static void sendKeyed(String topic, Properties settings) {
+        try (var producer = producer(settings)) {
+            for (int n = 0, count = new Scanner(System.in).nextInt(); n < count; n++) {
+                int number = n;
+                var record = new ProducerRecord<>(topic, null, 1_800_000_000_000L - 7 * n, n % 5 == 0 ? null : ("key-" + n).getBytes(),
+                    (n % 10 == 3 ? "bad " + n : "{\"n\":" + n + "}").getBytes());
+                if (n % 2 == 0) {
+                    record.headers().add("trace", ("t" + n).getBytes()).add("trace", null);
+                }
+                producer.send(record, (where, error) -> System.out.println(number + " " + (error == null ? where.partition() : error)));
             }
         }
     }

@@ -110,6 +110,8 @@ type Batch struct {
 	Sequence  int32
 	Time      time.Time
 	Values    [][]byte
+	// Rest, if set, gives the record of each value its key, headers and timestamp.
+	Rest func(i int, r *kmsg.Record)
 	// Compress, if set, returns the records as they are to be sent, and the number of its codec.
 	Compress func(records []byte) ([]byte, int16)
 }
@@ -132,9 +134,13 @@ func (b Batch) Encode() []byte {
 		FirstTimestamp: b.Time.UnixMilli(), MaxTimestamp: b.Time.UnixMilli(), ProducerID: b.ID, ProducerEpoch: b.Epoch, FirstSequence: b.Sequence,
 	}
 	var scratch []byte
+	record := new(kmsg.Record)
 	for i, value := range b.Values {
+		if *record = (kmsg.Record{OffsetDelta: int32(i), Value: value}); b.Rest != nil {
+			b.Rest(i, record)
+		}
 		// A length of 0 takes one byte, which the real length replaces.
-		scratch = (&kmsg.Record{OffsetDelta: int32(i), Value: value}).AppendTo(scratch[:0])
+		scratch = record.AppendTo(scratch[:0])
 		batch.Records = append(binary.AppendVarint(batch.Records, int64(len(scratch)-1)), scratch[1:]...)
 	}
 	if b.Compress != nil {

@@ -170,7 +170,7 @@ func (all Schemas) Read(out *rows.Records, records iter.Seq[[]byte]) (rows.File,
 			err = out.JSON(record)
 		} else if r, body, bad := all.open(id, record[frameSize:]); bad != nil {
 			err = out.Reject(record, bad)
-		} else if r.decode == nil {
+		} else if out.SetFrame(record[:len(record)-len(body)]); r.decode == nil {
 			err = out.FramedJSON(record, frameSize)
 		} else if bad := t.row(out.Builder, r, body); bad != nil {
 			err = out.Reject(record, bad)

@@ -2,6 +2,7 @@ package framed
 
 import (
 	"math"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/table"
@@ -29,7 +30,7 @@ func (t *tape) row(out *rows.Builder, r *recordType, body []byte) error {
 	return out.EndRow()
 }
 
-// store gives a slot the value at a position, unless the slot's type would change it.
+// store gives a slot the value at a position, unless the slot's type would change it. Only a time may be cut: see [rows.Slot.Time].
 func (t *tape) store(out *rows.Builder, s rows.Slot, at int32) error {
 	v, to := &t.values[at], s.Type().Primitive
 	switch {
@@ -53,7 +54,7 @@ func (t *tape) store(out *rows.Builder, s rows.Slot, at int32) error {
 	case asDays:
 		return s.Int(v.n / (24 * 60 * 60))
 	case asMicroseconds:
-		return s.Int(v.n*1e6 + int64(v.nanos)/1e3)
+		return s.Time(time.Unix(v.n, int64(v.nanos)))
 	case asFloat:
 		return s.Float(v.float())
 	case asBytes:
@@ -137,7 +138,7 @@ func (v *value) way(to table.Primitive) way {
 	case w == asCount:
 		exact = v.unit != 0
 	case w == asMicroseconds:
-		exact = v.nanos%1e3 == 0 && -maxSeconds <= v.n && v.n <= maxSeconds
+		exact = -maxSeconds <= v.n && v.n <= maxSeconds
 	case v.kind == double && to == table.Float:
 		exact = float64(float32(v.float())) == v.float()
 	case v.kind == integer && to == table.Float:

@@ -683,7 +683,9 @@ type Write struct {
 	DataSize int64 `protobuf:"varint,15,opt,name=data_size,json=dataSize,proto3" json:"data_size,omitempty"`
 	Rejects  int64 `protobuf:"varint,14,opt,name=rejects,proto3" json:"rejects,omitempty"`
 	// From format 5 on: how many more rows and rejects a stream's write has than records.
-	ExtraLines    int64 `protobuf:"varint,16,opt,name=extra_lines,json=extraLines,proto3" json:"extra_lines,omitempty"`
+	ExtraLines int64 `protobuf:"varint,16,opt,name=extra_lines,json=extraLines,proto3" json:"extra_lines,omitempty"`
+	// From format 5 on: one more than its Kafka partition, if its rows have the Kafka columns.
+	Partition     uint32 `protobuf:"varint,17,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -812,6 +814,13 @@ func (x *Write) GetRejects() int64 {
 func (x *Write) GetExtraLines() int64 {
 	if x != nil {
 		return x.ExtraLines
+	}
+	return 0
+}
+
+func (x *Write) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
 	}
 	return 0
 }
@@ -1932,7 +1941,7 @@ const file_table_proto_rawDesc = "" +
 	"\n" +
 	"of_rejects\x18\x14 \x01(\bR\tofRejects\x12 \n" +
 	"\vrecoverable\x18- \x01(\bR\vrecoverable\x12\x16\n" +
-	"\x06coarse\x18. \x01(\bR\x06coarse\"\xea\x02\n" +
+	"\x06coarse\x18. \x01(\bR\x06coarse\"\x88\x03\n" +
 	"\x05Write\x12\x1b\n" +
 	"\tname_kind\x18\x01 \x01(\rR\bnameKind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -1949,7 +1958,8 @@ const file_table_proto_rawDesc = "" +
 	"\tdata_size\x18\x0f \x01(\x03R\bdataSize\x12\x18\n" +
 	"\arejects\x18\x0e \x01(\x03R\arejects\x12\x1f\n" +
 	"\vextra_lines\x18\x10 \x01(\x03R\n" +
-	"extraLines\"\xbb\v\n" +
+	"extraLines\x12\x1c\n" +
+	"\tpartition\x18\x11 \x01(\rR\tpartition\"\xbb\v\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +

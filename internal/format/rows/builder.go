@@ -27,6 +27,8 @@ type File struct {
 	UnknownNames bool
 	// ExtraLines is table.Write's.
 	ExtraLines int64
+	// Partition is table.Write's.
+	Partition table.Partition
 }
 
 // minDataSize keeps the version records of ordinary writes as short as they can be.
@@ -73,6 +75,8 @@ const smallWorkspace = 512 << 10
 // A Builder is spent after an error that Reject has not dealt with, and after File.
 type Builder struct {
 	*workspace
+	named      table.Schema // the columns that a field can name: all but the Kafka columns
+	kafka      *kafkaSource // nil unless there are those
 	rows, data int64
 	// A row counts as width values, and each entry of a list or a map as its type's. rowValues is for the row being made.
 	width, innerValues int64
@@ -91,7 +95,7 @@ func NewBuilder(s table.Schema, options ...Option) *Builder {
 	w := workspaces.Get().(*workspace)
 	w.batch.reset(s)
 	w.output = append(w.output[:0], compactFormat)
-	b := &Builder{workspace: w, width: int64(s.Width())}
+	b := &Builder{workspace: w, named: s, width: int64(s.Width())}
 	for i := range options {
 		b.options.add(&options[i])
 	}
@@ -116,6 +120,9 @@ func (b *Builder) EndRow() error {
 		if err := b.endRescued(); err != nil {
 			return err
 		}
+	}
+	if b.kafka != nil {
+		b.addKafka()
 	}
 	batch, row, data := &b.batch, b.batch.Rows, 0
 	for i := range batch.Columns {
@@ -161,7 +168,7 @@ func (b *Builder) checkCount() error {
 
 func (b *Builder) endBlock(last bool) {
 	for i := range b.batch.Columns {
-		b.data += int64(len(b.batch.Columns[i].data))
+		b.data += int64(b.batch.Columns[i].dataSize())
 	}
 	b.encoding.Wait()
 	if schema := b.batch.Schema; last || b.batch.size() > 2*blockSize { // two blocks of long values would take too much memory

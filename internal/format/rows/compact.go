@@ -37,8 +37,9 @@ const (
 	// blockSize is the Batch.size at which a block ends, with the row that reaches it.
 	blockSize = 1 << 20
 	// maxBlockValues and maxBlockData bound what a few hostile bytes can make a reader allocate.
-	maxBlockValues = blockSize/valueSize + table.MaxColumns + 1
-	maxBlockData   = 256 << 20
+	maxBlockValues  = blockSize/valueSize + maxBlockColumns + 1
+	maxBlockColumns = table.MaxColumns + table.MaxKafkaFields
+	maxBlockData    = 256 << 20
 )
 
 // block is a block's header, with the bodies of its columns still encoded.
@@ -69,7 +70,7 @@ func (b *block) read(in *input) error { return b.readUpTo(in, maxBlockValues) }
 func (b *block) readUpTo(in *input, values int) error {
 	b.rows, b.columns = in.count(values), b.columns[:0]
 	data := 0
-	for range in.count(min(table.MaxColumns, values/max(b.rows, 1))) {
+	for range in.count(min(maxBlockColumns, values/max(b.rows, 1))) {
 		c := storedColumn{
 			id: table.FieldID(in.count(VersionFieldID - 1)), typ: typeOfCode(in.count(1<<24 - 1)),
 			encoding: in.byte(), dataSize: in.count(maxBlockData - data),

@@ -29,7 +29,7 @@ type names struct {
 // Find returns the position of the column that a field's name means, Discarded, Rescued, or an error.
 // Most writers send columns in order, so guess is tried first.
 func (b *Builder) Find(name []byte, guess int) (int, error) {
-	if guess < len(b.batch.Schema) && b.batch.Schema[guess].Name == string(name) {
+	if guess < len(b.named) && b.named[guess].Name == string(name) {
 		return guess, nil
 	}
 	if b.positions == nil {
@@ -62,14 +62,14 @@ func (b *Builder) unknown() (fate int, taken bool) {
 }
 
 func (b *Builder) addNames() {
-	b.positions = make(map[string]int, len(b.batch.Schema))
-	for i, c := range b.batch.Schema {
+	b.positions = make(map[string]int, len(b.named))
+	for i, c := range b.named {
 		b.positions[c.Name] = i
 	}
 }
 
 func (b *Builder) addOtherNames() {
-	in, s := &b.options.intake, b.batch.Schema
+	in, s := &b.options.intake, b.named
 	b.otherNames, b.rescue = true, s.Field(in.Rescue)
 	for _, earlier := range in.Renamed {
 		if column := s.Field(earlier.Field); column >= 0 {

@@ -16,7 +16,14 @@ type Records struct {
 
 	parser     parser
 	extraLines int64
+	source     kafkaSource
+	repeated   int64 // the size of the keys and headers that further lines have had
 }
+
+// maxRepeated bounds Records.repeated. A long key over many short lines could otherwise stand for terabytes.
+const maxRepeated = 64 << 20
+
+var errRepeated = table.Invalidf("each line of a record gets its key and headers, and a batch may repeat %d MiB of those: send the lines as records", maxRepeated>>20)
 
 // NewRecords is NewBuilder.
 func NewRecords(s table.Schema, options ...Option) *Records {
@@ -24,11 +31,32 @@ func NewRecords(s table.Schema, options ...Option) *Records {
 	return &Records{Builder: p.out, parser: p}
 }
 
+// KeepKafka gives the rows and rejects the Kafka columns. It comes before the first record, and Begin before each.
+func (r *Records) KeepKafka(partition table.Partition) {
+	r.source = kafkaSource{partition: partition, position: -1}
+	r.keepKafka(&r.source)
+}
+
+// Begin says which record the next value is from. r keeps its slices until the next call.
+func (r *Records) Begin(record *KafkaRecord) {
+	s := &r.source
+	s.KafkaRecord, s.frame, s.nanoseconds, s.hasNanoseconds = *record, nil, s.nanoseconds[:0], false
+	s.position++
+}
+
+// SetFrame notes the bytes that a schema registry's serializer has put before that value.
+func (r *Records) SetFrame(frame []byte) { r.source.frame = frame }
+
 // JSON takes a record that is one object. If it has one on each line, each line is a row or a reject by itself.
 func (r *Records) JSON(record []byte) error {
 	if !r.SplitLines || !hasLines(record) {
 		return r.parser.row(record)
 	}
+	repeated := r.repeated + r.source.size()*int64(bytes.Count(record, []byte("\n")))
+	if repeated > maxRepeated {
+		return r.Reject(record, errRepeated)
+	}
+	r.repeated = repeated
 	r.extraLines--
 	for line := range bytes.Lines(record) {
 		if len(bytes.TrimSpace(line)) == 0 {
@@ -62,7 +90,7 @@ func (r *Records) FramedJSON(record []byte, frame int) error {
 // File is that of the Builder.
 func (r *Records) File() (File, error) {
 	f, err := r.Builder.File()
-	f.ExtraLines = r.extraLines
+	f.ExtraLines, f.Partition = r.extraLines, r.source.partition
 	return f, err
 }
 

@@ -70,7 +70,9 @@ func (b *Builder) RejectWithNote(record []byte, cause error, note string) error 
 	b.countBad(record, cause)
 	b.abandonRow()
 	if b.rejects == nil {
-		b.rejects = NewBuilder(table.RejectSchema)
+		if b.rejects = NewBuilder(table.RejectSchema); b.kafka != nil {
+			b.rejects.keepKafka(b.kafka)
+		}
 	}
 	columns := b.rejects.batch.Columns
 	columns[table.RejectToken].addBytes([]byte(b.options.token))

@@ -12,7 +12,7 @@ import (
 //
 // The batches that it makes have more columns than Schema: the row's version follows.
 type Selection struct {
-	source     table.Schema // the table's columns, the structs' fields that are named, table.VersionColumn and the row's id
+	source     table.Schema // the table's columns, perhaps Kafka's, the structs' fields that are named, table.VersionColumn and the row's id
 	fields     [][]int      // the paths to those fields
 	conditions []condition
 	columns    []int // of source
@@ -30,12 +30,15 @@ const (
 )
 
 // NewSelection takes conditions as COLUMN.OP.VALUE, which must all hold. No columns means
-// all of s. Both may name table.VersionColumn. Errors are table.ErrInvalid.
+// all of s. Both may name table.VersionColumn, and those of table.ShownKafkaSchema. Errors are table.ErrInvalid.
 func NewSelection(s table.Schema, where, columns []string) (*Selection, error) {
 	if len(where) > maxConditions {
 		return nil, table.Invalidf("a read may have %d conditions, not %d", maxConditions, len(where))
 	}
 	sel, named := new(Selection), slices.Clip(s)
+	if table.MayNameKafka(columns, where) {
+		named = append(named, table.ShownKafkaSchema...)
+	}
 	for _, f := range s.StructFields() {
 		tested := slices.ContainsFunc(where, func(text string) bool { return strings.HasPrefix(text, f.Name) })
 		if tested || slices.Contains(columns, f.Name) {

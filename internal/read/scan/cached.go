@@ -42,6 +42,9 @@ func (s *Scanner) beginLookup(ctx context.Context, snap *table.Snapshot, q *Quer
 	if len(q.Where) == 0 || q.Version != nil || q.Content != table.OfRows || s.rows.Limit() == 0 {
 		return nil
 	}
+	if table.MayNameKafka(q.Columns, q.Where) { // The cache's pieces of row groups lack those columns.
+		return nil
+	}
 	selection, err := rows.NewSelection(snap.Root.Schema, q.Where, nil)
 	if err != nil {
 		return nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,11 +20,23 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// everything plans to fetch all rows of some files and records, past the cache.
+// everything plans to fetch all rows of some files and records, past the cache. It selects the Kafka columns too if any of them has those.
 func everything(schema table.Schema, files []table.DataFile, tail []table.Record) plan {
-	return plan{
-		files: files, tail: tail, through: math.MaxUint64, selection: rows.Everything(schema), wholeIndex: true, window: compactionWindow,
+	p := plan{files: files, tail: tail, through: math.MaxUint64, wholeIndex: true, window: compactionWindow}
+	if p.hasKafka() {
+		schema = schema.WithKafka()
 	}
+	p.selection = rows.Everything(schema)
+	return p
+}
+
+func (p *plan) hasKafka() bool {
+	for _, w := range p.writes {
+		if w.Partition != 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(p.files, func(f table.DataFile) bool { return f.HasKafka() })
 }
 
 // Compact writes the rows of some data files, and then those of a tail, into one new data file with the
@@ -137,7 +150,8 @@ func leaveCore(cores *semaphore.Weighted) (retake func()) {
 }
 
 func (s *Scanner) write(ctx context.Context, root table.Root, p plan, count int64, w io.Writer) (table.DataFile, error) {
-	if size := p.compactionSize(root.Schema.Width()); size > largeCompaction {
+	schema := p.selection.Schema()
+	if size := p.compactionSize(schema.Width()); size > largeCompaction {
 		release, err := s.wide.Await(ctx, size)
 		if err != nil {
 			return table.DataFile{}, err
@@ -145,7 +159,7 @@ func (s *Scanner) write(ctx context.Context, root table.Root, p plan, count int6
 		defer release()
 	}
 	out := bufio.NewWriterSize(offCore{s.compactionCores, w}, 64<<10)
-	compactor := rows.NewCompactor(root.Schema, out, s.groupBytes, count)
+	compactor := rows.NewCompactor(schema, out, s.groupBytes, count)
 	compactor.LastField = max(compactor.LastField, root.LastField)
 	compactor.Reserve = func(bytes int64) (func(), error) {
 		// Whoever has the room may need this core to finish.
@@ -233,7 +247,7 @@ func (s *Scanner) Verify(ctx context.Context, schema table.Schema, f table.DataF
 	p := everything(schema, []table.DataFile{f}, nil)
 	count, version, next := int64(0), f.First, f.FirstRow
 	check := func(b *rows.Batch) error {
-		versions, ids := &b.Columns[len(schema)], &b.Columns[len(schema)+1]
+		versions, ids := &b.Columns[len(b.Columns)-2], &b.Columns[len(b.Columns)-1]
 		for i := range b.Rows {
 			v, id := uint64(versions.Int(i)), table.RowID(ids.Int(i))
 			if v < version || v > f.Last || id < next || id >= f.EndRow() {

@@ -382,6 +382,7 @@ paths:
         - name: columns
           in: query
           description: Only these columns. An escaped comma is part of a name if a column has that name. _turntable_version gives the version in which each row landed.
+            _turntable_key (binary), _turntable_headers (list<struct<key:string,value:binary>>), _turntable_timestamp (timestamptz) and _turntable_partition (int) give the rest of a Kafka record, and are null for other rows.
           explode: false
           schema: {type: array, items: {type: string}}
         - &limit
@@ -443,6 +444,11 @@ paths:
         - name: where
           in: query
           description: &whereRejects FIELD.OP.VALUE, as for rows, on version, token or received_at. All must hold.
+          schema: {type: array, items: {type: string}}
+        - name: columns
+          in: query
+          description: Only these fields. Those of a Kafka record are shown only if they are named.
+          explode: false
           schema: {type: array, items: {type: string}}
         - *limit
       responses:
@@ -911,13 +917,17 @@ components:
         uncounted: {type: boolean, description: "In place of rows, which are not known, because that version has left the history."}
     Reject:
       type: object
-      required: [version, token, received_at, error, record]
+      description: Without columns= it has version, token, received_at, error and record.
       properties:
         version: *count
         token: {type: string, description: The name of the token that sent it.}
         received_at: {type: string, format: date-time}
         error: {type: string}
         record: {description: "The bytes as sent, in base64, without the line's end. Null for a Kafka tombstone."}
+        _turntable_key: {description: "A Kafka record's key, in base64, or null."}
+        _turntable_headers: {description: "Its headers in order, each with a key and a value in base64 or null. Null if it did not come from Kafka."}
+        _turntable_timestamp: {description: "Its timestamp, in RFC 3339, or null."}
+        _turntable_partition: {description: "Its partition, or null."}
     Version:
       type: object
       required: [version, parent, kind, time, ticket, node, writes]

@@ -77,9 +77,9 @@ func (h *handler) sendRows(ctx context.Context, w http.ResponseWriter, s *stream
 	if err := h.checkAfter(ctx, s.r, q.After, result.Generation); err != nil {
 		return err
 	}
-	if q.Content == table.OfRejects {
+	if i := result.Schema.Index(table.VersionColumn); q.Content == table.OfRejects && i >= 0 {
 		result.Schema = slices.Clone(result.Schema)
-		result.Schema[0].Name = rejectVersion
+		result.Schema[i].Name = rejectVersion
 	}
 	w.Header().Set("Vary", "Accept")
 	w.Header().Set(generationHeader, result.Generation.String())

@@ -10,7 +10,7 @@ import (
 // rejectVersion is what clients call the table.VersionColumn of a reject.
 const rejectVersion = "version"
 
-var rejectsParameters = []string{"after", "where", "limit"}
+var rejectsParameters = []string{"after", "where", "columns", "limit"}
 
 func (h *handler) readRejects(w http.ResponseWriter, r *http.Request) error {
 	name, err := tableName(r)
@@ -23,12 +23,26 @@ func (h *handler) readRejects(w http.ResponseWriter, r *http.Request) error {
 		return p.err
 	}
 	q.Content, q.Where, q.Generation = table.OfRejects, rejectConditions(q.Where), r.Header.Get(generationHeader)
-	q.Columns = []string{table.VersionColumn}
-	for _, c := range table.RejectSchema {
-		q.Columns = append(q.Columns, c.Name)
-	}
+	q.Columns = rejectColumns(q.Columns)
 	ctx, s := newStream(w, r)
 	return h.sendRows(ctx, w, s, name, q, ndjsonType)
+}
+
+// rejectColumns spells a client's columns of rejects as the scanner takes them. No name has a comma.
+func rejectColumns(asked []string) []string {
+	if len(asked) == 0 {
+		asked = []string{rejectVersion}
+		for _, c := range table.RejectSchema {
+			asked = append(asked, c.Name)
+		}
+	}
+	columns := strings.Split(strings.Join(asked, ","), ",")
+	for i := range columns {
+		if columns[i] == rejectVersion {
+			columns[i] = table.VersionColumn
+		}
+	}
+	return columns
 }
 
 // rejectConditions spells a client's conditions on rejects as the scanner takes them.

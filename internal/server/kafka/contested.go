@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"iter"
@@ -157,7 +156,7 @@ func (c *conn) sketch(key streamKey, records *kmsg.RecordBatch) (w write.Write, 
 	if err != nil {
 		return w, nil, false
 	}
-	values, err := toValues(bytes.Clone(body), records.NumRecords)
+	list, err := checkRecords(body, records.NumRecords)
 	if err != nil {
 		return w, nil, false
 	}
@@ -168,6 +167,6 @@ func (c *conn) sketch(key streamKey, records *kmsg.RecordBatch) (w write.Write, 
 	c.ordering.Lock()
 	s := c.streamOf(key)
 	c.ordering.Unlock()
-	w.Name, w.Digest = table.StreamName(s.name, placeOf(records)), c.digestOf(values, records)
-	return w, s, allKeyed(body)
+	w.Name, w.Digest = table.StreamName(s.name, placeOf(records)), c.digestOf(list, records)
+	return w, s, list.allKeyed()
 }

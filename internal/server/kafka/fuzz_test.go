@@ -7,11 +7,13 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/snappy/xerial"
+	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -171,21 +173,32 @@ func FuzzRecords(f *testing.F) {
 				t.Fatalf("it came to %d bytes", len(records))
 			}
 		}
-		values, valuesErr := toValues(bytes.Clone(records), int32(count))
-		if err != nil || valuesErr != nil {
+		list, listErr := checkRecords(records, int32(count))
+		if err != nil || listErr != nil {
 			return
 		}
-		if file, err := rows.FromRecords(schema, eachValue(values), rows.Divert("t", time.Now())); err != nil && count > 0 || file.Rows+file.Rejects != int64(count) {
+		if file, err := rows.FromRecords(schema, list.values, rows.Divert("t", time.Now())); err != nil && count > 0 || file.Rows+file.Rejects != int64(count) {
 			t.Fatalf("%d records made %d rows and %d rejects: %v", count, file.Rows, file.Rejects, err)
 		}
-		for value := range eachValue(values) {
+		var values []byte
+		for got := range list.all {
 			length, n := binary.Varint(records)
 			var record kmsg.Record
-			_ = record.ReadFrom(records[:n+int(length)]) // It may fail in the headers, which come after the value.
-			records = records[n+int(length):]
-			if !bytes.Equal(value, record.Value) || (value == nil) != (record.Value == nil) {
-				t.Fatalf("the value %q became %q", record.Value, value)
+			if err := record.ReadFrom(records[:n+int(length)]); err != nil {
+				t.Fatal(err)
 			}
+			records = records[n+int(length):]
+			same := func(a, b []byte) bool { return bytes.Equal(a, b) && (a == nil) == (b == nil) }
+			sameHeader := func(a rows.Header, b kmsg.Header) bool { return string(a.Key) == b.Key && same(a.Value, b.Value) }
+			headers, _ := got.appendHeaders(nil)
+			if !same(got.value, record.Value) || !same(got.key, record.Key) || got.sinceFirst != record.TimestampDelta64 ||
+				!slices.EqualFunc(headers, record.Headers, sameHeader) {
+				t.Fatalf("%+v became %+v with the headers %q", record, got, headers)
+			}
+			values = kbin.AppendVarintBytes(values, record.Value)
+		}
+		if list.digest() != table.Digest(values) {
+			t.Fatal("the digest is not that of earlier releases")
 		}
 	})
 }

@@ -54,23 +54,25 @@ func (c *conn) allowedRoute(topic string) (topics.Route, error) {
 // parsing is one batch on its way to rows.
 type parsing struct {
 	*conn
-	topic   string
-	values  []byte
-	count   int64
-	schemas framed.Schemas
-	sender  string
-	client  limit.Client
-	needs   topics.Needs
+	topic     string
+	partition int32
+	batch     *kmsg.RecordBatch
+	list      recordList
+	schemas   framed.Schemas
+	sender    string
+	client    limit.Client
+	needs     topics.Needs
 }
 
 // prepare sets the table and the digest even if the batch has more values than a write may.
-func (c *conn) prepare(topic string, records *kmsg.RecordBatch, charge *admission.Write) (w write.Write, err error) {
-	p := parsing{conn: c, topic: topic, count: int64(records.NumRecords), client: charge.Client}
-	if p.values, err = c.expand(records, charge); err != nil {
+func (c *conn) prepare(topic string, partition int32, records *kmsg.RecordBatch, charge *admission.Write) (w write.Write, err error) {
+	p := parsing{conn: c, topic: topic, partition: partition, batch: records, client: charge.Client}
+	body, err := c.expand(records, charge)
+	if err != nil {
 		return w, err
 	}
-	if p.values, err = toValues(p.values, records.NumRecords); err == nil {
-		p.schemas, err = c.Registry.Schemas(c.ctx, eachValue(p.values))
+	if p.list, err = checkRecords(body, records.NumRecords); err == nil {
+		p.schemas, err = c.Registry.Schemas(c.ctx, p.list.values)
 	}
 	// Only now, or the registry's time would count as the node's. A batch that has failed is paced too.
 	if refusal := c.Account.Begin(c.ctx, charge); err != nil || refusal != nil {
@@ -84,7 +86,7 @@ func (c *conn) prepare(topic string, records *kmsg.RecordBatch, charge *admissio
 	for try := 0; try < maxFits && errors.Is(err, errMoved); try++ {
 		w, err = p.fit()
 	}
-	w.Digest = c.digestOf(p.values, records)
+	w.Digest = c.digestOf(p.list, records)
 	return w, err
 }
 
@@ -95,7 +97,7 @@ func (p *parsing) fit() (write.Write, error) {
 		return write.Write{}, err
 	}
 	if route.Evolve && p.needs.Columns == nil {
-		p.needs.Columns = p.schemas.Columns(eachValue(p.values))
+		p.needs.Columns = p.schemas.Columns(p.list.values)
 	}
 	ctx := p.on(route.Table)
 	w, err := p.Writes.Prepare(ctx, route.Table, func(root table.Root) (rows.File, error) { return p.parse(&root, route.Evolve) })
@@ -127,15 +129,20 @@ func (p *parsing) parse(root *table.Root, evolves bool) (rows.File, error) {
 	if p.needs.Rescue = false; evolves && !p.needs.MetBy(root) {
 		return rows.File{}, errOutgrown
 	}
-	done, err := p.Account.Parse(p.ctx, p.client, len(p.values), p.count*int64(root.Schema.Width()), p.schemas != nil)
+	done, err := p.Account.Parse(p.ctx, p.client, len(p.list), int64(p.batch.NumRecords)*int64(root.Schema.Width()), p.schemas != nil)
 	if err != nil {
 		return rows.File{}, err
 	}
 	defer done()
 	// A batch that failed for a bad record would make its producer lose or double good ones.
 	out := rows.NewRecords(root.Schema, rows.Divert(p.sender, p.Clock()), rows.WithIntake(root.Intake))
-	out.SplitLines = p.Writes.Status().View.Format.Allows(table.FormatHistories)
-	file, err := p.schemas.Read(out, eachValue(p.values))
+	format, values := p.Writes.Status().View.Format, p.list.values
+	out.SplitLines = format.Allows(table.FormatHistories)
+	if format.Allows(table.FormatKafkaColumns) {
+		out.KeepKafka(table.PartitionNumbered(p.partition))
+		values = p.list.valuesFor(out, p.batch.FirstTimestamp)
+	}
+	file, err := p.schemas.Read(out, values)
 	if p.needs.Rescue = file.UnknownNames; evolves && p.needs.Rescue && !p.needs.MetBy(root) {
 		return rows.File{}, errOutgrown
 	}

@@ -136,7 +136,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 			c.Account.Abandon(charge)
 		}
 	}()
-	w, err := c.prepare(topic, &records, charge)
+	w, err := c.prepare(topic, partition, &records, charge)
 	if err != nil {
 		return err
 	}
@@ -191,8 +191,8 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 }
 
 // digestOf does not go by the batch's bytes, since a producer may compress it differently when it sends it again.
-func (c *conn) digestOf(values []byte, records *kmsg.RecordBatch) uint64 {
-	return table.StampedDigest(table.Digest(values), records.FirstTimestamp, c.librdkafka.Load())
+func (c *conn) digestOf(list recordList, records *kmsg.RecordBatch) uint64 {
+	return table.StampedDigest(list.digest(), records.FirstTimestamp, c.librdkafka.Load())
 }
 
 // expand admits a batch's records, and returns them uncompressed.

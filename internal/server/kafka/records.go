@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/kafka/order"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -134,49 +136,112 @@ func readInto(buffer []byte, r io.Reader) ([]byte, error) {
 	}
 }
 
-// toValues turns count records into their values, each after its length, in place. Keys, headers and
-// timestamps are dropped.
+// maxHeaders bounds one record's. A header of two bytes takes some forty in memory.
+const maxHeaders = 1 << 16
+
+// recordList is a batch's records, uncompressed, once checkRecords has passed them.
+type recordList []byte
+
+// record is one of them. A tombstone's value is nil.
 //
-// It walks the records itself because kmsg.Record makes a struct of 40 bytes for a header that may
-// have taken two. FuzzRecords holds it against kmsg.
-func toValues(records []byte, count int32) ([]byte, error) {
-	all, values := kbin.Reader{Src: records}, records[:0]
+// It is read by hand because kmsg.Record makes room for as many headers as a record claims to have. FuzzRecords holds it against kmsg.
+type record struct {
+	sinceFirst int64 // its timestamp, less the first of its batch
+	key, value []byte
+	headers    kbin.Reader // their count, and then each
+}
+
+func (r *record) read(from *kbin.Reader) {
+	r.headers = kbin.Reader{Src: from.Span(int(from.Varint()))}
+	in := &r.headers
+	in.Int8() // attributes
+	r.sinceFirst = in.Varlong()
+	in.Varint() // offset
+	r.key = in.VarintBytes()
+	r.value = in.VarintBytes()
+}
+
+// appendHeaders may be called once. It is false if the record is cut off anywhere, or has too many.
+func (r *record) appendHeaders(dst []rows.Header) (_ []rows.Header, ok bool) {
+	count := r.headers.Varint()
+	if count < 0 || count > maxHeaders {
+		return dst, false
+	}
+	for ; count > 0 && r.headers.Ok(); count-- {
+		dst = append(dst, rows.Header{Key: r.headers.VarintBytes(), Value: r.headers.VarintBytes()})
+	}
+	return dst, r.headers.Ok()
+}
+
+// checkRecords fails unless body is count whole records.
+func checkRecords(body []byte, count int32) (recordList, error) {
+	all := kbin.Reader{Src: body}
+	var r record
+	var headers []rows.Header
 	for i := range count {
-		r := kbin.Reader{Src: all.Span(int(all.Varint()))}
-		r.Int8()    // attributes
-		r.Varlong() // timestamp
-		r.Varint()  // offset
-		r.VarintBytes()
-		value := r.VarintBytes()
-		if !r.Ok() {
-			return nil, table.Invalidf("record %d of the batch is cut off", i+1)
+		r.read(&all)
+		var ok bool
+		if headers, ok = r.appendHeaders(headers[:0]); !ok {
+			return nil, table.Invalidf("record %d of the batch is cut off, or has over %d headers", i+1, maxHeaders)
 		}
-		values = kbin.AppendVarintBytes(values, value) // shorter than the record, so it overwrites no later one
 	}
 	if len(all.Src) > 0 {
 		return nil, table.Invalidf("the batch has more records than it says")
 	}
-	return values, nil
+	return body, nil
+}
+
+// all yields each record in the same place.
+func (l recordList) all(yield func(*record) bool) {
+	var r record
+	for rest := (kbin.Reader{Src: l}); len(rest.Src) > 0; {
+		if r.read(&rest); !yield(&r) {
+			return
+		}
+	}
+}
+
+// values yields each record's.
+func (l recordList) values(yield func([]byte) bool) {
+	l.all(func(r *record) bool { return yield(r.value) })
+}
+
+// valuesFor is values, and tells out of the rest of each record first.
+func (l recordList) valuesFor(out *rows.Records, firstTimestamp int64) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var rest rows.KafkaRecord
+		l.all(func(r *record) bool {
+			rest.Key, rest.Timestamp = r.key, firstTimestamp+r.sinceFirst
+			rest.Headers, _ = r.appendHeaders(rest.Headers[:0])
+			out.Begin(&rest)
+			return yield(r.value)
+		})
+	}
+}
+
+// digest covers the values, each after its length. It leaves out keys and headers, so that a repeat is still
+// known if its first try landed under a release that did not keep them.
+func (l recordList) digest() uint64 {
+	return table.DigestOfPieces(func(yield func([]byte) bool) {
+		length := make([]byte, 0, binary.MaxVarintLen32)
+		for value := range l.values {
+			n := int32(len(value))
+			if value == nil {
+				n = -1
+			}
+			if !yield(kbin.AppendVarint(length, n)) || !yield(value) {
+				return
+			}
+		}
+	})
 }
 
 // allKeyed reports whether each of the records has a key.
-func allKeyed(records []byte) bool {
-	for all := (kbin.Reader{Src: records}); len(all.Src) > 0; {
-		r := kbin.Reader{Src: all.Span(int(all.Varint()))}
-		r.Int8()
-		r.Varlong()
-		r.Varint()
-		if r.Varint() < 0 || !r.Ok() {
+func (l recordList) allKeyed() bool {
+	for r := range l.all {
+		if r.key == nil {
 			return false
 		}
 	}
 	return true
-}
-
-// eachValue yields what toValues has kept. A tombstone's value is nil.
-func eachValue(values []byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for r := (kbin.Reader{Src: values}); len(r.Src) > 0 && yield(r.VarintBytes()); {
-		}
-	}
 }
