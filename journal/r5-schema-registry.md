@@ -28,7 +28,9 @@ The cluster has not been timed since.
 
 **Choices.**
 
-- A time with nanoseconds is a reject in a timestamp column, although the same time as JSON text is cut to microseconds. A typed value is never changed. That is hard on producers that send Go's `timestamppb.Now()`.
+- A time with nanoseconds was at first a reject in a timestamp column, since a typed value is never changed. But Java's `Instant.now()` and Go's `timestamppb.Now()` have nanoseconds, so such a producer
+  would have had 999 of 1,000 records acknowledged and rejected, in a table that its own schema had made. And the docs of 52f489f5 promise that digits finer than a microsecond are dropped, as they are in JSON and Arrow.
+  Now the column is cut in the same way, and the digits are [kept beside the row](r5-kafka-offsets.md), so that a consumer can be given the value as it was sent.
 - Only the registry's own code for "not found" makes a reject. A proxy's 404 or a wrong password makes producers retry.
 - A lookup holds up batches for 3 s, and goes on for a minute. So a slow registry costs retries, and a dead one does not hold up the known schemas on the same connection for long.
 - Decoding takes one of a node's two places for bodies that expand, which bounds its memory, and also its use of cores.

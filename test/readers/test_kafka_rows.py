@@ -73,8 +73,8 @@ def produce(directory: pathlib.Path, table: str, rows: list[Row]) -> None:
 
 @pytest.fixture(scope="module")
 def tables(cluster: local.Cluster, directory: pathlib.Path) -> list[str]:
-    """One for the readers, and one for each writer. Each has OLD in a data file."""
-    node, names = cluster.node(0), ["for_readers", *(f"for_{kind.__name__.lower()}" for kind in writers.ALL)]
+    """One for the readers, one that is altered, and one for each writer. Each has OLD in a data file."""
+    node, names = cluster.node(0), ["for_readers", "altered", *(f"for_{kind.__name__.lower()}" for kind in writers.ALL)]
     for table in names:
         node.create(table, writers.COLUMNS)
         writers.choose(node, table, writers.SNAPSHOT)
@@ -86,6 +86,10 @@ def tables(cluster: local.Cluster, directory: pathlib.Path) -> list[str]:
     for table in names:
         produce(directory, table, NEW)
         writers.append(node, table, BY_HTTP)
+    for name in ("key", "value"):  # The fields of a header have these names too.
+        node.call("POST", "/v1/tables/altered/columns", json.dumps({"name": name, "type": "string"}))
+    node.call("PATCH", "/v1/tables/altered/columns/lane", json.dumps({"name": "element"}))
+    node.call("DELETE", "/v1/tables/altered/rows?where=n.eq.3")
     return names
 
 
@@ -96,11 +100,13 @@ def test_engines_read_only_the_tables_columns(cluster: local.Cluster, tables: li
         got = engine.read(tables[0], where)
         assert got.column_names == writers.ARROW.names
         assert sorted(tuple(row.values()) for row in got.to_pylist()) == want, where
+    want_altered = [{"n": n, "element": lane, "v": v, "key": None, "value": None} for n, lane, v in OLD + NEW + BY_HTTP if n != 3]
+    assert sorted(engine.read(tables[1]).to_pylist(), key=lambda row: row["n"]) == want_altered
 
 
 @pytest.mark.parametrize("kind", writers.ALL)
 def test_rows_that_a_statement_spares_keep_their_keys(cluster: local.Cluster, tables: list[str], kind: type) -> None:
-    table, engine = tables[1 + writers.ALL.index(kind)], kind(cluster, cluster.urls[1])
+    table, engine = tables[2 + writers.ALL.index(kind)], kind(cluster, cluster.urls[1])
     engine.delete(table, "n = 2")
     engine.update(table, "n = 5", 1)
     rows = map(json.loads, cluster.node(0).call("GET", f"/v1/tables/{table}/rows?columns=n,v,_turntable_key").splitlines())
