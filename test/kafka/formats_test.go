@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
@@ -90,9 +91,13 @@ func BenchmarkFormats(b *testing.B) {
 		return seconds
 	}
 	admin, tables := c.Caller("node-1", patience), 0
-	for _, fields := range []int{10, 100} {
+	for _, shape := range []struct {
+		fields int
+		keyed  string
+	}{{10, ""}, {10, "-keyed"}, {100, ""}} {
 		for format, name := range formats {
-			b.Run(fmt.Sprint(name, "/", fields), func(b *testing.B) {
+			fields := shape.fields
+			b.Run(fmt.Sprint(name, "/", fields, shape.keyed), func(b *testing.B) {
 				tables++
 				topic, each := fmt.Sprint("t", tables), b.N*10/fields/producers
 				admin.Expect(b, http.StatusCreated, "PUT", "/v1/topics/"+topic, `{"table": "`+topic+`", "evolve": true}`)
@@ -105,7 +110,12 @@ func BenchmarkFormats(b *testing.B) {
 					p := newProducer(b, c, kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.MaxBufferedRecords(1<<20), kgo.MaxBufferedBytes(10<<20))
 					sending.Go(func() {
 						for n := range each {
-							p.Produce(b.Context(), &kgo.Record{Topic: topic, Partition: int32(n % 16), Value: scan(format, fields)}, nil)
+							r := &kgo.Record{Topic: topic, Partition: int32(n % 16), Value: scan(format, fields)}
+							if shape.keyed != "" { // A few keys are far busier than the rest, and each header is new.
+								r.Key = strconv.AppendInt([]byte("parcel-"), int64(math.Pow(1e7, rand.Float64())), 10)
+								r.Headers = []kgo.RecordHeader{{Key: "trace", Value: strconv.AppendUint(nil, rand.Uint64(), 16)}}
+							}
+							p.Produce(b.Context(), r, nil)
 						}
 						p.Flush(b.Context())
 					})

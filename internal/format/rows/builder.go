@@ -56,10 +56,11 @@ const (
 
 // workspace is a Builder's memory.
 type workspace struct {
-	batch    Batch // the rows of the block being built: a large write's are never all in memory
-	encoder  blockEncoder
-	output   []byte
-	keyOrder []int
+	batch     Batch // the rows of the block being built: a large write's are never all in memory
+	encoder   blockEncoder
+	output    []byte
+	keyOrder  []int
+	withKafka table.Schema // see keepKafka
 	// These are zero while it is in the pool.
 	options Option
 	names

@@ -44,8 +44,8 @@ type kafkaSource struct {
 
 // keepKafka gives b, which has no rows yet, the Kafka columns. EndRow fills them from source.
 func (b *Builder) keepKafka(source *kafkaSource) {
-	b.kafka = source
-	b.batch.reset(b.named.WithKafka())
+	b.kafka, b.withKafka = source, append(append(b.withKafka[:0], b.named...), table.KafkaSchema...)
+	b.batch.reset(b.withKafka)
 }
 
 // addKafka gives the row that is being made those of its Kafka columns that are not null.
