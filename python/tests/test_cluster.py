@@ -286,3 +286,11 @@ def test_topics(db):
     assert [db.set_topic(topic["name"], "later", evolve=True)] == db.topics() == [topic]
     db.delete_topic(topic["name"])
     assert db.topics() == []
+
+
+def test_kafka_columns_are_null_for_what_came_by_http(db):
+    db.create_table("unkeyed", {"n": "long"})
+    db.append("unkeyed", [{"n": 1}, {"n": "heavy"}], divert=True)
+    nulls = dict.fromkeys(["_turntable_key", "_turntable_headers", "_turntable_timestamp", "_turntable_partition"])
+    assert db.read("unkeyed", columns=["n", *nulls]).to_pylist() == [{"n": 1} | nulls]
+    assert db.rejects("unkeyed", columns=["version", *nulls]) == [{"version": 1} | nulls]

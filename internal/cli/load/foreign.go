@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"errors"
+	"regexp"
 )
 
 // foreignStarts are the first bytes of what people try to load, and what to do about each.
@@ -17,12 +18,17 @@ var foreignStarts = []struct{ start, advice string }{
 	{"ARROW1\x00", "an Arrow file: save it as Parquet"},
 }
 
+var commentAboveJSON = regexp.MustCompile(`^(?:(?://|#).*\n\s*)+(?:\[\s*)?\{\s*"`)
+
 // checkNotForeign names what an input is, where reading it as CSV would give a baffling error.
 func checkNotForeign(start []byte) error {
 	for _, f := range foreignStarts {
 		if bytes.HasPrefix(start, []byte(f.start)) {
 			return errors.New("it is " + f.advice)
 		}
+	}
+	if commentAboveJSON.Match(start) {
+		return errors.New("it is JSON below a comment, which JSON can't have: remove the comment")
 	}
 	return nil
 }

@@ -125,7 +125,8 @@ func (s syntax) allHave(records [][]byte, has func(field, space []byte) bool, si
 	return true
 }
 
-var quotedText = regexp.MustCompile(`"[^"]*"`)
+// quotedText takes in the doubled quotes within it.
+var quotedText = regexp.MustCompile(`(?:"[^"]*")+`)
 
 func (s syntax) rowsOf(records [][]byte) []headRow {
 	all := make([]headRow, len(records))

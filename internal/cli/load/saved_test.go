@@ -57,6 +57,8 @@ func TestTextAsPeopleSaveIt(t *testing.T) {
 		text, want string
 	}{
 		{none, "a, b\nx, y\nz,\"p, q\"\nw, \"r, s\"\n", "a,b\nx,y\nz,\"p, q\"\nw,\"r, s\"\n$"},
+		{none, "a, b, c\nx, y,\"p \"\"q\"\"\"\n", "a,b,c\nx,y,\"p \"\"q\"\"\"\n$"},
+		{none, "// exported today\n[\n {\"a\": 1}]\n", "below a comment"},
 		{none, "a | b\nx | 1\n", "string long a,b\nx,1\n$"},
 		{none, "Report, January\n\nto;n\nAl;1\nBo;2\n", "string long to,n\nAl,1\nBo,2\n$"},
 		{none, "# Source: x\nto,by\nAl,Bo\n", "string string to,by\nAl,Bo\n$"},

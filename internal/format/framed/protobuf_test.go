@@ -16,6 +16,9 @@ import (
 	"google.golang.org/protobuf/reflect/protodesc"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
+
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 func protobufFile(fields string) string {
@@ -164,4 +167,21 @@ func FuzzProtobuf(f *testing.F) {
 			t.Fatalf("%s, but the library reads %s", got, want)
 		}
 	})
+}
+
+func TestARowKeepsItsFrameAndItsNanoseconds(t *testing.T) {
+	s := Compile("PROTOBUF", `syntax = "proto3"; import "google/protobuf/timestamp.proto"; message A {} message B { google.protobuf.Timestamp at = 1; }`, nil)
+	columns := table.Schema{{ID: 3, Name: "at", Type: table.Type{Primitive: table.Timestamptz}}}
+	out := rows.NewRecords(columns)
+	out.KeepKafka(table.PartitionNumbered(0))
+	out.Begin(&rows.KafkaRecord{})
+	const second, nanos1007 = "\x02\x02", "\x0a\x03\x10\xef\x07"
+	file, err := Schemas{1: s}.Read(out, slices.Values([][]byte{inFrame([]byte(second + nanos1007))}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	got, err := rows.Decode(table.Schema{columns[0], table.KafkaSchema[table.KafkaFrame], table.KafkaSchema[table.KafkaNanoseconds]}, file.Bytes)
+	if err != nil || got.Columns[0].Int(0) != 1 || string(got.Columns[1].Bytes(0)) != "\x00\x00\x00\x00\x01"+second || string(got.Columns[2].Bytes(0)) != "\x03\x07" {
+		t.Errorf("%s: %v", got.AppendNDJSON(nil), err)
+	}
 }
