@@ -179,7 +179,7 @@ func TestKeysAndHeadersAreErasedWithTheirRowsAndRejects(t *testing.T) {
 	s.delete(where...)
 	must(s.client.Delete(t.Context(), scans, client.Delete{Where: where, Rejects: true}))
 	s.expectKeyed(kept)
-	cluster.Eventually(t, within*epoch, func() error {
+	cluster.Eventually(t, patience, func() error {
 		if left := f.places(); len(left) > 0 {
 			time.Sleep(epoch)
 			return fmt.Errorf("the key is still in %v", left)
