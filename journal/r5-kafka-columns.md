@@ -15,7 +15,8 @@ They must follow their row through every rewrite and leave with it. Tables that 
 | **Hidden columns with fixed field ids** | Chosen. Stored columns are matched by id already, and one that a file lacks is null. So compaction, erasure, salvage and restore have no code for them. |
 
 A Parquet file needs its columns before its first row group, so a checkpoint must know whether any write has them before it has read any. A write's record therefore has its `Partition`, which consumers need too.
-A compaction that meets the columns unannounced fails, and drops nothing. A table that is only written by HTTP gets no further byte in any pack, record, file or manifest.
+A compaction that meets the columns unannounced fails, and drops nothing. A table that is only written by HTTP has none of this in any pack, record, file or manifest.
+One thing did change for all tables: a write's `DataSize` now counts what is in nested values, as its comment had always said, since headers would otherwise be missing from the reckoning of memory.
 
 The ids are in the range that Iceberg reserves. PyIceberg, Polars, DuckDB, Spark and ClickHouse pass over them, also once the table has been altered, and rows that an engine's statement spares keep theirs.
 
