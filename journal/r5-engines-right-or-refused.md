@@ -22,7 +22,9 @@ The notes of scans stay, for overwrites of a part.
 
 **Streams.** A catalog never sees the time from which a stream starts: the request is a plain load. One snapshot holds all the versions since the last load, so Spark gave 300 rows for 100 new ones.
 A snapshot for each version would cost four PUTs each. In its place, Java's readers are shown two `replace` snapshots before one that spans several versions. A start inside the span finds the second, whose manifest list does not exist, and a running stream skips both.
-A writer's checks open every `replace` after its load, so it gets them only up to its pin. A start after that load can't be guarded. To show them only with a pin failed, since Java ignores a refresh whose metadata has the same location.
+A writer's checks open the list of every `replace` after its load. We first guarded a writer only up to its pin, and took a later start to be beyond help: with Spark's cache on, it gave 150 rows for 100.
+But the checks skip a manifest that is said to hold only existing files, and a stream does not. So after the pin the list exists, and names such a manifest, which does not.
+All those snapshots of a publication share one list, so that costs one PUT. To show the guards only with a pin failed, since Java ignores a refresh whose metadata has the same location.
 The price is that Spark's metadata tables which open every snapshot fail on it too.
 Flink starts with the rows of the current snapshot, so several versions are now followed by an empty `append`. That was tested with the scan that Flink uses, and not with Flink.
 

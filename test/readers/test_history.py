@@ -157,6 +157,45 @@ def test_a_stream_from_a_time_gets_no_older_row(patient, tmp_path, loaded, base)
     assert streamed_from(0) == list(range(300))
 
 
+@pytest.mark.parametrize("inside", [True, False], ids=["inside a snapshot", "between two"])
+def test_a_writers_stream_from_a_time_after_its_load_gets_no_older_row(patient, tmp_path, inside):
+    table, spark = Table(patient), engines.Spark(patient.token_only("admin"), patient.urls[0], "iceberg/rw", cached=True)
+    table.append(50)
+    spark.read(table.name)  # Spark keeps this load for the stream.
+    table.append(50)
+    if not inside:
+        snapshot_id(table)
+    time.sleep(0.01)
+    start = int(now().timestamp() * 1000)
+    for _ in range(2):
+        time.sleep(0.01)
+        table.append(50)
+
+    def streamed():
+        stream = spark.stream(table.name, tmp_path, **{"stream-from-timestamp": start})
+        stream.processAllAvailable()
+        stream.stop()
+        return spark.streamed(tmp_path)
+
+    if inside:
+        with pytest.raises(Exception, match="no-stream-can-start-exactly|NoSuchKeyException|Status Code: 404"):
+            print(len(streamed()), "rows")
+    else:
+        assert streamed() == list(range(100, 200))
+
+
+@pytest.mark.parametrize("statement", ["UPDATE {} SET n = -1 WHERE n = 1", "DELETE FROM {} WHERE n = 1"], ids=["update", "delete"])
+def test_what_guards_a_stream_fails_no_statement(patient, statement):
+    table, spark = Table(patient), engines.Spark(patient.token_only("admin"), patient.urls[0], "iceberg/rw", cached=True)
+    table.append(50)
+    spark.read(table.name)
+    for _ in range(2):
+        time.sleep(0.01)
+        table.append(50)
+    spark.spark.sql(statement.format(f"{spark.catalog}.default.{table.name}")).collect()
+    assert [n for n in sorted(spark_on(patient).read(table.name)["n"].to_pylist()) if n >= 0] == [0, *range(2, 150)]
+
+
 @pytest.mark.parametrize("loaded", [False, True])
 def test_a_read_from_the_latest_snapshot_replays_no_older_write(patient, loaded):
     """Flink's streams start so by default, with this scan of Java's library."""

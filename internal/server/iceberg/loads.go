@@ -37,13 +37,16 @@ func notesPrefix(id table.ID, e table.Epoch) string {
 	return fmt.Sprintf("%s%d-note-", table.IcebergPrefix(id), e-e%notePeriod+notePeriod)
 }
 
-// note puts an empty object, unless this node has lately put the same.
-func (s *Server) note(ctx context.Context, key string) error {
+// note puts an empty object.
+func (s *Server) note(ctx context.Context, key string) error { return s.putOnce(ctx, key, nil) }
+
+// putOnce puts an object, unless this node has lately put the same.
+func (s *Server) putOnce(ctx context.Context, key string, body []byte) error {
 	if _, noted := s.noted.Get(key); noted {
 		return nil
 	}
 	s.puts.Reserve()
-	if err := s.cfg.Store.Put(ctx, key, nil); err != nil {
+	if err := s.cfg.Store.Put(ctx, key, body); err != nil {
 		return err
 	}
 	s.noted.Add(key, struct{}{}, 1)

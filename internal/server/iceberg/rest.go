@@ -227,9 +227,12 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	if fromDuckDB(r) {
 		result.Metadata.logForDuckDB(p, pastUntil(r))
 	} else if fromJava(r) && !pinned {
-		result.Metadata.guardStarts(p, anyVersion)
+		err = s.guardStarts(r.Context(), &result.Metadata, p, anyVersion)
 	} else if first, _ := versionOf(pin.view); fromJava(r) {
-		result.Metadata.guardStarts(p, first)
+		err = s.guardStarts(r.Context(), &result.Metadata, p, first)
+	}
+	if err != nil {
+		return loadResult{}, err
 	}
 	if !pinned && mayPin(r, name) {
 		result.Config["token"] = newPin(r, p, now)
