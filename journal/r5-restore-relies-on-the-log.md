@@ -39,14 +39,30 @@ I expected the requests to be the limit: 90,000 packs take 16 s at S3's 5,500 GE
 Decoding each once took the reading of that same store from 36 s to 11.5 s, and its CPU from 134 s to 74 s, although only the second run had S3's latency. Up to seven seconds are fixed waits for signs of running nodes.
 `lost-catalog-stops-writes-for-minutes` went from 34 s to 16 s before that change.
 
-## What is left
+## Losses that the chain missed
 
-These take a store that loses an object, and then a lost catalog before the next checkpoint of the table.
+Each takes a store that loses an object, and then a lost catalog. `restore` exited 0 in all four, and now refuses.
 
-- Nothing names a part in its first three seconds if no other follows, nor a pack whose foreseen versions are not logged yet.
-- Garbage collection also leaves holes. So one counts only in the three open epochs, or after earlier parts that span three epochs without one.
+| what was lost | why it went unnoticed | what shows it now |
+| --- | --- | --- |
+| a part of a closed epoch | Garbage collection leaves holes too. So one counted only in the three open epochs, or after three epochs of parts without one. | Garbage collection first stores an empty pack that says how far it may go. That replaces both guesses, for one PUT an epoch. |
+| a manifest whose packs had gone | The log had its checkpoint's record, but those were passed over as changing no rows. | That record says up to which version the manifest went. |
+| a saved tail | Nothing named it. | It has an empty spare. |
+| a last pack whose version an engine had loaded | Nothing looked at Iceberg's metadata. | That shows a later version with another number of rows. |
 
-Counting rows noticed both, and refused every crash under load too.
+Three other signs were weighed, and prove nothing. A delete's marker may name a version that had landed but was never acknowledged. A stamp without a part may be that of a swap without versions.
+And a convoy may be in the store without the one before it, since their uploads overlap. To refuse on any of them would refuse plain crashes under load again.
+
+## What can't be known
+
+Let P be a pack that the store has lost, and that no later part, marker, manifest or Iceberg metadata tells of. That is so for up to three seconds, or until the next part if its node dies in the first.
+Take a second run that is the same, but in which P's upload is slow, and all nodes crash before it ends. No one is told of P's versions in that run.
+Whatever else the first run stored did not depend on P, so the second stores it too. Both leave the same objects, and no catalog.
+So a restore that refuses the first must refuse the second, which is any crash. `TestALostLastPackThatNothingNamesIsExpectedToGoUnnoticed` shows it.
+
+Only a second object that is stored before the answer could tell the two apart. [Pack stores](../docs/pack-stores.md) are that. On one store it would be the second wait that lanes have removed.
+
+## The size
 
 The code for recovery has grown, from 5,808 lines at `52f489f5` to about 7,700, in `backup`, `rollback`, `versionlog`, `replay` and `settingslog`.
 The guesses could not go, since format 4 and damaged logs need them. The table of stored objects had 33 rows and has 34.

@@ -18,9 +18,9 @@ import (
 // The folders under a table's prefix.
 const (
 	dataFolder     = table.DataFolder
-	indexFolder    = "index"     // compacted runs, which can all be rebuilt from the history
-	historyFolder  = "history"   // compacted segments of the history
-	removedFolder  = "removed"   // long lists of the ids of removed rows
+	indexFolder    = "index"   // compacted runs, which can all be rebuilt from the history
+	historyFolder  = "history" // compacted segments of the history
+	removedFolder  = table.RemovedFolder
 	manifestFolder = "manifests" // each with the segments of its own checkpoint
 )
 

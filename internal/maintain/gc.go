@@ -96,6 +96,7 @@ func (c *collector) step(ctx context.Context) (err error) {
 		}
 	}
 	if packs, ripe := c.packs.takeRipe(now); ripe && !c.note("delete", 0, c.awaitLog(ctx, now)) {
+		c.note("delete", 0, c.announce(ctx, packs.epoch))
 		c.note("delete", 0, c.delete(ctx, c.garbagePacks(ctx, packs)))
 		c.note("delete", 0, c.delete(ctx, c.garbageStamps(ctx, packs.epoch)))
 		if now >= c.nextCopies {
@@ -382,8 +383,10 @@ func (c *collector) unreached(ctx context.Context, m mark[map[table.ID]markedRoo
 	reached := objectSet(manifest)
 	reached[root.Manifest] = true
 	for _, key := range t.keys {
-		if version, ok := table.TailVersion(key); ok && version > manifest.Through {
-			reached[key] = true
+		for _, versionOf := range []func(string) (uint64, bool){table.TailVersion, table.TailSpareVersion} {
+			if version, ok := versionOf(key); ok && version > manifest.Through {
+				reached[key] = true
+			}
 		}
 	}
 	if slices.ContainsFunc(t.keys, table.IsPartKey) {

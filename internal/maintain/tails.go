@@ -56,6 +56,15 @@ func (c *collector) awaitLog(ctx context.Context, now table.Epoch) error {
 	return err
 }
 
+// announce comes before the packs that are closed at an epoch are deleted, so that a restore can tell those from lost ones.
+// They go even if it fails, since that may be for lack of room. A restore then errs on the side of a refusal, until the next one.
+func (c *collector) announce(ctx context.Context, e table.Epoch) error {
+	if c.AwaitLog == nil { // There is no version log.
+		return nil
+	}
+	return c.Store.Put(ctx, table.CollectedKey(e), nil)
+}
+
 // saveTail logs a tail again, under its table's prefix, before a mark in epoch e gives up the packs in which it was logged.
 // Keeping those instead would let one table without checkpoints hold on to the rows of all others.
 func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snapshot, e table.Epoch) error {
@@ -86,7 +95,11 @@ func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snaps
 			log.Entries, last = append(log.Entries, table.LogEntry{Table: id, Record: table.Marshal(r.Proto())}), max(last, r.Version)
 		}
 	}
-	err := c.Store.Put(ctx, table.NewTailKey(id, e, last), log.Marshal())
+	key := table.NewTailKey(id, e, last)
+	err := c.Store.Put(ctx, key, log.Marshal())
+	if err == nil && view.Format.Allows(table.FormatLanes) {
+		c.note("delete", id, c.Store.Put(ctx, table.TailSpareKey(key), nil)) // The tail is safe without it.
+	}
 	if err == nil {
 		c.saved.Store(id, last)
 	}

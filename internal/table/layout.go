@@ -179,8 +179,10 @@ func SparedObjects(c *Change, writes []Write) (objects []string) {
 // SpareKey names an empty object that is stored after each of SparedObjects, and before its swap. A store that has neither is a
 // snapshot from before them, and one that has only the spare has merely lost an object. No table refers to it, so it is collected as a marker is.
 func SpareKey(object string) string {
-	return path.Dir(path.Dir(object)) + "/spares/" + strings.TrimSuffix(path.Base(object), path.Ext(object))
+	return path.Dir(path.Dir(object)) + "/" + spareFolder + "/" + strings.TrimSuffix(path.Base(object), path.Ext(object))
 }
+
+const spareFolder = "spares"
 
 // markerFolder holds one small object for each recent delete. See Removal.
 const markerFolder = "deletes"
@@ -226,6 +228,12 @@ func IcebergPrefix(id ID) string { return Prefix(id) + icebergFolder + "/" }
 func NewIcebergKey(id ID, e Epoch, version uint64) string {
 	return fmt.Sprintf("%s%d-%d-%s", IcebergPrefix(id), e, version, strings.ToLower(rand.Text()[:16]))
 }
+
+// IcebergMetadataSuffix ends the name of a publication's metadata file.
+const IcebergMetadataSuffix = ".metadata.json"
+
+// RemovedFolder holds a table's long lists of the ids of removed rows.
+const RemovedFolder = "removed"
 
 // DataFolder holds a table's data files.
 const DataFolder = "data"

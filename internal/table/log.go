@@ -3,6 +3,7 @@ package table
 import (
 	"encoding/binary"
 	"fmt"
+	"path"
 	"strconv"
 	"strings"
 
@@ -118,6 +119,15 @@ func LogOffset(key string) (offset int64, ok bool) {
 	return offset, err == nil && offset >= 0
 }
 
+const collectedSuffix = "-collected"
+
+// CollectedKey names an empty pack which says that garbage collection has begun to delete the packs that are closed at an epoch.
+// A later collection deletes it with the other packs of its own epoch.
+func CollectedKey(e Epoch) string { return StampPrefix + Position{Epoch: e}.String() + collectedSuffix }
+
+// IsCollectedKey reports whether a key is from CollectedKey.
+func IsCollectedKey(key string) bool { return strings.HasSuffix(key, collectedSuffix) }
+
 // tailFolder holds the Logs of a tail that has outlived the packs in which it was logged.
 const tailFolder = "tails"
 
@@ -128,3 +138,10 @@ func NewTailKey(id ID, e Epoch, version uint64) string {
 
 // TailVersion returns the version in a key from NewTailKey.
 func TailVersion(key string) (version uint64, ok bool) { return versionIn(tailFolder, key) }
+
+// TailSpareKey names an empty object that is stored after a key from NewTailKey, and is garbage when that is.
+// It shows a restore that the store has lost the only copy of some versions.
+func TailSpareKey(tail string) string { return SpareKey(tail) + path.Ext(tail) }
+
+// TailSpareVersion returns the version in a key from TailSpareKey.
+func TailSpareVersion(key string) (version uint64, ok bool) { return versionIn(spareFolder, key) }

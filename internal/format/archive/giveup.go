@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -125,6 +126,15 @@ func (a *Archive) GiveUpRowLists(ctx context.Context, m *Manifest, content table
 	}
 	replacement.Rows, replacement.data, replacement.parsed = contents.all.Len(), contents.marshal(), contents
 	return objects, nil
+}
+
+// RowsInList returns the ids in a list of removed rows that has an object of its own, without the manifest that names it.
+func (a *Archive) RowsInList(ctx context.Context, object string, size int64) (table.RowSet, error) {
+	block, err := a.readLast(ctx, object, 0, size)
+	if err != nil {
+		return table.RowSet{}, err
+	}
+	return table.Unmarshal(block, func(p *pb.RowListData) (table.RowSet, error) { return table.ParseRowSet(p.All) })
 }
 
 // RowLists returns the objects that hold ids of removed rows.

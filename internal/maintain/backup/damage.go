@@ -29,6 +29,8 @@ type damage struct {
 	losses []string
 	// needsRepair says that the state cannot be used as it is, whether or not it has losses.
 	needsRepair bool
+	// rebuilt says that its manifest is a stand-in.
+	rebuilt bool
 	// lostWrites is those of the tail whose bytes are gone or damaged.
 	lostWrites map[table.File]bool
 	// relisted says that a list of removed rows is lost, and has been made again as far as that can be done.
@@ -237,7 +239,7 @@ func (r *roller) lastBefore(s *stock, saved *table.Snapshot) *archive.Manifest {
 // adoptFiles gives a stand-in the data files that the lost manifest must have listed. Each says which rows it has.
 // earlier is the manifest that the stand-in was made from.
 func (r *roller) adoptFiles(ctx context.Context, t *rolled, earlier *archive.Manifest) error {
-	t.needsRepair = true
+	t.needsRepair, t.rebuilt = true, true
 	t.lose("the store has lost %s, or it is damaged. The rows are taken from the data files, but its history now starts after version %d, "+
 		"and a repeat of a write up to there may land again", t.Root.Manifest, t.manifest.Through)
 	found, err := r.unlisted(ctx, t, t.manifest)
@@ -250,6 +252,16 @@ func (r *roller) adoptFiles(ctx context.Context, t *rolled, earlier *archive.Man
 		gone, vague, err := r.goneBy(ctx, t, earlier, content)
 		if err != nil {
 			return err
+		}
+		removed, err := r.removedSince(ctx, t, earlier, content)
+		if err != nil {
+			return err
+		}
+		was := earlier.Of(content).Head
+		undeleted := was.Rows + of.Head.NextRow.Earlier().Len() - was.NextRow.Earlier().Len()
+		// More ids than the table has lost rows can't all be of these versions.
+		if removed = removed.Without(gone); removed.Len() <= undeleted-of.Head.Rows {
+			gone, undeleted = gone.Or(removed), undeleted-removed.Len()
 		}
 		whole := map[string]table.DataFile{}
 		for _, f := range slices.Concat(files, found) {
@@ -274,10 +286,8 @@ func (r *roller) adoptFiles(ctx context.Context, t *rolled, earlier *archive.Man
 			return err
 		}
 		live -= t.surplusIn(vague, of.Files, stored)
-		// It is known how many rows were deleted since the earlier manifest, but not which. So one that is back
+		// It is known how many other rows were deleted since the earlier manifest, but not which. So one that is back
 		// cancels one that is lost in the table's count, and the rows that no file has are counted by themselves.
-		was := earlier.Of(content).Head
-		undeleted := was.Rows + of.Head.NextRow.Earlier().Len() - was.NextRow.Earlier().Len()
 		absent, deleted := undeleted-live, undeleted-of.Head.Rows
 		if deleted > absent {
 			t.lose("at least %d rows that had been deleted are back", deleted-absent)

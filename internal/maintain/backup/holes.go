@@ -9,12 +9,13 @@ import (
 )
 
 // Each part of the version log names the one before it, and rollback markers name the last. So a part that the store has lost leaves a hole.
-// Garbage collection leaves holes too, but only among the oldest parts.
+// Garbage collection leaves holes too, but first says up to which epoch (table.CollectedKey).
 
 // extent is the revisions that a part covers. A marker covers none.
 type extent struct {
-	restoredIn     table.Epoch
-	after, through table.Position
+	restoredIn table.Epoch
+	after      table.Position
+	through    int64
 }
 
 // addExtent passes over a part that is damaged, fills a gap or is a saved tail.
@@ -22,7 +23,7 @@ func (l *logReader) addExtent(key string, log table.Log) {
 	if log.Through != 0 && log.Through == table.StampOf(key) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.extents = append(l.extents, extent{log.RestoredIn, log.After, table.Position{Epoch: epochOf(key), Revision: log.Through}})
+		l.extents = append(l.extents, extent{log.RestoredIn, log.After, log.Through})
 	}
 }
 
@@ -34,40 +35,35 @@ func (r *roller) describeHole(parts []extent) string {
 	if key := r.scanned.damaged.Load(); key != nil {
 		return *key
 	}
-	if stamp := r.sources.findHole(parts, r.epoch-table.OpenEpochs); stamp != 0 {
+	if stamp := r.sources.findHole(parts, r.scanned.collected); stamp != 0 {
 		return fmt.Sprintf("a pack whose name has the stamp .%x", stamp)
 	}
 	return ""
 }
 
-// findHole returns the stamp of a lost part that may have had anything which the newest source lacks, or 0. The cluster has got to the epoch now.
-func (s *sources) findHole(parts []extent, now table.Epoch) int64 {
+// findHole returns the stamp of a lost part that may have had anything which the newest source lacks, or 0.
+// Garbage collection may have taken those that are closed at the epoch collected.
+func (s *sources) findHole(parts []extent, collected table.Epoch) int64 {
 	for _, m := range s.markers {
 		if restored := s.lastRestoreBy(m.Epoch); m.Logged.Revision != 0 && !s.forgot(restored, m.History, m.Logged.Revision) {
 			parts = append(parts, extent{restoredIn: restored, after: m.Logged})
 		}
 	}
 	newest := s.newest()
-	restored, reached := newest.RestoredIn, table.Position{Epoch: newest.position().Epoch, Revision: cmp.Or(newest.LastSwap, newest.Position.Revision)}
+	restored, reached := newest.RestoredIn, cmp.Or(newest.LastSwap, newest.Position.Revision)
 	for _, p := range parts {
 		if p.restoredIn > restored {
-			restored, reached = p.restoredIn, table.Position{Epoch: p.restoredIn}
+			restored, reached = p.restoredIn, 0
 		}
 	}
 	parts = slices.DeleteFunc(parts, func(p extent) bool { return p.restoredIn != restored })
 	slices.SortFunc(parts, func(a, b extent) int { return cmp.Compare(a.after.Revision, b.after.Revision) })
-	var unbrokenSince table.Epoch // or 0, if no part has followed the last hole
 	for _, p := range parts {
-		if p.after.Revision > reached.Revision {
-			tooYoung := p.after.Epoch != 0 && !p.after.Epoch.ClosedAt(now)
-			if earlierOnesStay := unbrokenSince != 0 && unbrokenSince.ClosedAt(reached.Epoch); tooYoung || earlierOnesStay {
-				return p.after.Revision
-			}
-			unbrokenSince = 0
+		// A part from before format 5 is named without its epoch.
+		if p.after.Revision > reached && p.after.Epoch != 0 && !p.after.Epoch.ClosedAt(collected) {
+			return p.after.Revision
 		}
-		if p.through.Revision > reached.Revision {
-			reached, unbrokenSince = p.through, cmp.Or(unbrokenSince, p.through.Epoch)
-		}
+		reached = max(reached, p.through)
 	}
 	return 0
 }

@@ -238,8 +238,14 @@ func (l *logged) findGap(t *rolled) {
 	for _, r := range slices.Backward(l.runs) {
 		for _, record := range slices.Backward(r.records) {
 			at := progress{restoredIn(record.Ticket.Incarnation), record.Version}
-			if record.Kind != table.Checkpoint && !isRestore(record.Ticket.Incarnation) && at.compare(t.progress) > 0 {
+			switch {
+			case isRestore(record.Ticket.Incarnation) || at.compare(t.progress) <= 0:
+			case record.Kind != table.Checkpoint:
 				t.lose("the version log goes up to version %d, but a part of it is lost or damaged, so the table ends at version %d", record.Version, t.reached)
+				return
+			case record.Change.Through > t.reached:
+				t.lose("the store has lost %s, which had the versions up to %d, so the table ends at version %d. Rows that were deleted in between are back",
+					record.Change.Manifest, record.Change.Through, t.reached)
 				return
 			}
 		}

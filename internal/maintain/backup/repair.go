@@ -100,7 +100,7 @@ func forgetLostWrites(t *rolled) {
 
 // archiveTail adds what is left of the tail's rows and removals to one content's part of a manifest, and counts its rows.
 func (r *roller) archiveTail(ctx context.Context, t *rolled, m *archive.Manifest, content table.Content) (live int64, err error) {
-	of, newFile, newList := t.Of(content), r.namer(t.id, table.DataFolder, "parquet"), r.namer(t.id, "removed", "ids")
+	of, newFile, newList := t.Of(content), r.namer(t.id, table.DataFolder, "parquet"), r.namer(t.id, table.RemovedFolder, "ids")
 	for i, f := range m.Files {
 		if erased, stray := t.strays[f.Object]; stray {
 			if m.Files[i], err = r.scanner.Rewrite(ctx, t.id, of.Root, newFile, []table.DataFile{f}, erased); err != nil {

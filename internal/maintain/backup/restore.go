@@ -133,6 +133,10 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	r.sources, r.keepRetention = from, o.KeepRetention
 	r.hasLanes, r.logWasOn = report.Format.Allows(table.FormatLanes), !report.NoSettingsLog // which nodes store as soon as they run at that format
 	all, err := r.surveyAll(ctx, contents.LastTable)
+	// The log may still have the versions of a lost manifest. That is rare, and worth reading everything again.
+	if r.wholeLog = slices.ContainsFunc(all, func(t restored) bool { return t.table != nil && t.table.rebuilt }); r.wholeLog && err == nil {
+		all, err = r.surveyAll(ctx, contents.LastTable)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -254,19 +258,24 @@ func unusedEpoch(ctx context.Context, s store.Store, seen table.Epoch) (table.Ep
 }
 
 // listTables returns the keys under each table's prefix, with their sizes. It leaves out what is published for
-// engines, which is made again, and in whose names engines have a say.
-func listTables(ctx context.Context, s store.Store) (map[table.ID]map[string]int64, error) {
+// engines, which is made again, and in whose names engines have a say. Of that it only fills in r.published.
+func (r *roller) listTables(ctx context.Context) (map[table.ID]map[string]int64, error) {
 	objects := map[table.ID]map[string]int64{}
-	for o, err := range s.List(ctx, table.TablesPrefix, "") {
+	r.published = map[table.ID]publication{}
+	for o, err := range r.store.List(ctx, table.TablesPrefix, "") {
 		if err != nil {
 			return nil, err
 		}
 		digits, _, _ := strings.Cut(strings.TrimPrefix(o.Key, table.TablesPrefix), "/")
 		n, err := strconv.ParseUint(digits, 10, 64)
-		if err != nil || strings.HasSuffix(o.Key, table.StrayDeletesSuffix) || strings.HasPrefix(o.Key, table.IcebergPrefix(table.ID(n))) {
+		if err != nil || strings.HasSuffix(o.Key, table.StrayDeletesSuffix) {
 			continue // not ours
 		}
 		id := table.ID(n)
+		if strings.HasPrefix(o.Key, table.IcebergPrefix(id)) {
+			r.published[id] = r.published[id].newer(o.Key)
+			continue
+		}
 		if objects[id] == nil {
 			objects[id] = map[string]int64{}
 		}
@@ -278,7 +287,7 @@ func listTables(ctx context.Context, s store.Store) (map[table.ID]map[string]int
 // surveyAll looks at every table that a backup or the store knows, in order of id. That
 // includes each id up to last that was given out after the backup, even if nothing else is known of it.
 func (r *roller) surveyAll(ctx context.Context, last table.ID) ([]restored, error) {
-	objects, err := listTables(ctx, r.store)
+	objects, err := r.listTables(ctx)
 	if err != nil {
 		return nil, err
 	}

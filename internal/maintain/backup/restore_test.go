@@ -123,7 +123,7 @@ func TestTheRestoresOwnVersionHidesNoLostDrop(t *testing.T) {
 func TestAnEnginesFileIsNoSignOfATable(t *testing.T) {
 	var s store.Memory
 	_ = s.Put(t.Context(), table.EnginePrefixes(1 << 30)[0]+"x"+table.StrayDeletesSuffix, nil)
-	if found, err := listTables(t.Context(), &s); err != nil || len(found) > 0 {
+	if found, err := newRoller(&s, 1).listTables(t.Context()); err != nil || len(found) > 0 {
 		t.Errorf("a restore finds %v, %v", found, err)
 	}
 }

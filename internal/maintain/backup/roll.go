@@ -36,11 +36,15 @@ type roller struct {
 	drops       drops
 	created     map[table.ID][]store.Object // the notes of each table's creation
 	log         map[table.ID]logged
-	placed      places              // where the restored writes are, once lostPacks has run
-	reading     *semaphore.Weighted // of packBytesAtOnce
+	published   map[table.ID]publication // the last of each table
+	placed      places                   // where the restored writes are, once lostPacks has run
+	reading     *semaphore.Weighted      // of packBytesAtOnce
 
 	scanned scanned
 	hole    string // see describeHole
+
+	// wholeLog has the parts of the log read that are older than the newest source too.
+	wholeLog bool
 
 	keepRetention, hasLanes, logWasOn bool
 }
@@ -176,6 +180,9 @@ func (r *roller) roll(ctx context.Context, s *stock) (*rolled, error) {
 		return nil, err
 	}
 	s.log.findGap(best)
+	if err := r.findWitness(ctx, best); err != nil {
+		return nil, err
+	}
 	return best, r.findAbandoned(ctx, best)
 }
 

@@ -26,6 +26,8 @@ const smallPack = 256 << 10
 // scanned is the last two of those.
 type scanned struct {
 	damaged atomic.Pointer[string] // a pack whose part of the log or whose index is
+	// collected is the epoch of the last table.CollectedKey.
+	collected table.Epoch
 
 	mu      sync.Mutex
 	convoys map[table.ID]map[table.Cursor]table.Convoy
@@ -50,9 +52,12 @@ func (r *roller) scanPacks(ctx context.Context, addLog func(key string, _ table.
 			return nil
 		})
 		for o := range listed {
+			if table.IsCollectedKey(o.Key) {
+				r.scanned.collected = max(r.scanned.collected, epochOf(o.Key))
+			}
 			// A pack is named after an epoch by which its part's versions had landed.
 			_, hasLog := table.LogOffset(o.Key)
-			p := packToRead{o, hasLog && epochOf(o.Key) >= since, r.hasLanes && prefix == table.PackPrefix && o.Size > 0 && !epochOf(o.Key).ClosedAt(since)}
+			p := packToRead{o, hasLog && (r.wholeLog || epochOf(o.Key) >= since), r.hasLanes && prefix == table.PackPrefix && o.Size > 0 && !epochOf(o.Key).ClosedAt(since)}
 			if p.forLog || p.forConvoys {
 				r.goRead(reading, reads, 0, func() error { return r.scanPack(reading, p, addLog) })
 			}

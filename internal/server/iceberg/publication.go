@@ -21,7 +21,7 @@ const (
 
 // The objects of a publication are its stem and one of these.
 const (
-	metadataSuffix = ".metadata.json"
+	metadataSuffix = table.IcebergMetadataSuffix
 	listSuffix     = ".list.avro"
 	manifestSuffix = ".manifest.avro"
 	dataSuffix     = ".parquet"
