@@ -57,7 +57,7 @@ And a convoy may be in the store without the one before it, since their uploads 
 
 Let P be a pack that the store has lost, and that no later part, marker, manifest or Iceberg metadata tells of. That is so for up to three seconds, or until the next part if its node dies in the first.
 Take a second run that is the same, but in which P's upload is slow, and all nodes crash before it ends. No one is told of P's versions in that run.
-Whatever else the first run stored did not depend on P, so the second stores it too. Both leave the same objects, and no catalog.
+Whatever else the first run stored did not wait for P, or was a request that a client could have sent anyway, so the second stores it too. Both leave the same objects, and no catalog.
 So a restore that refuses the first must refuse the second, which is any crash. `TestALostLastPackThatNothingNamesIsExpectedToGoUnnoticed` shows it.
 
 Only a second object that is stored before the answer could tell the two apart. [Pack stores](../docs/pack-stores.md) are that. On one store it would be the second wait that lanes have removed.
