@@ -30,7 +30,8 @@ type fake struct {
 	landed   map[string]int
 	spare    int    // an empty version, for a later write to slip into
 	late     string // that write's key
-	lateFrom time.Time
+	// readBack says that a client has ended a write above the spare. mayLand says that the late write has been refused since then.
+	readBack, mayLand bool
 }
 
 const victim = 100
@@ -59,6 +60,9 @@ func (f *fake) start(t *testing.T) []Node {
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
+		if after, _ := strconv.Atoi(r.FormValue("after")); f.spare > 0 && after >= f.spare {
+			f.readBack = true
+		}
 		f.read(w, r)
 	})
 	handle("GET /v1/tables/{table}/versions", func(w http.ResponseWriter, r *http.Request, _ []byte) {
@@ -118,12 +122,14 @@ func (f *fake) write(w http.ResponseWriter, r *http.Request, body []byte) {
 	if f.writes == victim {
 		bug = f.bug
 	}
-	// It is put off, or on a slow machine it might have begun before any other had ended.
 	if bug == "reordered" {
-		f.late, f.lateFrom = key, time.Now().Add(3*time.Second)
+		f.late = key
 	}
 	switch {
-	case f.writes%10 == 3, key == f.late && time.Now().Before(f.lateFrom):
+	case key == f.late && !f.mayLand: // On a slow machine it might have begun before any other had ended.
+		f.mayLand = f.readBack
+		fallthrough
+	case f.writes%10 == 3:
 		refuse(http.StatusTooManyRequests, "not_written")
 		return
 	case bug == "conflict":

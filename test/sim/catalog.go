@@ -53,6 +53,9 @@ type catalog struct {
 
 // group is the tables that share a turn.
 type group struct {
+	// outdated is the last swap that was refused for its view. It counts once, however often it is sent.
+	outdated *table.Swap
+
 	head    table.GroupHead
 	lane    int64
 	holders []*incarnation // those that believe they hold its turn
@@ -338,8 +341,12 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 			c.counts[LanesMoved]++
 		} else {
 			c.tracef("the catalog refuses %s's swap %d of group %d: %s", p.host.name, s.Head().Sequence, s.Group, refusal)
-			c.counts[Refusals]++
-			c.counts[Refusals+Counter(refusal)]++
+			if c.counts[Refusals]++; refusal != table.ViewMoved || g.outdated != s {
+				c.counts[Refusals+Counter(refusal)]++
+			}
+			if refusal == table.ViewMoved {
+				g.outdated = s
+			}
 		}
 		reply := commit.Swapped{Swap: s, Refusal: refusal, Head: g.head, Lane: g.lane, Missing: look.missing, LastSwap: c.stamps.lastSwap()}
 		return func() {

@@ -202,7 +202,13 @@ func (a *words) invite(p *process) {
 		return
 	}
 	a.offer(p)
-	a.await(BoundedStall, p.host.name+" has the turn", func() bool { return !p.incarnation(p.status.Self).turn(0).Held.IsZero() })
+	a.await(BoundedStall, p.host.name+" has the turn", func() bool {
+		turn := p.incarnation(p.status.Self).turn(0)
+		if turn.Held.IsZero() && p.writes.Report().OpenClaims == 0 { // The holder has renewed its claim just then, which voids an offer.
+			a.offer(p)
+		}
+		return !turn.Held.IsZero()
+	})
 }
 
 // labelled returns the write with a label, which is new if the label is.
