@@ -11,3 +11,5 @@
 | the bug `reordered` in `internal/bench` | to be caught after it was put off for 3 s | To be caught after it was put off only until a client has ended another write, which is usually one refusal. |
 
 `TestAnEnginesFileIsNoSignOfATable` in `internal/maintain/backup` calls `listTables` as a method now, and demands the same.
+
+Checked by someone who did not write the change: each of the five demands as much as before or more, with the same seeds and loads. `view-moved` still counts two different swaps twice, and `invite` offers again only within the same deadline. They read it, and did not run it.

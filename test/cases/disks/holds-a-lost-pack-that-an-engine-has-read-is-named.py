@@ -21,7 +21,7 @@ def case():
         s3(c, "DELETE", f"/turntable/{key}")
     lose_catalog(c)
     done = tool(c, "restore")
-    expect(done.returncode and "with 1 rows, but the table ends at version 1 with 2" in done.said, done.said)
+    expect(done.returncode and "with 1 rows, but the table ends at version 2 with 2" in done.said, done.said)
     for key, body in lost.items():
         s3(c, "PUT", f"/turntable/{key}", body)
     done = tool(c, "restore")
