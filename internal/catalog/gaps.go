@@ -149,6 +149,26 @@ func (c *Client) Landings(ctx context.Context, id table.ID, newest, after uint64
 	return landings, nil
 }
 
+// FirstUnlogged returns the oldest of a table's untrimmed versions that the log may lack, or 0 if it has them all.
+func (c *Client) FirstUnlogged(ctx context.Context, id table.ID) (version uint64, _ error) {
+	records := getRecords(id, NoTail, 0, 0)
+	records.GetRequestRange().KeysOnly = true
+	resp, err := c.do(ctx, get(loggedKey), get(gapKey(id)), records)
+	if err != nil {
+		return 0, err
+	}
+	logged := decodeLogged(valueOf(resp, 0)).Revision
+	if gap := valueOf(resp, 1); gap != nil {
+		logged = min(logged, int64(numberAtEnd(gap)))
+	}
+	for _, kv := range found(resp, 2) {
+		if kv.ModRevision > logged {
+			version = versionOf(kv)
+		}
+	}
+	return version, nil
+}
+
 // CloseGap says that the log has a table's versions up to a revision. It reports false if the gap has been opened again since then.
 func (c *Client) CloseGap(ctx context.Context, id table.ID, revision int64) (bool, error) {
 	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{

@@ -21,6 +21,8 @@ const (
 	// replayAckPrefix has a key for each member that has acknowledged that claim.
 	replayAckPrefix = replayKey + "/"
 	plannedKey      = Prefix + "planned" // see FirstToPlan
+	// unreplayedSuffix ends the last of a root's keys, if the table is withheld. The value says why.
+	unreplayedSuffix = "/unreplayed"
 )
 
 // ReplayClaim is one node's claim on the turns of all groups. It is zero if there is none.
@@ -123,6 +125,15 @@ func (c *Client) AcknowledgeReplay(ctx context.Context, claim ReplayClaim, self 
 	return err
 }
 
+// Withhold makes a table that could not be replayed fail with ErrUnreadable, until a restore. It reports whether the claim was still this one.
+// The replay must also move the head of the table's group, so that holders drop their copies.
+func (c *Client) Withhold(ctx context.Context, claim ReplayClaim, id table.ID, reason string) (bool, error) {
+	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{
+		Compare: []*pb.Compare{is(replayKey, claim.encode())}, Success: []*pb.RequestOp{put(rootKey(id)+unreplayedSuffix, []byte(reason))},
+	})
+	return err == nil && resp.Succeeded, err
+}
+
 // EndReplay lets the nodes go on, and reports whether the claim was still this one.
 func (c *Client) EndReplay(ctx context.Context, claim ReplayClaim) (bool, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{
@@ -131,7 +142,8 @@ func (c *Client) EndReplay(ctx context.Context, claim ReplayClaim) (bool, error)
 	return err == nil && resp.Succeeded, err
 }
 
-// HeadRecords returns the newest record of each of some tables, or else its FirstRecord if that is kept. It leaves out those that have neither, or a damaged one.
+// HeadRecords returns the newest record of each of some tables, or else its FirstRecord if that is kept. It leaves out those that have neither.
+// For a damaged one it returns the zero Record, which comes before all convoys.
 func (c *Client) HeadRecords(ctx context.Context, ids []table.ID) (map[table.ID]table.Record, error) {
 	heads := map[table.ID]table.Record{}
 	for some := range slices.Chunk(ids, maxOperations/2) {
@@ -150,6 +162,8 @@ func (c *Client) HeadRecords(ctx context.Context, ids []table.ID) (map[table.ID]
 			}
 			if r, ok := decodeKept(stored); ok {
 				heads[id] = r
+			} else if len(found(resp, 2*i)) > 0 {
+				heads[id] = table.Record{}
 			}
 		}
 	}

@@ -50,6 +50,9 @@ func decodeRoot(id table.ID, kvs []*mvccpb.KeyValue) (table.Root, error) {
 	if string(kvs[0].Key) != rootKey(id) {
 		return table.Root{}, damaged(fmt.Sprint("table ", id), errors.New("its columns are missing"))
 	}
+	if last := kvs[len(kvs)-1]; string(last.Key[len(kvs[0].Key):]) == unreplayedSuffix {
+		return table.Root{}, fmt.Errorf("%w: table %d is %w: %s", table.ErrUnavailable, id, ErrUnreadable, last.Value)
+	}
 	root, err := table.Unmarshal(kvs[0].Value, table.RootFromProto)
 	if err == nil && len(kvs) > 1 && kvs[1].ModRevision > kvs[0].ModRevision {
 		whole := root

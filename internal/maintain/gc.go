@@ -91,11 +91,13 @@ func (c *collector) step(ctx context.Context) (err error) {
 			c.listing.Store(true)
 			c.jobs.Go(func() {
 				defer c.listing.Store(false)
-				c.note("delete", 0, c.delete(ctx, c.garbageOfTables(ctx, roots)))
+				if !c.note("delete", 0, c.spareUnloggedTables(ctx, &roots)) {
+					c.note("delete", 0, c.delete(ctx, c.garbageOfTables(ctx, roots)))
+				}
 			})
 		}
 	}
-	if packs, ripe := c.packs.takeRipe(now); ripe && !c.note("delete", 0, c.awaitLog(ctx, now)) {
+	if packs, ripe := c.packs.takeRipe(now); ripe && !c.note("delete", 0, c.spareUnloggedPacks(ctx, now, &packs)) {
 		c.note("delete", 0, c.delete(ctx, c.garbagePacks(ctx, packs)))
 		c.note("delete", 0, c.delete(ctx, c.garbageStamps(ctx, packs.epoch)))
 		if now >= c.nextCopies {

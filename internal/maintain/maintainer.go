@@ -97,6 +97,8 @@ type Config struct {
 	Keeper   Keeper // may be nil
 	// AwaitLog, if set, returns once the version log has every version so far.
 	AwaitLog func(context.Context) error
+	// FirstUnlogged is the method of *catalog.Client. It must be set with AwaitLog.
+	FirstUnlogged func(context.Context, table.ID) (uint64, error)
 	// Narrower, if set, is the method of *scan.Scanner. It finds more files to renew.
 	Narrower func(context.Context, *table.Root, []table.DataFile) (map[string]bool, error)
 	// Marks, if set, lets the marks of garbage collection outlive this node.

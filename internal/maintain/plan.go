@@ -295,11 +295,7 @@ func replace[T any](list []T, least int, inputs []T, output T, object func(T) st
 
 // forget drops the oldest runs of keys that need not be remembered in epoch now.
 func forget(m *archive.Manifest, now table.Epoch) {
-	runs := m.Segments[archive.Keys]
-	for len(runs) > 0 && now > runs[0].Epoch+table.KeyEpochs {
-		runs = runs[1:]
-	}
-	m.Segments[archive.Keys] = runs
+	m.Segments[archive.Keys] = m.Segments[archive.Keys][m.ExpiredKeys(now):]
 }
 
 // chunkDue reports whether m lists enough final files and segments to move them to a manifest chunk.

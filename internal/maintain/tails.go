@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/catalog"
-	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -43,19 +42,6 @@ func (m *Maintainer) forRestore(ctx context.Context) context.Context {
 	return catalog.Archiving(ctx)
 }
 
-// awaitLog comes before packs are deleted. They may have the only record of a version from which later, foreseen ones would be replayed.
-// A full store may take no log until they are gone, so there it fails nothing.
-func (c *collector) awaitLog(ctx context.Context, now table.Epoch) error {
-	if c.AwaitLog == nil {
-		return nil
-	}
-	err := c.AwaitLog(ctx)
-	if err != nil && errors.Is(c.Store.Put(ctx, table.PackPrefix+table.Position{Epoch: now}.String()+"-room", []byte{0}), store.ErrFull) {
-		return nil
-	}
-	return err
-}
-
 // saveTail logs a tail again, under its table's prefix, before a mark in epoch e gives up the packs in which it was logged.
 // Keeping those instead would let one table without checkpoints hold on to the rows of all others.
 func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snapshot, e table.Epoch) error {
@@ -74,7 +60,7 @@ func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snaps
 	}) {
 		return nil
 	}
-	if _, err := c.Catalog.ReadID(c.forRestore(ctx), id, catalog.NoTail); err != nil {
+	if _, err := c.Catalog.ReadID(c.forRestore(ctx), id, catalog.NoTail); err != nil && !errors.Is(err, catalog.ErrUnreadable) {
 		return err
 	}
 	log := table.Log{RestoredIn: view.Issued.RestoredIn()}

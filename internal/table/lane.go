@@ -156,7 +156,7 @@ func IndexLength(pack []byte) int64 {
 func ParseIndex(key string, pack []byte) ([]Convoy, error) {
 	length := IndexLength(pack)
 	if length == 0 {
-		return nil, nil
+		return nil, checkTag(key, nil)
 	}
 	end := int(length) - 4
 	if end < IndexHeaderBytes || int(length) > len(pack) || binary.BigEndian.Uint32(pack[end:]) != Checksum(pack[:end]) {
@@ -166,7 +166,7 @@ func ParseIndex(key string, pack []byte) ([]Convoy, error) {
 	for i := range convoys {
 		convoys[i].Start += length
 	}
-	return convoys, err
+	return convoys, cmp.Or(err, checkTag(key, convoys))
 }
 
 // ReplayReach is for how many of the catalog's revisions after the one in its name a pack may give foreseen versions.

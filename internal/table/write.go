@@ -129,6 +129,12 @@ type OlderNames interface {
 	MayHold(Name) bool
 }
 
+// Aging is OlderNames that knows how old its keys are.
+type Aging interface {
+	// ForgottenIn returns the last version whose keys a checkpoint in an epoch would forget, or 0.
+	ForgottenIn(Epoch) uint64
+}
+
 // Sieve is OlderNames that may be too large for MayHold to rule any name out.
 type Sieve interface {
 	// Overflows reports whether that is so. Many names are then much cheaper to look for together. It does no I/O.

@@ -162,7 +162,7 @@ func (s *Service) putPack(p upload.Put, askedIn table.History) {
 		part, _ = s.log.Part(ctx, p.Stamp)
 		cancel()
 	}
-	key, err := s.storePack(p.Epoch, p.Parts, part)
+	key, err := s.storePack(p.Epoch, p.Tag, p.Parts, part)
 	if err == nil {
 		s.log.Stored(part)
 	} else {
@@ -170,7 +170,7 @@ func (s *Service) putPack(p upload.Put, askedIn table.History) {
 	}
 	if errors.Is(err, store.ErrFull) && strings.HasPrefix(key, table.StampPrefix) && part.Bytes != nil && part.History == askedIn {
 		// Such a store may still take empty objects. This one lets reads and revocations go on, but acknowledges no version.
-		key, err = s.storePack(p.Epoch, nil, versionlog.Part{History: askedIn, Stamp: p.Stamp, Lacking: true})
+		key, err = s.storePack(p.Epoch, "", nil, versionlog.Part{History: askedIn, Stamp: p.Stamp, Lacking: true})
 	}
 	if err != nil {
 		key = ""
@@ -178,7 +178,7 @@ func (s *Service) putPack(p upload.Put, askedIn table.History) {
 	s.post(upload.Stored{Pack: p.Pack, Object: key, Never: store.IsNotStored(err)})
 }
 
-func (s *Service) storePack(epoch table.Epoch, writes [][]byte, log versionlog.Part) (key string, _ error) {
+func (s *Service) storePack(epoch table.Epoch, tag string, writes [][]byte, log versionlog.Part) (key string, _ error) {
 	var body []byte
 	if len(writes) == 1 && log.Bytes == nil {
 		body = writes[0]
@@ -193,13 +193,13 @@ func (s *Service) storePack(epoch table.Epoch, writes [][]byte, log versionlog.P
 		body = *buffer
 	}
 	s.metrics.packs.Inc()
-	key = s.packKey(epoch, len(body)-len(log.Bytes), log)
+	key = s.packKey(epoch, tag, len(body)-len(log.Bytes), log)
 	return key, s.config.Store.Put(s.ctx, key, body)
 }
 
-func (s *Service) packKey(epoch table.Epoch, rowBytes int, log versionlog.Part) string {
+func (s *Service) packKey(epoch table.Epoch, tag string, rowBytes int, log versionlog.Part) string {
 	position := table.Position{Epoch: max(epoch, log.Epoch), Revision: max(s.config.Catalog.Revision(), log.Stamp)}
-	name := position.String() + "-" + s.process + "-" + strconv.FormatUint(s.packs.Add(1), 36)
+	name := position.String() + "-" + s.process + "-" + strconv.FormatUint(s.packs.Add(1), 36) + tag
 	if log.Bytes != nil {
 		name = table.WithLog(name, rowBytes)
 	}
@@ -218,7 +218,7 @@ func (s *Service) packKey(epoch table.Epoch, rowBytes int, log versionlog.Part) 
 
 func (s *Service) probe(p machine.Probe) {
 	if p.Write {
-		key := s.packKey(p.Epoch, 0, versionlog.Part{History: s.config.Catalog.Lineage().Current()})
+		key := s.packKey(p.Epoch, "", 0, versionlog.Part{History: s.config.Catalog.Lineage().Current()})
 		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(store.Probing(s.ctx), key, nil)})
 	} else {
 		s.post(machine.Probed{Probe: p, Err: s.config.Look(s.ctx)})

@@ -110,7 +110,7 @@ func New(ctx context.Context, c Config) *Service {
 		s.schemas.addRead(func() ([]table.Snapshot, error) { return c.Catalog.RootsOf(ctx, names) })
 	}
 	s.log = versionlog.New(ctx, c.Catalog, func(part versionlog.Part) error {
-		_, err := s.storePack(s.Epoch(), nil, part)
+		_, err := s.storePack(s.Epoch(), "", nil, part)
 		return err
 	})
 	s.status.Store(new(member.Status))

@@ -141,6 +141,14 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	}
 }
 
+// ExpiredKeys returns how many of the oldest runs of keys need not be remembered in epoch now.
+func (m *Manifest) ExpiredKeys(now table.Epoch) (runs int) {
+	for all := m.Segments[Keys]; runs < len(all) && now > all[runs].Epoch+table.KeyEpochs; {
+		runs++
+	}
+	return runs
+}
+
 // Chunked returns how many of the first files, and how many segments in all, SaveChunk has moved.
 func (m *Manifest) Chunked() (files, segments int) {
 	return m.chunkedFiles, m.chunkedSegments[History] + m.chunkedSegments[Producers]

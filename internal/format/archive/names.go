@@ -67,6 +67,14 @@ func (a *Archive) Names(ctx context.Context, root table.Root) (*Names, error) {
 	return n, nil
 }
 
+// ForgottenIn is that of table.Aging.
+func (n *Names) ForgottenIn(e table.Epoch) uint64 {
+	if runs := n.manifest.ExpiredKeys(e); runs > 0 {
+		return n.manifest.Segments[Keys][runs-1].Last
+	}
+	return 0
+}
+
 // query is a name, made ready for any number of summaries.
 type query struct {
 	name    table.Name

@@ -27,9 +27,9 @@ func (r *roller) foreseen(ctx context.Context, s *stock, states []*state) ([]tab
 		}
 	}
 	lastRestore := max(r.sources.newest().RestoredIn, restoredIn(furthest.Ticket.Incarnation), states[0].logged.restoredIn)
-	next := commit.NextConvoys(from, r.sources.knownUntil(), r.scanned.convoysSince(s.id, lastRestore))
-	if len(next) == 0 {
-		return nil, nil
+	next, err := replay.Next(ctx, r.archive, from, r.sources.knownUntil(), r.scanned.convoysSince(s.id, lastRestore))
+	if len(next) == 0 || err != nil {
+		return nil, err
 	}
 	t, err := s.tableAt(states[i])
 	if err != nil {
@@ -38,14 +38,14 @@ func (r *roller) foreseen(ctx context.Context, s *stock, states []*state) ([]tab
 	t.Epoch = r.sources.knownUntil()
 	versions, err := replay.Versions(ctx, r.store, r.archive, commit.Replay{Table: &t.Snapshot, Convoys: next, Restoring: true})
 	records := table.RecordsOf(versions)
-	if err != nil || from.Head() == furthest {
+	if from.Head() == furthest {
 		return records, err
 	}
 	// A manifest has gone beyond the log, which happens in a gap. The replay counts if it has come the same way.
 	if at := slices.IndexFunc(records, func(r table.Record) bool { return sameVersion(r.Head(), furthest) }); at >= 0 {
-		return records[at+1:], nil
+		return records[at+1:], err
 	}
-	return nil, nil
+	return nil, err
 }
 
 // firstRecord returns catalog.Client.FirstRecord from the note of a table's creation, or nil if that has none.
@@ -97,12 +97,8 @@ func (s *stock) headRecord(of *state) *table.Record {
 	return nil
 }
 
-// addForeseen gives t those versions, if they follow its head. unknown is why they could not be made.
+// addForeseen gives t those versions, if they follow its head. unknown is why no more could be made.
 func (r *roller) addForeseen(t *rolled, records []table.Record, unknown error) error {
-	if archive.IsDamage(unknown) {
-		t.lose("the writes after version %d are only in packs, and can't be told from repeats: %v", t.reached, unknown)
-		return nil
-	}
 	t.Tail = slices.Clip(t.Tail)
 	for _, record := range records {
 		if record.Ticket, record.Epoch = replayTicket(t.Head.Ticket, record.Cursor.Lane), r.epoch; !follows(&record, t.Head) {
@@ -111,6 +107,10 @@ func (r *roller) addForeseen(t *rolled, records []table.Record, unknown error) e
 		}
 		t.Tail, t.replayed = append(t.Tail, record), append(t.replayed, record)
 		t.Head, t.reached, t.progress = record.Head(), record.Version, progress{restoredIn(record.Ticket.Incarnation), record.Version}
+	}
+	if archive.IsDamage(unknown) {
+		t.lose("the writes after version %d are only in packs, and can't be replayed: %v", t.reached, unknown)
+		return nil
 	}
 	return unknown
 }

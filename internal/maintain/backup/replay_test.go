@@ -126,3 +126,16 @@ func TestALostPartOfTheLogIsNoticed(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreTakesTheCopyOfAConvoyWhoseRowsAreSound(t *testing.T) {
+	r := newWithLanes(t, openCatalog(t))
+	b, pack := r.take(), r.convoys(0, 1)[0]
+	body, err := r.store.Get(t.Context(), pack, 0, -1)
+	must(t, err)
+	body = slices.Clone(body)
+	body[len(body)-1] ^= 1
+	must(t, r.store.Put(t.Context(), pack+"-hedged", body))
+	r.crash()
+	r.restore(b, false)
+	r.hasAllBut()
+}

@@ -50,7 +50,7 @@ func newRoller(s store.Store, epoch table.Epoch) *roller {
 	return &roller{
 		store: s, archive: a, scanner: scan.New(scan.Config{Store: s, Archive: a}), reading: semaphore.NewWeighted(packBytesAtOnce),
 		epoch: epoch, incarnation: table.Incarnation(epoch) * incarnationsPerEpoch, sources: &sources{all: []*Backup{{}}},
-		scanned: scanned{convoys: map[table.ID]map[table.Cursor]table.Convoy{}, sound: map[string][]fingerprint{}},
+		scanned: scanned{convoys: map[table.ID][]table.Convoy{}, sound: map[string][]fingerprint{}},
 	}
 }
 

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
-	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/replay"
 )
 
@@ -28,7 +26,7 @@ type scanned struct {
 	damaged atomic.Pointer[string] // a pack whose part of the log or whose index is
 
 	mu      sync.Mutex
-	convoys map[table.ID]map[table.Cursor]table.Convoy
+	convoys map[table.ID][]table.Convoy // with all their copies
 	sound   map[string][]fingerprint // each pack's batches in order, from its first byte
 }
 
@@ -119,24 +117,17 @@ func (r *roller) readWhole(ctx context.Context, p packToRead) (log table.Log, co
 	return log, convoys, true
 }
 
-// add keeps each convoy's last copy, whose epoch closes last.
 func (s *scanned) add(convoys []table.Convoy) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range convoys {
-		if s.convoys[c.Table] == nil {
-			s.convoys[c.Table] = map[table.Cursor]table.Convoy{}
-		}
-		if other, ok := s.convoys[c.Table][c.Cursor]; ok {
-			c = *commit.BetterCopy(&other, &c)
-		}
-		s.convoys[c.Table][c.Cursor] = c
+		s.convoys[c.Table] = append(s.convoys[c.Table], c)
 	}
 }
 
 // convoysSince returns a table's, but for those from before a restore.
 func (s *scanned) convoysSince(id table.ID, restore table.Epoch) []table.Convoy {
-	return slices.DeleteFunc(slices.Collect(maps.Values(s.convoys[id])), func(c table.Convoy) bool { return c.Cursor.Lane.RestoredIn < restore })
+	return slices.DeleteFunc(slices.Clone(s.convoys[id]), func(c table.Convoy) bool { return c.Cursor.Lane.RestoredIn < restore })
 }
 
 // hasSeen reports whether the scan has found a write's bytes to be sound.

@@ -50,10 +50,13 @@ type plan struct {
 	from     int64       // as in catalog.ReplayClaim
 	restarts int64       // of the store, before it was read
 	versions map[table.ID][]table.Version
+	withheld map[table.ID]error // see damage.go
 	heads    [table.MaxGroups]table.GroupHead // that those follow
 	began    time.Time
 	err      error
 }
+
+func (p *plan) isEmpty() bool { return len(p.versions)+len(p.withheld) == 0 }
 
 // recover begins a history, and returns once that or another node's has all that the packs can give it.
 func (g *Guard) recover(ctx context.Context, before catalog.Standing) error {
@@ -80,6 +83,11 @@ func (g *Guard) recover(ctx context.Context, before catalog.Standing) error {
 		select {
 		case <-time.After(replayPoll):
 		case p := <-planned:
+			if isVerdict(p.err) { // It counts only if no other node has moved the catalog meanwhile.
+				if done, err := g.awaitOthers(ctx, before); done || err != nil {
+					return err
+				}
+			}
 			if err := cmp.Or(p.err, ctx.Err()); err != nil {
 				return err
 			}
@@ -138,7 +146,7 @@ func (g *Guard) self() table.Incarnation {
 
 // plan reads the catalog in many calls. They count only if it then still stands where it did before them.
 func (g *Guard) plan(ctx context.Context, before catalog.Standing) (p plan) {
-	p = plan{began: time.Now(), restarts: g.Catalog.StoreRestart().Count, versions: map[table.ID][]table.Version{}}
+	p = plan{began: time.Now(), restarts: g.Catalog.StoreRestart().Count, versions: map[table.ID][]table.Version{}, withheld: map[table.ID]error{}}
 	last, err := g.Catalog.LastSwap(ctx)
 	if p.groups, p.err = g.Catalog.Groups(ctx); err != nil || p.err != nil || last.Revision == 0 {
 		return plan{err: cmp.Or(err, p.err)}
@@ -147,12 +155,16 @@ func (g *Guard) plan(ctx context.Context, before catalog.Standing) (p plan) {
 	if p.from = max(before.LastSwap-table.ReplayReach(p.groups), 0); before.Claim.By != 0 {
 		p.from = before.Claim.From
 	}
-	convoys, err := replay.Find(ctx, g.Store, table.Position{Epoch: p.epoch, Revision: p.from})
+	found, err := replay.Find(ctx, g.Store, table.Position{Epoch: p.epoch, Revision: p.from})
+	var doubt doubts
 	if err == nil {
-		err = g.planTables(ctx, convoys, last.Epoch, p.versions)
+		doubt, err = g.doubtsAbout(ctx, found.Damaged, before, last)
+	}
+	if err == nil {
+		err = g.planTables(ctx, found.Convoys, doubt, last.Epoch, &p)
 	}
 	for group := range table.Group(p.groups) {
-		if err == nil && len(p.versions) > 0 {
+		if err == nil && !p.isEmpty() {
 			var loaded table.GroupSnapshot
 			loaded, err = g.Catalog.Load(ctx, group, nil, false)
 			p.heads[group] = loaded.Head
@@ -165,8 +177,8 @@ func (g *Guard) plan(ctx context.Context, before catalog.Standing) (p plan) {
 	return p
 }
 
-func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Convoy, epoch table.Epoch, into map[table.ID][]table.Version) error {
-	heads, err := g.Catalog.HeadRecords(ctx, slices.Collect(maps.Keys(convoys)))
+func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Convoy, doubt doubts, epoch table.Epoch, p *plan) error {
+	heads, err := g.Catalog.HeadRecords(ctx, slices.AppendSeq(slices.Collect(maps.Keys(convoys)), maps.Keys(doubt.damaged)))
 	if err != nil {
 		return err
 	}
@@ -175,33 +187,47 @@ func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Con
 	tables, ctx := errgroup.WithContext(ctx)
 	tables.SetLimit(tablesAtOnce)
 	for id, head := range heads {
-		next := commit.NextConvoys(&head, epoch, convoys[id])
-		if len(next) == 0 {
-			continue
-		}
 		tables.Go(func() error {
+			next, err := replay.Next(ctx, archived, &head, epoch, convoys[id])
 			var versions []table.Version
-			t, err := g.Catalog.ReadID(ctx, id, 0)
 			if err == nil {
-				versions, err = replay.Versions(ctx, g.Store, archived, commit.Replay{Table: &t, Convoys: next})
+				versions, err = g.planTable(ctx, archived, id, &head, next)
 			}
-			if errors.Is(err, catalog.ErrUnreadable) || archive.IsDamage(err) { // One table's damage must not stop the others.
-				g.Log.Error("cannot replay a damaged table's last packs; if the catalog has gone back, it may lack their writes", "id", id, "error", err)
-				err = nil
+			mu.Lock()
+			defer mu.Unlock()
+			if len(versions) > 0 {
+				p.versions[id] = versions
 			}
-			if mu.Lock(); len(versions) > 0 {
-				into[id] = versions
+			if err != nil && !errors.Is(err, catalog.ErrUnreadable) && !archive.IsDamage(err) {
+				return err
 			}
-			mu.Unlock()
-			return err
+			if cause := doubt.cause(id, &head, next, convoys[id], err); cause != nil {
+				p.withheld[id] = cause
+			}
+			return nil
 		})
 	}
 	return tables.Wait()
 }
 
+func (g *Guard) planTable(ctx context.Context, a *archive.Archive, id table.ID, head *table.Record, next []table.Convoy) ([]table.Version, error) {
+	mayBeDamaged := head.Version == 0
+	if len(next) == 0 && !mayBeDamaged {
+		return nil, nil
+	}
+	t, err := g.Catalog.ReadID(ctx, id, 0)
+	if err != nil {
+		return nil, err
+	}
+	if mayBeDamaged && t.Head.Version > 0 {
+		return nil, fmt.Errorf("the catalog has given two different heads of table %d", id)
+	}
+	return replay.Versions(ctx, g.Store, a, commit.Replay{Table: &t, Convoys: next})
+}
+
 // carryOut does nothing if the catalog has moved.
 func (g *Guard) carryOut(ctx context.Context, before catalog.Standing, p plan) error {
-	if len(p.versions) == 0 {
+	if p.isEmpty() {
 		return g.Catalog.BeginHistory(ctx, before)
 	}
 	reading := time.Since(p.began)
@@ -233,6 +259,9 @@ func (g *Guard) carryOut(ctx context.Context, before catalog.Standing, p plan) e
 		})
 	}
 	if err := groups.Wait(); err != nil {
+		return g.unfinished(err)
+	}
+	if err := g.withhold(ctx, claim, p.withheld); err != nil {
 		return g.unfinished(err)
 	}
 	if ended, err := g.Catalog.EndReplay(ctx, claim); !ended {
@@ -294,7 +323,9 @@ func (g *Guard) swapAll(ctx context.Context, p plan, s table.Swap) error {
 			versions = append(versions, some...)
 		}
 	}
-	for len(versions) > 0 {
+	// Holders drop their copies of a withheld table only if its group's head moves.
+	mustMove := slices.ContainsFunc(slices.Collect(maps.Keys(p.withheld)), func(id table.ID) bool { return id.Group(p.groups) == s.Group })
+	for ; len(versions) > 0 || mustMove; mustMove = false {
 		s.Versions = nil
 		for writes := 0; len(versions) > 0 && len(s.Versions) < replayVersions && writes < replayWrites; versions = versions[1:] {
 			r := versions[0].Record

@@ -23,6 +23,7 @@ type index struct {
 type landedName struct {
 	table.Name
 	version uint64
+	epoch   table.Epoch
 }
 
 // archived is what is known about one name in a table's archive.
@@ -69,7 +70,7 @@ func (x *index) remember(r *table.Record) {
 	for i := range r.Writes {
 		w := &r.Writes[i]
 		x.recent[w.Name] = table.Landing{Version: r.Version, Digest: w.Digest, Attempt: w.Attempt}
-		x.order = append(x.order, landedName{w.Name, r.Version})
+		x.order = append(x.order, landedName{w.Name, r.Version, r.Epoch})
 	}
 }
 

@@ -149,6 +149,8 @@ func (j *judge) onRepeat(w *waiting) ruling {
 		return ruling{action: answer, outcome: Duplicate, version: landing.Version}
 	case name.Kind == table.ByStream && name.Place().Generation() != end.End().Generation():
 		return ruling{action: answer, outcome: Superseded, version: end.Version}
+	case j.mayLapse(w, landing):
+		return refuse(Forgotten)
 	}
 	return refuse(NameReused) // or else other writes have taken its place in its stream
 }

@@ -113,6 +113,14 @@ func (r Replay) judge(t *tableCopy, entries []Entry, lookup LookupFunc) (version
 	return v, nil
 }
 
+// FilesOf returns where a copy of a convoy has its rows. It is nil if no holder can have landed that copy.
+func FilesOf(c *table.Convoy) (files []table.File) {
+	for _, e := range entriesOf(c) {
+		files = append(files, e.Write.File)
+	}
+	return files
+}
+
 // NamesIn returns all names that a replay of some convoys may look up.
 func NamesIn(convoys []table.Convoy) (names []table.Name) {
 	for i := range convoys {

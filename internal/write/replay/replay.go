@@ -3,9 +3,10 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"log/slog"
+	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -20,30 +21,42 @@ const (
 	packsAtOnce = 256
 	// firstBytes of a pack hold the index of some 400 writes. A longer one takes a second request.
 	firstBytes = 32 << 10
+	// readTries is how often an index is read before it counts as damaged, since that may have happened on the way.
+	readTries = 3
 )
 
-// Find returns the convoys in the packs of from's epoch and all later ones, but for those that are named after an earlier revision than from's.
-func Find(ctx context.Context, s store.Store, from table.Position) (map[table.ID][]table.Convoy, error) {
+// Found is what the last packs hold.
+type Found struct {
+	Convoys map[table.ID][]table.Convoy
+	// Damaged is the packs that have convoys, and whose indexes can't be read. Only their tags tell what they had.
+	Damaged []string
+}
+
+// Find reads the packs of from's epoch and all later ones, but for those that are named after an earlier revision than from's.
+func Find(ctx context.Context, s store.Store, from table.Position) (Found, error) {
 	var mu sync.Mutex
-	all := map[table.ID][]table.Convoy{}
+	all := Found{Convoys: map[table.ID][]table.Convoy{}}
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(packsAtOnce)
 	err := list(reading, s, from, func(pack store.Object) {
 		reads.Go(func() error {
 			convoys, err := Read(reading, s, pack)
-			if archive.IsDamage(err) { // Its convoys may have other copies, and one pack must not stop all tables.
-				slog.Warn("a replay goes without a pack that is lost or damaged", "pack", pack.Key, "error", err)
-				return nil
-			}
 			mu.Lock()
 			defer mu.Unlock()
+			if archive.IsDamage(err) {
+				if table.HasTag(pack.Key) {
+					all.Damaged = append(all.Damaged, pack.Key)
+				}
+				return nil
+			}
 			for _, c := range convoys {
-				all[c.Table] = append(all[c.Table], c)
+				all.Convoys[c.Table] = append(all.Convoys[c.Table], c)
 			}
 			return err
 		})
 	})
-	return all, errors.Join(reads.Wait(), err)
+	err = errors.Join(reads.Wait(), err)
+	return all, err
 }
 
 // list skips each epoch's earlier packs, of which there may be thousands.
@@ -56,7 +69,7 @@ func list(ctx context.Context, s store.Store, from table.Position, found func(st
 		case !ok:
 		case at.Revision < from.Revision && at.Epoch > from.Epoch:
 			return list(ctx, s, table.Position{Epoch: at.Epoch, Revision: from.Revision}, found)
-		case o.Size > int64(table.IndexHeaderBytes):
+		case o.Size > int64(table.IndexHeaderBytes) || table.HasTag(o.Key):
 			found(o)
 		}
 	}
@@ -65,8 +78,17 @@ func list(ctx context.Context, s store.Store, from table.Position, found func(st
 
 // Read returns one pack's convoys.
 func Read(ctx context.Context, s store.Store, pack store.Object) (convoys []table.Convoy, err error) {
+	for range readTries {
+		if convoys, err = readOnce(ctx, s, pack); !archive.IsDamage(err) {
+			break
+		}
+	}
+	return convoys, err
+}
+
+func readOnce(ctx context.Context, s store.Store, pack store.Object) (convoys []table.Convoy, err error) {
 	sound := store.WithCheck(ctx, func(b []byte) (err error) {
-		if table.IndexLength(b) <= int64(len(b)) {
+		if length := table.IndexLength(b); length <= int64(len(b)) || length > pack.Size {
 			_, err = table.ParseIndex(pack.Key, b)
 		}
 		return err
@@ -81,20 +103,21 @@ func Read(ctx context.Context, s store.Store, pack store.Object) (convoys []tabl
 	return convoys, err
 }
 
-// Versions is commit.Replay.Versions, with the names from an archive. It stops at a pointer to an object that s lacks, as a snapshot of the store may.
+// Versions is commit.Replay.Versions, with the names from an archive. A pointer to an object that s has lost is damage too.
 func Versions(ctx context.Context, s store.Store, a *archive.Archive, r commit.Replay) ([]table.Version, error) {
+	if r.Table.Root.Erased {
+		return nil, nil
+	}
+	var lost error
 	for i := range r.Convoys {
 		if key := commit.PointedAt(&r.Convoys[i]); key != "" {
-			if _, err := s.Get(ctx, key, 0, 0); errors.Is(err, store.ErrNotFound) {
-				r.Convoys = r.Convoys[:i]
+			if _, err := s.Get(ctx, key, 0, 0); archive.IsDamage(err) {
+				r.Convoys, lost = r.Convoys[:i], fmt.Errorf("%s: %w", key, err)
 				break
 			} else if err != nil {
 				return nil, err
 			}
 		}
-	}
-	if r.Table.Root.Erased {
-		return nil, nil
 	}
 	r.Names = func(root table.Root) (table.OlderNames, commit.LookupFunc, error) {
 		names, err := a.Names(ctx, root)
@@ -103,7 +126,8 @@ func Versions(ctx context.Context, s store.Store, a *archive.Archive, r commit.R
 		}
 		return names, lookUpAll(ctx, names, r.Convoys), nil
 	}
-	return r.Versions()
+	versions, err := r.Versions()
+	return versions, cmp.Or(err, lost)
 }
 
 // lookUpAll looks up the names of some convoys side by side. The judge asks for one at a time, and each may take several requests.
@@ -126,6 +150,7 @@ func lookUpAll(ctx context.Context, names *archive.Names, convoys []table.Convoy
 }
 
 // Secure stores the packs of some replayed records again. With pack stores, one whose upload was cut short may be on only one of them.
+// It leaves a damaged pack as it is. Only the reads of that pack's rows fail then, as they would without a replay.
 func Secure(ctx context.Context, s store.Store, records []table.Record) error {
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(packsAtOnce / 8)
@@ -138,7 +163,9 @@ func Secure(ctx context.Context, s store.Store, records []table.Record) error {
 		seen[key] = true
 		copies.Go(func() error {
 			body, err := s.Get(ctx, key, 0, -1)
-			if err != nil {
+			if archive.IsDamage(err) {
+				return nil
+			} else if err != nil {
 				return err
 			}
 			return s.Put(ctx, key, body)

@@ -64,6 +64,7 @@ type (
 		Epoch table.Epoch // of the key; package machine fills it in
 		Stamp int64       // likewise, or 0 for none
 		Parts [][]byte
+		Tag   string // for the key; see table.TagOf
 	}
 	// Durable tells of convoys that have just become so, all in one pack. An earlier one should follow within Patience, if at all.
 	Durable struct {

@@ -213,7 +213,8 @@ func (u *uploader) sendPack() {
 		}
 	}
 	assert(len(parts) > 0, "a pack that is due is not empty")
-	if index := table.MarshalIndex(convoysOf(p.blocks, "", 0)); index != nil {
+	convoys := convoysOf(p.blocks, "", 0)
+	if index := table.MarshalIndex(convoys); index != nil {
 		p.index, parts = len(index), slices.Insert(parts, 0, index)
 	}
 	gap := u.gap()
@@ -221,7 +222,7 @@ func (u *uploader) sendPack() {
 	u.free = u.paced - (burst-1)*gap
 	u.packs, u.flyingBytes = append(u.packs, p), u.flyingBytes+p.bytes
 	u.m.budget.spend()
-	u.m.emit(Put{Pack: p.id, Parts: parts})
+	u.m.emit(Put{Pack: p.id, Parts: parts, Tag: table.TagOf(convoys)})
 }
 
 // onStored reports whether the pack was this uploader's.

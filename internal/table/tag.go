@@ -1,0 +1,87 @@
+package table
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// The name of a pack with convoys has a tag, which tells a replay what it may be missing if the pack is damaged.
+// For each table it is ~TABLE-LANE-CONVOY, in base 36, with that table's last convoy in the pack.
+
+const (
+	tagMark = "~"
+	// maxTagged bounds the tables in a tag, since each of their records repeats the pack's name. With more, the tag is only its mark.
+	maxTagged = 3
+)
+
+// Tagged is one table's part of a tag. Its cursor lacks Lane.RestoredIn.
+type Tagged struct {
+	Table ID
+	Last  Cursor
+}
+
+// TagOf returns the tag of a pack with some convoys, which is empty if there are none.
+func TagOf(convoys []Convoy) string {
+	tables := make([]Tagged, 0, maxTagged)
+	for i := range convoys {
+		c := &convoys[i]
+		switch at := slices.IndexFunc(tables, func(t Tagged) bool { return t.Table == c.Table }); {
+		case at >= 0:
+			tables[at].Last = tables[at].Last.Or(c.Cursor)
+		case len(tables) == maxTagged:
+			return tagMark
+		default:
+			tables = append(tables, Tagged{c.Table, c.Cursor})
+		}
+	}
+	tag := make([]byte, 0, 64)
+	for _, t := range tables {
+		tag = strconv.AppendUint(append(tag, tagMark...), uint64(t.Table), 36)
+		tag = strconv.AppendInt(append(tag, '-'), t.Last.Lane.Revision, 36)
+		tag = strconv.AppendUint(append(tag, '-'), t.Last.Convoy, 36)
+	}
+	return string(tag)
+}
+
+// HasTag reports whether a pack's key says that it has convoys.
+func HasTag(key string) bool { return strings.Contains(key, tagMark) }
+
+// tagIn returns a key's tag, which comes before its Log's offset and its stamp.
+func tagIn(key string) string {
+	if end := strings.IndexAny(key, "_."); end >= 0 {
+		key = key[:end]
+	}
+	if start := strings.Index(key, tagMark); start >= 0 {
+		return key[start:]
+	}
+	return ""
+}
+
+// ParseTag returns the tables that a pack's key names. It is nil if the pack may have any.
+func ParseTag(key string) (tables []Tagged) {
+	for part := range strings.SplitSeq(strings.TrimPrefix(tagIn(key), tagMark), tagMark) {
+		var numbers []uint64
+		for digits := range strings.SplitSeq(part, "-") {
+			n, err := strconv.ParseUint(digits, 36, 63)
+			if err != nil {
+				return nil
+			}
+			numbers = append(numbers, n)
+		}
+		if len(numbers) != 3 {
+			return nil
+		}
+		tables = append(tables, Tagged{ID(numbers[0]), Cursor{Lane{Revision: int64(numbers[1])}, numbers[2]}})
+	}
+	return tables
+}
+
+// checkTag notices what an index's checksum can't: a pack whose first bytes are damaged, or that is another pack.
+func checkTag(key string, convoys []Convoy) error {
+	if tag := tagIn(key); tag != "" && tag != TagOf(convoys) {
+		return fmt.Errorf("%w: %s lacks the convoys that its name tells of", ErrMalformed, key)
+	}
+	return nil
+}

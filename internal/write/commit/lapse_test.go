@@ -1,0 +1,45 @@
+package commit
+
+import (
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// agedNames is an archive of one version, which landed in epoch 1.
+type agedNames struct{}
+
+func (agedNames) MayHold(table.Name) bool { return true }
+
+func (agedNames) ForgottenIn(e table.Epoch) uint64 {
+	if e > 1+table.KeyEpochs {
+		return 1
+	}
+	return 0
+}
+
+func TestAWriteIsNotRefusedForAKeyThatMayBeForgottenWhileItCanLand(t *testing.T) {
+	first := table.Write{Name: table.Name{Kind: table.ByKey, Key: "used"}, Digest: 1}
+	record := table.Record{Version: 1, Epoch: 1, Kind: table.Append, Writes: []table.Write{first}}
+	inTail, inArchive := &tableCopy{root: scansRoot}, &tableCopy{root: archivedRoot(1)}
+	inTail.index.remember(&record)
+	inArchive.index.adoptOlder(inArchive.root, agedNames{})
+	for _, c := range []struct {
+		epoch  table.Epoch
+		digest uint64
+		want   Outcome
+	}{
+		{1 + table.NameEpochs, 2, NameReused},
+		{table.KeyEpochs - table.OpenEpochs, 2, Forgotten},
+		{10 * table.KeyEpochs, 2, Forgotten},
+		{10 * table.KeyEpochs, 1, Duplicate},
+	} {
+		for _, held := range []*tableCopy{inTail, inArchive} {
+			w := &waiting{Entry: Entry{Epoch: c.epoch, Change: table.Change{Kind: table.Append}}, own: archived{1, table.Landing{Version: 1, Digest: 1}}}
+			w.Write = table.Write{Name: first.Name, Digest: c.digest, Attempt: table.Attempt{Origin: 1, Serial: 1}}
+			if got := (&judge{env: new(env), tableCopy: held}).onRepeat(w).outcome; got != c.want {
+				t.Errorf("%+v has the outcome %d, with %d versions archived", c, got, held.root.Through)
+			}
+		}
+	}
+}
