@@ -94,10 +94,7 @@ The holder landed the first copy. Replays and restores took the newest, could no
 So lanes replace only `--trust-catalog`. Anchors still need all of the version log, and the kinds have not become fewer.
 
 - A repeat, a batch out of order, and a write that came by a second uploader each make an anchor. That table's writes then wait twice for a moment, as all did before.
-- A repeat that begins some 38 minutes after its key has landed may be refused, and then be replayed if a checkpoint forgets the key within 90 s, under another holder. Keys are promised for 15 minutes.
-- On a store too full for the version log, garbage collection deletes packs without it.
-- A replay passes over a damaged pack or table with a line in the log. If the catalog has also gone back, that loses writes.
-- The choice among a convoy's copies does not look at their rows. By a reading of the code, a newer copy with rotten rows can so hide a sound one.
+- Damaged packs and tables, a store too full for the log, and very old keys could each make a replay lose or misplace a write. [That is mended.](r5-replay-and-damage.md)
 - The simulator rolls back the tables, but not the view or the epoch, and its version log is a model. The claim is tested only on real processes.
 
 ## What later steps need of the stored form

@@ -113,6 +113,7 @@ func simulate(t *testing.T, seed uint64, b bug) (w *world) {
 		w.advance(45)
 		stop()
 		actors.Wait()
+		time.Sleep(30 * epochLength) // A shared load outlives its callers, and may still make a second request.
 		w.flights.Wait()
 		w.checkTidy(t.Context())
 	})
