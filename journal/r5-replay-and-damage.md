@@ -72,7 +72,7 @@ A replay could then land the refused write from its pack. So could a relay that 
 | Answer every such repeat with 504 | That repeat would get 504 for as long as the table rests. |
 | Keep forgotten runs for some more epochs | It needs a new list in manifests, a rule for holders with older names, and 504 for some minutes after each such checkpoint. |
 | Make a version that passes the convoy | A version without writes is a new kind, and a write that its origin forwards has no cursor. |
-| **Answer 504 `key_forgotten` in place of 409** | Chosen, for keys that may be forgotten within twelve epochs (`commit/lapse.go`). No write that was refused can then land. |
+| **Answer 504 `key_forgotten` in place of 422** | Chosen, for keys that may be forgotten within twelve epochs (`commit/lapse.go`). No write that was refused can then land. |
 
 A repeat with the same body is still called a duplicate, which is true, and a replay may still land it. That breaks no promise: the same request a moment later would land too, since keys are promised for 15 minutes.
 

@@ -4,3 +4,5 @@
 That second request can begin after the test has seen no request in flight, and virtual time stops when the test returns.
 
 The test now lets virtual time pass for longer than any request takes, once all actors have stopped. The epoch stands still meanwhile. Its seeds, load and checks are the same.
+
+Checked by someone who did not write the change: as strict. The sleep comes after all actors have stopped and the epoch stands still, so nothing more is collected before the last check. (Read, not run.)

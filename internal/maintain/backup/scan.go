@@ -27,7 +27,7 @@ type scanned struct {
 
 	mu      sync.Mutex
 	convoys map[table.ID][]table.Convoy // with all their copies
-	sound   map[string][]fingerprint // each pack's batches in order, from its first byte
+	sound   map[string][]fingerprint    // each pack's batches in order, from its first byte
 }
 
 // scanPacks reads the packs that may have something newer than the sources.

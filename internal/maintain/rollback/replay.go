@@ -50,7 +50,7 @@ type plan struct {
 	from     int64       // as in catalog.ReplayClaim
 	restarts int64       // of the store, before it was read
 	versions map[table.ID][]table.Version
-	withheld map[table.ID]error // see damage.go
+	withheld map[table.ID]error               // see damage.go
 	heads    [table.MaxGroups]table.GroupHead // that those follow
 	began    time.Time
 	err      error

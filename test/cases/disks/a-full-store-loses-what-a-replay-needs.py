@@ -5,7 +5,19 @@ import re
 import threading
 from typing import Any
 
-from _durability_parts import SHORT, Proxy, await_checkpoint, ids, keys, lose_catalog, put, restore_anyway, start, stop, write
+from _durability_parts import (
+    SHORT,
+    Proxy,
+    await_checkpoint,
+    ids,
+    keys,
+    lose_catalog,
+    put,
+    restore_anyway,
+    start,
+    stop,
+    write,
+)
 from harness import Cluster, expect, main, wait_until
 
 
