@@ -70,7 +70,7 @@ func (m *Machine) onFenced() {
 func (m *Machine) tryJoin() {
 	dead := verdicts{}
 	// A stutter of the catalog puts a join off, but restarts no probation: that may be longer than the time to the next.
-	reachable, allHeard := m.now-m.catalog.answered <= noCatalogAfter, true
+	reachable, allHeard := m.now-m.catalog.answered <= m.eased(noCatalogAfter), true
 	prompt := m.now-m.catalog.answered <= m.eased(stuckAfter)
 	takeOver := prompt && m.mayTakeOver()
 	for _, p := range m.peers {
@@ -132,7 +132,7 @@ func (m *Machine) waitedOutUnsteadyMembers() bool {
 		}
 		allAnswer = allAnswer && m.answeredWithin(p, unsteadyFor)
 	}
-	j, enough := &m.join, 2*heard >= len(m.peers) && m.now-m.catalog.answered <= noCatalogAfter
+	j, enough := &m.join, 2*heard >= len(m.peers) && m.now-m.catalog.answered <= m.eased(noCatalogAfter)
 	// A silence that ended with an eviction was the members' fault, and the count goes on.
 	if enough && (j.mostly == never || j.lapsed != never && m.shrunk < j.lapsed) {
 		j.mostly = m.now

@@ -83,8 +83,9 @@ func (m *Machine) contact(address string) *contact {
 	return c
 }
 
+// inTime allows for the longer time between the pings of a crowded node, besides that for the pong.
 func (m *Machine) inTime(c *contact) bool {
-	return c != nil && m.now-c.heard <= m.eased(freshFor) && c.steady != never
+	return c != nil && m.now-c.heard <= m.eased(m.spaced(freshFor)) && c.steady != never
 }
 
 func (m *Machine) linked(c *contact) bool { return m.inTime(c) && m.age(c.steady) >= steadyAfter }
@@ -101,7 +102,7 @@ func (m *Machine) isMember(address string) bool {
 
 // runsOutside reports whether c has lately said that it is trying to join.
 func (m *Machine) runsOutside(c *contact) bool {
-	return !m.isMember(c.address) && c.record.Address != "" && m.now-c.changed <= recordLasts
+	return !m.isMember(c.address) && c.record.Address != "" && m.now-c.changed <= m.eased(recordLasts)
 }
 
 func (m *Machine) isLockedOut() bool { return m.age(m.census.lockedOut) >= m.eased(unheardAfter) }
@@ -124,6 +125,7 @@ func (m *Machine) lockedOutBy() (list []table.Incarnation) {
 }
 
 // onContactsPong does not count a node outside that is stuck, since it could not follow us into the view.
+// But one that is starved of CPU says so by turns, and would never count for long enough.
 func (m *Machine) onContactsPong(address string, pong Probe) {
 	c, member := m.census.byAddr[address], m.isMember(address)
 	if member && m.role == joining {
@@ -136,7 +138,8 @@ func (m *Machine) onContactsPong(address string, pong Probe) {
 		c.steady = never
 	}
 	c.heard = pong.Sent
-	m.mark(&c.steady, m.now-pong.Sent < m.eased(unheardAfter) && (member || !pong.Stuck))
+	mayFollow := member || !pong.Stuck || pong.Pace.Lag > starvedAfter
+	m.mark(&c.steady, m.now-pong.Sent < m.eased(unheardAfter) && mayFollow)
 }
 
 // lookAround notes whether this node is locked out, and if so pings the others outside. pingDue pings the members.
@@ -163,7 +166,7 @@ func (m *Machine) record() *HeartbeatRecord {
 	r := &HeartbeatRecord{Count: m.catalog.count}
 	if m.me.Incarnation == 0 {
 		// One whose heartbeats land but are never answered in time cannot join, and must count for no side either.
-		r.Address, r.NoStore = m.me.Address, m.age(m.hasStore) < storeProvenAfter || m.now-m.catalog.answered > noCatalogAfter
+		r.Address, r.NoStore = m.me.Address, m.age(m.hasStore) < storeProvenAfter || m.now-m.catalog.answered > m.eased(noCatalogAfter)
 		for _, c := range m.census.contacts {
 			if m.linked(c) {
 				r.Hears = append(r.Hears, c.id)

@@ -64,7 +64,7 @@ func (m *Machine) compareSides() (displaced []*peer) {
 }
 
 func (m *Machine) recordOf(c *contact) HeartbeatRecord {
-	if m.now-c.changed > recordLasts {
+	if m.now-c.changed > m.eased(recordLasts) {
 		return HeartbeatRecord{}
 	}
 	return c.record
