@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
-	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/replay"
 )
 
@@ -26,10 +24,12 @@ const smallPack = 256 << 10
 // scanned is the last two of those.
 type scanned struct {
 	damaged atomic.Pointer[string] // a pack whose part of the log or whose index is
+	// collected is the epoch of the last table.CollectedKey.
+	collected table.Epoch
 
 	mu      sync.Mutex
-	convoys map[table.ID]map[table.Cursor]table.Convoy
-	sound   map[string][]fingerprint // each pack's batches in order, from its first byte
+	convoys map[table.ID][]table.Convoy // with all their copies
+	sound   map[string][]fingerprint    // each pack's batches in order, from its first byte
 }
 
 // scanPacks reads the packs that may have something newer than the sources.
@@ -50,9 +50,12 @@ func (r *roller) scanPacks(ctx context.Context, addLog func(key string, _ table.
 			return nil
 		})
 		for o := range listed {
+			if table.IsCollectedKey(o.Key) {
+				r.scanned.collected = max(r.scanned.collected, epochOf(o.Key))
+			}
 			// A pack is named after an epoch by which its part's versions had landed.
 			_, hasLog := table.LogOffset(o.Key)
-			p := packToRead{o, hasLog && epochOf(o.Key) >= since, r.hasLanes && prefix == table.PackPrefix && o.Size > 0 && !epochOf(o.Key).ClosedAt(since)}
+			p := packToRead{o, hasLog && (r.wholeLog || epochOf(o.Key) >= since), r.hasLanes && prefix == table.PackPrefix && o.Size > 0 && !epochOf(o.Key).ClosedAt(since)}
 			if p.forLog || p.forConvoys {
 				r.goRead(reading, reads, 0, func() error { return r.scanPack(reading, p, addLog) })
 			}
@@ -119,24 +122,17 @@ func (r *roller) readWhole(ctx context.Context, p packToRead) (log table.Log, co
 	return log, convoys, true
 }
 
-// add keeps each convoy's last copy, whose epoch closes last.
 func (s *scanned) add(convoys []table.Convoy) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range convoys {
-		if s.convoys[c.Table] == nil {
-			s.convoys[c.Table] = map[table.Cursor]table.Convoy{}
-		}
-		if other, ok := s.convoys[c.Table][c.Cursor]; ok {
-			c = *commit.BetterCopy(&other, &c)
-		}
-		s.convoys[c.Table][c.Cursor] = c
+		s.convoys[c.Table] = append(s.convoys[c.Table], c)
 	}
 }
 
 // convoysSince returns a table's, but for those from before a restore.
 func (s *scanned) convoysSince(id table.ID, restore table.Epoch) []table.Convoy {
-	return slices.DeleteFunc(slices.Collect(maps.Values(s.convoys[id])), func(c table.Convoy) bool { return c.Cursor.Lane.RestoredIn < restore })
+	return slices.DeleteFunc(slices.Clone(s.convoys[id]), func(c table.Convoy) bool { return c.Cursor.Lane.RestoredIn < restore })
 }
 
 // hasSeen reports whether the scan has found a write's bytes to be sound.
