@@ -43,6 +43,7 @@ func rejectsCommand() *cobra.Command {
 	cmd.Flags().StringVar(&q.Generation, "generation", "", generationUsage)
 	cmd.Flags().Int64Var(&q.Limit, "limit", 0, "at most so many; 0 for all")
 	cmd.Flags().BoolVar(&records, "records", false, "print only the records, each followed by a newline, and CSV below its header")
+	// Off because keys may be long or binary, and most rejects have none. Give it to find a record's producer (journal/r5-kafka-columns.md).
 	cmd.Flags().BoolVar(&kafka, "kafka", false, "also show each Kafka record's partition and key, and with --json its headers and timestamp")
 	// Turns rejects into rows without losing or doubling any, which is no gain to measure. Off because it writes and deletes, where the
 	// command otherwise only shows. Give it once the table can take those rows (journal/r4-32-rejects-were-lost-when-reloaded.md).

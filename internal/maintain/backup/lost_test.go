@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -130,10 +129,8 @@ func TestALostLastPackThatNothingNamesIsExpectedToGoUnnoticed(t *testing.T) {
 			r := newWithLanes(t, c)
 			r.lose(last(r))
 			r.crash()
-			if _, err := Restore(t.Context(), c, r.store, nil, Options{Overwrite: true, SettingsKeys: []settingslog.Key{settingsKey}}); err == nil {
-				t.Skip("the restore lacks it, and names no loss")
-			} else if !errors.As(err, new(*LossError)) {
-				t.Fatal(err)
+			if _, err := Restore(t.Context(), c, r.store, nil, Options{Overwrite: true, SettingsKeys: []settingslog.Key{settingsKey}}); err != nil {
+				t.Fatalf("if the restore now notices, take this out of the known issues: %v", err)
 			}
 		})
 	}
@@ -169,8 +166,11 @@ func TestALostManifestUndoesNoDeleteThatAnythingElseNames(t *testing.T) {
 				r.refuses(older, r.snap.Root.Manifest)
 			}
 			losses := strings.Join(r.restore(older, left != "the log and the packs").Losses(), "\n")
-			if left == "nothing" && strings.Contains(losses, "2 rows that had been deleted are back") && len(r.read()) == 4 {
-				t.Skip("expected: no object has their ids")
+			if left == "nothing" { // This is the known issue: no object has their ids.
+				if !strings.Contains(losses, "2 rows that had been deleted are back") || len(r.read()) != 4 {
+					t.Errorf("the table has %d rows, and the losses are: %s", len(r.read()), losses)
+				}
+				return
 			}
 			if r.hasAllBut(); strings.Contains(losses, "are back") {
 				t.Errorf("the losses are: %s", losses)
