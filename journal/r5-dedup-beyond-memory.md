@@ -34,3 +34,20 @@ A trial this small hides the bandwidth: at full size, each 100 MB of excess is 1
 
 - Runs are final at 262,144 names, so 100,000 writes a second make about 940 filters. Each write asks them all, and about 2% need a bucket from the store. Larger runs would cut both, but need a compaction that streams.
 - The simulator's names never overflow, so passes are covered by the packages' tests and the run above alone.
+
+## What a name costs for ever
+
+**The target of 25 bytes a write is missed, and nothing was built for it.** These are the bytes in one checkpoint's segments, for 200,000 writes in versions of 100, by producers drawn from a million, through twelve origins.
+
+| | history | index: buckets and filter | index: spans | for ever |
+| --- | --- | --- | --- | --- |
+| a producer and a sequence | 21 | 51 | 29, until compaction joins them | 72 |
+| a random key of 32 hex digits | 35 | 51, for 82 epochs | | 35 |
+
+So shorter entries in the index can't reach it. A design that could, by arithmetic:
+
+- An old run keeps only 3 bytes of a name's hash and 3 of its version, and the rest is read from that version's record. A match is then only a candidate, so a short hash is safe.
+- Old history is stored by column, and without attempts, which matter only while a swap's outcome is open. That leaves the digest's 8 bytes, about 5 for a name and 1 for the counts. Consumers' [offsets](r5-kafka-offsets.md) need those counts, and the partition.
+- With the filter that is 23 bytes. A random key alone has 16, so keys would have to leave the history once they are forgotten.
+
+The index would then depend on the history, which retention trims. A repeat from before the trim could be known by its span, but no longer told from a reused name, as is promised today.

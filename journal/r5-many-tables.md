@@ -31,18 +31,28 @@ Now each asks only whether there is a newer version, which etcd answers from its
 The next step is to ask nothing for each table. A record for each swap would say which tables have moved. A scan of all keys by revision would too, but every node would pay for every tail.
 Tables with a retention rule are still read in every epoch.
 
+Three shorter ways were weighed, and none was built.
+
+| way | why not |
+| --- | --- |
+| Ask nothing while a group's head stands still. | It meets the target only where no table at all is written. |
+| Ask only in every tenth epoch. | The owner's question is how it learns of a new retention rule or a delete, which is promised within an epoch. Slowing only the standby and the collector would leave about 0.11 core, by arithmetic. |
+| Have the first swap after a checkpoint touch one of a few hundred keys, each for a range of tables. | It is exact, and looks best. But garbage collection's safety would rest on every swap, replay and restore doing so. |
+
 ## Quiet tables
 
 `TestCostOfTheHarrowgateLoad` runs the real scheduler and collector for 80 minutes of virtual time, on a store that only counts. Both runs counted each checkpoint's spare.
 
-| 10,000 tables, 3,000 writes/s | before | short tails age eight times more slowly |
-| --- | --- | --- |
-| PUTs a second | 199.2 | 39.5 |
-| a month of those | $2,580 | $512 |
-| most writes in tails | 110,000 | 418,000 |
+| 10,000 tables, 3,000 writes/s | before | short tails age eight times more slowly | ten times, as now |
+| --- | --- | --- | --- |
+| PUTs a second | 199.2 | 39.5 | 34.9 |
+| a month of those | $2,580 | $512 | $452 |
+| most writes in tails | 110,000 | 418,000 | 485,000 |
 
-That leaves out the saved heads of resting tables, which are at most two PUTs a second. It also has no peer cache or catalog to fill, and tails age faster once either is 60% full.
-By arithmetic, three nodes of 1 GiB are near that at this load. The other price is that packs stay for up to 40 minutes, so a restore has more log to read. Neither that nor a takeover with such tails was timed.
+The step to ten is the same trade taken further, for the target of $500, and no new saving. It is one run, beside one of eight times that gave 39.5 again.
+
+That leaves out the saved heads of resting tables, which are at most two PUTs a second, or $26. It also has no peer cache or catalog to fill, and tails age faster once either is 60% full.
+By arithmetic, three nodes of 1 GiB are near that at this load, so they may gain nothing from the last step. The other price is that packs stay for up to 50 minutes, so a restore has more log to read. Neither that nor a takeover with such tails was timed.
 
 - The delay goes by the highest table id, and not by how many tables have tails. Owners, standbys and the collector must agree, or the collector saves each tail that it thinks is stuck, at a PUT each.
 - One object for many tables' checkpoints would save more. It was not built: erasure would have to rewrite shared objects, and engines' keys are confined to one table's prefix.

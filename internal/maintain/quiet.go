@@ -14,8 +14,8 @@ import (
 // Nothing here is needed for safety: a tail may always be of any age.
 
 const (
-	// Short tails age one time more slowly for every slowdownTables, up to maxSlowdown times.
-	slowdownTables, maxSlowdown = 1250, 8
+	// Short tails age one time more slowly for every slowdownTables beyond the first fewTables, up to maxSlowdown times.
+	fewTables, slowdownTables, maxSlowdown = 1000, 900, 10
 	// quietWrites is where a tail stops being short.
 	quietWrites = 256
 	// The tables' objects are listed in one shift out of so many as there are sweepTables, up to maxSweepShifts.
@@ -29,7 +29,7 @@ const (
 // slowdown returns the most by which any node lets short tails age more slowly.
 func (m *Maintainer) slowdown() table.Epoch {
 	allowed := m.periods(0).Length / partsOfPeriod / m.Limits.TailEpochs
-	return max(min(table.Epoch(m.lastID.Load()/slowdownTables), maxSlowdown, allowed), 1)
+	return max(min(table.Epoch((max(m.lastID.Load(), fewTables)-fewTables)/slowdownTables), maxSlowdown, allowed), 1)
 }
 
 // Slowdown returns how many times more slowly this node lets short tails age just now.
