@@ -78,7 +78,7 @@ func TestVeryStarvedNodesComeBack(t *testing.T) {
 
 // All nodes are stuck by turns on such a catalog, which must not hide one that has lost it.
 func TestACrawlingCatalogHidesNoFailedNode(t *testing.T) {
-	const crawling = cloud + "nodes 3; load 20; wait 3s; let victim hot; slow catalog 1100ms; wait 6s; "
+	const crawling = cloud + "nodes 3; load 20; wait 3s; slow catalog 1100ms; wait 6s; let victim hot; "
 	const goesOn = "; expect victim evicted within 9s; wait 10s; expect all,-victim stall <= 15s; expect evictions = 1"
 	for name, script := range map[string]string{
 		"it is cut off": "cut victim catalog" + goesOn,
