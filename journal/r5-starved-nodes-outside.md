@@ -15,3 +15,9 @@ A probation began anew at each late heartbeat. And two starved nodes, which a cu
 | the same, with 4,000 new seeds | 2 | 3 |
 
 Nothing changes for nodes that have no slack and wait under 200 ms for a CPU. The remaining five failures were not traced.
+
+## Resignations held up an eviction
+
+The same search found that `TestACrowdedClusterKeepsItsBounds` missed its 7 s under 3 of 200 seeds, with a third of 36 starved nodes cut off.
+One of those resigned, which began the pause of 2 s between evictions. At its end another resigned just before the majority could evict them all, and so on.
+A resignation now waits half as long again. None of 400 seeds then missed that limit, and the 99th percentile fell from 6.8 to 5.3 s. Under one of them a cut-off node still takes over 5 s to refuse writes, as before.

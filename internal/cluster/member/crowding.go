@@ -97,7 +97,9 @@ func (m *Machine) spare(gone verdicts) {
 	maps.DeleteFunc(gone, func(inc table.Incarnation, reason Reason) bool {
 		p := m.peer(inc)
 		hasEnded := p != nil && (p.refused != never || p.replaced)
-		return !hasEnded && (tooSoon || m.troubledFor(p, reason) < reprieve)
+		// Each node that resigns restarts the pause between evictions. So it lets the other side go first, which removes all at once.
+		yields := p == nil && m.now-m.shrunk < m.spaced(m.crowding.slack)
+		return !hasEnded && (tooSoon || yields || m.troubledFor(p, reason) < reprieve)
 	})
 }
 
