@@ -9,3 +9,5 @@ Any change of timing gives every seed another run, so these would have failed so
 | `25-origins-agree-on-each-groups-uploader` | The seed dealt the tables to groups. Some deals were on the edge of a second split, which then came in the second that was counted. Others left a group without a write until then. | The tables are spread evenly. So uneven deals are no longer covered here. | 3 of 50 | 0 of 200 |
 
 Evicting a node that no write waits for as quickly as a holder would have mended the first too. It was not done, since on a crawling catalog [healthy nodes can look like that](../r5-slow-catalog.md#waiting).
+
+Checked by someone who did not write the change: the first is as strict, and now always hits the holder. The other two demand the same, of **narrower** runs: no table's first write, and no uneven deal. The drawn scripts still play both, without these two scripts' counts.
