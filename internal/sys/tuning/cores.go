@@ -1,4 +1,4 @@
-// Package tuning fits Go's runtime to a node's load: its number of cores, its collector, and the size of its pages.
+// Package tuning fits Go's runtime to a node's load: its number of cores, and its collector.
 //
 // Whenever one goroutine hands work to another, Go wakes a thread on an idle core in case
 // that is quicker. A write passes through a dozen such hand-offs of a few microseconds each,
@@ -34,7 +34,7 @@ const (
 // Cores is how many cores the process was given.
 var Cores = runtime.GOMAXPROCS(0)
 
-var strained, hungry atomic.Bool
+var strained atomic.Bool
 
 // Strained reports whether the process has needed much CPU for a good while.
 func Strained() bool { return strained.Load() }
@@ -108,10 +108,7 @@ func widthFor(width int, used float64) int {
 }
 
 // Run tunes the whole process until ctx ends. Without it Busy does nothing.
-func Run(ctx context.Context) {
-	go gatherPages(ctx, hungry.Load)
-	run(ctx, cpuTime)
-}
+func Run(ctx context.Context) { run(ctx, cpuTime) }
 
 func run(ctx context.Context, cpuTime func() time.Duration) {
 	var heap collector
@@ -148,7 +145,6 @@ func run(ctx context.Context, cpuTime func() time.Duration) {
 		strained.Store(strain > strainedAbove)
 		appetite += (float64(writes.Swap(0))/lookEvery.Seconds() - appetite) / strainLooks
 		heap.hungry = appetite > hungryAbove
-		hungry.Store(heap.hungry)
 		heap.fit(Strained() || pressed)
 	}
 }
