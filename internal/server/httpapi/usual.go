@@ -14,7 +14,7 @@ import (
 
 // http.ReadRequest makes some twenty allocations for the head of a write, in memory that no cache has. So a write that
 // is spelt in the usual way is read here, into memory that the last write has just used. Any other request, and so
-// every malformed one, is left to net/http. FuzzUsualRequest holds this file to the same results.
+// every malformed one, is left to net/http. FuzzUsualRequest holds this file to the same results (journal/r5-the-usual-write.md).
 
 // These are about twice what clients send, and bound what a usualRequest keeps of earlier requests.
 const maxUsualHeaders, maxUsualLine = 16, 256
