@@ -29,11 +29,11 @@ Shares are of a node's profile before and after. They come from a crowded machin
 | change | before | after |
 | --- | --- | --- |
 | One loop for the usual fields of a JSON row (`rows/usual.go`). `BenchmarkWrite/parse`, three alternating runs, in µs | 12.1; 15.4; 15.8 | 12.1; 9.9; 9.9 |
-| The head of a usual write is read into reused memory (`httpapi/usual.go`) | 3.8% | 1.4% |
+| The head of a usual write is read into reused memory (`httpapi/usual.go`) | 3.8% | 1.4% and 2.7%, in two profiles |
 | A write uses its connection's context, and no child of that | 1.2% | none |
 | The date of an answer is spelt once a second | 0.4% | none |
-| The version log decodes only the records that have a change | 1.2% | not seen |
-| Calls to the catalog run on borrowed stacks, and grow none | 1.0% | not seen |
+| The version log decodes only the records that have a change | 1.2% | 0.1% |
+| Calls to the catalog run on borrowed stacks, and grow none | 1.0% | 0.1% |
 | A PUT's body goes through a pooled buffer | 0.9 KB of garbage a write | none |
 | Arrow is copied by column, in runs (`rows/runs.go`). Share of a bulk load | 15% | 4% |
 
