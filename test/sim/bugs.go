@@ -56,6 +56,7 @@ const (
 	NoLaneCompare   Bug = "the catalog doesn't compare the lane"
 	NoReachCompare  Bug = "the catalog doesn't compare the age of a foreseen version's pack"
 	UnstampedLane   Bug = "a lane is used before its stamp is stored"
+	UnstampedJoin   Bug = "a write rides in a lane before its origin's join is stamped"
 	ForgottenAnchor Bug = "a new holder takes a table's anchor to be stamped"
 	NoIndex         Bug = "a pack's index is left out"
 	ReorderedConvoy Bug = "a holder lands a convoy's writes in another order"
@@ -187,6 +188,7 @@ func (b Bug) onLoaded(e commit.Loaded, by *incarnation, c *catalog) commit.Loade
 }
 
 func (b Bug) onUploadMessage(m *upload.Message) {
+	m.JoinStamped = m.JoinStamped || b == UnstampedJoin
 	for i := range m.GetOffsets() {
 		if b == FirstOffset {
 			m.Offsets[i] = m.Offsets[0]

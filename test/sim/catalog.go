@@ -33,6 +33,7 @@ type catalog struct {
 	groups   [table.MaxGroups]group
 	tables   []*history
 	names
+	past
 	// page is the most records that a load brings of one table, unless it asks for them all.
 	page int
 
@@ -106,6 +107,7 @@ func newCatalog(w *world) catalog {
 		page:  2048 >> (3 * w.rand.IntN(4)), // short ones make long tails common
 	}
 	c.addTable(0)
+	c.noteMoment()
 	return c
 }
 
@@ -139,7 +141,7 @@ func (c *catalog) call(p *process, timeout time.Duration, cutOff bool, fail func
 	return r
 }
 
-// confirm always finds the same history, since this catalog never goes back.
+// confirm always finds the same history, since no node outlives a rollback.
 func (c *catalog) confirm(p *process, e machine.Confirm) {
 	c.call(p, callTimeout, p.host.noCatalog, func() { p.step(machine.Confirmed{Confirm: e, Failed: true}) }, func(*request) func() {
 		return func() { p.step(machine.Confirmed{Confirm: e}) }
@@ -148,7 +150,7 @@ func (c *catalog) confirm(p *process, e machine.Confirm) {
 
 func (c *catalog) arrive(r *request) {
 	switch {
-	case r.held:
+	case r.held, r.from.history != c.histories:
 	case c.stalled:
 		c.queue = append(c.queue, func() { c.arrive(r) })
 	case c.period > 0 && c.now%c.period < c.standstill:
@@ -237,6 +239,7 @@ func (c *catalog) propose(p *process, e member.Propose) {
 func (c *catalog) install(next member.View) {
 	c.watch.onView(c.view, next)
 	c.view = next
+	c.noteMoment()
 	for _, m := range next.Members {
 		if int(m.Incarnation) == len(c.hostOf) {
 			c.hostOf = append(c.hostOf, c.host(m.Address))
@@ -361,7 +364,6 @@ func (c *catalog) land(by *incarnation, s *table.Swap) {
 }
 
 func (c *catalog) apply(by string, s *table.Swap) {
-	c.stamps.epochBegan, c.stamps.epoch = c.stamps.beforeEpoch(c.epoch), c.epoch
 	c.stamps.onLanding(s)
 	c.groups[s.Group].head = s.Head()
 	for _, v := range s.Versions {

@@ -77,6 +77,9 @@ const (
 	LanesMoved // swaps that were refused for that
 	Forgotten  // versions, by the command go-back
 	Replayed   // versions, by the check of each answer
+
+	ForgottenJoins  // by go-back too
+	ForgottenEpochs // likewise
 	counters
 )
 
@@ -91,6 +94,7 @@ var counterNames = [counters]string{
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
 	"inserts", "updates", "conflicts", "too-late", "failed-looks",
 	"foreseen", "anchors", "lanes", "lanes-moved", "forgotten", "replayed",
+	"forgotten-joins", "forgotten-epochs",
 }
 
 func (c Counter) String() string { return counterNames[c] }

@@ -50,6 +50,7 @@ func (n *network) send(from *process, to *host, receive func(*process)) {
 	}
 	arrive := func() {
 		switch p := to.process; {
+		case from.history != n.catalog.histories:
 		case from.dead && n.chance(0.5): // it was still in the sender's buffers
 		case p != nil:
 			p.do(func() { receive(p) })

@@ -79,6 +79,7 @@ var plants = []plant{
 	{UnstampedLane, Stamped, Draw},
 	{ForgottenAnchor, Stamped, Draw},
 	{NoIndex, Outlives, Draw},
+	{UnstampedJoin, Outlives, drawWithForgottenChanges},
 	{ReorderedConvoy, Outlives, Draw},
 	{HoldersTime, Outlives, Draw},
 	{GloomyLane, Outlives, Draw},

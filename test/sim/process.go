@@ -53,6 +53,7 @@ type process struct {
 
 	host    *host
 	id      uint64
+	history int // as in past.histories
 	members *member.Machine
 	writes  *machine.Machine
 	account account
@@ -133,7 +134,7 @@ func (w *world) host(name string) *host {
 }
 
 func (w *world) start(h *host, name string) {
-	p := &process{world: w, host: h, id: w.rand.Uint64(), timerAt: upload.Never}
+	p := &process{world: w, host: h, id: w.rand.Uint64(), history: w.catalog.histories, timerAt: upload.Never}
 	uploads := upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget)}
 	p.account.gate = admission.NewGate(2 * uploads.SlowestGap())
 	p.writes = machine.New(machine.Config{

@@ -1,15 +1,55 @@
 package sim
 
 import (
+	"maps"
 	"slices"
+	"sort"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
-// goBack crashes all nodes, puts the tables back to some moment since the last stamp in the store, replays the packs, and starts the nodes again.
-// The moment of that stamp stands for a lost catalog too, which the version log brings that far. The view and the epoch stay as they are,
-// so the moment is one of the present epoch.
+// past is what a catalog needs in order to go back, besides its tables' versions.
+type past struct {
+	// moments has the view and the epoch after each change of either, from the last garbage collection on.
+	// That waits for the version log and for a marker, so no catalog from before it is accepted or restored.
+	moments []snapshot
+	// histories counts the rollbacks. No request or message of an earlier history is served.
+	histories int
+}
+
+type snapshot struct {
+	revision int64
+	view     member.View
+	epoch    table.Epoch
+}
+
+func (c *catalog) noteMoment() {
+	c.moments = append(c.moments, snapshot{c.stamps.revision, c.view, c.epoch})
+}
+
+// earlierMoment returns one since the last stamp in the store, and forgets those that follow it. Half the time it is the earliest.
+func (c *catalog) earlierMoment() snapshot {
+	revision, anyMoment := max(c.stamps.durable, c.moments[0].revision), c.chance(0.5)
+	if anyMoment {
+		revision += c.rand.Int64N(c.stamps.revision - revision + 1)
+	}
+	until := func(revision int64) int {
+		return sort.Search(len(c.moments), func(i int) bool { return c.moments[i].revision >= revision })
+	}
+	at := max(until(revision)-1, 0)
+	if anyMoment {
+		at += c.rand.IntN(until(revision+1) - at)
+	}
+	c.moments = c.moments[:at+1]
+	return snapshot{revision, c.moments[at].view, c.moments[at].epoch}
+}
+
+// goBack crashes all nodes, puts the catalog back to an earlier moment, replays the packs, and starts the nodes again.
+//
+// Nodes accept that catalog unless a pack shows a later epoch. It then has its view and its epoch again, and may give out incarnations a second time.
+// Otherwise a restore replays, knowing that moment's epoch or none, and neither goes back. That stands for a lost catalog too.
 func (w *world) goBack() {
 	var running []*host
 	for _, h := range w.hosts {
@@ -18,34 +58,56 @@ func (w *world) goBack() {
 			h.process.kill()
 		}
 	}
-	c, revision := &w.catalog, max(w.stamps.durable, w.stamps.beforeEpoch(w.catalog.epoch))
-	if w.chance(0.5) {
-		revision += w.rand.Int64N(w.stamps.revision - revision + 1)
+	c := &w.catalog
+	then := c.earlierMoment()
+	revision := then.revision
+	w.tracef("the catalog goes back from revision %d to %d, view %d and epoch %d", w.stamps.revision, revision, then.view.ID, then.epoch)
+	if !slices.ContainsFunc(w.store.uncollected, func(o *object) bool { return o.durable && o.epoch > then.epoch }) {
+		c.forgetMembers(then)
+	} else if w.chance(0.5) {
+		then.epoch = 0
 	}
-	w.tracef("the catalog goes back from revision %d to %d", w.stamps.revision, revision)
-	c.install(c.view.WithoutSilent(c.view.Incarnations(), "replay"))
+	c.histories++
 	w.stamps.revision++ // A new history ends all lanes.
+	if len(c.view.Members) > 0 {
+		c.install(c.view.WithoutSilent(c.view.Incarnations(), "replay"))
+	}
 	for g := range c.groups {
-		c.groups[g].lane = w.stamps.revision
+		c.groups[g].lane, c.groups[g].holders = w.stamps.revision, nil
 	}
 	for _, t := range c.tables {
 		told := slices.Clone(t.records[:w.readable(t)])
 		s := w.asOf(t, revision)
-		s.Epoch = c.epoch
+		s.Epoch = then.epoch
+		t.convoys = slices.DeleteFunc(t.convoys, func(c table.Convoy) bool { return w.store.objects[c.Object].deleted })
+		again := w.replay(t, &s, revision) // The model's manifests take their names from the versions, and a real one would not forget them.
 		c.forget(t, &s)
-		c.landReplayed(t, w.replay(t, &s, revision))
+		c.landReplayed(t, again)
 		for i := range told {
 			if i >= len(t.records) || !sameVersion(&told[i], &t.records[i]) {
 				w.violate(Outlives, "a client may have been told of version %d of %s, which a replay from revision %d has not made again", i+1, t.name, revision)
 			}
 		}
 	}
+	maps.DeleteFunc(w.clients.attempts, func(id table.Attempt, t *attempt) bool {
+		if id.Origin > c.view.Issued && t.landedIn != 0 {
+			w.violate(Outlives, "a replay lands attempt %v, whose incarnation will be given out again", id)
+		}
+		return id.Origin > c.view.Issued
+	})
 	for _, write := range w.clients.writes {
 		write.after = min(write.after, write.table.kept)
 	}
 	for _, h := range running {
 		w.start(h, h.name)
 	}
+}
+
+func (c *catalog) forgetMembers(then snapshot) {
+	c.counts[ForgottenJoins] += int(c.view.Issued - then.view.Issued)
+	c.counts[ForgottenEpochs] += int(c.epoch - then.epoch)
+	c.view, c.epoch, c.hostOf = then.view, then.epoch, c.hostOf[:then.view.Issued+1]
+	clear(c.records)
 }
 
 // readable returns a table's last version that a read or an acknowledgment may have shown.
@@ -84,14 +146,6 @@ func (c *catalog) landReplayed(t *history, versions []table.Version) {
 	if len(versions) > 0 {
 		c.apply(table.Replayer, s)
 	}
-}
-
-// beforeEpoch returns a revision of the present epoch that comes before all its swaps.
-func (s *stamps) beforeEpoch(now table.Epoch) int64 {
-	if s.epoch == now {
-		return s.epochBegan
-	}
-	return s.revision
 }
 
 // landsAgainIn reports whether a replay brings back an attempt that was acknowledged. goBack checks its version.

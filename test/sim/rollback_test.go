@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"sync/atomic"
@@ -31,6 +32,31 @@ func TestSeedsWithACatalogThatGoesBack(t *testing.T) {
 		}
 	})
 	if t.Logf("%d versions were forgotten", forgotten.Load()); *seeds >= 200 && forgotten.Load() < 50 {
+		t.Error("the runs no longer reach that")
+	}
+}
+
+// drawWithForgottenChanges has a node join, or the epoch move on, just before each of those rollbacks.
+func drawWithForgottenChanges(seed uint64) string {
+	dice := rand.New(rand.NewPCG(seed, 26))
+	changes := []string{"join", "epochs 1", "epochs 2", "epochs 3", "join; epochs 3"}
+	return regexp.MustCompile(`go-back`).ReplaceAllStringFunc(drawWithRollbacks(seed), func(string) string {
+		return fmt.Sprintf("%s; wait %dms; go-back", changes[dice.IntN(len(changes))], 1+dice.IntN(1<<dice.IntN(11)))
+	})
+}
+
+func TestSeedsWithAViewAndAnEpochThatGoBack(t *testing.T) {
+	t.Parallel()
+	var joins, epochs atomic.Int64
+	onEveryCore(max(*seeds/4, 1), func(n uint64) {
+		o := options(*firstSeed + n)
+		result, err := Run(drawWithForgottenChanges(o.Seed), o)
+		joins.Add(int64(result.Counts[ForgottenJoins]))
+		if epochs.Add(int64(result.Counts[ForgottenEpochs])); err != nil {
+			t.Errorf("seed %d, %s: %v", o.Seed, o.Mode, err)
+		}
+	})
+	if t.Logf("%d joins and %d epochs were forgotten", joins.Load(), epochs.Load()); *seeds >= 200 && min(joins.Load(), epochs.Load()) < 10 {
 		t.Error("the runs no longer reach that")
 	}
 }

@@ -134,6 +134,7 @@ func (a *words) direct(verb string) bool {
 		a.each(func(p *process) { a.clients.checkpoint(a.catalog.tables[0], p) })
 	case "epochs":
 		a.catalog.epoch += table.Epoch(a.number())
+		a.catalog.noteMoment()
 	case "gc":
 		a.store.collect()
 	case "wait":

@@ -9,12 +9,10 @@ import (
 
 // stamps is what the checks know of them. The model's revision counts the swaps of all groups.
 type stamps struct {
-	revision   int64
-	ofGroup    [table.MaxGroups]int64
-	ofTable    map[table.ID][]int64 // that of each version, from 1
-	epoch      table.Epoch          // of the last swap
-	epochBegan int64                // the revision before its first
-	durable    int64                // the highest stamp that the store has acknowledged
+	revision int64
+	ofGroup  [table.MaxGroups]int64
+	ofTable  map[table.ID][]int64 // that of each version, from 1
+	durable  int64                // the highest stamp that the store has acknowledged
 }
 
 func (s *stamps) onLanding(swap *table.Swap) {

@@ -218,6 +218,8 @@ func (s *store) checkpoint(t *history) (table.Change, bool) {
 // which is there for readers and must not be needed by commits.
 func (s *store) collect() {
 	reached := s.catalog.reached()
+	s.catalog.moments = nil
+	s.catalog.noteMoment()
 	s.uncollected = slices.DeleteFunc(s.uncollected, func(o *object) bool {
 		garbage := maintain.Garbage(o.key, s.catalog.epoch, reached)
 		o.deleted = garbage
