@@ -21,6 +21,9 @@ func Archiving(ctx context.Context) context.Context {
 
 type archiving struct{}
 
+// IsArchiving reports whether ctx is from Archiving.
+func IsArchiving(ctx context.Context) bool { return ctx.Value(showingKey{}) == archiving{} }
+
 // NotShowing undoes Showing, for a caller that holds back by itself what has no evidence yet.
 func NotShowing(ctx context.Context) context.Context {
 	return context.WithValue(ctx, showingKey{}, nil)
@@ -43,7 +46,7 @@ func anchorOf(resp *pb.TxnResponse, i int) int64 {
 
 // showTable is show for such a table.
 func (c *Client) showTable(ctx context.Context, resp *pb.TxnResponse, i int) error {
-	if ctx.Value(showingKey{}) == (archiving{}) {
+	if IsArchiving(ctx) {
 		return c.show(ctx, resp, i, i+1)
 	}
 	return c.showChange(ctx, anchorOf(resp, i))

@@ -52,7 +52,8 @@ type outcome struct {
 // objects are either referenced by a manifest or left for the garbage collector.
 func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*compaction, extraLead table.Epoch) (*outcome, error) {
 	defer tuning.Busy()()
-	snap, err := m.Catalog.ReadID(m.forRestore(ctx), id, 0)
+	archiving := m.forRestore(ctx)
+	snap, err := m.Catalog.ReadID(archiving, id, 0)
 	if errors.Is(err, table.ErrNotFound) || snap.Root.Erased {
 		return nil, nil
 	} else if err != nil {
@@ -135,7 +136,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	}
 
 	change := table.Change{Kind: table.Checkpoint, Base: snap.Root.Manifest, Manifest: key, Through: next.Through, Unerased: next.Unerased()}
-	if _, err := m.Node.Change(ctx, id, change, oldestNew(base, next, key)); err != nil {
+	if _, err := m.Node.Change(archiving, id, change, oldestNew(base, next, key)); err != nil {
 		return nil, err
 	}
 	m.metrics.checkpoints.Inc()

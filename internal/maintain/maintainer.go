@@ -60,7 +60,7 @@ type Catalog interface {
 
 // Node is what maintenance needs of the node that it runs in.
 type Node interface {
-	// Change makes a version, unless the epoch oldest has closed.
+	// Change makes a version, unless the epoch oldest has closed. A checkpoint comes with the ctx in which its tail was read.
 	Change(ctx context.Context, id table.ID, c table.Change, oldest table.Epoch) (uint64, error)
 	Epoch() table.Epoch
 	// Standing returns the current view and this node's incarnation. The node is active if it

@@ -331,7 +331,7 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 	if err := s.LeaveSpare(ctx, &c, nil); err != nil {
 		return 0, err
 	}
-	receipt, err := s.submit(&machine.Attempt{Entry: commit.Entry{Table: id, Change: c, Epoch: oldest}})
+	receipt, err := s.submit(&machine.Attempt{Entry: commit.Entry{Table: id, Change: c, Epoch: oldest}, OfUnstamped: !catalog.IsArchiving(ctx)})
 	if err == nil && c.OldName != "" {
 		s.announce(id, &c, receipt.Version)
 	} else if errors.Is(err, table.ErrOutcomeUnknown) && receipt.Version != 0 && c.OldName != "" { // It only lacks its stamp.

@@ -1,6 +1,7 @@
 package rollback_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
@@ -174,4 +176,24 @@ func TestACopyWithRottenRowsHidesNoSoundOne(t *testing.T) {
 	if s, err := c.catalog.ReadID(t.Context(), 1, 0); err != nil || s.Tail[0].Writes[0].File.Object != sound {
 		t.Errorf("the table has %+v: %v", s.Tail, err)
 	}
+}
+
+// vanishing loses one object as soon as it is asked for, as pack stores do when the only one that has a pack goes away.
+type vanishing struct {
+	store.Store
+	key string
+}
+
+func (v vanishing) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	if key == v.key {
+		_ = v.Delete(ctx, []string{key})
+	}
+	return v.Store.Get(ctx, key, offset, length)
+}
+
+func TestAPackThatIsNoLongerListedIsNotDamaged(t *testing.T) {
+	c := newCrashed(t)
+	c.pack(1, 2)
+	must(t, guard(t, c.at, vanishing{c.bucket, c.pack(1, 1, 2, 3, 4)}).Admit(t.Context()))
+	c.expect("0 1 0 0")
 }

@@ -52,6 +52,7 @@ type plan struct {
 	versions map[table.ID][]table.Version
 	withheld map[table.ID]error               // see damage.go
 	heads    [table.MaxGroups]table.GroupHead // that those follow
+	doubts   doubts
 	began    time.Time
 	err      error
 }
@@ -156,12 +157,11 @@ func (g *Guard) plan(ctx context.Context, before catalog.Standing) (p plan) {
 		p.from = before.Claim.From
 	}
 	found, err := replay.Find(ctx, g.Store, table.Position{Epoch: p.epoch, Revision: p.from})
-	var doubt doubts
 	if err == nil {
-		doubt, err = g.doubtsAbout(ctx, found.Damaged, before, last)
+		p.doubts, err = g.doubtsAbout(ctx, found.Damaged, before, last)
 	}
 	if err == nil {
-		err = g.planTables(ctx, found.Convoys, doubt, last.Epoch, &p)
+		err = g.planTables(ctx, found.Convoys, last.Epoch, &p)
 	}
 	for group := range table.Group(p.groups) {
 		if err == nil && !p.isEmpty() {
@@ -177,8 +177,8 @@ func (g *Guard) plan(ctx context.Context, before catalog.Standing) (p plan) {
 	return p
 }
 
-func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Convoy, doubt doubts, epoch table.Epoch, p *plan) error {
-	heads, err := g.Catalog.HeadRecords(ctx, slices.AppendSeq(slices.Collect(maps.Keys(convoys)), maps.Keys(doubt.damaged)))
+func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Convoy, epoch table.Epoch, p *plan) error {
+	heads, err := g.Catalog.HeadRecords(ctx, slices.AppendSeq(slices.Collect(maps.Keys(convoys)), maps.Keys(p.doubts.damaged)))
 	if err != nil {
 		return err
 	}
@@ -201,7 +201,7 @@ func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Con
 			if err != nil && !errors.Is(err, catalog.ErrUnreadable) && !archive.IsDamage(err) {
 				return err
 			}
-			if cause := doubt.cause(id, &head, next, convoys[id], err); cause != nil {
+			if cause := p.doubts.cause(id, &head, next, convoys[id], err); cause != nil {
 				p.withheld[id] = cause
 			}
 			return nil

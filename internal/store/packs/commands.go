@@ -206,9 +206,13 @@ func (s *Stores) Move(ctx context.Context, urls []string, c *catalog.Client) err
 		return err
 	}
 	// The move raises the epoch, after which nothing would show that the catalog had gone back.
-	if err := rollback.Check(ctx, c, s.Over(main)); err != nil {
+	if err := rollback.CheckAndReplay(ctx, c, s.Over(main), s.config.Log); err != nil {
 		return err
 	}
+	if err := errors.Join(s.refresh(ctx), s.allThere()); err != nil { // The move must follow the replay's swaps.
+		return err
+	}
+	v = s.view.Load()
 	if err := s.noteList(ctx, v); err != nil { // An earlier run may have been cut short before its note.
 		return err
 	}

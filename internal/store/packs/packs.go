@@ -191,7 +191,7 @@ func (v *view) ask(ctx context.Context, q *Quorum, key string, size int64, patie
 	late := time.NewTicker(time.Duration(usual[1]) + forBytes)
 	defer late.Stop()
 
-	cause := ErrAway
+	cause, unanswered := ErrAway, false
 	for {
 		switch answer, decided := q.Outcome(); {
 		case answer == Succeeded:
@@ -225,7 +225,11 @@ func (v *view) ask(ctx context.Context, q *Quorum, key string, size int64, patie
 			if body = r.body; errors.Is(r.err, store.ErrNotFound) {
 				answer = Absent
 			} else if r.err != nil {
-				answer, cause = Failed, fmt.Errorf("the pack store %s: %w", v.zones[r.store].url, r.err)
+				// A store that has given no answer may have a sound copy, so another's damage is not yet the pack's.
+				isDamage := errors.Is(r.err, store.ErrDamaged) || errors.Is(r.err, table.ErrMalformed)
+				if answer, unanswered = Failed, unanswered || !isDamage; !isDamage || !unanswered {
+					cause = fmt.Errorf("the pack store %s: %w", v.zones[r.store].url, r.err)
+				}
 			}
 			q.Answered(r.store, answer)
 		}

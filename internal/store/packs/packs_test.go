@@ -298,3 +298,20 @@ func TestAStoreThatIsBehindIsAskedLast(t *testing.T) {
 		}
 	}
 }
+
+func TestAPackIsNotCalledDamagedWhileAStoreThatMayHaveItGivesNoAnswer(t *testing.T) {
+	s, fronts, _ := start(t)
+	const packs = 12 // so that the stores are asked in every order
+	for i := range packs {
+		check(t, s.Put(t.Context(), key(i), []byte("rows")))
+	}
+	refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
+	defer refusing.Close()
+	fronts[0].lead(refusing.URL)
+	rotten := store.WithCheck(t.Context(), func([]byte) error { return store.ErrDamaged })
+	for i := range packs {
+		if _, err := s.Get(rotten, key(i), 0, -1); err == nil || errors.Is(err, store.ErrDamaged) {
+			t.Errorf("a read of %s ends with %v", key(i), err)
+		}
+	}
+}

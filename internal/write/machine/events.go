@@ -20,7 +20,9 @@ type Attempt struct {
 	Stamp int64
 	// NeedsLog is like Stamp, but for the highest stamp that is stored already. That must have its part of the version log.
 	NeedsLog bool
-	Caller   any // for whoever submits it
+	// OfUnstamped says that a checkpoint may archive versions that have no stamp. A replay must not land it, since it may have given those to other writes.
+	OfUnstamped bool
+	Caller      any // for whoever submits it
 
 	Uploaded time.Duration // when it began to be committed
 	// Err, unless it is nil, says why the attempt never got that far. Its Result then has an outcome only if that is unknown.

@@ -3,6 +3,7 @@ package machine
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
@@ -204,6 +205,21 @@ func TestAStampWithGapsLeavesTheAnswerToWaitForItsTablesLog(t *testing.T) {
 		l.step(upload.Stored{Pack: put.Pack, Object: table.Stamped(key, put.Stamp)})
 		if answers := logged[*Attempt](l); len(answers) != 1 || (answers[0].GapWait != 0) != gaps {
 			t.Errorf("with gaps %t, the answers are %+v", gaps, answers)
+		}
+	}
+}
+
+func TestACheckpointOfUnstampedVersionsStaysOutOfTheLanes(t *testing.T) {
+	for _, unstamped := range []bool{false, true} {
+		l, status := newLone(), statusOf(1, 1, 2)
+		status.View.Format = table.FormatLanes
+		l.step(status)
+		l.refusal, l.lanes.busyUntil = nil, l.now.Monotonic+time.Hour
+		a := change()
+		a.OfUnstamped = unstamped
+		l.step(a)
+		if described := len(logged[Described](l)) > 0; described == unstamped {
+			t.Errorf("with OfUnstamped %v, it is described: %v", unstamped, described)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (m *Machine) mayRide(a *Attempt) bool {
 // mayPoint reports whether an attempt whose objects are durable should go through the lane, so as not to be an anchor.
 // That takes one more pack, which is worth it only if small writes are likely to follow it closely.
 func (m *Machine) mayPoint(a *Attempt) bool {
-	return m.refusal == nil && m.mayRide(a) && m.now.Monotonic < m.lanes.busyUntil
+	return m.refusal == nil && m.mayRide(a) && !a.OfUnstamped && m.now.Monotonic < m.lanes.busyUntil
 }
 
 // point sends those attempts on their way.

@@ -21,7 +21,7 @@ const (
 	packsAtOnce = 256
 	// firstBytes of a pack hold the index of some 400 writes. A longer one takes a second request.
 	firstBytes = 32 << 10
-	// readTries is how often an index is read before it counts as damaged, since that may have happened on the way.
+	// readTries is how often an index is read before it counts as damaged.
 	readTries = 3
 )
 
@@ -76,31 +76,43 @@ func list(ctx context.Context, s store.Store, from table.Position, found func(st
 	return nil
 }
 
-// Read returns one pack's convoys.
-func Read(ctx context.Context, s store.Store, pack store.Object) (convoys []table.Convoy, err error) {
-	for range readTries {
-		if convoys, err = readOnce(ctx, s, pack); !archive.IsDamage(err) {
-			break
+// Read returns the convoys of a pack that has been listed. It has none if it is no longer listed, as when it has been deleted,
+// or when its upload was cut short and the one pack store that has it has gone away.
+func Read(ctx context.Context, s store.Store, pack store.Object) ([]table.Convoy, error) {
+	convoys, err := readStart(ctx, s, pack)
+	// The damage may have happened on the way, and with pack stores the listed size may be that of a damaged copy.
+	for tries := 1; tries < readTries && archive.IsDamage(err); tries++ {
+		if errors.Is(err, store.ErrNotFound) {
+			if listed, err := isListed(ctx, s, pack.Key); !listed {
+				return nil, err
+			}
+		}
+		var b []byte
+		if b, err = s.Get(store.WithCheck(ctx, func(b []byte) error { _, err := table.ParseIndex(pack.Key, b); return err }), pack.Key, 0, -1); err == nil {
+			convoys, err = table.ParseIndex(pack.Key, b)
 		}
 	}
 	return convoys, err
 }
 
-func readOnce(ctx context.Context, s store.Store, pack store.Object) (convoys []table.Convoy, err error) {
-	sound := store.WithCheck(ctx, func(b []byte) (err error) {
-		if length := table.IndexLength(b); length <= int64(len(b)) || length > pack.Size {
-			_, err = table.ParseIndex(pack.Key, b)
-		}
-		return err
-	})
-	b, err := s.Get(sound, pack.Key, 0, min(pack.Size, firstBytes))
+func readStart(ctx context.Context, s store.Store, pack store.Object) ([]table.Convoy, error) {
+	b, err := s.Get(ctx, pack.Key, 0, min(pack.Size, firstBytes))
 	if length := table.IndexLength(b); err == nil && length > int64(len(b)) {
-		b, err = s.Get(sound, pack.Key, 0, min(pack.Size, length))
+		b, err = s.Get(ctx, pack.Key, 0, min(pack.Size, length))
 	}
-	if err == nil {
-		convoys, err = table.ParseIndex(pack.Key, b)
+	if err != nil {
+		return nil, err
 	}
-	return convoys, err
+	return table.ParseIndex(pack.Key, b)
+}
+
+func isListed(ctx context.Context, s store.Store, key string) (bool, error) {
+	for o, err := range s.List(ctx, table.PackPrefix, key[:len(key)-1]) {
+		if err != nil || o.Key >= key {
+			return err == nil && o.Key == key, err
+		}
+	}
+	return false, nil
 }
 
 // Versions is commit.Replay.Versions, with the names from an archive. A pointer to an object that s has lost is damage too.
