@@ -95,7 +95,7 @@ So lanes replace only `--trust-catalog`. Anchors still need all of the version l
 
 - A repeat, a batch out of order, and a write that came by a second uploader each make an anchor. That table's writes then wait twice for a moment, as all did before.
 - Damaged packs and tables, a store too full for the log, and very old keys could each make a replay lose or misplace a write. [That is mended.](r5-replay-and-damage.md)
-- The simulator rolls back the tables, but not the view or the epoch, and its version log is a model. The claim is tested only on real processes.
+- The simulator's version log is a model. The claim is tested only on real processes.
 
 ## What later steps need of the stored form
 

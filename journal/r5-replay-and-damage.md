@@ -23,9 +23,10 @@ That fits the risk: a replay reads 90 s of packs on a quiet cluster, and only a 
 The rules, in `rollback/damage.go`:
 
 - Damage does not count if the catalog has passed those convoys, or a sound copy has them.
-- Nor does it if their lane ended before the present history, or if the view is empty, as after a clean stop. No forgotten swap can have foreseen them.
+- A pack that is no longer listed is not damaged, and nor is one while a pack store that may have a sound copy gives no answer. The replay then waits.
+- Nor does damage count if their lane ended before the present history, or if the view is empty, as after a clean stop. No forgotten swap can have foreseen them.
 - Otherwise the replay lands what it can, and *withholds* the table. That is one key beside its root, which makes the table unreadable, like one whose root is damaged.
-  So reads, writes, `backup`, garbage collection and `restore` needed no new rule, and the restore names the loss.
+  So reads, writes, `backup`, garbage collection and `restore` needed no new rule, and the restore names the loss. An empty object under the table's prefix tells a restore that has lost the catalog too.
 - The same goes for a table whose records, manifest or names can't be read, and for a pointer whose object is lost. That last one used to end a replay, or a restore's, in silence.
 - If the tag names no tables, the node refuses the catalog and changes nothing. To withhold all tables would be no kinder, and could not be undone by putting the pack back.
 
@@ -76,6 +77,21 @@ A replay could then land the refused write from its pack. So could a relay that 
 
 A repeat with the same body is still called a duplicate, which is true, and a replay may still land it. That breaks no promise: the same request a moment later would land too, since keys are promised for 15 minutes.
 
+## What a second reading found
+
+- **`pack-stores move` closed the epochs of packs that no one had replayed.** After a crash and a catalog that went back by a moment, that lost acknowledged writes in silence.
+  We first made the move refuse. But a move after a plain crash under load is documented, and would always be refused. So it now replays first, if any convoy may have been told.
+- **A crowded catalog's checkpoint could be replayed over other versions.** It archives versions without awaiting their stamps, and a replay may give those numbers to other writes. Such a checkpoint no longer rides in a lane.
+- **A restore's replay kept the names from before a replayed checkpoint.** It so refused a key that the holder had rightly forgotten and admitted. It now follows that checkpoint's names.
+
+## The simulator's view and epoch
+
+`go-back` now chooses among all moments since the last stamp and the last garbage collection, each with its view and its epoch. If no pack shows a later epoch, both go back, and incarnations are given out again.
+Otherwise it stands for a restore, which replays by the old epoch or by none. `TestSeedsWithAViewAndAnEpochThatGoBack` has a node join or the epoch move just before each rollback.
+
+It found no fault in 7,500 runs of the two sweeps, of which the new one forgot 634 joins and 6,269 epochs. A planted bug that lets a write ride before its origin's join is stamped was caught within six seeds.
+No node sleeps through the simulator's rollback, and the groups' heads keep their tickets. The claim and the sleepers are tested only on real processes.
+
 ## The tests
 
 | fault | tests |
@@ -83,4 +99,5 @@ A repeat with the same body is still called a duplicate, which is true, and a re
 | damage | `TestADamagedPackStopsOnlyTheTablesThatMayLackItsWrites` and the others in `rollback/damage_test.go`; the cases `a-replay-passes-over-a-damaged-pack` and `holds-a-damaged-pack-stops-no-sound-catalog` |
 | copies | `TestACopyWithRottenRowsHidesNoSoundOne`, `TestARestoreTakesTheCopyOfAConvoyWhoseRowsAreSound`, and the first of those cases |
 | full store | `TestAFullStoreKeepsWhatAnUnloggedWriteNeeds`; the case `a-full-store-loses-what-a-replay-needs` |
+| the second reading | the case `a-move-of-packs-skips-the-replay`, `TestACheckpointOfUnstampedVersionsStaysOutOfTheLanes`, `TestARestoresReplayForgetsTheKeysThatAReplayedCheckpointHasForgotten` |
 | old keys | `TestAWriteIsNotRefusedForAKeyThatMayBeForgottenWhileItCanLand` |

@@ -143,7 +143,7 @@ func (c *Client) EndReplay(ctx context.Context, claim ReplayClaim) (bool, error)
 }
 
 // HeadRecords returns the newest record of each of some tables, or else its FirstRecord if that is kept. It leaves out those that have neither.
-// For a damaged one it returns the zero Record, which comes before all convoys.
+// For a damaged one it returns a Record with only its Version, which comes before all convoys.
 func (c *Client) HeadRecords(ctx context.Context, ids []table.ID) (map[table.ID]table.Record, error) {
 	heads := map[table.ID]table.Record{}
 	for some := range slices.Chunk(ids, maxOperations/2) {
@@ -163,7 +163,7 @@ func (c *Client) HeadRecords(ctx context.Context, ids []table.ID) (map[table.ID]
 			if r, ok := decodeKept(stored); ok {
 				heads[id] = r
 			} else if len(found(resp, 2*i)) > 0 {
-				heads[id] = table.Record{}
+				heads[id] = table.Record{Version: versionOf(found(resp, 2*i)[0])}
 			}
 		}
 	}

@@ -140,7 +140,7 @@ func NewTailKey(id ID, e Epoch, version uint64) string {
 func TailVersion(key string) (version uint64, ok bool) { return versionIn(tailFolder, key) }
 
 // TailSpareKey names an empty object that is stored after a key from NewTailKey, and is garbage when that is.
-// It shows a restore that the store has lost the only copy of some versions.
+// It shows a restore that the store has lost the only copy of some versions. A replay that has to withhold a table leaves one too, without a tail.
 func TailSpareKey(tail string) string { return SpareKey(tail) + path.Ext(tail) }
 
 // TailSpareVersion returns the version in a key from TailSpareKey.

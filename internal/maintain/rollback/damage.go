@@ -3,12 +3,14 @@ package rollback
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -79,9 +81,20 @@ func (d doubts) cause(id table.ID, head *table.Record, next, all []table.Convoy,
 	return nil
 }
 
-func (g *Guard) withhold(ctx context.Context, claim catalog.ReplayClaim, causes map[table.ID]error) error {
-	for id, cause := range causes {
-		reason := fmt.Sprintf("it may lack acknowledged writes, since its last packs could not be replayed (%v); %s", cause, damageRemedy)
+// unreplayed is the first version that a replay could not make.
+type unreplayed struct {
+	version uint64
+	epoch   table.Epoch // the catalog's
+	cause   error
+}
+
+// withhold also tells the store, so that a restore names the loss even if the catalog is lost first. A full store must not stop the other tables.
+func (g *Guard) withhold(ctx context.Context, claim catalog.ReplayClaim, tables map[table.ID]unreplayed) error {
+	for id, u := range tables {
+		if err := g.Store.Put(ctx, table.TailSpareKey(table.NewTailKey(id, u.epoch, u.version)), nil); err != nil && !errors.Is(err, store.ErrFull) {
+			return err
+		}
+		reason := fmt.Sprintf("it may lack acknowledged writes, since its last packs could not be replayed (%v); %s", u.cause, damageRemedy)
 		if done, err := g.Catalog.Withhold(ctx, claim, id, reason); !done {
 			return cmp.Or(err, errOvertaken)
 		}

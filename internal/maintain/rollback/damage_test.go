@@ -114,6 +114,12 @@ func TestADamagedPackStopsOnlyTheTablesThatMayLackItsWrites(t *testing.T) {
 			before, err := c.catalog.Load(t.Context(), group, nil, false)
 			must(t, err)
 			c.expect("withheld 1 1 1")
+			if !slices.ContainsFunc(keysOf(t, c.bucket), func(key string) bool {
+				version, _ := table.TailSpareVersion(key)
+				return version == 1 && strings.HasPrefix(key, table.Prefix(1))
+			}) {
+				t.Error("a restore without this catalog would name no loss")
+			}
 			if after, err := c.catalog.Load(t.Context(), group, nil, false); err != nil || after.Head == before.Head {
 				t.Errorf("a holder would go on with its copy of the table: %v", err)
 			}

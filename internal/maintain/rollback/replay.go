@@ -50,7 +50,7 @@ type plan struct {
 	from     int64       // as in catalog.ReplayClaim
 	restarts int64       // of the store, before it was read
 	versions map[table.ID][]table.Version
-	withheld map[table.ID]error               // see damage.go
+	withheld map[table.ID]unreplayed          // see damage.go
 	heads    [table.MaxGroups]table.GroupHead // that those follow
 	doubts   doubts
 	began    time.Time
@@ -147,7 +147,7 @@ func (g *Guard) self() table.Incarnation {
 
 // plan reads the catalog in many calls. They count only if it then still stands where it did before them.
 func (g *Guard) plan(ctx context.Context, before catalog.Standing) (p plan) {
-	p = plan{began: time.Now(), restarts: g.Catalog.StoreRestart().Count, versions: map[table.ID][]table.Version{}, withheld: map[table.ID]error{}}
+	p = plan{began: time.Now(), restarts: g.Catalog.StoreRestart().Count, versions: map[table.ID][]table.Version{}, withheld: map[table.ID]unreplayed{}}
 	last, err := g.Catalog.LastSwap(ctx)
 	if p.groups, p.err = g.Catalog.Groups(ctx); err != nil || p.err != nil || last.Revision == 0 {
 		return plan{err: cmp.Or(err, p.err)}
@@ -202,7 +202,7 @@ func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Con
 				return err
 			}
 			if cause := p.doubts.cause(id, &head, next, convoys[id], err); cause != nil {
-				p.withheld[id] = cause
+				p.withheld[id] = unreplayed{head.Version + uint64(len(versions)) + 1, epoch, cause}
 			}
 			return nil
 		})
@@ -211,7 +211,7 @@ func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Con
 }
 
 func (g *Guard) planTable(ctx context.Context, a *archive.Archive, id table.ID, head *table.Record, next []table.Convoy) ([]table.Version, error) {
-	mayBeDamaged := head.Version == 0
+	mayBeDamaged := head.Kind == 0
 	if len(next) == 0 && !mayBeDamaged {
 		return nil, nil
 	}

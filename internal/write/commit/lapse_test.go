@@ -43,3 +43,20 @@ func TestAWriteIsNotRefusedForAKeyThatMayBeForgottenWhileItCanLand(t *testing.T)
 		}
 	}
 }
+
+func TestARestoresReplayForgetsTheKeysThatAReplayedCheckpointHasForgotten(t *testing.T) {
+	r := newRig(t, Shared)
+	first := r.write(scans, func(e *Entry) { e.Write.Name = table.Name{Kind: table.ByKey, Key: "used"} })
+	later := r.write(scans, func(e *Entry) { e.Write.Name = first.Write.Name })
+	checkpoint := r.write(scans, changing(table.Change{Kind: table.Checkpoint, Manifest: "without the key", Through: 1}))
+	pointer := convoyOf(5, 1, checkpoint)
+	pointer.Pointer, pointer.Entries[0] = true, checkpoint.Point(1)
+	r.store(scans, scansRoot, appended(first.Write))
+	none := func(table.Root) (table.OlderNames, LookupFunc, error) { return noNames{}, nil, nil }
+	for _, restoring := range []bool{false, true} {
+		replay := Replay{Table: new(r.stored[scans]), Convoys: []table.Convoy{pointer, convoyOf(5, 2, later)}, Names: none, Restoring: restoring}
+		if versions, err := replay.Versions(); err != nil || len(versions) != 2 {
+			t.Errorf("with Restoring %v, it makes %d versions: %v", restoring, len(versions), err)
+		}
+	}
+}

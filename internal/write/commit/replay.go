@@ -62,14 +62,15 @@ func (r Replay) Versions() (versions []table.Version, err error) {
 	t := &tableCopy{id: r.Table.ID}
 	t.adopt(r.Table, nil)
 	var lookup LookupFunc
+	named := t.root // as the holder had it, which a restore's root is not after a checkpoint
 	for i := range r.Convoys {
 		// The holder may have had the names of the checkpoint before it too, but no fewer.
-		if lookup == nil || t.index.olderRoot.Manifest != t.root.Manifest {
+		if lookup == nil || t.index.olderRoot.Manifest != named.Manifest {
 			var older table.OlderNames
-			if older, lookup, err = r.Names(t.root); err != nil {
+			if older, lookup, err = r.Names(named); err != nil {
 				return versions, err
 			}
-			t.index.adoptOlder(t.root, older)
+			t.index.adoptOlder(named, older)
 		}
 		c, before := &r.Convoys[i], t.root
 		v, err := r.judge(t, entriesOf(c), lookup)
@@ -78,6 +79,9 @@ func (r Replay) Versions() (versions []table.Version, err error) {
 		}
 		record := v.record(t.head, table.Record{Time: c.Time, Ticket: r.Ticket, Node: table.Replayer, Epoch: r.Table.Epoch})
 		record.Cursor, record.MadeIn = c.Cursor, cmp.Or(r.Table.Epoch, t.madeIn)
+		if next, err := named.Apply(record.Change); err == nil {
+			named = next
+		}
 		t.advance(record, 0)
 		if versions = append(versions, table.Version{Table: t.id, Record: record}); r.Restoring {
 			t.root = before

@@ -212,7 +212,7 @@ func TestAStampWithGapsLeavesTheAnswerToWaitForItsTablesLog(t *testing.T) {
 func TestACheckpointOfUnstampedVersionsStaysOutOfTheLanes(t *testing.T) {
 	for _, unstamped := range []bool{false, true} {
 		l, status := newLone(), statusOf(1, 1, 2)
-		status.View.Format = table.FormatLanes
+		status.Status.View.Format = table.FormatLanes
 		l.step(status)
 		l.refusal, l.lanes.busyUntil = nil, l.now.Monotonic+time.Hour
 		a := change()
