@@ -22,7 +22,8 @@ func (r *roller) findWitness(ctx context.Context, t *rolled) error {
 	restored := max(r.lastRestore(t), r.sources.lastRestoreBy(r.epoch)) // which has dealt with all before it
 	for key := range t.objects {
 		if version, ok := table.TailSpareVersion(key); ok && version > t.reached && epochOf(key) >= restored {
-			t.lose("%s tells of a saved tail that is lost, or of a pack that could not be replayed. That went up to version %d, and the table ends at version %d", key, version, t.reached)
+			t.lose("the store has lost the saved tail of which %s is the spare, or else a replay left that spare when it met damage. "+
+				"It went up to version %d, and the table ends at version %d", key, version, t.reached)
 			return nil
 		}
 	}
