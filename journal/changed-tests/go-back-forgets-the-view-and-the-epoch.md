@@ -5,3 +5,5 @@ So the runs of `TestSeedsWithACatalogThatGoesBack` differ, although its seeds, s
 
 Two things no longer happen, as they don't in a cluster. The catalog does not go back past a garbage collection, which waits for the version log. And requests and messages from before a rollback are dropped,
 since the catalog compares each request's history, and no connection outlives the crash.
+
+Checked by someone who did not write the change: as strict or stricter. `go-back` reaches more states than before, keeps each check and adds one. The two things that it drops cannot happen with all nodes crashed. (Read, not run.)

@@ -1,4 +1,4 @@
-# fails: these writes were told one version and are in others: \{\('a', 99\): \(\d+, None\)\}$
+# fails: these writes were told one version and are in others: \{\('a', \d?16\): \(\d+, None\)\}$
 """Promise 1. All nodes crash, the catalog goes back by a moment, and the store loses every copy of that moment's last write.
 Both then look just as if that write had never been sent. journal/r5-replay-and-damage.md says why nothing can be done."""
 import time
@@ -9,13 +9,11 @@ from harness import main
 
 
 def case() -> None:
-    writes = Unstamped()
+    writes = Unstamped(last="a")
     c = writes.cluster
-    before = keys(c, "packs/")
-    writes.told["a", 99] = c.append("a", [{"id": 99}], key="last").ok().json()["version"]
     c.kill(*c.nodes)
     time.sleep(0.5)  # for any copy that the proxy is still passing on
-    for key in set(keys(c, "packs/")) - set(before):
+    for key in set(keys(c, "packs/")) - set(writes.packs_before_last):
         lose(c, key)
     writes.go_back()
     start(c)

@@ -8,21 +8,15 @@ from harness import expect, main, wait_until
 
 
 def case() -> None:
-    writes = Unstamped()
+    writes = Unstamped(last="ba")
     c = writes.cluster
     assert writes.etcd
-
-    def write_last(table: str) -> None:
-        writes.told[table, 99] = c.append(table, [{"id": 99}], key="last").ok().json()["version"]
-
-    write_last("b")
-    before = keys(c, "packs/")
-    write_last("a")
+    before, last_key = writes.packs_before_last, f"key-{writes.last_id}"
     c.kill(*c.nodes)
     time.sleep(0.5)  # for any copy that the proxy is still passing on
     for key in set(keys(c, "packs/")) - set(before):
         put(c, key, bytes(len(get(c, key))))
-    sound = next(key for key in reversed(before) if b"last" in get(c, key))
+    sound = next(key for key in reversed(before) if last_key.encode() in get(c, key))
     position, name = sound.split("-", 1)
     rotten = bytearray(get(c, sound))
     rotten[int.from_bytes(rotten[8:12], "big") + 1] ^= 1  # The index is sound.
@@ -30,12 +24,12 @@ def case() -> None:
     writes.go_back()
     start(c)
 
-    for reply in c.call("GET", "/v1/tables/a/rows"), c.append("a", [{"id": 100}]):
+    for reply in c.call("GET", "/v1/tables/a/rows"), c.append("a", [{"id": 1000}]):
         expect(reply.status == 503 and "restore" in reply.text, f"the table lacks an acknowledged write, and answers {reply.status} {reply.text[:200]}")
     for table in "bc":
         got = {(table, row["id"]): row["_turntable_version"] for row in c.rows(table, "?columns=id,_turntable_version")}
         expect(got == {write: version for write, version in writes.told.items() if write[0] == table}, f"{table} has {got}")
-        expect(wait_until(lambda table=table: c.append(table, [{"id": 100}], key="next").status == 200, 20), f"{table} takes no write")
+        expect(wait_until(lambda table=table: c.append(table, [{"id": 1000}], key="next").status == 200, 20), f"{table} takes no write")
 
     stop(c)
     done = tool(c, "restore", "--overwrite", catalog=writes.etcd.url)
@@ -43,7 +37,7 @@ def case() -> None:
     done = tool(c, "restore", "--overwrite", "--accept-loss", catalog=writes.etcd.url)
     expect(done.returncode == 0, done.said)
     start(c)
-    c.append("a", [{"id": 99}], key="last").ok()
+    c.append("a", [{"id": writes.last_id}], key=last_key).ok()
     got = sorted(row["id"] for row in c.rows("a"))
     expect(got == sorted(i for table, i in writes.told if table == "a"), f"after the restore and a repeat, a has {got}")
 

@@ -1,9 +1,11 @@
 """Writes that are acknowledged after one PUT, and whose stamps never reach the store."""
 import concurrent.futures
+import shutil
 import time
+from collections.abc import Sequence
 from typing import Any
 
-from _durability_parts import Proxy, copy_disk, start, stop
+from _durability_parts import Proxy, copy_disk, keys, start, stop
 from _stock_etcd import Etcd
 from harness import Cluster, expect, wait_until
 
@@ -13,8 +15,8 @@ TABLES = ["a", "b", "c"]
 class Unstamped:
     """The catalog's disk is copied as `snapshot`. Then six writes to each table are acknowledged, while the store gets no stamp and no marker."""
 
-    def __init__(self, asleep: str | None = None, stock: bool = True) -> None:
-        """The node `asleep` is frozen and evicted before the snapshot, so it sees none of that."""
+    def __init__(self, asleep: str | None = None, stock: bool = True, last: str = "") -> None:
+        """The node `asleep` is frozen and evicted before the snapshot, so it sees none of that. Each table in `last` then gets one more write, in turn."""
         c = self.cluster = Cluster("--nodes 3")
         self.etcd = Etcd(c) if stock else None
         for table in TABLES:
@@ -33,26 +35,48 @@ class Unstamped:
         def refuse(request: Any) -> None:
             if request.command == "PUT" and "/packs/" not in request.path:
                 raise ConnectionError
-        self.proxy.before = refuse
-        time.sleep(0.2)
-        if stock:
-            copy_disk(c, "etcd", "snapshot")
-        self.write(10, 11, 12)
-        self.write(13, 14, 15)
+        for first in range(10, 510, 100):
+            self.proxy.before = refuse
+            time.sleep(0.2)
+            if stock:
+                shutil.rmtree(c.directory / "snapshot", ignore_errors=True)
+                copy_disk(c, "etcd", "snapshot")
+            if self.write_unstamped(first, last):
+                return
+            # On a crowded machine a write may come late, or by a second uploader. It is then an anchor, and rightly waits for its stamp.
+            print("a write has needed a stamp, so the snapshot is taken anew")
+            self.mend_store()
+            self.write(*range(first, first + 7))
+            time.sleep(3)
+        raise AssertionError("five times, some write was not acknowledged without a stamp")
+
+    def write_unstamped(self, first: int, last: str) -> bool:
+        self.last_id = first + 6
+        for ids in range(first, first + 3), range(first + 3, first + 6):
+            if not self.offer(TABLES, ids, 5):
+                return False
+        for table in last:
+            self.packs_before_last = keys(self.cluster, "packs/")
+            if not self.offer([table], [self.last_id], 5):
+                return False
+        return True
 
     def write(self, *ids: int) -> None:
+        assert self.offer(TABLES, ids, 30), f"one of the ids {ids} was not acknowledged"
+
+    def offer(self, tables: list[str], ids: Sequence[int], seconds: int) -> bool:
         """Sends each id to each table until it is acknowledged, all at once. A repeat must be told what its first attempt was."""
-        def persist(table: str, i: int) -> None:
+        def persist(table: str, i: int) -> bool:
             def send() -> int:
                 reply = self.cluster.append(table, [{"id": i}], key=f"key-{i}", node=i % 2)
                 return reply.json()["version"] if reply.status == 200 else 0
-            version = wait_until(send, 30)
-            assert version, f"id {i} was not acknowledged"
-            first = self.told.setdefault((table, i), version)
-            expect(version == first, f"id {i} of {table} was acknowledged in version {first}, and its repeat in {version}")
+            if version := wait_until(send, seconds):
+                first = self.told.setdefault((table, i), version)
+                expect(version == first, f"id {i} of {table} was acknowledged in version {first}, and its repeat in {version}")
+            return bool(version)
         with concurrent.futures.ThreadPoolExecutor(16) as pool:
-            for sent in [pool.submit(persist, table, i) for table in TABLES for i in ids]:
-                sent.result()
+            acknowledged = [sent.result() for sent in [pool.submit(persist, table, i) for table in tables for i in ids]]
+        return all(acknowledged)
 
     def go_back(self) -> None:
         """The revision is raised, as etcd advises. Otherwise the packs' names would show the snapshot to be old."""
