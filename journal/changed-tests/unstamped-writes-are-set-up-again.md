@@ -4,4 +4,5 @@
 One was not. That is right for a write that becomes an anchor, as when it comes late or by a second uploader, so the set-up demanded more than is promised. We have no log that shows which it was.
 
 The set-up in `parts/_unstamped.py` now lets such writes finish, takes the snapshot anew, and tries other ids, five times at most. It waits 5 s for each, where it waited 30 s once.
+It also refuses a pack with rows that has a new stamp. That could slip through on a slow machine, and the nodes then rightly refused the snapshot.
 The fault comes only after all 18 writes of one try were acknowledged without a stamp, as before. Every check is the same, and covers the earlier tries' writes too.

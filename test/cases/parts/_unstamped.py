@@ -12,6 +12,10 @@ from harness import Cluster, expect, wait_until
 TABLES = ["a", "b", "c"]
 
 
+def stamp_of(key: str) -> int:
+    return int([*key.split("."), "0"][1], 16)
+
+
 class Unstamped:
     """The catalog's disk is copied as `snapshot`. Then six writes to each table are acknowledged, while the store gets no stamp and no marker."""
 
@@ -33,9 +37,10 @@ class Unstamped:
         time.sleep(1.5)
 
         def refuse(request: Any) -> None:
-            if request.command == "PUT" and "/packs/" not in request.path:
+            if request.command == "PUT" and ("/packs/" not in request.path or stamp_of(request.path) > stamped):
                 raise ConnectionError
         for first in range(10, 510, 100):
+            stamped = max(map(stamp_of, keys(c, "packs/") + keys(c, "stamps/")))  # A later one could ride in a pack with rows.
             self.proxy.before = refuse
             time.sleep(0.2)
             if stock:
