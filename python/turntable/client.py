@@ -14,6 +14,7 @@ import pyarrow as pa
 from . import frames, nested
 from .encode import ARROW, NDJSON, as_json, as_ndjson
 from .errors import OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
+from .follow import follow
 from .nodes import Nodes
 from .receipt import Receipt, receipt_of
 from .writer import Writer
@@ -337,12 +338,19 @@ class Client:
         query = {"where": where, "version": version, "after": after, "limit": limit}
         if partial:
             query["partial"] = "true"
-        encoded = urlencode({k: v for k, v in query.items() if v is not None}, doseq=True)
-        if columns:  # Only the commas in names are escaped.
-            encoded += "&columns=" + ",".join(quote(name, safe="") for name in columns)
-        response = self._nodes.request("GET", f"{_path(table)}/rows?{encoded}", {"Accept": ARROW, **_headers_of(_with_generation({}, generation))})
+        response = self._nodes.request("GET", _rows_path(table, query, columns), {"Accept": ARROW, **_headers_of(_with_generation({}, generation))})
         rows = pa.ipc.open_stream(response.data).read_all()
         return rows.replace_schema_metadata({f"turntable.{key}": response.headers[f"Turntable-{key}"] for key in ("version", "generation")})
+
+    def follow(self, table, *, where=(), columns=None, after=None, generation=None):
+        """Yields the rows above after, and then new ones as they land, each as a dict of its JSON. It never ends by itself.
+
+        If a node fails or freezes it carries on from another, with no row missed or repeated. It raises Refused once the table is
+        dropped or renamed, or a column is renamed, widened or dropped, and if rows have been erased before it could yield them.
+        With both after and generation it resumes, and so also yields rows that have been deleted since.
+        """
+        generation = _headers_of(_with_generation({}, generation)).get("Turntable-Generation")
+        return follow(self._nodes, _rows_path(table, {"where": where}, columns), int(after or 0), generation)
 
     def generation(self, table):
         """Returns a text that changes when the table is replaced or renamed, or a column is renamed, widened or dropped.
@@ -488,6 +496,13 @@ def _asked_token(arguments: dict[str, object]) -> dict[str, object]:
 def _with_bytes(fields):
     """Decodes the binary fields of a reject, or of one of its headers."""
     return fields | {name: base64.b64decode(fields[name]) for name in ("record", "_turntable_key", "value") if fields.get(name) is not None}
+
+
+def _rows_path(table, query, columns):
+    encoded = urlencode({k: v for k, v in query.items() if v is not None}, doseq=True)
+    if columns:  # Only the commas in names are escaped.
+        encoded += "&columns=" + ",".join(quote(name, safe="") for name in columns)
+    return f"{_path(table)}/rows?{encoded}"
 
 
 def _path(table):

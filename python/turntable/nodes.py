@@ -85,8 +85,8 @@ class Nodes:
                     raise Unavailable("other changes came first at every attempt, and this one was not made")
                 time.sleep(_RESTART_PAUSE)
 
-    def request(self, method, path, headers=None, body=None, name=None, bundle=None):
-        """Returns a whole response. A request with a name is a write. A Bundle gives each attempt its body, and is told how that went.
+    def request(self, method, path, headers=None, body=None, name=None, bundle=None, streams=False):
+        """Returns a whole response, or with streams one whose body is yet to be read. A request with a name is a write. A Bundle gives each attempt its body, and is told how that went.
 
         A Refused says in may_land whether an earlier attempt may have landed.
         """
@@ -102,7 +102,7 @@ class Nodes:
             if last and _elapsed(started) > MAX_RETRY_FOR:
                 break
             try:
-                send = functools.partial(self._send, url, quiet, method, path, headers, timeout)
+                send = functools.partial(self._send, url, quiet, method, path, headers, timeout, streams)
                 return _send_bundle(bundle, send) if bundle else send(body)
             except Refused as refusal:
                 refusal.may_land = may_land or refusal.may_land
@@ -149,8 +149,8 @@ class Nodes:
         self._heard_from[url] = time.monotonic()
         return response.status == 200
 
-    def _send(self, url, quiet, method, path, headers, timeout, body):
-        began, attempt = time.monotonic(), functools.partial(self._try, method, url + path, headers, body, timeout)
+    def _send(self, url, quiet, method, path, headers, timeout, streams, body):
+        began, attempt = time.monotonic(), functools.partial(self._try, method, url + path, headers, body, timeout, streams)
         try:
             response = unless_outrun(attempt, quiet, url, [other for other in self._urls if other != url], self._is_ready)
         except Outrun as error:
@@ -163,14 +163,15 @@ class Nodes:
         with self._own().lock:
             self._rest_until[url] = max(self._rest_until[url], time.monotonic() + seconds)
 
-    def _try(self, method, url, headers, body, timeout):
+    def _try(self, method, url, headers, body, timeout, streams):
         if self._epoch and method not in ("GET", "OPTIONS"):  # It bounds how late this attempt can land.
             headers = {**headers, "Turntable-Epoch": str(self._epoch)}
         if body and len(body) > _SEND_BYTES:  # The timeout covers each send, and is meant for silence, not for a slow link.
             headers, whole = {**headers, "Content-Length": str(len(body))}, memoryview(body)
             body = (whole[at : at + _SEND_BYTES] for at in range(0, len(whole), _SEND_BYTES))
         try:
-            response = self._own().pool.request(method, url, headers=headers, body=body, timeout=timeout, redirect=False)
+            response = self._own().pool.request(method, url, headers=headers, body=body, timeout=timeout, redirect=False, preload_content=not streams)
+            refusal = response.data if response.status >= 300 else b""
         except urllib3.exceptions.NewConnectionError as error:
             raise _Passing(str(error), may_land=False) from error
         except urllib3.exceptions.TimeoutError as error:
@@ -183,7 +184,7 @@ class Nodes:
         if response.status < 300:
             return response
         is_problem = response.headers.get("Content-Type") == "application/problem+json"
-        problem = json.loads(response.data) if is_problem else {}  # else a proxy answered
+        problem = json.loads(refusal) if is_problem else {}  # else a proxy answered
         failure = failure_of(response.status, {"detail": f"{url} answered {response.status}", **problem}, response.headers.get("Retry-After", ""))
         failure.may_land = failure.may_land or not is_problem  # A proxy may have passed the request on before it refused.
         raise failure
