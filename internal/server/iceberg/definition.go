@@ -67,11 +67,14 @@ var ownProperties = map[string]string{"gc.enabled": "false"}
 
 // impliedProperties are true of every table without being shown. Engines send some of them unasked.
 var impliedProperties = map[string]string{
-	"format-version": strconv.Itoa(formatVersion), "write.format.default": "parquet", "write.parquet.compression-codec": "zstd",
+	"format-version": strconv.Itoa(formatVersion), "write.format.default": "parquet",
 }
 
-// shredProperty is about variant columns, which no table has. DuckDB 2 sends it with every new table.
-const shredProperty = "write.parquet.shred-variants"
+// isHint reports whether a property only says how data files should be encoded or sized. Nodes write all of those anew, so it is
+// taken and forgotten. Showing it would let an engine stage files that a node can't read. DuckDB 2 sends one with every new table.
+func isHint(key string) bool {
+	return strings.HasPrefix(key, "write.parquet.") || key == "write.target-file-size-bytes"
+}
 
 // choices has the properties by which users steer engines' statements, each with its values.
 var choices = map[string][]string{
@@ -91,7 +94,7 @@ func setProperties(kept, properties map[string]string) error {
 			if kept[key] = strings.ToLower(value); !slices.Contains(choices[key], kept[key]) {
 				return table.Invalidf("the property %s must be %s, not %.40q", key, strings.Join(choices[key], " or "), value)
 			}
-		case key == shredProperty, key == retriesProperty && value == "1": // PyIceberg is shown the latter, and may copy it to a new table.
+		case isHint(key), key == retriesProperty && value == "1": // PyIceberg is shown the latter, and may copy it to a new table.
 		case fixed != "" && strings.EqualFold(value, fixed):
 		case fixed != "":
 			return unsupported("the property %s=%s: it is always %s", key, value, fixed)
