@@ -9,6 +9,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ type Config struct {
 	URLs  []string
 	Token string
 	// HTTPClient is for TLS settings and proxies. Leave its Timeout zero: it would end long reads.
+	// Give its TLS settings a NewSessionCache, as the default has.
 	HTTPClient *http.Client
 	// TryTimeout is how long one node gets to answer before the next is tried. A large body,
 	// and a read that has begun, get longer while the node answers /healthz. The default is 10 s.
@@ -71,6 +73,7 @@ func New(c Config) (*Client, error) {
 	if c.HTTPClient == nil {
 		c.HTTPClient = &http.Client{Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 64, IdleConnTimeout: 90 * time.Second,
+			TLSClientConfig: &tls.Config{ClientSessionCache: NewSessionCache()}, ForceAttemptHTTP2: true,
 		}}
 	}
 	// After a 301 or 302 net/http would send a GET, whose answer could pass for that to a change.

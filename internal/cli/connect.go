@@ -61,13 +61,16 @@ func Connect(o Options, out, errOut io.Writer) (*Session, error) {
 	if config.Token == "" {
 		return nil, errors.New("--url needs a token too: set TURNTABLE_TOKEN. For a new cluster, `turntable token first` prints one")
 	}
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment}
+	transport := &http.Transport{
+		Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: o.CAFile == "",
+		TLSClientConfig: &tls.Config{ClientSessionCache: client.NewSessionCache(), MinVersion: tls.VersionTLS12},
+	}
 	if o.CAFile != "" {
 		pem, err := os.ReadFile(o.CAFile)
 		if err != nil {
 			return nil, err
 		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS12}
+		transport.TLSClientConfig.RootCAs = x509.NewCertPool()
 		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem) {
 			return nil, fmt.Errorf("%s holds no PEM certificate", o.CAFile)
 		}

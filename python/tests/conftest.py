@@ -15,9 +15,9 @@ BINARY = os.environ.get("TEST_TURNTABLE_BINARY", pathlib.Path(__file__).parents[
 
 
 @contextlib.contextmanager
-def running(directory):
+def running(directory, *more):
     # Latency keeps writes in flight, so that a killed node goes with some.
-    flags = ["--dir", directory, "--base-port", "0", "--store-latency", "10ms", "--catalog-latency", "10ms"]
+    flags = ["--dir", directory, "--base-port", "0", "--store-latency", "10ms", "--catalog-latency", "10ms", *more]
     with subprocess.Popen([BINARY, "up", *flags]) as up:
         try:
             deadline = time.monotonic() + 60
@@ -45,4 +45,10 @@ def db(directory):
 @pytest.fixture
 def own_cluster(tmp_path):
     with running(tmp_path) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def secure_cluster(tmp_path):
+    with running(tmp_path, "--tls") as cluster:
         yield cluster

@@ -35,6 +35,7 @@ class Client:
     def local(cls, directory="turntable-data", **options):
         """Connects to the cluster that `turntable up --dir directory` is running."""
         cluster = json.loads((pathlib.Path(directory) / "cluster.json").read_text())
+        options.setdefault("ca_file", cluster.get("ca_file"))
         return cls([p["url"] for p in cluster["processes"] if p["role"] == "node"], cluster["token"], **options)
 
     def close(self):

@@ -12,6 +12,7 @@ import urllib3
 
 from .errors import OutcomeUnknown, Refused, Unavailable
 from .quicker import FIRST_QUIET, Outrun, in_background, unless_outrun
+from .sessions import resuming_context
 
 # Well inside the 15 minutes for which a cluster remembers a key.
 MAX_RETRY_FOR = 600
@@ -36,8 +37,9 @@ class _Passing(Exception):
 class _Unshared:
     """What a forked process must not inherit: with its parent's connections it would read others' answers, and a lock may be held."""
 
-    def __init__(self, nodes, ca_file):
-        self.pool = urllib3.PoolManager(num_pools=nodes, maxsize=16, retries=False, ca_certs=ca_file)
+    def __init__(self, urls, ca_file):
+        tls = resuming_context(ca_file) if any(url.lower().startswith("https:") for url in urls) else None
+        self.pool = urllib3.PoolManager(num_pools=len(urls), maxsize=16, retries=False, ca_certs=ca_file, ssl_context=tls)
         self.lock = threading.Lock()
 
 
@@ -66,7 +68,7 @@ class Nodes:
 
     def _own(self):
         process = os.getpid(), len(_forks)
-        return self._by_process.get(process) or self._by_process.setdefault(process, _Unshared(len(self._urls), self._ca_file))
+        return self._by_process.get(process) or self._by_process.setdefault(process, _Unshared(self._urls, self._ca_file))
 
     def close(self):
         self._own().pool.clear()
