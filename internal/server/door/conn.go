@@ -11,10 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/turntable-db/turntable/internal/sys/delay"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/socket"
-	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
@@ -80,6 +78,7 @@ type wire struct {
 	place    limit.Hold
 	// endHandshake gives back a place among the handshakes. Until those end, only one goroutine uses the connection.
 	endHandshake func()
+	greeting     bool // from AwaitHello to the end of the handshake
 
 	mu      sync.Mutex
 	trusted bool  // its current request has shown a token
@@ -153,13 +152,14 @@ func (c *Conn) Close() error {
 
 // Handshake does that of TLS, if the door has it. A client that speaks plain text is sent hint.
 func (c *Conn) Handshake(hint string) error {
-	_ = c.SetDeadline(time.Now().Add(GreetingWait)) // fails only on a closed connection, which the next read reports
+	c.AwaitHello()
 	secure, ok := c.Conn.(*tls.Conn)
 	if !ok {
 		return nil
 	}
 	err := secure.Handshake()
 	c.wire.leaveHandshakes()
+	c.wire.greeting = false
 	c.wire.setTrusted(false)
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		_, _ = plain.Conn.Write([]byte(hint))
@@ -180,6 +180,7 @@ func (c *Conn) Rest() {
 	if c.Shed(); c.bare && !c.rested {
 		c.wire.settle()
 		c.wire.awaitBytes()
+		c.wire.queueUnread()
 		c.rested = true
 	}
 }
@@ -326,7 +327,9 @@ func (w *wire) settle() {
 }
 
 func (w *wire) Read(p []byte) (int, error) {
-	w.leaveHandshakes()
+	if w.endHandshake != nil && !socket.Readable(w.Conn) {
+		w.leaveHandshakes()
+	}
 	w.settle()
 	if w.ctx.Err() != nil {
 		return 0, errClosed
@@ -345,6 +348,7 @@ func (w *wire) queue(reads int) error {
 	if w.reads.Add(-int32(reads)) >= 0 {
 		return nil
 	}
+	w.leaveHandshakes()
 	w.mu.Lock()
 	client := w.place.Client
 	w.mu.Unlock()
@@ -356,32 +360,18 @@ func (w *wire) queue(reads int) error {
 	return nil
 }
 
+// queueUnread lets a request wait its turn while it is still in the kernel, where it costs next to nothing.
+func (w *wire) queueUnread() {
+	if w.reads.Load() <= 0 && w.door.listener.Busy() && socket.HungUp(w.Conn) {
+		limit.GiveWay(w.ctx) // Closing is in no hurry, and thousands may have gone at once.
+	}
+	_ = w.queue(1) // If that fails, so does the next read.
+}
+
 // Write ends the free reads, since what follows an answer is a new request.
 func (w *wire) Write(p []byte) (int, error) {
-	w.leaveHandshakes()
-	w.reads.Store(0)
+	if w.leaveHandshakes(); !w.greeting {
+		w.reads.Store(0)
+	}
 	return w.Conn.Write(p)
-}
-
-// beginHandshake is called once the client's hello is whole. Its place is given back before
-// the next read or write, so a client that stalls never holds one.
-func (w *wire) beginHandshake() (err error) {
-	w.settle()
-	rush := w.door.handshakes.Held() > 0
-	if rush {
-		defer tuning.Busy()()
-	}
-	w.endHandshake, err = w.door.handshakes.TakeFor(w.ctx, w.stranger, 1)
-	if rush && err == nil {
-		delay.Sleep(time.Nanosecond) // to the back of the runtime's poller, behind all that can run now
-	}
-	w.add(handshakeCost)
-	return err
-}
-
-func (w *wire) leaveHandshakes() {
-	if w.endHandshake != nil {
-		w.endHandshake()
-		w.endHandshake = nil
-	}
 }

@@ -59,10 +59,11 @@ type Config struct {
 
 // Door has the limits that all of a node's clients share. It is safe for concurrent use.
 type Door struct {
-	tls                       *tls.Config
-	listener                  *admission.Listener
-	conns, memory, handshakes *limit.Limit
-	keeping                   atomic.Int32 // connections that wait with a buffer
+	tls           *tls.Config
+	listener      *admission.Listener
+	conns, memory *limit.Limit
+	handshakes    handshakes
+	keeping       atomic.Int32 // connections that wait with a buffer
 
 	// See arrival.go.
 	epoch  atomic.Uint64
@@ -73,18 +74,16 @@ type Door struct {
 // New returns a door with no connections.
 func New(c Config) *Door {
 	d := &Door{
-		inlets:   map[any]*inlet{},
-		listener: cmp.Or(c.Listener, admission.NewListener()),
-		conns:    limit.New(int64(cmp.Or(c.MaxConns, connLimit(socket.DescriptorLimit()))), 0, errFull).SetIdle(keptFor),
-		memory:   limit.New(tuning.Grown[int64](memoryBytes), 0, errFull),
-		// A handshake costs as much CPU as a few writes, and when a node dies thousands of its clients
-		// arrive at the others together. Half of the cores are kept for the clients that are here already.
-		handshakes: limit.New(int64(max(tuning.Cores/2, 1)), GreetingWait, errFull),
+		inlets:     map[any]*inlet{},
+		listener:   cmp.Or(c.Listener, admission.NewListener()),
+		conns:      limit.New(int64(cmp.Or(c.MaxConns, connLimit(socket.DescriptorLimit()))), 0, errFull).SetIdle(keptFor),
+		memory:     limit.New(tuning.Grown[int64](memoryBytes), 0, errFull),
+		handshakes: newHandshakes(int64(max(tuning.Cores/2, 1))),
 	}
 	if c.TLS != nil {
 		d.tls = c.TLS.Clone()
 		if c.SessionKey != nil {
-			shareSessions(d.tls, [32]byte(c.SessionKey))
+			shareSessions(d.tls, c.SessionKey)
 		}
 		d.tls.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			if err := hello.Conn.(*wire).beginHandshake(); err != nil || c.TLS.GetConfigForClient == nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/server/quota"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 // refusalPause keeps a client that ignores Retry-After from taking the CPU with its attempts.
@@ -24,5 +25,6 @@ func (h *handler) takeQuota(token string, bytes int) error {
 // retryAfter is in whole seconds.
 func retryAfter(err error) string {
 	exceeded, _ := errors.AsType[quota.Exceeded](err)
-	return strconv.Itoa(1 + int(exceeded.Wait/time.Second))
+	rest, _ := errors.AsType[admission.Rest](err)
+	return strconv.Itoa(1 + int(max(exceeded.Wait, rest.For)/time.Second))
 }

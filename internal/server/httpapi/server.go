@@ -148,6 +148,13 @@ func headerBytes(r *http.Request) int {
 }
 
 func (c *conn) serve() {
+	c.idle.Store(true)
+	c.unwatch = context.AfterFunc(c.server.closing, func() {
+		if c.idle.Load() {
+			c.Abort()
+		}
+	})
+	c.AwaitHello()
 	if c.server.stacks.Run(c.greet); c.reusable {
 		c.serveRequests()
 	} else {
@@ -156,12 +163,6 @@ func (c *conn) serve() {
 }
 
 func (c *conn) greet() {
-	c.idle.Store(true)
-	c.unwatch = context.AfterFunc(c.server.closing, func() {
-		if c.idle.Load() {
-			c.Abort()
-		}
-	})
 	c.reusable = c.Handshake("HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n") == nil
 	c.base = context.WithValue(c.Context(), connKey{}, c)
 	c.BeforeRead, c.OnRead = c.checkHead, c.countHead

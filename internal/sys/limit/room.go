@@ -46,6 +46,9 @@ func (r *Room) fits(c Client, more, unknown, size, all int64) bool {
 	if r.used == 0 || r.used+more <= size {
 		return true
 	}
+	if r.used+more > all {
+		return false
+	}
 	// A token that floods one table is no large holder for its other tables, and may name any number of them.
 	if r.Token(c.Token) > r.Size/2 {
 		all = min(all, r.Size+r.Spare-r.Spare/2)

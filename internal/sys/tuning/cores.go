@@ -24,7 +24,7 @@ const (
 	// Over about ten seconds, which one compaction does not fill.
 	strainedAbove, strainLooks = 0.5, 40
 	hungryAbove                = 8000 // writes a second, over the same time
-	pressedFor                 = 2 * time.Second
+	pressedFor, overloadedFor  = 2 * time.Second, 10 * time.Second
 	// On a crowded machine one thread never gets widenAbove of a core, however much work waits for it. That shows
 	// in looks that come late. A process that is nearly idle has no use for more threads even then.
 	crowdedAbove, crowdedFor = 20 * time.Millisecond, 15 * time.Second
@@ -46,6 +46,12 @@ func Handled(n int) { writes.Add(int64(n)) }
 
 // pressedUntil is when the last call of Pressed wears off, in Unix nanoseconds.
 var pressedUntil atomic.Int64
+
+// overloadedUntil is when the last call of Overloaded wears off, in Unix nanoseconds.
+var overloadedUntil atomic.Int64
+
+// Overloaded says that small writes are being refused for want of CPU. The process then collects garbage as seldom as one with very many writes.
+func Overloaded(now time.Time) { overloadedUntil.Store(now.Add(overloadedFor).UnixNano()) }
 
 // look wakes Run before its time.
 var look = make(chan struct{}, 1)
@@ -144,7 +150,7 @@ func run(ctx context.Context, cpuTime func() time.Duration) {
 		strain += (min(share, 1) - strain) / strainLooks
 		strained.Store(strain > strainedAbove)
 		appetite += (float64(writes.Swap(0))/lookEvery.Seconds() - appetite) / strainLooks
-		heap.hungry = appetite > hungryAbove
+		heap.hungry = appetite > hungryAbove || now.UnixNano() < overloadedUntil.Load()
 		heap.fit(Strained() || pressed)
 	}
 }

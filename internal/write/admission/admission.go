@@ -38,6 +38,8 @@ type Account struct {
 
 	mu   sync.Mutex
 	gate Gate
+	// rested is when the last client that was told to rest is due back.
+	rested time.Time
 }
 
 // New returns an empty account. slack is how much longer than usual writes are meant to take.
@@ -72,7 +74,7 @@ func (a *Account) Screen(c limit.Client) error {
 		time.AfterFunc(queueTime, func() { a.locked(func() { a.gate.Forgive(c) }) })
 		time.Sleep(queueTime - unread)
 	}
-	return err
+	return a.withRest(err, c)
 }
 
 // Screener returns what stands for Screen for all the writes of one request. If the node is not overloaded now, that only
@@ -94,6 +96,7 @@ func (a *Account) offer(to func(time.Time, time.Duration, limit.Client) error, u
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	before := a.gate.pace.allowed()
+	a.gate.swamped = a.Listener.swamped.Load()
 	err := to(now, unread, c)
 	if after := a.gate.pace.allowed(); after != before {
 		a.paced.allow(after)
@@ -121,7 +124,7 @@ func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
 	if patience := a.gate.Patience(now, w); patience > 0 {
 		a.mu.Unlock()
 		w.endTurn, err = a.paced.of(w.bytes).TakeWithin(ctx, &limit.Hold{Client: w.Client}, w.bytes, patience)
-		now = time.Now()
+		now, err = time.Now(), a.withRest(err, w.Client)
 		a.mu.Lock()
 	}
 	a.gate.Begin(now, w)

@@ -39,6 +39,7 @@ type Gate struct {
 	pace   pace
 
 	overloadedAt time.Time
+	swamped      bool // as the Listener last was; small holders are then refused too
 }
 
 // Write is one write's entry in the account. A door sets only its Client.
@@ -59,7 +60,10 @@ func NewGate(slack time.Duration) Gate {
 // A refusal is charged until Forgive. Otherwise a flood that is being refused would soon hold less than its neighbours.
 func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error {
 	overload := g.offer(now, unread, c)
-	if overload == nil || !g.room.Large(c, leastCharge) {
+	if overload == nil {
+		return nil
+	}
+	if !g.swamped && !g.room.Large(c, leastCharge) {
 		return nil
 	}
 	g.room.Add(c, leastCharge)

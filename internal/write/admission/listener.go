@@ -16,8 +16,11 @@ const (
 	// before it, up to longestBatch, so that a compaction or a busy holder leaves the clients about half the time.
 	batchPerCore = 16
 	longestBatch = 10 * time.Millisecond
-	// manyWaiting connections hold about 400 MiB.
+	// manyWaiting connections hold about 400 MiB, if each is in mid-request.
 	manyWaiting = 8192
+	// A crowd is more clients than a slow machine keeps waiting when its writers are ordinary. If thousands timed out
+	// together, each would come back with a handshake. So a crowd's wait is long from crowdWait on, and too long from swampWait.
+	crowd, crowdWait, swampWait = 2048, 750 * time.Millisecond, time.Second
 )
 
 // Listener keeps a flood of clients from starving the node's own traffic, or other clients.
@@ -35,12 +38,15 @@ type Listener struct {
 	longest atomic.Int64
 	passed  atomic.Int64
 	waiting atomic.Int64
+	// swamped says that a crowd waits far too long, and no one passes quickly. Refusing large holders has not been enough then.
+	swamped atomic.Bool
 
 	// pause is held for the whole of the gap between two batches.
 	pause     sync.Mutex
 	paused    atomic.Bool
 	batchEnds time.Time // at the earliest
 	longestAt time.Time
+	quickAt   time.Time // when someone last passed after a short wait
 	queue     standing
 	// For a while after a client has given up, a wait that is near its own counts as long.
 	goneAt  time.Time
@@ -54,8 +60,9 @@ func NewListener() *Listener { return &Listener{inside: limit.New(int64(tuning.C
 // It reports false if ctx has ended, or if the wait was long and hungUp says that the client has given up.
 // Working for clients that have gone would keep the queue long, and so make the next ones give up too.
 func (l *Listener) Pass(ctx context.Context, c limit.Client, hungUp func() bool) bool {
-	if !l.paused.Load() && l.waiting.Load() == 0 {
+	if !l.Busy() {
 		l.longest.Store(0)
+		l.swamped.Store(false)
 		l.count(0)
 		return true
 	}
@@ -74,7 +81,13 @@ func (l *Listener) Pass(ctx context.Context, c limit.Client, hungUp func() bool)
 	if gone {
 		l.goneAt, l.tooLong = now, waited*2/3 // A write needs the rest to land.
 	}
-	if waited > l.tooLong && now.Sub(l.goneAt) < longWait {
+	nearToGivingUp := waited > l.tooLong && now.Sub(l.goneAt) < longWait
+	crowded := waited > crowdWait && l.waiting.Load() > crowd
+	if waited < burstTime {
+		l.quickAt = now
+	}
+	l.swamped.Store(crowded && (nearToGivingUp || waited > swampWait) && now.Sub(l.quickAt) > burstTime)
+	if nearToGivingUp || crowded {
 		waited = max(waited, longWait)
 	}
 	if waited > time.Duration(l.longest.Load()) || now.Sub(l.longestAt) > longestBatch {
@@ -85,6 +98,9 @@ func (l *Listener) Pass(ctx context.Context, c limit.Client, hungUp func() bool)
 	l.count(waited)
 	return !gone
 }
+
+// Busy reports whether a client that came now would have to queue.
+func (l *Listener) Busy() bool { return l.paused.Load() || l.waiting.Load() > 0 }
 
 // Accepted counts a new connection in the batch, since it is work before it has a byte to queue with. It
 // does not queue, or the rest of a rush would wait in the kernel, where Wait cannot see for how long.

@@ -1,0 +1,96 @@
+package door
+
+import (
+	"errors"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/sys/delay"
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/socket"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
+)
+
+// A handshake costs as much CPU as a few writes, and when a node dies thousands of its clients arrive at the others together.
+// So handshakes have half of the cores at most, and each lets all work that can run now go first.
+//
+// If they were served in order, a queue longer than the clients' patience would never end: each would be answered
+// just as its client gives up, and comes again. So one that has waited for promptFor is late, and newer ones go before it.
+const promptFor = 250 * time.Millisecond
+
+var errLate = errors.New("the handshake is late")
+
+type handshakes struct {
+	// Whoever has a place in late may wait for one in places again, for as long as that takes.
+	*limit.Limit
+	late *limit.Limit
+}
+
+func newHandshakes(places int64) handshakes {
+	return handshakes{limit.New(places, promptFor, errLate), limit.New(places, GreetingWait, errFull)}
+}
+
+// take waits for w's turn. It fails if the client has gone meanwhile.
+func (h handshakes) take(w *wire) (leave func(), err error) {
+	if h.Held() > 0 && socket.HungUp(w.Conn) { // while it waited to be accepted
+		return nil, errClosed
+	}
+	if leave, err = h.TakeFor(w.ctx, w.stranger, 1); !errors.Is(err, errLate) {
+		return leave, err
+	}
+	defer tuning.Busy()()
+	leaveLate, err := h.late.TakeFor(w.ctx, w.stranger, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer leaveLate()
+	if socket.HungUp(w.Conn) {
+		return nil, errClosed
+	}
+	return h.TakeWithin(w.ctx, &limit.Hold{Client: w.stranger}, 1, 0)
+}
+
+// AwaitHello is the part of Handshake that may take long in a rush. Like Rest, it needs no buffer and hardly any stack.
+func (c *Conn) AwaitHello() {
+	w := c.wire
+	if w.greeting {
+		return
+	}
+	_ = c.SetDeadline(time.Now().Add(GreetingWait)) // fails only on a closed connection, which the next read reports
+	if w.door.tls == nil {
+		return
+	}
+	w.greeting = true
+	if w.awaitBytes(); socket.Readable(w.Conn) && w.enterHandshakes() != nil {
+		w.cancel()
+	}
+}
+
+// enterHandshakes takes a place, which is given back before the connection next waits. So a client that stalls never holds one.
+func (w *wire) enterHandshakes() (err error) {
+	if w.endHandshake != nil {
+		return nil
+	}
+	if w.door.handshakes.Held() > 0 {
+		defer tuning.Busy()()
+	}
+	if w.endHandshake, err = w.door.handshakes.take(w); err == nil {
+		delay.Sleep(time.Nanosecond) // to the back of the runtime's poller, behind all that can run now
+		// That was its turn to be read too. A client that had to queue again would give up with the handshake's cost spent.
+		w.reads.Store(freeReads)
+	}
+	return err
+}
+
+// beginHandshake is called once the client's hello is whole.
+func (w *wire) beginHandshake() error {
+	defer w.add(handshakeCost)
+	w.settle()
+	return w.enterHandshakes()
+}
+
+func (w *wire) leaveHandshakes() {
+	if w.endHandshake != nil {
+		w.endHandshake()
+		w.endHandshake = nil
+	}
+}

@@ -1,0 +1,75 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+func TestOnlyACrowdIsRefusedBeforeItsWaitIsLong(t *testing.T) {
+	for _, c := range []struct {
+		others        int64
+		wait          time.Duration
+		long, swamped bool
+	}{
+		{2000, 2 * sec, false, false},
+		{3000, 700 * ms, false, false},
+		{3000, 800 * ms, true, false},
+		{3000, 1100 * ms, true, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l, leave := blocked(t)
+			l.waiting.Add(c.others)
+			time.AfterFunc(c.wait, leave)
+			l.Pass(t.Context(), limit.Client{}, patient)
+			if long := l.Wait() >= longWait; long != c.long || l.swamped.Load() != c.swamped {
+				t.Errorf("%+v: long is %v, and swamped %v", c, long, l.swamped.Load())
+			}
+			if l.Pass(t.Context(), limit.Client{Token: "beside the crowd"}, patient); l.swamped.Load() {
+				t.Errorf("%+v: a client that passes at once finds the node swamped", c)
+			}
+		})
+	}
+}
+
+func TestRefusedDepotsComeBackAFewAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, gateway := New(0, 0), writeOf("gateway/hot")
+		for range 100 {
+			w := writeOf("gateway/hot")
+			if a.Admit(w, 100) != nil || a.Begin(context.Background(), w) != nil {
+				t.Fatal("refused")
+			}
+		}
+		a.Listener.longest.Store(int64(longWait))
+		if err := a.Screen(writeOf("depot/cold").Client); err != nil {
+			t.Fatalf("a small holder got %v", err)
+		}
+		a.Listener.swamped.Store(true)
+		if err := a.Screen(gateway.Client); !errors.Is(err, table.ErrBusy) || errors.As(err, new(Rest)) {
+			t.Fatalf("a token with many writes got %#v", err)
+		}
+		perSecond := returnsPerCore * tuning.Cores
+		for i := range perSecond + 10 {
+			if i == perSecond {
+				a.rested = a.rested.Add(time.Hour)
+			}
+			rest, _ := errors.AsType[Rest](a.Screen(writeOf(strconv.Itoa(i) + "/cold").Client))
+			want := min(time.Duration(i+1)*sec/time.Duration(perSecond), longestRest)
+			if i >= perSecond {
+				want = longestRest
+			}
+			if !errors.Is(rest, table.ErrBusy) || (rest.For-want).Abs() > ms {
+				t.Fatalf("depot %d is to rest for %v, want %v", i, rest.For, want)
+			}
+		}
+		time.Sleep(sec) // for the refusals to be forgiven
+	})
+}
