@@ -37,8 +37,9 @@ func (a *Account) withRest(refusal error, c limit.Client) error {
 	if a.gate.room.Token(c.Token) > mostOfADepot {
 		return refusal
 	}
-	tuning.Overloaded(now)
 	rest := min(max(a.rested.Sub(now), 0)+time.Second/time.Duration(returnsPerCore*tuning.Cores), longestRest-1)
-	a.rested = now.Add(rest)
+	if a.rested = now.Add(rest); rest > burstTime {
+		tuning.Overloaded(now)
+	}
 	return Rest{refusal, rest}
 }
