@@ -178,6 +178,23 @@ func (w *wire) SetReadDeadline(t time.Time) error {
 	return w.Conn.SetReadDeadline(t)
 }
 
+// excuse moves the read deadline by the time since began, for which the node has kept the client waiting.
+func (w *wire) excuse(began time.Time) {
+	waited := time.Since(began)
+	if waited < time.Millisecond {
+		return
+	}
+	in := w.inlet
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if !in.deadline.After(began) { // There is none, or it was set to end the wait.
+		return
+	}
+	if in.deadline = in.deadline.Add(waited); !in.nudged {
+		_ = in.setDeadline(in.deadline) // fails only on a closed socket
+	}
+}
+
 func (w *wire) SetDeadline(t time.Time) error {
 	return errors.Join(w.SetReadDeadline(t), w.SetWriteDeadline(t))
 }

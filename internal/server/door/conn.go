@@ -362,10 +362,12 @@ func (w *wire) queue(reads int) error {
 
 // queueUnread lets a request wait its turn while it is still in the kernel, where it costs next to nothing.
 func (w *wire) queueUnread() {
+	began := time.Now()
 	if w.reads.Load() <= 0 && w.door.listener.Busy() && socket.HungUp(w.Conn) {
 		limit.GiveWay(w.ctx) // Closing is in no hurry, and thousands may have gone at once.
 	}
 	_ = w.queue(1) // If that fails, so does the next read.
+	w.excuse(began)
 }
 
 // Write ends the free reads, since what follows an answer is a new request.

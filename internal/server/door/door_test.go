@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/tuning"
@@ -175,4 +176,20 @@ func TestARequestThatHasBeenReadAlreadyWaitsItsTurnToo(t *testing.T) {
 	if err := c.Await(); err != nil || c.wire.reads.Load() != freeReads {
 		t.Errorf("the second request did not pass the listener (%v)", err)
 	}
+}
+
+func TestTheWaitToBeReadDoesNotCountAgainstADeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer far.Close()
+		c, _ := New(Config{}).Open(t.Context(), near)
+		defer c.Close()
+		began := time.Now()
+		c.SetReadDeadline(began.Add(time.Second))
+		time.Sleep(time.Minute)
+		c.wire.excuse(began)
+		if _, err := c.Read(make([]byte, 1)); err == nil || time.Since(began) != time.Minute+time.Second {
+			t.Errorf("the read ended after %v with %v", time.Since(began), err)
+		}
+	})
 }

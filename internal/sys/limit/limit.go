@@ -152,3 +152,10 @@ func (l *Limit) Held() int64 {
 	defer l.mu.Unlock()
 	return l.room.used
 }
+
+// Tokens returns how many tokens hold some, or wait.
+func (l *Limit) Tokens() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.room.tokens)
+}

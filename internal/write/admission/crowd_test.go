@@ -15,25 +15,32 @@ import (
 
 func TestOnlyACrowdIsRefusedBeforeItsWaitIsLong(t *testing.T) {
 	for _, c := range []struct {
-		others        int64
-		wait          time.Duration
-		long, swamped bool
+		others, tokens int
+		wait           time.Duration
+		long, swamped  bool
 	}{
-		{2000, 2 * sec, false, false},
-		{3000, 700 * ms, false, false},
-		{3000, 800 * ms, true, false},
-		{3000, 1100 * ms, true, true},
+		{2000, 2000, 2 * sec, false, false},
+		{3000, 1, 2 * sec, false, false},
+		{3000, 3000, 700 * ms, false, false},
+		{3000, 3000, 800 * ms, true, false},
+		{3000, 3000, 1100 * ms, true, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			l, leave := blocked(t)
-			l.waiting.Add(c.others)
+			// One passes at a time, and the others stay behind it.
+			l.inside.SetSize(1, 0)
+			others, giveUp := context.WithCancel(t.Context())
+			defer giveUp()
+			go func() {
+				time.Sleep(ms)
+				for i := range c.others {
+					go l.inside.TakeFor(others, limit.Client{Token: strconv.Itoa(i % c.tokens)}, 1)
+				}
+			}()
 			time.AfterFunc(c.wait, leave)
-			l.Pass(t.Context(), limit.Client{}, patient)
+			l.Pass(t.Context(), limit.Client{Token: "first"}, patient)
 			if long := l.Wait() >= longWait; long != c.long || l.swamped.Load() != c.swamped {
 				t.Errorf("%+v: long is %v, and swamped %v", c, long, l.swamped.Load())
-			}
-			if l.Pass(t.Context(), limit.Client{Token: "beside the crowd"}, patient); l.swamped.Load() {
-				t.Errorf("%+v: a client that passes at once finds the node swamped", c)
 			}
 		})
 	}

@@ -18,7 +18,7 @@ const (
 	longestBatch = 10 * time.Millisecond
 	// manyWaiting connections hold about 400 MiB, if each is in mid-request.
 	manyWaiting = 8192
-	// A crowd is more clients than a slow machine keeps waiting when its writers are ordinary. If thousands timed out
+	// A crowd is more tokens than a slow machine keeps waiting when its writers are ordinary. If thousands timed out
 	// together, each would come back with a handshake. So a crowd's wait is long from crowdWait on, and too long from swampWait.
 	crowd, crowdWait, swampWait = 2048, 750 * time.Millisecond, time.Second
 )
@@ -82,7 +82,7 @@ func (l *Listener) Pass(ctx context.Context, c limit.Client, hungUp func() bool)
 		l.goneAt, l.tooLong = now, waited*2/3 // A write needs the rest to land.
 	}
 	nearToGivingUp := waited > l.tooLong && now.Sub(l.goneAt) < longWait
-	crowded := waited > crowdWait && l.waiting.Load() > crowd
+	crowded := waited > crowdWait && l.inside.Tokens() > crowd
 	if waited < burstTime {
 		l.quickAt = now
 	}
