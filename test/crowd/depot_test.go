@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -149,7 +150,7 @@ func (d *depot) connect(deadline time.Time, leave func()) error {
 	_, address, _ := strings.Cut(urls[d.node%len(urls)], "://")
 	// With one address for all, the kernel would spend the test looking for free ports.
 	own := &net.TCPAddr{IP: net.IPv4(127, 1, byte(d.number>>8), byte(d.number))}
-	conn, err := (&net.Dialer{Deadline: deadline, LocalAddr: own}).Dial("tcp", address)
+	conn, err := (&net.Dialer{Deadline: deadline, LocalAddr: own, Control: portAtConnect}).Dial("tcp", address)
 	if err != nil {
 		return errors.Join(err, os.ErrDeadlineExceeded)
 	}
@@ -158,6 +159,12 @@ func (d *depot) connect(deadline time.Time, leave func()) error {
 	}
 	d.reader.Reset(d.conn)
 	return nil
+}
+
+// portAtConnect sets Linux's IP_BIND_ADDRESS_NO_PORT. A port that is chosen by bind is lost to every other program's connections.
+func portAtConnect(_, _ string, raw syscall.RawConn) error {
+	const bindAddressNoPort = 24
+	return raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, bindAddressNoPort, 1) })
 }
 
 func (d *depot) hangUp() {
