@@ -159,3 +159,10 @@ func (l *Limit) Tokens() int {
 	defer l.mu.Unlock()
 	return len(l.room.tokens)
 }
+
+// OfToken returns how much a token holds and waits for.
+func (l *Limit) OfToken(token string) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.room.Token(token)
+}

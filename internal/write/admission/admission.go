@@ -97,11 +97,21 @@ func (a *Account) offer(to func(time.Time, time.Duration, limit.Client) error, u
 	defer a.mu.Unlock()
 	before := a.gate.pace.allowed()
 	a.gate.swamped = a.Listener.swamped.Load()
+	if unread >= longWait && a.isBystander(c.Token) {
+		unread = longWait - 1
+	}
 	err := to(now, unread, c)
 	if after := a.gate.pace.allowed(); after != before {
 		a.paced.allow(after)
 	}
 	return err
+}
+
+// isBystander reports whether the queue to be read is others' doing, such as a flood of reads. Refusing this token's writes
+// would not shorten it. A new connection queues as a stranger's, so the token's share of the writes in progress counts too.
+func (a *Account) isBystander(token string) bool {
+	queue, writes := a.Listener.inside, &a.gate.room
+	return !a.gate.swamped && queue.Tokens() <= crowd && queue.OfToken(token) < leastWork && writes.Token(token) <= writes.Total()/3
 }
 
 func (a *Account) locked(do func()) {

@@ -80,3 +80,21 @@ func TestRefusedDepotsComeBackAFewAtATime(t *testing.T) {
 		time.Sleep(sec) // for the refusals to be forgiven
 	})
 }
+
+func TestAQueueOfOthersRequestsGetsNoDepotRefused(t *testing.T) {
+	for tokens, want := range map[int]error{12: nil, 1: errNoCPU} {
+		synctest.Test(t, func(t *testing.T) {
+			a := New(0, 0)
+			for i := range 120 {
+				if name := strconv.Itoa(i % tokens); a.Admit(writeOf(name+"/"+name), 100) != nil {
+					t.Fatal("refused")
+				}
+			}
+			a.Listener.longest.Store(int64(2 * longWait))
+			if err := a.Screen(writeOf("0/0").Client); !errors.Is(err, want) {
+				t.Errorf("one of %d tokens got %v", tokens, err)
+			}
+			time.Sleep(sec) // for the refusal to be forgiven
+		})
+	}
+}
