@@ -2,7 +2,8 @@
  * Versions that are told before their stamps are stored, and the replay that makes them again (journal/r5-lanes.md).
  *
  * Two uploaders each open a lane, and number each table's convoys in it. A convoy here is one attempt at one of two writes,
- * so there are repeats. The catalog refuses a swap on a wrong head, so all holders are one step, which may land any durable convoy.
+ * so there are repeats. A repeat's convoy is empty (journal/r5-skipping-repeats.md), and both holder and replay go past it.
+ * The catalog refuses a swap on a wrong head, so all holders are one step, which may land any durable convoy.
  *
  * The catalog may go back to a snapshot, even in the middle of a replay. history.pml shows that a stamp counts only in its own
  * history, and that a catalog which lacks one is refused and restored. So the log is simply an earlier state of the catalog.
@@ -12,7 +13,8 @@
 mtype:guard = {
 	open_first, opened_in_history, lane_compared, next_in_lane, newest_lane_first, anchor_inherited, change_is_anchor,
 	replayed_is_anchor, sent_is_unknown, refusal_waits, refusal_lasts, replay_first, log_before_replay, replay_judges,
-	pack_is_recent, reach_is_pinned, gc_after_stamp, one_copy_counts, copy_before_replay
+	pack_is_recent, reach_is_pinned, gc_after_stamp, one_copy_counts, copy_before_replay,
+	replay_skips, skip_is_certain, empty_is_recent, void_lasts, void_is_declared
 };
 hidden byte told_is_kept, answers_true, one_original, nothing_dangles;
 
@@ -33,6 +35,15 @@ hidden byte told_is_kept, answers_true, one_original, nothing_dangles;
 #endif
 #ifndef COPIES
 #define COPIES 1	/* 2: a pack is in two stores, and one store may be lost */
+#endif
+#ifndef ORDERED
+#define ORDERED 0	/* 1: the second write may land only after the first */
+#endif
+#ifndef VOIDS
+#define VOIDS 0	/* 1: a convoy may declare the one before it void */
+#endif
+#ifndef OTHERS
+#define OTHERS 0	/* swaps of other groups */
 #endif
 #ifndef REACH
 #define REACH 0	/* unless 0, a replay reads only the packs that were named so many revisions ago */
@@ -55,7 +66,7 @@ typedef Catalog {
 };
 Catalog catalog, snapshot, log, blank;
 bool serving = true;
-byte crashes;
+byte crashes, others;
 
 /* The uploaders. A lane's id is the revision at which it was opened. */
 byte id[2], openedIn[2], numbered[2 * TABLES];
@@ -64,6 +75,7 @@ bool usable[2];
 /* The convoys. */
 byte made, table[CONVOYS], lane[CONVOYS], number[CONVOYS], write[CONVOYS], generation[CONVOYS], named[CONVOYS];
 byte puts[CONVOYS], copies[CONVOYS];
+byte voided, jumps;	/* sets: those that a holder has called void, and those that declare the one before them so */
 byte condemned;	/* a set, whose deletes are on their way */
 bool storeLost;
 
@@ -86,16 +98,31 @@ inline copy(to, from) {
 #define generationOf(t) (count(catalog.chain[t], ALTERED) % (has(refusal_lasts) -> 3 : 2))
 #define covered(t) (log.revision >= catalog.anchor[t])
 #define recent(c, at) (REACH == 0 || named[c] + REACH >= at)
-#define startsLane(c) (lane[c] > catalog.lane[table[c]] && number[c] == 1)
-#define goesOn(c) (lane[c] == catalog.lane[table[c]] && number[c] == catalog.number[table[c]] + 1)
+#define LAST (CONVOYS - 1)
+#define gave(c, t, name) (landed(c) && table[c] == t && write[c] == name)
+#define taken(t, name) (gave(0, t, name) || gave(1, t, name) || gave(LAST, t, name))
+#define early(c) (ORDERED && write[c] == 2 && !taken(table[c], 1))
+#define refusedForGood(c) (generation[c] < generationOf(table[c]) || taken(table[c], write[c]))
+#define empty(c) ((refusedForGood(c) || early(c)) && !among(catalog.closed, c))
+#define isDurable(c) (puts[c] == COPIES && copies[c] > 0)
+#define found(c) (copies[c] >= (has(one_copy_counts) -> 1 : COPIES) && recent(c, catalog.pinned - 1))
+
+/* Without skip_is_certain, the second write's key is so old that the holder still has it, and a replay does not. */
+#define holderPasses(d) (isDurable(d) && (empty(d) || !has(skip_is_certain) && write[d] == 2) && (recent(d, catalog.revision) || !has(empty_is_recent)))
+#define replayPasses(d) (found(d) && empty(d) && has(replay_skips))
+
+/* A convoy is next if it lies ahead of its table's cursor, and each one between them is passed or declared void. */
+#define ahead(c) (c < made && (lane[c] > catalog.lane[table[c]] || lane[c] == catalog.lane[table[c]] && number[c] > catalog.number[table[c]]))
+#define before(d, c) (ahead(d) && table[d] == table[c] && lane[d] == lane[c] && number[d] < number[c])
+#define declares(c, d) (among(jumps, c) && number[d] + 1 == number[c])
+#define holderClears(d, c) (!before(d, c) || holderPasses(d) || declares(c, d) || !has(void_is_declared) && among(voided, d))
+#define replayClears(d, c) (!before(d, c) || replayPasses(d) || declares(c, d))
+#define nextForHolder(c) (ahead(c) && holderClears(0, c) && holderClears(1, c))
+#define nextForReplay(c) (ahead(c) && replayClears(0, c) && replayClears(1, c))
 
 /* Sets ok to whether the judge, which holders and replays share, admits a convoy. */
 inline judge(c) {
-	ok = generation[c] == generationOf(table[c]) && !among(catalog.closed, c);
-	for (i : 0 .. CONVOYS - 1) {
-		ok = ok && !(landed(i) && table[i] == table[c] && write[i] == write[c])
-	}
-	skip
+	ok = generation[c] == generationOf(table[c]) && !among(catalog.closed, c) && !taken(table[c], write[c]) && !early(c)
 }
 
 inline swap(t, version) { catalog.chain[t] = catalog.chain[t] << 3 | (version); catalog.revision++ }
@@ -121,6 +148,9 @@ inline upload(t, name) {
 	numbered[_pid * TABLES + t]++;
 	table[made] = t; lane[made] = id[_pid]; number[made] = numbered[_pid * TABLES + t];
 	write[made] = name; generation[made] = generationOf(t); named[made] = (REACH == 0 -> 0 : catalog.revision);
+	for (i : 0 .. LAST) {
+		jumps = jumps | (among(voided, i) && table[i] == t && lane[i] == lane[made] && number[i] + 1 == number[made] -> bit(made) : 0)
+	}
 	made++
 }
 
@@ -140,7 +170,7 @@ end:	do
 }
 
 #define me (_pid - 2)
-#define durable (puts[me] == COPIES && copies[me] > 0)
+#define durable isDurable(me)
 
 active [CONVOYS] proctype Convoy() {
 end:	do
@@ -149,7 +179,7 @@ end:	do
 	/* A holder lands it as a foreseen version if it may, or else as an anchor, which moves the cursor or leaves it. */
 	:: d_step { mayAct && durable && !landed(me) && !among(refused, me) ->
 		judge(me);
-		foreseen = (lane[me] == catalog.open || !has(lane_compared)) && (startsLane(me) || goesOn(me) || !has(next_in_lane)) &&
+		foreseen = (lane[me] == catalog.open || !has(lane_compared)) && (nextForHolder(me) || !has(next_in_lane)) &&
 			(recent(me, catalog.revision) || !has(pack_is_recent));
 		if
 		:: ok && foreseen ->
@@ -167,6 +197,9 @@ end:	do
 		if :: ok -> swap(table[me], me + 1); anchorIf(table[me], true); pass(me) :: else fi
 	}
 
+	/* A holder tells its uploader that it is void. */
+	:: d_step { VOIDS && serving && durable && !landed(me) && voided == 0 && (refusedForGood(me) || early(me) && !has(void_lasts)) -> voided = bit(me) }
+
 	/* Its client is told that it is not written. */
 	:: d_step { serving && me < made && refused == 0 && !landed(me) &&
 	            (!has(sent_is_unknown) || generation[me] < generationOf(table[me]) && (covered(table[me]) || !has(refusal_waits))) ->
@@ -180,15 +213,13 @@ end:	do
 	od
 }
 
-#define found(c) (copies[c] >= (has(one_copy_counts) -> 1 : COPIES) && recent(c, catalog.pinned - 1))
-
 /* Sets next to the convoy that a replay would land in a table, or to CONVOYS. */
 inline findNext(t) {
 	next = CONVOYS;
 	for (i : 0 .. CONVOYS - 1) {
 		if
-		:: found(i) && table[i] == t && (startsLane(i) || goesOn(i)) &&
-		   (next == CONVOYS || (lane[i] > lane[next]) == has(newest_lane_first)) -> next = i
+		:: found(i) && table[i] == t && nextForReplay(i) &&
+		   (next == CONVOYS || lane[i] == lane[next] || (lane[i] > lane[next]) == has(newest_lane_first)) -> next = i
 		:: else
 		fi
 	}
@@ -218,6 +249,7 @@ end:	do
 	:: d_step { serving && covered(0) -> tell(0) }
 	:: d_step { serving && TABLES > 1 && covered(TABLES - 1) -> tell(TABLES - 1) }
 	:: d_step { serving && count(catalog.chain[0], ALTERED) < ALTERATIONS -> swap(0, ALTERED); anchorIf(0, has(change_is_anchor)) }
+	:: d_step { serving && others < OTHERS -> others++; catalog.revision++ }
 	:: d_step { serving && log.revision < catalog.revision -> copy(log, catalog) }
 	:: d_step { crashes < CRASHES && snapshot.revision < catalog.revision -> copy(snapshot, catalog) }
 

@@ -15,8 +15,8 @@ import (
 // A write is acknowledged once the store alone could give it back, in its version. Lanes make that so after one PUT.
 //
 // An uploader that has a group's lane puts each table's writes into numbered convoys, and its packs begin with an index of those.
-// A version that is exactly its table's next convoy is foreseen: a replay of the packs would make it again. Any other version is
-// an anchor, which only the version log can bring back. So an answer waits for the stamp of its table's last anchor, and for no later one.
+// A version that is its table's next convoy, but for the writes that a replay would skip, is foreseen: a replay of the packs would make it again.
+// Any other version is an anchor, which only the version log can bring back. So an answer waits for the stamp of its table's last anchor, and for no later one.
 // journal/r5-lanes.md has the rules, and why they are enough.
 
 // Lane is one uploader's right to order the writes of one group. A later lane ends it.
@@ -49,10 +49,18 @@ func (c Cursor) Or(d Cursor) Cursor {
 	return c
 }
 
-// Follows reports whether the convoy c comes right after the cursor d. Every table enters a new lane at its first convoy.
-func (c Cursor) Follows(d Cursor) bool {
+// Follows reports whether the convoy c comes after the cursor d, with at most so many void convoys between them.
+// Every table enters a new lane at its first convoy.
+func (c Cursor) Follows(d Cursor, voids uint64) bool {
 	d = d.Or(Cursor{Lane: c.Lane})
-	return c == Cursor{d.Lane, d.Convoy + 1}
+	return c.Lane == d.Lane && c.Convoy > d.Convoy && c.Convoy-d.Convoy-1 <= voids
+}
+
+// Void says that none of the writes in some of a table's convoys can ever land, as with repeats. Such convoys get no version.
+type Void struct {
+	Table ID
+	Last  Cursor
+	Count uint64
 }
 
 // Proto returns its stored form, which is nil for the zero Cursor.
@@ -98,6 +106,8 @@ type Convoy struct {
 	Offsets []int64
 	// Pointer says that it has one entry and no rows: a checkpoint or a large write, whose objects were durable before.
 	Pointer bool
+	// Voids is how many of the convoys right before it are known to be Void. A replay need not find those.
+	Voids uint64
 	// Hedging puts a convoy into several packs, so only these differ between its copies.
 	Object string
 	Start  int64
@@ -105,7 +115,7 @@ type Convoy struct {
 
 // Proto returns its stored form, which lacks the Object.
 func (c *Convoy) Proto() *pb.Convoy {
-	return &pb.Convoy{Table: uint64(c.Table), Cursor: c.Cursor.Proto(), Time: c.Time, Entries: c.Entries, Offsets: c.Offsets, Start: c.Start, Pointer: c.Pointer}
+	return &pb.Convoy{Table: uint64(c.Table), Cursor: c.Cursor.Proto(), Time: c.Time, Entries: c.Entries, Offsets: c.Offsets, Start: c.Start, Pointer: c.Pointer, Voids: c.Voids}
 }
 
 // ConvoysFromProto is the inverse of Convoy.Proto, for some convoys of one pack.
@@ -118,7 +128,7 @@ func ConvoysFromProto(stored []*pb.Convoy, object string) ([]Convoy, error) {
 		if err := CheckKnown(p); err != nil {
 			return nil, err
 		}
-		convoys[i] = Convoy{ID(p.Table), CursorFromProto(p.Cursor), p.Time, p.Entries, p.Offsets, p.Pointer, object, p.Start}
+		convoys[i] = Convoy{ID(p.Table), CursorFromProto(p.Cursor), p.Time, p.Entries, p.Offsets, p.Pointer, p.Voids, object, p.Start}
 	}
 	return convoys, nil
 }

@@ -64,6 +64,9 @@ const (
 	GloomyPut       Bug = "a PUT that failed is taken to have stored nothing"
 	AllKept         Bug = "a holder takes the head of any table to be in the store"
 	HastyRefusal    Bug = "a write that has reached a lane is refused before the store shows why"
+	HastySkip       Bug = "a holder skips a write that a replay would take"
+	FalseVoid       Bug = "a convoy that has landed is called void"
+	UndeclaredVoid  Bug = "a holder goes past a convoy that no pack declares void"
 )
 
 func (b Bug) onSwap(s *table.Swap, view uint64, head table.GroupHead) *table.Swap {
@@ -133,6 +136,16 @@ func (b Bug) onReceive(to *incarnation, m commit.Message) commit.Message {
 		for _, c := range m.Relay.Convoys {
 			slices.Reverse(c.Entries)
 			slices.Reverse(c.Offsets)
+		}
+	case b == HastySkip:
+		for _, c := range m.Relay.Convoys {
+			c.Entries[len(c.Entries)-1], c.Offsets[len(c.Entries)-1] = c.Entries[0], c.Offsets[0]
+		}
+	case b == FalseVoid:
+		m.Void.Count++
+	case b == UndeclaredVoid:
+		for i := range m.Relay.Convoys {
+			m.Relay.Convoys[i].Voids++
 		}
 	case b == HoldersTime:
 		for i := range m.Relay.Convoys {

@@ -32,6 +32,7 @@ type clients struct {
 	uploads   []time.Duration
 	linger    time.Duration // the most that a request takes from its arrival until it is submitted
 	exactly   bool          // each takes all of that
+	repeats   float64       // the share of a plain load's writes that are sent twice
 	size      int           // of each write's rows, or 0 for a few dozen bytes
 }
 
@@ -104,7 +105,11 @@ func (c *clients) arrive() {
 	}
 	p := c.anyProcess()
 	if !c.stage.mixed {
-		c.persist(c.newWrite(t, table.ByKey), p)
+		w := c.newWrite(t, table.ByKey)
+		if c.persist(w, p); c.repeats > 0 && c.chance(c.repeats) {
+			delay := []time.Duration{0, c.between(0, time.Second)}[c.rand.IntN(2)]
+			c.after(delay, func() { c.send(w, c.anyProcess(), false) })
+		}
 		return
 	}
 	if c.stage.altered && c.chance(0.15) {

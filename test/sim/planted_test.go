@@ -85,6 +85,9 @@ var plants = []plant{
 	{GloomyPut, Outlives, func(uint64) string { return "turns shared 10s; nodes 2; load 20; wait 1s; fail 90% objects; wait 5s" }},
 	{AllKept, Outlives, Draw},
 	{HastyRefusal, Outlives, drawAltered},
+	{HastySkip, Outlives, drawWithRepeats},
+	{FalseVoid, Outlives, drawWithRepeats},
+	{UndeclaredVoid, Outlives, drawWithRepeats},
 	{NoLaneCompare, Outlives, written("25-a-swap-is-overtaken-by-a-new-lane")},
 	{NoReachCompare, Outlives, written("25-a-swap-outlasts-the-reach-of-a-replay")},
 }

@@ -32,8 +32,9 @@ func (w *world) goBack() {
 		told := slices.Clone(t.records[:w.readable(t)])
 		s := w.asOf(t, revision)
 		s.Epoch = c.epoch
+		again := w.replay(t, &s, revision) // The model's manifests take their names from the versions, and a real one would not forget them.
 		c.forget(t, &s)
-		c.landReplayed(t, w.replay(t, &s, revision))
+		c.landReplayed(t, again)
 		for i := range told {
 			if i >= len(t.records) || !sameVersion(&told[i], &t.records[i]) {
 				w.violate(Outlives, "a client may have been told of version %d of %s, which a replay from revision %d has not made again", i+1, t.name, revision)

@@ -104,6 +104,8 @@ func (a *words) direct(verb string) bool {
 		a.clients.maintain()
 	case "linger":
 		a.clients.linger, a.clients.exactly = a.duration(), a.accept("exactly")
+	case "repeats":
+		a.clients.repeats = a.percent()
 	case "rows":
 		a.clients.size = a.number()
 	case "invite":

@@ -1357,6 +1357,7 @@ type Convoy struct {
 	Offsets       []int64                `protobuf:"varint,5,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
 	Start         int64                  `protobuf:"varint,6,opt,name=start,proto3" json:"start,omitempty"`
 	Pointer       bool                   `protobuf:"varint,7,opt,name=pointer,proto3" json:"pointer,omitempty"`
+	Voids         uint64                 `protobuf:"varint,8,opt,name=voids,proto3" json:"voids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1438,6 +1439,13 @@ func (x *Convoy) GetPointer() bool {
 		return x.Pointer
 	}
 	return false
+}
+
+func (x *Convoy) GetVoids() uint64 {
+	if x != nil {
+		return x.Voids
+	}
+	return 0
 }
 
 // What a pack with convoys begins with.
@@ -2022,7 +2030,7 @@ const file_table_proto_rawDesc = "" +
 	"\vrestored_in\x18\x01 \x01(\x04R\n" +
 	"restoredIn\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\x03R\x04lane\x12\x16\n" +
-	"\x06convoy\x18\x03 \x01(\x04R\x06convoy\"\xc1\x01\n" +
+	"\x06convoy\x18\x03 \x01(\x04R\x06convoy\"\xd7\x01\n" +
 	"\x06Convoy\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12)\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x11.turntable.CursorR\x06cursor\x12\x12\n" +
@@ -2030,7 +2038,8 @@ const file_table_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\fR\aentries\x12\x18\n" +
 	"\aoffsets\x18\x05 \x03(\x03R\aoffsets\x12\x14\n" +
 	"\x05start\x18\x06 \x01(\x03R\x05start\x12\x18\n" +
-	"\apointer\x18\a \x01(\bR\apointer\"8\n" +
+	"\apointer\x18\a \x01(\bR\apointer\x12\x14\n" +
+	"\x05voids\x18\b \x01(\x04R\x05voids\"8\n" +
 	"\tPackIndex\x12+\n" +
 	"\aconvoys\x18\x01 \x03(\v2\x11.turntable.ConvoyR\aconvoys\"Z\n" +
 	"\aHistory\x12\x1f\n" +

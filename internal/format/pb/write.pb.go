@@ -255,6 +255,7 @@ type CommitMessage struct {
 	//	*CommitMessage_Backlog_
 	//	*CommitMessage_Relay_
 	//	*CommitMessage_LaneOver
+	//	*CommitMessage_Void_
 	Kind isCommitMessage_Kind `protobuf_oneof:"kind"`
 	// From format 4 on: the catalog's revision at the last swap that the sender knows of.
 	LastSwap      int64    `protobuf:"varint,11,opt,name=last_swap,json=lastSwap,proto3" json:"last_swap,omitempty"`
@@ -384,6 +385,15 @@ func (x *CommitMessage) GetLaneOver() *Cursor {
 	return nil
 }
 
+func (x *CommitMessage) GetVoid() *CommitMessage_Void {
+	if x != nil {
+		if x, ok := x.Kind.(*CommitMessage_Void_); ok {
+			return x.Void
+		}
+	}
+	return nil
+}
+
 func (x *CommitMessage) GetLastSwap() int64 {
 	if x != nil {
 		return x.LastSwap
@@ -430,6 +440,10 @@ type CommitMessage_LaneOver struct {
 	LaneOver *Cursor `protobuf:"bytes,14,opt,name=lane_over,json=laneOver,proto3,oneof"`
 }
 
+type CommitMessage_Void_ struct {
+	Void *CommitMessage_Void `protobuf:"bytes,15,opt,name=void,proto3,oneof"`
+}
+
 func (*CommitMessage_Claim) isCommitMessage_Kind() {}
 
 func (*CommitMessage_Ack_) isCommitMessage_Kind() {}
@@ -443,6 +457,8 @@ func (*CommitMessage_Backlog_) isCommitMessage_Kind() {}
 func (*CommitMessage_Relay_) isCommitMessage_Kind() {}
 
 func (*CommitMessage_LaneOver) isCommitMessage_Kind() {}
+
+func (*CommitMessage_Void_) isCommitMessage_Kind() {}
 
 // FitnessMessage is repeated to every member while the sender is not fit for any role.
 type FitnessMessage struct {
@@ -928,6 +944,66 @@ func (x *CommitMessage_Relay) GetPatience() int64 {
 	return 0
 }
 
+type CommitMessage_Void struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Last          *Cursor                `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitMessage_Void) Reset() {
+	*x = CommitMessage_Void{}
+	mi := &file_write_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitMessage_Void) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitMessage_Void) ProtoMessage() {}
+
+func (x *CommitMessage_Void) ProtoReflect() protoreflect.Message {
+	mi := &file_write_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitMessage_Void.ProtoReflect.Descriptor instead.
+func (*CommitMessage_Void) Descriptor() ([]byte, []int) {
+	return file_write_proto_rawDescGZIP(), []int{1, 4}
+}
+
+func (x *CommitMessage_Void) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *CommitMessage_Void) GetLast() *Cursor {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *CommitMessage_Void) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // The lists have one item for each attempt of the receiver's.
 type CommitMessage_Results struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -941,7 +1017,7 @@ type CommitMessage_Results struct {
 
 func (x *CommitMessage_Results) Reset() {
 	*x = CommitMessage_Results{}
-	mi := &file_write_proto_msgTypes[8]
+	mi := &file_write_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1029,7 @@ func (x *CommitMessage_Results) String() string {
 func (*CommitMessage_Results) ProtoMessage() {}
 
 func (x *CommitMessage_Results) ProtoReflect() protoreflect.Message {
-	mi := &file_write_proto_msgTypes[8]
+	mi := &file_write_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1042,7 @@ func (x *CommitMessage_Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMessage_Results.ProtoReflect.Descriptor instead.
 func (*CommitMessage_Results) Descriptor() ([]byte, []int) {
-	return file_write_proto_rawDescGZIP(), []int{1, 4}
+	return file_write_proto_rawDescGZIP(), []int{1, 5}
 }
 
 func (x *CommitMessage_Results) GetSerials() []uint64 {
@@ -1006,7 +1082,7 @@ type CommitMessage_Backlog struct {
 
 func (x *CommitMessage_Backlog) Reset() {
 	*x = CommitMessage_Backlog{}
-	mi := &file_write_proto_msgTypes[9]
+	mi := &file_write_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1094,7 @@ func (x *CommitMessage_Backlog) String() string {
 func (*CommitMessage_Backlog) ProtoMessage() {}
 
 func (x *CommitMessage_Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_write_proto_msgTypes[9]
+	mi := &file_write_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1107,7 @@ func (x *CommitMessage_Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMessage_Backlog.ProtoReflect.Descriptor instead.
 func (*CommitMessage_Backlog) Descriptor() ([]byte, []int) {
-	return file_write_proto_rawDescGZIP(), []int{1, 5}
+	return file_write_proto_rawDescGZIP(), []int{1, 6}
 }
 
 func (x *CommitMessage_Backlog) GetTables() []uint64 {
@@ -1070,7 +1146,7 @@ const file_write_proto_rawDesc = "" +
 	"restoredIn\x12\x19\n" +
 	"\bleft_out\x18\x14 \x03(\bR\aleftOut\x12\x16\n" +
 	"\x06issued\x18\x15 \x01(\x04R\x06issued\x12\x14\n" +
-	"\x05round\x18\x16 \x01(\x04R\x05roundJ\x04\b\x04\x10\x05\"\x97\r\n" +
+	"\x05round\x18\x16 \x01(\x04R\x05roundJ\x04\b\x04\x10\x05\"\xa7\x0e\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -1081,7 +1157,8 @@ const file_write_proto_rawDesc = "" +
 	"\aresults\x18\a \x01(\v2 .turntable.CommitMessage.ResultsH\x00R\aresults\x12<\n" +
 	"\abacklog\x18\t \x01(\v2 .turntable.CommitMessage.BacklogH\x00R\abacklog\x126\n" +
 	"\x05relay\x18\r \x01(\v2\x1e.turntable.CommitMessage.RelayH\x00R\x05relay\x120\n" +
-	"\tlane_over\x18\x0e \x01(\v2\x11.turntable.CursorH\x00R\blaneOver\x12\x1b\n" +
+	"\tlane_over\x18\x0e \x01(\v2\x11.turntable.CursorH\x00R\blaneOver\x123\n" +
+	"\x04void\x18\x0f \x01(\v2\x1d.turntable.CommitMessage.VoidH\x00R\x04void\x12\x1b\n" +
 	"\tlast_swap\x18\v \x01(\x03R\blastSwap\x12,\n" +
 	"\ahistory\x18\f \x01(\v2\x12.turntable.HistoryR\ahistory\x1a\xbf\x01\n" +
 	"\x03Ack\x12)\n" +
@@ -1120,7 +1197,11 @@ const file_write_proto_rawDesc = "" +
 	"\x05Relay\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12+\n" +
 	"\aconvoys\x18\x02 \x03(\v2\x11.turntable.ConvoyR\aconvoys\x12\x1a\n" +
-	"\bpatience\x18\x03 \x01(\x03R\bpatience\x1au\n" +
+	"\bpatience\x18\x03 \x01(\x03R\bpatience\x1aY\n" +
+	"\x04Void\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12%\n" +
+	"\x04last\x18\x02 \x01(\v2\x11.turntable.CursorR\x04last\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\x1au\n" +
 	"\aResults\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\x04R\aserials\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\rR\boutcomes\x12\x1a\n" +
@@ -1150,7 +1231,7 @@ func file_write_proto_rawDescGZIP() []byte {
 	return file_write_proto_rawDescData
 }
 
-var file_write_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_write_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_write_proto_goTypes = []any{
 	(*UploadMessage)(nil),         // 0: turntable.UploadMessage
 	(*CommitMessage)(nil),         // 1: turntable.CommitMessage
@@ -1160,40 +1241,43 @@ var file_write_proto_goTypes = []any{
 	(*CommitMessage_Forward)(nil), // 5: turntable.CommitMessage.Forward
 	(*CommitMessage_Entry)(nil),   // 6: turntable.CommitMessage.Entry
 	(*CommitMessage_Relay)(nil),   // 7: turntable.CommitMessage.Relay
-	(*CommitMessage_Results)(nil), // 8: turntable.CommitMessage.Results
-	(*CommitMessage_Backlog)(nil), // 9: turntable.CommitMessage.Backlog
-	(*History)(nil),               // 10: turntable.History
-	(*Ticket)(nil),                // 11: turntable.Ticket
-	(*Cursor)(nil),                // 12: turntable.Cursor
-	(*GroupHead)(nil),             // 13: turntable.GroupHead
-	(*Record)(nil),                // 14: turntable.Record
-	(*Write)(nil),                 // 15: turntable.Write
-	(*Change)(nil),                // 16: turntable.Change
-	(*Convoy)(nil),                // 17: turntable.Convoy
+	(*CommitMessage_Void)(nil),    // 8: turntable.CommitMessage.Void
+	(*CommitMessage_Results)(nil), // 9: turntable.CommitMessage.Results
+	(*CommitMessage_Backlog)(nil), // 10: turntable.CommitMessage.Backlog
+	(*History)(nil),               // 11: turntable.History
+	(*Ticket)(nil),                // 12: turntable.Ticket
+	(*Cursor)(nil),                // 13: turntable.Cursor
+	(*GroupHead)(nil),             // 14: turntable.GroupHead
+	(*Record)(nil),                // 15: turntable.Record
+	(*Write)(nil),                 // 16: turntable.Write
+	(*Change)(nil),                // 17: turntable.Change
+	(*Convoy)(nil),                // 18: turntable.Convoy
 }
 var file_write_proto_depIdxs = []int32{
-	10, // 0: turntable.UploadMessage.history:type_name -> turntable.History
-	11, // 1: turntable.CommitMessage.claim:type_name -> turntable.Ticket
+	11, // 0: turntable.UploadMessage.history:type_name -> turntable.History
+	12, // 1: turntable.CommitMessage.claim:type_name -> turntable.Ticket
 	4,  // 2: turntable.CommitMessage.ack:type_name -> turntable.CommitMessage.Ack
 	5,  // 3: turntable.CommitMessage.forward:type_name -> turntable.CommitMessage.Forward
-	8,  // 4: turntable.CommitMessage.results:type_name -> turntable.CommitMessage.Results
-	9,  // 5: turntable.CommitMessage.backlog:type_name -> turntable.CommitMessage.Backlog
+	9,  // 4: turntable.CommitMessage.results:type_name -> turntable.CommitMessage.Results
+	10, // 5: turntable.CommitMessage.backlog:type_name -> turntable.CommitMessage.Backlog
 	7,  // 6: turntable.CommitMessage.relay:type_name -> turntable.CommitMessage.Relay
-	12, // 7: turntable.CommitMessage.lane_over:type_name -> turntable.Cursor
-	10, // 8: turntable.CommitMessage.history:type_name -> turntable.History
-	11, // 9: turntable.CommitMessage.Ack.ticket:type_name -> turntable.Ticket
-	13, // 10: turntable.CommitMessage.Ack.parent:type_name -> turntable.GroupHead
-	14, // 11: turntable.CommitMessage.Ack.records:type_name -> turntable.Record
-	6,  // 12: turntable.CommitMessage.Forward.entries:type_name -> turntable.CommitMessage.Entry
-	15, // 13: turntable.CommitMessage.Entry.write:type_name -> turntable.Write
-	16, // 14: turntable.CommitMessage.Entry.change:type_name -> turntable.Change
-	15, // 15: turntable.CommitMessage.Entry.parts:type_name -> turntable.Write
-	17, // 16: turntable.CommitMessage.Relay.convoys:type_name -> turntable.Convoy
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 7: turntable.CommitMessage.lane_over:type_name -> turntable.Cursor
+	8,  // 8: turntable.CommitMessage.void:type_name -> turntable.CommitMessage.Void
+	11, // 9: turntable.CommitMessage.history:type_name -> turntable.History
+	12, // 10: turntable.CommitMessage.Ack.ticket:type_name -> turntable.Ticket
+	14, // 11: turntable.CommitMessage.Ack.parent:type_name -> turntable.GroupHead
+	15, // 12: turntable.CommitMessage.Ack.records:type_name -> turntable.Record
+	6,  // 13: turntable.CommitMessage.Forward.entries:type_name -> turntable.CommitMessage.Entry
+	16, // 14: turntable.CommitMessage.Entry.write:type_name -> turntable.Write
+	17, // 15: turntable.CommitMessage.Entry.change:type_name -> turntable.Change
+	16, // 16: turntable.CommitMessage.Entry.parts:type_name -> turntable.Write
+	18, // 17: turntable.CommitMessage.Relay.convoys:type_name -> turntable.Convoy
+	13, // 18: turntable.CommitMessage.Void.last:type_name -> turntable.Cursor
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_write_proto_init() }
@@ -1210,6 +1294,7 @@ func file_write_proto_init() {
 		(*CommitMessage_Backlog_)(nil),
 		(*CommitMessage_Relay_)(nil),
 		(*CommitMessage_LaneOver)(nil),
+		(*CommitMessage_Void_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1217,7 +1302,7 @@ func file_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_write_proto_rawDesc), len(file_write_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

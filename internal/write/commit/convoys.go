@@ -15,25 +15,49 @@ import (
 // An uploader relays each convoy (table/lane.go) to the holder as soon as it is durable. The holder lands a table's convoys in
 // order, each as a foreseen version. A convoy that cannot land so is disbanded: its entries go on as if their origins alone
 // had forwarded them, and the version that takes them is an anchor. Disbanding is always safe, and only costs a wait for a stamp.
+//
+// A foreseen version goes without the writes that a replay is certain to skip, such as repeats. A convoy that has no others is empty,
+// and gets no version. A replay must then find it to get to the next, which it can only for a few seconds. So if the convoy
+// will always be empty, the holder tells the uploader, whose next convoy declares it void. journal/r5-skipping-repeats.md has the proof.
 
 // relayWait is how long an entry that has overtaken its convoy's relay waits for that.
 const relayWait = 20 * time.Millisecond
 
 // convoy is one that waits in its table's queue.
 type convoy struct {
-	cursor  table.Cursor
-	time    int64
-	pack    table.Position // in its pack's name
-	size    int
-	entries []*waiting // fewer than size, if some were taken already
+	uploader table.Incarnation
+	cursor   table.Cursor
+	voids    uint64
+	time     int64
+	pack     table.Position // in its pack's name
+	// entries has them all, those that have left it or could not board included.
+	entries []*waiting
 	// due is when it has waited long enough for the convoy before it, or for a lookup.
 	due time.Duration
 }
 
+// emptyRun is the convoys after a table's last version of which a replay would skip every write. It is zero if there are none.
+type emptyRun struct {
+	last table.Cursor
+	// oldest is the earliest epoch and revision among their packs, which that replay must find.
+	oldest table.Position
+	// void says that they will always be empty.
+	void bool
+}
+
+// voided is what an uploader is to be told.
+type voided struct {
+	table.Void
+	uploader table.Incarnation
+}
+
+// has reports whether an entry is still with it, and in a state.
+func (c *convoy) has(w *waiting, state waitingState) bool { return w.convoy == c && w.state == state }
+
 // count returns how many of its entries are in a state.
 func (c *convoy) count(state waitingState) (n int) {
 	for _, w := range c.entries {
-		if w.convoy == c && w.state == state {
+		if c.has(w, state) {
 			n++
 		}
 	}
@@ -77,7 +101,19 @@ func entriesOf(c *table.Convoy) []Entry {
 		}
 		entries[i] = e
 	}
+	orderStreams(entries)
 	return entries
+}
+
+// orderStreams sorts each stream's writes among the places that they have, since they may have overtaken each other on the way to the uploader.
+func orderStreams(entries []Entry) {
+	for i := range entries {
+		for k := i + 1; k < len(entries) && entries[i].Write.Name.Kind == table.ByStream; k++ {
+			if a, b := entries[i].Write.Name, entries[k].Write.Name; a.Kind == b.Kind && a.Key == b.Key && b.Place().Before(a.Place()) {
+				entries[i], entries[k] = entries[k], entries[i]
+			}
+		}
+	}
 }
 
 // relay sends the group's share of some convoys to its holder.
@@ -119,11 +155,11 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 		}
 		t := g.copies.get(sent.Table)
 		needsLoad = needsLoad || !g.copies.follows(t)
-		c := &convoy{cursor: sent.Cursor, time: sent.Time, pack: named, size: len(sent.Entries), due: g.now + r.Patience}
+		c := &convoy{uploader: from, cursor: sent.Cursor, voids: sent.Voids, time: sent.Time, pack: named, due: g.now + r.Patience}
 		for _, e := range entriesOf(sent) {
 			g.queue.board(c, &waiting{Entry: e, arrived: g.now, stamp: g.copies.stamp})
 		}
-		if q := g.queue.tables[sent.Table]; len(c.entries) > 0 {
+		if q := g.queue.tables[sent.Table]; c.count(riding) > 0 {
 			at, _ := slices.BinarySearchFunc(q.convoys, c, func(a, b *convoy) int { return a.cursor.Compare(b.cursor) })
 			q.convoys = slices.Insert(q.convoys, at, c)
 		}
@@ -133,39 +169,72 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 
 // board adds an entry to a convoy. If its origin has forwarded it already, it takes that entry's place, unless that is on its way.
 func (q *queue) board(c *convoy, w *waiting) {
+	w.state, c.entries = dropped, append(c.entries, w)
 	if first := q.entries[w.Write.Attempt]; first != nil {
 		if first.convoy != nil || first.state == swapping {
 			return
 		}
 		q.drop(first)
 	}
-	if w.state, w.convoy = riding, c; q.add(w) {
-		c.entries = append(c.entries, w)
+	if w.state, w.convoy = riding, c; !q.add(w) {
+		w.state = dropped
 	}
 }
 
-// fillFromConvoys makes a version of each of a table's next convoys, and disbands those that can have none.
+// fillFromConvoys makes a version of each of a table's next convoys that is not empty, and disbands those that can have none.
 func (d *draft) fillFromConvoys(q *tableQueue, j *judge) {
 	q.convoys = slices.DeleteFunc(q.convoys, func(c *convoy) bool { return c.count(riding)+c.count(lookingUp) == 0 })
 	for _, c := range q.convoys {
 		d.lookUpNames(j, c)
 	}
-	cursor, kept := j.cursor, q.convoys[:0]
+	cursor, empty, kept := j.cursor, j.empty, q.convoys[:0]
 	for i, c := range q.convoys {
-		if d.mustWait(j, c, cursor) {
+		if d.mustWait(j, c, cursor.Or(empty.last)) {
 			kept = append(kept, q.convoys[i:]...)
 			break
 		}
 		// When swaps are full, one version for all that waits is the way to catch up.
 		merging := d.crowded && len(q.convoys) > 1 || len(d.writes.entries) > 0
-		if !merging && d.mayForesee(j, c, cursor) && d.takeWhole(q, j, c) {
-			cursor, kept = c.cursor, append(kept, c) // It stays, in case the swap is refused.
+		run, next := empty.with(c, cursor)
+		if merging || !next || !d.mayForesee(j, c, run.oldest) || !d.takeAdmitted(j, c, &run) {
+			j.passed = j.passed.Or(c.cursor)
+			q.disband(c)
 			continue
 		}
-		j.passed = j.passed.Or(c.cursor)
-		q.disband(c)
+		switch {
+		case c.count(swapping) > 0:
+			d.foresee(j, c, run.oldest)
+			q.release(c)
+			cursor, empty, kept = c.cursor, emptyRun{}, append(kept, c) // It stays, in case the swap is refused.
+		case len(d.foreseen) > 0: // It is empty only if this swap lands, so the next draft judges it again.
+			empty, kept = run, append(kept, c)
+		default:
+			empty = run
+			d.passEmpty(j, c, run)
+			q.disband(c)
+		}
 	}
 	q.convoys = kept
+}
+
+// with adds a convoy to the run that follows a cursor, and reports whether a replay would take it next.
+func (r emptyRun) with(c *convoy, cursor table.Cursor) (_ emptyRun, next bool) {
+	if c.cursor.Compare(r.last) <= 0 {
+		return r, false
+	}
+	if c.cursor.Follows(cursor, c.voids) {
+		return emptyRun{c.cursor, c.pack, true}, true
+	}
+	oldest := table.Position{Epoch: min(r.oldest.Epoch, c.pack.Epoch), Revision: min(r.oldest.Revision, c.pack.Revision)}
+	return emptyRun{c.cursor, oldest, r.void}, r.last.Lane == c.cursor.Lane && c.cursor.Follows(r.last, c.voids)
+}
+
+// passEmpty notes a run that follows a table's head, and ends with c.
+func (d *draft) passEmpty(j *judge, c *convoy, run emptyRun) {
+	if j.empty, j.passed = run, j.passed.Or(c.cursor); run.void {
+		count := c.cursor.Convoy - j.cursor.Or(table.Cursor{Lane: c.cursor.Lane}).Convoy
+		d.voided = append(d.voided, voided{table.Void{Table: j.id, Last: c.cursor, Count: count}, c.uploader})
+	}
 }
 
 // lookUpNames asks the store about a convoy's names before any of its entries is judged, so that none has to go without the others.
@@ -193,7 +262,7 @@ func (d *draft) mustWait(j *judge, c *convoy, cursor table.Cursor) bool {
 		return true
 	}
 	reached := cursor.Or(j.passed).Or(table.Cursor{Lane: d.copies.lane()})
-	early := c.cursor.Compare(reached) > 0 && !c.cursor.Follows(reached)
+	early := c.cursor.Compare(reached) > 0 && !c.cursor.Follows(reached, c.voids)
 	return (early || c.count(lookingUp) > 0) && d.waitUntil(c.due)
 }
 
@@ -205,12 +274,12 @@ func (d *draft) waitUntil(t time.Duration) bool {
 	return t > d.copies.now
 }
 
-// mayForesee reports whether a replay would take a convoy next, and would find both it and its parent.
-func (d *draft) mayForesee(j *judge, c *convoy, cursor table.Cursor) bool {
+// mayForesee reports whether a replay would find a table's next convoy, its parent, and the packs from oldest on.
+func (d *draft) mayForesee(j *judge, c *convoy, oldest table.Position) bool {
 	// A quarter of the reach is left for the swaps that this node has yet to hear of.
-	recent := c.pack.Revision+table.ReplayReach(j.Groups)*3/4 > d.copies.revision && !c.pack.Epoch.ClosedAt(j.epoch)
-	return c.cursor.Lane == d.copies.lane() && c.cursor.Follows(cursor) && c.count(riding) == c.size && recent &&
-		(cursor != j.cursor || j.headIsKept()) && !j.tailIsFull(j.MaxTail, j.foreseen+c.size)
+	recent := oldest.Revision+table.ReplayReach(j.Groups)*3/4 > d.copies.revision && !oldest.Epoch.ClosedAt(j.epoch)
+	return c.cursor.Lane == d.copies.lane() && recent &&
+		(len(d.foreseen) > 0 || j.headIsKept()) && !j.tailIsFull(j.MaxTail, j.foreseen+len(c.entries))
 }
 
 // headIsKept reports whether the store keeps a table's head, once that is stamped. The version log keeps no table's version 0,
@@ -220,26 +289,44 @@ func (j *judge) headIsKept() bool {
 	return j.anchor != 0 && (j.kept || logged)
 }
 
-// takeWhole puts a convoy's entries into the swap. If the judge admits them all, they get a version of their own.
-func (d *draft) takeWhole(q *tableQueue, j *judge, c *convoy) bool {
+// takeAdmitted puts a convoy's entries into the swap, and reports whether a replay would take just the same ones.
+// If one of the others may yet land, run is not void.
+func (d *draft) takeAdmitted(j *judge, c *convoy, run *emptyRun) bool {
 	for _, w := range c.entries {
-		if !d.consider(q, j, w) {
+		switch r := j.ruleAfter(d.names, w); {
+		case r.action == admit && c.has(w, riding) && d.add(j, w, nil):
+		case r.replay == unsure:
 			return false
+		default:
+			run.void = run.void && r.replay == skippedAlways
 		}
 	}
+	return true
+}
+
+// foresee gives the entries that were taken from a convoy a version of their own.
+func (d *draft) foresee(j *judge, c *convoy, oldest table.Position) {
 	v := &d.writes
 	if c.entries[0].Change.Kind != table.Append {
 		v = &d.change
 	}
-	d.foreseen = append(d.foreseen, version{v.table, v.change, v.entries, c})
-	v.entries, j.foreseen = nil, j.foreseen+c.size
-	return true
+	d.foreseen = append(d.foreseen, version{v.table, v.change, v.entries, c, oldest})
+	v.entries, j.foreseen = nil, j.foreseen+len(v.entries)
 }
 
+// disband lets all of a convoy's entries go on by themselves.
 func (t *tableQueue) disband(c *convoy) {
+	t.release(c)
 	for _, w := range c.entries {
-		if w.convoy = nil; w.state == riding {
-			w.state, t.ready = ready, append(t.ready, w)
+		w.convoy = nil
+	}
+}
+
+// release does so for those that wait to be judged.
+func (t *tableQueue) release(c *convoy) {
+	for _, w := range c.entries {
+		if c.has(w, riding) {
+			w.convoy, w.state, t.ready = nil, ready, append(t.ready, w)
 		}
 	}
 }

@@ -24,10 +24,14 @@ func convoyOf(lane int64, number uint64, entries ...Entry) table.Convoy {
 // inLane returns a holder that has made version 1 of scans at revision 10.
 func inLane(t *testing.T) *rig {
 	r := newRig(t, Shared)
+	r.openLane()
+	return r
+}
+
+func (r *rig) openLane() {
 	r.do(ViewChanged{ID: 2, Members: []table.Incarnation{1, 2, 3}, Format: table.FormatLanes})
 	r.submit(r.write(scans))
 	r.versions()
-	return r
 }
 
 func (r *rig) relay(convoys ...table.Convoy) {
@@ -104,11 +108,8 @@ func TestAReplayStopsAtTheFirstConvoyThatCannotHaveBeenForeseen(t *testing.T) {
 	for name, second := range map[string]table.Convoy{
 		"a gap":                   convoyOf(5, 4, b),
 		"a former lane":           convoyOf(4, 2, b),
-		"a repeat":                convoyOf(5, 2, b, a),
-		"a repeat within":         convoyOf(5, 2, b, b),
 		"a forgotten alteration":  convoyOf(5, 2, r.write(scans, func(e *Entry) { e.Generation++ })),
 		"a forgotten column":      convoyOf(5, 2, r.write(scans, func(e *Entry) { e.Fields = scansRoot.LastField + 1 })),
-		"a stream out of order":   convoyOf(5, 2, r.write(scans, atRow(20))),
 		"a closed epoch":          closed,
 		"a write of too long ago": late,
 	} {
@@ -126,6 +127,7 @@ func FuzzRelay(f *testing.F) {
 	convoy := convoyOf(5, 2, sampleEntry(table.Attempt{Origin: 2, Serial: 1}))
 	pbtest.Fuzz(f, (*Message).Proto, MessageFromProto,
 		Message{From: 2, To: 1, Kind: Convoys, Relay: Relay{[]table.Convoy{convoy}, convoyPatience}},
+		Message{From: 2, To: 1, Kind: Voided, Void: table.Void{Table: scans, Last: convoy.Cursor, Count: 2}},
 		Message{From: 2, To: 1, Kind: LaneOver, Lane: convoy.Cursor.Lane},
 		Message{From: 2, To: 1, Kind: Results, Results: []Result{{Attempt: table.Attempt{Origin: 1, Serial: 1}, Outcome: Landed, Version: 2, Anchor: 10}}},
 	)

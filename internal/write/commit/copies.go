@@ -79,8 +79,9 @@ type tableCopy struct {
 	// kept says that the store keeps the head by itself, as the load with the stamp keptAsOf found.
 	kept     bool
 	keptAsOf uint64
-	// passed is the last convoy that this node has disbanded.
+	// passed is the last convoy that this node has disbanded, or has found empty.
 	passed table.Cursor
+	empty  emptyRun
 
 	// The copy is the table as of the group's swap asOf, or a later one, if it is valid. It is of no use
 	// if that is below missed, which is the newest swap that it should have been given and could not.
@@ -246,7 +247,7 @@ func (t *tableCopy) adopt(s *table.Snapshot, x *index) {
 		if x == nil {
 			x = indexOf(s)
 		}
-		t.head, t.root, t.index = s.Head, s.Root, *x
+		t.head, t.root, t.index, t.empty = s.Head, s.Root, *x, emptyRun{}
 		if t.anchor = s.Changed; len(s.Tail) > 0 {
 			t.noteHead(&s.Tail[len(s.Tail)-1], s.Changed)
 		}
@@ -274,7 +275,7 @@ func (t *tableCopy) advance(r *table.Record, revision int64) bool {
 // noteHead takes the head's record. If that has been restored, its anchor may count in another catalog's revisions.
 func (t *tableCopy) noteHead(r *table.Record, revision int64) {
 	t.kind, t.madeIn, t.cursor, t.anchor = r.Kind, r.MadeIn, r.Cursor, min(cmp.Or(r.Anchor, revision), revision)
-	t.kept = false
+	t.kept, t.empty = false, emptyRun{}
 }
 
 func (c *copies) onNamesLoaded(e NamesLoaded) {

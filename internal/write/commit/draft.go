@@ -21,7 +21,9 @@ type version struct {
 	table   *tableCopy
 	change  table.Change
 	entries []*waiting
-	convoy  *convoy // if its entries are one
+	convoy  *convoy // if it is foreseen
+	// oldest is then the earliest epoch and revision among the packs that a replay needs for it.
+	oldest table.Position
 }
 
 func appendTo(t *tableCopy) version {
@@ -43,6 +45,7 @@ type draft struct {
 
 	versions []version
 	results  []Result
+	voided   []voided
 	// passedOver: an entry waits for a draft of the other sort. unchecked: one waits for the group's head to be read.
 	passedOver, unchecked bool
 	// again, unless it is 0, is when an entry that waits for a convoy stops doing so.
@@ -134,7 +137,11 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 	case r.action == block:
 		q.park(w)
 	default:
-		d.results = append(d.results, Result{Attempt: w.Write.Attempt, Outcome: r.outcome, Version: r.version})
+		result := Result{Attempt: w.Write.Attempt, Outcome: r.outcome, Version: r.version}
+		if r.replay == skippedAlways { // Its reason is in the table's head.
+			result.Anchor = j.anchor
+		}
+		d.results = append(d.results, result)
 		d.queue.drop(w)
 		if r.outcome != Outdated {
 			d.holds.release(w)
@@ -203,9 +210,9 @@ func (d *draft) swap(ticket table.Ticket) *table.Swap {
 		base := table.Record{Time: c.wall, Ticket: ticket, Node: c.Name, Epoch: c.epoch, Future: c.view.Format.Future()}
 		switch {
 		case v.convoy != nil:
-			reach := v.convoy.pack.Revision + table.ReplayReach(c.Groups)
+			reach := v.oldest.Revision + table.ReplayReach(c.Groups)
 			base.Time, base.Cursor, base.MadeIn, base.Anchor, s.Reach = v.convoy.time, v.convoy.cursor, c.epoch, anchor, min(cmp.Or(s.Reach, reach), reach)
-			if s.Oldest = min(s.Oldest, v.convoy.pack.Epoch); v.table.kind == table.Checkpoint && !v.table.kept {
+			if s.Oldest = min(s.Oldest, v.oldest.Epoch); v.table.kind == table.Checkpoint && !v.table.kept {
 				s.Oldest = min(s.Oldest, v.table.madeIn)
 			}
 		case c.view.Format.Allows(table.FormatLanes):

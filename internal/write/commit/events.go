@@ -140,6 +140,8 @@ type (
 		Group table.Group
 		Lane  table.Lane
 	}
+	// FoundVoid is about convoys that this node has relayed.
+	FoundVoid struct{ table.Void }
 	// Answer ends some of the attempts that were submitted.
 	Answer struct{ Results []Result }
 )
@@ -151,6 +153,7 @@ func (Lookup) effect()    {}
 func (Swap) effect()      {}
 func (TrialSwap) effect() {}
 func (LaneEnded) effect() {}
+func (FoundVoid) effect() {}
 func (Answer) effect()    {}
 
 // Entry is one thing to commit: a write, or a change with a write that has no rows.

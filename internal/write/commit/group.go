@@ -121,6 +121,9 @@ func (g *group) receive(from table.Incarnation, msg *Message) {
 	case LaneOver:
 		g.emit(LaneEnded{g.id, msg.Lane})
 		return
+	case Voided:
+		g.emit(FoundVoid{msg.Void})
+		return
 	case Results:
 		g.outbox.hear(from, msg.Results)
 	case Backlog:

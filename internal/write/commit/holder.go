@@ -120,6 +120,9 @@ func (g *group) choose(maySwap bool) draft {
 	}
 	g.queue.tidy()
 	g.conclude(d.results)
+	for _, v := range d.voided {
+		g.deliver(v.uploader, Message{Kind: Voided, Void: v.Void})
+	}
 	return d
 }
 

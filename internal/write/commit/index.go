@@ -1,6 +1,10 @@
 package commit
 
-import "github.com/turntable-db/turntable/internal/table"
+import (
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
 
 // index is a table's dedup index: the name of every write that has landed in it. The newest
 // names are in memory. Of the archived ones it has a summary, which rules most names out
@@ -10,6 +14,8 @@ type index struct {
 	recent map[table.Name]table.Landing
 	order  []landedName
 	from   uint64
+	// marks has two versions, table.NameEpochs apart, each with an epoch that had begun before it landed.
+	marks [2]mark
 
 	streams streamEnds
 
@@ -18,6 +24,11 @@ type index struct {
 	olderRoot table.Root
 
 	removals removals
+}
+
+type mark struct {
+	version uint64
+	epoch   table.Epoch
 }
 
 type landedName struct {
@@ -66,11 +77,22 @@ func (x *index) remember(r *table.Record) {
 		x.recent = map[table.Name]table.Landing{}
 	}
 	x.streams.remember(r)
+	if last := x.marks[1]; r.MadeIn != 0 && (last.version == 0 || r.MadeIn >= last.epoch+table.NameEpochs) {
+		x.marks = [2]mark{last, {r.Version, r.MadeIn}}
+	}
 	for i := range r.Writes {
 		w := &r.Writes[i]
 		x.recent[w.Name] = table.Landing{Version: r.Version, Digest: w.Digest, Attempt: w.Attempt}
 		x.order = append(x.order, landedName{w.Name, r.Version})
 	}
+}
+
+// keeps reports whether the names in a version are certain to be in any manifest that is made while an epoch is open.
+func (x *index) keeps(version uint64, epoch table.Epoch) bool {
+	const margin = 3 * table.OpenEpochs // for that epoch, for a version that is of an older one than its mark, and to spare
+	return slices.ContainsFunc(x.marks[:], func(m mark) bool {
+		return m.version != 0 && m.version <= version && epoch+margin <= m.epoch+table.KeyEpochs
+	})
 }
 
 // ruleOut notes in a if the summary shows that the archive lacks a name. It returns the landing

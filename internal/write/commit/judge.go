@@ -13,7 +13,20 @@ type ruling struct {
 	version uint64
 	name    table.Name    // for lookUp
 	change  *table.Change // for admit, if the version is to record another than the entry's
+	replay  inReplay      // for answer and block
 }
+
+// inReplay is what a replay is certain to do with a write that is not admitted.
+type inReplay uint8
+
+const (
+	// unsure: it may land the write, or stop there.
+	unsure inReplay = iota
+	// skippedHere: it skips the write at this place in its table's history.
+	skippedHere
+	// skippedAlways: it does so at any later place too, and no holder lands the write.
+	skippedAlways
+)
 
 type action uint8
 
@@ -34,10 +47,14 @@ const (
 
 func refuse(o Outcome) ruling { return ruling{action: answer, outcome: o} }
 
+// stale is for an append. Neither a table's generation nor its last field ever falls.
+var stale = ruling{action: answer, outcome: Stale, replay: skippedAlways}
+
 // judge rules on one table's entries, for one swap. It changes nothing but what the entries
 // remember of the archive, and the table's reservation for a removal. Its copy must be usable.
 //
 // A replay's judge has no env. It goes only by the table and the entry, and so admits all that a holder's does.
+// Where a holder's says that a replay skips a write, a replay's does not admit it.
 type judge struct {
 	*env
 	*tableCopy
@@ -136,11 +153,27 @@ func (j *judge) onRepeat(w *waiting) ruling {
 			return ruling{}
 		}
 	}
-	switch landing, known := j.index.find(name, &w.own); {
+	landing, known := j.index.find(name, &w.own)
+	switch {
 	case !known:
 		return ruling{action: lookUp, name: name}
 	case landing.Version == 0 && name.Kind != table.ByStream:
 		return ruling{}
+	}
+	r := j.onTaken(w, landing, end)
+	switch {
+	case w.Change.Kind != table.Append || w.Inquiry:
+	case name.Kind == table.ByStream && name.Place().Generation() != end.End().Generation(): // It may be one that is still to come.
+		r.replay = j.earlyInReplay(w)
+	case j.replaying() || !name.Kind.Expires() || j.index.keeps(landing.Version, w.Epoch):
+		r.replay = skippedAlways
+	}
+	return r
+}
+
+// onTaken answers an entry whose name has a landing, or whose stream has got as far as end without it.
+func (j *judge) onTaken(w *waiting, landing, end table.Landing) ruling {
+	switch name := w.Write.Name; {
 	case landing.Attempt == w.Write.Attempt:
 		return ruling{action: answer, outcome: Landed, version: landing.Version}
 	case w.Change.Kind == table.Append && !w.Inquiry && w.Generation < j.root.Generation:
@@ -153,11 +186,26 @@ func (j *judge) onRepeat(w *waiting) ruling {
 	return refuse(NameReused) // or else other writes have taken its place in its stream
 }
 
+// ruleAfter is rule for an entry of a convoy, given the names that are in the swap already.
+func (j *judge) ruleAfter(names map[table.Name]bool, w *waiting) ruling {
+	switch {
+	case !names[w.Write.Name]:
+		return j.rule(w)
+	case w.Change.Kind != table.Append:
+		return ruling{action: postpone}
+	case w.Write.Name.Kind == table.ByStream:
+		return ruling{action: postpone, replay: j.earlyInReplay(w)}
+	}
+	return ruling{action: postpone, replay: skippedHere}
+}
+
 func (j *judge) onAppend(w *waiting) ruling {
 	switch {
 	case w.Generation < j.root.Generation || w.LastField != 0 && w.LastField < j.root.LastField:
-		return refuse(Stale)
-	case !j.replaying() && j.tailIsFull(j.MaxTail, j.foreseen), w.Write.Name.Kind == table.ByStream && !j.inOrder(w):
+		return stale
+	case w.Write.Name.Kind == table.ByStream && !j.inOrder(w):
+		return ruling{action: block, replay: j.earlyInReplay(w)}
+	case !j.replaying() && j.tailIsFull(j.MaxTail, j.foreseen):
 		return ruling{action: block}
 	}
 	return ruling{}
@@ -172,6 +220,15 @@ func (j *judge) inOrder(w *waiting) bool {
 	}
 	end, _ := j.index.findEnd(w.Write.Name.End(), &w.end)
 	return end.Version < w.ResumesBefore || first.Follows(end.End()) || end.Version == 0 && first.Row() == 0
+}
+
+// earlyInReplay is for a stream's write that does not fit. If this swap moves the stream on, a replay judges it by the new end.
+func (j *judge) earlyInReplay(w *waiting) inReplay {
+	end, moved := j.ends[w.Write.Name.Key]
+	if moved && !j.replaying() && (w.Write.Name.Place().Follows(end) || w.ResumesBefore > j.head.Version+1) {
+		return unsure
+	}
+	return skippedHere
 }
 
 func (j *judge) onChange(w *waiting) ruling {

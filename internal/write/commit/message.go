@@ -37,6 +37,7 @@ type Message struct {
 	Tables     []table.ID // Backlog, in order
 	Relay      Relay      // Convoys
 	Lane       table.Lane // LaneOver
+	Void       table.Void // Voided
 }
 
 // MessageKind is the type of a Message.
@@ -56,6 +57,8 @@ const (
 	Convoys
 	// LaneOver answers that, if their lane has ended.
 	LaneOver
+	// Voided answers it, if a table's last convoys are void.
+	Voided
 )
 
 // Proto returns m's form on the wire.
@@ -88,6 +91,8 @@ func (m *Message) Proto() *pb.CommitMessage {
 		p.Kind = &pb.CommitMessage_Relay_{Relay: m.Relay.proto()}
 	case LaneOver:
 		p.Kind = &pb.CommitMessage_LaneOver{LaneOver: table.Cursor{Lane: m.Lane}.Proto()}
+	case Voided:
+		p.Kind = &pb.CommitMessage_Void_{Void: &pb.CommitMessage_Void{Table: uint64(m.Void.Table), Last: m.Void.Last.Proto(), Count: m.Void.Count}}
 	}
 	return p
 }
@@ -158,6 +163,8 @@ func MessageFromProto(p *pb.CommitMessage) (m Message, err error) {
 		m.Relay.Convoys, err = table.ConvoysFromProto(kind.Relay.Convoys, kind.Relay.Object)
 	case *pb.CommitMessage_LaneOver:
 		m.Kind, m.Lane = LaneOver, table.CursorFromProto(kind.LaneOver).Lane
+	case *pb.CommitMessage_Void_:
+		m.Kind, m.Void = Voided, table.Void{Table: table.ID(kind.Void.Table), Last: table.CursorFromProto(kind.Void.Last), Count: kind.Void.Count}
 	case *pb.CommitMessage_Backlog_:
 		m.Kind = Backlog
 		for _, id := range kind.Backlog.Tables {

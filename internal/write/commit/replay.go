@@ -2,12 +2,14 @@ package commit
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A replay makes again the foreseen versions (table/lane.go) that a catalog has forgotten. It uses the holder's own judge and
-// records, without the checks that depend on the moment. So it admits every convoy that a holder has, and gives the same rows the same ids.
+// records, without the checks that depend on the moment. So of each convoy that a holder has foreseen it admits the same writes, and gives the same rows the same ids.
 
 // NextConvoys returns those of a table's convoys that may follow a record, in order. They may come in any order and with any
 // copies. now is an epoch that had begun before any later version was made, or 0.
@@ -22,8 +24,14 @@ func NextConvoys(head *table.Record, now table.Epoch, convoys []table.Convoy) (n
 			open[c.Cursor] = BetterCopy(cmp.Or(open[c.Cursor], c), c)
 		}
 	}
-	for cursor.Convoy++; open[cursor] != nil; cursor.Convoy++ {
-		next = append(next, *open[cursor])
+	for _, at := range slices.SortedFunc(maps.Keys(open), table.Cursor.Compare) {
+		if c := open[at]; at.Follows(cursor, c.Voids) {
+			// Nothing must depend on the convoys that it declares void, since no swap has checked that they can be found.
+			for len(next) > 0 && at.Convoy-next[len(next)-1].Cursor.Convoy <= c.Voids {
+				next = next[:len(next)-1]
+			}
+			next, cursor = append(next, *c), at
+		}
 	}
 	return next
 }
@@ -73,8 +81,11 @@ func (r Replay) Versions() (versions []table.Version, err error) {
 		}
 		c, before := &r.Convoys[i], t.root
 		v, err := r.judge(t, entriesOf(c), lookup)
-		if err != nil || len(v.entries) == 0 {
+		if err != nil || v.table == nil {
 			return versions, err
+		}
+		if len(v.entries) == 0 {
+			continue
 		}
 		record := v.record(t.head, table.Record{Time: c.Time, Ticket: r.Ticket, Node: table.Replayer, Epoch: r.Table.Epoch})
 		record.Cursor, record.MadeIn = c.Cursor, cmp.Or(r.Table.Epoch, t.madeIn)
@@ -82,21 +93,24 @@ func (r Replay) Versions() (versions []table.Version, err error) {
 		if versions = append(versions, table.Version{Table: t.id, Record: record}); r.Restoring {
 			t.root = before
 		} else if record.Kind == table.Checkpoint {
-			versions[i].Root = new(t.root)
+			versions[len(versions)-1].Root = new(t.root)
 		}
 	}
 	return versions, nil
 }
 
-// judge returns the version that some entries make, which is empty unless all of them are admitted.
+// judge returns the version that a convoy's entries make, which may have none of them. It is zero if no holder can have foreseen or passed the convoy.
 func (r Replay) judge(t *tableCopy, entries []Entry, lookup LookupFunc) (version, error) {
+	if entries == nil {
+		return version{}, nil
+	}
 	j, v, names := &judge{tableCopy: t}, appendTo(t), map[table.Name]bool{}
 	for _, e := range entries {
 		w := &waiting{Entry: e}
 		if v.change = e.Change; r.Restoring && e.Change.Kind == table.Checkpoint {
 			w.Change.Base, w.Change.Through = t.root.Manifest, t.root.Through
 		}
-		verdict := j.rule(w)
+		verdict := j.ruleAfter(names, w)
 		for ; verdict.action == lookUp; verdict = j.rule(w) {
 			landing, err := lookup(verdict.name)
 			if err != nil {
@@ -104,7 +118,10 @@ func (r Replay) judge(t *tableCopy, entries []Entry, lookup LookupFunc) (version
 			}
 			*w.about(verdict.name) = archived{t.index.olderRoot.Through, landing}
 		}
-		if verdict.action != admit || names[w.Write.Name] {
+		if verdict.replay != unsure {
+			continue
+		}
+		if verdict.action != admit {
 			return version{}, nil
 		}
 		j.note(w)

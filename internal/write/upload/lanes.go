@@ -17,8 +17,11 @@ const maxLaneTables = 1 << 20
 // lane is this node's for one group. It has none while the id is zero.
 type lane struct {
 	id      table.Lane
-	convoys map[table.ID]uint64 // how many each table has had
+	convoys map[table.ID]tally
 }
+
+// tally is how many convoys a table has had, and how many of the last of them its holder has called void.
+type tally struct{ all, voids uint64 }
 
 // Leads reports whether origins send a group's writes to this node first, if they see the cluster as it does.
 func (m *Machine) Leads(g table.Group) bool {
@@ -30,7 +33,15 @@ func (m *Machine) Lane(g table.Group) table.Lane { return m.lanes[g].id }
 
 // SetLane gives this node a lane that it has never had, or with the zero Lane takes one away.
 func (m *Machine) SetLane(g table.Group, id table.Lane) {
-	m.lanes[g] = lane{id, map[table.ID]uint64{}}
+	m.lanes[g] = lane{id, map[table.ID]tally{}}
+}
+
+// NoteVoid has a table's next convoy say that the last ones are void, so that it can be foreseen long after them.
+func (m *Machine) NoteVoid(v table.Void) {
+	l := &m.lanes[v.Table.Group(m.Groups)]
+	if had, ok := l.convoys[v.Table]; ok && v.Last == (table.Cursor{Lane: l.id, Convoy: had.all}) {
+		l.convoys[v.Table] = tally{had.all, v.Count}
+	}
 }
 
 // Forget lets go of what is known of the origins whose requests are never again ForSelf.
@@ -98,12 +109,13 @@ func (m *Machine) seat(b *block, w *request, offset int64) {
 	if w.riding = w.mayRide; !w.riding {
 		return
 	}
-	last := table.Cursor{Lane: l.id, Convoy: l.convoys[w.table]}
+	had := l.convoys[w.table]
+	last := table.Cursor{Lane: l.id, Convoy: had.all}
 	i := slices.IndexFunc(b.convoys, func(c table.Convoy) bool { return c.Table == w.table && c.Cursor == last })
 	if pointer := len(w.rows) == 0; i < 0 || pointer || b.convoys[i].Pointer || len(b.convoys[i].Entries) == table.MaxConvoyWrites {
 		last.Convoy++
-		l.convoys[w.table] = last.Convoy
-		i, b.convoys = len(b.convoys), append(b.convoys, table.Convoy{Table: w.table, Cursor: last, Time: m.wall, Pointer: pointer})
+		l.convoys[w.table] = tally{all: last.Convoy}
+		i, b.convoys = len(b.convoys), append(b.convoys, table.Convoy{Table: w.table, Cursor: last, Time: m.wall, Pointer: pointer, Voids: had.voids})
 	}
 	c := &b.convoys[i]
 	c.Entries, c.Offsets = append(c.Entries, w.description), append(c.Offsets, offset)

@@ -1,0 +1,27 @@
+//go:build !race
+
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+// withRepeats makes a script's load plain but for its repeats, so that long runs of versions are foreseen and many convoys are empty.
+func withRepeats(script string) string {
+	return strings.ReplaceAll(strings.Replace(script, "\nload ", "\nrepeats 40%; load ", 1), " mixed", "")
+}
+
+func drawWithRepeats(seed uint64) string { return withRepeats(Draw(seed)) }
+
+// Every other seed has a catalog that goes back.
+func TestSeedsWithRepeats(t *testing.T) {
+	t.Parallel()
+	onEveryCore(max(*seeds/4, 1), func(n uint64) {
+		o := options(*firstSeed + n)
+		script := []func(uint64) string{Draw, drawWithRollbacks}[o.Seed%2](o.Seed)
+		if _, err := Run(withRepeats(script), o); err != nil {
+			t.Errorf("seed %d, %s: %v", o.Seed, o.Mode, err)
+		}
+	})
+}
