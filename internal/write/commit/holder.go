@@ -121,7 +121,9 @@ func (g *group) choose(maySwap bool) draft {
 	g.queue.tidy()
 	g.conclude(d.results)
 	for _, v := range d.voided {
-		g.deliver(v.uploader, Message{Kind: Voided, Void: v.Void})
+		if g.alive(v.uploader) {
+			g.deliver(v.uploader, Message{Kind: Voided, Void: v.Void})
+		}
 	}
 	return d
 }
