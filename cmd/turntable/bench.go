@@ -127,7 +127,7 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.Probes, "probes", nil, fmt.Sprintf("time reads beside the load, any of %v; NAME=RATE gives one a rate of its own", bench.AllProbes))
 	flags.Float64Var(&c.ProbeRate, "probe-rate", 5, "probes of each kind a second; with faults, 50 by default")
 	// To see what deletes and expiry cost writers (journal/r3-5-mistakes.md).
-	flags.DurationVar(&c.Retention, "retention", 0, "keep the four hot tables' rows for so long, and delete a parcel from the hottest once a second")
+	flags.DurationVar(&c.Retention, "retention", 0, "keep the four hot tables' rows for so long, and delete a parcel from each once a second")
 	// To time followers, and see what they cost writers (journal/r2-4-followers.md).
 	flags.IntVar(&c.Followers.Count, "followers", 0, "clients that follow a table each, spread over the nodes; what they get is checked and timed")
 	flags.IntVar(&c.Followers.Tables, "followed-tables", 0, "spread the followers over only so many tables, the hottest first (default: all)")

@@ -68,7 +68,7 @@ type Config struct {
 	ProbeRate  float64
 	ProbeRates map[string]float64
 	Followers  Followers
-	// Retention, if set, is how long the hot tables keep their rows, while a parcel is deleted from the first each second.
+	// Retention, if set, is how long the hot tables keep their rows, while a parcel is deleted from each of them every second.
 	Retention time.Duration
 
 	// Faults, if set, runs once the warm-up is over. The load goes on until it returns.
@@ -315,8 +315,8 @@ func (r *run) startProbes(ctx, loading context.Context) {
 			start(class, r.rateOf(class), probe)
 		}
 	}
-	if r.Retention > 0 {
-		start(classDelete, 1, r.deleteParcel)
+	for table := range r.retainedTables() {
+		start(classDelete, 1, func(ctx context.Context) error { return r.deleteParcel(ctx, table) })
 	}
 }
 

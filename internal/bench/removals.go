@@ -10,7 +10,10 @@ import (
 	"github.com/turntable-db/turntable/internal/bench/load"
 )
 
-const classDelete = "delete"
+const (
+	classDelete  = "delete"
+	mostRetained = 4
+)
 
 type rowOf struct{ write, row int32 }
 
@@ -18,6 +21,8 @@ type rowOf struct{ write, row int32 }
 type removals struct {
 	// deleted has each row that a delete was sent for, and whether that was acknowledged.
 	deleted map[rowOf]bool
+	// written has the acknowledged writes of each table with retention, oldest first.
+	written [mostRetained][]int32
 	// ended is when retention was off again.
 	ended time.Duration
 }
@@ -27,7 +32,7 @@ func (r *run) retainedTables() int {
 	if r.Retention == 0 {
 		return 0
 	}
-	return min(4, len(r.record.Tables))
+	return min(mostRetained, len(r.record.Tables))
 }
 
 func (r *run) setRetention(ctx context.Context, rule string) error {
@@ -49,17 +54,19 @@ func (r *run) endRetention(ctx context.Context) error {
 	return err
 }
 
-// deleteParcel takes one of the first table's newest rows, which retention has not had yet.
-func (r *run) deleteParcel(ctx context.Context) error {
+// deleteParcel takes one of a table's newest rows, which retention has not had yet.
+func (r *run) deleteParcel(ctx context.Context, table int) error {
 	const newest = 2000
-	if _, err := r.awaitHotWrites(ctx); err != nil {
-		return err
-	}
 	r.mu.Lock()
-	write := r.hotWrites[len(r.hotWrites)-1-rand.IntN(min(len(r.hotWrites), newest))].write
+	written := r.removals.written[table]
+	if len(written) == 0 {
+		r.mu.Unlock()
+		return nil
+	}
+	write := written[len(written)-1-rand.IntN(min(len(written), newest))]
 	chosen := rowOf{write, rand.Int32N(r.plan.Writes[write].Rows)}
 	r.mu.Unlock()
-	path := "/v1/tables/" + r.record.Tables[0] + "/rows?where=parcel.eq." + string(r.plan.AppendParcel(nil, write, chosen.row))
+	path := "/v1/tables/" + r.record.Tables[table] + "/rows?where=parcel.eq." + string(r.plan.AppendParcel(nil, write, chosen.row))
 	err := r.cluster.call(ctx, rand.IntN(len(r.links)), http.MethodDelete, path, "", discard)
 	r.mu.Lock()
 	defer r.mu.Unlock()

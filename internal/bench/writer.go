@@ -160,6 +160,9 @@ func (r *run) acknowledged(ctx context.Context, attempt history.Attempt) {
 	if w.Table == 0 {
 		r.hotWrites = append(r.hotWrites, hotWrite{attempt.Write, attempt.Version, attempt.Answered})
 	}
+	if int(w.Table) < r.retainedTables() {
+		r.removals.written[w.Table] = append(r.removals.written[w.Table], attempt.Write)
+	}
 	r.mu.Unlock()
 	if r.readBackEvery > 0 && attempt.Write%r.readBackEvery == 0 {
 		r.probeReadBack(ctx, attempt)
