@@ -71,12 +71,13 @@ const (
 	TooLate // attempts that began so long ago that their table may have forgotten their name
 	// FailedLooks comes only with Options.Restarts.
 	FailedLooks
-	Foreseen   // versions
-	Anchors    // the other versions
-	Lanes      // times that some were opened
-	LanesMoved // swaps that were refused for that
-	Forgotten  // versions, by the command go-back
-	Replayed   // versions, by the check of each answer
+	Foreseen     // versions
+	Anchors      // the other versions
+	Lanes        // times that some were opened
+	LanesMoved   // swaps that were refused for that
+	Forgotten    // versions, by the command go-back
+	Replayed     // versions, by the check of each answer
+	Placeholders // that it has landed in place of deletes
 	counters
 )
 
@@ -90,7 +91,7 @@ var counterNames = [counters]string{
 	"removals", "overlaps", "outdated",
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
 	"inserts", "updates", "conflicts", "too-late", "failed-looks",
-	"foreseen", "anchors", "lanes", "lanes-moved", "forgotten", "replayed",
+	"foreseen", "anchors", "lanes", "lanes-moved", "forgotten", "replayed", "placeholders",
 }
 
 func (c Counter) String() string { return counterNames[c] }

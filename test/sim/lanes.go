@@ -37,12 +37,27 @@ func (s *stamps) of(id table.ID, version uint64) int64 {
 	return s.ofTable[id][version-1]
 }
 
-// anchorOf returns the revision of the last version, up to a given one, that was not foreseen.
-func (w *world) anchorOf(t *history, version uint64) int64 {
-	for w.stamps.of(t.id, version) > w.stamps.durable && t.records[version-1].Anchor != 0 {
+// anchorOf returns the revision of the last version, up to a given one, that was not foreseen. An append needs no earlier delete that has a placeholder.
+func (w *world) anchorOf(t *history, told uint64) int64 {
+	version := told
+	for w.stamps.of(t.id, version) > w.stamps.durable &&
+		(t.records[version-1].Anchor != 0 || t.records[told-1].Kind == table.Append && w.standsIn(t, version)) {
 		version--
 	}
 	return w.stamps.of(t.id, version)
+}
+
+// standsIn reports whether a version is a delete, and has the cursor of a placeholder that a pack has.
+func (w *world) standsIn(t *history, version uint64) bool {
+	r := &t.records[version-1]
+	moved := version == 1 || t.records[version-2].Cursor != r.Cursor
+	return r.Kind == table.Delete && moved && slices.ContainsFunc(t.convoys, func(c table.Convoy) bool {
+		return c.Cursor == r.Cursor && c.Pointer && commit.PointedAt(&c) == ""
+	})
+}
+
+func isPlaceholder(r *table.Record) bool {
+	return r.Node == table.Replayer && r.Kind == table.Append && len(r.Writes) == 1 && r.Rows() == 0 && r.Writes[0].File == table.File{}
 }
 
 // describes reports whether a pack's index has a write at that write's place.

@@ -104,9 +104,13 @@ func (w *world) checkOutlives(t *history, told uint64, refused table.Attempt) {
 	if reached := s.Head.Version + uint64(len(again)); reached < told {
 		w.violate(Outlives, "version %d of %s was told, and a replay from revision %d ends at version %d", told, t.name, revision, reached)
 	}
+	var kept int64 // the rows of the deletes for which the replay has placeholders
 	for i := range again {
 		r := &again[i]
-		if r.Version <= told && !sameVersion(r, &t.records[r.Version-1]) {
+		if r.TableRows -= kept; r.Version <= told && isPlaceholder(r) && w.standsIn(t, r.Version) {
+			kept += t.records[r.Version-1].Removed()
+			w.counts[Placeholders]++
+		} else if r.Version <= told && !sameVersion(r, &t.records[r.Version-1]) {
 			w.violate(Outlives, "a replay from revision %d makes %+v in place of %+v", revision, r, t.records[r.Version-1])
 		}
 		if slices.ContainsFunc(r.Writes, func(landed table.Write) bool { return landed.Attempt == refused }) {

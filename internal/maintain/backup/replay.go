@@ -43,6 +43,10 @@ func (r *roller) foreseen(ctx context.Context, s *stock, states []*state) ([]tab
 	}
 	// A manifest has gone beyond the log, which happens in a gap. The replay counts if it has come the same way.
 	if at := slices.IndexFunc(records, func(r table.Record) bool { return sameVersion(r.Head(), furthest) }); at >= 0 {
+		for i := at + 1; i < len(records); i++ { // The manifest may have a delete where the replay has its placeholder.
+			records[i].Follow(furthest)
+			furthest = records[i].Head()
+		}
 		return records[at+1:], nil
 	}
 	return nil, nil

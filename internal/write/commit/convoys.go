@@ -159,6 +159,9 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 		for _, e := range entriesOf(sent) {
 			g.queue.board(c, &waiting{Entry: e, arrived: g.now, stamp: g.copies.stamp})
 		}
+		if !sent.Pointer {
+			t.busyUntil, t.patience = g.now+busyFor, r.Patience
+		}
 		if q := g.queue.tables[sent.Table]; c.count(riding) > 0 {
 			at, _ := slices.BinarySearchFunc(q.convoys, c, func(a, b *convoy) int { return a.cursor.Compare(b.cursor) })
 			q.convoys = slices.Insert(q.convoys, at, c)
@@ -196,9 +199,14 @@ func (d *draft) fillFromConvoys(q *tableQueue, j *judge) {
 		// When swaps are full, one version for all that waits is the way to catch up.
 		merging := d.crowded && len(q.convoys) > 1 || len(d.writes.entries) > 0
 		run, next := empty.with(c, cursor)
-		if merging || !next || !d.mayForesee(j, c, run.oldest) || !d.takeAdmitted(j, c, &run) {
+		foreseeable, placeholder := !merging && next && d.mayForesee(j, c, run.oldest), c.entries[0].isPlaceholder()
+		if foreseeable && placeholder && d.offerPlace(q, j, c, run.oldest) {
+			kept = append(kept, q.convoys[i:]...)
+			break
+		}
+		if !foreseeable || placeholder || !d.takeAdmitted(j, c, &run) {
 			j.passed = j.passed.Or(c.cursor)
-			q.disband(c)
+			d.disband(q, c)
 			continue
 		}
 		switch {
@@ -211,7 +219,7 @@ func (d *draft) fillFromConvoys(q *tableQueue, j *judge) {
 		default:
 			empty = run
 			d.passEmpty(j, c, run)
-			q.disband(c)
+			d.disband(q, c)
 		}
 	}
 	q.convoys = kept
@@ -254,7 +262,7 @@ func (d *draft) mustWait(j *judge, c *convoy, cursor table.Cursor) bool {
 		d.passedOver = true
 		return true
 	}
-	if !d.maySwap || d.full() || d.holds.keepsBack(c.entries[0]) {
+	if !d.maySwap || d.full() || d.holds.keepsBack(c.entries[0]) && !c.entries[0].isPlaceholder() {
 		return true
 	}
 	if j.kind == table.Checkpoint && !j.headIsKept() && j.keptAsOf <= c.entries[0].stamp {
@@ -310,13 +318,16 @@ func (d *draft) foresee(j *judge, c *convoy, oldest table.Position) {
 	if c.entries[0].Change.Kind != table.Append {
 		v = &d.change
 	}
-	d.foreseen = append(d.foreseen, version{v.table, v.change, v.entries, c, oldest})
+	d.foreseen = append(d.foreseen, version{table: v.table, change: v.change, entries: v.entries, convoy: c, oldest: oldest})
 	v.entries, j.foreseen = nil, j.foreseen+len(v.entries)
 }
 
-// disband lets all of a convoy's entries go on by themselves.
-func (t *tableQueue) disband(c *convoy) {
-	t.release(c)
+// disband lets all of a convoy's entries go on by themselves. A placeholder has no use then.
+func (d *draft) disband(q *tableQueue, c *convoy) {
+	if w := c.entries[0]; w.isPlaceholder() && w.state != dropped {
+		d.queue.drop(w)
+	}
+	q.release(c)
 	for _, w := range c.entries {
 		w.convoy = nil
 	}

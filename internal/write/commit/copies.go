@@ -82,6 +82,9 @@ type tableCopy struct {
 	// passed is the last convoy that this node has disbanded, or has found empty.
 	passed table.Cursor
 	empty  emptyRun
+	// These are for placeholders. patience is that of the last relay.
+	standIn             standIn
+	busyUntil, patience time.Duration
 
 	// The copy is the table as of the group's swap asOf, or a later one, if it is valid. It is of no use
 	// if that is below missed, which is the newest swap that it should have been given and could not.

@@ -21,9 +21,11 @@ type version struct {
 	table   *tableCopy
 	change  table.Change
 	entries []*waiting
-	convoy  *convoy // if it is foreseen
+	convoy  *convoy // if it is foreseen, or takes the place of that placeholder
 	// oldest is then the earliest epoch and revision among the packs that a replay needs for it.
 	oldest table.Position
+	// before is 0 unless it takes a placeholder's place. See standIn.
+	before int64
 }
 
 func appendTo(t *tableCopy) version {
@@ -56,6 +58,8 @@ type draft struct {
 	names          map[table.Name]bool
 	foreseen       []version
 	writes, change version
+	// place has its placeholder, if the convoys have got that far.
+	place version
 	// outdated is its removals that wait for a hold, and go back to their origins once they have one.
 	outdated []*waiting
 }
@@ -86,6 +90,7 @@ func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
 	j := &judge{env: d.copies.env, tableCopy: t, readEpoch: d.copies.readEpoch}
 	clear(d.names)
 	d.outdated, d.foreseen, d.writes, d.change = nil, d.foreseen[:0], appendTo(t), version{table: t}
+	d.place = version{}
 	d.fillFromConvoys(q, j)
 	for _, w := range q.ready {
 		for next := w.state == ready; next && !d.full() && d.consider(q, j, w) && w.Write.Name.Kind == table.ByStream; {
@@ -94,6 +99,9 @@ func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
 		}
 	}
 	q.ready = slices.DeleteFunc(q.ready, func(w *waiting) bool { return w.state != ready })
+	if d.maySwap && q.placeDue <= j.now {
+		q.placeDue = 0
+	}
 	// A classic turn is kept for one table's hold at a time, or holds that overlap could keep it for ever.
 	if len(d.outdated) > 0 && d.maySwap && d.holds[t.id] == nil && (j.Mode == Shared || len(d.holds) == 0) {
 		d.holds.begin(d.outdated)
@@ -115,7 +123,7 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 	if d.names[w.Write.Name] {
 		return false // The next draft finds that it is a repeat.
 	}
-	if d.maySwap && d.holds.keepsBack(w) {
+	if d.maySwap && d.holds.keepsBack(w) || d.awaitsPlace(q, j, w) {
 		return false
 	}
 	switch r := j.rule(w); {
@@ -139,7 +147,7 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 	default:
 		result := Result{Attempt: w.Write.Attempt, Outcome: r.outcome, Version: r.version}
 		if r.replay == skippedAlways { // Its reason is in the table's head.
-			result.Anchor = j.anchor
+			result.Anchor = j.forAppends(j.anchor)
 		}
 		d.results = append(d.results, result)
 		d.queue.drop(w)
@@ -154,6 +162,7 @@ func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
 	switch {
 	case removal != nil:
 		d.versions = append(d.versions, version{table: j.tableCopy, change: *removal, entries: []*waiting{w}})
+		d.takePlace(j, &d.versions[len(d.versions)-1])
 		d.operations, d.bytes = d.operations+1, d.bytes+removalBytes(removal.Removal)+len(removal.Removal.Marker)
 	case w.Change.Kind == table.Append:
 		n := len(d.writes.entries)
@@ -210,6 +219,9 @@ func (d *draft) swap(ticket table.Ticket) *table.Swap {
 		base := table.Record{Time: c.wall, Ticket: ticket, Node: c.Name, Epoch: c.epoch, Future: c.view.Format.Future()}
 		switch {
 		case v.convoy != nil:
+			if v.before != 0 {
+				anchor = 0
+			}
 			reach := v.oldest.Revision + table.ReplayReach(c.Groups)
 			base.Time, base.Cursor, base.MadeIn, base.Anchor, s.Reach = v.convoy.time, v.convoy.cursor, c.epoch, anchor, min(cmp.Or(s.Reach, reach), reach)
 			if s.Oldest = min(s.Oldest, v.oldest.Epoch); v.table.kind == table.Checkpoint && !v.table.kept {

@@ -142,19 +142,25 @@ type (
 	}
 	// FoundVoid is about convoys that this node has relayed.
 	FoundVoid struct{ table.Void }
+	// PlaceWanted asks for a placeholder to be sent through a table's lane. It gets no answer.
+	PlaceWanted struct {
+		Table      table.ID
+		Generation uint64
+	}
 	// Answer ends some of the attempts that were submitted.
 	Answer struct{ Results []Result }
 )
 
-func (Message) effect()   {}
-func (Load) effect()      {}
-func (LoadNames) effect() {}
-func (Lookup) effect()    {}
-func (Swap) effect()      {}
-func (TrialSwap) effect() {}
-func (LaneEnded) effect() {}
-func (FoundVoid) effect() {}
-func (Answer) effect()    {}
+func (Message) effect()     {}
+func (Load) effect()        {}
+func (LoadNames) effect()   {}
+func (Lookup) effect()      {}
+func (Swap) effect()        {}
+func (TrialSwap) effect()   {}
+func (LaneEnded) effect()   {}
+func (FoundVoid) effect()   {}
+func (PlaceWanted) effect() {}
+func (Answer) effect()      {}
 
 // Entry is one thing to commit: a write, or a change with a write that has no rows.
 type Entry struct {

@@ -150,7 +150,9 @@ func (g *group) load(check bool) {
 
 func (g *group) onLookedUp(e LookedUp) {
 	if w := g.queue.entries[e.Lookup.Attempt]; w != nil && w.state == lookingUp {
-		if e.Failed {
+		if e.Failed && w.convoy != nil && w.isPlaceholder() {
+			g.queue.drop(w)
+		} else if e.Failed {
 			w.convoy = nil
 			g.queue.tables[w.Table].park(w)
 		} else {
@@ -209,7 +211,12 @@ func (g *group) onLanded(f *flight, revision int64) {
 	g.copies.observe(f.Head(), f.stamp)
 	var results []Result
 	for i, v := range f.versions {
-		number, anchor := f.Versions[i].Record.Version, f.Versions[i].Record.Anchor
+		number, anchor := f.Versions[i].Record.Version, v.table.forAppends(f.Versions[i].Record.Anchor)
+		if v.before != 0 {
+			v.table.standIn = standIn{revision, v.before}
+		} else if anchor == 0 {
+			v.table.standIn = standIn{}
+		}
 		for _, w := range v.entries {
 			results = append(results, Result{Attempt: w.Write.Attempt, Outcome: Landed, Version: number, Anchor: cmp.Or(anchor, revision)})
 			g.queue.drop(w)

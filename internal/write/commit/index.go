@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -34,6 +35,7 @@ type mark struct {
 type landedName struct {
 	table.Name
 	version uint64
+	removal bool
 }
 
 // archived is what is known about one name in a table's archive.
@@ -83,7 +85,7 @@ func (x *index) remember(r *table.Record) {
 	for i := range r.Writes {
 		w := &r.Writes[i]
 		x.recent[w.Name] = table.Landing{Version: r.Version, Digest: w.Digest, Attempt: w.Attempt}
-		x.order = append(x.order, landedName{w.Name, r.Version})
+		x.order = append(x.order, landedName{w.Name, r.Version, r.Change.Removal != nil})
 	}
 }
 
@@ -93,6 +95,12 @@ func (x *index) keeps(version uint64, epoch table.Epoch) bool {
 	return slices.ContainsFunc(x.marks[:], func(m mark) bool {
 		return m.version != 0 && m.version <= version && epoch+margin <= m.epoch+table.KeyEpochs
 	})
+}
+
+// isRemoval reports whether a version that is not archived yet is one. A replay may have a placeholder there, and so lack its name.
+func (x *index) isRemoval(version uint64) bool {
+	i, found := slices.BinarySearchFunc(x.order, version, func(n landedName, version uint64) int { return cmp.Compare(n.version, version) })
+	return found && x.order[i].removal
 }
 
 // ruleOut notes in a if the summary shows that the archive lacks a name. It returns the landing

@@ -165,7 +165,10 @@ func (j *judge) onRepeat(w *waiting) ruling {
 	case w.Change.Kind != table.Append || w.Inquiry:
 	case name.Kind == table.ByStream && name.Place().Generation() != end.End().Generation(): // It may be one that is still to come.
 		r.replay = j.earlyInReplay(w)
-	case j.replaying() || !name.Kind.Expires() || j.index.keeps(landing.Version, w.Epoch):
+	case j.replaying():
+		r.replay = skippedAlways
+	case j.index.isRemoval(landing.Version):
+	case !name.Kind.Expires() || j.index.keeps(landing.Version, w.Epoch):
 		r.replay = skippedAlways
 	}
 	return r

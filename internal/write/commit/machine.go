@@ -13,7 +13,7 @@
 //   - queue.go has the writes that wait for its next swap, and lookups.go their reads of the store.
 //   - copies.go has what it knows of each table.
 //   - convoys.go has the queue's writes that are to land together, in their lane's order.
-//   - holds.go has the tables whose writes wait for a delete.
+//   - holds.go has the tables whose writes wait for a delete, and placeholders.go gives that a place in the lane.
 //   - backlog.go has the tables that take no more writes.
 //
 // judge.go decides about one write, given its table's copy, and draft.go fills a swap with those that pass.

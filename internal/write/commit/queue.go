@@ -33,6 +33,8 @@ type tableQueue struct {
 	early map[table.Name]*waiting
 	// convoys are in their lanes' order.
 	convoys []*convoy
+	// placeDue, unless it is 0, is until when its removals wait for the placeholder that has been asked for.
+	placeDue time.Duration
 }
 
 type waitingState uint8

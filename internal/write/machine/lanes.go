@@ -44,8 +44,10 @@ type lanes struct {
 	since time.Duration
 }
 
-// unawaited is the Caller of an attempt that this node makes only to have a stamp stored.
+// unawaited is the Caller of an attempt that this node makes only to have a stamp or a placeholder stored.
 type unawaited struct{}
+
+func (a *Attempt) isAwaited() bool { return a.Caller != (unawaited{}) }
 
 // mayRide reports whether an attempt is of a kind that a replay can land.
 func (m *Machine) mayRide(a *Attempt) bool {
@@ -59,12 +61,21 @@ func (m *Machine) mayPoint(a *Attempt) bool {
 	return m.refusal == nil && m.mayRide(a) && m.now.Monotonic < m.lanes.busyUntil
 }
 
+// holdPlace has a placeholder sent through the lane.
+func (m *Machine) holdPlace(e commit.PlaceWanted) {
+	a := &Attempt{Entry: e.Placeholder(), Caller: unawaited{}, taken: m.epoch, sent: m.epoch}
+	a.Epoch = m.epoch + 1 // It has no object, and the uploader may be an epoch ahead.
+	m.lanes.pointers = append(m.lanes.pointers, a)
+}
+
 // point sends those attempts on their way.
 func (m *Machine) point() {
 	for l := &m.lanes; len(l.pointers) > 0; {
 		a := l.pointers[0]
 		if l.pointers[0], l.pointers = nil, l.pointers[1:]; m.refusal != nil {
-			m.commit([]*Attempt{a})
+			if a.isAwaited() {
+				m.commit([]*Attempt{a})
+			}
 			continue
 		}
 		m.lastID++
@@ -75,14 +86,16 @@ func (m *Machine) point() {
 
 // describe numbers an attempt that may ride in a lane, and returns its description. For any other it returns nil.
 func (m *Machine) describe(a *Attempt) []byte {
-	if !m.mayRide(a) {
+	if !m.mayRide(a) && a.isAwaited() {
 		return nil
 	}
 	// One that is uploaded again keeps its number, since a later copy of its first convoy may still land.
 	if a.numbered = (a.InLane || a.numbered) && a.Write.Attempt.Origin == m.current.Self; !a.numbered {
 		m.current.number(a)
 	}
-	m.emit(Described{a})
+	if a.isAwaited() {
+		m.emit(Described{a})
+	}
 	last := min(a.lastEpoch(), a.sent+table.OpenEpochs)
 	if a.Began != 0 { // Later than this, its fate would depend on which manifest a restore goes by.
 		last = min(last, a.Began+table.RequestEpochs-table.OpenEpochs)

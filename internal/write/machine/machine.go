@@ -312,6 +312,7 @@ func (m *Machine) onUploaded(results []upload.Result) []*Attempt {
 		}
 		// The epoch is the pack's, which another node may have named: garbage collection goes by that.
 		switch epoch, ok := table.EpochOf(r.Object); {
+		case !a.isAwaited(): // A placeholder goes to its holder only in its convoy.
 		case a.pointing: // Whatever became of that, its origin can still forward it.
 			a.pointing, a.Relayed, durable = false, ok && r.Relayed, append(durable, a)
 		case ok && epoch <= a.lastEpoch():
@@ -362,7 +363,7 @@ func (m *Machine) fail(a *Attempt, err error) {
 }
 
 func (m *Machine) emit(e Effect) {
-	if a, ok := e.(*Attempt); !ok || a.Caller != (unawaited{}) {
+	if a, ok := e.(*Attempt); !ok || a.isAwaited() {
 		m.effects = append(m.effects, e)
 	}
 }

@@ -186,6 +186,8 @@ func (m *Machine) stepSession(s *Session, event commit.Event) {
 			if m.uploads.Lane(e.Group) == e.Lane {
 				m.uploads.SetLane(e.Group, table.Lane{})
 			}
+		case commit.PlaceWanted:
+			m.holdPlace(e)
 		case commit.FoundVoid:
 			m.uploads.NoteVoid(e.Void)
 		case commit.LoadNames, commit.Lookup:
