@@ -14,7 +14,7 @@ mtype:guard = {
 	open_first, opened_in_history, lane_compared, next_in_lane, newest_lane_first, anchor_inherited, change_is_anchor,
 	replayed_is_anchor, sent_is_unknown, refusal_waits, refusal_lasts, replay_first, log_before_replay, replay_judges,
 	pack_is_recent, reach_is_pinned, gc_after_stamp, one_copy_counts, copy_before_replay,
-	replay_skips, skip_is_certain, empty_is_recent, void_lasts, void_is_declared
+	replay_skips, skip_is_certain, empty_is_recent, void_lasts, void_is_declared, delete_needs_place, reader_waits
 };
 hidden byte told_is_kept, answers_true, one_original, nothing_dangles;
 
@@ -42,6 +42,9 @@ hidden byte told_is_kept, answers_true, one_original, nothing_dangles;
 #ifndef VOIDS
 #define VOIDS 0	/* 1: a convoy may declare the one before it void */
 #endif
+#ifndef DELETES
+#define DELETES 0	/* 1: a convoy of the first table may be a placeholder (journal/r5-placeholders.md) */
+#endif
 #ifndef OTHERS
 #define OTHERS 0	/* swaps of other groups */
 #endif
@@ -49,8 +52,10 @@ hidden byte told_is_kept, answers_true, one_original, nothing_dangles;
 #define REACH 0	/* unless 0, a replay reads only the packs that were named so many revisions ago */
 #endif
 
-/* A chain is a table's versions as octal digits, the newest last. A digit is a convoy's index plus 1, or ALTERED. */
+/* A chain is a table's versions as octal digits, the newest last. A digit is a convoy's index plus 1, ALTERED or DELETED. */
 #define ALTERED 7
+#define DELETED 6
+#define PLACEHOLDER 3	/* a write's name */
 #define digit(chain, n) ((chain) >> 3 * (n) & 7)
 #define count(chain, d) ((digit(chain, 0) == d) + (digit(chain, 1) == d) + (digit(chain, 2) == d) + (digit(chain, 3) == d))
 #define startsWith(chain, start) (start == 0 || chain == start || chain >> 3 == start || chain >> 6 == start || chain >> 9 == start)
@@ -59,6 +64,7 @@ typedef Catalog {
 	short chain[TABLES];
 	byte lane[TABLES], number[TABLES];	/* each table's cursor */
 	byte anchor[TABLES];
+	byte deleted;	/* unless 0, the revision at which a delete has taken a placeholder's place */
 	byte revision;
 	byte open;	/* the group's lane */
 	byte closed;	/* a set of convoys */
@@ -82,6 +88,7 @@ bool storeLost;
 /* What clients know. */
 short told[TABLES];
 byte refused;
+bool toldOfDelete;
 
 hidden byte i, ok, next, foreseen;
 
@@ -89,7 +96,7 @@ inline copy(to, from) {
 	for (i : 0 .. TABLES - 1) {
 		to.chain[i] = from.chain[i]; to.lane[i] = from.lane[i]; to.number[i] = from.number[i]; to.anchor[i] = from.anchor[i]
 	}
-	to.revision = from.revision; to.open = from.open; to.closed = from.closed; to.pinned = from.pinned
+	to.deleted = from.deleted; to.revision = from.revision; to.open = from.open; to.closed = from.closed; to.pinned = from.pinned
 }
 
 #define mayAct (serving || !has(replay_first))
@@ -130,6 +137,7 @@ inline pass(c) { catalog.lane[table[c]] = lane[c]; catalog.number[table[c]] = nu
 inline anchorIf(t, wanted) { catalog.anchor[t] = (wanted -> catalog.revision : catalog.anchor[t]) }
 
 inline checkAll() {
+	check(told_is_kept, !mayAct || !toldOfDelete || catalog.deleted != 0);
 	for (i : 0 .. TABLES - 1) {
 		check(told_is_kept, !mayAct || startsWith(catalog.chain[i], told[i]))
 	}
@@ -165,6 +173,7 @@ end:	do
 	}
 	:: d_step { usable[_pid] && made < CONVOYS -> upload(0, 1) }
 	:: d_step { usable[_pid] && made < CONVOYS && made > 0 -> upload(0, 2) }
+	:: d_step { usable[_pid] && made < CONVOYS && DELETES -> upload(0, PLACEHOLDER) }
 	:: d_step { usable[_pid] && made < CONVOYS && TABLES > 1 -> upload(TABLES - 1, 1) }
 	od
 }
@@ -184,7 +193,9 @@ end:	do
 		if
 		:: ok && foreseen ->
 			swap(table[me], me + 1); pass(me);
-			catalog.anchor[table[me]] = (has(anchor_inherited) -> catalog.anchor[table[me]] : 0)
+			catalog.anchor[table[me]] = (has(anchor_inherited) -> catalog.anchor[table[me]] : 0);
+			/* To an append, a delete in a placeholder's place is the same version as the placeholder. */
+			catalog.deleted = (write[me] == PLACEHOLDER -> catalog.revision : catalog.deleted)
 		:: else
 		fi
 	}
@@ -249,6 +260,8 @@ end:	do
 	:: d_step { serving && covered(0) -> tell(0) }
 	:: d_step { serving && TABLES > 1 && covered(TABLES - 1) -> tell(TABLES - 1) }
 	:: d_step { serving && count(catalog.chain[0], ALTERED) < ALTERATIONS -> swap(0, ALTERED); anchorIf(0, has(change_is_anchor)) }
+	:: d_step { serving && catalog.deleted != 0 && covered(0) && (log.revision >= catalog.deleted || !has(reader_waits)) -> toldOfDelete = true }
+	:: d_step { serving && !has(delete_needs_place) && catalog.chain[0] == 0 -> swap(0, DELETED) }
 	:: d_step { serving && others < OTHERS -> others++; catalog.revision++ }
 	:: d_step { serving && log.revision < catalog.revision -> copy(log, catalog) }
 	:: d_step { crashes < CRASHES && snapshot.revision < catalog.revision -> copy(snapshot, catalog) }

@@ -67,6 +67,8 @@ const (
 	HastySkip       Bug = "a holder skips a write that a replay would take"
 	FalseVoid       Bug = "a convoy that has landed is called void"
 	UndeclaredVoid  Bug = "a holder goes past a convoy that no pack declares void"
+	LostPlaceholder Bug = "a pack lacks the placeholder that a holder was told of"
+	HastyDelete     Bug = "a delete that has taken a placeholder's place is acknowledged without its stamp"
 )
 
 func (b Bug) onSwap(s *table.Swap, view uint64, head table.GroupHead) *table.Swap {
@@ -136,6 +138,12 @@ func (b Bug) onReceive(to *incarnation, m commit.Message) commit.Message {
 		for _, c := range m.Relay.Convoys {
 			slices.Reverse(c.Entries)
 			slices.Reverse(c.Offsets)
+		}
+	case b == HastyDelete:
+		for i, r := range m.Results {
+			if t := to.process.catalog.clients.attempts[r.Attempt]; r.Outcome == commit.Landed && to.process.standsIn(t.write.table, r.Version) {
+				m.Results[i].Anchor = 1
+			}
 		}
 	case b == HastySkip:
 		for _, c := range m.Relay.Convoys {

@@ -52,9 +52,11 @@ func (w *world) standsIn(t *history, version uint64) bool {
 	r := &t.records[version-1]
 	moved := version == 1 || t.records[version-2].Cursor != r.Cursor
 	return r.Kind == table.Delete && moved && slices.ContainsFunc(t.convoys, func(c table.Convoy) bool {
-		return c.Cursor == r.Cursor && c.Pointer && commit.PointedAt(&c) == ""
+		return c.Cursor == r.Cursor && holdsAPlace(c)
 	})
 }
+
+func holdsAPlace(c table.Convoy) bool { return c.Pointer && commit.PointedAt(&c) == "" }
 
 func isPlaceholder(r *table.Record) bool {
 	return r.Node == table.Replayer && r.Kind == table.Append && len(r.Writes) == 1 && r.Rows() == 0 && r.Writes[0].File == table.File{}

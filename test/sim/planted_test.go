@@ -88,6 +88,8 @@ var plants = []plant{
 	{HastySkip, Outlives, drawWithRepeats},
 	{FalseVoid, Outlives, drawWithRepeats},
 	{UndeclaredVoid, Outlives, drawWithRepeats},
+	{LostPlaceholder, Stamped, written("25-appends-wait-for-no-deletes-stamp")},
+	{HastyDelete, Stamped, written("25-appends-wait-for-no-deletes-stamp")},
 	{NoLaneCompare, Outlives, written("25-a-swap-is-overtaken-by-a-new-lane")},
 	{NoReachCompare, Outlives, written("25-a-swap-outlasts-the-reach-of-a-replay")},
 }

@@ -14,12 +14,12 @@ func withRepeats(script string) string {
 
 func drawWithRepeats(seed uint64) string { return withRepeats(Draw(seed)) }
 
-// Every other seed has a catalog that goes back.
+// A third of the seeds have a catalog that goes back, and a third have deletes.
 func TestSeedsWithRepeats(t *testing.T) {
 	t.Parallel()
 	onEveryCore(max(*seeds/4, 1), func(n uint64) {
 		o := options(*firstSeed + n)
-		script := []func(uint64) string{Draw, drawWithRollbacks}[o.Seed%2](o.Seed)
+		script := []func(uint64) string{Draw, drawWithRollbacks, drawWithDeletes}[o.Seed/3%3](o.Seed)
 		if _, err := Run(withRepeats(script), o); err != nil {
 			t.Errorf("seed %d, %s: %v", o.Seed, o.Mode, err)
 		}

@@ -106,7 +106,7 @@ func (m *Machine) answer(a *Attempt) {
 	refusedInLane := a.InLane && a.Result.Outcome != commit.Unknown && a.Result.Outcome != commit.Forgotten
 	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
 	switch anchor := min(cmp.Or(a.Result.Anchor, e.swap), e.swap); {
-	case maintenance, !landed && !refusedInLane:
+	case !refusedInLane && !landed, maintenance && landed:
 		m.emit(a)
 	case anchor <= e.confirmed.logged:
 		m.release(unstamped{Attempt: a, swap: anchor})
