@@ -93,7 +93,8 @@ The holder landed the first copy. Replays and restores took the newest, could no
 
 So lanes replace only `--trust-catalog`. Anchors still need all of the version log, and the kinds have not become fewer.
 
-- A repeat, a batch out of order, and a write that came by a second uploader each make an anchor. That table's writes then wait twice for a moment, as all did before.
+- A batch that overtakes an earlier convoy's, and a write that came by a second uploader, each make an anchor. That table's writes then wait twice for a moment, as all did before.
+  [Repeats](r5-skipping-repeats.md) and [deletes](r5-placeholders.md) did so too, until rules 4 to 6 were widened.
 - A repeat that begins some 38 minutes after its key has landed may be refused, and then be replayed if a checkpoint forgets the key within 90 s, under another holder. Keys are promised for 15 minutes.
 - On a store too full for the version log, garbage collection deletes packs without it.
 - A replay passes over a damaged pack or table with a line in the log. If the catalog has also gone back, that loses writes.

@@ -8,3 +8,5 @@ The other six cases are unchanged.
 
 The simulator's `go-back` now runs the replay before the model forgets the versions, and lands its result after that, with the same checks. The model's manifests are views of a table's versions,
 so a replayed checkpoint used to lack names that a stored manifest has. A repeat then seemed new, and landed twice.
+
+Checked by someone who did not write the change, by reading it: the three cases are now stricter, and `go-back` keeps every check.

@@ -1,0 +1,37 @@
+# A placeholder in the lane for each delete
+
+## The problem
+
+A delete was an anchor, so the appends behind it waited for its stamp. With a delete each second, the hottest table's p99 was 164 to 187 ms, against a target of 130.
+A write is held up if its PUT ends during the delete's hold, its swap or its stamp. Those take about 100 ms together, so a tenth of the writes waited up to that much longer.
+
+## Options
+
+| | why not |
+| --- | --- |
+| Ask for the stamp sooner. | The stamp is a PUT of about 60 ms. By arithmetic that leaves p99 above 130, unless the hold costs nothing. |
+| The delete rides as a pointer, with its rows' ids. | A delete by conditions must take every matching row before it, and those are known only at its swap. A replay has no conditions, so it would land a delete that misses rows. |
+| **A placeholder.** | Chosen. |
+
+Neither of the first two was built.
+
+## The design
+
+An append needs one thing of an earlier delete: that it takes a version number. Row ids, rejects' numbers and Kafka's offsets count what was added.
+
+1. A holder that has a delete or an expiry for a busy table sends an empty write through the lane. The removal waits for that, three times as long as for a missing convoy at most.
+2. When the table's convoys get there, the removal goes on as before, with its hold. It lands with the placeholder's cursor and time, under the same conditions as a foreseen version.
+3. Its record is an anchor's. So its client, readers and checkpoints wait for its stamp, with no change to any of them.
+4. Only the holder remembers that appends need just the anchor before it. A new holder does not, which costs one wait.
+5. If the catalog is lost before that stamp, a replay lands the placeholder: an append without rows, as an engine's empty commit makes. No one had been told of the delete, and its repeat lands.
+
+The replay has no code for this, and no stored form is new. Updates add rows, and stay anchors. So do two deletes that meet at one placeholder, and a placeholder that no delete takes.
+`spec/lanes.pml` fails without `delete_needs_place` or `reader_waits`. The case `holds-writes-behind-an-unstamped-delete` has a start and a restore land a placeholder.
+
+## What it gains, and costs
+
+FIGURES
+
+## What is left
+
+The simulator's deletes have no holds, and its catalog does not go back while there are deletes. It does check a replay after the answers in those runs. Holds beside placeholders have only a unit test and runs on real processes.
