@@ -23,6 +23,9 @@ import (
 // relayWait is how long an entry that has overtaken its convoy's relay waits for that.
 const relayWait = 20 * time.Millisecond
 
+// relaysKept is longer than it takes to replace a holder that was killed.
+const relaysKept = 250 * time.Millisecond
+
 // convoy is one that waits in its table's queue.
 type convoy struct {
 	uploader table.Incarnation
@@ -122,11 +125,46 @@ func (g *group) relay(r Relay) {
 	if len(r.Convoys) == 0 || g.membership != active {
 		return
 	}
+	g.relayAgain()
+	g.relays.sent = append(g.relays.sent, sentRelay{r, g.now})
+	g.deliver(g.relays.to, Message{Kind: Convoys, Relay: r})
+}
+
+// relays is what an uploader has sent lately. A holder that goes may not have landed it, and without it the next would make anchors.
+type relays struct {
+	sent []sentRelay
+	// to is the holder, or its successor if the turn is vacant.
+	to     table.Incarnation
+	vacant bool
+}
+
+type sentRelay struct {
+	Relay
+	at time.Duration
+}
+
+// relayAgain forgets old relays, and sends the others to a new holder. A successor gets them again once it has claimed, since it may have dropped them.
+func (g *group) relayAgain() {
+	r := &g.relays
+	for len(r.sent) > 0 && g.since(r.sent[0].at) > relaysKept {
+		r.sent[0], r.sent = sentRelay{}, r.sent[1:]
+	}
 	to := g.roles.holder(g.id)
-	if to == 0 {
+	vacant := to == 0
+	if vacant {
 		to = g.roles.successor(g.id)
 	}
-	g.deliver(to, Message{Kind: Convoys, Relay: r})
+	if to == r.to && vacant == r.vacant {
+		return
+	}
+	r.to, r.vacant = to, vacant
+	for _, sent := range r.sent {
+		if to == g.Self {
+			g.onRelay(to, sent.Relay)
+		} else {
+			g.send(to, Message{Kind: Convoys, Relay: sent.Relay})
+		}
+	}
 }
 
 // deliver is send for a message that may be for this node.

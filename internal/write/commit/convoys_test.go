@@ -143,3 +143,25 @@ func TestACopyInTooLateAPackHidesNoConvoyFromAReplay(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUploaderSendsItsLastConvoysToANewHolder(t *testing.T) {
+	r := newRig(t, Shared)
+	claim := func(by table.Incarnation, counter uint64) {
+		r.do(Message{From: by, Kind: Claim, Ticket: table.Ticket{Counter: counter, Incarnation: by}})
+	}
+	claim(1, 5)
+	r.do(Relay{Convoys: []table.Convoy{convoyOf(5, 1, r.write(scans))}})
+	r.clock += relaysKept
+	r.do(Relay{Convoys: []table.Convoy{convoyOf(5, 2, r.write(scans))}})
+	r.clock, r.log = r.clock+time.Millisecond, nil
+	claim(3, 6)
+	var sent []string
+	for _, e := range r.log {
+		if m, ok := e.(Message); ok && m.Kind == Convoys {
+			sent = append(sent, fmt.Sprintf("%d to %d", m.Relay.Convoys[0].Cursor.Convoy, m.To))
+		}
+	}
+	if !slices.Equal(sent, []string{"2 to 3"}) {
+		t.Errorf("it sends %q", sent)
+	}
+}

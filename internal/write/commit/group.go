@@ -24,6 +24,7 @@ type group struct {
 	roles *roles
 
 	outbox  outbox
+	relays  relays
 	turns   turns
 	queue   queue
 	lookups lookups
@@ -255,6 +256,9 @@ func (g *group) needsTurn() bool {
 
 func (g *group) advanceShared() {
 	g.turns.resume()
+	if len(g.relays.sent) > 0 {
+		g.relayAgain()
+	}
 	g.follow()
 	if g.flight == nil && len(g.turns.Deferred()) > 0 {
 		g.turns.release()
