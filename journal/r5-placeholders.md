@@ -32,6 +32,10 @@ The replay has no code for this, and no stored form is new. Updates add rows, an
 
 FIGURES
 
+## What failed
+
+At first the wait for a placeholder had no bound of its own. After a store had been slow it came to seconds, and in one seed of 10,000 a lost placeholder kept a table's deletes waiting for too long. On such a store a removal now does without.
+
 ## What is left
 
 The simulator's deletes have no holds, and its catalog does not go back while there are deletes. It does check a replay after the answers in those runs. Holds beside placeholders have only a unit test and runs on real processes.

@@ -7,3 +7,6 @@ Appends behind a delete [no longer wait for its stamp](../r5-placeholders.md), s
   and each later version must be the same but for the deleted rows in its count.
 
 Two planted bugs show that a missing placeholder, and an early answer to the delete, are still caught.
+
+Checked by someone who did not write the change, by reading it: the checks are eased only for a delete that has no stamp and whose placeholder a pack has, and all later versions are still compared.
+The simulator does not show that a read waits for such a delete's stamp. `holds-writes-behind-an-unstamped-delete` and `TestOnlyReadersAndItsOwnClientWaitForADeleteThatHasAPlace` do.

@@ -18,7 +18,8 @@ const (
 	// A table is busy for busyFor after a convoy has come. On a quieter one a placeholder would seldom spare a write a wait.
 	busyFor = 250 * time.Millisecond
 	// A removal waits for its placeholder so many times as long as a convoy does for the one before it.
-	placePatience = 3
+	// On a store so slow that this would be over mostPlaceWait, it does without.
+	placePatience, mostPlaceWait = 3, 1500 * time.Millisecond
 )
 
 // Placeholder returns the entry that is to hold the place. Whoever describes it must name and number it.
@@ -75,7 +76,7 @@ func (d *draft) awaitsPlace(q *tableQueue, j *judge, w *waiting) bool {
 			d.outdated = append(d.outdated, w)
 		}
 		return len(d.foreseen) > 0
-	case q.placeDue == 0 && j.now < j.busyUntil:
+	case q.placeDue == 0 && j.now < j.busyUntil && placePatience*j.patience <= mostPlaceWait:
 		if r := j.rule(w); r.action == admit || r.outcome == Outdated && w.Hold > 0 {
 			q.placeDue = j.now + placePatience*j.patience
 			j.emit(PlaceWanted{j.id, j.root.Generation})

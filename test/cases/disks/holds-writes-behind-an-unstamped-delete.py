@@ -1,5 +1,6 @@
 """Promise 1. Appends behind a delete are acknowledged before the store has that delete. Then all nodes crash, once with the catalog lost.
-Each append must be in the version that it was told, and the delete must land when it is repeated. On a crowded machine a round may miss that moment, which it prints."""
+Each append must be in the version that it was told, no reader may have seen a delete that is lost, and its repeat must land.
+On a crowded machine a round may miss that moment, which it prints."""
 import itertools
 import threading
 import time
@@ -47,6 +48,7 @@ def play(c: Cluster, proxy: Proxy, table: str, loses_catalog: bool) -> None:
     deleting.start()
     wait_until(lambda: placed or not deleting.is_alive(), 30, 0.01)
     time.sleep(4 * PUT_SECONDS)
+    read = c.call("GET", f"/v1/tables/{table}/rows?where=id.eq.0", timeout=1)
     over.set()
     c.kill(*c.nodes)
     for thread in [deleting, *depots]:
@@ -60,6 +62,7 @@ def play(c: Cluster, proxy: Proxy, table: str, loses_catalog: bool) -> None:
 
     empty = [v["version"] for v in c.versions(table) if v["kind"] == "append" and not any(w["rows"] for w in v["writes"])]
     print(f"placeholders in versions {empty}, and appends acknowledged up to {max(told.values(), default=0)}")
+    expect(read.status != 200 or read.lines() or not c.rows(table, "?where=id.eq.0"), "a reader saw the delete, and its row is back")
     assert wait_until(lambda: delete().status == 200, 30)
     rows = c.rows(table, "?columns=id,_turntable_version")
     found = {row["id"]: row["_turntable_version"] for row in rows}
