@@ -167,7 +167,7 @@ func (j *judge) onRepeat(w *waiting) ruling {
 		r.replay = j.earlyInReplay(w)
 	case j.replaying():
 		r.replay = skippedAlways
-	case j.index.isRemoval(landing.Version):
+	case j.index.removals.isAt(landing.Version): // A replay may have a placeholder there, and so lack the name.
 	case !name.Kind.Expires() || j.index.keeps(landing.Version, w.Epoch):
 		r.replay = skippedAlways
 	}
@@ -185,6 +185,8 @@ func (j *judge) onTaken(w *waiting, landing, end table.Landing) ruling {
 		return ruling{action: answer, outcome: Duplicate, version: landing.Version}
 	case name.Kind == table.ByStream && name.Place().Generation() != end.End().Generation():
 		return ruling{action: answer, outcome: Superseded, version: end.Version}
+	case j.mayLapse(w, landing):
+		return refuse(Forgotten)
 	}
 	return refuse(NameReused) // or else other writes have taken its place in its stream
 }
