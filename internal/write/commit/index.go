@@ -88,9 +88,10 @@ func (x *index) remember(r *table.Record) {
 	}
 }
 
-// keeps reports whether the names in a version are certain to be in any manifest that is made while an epoch is open.
+// keeps reports whether the names in a version are certain to be in any manifest by which a pack of an epoch may be judged.
+// Unlike mayLapse it says no when in doubt, and does not rely on the manifest that this node has loaded.
 func (x *index) keeps(version uint64, epoch table.Epoch) bool {
-	const margin = 3 * table.OpenEpochs // for that epoch, for a version that is of an older one than its mark, and to spare
+	const margin = lapseEpochs + table.OpenEpochs // A version may be of an older epoch than its mark.
 	return slices.ContainsFunc(x.marks[:], func(m mark) bool {
 		return m.version != 0 && m.version <= version && epoch+margin <= m.epoch+table.KeyEpochs
 	})
