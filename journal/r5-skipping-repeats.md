@@ -42,6 +42,7 @@ FIGURES
 - **The simulator showed a write in two versions,** in 2 of 500 runs. That was its own fault: its manifests are views of a table's versions, and `go-back` cut those off before the replay.
 - **A holder told an uploader that had left** of a void convoy, which took some 1,500 seeds to show.
 - **A checkpoint was told that it was superseded, and then replayed** (seed 4290). Maintenance waited for no stamp, even for a refusal. It now does if it has been in a lane.
+- **That fix at first stamped a pack with the checkpoint's epoch,** which is still to come. A restarted node then took the catalog for an old one. `TestDeletesUnderFaults` found that, and the simulator could not, since its checkpoints have no lead.
 
 ## What is left
 

@@ -140,7 +140,12 @@ func (m *Machine) stampOnly(a *Attempt) {
 func (m *Machine) holdBack(a *Attempt, swap int64) {
 	e := &m.evidence
 	// The attempt's epoch was open when it landed, and only the open ones are searched for stamps.
-	e.raiseStamp(max(m.epoch, a.Epoch), swap)
+	// But a checkpoint's is still to come, and a pack of that epoch would make a sound catalog look old.
+	epoch := m.epoch
+	if a.Change.Kind != table.Checkpoint {
+		epoch = max(epoch, a.Epoch)
+	}
+	e.raiseStamp(epoch, swap)
 	at, _ := slices.BinarySearchFunc(e.waiting, swap+1, func(u unstamped, after int64) int { return cmp.Compare(u.swap, after) })
 	e.waiting = slices.Insert(e.waiting, at, unstamped{Attempt: a, swap: swap})
 }

@@ -207,3 +207,17 @@ func TestAStampWithGapsLeavesTheAnswerToWaitForItsTablesLog(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckpointThatIsRefusedInALaneWaitsForAStampOfThePresentEpoch(t *testing.T) {
+	l := newLone()
+	l.step(statusOf(1, 1, 2))
+	l.step(claim(2, 1))
+	a := change()
+	a.InLane, a.Epoch = true, l.epoch+5
+	l.step(a)
+	l.useThePeer()
+	l.hear(commit.Superseded)
+	request := l.lastRequest()
+	check(t, len(l.answered) == 0 && request != nil, "it does not wait")
+	check(t, table.Epoch(request.StampEpoch) == l.epoch, "its stamp is of an epoch that is still to come")
+}
