@@ -30,7 +30,15 @@ The replay has no code for this, and no stored form is new. Updates add rows, an
 
 ## What it gains, and costs
 
-FIGURES
+Three alternating runs on a quiet 32-core machine, beside a cluster with repeats: `bench --plain-rate 0 --cloud --store-profile s3 --nodes 3 --retention 20s --warmup 5s --duration 25s`.
+Each of the four hot tables has a delete a second. No row had expired by the end. Waits are in ms.
+
+| | p99 of all tables, from 10 to 15 s | from 15 to 20 s | the hottest's p99 over the run, with the store's slow moment | a delete's p50 |
+| --- | --- | --- | --- | --- |
+| before, `b2ff5e6d` | 142, 139, 132 | 145, 133, 122 | 253, 176, 173 | 380, 375, 382 |
+| after, `dc4fc6e9` | 100, 100, 95 | 103, 102, 99 | 201, 199, 212 | 430, 443, 434 |
+
+So a delete on a busy table takes one PUT longer. Over so short a run the slow moment sets p99, and that shows no gain.
 
 ## What failed
 

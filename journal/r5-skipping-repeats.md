@@ -35,7 +35,15 @@ can have lost, or on a stream's end, and all three are part of that parent. Void
 
 ## What it gains
 
-FIGURES
+Three alternating runs on a quiet 32-core machine, beside [a cluster with deletes](r5-placeholders.md#what-it-gains-and-costs): `bench --plain-rate 0 --cloud --store-profile s3 --nodes 3 --traffic repeats --warmup 5s --duration 25s`.
+Three writes in ten are sent twice. Waits are in ms. The store's slow moment fell into each run, and sets its p99.
+
+| | p50, all tables | p50, hottest | p99, all tables | CPU a write, ms |
+| --- | --- | --- | --- | --- |
+| before, `b2ff5e6d` | 131, 128, 128 | 140, 137, 137 | 303, 296, 292 | 0.90, 0.85, 0.84 |
+| after, `dc4fc6e9` | 76, 76, 75 | 77, 77, 76 | 240, 212, 218 | 0.87, 0.84, 0.81 |
+
+In the simulator, at 3,000 writes/s, neither 3% nor 30% of repeats made any anchor in three seeds.
 
 ## What failed
 
