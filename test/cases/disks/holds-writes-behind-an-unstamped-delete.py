@@ -6,7 +6,15 @@ import threading
 import time
 from typing import Any
 
-from _durability_parts import Proxy, lose_catalog, must, restore_anyway, start, stop, tool
+from _durability_parts import (
+    Proxy,
+    lose_catalog,
+    must,
+    restore_anyway,
+    start,
+    stop,
+    tool,
+)
 from harness import Cluster, expect, main, wait_until
 
 PUT_SECONDS = 0.3
