@@ -96,7 +96,7 @@ So lanes replace only `--trust-catalog`. Anchors still need all of the version l
 - A batch that overtakes an earlier convoy's, and a write that came by a second uploader, each make an anchor. That table's writes then wait twice for a moment, as all did before.
   [Repeats](r5-skipping-repeats.md) and [deletes](r5-placeholders.md) did so too, until rules 4 to 6 were widened.
 - Damaged packs and tables, a store too full for the log, and very old keys could each make a replay lose or misplace a write. [That is mended.](r5-replay-and-damage.md)
-- The simulator rolls back the tables, but not the view or the epoch, and its version log is a model. The claim is tested only on real processes.
+- The simulator's version log is a model. The claim is tested only on real processes.
 
 ## What later steps need of the stored form
 

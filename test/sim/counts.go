@@ -71,13 +71,16 @@ const (
 	TooLate // attempts that began so long ago that their table may have forgotten their name
 	// FailedLooks comes only with Options.Restarts.
 	FailedLooks
-	Foreseen     // versions
-	Anchors      // the other versions
-	Lanes        // times that some were opened
-	LanesMoved   // swaps that were refused for that
-	Forgotten    // versions, by the command go-back
-	Replayed     // versions, by the check of each answer
-	Placeholders // that it has landed in place of deletes
+	Foreseen   // versions
+	Anchors    // the other versions
+	Lanes      // times that some were opened
+	LanesMoved // swaps that were refused for that
+	Forgotten  // versions, by the command go-back
+	Replayed   // versions, by the check of each answer
+
+	ForgottenJoins  // by go-back too
+	ForgottenEpochs // likewise
+	Placeholders    // that the check of an answer has replayed in place of deletes
 	counters
 )
 
@@ -91,7 +94,8 @@ var counterNames = [counters]string{
 	"removals", "overlaps", "outdated",
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
 	"inserts", "updates", "conflicts", "too-late", "failed-looks",
-	"foreseen", "anchors", "lanes", "lanes-moved", "forgotten", "replayed", "placeholders",
+	"foreseen", "anchors", "lanes", "lanes-moved", "forgotten", "replayed",
+	"forgotten-joins", "forgotten-epochs", "placeholders",
 }
 
 func (c Counter) String() string { return counterNames[c] }

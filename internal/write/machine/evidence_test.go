@@ -3,6 +3,7 @@ package machine
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
@@ -220,4 +221,19 @@ func TestACheckpointThatIsRefusedInALaneWaitsForAStampOfThePresentEpoch(t *testi
 	request := l.lastRequest()
 	check(t, len(l.answered) == 0 && request != nil, "it does not wait")
 	check(t, table.Epoch(request.StampEpoch) == l.epoch, "its stamp is of an epoch that is still to come")
+}
+
+func TestACheckpointOfUnstampedVersionsStaysOutOfTheLanes(t *testing.T) {
+	for _, unstamped := range []bool{false, true} {
+		l, status := newLone(), statusOf(1, 1, 2)
+		status.Status.View.Format = table.FormatLanes
+		l.step(status)
+		l.refusal, l.lanes.busyUntil = nil, l.now.Monotonic+time.Hour
+		a := change()
+		a.OfUnstamped = unstamped
+		l.step(a)
+		if described := len(logged[Described](l)) > 0; described == unstamped {
+			t.Errorf("with OfUnstamped %v, it is described: %v", unstamped, described)
+		}
+	}
 }
