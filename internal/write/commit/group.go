@@ -24,6 +24,7 @@ type group struct {
 	roles *roles
 
 	outbox  outbox
+	relays  relays
 	turns   turns
 	queue   queue
 	lookups lookups
@@ -120,6 +121,9 @@ func (g *group) receive(from table.Incarnation, msg *Message) {
 		}
 	case LaneOver:
 		g.emit(LaneEnded{g.id, msg.Lane})
+		return
+	case Voided:
+		g.emit(FoundVoid{msg.Void})
 		return
 	case Results:
 		g.outbox.hear(from, msg.Results)
@@ -252,6 +256,9 @@ func (g *group) needsTurn() bool {
 
 func (g *group) advanceShared() {
 	g.turns.resume()
+	if len(g.relays.sent) > 0 {
+		g.relayAgain()
+	}
 	g.follow()
 	if g.flight == nil && len(g.turns.Deferred()) > 0 {
 		g.turns.release()
