@@ -56,6 +56,7 @@ const (
 	NoLaneCompare   Bug = "the catalog doesn't compare the lane"
 	NoReachCompare  Bug = "the catalog doesn't compare the age of a foreseen version's pack"
 	UnstampedLane   Bug = "a lane is used before its stamp is stored"
+	UnstampedJoin   Bug = "a write rides in a lane before its origin's join is stamped"
 	ForgottenAnchor Bug = "a new holder takes a table's anchor to be stamped"
 	NoIndex         Bug = "a pack's index is left out"
 	ReorderedConvoy Bug = "a holder lands a convoy's writes in another order"
@@ -64,6 +65,11 @@ const (
 	GloomyPut       Bug = "a PUT that failed is taken to have stored nothing"
 	AllKept         Bug = "a holder takes the head of any table to be in the store"
 	HastyRefusal    Bug = "a write that has reached a lane is refused before the store shows why"
+	HastySkip       Bug = "a holder skips a write that a replay would take"
+	FalseVoid       Bug = "a convoy that has landed is called void"
+	UndeclaredVoid  Bug = "a holder goes past a convoy that no pack declares void"
+	LostPlaceholder Bug = "a pack lacks the placeholder that a holder was told of"
+	HastyDelete     Bug = "a delete that has taken a placeholder's place is acknowledged without its stamp"
 )
 
 func (b Bug) onSwap(s *table.Swap, view uint64, head table.GroupHead) *table.Swap {
@@ -134,6 +140,22 @@ func (b Bug) onReceive(to *incarnation, m commit.Message) commit.Message {
 			slices.Reverse(c.Entries)
 			slices.Reverse(c.Offsets)
 		}
+	case b == HastyDelete:
+		for i, r := range m.Results {
+			if t := to.process.catalog.clients.attempts[r.Attempt]; r.Outcome == commit.Landed && to.process.standsIn(t.write.table, r.Version) {
+				m.Results[i].Anchor = 1
+			}
+		}
+	case b == HastySkip:
+		for _, c := range m.Relay.Convoys {
+			c.Entries[len(c.Entries)-1], c.Offsets[len(c.Entries)-1] = c.Entries[0], c.Offsets[0]
+		}
+	case b == FalseVoid:
+		m.Void.Count++
+	case b == UndeclaredVoid:
+		for i := range m.Relay.Convoys {
+			m.Relay.Convoys[i].Voids++
+		}
 	case b == HoldersTime:
 		for i := range m.Relay.Convoys {
 			m.Relay.Convoys[i].Time += 1000
@@ -187,6 +209,7 @@ func (b Bug) onLoaded(e commit.Loaded, by *incarnation, c *catalog) commit.Loade
 }
 
 func (b Bug) onUploadMessage(m *upload.Message) {
+	m.JoinStamped = m.JoinStamped || b == UnstampedJoin
 	for i := range m.GetOffsets() {
 		if b == FirstOffset {
 			m.Offsets[i] = m.Offsets[0]

@@ -104,6 +104,8 @@ func (a *words) direct(verb string) bool {
 		a.clients.maintain()
 	case "linger":
 		a.clients.linger, a.clients.exactly = a.duration(), a.accept("exactly")
+	case "repeats":
+		a.clients.repeats = a.percent()
 	case "rows":
 		a.clients.size = a.number()
 	case "invite":
@@ -134,6 +136,7 @@ func (a *words) direct(verb string) bool {
 		a.each(func(p *process) { a.clients.checkpoint(a.catalog.tables[0], p) })
 	case "epochs":
 		a.catalog.epoch += table.Epoch(a.number())
+		a.catalog.noteMoment()
 	case "gc":
 		a.store.collect()
 	case "wait":

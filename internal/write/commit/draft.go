@@ -21,7 +21,11 @@ type version struct {
 	table   *tableCopy
 	change  table.Change
 	entries []*waiting
-	convoy  *convoy // if its entries are one
+	convoy  *convoy // if it is foreseen, or takes the place of that placeholder
+	// oldest is then the earliest epoch and revision among the packs that a replay needs for it.
+	oldest table.Position
+	// before is 0 unless it takes a placeholder's place. See standIn.
+	before int64
 }
 
 func appendTo(t *tableCopy) version {
@@ -43,6 +47,7 @@ type draft struct {
 
 	versions []version
 	results  []Result
+	voided   []voided
 	// passedOver: an entry waits for a draft of the other sort. unchecked: one waits for the group's head to be read.
 	passedOver, unchecked bool
 	// again, unless it is 0, is when an entry that waits for a convoy stops doing so.
@@ -53,6 +58,8 @@ type draft struct {
 	names          map[table.Name]bool
 	foreseen       []version
 	writes, change version
+	// place has its placeholder, if the convoys have got that far.
+	place version
 	// outdated is its removals that wait for a hold, and go back to their origins once they have one.
 	outdated []*waiting
 }
@@ -83,6 +90,7 @@ func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
 	j := &judge{env: d.copies.env, tableCopy: t, readEpoch: d.copies.readEpoch}
 	clear(d.names)
 	d.outdated, d.foreseen, d.writes, d.change = nil, d.foreseen[:0], appendTo(t), version{table: t}
+	d.place = version{}
 	d.fillFromConvoys(q, j)
 	for _, w := range q.ready {
 		for next := w.state == ready; next && !d.full() && d.consider(q, j, w) && w.Write.Name.Kind == table.ByStream; {
@@ -91,6 +99,9 @@ func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
 		}
 	}
 	q.ready = slices.DeleteFunc(q.ready, func(w *waiting) bool { return w.state != ready })
+	if d.maySwap && q.placeDue <= j.now {
+		q.placeDue = 0
+	}
 	// A classic turn is kept for one table's hold at a time, or holds that overlap could keep it for ever.
 	if len(d.outdated) > 0 && d.maySwap && d.holds[t.id] == nil && (j.Mode == Shared || len(d.holds) == 0) {
 		d.holds.begin(d.outdated)
@@ -112,7 +123,7 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 	if d.names[w.Write.Name] {
 		return false // The next draft finds that it is a repeat.
 	}
-	if d.maySwap && d.holds.keepsBack(w) {
+	if d.maySwap && d.holds.keepsBack(w) || d.awaitsPlace(q, j, w) {
 		return false
 	}
 	switch r := j.rule(w); {
@@ -134,7 +145,11 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 	case r.action == block:
 		q.park(w)
 	default:
-		d.results = append(d.results, Result{Attempt: w.Write.Attempt, Outcome: r.outcome, Version: r.version})
+		result := Result{Attempt: w.Write.Attempt, Outcome: r.outcome, Version: r.version}
+		if r.replay == skippedAlways { // Its reason is in the table's head.
+			result.Anchor = j.forAppends(j.anchor)
+		}
+		d.results = append(d.results, result)
 		d.queue.drop(w)
 		if r.outcome != Outdated {
 			d.holds.release(w)
@@ -147,6 +162,7 @@ func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
 	switch {
 	case removal != nil:
 		d.versions = append(d.versions, version{table: j.tableCopy, change: *removal, entries: []*waiting{w}})
+		d.takePlace(j, &d.versions[len(d.versions)-1])
 		d.operations, d.bytes = d.operations+1, d.bytes+removalBytes(removal.Removal)+len(removal.Removal.Marker)
 	case w.Change.Kind == table.Append:
 		n := len(d.writes.entries)
@@ -203,9 +219,12 @@ func (d *draft) swap(ticket table.Ticket) *table.Swap {
 		base := table.Record{Time: c.wall, Ticket: ticket, Node: c.Name, Epoch: c.epoch, Future: c.view.Format.Future()}
 		switch {
 		case v.convoy != nil:
-			reach := v.convoy.pack.Revision + table.ReplayReach(c.Groups)
+			if v.before != 0 {
+				anchor = 0
+			}
+			reach := v.oldest.Revision + table.ReplayReach(c.Groups)
 			base.Time, base.Cursor, base.MadeIn, base.Anchor, s.Reach = v.convoy.time, v.convoy.cursor, c.epoch, anchor, min(cmp.Or(s.Reach, reach), reach)
-			if s.Oldest = min(s.Oldest, v.convoy.pack.Epoch); v.table.kind == table.Checkpoint && !v.table.kept {
+			if s.Oldest = min(s.Oldest, v.oldest.Epoch); v.table.kind == table.Checkpoint && !v.table.kept {
 				s.Oldest = min(s.Oldest, v.table.madeIn)
 			}
 		case c.view.Format.Allows(table.FormatLanes):
