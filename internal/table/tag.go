@@ -48,6 +48,12 @@ func TagOf(convoys []Convoy) string {
 // HasTag reports whether a pack's key says that it has convoys.
 func HasTag(key string) bool { return strings.Contains(key, tagMark) }
 
+// BeforeTag returns a pack's key without its tag, if it has one, and without all that follows that.
+func BeforeTag(key string) string {
+	before, _, _ := strings.Cut(key, tagMark)
+	return before
+}
+
 // tagIn returns a key's tag, which comes before its Log's offset and its stamp.
 func tagIn(key string) string {
 	if end := strings.IndexAny(key, "_."); end >= 0 {

@@ -159,6 +159,7 @@ type copyOf struct {
 
 // isNew takes the next file of a pack, whose earlier ones are in here, and reports whether no other pack has a copy of it.
 func (seen copies) isNew(here copies, key string, checksum uint32) bool {
+	key = table.BeforeTag(key)
 	c := copyOf{key[:max(strings.LastIndexByte(key, '-'), 0)], checksum}
 	if here[c]++; here[c] <= seen[c] {
 		return false
@@ -191,21 +192,29 @@ func (r *roller) isLater(key string) (position table.Position, later bool) {
 	return position, ok && !earlier[table.Digest([]byte(key))] && !position.Epoch.ClosedAt(taken.Epoch) && (!r.sources.settled || taken.Less(position))
 }
 
-// addLostCopies adds to some packs the later ones from which a write was salvaged that no restored tail has. Such
-// a pack may be gone, so it can't be counted. But only a write that has landed gets a copy, which goes soon after its checkpoint.
+// addLostCopies adds to some packs the later ones from which a write was salvaged that no restored table has. Such
+// a pack may be gone, so it can't be counted. But only a write that has landed gets a copy, and its saved tail outlives that.
 func (r *roller) addLostCopies(ctx context.Context, all []restored, packs []pack) ([]pack, error) {
-	placed, lost := places{}, map[string]bool{}
-	for _, result := range all {
-		if result.table != nil {
-			placed.add(result.table.Tail)
-		}
-	}
+	var salvaged []table.File
 	for o, err := range r.store.List(ctx, table.SalvagePrefix, "") {
 		if err != nil {
 			return nil, err
 		}
 		f, ours := table.ParseSalvageKey(o.Key)
-		if _, later := r.isLater(f.Object); ours && later && !slices.ContainsFunc(placed[f.Object], func(p table.File) bool { return p.Offset == f.Offset }) {
+		if _, later := r.isLater(f.Object); ours && later {
+			salvaged = append(salvaged, f)
+		}
+	}
+	if salvaged == nil {
+		return packs, nil
+	}
+	placed, _, err := r.landedRows(ctx, all, epochOf(salvaged[0].Object)) // A checkpoint may have archived them since.
+	if err != nil {
+		return nil, err
+	}
+	lost := map[string]bool{}
+	for _, f := range salvaged {
+		if !slices.ContainsFunc(placed[f.Object], func(p table.File) bool { return p.Offset == f.Offset }) {
 			lost[f.Object] = true
 		}
 	}

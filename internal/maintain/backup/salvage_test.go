@@ -30,3 +30,10 @@ func TestARestoreNamesAndSetsAsideAWriteOfWhichOnlyACopyIsLeft(t *testing.T) {
 		t.Errorf("it has set aside only %v", s.keys(folder))
 	}
 }
+
+func TestAHedgedCopyInATaggedPackIsNoNewWrite(t *testing.T) {
+	seen, name := copies{}, table.PackPrefix+table.Position{Epoch: 1}.String()+"-node-"
+	if !seen.isNew(copies{}, name+"1~7-a-1.5", 9) || seen.isNew(copies{}, name+"2~7-a-2.5", 9) {
+		t.Error("it is")
+	}
+}
