@@ -83,6 +83,8 @@ A repeat with the same body is still called a duplicate, which is true, and a re
   We first made the move refuse. But a move after a plain crash under load is documented, and would always be refused. So it now replays first, if any convoy may have been told.
 - **A crowded catalog's checkpoint could be replayed over other versions.** It archives versions without awaiting their stamps, and a replay may give those numbers to other writes. Such a checkpoint no longer rides in a lane.
 - **A restore's replay kept the names from before a replayed checkpoint.** It so refused a key that the holder had rightly forgotten and admitted. It now follows that checkpoint's names.
+- **Two false alarms of `restore`.** The independent check found that it took a salvaged write for a lost one once a checkpoint had archived that. It now looks in the log's records too.
+  And our own tag hid from it that two packs were copies, since it compared their names up to the last hyphen.
 
 ## The simulator's view and epoch
 

@@ -37,3 +37,18 @@ func TestAHedgedCopyInATaggedPackIsNoNewWrite(t *testing.T) {
 		t.Error("it is")
 	}
 }
+
+func TestASalvagedWriteThatACheckpointHasArchivedIsNoLoss(t *testing.T) {
+	r := newWithLanes(t, openCatalog(t))
+	b := r.take()
+	b.Quiet = false // The nodes here are no members.
+	r.append(0)
+	f := r.snap.Tail[len(r.snap.Tail)-1].Writes[0].File
+	must(t, r.store.Put(t.Context(), table.SalvageKey(f), make([]byte, f.Length)))
+	r.checkpoint(0)
+	r.swap()
+	r.lose(f.Object)
+	r.append(0)
+	r.crash()
+	r.restore(b, false)
+}
