@@ -65,6 +65,11 @@ const (
 	GloomyPut       Bug = "a PUT that failed is taken to have stored nothing"
 	AllKept         Bug = "a holder takes the head of any table to be in the store"
 	HastyRefusal    Bug = "a write that has reached a lane is refused before the store shows why"
+	HastySkip       Bug = "a holder skips a write that a replay would take"
+	FalseVoid       Bug = "a convoy that has landed is called void"
+	UndeclaredVoid  Bug = "a holder goes past a convoy that no pack declares void"
+	LostPlaceholder Bug = "a pack lacks the placeholder that a holder was told of"
+	HastyDelete     Bug = "a delete that has taken a placeholder's place is acknowledged without its stamp"
 )
 
 func (b Bug) onSwap(s *table.Swap, view uint64, head table.GroupHead) *table.Swap {
@@ -134,6 +139,22 @@ func (b Bug) onReceive(to *incarnation, m commit.Message) commit.Message {
 		for _, c := range m.Relay.Convoys {
 			slices.Reverse(c.Entries)
 			slices.Reverse(c.Offsets)
+		}
+	case b == HastyDelete:
+		for i, r := range m.Results {
+			if t := to.process.catalog.clients.attempts[r.Attempt]; r.Outcome == commit.Landed && to.process.standsIn(t.write.table, r.Version) {
+				m.Results[i].Anchor = 1
+			}
+		}
+	case b == HastySkip:
+		for _, c := range m.Relay.Convoys {
+			c.Entries[len(c.Entries)-1], c.Offsets[len(c.Entries)-1] = c.Entries[0], c.Offsets[0]
+		}
+	case b == FalseVoid:
+		m.Void.Count++
+	case b == UndeclaredVoid:
+		for i := range m.Relay.Convoys {
+			m.Relay.Convoys[i].Voids++
 		}
 	case b == HoldersTime:
 		for i := range m.Relay.Convoys {

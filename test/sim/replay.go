@@ -26,6 +26,9 @@ func (w *world) noteConvoys(o *object) {
 		o.position, _ = table.ParsePosition(strings.TrimPrefix(o.key, table.PackPrefix))
 	}
 	for _, c := range convoys {
+		if w.Bug == LostPlaceholder && holdsAPlace(c) {
+			continue
+		}
 		t := w.catalog.table(c.Table)
 		t.convoys = append(t.convoys, c)
 	}
@@ -103,7 +106,7 @@ func (w *world) checkOutlives(t *history, told uint64, refused table.Attempt) {
 	}
 	for _, v := range again.versions {
 		r := v.Record
-		if r.Version > again.compared && r.Version <= told && !sameVersion(r, &t.records[r.Version-1]) {
+		if r.Version > again.compared && r.Version <= told && !again.matches(w, *r) {
 			w.violate(Outlives, "a replay from revision %d makes %+v in place of %+v", again.revision, r, t.records[r.Version-1])
 		}
 		if slices.ContainsFunc(r.Writes, func(landed table.Write) bool { return landed.Attempt == refused }) {
@@ -120,6 +123,18 @@ type replayed struct {
 	from     uint64 // the table's version at that revision
 	versions []table.Version
 	compared uint64 // the versions up to this one are known to be the true ones
+	kept     int64  // the rows of the deletes among those, for which it has placeholders
+}
+
+// matches takes its versions in order. A delete whose stamp is not stored has been told to no one, so its placeholder will do.
+func (again *replayed) matches(w *world, r table.Record) bool {
+	t, was := again.table, &again.table.records[r.Version-1]
+	if r.TableRows -= again.kept; isPlaceholder(&r) && w.standsIn(t, r.Version) && w.stamps.of(t.id, r.Version) > w.stamps.durable {
+		w.counts[Placeholders]++
+		again.kept += was.Removed()
+		return r.Time == was.Time && r.FirstRow == was.FirstRow
+	}
+	return sameVersion(&r, was)
 }
 
 // replayOnce shares a replay among the answers of one step of a machine, which may be hundreds. Neither the catalog nor the store changes meanwhile.

@@ -20,6 +20,8 @@ const maxRemovalsKept = 4 * table.MaxRemovalBytes
 type removals struct {
 	list  []landedRemoval // oldest first
 	bytes int
+	// versions has that of every removal which is not archived yet, in order.
+	versions []uint64
 	// The list has every removal above dropped, which is the newest that has left it, or else the version at which it began.
 	dropped uint64
 	// No removal but the one with this name is admitted, until it lands or the time has come.
@@ -56,6 +58,9 @@ func (x *removals) remember(r *table.Record) {
 	if x.reservedUntil != 0 && r.Writes[0].Name == x.reservedFor {
 		x.reservedUntil = 0
 	}
+	if r.Change.Removal != nil {
+		x.versions = append(x.versions, r.Version)
+	}
 	if d := r.Change.Removal; d != nil && d.Count > 0 {
 		x.list = append(x.list, landedRemoval{r.Version, d.Rows, !d.Large, r.Kind == table.Update})
 		x.grow(d.Rows)
@@ -81,6 +86,17 @@ func (x *removals) forget(through uint64) {
 		x.dropped, x.bytes = x.list[0].version, x.bytes-x.list[0].rows.Size()
 		x.list[0], x.list = landedRemoval{}, x.list[1:]
 	}
+}
+
+// archive forgets all about the removals up to a version.
+func (x *removals) archive(through uint64) {
+	x.forget(through)
+	x.versions = slices.DeleteFunc(x.versions, func(v uint64) bool { return v <= through })
+}
+
+func (x *removals) isAt(version uint64) bool {
+	_, found := slices.BinarySearch(x.versions, version)
+	return found
 }
 
 // replaced reports whether an update above seen is known to have removed any of rows.
