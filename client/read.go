@@ -18,7 +18,9 @@ import (
 
 // Query picks rows. The zero Query picks all of the newest version.
 type Query struct {
-	Version *uint64  // read as of this version
+	Version *uint64 // read as of this version
+	// AsOf, unless it is zero or Version is set, reads the newest version whose time is at or before it.
+	AsOf    time.Time
 	After   uint64   // only rows appended in versions above this
 	Where   []string // such as "depot.eq.harrowgate"; all must hold
 	Columns []string
@@ -46,6 +48,8 @@ func (q Query) values() url.Values {
 	v := url.Values{"where": q.Where}
 	if q.Version != nil {
 		v.Set("version", strconv.FormatUint(*q.Version, 10))
+	} else if !q.AsOf.IsZero() {
+		v.Set("as_of", q.AsOf.UTC().Format(time.RFC3339Nano))
 	}
 	if q.Partial {
 		v.Set("partial", "true")

@@ -95,7 +95,7 @@ func (c *Client) Follow(ctx context.Context, table string, q Query) iter.Seq2[js
 
 // beginFollowing has a node check that no row above p.After has expired, which a plain read would not mention.
 func (c *Client) beginFollowing(ctx context.Context, table string, p *progress) error {
-	if p.Version != nil {
+	if p.Version != nil || !p.AsOf.IsZero() {
 		return errors.New("a read cannot both follow a table and be fixed at a version")
 	}
 	if p.After == 0 {

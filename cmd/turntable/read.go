@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -34,6 +35,8 @@ func readCommand() *cobra.Command {
 	flags.StringSliceVarP(&options.Query.Columns, "columns", "c", nil, "only these columns")
 	flags.Int64VarP(&options.Query.Limit, "limit", "n", 0, "at most so many rows; 0 for all")
 	flags.Uint64Var(&version, "version", 0, "read as of this version (default: the newest)")
+	flags.TimeVar(&options.Query.AsOf, "as-of", time.Time{}, []string{time.RFC3339}, "read the version that was the newest at a time, such as 2027-01-31T08:15:00Z")
+	cmd.MarkFlagsMutuallyExclusive("version", "as-of")
 	flags.Uint64Var(&options.Query.After, "after", 0, "only rows appended in versions above this one")
 	flags.StringVar(&options.Query.Generation, "generation", "", generationUsage)
 	// See partial=true and follow=true, in internal/server/httpapi/read.go.

@@ -294,3 +294,12 @@ def test_kafka_columns_are_null_for_what_came_by_http(db):
     nulls = dict.fromkeys(["_turntable_key", "_turntable_headers", "_turntable_timestamp", "_turntable_partition"])
     assert db.read("unkeyed", columns=["n", *nulls]).to_pylist() == [{"n": 1} | nulls]
     assert db.rejects("unkeyed", columns=["version", *nulls]) == [{"version": 1} | nulls]
+
+
+def test_a_read_as_of_a_time(db):
+    db.create_table("timed", {"n": "long"})
+    db.append("timed", {"n": 1})
+    now, hour = datetime.datetime.now(datetime.timezone.utc), datetime.timedelta(hours=1)
+    assert db.read("timed", as_of=now + hour).to_pylist() == [{"n": 1}]
+    with pytest.raises(turntable.Refused, match="no version"):
+        db.read("timed", as_of=now - hour)

@@ -39,7 +39,7 @@ type lookup struct {
 
 // beginLookup returns nil unless the read is one. It starts to bring the tail into the cache, which then overlaps with the waits for files.
 func (s *Scanner) beginLookup(ctx context.Context, snap *table.Snapshot, q *Query) *lookup {
-	if len(q.Where) == 0 || q.Version != nil || q.Content != table.OfRows || s.rows.Limit() == 0 {
+	if len(q.Where) == 0 || q.Version != nil || q.AsOf != nil || q.Content != table.OfRows || s.rows.Limit() == 0 {
 		return nil
 	}
 	if table.MayNameKafka(q.Columns, q.Where) { // The cache's pieces of row groups lack those columns.

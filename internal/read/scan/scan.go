@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
@@ -119,7 +120,9 @@ func New(c Config) *Scanner {
 // Query is what a read asks for.
 type Query struct {
 	Content table.Content
-	Version *uint64  // nil for the newest
+	Version *uint64 // nil for the newest
+	// AsOf, if set, takes the place of Version: the newest one whose time is not after it.
+	AsOf    *time.Time
 	After   uint64   // only rows of later versions
 	Where   []string // COLUMN.OP.VALUE; all must hold
 	Columns []string // empty for all; see splitColumns
@@ -285,6 +288,8 @@ func (s *Scanner) start(ctx context.Context, name string, q Query) (*Result, err
 	from := q.After
 	if q.Version != nil {
 		from = min(from, *q.Version)
+	} else if q.AsOf != nil {
+		from = 0
 	}
 	previewing, previewed := s.preview(ctx, q.Where)
 	var l *lookup
@@ -298,6 +303,11 @@ func (s *Scanner) start(ctx context.Context, name string, q Query) (*Result, err
 	r.Generation = GenerationOf(&src.Snapshot)
 	if err := r.Generation.Check(q.Generation); err != nil {
 		return nil, err
+	}
+	if q.AsOf != nil {
+		if q.Version, err = s.versionAt(ctx, &src, *q.AsOf); err != nil {
+			return nil, err
+		}
 	}
 	if q.Version != nil {
 		if r.Version = *q.Version; r.Version > src.Head.Version {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
@@ -107,6 +108,30 @@ func (s *Scanner) eachRecord(ctx context.Context, src *source, after, through ui
 		}
 	}
 	return nil
+}
+
+// versionAt returns the newest version whose time is not after t. No version's time is below its parent's. src must have the whole tail.
+func (s *Scanner) versionAt(ctx context.Context, src *source, t time.Time) (*uint64, error) {
+	trimmed := src.manifest.Trimmed
+	found, later := trimmed, src.Head.Version+1
+	for found+1 < later {
+		middle := found + (later-found)/2
+		record, err := s.recordAfter(ctx, src, middle-1)
+		if err != nil {
+			return nil, err
+		} else if record.Time <= t.UnixMicro() {
+			found = middle
+		} else {
+			later = middle
+		}
+	}
+	switch found {
+	case 0:
+		return nil, table.Invalidf("table %q has no version from %s or before", src.Root.Name, t.Format(time.RFC3339Nano))
+	case trimmed:
+		return nil, src.manifest.Expired(trimmed)
+	}
+	return &found, nil
 }
 
 // recordAfter returns the record that follows a version, which must be below the head.

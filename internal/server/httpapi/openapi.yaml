@@ -400,6 +400,10 @@ paths:
             With follow, send the line {"_turntable_mark": V} whenever all rows up to version V
             have been sent. after=V with Turntable-Generation then carries on exactly, on any node, or gets 410.
           schema: {type: boolean}
+        - name: as_of
+          in: query
+          description: In place of version, the newest one whose time in the history is at or before this.
+          schema: {type: string, format: date-time}
         - name: partial
           in: query
           description: With version, send the rows that are left if some have been erased. Without it, such a read gets 410.

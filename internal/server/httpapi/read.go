@@ -5,13 +5,14 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-var readParameters = []string{"version", "after", "where", "columns", "limit", "follow", "marks", "from_row", "partial"}
+var readParameters = []string{"version", "after", "where", "columns", "limit", "follow", "marks", "from_row", "partial", "as_of"}
 
 // rowIDsHeader is no parameter, so that a client can send it to a release that does not know it.
 const rowIDsHeader = "Turntable-Row-Ids"
@@ -49,6 +50,14 @@ func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 	// the table as it was. Use it to rescue rows after a 410 (journal/r5-whole-versions.md).
 	if q.Partial = p.flag("partial"); q.Partial && follow {
 		p.fail("partial=true is not for follow=true, which never passes a gap")
+	}
+	if text, given := p.text("as_of"); given {
+		asOf, err := time.Parse(time.RFC3339, text)
+		if q.AsOf = &asOf; err != nil {
+			p.fail("as_of must be a time such as 2027-01-31T08:15:00Z, with any + escaped, not %.60q", text)
+		} else if q.Version != nil || follow {
+			p.fail("as_of goes with neither version nor follow=true")
+		}
 	}
 	if p.err != nil {
 		return p.err
