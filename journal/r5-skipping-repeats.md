@@ -51,6 +51,8 @@ In the simulator, at 3,000 writes/s, neither 3% nor 30% of repeats made any anch
 - **A holder told an uploader that had left** of a void convoy, which took some 1,500 seeds to show.
 - **A checkpoint was told that it was superseded, and then replayed** (seed 4290). Maintenance waited for no stamp, even for a refusal. It now does if it has been in a lane.
 - **That fix at first stamped a pack with the checkpoint's epoch,** which is still to come. A restarted node then took the catalog for an old one. `TestDeletesUnderFaults` found that, and the simulator could not, since its checkpoints have no lead.
+- **A holder that had not heard of 40 new epochs** gave a foreseen checkpoint its own old one, and foresaw the next version in the same swap (seed 2166 with alterations). That could happen before, under other timing.
+  A foreseen version is now made in no earlier epoch than its pack.
 
 ## What is left
 

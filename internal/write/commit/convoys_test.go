@@ -165,3 +165,13 @@ func TestAnUploaderSendsItsLastConvoysToANewHolder(t *testing.T) {
 		t.Errorf("it sends %q", sent)
 	}
 }
+
+func TestAForeseenVersionIsMadeInNoEarlierEpochThanItsPack(t *testing.T) {
+	r := inLane(t)
+	c := convoyOf(5, 1, r.write(scans, ofPeer))
+	c.Object, c.Entries[0] = table.PackPrefix+table.Position{Epoch: 9, Revision: 5}.String()+"-a", new(r.write(scans, ofPeer)).Describe(9)
+	r.relay(c)
+	if record := r.groups[0].flight.Versions[0].Record; record.Anchor == 0 || record.MadeIn != 9 {
+		t.Errorf("it makes %+v", record)
+	}
+}

@@ -224,6 +224,8 @@ func (d *draft) swap(ticket table.Ticket) *table.Swap {
 			}
 			reach := v.oldest.Revision + table.ReplayReach(c.Groups)
 			base.Time, base.Cursor, base.MadeIn, base.Anchor, s.Reach = v.convoy.time, v.convoy.cursor, c.epoch, anchor, min(cmp.Or(s.Reach, reach), reach)
+			// This node may not have heard of the pack's epoch. A checkpoint must not seem too old to be the parent of this swap's next version.
+			base.MadeIn = max(base.MadeIn, v.convoy.pack.Epoch)
 			if s.Oldest = min(s.Oldest, v.oldest.Epoch); v.table.kind == table.Checkpoint && !v.table.kept {
 				s.Oldest = min(s.Oldest, v.table.madeIn)
 			}
