@@ -223,7 +223,9 @@ func (d *draft) swap(ticket table.Ticket) *table.Swap {
 				anchor = 0
 			}
 			reach := v.oldest.Revision + table.ReplayReach(c.Groups)
-			base.Time, base.Cursor, base.MadeIn, base.Anchor, s.Reach = v.convoy.time, v.convoy.cursor, c.epoch, anchor, min(cmp.Or(s.Reach, reach), reach)
+			base.Time, base.Cursor, base.Anchor, s.Reach = v.convoy.time, v.convoy.cursor, anchor, min(cmp.Or(s.Reach, reach), reach)
+			// A holder that was paused may be epochs behind. The swap checks that the pack's is open, so a checkpoint's then is too.
+			base.MadeIn = max(c.epoch, v.oldest.Epoch)
 			if s.Oldest = min(s.Oldest, v.oldest.Epoch); v.table.kind == table.Checkpoint && !v.table.kept {
 				s.Oldest = min(s.Oldest, v.table.madeIn)
 			}
