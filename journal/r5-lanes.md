@@ -107,3 +107,8 @@ So lanes replace only `--trust-catalog`. Anchors still need all of the version l
 - **`turntable groups N`.** Neither a convoy nor a cursor names a group, and lanes' ids compare across groups. The change must write every lane key, which ends all lanes.
 - **Kafka offsets that never change.** A replay gives each row the same version and id, each reject the same number, and each version the same time. An offset must be computed from those,
   or from counts in the write's description (`CommitMessage.Entry`), and never from a ticket, a revision or a swap's sequence number. A record's partition must be chosen before the upload.
+
+## A holder that is epochs behind
+
+Under one of 10,000 seeds a holder woke from a pause 40 epochs behind, and made a checkpoint and its child in one swap, both foreseen. The checkpoint's `MadeIn` was the holder's old epoch,
+so the simulator could not count on the version log for it. `MadeIn` is now at least the epoch of the version's pack, which the swap checks to be open. Only `TestSeedsWithAlterations` shows this.

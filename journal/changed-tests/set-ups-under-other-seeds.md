@@ -11,3 +11,5 @@ Any change of timing gives every seed another run, so these would have failed so
 Evicting a node that no write waits for as quickly as a holder would have mended the first too. It was not done, since on a crawling catalog [healthy nodes can look like that](../r5-slow-catalog.md#waiting).
 
 Checked by someone who did not write the change: the first is as strict, and now always hits the holder. The other two demand the same, of **narrower** runs: no table's first write, and no uneven deal. The drawn scripts still play both, without these two scripts' counts.
+
+The third had waits of 5 and 12 s for that count. With those of 4 and 10 s it fails under 1 of 150 seeds, since its busier uploader is still close to the load at which it splits.
