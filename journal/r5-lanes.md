@@ -112,3 +112,8 @@ So lanes replace only `--trust-catalog`. Anchors still need all of the version l
 
 Under one of 10,000 seeds a holder woke from a pause 40 epochs behind, and made a checkpoint and its child in one swap, both foreseen. The checkpoint's `MadeIn` was the holder's old epoch,
 so the simulator could not count on the version log for it. `MadeIn` is now at least the epoch of the version's pack, which the swap checks to be open. Only `TestSeedsWithAlterations` shows this.
+
+## A name that was called reused, and then forgotten
+
+Outside a lane, the answer that a name had been used for another body did not wait for a stamp. Under one of 2,500 seeds the catalog then forgot the other write, whose client had no answer yet.
+The model's client took the name for settled, and its stream never went on. Nothing acknowledged was lost. That answer now waits for the stamp, as it did in a lane. Changing the model's client was the other option, but the answer would have stayed untrue.

@@ -105,8 +105,9 @@ func (m *Machine) answer(a *Attempt) {
 	landed := a.Result.Outcome == commit.Landed || a.Result.Outcome == commit.Duplicate
 	refusedInLane := a.InLane && a.Result.Outcome != commit.Unknown && a.Result.Outcome != commit.Forgotten
 	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
+	nameTaken := a.Result.Outcome == commit.NameReused // It tells of another write, which must not be forgotten then.
 	switch anchor := min(cmp.Or(a.Result.Anchor, e.swap), e.swap); {
-	case !refusedInLane && !landed, maintenance && landed:
+	case !refusedInLane && !landed && !nameTaken, maintenance && landed:
 		m.emit(a)
 	case anchor <= e.confirmed.logged:
 		m.release(unstamped{Attempt: a, swap: anchor})

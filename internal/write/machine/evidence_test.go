@@ -99,6 +99,12 @@ func TestOnlyWhatAClientTakesForSavedWaitsForAStamp(t *testing.T) {
 	}
 }
 
+func TestANameIsCalledReusedOnlyOnceItsWriteHasAStamp(t *testing.T) {
+	l := forwarded(table.Append)
+	l.hear(commit.NameReused)
+	check(t, len(l.answered) == 0, "it tells of a write that the catalog may forget")
+}
+
 func TestWithoutAStampNothingIsAcknowledged(t *testing.T) {
 	isolated := statusOf(1, 1, 2)
 	isolated.Status.Isolated = true
