@@ -59,7 +59,9 @@ type UploadMessage struct {
 	// In a request: the last incarnation that its origin knew of.
 	Issued uint64 `protobuf:"varint,21,opt,name=issued,proto3" json:"issued,omitempty"`
 	// Unless it is 0, splits is the uploaders' choice of this round, in an answer too.
-	Round         uint64 `protobuf:"varint,22,opt,name=round,proto3" json:"round,omitempty"`
+	Round uint64 `protobuf:"varint,22,opt,name=round,proto3" json:"round,omitempty"`
+	// In a request: one of ids, which has no rows and asks for a stamp that no one waits for.
+	Unhurried     uint64 `protobuf:"fixed64,23,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +239,13 @@ func (x *UploadMessage) GetIssued() uint64 {
 func (x *UploadMessage) GetRound() uint64 {
 	if x != nil {
 		return x.Round
+	}
+	return 0
+}
+
+func (x *UploadMessage) GetUnhurried() uint64 {
+	if x != nil {
+		return x.Unhurried
 	}
 	return 0
 }
@@ -1045,7 +1054,7 @@ var File_write_proto protoreflect.FileDescriptor
 
 const file_write_proto_rawDesc = "" +
 	"\n" +
-	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\xcd\x04\n" +
+	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\xeb\x04\n" +
 	"\rUploadMessage\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x16\n" +
@@ -1070,7 +1079,8 @@ const file_write_proto_rawDesc = "" +
 	"restoredIn\x12\x19\n" +
 	"\bleft_out\x18\x14 \x03(\bR\aleftOut\x12\x16\n" +
 	"\x06issued\x18\x15 \x01(\x04R\x06issued\x12\x14\n" +
-	"\x05round\x18\x16 \x01(\x04R\x05roundJ\x04\b\x04\x10\x05\"\x97\r\n" +
+	"\x05round\x18\x16 \x01(\x04R\x05round\x12\x1c\n" +
+	"\tunhurried\x18\x17 \x01(\x06R\tunhurriedJ\x04\b\x04\x10\x05\"\x97\r\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +

@@ -157,7 +157,8 @@ func (m *Machine) uploadNothing(here bool) {
 	e := &m.evidence
 	e.asked, e.uploads = e.waiting[len(e.waiting)-1].swap, e.uploads+1
 	m.lastID++
-	m.stepUploads(upload.Submit{ID: m.lastID, Rows: []byte{}, Here: here})
+	awaited := m.lanes.opening != nil || slices.ContainsFunc(e.waiting, func(u unstamped) bool { return u.Caller != (unawaited{}) })
+	m.stepUploads(upload.Submit{ID: m.lastID, Rows: []byte{}, Here: here, Unhurried: !awaited})
 }
 
 // addStamp has a request to an uploader ask for this node's stamp.

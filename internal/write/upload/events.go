@@ -20,6 +20,8 @@ type (
 		Rows []byte
 		// Here has this node upload them itself, as it does bulk writes.
 		Here bool
+		// Unhurried is for a stamp that no one waits for. It gets no copy until it is late.
+		Unhurried bool
 		// Description, unless it is nil, lets the write ride in a convoy of Table. See lanes.go.
 		Table       table.ID
 		Description []byte

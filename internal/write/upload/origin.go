@@ -62,14 +62,14 @@ const (
 )
 
 type write struct {
-	id     uint64
-	rows   []byte
-	bulk   bool
-	weight int // what it takes of the room for writes that are not small
-	state  writeState
-	due    time.Duration
-	asked  []ask
-	place  [maxAsks]ask // where asked lies
+	id              uint64
+	rows            []byte
+	bulk, unhurried bool
+	weight          int // what it takes of the room for writes that are not small
+	state           writeState
+	due             time.Duration
+	asked           []ask
+	place           [maxAsks]ask // where asked lies
 
 	table       table.ID
 	description []byte // or nil
@@ -98,7 +98,7 @@ func (w *write) atWork() (n int) {
 
 func (o *origin) submit(e Submit) {
 	assert(o.byID[e.ID] == nil, "an id is used once")
-	w := &write{id: e.ID, rows: e.Rows, bulk: e.Here, table: e.Table, description: e.Description}
+	w := &write{id: e.ID, rows: e.Rows, bulk: e.Here, unhurried: e.Unhurried, table: e.Table, description: e.Description}
 	if size, room := len(e.Rows), batchBytes*o.thrift(); size > smallRows {
 		w.bulk = o.weight+size > room
 		w.weight = min(size, room/2)
@@ -232,6 +232,9 @@ func (o *origin) ask(w *write, requests *outbox) {
 	o.peers.asked(to, m.now)
 	r := requests.to(to, len(w.rows))
 	r.Ids, r.Rows, r.Splits = append(r.Ids, w.id), append(r.Rows, w.rows), uint32(o.splits)
+	if w.unhurried {
+		r.Unhurried = w.id
+	}
 	describe := w.description != nil && len(w.asked) == 1
 	if describe || len(r.Tables) > 0 {
 		r.Tables, r.Descriptions = padded(r.Tables, len(r.Ids)), padded(r.Descriptions, len(r.Ids))

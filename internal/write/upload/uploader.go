@@ -57,10 +57,12 @@ type block struct {
 	perhaps               int           // how many of them the store may have
 	began, sent           time.Duration // when its first write came, and it was last put in a pack
 	settled               bool          // its origins have been told that it is durable, or has failed
+	unhurried             bool          // it is only a request for a stamp that no one waits for
 }
 
-// A write above smallRows is a block of its own, and is copied only when it is late.
-func (b *block) small() bool { return len(b.writes[0].rows) <= smallRows }
+// A write above smallRows is a block of its own, and is copied only when it is late. So is an unhurried stamp, since
+// each pack with a stamp ends in the version log's newest part. At a high load that has more bytes than the pack's rows.
+func (b *block) small() bool { return !b.unhurried && len(b.writes[0].rows) <= smallRows }
 func (b *block) open() bool  { return b.copies == 0 && b.bytes < batchBytes && b.small() }
 
 type request struct {
@@ -92,11 +94,8 @@ func (u *uploader) take(origin string, msg *Message, first, mayRide bool) {
 	}
 	u.taken += msg.Load
 	for i, id := range msg.Ids {
-		n, size := len(u.blocks), len(msg.Rows[i])
-		if n == 0 || size > smallRows || !u.blocks[n-1].open() {
-			u.blocks = append(u.blocks, &block{began: m.now})
-		}
-		b := u.blocks[len(u.blocks)-1]
+		size := len(msg.Rows[i])
+		b := u.blockFor(size, id == msg.Unhurried && size == 0)
 		r := request{origin: origin, id: id, rows: msg.Rows[i]}
 		if len(msg.Tables) > 0 {
 			r.table, r.description = table.ID(msg.Tables[i]), msg.Descriptions[i]
@@ -107,6 +106,19 @@ func (u *uploader) take(origin string, msg *Message, first, mayRide bool) {
 		u.waitingBytes += size
 		u.spare.earn(size)
 	}
+}
+
+// blockFor returns the block that a request is to join.
+func (u *uploader) blockFor(size int, unhurried bool) *block {
+	at := len(u.blocks)
+	switch isOpen := at > 0 && u.blocks[at-1].open(); {
+	case isOpen && unhurried:
+		at-- // That one stays open, or its tables would have two convoys.
+	case isOpen && size <= smallRows:
+		return u.blocks[at-1]
+	}
+	u.blocks = slices.Insert(u.blocks, at, &block{began: u.m.now, unhurried: unhurried})
+	return u.blocks[at]
 }
 
 // lateAfter is how long a pack may take. A store that answers within a few gaps has no tail worth a request.
@@ -209,13 +221,15 @@ func (u *uploader) sendPack() {
 		b.copies, b.flying, b.perhaps, b.sent = b.copies+1, b.flying+1, b.perhaps+1, now
 		p.blocks, p.bytes = append(p.blocks, b), p.bytes+b.bytes
 		for i := range b.writes {
-			parts = append(parts, b.writes[i].rows)
+			if w := &b.writes[i]; len(w.rows) > 0 || !w.riding { // An empty part asks for a stamp, and a pointer needs none.
+				parts = append(parts, w.rows)
+			}
 		}
 	}
-	assert(len(parts) > 0, "a pack that is due is not empty")
 	if index := table.MarshalIndex(convoysOf(p.blocks, "", 0)); index != nil {
 		p.index, parts = len(index), slices.Insert(parts, 0, index)
 	}
+	assert(len(parts) > 0, "a pack that is due is not empty")
 	gap := u.gap()
 	u.paced = min(max(u.paced, now)+gap, now+burst*gap)
 	u.free = u.paced - (burst-1)*gap
