@@ -21,6 +21,7 @@ type solo struct {
 
 	flying  map[time.Duration]Stored
 	packs   []int // the size of each
+	withLog int   // how many of them ask for a stamp
 	sends   []Send
 	results map[uint64]Result
 	ended   map[uint64]time.Duration
@@ -47,6 +48,9 @@ func (s *solo) step(event Event) {
 			}
 			for _, part := range e.Parts {
 				size += len(part)
+			}
+			if slices.ContainsFunc(e.Parts, func(part []byte) bool { return len(part) == 0 }) {
+				s.withLog++
 			}
 			at := s.clock + f.takes
 			for s.flying[at].Pack != 0 {
