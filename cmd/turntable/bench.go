@@ -30,6 +30,10 @@ import (
 // peakDayMemory is what each node gets for the peak day, if the machine has it.
 const peakDayMemory = 8 << 30
 
+// A busy catalog's leader averages under two cores. But with only two, each collection or audit of its own
+// held up all swaps for 50 to 150 ms, which a member with a machine to itself does not (journal/r5-ten-times.md).
+const writesPerCatalogCore, mostCatalogCores = 5000, 6
+
 type benchFlags struct {
 	config bench.Config
 	output benchOutput
@@ -224,6 +228,7 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 	if f.burst != 0 {
 		c.Flood.Rate, c.Flood.Length = 2*c.Shape.Rate, f.burst
 	}
+	f.up.CatalogCores = min(int(max(c.Shape.Rate, c.Flood.Rate)/writesPerCatalogCore), mostCatalogCores)
 	for _, t := range f.traffic {
 		c.Shape.Traffic = append(c.Shape.Traffic, load.Traffic(t))
 	}

@@ -57,6 +57,8 @@ type Config struct {
 	NodeArgs, NodeEnv []string
 	// NodeCores, if set, confines each node to that many cores of its own, and the other parts to the rest.
 	NodeCores int
+	// CatalogCores is how many cores a catalog member may use at once, unless the environment says. It is 2 at least.
+	CatalogCores int
 	// OnExit hears of each part that ends without having been told to.
 	OnExit func(p Process, err error)
 
@@ -267,8 +269,7 @@ func (c *Config) plan(tr *trust.Trust, leash string) Info {
 		cores := runtime.GOMAXPROCS(0)
 		atMost := func(n int) string { return "GOMAXPROCS=" + strconv.Itoa(min(cores, n)) }
 		forNodes = append(forNodes, atMost(cmp.Or(c.NodeCores, max(6, 4*cores/c.Nodes))))
-		// A catalog member needs about one core at the highest load that one machine can make.
-		forCatalog, forStore = []string{atMost(2)}, []string{atMost(8)}
+		forCatalog, forStore = []string{atMost(max(c.CatalogCores, 2))}, []string{atMost(8)}
 	}
 
 	add := func(role, name, scheme string, offset int, env []string, args ...string) {
