@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/catalog"
-	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -43,17 +42,13 @@ func (m *Maintainer) forRestore(ctx context.Context) context.Context {
 	return catalog.Archiving(ctx)
 }
 
-// awaitLog comes before packs are deleted. They may have the only record of a version from which later, foreseen ones would be replayed.
-// A full store may take no log until they are gone, so there it fails nothing.
-func (c *collector) awaitLog(ctx context.Context, now table.Epoch) error {
-	if c.AwaitLog == nil {
+// announce comes before the packs that are closed at an epoch are deleted, so that a restore can tell those from lost ones.
+// They go even if it fails, since that may be for lack of room. A restore then errs on the side of a refusal, until the next one.
+func (c *collector) announce(ctx context.Context, e table.Epoch) error {
+	if c.AwaitLog == nil { // There is no version log.
 		return nil
 	}
-	err := c.AwaitLog(ctx)
-	if err != nil && errors.Is(c.Store.Put(ctx, table.PackPrefix+table.Position{Epoch: now}.String()+"-room", []byte{0}), store.ErrFull) {
-		return nil
-	}
-	return err
+	return c.Store.Put(ctx, table.CollectedKey(e), nil)
 }
 
 // saveTail logs a tail again, under its table's prefix, before a mark in epoch e gives up the packs in which it was logged.
@@ -74,7 +69,7 @@ func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snaps
 	}) {
 		return nil
 	}
-	if _, err := c.Catalog.ReadID(c.forRestore(ctx), id, catalog.NoTail); err != nil {
+	if _, err := c.Catalog.ReadID(c.forRestore(ctx), id, catalog.NoTail); err != nil && !errors.Is(err, catalog.ErrUnreadable) {
 		return err
 	}
 	log := table.Log{RestoredIn: view.Issued.RestoredIn()}
@@ -86,7 +81,11 @@ func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snaps
 			log.Entries, last = append(log.Entries, table.LogEntry{Table: id, Record: table.Marshal(r.Proto())}), max(last, r.Version)
 		}
 	}
-	err := c.Store.Put(ctx, table.NewTailKey(id, e, last), log.Marshal())
+	key := table.NewTailKey(id, e, last)
+	err := c.Store.Put(ctx, key, log.Marshal())
+	if err == nil && view.Format.Allows(table.FormatLanes) {
+		c.note("delete", id, c.Store.Put(ctx, table.TailSpareKey(key), nil)) // The tail is safe without it.
+	}
 	if err == nil {
 		c.saved.Store(id, last)
 	}

@@ -26,6 +26,8 @@ import (
 const (
 	// maxEvents may wait for the machine. Beyond that, whoever has one waits too.
 	maxEvents = 1 << 12
+	// lentStacks is how many requests to the catalog and the store can be under way without each growing a stack anew.
+	lentStacks = 64
 	// storeWait bounds a request for archived names.
 	storeWait = 10 * time.Second
 	// summariesWait bounds how long a holder keeps names in memory that a checkpoint has archived.
@@ -35,6 +37,11 @@ const (
 )
 
 func (s *Service) post(event machine.Event) {
+	select {
+	case s.events <- event: // This spares the lock of the context's channel, on which every write waits.
+		return
+	default:
+	}
 	select {
 	case s.events <- event:
 	case <-s.ctx.Done():
@@ -56,6 +63,7 @@ func handle[E, M any, P mesh.Message[M]](s *Service, c mesh.Channel, decode func
 func (s *Service) Run() {
 	timer, timerAt := time.AfterFunc(upload.Never, func() { s.post(commit.Wake{}) }), upload.Never
 	defer timer.Stop()
+	defer s.stacks.Close()
 	var told *member.Status
 	for {
 		var event machine.Event
@@ -119,7 +127,8 @@ func (s *Service) carryOut(effect machine.Effect) {
 	case upload.OverBudget:
 		s.metrics.overspent(e.Requests)
 	case upload.Put:
-		go s.putPack(e, s.machine.History())
+		askedIn := s.machine.History()
+		go s.stacks.Run(func() { s.putPack(e, askedIn) })
 	case machine.Confirm:
 		go func() { s.post(machine.Confirmed{Confirm: e, Failed: s.config.Catalog.Confirm(s.ctx) != nil}) }()
 	case machine.OpenLanes:
@@ -134,7 +143,7 @@ func (s *Service) carryOut(effect machine.Effect) {
 		if swap, ok := e.Effect.(commit.Swap); ok {
 			call = s.swap(swap.Swap)
 		}
-		go func() { s.post(machine.Returned{Session: e.Session, Event: call()}) }()
+		go s.stacks.Run(func() { s.post(machine.Returned{Session: e.Session, Event: call()}) })
 	}
 }
 
@@ -162,7 +171,7 @@ func (s *Service) putPack(p upload.Put, askedIn table.History) {
 		part, _ = s.log.Part(ctx, p.Stamp)
 		cancel()
 	}
-	key, err := s.storePack(p.Epoch, p.Parts, part)
+	key, err := s.storePack(p.Epoch, p.Tag, p.Parts, part)
 	if err == nil {
 		s.log.Stored(part)
 	} else {
@@ -170,7 +179,7 @@ func (s *Service) putPack(p upload.Put, askedIn table.History) {
 	}
 	if errors.Is(err, store.ErrFull) && strings.HasPrefix(key, table.StampPrefix) && part.Bytes != nil && part.History == askedIn {
 		// Such a store may still take empty objects. This one lets reads and revocations go on, but acknowledges no version.
-		key, err = s.storePack(p.Epoch, nil, versionlog.Part{History: askedIn, Stamp: p.Stamp, Lacking: true})
+		key, err = s.storePack(p.Epoch, "", nil, versionlog.Part{History: askedIn, Stamp: p.Stamp, Lacking: true})
 	}
 	if err != nil {
 		key = ""
@@ -178,7 +187,7 @@ func (s *Service) putPack(p upload.Put, askedIn table.History) {
 	s.post(upload.Stored{Pack: p.Pack, Object: key, Never: store.IsNotStored(err)})
 }
 
-func (s *Service) storePack(epoch table.Epoch, writes [][]byte, log versionlog.Part) (key string, _ error) {
+func (s *Service) storePack(epoch table.Epoch, tag string, writes [][]byte, log versionlog.Part) (key string, _ error) {
 	var body []byte
 	if len(writes) == 1 && log.Bytes == nil {
 		body = writes[0]
@@ -193,13 +202,13 @@ func (s *Service) storePack(epoch table.Epoch, writes [][]byte, log versionlog.P
 		body = *buffer
 	}
 	s.metrics.packs.Inc()
-	key = s.packKey(epoch, len(body)-len(log.Bytes), log)
+	key = s.packKey(epoch, tag, len(body)-len(log.Bytes), log)
 	return key, s.config.Store.Put(s.ctx, key, body)
 }
 
-func (s *Service) packKey(epoch table.Epoch, rowBytes int, log versionlog.Part) string {
+func (s *Service) packKey(epoch table.Epoch, tag string, rowBytes int, log versionlog.Part) string {
 	position := table.Position{Epoch: max(epoch, log.Epoch), Revision: max(s.config.Catalog.Revision(), log.Stamp)}
-	name := position.String() + "-" + s.process + "-" + strconv.FormatUint(s.packs.Add(1), 36)
+	name := position.String() + "-" + s.process + "-" + strconv.FormatUint(s.packs.Add(1), 36) + tag
 	if log.Bytes != nil {
 		name = table.WithLog(name, rowBytes)
 	}
@@ -218,7 +227,7 @@ func (s *Service) packKey(epoch table.Epoch, rowBytes int, log versionlog.Part) 
 
 func (s *Service) probe(p machine.Probe) {
 	if p.Write {
-		key := s.packKey(p.Epoch, 0, versionlog.Part{History: s.config.Catalog.Lineage().Current()})
+		key := s.packKey(p.Epoch, "", 0, versionlog.Part{History: s.config.Catalog.Lineage().Current()})
 		s.post(machine.Probed{Probe: p, Err: s.config.Store.Put(store.Probing(s.ctx), key, nil)})
 	} else {
 		s.post(machine.Probed{Probe: p, Err: s.config.Look(s.ctx)})
