@@ -12,8 +12,11 @@ import (
 //
 // An uploader that is too busy splits, if that would move a good part of its bytes. One that is fairly busy repeats the
 // choice every second. An uploader undoes a split once no one has done that for joinAfter.
+//
+// Each split doubles the gap between an uploader's packs, so one too many is dear (journal/r5-ten-times.md). The load that
+// counts is therefore one that has lasted a second, and uploaders join as soon as they would together be below splitAbove.
 
-const joinAfter = 3 * time.Second
+const joinAfter, joinBelow = 3 * time.Second, splitAbove * 15 / 32
 
 type spread struct {
 	inUse bool // this node has seen a described write
@@ -21,6 +24,8 @@ type spread struct {
 	heard time.Duration // when that last rose
 	// bytes is what each group has sent this uploader since its load was last counted.
 	bytes [table.MaxGroups]int64
+	// earlier is the two loads before that one.
+	earlier [2]int64
 }
 
 // hearSplits takes a peer's choice if it is newer.
@@ -39,6 +44,8 @@ func (m *Machine) chooseSplits(load int64) {
 		sides[g>>o.splits&1] += bytes
 	}
 	s.bytes, load = [table.MaxGroups]int64{}, load/int64(o.thrift())
+	lasting := min(load, s.earlier[0], s.earlier[1])
+	s.earlier, load = [2]int64{load, s.earlier[0]}, max(lasting, load/2) // A flood can't wait.
 	switch quiet := m.now - s.heard; {
 	case sides == [2]int64{} || quiet < recent:
 		return
@@ -46,7 +53,7 @@ func (m *Machine) chooseSplits(load int64) {
 		o.splits++
 	case o.splits == 0:
 		return
-	case load >= splitAbove/4:
+	case load >= joinBelow:
 	case quiet < joinAfter:
 		return
 	default:
