@@ -1,0 +1,74 @@
+# Ten times the load: where the wait went
+
+## The problem
+
+At 10× on 12 nodes with S3 latency, p99 was [264 to 301 ms](r5-one-wait-measured.md), where the model gave 118 and the target is 130.
+
+## Method
+
+A scratch build timed each stage in every process, and the catalog's leader timed each kind of call. It ran
+`bench --plain-rate 0 --nodes 12 --scale 10 --cloud --store-profile s3 --warmup 6s --duration 20s` on a 32-core virtual machine, without the read-back.
+**Each row below is one run,** and the host had other tenants, so differences under about 20 ms in p99 prove nothing. The stages' figures are steadier.
+
+## The stages
+
+Two runs before any change, as p50 / p99 in ms:
+
+| stage | first run | second run |
+| --- | --- | --- |
+| the client's wait | 112 / 297 | 102 / 175 |
+| upload, at the origin | 78 / 120 | 73 / 111 |
+| … a block's wait for its pack | 8 / 9 | 8 / 9 |
+| … from its first PUT until a copy is durable | 70 / 111 | 65 / 104 |
+| … what the store's real hashing and disk add to one PUT | 6 / 28 | 3 / 11 |
+| commit, at the origin | 29 / **199** | 25 / **100** |
+| … in the holder's queue, for earlier convoys and the swap in flight | 9 / 94 | 8 / 50 |
+| … the catalog's transaction, with its imitated 5 ms | 13 / **75** | 12 / **41** |
+| from the result to the answer, stamps included | 0.3 / 3 | 0.2 / 2 |
+
+**Wrong guesses.** The machine's one goroutine was busy for 15 to 22% of the time, on uploaders and holders alike. Under 0.05% of writes waited for a stamp.
+The nodes' collectors took 2 to 13% of a core. The generator was 2 to 4 ms late at p99. So neither the one goroutine nor the second forward of each write limits this load.
+
+In most seconds p99 was 140 to 160. Every few seconds the catalog stood still for 50 to 150 ms, and that made the run's p99.
+
+## Five causes
+
+1. **The benchmark gave each catalog member two cores.** The leader averages 1.3, but its collector and its audit, which runs for 0.3 to 0.6 s, then starved the loop that applies swaps.
+   This was a fault of the set-up and not of a deployment. `bench` now gives a member one core for each 5,000 writes a second, from two to six.
+2. **A checkpoint trimmed its tail in one request,** of 900 keys on average. etcd applies nothing else meanwhile. It now goes in pieces of 128.
+3. **Stamps that no one waits for were hedged like writes.** Each copy ended in up to 900 KB of the version log, and so did each pack with a checkpoint's pointer.
+   Some node then caught up with the log every 5 to 10 s, which reads megabytes from the catalog and held swaps for 40 to 110 ms.
+   By a reading of the code, the copies filled the log's window, one without the log won, and the holder stored its stamp itself. Such a stamp now gets one pack, and a pointer gets no log.
+4. **One burst doubled the uploaders for good.** They split on a third of a second above 16 MiB a second, and joined only below 4. With four uploaders in place of two, the gap between packs is 16 ms,
+   and the upload took 87 / 142 ms in place of 76 / 108. They now split on a load that has lasted a second, and join below 7.5.
+5. **The imitated store's slow moment** lasts 300 ms, and comes 30 s after the store starts. That is at the very end of this command's 20 s, so some runs have it and others don't. It is then 1.5% of the run, and sets p99.
+   A run at 1× that had it gave 215 ms, although p99 was at most 112 in every other second. A run of a whole minute always has just one.
+
+| build | p50 / p99 | the transaction | catch-ups among the worst stalls |
+| --- | --- | --- | --- |
+| before, five runs | 101–132 / 175, 189, 199, 297, 305 | 12–13 / 41, 75 | yes |
+| six cores for the catalog | 101 / 152 | 12 / 28 | |
+| the same, but the generator stalled in the warm-up, which left four uploaders | 109 / 373 | 11 / 42 | yes |
+| and the trim in pieces | 97 / 144 | 11 / 28 | three |
+| and one pack for an unawaited stamp | 100 / 144 | 12 / 28 | none, nor in the next three runs |
+
+So the cores gained most. The next two removed stalls that we could see, but their gain in p99 is within the noise of single runs. The fourth change has a unit test, and no run of its own.
+
+## What did not help
+
+| | p50 / p99 | upload | why not |
+| --- | --- | --- | --- |
+| four copies of a write in place of three | 103 / 179 | 79 / 117 | A pack's PUT takes 20 ms for each MiB in the profile, and about 13 more in the bundled store. |
+| five copies, and etcd's backend committed every second | 111 / 304 | 85 / 125 | The same, and longer commits. The catalog had two cores. |
+| one uploader with four copies, and commits every 25 ms | | 79 / 110 | Its packs have 630 KB. The catalog had two cores. |
+| twice the packs, for $3,000 a month more | 99 / 196 | 67 / 102 | Versions rose from 9,600 to 11,500 a second, and the commit lost what the upload gained. |
+| the stores and the catalog in memory, which is no option | 91 / 135 | 72 / 107 | It shows that the one shared disk costs about 8 ms. |
+
+## What is left
+
+- **The upload's p99 is 107, where the model has 94,** and the commit's median is 18 to 21. The model has no cost for hashing, for the disk or for etcd's load.
+- **The catalog still pays for each table in each swap.** One record for a swap would cut its 19,000 puts and deletes a second to a few hundred, and would let more packs pay off.
+  It changes every reader of a tail, and was not begun.
+- **A slow moment costs more than its 300 ms.** In a run of 50 s, origins sent 4,400 writes to a second uploader, those made anchors, and 6,800 writes waited for a stamp.
+  That run's p99 was 217, and its median second's about 145.
+- **From idle to 10×,** the first second has a p99 of 340 to 480 ms, and the second of 125 to 490. The target is 250 from the second on. About 10,000 writes wait twice while lanes open.
