@@ -50,7 +50,7 @@ In most seconds p99 was 140 to 160. Every few seconds the catalog stood still fo
 | six cores for the catalog | 101 / 152 | 12 / 28 | |
 | the same, but the generator stalled in the warm-up, which left four uploaders | 109 / 373 | 11 / 42 | yes |
 | and the trim in pieces | 97 / 144 | 11 / 28 | three |
-| and one pack for an unawaited stamp | 100 / 144 | 12 / 28 | none, nor in the next three runs |
+| and one pack for an unawaited stamp | 100 / 144 | 12 / 28 | none in four runs, and one after a slow moment |
 
 So the cores gained most. The next two removed stalls that we could see, but their gain in p99 is within the noise of single runs. The fourth change has a unit test, and no run of its own.
 
