@@ -144,7 +144,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 		m.OnArchived(id, snap.Tail[:taken])
 	}
 	// If this fails, the next checkpoint or the garbage collector trims instead.
-	m.note("trim", id, m.trim(ctx, id, base.Through, next.Through))
+	m.note("trim", id, m.Catalog.Trim(ctx, id, next.Through))
 
 	done.manifest, done.behind = next, taken < len(snap.Tail)
 	if len(results) > 0 || next.Removed.Rows() != base.Removed.Rows() {
@@ -152,19 +152,6 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 		m.note("compaction", id, err)
 	}
 	return done, nil
-}
-
-// trim deletes the records that a checkpoint has archived, the oldest first. etcd applies no swap
-// while it deletes a range, so it gets a few hundred microseconds of that at a time (journal/r5-ten-times.md).
-func (m *Maintainer) trim(ctx context.Context, id table.ID, after, through uint64) error {
-	const leastPiece, mostPieces = 128, 16
-	piece := max(leastPiece, (through-after)/mostPieces+1)
-	for {
-		after = min(after+piece, through)
-		if err := m.Catalog.Trim(ctx, id, after); err != nil || after == through {
-			return err
-		}
-	}
 }
 
 // archiveTail uploads the files of the first taken records, side by side, and adds them to
