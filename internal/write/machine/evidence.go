@@ -48,6 +48,7 @@ type evidence struct {
 	lineage table.Lineage
 
 	asked   int64 // the highest stamp that this node has asked for
+	hurried int64 // likewise, with all the hedging of a write
 	uploads int   // that it has in flight for that
 	// Of the stamps that are durable, it has asked the catalog to confirm those in confirming, in so many requests that are in flight.
 	durable, confirming, confirmed stamps
@@ -140,7 +141,9 @@ func (m *Machine) stampOnly(a *Attempt) {
 func (m *Machine) holdBack(a *Attempt, swap int64) {
 	e := &m.evidence
 	// The attempt's epoch was open when it landed, and only the open ones are searched for stamps.
-	e.raiseStamp(max(m.epoch, a.Epoch), swap)
+	if e.raiseStamp(max(m.epoch, a.Epoch), swap); a.Caller != (unawaited{}) && swap > e.hurried {
+		e.asked = e.hurried // An unhurried request will not do for it.
+	}
 	at, _ := slices.BinarySearchFunc(e.waiting, swap+1, func(u unstamped, after int64) int { return cmp.Compare(u.swap, after) })
 	e.waiting = slices.Insert(e.waiting, at, unstamped{Attempt: a, swap: swap})
 }
@@ -158,6 +161,9 @@ func (m *Machine) uploadNothing(here bool) {
 	e.asked, e.uploads = e.waiting[len(e.waiting)-1].swap, e.uploads+1
 	m.lastID++
 	awaited := m.lanes.opening != nil || slices.ContainsFunc(e.waiting, func(u unstamped) bool { return u.Caller != (unawaited{}) })
+	if awaited {
+		e.hurried = e.asked
+	}
 	m.stepUploads(upload.Submit{ID: m.lastID, Rows: []byte{}, Here: here, Unhurried: !awaited})
 }
 
@@ -260,7 +266,7 @@ func (m *Machine) onLineage(next table.Lineage) {
 		}
 		e.stamp.Revision = e.swap
 	}
-	e.lineage, e.asked, e.durable, e.confirming = next, 0, e.confirmed, e.confirmed
+	e.lineage, e.asked, e.hurried, e.durable, e.confirming = next, 0, 0, e.confirmed, e.confirmed
 	m.receiveEarly()
 }
 
