@@ -93,7 +93,8 @@ The holder landed the first copy. Replays and restores took the newest, could no
 
 So lanes replace only `--trust-catalog`. Anchors still need all of the version log, and the kinds have not become fewer.
 
-- A repeat, a batch out of order, and a write that came by a second uploader each make an anchor. That table's writes then wait twice for a moment, as all did before.
+- A batch that overtakes an earlier convoy's, and a write that came by a second uploader, each make an anchor. That table's writes then wait twice for a moment, as all did before.
+  [Repeats](r5-skipping-repeats.md) and [deletes](r5-placeholders.md) did so too, until rules 4 to 6 were widened.
 - Damaged packs and tables, a store too full for the log, and very old keys could each make a replay lose or misplace a write. [That is mended.](r5-replay-and-damage.md)
 - The simulator's version log is a model. The claim is tested only on real processes.
 

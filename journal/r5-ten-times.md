@@ -31,14 +31,14 @@ The nodes' collectors took 2 to 13% of a core. The generator was 2 to 4 ms late 
 
 In most seconds p99 was 140 to 160. Every few seconds the catalog stood still for 50 to 150 ms, and that made the run's p99.
 
-## Five causes
+## Five suspects
 
 1. **The benchmark gave each catalog member two cores.** The leader averages 1.3, but its collector and its audit, which runs for 0.3 to 0.6 s, then starved the loop that applies swaps.
    This was a fault of the set-up and not of a deployment. `bench` now gives a member one core for each 5,000 writes a second, from two to six.
-2. **A checkpoint trimmed its tail in one request,** of 900 keys on average. etcd applies nothing else meanwhile. It now goes in pieces of 128.
+2. **A checkpoint trimmed its tail in one request,** of 900 keys on average. etcd applies nothing else meanwhile. We tried pieces of 128, and took them back: see below.
 3. **Stamps that no one waits for were hedged like writes.** Each copy ended in up to 900 KB of the version log, and so did each pack with a checkpoint's pointer.
    Some node then caught up with the log every 5 to 10 s, which reads megabytes from the catalog and held swaps for 40 to 110 ms.
-   By a reading of the code, the copies filled the log's window, one without the log won, and the holder stored its stamp itself. Such a stamp now gets one pack, and a pointer gets no log.
+   By a reading of the code, the copies filled the log's window, one without the log won, and the holder stored its stamp itself. Once the uploaders have split, such a stamp now gets one pack, and a pointer gets no log.
 4. **One burst doubled the uploaders for good.** They split on a third of a second above 16 MiB a second, and joined only below 4. With four uploaders in place of two, the gap between packs is 16 ms,
    and the upload took 87 / 142 ms in place of 76 / 108. They now split on a load that has lasted a second, and join below 7.5.
 5. **The imitated store's slow moment** lasts 300 ms, and comes 30 s after the store starts. That is at the very end of this command's 20 s, so some runs have it and others don't. It is then 1.5% of the run, and sets p99.
@@ -52,7 +52,18 @@ In most seconds p99 was 140 to 160. Every few seconds the catalog stood still fo
 | and the trim in pieces | 97 / 144 | 11 / 28 | three |
 | and one pack for an unawaited stamp | 100 / 144 | 12 / 28 | none in four runs, and one after a slow moment |
 
-So the cores gained most. The next two removed stalls that we could see, but their gain in p99 is within the noise of single runs. The fourth change has a unit test, and no run of its own.
+Then the builds without and with changes 2 to 4 ran alternately, both with six cores for the catalog, for 16 s so as to end before the slow moment. The host was busy, and made the generator late.
+
+| | p50 | p99 | the generator's lateness, p99 | versions a second | the catalog's CPU, ms a write |
+| --- | --- | --- | --- | --- | --- |
+| without | 118, 101, 97 | 422, 161, 148 | 207, 4, 3 | 7,511, 9,578, 9,615 | 0.092, 0.097, 0.096 |
+| with | 115, 106, 101 | 219, 171, 159 | 17, 5, 4 | 9,497, 9,585, 9,583 | 0.100, 0.105, 0.104 |
+
+**So nearly all of the gain is from the set-up, and none of the product's changes shows in p99.** The trim's pieces cost the catalog 8% more CPU, so they went.
+The third change stays for the catch-ups that it removed, and the fourth because the two worst runs, of 373 and 422 ms, had the 7,500 versions a second of four uploaders. Their generators were late too.
+
+At first the third change held at every load. `TestWritesAndReadsKeepUpWithTheirLoadOnASlowStore`, which allows 15 s, then failed once on a crowded machine, with its message not kept.
+Its longest wait was 10.9 to 14.7 s in 14 other runs, against 10.5 to 13.3 in 11 runs without the change. So below a split, stamps are hedged exactly as before.
 
 ## What did not help
 

@@ -80,6 +80,7 @@ const (
 
 	ForgottenJoins  // by go-back too
 	ForgottenEpochs // likewise
+	Placeholders    // that the check of an answer has replayed in place of deletes
 	counters
 )
 
@@ -94,7 +95,7 @@ var counterNames = [counters]string{
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
 	"inserts", "updates", "conflicts", "too-late", "failed-looks",
 	"foreseen", "anchors", "lanes", "lanes-moved", "forgotten", "replayed",
-	"forgotten-joins", "forgotten-epochs",
+	"forgotten-joins", "forgotten-epochs", "placeholders",
 }
 
 func (c Counter) String() string { return counterNames[c] }

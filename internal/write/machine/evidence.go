@@ -107,7 +107,7 @@ func (m *Machine) answer(a *Attempt) {
 	refusedInLane := a.InLane && a.Result.Outcome != commit.Unknown && a.Result.Outcome != commit.Forgotten
 	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
 	switch anchor := min(cmp.Or(a.Result.Anchor, e.swap), e.swap); {
-	case maintenance, !landed && !refusedInLane:
+	case !refusedInLane && !landed, maintenance && landed:
 		m.emit(a)
 	case anchor <= e.confirmed.logged:
 		m.release(unstamped{Attempt: a, swap: anchor})
@@ -141,7 +141,13 @@ func (m *Machine) stampOnly(a *Attempt) {
 func (m *Machine) holdBack(a *Attempt, swap int64) {
 	e := &m.evidence
 	// The attempt's epoch was open when it landed, and only the open ones are searched for stamps.
-	if e.raiseStamp(max(m.epoch, a.Epoch), swap); a.Caller != (unawaited{}) && swap > e.hurried {
+	// But a checkpoint's is still to come, and a pack of that epoch would make a sound catalog look old.
+	epoch := m.epoch
+	if a.Change.Kind != table.Checkpoint {
+		epoch = max(epoch, a.Epoch)
+	}
+	e.raiseStamp(epoch, swap)
+	if a.Caller != (unawaited{}) && swap > e.hurried {
 		e.asked = e.hurried // An unhurried request will not do for it.
 	}
 	at, _ := slices.BinarySearchFunc(e.waiting, swap+1, func(u unstamped, after int64) int { return cmp.Compare(u.swap, after) })
@@ -160,11 +166,13 @@ func (m *Machine) uploadNothing(here bool) {
 	e := &m.evidence
 	e.asked, e.uploads = e.waiting[len(e.waiting)-1].swap, e.uploads+1
 	m.lastID++
-	awaited := m.lanes.opening != nil || slices.ContainsFunc(e.waiting, func(u unstamped) bool { return u.Caller != (unawaited{}) })
-	if awaited {
+	// Only at a high load is the version log so large that its copies cost more than they gain.
+	hurry := !m.uploads.IsSplit() || m.lanes.opening != nil ||
+		slices.ContainsFunc(e.waiting, func(u unstamped) bool { return u.Caller != (unawaited{}) })
+	if hurry {
 		e.hurried = e.asked
 	}
-	m.stepUploads(upload.Submit{ID: m.lastID, Rows: []byte{}, Here: here, Unhurried: !awaited})
+	m.stepUploads(upload.Submit{ID: m.lastID, Rows: []byte{}, Here: here, Unhurried: !hurry})
 }
 
 // addStamp has a request to an uploader ask for this node's stamp.

@@ -28,6 +28,9 @@ type spread struct {
 	earlier [2]int64
 }
 
+// IsSplit reports whether the cluster's load is too high for one uploader.
+func (m *Machine) IsSplit() bool { return m.origin.splits > 0 }
+
 // hearSplits takes a peer's choice if it is newer.
 func (m *Machine) hearSplits(msg *Message) {
 	splits := min(int(msg.Splits), m.origin.mostSplits())

@@ -21,6 +21,7 @@ func TestOnlyAnAwaitedStampGetsEarlyCopies(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSolo(t, 0, test.takes...)
+			s.origin.splits, s.origin.settled = 1, Never
 			s.SetLane(1, table.Lane{Revision: 1})
 			test.ID, test.Rows = 100, []byte{}
 			s.step(test.Submit)

@@ -221,7 +221,8 @@ func (u *uploader) sendPack() {
 		b.copies, b.flying, b.perhaps, b.sent = b.copies+1, b.flying+1, b.perhaps+1, now
 		p.blocks, p.bytes = append(p.blocks, b), p.bytes+b.bytes
 		for i := range b.writes {
-			if w := &b.writes[i]; len(w.rows) > 0 || !w.riding { // An empty part asks for a stamp, and a pointer needs none.
+			// An empty part asks for the version log. A pointer needs none, and takes it along only while it is small.
+			if w := &b.writes[i]; len(w.rows) > 0 || !w.riding || !u.m.IsSplit() {
 				parts = append(parts, w.rows)
 			}
 		}
