@@ -20,6 +20,32 @@ One thing did change for all tables: a write's `DataSize` now counts what is in 
 
 The ids are in the range that Iceberg reserves. PyIceberg, Polars, DuckDB, Spark and ClickHouse pass over them, also once the table has been altered, and rows that an engine's statement spares keep theirs.
 
+## What they cost
+
+Three alternating runs of b2ff5e6d and ee997f1c, on a machine of their own. The second differs by these columns alone, and neither has the later work on the CPU of a write.
+`BenchmarkFormats` sent 8 million Avro records of ten fields to three nodes of four cores, on S3's latency. A keyed record has a key, of which a few are far commoner than the rest, and one header with a new value.
+
+| | before | with the Kafka columns | by the medians |
+| --- | --- | --- | --- |
+| no key: nodes' µs a record | 3.89, 3.60, 3.55 | 4.46, 3.96, 4.19 | 16% more |
+| keyed: nodes' µs a record | 5.37, 4.66, 4.73 | 6.57, 5.85, 5.79 | 24% more |
+| no key: thousands of records a second | 861, 1,026, 920 | 887, 1,013, 966 | within the noise |
+| keyed: thousands of records a second | 797, 947, 923 | 873, 1,043, 811 | within the noise |
+| an HTTP write of 20 rows, parsed: µs | 14.9, 14.3, 14.3 | 15.7, 13.9, 14.0 | within the noise |
+| its checkpoint: µs | 18.0, 16.9, 17.2 | 21.2, 17.2, 17.0 | within the noise |
+
+The nodes used three to six of their twelve cores, so the rate is held by something else, which was not traced. The keyed runs came second on the same cluster.
+
+`BenchmarkKafkaColumns` takes a write of 20 JSON records of eight columns through one core. These are the medians of the same three runs.
+
+| | parsed, µs | checkpointed, µs | bytes in a pack | bytes in a data file |
+| --- | --- | --- | --- | --- |
+| without the columns | 14.2 | 13.0 | 489 | 262 |
+| no keys or headers | 17.3 | 19.3 | 555 | 277 |
+| keyed | 21.0 | 33.0 | 1,034 | 556 |
+
+A file has all nine of their Parquet columns even if most are null. Leaving those out would need each write's record to say which it has, and was not tried.
+
 ## Smaller choices
 
 - **A batch's digest still covers only its values.** Otherwise a retry across the upgrade would be taken for other records under the same numbers.

@@ -45,3 +45,5 @@ After that one answer, or with a token that may not read the history, only the p
 
 Five small samples were saved again in 286 ways. That found padded files whose quoted fields have no space, `.tsv` files with other delimiters, `#` lines above a header,
 and columns that became strings because of one `(0.5)` or `−0.5`. Left as they are: a spreadsheet's serial dates, which are just numbers, columns of only `$4.50`, and JSON's strings.
+
+Three new samples, in 177 ways, found one more silent misread: a padded file kept its spaces if a quoted field without a space had a doubled quote. JSON below a comment also got an error about CSV. Both are mended.

@@ -30,6 +30,15 @@ Instructions by cachegrind, in thousands for a write of 20 rows with the same tw
 The nested row has a thirteenth value, the map's key, and seven containers, so 20 things to handle against 12. That is near the floor of this design. A stored write has 623 bytes against 581.
 CPU time was taken once, on a busy machine and before the changes below: 1.67, 1.11, 1.58 and 1.06 for those stages, and 1.30 for their sum. A row that is mostly containers, such as one value 16 levels down, was not measured and will be above 1.5.
 
+Later the CPU time was taken on a quiet machine, in three runs each of b2ff5e6d and ee997f1c. The medians meet the aim, and three of the 24 single ratios do not. Later work on flat columns may have moved them.
+
+| nested over flat | median | range |
+| --- | --- | --- |
+| parse and encode | 1.42 | 1.25 to 1.88 |
+| checkpoint | 1.33 | 1.27 to 1.51 |
+| read from writes | 1.38 | 1.34 to 1.39 |
+| read from a data file | 1.36 | 1.31 to 1.60 |
+
 Flat tables first got slower, since each value now goes through a `Slot`. Millions of instructions:
 
 | benchmark | before | at first | now | what won it back |

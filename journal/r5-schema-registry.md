@@ -24,7 +24,7 @@ An earlier run, with smaller buffers in the producers, gave 416,000 and 47,000 f
 At 3.7 µs twelve cores would allow 3.2 million records a second. What held the rate below that was not traced.
 
 Protobuf was the worst, so it got the walk. On one core, making rows of a record of ten fields took 7.3, 7.5 and 6.7 µs of CPU with dynamic messages, and takes 1.6, 1.6 and 1.5, in alternating runs.
-The cluster has not been timed since.
+Protobuf has not been timed on the cluster since. Avro has: [811,000 to 1,043,000 records a second](r5-kafka-columns.md#what-they-cost) on a quiet machine, against a target of 300,000.
 
 **Choices.**
 
