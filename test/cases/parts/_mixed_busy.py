@@ -40,13 +40,14 @@ def repeater(client: Client) -> None:
 
 
 def go_writer(client: Client) -> None:
-    """A call is noted as one attempt. A write has the writer's own name or a number, and some with numbers are given twice."""
+    """A call is noted as one attempt, or as two if it has retried. A write has the writer's own name or a number, and some with numbers are given twice."""
     writer = subprocess.Popen([PROGRAM, client.cluster.token, *map(client.cluster.url, client.cluster.nodes)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
     calls: list[tuple[str, float]] = []
 
     def listen() -> None:
-        for number, status, answer in map(json.loads, writer.stdout):
-            client.note("append", w=calls[number][0], node=None, begin=calls[number][1], end=now(), status=status, answer=answer)
+        for number, status, answer, retried in map(json.loads, writer.stdout):
+            for outcome in [{"status": 504, "answer": {}}] * retried + [{"status": status, "answer": answer}]:
+                client.note("append", w=calls[number][0], node=None, begin=calls[number][1], end=now(), **outcome)
     listener = in_background(listen)
     for number, _ in enumerate(client.rounds(0.015), 1):
         name, named = client.random.choice(BUSY), client.chance(0.5)

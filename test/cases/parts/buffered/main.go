@@ -50,7 +50,7 @@ func main() {
 	reports.Wait()
 }
 
-// report prints a write's number, the status that its outcome stands for, and its receipt or error.
+// report prints a write's number, the status that its outcome stands for, its receipt or error, and whether it was retried.
 func report(number int, pending *client.Pending) {
 	receipt, err := pending.Wait()
 	status, answer := 200, any(receipt)
@@ -60,7 +60,7 @@ func report(number int, pending *client.Pending) {
 	if unknown := new(*client.UnknownOutcomeError); errors.As(err, unknown) {
 		status = 504
 	}
-	line, err := json.Marshal([]any{number, status, answer})
+	line, err := json.Marshal([]any{number, status, answer, receipt.Retried})
 	if err != nil {
 		log.Fatal(err)
 	}
