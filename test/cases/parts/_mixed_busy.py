@@ -8,7 +8,16 @@ from typing import Any
 
 import _mixed_clients as http
 import _mixed_foreign as foreign
-from _mixed_clients import DELETING, EXPIRING, PLAIN, UNSURE, Client, in_background, now, stamp
+from _mixed_clients import (
+    DELETING,
+    EXPIRING,
+    PLAIN,
+    UNSURE,
+    Client,
+    in_background,
+    now,
+    stamp,
+)
 
 BUSY = PLAIN, DELETING, DELETING, EXPIRING
 KAFKA_COLUMNS = "_turntable_key,_turntable_headers,_turntable_timestamp,_turntable_partition"
