@@ -30,3 +30,25 @@ func TestARestoreNamesAndSetsAsideAWriteOfWhichOnlyACopyIsLeft(t *testing.T) {
 		t.Errorf("it has set aside only %v", s.keys(folder))
 	}
 }
+
+func TestAHedgedCopyInATaggedPackIsNoNewWrite(t *testing.T) {
+	seen, name := copies{}, table.PackPrefix+table.Position{Epoch: 1}.String()+"-node-"
+	if !seen.isNew(copies{}, name+"1~7-a-1.5", 9) || seen.isNew(copies{}, name+"2~7-a-2.5", 9) {
+		t.Error("it is")
+	}
+}
+
+func TestASalvagedWriteThatACheckpointHasArchivedIsNoLoss(t *testing.T) {
+	r := newWithLanes(t, openCatalog(t))
+	b := r.take()
+	b.Quiet = false // The nodes here are no members.
+	r.append(0)
+	f := r.snap.Tail[len(r.snap.Tail)-1].Writes[0].File
+	must(t, r.store.Put(t.Context(), table.SalvageKey(f), make([]byte, f.Length)))
+	r.checkpoint(0)
+	r.swap()
+	r.lose(f.Object)
+	r.append(0)
+	r.crash()
+	r.restore(b, false)
+}
