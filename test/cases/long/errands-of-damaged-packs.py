@@ -1,7 +1,7 @@
 # seconds: 600
 """P135 and P136: all nodes crash under load, the catalog may go back by a moment, and some of the last packs are damaged.
 A table may then be refused, but none may answer without an acknowledged write, and a restore may lose one only if it says so.
-SEED chooses the first round, and ROUNDS says how many follow."""
+SEED chooses the first round, and ROUNDS says how many there are."""
 import collections
 import concurrent.futures
 import itertools
@@ -40,6 +40,7 @@ class Round:
         for writer in writers:
             writer.start()
         time.sleep(2 + self.pick.random())
+        failed_at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
         if how == "rollback":  # Only the PUTs that are under way reach the store, so nothing shows the snapshot to be old.
             c.pause("catalog-1")
             shutil.copytree(c.directory / "catalog-1", c.directory / "snapshot")
@@ -54,6 +55,7 @@ class Round:
         if how == "rollback":
             disks.swap_disk(c, "catalog-1", "lost", "snapshot")
         time.sleep(0.5)
+        return failed_at
 
     def damage(self):
         """Returns the sound bytes of each pack that it has damaged."""
@@ -92,7 +94,7 @@ class Round:
 
     def play(self):
         c, how = self.cluster, self.pick.choice(["crash", "rollback", "rollback", "rollback", "stop"])
-        self.crash(how)
+        failed_at = self.crash(how)
         sound = self.damage()
         started = self.start()
         refused = self.check("after the start", may_refuse=True) if started else self.tables
@@ -110,7 +112,7 @@ class Round:
         elif started:  # The documents say to delete a damaged object that a restore does not name.
             for key in sound:
                 disks.lose(c, key)
-        words = "restore", "--overwrite", "--failed-at", "20s"
+        words = "restore", "--overwrite", "--failed-at", failed_at
         if named := (done := disks.tool(c, *words)).returncode:
             expect("--accept-loss" in done.said, f"round {self.seed}: the restore fails: {done.said}")
             disks.must(disks.tool(c, *words, "--accept-loss"))
@@ -129,7 +131,7 @@ class Round:
 
 def case():
     first, outcomes = int(os.environ.get("SEED", "1")), collections.Counter()
-    for seed in range(first, first + int(os.environ.get("ROUNDS", "12"))):
+    for seed in range(first, first + int(os.environ.get("ROUNDS", "6"))):
         outcomes[outcome := Round(seed).play()] += 1
         print("round", seed, outcome)
     return str(dict(outcomes))

@@ -1,7 +1,7 @@
 # needs: readers kafka
 # seconds: 700
 """P106 to P110, P126, P133 and P134: a few tables are kept busy with repeats and deletes, while the catalog is lost or goes back and all nodes crash or sleep.
-FLAGS are those of `up`, FAULTS=mixed has the usual faults instead, FAULTS=moments has only rollbacks that nothing shows,
+FLAGS are those of `up`, FAULTS=mixed has the usual faults instead, FAULTS=moments has only rollbacks by a moment,
 and EPOCHS=default leaves every setting as it is. parts/_mixed_run.py explains SEED and the other variables."""
 import os
 import time
@@ -16,7 +16,7 @@ read_everything = _mixed_run.last_look
 
 
 class Moments(ReplayFaults):
-    """These need no restore, so a run has many more replays."""
+    """Each comes while PUTs are under way, so a run has many more versions that are made again."""
 
     def play(self, until, only_long=False):
         while now() < until - 6:
