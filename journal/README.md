@@ -449,6 +449,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore sets little aside, and nodes delete it in time](r5-restore-sets-little-aside.md)
 - [Records from a schema registry's serializers](r5-schema-registry.md)
 - [The check after the last fixes](r5-second-check.md)
+- [The check of damage, repeats in lanes and Kafka's columns](r5-third-check.md)
 - [Tokens, namespaces and settings outlive the catalog](r5-settings-log.md)
 - [Objects without checksums are written again](r5-signing-old-objects.md)
 - [Simulating what ships](r5-simulator-defaults.md)

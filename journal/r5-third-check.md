@@ -1,0 +1,57 @@
+# The check of damage, repeats in lanes and Kafka's columns
+
+Someone who wrote none of them listed [the new promises](../test/independent/promises.md), P133 to P137, and checked them and the replay with seeds that no one had used.
+No acknowledged write was lost, doubled or moved to another version, and no read was wrong. Two false alarms were found, and both are fixed.
+
+Each run was made once. They shared eight cores of a machine whose load average was 50 to 400, so their waits say little.
+
+## What is new
+
+- `mixed-history-repeats` keeps three tables busy with racing and late repeats, deletes, bundles, Go's buffered writer, and Kafka records with keys, headers and timestamps. A run has 2,000 to 8,000 answers that say `duplicate`.
+- `errands-of-damaged-packs` crashes all nodes under load, may take the catalog back by a moment, and cuts short or changes some of the last packs. It then starts the nodes, restores, and sends every write again.
+
+CI plays neither.
+
+## What ran
+
+A commit with a plus was a trial merge of main with work that had yet to land.
+
+| commit | case and seed | outcome |
+| --- | --- | --- |
+| `5328a247` | `replays` 9101 (steady), 9102, 9107 (upgrade) and 9108 (pack stores); `lost-catalogs` 9103; `rollbacks` 9104; `pack-stores` 9109 | All held. |
+| `5328a247` | `disks` 9105 | **Failed**: one engine's conflict, below. |
+| `e40d8216`+ | `repeats` 9201, 9202, and 9203 with default epochs | **The first two failed**: a sound catalog was refused. The third held. |
+| `e40d8216`+ | `damaged-packs` 9300 to 9303 | Held. Two rounds withheld a table. |
+| `54ba3cfe`+ | `repeats` 9211, 9212 (pack stores) and 9213 (kills, pauses and cuts); `replays` 9214 | **9211 failed**: a restore saw a loss. The others held. |
+| `54ba3cfe`+ | 60,000 odd rows of JSON, also sent to `52f489f5`; 6,000 heads in any order, case and split, on kept connections | Both builds took the same 23,247 rows, with the same values. Each head got its own token's and table's answer. The script was not kept. |
+| `3c0eac36` | `repeats` 9221; `bench --nodes 48 --scale 0.1 --cloud --store-profile s3 --faults kill,pause --traffic repeats` | Both held. The benchmark checked 348,038 rows. Other writers stalled for 4.5 s at the kill, when the p99 had been 3 s before it, and for 0.9 s at the pause. |
+| `b600db41`+ | `repeats` 9231 (default epochs), 9232 (rollbacks) and 9234 (lost catalogs); `damaged-packs` 9310 to 9317 | All held. In two rounds the nodes refused the catalog. |
+| `514d242f`+ | `repeats` with `FAULTS=moments` 9241, 9242 and 9243; `moved-packs` 9244 | All held. The first two made 257 acknowledged writes' versions again. |
+LAST
+
+Some runs also met the known conflict of an engine's delete with an update.
+
+## What was found
+
+- **A starting node refused a sound catalog** (P110), since the store had a name from six epochs ahead. A refused checkpoint had asked for a stamp in its own epoch, which lies in the future.
+  Its author found that at the same time, and `54ba3cfe` mended it before the work landed. It did not come back.
+- **After a plain crash, a restore asked for `--accept-loss`** (P109). It counted salvaged copies of writes that a checkpoint had since archived. That is old, and at the default settings needs a table that was stuck for two days.
+  The run's store was not kept, so we found the cause by ruling out the others, and then showed it with one node at `3c0eac36`. That script passes at `92110550`.
+- **PyIceberg refused its own delete with "Cannot find starting snapshot"** (P63), once. The statement took 14 s, and began just as a restore ended. With the run's short epochs its view may have lapsed, and the README lists such conflicts.
+  The judge excuses those only for a 409. We did not prove that cause, and changed nothing.
+- **A restore blames "the catalog's copy" of a withheld table,** and names no pack. It still asks for `--accept-loss` once the pack is back and nothing is lost.
+
+## The check's own mistakes
+
+- In 9201 the judge also called six writes of Go's writer refused and landed. Each was a duplicate of its own retry, which the record did not show. It now does.
+- Up to 9317 the damaged packs' restore was given a `--failed-at` of 20 s ago. In the two rounds that took longer it rightly saw a loss, so they could not have shown a silent one. It now gets the time of the crash.
+- Seed 9233 was given a flag that `up` lacks, and did not start.
+
+## Not checked
+
+- **Placeholders only thinly.** A replay must meet a delete in the moment before its stamp, and about ten did in all.
+- 48 nodes at the full load, or on a quiet machine. So nothing here says what a fault costs there.
+- Overload and its shedding, and the commit path at ten times the load.
+- Kafka's columns for tombstones, for other producers, in `where`, in engines and after erasure. Which leaders a refusing node names, and how quickly the catalog fails over: only the 15 s were judged.
+- Damaged packs on pack stores, a damaged table, and a pack that has vanished.
+- The scenarios of test/independent.
