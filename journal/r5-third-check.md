@@ -1,7 +1,7 @@
 # The check of damage, repeats in lanes and Kafka's columns
 
 Someone who wrote none of them listed [the new promises](../test/independent/promises.md), P133 to P137, and checked them and the replay with seeds that no one had used.
-No acknowledged write was lost, doubled or moved to another version, and no read was wrong. Two false alarms were found, and both are fixed.
+No acknowledged write was lost, doubled or moved to another version, and no read was wrong. Three false alarms were found. Two are fixed, and **one of a restore is open**.
 
 Each run was made once. They shared eight cores of a machine whose load average was 50 to 400, so their waits say little.
 
@@ -27,7 +27,10 @@ A commit with a plus was a trial merge of main with work that had yet to land.
 | `3c0eac36` | `repeats` 9221; `bench --nodes 48 --scale 0.1 --cloud --store-profile s3 --faults kill,pause --traffic repeats` | Both held. The benchmark checked 348,038 rows. Other writers stalled for 4.5 s at the kill, when the p99 had been 3 s before it, and for 0.9 s at the pause. |
 | `b600db41`+ | `repeats` 9231 (default epochs), 9232 (rollbacks) and 9234 (lost catalogs); `damaged-packs` 9310 to 9317 | All held. In two rounds the nodes refused the catalog. |
 | `514d242f`+ | `repeats` with `FAULTS=moments` 9241, 9242 and 9243; `moved-packs` 9244 | All held. The first two made 257 acknowledged writes' versions again. |
-LAST
+| `92110550` | `repeats` 9251; `replays` 9253 (upgrade, with engines) | The first held. **The second failed**: two engines' conflicts, below. |
+| `81853926` | `shared-turns` 9261; `repeats` 9262 | The first held. **9262 failed**: a restore saw a fork. |
+| `81853926` | `damaged-packs` 9320 to 9322 | Held. |
+| `850f24d3` | that benchmark at `--scale 0.2` | Held, with 687,326 rows. Other writers stalled for 0.5 s at the kill and 0.8 s at the pause. |
 
 Some runs also met the known conflict of an engine's delete with an update.
 
@@ -37,6 +40,11 @@ Some runs also met the known conflict of an engine's delete with an update.
   Its author found that at the same time, and `54ba3cfe` mended it before the work landed. It did not come back.
 - **After a plain crash, a restore asked for `--accept-loss`** (P109). It counted salvaged copies of writes that a checkpoint had since archived. That is old, and at the default settings needs a table that was stuck for two days.
   The run's store was not kept, so we found the cause by ruling out the others, and then showed it with one node at `3c0eac36`. That script passes at `92110550`.
+- **Open: a second restore saw "two versions 1445" and a lost delete,** and asked for `--accept-loss` (P109, P110). With that flag, every acknowledged write and delete was there.
+  The uploader had been killed, and the catalog lost 0.1 s later while the holder slept. The first restore made version 1445 by its replay. The holder woke, the catalog was lost again, and the second restore was given an old backup.
+  Our guess is that the woken holder stored its own 1445, of which no client was told, and that `findFork` takes the replay's ticket for one of the same history. It was seen once, with `FLAGS="--nodes 3 --store-latency 40ms"`.
+- **A table's choice of snapshot isolation does not outlive an upgrade from `52f489f5`,** which accepts that property and stores nothing. So in 9253 PyIceberg refused two deletes (P63), as it should at the new default.
+  The changelog now says to choose after the upgrade. `FAULTS=upgrade` still chooses before it, so it can fail in this way unless `CLIENTS=steady`.
 - **PyIceberg refused its own delete with "Cannot find starting snapshot"** (P63), once. The statement took 14 s, and began just as a restore ended. With the run's short epochs its view may have lapsed, and the README lists such conflicts.
   The judge excuses those only for a 409. We did not prove that cause, and changed nothing.
 - **A restore blames "the catalog's copy" of a withheld table,** and names no pack. It still asks for `--accept-loss` once the pack is back and nothing is lost.
