@@ -152,3 +152,17 @@ func (l *Limit) Held() int64 {
 	defer l.mu.Unlock()
 	return l.room.used
 }
+
+// Tokens returns how many tokens hold some, or wait.
+func (l *Limit) Tokens() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.room.tokens)
+}
+
+// OfToken returns how much a token holds and waits for.
+func (l *Limit) OfToken(token string) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.room.Token(token)
+}

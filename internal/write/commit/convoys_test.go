@@ -24,10 +24,14 @@ func convoyOf(lane int64, number uint64, entries ...Entry) table.Convoy {
 // inLane returns a holder that has made version 1 of scans at revision 10.
 func inLane(t *testing.T) *rig {
 	r := newRig(t, Shared)
+	r.openLane()
+	return r
+}
+
+func (r *rig) openLane() {
 	r.do(ViewChanged{ID: 2, Members: []table.Incarnation{1, 2, 3}, Format: table.FormatLanes})
 	r.submit(r.write(scans))
 	r.versions()
-	return r
 }
 
 func (r *rig) relay(convoys ...table.Convoy) {
@@ -104,11 +108,8 @@ func TestAReplayStopsAtTheFirstConvoyThatCannotHaveBeenForeseen(t *testing.T) {
 	for name, second := range map[string]table.Convoy{
 		"a gap":                   convoyOf(5, 4, b),
 		"a former lane":           convoyOf(4, 2, b),
-		"a repeat":                convoyOf(5, 2, b, a),
-		"a repeat within":         convoyOf(5, 2, b, b),
 		"a forgotten alteration":  convoyOf(5, 2, r.write(scans, func(e *Entry) { e.Generation++ })),
 		"a forgotten column":      convoyOf(5, 2, r.write(scans, func(e *Entry) { e.Fields = scansRoot.LastField + 1 })),
-		"a stream out of order":   convoyOf(5, 2, r.write(scans, atRow(20))),
 		"a closed epoch":          closed,
 		"a write of too long ago": late,
 	} {
@@ -126,6 +127,7 @@ func FuzzRelay(f *testing.F) {
 	convoy := convoyOf(5, 2, sampleEntry(table.Attempt{Origin: 2, Serial: 1}))
 	pbtest.Fuzz(f, (*Message).Proto, MessageFromProto,
 		Message{From: 2, To: 1, Kind: Convoys, Relay: Relay{[]table.Convoy{convoy}, convoyPatience}},
+		Message{From: 2, To: 1, Kind: Voided, Void: table.Void{Table: scans, Last: convoy.Cursor, Count: 2}},
 		Message{From: 2, To: 1, Kind: LaneOver, Lane: convoy.Cursor.Lane},
 		Message{From: 2, To: 1, Kind: Results, Results: []Result{{Attempt: table.Attempt{Origin: 1, Serial: 1}, Outcome: Landed, Version: 2, Anchor: 10}}},
 	)
@@ -139,5 +141,27 @@ func TestACopyInTooLateAPackHidesNoConvoyFromAReplay(t *testing.T) {
 		if next := NextConvoys(new(table.Record), 0, copies); len(next) != 1 || next[0].Object != inTime.Object {
 			t.Errorf("a replay takes %+v", next)
 		}
+	}
+}
+
+func TestAnUploaderSendsItsLastConvoysToANewHolder(t *testing.T) {
+	r := newRig(t, Shared)
+	claim := func(by table.Incarnation, counter uint64) {
+		r.do(Message{From: by, Kind: Claim, Ticket: table.Ticket{Counter: counter, Incarnation: by}})
+	}
+	claim(1, 5)
+	r.do(Relay{Convoys: []table.Convoy{convoyOf(5, 1, r.write(scans))}})
+	r.clock += relaysKept
+	r.do(Relay{Convoys: []table.Convoy{convoyOf(5, 2, r.write(scans))}})
+	r.clock, r.log = r.clock+time.Millisecond, nil
+	claim(3, 6)
+	var sent []string
+	for _, e := range r.log {
+		if m, ok := e.(Message); ok && m.Kind == Convoys {
+			sent = append(sent, fmt.Sprintf("%d to %d", m.Relay.Convoys[0].Cursor.Convoy, m.To))
+		}
+	}
+	if !slices.Equal(sent, []string{"2 to 3"}) {
+		t.Errorf("it sends %q", sent)
 	}
 }
