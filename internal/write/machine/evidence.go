@@ -48,6 +48,7 @@ type evidence struct {
 	lineage table.Lineage
 
 	asked   int64 // the highest stamp that this node has asked for
+	hurried int64 // likewise, with all the hedging of a write
 	uploads int   // that it has in flight for that
 	// Of the stamps that are durable, it has asked the catalog to confirm those in confirming, in so many requests that are in flight.
 	durable, confirming, confirmed stamps
@@ -105,8 +106,9 @@ func (m *Machine) answer(a *Attempt) {
 	landed := a.Result.Outcome == commit.Landed || a.Result.Outcome == commit.Duplicate
 	refusedInLane := a.InLane && a.Result.Outcome != commit.Unknown && a.Result.Outcome != commit.Forgotten
 	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
+	nameTaken := a.Result.Outcome == commit.NameReused // It tells of another write, which must not be forgotten then.
 	switch anchor := min(cmp.Or(a.Result.Anchor, e.swap), e.swap); {
-	case !refusedInLane && !landed, maintenance && landed:
+	case !refusedInLane && !landed && !nameTaken, maintenance && landed:
 		m.emit(a)
 	case anchor <= e.confirmed.logged:
 		m.release(unstamped{Attempt: a, swap: anchor})
@@ -146,6 +148,9 @@ func (m *Machine) holdBack(a *Attempt, swap int64) {
 		epoch = max(epoch, a.Epoch)
 	}
 	e.raiseStamp(epoch, swap)
+	if a.Caller != (unawaited{}) && swap > e.hurried {
+		e.asked = e.hurried // An unhurried request will not do for it.
+	}
 	at, _ := slices.BinarySearchFunc(e.waiting, swap+1, func(u unstamped, after int64) int { return cmp.Compare(u.swap, after) })
 	e.waiting = slices.Insert(e.waiting, at, unstamped{Attempt: a, swap: swap})
 }
@@ -162,7 +167,13 @@ func (m *Machine) uploadNothing(here bool) {
 	e := &m.evidence
 	e.asked, e.uploads = e.waiting[len(e.waiting)-1].swap, e.uploads+1
 	m.lastID++
-	m.stepUploads(upload.Submit{ID: m.lastID, Rows: []byte{}, Here: here})
+	// Only at a high load is the version log so large that its copies cost more than they gain.
+	hurry := !m.uploads.IsSplit() || m.lanes.opening != nil ||
+		slices.ContainsFunc(e.waiting, func(u unstamped) bool { return u.Caller != (unawaited{}) })
+	if hurry {
+		e.hurried = e.asked
+	}
+	m.stepUploads(upload.Submit{ID: m.lastID, Rows: []byte{}, Here: here, Unhurried: !hurry})
 }
 
 // addStamp has a request to an uploader ask for this node's stamp.
@@ -264,7 +275,7 @@ func (m *Machine) onLineage(next table.Lineage) {
 		}
 		e.stamp.Revision = e.swap
 	}
-	e.lineage, e.asked, e.durable, e.confirming = next, 0, e.confirmed, e.confirmed
+	e.lineage, e.asked, e.hurried, e.durable, e.confirming = next, 0, 0, e.confirmed, e.confirmed
 	m.receiveEarly()
 }
 
