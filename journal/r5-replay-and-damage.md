@@ -85,6 +85,8 @@ A repeat with the same body is still called a duplicate, which is true, and a re
 - **A restore's replay kept the names from before a replayed checkpoint.** It so refused a key that the holder had rightly forgotten and admitted. It now follows that checkpoint's names.
 - **Two false alarms of `restore`.** The independent check found that it took a salvaged write for a lost one once a checkpoint had archived that. It now looks in the log's records too.
   And our own tag hid from it that two packs were copies, since it compared their names up to the last hyphen.
+- **A holder that slept through a restore logged its last anchors late,** where the restore had replayed convoys. A second restore then saw two histories, and asked for `--accept-loss`.
+  If the table had had no version since, it could even keep the late one for being longer. It now drops what was logged from a restore's first replayed version on, unless a restore has given something up.
 
 ## The simulator's view and epoch
 

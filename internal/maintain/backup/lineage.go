@@ -90,6 +90,16 @@ func (s *sources) passOverForgotten() {
 	}
 }
 
+// lastLossyRestore returns the epoch of the last restore on this store that has given something up, or 0.
+func (s *sources) lastLossyRestore() (last table.Epoch) {
+	for name := range s.restores {
+		if epoch, _, _ := parseRestore(name); strings.HasSuffix(name, lossySuffix) {
+			last = max(last, epoch)
+		}
+	}
+	return last
+}
+
 // elsewhere returns those of b's restores that were made on another copy of the store.
 func (s *sources) elsewhere(b *Backup) []string {
 	return slices.DeleteFunc(b.restores(), func(name string) bool { return s.restores[name] })

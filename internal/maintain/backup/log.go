@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -87,7 +88,31 @@ func (r *roller) readLog(ctx context.Context, objects map[table.ID]map[string]in
 	if err := r.readCreated(ctx, all); err != nil {
 		return nil, err
 	}
+	all.dropLate(r.sources.lastLossyRestore())
 	return all.byTable(), nil
+}
+
+// dropLate forgets what a history has logged of a table from the version on that a restore of it has replayed, once nodes have logged that.
+// The restore found no record there, so these were stored after it, by a node that had slept, and were told to no one.
+// That does not hold up to the restore of the epoch lossy, which may have gone without a part of the log.
+func (l *logReader) dropLate(lossy table.Epoch) {
+	type history struct {
+		table      table.ID
+		restoredIn table.Epoch
+	}
+	replayedFrom := map[history]uint64{}
+	for at, record := range l.records {
+		if record == nil || !replayedByRestore(record) {
+			continue
+		}
+		if h := (history{at.table, restoredIn(record.Ticket.Incarnation)}); lossy <= h.restoredIn && h.restoredIn < at.restoredIn {
+			replayedFrom[h] = min(cmp.Or(replayedFrom[h], at.version), at.version)
+		}
+	}
+	maps.DeleteFunc(l.records, func(at place, _ *table.Record) bool {
+		from, replayed := replayedFrom[history{at.table, at.restoredIn}]
+		return replayed && at.version >= from
+	})
 }
 
 // readCreated adds the first roots of the tables that have no version in the log, and are in no source.

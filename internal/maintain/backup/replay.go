@@ -125,6 +125,10 @@ func replayTicket(parent table.Ticket, lane table.Lane) table.Ticket {
 	return table.Ticket{Counter: parent.Counter, Incarnation: table.Incarnation(restored+1)*incarnationsPerEpoch - 1}
 }
 
+func replayedByRestore(r *table.Record) bool {
+	return r.Node == table.Replayer && r.Ticket == replayTicket(r.Ticket, table.Lane{})
+}
+
 // secureReplayed is for pack stores. See replay.Secure.
 func (r *roller) secureReplayed(ctx context.Context, all []restored) error {
 	var records []table.Record

@@ -139,3 +139,38 @@ func TestARestoreTakesTheCopyOfAConvoyWhoseRowsAreSound(t *testing.T) {
 	r.restore(b, false)
 	r.hasAllBut()
 }
+
+// A holder has made anchors, and sleeps before it has logged them. A restore replays a convoy in their place, which nodes then show.
+func TestVersionsThatAreLoggedAfterARestoreDoNotOutrankItsReplay(t *testing.T) {
+	for _, anchors := range []int{1, 2} {
+		c := openCatalog(t)
+		r := newWithLanes(t, c)
+		b, before := r.take(), r.snap
+		before.Tail = slices.Clip(before.Tail)
+		r.convoys(0, 1)
+		r.crash()
+		r.restore(b, false)
+		shown, err := Take(t.Context(), c)
+		must(t, err)
+		told := shown.Tables[0]
+
+		r.snap = before
+		for range anchors {
+			r.write(3)
+		}
+		for restore, records := range map[table.Epoch][]table.Record{1: r.snap.Tail, shown.RestoredIn: told.Tail} {
+			log := table.Log{RestoredIn: restore}
+			for _, record := range records {
+				log.Entries = append(log.Entries, table.LogEntry{Table: scans, Record: table.Marshal(record.Proto())})
+			}
+			must(t, r.store.Put(t.Context(), table.WithLog(fmt.Sprint(table.StampPrefix, table.Position{Epoch: restore}, "-late"), 0), log.Marshal()))
+		}
+		r.loseCatalog()
+		r.restore(b, false)
+		got, err := c.ReadID(t.Context(), scans, 0)
+		must(t, err)
+		if got.Head.Rows != told.Head.Rows || !slices.ContainsFunc(got.Tail, func(v table.Record) bool { return sameVersion(v.Head(), told.Head) }) {
+			t.Errorf("after %d late anchors the table is at %+v, and readers have seen %+v", anchors, got.Head, told.Head)
+		}
+	}
+}
