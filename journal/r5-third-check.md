@@ -31,6 +31,7 @@ A commit with a plus was a trial merge of main with work that had yet to land.
 | `81853926` | `shared-turns` 9261; `repeats` 9262 | The first held. **9262 failed**: a restore saw a fork. |
 | `81853926` | `damaged-packs` 9320 to 9322 | Held. |
 | `850f24d3` | that benchmark at `--scale 0.2` | Held, with 687,326 rows. Other writers stalled for 0.5 s at the kill and 0.8 s at the pause. |
+| `850f24d3` | `repeats` 9271 (default epochs); `replays` 9272; `lost-catalogs` 9273 | All held. `disks` 9275 was stopped part-way, to free the machine. |
 
 Some runs also met the known conflict of an engine's delete with an update.
 
@@ -62,4 +63,4 @@ Some runs also met the known conflict of an engine's delete with an update.
 - Overload and its shedding, and the commit path at ten times the load.
 - Kafka's columns for tombstones, for other producers, in `where`, in engines and after erasure. Which leaders a refusing node names, and how quickly the catalog fails over: only the 15 s were judged.
 - Damaged packs on pack stores, a damaged table, and a pack that has vanished.
-- The scenarios of test/independent.
+- The scenarios of test/independent, and whatever landed after `850f24d3`.
