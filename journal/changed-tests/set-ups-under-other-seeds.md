@@ -12,4 +12,6 @@ Evicting a node that no write waits for as quickly as a holder would have mended
 
 Checked by someone who did not write the change: the first is as strict, and now always hits the holder. The other two demand the same, of **narrower** runs: no table's first write, and no uneven deal. The drawn scripts still play both, without these two scripts' counts.
 
-The third had waits of 5 and 12 s for that count. With those of 4 and 10 s it fails under 1 of 150 seeds, since its busier uploader is still close to the load at which it splits.
+The third had waits of 5 and 12 s for that count, and now has 4 and 10. Spread evenly, its 800 writes a second put the busier uploader within a few percent of the load at which it splits, under every seed.
+Once uploaders split only on a load that lasts, 5 of 50 seeds split during the counted second. **Its load is therefore 1,000 now,** at which both splits are due at once. Its waits and expectations are the same.
+Two of 300 seeds (174 and 233) still open a lane in its last two seconds. That was not traced.
