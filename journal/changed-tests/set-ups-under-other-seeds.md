@@ -15,3 +15,5 @@ Checked by someone who did not write the change: the first is as strict, and now
 The third had waits of 5 and 12 s for that count, and now has 4 and 10. Spread evenly, its 800 writes a second put the busier uploader within a few percent of the load at which it splits, under every seed.
 Once uploaders split only on a load that lasts, 5 of 50 seeds split during the counted second. **Its load is therefore 1,000 now,** at which both splits are due at once. Its waits and expectations are the same.
 Two of 300 seeds (174 and 233) still open a lane in its last two seconds. That was not traced.
+
+That change was checked too, by someone who did not write it. A split that is due is no fault, so the script was wrong to count one. It now has a heavier load under the same limits, but **nothing covers a load at the very point of splitting**.
