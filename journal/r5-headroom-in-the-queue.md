@@ -14,6 +14,8 @@ It also overbooked by one job a second while the cores were calm, which they are
 
 These rules were tested in virtual time. What they cost a whole run had not been measured when this was written. A failed job's line now says how full its cores were.
 
+Twelve tests were measured singly under the detector, on a crowded machine. Their averages were within their weights, at 1.2 to 4.0 cores, but their busiest five seconds took up to twice as much. So the weights stay.
+
 The queue counts only the CPU of processes that a job waits for. That leaves out the clusters of the cases, so its total is too low.
 
 ## The simulator
