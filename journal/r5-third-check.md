@@ -1,7 +1,7 @@
 # The check of damage, repeats in lanes and Kafka's columns
 
 Someone who wrote none of them listed [the new promises](../test/independent/promises.md), P133 to P137, and checked them and the replay with seeds that no one had used.
-No acknowledged write was lost, doubled or moved to another version, and no read was wrong. Three false alarms were found. Two are fixed, and **one of a restore is open**.
+No acknowledged write was lost, doubled or moved to another version, and no read was wrong. Three false alarms were found. Two are fixed. The third, of a restore, [got a fix](r5-replay-and-damage.md) after the check had ended.
 
 Each run was made once. They shared eight cores of a machine whose load average was 50 to 400, so their waits say little.
 
@@ -41,7 +41,7 @@ Some runs also met the known conflict of an engine's delete with an update.
   Its author found that at the same time, and `54ba3cfe` mended it before the work landed. It did not come back.
 - **After a plain crash, a restore asked for `--accept-loss`** (P109). It counted salvaged copies of writes that a checkpoint had since archived. That is old, and at the default settings needs a table that was stuck for two days.
   The run's store was not kept, so we found the cause by ruling out the others, and then showed it with one node at `3c0eac36`. That script passes at `92110550`.
-- **Open: a second restore saw "two versions 1445" and a lost delete,** and asked for `--accept-loss` (P109, P110). With that flag, every acknowledged write and delete was there.
+- **A second restore saw "two versions 1445" and a lost delete,** and asked for `--accept-loss` (P109, P110). With that flag, every acknowledged write and delete was there.
   The uploader had been killed, and the catalog lost 0.1 s later while the holder slept. The first restore made version 1445 by its replay. The holder woke, the catalog was lost again, and the second restore was given an old backup.
   Our guess is that the woken holder stored its own 1445, of which no client was told, and that `findFork` takes the replay's ticket for one of the same history. It was seen once, with `FLAGS="--nodes 3 --store-latency 40ms"`.
 - **A table's choice of snapshot isolation does not outlive an upgrade from `52f489f5`,** which accepts that property and stores nothing. So in 9253 PyIceberg refused two deletes (P63), as it should at the new default.
