@@ -25,6 +25,35 @@ With 2 s of patience, one node of one core fell to between 0 and 3% of its best 
 
 The first four were not timed apart. Together they kept 70% of the best rate in a flood of 6 s and 95% after it, where the old node kept 39% and 0% (one run each).
 
+## Figures
+
+Three alternating runs on a quiet machine of 32 cores, with four clusters side by side. Each had 12,000 real TLS connections, and cloud latency.
+
+```sh
+make crowd CROWD_FLAGS='-run Three -flood 6s -patience 2s'
+make crowd CROWD_FLAGS='-run Third -patience 10s -node-cores 2'
+```
+
+The nodes have one core in all, and the best rate was 4,400 to 5,100 writes/s. At that rate the backlog takes 16 s. A run was ended after 60 s, about 35 s after its flood, and **the old build had drained in none of its nine.**
+
+| now | of the best rate, in the flood | after it | seconds to drain |
+| --- | --- | --- | --- |
+| one node, 2 s of patience | 93, 90, 83% | 91, 109, 101% | 18.4, 14.7, 16.9 |
+| one node, 10 s | 98, 82, 78% | 95, 98, 101% | 17.0, 17.5, 17.2 |
+| three nodes, 2 s | 81% once | 92% | 19.2, and **twice not drained** |
+
+These shares flatter. The best rate is found before the collector relaxes, and in one run it was 6,443 afterwards in place of 4,935. Against that, the flood kept 69%. A node peaked at 790 MiB, where the old one had 590 to 770.
+The runs were ended before their check of rows and evictions.
+
+A third reconnected at once, three times in each run, to one node of two cores at 40% of its best rate. The third had all written again after 3 to 5 s.
+
+| | the others' p99 in the next 4 s, ms | times that of the 4 s before |
+| --- | --- | --- |
+| before | 210, 150, 196; 1,460, 279, 1,395; 176, 223, 1,333 | 1.2 to 8.3, median 2.6 |
+| now | 107, 137, 198; 166, 237, 154; 273, 170, 156 | 0.6 to 3.2, median 1.2 |
+
+The calm p99 was itself anywhere from 69 to 204 ms, so the ratios are noisy. Four of nine were above 1.25.
+
 ## What failed
 
 - **Other settings gained nothing,** in one run each: refusing from 1 s kept 58% and 88%, and 150 returns a second within 12 s kept 53% and 94%.
@@ -44,4 +73,7 @@ Letting each wait for room instead was not built: that would use up the 5 s in w
 
 - **With 1 s of patience and no pause between attempts, 12,000 depots still stop a node of one core for good.** They then connect 12,000 times a second.
   We think that each connection is stale when it is accepted, behind 4,096 others in the kernel, but did not show it. Untried: shortening that backlog while accepted connections turn out to be dead.
+- **Three nodes on one core did not drain in two runs of three,** with 2 s of patience. In the third, 9,639 attempts timed out. We did not trace it.
+- **Nothing was changed for a greedy client.** Of 14 kinds in `test/neighbours`, two left the others' p99 within a quarter, and eight more than doubled it. The worst were large writes to many tables (6.4 times), bundles (5.2) and one-row reads after a large delete (4.1).
+  Those are single runs of 4 s.
 - Depots that share one token are no crowd, and are treated as before.
