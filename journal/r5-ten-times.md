@@ -75,6 +75,27 @@ Its longest wait was 10.9 to 14.7 s in 14 other runs, against 10.5 to 13.3 in 11
 | twice the packs, for $3,000 a month more | 99 / 196 | 67 / 102 | Versions rose from 9,600 to 11,500 a second, and the commit lost what the upload gained. |
 | the stores and the catalog in memory, which is no option | 91 / 135 | 72 / 107 | It shows that the one shared disk costs about 8 ms. |
 
+## Against the last release
+
+`52f489f5` and `34786351` ran alternately, three times each, with every row read back and no check failing. Both had the newer build's generator and store, and so **the same cores for the catalog**:
+six at 10×, and two at 1×. The runs lasted 60 s at 10× and 55 s at 1×, so each has one slow moment.
+
+| | | p50 | p99, all tables | p99, hottest | p99.9 | nodes' CPU, ms a write | $ a month |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10×, 12 nodes | before | 180, 171, 170 | 267, 247, 238 | 265, 247, 238 | 475, 438, 418 | 0.39–0.40 | 7,966, 8,085, 7,951 |
+| | after | 98, 101, 97 | 199, 196, 170 | 210, 210, 171 | 435, 486, 420 | 0.43–0.44 | 8,720, 8,753, 8,747 |
+| 1×, 48 nodes | before | 136, 135, 133 | 186, 173, 172 | 194, 172, 174 | 388, 342, 345 | 1.19–1.40 | 3,937, 3,949, 3,940 |
+| | after | 75, 75, 73 | 106, 111, 107 | 106, 116, 114 | 262, 299, 264 | 1.15–1.26 | 3,955, 3,980, 3,946 |
+
+**Both targets are missed,** 130 at 10× and 100 at 1×. The gain over `52f489f5` is that of [one wait](r5-lanes.md), which the starved catalog had hidden at 10×.
+There it costs a tenth more CPU and 9% on the bill. One node reached 811 MiB in the first run, against at most 420 in the other five, and we don't know why.
+At 1× the bill is 0.4% larger, and the median second's p99 is 99 ms in each run. At 10× most seconds have 125 to 170, and the slow moment's has 480 to 540.
+
+## A third of the peak day
+
+One scratch run, unchecked, of `--peak-day --scale 0.33 --nodes 6` with the same 6 s of warm-up, kept up with the load on 23 cores. The clients' p99 was 2 s, and the nodes' own 318 ms.
+From the twelfth second on the nodes' was 131 to 190, so the warm-up was too short, probably for the TLS handshakes. No longer or larger run was made.
+
 ## What is left
 
 - **The upload's p99 is 107, where the model has 94,** and the commit's median is 18 to 21. The model has no cost for hashing, for the disk or for etcd's load.
@@ -82,4 +103,4 @@ Its longest wait was 10.9 to 14.7 s in 14 other runs, against 10.5 to 13.3 in 11
   It changes every reader of a tail, and was not begun.
 - **A slow moment costs more than its 300 ms.** In a run of 50 s, origins sent 4,400 writes to a second uploader, those made anchors, and 6,800 writes waited for a stamp.
   That run's p99 was 217, and its median second's about 145.
-- **From idle to 10×,** the first second has a p99 of 340 to 480 ms, and the second of 125 to 490. The target is 250 from the second on. About 10,000 writes wait twice while lanes open.
+- **From idle to 10×,** the first second has a p99 of 340 to 480 ms, and the second of 125 to 490. In the final runs they had 307 to 346, and 268 to 322. The target is 250 from the second on. About 10,000 writes wait twice while lanes open.
