@@ -53,6 +53,7 @@ In the simulator, at 3,000 writes/s, neither 3% nor 30% of repeats made any anch
 - **That fix at first stamped a pack with the checkpoint's epoch,** which is still to come. A restarted node then took the catalog for an old one. `TestDeletesUnderFaults` found that, and the simulator could not, since its checkpoints have no lead.
 - **A holder that had not heard of 40 new epochs** gave a foreseen checkpoint its own old one, and foresaw the next version in the same swap (seed 2166 with alterations). That could happen before, under other timing.
   A foreseen version is now made in no earlier epoch than its pack.
+- **Batches that had overtaken another landed one swap after it,** since that one was now foreseen by itself. `TestBatchesThatOvertakeEachOtherLandInOrderAndInOneVersion` showed it. Such a convoy is disbanded again, and all land in one anchor.
 
 ## What is left
 

@@ -234,8 +234,9 @@ func (d *draft) fillFromConvoys(q *tableQueue, j *judge) {
 			kept = append(kept, q.convoys[i:]...)
 			break
 		}
-		// When swaps are full, one version for all that waits is the way to catch up.
-		merging := d.crowded && len(q.convoys) > 1 || len(d.writes.entries) > 0
+		// When swaps are full, one version for all that waits is the way to catch up. Writes that have overtaken this convoy's need an anchor anyway.
+		catchingUp := d.crowded && len(q.convoys) > 1
+		merging := catchingUp || len(d.writes.entries) > 0 || slices.ContainsFunc(c.entries, func(w *waiting) bool { return q.after(w) != nil })
 		run, next := empty.with(c, cursor)
 		foreseeable, placeholder := !merging && next && d.mayForesee(j, c, run.oldest), c.entries[0].isPlaceholder()
 		if foreseeable && placeholder && d.offerPlace(q, j, c, run.oldest) {

@@ -93,9 +93,8 @@ func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
 	d.place = version{}
 	d.fillFromConvoys(q, j)
 	for _, w := range q.ready {
-		for next := w.state == ready; next && !d.full() && d.consider(q, j, w) && w.Write.Name.Kind == table.ByStream; {
-			w = q.early[table.StreamName(w.Write.Name.Key, w.Write.End())]
-			next = w != nil && w.state == parked
+		for next := w.state == ready; next && !d.full() && d.consider(q, j, w); next = w != nil {
+			w = q.after(w)
 		}
 	}
 	q.ready = slices.DeleteFunc(q.ready, func(w *waiting) bool { return w.state != ready })

@@ -92,6 +92,17 @@ func (q *queue) add(w *waiting) bool {
 	return true
 }
 
+// after returns the parked write that follows w in its stream, or nil.
+func (t *tableQueue) after(w *waiting) *waiting {
+	if w.Write.Name.Kind != table.ByStream {
+		return nil
+	}
+	if next := t.early[table.StreamName(w.Write.Name.Key, w.Write.End())]; next != nil && next.state == parked {
+		return next
+	}
+	return nil
+}
+
 func (t *tableQueue) park(w *waiting) {
 	w.state, w.blocked, t.parked = parked, true, append(t.parked, w)
 	if w.Write.Name.Kind == table.ByStream {
