@@ -1,7 +1,7 @@
 # Quick paths for the usual write
 
 **The problem.** A write of 20 rows cost a node 231 to 235 µs by HTTP and 130 to 158 through gateways, where the aims were 120 and 70.
-[Borrowed stacks](r5-cpu-of-a-write.md) had not moved that. **This work took off 9% and 4%. Both aims are still missed, and so are those for bulk rows.**
+[Borrowed stacks](r5-cpu-of-a-write.md) had not moved that. **This work took off about 8% and 4%, and nothing by Kafka. Both aims are still missed, and so are those for bulk rows.**
 
 ## The profile, beside the roofline
 
@@ -55,11 +55,24 @@ Four clusters ran side by side on a quiet machine, and changed places in each of
 
 At 213 µs, 25× needs 16 cores. So three nodes of four were not tried at that load.
 
+The same was run again on 7ad53243, which has other work too, for 14 s after 16. The host was short of CPU, and several clusters fell behind. Bulk loads were of six million rows, in uneven bodies,
+to one node of four cores, until it went quiet. Only their number of rows was checked.
+
+| | b2ff5e6d | 7ad53243 |
+| --- | --- | --- |
+| µs a write by HTTP | 245; 219; 229 | 226; 210; 211 |
+| µs a write by Kafka, without TLS | 316; 248; 249 | 340; 261; 247 |
+| million rows a core-second as NDJSON | 0.28; 0.34; 0.28 | 0.29; 0.34; 0.28 |
+| the same as Arrow | 0.33; 0.38; 0.30 | 0.37; 0.48; 0.34 |
+
+Kafka's writes now also keep their records' keys and headers, and may cost a little more. Why the quicker parser does not show in bulk NDJSON was not found out.
+
 ## What was tried and left out
 
 - **Profile-guided optimization,** from profiles of all three doors and of bulk loads. It gained nothing beyond the noise, and a first build takes eight minutes of CPU.
 - **Huge pages** (244d2336, taken back). [An earlier try](r3-4-maintenance-cpu.md#what-failed) got them for only a tenth of the heap. `MADV_COLLAPSE` got them for about two thirds, and three pairs of runs on the crowded machine took 4, 6 and 9% less.
   But it fills the heap's gaps with memory that Go does not count, so a node of 1 GiB can't have them.
+  In the runs on 7ad53243, nodes of 4 GiB took 252, 204 and 218 µs without them, and 234, 203 and 207 with them. But p99 was worse each time: 604, 1,310 and 745 ms without, and 3,105, 2,544 and 1,020 with.
 - **Generated codecs for Protobuf** were not tried. Its reflection takes about 7%.
 
 ## What is left
