@@ -410,21 +410,29 @@ The names of packages, tests and scripts in an entry are also those of its time.
 Each test that this round changed has its record in [changed-tests](changed-tests).
 
 <!-- go generate ./test/docs writes the rest. -->
+- [A catalog member gave up as it began to copy](r5-a-copying-member-gave-up.md)
 - [A million tokens](r5-a-million-tokens.md)
+- [Slack for a silent zone that has the catalog's leader](r5-a-silent-zone-with-the-leader.md)
 - [The fixes for wrong answers were tried as a user could break them](r5-attack-on-right-answers.md)
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
 - [Cloud keys, and Amazon's kinds of bucket](r5-cloud-keys-and-buckets.md)
 - [Everything is killed at once](r5-cold-restart.md)
 - [The CPU of a write, and the memory of a connection](r5-cpu-of-a-write.md)
 - [Evictions that fed on themselves](r5-crowded-clusters.md)
+- [A crowd of depots that time out](r5-crowds.md)
 - [Cuts on a busy machine](r5-cuts-on-a-busy-machine.md)
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
 - [A dedup index that is larger than memory](r5-dedup-beyond-memory.md)
+- [A lost manifest's deletes are taken from whatever else names them](r5-deletes-of-a-lost-manifest.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)
 - [An etcd user that is not root](r5-etcd-without-root.md)
+- [The queue goes by measured use, and the simulator costs less](r5-headroom-in-the-queue.md)
 - [Hedging at a light load, at a high one, and on a quick store](r5-hedging.md)
 - [Each history of the catalog has an id](r5-histories.md)
+- [Kafka producers kept asking the node that refused them](r5-kafka-asks-a-refusing-node.md)
 - [A balancer frees Kafka producers from a paused node](r5-kafka-balancer.md)
+- [A record's key, headers, timestamp and partition](r5-kafka-columns.md)
+- [The offsets that consumers will get](r5-kafka-offsets.md)
 - [A plain Kafka producer keeps its order at a join](r5-kafka-order-at-a-join.md)
 - [Lanes: a write waits for the store once](r5-lanes.md)
 - [Leaving format 3](r5-leaving-format-3.md)
@@ -439,9 +447,12 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)
 - [The peak day as a load](r5-peak-day-load.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
+- [A placeholder in the lane for each delete](r5-placeholders.md)
 - [Planted bugs without patches](r5-planted-bugs.md)
 - [A token's quota, and a nearly full store](r5-quotas.md)
 - [Lookups and fresh reads from memory](r5-reads.md)
+- [A new holder gets the last convoys again](r5-relaying-again.md)
+- [What a replay does about damage, a full store and old keys](r5-replay-and-damage.md)
 - [A request that could be for either of two tables is refused](r5-requests-without-a-generation.md)
 - [A restore records from which version each table went on](r5-restore-ancestry.md)
 - [A restore dates its evidence, and asks for the time that it can't know](r5-restore-dates-its-evidence.md)
@@ -449,14 +460,18 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore sets little aside, and nodes delete it in time](r5-restore-sets-little-aside.md)
 - [Records from a schema registry's serializers](r5-schema-registry.md)
 - [The check after the last fixes](r5-second-check.md)
-- [The check of damage, repeats in lanes and Kafka's columns](r5-third-check.md)
 - [Tokens, namespaces and settings outlive the catalog](r5-settings-log.md)
 - [Objects without checksums are written again](r5-signing-old-objects.md)
 - [Simulating what ships](r5-simulator-defaults.md)
+- [Holder and replay skip the same repeats](r5-skipping-repeats.md)
 - [A slow disk under the catalog](r5-slow-catalog.md)
 - [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
 - [A slow store is waited for](r5-slow-store.md)
+- [Very starved nodes get back into the view](r5-starved-nodes-outside.md)
+- [Ten times the load: where the wait went](r5-ten-times.md)
 - [One queue for the tests](r5-test-queue.md)
+- [Quick paths for the usual write](r5-the-usual-write.md)
+- [The check of damage, repeats in lanes and Kafka's columns](r5-third-check.md)
 - [Topics, and how one moves without doubling a batch](r5-topics.md)
 - [Each token lists all its makers](r5-who-made-a-token.md)
 - [An earlier version is whole or refused](r5-whole-versions.md)

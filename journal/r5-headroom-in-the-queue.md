@@ -33,3 +33,16 @@ It was the longest job, at over 13,000 s of CPU. Seconds of CPU on four cores of
 - `Sscanf` on packs' keys was 4%.
 
 `GOGC=200` without a ballast cost 22% more than 800, and 3,200 as much, in page faults. What remains is flat: a third is the machines' steps, and allocation is a quarter of the whole.
+
+## One run with these rules
+
+All jobs but `make sim` took 33.5 minutes at `34786351`, on 32 quiet cores and with a warm build cache. **The target of 25 is still missed.** No test missed a deadline. Two tests failed, each with and without the detector, for a field that was not pinned and for a batch's version.
+
+| jobs | how many | their times added up, in s | CPU, in s |
+| --- | --- | --- | --- |
+| Go tests | 585 | 4,110 | 4,669 |
+| the same under the race detector | 664 | 7,419 | 11,145 |
+| cases, whose clusters' CPU is not counted | 436 | 10,727 | 3,233 |
+| other targets | 12 | 2,096 | 3,960 |
+
+The table has only the suites in which all jobs passed. The few samples that we took had the cores 15 to 45% in use, so the weights, and not the machine, set this time.
