@@ -19,7 +19,7 @@ Neither of the first two was built.
 
 An append needs one thing of an earlier delete: that it takes a version number. Row ids, rejects' numbers and Kafka's offsets count what was added.
 
-1. A holder that has a delete or an expiry for a busy table sends an empty write through the lane. The removal waits for that, three times as long as for a missing convoy at most.
+1. A holder that has a delete for a busy table sends an empty write through the lane. The removal waits for that, three times as long as for a missing convoy at most.
 2. When the table's convoys get there, the removal goes on as before, with its hold. It lands with the placeholder's cursor and time, under the same conditions as a foreseen version.
 3. Its record is an anchor's. So its client, readers and checkpoints wait for its stamp, with no change to any of them.
 4. Only the holder remembers that appends need just the anchor before it. A new holder does not, which costs one wait.
@@ -54,6 +54,11 @@ The target of 130 is for the last row, and one run missed it on the hottest tabl
 
 At first the wait for a placeholder had no bound of its own. After a store had been slow it came to seconds, and in one seed of 10,000 a lost placeholder kept a table's deletes waiting for too long. On such a store a removal now does without.
 
+Expiries took placeholders too, and the figures above are from then. The mixed history (seed 9404) found one whose version had the time of a placeholder from 0.2 s before its cut-off was chosen.
+No row had gone early, but the history said so, and `as_of` would have hidden rows that were still young. An expiry is a plain anchor again. We did not measure what that costs.
+
 ## What is left
+
+A delete that takes the placeholder which another had asked for has a time from a moment before it was sent.
 
 The simulator's deletes have no holds, and its catalog does not go back while there are deletes. It does check a replay after the answers in those runs. Holds beside placeholders have only a unit test and runs on real processes.

@@ -7,7 +7,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// No replay can make a delete or an expiry again, since its rows are settled only at its swap. But the appends behind it need nothing
+// No replay can make a delete again, since its rows are settled only at its swap. But the appends behind it need nothing
 // of it except that it takes a version. So on a busy table the holder first sends a placeholder through the lane: a convoy with one
 // write that has no rows. The removal lands in its stead, and a replay lands the placeholder, as an empty version.
 //
@@ -32,10 +32,9 @@ func (e *Entry) isPlaceholder() bool {
 	return e.Change.Kind == table.Append && e.Write.File.Object == ""
 }
 
-// mayTakePlace reports whether the entry's version adds no rows, and leaves the root alone.
-func (e *Entry) mayTakePlace() bool {
-	return e.Change.Kind == table.Delete || e.Change.Kind == table.Expire
-}
+// mayTakePlace reports whether the entry's version adds no rows, leaves the root alone, and can have the placeholder's time.
+// An expiry can't, since some of its rows may have been too young then.
+func (e *Entry) mayTakePlace() bool { return e.Change.Kind == table.Delete }
 
 // standIn is a table's last anchor, if that has taken a placeholder's place.
 type standIn struct {

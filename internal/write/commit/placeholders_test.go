@@ -111,3 +111,12 @@ func TestADeleteWaitsForNoPlaceholderOnASlowStore(t *testing.T) {
 	r.forward(r.write(scans, ofPeer, func(next *Entry) { next.Write.Rows, next.Write.File, next.Change = 0, table.File{}, e.Change }))
 	r.expectVersions("1@0 ")
 }
+
+// Its version would have the placeholder's time, at which some of its rows may have been too young.
+func TestAnExpiryTakesNoPlace(t *testing.T) {
+	for kind, want := range map[table.Kind]bool{table.Delete: true, table.Expire: false, table.Update: false} {
+		if e := (Entry{Change: table.Change{Kind: kind}}); e.mayTakePlace() != want {
+			t.Errorf("%v may take a place: %v", kind, !want)
+		}
+	}
+}
