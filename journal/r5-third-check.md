@@ -64,3 +64,29 @@ Some runs also met the known conflict of an engine's delete with an update.
 - Kafka's columns for tombstones, for other producers, in `where`, in engines and after erasure. Which leaders a refusing node names, and how quickly the catalog fails over: only the 15 s were judged.
 - Damaged packs on pack stores, a damaged table, and a pack that has vanished.
 - The scenarios of test/independent, and whatever landed after `850f24d3`.
+
+## After the last fixes
+
+Someone else, who wrote none of the code, played five histories at `acbda242`, once each and side by side on eight cores. Three held and **two failed**.
+None found an acknowledged write lost, doubled or moved. No record was kept, so the two causes below come from the logs and the code, and are not proved.
+
+| case and seed | outcome |
+| --- | --- |
+| `repeats` 9262, with `FLAGS="--nodes 3 --store-latency 40ms"` | Held. It made 60 acknowledged writes' versions again. A seed does not fix the timing, so it may not have met the fork of before. |
+| `repeats` 9401 | **Failed**: P19 `refused-and-landed`, once. |
+| `replays` 9402 | Held. |
+| `lost-catalogs` 9403 | Held. |
+| `shared-turns` 9404 | **Failed**: P43 `expired-too-young`, once. It also met the known conflict of an engine's delete with an update. |
+
+- **In 9401 a write landed in version 294 of `rescuing`, and the judge showed no attempt at it.** It leaves out those that got 503. So either a refused write landed, which breaks P19 and P108, or no attempt was recorded.
+  The second is likelier. The last restore ended at version 295, so the write came just before the last fault, in which a node slept until about 10 s after the load had ended.
+  An unnamed write waits up to 30 s in the background, and is noted only when it ends, but its process exits 1 s after the load. The first is not ruled out. To tell them apart, the client must note such attempts, and the judge must show the 503s.
+- **In 9404 an expiry's version has the time 14:37:38.287, and removed rows from before 14:37:28.475,** with a `keep` of 10 s. That is 0.19 s too young by the version's time, and the judge allows 0.05 s.
+  The limit comes from the clock before the search, so the rows were old enough when they went. But an expiry that takes a placeholder's place gets that convoy's time (`draft.swap`), which can be earlier.
+  That is the likely cause, and it is the product's. A read with `as_of` in those 0.19 s would lack rows that were not yet due. It is not fixed.
+
+The three fixes since `850f24d3` were also read. No way was found for them to lose, double or move an acknowledged write.
+
+- An answer that a name was reused now waits for its stamp. At worst it becomes `unknown`. `Superseded` also tells of another write, and outside a lane it still does not wait. That was not tested.
+- `dropLate` drops a history's records only from a version on that a restore replayed and a later history logged, and not if a later restore gave something up. It relies on that restore having noticed any part of the log that it lacked.
+- A convoy whose write has been overtaken is disbanded by the path that merging already used. Its writes are judged again by name, and land in an anchor.
