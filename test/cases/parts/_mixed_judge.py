@@ -160,7 +160,7 @@ class Judge:
             for table in homes:
                 version, tries = table.landed[w], [attempt for attempt in attempts if may_have_landed(attempt)] or [write] * (door == "kafka")
                 if not self.check({"engine": "P62", "python": "P101"}.get(door, "P19"), "refused-and-landed", any(version > table.floor(one["begin"]) for one in tries)
-                                  or tries and len(tries) >= len(attempts), told):
+                                  or tries and len(tries) >= len(attempts), lambda: f"{told()}, of {[attempt['status'] for attempt in attempts]}"):
                     continue
                 write["floor"] = floor = table.floor(min(one["begin"] for one in tries))
                 self.check("P3", "landed-before-an-earlier-write", version > floor, lambda: f"version {floor} was known; {told()}")
