@@ -37,6 +37,9 @@ func (m *Maintainer) timeIsUp(ctx context.Context, kept time.Duration, recorded 
 func (m *Maintainer) roundIsDue(ctx context.Context, snap *table.Snapshot, r *archive.Removed) (lists int, due bool) {
 	periods := m.periods(snap.ID)
 	for _, l := range r.Deleted {
+		if waiting := r.Settlement.Removals; len(waiting) > 0 && l.Last >= waiting[0].Version {
+			break // Readers of a keyed table still need those rows.
+		}
 		recorded := func() int64 {
 			return m.timeOfLast(ctx, snap, l.Last-1, l.Last, func(*table.Record) bool { return true })
 		}

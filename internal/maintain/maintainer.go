@@ -85,6 +85,8 @@ type Config struct {
 	Rows      Rows
 	// Expire removes the rows of a table that have outlived its retention.
 	Expire func(ctx context.Context, name string, now time.Time) (expired bool, err error)
+	// Settle, if set, removes a keyed table's dead rows.
+	Settle func(ctx context.Context, id table.ID, name string) error
 	// EraseWithin is the time from a row's removal until its values must be gone from the store.
 	EraseWithin time.Duration
 	Indexer     Indexer // without one, no lookup index is made
@@ -132,7 +134,7 @@ type Maintainer struct {
 
 	partBudget                                                 int64 // bytes of writes being turned into files
 	partBytes, smallCompactions, largeCompactions, repairSlots *semaphore.Weighted
-	expiries                                                   *semaphore.Weighted
+	expiries, settlingSlots                                    *semaphore.Weighted
 	indexSlots                                                 *semaphore.Weighted
 	jobs                                                       sync.WaitGroup
 	expiryFailed                                               atomic.Bool // see tendRemovalsOnJoining
@@ -168,7 +170,8 @@ type tableState struct {
 	// renewalAsked is zero unless it may have files to renew. See renew.go.
 	renewalAsked time.Time
 
-	expiry expiry
+	expiry   expiry
+	settling settling
 	// Its lookup indexes have a fourth. See lookup.go.
 	indexes     lane
 	lostIndexes []string
@@ -178,7 +181,7 @@ func (t *tableState) lanes() []*lane { return []*lane{&t.small, &t.large, &t.rep
 
 // busy reports whether any work on the table has begun and not ended.
 func (t *tableState) busy() bool {
-	return t.checkpointing || t.damaged || t.expiry.running || slices.ContainsFunc(t.lanes(), func(l *lane) bool { return l.state != idle })
+	return t.checkpointing || t.damaged || t.expiry.running || t.settling.running || slices.ContainsFunc(t.lanes(), func(l *lane) bool { return l.state != idle })
 }
 
 // backoff spaces out the attempts at something that keeps failing, as it does while a file is damaged.
@@ -218,6 +221,7 @@ func New(c Config) *Maintainer {
 		smallCompactions: semaphore.NewWeighted(maxSmallCompactionsAtOnce),
 		largeCompactions: semaphore.NewWeighted(int64(min(max(tuning.Cores/8, 1), maxLargeCompactionsAtOnce))),
 		expiries:         semaphore.NewWeighted(maxExpiriesAtOnce),
+		settlingSlots:    semaphore.NewWeighted(maxSettlingAtOnce),
 		repairSlots:      semaphore.NewWeighted(maxRepairsAtOnce),
 		indexSlots:       semaphore.NewWeighted(1),
 		tables:           map[table.ID]*tableState{},
@@ -382,6 +386,7 @@ func (m *Maintainer) finish(ctx context.Context, t *tableState, taken backlog, d
 			t.backlog.hurry(t.id, time.Now())
 		}
 		m.startCompactions(ctx, t, done)
+		m.startSettling(ctx, &done.snap)
 	}
 }
 

@@ -104,6 +104,9 @@ func (m *Maintainer) tendOwnRemovals(ctx context.Context, view *member.View, sel
 // whether the owner is getting on, so it does the same, but much less often. It must be called
 // with mu held.
 func (m *Maintainer) tendRemovals(ctx context.Context, snap *table.Snapshot, owner bool) {
+	if owner {
+		m.startSettling(ctx, snap)
+	}
 	root := &snap.Root
 	if root.Retention.IsZero() && root.Unerased == 0 || root.Erased {
 		return

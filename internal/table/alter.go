@@ -105,6 +105,9 @@ func (r Root) alterColumn(c Change) (Root, error) {
 	r.Schema = slices.Clone(r.Schema)
 	switch c.Kind {
 	case DropColumn:
+		if c.Was.KeyPart != 0 || c.Was.NewestBy {
+			return r, Invalidf("column %q can't be dropped, since the table's key or newest_by names it", c.Was.Name)
+		}
 		if r.Retention.Field == c.Was.ID {
 			r.Retention = Retention{}
 		}

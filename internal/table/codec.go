@@ -76,7 +76,7 @@ func GroupHeadFromProto(p *pb.GroupHead) (GroupHead, error) {
 }
 
 func (c *Column) proto() *pb.Column {
-	p := &pb.Column{Id: int32(c.ID), Name: c.Name, Required: c.Required, Unit: c.Unit.String()}
+	p := &pb.Column{Id: int32(c.ID), Name: c.Name, Required: c.Required, Unit: c.Unit.String(), KeyPart: uint32(c.KeyPart), NewestBy: c.NewestBy}
 	if c.Type.IsNested() {
 		p.Type, p.Fields = primitiveNames[c.Type.Primitive], c.Type.Fields().Proto()
 	} else {
@@ -87,7 +87,7 @@ func (c *Column) proto() *pb.Column {
 
 func columnFromProto(p *pb.Column) (Column, error) {
 	t, err := typeFromProto(p)
-	c := Column{ID: FieldID(p.GetId()), Name: p.GetName(), Type: t, Required: p.GetRequired()}
+	c := Column{ID: FieldID(p.GetId()), Name: p.GetName(), Type: t, Required: p.GetRequired(), KeyPart: uint8(p.GetKeyPart()), NewestBy: p.GetNewestBy()}
 	if err != nil || c.ID < 0 || c.Unit.UnmarshalText([]byte(p.GetUnit())) != nil {
 		return Column{}, ErrMalformed
 	}
@@ -131,7 +131,7 @@ func SchemaFromProto(columns []*pb.Column) (s Schema, err error) {
 func (r *Root) Proto() *pb.Root {
 	return &pb.Root{
 		Name: r.Name, Columns: r.Schema.Proto(), LastField: int32(r.LastField), Manifest: r.Manifest, Through: r.Through,
-		Generation: r.Generation, Dropped: uint64(r.Dropped), Erased: r.Erased, Rules: r.Rules,
+		Generation: r.Generation, Dropped: uint64(r.Dropped), Erased: r.Erased, Rules: r.Rules, Keyed: r.Keyed,
 		Retention: r.Retention.proto(), Unerased: uint64(r.Unerased), Intake: r.Intake.proto(), Annotations: r.Annotations.proto(),
 	}
 }
@@ -146,7 +146,7 @@ func RootFromProto(p *pb.Root) (Root, error) {
 		Name: p.GetName(), Schema: schema, LastField: FieldID(p.GetLastField()), Manifest: p.GetManifest(), Through: p.GetThrough(),
 		Generation: p.GetGeneration(), Dropped: Epoch(p.GetDropped()), Erased: p.GetErased(),
 		Retention: retentionFromProto(p.GetRetention()), Unerased: Epoch(p.GetUnerased()), Intake: intakeFromProto(p.GetIntake()),
-		Annotations: annotationsFromProto(p.GetAnnotations()), Rules: p.GetRules(),
+		Annotations: annotationsFromProto(p.GetAnnotations()), Rules: p.GetRules(), Keyed: p.GetKeyed(),
 	}, err
 }
 
@@ -156,6 +156,9 @@ func (w *Write) FillProto(p *pb.Write, objects *[]string) {
 	p.NameKind, p.Key, p.Sequence, p.Digest = uint32(w.Name.Kind), []byte(w.Name.Key), w.Name.Sequence, w.Digest
 	p.Origin, p.Serial, p.Rows, p.Rejects = uint64(w.Attempt.Origin), w.Attempt.Serial, w.Rows, w.Rejects
 	p.ExtraLines, p.Partition = w.ExtraLines, uint32(w.Partition)
+	if w.Truncation != "" {
+		p.Truncation = []byte(w.Truncation)
+	}
 	p.Offset, p.Length, p.Checksum, p.DataSize = w.File.Offset, w.File.Length, w.File.Checksum, w.DataSize
 	if w.File.Object == "" {
 		return
@@ -179,7 +182,7 @@ func WriteFromProto(p *pb.Write, objects []string) (Write, error) {
 		Name:   Name{Kind: NameKind(p.NameKind), Key: string(p.Key), Sequence: p.Sequence},
 		Digest: p.Digest, Attempt: Attempt{Origin: Incarnation(p.Origin), Serial: p.Serial}, Rows: p.Rows, Rejects: p.Rejects,
 		File: File{Offset: p.Offset, Length: p.Length, Checksum: p.Checksum}, DataSize: p.DataSize, ExtraLines: p.ExtraLines,
-		Partition: Partition(p.Partition),
+		Partition: Partition(p.Partition), Truncation: string(p.Truncation),
 	}
 	if p.Object > 0 {
 		w.File.Object = objects[p.Object-1]

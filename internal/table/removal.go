@@ -45,6 +45,13 @@ type Removal struct {
 	// Recoverable says that earlier versions show them until they are erased, since the rule or the clock may be wrong.
 	// Only the expiries of earlier releases lack it.
 	Recoverable bool
+
+	// SettledBelow and SettledThrough are zero unless it settles a keyed table. See Settlement.
+	SettledBelow   RowID
+	SettledThrough uint64
+	// Graves is set only at the origin. They are the last GravesSize bytes of the write's File.
+	Graves     string
+	GravesSize int64
 }
 
 // Retention makes rows leave a table once their time in a column is older than Keep. The zero
@@ -116,7 +123,7 @@ func (r *Removal) proto() *pb.Removal {
 	return &pb.Removal{
 		Rows: r.Rows.Bytes(), Except: r.Except.Bytes(), Large: r.Large, Count: r.Count, Seen: r.Seen,
 		Marker: r.Marker, Predicate: r.Predicate, Rule: r.Rule.proto(), Due: r.Due, OfRejects: r.Content == OfRejects,
-		Recoverable: r.Recoverable, Coarse: r.Coarse,
+		Recoverable: r.Recoverable, Coarse: r.Coarse, SettledBelow: int64(r.SettledBelow), SettledThrough: r.SettledThrough, GravesSize: r.GravesSize,
 	}
 }
 
@@ -128,6 +135,7 @@ func removalFromProto(p *pb.Removal) (r *Removal, err error) {
 		Large: p.GetLarge(), Count: p.GetCount(), Seen: p.GetSeen(),
 		Marker: p.GetMarker(), Predicate: p.GetPredicate(), Rule: retentionFromProto(p.GetRule()), Due: p.GetDue(),
 		Recoverable: p.GetRecoverable(), Coarse: p.GetCoarse(),
+		SettledBelow: RowID(p.GetSettledBelow()), SettledThrough: p.GetSettledThrough(), GravesSize: p.GetGravesSize(),
 	}
 	if p.GetOfRejects() {
 		r.Content = OfRejects

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 	"weak"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
@@ -241,6 +242,11 @@ func (sets RowSets) Within(first, end RowID) RowSet {
 		all.AddSet(s.Within(first, end))
 	}
 	return all.Finish()
+}
+
+// Has reports whether id is in any of the sets.
+func (sets RowSets) Has(id RowID) bool {
+	return slices.ContainsFunc(sets, func(s RowSet) bool { return s.Has(id) })
 }
 
 // CountWithin is the length of Within, or more if the sets have ids in common. It copies none of them.

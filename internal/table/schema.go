@@ -108,6 +108,9 @@ type Column struct {
 	Type     Type    `json:"type"`
 	Required bool    `json:"required"`
 	Unit     Unit    `json:"unit,omitzero"`
+	// KeyPart is its place in the table's key, from 1, or else 0. NewestBy marks the column that decides among a key's rows. See key.go.
+	KeyPart  uint8 `json:"-"`
+	NewestBy bool  `json:"-"`
 }
 
 // Schema is a table's columns, in the order that reads show them.

@@ -220,6 +220,8 @@ type Root struct {
 	Name   string // canonical
 	Schema Schema
 	Intake Intake
+	// Keyed is Schema.IsKeyed, for those who have the root without its columns.
+	Keyed bool
 	// LastField is the highest field id that the table has ever used.
 	LastField FieldID
 	// Generation counts the table's alterations.
@@ -244,7 +246,7 @@ type Root struct {
 
 // NewRoot returns the root of a new table, whose columns it numbers from 1.
 func NewRoot(name string, columns Schema) Root {
-	r := Root{Name: name}
+	r := Root{Name: name, Keyed: columns.IsKeyed()}
 	r.Schema = columns.mapIDs(func(FieldID) FieldID { r.LastField++; return r.LastField })
 	return r
 }

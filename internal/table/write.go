@@ -100,6 +100,8 @@ type Write struct {
 	File       File
 	// DataSize is the total length of its strings, or zero if that is too small to matter to Weight.
 	DataSize int64
+	// Truncation, unless it is empty, is the last among its rows. See Truncation.InWrite.
+	Truncation string
 }
 
 // PartsSize is the most bytes that parts take in a record or a message.

@@ -256,7 +256,7 @@ func (s *Service) Submit(w *Write) Outcome {
 		Fields: w.Fields, ResumesBefore: w.ResumesBefore, Began: w.Began,
 		Write: table.Write{
 			Name: w.Name, Digest: w.Digest, Rows: w.Rows, Rejects: w.Rejects, ExtraLines: w.ExtraLines, Partition: w.Partition,
-			DataSize: w.DataSize, File: fileOf(w.Bytes),
+			DataSize: w.DataSize, Truncation: w.Truncation, File: fileOf(w.Bytes),
 		},
 	}}
 	if o.err = s.crowdedOut(&o.attempt); o.err == nil {
@@ -412,7 +412,10 @@ func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
 	if e.Change.Removal != nil {
 		removal, ids := *e.Change.Removal, e.Change.Removal.Rows.Bytes()
 		removal.Count, removal.Large, a.Change.Removal = removal.Rows.Len(), len(ids) > table.MaxInlineRows, &removal
-		if removal.Large {
+		if removal.Graves != "" {
+			a.Rows = append(slices.Clip(ids), removal.Graves...)
+			a.Write.File, removal.Large, removal.GravesSize, removal.Graves = fileOf(a.Rows), true, int64(len(removal.Graves)), ""
+		} else if removal.Large {
 			a.Rows, a.Write.File = ids, fileOf(ids)
 		}
 		if len(ids) > table.MaxRemovalBytes {

@@ -43,6 +43,8 @@ const (
 
 	manifestCacheBytes = 4 << 20
 	rowListCacheBytes  = 32 << 20
+	// graveCacheBytes is for eight million. Only keyed tables with newest_by use it.
+	graveCacheBytes = 256 << 20
 	// bucketCacheBytes holds half a million names. After an outage many clients repeat writes that
 	// landed at about the same time, and a request for each would keep the holder from catching up.
 	bucketCacheBytes = 32 << 20
@@ -71,6 +73,7 @@ type Archive struct {
 	sifting   *semaphore.Weighted // filters that are being read past that cache
 	buckets   *cache[bucket]
 	rowLists  *cache[*rowList] // by object
+	graves    *cache[*rowList] // likewise
 	rowSets   *SharedSets      // what reads need of those
 	unions    *SharedSets      // of the full lists; apart, so that no small set pushes out one that is slow to make
 	damaged   *lru.Cache[place, struct{}]
@@ -85,6 +88,7 @@ func New(s store.Store) *Archive {
 		store:     s,
 		manifests: newCache[*Manifest](tuning.Grown[int64](manifestCacheBytes)),
 		rowLists:  newCache[*rowList](rowListCacheBytes),
+		graves:    newCache[*rowList](graveCacheBytes),
 		rowSets:   NewSharedSets(),
 		unions:    NewSharedSets(),
 		buckets:   newCache[bucket](tuning.Grown[int64](bucketCacheBytes)),

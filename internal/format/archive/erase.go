@@ -23,6 +23,7 @@ type Removal struct {
 	Rows    table.RowSet
 	// Recoverable is as in a table.Removal.
 	Recoverable bool
+	Graves      table.Graves
 }
 
 // UnionOf returns the rows of some removals.
@@ -129,6 +130,11 @@ func InBatches(records []table.Record) (batches [][]table.Record) {
 
 // AddRemovals adds the removals of newly archived versions, which must be in order. See InBatches.
 func (a *Archive) AddRemovals(ctx context.Context, m *Manifest, h *Hidden, removals []Removal, p Periods, newKey func() string) error {
+	for i := range removals {
+		if err := a.addGraves(ctx, &m.Removed, removals[i].Graves, newKey); err != nil {
+			return err
+		}
+	}
 	for from, to := 0, 1; to <= len(removals); to++ {
 		if to < len(removals) && p.of(removals[to].Epoch+1) <= p.of(removals[from].Epoch+1) {
 			continue

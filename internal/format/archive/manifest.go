@@ -96,7 +96,7 @@ func (m *Manifest) Root(key string) table.Root {
 	return table.Root{
 		Name: m.Name, Schema: m.Schema, LastField: m.LastField, Manifest: key, Through: m.Through,
 		Generation: m.Generation, Dropped: m.Dropped, Intake: m.Intake, Annotations: m.Annotations,
-		Retention: m.Retention, Rules: m.Rules, Unerased: m.Unerased(),
+		Retention: m.Retention, Rules: m.Rules, Unerased: m.Unerased(), Keyed: m.Schema.IsKeyed(),
 	}
 }
 
@@ -124,6 +124,9 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	m.unsaved = slices.Concat(m.unsaved, addition.bytes)
 	for i := range snap.Tail[:taken] {
 		r := &snap.Tail[i]
+		if root.Keyed {
+			m.Removed.Settlement.Advance(r)
+		}
 		for _, c := range r.Change.Steps() {
 			m.Intake = m.Intake.After(&c)
 			for range c.NewFields() {
@@ -163,7 +166,7 @@ func (m *Manifest) Objects() iter.Seq[string] {
 		if m.chunk != "" && !yield(m.chunk) {
 			return
 		}
-		for _, list := range m.Removed.lists() {
+		for _, list := range m.Removed.listsAndGraves() {
 			if list.Object != "" && !yield(list.Object) {
 				return
 			}
@@ -236,7 +239,7 @@ func (m *Manifest) weight() int {
 	if m.rejects != nil {
 		n += m.rejects.weight()
 	}
-	for _, list := range m.Removed.lists() {
+	for _, list := range m.Removed.listsAndGraves() {
 		n += perEntry + 3*len(list.data)
 	}
 	for i := range m.Files {

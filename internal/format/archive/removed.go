@@ -36,6 +36,10 @@ type Removed struct {
 	// join it, or a table that keeps losing columns would never end one.
 	ColumnsSince   table.Epoch
 	ErasingColumns []table.FieldID
+
+	// Only a keyed table has these. Each list of Graves has one run of them, and no rows.
+	Settlement table.Settlement
+	Graves     []RowList
 }
 
 // RowList is some sets of row ids, each with the version that removed them. It lies in the
@@ -58,6 +62,7 @@ type rowList struct {
 	versions []uint64
 	sets     [][]byte
 	all      table.RowSet
+	graves   table.Graves
 }
 
 // maxInlineRowList is the most bytes of a list that a manifest holds.
@@ -70,7 +75,7 @@ const FullListBytes = 4 << 20
 func (l *RowList) isFull() bool { return l.Size >= FullListBytes }
 
 func (l *rowList) weight() int {
-	n := 2 * l.all.Size()
+	n := 2*l.all.Size() + len(l.graves)
 	for _, set := range l.sets {
 		n += 32 + len(set)
 	}
@@ -78,12 +83,12 @@ func (l *rowList) weight() int {
 }
 
 func (l *rowList) marshal() []byte {
-	return table.Marshal(&pb.RowListData{Versions: l.versions, Rows: l.sets, All: l.all.Bytes()})
+	return table.Marshal(&pb.RowListData{Versions: l.versions, Rows: l.sets, All: l.all.Bytes(), Graves: l.graves})
 }
 
 func parseRowList(b []byte, rows int64) (*rowList, error) {
 	return table.Unmarshal(b, func(p *pb.RowListData) (l *rowList, err error) {
-		if l = (&rowList{versions: p.Versions, sets: p.Rows}); len(l.versions) != len(l.sets) || !slices.IsSorted(l.versions) {
+		if l = (&rowList{versions: p.Versions, sets: p.Rows, graves: p.Graves}); len(l.versions) != len(l.sets) || !slices.IsSorted(l.versions) {
 			return nil, table.ErrMalformed
 		}
 		if l.all, err = table.ParseRowSet(p.All); err == nil && l.all.Len() != rows {
@@ -263,6 +268,14 @@ func (r *Removed) lists() []*RowList {
 	return lists
 }
 
+func (r *Removed) listsAndGraves() []*RowList {
+	lists := r.lists()
+	for i := range r.Graves {
+		lists = append(lists, &r.Graves[i])
+	}
+	return lists
+}
+
 // Rows returns how many rows are still in the files.
 func (r *Removed) Rows() (n int64) {
 	for _, l := range r.lists() {
@@ -303,12 +316,16 @@ func (m *Manifest) Expired(version uint64) error {
 }
 
 func (r *Removed) proto() *pb.Removed {
-	if r.Since() == 0 && r.Erased == 0 && r.ExpiredAt == 0 {
+	settlement := r.Settlement.Proto()
+	if r.Since() == 0 && r.Erased == 0 && r.ExpiredAt == 0 && settlement == nil {
 		return nil
 	}
 	p := &pb.Removed{
 		Expired: r.Expired.proto(), Erasing: r.Erasing.proto(), Erased: r.Erased, ExpiredAt: r.ExpiredAt, ExpiredBelow: int64(r.ExpiredBelow),
-		ColumnsSince: uint64(r.ColumnsSince),
+		ColumnsSince: uint64(r.ColumnsSince), Settlement: settlement,
+	}
+	for i := range r.Graves {
+		p.Graves = append(p.Graves, r.Graves[i].proto())
 	}
 	for _, id := range r.ErasingColumns {
 		p.ErasingColumns = append(p.ErasingColumns, int32(id))
@@ -332,8 +349,12 @@ func removedFromProto(p *pb.Removed) (r Removed, err error) {
 	for _, id := range p.ErasingColumns {
 		r.ErasingColumns = append(r.ErasingColumns, table.FieldID(id))
 	}
-	stored := append([]*pb.RowList{p.Expired, p.Erasing}, p.Deleted...)
-	for i, l := range r.lists() {
+	if r.Settlement, err = table.SettlementFromProto(p.Settlement); err != nil {
+		return r, err
+	}
+	r.Graves = append(r.Graves, make([]RowList, len(p.Graves))...)
+	stored := slices.Concat([]*pb.RowList{p.Expired, p.Erasing}, p.Deleted, p.Graves)
+	for i, l := range r.listsAndGraves() {
 		s := stored[i]
 		*l = RowList{Object: s.GetObject(), Size: s.GetSize(), Rows: s.GetRows(), Since: table.Epoch(s.GetSince()), Last: s.GetLast(), data: s.GetData()}
 		if err := table.CheckKnown(p, s); err != nil {

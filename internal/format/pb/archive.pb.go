@@ -693,6 +693,8 @@ type Removed struct {
 	ExpiredBelow   int64                  `protobuf:"varint,6,opt,name=expired_below,json=expiredBelow,proto3" json:"expired_below,omitempty"`
 	ColumnsSince   uint64                 `protobuf:"varint,7,opt,name=columns_since,json=columnsSince,proto3" json:"columns_since,omitempty"`
 	ErasingColumns []int32                `protobuf:"varint,8,rep,packed,name=erasing_columns,json=erasingColumns,proto3" json:"erasing_columns,omitempty"`
+	Settlement     *Settlement            `protobuf:"bytes,50,opt,name=settlement,proto3" json:"settlement,omitempty"`
+	Graves         []*RowList             `protobuf:"bytes,51,rep,name=graves,proto3" json:"graves,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -779,6 +781,20 @@ func (x *Removed) GetColumnsSince() uint64 {
 func (x *Removed) GetErasingColumns() []int32 {
 	if x != nil {
 		return x.ErasingColumns
+	}
+	return nil
+}
+
+func (x *Removed) GetSettlement() *Settlement {
+	if x != nil {
+		return x.Settlement
+	}
+	return nil
+}
+
+func (x *Removed) GetGraves() []*RowList {
+	if x != nil {
+		return x.Graves
 	}
 	return nil
 }
@@ -870,8 +886,9 @@ func (x *RowList) GetLast() uint64 {
 type RowListData struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Versions      []uint64               `protobuf:"varint,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	Rows          [][]byte               `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"` // for each version, a roaring bitmap
-	All           []byte                 `protobuf:"bytes,3,opt,name=all,proto3" json:"all,omitempty"`   // their union, which is all that a list of hidden rows has
+	Rows          [][]byte               `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`      // for each version, a roaring bitmap
+	All           []byte                 `protobuf:"bytes,3,opt,name=all,proto3" json:"all,omitempty"`        // their union, which is all that a list of hidden rows has
+	Graves        []byte                 `protobuf:"bytes,50,opt,name=graves,proto3" json:"graves,omitempty"` // which is all that a list of graves has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +940,13 @@ func (x *RowListData) GetRows() [][]byte {
 func (x *RowListData) GetAll() []byte {
 	if x != nil {
 		return x.All
+	}
+	return nil
+}
+
+func (x *RowListData) GetGraves() []byte {
+	if x != nil {
+		return x.Graves
 	}
 	return nil
 }
@@ -1228,7 +1252,7 @@ const file_archive_proto_rawDesc = "" +
 	"\tchecksums\x18\x06 \x03(\aR\tchecksums\x12%\n" +
 	"\x0espan_checksums\x18\a \x03(\aR\rspanChecksumsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\";\n" +
 	"\fHistoryBlock\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.turntable.RecordR\arecords\"\xbd\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.turntable.RecordR\arecords\"\xa0\x03\n" +
 	"\aRemoved\x12,\n" +
 	"\adeleted\x18\x01 \x03(\v2\x12.turntable.RowListR\adeleted\x12,\n" +
 	"\aexpired\x18\x02 \x01(\v2\x12.turntable.RowListR\aexpired\x12,\n" +
@@ -1238,18 +1262,23 @@ const file_archive_proto_rawDesc = "" +
 	"expired_at\x18\x05 \x01(\x04R\texpiredAt\x12#\n" +
 	"\rexpired_below\x18\x06 \x01(\x03R\fexpiredBelow\x12#\n" +
 	"\rcolumns_since\x18\a \x01(\x04R\fcolumnsSince\x12'\n" +
-	"\x0ferasing_columns\x18\b \x03(\x05R\x0eerasingColumns\"\x87\x01\n" +
+	"\x0ferasing_columns\x18\b \x03(\x05R\x0eerasingColumns\x125\n" +
+	"\n" +
+	"settlement\x182 \x01(\v2\x15.turntable.SettlementR\n" +
+	"settlement\x12*\n" +
+	"\x06graves\x183 \x03(\v2\x12.turntable.RowListR\x06graves\"\x87\x01\n" +
 	"\aRowList\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\x03R\x04rows\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x04R\x05since\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\x04R\x04last\"O\n" +
+	"\x04last\x18\x06 \x01(\x04R\x04last\"g\n" +
 	"\vRowListData\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x10\n" +
-	"\x03all\x18\x03 \x01(\fR\x03allB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
+	"\x03all\x18\x03 \x01(\fR\x03all\x12\x16\n" +
+	"\x06graves\x182 \x01(\fR\x06gravesB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
 
 var (
 	file_archive_proto_rawDescOnce sync.Once
@@ -1279,8 +1308,9 @@ var file_archive_proto_goTypes = []any{
 	(*DataFile_ColumnStats)(nil), // 11: turntable.DataFile.ColumnStats
 	(*Root)(nil),                 // 12: turntable.Root
 	(*Record)(nil),               // 13: turntable.Record
-	(*Column)(nil),               // 14: turntable.Column
-	(*Ticket)(nil),               // 15: turntable.Ticket
+	(*Settlement)(nil),           // 14: turntable.Settlement
+	(*Column)(nil),               // 15: turntable.Column
+	(*Ticket)(nil),               // 16: turntable.Ticket
 }
 var file_archive_proto_depIdxs = []int32{
 	12, // 0: turntable.Manifest.root:type_name -> turntable.Root
@@ -1299,13 +1329,15 @@ var file_archive_proto_depIdxs = []int32{
 	7,  // 13: turntable.Removed.deleted:type_name -> turntable.RowList
 	7,  // 14: turntable.Removed.expired:type_name -> turntable.RowList
 	7,  // 15: turntable.Removed.erasing:type_name -> turntable.RowList
-	14, // 16: turntable.Manifest.Former.column:type_name -> turntable.Column
-	15, // 17: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 16: turntable.Removed.settlement:type_name -> turntable.Settlement
+	7,  // 17: turntable.Removed.graves:type_name -> turntable.RowList
+	15, // 18: turntable.Manifest.Former.column:type_name -> turntable.Column
+	16, // 19: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }

@@ -135,6 +135,8 @@ type Column struct {
 	Required      bool                   `protobuf:"varint,4,opt,name=required,proto3" json:"required,omitempty"`
 	Fields        []*Column              `protobuf:"bytes,5,rep,name=fields,proto3" json:"fields,omitempty"` // of a nested type
 	Unit          string                 `protobuf:"bytes,6,opt,name=unit,proto3" json:"unit,omitempty"`
+	KeyPart       uint32                 `protobuf:"varint,50,opt,name=key_part,json=keyPart,proto3" json:"key_part,omitempty"` // from format 5 on, as are all fields for keyed tables
+	NewestBy      bool                   `protobuf:"varint,51,opt,name=newest_by,json=newestBy,proto3" json:"newest_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,20 @@ func (x *Column) GetUnit() string {
 	return ""
 }
 
+func (x *Column) GetKeyPart() uint32 {
+	if x != nil {
+		return x.KeyPart
+	}
+	return 0
+}
+
+func (x *Column) GetNewestBy() bool {
+	if x != nil {
+		return x.NewestBy
+	}
+	return false
+}
+
 type Root struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -226,6 +242,7 @@ type Root struct {
 	Rules         uint64                 `protobuf:"varint,29,opt,name=rules,proto3" json:"rules,omitempty"`
 	Intake        *Intake                `protobuf:"bytes,40,opt,name=intake,proto3" json:"intake,omitempty"`
 	Annotations   *Annotations           `protobuf:"bytes,75,opt,name=annotations,proto3" json:"annotations,omitempty"`
+	Keyed         bool                   `protobuf:"varint,50,opt,name=keyed,proto3" json:"keyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +366,13 @@ func (x *Root) GetAnnotations() *Annotations {
 		return x.Annotations
 	}
 	return nil
+}
+
+func (x *Root) GetKeyed() bool {
+	if x != nil {
+		return x.Keyed
+	}
+	return false
 }
 
 type Intake struct {
@@ -533,21 +557,24 @@ func (x *Retention) GetNextReject() int64 {
 
 // Sets of row ids are 64-bit roaring bitmaps, in the portable format.
 type Removal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []byte                 `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
-	Except        []byte                 `protobuf:"bytes,2,opt,name=except,proto3" json:"except,omitempty"`
-	Large         bool                   `protobuf:"varint,3,opt,name=large,proto3" json:"large,omitempty"`
-	Count         int64                  `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
-	Seen          uint64                 `protobuf:"varint,5,opt,name=seen,proto3" json:"seen,omitempty"`
-	Marker        string                 `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
-	Predicate     uint64                 `protobuf:"fixed64,7,opt,name=predicate,proto3" json:"predicate,omitempty"`
-	Rule          *Retention             `protobuf:"bytes,8,opt,name=rule,proto3" json:"rule,omitempty"`
-	Due           int64                  `protobuf:"varint,9,opt,name=due,proto3" json:"due,omitempty"`
-	OfRejects     bool                   `protobuf:"varint,20,opt,name=of_rejects,json=ofRejects,proto3" json:"of_rejects,omitempty"`
-	Recoverable   bool                   `protobuf:"varint,45,opt,name=recoverable,proto3" json:"recoverable,omitempty"`
-	Coarse        bool                   `protobuf:"varint,46,opt,name=coarse,proto3" json:"coarse,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Rows           []byte                 `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	Except         []byte                 `protobuf:"bytes,2,opt,name=except,proto3" json:"except,omitempty"`
+	Large          bool                   `protobuf:"varint,3,opt,name=large,proto3" json:"large,omitempty"`
+	Count          int64                  `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Seen           uint64                 `protobuf:"varint,5,opt,name=seen,proto3" json:"seen,omitempty"`
+	Marker         string                 `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
+	Predicate      uint64                 `protobuf:"fixed64,7,opt,name=predicate,proto3" json:"predicate,omitempty"`
+	Rule           *Retention             `protobuf:"bytes,8,opt,name=rule,proto3" json:"rule,omitempty"`
+	Due            int64                  `protobuf:"varint,9,opt,name=due,proto3" json:"due,omitempty"`
+	OfRejects      bool                   `protobuf:"varint,20,opt,name=of_rejects,json=ofRejects,proto3" json:"of_rejects,omitempty"`
+	Recoverable    bool                   `protobuf:"varint,45,opt,name=recoverable,proto3" json:"recoverable,omitempty"`
+	Coarse         bool                   `protobuf:"varint,46,opt,name=coarse,proto3" json:"coarse,omitempty"`
+	SettledBelow   int64                  `protobuf:"varint,50,opt,name=settled_below,json=settledBelow,proto3" json:"settled_below,omitempty"`
+	SettledThrough uint64                 `protobuf:"varint,51,opt,name=settled_through,json=settledThrough,proto3" json:"settled_through,omitempty"`
+	GravesSize     int64                  `protobuf:"varint,52,opt,name=graves_size,json=gravesSize,proto3" json:"graves_size,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Removal) Reset() {
@@ -664,6 +691,103 @@ func (x *Removal) GetCoarse() bool {
 	return false
 }
 
+func (x *Removal) GetSettledBelow() int64 {
+	if x != nil {
+		return x.SettledBelow
+	}
+	return 0
+}
+
+func (x *Removal) GetSettledThrough() uint64 {
+	if x != nil {
+		return x.SettledThrough
+	}
+	return 0
+}
+
+func (x *Removal) GetGravesSize() int64 {
+	if x != nil {
+		return x.GravesSize
+	}
+	return 0
+}
+
+type Settlement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Below         int64                  `protobuf:"varint,1,opt,name=below,proto3" json:"below,omitempty"`
+	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Restored      uint64                 `protobuf:"varint,3,opt,name=restored,proto3" json:"restored,omitempty"`
+	Removals      []*Settlement_Event    `protobuf:"bytes,4,rep,name=removals,proto3" json:"removals,omitempty"`
+	Truncations   []*Settlement_Event    `protobuf:"bytes,5,rep,name=truncations,proto3" json:"truncations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settlement) Reset() {
+	*x = Settlement{}
+	mi := &file_table_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settlement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settlement) ProtoMessage() {}
+
+func (x *Settlement) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
+func (*Settlement) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Settlement) GetBelow() int64 {
+	if x != nil {
+		return x.Below
+	}
+	return 0
+}
+
+func (x *Settlement) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Settlement) GetRestored() uint64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
+}
+
+func (x *Settlement) GetRemovals() []*Settlement_Event {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
+func (x *Settlement) GetTruncations() []*Settlement_Event {
+	if x != nil {
+		return x.Truncations
+	}
+	return nil
+}
+
 type Write struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	NameKind uint32                 `protobuf:"varint,1,opt,name=name_kind,json=nameKind,proto3" json:"name_kind,omitempty"`
@@ -686,13 +810,14 @@ type Write struct {
 	ExtraLines int64 `protobuf:"varint,16,opt,name=extra_lines,json=extraLines,proto3" json:"extra_lines,omitempty"`
 	// From format 5 on: one more than its Kafka partition, if its rows have the Kafka columns.
 	Partition     uint32 `protobuf:"varint,17,opt,name=partition,proto3" json:"partition,omitempty"`
+	Truncation    []byte `protobuf:"bytes,50,opt,name=truncation,proto3" json:"truncation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +829,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +842,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8}
+	return file_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Write) GetNameKind() uint32 {
@@ -825,6 +950,13 @@ func (x *Write) GetPartition() uint32 {
 	return 0
 }
 
+func (x *Write) GetTruncation() []byte {
+	if x != nil {
+		return x.Truncation
+	}
+	return nil
+}
+
 // Change is absent from an append.
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -855,7 +987,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +999,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1012,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{9}
+	return file_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -1163,7 +1295,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1307,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1320,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{10}
+	return file_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1308,7 +1440,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1452,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1465,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{11}
+	return file_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cursor) GetRestoredIn() uint64 {
@@ -1373,7 +1505,7 @@ type Convoy struct {
 
 func (x *Convoy) Reset() {
 	*x = Convoy{}
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1517,7 @@ func (x *Convoy) String() string {
 func (*Convoy) ProtoMessage() {}
 
 func (x *Convoy) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1530,7 @@ func (x *Convoy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convoy.ProtoReflect.Descriptor instead.
 func (*Convoy) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{12}
+	return file_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Convoy) GetTable() uint64 {
@@ -1467,7 +1599,7 @@ type PackIndex struct {
 
 func (x *PackIndex) Reset() {
 	*x = PackIndex{}
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1611,7 @@ func (x *PackIndex) String() string {
 func (*PackIndex) ProtoMessage() {}
 
 func (x *PackIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1624,7 @@ func (x *PackIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackIndex.ProtoReflect.Descriptor instead.
 func (*PackIndex) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{13}
+	return file_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PackIndex) GetConvoys() []*Convoy {
@@ -1514,7 +1646,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1658,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1671,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{14}
+	return file_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *History) GetRestoredIn() uint64 {
@@ -1573,7 +1705,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1717,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,12 +1730,72 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{15}
+	return file_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lineage) GetForks() []*Lineage_Fork {
 	if x != nil {
 		return x.Forks
+	}
+	return nil
+}
+
+type Settlement_Event struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Row           int64                  `protobuf:"varint,1,opt,name=row,proto3" json:"row,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Source        []byte                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settlement_Event) Reset() {
+	*x = Settlement_Event{}
+	mi := &file_table_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settlement_Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settlement_Event) ProtoMessage() {}
+
+func (x *Settlement_Event) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settlement_Event.ProtoReflect.Descriptor instead.
+func (*Settlement_Event) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *Settlement_Event) GetRow() int64 {
+	if x != nil {
+		return x.Row
+	}
+	return 0
+}
+
+func (x *Settlement_Event) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Settlement_Event) GetSource() []byte {
+	if x != nil {
+		return x.Source
 	}
 	return nil
 }
@@ -1622,7 +1814,7 @@ type Change_Alteration struct {
 
 func (x *Change_Alteration) Reset() {
 	*x = Change_Alteration{}
-	mi := &file_table_proto_msgTypes[18]
+	mi := &file_table_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1826,7 @@ func (x *Change_Alteration) String() string {
 func (*Change_Alteration) ProtoMessage() {}
 
 func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[18]
+	mi := &file_table_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1839,7 @@ func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Alteration.ProtoReflect.Descriptor instead.
 func (*Change_Alteration) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{9, 0}
+	return file_table_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Change_Alteration) GetColumn() *Column {
@@ -1704,7 +1896,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_table_proto_msgTypes[19]
+	mi := &file_table_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1908,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[19]
+	mi := &file_table_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1921,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{9, 1}
+	return file_table_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *Change_Edit) GetSteps() []*Change {
@@ -1772,7 +1964,7 @@ type Change_Checkpoint struct {
 
 func (x *Change_Checkpoint) Reset() {
 	*x = Change_Checkpoint{}
-	mi := &file_table_proto_msgTypes[20]
+	mi := &file_table_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1976,7 @@ func (x *Change_Checkpoint) String() string {
 func (*Change_Checkpoint) ProtoMessage() {}
 
 func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[20]
+	mi := &file_table_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1989,7 @@ func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Checkpoint.ProtoReflect.Descriptor instead.
 func (*Change_Checkpoint) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{9, 2}
+	return file_table_proto_rawDescGZIP(), []int{10, 2}
 }
 
 func (x *Change_Checkpoint) GetBase() string {
@@ -1838,7 +2030,7 @@ type Lineage_Fork struct {
 
 func (x *Lineage_Fork) Reset() {
 	*x = Lineage_Fork{}
-	mi := &file_table_proto_msgTypes[21]
+	mi := &file_table_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2042,7 @@ func (x *Lineage_Fork) String() string {
 func (*Lineage_Fork) ProtoMessage() {}
 
 func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[21]
+	mi := &file_table_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2055,7 @@ func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Fork.ProtoReflect.Descriptor instead.
 func (*Lineage_Fork) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{15, 0}
+	return file_table_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Lineage_Fork) GetHistory() *History {
@@ -1890,14 +2082,16 @@ const file_table_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"R\n" +
 	"\tGroupHead\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.turntable.TicketR\x06ticket\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x9b\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd3\x01\n" +
 	"\x06Column\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x05R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x1a\n" +
 	"\brequired\x18\x04 \x01(\bR\brequired\x12)\n" +
 	"\x06fields\x18\x05 \x03(\v2\x11.turntable.ColumnR\x06fields\x12\x12\n" +
-	"\x04unit\x18\x06 \x01(\tR\x04unit\"\xb9\x03\n" +
+	"\x04unit\x18\x06 \x01(\tR\x04unit\x12\x19\n" +
+	"\bkey_part\x182 \x01(\rR\akeyPart\x12\x1b\n" +
+	"\tnewest_by\x183 \x01(\bR\bnewestBy\"\xcf\x03\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\acolumns\x18\x02 \x03(\v2\x11.turntable.ColumnR\acolumns\x12\x1d\n" +
@@ -1914,7 +2108,8 @@ const file_table_proto_rawDesc = "" +
 	"\bunerased\x18\r \x01(\x04R\bunerased\x12\x14\n" +
 	"\x05rules\x18\x1d \x01(\x04R\x05rules\x12)\n" +
 	"\x06intake\x18( \x01(\v2\x11.turntable.IntakeR\x06intake\x128\n" +
-	"\vannotations\x18K \x01(\v2\x16.turntable.AnnotationsR\vannotations\"g\n" +
+	"\vannotations\x18K \x01(\v2\x16.turntable.AnnotationsR\vannotations\x12\x14\n" +
+	"\x05keyed\x182 \x01(\bR\x05keyed\"g\n" +
 	"\x06Intake\x12\x16\n" +
 	"\x06rescue\x18\x01 \x01(\x05R\x06rescue\x12+\n" +
 	"\arenamed\x18\x02 \x03(\v2\x11.turntable.ColumnR\arenamed\x12\x18\n" +
@@ -1935,7 +2130,7 @@ const file_table_proto_rawDesc = "" +
 	"\x04keep\x18\x02 \x01(\x03R\x04keep\x12\x19\n" +
 	"\bnext_row\x18- \x01(\x03R\anextRow\x12\x1f\n" +
 	"\vnext_reject\x18. \x01(\x03R\n" +
-	"nextReject\"\xc0\x02\n" +
+	"nextReject\"\xaf\x03\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x16\n" +
 	"\x06except\x18\x02 \x01(\fR\x06except\x12\x14\n" +
@@ -1949,7 +2144,22 @@ const file_table_proto_rawDesc = "" +
 	"\n" +
 	"of_rejects\x18\x14 \x01(\bR\tofRejects\x12 \n" +
 	"\vrecoverable\x18- \x01(\bR\vrecoverable\x12\x16\n" +
-	"\x06coarse\x18. \x01(\bR\x06coarse\"\x88\x03\n" +
+	"\x06coarse\x18. \x01(\bR\x06coarse\x12#\n" +
+	"\rsettled_below\x182 \x01(\x03R\fsettledBelow\x12'\n" +
+	"\x0fsettled_through\x183 \x01(\x04R\x0esettledThrough\x12\x1f\n" +
+	"\vgraves_size\x184 \x01(\x03R\n" +
+	"gravesSize\"\x9d\x02\n" +
+	"\n" +
+	"Settlement\x12\x14\n" +
+	"\x05below\x18\x01 \x01(\x03R\x05below\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1a\n" +
+	"\brestored\x18\x03 \x01(\x04R\brestored\x127\n" +
+	"\bremovals\x18\x04 \x03(\v2\x1b.turntable.Settlement.EventR\bremovals\x12=\n" +
+	"\vtruncations\x18\x05 \x03(\v2\x1b.turntable.Settlement.EventR\vtruncations\x1aK\n" +
+	"\x05Event\x12\x10\n" +
+	"\x03row\x18\x01 \x01(\x03R\x03row\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\fR\x06source\"\xa8\x03\n" +
 	"\x05Write\x12\x1b\n" +
 	"\tname_kind\x18\x01 \x01(\rR\bnameKind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -1967,7 +2177,10 @@ const file_table_proto_rawDesc = "" +
 	"\arejects\x18\x0e \x01(\x03R\arejects\x12\x1f\n" +
 	"\vextra_lines\x18\x10 \x01(\x03R\n" +
 	"extraLines\x12\x1c\n" +
-	"\tpartition\x18\x11 \x01(\rR\tpartition\"\xbb\v\n" +
+	"\tpartition\x18\x11 \x01(\rR\tpartition\x12\x1e\n" +
+	"\n" +
+	"truncation\x182 \x01(\fR\n" +
+	"truncation\"\xbb\v\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -2075,7 +2288,7 @@ func file_table_proto_rawDescGZIP() []byte {
 	return file_table_proto_rawDescData
 }
 
-var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_table_proto_goTypes = []any{
 	(*Ticket)(nil),            // 0: turntable.Ticket
 	(*GroupHead)(nil),         // 1: turntable.GroupHead
@@ -2085,20 +2298,22 @@ var file_table_proto_goTypes = []any{
 	(*Annotations)(nil),       // 5: turntable.Annotations
 	(*Retention)(nil),         // 6: turntable.Retention
 	(*Removal)(nil),           // 7: turntable.Removal
-	(*Write)(nil),             // 8: turntable.Write
-	(*Change)(nil),            // 9: turntable.Change
-	(*Record)(nil),            // 10: turntable.Record
-	(*Cursor)(nil),            // 11: turntable.Cursor
-	(*Convoy)(nil),            // 12: turntable.Convoy
-	(*PackIndex)(nil),         // 13: turntable.PackIndex
-	(*History)(nil),           // 14: turntable.History
-	(*Lineage)(nil),           // 15: turntable.Lineage
-	nil,                       // 16: turntable.Annotations.PropertiesEntry
-	nil,                       // 17: turntable.Annotations.CommentsEntry
-	(*Change_Alteration)(nil), // 18: turntable.Change.Alteration
-	(*Change_Edit)(nil),       // 19: turntable.Change.Edit
-	(*Change_Checkpoint)(nil), // 20: turntable.Change.Checkpoint
-	(*Lineage_Fork)(nil),      // 21: turntable.Lineage.Fork
+	(*Settlement)(nil),        // 8: turntable.Settlement
+	(*Write)(nil),             // 9: turntable.Write
+	(*Change)(nil),            // 10: turntable.Change
+	(*Record)(nil),            // 11: turntable.Record
+	(*Cursor)(nil),            // 12: turntable.Cursor
+	(*Convoy)(nil),            // 13: turntable.Convoy
+	(*PackIndex)(nil),         // 14: turntable.PackIndex
+	(*History)(nil),           // 15: turntable.History
+	(*Lineage)(nil),           // 16: turntable.Lineage
+	nil,                       // 17: turntable.Annotations.PropertiesEntry
+	nil,                       // 18: turntable.Annotations.CommentsEntry
+	(*Settlement_Event)(nil),  // 19: turntable.Settlement.Event
+	(*Change_Alteration)(nil), // 20: turntable.Change.Alteration
+	(*Change_Edit)(nil),       // 21: turntable.Change.Edit
+	(*Change_Checkpoint)(nil), // 22: turntable.Change.Checkpoint
+	(*Lineage_Fork)(nil),      // 23: turntable.Lineage.Fork
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
@@ -2108,42 +2323,44 @@ var file_table_proto_depIdxs = []int32{
 	4,  // 4: turntable.Root.intake:type_name -> turntable.Intake
 	5,  // 5: turntable.Root.annotations:type_name -> turntable.Annotations
 	2,  // 6: turntable.Intake.renamed:type_name -> turntable.Column
-	16, // 7: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
-	17, // 8: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	17, // 7: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	18, // 8: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
 	6,  // 9: turntable.Removal.rule:type_name -> turntable.Retention
-	2,  // 10: turntable.Change.add_column:type_name -> turntable.Column
-	20, // 11: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
-	7,  // 12: turntable.Change.delete:type_name -> turntable.Removal
-	7,  // 13: turntable.Change.expire:type_name -> turntable.Removal
-	6,  // 14: turntable.Change.set_retention:type_name -> turntable.Retention
-	7,  // 15: turntable.Change.update:type_name -> turntable.Removal
-	18, // 16: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	18, // 17: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	18, // 18: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	18, // 19: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	18, // 20: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	18, // 21: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	18, // 22: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	18, // 23: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
-	19, // 24: turntable.Change.edit_table:type_name -> turntable.Change.Edit
-	0,  // 25: turntable.Record.ticket:type_name -> turntable.Ticket
-	8,  // 26: turntable.Record.writes:type_name -> turntable.Write
-	9,  // 27: turntable.Record.change:type_name -> turntable.Change
-	11, // 28: turntable.Record.cursor:type_name -> turntable.Cursor
-	11, // 29: turntable.Convoy.cursor:type_name -> turntable.Cursor
-	12, // 30: turntable.PackIndex.convoys:type_name -> turntable.Convoy
-	21, // 31: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
-	2,  // 32: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 33: turntable.Change.Alteration.was:type_name -> turntable.Column
-	9,  // 34: turntable.Change.Edit.steps:type_name -> turntable.Change
-	5,  // 35: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
-	5,  // 36: turntable.Change.Edit.former:type_name -> turntable.Annotations
-	14, // 37: turntable.Lineage.Fork.history:type_name -> turntable.History
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	19, // 10: turntable.Settlement.removals:type_name -> turntable.Settlement.Event
+	19, // 11: turntable.Settlement.truncations:type_name -> turntable.Settlement.Event
+	2,  // 12: turntable.Change.add_column:type_name -> turntable.Column
+	22, // 13: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	7,  // 14: turntable.Change.delete:type_name -> turntable.Removal
+	7,  // 15: turntable.Change.expire:type_name -> turntable.Removal
+	6,  // 16: turntable.Change.set_retention:type_name -> turntable.Retention
+	7,  // 17: turntable.Change.update:type_name -> turntable.Removal
+	20, // 18: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	20, // 19: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	20, // 20: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	20, // 21: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	20, // 22: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	20, // 23: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	20, // 24: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	20, // 25: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	21, // 26: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	0,  // 27: turntable.Record.ticket:type_name -> turntable.Ticket
+	9,  // 28: turntable.Record.writes:type_name -> turntable.Write
+	10, // 29: turntable.Record.change:type_name -> turntable.Change
+	12, // 30: turntable.Record.cursor:type_name -> turntable.Cursor
+	12, // 31: turntable.Convoy.cursor:type_name -> turntable.Cursor
+	13, // 32: turntable.PackIndex.convoys:type_name -> turntable.Convoy
+	23, // 33: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
+	2,  // 34: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 35: turntable.Change.Alteration.was:type_name -> turntable.Column
+	10, // 36: turntable.Change.Edit.steps:type_name -> turntable.Change
+	5,  // 37: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	5,  // 38: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	15, // 39: turntable.Lineage.Fork.history:type_name -> turntable.History
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -2151,7 +2368,7 @@ func file_table_proto_init() {
 	if File_table_proto != nil {
 		return
 	}
-	file_table_proto_msgTypes[9].OneofWrappers = []any{
+	file_table_proto_msgTypes[10].OneofWrappers = []any{
 		(*Change_AddColumn)(nil),
 		(*Change_Checkpoint_)(nil),
 		(*Change_Delete)(nil),
@@ -2174,7 +2391,7 @@ func file_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_table_proto_rawDesc), len(file_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

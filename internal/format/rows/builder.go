@@ -29,6 +29,8 @@ type File struct {
 	ExtraLines int64
 	// Partition is table.Write's.
 	Partition table.Partition
+	// Truncation is table.Write's.
+	Truncation string
 }
 
 // minDataSize keeps the version records of ordinary writes as short as they can be.
@@ -78,6 +80,7 @@ type Builder struct {
 	*workspace
 	named      table.Schema // the columns that a field can name: all but the Kafka columns
 	kafka      *kafkaSource // nil unless there are those
+	keyed      *keyedRows   // nil unless the table has a key
 	rows, data int64
 	// A row counts as width values, and each entry of a list or a map as its type's. rowValues is for the row being made.
 	width, innerValues int64
@@ -100,6 +103,9 @@ func NewBuilder(s table.Schema, options ...Option) *Builder {
 	for i := range options {
 		b.options.add(&options[i])
 	}
+	if s.IsKeyed() {
+		b.keepChanges()
+	}
 	return b
 }
 
@@ -119,6 +125,11 @@ func (b *Builder) Bytes(column int, value []byte) error { return b.Slot(column).
 func (b *Builder) EndRow() error {
 	if len(b.rescued) > 0 {
 		if err := b.endRescued(); err != nil {
+			return err
+		}
+	}
+	if b.keyed != nil {
+		if err := b.endChange(); err != nil {
 			return err
 		}
 	}
@@ -203,6 +214,9 @@ func (b *Builder) File() (File, error) {
 	}
 	// A copy has no spare capacity, which caches and queues would hold without counting it.
 	f := File{Bytes: bytes.Clone(b.output), Rows: b.rows, Rejects: rejects.Rows, Bad: b.bad, OtherNames: b.otherNames, UnknownNames: b.unknownNames}
+	if b.keyed != nil {
+		f.Truncation = b.keyed.truncation
+	}
 	if b.data >= minDataSize {
 		f.DataSize = b.data
 	}

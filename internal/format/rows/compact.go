@@ -38,7 +38,7 @@ const (
 	blockSize = 1 << 20
 	// maxBlockValues and maxBlockData bound what a few hostile bytes can make a reader allocate.
 	maxBlockValues  = blockSize/valueSize + maxBlockColumns + 1
-	maxBlockColumns = table.MaxColumns + table.MaxKafkaFields
+	maxBlockColumns = table.MaxColumns + table.MaxKafkaFields + table.MaxChangeFields
 	maxBlockData    = 256 << 20
 )
 

@@ -87,7 +87,7 @@ func NewCompactor(s table.Schema, w io.Writer, groupBytes int, rows int64) *Comp
 
 func lastField(s table.Schema) (last table.FieldID) {
 	for _, c := range s {
-		if !c.ID.IsKafka() {
+		if !c.ID.IsHidden() {
 			last = max(last, c.ID, lastField(c.Type.Fields()))
 		}
 	}
@@ -126,7 +126,7 @@ func (m *Compactor) ids() int      { return len(m.out.schema) - 1 }
 // place returns which of the output's columns takes a stored one, or -1 if that was dropped.
 func (m *Compactor) place(id table.FieldID, t table.Type, next *int) (int, error) {
 	c := findField(m.out.schema, id, next)
-	if dropped := id <= m.LastField && !id.IsKafka(); c < 0 && !dropped || c >= 0 && !widens(t, m.out.schema[c].Type) {
+	if dropped := id <= m.LastField && !id.IsHidden(); c < 0 && !dropped || c >= 0 && !widens(t, m.out.schema[c].Type) {
 		return c, errSchemaTooOld
 	}
 	return c, nil

@@ -44,13 +44,13 @@ type kafkaSource struct {
 
 // keepKafka gives b, which has no rows yet, the Kafka columns. EndRow fills them from source.
 func (b *Builder) keepKafka(source *kafkaSource) {
-	b.kafka, b.withKafka = source, append(append(b.withKafka[:0], b.named...), table.KafkaSchema...)
+	b.kafka, b.withKafka = source, append(append(b.withKafka[:0], b.batch.Schema...), table.KafkaSchema...)
 	b.batch.reset(b.withKafka)
 }
 
 // addKafka gives the row that is being made those of its Kafka columns that are not null.
 func (b *Builder) addKafka() {
-	r, columns := b.kafka, b.batch.Columns[len(b.named):]
+	r, columns := b.kafka, b.batch.Columns[len(b.batch.Columns)-len(table.KafkaSchema):]
 	if r.Key != nil {
 		columns[table.KafkaKey].addBytes(r.Key)
 	}

@@ -43,7 +43,8 @@ type parser struct {
 }
 
 func newParser(s table.Schema, unit string, options []Option) parser {
-	return parser{out: NewBuilder(s, options...), schema: s, unit: unit}
+	out := NewBuilder(s, options...)
+	return parser{out: out, schema: out.named, unit: unit}
 }
 
 // TrimByteOrderMark returns text without the mark with which Windows programs like to start UTF-8.
@@ -339,11 +340,14 @@ func (b *Batch) StreamNDJSON(dst []byte, spill func([]byte) []byte) []byte {
 		}
 		keys[c] = append(AppendString(keys[c], []byte(b.Schema[c].Name)), ':')
 	}
+	deleted := b.Schema.Index(table.DeletedColumn)
 	for i := range b.Rows {
 		dst = append(dst, '{')
 		for c := range b.Columns {
 			dst = append(dst, keys[c]...)
 			switch v := &b.Columns[c]; {
+			case v.IsNull(i) && c == deleted && c > 0: // Only a removal has this field.
+				dst = dst[:len(dst)-len(keys[c])]
 			case v.IsNull(i):
 				dst = append(dst, "null"...)
 			case v.inner != nil || v.IsLong(i):

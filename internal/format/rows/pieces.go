@@ -50,13 +50,15 @@ func (g *Group) Pieces(s table.Schema, chunks [][]byte, wanted table.RowSet, yie
 type Sought struct {
 	Column table.Column
 	Keys   []uint64
+	// Without is rows that need not be found.
+	Without table.RowSets
 }
 
 // Sought returns some such columns, if there are any. It leaves out the fields of structs.
 func (s *Selection) Sought() (sought []Sought) {
 	for _, c := range s.lookupConditions() {
 		if c.column < s.field(0) {
-			sought = append(sought, Sought{s.source[c.column], c.keys})
+			sought = append(sought, Sought{Column: s.source[c.column], Keys: c.keys})
 		}
 	}
 	return sought

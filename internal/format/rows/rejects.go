@@ -13,6 +13,7 @@ import (
 type Option struct {
 	intake        table.Intake
 	ignoreUnknown bool
+	onlyRemovals  bool
 
 	divert     bool
 	token      string
@@ -27,6 +28,8 @@ func (o *Option) add(other *Option) {
 	switch {
 	case other.ignoreUnknown:
 		o.ignoreUnknown = true
+	case other.onlyRemovals:
+		o.onlyRemovals = true
 	case other.divert:
 		o.divert, o.token, o.receivedAt = true, other.token, other.receivedAt
 	default:

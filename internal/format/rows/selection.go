@@ -20,6 +20,7 @@ type Selection struct {
 	asked      int    // how many of output are in Schema
 	needed     []bool // for each column of source, whether it is asked for or tested
 	decoded    []bool // the same for a write's file, from which a field comes with its whole column
+	changes    bool   // see OfChanges
 }
 
 const (
@@ -35,7 +36,7 @@ func NewSelection(s table.Schema, where, columns []string) (*Selection, error) {
 	if len(where) > maxConditions {
 		return nil, table.Invalidf("a read may have %d conditions, not %d", maxConditions, len(where))
 	}
-	sel, named := new(Selection), slices.Clip(s)
+	sel, named := new(Selection), slices.Clip(s.Stored())
 	if table.MayNameKafka(columns, where) {
 		named = append(named, table.ShownKafkaSchema...)
 	}
@@ -246,6 +247,7 @@ type Reader struct {
 // FromGroup passes on the matching rows of g, given the bytes of Chunks(g). It goes a page's
 // rows at a time, so that a slow client holds up little memory.
 func (r *Reader) FromGroup(g *Group, chunks [][]byte, each func(*Batch) error) error {
+	each = r.blanking(each)
 	if err := r.findChunks(g); err != nil {
 		return err
 	}
@@ -404,6 +406,7 @@ type Place struct {
 
 // FromFiles passes on the matching rows of some writes' files, in batches of a bounded size.
 func (r *Reader) FromFiles(places []Place, files [][]byte, each func(*Batch) error) error {
+	each = r.blanking(each)
 	r.out.reset(r.output)
 	pass := func() error {
 		defer r.out.reset(r.output)

@@ -32,8 +32,9 @@ func (r *roller) findWitness(ctx context.Context, t *rolled) error {
 		return nil
 	}
 	// Checkpoints and expiries may be read before they are logged, and are no loss. So it goes by the number of rows.
+	// A keyed table's head also counts the dead rows that are not yet settled.
 	rows, known, err := r.rowsShownBy(ctx, p.key)
-	if mayHaveExpired := rows < t.Head.Rows && t.Root.Retention.Keep != 0; known && rows != t.Head.Rows && !mayHaveExpired {
+	if mayHaveExpired := rows < t.Head.Rows && (t.Root.Retention.Keep != 0 || t.Root.Keyed); known && rows != t.Head.Rows && !mayHaveExpired {
 		t.lose("an outside engine was shown version %d with %d rows, but the table ends at version %d with %d", p.version, rows, t.reached, t.Head.Rows)
 	}
 	return err

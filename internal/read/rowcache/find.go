@@ -96,7 +96,7 @@ func (s *stretch) search(sought []rows.Sought, mayIndex *int) (in *contents, num
 				return nil, nil, false
 			}
 		}
-		found := x.find(in, sought[i].Keys)
+		found := x.find(in, sought[i].Keys, sought[i].Without)
 		if i > 0 {
 			found = slices.DeleteFunc(found, func(n int) bool { _, both := slices.BinarySearch(numbers, n); return !both })
 		}

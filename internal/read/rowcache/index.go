@@ -86,7 +86,7 @@ func (x *index) catchUp(c *contents, column table.Column) error {
 }
 
 // find returns the numbers of the pieces that may have any of the keys, in order. x must have caught up with c, and no further.
-func (x *index) find(c *contents, keys []uint64) (pieces []int) {
+func (x *index) find(c *contents, keys []uint64, without table.RowSets) (pieces []int) {
 	for _, key := range keys {
 		if x.filter != nil && !x.filter.Check(key) {
 			continue
@@ -97,8 +97,8 @@ func (x *index) find(c *contents, keys []uint64) (pieces []int) {
 			if n < 0 {
 				break
 			}
-			if at += n; at%fingerprintSize != 0 {
-				at++ // These are parts of two.
+			if at += n; at%fingerprintSize != 0 || without.Has(c.first+table.RowID(at/fingerprintSize)) {
+				at++ // These are parts of two, or the row is not wanted.
 				continue
 			}
 			i := sort.Search(len(c.marks), func(i int) bool { return int(c.marks[i].rows)*fingerprintSize > at })

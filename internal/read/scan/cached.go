@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -49,7 +50,7 @@ func (s *Scanner) beginLookup(ctx context.Context, snap *table.Snapshot, q *Quer
 	if err != nil {
 		return nil
 	}
-	l := &lookup{key: rowcache.Key{Table: snap.ID, Generation: snap.Root.Generation}, schema: snap.Root.Schema, sought: selection.Sought()}
+	l := &lookup{key: rowcache.Key{Table: snap.ID, Generation: snap.Root.Generation}, schema: snap.Root.Schema.Stored(), sought: selection.Sought()}
 	if len(l.sought) == 0 {
 		return nil
 	}
@@ -139,13 +140,23 @@ func (p *plan) around(r rowcache.Range) *plan {
 	return &plan{tail: tail[max(from-1, 0):], after: p.after, through: p.through}
 }
 
+// sought spares a lookup the removed rows, of which a busy key in a keyed table has thousands.
+func (p *plan) sought() []rows.Sought {
+	if len(p.removed) == 0 {
+		return p.lookup.sought
+	}
+	sought := slices.Clone(p.lookup.sought)
+	sought[0].Without = p.removed
+	return sought
+}
+
 // findInFiles asks the cache about the wanted files.
 func (s *Scanner) findInFiles(ctx context.Context, p *plan) rowcache.Found {
 	files := p.files[sort.Search(len(p.files), func(i int) bool { return p.files[i].Last > p.after }):]
 	if p.lookup == nil || len(files) == 0 {
 		return rowcache.Found{}
 	}
-	return s.rows.Find(ctx, p.lookup.key, rowcache.Range{First: files[0].FirstRow, End: files[len(files)-1].EndRow()}, p.lookup.sought, indexedRows)
+	return s.rows.Find(ctx, p.lookup.key, rowcache.Range{First: files[0].FirstRow, End: files[len(files)-1].EndRow()}, p.sought(), indexedRows)
 }
 
 // findInTail asks the cache about the tail, once it has been given that.
@@ -161,7 +172,7 @@ func (s *Scanner) findInTail(ctx context.Context, p *plan) rowcache.Found {
 	}
 	// The tail has no filters in the store, so every lookup needs it whether or not it matches.
 	s.rows.Touch(p.lookup.key, p.tailRows())
-	return s.rows.Find(ctx, p.lookup.key, p.tailRows(), p.lookup.sought, math.MaxInt) // To index a write costs less than to read it.
+	return s.rows.Find(ctx, p.lookup.key, p.tailRows(), p.sought(), math.MaxInt) // To index a write costs less than to read it.
 }
 
 // cachedPart returns all that may match of the rows from first to end-1, or nil if none does. It is false if they must be fetched.

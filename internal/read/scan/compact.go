@@ -23,7 +23,7 @@ import (
 // everything plans to fetch all rows of some files and records, past the cache. It selects the Kafka columns too if any of them has those.
 func everything(schema table.Schema, files []table.DataFile, tail []table.Record) plan {
 	p := plan{files: files, tail: tail, through: math.MaxUint64, wholeIndex: true, window: compactionWindow}
-	if p.hasKafka() {
+	if schema = schema.Stored(); p.hasKafka() {
 		schema = schema.WithKafka()
 	}
 	p.selection = rows.Everything(schema)

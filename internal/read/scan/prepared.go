@@ -31,11 +31,14 @@ const columnBytes = 256
 
 // Prepare takes the query that r was opened with.
 func (r *Result) Prepare(q Query) *Prepared {
-	schema := r.source.schemaAt(r.Version)
+	schema, selection := r.source.schemaAt(r.Version), r.selection
+	if r.source.isKeyed() {
+		selection = selection.OfChanges()
+	}
 	return &Prepared{
 		Table: r.source.ID, Key: sha256.Sum256(fmt.Appendf(nil, "%q %q %#v %v", q.Where, q.Columns, schema, r.Generation)),
 		Bytes:   columnBytes*int64(schema.Width()) + r.selection.ConditionBytes(),
-		scanner: r.scanner, name: r.source.Root.Name, selection: r.selection, generation: r.Generation,
+		scanner: r.scanner, name: r.source.Root.Name, selection: selection, generation: r.Generation,
 	}
 }
 

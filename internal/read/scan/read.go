@@ -82,7 +82,7 @@ func (c *cursor) run(ctx context.Context) error {
 
 func (c *cursor) read(ctx context.Context) error {
 	p := plan{
-		table: c.source.ID, files: c.source.manifest.Files, tail: c.source.Tail, previewed: c.source.previewed,
+		table: c.source.ID, files: c.withLiveCopies(), tail: c.source.Tail, previewed: c.source.previewed,
 		after: c.version - 1, through: c.Version, selection: c.selection, window: c.window, large: c.scanner.fetched, cached: true,
 		removed: c.skip, lookup: c.lookup,
 	}

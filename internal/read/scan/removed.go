@@ -24,7 +24,7 @@ import (
 func (s *Scanner) Removals(ctx context.Context, id table.ID, records []table.Record) (removals []archive.Removal, err error) {
 	for i := range records {
 		r := &records[i]
-		if r.Removed() == 0 {
+		if r.Removed() == 0 && !r.Settles() {
 			continue
 		}
 		d := r.Change.Removal
@@ -37,7 +37,11 @@ func (s *Scanner) Removals(ctx context.Context, id table.ID, records []table.Rec
 		if ids.Len() != d.Count {
 			return nil, fmt.Errorf("%w: version %d removed %d rows, but names %d", table.ErrMalformed, r.Version, d.Count, ids.Len())
 		}
-		removals = append(removals, archive.Removal{Kind: r.Kind, Recoverable: d.Recoverable, Version: r.Version, Epoch: r.Epoch, Rows: ids})
+		graves, err := s.gravesOf(ctx, r)
+		if err != nil {
+			return nil, err
+		}
+		removals = append(removals, archive.Removal{Kind: r.Kind, Recoverable: d.Recoverable, Version: r.Version, Epoch: r.Epoch, Rows: ids, Graves: graves})
 	}
 	return removals, nil
 }
@@ -263,7 +267,7 @@ func (s *Scanner) FindAll(ctx context.Context, name, generation string, content 
 func (s *Scanner) search(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error), maxBytes int,
 ) (Found, error) {
 	return again(func() (Found, error) {
-		r, err := s.start(ctx, name, Query{Content: content, Limit: -1, Generation: generation})
+		r, err := s.start(ctx, name, Query{Content: content, Limit: -1, Generation: generation, searching: true})
 		if err != nil {
 			return Found{}, err
 		}
@@ -275,6 +279,14 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 			return r.nothingFound(), err
 		}
 		removed := r.removed
+		if r.source.isKeyed() {
+			dead, err := r.dead(ctx)
+			// A version whose pack is lost can still be deleted.
+			if _, byVersion := r.selection.MatchesVersion(0); err != nil && !(byVersion && archive.IsDamage(err)) {
+				return Found{}, err
+			}
+			r.leaveOut(dead)
+		}
 		found, err := r.find(ctx, maxBytes)
 		return found, cmp.Or(err, s.checkRoom(found.Rows, removed))
 	})
@@ -333,6 +345,10 @@ func (r *Result) find(ctx context.Context, maxBytes int) (Found, error) {
 
 // Refresh returns those of the rows found that the table's newest version still has.
 func (s *Scanner) Refresh(ctx context.Context, name string, old Found) (Found, error) {
+	return s.refresh(ctx, name, old, false)
+}
+
+func (s *Scanner) refresh(ctx context.Context, name string, old Found, onlyShown bool) (Found, error) {
 	return again(func() (found Found, _ error) {
 		src, err := s.relocate(ctx, old.Table, name, 0)
 		if err != nil {
@@ -342,6 +358,13 @@ func (s *Scanner) Refresh(ctx context.Context, name string, old Found) (Found, e
 		removed, err := s.Removed(ctx, &src.Snapshot, src.manifest, src.Head.Version)
 		if err != nil {
 			return found, err
+		}
+		if onlyShown && src.isKeyed() {
+			dead, err := s.Dead(ctx, &src.Snapshot, src.manifest)
+			if err != nil {
+				return found, err
+			}
+			removed = append(removed, dead)
 		}
 		stored, err := s.idsIn(ctx, src.manifest.Files, func(f *table.DataFile) bool {
 			return !old.Rows.Within(f.FirstRow, f.EndRow()).IsEmpty()

@@ -7,6 +7,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type Catalog interface {
 type Archive interface {
 	Manifest(ctx context.Context, root table.Root) (*archive.Manifest, error)
 	RemovedAt(ctx context.Context, m *archive.Manifest, version uint64) (table.RowSets, error)
+	RemovedBy(ctx context.Context, m *archive.Manifest, version uint64) (table.RowSet, error)
+	Graves(ctx context.Context, m *archive.Manifest) ([]table.Graves, error)
 	History(ctx context.Context, snap table.Snapshot, after uint64) iter.Seq2[table.Record, error]
 }
 
@@ -61,6 +64,8 @@ type Config struct {
 	Memory func() int
 	// GroupBytes is for tests and measurements: see rows.NewCompactor.
 	GroupBytes int
+	// ShareBytes is for tests: see contest.go.
+	ShareBytes int
 }
 
 // Scanner serves all reads and compactions of one node. It is safe for concurrent use.
@@ -78,15 +83,17 @@ type Scanner struct {
 	rows     *rowcache.Cache
 	fills    singleflight.Group // of that, from tails
 	warmer   *warmer
-	removals *archive.SharedSets        // the large ones in tails
-	unions   *archive.SharedSets        // of many of those
-	spare    *semaphore.Weighted        // see ahead
-	widths   *lru.Cache[widthKey, bool] // whether a file has today's columns
+	removals *archive.SharedSets                // the large ones in tails
+	unions   *archive.SharedSets                // of many of those
+	spare    *semaphore.Weighted                // see ahead
+	widths   *lru.Cache[widthKey, bool]         // whether a file has today's columns
+	graves   *lru.Cache[cacheKey, table.Graves] // those in tails
 	// See room.go.
-	fetched, decoded, compacted, footers, wide *limit.Limit
+	fetched, decoded, compacted, footers, wide, contests, settling *limit.Limit
 	// compactionCores is half of the cores, so that writes do not queue behind compactions.
 	compactionCores *semaphore.Weighted
 	groupBytes      int
+	shareBytes      int
 }
 
 // New returns a Scanner.
@@ -114,6 +121,10 @@ func New(c Config) *Scanner {
 		wide:            newRoom(wideBytes),
 		compactionCores: semaphore.NewWeighted(int64(max(tuning.Cores/2, 1))),
 		groupBytes:      c.GroupBytes,
+		shareBytes:      cmp.Or(c.ShareBytes, shareBytes),
+		contests:        newRoom(2 * shareBytes),
+		settling:        newRoom(shareBytes),
+		graves:          lru.New[cacheKey, table.Graves](lru.Config{Bytes: fetchedBytes, MaxIdle: idleLife, Sweeps: true, KeepNewest: true}),
 	}
 }
 
@@ -127,6 +138,8 @@ type Query struct {
 	Where   []string // COLUMN.OP.VALUE; all must hold
 	Columns []string // empty for all; see splitColumns
 	Limit   int64    // negative for none
+	// Changes asks a keyed table for every change, and not one row for each key. So does an After above 0.
+	Changes bool
 	// Partial accepts a Version of which some rows have been erased. Without it, that is a table.ErrExpired.
 	Partial bool
 	// WithVersion adds table.VersionColumn as the last column, unless Columns names it.
@@ -137,6 +150,8 @@ type Query struct {
 	FromRow *table.RowID
 	// Generation, unless it is empty, is that of an earlier read which this one continues.
 	Generation string
+
+	searching bool // the conditions are still to come, so a keyed table's rows are not chosen yet
 }
 
 // Result is a read that has chosen its version, but fetched no rows yet.
@@ -341,6 +356,11 @@ func (s *Scanner) start(ctx context.Context, name string, q Query) (*Result, err
 	}
 	if q.Version != nil && !q.Partial {
 		if err := r.checkWhole(ctx, fromRow); err != nil {
+			return nil, err
+		}
+	}
+	if src.isKeyed() && !q.searching {
+		if err := r.chooseRows(ctx, &q); err != nil {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"slices"
 	"sort"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -14,7 +15,12 @@ import (
 // and adds those of later versions that match the same conditions. It fails with ErrAltered in another generation.
 func (s *Scanner) FindNewer(ctx context.Context, name string, old Found, where []string) (Found, error) {
 	return again(func() (Found, error) {
-		r, err := s.start(ctx, name, Query{Content: old.Content, After: old.Version, Limit: -1, Generation: Generation{old.Table, old.Generation}.String()})
+		generation, where := Generation{old.Table, old.Generation}.String(), where
+		r, err := s.start(ctx, name, Query{Content: old.Content, After: old.Version, Limit: -1, Generation: generation, searching: true})
+		if err == nil && r.source.isKeyed() {
+			// Writers may be waiting, so there is no contest. To remove a dead row changes no read.
+			where = append(slices.Clip(where), table.DeletedColumn+".is.null")
+		}
 		if err == nil {
 			r.selection, err = rows.NewSelection(r.source.Root.Schema, where, []string{table.VersionColumn})
 		}
@@ -42,6 +48,9 @@ func (s *Scanner) Replaced(ctx context.Context, id table.ID, name string, gone t
 		src, err := s.relocate(ctx, id, name, 0)
 		if err != nil {
 			return false, err
+		}
+		if src.isKeyed() {
+			return true, nil // Any write may have.
 		}
 		var failed error
 		removedAt := func(version uint64) table.RowSet {

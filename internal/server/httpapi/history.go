@@ -98,6 +98,9 @@ func lineOf(record table.Record) versionLine {
 		}
 	case table.Delete:
 		line.Removed, line.Key = new(record.Removed()), record.Writes[0].Name.String()
+		if record.Settles() {
+			line.Kind, line.Key = "settle", ""
+		}
 	case table.Expire:
 		removal := record.Change.Removal
 		line.Removed, line.OlderThan = new(record.Removed()), removal.Rule.OlderThan(table.Timestamptz, time.UnixMicro(removal.Due))

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -27,15 +28,20 @@ const (
 
 // shape is the part of a description that says what a row may have.
 type shape struct {
-	Name    string       `json:"name"`
-	Columns table.Schema `json:"columns"`
-	Rescue  string       `json:"rescue,omitempty"`
+	Name     string       `json:"name"`
+	Columns  table.Schema `json:"columns"`
+	Rescue   string       `json:"rescue,omitempty"`
+	Key      []string     `json:"key,omitempty"`
+	NewestBy string       `json:"newest_by,omitempty"`
 	// EarlierNames leads from each name that writes may still use to the column's present one.
 	EarlierNames map[string]string `json:"earlier_names,omitempty"`
 }
 
 func shapeOf(root *table.Root) shape {
 	s := shape{Name: root.Name, Columns: root.Schema, Rescue: root.RescueColumn(), EarlierNames: map[string]string{}}
+	if root.Keyed {
+		s.Key, s.NewestBy = root.Schema.KeyNames()
+	}
 	for _, earlier := range root.Intake.Renamed {
 		if i := root.Schema.Field(earlier.Field); i >= 0 {
 			s.EarlierNames[earlier.Name] = root.Schema[i].Name
@@ -49,6 +55,8 @@ type description struct {
 	Version   uint64     `json:"version"`
 	Rows      int64      `json:"rows"`
 	Retention *retention `json:"retention,omitempty"`
+	// RowsAtMost says that Rows also counts some superseded rows of a keyed table.
+	RowsAtMost bool `json:"rows_at_most,omitempty"`
 	// ExpiryHeld is only for a GET of one table.
 	ExpiryHeld bool `json:"expiry_held,omitempty"`
 	// Generation is only for the list of dropped tables, which their names do not tell apart.
@@ -58,7 +66,7 @@ type description struct {
 }
 
 func describe(snap table.Snapshot) description {
-	d := description{shape: shapeOf(&snap.Root), Version: snap.Head.Version, Rows: snap.Head.Rows}
+	d := description{shape: shapeOf(&snap.Root), Version: snap.Head.Version, Rows: snap.Head.Rows, RowsAtMost: snap.Root.Keyed && snap.Head.Rows > 0}
 	d.Retention = retentionOf(&snap.Root)
 	if snap.Root.Dropped != 0 {
 		d.Generation = scan.GenerationOf(&snap).String()
@@ -103,11 +111,16 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	var request struct {
 		Columns  table.Schema `json:"columns"`
 		Inferred bool         `json:"inferred"`
+		Key      []string     `json:"key"`
+		NewestBy string       `json:"newest_by"`
 	}
 	if err := h.receiveJSON(w, r, &request, `{"columns": [{"name": "parcel", "type": "string", "required": true}]}`); err != nil {
 		return err
 	}
 	if err := request.Columns.Validate(); err != nil {
+		return err
+	}
+	if request.Columns, err = request.Columns.WithKey(request.Key, request.NewestBy); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
@@ -129,7 +142,7 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 		return h.describeTable(w, r)
 	}
 	w.Header().Set("Location", r.URL.Path)
-	sendJSON(w, http.StatusCreated, jsonType, description{shape: shape{Name: name, Columns: request.Columns}})
+	sendJSON(w, http.StatusCreated, jsonType, description{shape: shape{Name: name, Columns: request.Columns, Key: request.Key, NewestBy: request.NewestBy}})
 	return nil
 }
 
@@ -159,12 +172,33 @@ func (h *handler) describeTable(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	d := describe(snap)
+	h.countKeys(r.Context(), &snap, &d)
 	if d.ExpiryHeld, err = h.expiryIsHeld(r.Context(), &snap); err != nil {
 		return err
 	}
 	w.Header().Set(generationHeader, scan.StateOf(&snap))
 	sendJSON(w, http.StatusOK, jsonType, d)
 	return nil
+}
+
+// countKeys makes the count of a keyed table's rows exact, if that is cheap. Writers ask for descriptions too, so it never fails one.
+func (h *handler) countKeys(ctx context.Context, snap *table.Snapshot, d *description) {
+	const countedRows, patience = 1 << 20, 2 * time.Second
+	if !d.RowsAtMost || d.Rows > countedRows {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	release, err := h.reads.Take(ctx, 1)
+	if err != nil {
+		return
+	}
+	defer release()
+	if all, err := h.Scanner.Open(ctx, d.Name, scan.Query{Generation: scan.GenerationOf(snap).String()}); err == nil {
+		if rows, err := all.Rows(ctx); err == nil {
+			d.Version, d.Rows, d.RowsAtMost = all.Version, rows, false
+		}
+	}
 }
 
 // receiveJSON reads a small body into v, whatever its Content-Type says. A field that v

@@ -261,7 +261,10 @@ func (h *handler) parse(ctx context.Context, c limit.Client, f form, root *table
 	if !root.Intake.IsZero() { // This spares most writes an allocation.
 		f.options = append(slices.Clip(f.options), rows.WithIntake(root.Intake))
 	}
-	return f.parse(root.Schema, body, f.options...)
+	if root.IsFull() {
+		f.options = append(slices.Clip(f.options), rows.OnlyRemovals)
+	}
+	return f.parse(root.Schema.Writable(), body, f.options...)
 }
 
 const maxNameSize, seriesHeader = 128, "Turntable-Series"

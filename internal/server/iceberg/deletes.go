@@ -70,6 +70,7 @@ func (d *draft) findRemoved(ctx context.Context, m *archive.Manifest, files []ta
 	if err != nil {
 		return nil, nil, err
 	}
+	all = append(all, d.dead)
 	for i := range files {
 		f := &files[i]
 		shown, removed := cmp.Or(f.Live, f), all.Within(f.FirstRow, f.EndRow())

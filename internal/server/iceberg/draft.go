@@ -24,6 +24,7 @@ type draft struct {
 	removing int64
 	mayLack  bool           // some of those may be in no file any more
 	uploads  []func() error // wait for copies that are still on their way
+	dead     table.RowSet   // see keyed.go
 	// keepFiles puts off a new base for a while. It is for the load with which Java's client works out
 	// a DELETE of whole files again, and gives up if those have been merged with others.
 	keepFiles bool
@@ -37,6 +38,9 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 		Schema: columnsOf(&snap.Root), Properties: snap.Root.Annotations.Properties, LastField: snap.Root.LastField, Generation: snap.Root.Generation,
 		Removed: max(int64(snap.Head.NextRow)-snap.Head.Rows, 0),
 	}}
+	if err := d.findDead(ctx); err != nil {
+		return nil, err
+	}
 	if snap.Root.Generation >= table.RestoredGenerations {
 		id = drawID() // Engines may know its version as that of a lost snapshot.
 	}
@@ -136,7 +140,7 @@ func (d *draft) extend(ctx context.Context, after uint64, id int64, several bool
 		// It has the removed rows too, since incremental readers must get every append.
 		// Those that are erased already it cannot have.
 		d.mayLack = manifest.Removed.MayLack(&archive.Removed{}, after, 0)
-		if err := d.addAppend(drawID(), added); err != nil {
+		if err := d.addAppend(drawID(), withoutRemovals(added)); err != nil {
 			return err
 		}
 	}
@@ -217,8 +221,8 @@ func (d *draft) addAppend(id int64, files []table.DataFile) error {
 
 // checkRows turns a mistake in choosing or copying files into an error, before an engine can read it.
 func (d *draft) checkRows() error {
-	rows, want := d.total().Rows-d.sinceBase()[0].Base.Deletes.Rows, d.snap.Head.Rows+d.removing
-	if rows != want && (!d.mayLack || rows > want || rows < d.snap.Head.Rows) {
+	rows, want := d.total().Rows-d.sinceBase()[0].Base.Deletes.Rows, d.rows()+d.removing
+	if rows != want && (!d.mayLack || rows > want || rows < d.rows()) {
 		return fmt.Errorf("version %d of %s has %d rows, but its files hold %d", d.Version, d.snap.Root.Name, want, rows)
 	}
 	return nil

@@ -65,6 +65,7 @@ type Compactor interface {
 // Removals finds the rows that have left a table but are still in its files.
 type Removals interface {
 	Removed(ctx context.Context, snap *table.Snapshot, m *archive.Manifest, version uint64) (table.RowSets, error)
+	Dead(ctx context.Context, snap *table.Snapshot, m *archive.Manifest) (table.RowSet, error)
 	RowIDs(ctx context.Context, f *table.DataFile) (table.RowSet, error)
 }
 

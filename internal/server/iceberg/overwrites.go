@@ -336,7 +336,7 @@ func (s *Server) findWrite(ctx context.Context, t *table.Snapshot, after, throug
 		first := r.FirstRow
 		for i := range r.Writes {
 			w := &r.Writes[i]
-			if (w.Rows > 0 || r.Removed() > 0) && wanted(r.Kind, w, first) {
+			if (w.Rows > 0 || r.Removed() > 0) && !r.Settles() && wanted(r.Kind, w, first) {
 				return true, nil
 			}
 			first += table.RowID(w.Rows)

@@ -109,7 +109,7 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, e commit.Entry) (t
 		return r.commit(ctx, edit.TableName, found, nil, e)
 	}
 	// The ids are foreign input, and the holder relies on their being in the table at some recent version.
-	found, err := r.Scanner.Refresh(ctx, edit.TableName, found)
+	found, err := r.Scanner.Shown(ctx, edit.TableName, found)
 	if err != nil {
 		return table.Receipt{}, err
 	}

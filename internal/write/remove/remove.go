@@ -34,6 +34,8 @@ type Scanner interface {
 	FindAll(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (scan.Found, error)
 	Refresh(ctx context.Context, name string, old scan.Found) (scan.Found, error)
 	FindNewer(ctx context.Context, name string, old scan.Found, where []string) (scan.Found, error)
+	Shown(ctx context.Context, name string, old scan.Found) (scan.Found, error)
+	FindUnsettled(ctx context.Context, id table.ID, name string) (scan.Unsettled, error)
 	Replaced(ctx context.Context, id table.ID, name string, gone table.RowSet) (bool, error)
 }
 
@@ -263,7 +265,7 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 			found, err = r.catchUp(ctx, tableName, found, where)
 		}
 		var conflict bool
-		if err == nil && where == nil {
+		if settles := e.Change.Removal != nil && e.Change.Removal.SettledBelow > 0; err == nil && where == nil && !settles {
 			conflict, err = r.conflicts(ctx, tableName, e.Change.Kind, asked, found)
 		}
 		if err != nil {

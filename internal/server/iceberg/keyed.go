@@ -1,0 +1,42 @@
+package iceberg
+
+import (
+	"context"
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// findDead notes the rows of a keyed table that are dead, but not yet settled. Engines get position deletes for them as for
+// any removed row. No dead row ever comes back, so Removed still only rises.
+func (d *draft) findDead(ctx context.Context) error {
+	if !d.snap.Root.Keyed {
+		return nil
+	}
+	manifest, err := d.server.cfg.Archive.Manifest(ctx, d.snap.Root)
+	if err == nil {
+		d.dead, err = d.server.cfg.Removals.Dead(ctx, d.snap, manifest)
+	}
+	d.Removed += d.dead.Len()
+	return err
+}
+
+// rows returns how many the table shows.
+func (d *draft) rows() int64 { return d.snap.Head.Rows - d.dead.Len() }
+
+// hasRemovals ends the name that the user finds in the engine's error.
+const hasRemovals = ".incremental-reads-cannot-show-that-keys-were-removed.parquet"
+
+// withoutRemovals is for a snapshot that only incremental reads use. Those would take a row that removes its key
+// for a new row, with made-up values. So a file that has one is listed under a name at which they fail.
+func withoutRemovals(files []table.DataFile) []table.DataFile {
+	files = slices.Clone(files)
+	for i, f := range files {
+		if slices.ContainsFunc(f.Columns, func(c table.ColumnStats) bool {
+			return c.Field == table.ChangeSchema[table.ChangeDeleted].ID && c.Nulls < f.Rows
+		}) {
+			files[i].Object += hasRemovals
+		}
+	}
+	return files
+}
