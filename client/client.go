@@ -127,6 +127,11 @@ type Table struct {
 	Columns []Column `json:"columns"`
 	Version uint64   `json:"version"`
 	Rows    int64    `json:"rows"`
+	// RowsAtMost says that Rows also counts some superseded rows of a keyed table.
+	RowsAtMost bool `json:"rows_at_most,omitempty"`
+	// Key and NewestBy are those of CreateKeyed.
+	Key      []string `json:"key,omitempty"`
+	NewestBy string   `json:"newest_by,omitempty"`
 	// Generation changes when the table is replaced or renamed, or a column is renamed, widened, dropped or made the rescue column.
 	// It also changes with the retention rule, but that matters only to SetRetention.
 	// CreateTable and Tables may leave it empty.
@@ -172,6 +177,12 @@ type Node struct {
 // CreateTable succeeds also if the table is there already with these columns.
 func (c *Client) CreateTable(ctx context.Context, name string, columns []Column) (Table, error) {
 	return callOnName[Table](ctx, c, http.MethodPut, tablePath(name), map[string]any{"columns": columns})
+}
+
+// CreateKeyed is CreateTable for one that shows a single row for each key: that with the greatest newestBy, and among equals,
+// or if that is empty, the last to land. Both name required columns. A row with "_turntable_deleted": true removes its key.
+func (c *Client) CreateKeyed(ctx context.Context, name string, columns []Column, key []string, newestBy string) (Table, error) {
+	return callOnName[Table](ctx, c, http.MethodPut, tablePath(name), map[string]any{"columns": columns, "key": key, "newest_by": newestBy})
 }
 
 // AddColumn adds an optional column. It succeeds also if the column is there already with this type.

@@ -25,6 +25,8 @@ type Query struct {
 	Where   []string // such as "depot.eq.harrowgate"; all must hold
 	Columns []string
 	Limit   int64 // zero means no limit
+	// Changes gives every change of a keyed table, and not one row for each key. So does an After above 0.
+	Changes bool
 	// Partial gives the rows that are left of a Version that has lost some to erasure, in place of the error version_expired.
 	Partial bool
 	// Generation, if set, is that of the Stream or Table which this read must agree with.
@@ -54,7 +56,7 @@ func (q Query) values() url.Values {
 	if q.Partial {
 		v.Set("partial", "true")
 	}
-	if q.After > 0 {
+	if q.After > 0 || q.Changes {
 		v.Set("after", strconv.FormatUint(q.After, 10))
 	}
 	if len(q.Columns) > 0 {

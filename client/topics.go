@@ -13,6 +13,8 @@ type Topic struct {
 	// Evolve lets records create the table, and add and widen its columns. Off because any token that may append can then
 	// change the table. Set it if the producers' schemas are to decide the columns (journal/r5-topics.md).
 	Evolve bool `json:"evolve"`
+	// Envelope is "debezium" if the records are its change events, for a table that has a key.
+	Envelope string `json:"envelope,omitempty"`
 }
 
 func topicPath(name string) string { return "/v1/topics/" + url.PathEscape(name) }

@@ -9,6 +9,7 @@ tools-test-alerts: bin/promtool
 tools-test-cuts tools-test-independent-short: system-tools
 tools-test-kafka: .venv-kafka/Client.class .venv-kafka/bin/kafkago .venv-kafka/rsyslog .venv-kafka/registry
 tools-test-kit: bin/kit
+tools-test-debezium: .venv-connect/installed
 tools-test-python: .venv-python/installed
 tools-test-readers: system-tools .venv-readers/installed bin/kit bin/reference
 

@@ -9,7 +9,9 @@ import (
 )
 
 func createCommand() *cobra.Command {
-	return withSession(&cobra.Command{
+	var key []string
+	var newestBy string
+	cmd := withSession(&cobra.Command{
 		Use:   "create TABLE NAME:TYPE[:UNIT][:required]...",
 		Short: "Create a table",
 		Long: "Create a table, unless it is there already with these columns.\n\n" +
@@ -19,6 +21,9 @@ func createCommand() *cobra.Command {
 		Example: "  turntable create scans parcel:string:required at:timestamptz grams:int 'charge:decimal(9,2)'",
 		Args:    arguments(2, -1),
 	}, func(ctx context.Context, s *cli.Session, args []string) error {
-		return s.Create(ctx, args[0], args[1:])
+		return s.Create(ctx, args[0], args[1:], key, newestBy)
 	})
+	cmd.Flags().StringSliceVar(&key, "key", nil, "show one row for each value of these required `columns`")
+	cmd.Flags().StringVar(&newestBy, "newest-by", "", "the required `column` whose greatest value marks a key's row (default: the row that landed last)")
+	return cmd
 }

@@ -168,6 +168,7 @@ func nodeCommand() *cobra.Command {
 	flags.Int64Var(&config.MaxBody, "max-body", httpapi.DefaultMaxBody, "the largest body of a write, in bytes")
 	flags.StringVar(&memory, "memory", "", "how much the node may use, such as 8GiB (default: GOMEMLIMIT, or its container's limit, or a quarter of the machine's)")
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", 256<<20, "the most memory for rows, indexes and footers that reads have fetched; the default is for 1 GiB of --memory, and grows with that")
+	flags.Int64Var(&config.MaxKeys, "max-keys", table.MaxKeys, "the most keys that a keyed table may have, the same on all nodes")
 	flags.Int64Var(&config.FileBytes, "file-bytes", maintain.DefaultLimits.FileBytes, "the size of a data file at which compaction ends, the same on all nodes")
 	flags.BoolVar(&config.CompactCatalog, "compact-catalog", true, "compact etcd's old revisions; turn off if other users of that etcd need them")
 	flags.DurationVar(&config.EpochLength, "epoch-length", table.EpochLength,

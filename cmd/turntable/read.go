@@ -46,7 +46,7 @@ func readCommand() *cobra.Command {
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format",
 		cobra.FixedCompletions([]string{"table", "ndjson", "csv", "arrow"}, cobra.ShellCompDirectiveNoFileComp)))
 	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
-		options.Query.Version = ifGiven(cmd, "version", version)
+		options.Query.Version, options.Query.Changes = ifGiven(cmd, "version", version), flags.Changed("after")
 		return s.Read(ctx, args[0], options)
 	})
 }

@@ -11,15 +11,17 @@ import (
 
 func topicCommand() *cobra.Command {
 	var evolve bool
+	var envelope string
 	set := withSession(&cobra.Command{
 		Use: "set NAME TABLE", Short: "Lead a topic to a table", Args: arguments(2, 2),
 		Example: "  turntable topic set depot.scans.v1 scans --evolve",
 	}, func(ctx context.Context, s *cli.Session, args []string) error {
-		return s.SetTopic(ctx, client.Topic{Name: args[0], Table: args[1], Evolve: evolve})
+		return s.SetTopic(ctx, client.Topic{Name: args[0], Table: args[1], Evolve: evolve, Envelope: envelope})
 	})
 	// Spares making the table and its columns by hand. Off because any token that may append can then change the table.
 	// Turn it on if the producers' schemas are to decide the columns (journal/r5-topics.md).
 	set.Flags().BoolVar(&evolve, "evolve", false, "let records create the table, and add and widen its columns")
+	set.Flags().StringVar(&envelope, "envelope", "", "debezium, if the records are its change events for a keyed table")
 
 	cmd := &cobra.Command{
 		Use: "topic", Short: "Set, list and delete the topics of Kafka producers",

@@ -21,8 +21,9 @@ const (
 
 // Topic is stored as JSON. One that has been deleted stays, without a Table, for the sake of Former.
 type Topic struct {
-	Table  string `json:"table,omitempty"`
-	Evolve bool   `json:"evolve,omitempty"`
+	Table    string `json:"table,omitempty"`
+	Evolve   bool   `json:"evolve,omitempty"`
+	Envelope string `json:"envelope,omitempty"`
 	// Leaving is the table that the topic led to before, for as long as its batches may still land there.
 	Leaving string    `json:"leaving,omitempty"`
 	Changed time.Time `json:"changed"`

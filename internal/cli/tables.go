@@ -29,12 +29,15 @@ func parseColumn(spec string) (client.Column, error) {
 }
 
 // Create makes a table from columns spelt NAME:TYPE[:required].
-func (s *Session) Create(ctx context.Context, name string, specs []string) (err error) {
+func (s *Session) Create(ctx context.Context, name string, specs, key []string, newestBy string) (err error) {
 	columns := make([]client.Column, len(specs))
 	for i, spec := range specs {
 		if columns[i], err = parseColumn(spec); err != nil {
 			return err
 		}
+	}
+	if len(key) > 0 || newestBy != "" {
+		return s.showTable(s.Client.CreateKeyed(ctx, name, columns, key, newestBy))
 	}
 	return s.showTable(s.Client.CreateTable(ctx, name, columns))
 }
@@ -61,7 +64,15 @@ func (s *Session) showTable(t client.Table, err error) error {
 		return err
 	}
 	return s.show(t, func() error {
-		fmt.Fprintf(s.Out, "%s: %s at version %d\n\n", t.Name, count(t.Rows, "row"), t.Version)
+		rows := count(t.Rows, "row")
+		if t.RowsAtMost {
+			rows = "at most " + rows
+		}
+		fmt.Fprintf(s.Out, "%s: %s at version %d\n", t.Name, rows, t.Version)
+		if len(t.Key) > 0 {
+			fmt.Fprintf(s.Out, "One row for each %s: the newest by %s\n", strings.Join(t.Key, ", "), cmp.Or(t.NewestBy, "the order of landing"))
+		}
+		fmt.Fprintln(s.Out)
 		if rule := t.Retention; rule != nil {
 			keep, _ := duration.Parse(rule.Keep) // A node has spelt it.
 			fmt.Fprintf(s.Out, "Rows leave once %s is older than %s.\n\n", rule.Column, duration.InWords(keep))

@@ -3,7 +3,6 @@ package maintain
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"

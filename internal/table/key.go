@@ -11,7 +11,7 @@ const FormatKeys = FormatHistories
 const (
 	// MaxKeyColumns is the most columns that a key may have.
 	MaxKeyColumns = 16
-	// MaxKeys is the most keys that a table may have, with the removed ones that it remembers. To find the superseded
+	// MaxKeys is the most keys that a table may have by default, with the removed ones that it remembers. To find the superseded
 	// rows means reading every key, so beyond this a scan or an engine's load would wait for too long.
 	MaxKeys = 50_000_000
 )
@@ -23,7 +23,7 @@ const DeletedColumn = "_turntable_deleted"
 const (
 	// ChangeDeleted is true or null. Such a row has made-up values in the required columns that it was not given.
 	ChangeDeleted = iota
-	// ChangeLacks is null, LacksNewestBy or LacksKey.
+	// ChangeLacks is null, or one of the values below.
 	ChangeLacks
 	// ChangeSource is null, or the row's place in its source's log. See Truncation.
 	ChangeSource
@@ -33,6 +33,7 @@ const (
 const (
 	LacksNewestBy = iota + 1 // a Kafka tombstone
 	LacksKey                 // a truncation
+	LacksAll                 // a record that is ignored. It is stored only so that it takes its place in its stream, and no read shows it.
 )
 
 // MaxChangeFields is how many ids are set aside for ChangeSchema.
@@ -146,5 +147,5 @@ const FullProperty = "turntable.too-many-keys"
 func (r *Root) IsFull() bool { return r.Keyed && r.Annotations.Properties[FullProperty] != "" }
 
 // ErrTooManyKeys refuses a write to a table that IsFull.
-var ErrTooManyKeys = Invalidf("the table has more than the %d million keys that a keyed table may have, with the removed ones that it remembers. "+
+var ErrTooManyKeys = Invalidf("the table has too many keys, with the removed ones that it remembers: it may have %d million, unless the nodes have another --max-keys. "+
 	"It takes only removals and deletes until it has fewer", MaxKeys/1_000_000)

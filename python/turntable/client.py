@@ -48,20 +48,24 @@ class Client:
     def __exit__(self, *_):
         self.close()
 
-    def create_table(self, table, columns, required=(), units=None):
+    def create_table(self, table, columns, required=(), units=None, *, key=(), newest_by=None):
         """Creates a table from {name: type}, a frame or a pyarrow.Schema, unless it is there already with these columns.
 
         Of a frame it takes the columns only. Use append for the rows. units is {name: unit}, as for set_unit.
+        With key, which is a column or a list of them, the table shows one row for each key: that with the greatest
+        newest_by, or else the last to land. Those columns are required. A row with "_turntable_deleted": True removes its key.
         """
         columns = frames.columns_of(columns)
+        key = [key] if isinstance(key, str) else list(key)
+        keyed = {name: value for name, value in {"key": key, "newest_by": newest_by}.items() if value}
         if unknown := set(required) - set(columns):
             raise ValueError(f"required names what is not among the columns: {sorted(unknown)}")
-        listed = [{"name": name, "type": kind, "required": name in required} for name, kind in columns.items()]
+        listed = [{"name": name, "type": kind, "required": name in (*required, *key, newest_by)} for name, kind in columns.items()]
         for name, unit in (units or {}).items():
             if name not in columns:
                 raise ValueError(f"units names what is not among the columns: {name!r}")
             listed[list(columns).index(name)]["unit"] = unit
-        return self._on_name("PUT", _path(table), {"columns": listed})
+        return self._on_name("PUT", _path(table), {"columns": listed} | keyed)
 
     def add_column(self, table, name, kind, unit=None):
         """Adds an optional column, unless it is there already with this type."""
@@ -413,9 +417,13 @@ class Client:
 
     # evolve spares making the table and its columns by hand. Off because any token that may append can then change the table.
     # Pass it if the producers' schemas are to decide the columns (journal/r5-topics.md).
-    def set_topic(self, name: str, table: str, *, evolve: bool = False) -> dict:
-        """Leads a Kafka topic to a table. With evolve, records may create the table, and add and widen its columns."""
-        return self._on_name("PUT", "/v1/topics/" + quote(name, safe=""), {"table": table, "evolve": evolve})
+    def set_topic(self, name: str, table: str, *, evolve: bool = False, envelope: str | None = None) -> dict:
+        """Leads a Kafka topic to a table. With evolve, records may create the table, and add and widen its columns.
+
+        envelope is "debezium" if they are its change events, for a table that has a key.
+        """
+        topic = {"table": table, "evolve": evolve} | ({"envelope": envelope} if envelope else {})
+        return self._on_name("PUT", "/v1/topics/" + quote(name, safe=""), topic)
 
     def topics(self) -> list[dict]:
         """Returns a dict for each topic, in the order of their names."""

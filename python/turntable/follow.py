@@ -23,7 +23,7 @@ def follow(nodes: Nodes, path: str, after: int, generation: str | None) -> Itera
             checked = nodes.request("GET", f"{path}&follow=true&limit=0&after={after}")
             generation = checked.headers["Turntable-Generation"]
         # A stream's first rows could not be resumed, so they come by a plain read.
-        first = nodes.request("GET", f"{path}&after={after}", {"Turntable-Generation": generation} if generation else {})
+        first = nodes.request("GET", f"{path}&after={after}" if after else path, {"Turntable-Generation": generation} if generation else {})
         after, generation = max(after, int(first.headers["Turntable-Version"])), first.headers["Turntable-Generation"]
         yield from map(json.loads, first.data.splitlines())
     yield from _appends(nodes, path, after, generation)

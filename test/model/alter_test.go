@@ -67,7 +67,7 @@ func (r *run) widenColumn() {
 func (r *run) dropColumn() {
 	columns := r.model.now().columns
 	was := data.Pick(r.random, columns...)
-	if !slices.ContainsFunc(columns, func(c column) bool { return c != was && c.id <= r.firstColumns }) {
+	if r.keying.needs(was) || !slices.ContainsFunc(columns, func(c column) bool { return c != was && c.id <= r.firstColumns }) {
 		return
 	}
 	r.note("%v goes", was)

@@ -84,7 +84,7 @@ func (r *run) delete() {
 	if again, err := r.sendDeletion(repeated.request); err != nil || again != repeated.receipt {
 		r.Fatalf("a repeat of %s got %+v, %v; want %+v", repeated.path, again, err, repeated.receipt)
 	}
-	if r.erases {
+	if r.erases && !r.keyed {
 		r.awaitErasure(r.model[before:])
 	}
 }
@@ -99,7 +99,12 @@ func (r *run) removeRows(version uint64, kind string, matches func(row) bool) in
 	}
 	r.model = append(r.model, change{
 		version: version, history: historyLine{Kind: kind, Removed: len(gone)}, removes: gone,
-		apply: func(s *state) { s.rows = slices.DeleteFunc(s.rows, func(r row) bool { return gone[r.key()] }) },
+		apply: func(s *state) {
+			if r.keying != nil {
+				s.forget(r.keying, gone)
+			}
+			s.rows = slices.DeleteFunc(s.rows, func(r row) bool { return gone[r.key()] })
+		},
 	})
 	return len(gone)
 }
@@ -162,7 +167,8 @@ func (r *run) hasGapAfter(version uint64) bool {
 
 // mayBeTrimmed reports whether a later version has expired rows, and all of this one's are gone.
 func (r *run) mayBeTrimmed(version uint64) bool {
-	return len(r.model.at(version).rows) == 0 &&
+	mayBeGone := r.keyed && r.erases || len(r.model.at(version).rows) == 0
+	return mayBeGone &&
 		slices.ContainsFunc(r.model, func(c change) bool { return c.history.Kind == "expire" && c.version > version })
 }
 
@@ -206,7 +212,7 @@ func (r *run) retain() {
 		})
 		r.removeRows(r.nextChange().Version, "expire", old)
 		// These rows were there before the rule, so earlier versions show them until they are erased.
-		if r.erases {
+		if r.erases && !r.keyed {
 			r.awaitErasure(r.model[len(r.model)-1:])
 		}
 		r.reached.add("expiries", 1)

@@ -45,7 +45,9 @@ func (r *run) history(node, parameters string) (lines []historyLine) {
 // changes whose answer names no version.
 func (r *run) nextChange() historyLine {
 	lines := r.history(data.Pick(r.random, r.nodes...), fmt.Sprint("?after=", r.model.head()))
-	i := slices.IndexFunc(lines, func(line historyLine) bool { return line.Kind != "checkpoint" && line.Version > r.model.head() })
+	i := slices.IndexFunc(lines, func(line historyLine) bool {
+		return line.Kind != "checkpoint" && line.Kind != "settle" && line.Version > r.model.head()
+	})
 	if i < 0 {
 		r.Fatalf("the history has no change after version %d, though one was acknowledged", r.model.head())
 	}
@@ -64,10 +66,14 @@ func (r *run) checkHistory() {
 	for i, got := range lines {
 		i += trimmed
 		want := historyLine{Kind: "checkpoint"}
+		if r.keyed && got.Kind == "settle" {
+			want = historyLine{Kind: "settle", Removed: got.Removed}
+			r.reached.add("settled rows", got.Removed)
+		}
 		if len(changes) > 0 && changes[0].version == uint64(i+1) {
 			want, changes = changes[0].history, changes[1:]
 		}
-		if !slices.Contains([]string{"append", "checkpoint", "expire"}, want.Kind) {
+		if !slices.Contains([]string{"append", "checkpoint", "expire", "settle"}, want.Kind) {
 			want.By = "first"
 		}
 		if want.Version, want.Parent = uint64(i+1), uint64(i); !reflect.DeepEqual(got, want) {

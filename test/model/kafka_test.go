@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/turntable-db/turntable/internal/bench/producer"
 	"github.com/turntable-db/turntable/internal/server/kafka"
@@ -23,7 +24,12 @@ func (r *run) produce() {
 		size += len(b.Values[i]) + 16
 	}
 	w := &write{rows: byID[:len(b.Values)]}
-	b.Values, w.rejects = r.spoil(b.Values, "")
+	if r.keying != nil {
+		keys := r.withTombstones(w, b.Values)
+		b.Rest = func(i int, record *kmsg.Record) { record.Key = keys[i] }
+	} else {
+		b.Values, w.rejects = r.spoil(b.Values, "")
+	}
 	codec := data.Pick(r.random, kgo.NoCompression(), kgo.GzipCompression(), kgo.SnappyCompression(), kgo.Lz4Compression(), kgo.ZstdCompression())
 	if compressor, _ := kgo.DefaultCompressor(codec); compressor != nil {
 		b.Compress = func(records []byte) ([]byte, int16) {

@@ -26,6 +26,9 @@ type change struct {
 type state struct {
 	columns []column
 	rows    []row
+	// Only a keyed table has these. See keyed_test.go.
+	changes []row
+	floors  map[string]data.Value // the greatest newest_by with which each key has been removed
 }
 
 // column has an id, by which rows know it whatever its name or place. Ids count from 1, as Iceberg's do in a flat table.
@@ -40,6 +43,9 @@ var versionColumn = column{Column: data.Column{Name: "_turntable_version", Type:
 type row struct {
 	version uint64
 	values  data.Row // by column id, less 1; columns that came later are missing
+	removes bool     // its key
+	// hiddenWith is the version of a deleted row of its key. A read of changes that reaches back to that lacks this one too.
+	hiddenWith uint64
 }
 
 // rowKey tells a row from others with the same values.
@@ -54,7 +60,9 @@ func (r row) value(c column) data.Value {
 	switch {
 	case c == versionColumn:
 		return int64(r.version)
-	case c.id > len(r.values):
+	case c == deletedColumn && r.removes:
+		return true
+	case c == deletedColumn || c.id > len(r.values):
 		return nil
 	default:
 		return c.Within(r.values[c.id-1])

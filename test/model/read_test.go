@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/turntable-db/turntable/test/model/data"
@@ -131,6 +132,9 @@ func (r *run) checkRead(q query, format string) {
 	req.header["Accept"] = format
 	r.note("%.300s as %s", req.path, format)
 	body, version, err := r.send(req)
+	if r.mayBeErased(q, err) {
+		return
+	}
 	if q.version != nil {
 		if r.hasLostRows(q) || r.hasExpired(*q.version, err) {
 			if refused, _ := errors.AsType[refusal](err); refused.status != 410 {
@@ -148,6 +152,11 @@ func (r *run) checkRead(q query, format string) {
 }
 
 func (r *run) compare(s state, q query, format string, body []byte) error {
+	if r.keyed && q.after != nil {
+		if s, q = s.asChanges(q); format == ndjsonType {
+			body = spellDeleted(body)
+		}
+	}
 	columns, want := s.answer(q)
 	got, err := decoders[format](columns, body)
 	if err != nil {
@@ -191,6 +200,9 @@ func (r *run) readWithCommand() {
 		return
 	}
 	q.partial = r.hasLostRows(q)
+	if r.keyed && r.erases {
+		q.version, q.after = nil, nil
+	}
 	// To the command a limit of 0 is none, and an argument can't hold a NUL.
 	if q.limit != nil && *q.limit == 0 {
 		q.limit = nil
@@ -220,6 +232,9 @@ func (r *run) readWithCommand() {
 // follow opens a stream, changes the table under it, and checks the rows up to each mark.
 func (r *run) follow() {
 	q := r.drawQuery(false)
+	if r.keyed && r.hasNamesake {
+		q.after = nil // forThisTable would make it a read of the rows that are left.
+	}
 	parameters := q.parameters()
 	parameters.Set("follow", "true")
 	parameters.Set("marks", "true")
@@ -228,8 +243,12 @@ func (r *run) follow() {
 	if refused, _ := errors.AsType[refusal](err); refused.status == 410 && q.after != nil && r.hasGapAfter(*q.after) {
 		return // A follower never passes a gap.
 	}
+	if r.mayBeErased(q, err) {
+		return
+	}
 	r.must(err, req.path)
 	defer resp.Body.Close()
+	first, _ := strconv.ParseUint(resp.Header.Get("Turntable-Version"), 10, 64)
 	if q.columns == nil {
 		q.columns = r.model.now().columns // a stream keeps the columns that it began with
 	}
@@ -261,14 +280,13 @@ func (r *run) follow() {
 			continue
 		}
 		r.must(json.Unmarshal(line, &mark))
-		r.must(r.compare(r.model.at(mark.Version), q, ndjsonType, body), "at mark ", mark.Version, " of ", req.path)
+		r.must(r.compareFollowed(first, mark.Version, q, body), "at mark ", mark.Version, " of ", req.path)
 		if mark.Version >= r.model.head() {
 			return
 		}
 	}
-	_, want := r.model.now().answer(q)
-	if err := <-failed; !errors.Is(err, io.EOF) || q.limit == nil || len(want) < *q.limit {
+	if err := <-failed; !errors.Is(err, io.EOF) || q.limit == nil || bytes.Count(body, []byte("\n")) < *q.limit {
 		r.Fatalf("%s ended before its limit: %v", req.path, err)
 	}
-	r.must(r.compare(r.model.now(), q, ndjsonType, body), req.path)
+	r.must(r.compareFollowed(first, r.model.head(), q, body), req.path)
 }

@@ -34,6 +34,8 @@ const (
 	seedsPerCluster = 250
 	// The seeds from this one on draw nested columns. Half of the others bring along their twin among these.
 	firstNestedSeed = 1_000_000
+	// Those from this one on draw keyed tables, and are brought along in the same way.
+	firstKeyedSeed = 2_000_000
 	// A quiet table gets a checkpoint after two or three epochs.
 	epochLength = "300ms"
 	eraseWithin = "36s" // the least for such epochs
@@ -78,7 +80,7 @@ func TestEveryReadAgreesWithTheModel(t *testing.T) {
 			sites := []*site{newSite(t, false), newSite(t, true)}
 			var seeds errgroup.Group
 			seeds.SetLimit(*atOnce)
-			for _, seed := range withNestedTwins(first, min(end, first+seedsPerCluster)) {
+			for _, seed := range withTwins(first, min(end, first+seedsPerCluster)) {
 				seeds.Go(func() error {
 					t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { newRun(t, sites[seed%2], seed, &reached).play() })
 					return nil
@@ -94,17 +96,17 @@ func TestEveryReadAgreesWithTheModel(t *testing.T) {
 	// The test must not go on passing once it no longer gets as far as these.
 	for _, event := range []string{"await a checkpoint", "data files", "writes that shared a version", "reads with rows", "Kafka batches", "bounds", "widened columns",
 		"deletes with rows", "position deletes", "erasures", "expiries", "deleted rejects", "earlier names", "rescued fields", "discarded fields",
-		"reads with nested values", "bounds of fields"} {
+		"reads with nested values", "bounds of fields", "removals of keys", "tombstones", "settled rows"} {
 		if reached.counts[event] == 0 {
 			t.Errorf("no seed reached %q", event)
 		}
 	}
 }
 
-func withNestedTwins(first, end uint64) (seeds []uint64) {
+func withTwins(first, end uint64) (seeds []uint64) {
 	for seed := first; seed < end; seed++ {
 		if seeds = append(seeds, seed); seed%8 < 4 && seed < firstNestedSeed && *seedCount > 1 && *exportDir == "" {
-			seeds = append(seeds, firstNestedSeed+seed)
+			seeds = append(seeds, firstNestedSeed+seed, firstKeyedSeed+seed)
 		}
 	}
 	return seeds
@@ -134,6 +136,9 @@ type run struct {
 	model   model
 	reached *tally
 
+	keyed  bool
+	keying *keying // once a keyed table has been made
+
 	hasNamesake bool // another table has had its name
 
 	firstColumns, lastID int // how many columns it began with, and has ever had
@@ -150,7 +155,8 @@ type run struct {
 
 func newRun(t *testing.T, s *site, seed uint64, reached *tally) *run {
 	r := &run{T: t, site: s, random: data.NewRandom(seed), table: fmt.Sprint("seed_", seed), reached: reached}
-	r.random.Nests = seed >= firstNestedSeed
+	r.keyed = seed >= firstKeyedSeed
+	r.random.Nests = seed >= firstNestedSeed && (!r.keyed || seed%16 >= 8)
 	r.valueRoom = data.Pick(r.random, 1000, 1000, 20_000, 20_000, 60_000, 60_000, 150_000, 150_000)
 	r.longBytes = data.Pick(r.random, 0, 0, 2000, 100_000)
 	if seed%4 >= 2 {
@@ -181,6 +187,9 @@ func (r *run) play() {
 		if i == 0 || !r.random.OneIn(4) {
 			choices = append(choices, slices.Repeat([]operation{op}, op.weight)...)
 		}
+	}
+	if r.keyed {
+		choices = append(choices, slices.Repeat([]operation{{name: "remove keys", do: (*run).removeKeys}}, 8)...)
 	}
 	steps := 8 + r.random.IntN(24)
 	compactAt := r.random.IntN(5 * steps) // in one run of five, as it takes many seconds

@@ -33,10 +33,15 @@ func (r *run) create() {
 	for i, c := range r.random.Columns() {
 		columns = append(columns, column{c, i + 1})
 	}
+	request := map[string]any{}
+	if r.keyed {
+		columns = r.drawKey(columns, request)
+	}
+	request["columns"] = plain(columns)
 	r.firstColumns, r.lastID = len(columns), len(columns)
 	r.note("columns: %v", columns)
-	r.call("PUT", r.path(""), map[string]any{"columns": plain(columns)}, new(any))
-	r.model = model{{apply: func(s *state) { s.columns = slices.Clone(columns) }}}
+	r.call("PUT", r.path(""), request, new(any))
+	r.model = model{{apply: func(s *state) { s.columns, s.floors = slices.Clone(columns), map[string]data.Value{} }}}
 }
 
 func (r *run) addColumn() { r.add(r.random.Column(r.lastID + 1)) }
@@ -60,6 +65,7 @@ type write struct {
 	key     string
 	rows    []data.Row // by column id
 	rejects [][]byte
+	removes []bool // whether each row removes its key; may be nil
 	version uint64 // once it has landed
 }
 
@@ -78,6 +84,9 @@ func (r *run) drawRows(most int) (columns []data.Column, rows, byID []data.Row) 
 	n := data.Pick(r.random, r.random.Count(most), r.random.Count(most), r.random.Count(most), most)
 	r.valueRoom -= n * width
 	rows = r.random.Rows(plain(given), n, r.longBytes)
+	if r.keying != nil {
+		r.giveKeys(given, rows)
+	}
 	for _, values := range rows {
 		full := make(data.Row, all[len(all)-1].id)
 		for i, c := range given {
@@ -184,11 +193,16 @@ func (r *run) appended(writes ...*write) {
 		for _, record := range w.rejects {
 			r.rejects = append(r.rejects, reject{c.version, record})
 		}
-		for _, values := range w.rows {
-			rows = append(rows, row{c.version, values})
+		for i, values := range w.rows {
+			if rows = append(rows, row{version: c.version, values: values}); w.removes != nil && w.removes[i] {
+				rows[len(rows)-1] = r.keying.removal(c.version, values)
+			}
 		}
 	}
 	c.apply = func(s *state) { s.rows = append(s.rows, rows...) }
+	if r.keying != nil {
+		c.apply = func(s *state) { s.upsert(r.keying, rows) }
+	}
 	r.model = append(r.model, c)
 	r.reached.add("rows", len(rows))
 }
@@ -277,7 +291,7 @@ func (r *run) load() {
 func (r *run) awaitCheckpoint() {
 	node := data.Pick(r.random, r.nodes...)
 	for deadline := time.Now().Add(patience); r.model.head() > 0; time.Sleep(100 * time.Millisecond) {
-		if len(r.history(node, fmt.Sprint("?after=", r.model.head()))) > 0 {
+		if slices.ContainsFunc(r.history(node, fmt.Sprint("?after=", r.model.head())), func(line historyLine) bool { return line.Kind != "settle" }) {
 			return
 		}
 		if time.Now().After(deadline) {

@@ -142,7 +142,7 @@ func (c *condition) count() int {
 }
 
 // holdsForNull also tells whether c holds for rows that lack its column.
-func (c *condition) holdsForNull() bool { return c.op == absent }
+func (c *condition) holdsForNull() bool { return c.op&absent != 0 }
 
 func (c *condition) holds(v *Vector, i int) bool {
 	switch {
@@ -162,8 +162,8 @@ func (c *condition) nearest(v *Vector, i int) int {
 // mayHold is false only if none of the rows that stats describes satisfies c.
 func (c *condition) mayHold(t table.Type, stats table.ColumnStats, rows int64) bool {
 	switch {
-	case c.holdsForNull():
-		return stats.Nulls > 0
+	case c.holdsForNull() && stats.Nulls > 0:
+		return true
 	case c.count() == 0:
 		return c.op == present && stats.Nulls < rows
 	}

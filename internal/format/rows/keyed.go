@@ -28,12 +28,9 @@ func (b *Builder) keepChanges() {
 // IsKeyed reports whether the table has a key. Remove and SetSource need one.
 func (b *Builder) IsKeyed() bool { return b.keyed != nil }
 
-// Columns returns those that a field can name.
-func (b *Builder) Columns() table.Schema { return b.named }
-
 func (b *Builder) change(column int) *Vector { return &b.batch.Columns[b.keyed.first+column] }
 
-// Remove makes the next row a removal. lacks is 0, table.LacksNewestBy or table.LacksKey.
+// Remove makes the next row a removal. lacks is its table.ChangeLacks, or 0.
 func (b *Builder) Remove(lacks int64) {
 	if b.change(table.ChangeDeleted).addInt(1); lacks != 0 {
 		b.change(table.ChangeLacks).addInt(lacks)
@@ -49,7 +46,7 @@ func (b *Builder) SetSource(place []byte) {
 
 // removalHas reports whether a removal has a real value in c.
 func removalHas(c *table.Column, lacks int64) bool {
-	return c.KeyPart != 0 && lacks != table.LacksKey || c.NewestBy && lacks == 0
+	return c.KeyPart != 0 && lacks < table.LacksKey || c.NewestBy && lacks == 0
 }
 
 // endChange leaves a removal only the values that it needs.
@@ -133,7 +130,7 @@ func (s *Selection) OfChanges() *Selection {
 		return s
 	}
 	deleted := s.source.Index(table.DeletedColumn)
-	with := &Selection{source: s.source, fields: s.fields, conditions: slices.Clip(s.conditions), columns: slices.Clone(s.columns[:s.asked]), changes: true}
+	with := &Selection{source: s.source, fields: s.fields, conditions: slices.Clone(s.conditions), columns: slices.Clone(s.columns[:s.asked]), changes: true}
 	hasID := s.columns[s.asked-1] == s.ids()
 	if at := s.asked; !slices.Contains(with.columns, deleted) {
 		if hasID {
@@ -141,11 +138,17 @@ func (s *Selection) OfChanges() *Selection {
 		}
 		with.columns = slices.Insert(with.columns, at, deleted)
 	}
-	for _, c := range s.conditions { // A made-up value must match nothing.
-		if column := &s.source[c.column]; isOwn(column) && !c.holdsForNull() {
-			with.conditions = append(with.conditions, isGiven(column, deleted)...)
+	for i, c := range s.conditions { // A made-up value must count as a null.
+		switch column := &s.source[c.column]; {
+		case !isOwn(column):
+		case !c.holdsForNull():
+			with.conditions = append(with.conditions, isGiven(column, deleted))
+		case column.Required:
+			with.conditions[i] = isGiven(column, deleted)
+			with.conditions[i].op ^= absent | present
 		}
 	}
+	with.conditions = append(with.conditions, lacksLessThan(table.LacksAll, deleted))
 	with.complete(s.versions(), deleted, deleted+table.ChangeLacks)
 	for i := range with.output {
 		with.output[i].Required = with.output[i].Required && !isOwn(&with.output[i])
@@ -159,15 +162,21 @@ func (s *Selection) OfChanges() *Selection {
 // isOwn is false for the columns that Turntable adds to a table's.
 func isOwn(c *table.Column) bool { return !c.ID.IsHidden() && !isLineage(c.ID) }
 
-// isGiven returns the conditions under which c has no made-up value. A truncation's key is let through, since it is a change of every key.
-func isGiven(c *table.Column, deleted int) []condition {
+// isGiven returns the condition under which c has no made-up value. deleted is the position of table.ChangeSchema.
+func isGiven(c *table.Column, deleted int) condition {
 	switch {
 	case c.KeyPart != 0:
-		return nil
+		return lacksLessThan(table.LacksKey, deleted)
 	case c.NewestBy:
-		return []condition{{column: deleted + table.ChangeLacks, op: absent}}
+		return lacksLessThan(table.LacksNewestBy, deleted)
 	}
-	return []condition{{column: deleted, op: absent}}
+	return condition{column: deleted, op: absent}
+}
+
+func lacksLessThan(lacks int64, deleted int) condition {
+	c := condition{column: deleted + table.ChangeLacks, op: absent | less, values: newVector(table.ChangeSchema[table.ChangeLacks].Type)}
+	c.values.addInt(lacks)
+	return c
 }
 
 // blanking returns each, for batches in which it first makes the made-up values null if s is OfChanges.
@@ -266,7 +275,7 @@ func (k *KeyRows) Rank(row int) table.Rank {
 // Removes reports whether a row is a removal.
 func (k *KeyRows) Removes(row int) bool { return !k.change[table.ChangeDeleted].IsNull(row) }
 
-// Lacks returns 0, table.LacksNewestBy or table.LacksKey.
+// Lacks returns a row's table.ChangeLacks, or 0.
 func (k *KeyRows) Lacks(row int) int64 { return k.change[table.ChangeLacks].Int(row) }
 
 // Source needs a Selection that was made withSource.

@@ -44,6 +44,9 @@ func (r *Records) Begin(record *KafkaRecord) {
 	s.position++
 }
 
+// Key returns that of the record which has begun.
+func (r *Records) Key() []byte { return r.source.Key }
+
 // SetFrame notes the bytes that a schema registry's serializer has put before that value.
 func (r *Records) SetFrame(frame []byte) { r.source.frame = frame }
 
@@ -86,6 +89,9 @@ func hasLines(record []byte) bool {
 func (r *Records) FramedJSON(record []byte, frame int) error {
 	return r.parser.rowIn(record, record[frame:])
 }
+
+// JSONOf takes the one object that stands for a record. Its reject keeps the record.
+func (r *Records) JSONOf(record, object []byte) error { return r.parser.rowIn(record, object) }
 
 // File is that of the Builder.
 func (r *Records) File() (File, error) {

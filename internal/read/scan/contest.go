@@ -48,7 +48,7 @@ const (
 const never = table.RowID(math.MaxInt64)
 
 func (r *Result) newContest(ctx context.Context) (*contest, error) {
-	s, err := r.settlement(ctx)
+	s, err := r.Settlement(ctx)
 	return &contest{Result: r, Settlement: s, keys: r.selection.Keys(false, len(s.Truncations) > 0)}, err
 }
 
@@ -76,10 +76,10 @@ func (c *contest) readRemovals(ctx context.Context) error {
 	return nil
 }
 
-// takenRows returns a read of them, whose after is 0.
+// takenRows returns a read of them.
 func (c *contest) takenRows() *Result {
 	r := c.reading(c.keys)
-	if r.after = 0; c.taken.IsEmpty() {
+	if c.taken.IsEmpty() {
 		r.left = 0
 		return r
 	}
@@ -165,7 +165,7 @@ func (s *share) enter(ctx context.Context, r *Result) error {
 		for row := range k.Rows {
 			if key = rows.AppendKey(key[:0], k.Key, row); !s.has(key) {
 				continue
-			} else if k.Lacks(row) == table.LacksKey {
+			} else if k.Lacks(row) >= table.LacksKey {
 				s.dead.Add(k.ID(row))
 				continue
 			}

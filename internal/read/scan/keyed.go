@@ -97,8 +97,8 @@ func (r *Result) eachKey(ctx context.Context, f func(*rows.KeyRows) (more bool))
 	return nil
 }
 
-// settlement returns that of r's version.
-func (r *Result) settlement(ctx context.Context) (table.Settlement, error) {
+// Settlement returns that of r's version. r must not have been opened with an After.
+func (r *Result) Settlement(ctx context.Context) (table.Settlement, error) {
 	src := &r.source
 	if r.Version < src.Root.Through {
 		return r.archivedSettlement(ctx)

@@ -62,6 +62,7 @@ type Config struct {
 	Catalog  Catalog
 	Auth     auth.Authorizer
 	Topics   *topics.Service
+	Reader   Reader
 	Registry *registry.Client // optional
 	// Door and Watchlist are shared with the HTTP door.
 	Door      *door.Door

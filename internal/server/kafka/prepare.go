@@ -62,11 +62,12 @@ type parsing struct {
 	sender    string
 	client    limit.Client
 	needs     topics.Needs
+	charge    *admission.Write
 }
 
 // prepare sets the table and the digest even if the batch has more values than a write may.
 func (c *conn) prepare(topic string, partition int32, records *kmsg.RecordBatch, charge *admission.Write) (w write.Write, err error) {
-	p := parsing{conn: c, topic: topic, partition: partition, batch: records, client: charge.Client}
+	p := parsing{conn: c, topic: topic, partition: partition, batch: records, client: charge.Client, charge: charge}
 	body, err := c.expand(records, charge)
 	if err != nil {
 		return w, err
@@ -97,15 +98,21 @@ func (p *parsing) fit() (write.Write, error) {
 		return write.Write{}, err
 	}
 	if route.Evolve && p.needs.Columns == nil {
-		p.needs.Columns = p.schemas.Columns(p.list.values)
+		if p.needs.Columns = p.schemas.Columns(p.list.values); route.Debezium {
+			p.needs.Columns = framed.EventColumns(p.needs.Columns)
+		}
 	}
 	ctx := p.on(route.Table)
-	w, err := p.Writes.Prepare(ctx, route.Table, func(root table.Root) (rows.File, error) { return p.parse(&root, route.Evolve) })
+	w, err := p.Writes.Prepare(ctx, route.Table, func(root table.Root) (rows.File, error) { return p.parse(&root, &route) })
 	lacks := errors.Is(err, errOutgrown) || errors.Is(err, table.ErrNotFound)
-	if err != nil && !lacks {
+	if errors.Is(err, table.ErrTooManyKeys) {
+		return w, errTooManyKeys
+	} else if errors.Is(err, errNoKey) {
+		return w, cmp.Or(p.Topics.Refresh(ctx), err)
+	} else if err != nil && !lacks {
 		return w, err
 	}
-	if lacks || w.UnknownNames { // Only the catalog can say whether the topic evolves.
+	if lacks || w.UnknownNames || w.Rejects > 0 && route.Debezium { // Only the catalog can say whether the topic evolves, or has an envelope.
 		if err := p.Topics.Refresh(ctx); err != nil {
 			return w, err
 		}
@@ -113,9 +120,9 @@ func (p *parsing) fit() (write.Write, error) {
 	switch now, routeErr := p.Topics.RouteAt(ctx, p.topic, w.Table, w.Generation); {
 	case routeErr != nil:
 		return w, routeErr
-	case now.Table != route.Table || now.Evolve != route.Evolve:
+	case now.Table != route.Table || now.Evolve != route.Evolve || now.Debezium != route.Debezium:
 		return w, errMoved
-	case !lacks || !route.Evolve:
+	case !lacks || !route.Evolve, route.Debezium && !errors.Is(err, errOutgrown): // Events can't make a keyed table.
 		w.Former = now.Former
 		return w, err
 	}
@@ -125,9 +132,14 @@ func (p *parsing) fit() (write.Write, error) {
 	return w, errMoved
 }
 
-func (p *parsing) parse(root *table.Root, evolves bool) (rows.File, error) {
+func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error) {
+	evolves := route.Evolve
 	if p.needs.Rescue = false; evolves && !p.needs.MetBy(root) {
 		return rows.File{}, errOutgrown
+	}
+	read, err := p.reader(root, route.Debezium)
+	if err != nil {
+		return rows.File{}, err
 	}
 	done, err := p.Account.Parse(p.ctx, p.client, len(p.list), int64(p.batch.NumRecords)*int64(root.Schema.Width()), p.schemas != nil)
 	if err != nil {
@@ -135,14 +147,18 @@ func (p *parsing) parse(root *table.Root, evolves bool) (rows.File, error) {
 	}
 	defer done()
 	// A batch that failed for a bad record would make its producer lose or double good ones.
-	out := rows.NewRecords(root.Schema, rows.Divert(p.sender, p.Clock()), rows.WithIntake(root.Intake))
+	options := []rows.Option{rows.Divert(p.sender, p.Clock()), rows.WithIntake(root.Intake)}
+	if root.IsFull() {
+		options = append(options, rows.OnlyRemovals)
+	}
+	out := rows.NewRecords(root.Schema, options...)
 	format, values := p.Writes.Status().View.Format, p.list.values
 	out.SplitLines = format.Allows(table.FormatHistories)
 	if format.Allows(table.FormatKafkaColumns) {
 		out.KeepKafka(table.PartitionNumbered(p.partition))
 		values = p.list.valuesFor(out, p.batch.FirstTimestamp)
 	}
-	file, err := p.schemas.Read(out, values)
+	file, err := read(out, values)
 	if p.needs.Rescue = file.UnknownNames; evolves && p.needs.Rescue && !p.needs.MetBy(root) {
 		return rows.File{}, errOutgrown
 	}

@@ -83,6 +83,7 @@ type Config struct {
 	EraseWithin    time.Duration
 	ChangeSettings bool // make those two the cluster's, if it has others
 	FileBytes      int64
+	MaxKeys        int64
 	CompactCatalog bool
 	MaxBody        int64
 	CacheBytes     int64
@@ -120,6 +121,7 @@ type Node struct {
 	account    *admission.Account
 	writes     *write.Service
 	peerCache  *peercache.Cache
+	reader     kafka.Reader
 	remover    *remove.Remover
 	maintainer *maintain.Maintainer
 	monitor    *console.Monitor
@@ -352,6 +354,7 @@ func (n *Node) connect() (err error) {
 	n.vendor = n.bucket.Vendor(c.EngineRole)
 	n.keyring.OnRevoked = n.vendor.Revoke
 	alterer := alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes}
+	n.maintainer.Settle, n.reader = n.settler(alterer, c.MaxKeys), scanner
 	n.topics = topics.New(n.ctx, topics.Config{Catalog: n.catalog, Alterer: alterer, Epoch: n.writes.Epoch, AwaitSettings: n.settings.Await})
 	exports := iceberg.New(iceberg.Config{
 		Alterer: alterer,

@@ -29,7 +29,12 @@ type Topic struct {
 	Name   string `json:"name"`
 	Table  string `json:"table"`
 	Evolve bool   `json:"evolve"`
+	// Envelope is Debezium, or else empty.
+	Envelope string `json:"envelope,omitempty"`
 }
+
+// Debezium says that a topic's records are its change events.
+const Debezium = "debezium"
 
 // List returns them in the order of their names.
 func (s *Service) List(ctx context.Context) ([]Topic, error) {
@@ -40,7 +45,7 @@ func (s *Service) List(ctx context.Context) ([]Topic, error) {
 	topics := []Topic{}
 	for _, name := range slices.Sorted(maps.Keys(all.ByName)) {
 		if t := all.ByName[name]; t.Table != "" {
-			topics = append(topics, Topic{name, t.Table, t.Evolve})
+			topics = append(topics, Topic{name, t.Table, t.Evolve, t.Envelope})
 		}
 	}
 	return topics, nil
@@ -56,7 +61,7 @@ func (s *Service) Get(ctx context.Context, name string) (Topic, error) {
 	if t.Table == "" {
 		return Topic{}, ErrNotFound
 	}
-	return Topic{name, t.Table, t.Evolve}, nil
+	return Topic{name, t.Table, t.Evolve, t.Envelope}, nil
 }
 
 // Set defines a topic, whose Table must be canonical, in the name of the token by. It is safe to repeat.
@@ -64,9 +69,14 @@ func (s *Service) Set(ctx context.Context, by string, t Topic) (existed bool, _ 
 	if err := table.CheckName(t.Table); err != nil {
 		return false, err
 	}
-	if !t.Evolve { // A misspelt name would otherwise show only as producers that wait.
-		if _, err := s.readTable(ctx, t.Table); err != nil {
+	if t.Envelope != "" && t.Envelope != Debezium {
+		return false, table.Invalidf("the only envelope is %q, not %.40q", Debezium, t.Envelope)
+	}
+	if !t.Evolve || t.Envelope != "" { // A misspelt name would otherwise show only as producers that wait.
+		if snap, err := s.readTable(ctx, t.Table); err != nil {
 			return false, err
+		} else if t.Envelope != "" && !snap.Root.Keyed {
+			return false, table.Invalidf("Debezium's events need a table with a key, and %s has none", t.Table)
 		}
 	}
 	return s.change(ctx, by, t)
@@ -95,7 +105,7 @@ func (s *Service) change(ctx context.Context, by string, wanted Topic) (existed 
 		if !stored {
 			existed = t.Table != ""
 		}
-		switch asWanted := (Topic{wanted.Name, t.Table, t.Evolve}) == wanted; {
+		switch asWanted := (Topic{wanted.Name, t.Table, t.Evolve, t.Envelope}) == wanted; {
 		case attempt == maxAttempts:
 			err = fmt.Errorf("%w: topic %s is being changed by too many at once", table.ErrBusy, wanted.Name)
 		case t.Leaving != "":
@@ -122,7 +132,7 @@ func (s *Service) store(ctx context.Context, all map[string]catalog.Topic, wante
 		}
 	}
 	from := leadsTo(wanted.Name, &t)
-	t.Table, t.Evolve, t.Changed = wanted.Table, wanted.Evolve, time.Now().UTC()
+	t.Table, t.Evolve, t.Envelope, t.Changed = wanted.Table, wanted.Evolve, wanted.Envelope, time.Now().UTC()
 	if from != leadsTo(wanted.Name, &t) {
 		t.Leaving = from
 	}

@@ -87,10 +87,11 @@ func New(ctx context.Context, c Config) *Service {
 
 // Route is where a topic's batches go.
 type Route struct {
-	Table  string // a canonical name, though no table may have it
-	Evolve bool
-	Moving bool
-	Former catalog.Tenures
+	Table    string // a canonical name, though no table may have it
+	Evolve   bool
+	Debezium bool
+	Moving   bool
+	Former   catalog.Tenures
 }
 
 var namePattern = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
@@ -135,7 +136,7 @@ func (s *Service) read(ctx context.Context) (*reading, error) {
 // Route goes by the node's copy, however old, and never waits. A caller that would refuse a batch because of the answer must Refresh, and ask again.
 func (s *Service) Route(name string) (Route, error) {
 	t := s.known.Load().ByName[name]
-	route := Route{Table: leadsTo(name, &t), Evolve: t.Evolve, Moving: t.Leaving != "", Former: t.Former}
+	route := Route{Table: leadsTo(name, &t), Evolve: t.Evolve, Debezium: t.Envelope == Debezium, Moving: t.Leaving != "", Former: t.Former}
 	switch {
 	case route.Moving:
 		s.finishIfAbandoned(name, t)

@@ -1,0 +1,136 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/turntable-db/turntable/internal/format/framed"
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// This file has what a batch for a keyed table needs before its rows can be made.
+
+// Reader is what that takes of *scan.Scanner.
+type Reader interface {
+	Open(ctx context.Context, name string, q scan.Query) (*scan.Result, error)
+}
+
+// maxFilled bounds the values that one batch of events takes from earlier rows.
+const maxFilled = 128 << 20
+
+var (
+	errNoKey       = fmt.Errorf("%w: the topic takes Debezium's events, but its table has no key", table.ErrUnavailable)
+	errBehind      = fmt.Errorf("%w: the batch needs values from an earlier one, which has not landed", table.ErrBusy)
+	errMuchToFill  = table.Invalidf("the batch leaves out over %d MiB of unchanged values: lower the producer's batch.size", maxFilled>>20)
+	errTooManyKeys = fmt.Errorf("%w: %v", table.ErrBusy, table.ErrTooManyKeys) //nolint:errorlint // producers must keep the records
+)
+
+func (l recordList) keysAndValues(yield func(key, value []byte) bool) {
+	l.all(func(r *record) bool { return yield(r.key, r.value) })
+}
+
+// reader returns what makes rows of the batch's values.
+func (p *parsing) reader(root *table.Root, debezium bool) (func(*rows.Records, iter.Seq[[]byte]) (rows.File, error), error) {
+	if root.Keyed {
+		if err := p.addKeySchemas(debezium); err != nil {
+			return nil, err
+		}
+	}
+	if !debezium {
+		return p.schemas.Read, nil
+	}
+	events, err := p.events(root)
+	return events.Read, err
+}
+
+// addKeySchemas finds those of the keys that will be read.
+func (p *parsing) addKeySchemas(debezium bool) (err error) {
+	p.schemas, err = p.Registry.Schemas(p.ctx, func(yield func([]byte) bool) {
+		p.list.keysAndValues(func(key, value []byte) bool {
+			isRead := debezium || value == nil
+			return yield(value) && (!isRead || yield(key))
+		})
+	})
+	return err
+}
+
+// events reads the batch as Debezium's, with the values that those leave out.
+func (p *parsing) events(root *table.Root) (*framed.Events, error) {
+	if !root.Keyed {
+		return nil, errNoKey
+	}
+	done, err := p.Account.Parse(p.ctx, p.client, len(p.list), 0, true)
+	if err != nil {
+		return nil, err
+	}
+	events := p.schemas.Events(root, p.list.keysAndValues)
+	if done(); len(events.Lacking()) == 0 {
+		return events, nil
+	}
+	if err := p.awaitEarlier(); err != nil {
+		return nil, err
+	}
+	return events, events.Fill(newest{p, root.Name}, func(bytes int64) error {
+		if bytes > maxFilled {
+			return errMuchToFill
+		}
+		return p.Account.Admit(p.charge, min(int64(len(p.list))+bytes, p.MaxBody))
+	})
+}
+
+// awaitEarlier returns once the batches of the connection's earlier requests have landed. A request has one batch for each partition.
+func (c *conn) awaitEarlier() error {
+	ctx, cancel := context.WithTimeout(c.ctx, catalogWait)
+	defer cancel()
+	var earlier []*batch
+	c.mu.Lock()
+	for _, r := range c.replies {
+		earlier = append(earlier, r.batches...)
+	}
+	c.mu.Unlock()
+	for _, b := range earlier {
+		select {
+		case <-b.done:
+		case <-ctx.Done():
+		}
+		var landed bool
+		if b.locked(func() { landed = b.Landed() }); !landed {
+			return errBehind
+		}
+	}
+	return nil
+}
+
+// newest is a framed.Table.
+type newest struct {
+	*parsing
+	name string
+}
+
+func (t newest) open(q scan.Query) (*scan.Result, error) {
+	result, err := t.Reader.Open(t.on(t.name), t.name, q)
+	if err != nil {
+		err = fmt.Errorf("%w: the values that the batch leaves out could not be read: %v", table.ErrUnavailable, err) //nolint:errorlint // no record is at fault
+	}
+	return result, err
+}
+
+func (t newest) Read(where, columns []string) iter.Seq2[*rows.Batch, error] {
+	result, err := t.open(scan.Query{Where: where, Columns: columns, Limit: -1})
+	if err != nil {
+		return func(yield func(*rows.Batch, error) bool) { yield(nil, err) }
+	}
+	return result.Batches(t.on(t.name))
+}
+
+func (t newest) Truncations() ([]table.Truncation, error) {
+	result, err := t.open(scan.Query{})
+	if err != nil {
+		return nil, err
+	}
+	settlement, err := result.Settlement(t.on(t.name))
+	return settlement.Truncations, err
+}

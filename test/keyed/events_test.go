@@ -1,0 +1,73 @@
+package keyed
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/local/up"
+)
+
+const orders = `{"key": ["id"], "columns": [{"name": "id", "type": "long", "required": true}, {"name": "note", "type": "string"}]}`
+
+func startEvents(t *testing.T, definition string, env ...string) *site {
+	s := start(t, up.Config{Nodes: 1, Env: env}, definition)
+	s.caller.Expect(t, http.StatusCreated, http.MethodPut, "/v1/topics/events", `{"table": "t", "envelope": "debezium"}`)
+	return s
+}
+
+// event is one at a place in its source's log.
+func event(place int, op, rest string) string {
+	return fmt.Sprintf(`{"op":%q,"source":{"ts_ms":1700000000000,"lsn":%d},%s}`, op, place, rest)
+}
+
+func order(id int, note string) string { return fmt.Sprintf(`{"id":%d,"note":%q}`, id, note) }
+
+func update(place, id int, note string) string { return event(place, "u", `"after":`+order(id, note)) }
+
+func TestATruncationGoesByTheSourcesOrderAcrossPartitions(t *testing.T) {
+	t.Parallel()
+	for _, env := range [][]string{nil, {shortEpochs}} {
+		s := startEvents(t, orders, env...)
+		send := func(partition int32, records ...string) {
+			if s.must(s.produce("events", partition, records...)); env != nil {
+				s.awaitSettled("checkpoint")
+			}
+		}
+		send(0, "", update(1, 1, "before"), "", update(11, 2, "overtakes"))
+		send(1, "", update(2, 3, "before"), "", event(10, "t", `"after":null`), "", update(12, 4, "after"))
+		send(2, "", update(3, 5, "behind"), "", update(13, 6, "after"))
+		s.expect("", order(2, "overtakes"), order(4, "after"), order(6, "after"))
+		s.expect("?where=id.in.[1,2,3,5]", order(2, "overtakes"))
+		s.expect("?after=0&where=_turntable_deleted.eq.true", `{"id":null,"note":null,"_turntable_deleted":true}`)
+	}
+}
+
+func TestAPlaceholderNeverReplacesAValueAndATombstoneDoesNothing(t *testing.T) {
+	t.Parallel()
+	const unavailable = "__debezium_unavailable_value"
+	s := startEvents(t, orders)
+	s.must(s.produce("events", 0, "", update(1, 1, "stored"), "", update(2, 2, "old"), "", update(3, 3, "goes"), "", update(4, 4, "goes")))
+	s.must(s.produce("events", 0, "", update(5, 1, unavailable), "", update(6, 2, "in the batch"), "", update(7, 2, unavailable), "", update(8, 2, unavailable),
+		"", event(9, "d", `"before":{"id":3,"note":null}`), `{"id":4}`, event(10, "d", `"before":null`), "", `{"id":5}`, "", `[`))
+	s.must(s.produce("events", 0, `{"id":1}`, ""))
+	s.expect("", order(1, "stored"), order(2, "in the batch"))
+	s.expect("?after=0&where=id.in.[1,4]", order(1, "stored"), order(4, "goes"), order(1, "stored"), `{"id":4,"note":null,"_turntable_deleted":true}`)
+	if rejects := s.call(http.MethodGet, "/rejects", ""); strings.Count(rejects, "\n") != 2 {
+		t.Errorf("the rejects are %s", rejects)
+	}
+}
+
+func TestEventsWithoutSchemasGoByTheColumnsTypes(t *testing.T) {
+	t.Parallel()
+	s := startEvents(t, `{"key": ["day"], "columns": [{"name": "day", "type": "date", "required": true}, {"name": "price", "type": "decimal(9,2)"},
+		{"name": "any", "type": "decimal(9,3)"}, {"name": "at", "type": "timestamp"}, {"name": "ms", "type": "timestamptz", "unit": "ms"}, {"name": "doc", "type": "json"}]}`)
+	s.must(s.produce("events", 0,
+		"", event(1, "r", `"after":{"day":19000,"price":"z8c=","any":{"scale":1,"value":"Dw=="},"at":1700000000000001,"ms":1700000000001,"doc":"{\"a\": 1}"}`),
+		"", event(2, "c", `"after":{"day":1,"at":1700000000000}`))) // That may be milliseconds.
+	s.expect("", `{"day":"2022-01-08","price":"-123.45","any":"1.500","at":"2023-11-14T22:13:20.000001","ms":"2023-11-14T22:13:20.001000Z","doc":{"a":1}}`)
+	if rejects := s.call(http.MethodGet, "/rejects", ""); !strings.Contains(rejects, "give the column a unit") {
+		t.Errorf("the rejects are %s", rejects)
+	}
+}
