@@ -38,6 +38,8 @@ func TestATruncationGoesByTheSourcesOrderAcrossPartitions(t *testing.T) {
 		send(0, "", update(1, 1, "before"), "", update(11, 2, "overtakes"))
 		send(1, "", update(2, 3, "before"), "", event(10, "t", `"after":null`), "", update(12, 4, "after"))
 		send(2, "", update(3, 5, "behind"), "", update(13, 6, "after"))
+		send(3, "", update(4, 1, "__debezium_unavailable_value"))
+		s.expect("?after=0&where=id.eq.1", order(1, "before"))
 		s.expect("", order(2, "overtakes"), order(4, "after"), order(6, "after"))
 		s.expect("?where=id.in.[1,2,3,5]", order(2, "overtakes"))
 		s.expect("?after=0&where=_turntable_deleted.eq.true", `{"id":null,"note":null,"_turntable_deleted":true}`)

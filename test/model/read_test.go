@@ -200,8 +200,8 @@ func (r *run) readWithCommand() {
 		return
 	}
 	q.partial = r.hasLostRows(q)
-	if r.keyed && r.erases {
-		q.version, q.after = nil, nil
+	if looksBack := q.version != nil || q.after != nil; r.keyed && r.erases && looksBack {
+		return
 	}
 	// To the command a limit of 0 is none, and an argument can't hold a NUL.
 	if q.limit != nil && *q.limit == 0 {

@@ -78,6 +78,11 @@ func (b *Builder) endChange() error {
 	return nil
 }
 
+// runIsPlain reports whether endChange would have nothing to do for the rows of a run.
+func (b *Builder) runIsPlain() bool {
+	return b.keyed == nil || !b.options.onlyRemovals && b.change(table.ChangeDeleted).Len() <= b.batch.Rows
+}
+
 // makeUp gives a required slot some value, since engines can't open a file in which it is null.
 func (s Slot) makeUp() error {
 	switch t := s.v.Type; {
@@ -239,9 +244,14 @@ func (s *Selection) Keys(filtered, withSource bool) *Selection {
 func (s *Selection) IsFiltered() bool { return len(s.conditions) > 0 }
 
 // NamesKeys reports whether each column of the key has a condition with "eq" or "in".
-func (s *Selection) NamesKeys() bool {
+func (s *Selection) NamesKeys() bool { return s.namesKeys(maxListed) }
+
+// NamesOneKey is NamesKeys for conditions with one value.
+func (s *Selection) NamesOneKey() bool { return s.namesKeys(1) }
+
+func (s *Selection) namesKeys(most int) bool {
 	for i := range s.source {
-		if s.source[i].KeyPart != 0 && !slices.ContainsFunc(s.conditions, func(c condition) bool { return c.column == i && c.op == equal }) {
+		if s.source[i].KeyPart != 0 && !slices.ContainsFunc(s.conditions, func(c condition) bool { return c.column == i && c.op == equal && c.count() <= most }) {
 			return false
 		}
 	}

@@ -50,8 +50,9 @@ func (g *Group) Pieces(s table.Schema, chunks [][]byte, wanted table.RowSet, yie
 type Sought struct {
 	Column table.Column
 	Keys   []uint64
-	// Without is rows that need not be found.
-	Without table.RowSets
+	// Without is rows that need not be found. Unless End is 0, nor need those outside the ids from First to End-1.
+	Without    table.RowSets
+	First, End table.RowID
 }
 
 // Sought returns some such columns, if there are any. It leaves out the fields of structs.

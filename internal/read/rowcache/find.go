@@ -83,6 +83,9 @@ func (s *stretch) search(sought []rows.Sought, mayIndex *int) (in *contents, num
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	in = s.now()
+	if only := &sought[0]; only.End != 0 && (in.end() <= only.First || in.first >= only.End) {
+		return in, nil, true
+	}
 	for i := range sought {
 		x := s.indexOf(sought[i].Column.ID)
 		if behind := in.rows - x.rows(); behind > 0 {

@@ -107,6 +107,8 @@ type share struct {
 	room       int // how many more bytes it may take
 	slots      map[string]int32
 	changes    []change
+	standings  []standing // by slot, once it has been played
+	from       outcome    // zero unless it goes on from an earlier one
 }
 
 // change is a row, as far as a contest cares.
@@ -189,7 +191,7 @@ func (s *share) changeOf(k *rows.KeyRows, row int, slot int32) change {
 
 func (s *share) findDead(ctx context.Context) error {
 	for _, unsettled := range []*Result{s.reading(s.keys), s.takenRows()} {
-		unsettled.after = s.Through
+		unsettled.after = max(s.Through, s.from.version)
 		if err := s.enter(ctx, unsettled); err != nil {
 			return err
 		}
@@ -197,6 +199,8 @@ func (s *share) findDead(ctx context.Context) error {
 	truncated := slices.ContainsFunc(s.Truncations, func(t table.Truncation) bool { return t.Row >= s.Below })
 	if len(s.slots) == 0 && !truncated {
 		return nil
+	} else if len(s.slots) == len(s.from.slots) && s.from.version > 0 {
+		return s.play(ctx)
 	}
 	group, failed := errgroup.WithContext(ctx)
 	if group.SetLimit(min(tuning.Cores, maxSlicesAtOnce)); s.secret != nil {
@@ -242,7 +246,7 @@ func (s *share) meet(ctx context.Context, settled *Result, truncated bool) error
 	err := settled.eachKey(ctx, func(k *rows.KeyRows) bool {
 		for row := range k.Rows {
 			key = rows.AppendKey(key[:0], k.Key, row)
-			if slot, known := s.slots[string(key)]; known {
+			if slot, known := s.slots[string(key)]; known && int(slot) >= len(s.from.keys) {
 				met = append(met, s.changeOf(k, row, slot))
 			} else if truncated && s.goneAt(k, row) != never && !s.taken.Has(k.ID(row)) {
 				covered.Add(k.ID(row))
@@ -292,11 +296,11 @@ func (s *share) play(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	keys := make([]standing, len(s.slots))
-	if len(runs) > 0 {
+	keys := s.recalled()
+	if s.standings = keys; len(runs) > 0 {
 		for key, slot := range s.slots {
 			floor := table.Floor(runs, key, s.Version)
-			keys[slot] = standing{floor: floor, dug: floor}
+			keys[slot] = standing{floor: max(floor, keys[slot].floor), dug: floor}
 		}
 	}
 	slices.SortFunc(s.changes, func(a, b change) int { return cmp.Compare(a.id, b.id) })

@@ -22,6 +22,14 @@ func (r *Result) chooseRows(ctx context.Context, q *Query) error {
 	} else if r.left == 0 {
 		return nil
 	}
+	if r.lookup != nil && r.selection.NamesKeys() {
+		c, err := r.newContest(ctx)
+		if err != nil || c.isOver() {
+			return err
+		} else if err := c.lookUp(ctx, q.Where); !errors.Is(err, errEnough) {
+			return err
+		}
+	}
 	dead, err := r.dead(ctx)
 	r.leaveOut(dead)
 	return err

@@ -88,6 +88,7 @@ type Scanner struct {
 	spare    *semaphore.Weighted                // see ahead
 	widths   *lru.Cache[widthKey, bool]         // whether a file has today's columns
 	graves   *lru.Cache[cacheKey, table.Graves] // those in tails
+	outcomes *lru.Cache[string, *outcome]
 	// See room.go.
 	fetched, decoded, compacted, footers, wide, contests, settling *limit.Limit
 	// compactionCores is half of the cores, so that writes do not queue behind compactions.
@@ -122,6 +123,7 @@ func New(c Config) *Scanner {
 		compactionCores: semaphore.NewWeighted(int64(max(tuning.Cores/2, 1))),
 		groupBytes:      c.GroupBytes,
 		shareBytes:      cmp.Or(c.ShareBytes, shareBytes),
+		outcomes:        lru.New[string, *outcome](lru.Config{Bytes: outcomeBytes, MaxIdle: idleLife, Sweeps: true}),
 		contests:        newRoom(2 * shareBytes),
 		settling:        newRoom(shareBytes),
 		graves:          lru.New[cacheKey, table.Graves](lru.Config{Bytes: fetchedBytes, MaxIdle: idleLife, Sweeps: true, KeepNewest: true}),

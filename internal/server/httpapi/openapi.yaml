@@ -61,6 +61,8 @@ paths:
               properties:
                 columns: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Column"}}
                 inferred: {type: boolean, description: "Nobody has chosen these types, so `turntable load` refuses a value that one would change."}
+                key: &tableKey {type: array, maxItems: 16, items: {type: string}, description: "Required columns, for each value of which the table shows one row. A row with `_turntable_deleted` removes its key."}
+                newest_by: &newestBy {type: string, description: "The required column whose greatest value marks a key's row. Among equals, or without it, the last to land counts."}
       responses:
         "200": &described {$ref: "#/components/responses/Table"}
         "201": *described
@@ -317,6 +319,8 @@ paths:
                   landed: {type: boolean, description: "If the request has a write's name in its headers, whether a write of that name has landed."}
                   version: {type: integer, description: The table's newest version.}
                   columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+                  key: *tableKey
+                  newest_by: *newestBy
                   rescue: &rescue {type: string, description: The column that takes the fields that are no column.}
                   earlier_names: &earlierNames
                     {type: object, additionalProperties: {type: string}, description: "From each name that writes may still use, to the column's present one."}
@@ -373,7 +377,7 @@ paths:
         - &after
           name: after
           in: query
-          description: Only versions above this one. Above 0 it needs Turntable-Generation while a former table of this name is not yet erased.
+          description: Only versions above this one. A keyed table then gives every change. Above 0 it needs Turntable-Generation while a former table of this name is not yet erased.
           schema: *count
         - name: where
           in: query
@@ -872,6 +876,7 @@ components:
         name: {type: string}
         table: {type: string}
         evolve: {type: boolean, description: "Records may create the table, and add and widen its columns."}
+        envelope: {type: string, enum: [debezium], description: "Records are its change events, for a keyed table."}
     Column:
       type: object
       required: [name, type]
@@ -896,6 +901,9 @@ components:
         dropped_last: {type: boolean, description: "Of the dropped tables of one name, the one that an undrop takes."}
         rescue: *rescue
         earlier_names: *earlierNames
+        key: *tableKey
+        newest_by: *newestBy
+        rows_at_most: {type: boolean, description: "`rows` also counts some superseded rows of a keyed table."}
         retention: {$ref: "#/components/schemas/Retention"}
         expiry_held: {type: boolean, description: "Only in a GET of one table. The clocks have jumped, so no rows expire until the rule is set again."}
     Retention:
@@ -939,7 +947,7 @@ components:
         version: *count
         parent: *count
         kind: {type: string, enum: [append, add_column, checkpoint,
-          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention, set_rescue, update, edit_table]}
+          rename_column, widen_column, drop_column, rename_table, drop_table, undrop_table, delete, expire, set_retention, set_rescue, update, edit_table, settle]}
         time: {type: string, format: date-time}
         ticket: {type: string, pattern: '^\d+\.\d+$', description: COUNTER.INCARNATION of the turn that made the version.}
         node: {type: string, description: The node that held that turn.}

@@ -1,0 +1,88 @@
+package scan_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+func (w *world) RemovedBy(context.Context, *archive.Manifest, uint64) (table.RowSet, error) {
+	return table.RowSet{}, nil
+}
+
+func (w *world) Graves(context.Context, *archive.Manifest) ([]table.Graves, error) { return nil, nil }
+
+// keyedWorld is a table with the key k and the newest_by at, beside what it should show.
+type keyedWorld struct {
+	*world
+	random  *rand.Rand
+	highest map[int]int
+	shown   map[int]string
+	changes []string
+}
+
+func newKeyedWorld(t *testing.T, c scan.Config) *keyedWorld {
+	long := table.Type{Primitive: table.Long}
+	schema, err := table.Schema{{Name: "k", Type: long, Required: true}, {Name: "at", Type: long, Required: true}, {Name: "n", Type: long}}.WithKey([]string{"k"}, "at")
+	must(t, err)
+	return &keyedWorld{world: newWorld(schema, c), random: rand.New(rand.NewPCG(1, 2)), highest: map[int]int{}, shown: map[int]string{}}
+}
+
+func (w *keyedWorld) change(t *testing.T, rows, keys int) {
+	first := len(w.changes)
+	for n := first; n < first+rows; n++ {
+		k, at := w.random.IntN(keys), n/keys+w.random.IntN(10)
+		line := fmt.Sprintf(`{"k":%d,"at":%d,"n":%d}`+"\n", k, at, n)
+		shown := line
+		if w.random.IntN(4) == 0 {
+			line, shown = fmt.Sprintf(`{"k":%d,"at":%d,"_turntable_deleted":true}`+"\n", k, at), ""
+		}
+		if w.changes = append(w.changes, line); at >= w.highest[k] {
+			w.highest[k], w.shown[k] = at, shown
+		}
+	}
+	w.write(t, strings.Join(w.changes[first:], ""))
+}
+
+func (w *keyedWorld) rowsOf(wanted func(k int) bool) string {
+	lines := map[string]bool{}
+	for k, line := range w.shown {
+		lines[line] = wanted(k)
+	}
+	return strings.Join(slices.DeleteFunc(slices.Clone(w.changes), func(line string) bool { return !lines[line] }), "")
+}
+
+func TestKeysThatDoNotFitInMemoryAreTakenInShares(t *testing.T) {
+	w := newKeyedWorld(t, scan.Config{ShareBytes: 1 << 20})
+	for range 5 {
+		w.change(t, 12_000, 20_000)
+	}
+	w.expect(t, scan.Query{Limit: -1}, w.rowsOf(func(int) bool { return true }))
+}
+
+func TestALookupThatGoesOnFromTheLastSeesEveryChange(t *testing.T) {
+	w := newKeyedWorld(t, scan.Config{CacheBytes: 64 << 20})
+	for i := range 300 {
+		w.change(t, 1+w.random.IntN(8), min(2+i/30, 6))
+		w.expect(t, scan.Query{Limit: -1, Where: []string{"k.eq.1"}}, w.rowsOf(func(k int) bool { return k == 1 }))
+		w.expect(t, scan.Query{Limit: -1, Where: []string{"k.in.[1,3,5]"}}, w.rowsOf(func(k int) bool { return k%2 == 1 }))
+		if i%40 == 39 {
+			found, err := w.FindUnsettled(t.Context(), scansID, "scans")
+			must(t, err)
+			w.change(t, 3, 2) // These land before the settlement does.
+			body := append(found.Rows.Bytes(), found.Graves...)
+			file := table.File{Object: w.newKey(), Length: int64(len(body)), Checksum: table.Checksum(body)}
+			must(t, w.Put(t.Context(), file.Object, body))
+			w.land(t, table.Record{Kind: table.Delete, Writes: []table.Write{{File: file}}, Change: table.Change{Kind: table.Delete, Removal: &table.Removal{
+				Large: true, Count: found.Rows.Len(), SettledBelow: found.NextRow, SettledThrough: found.Version, GravesSize: int64(len(found.Graves)),
+			}}})
+		}
+	}
+}

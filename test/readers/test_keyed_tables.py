@@ -1,0 +1,82 @@
+"""Every engine sees one row for each key as soon as a write is acknowledged, and no statement brings an older row back."""
+
+import json
+import uuid
+from collections.abc import Iterator
+from typing import Any
+
+import engines
+import local
+import pytest
+import writers
+from test_statements import cluster_with
+
+pytestmark = pytest.mark.xdist_group("keyed_tables")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[local.Cluster]:
+    yield from cluster_with(tmp_path_factory.mktemp("keyed_tables"), "10s")
+
+
+def changed_table(node: local.Node) -> str:
+    """Its key is n, and lane decides among a key's rows."""
+    table = "t" + uuid.uuid4().hex
+    columns = [{"name": "n", "type": "long", "required": True}, {"name": "lane", "type": "int", "required": True}, {"name": "v", "type": "long"}]
+    node.call("PUT", f"/v1/tables/{table}", json.dumps({"columns": columns, "key": ["n"], "newest_by": "lane"}))
+    writers.append(node, table, [(n, 5, 0) for n in range(1, 6)])
+    node.load(table)
+    writers.append(node, table, [(1, 6, 10), (2, 4, 99), (3, 6, 99), (3, 6, 30)])
+    node.append(table, '{"n": 4, "lane": 5, "_turntable_deleted": true}\n{"n": 9, "lane": 5, "_turntable_deleted": true}\n')
+    return table
+
+
+@pytest.mark.parametrize("kind", [*engines.ALL, engines.Polars])
+def test_an_engine_reads_one_row_for_each_key(cluster: local.Cluster, kind: Any) -> None:
+    engine, node = kind(cluster.token_only(), cluster.urls[1]), cluster.node(0)
+    table = changed_table(node)
+
+    def rows() -> list[tuple[int, ...]]:
+        return sorted(tuple(row.values()) for row in engine.read(table).to_pylist())
+
+    assert rows() == [(1, 6, 10), (2, 5, 0), (3, 6, 30), (5, 5, 0)]
+    writers.append(node, table, [(4, 4, 99), (5, 5, 50), (9, 5, 90)])
+    assert rows() == [(1, 6, 10), (2, 5, 0), (3, 6, 30), (5, 5, 50), (9, 5, 90)]
+
+
+@pytest.mark.parametrize("kind", [writers.DuckDB, writers.Spark])
+def test_statements_bring_no_older_row_back(cluster: local.Cluster, kind: Any) -> None:
+    writer, node = kind(cluster, cluster.urls[1]), cluster.node(0)
+    table = changed_table(node)
+    writer.delete(table, "v = 10")
+    writer.run(f"UPDATE {writer.name(table)} SET lane = 1 WHERE n = 3")
+    writer.run(f"UPDATE {writer.name(table)} SET n = 7 WHERE n = 2")
+    writer.insert(table, [(5, 6, 50)])
+    writer.merge(table, [(5, 6, 51), (8, 1, 80)])
+    assert writers.rows_in(node, table) == writer.select(table) == [(3, 1, 30), (5, 6, 51), (7, 5, 0), (8, 1, 80)]
+
+
+def test_pyiceberg_rewrites_a_file_that_has_dead_rows(cluster: local.Cluster) -> None:
+    writer, node = writers.PyIceberg(cluster, cluster.urls[1]), cluster.node(0)
+    table = changed_table(node)
+    writer.delete(table, "v = 10")
+    assert writers.rows_in(node, table) == [(2, 5, 0), (3, 6, 30), (5, 5, 0)]
+
+
+def test_an_update_of_a_row_that_has_been_superseded_is_refused(cluster: local.Cluster) -> None:
+    writer, node = writers.DuckDB(cluster, cluster.urls[1]), cluster.node(0)
+    table = changed_table(node)
+    writer.run("BEGIN")
+    writer.update(table, "n = 5", 1)
+    writers.append(node, table, [(5, 5, 50)])
+    with pytest.raises(Exception, match="changed or deleted"):
+        writer.run("COMMIT")
+    assert writers.rows_in(node, table, "n.eq.5") == [(5, 5, 50)]
+
+
+def test_an_incremental_read_never_takes_a_removal_for_a_row(cluster: local.Cluster) -> None:
+    spark, node = engines.Spark(cluster.token_only(), cluster.urls[1]), cluster.node(0)
+    table = changed_table(node)
+    metadata = node.load(table)["metadata"]
+    with pytest.raises(Exception, match="incremental-reads-cannot-show"):
+        spark.read_between(table, metadata["snapshots"][0]["snapshot-id"], metadata["current-snapshot-id"])
