@@ -434,6 +434,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A record's key, headers, timestamp and partition](r5-kafka-columns.md)
 - [The offsets that consumers will get](r5-kafka-offsets.md)
 - [A plain Kafka producer keeps its order at a join](r5-kafka-order-at-a-join.md)
+- [Keyed tables without a change to the write path](r5-keyed-tables.md)
 - [Lanes: a write waits for the store once](r5-lanes.md)
 - [Leaving format 3](r5-leaving-format-3.md)
 - [`load` finds a file's layout, and asks about its values](r5-load-asks.md)

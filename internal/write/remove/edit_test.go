@@ -67,7 +67,7 @@ type stalled struct {
 	ends <-chan struct{}
 }
 
-func (s *stalled) Refresh(_ context.Context, _ string, found scan.Found) (scan.Found, error) {
+func (s *stalled) Shown(_ context.Context, _ string, found scan.Found) (scan.Found, error) {
 	return found, nil
 }
 
