@@ -108,7 +108,7 @@ type forgetful struct {
 	Scanner
 }
 
-func (f *forgetful) Refresh(_ context.Context, _ string, found scan.Found) (scan.Found, error) {
+func (f *forgetful) Shown(_ context.Context, _ string, found scan.Found) (scan.Found, error) {
 	if f.epoch > 0 {
 		found.Rows = table.RowSet{}
 	}
