@@ -125,7 +125,7 @@ func (c *clients) arrive() {
 	case dice < 20:
 		column := table.Column{Name: "c" + strconv.Itoa(c.rand.IntN(4)), Type: table.Type{Primitive: table.Int}}
 		c.change(t, p, table.Change{Kind: table.AddColumn, Column: column, Generation: c.generationFor(t)})
-	case dice < 30:
+	case dice < 30 || c.stage.unnamed:
 		c.send(c.newWrite(t, table.ByNode), p, false)
 	case dice < 36:
 		// An ordered producer has several writes in flight, and they overtake each other.

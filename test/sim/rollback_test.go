@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 )
@@ -57,6 +58,34 @@ func TestSeedsWithAViewAndAnEpochThatGoBack(t *testing.T) {
 		}
 	})
 	if t.Logf("%d joins and %d epochs were forgotten", joins.Load(), epochs.Load()); *seeds >= 200 && min(joins.Load(), epochs.Load()) < 10 {
+		t.Error("the runs no longer reach that")
+	}
+}
+
+// drawUnnamed has writes that no repeat can hide, and follows each of those rollbacks with up to three more, while the nodes recover.
+func drawUnnamed(seed uint64) string {
+	dice := rand.New(rand.NewPCG(seed, 27))
+	script := strings.ReplaceAll([]func(uint64) string{drawWithRollbacks, drawWithForgottenChanges}[dice.IntN(2)](seed), " mixed", " unnamed mixed")
+	return regexp.MustCompile(`go-back`).ReplaceAllStringFunc(script, func(again string) string {
+		for range dice.IntN(4) {
+			again += fmt.Sprintf("; wait %dms; go-back", 1+dice.IntN(1500))
+		}
+		return again
+	})
+}
+
+func TestSeedsWithUnnamedWritesAndRollbacksInARow(t *testing.T) {
+	t.Parallel()
+	var refused, forgotten atomic.Int64
+	onEveryCore(max(*seeds/10, 1), func(n uint64) {
+		o := options(*firstSeed + n)
+		result, err := Run(drawUnnamed(o.Seed), o)
+		refused.Add(int64(result.Counts[NotWritten] + result.Counts[Stale] + result.Counts[Backlogged]))
+		if forgotten.Add(int64(result.Counts[Forgotten])); err != nil {
+			t.Errorf("seed %d, %s: %v", o.Seed, o.Mode, err)
+		}
+	})
+	if t.Logf("%d attempts were refused, and %d versions forgotten", refused.Load(), forgotten.Load()); *seeds >= 1000 && min(refused.Load(), forgotten.Load()) < 20 {
 		t.Error("the runs no longer reach that")
 	}
 }

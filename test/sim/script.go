@@ -18,6 +18,7 @@ type stage struct {
 	over     bool
 	heals    int  // so far
 	mixed    bool // the load has repeats, races and changes in it
+	unnamed  bool // most of its writes have no name, and are sent only once
 	altered  bool // and alterations too
 	groups   map[string][]*host
 	writes   map[string]*write
@@ -116,6 +117,7 @@ func (a *words) direct(verb string) bool {
 		a.network.latency, a.catalog.latency, a.store.latency = a.duration()/2, a.duration()/2, a.duration()
 	case "load":
 		rate := a.number()
+		a.stage.unnamed = a.accept("unnamed")
 		altered := a.accept("altered")
 		if altered && !a.stage.altered {
 			a.clients.tendDropped()

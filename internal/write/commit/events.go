@@ -146,6 +146,7 @@ type (
 	PlaceWanted struct {
 		Table      table.ID
 		Generation uint64
+		For        table.Name // the delete's
 	}
 	// Answer ends some of the attempts that were submitted.
 	Answer struct{ Results []Result }
@@ -192,6 +193,7 @@ type Entry struct {
 	// Waited is how much of its deadline the write has spent in earlier packs. It stays on its origin.
 	Waited time.Duration
 	// InLane says that it has been described to an uploader, and so may land without being forwarded. It stays on its origin too.
+	// An entry that has outlived a history counts as such, since a restore may bring back what that history did with it.
 	InLane bool
 	// Relayed says that its uploader has put it into a convoy, and sent that to the holder.
 	Relayed bool

@@ -43,6 +43,7 @@ type flight struct {
 	late     time.Duration // since when it has been late with entries waiting behind it, or 0
 	copies   int           // how many await an answer
 	stamp    uint64
+	outlived bool // its history has ended; see history.go
 }
 
 // enqueue takes a node's entries, which may be this node's. It reports whether any needs a load.
@@ -259,6 +260,7 @@ func (g *group) onRefused(f *flight, e Swapped) {
 		g.giveUpMissing(f, e.Missing)
 	default:
 	}
+	g.dropOutlived(f)
 }
 
 // giveUpMissing answers the entries that need one of some objects. Another holder may yet find those, so the outcome is unknown.

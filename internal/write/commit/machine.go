@@ -174,6 +174,8 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 	case FitnessChanged:
 		m.roles.unfit = e.Unfit
 		m.each((*group).relieve)
+	case HistoryBegan:
+		m.each((*group).onNewHistory)
 	case EpochSeen:
 		m.epoch = max(m.epoch, e.Epoch)
 	}

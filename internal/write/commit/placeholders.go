@@ -24,7 +24,14 @@ const (
 
 // Placeholder returns the entry that is to hold the place. Whoever describes it must name and number it.
 func (p PlaceWanted) Placeholder() Entry {
-	return Entry{Table: p.Table, Generation: p.Generation, Change: table.Change{Kind: table.Append}}
+	return Entry{Table: p.Table, Generation: p.Generation, Change: table.Change{Kind: table.Append}, Write: table.Write{Digest: digestOf(p.For)}}
+}
+
+func digestOf(name table.Name) uint64 { return table.Digest([]byte(name.String())) }
+
+// holdsPlaceFor reports whether a placeholder is the one that a removal has asked for. Any other may have a time from before that removal was sent.
+func (c *convoy) holdsPlaceFor(w *waiting) bool {
+	return w.mayTakePlace() && c.entries[0].Write.Digest == digestOf(w.Write.Name)
 }
 
 // isPlaceholder is for a convoy's entry. Any other append has rows.
@@ -53,7 +60,7 @@ func (t *tableCopy) forAppends(anchor int64) int64 {
 
 // offerPlace takes a placeholder that is its table's next convoy, and reports whether a removal is there for it, or is on its way back.
 func (d *draft) offerPlace(q *tableQueue, j *judge, c *convoy, oldest table.Position) bool {
-	waits := func(w *waiting) bool { return w.state == ready && w.mayTakePlace() }
+	waits := func(w *waiting) bool { return w.state == ready && c.holdsPlaceFor(w) }
 	if d.holds[j.id] == nil && !slices.ContainsFunc(q.ready, waits) || j.rule(c.entries[0]).action != admit {
 		return false
 	}
@@ -78,7 +85,7 @@ func (d *draft) awaitsPlace(q *tableQueue, j *judge, w *waiting) bool {
 	case q.placeDue == 0 && j.now < j.busyUntil && placePatience*j.patience <= mostPlaceWait:
 		if r := j.rule(w); r.action == admit || r.outcome == Outdated && w.Hold > 0 {
 			q.placeDue = j.now + placePatience*j.patience
-			j.emit(PlaceWanted{j.id, j.root.Generation})
+			j.emit(PlaceWanted{j.id, j.root.Generation, w.Write.Name})
 		}
 	}
 	return d.waitUntil(q.placeDue)
@@ -86,7 +93,7 @@ func (d *draft) awaitsPlace(q *tableQueue, j *judge, w *waiting) bool {
 
 // takePlace gives the version of a removal the place that is on offer, if it is the table's first in this swap.
 func (d *draft) takePlace(j *judge, v *version) {
-	if d.place.convoy != nil && len(d.foreseen)+j.removals == 0 && v.entries[0].mayTakePlace() {
+	if d.place.convoy != nil && len(d.foreseen)+j.removals == 0 && d.place.convoy.holdsPlaceFor(v.entries[0]) {
 		v.convoy, v.oldest, v.before = d.place.convoy, d.place.oldest, j.forAppends(j.anchor)
 	}
 }

@@ -31,7 +31,11 @@ func busy(t *testing.T, edits ...func(*Entry)) (*rig, Entry) {
 }
 
 func (r *rig) placeholder(number uint64) table.Convoy {
-	e, named := PlaceWanted{Table: scans}.Placeholder(), r.write(scans)
+	wanted := PlaceWanted{Table: scans}
+	if i := slices.IndexFunc(r.log, is[PlaceWanted]); i >= 0 {
+		wanted = r.log[i].(PlaceWanted)
+	}
+	e, named := wanted.Placeholder(), r.write(scans)
 	e.Write.Name, e.Write.Attempt, e.Epoch = named.Write.Name, named.Write.Attempt, 1
 	c := convoyOf(5, number, e)
 	c.Entries[0], c.Pointer = e.Point(1), true
@@ -119,4 +123,19 @@ func TestAnExpiryTakesNoPlace(t *testing.T) {
 			t.Errorf("%v may take a place: %v", kind, !want)
 		}
 	}
+}
+
+// Its version would have a time from before it was sent, so a read as of that time would lack rows that were still there.
+func TestADeleteDoesNotTakeThePlaceThatAnEarlierOneAskedFor(t *testing.T) {
+	r, e := busy(t)
+	late := r.placeholder(2)
+	r.clock += placePatience * convoyPatience
+	r.do(Wake{})
+	r.forward(r.write(scans, ofPeer, func(next *Entry) { next.Write.Rows, next.Write.File, next.Change = 0, table.File{}, e.Change }))
+	late.Time = 77
+	r.relay(late)
+	r.expectVersions("1@0 ")
+	r.clock += placePatience * convoyPatience
+	r.do(Wake{})
+	r.check(flying(r.Machine).Versions[0].Record.Time != late.Time, "it does")
 }

@@ -106,7 +106,8 @@ func (m *Machine) answer(a *Attempt) {
 	landed := a.Result.Outcome == commit.Landed || a.Result.Outcome == commit.Duplicate
 	refusedInLane := a.InLane && a.Result.Outcome != commit.Unknown && a.Result.Outcome != commit.Forgotten
 	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
-	nameTaken := a.Result.Outcome == commit.NameReused // It tells of another write, which must not be forgotten then.
+	streamOver := a.Result.Outcome == commit.Superseded && kind == table.Append
+	nameTaken := a.Result.Outcome == commit.NameReused || streamOver // It tells of another write, which must not be forgotten then.
 	switch anchor := min(cmp.Or(a.Result.Anchor, e.swap), e.swap); {
 	case !refusedInLane && !landed && !nameTaken, maintenance && landed:
 		m.emit(a)
@@ -276,6 +277,7 @@ func (m *Machine) onLineage(next table.Lineage) {
 		e.stamp.Revision = e.swap
 	}
 	e.lineage, e.asked, e.hurried, e.durable, e.confirming = next, 0, 0, e.confirmed, e.confirmed
+	m.enterHistory()
 	m.receiveEarly()
 }
 

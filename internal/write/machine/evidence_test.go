@@ -105,6 +105,14 @@ func TestANameIsCalledReusedOnlyOnceItsWriteHasAStamp(t *testing.T) {
 	check(t, len(l.answered) == 0, "it tells of a write that the catalog may forget")
 }
 
+func TestAStreamIsCalledSupersededOnlyOnceItsNextGenerationHasAStamp(t *testing.T) {
+	l := forwarded(table.Append)
+	l.hear(commit.Superseded)
+	check(t, len(l.answered) == 0, "it tells of a version that the catalog may forget")
+	l.storeAll()
+	check(t, len(l.answered) == 1 && l.answered[0].Result.Outcome == commit.Superseded, "it is not answered")
+}
+
 func TestWithoutAStampNothingIsAcknowledged(t *testing.T) {
 	isolated := statusOf(1, 1, 2)
 	isolated.Status.Isolated = true

@@ -74,3 +74,64 @@ func TestAMessageThatOvertakesItsHistoryWaitsForIt(t *testing.T) {
 	l.step(table.Lineage{{History: nextHistory}})
 	check(t, len(logged[Send](l)) > 0 && logged[Send](l)[0].History == nextHistory, "it is lost")
 }
+
+// swapsFor answers a holder's calls, and returns the swaps that it makes.
+func (l *lone) swapsFor() (swaps []*table.Swap) {
+	for i := 0; i < len(l.log); i++ {
+		if s, ok := l.log[i].(Send); ok && s.Kind == commit.Claim {
+			l.step(commit.Message{From: 2, To: 1, Kind: commit.Ack, Ticket: s.Ticket, History: l.History()})
+		}
+		call, _ := l.log[i].(Call)
+		switch e := call.Effect.(type) {
+		case commit.TrialSwap:
+			l.step(Returned{1, commit.TrialDone{TrialSwap: e}})
+		case commit.Load:
+			loaded := commit.Loaded{Load: e}
+			for _, asked := range e.Tables {
+				loaded.Tables = append(loaded.Tables, table.Snapshot{ID: asked.Table, Root: table.NewRoot("scans", table.Schema{{Name: "parcel"}}), Epoch: 1})
+			}
+			l.step(Returned{1, loaded})
+		case commit.Swap:
+			swaps = append(swaps, e.Swap)
+		}
+	}
+	l.log = nil
+	return swaps
+}
+
+// While this holder sleeps, the origin is fenced, tells its client "not written", and crashes. Then the catalog forgets the fence.
+func TestAHolderThatSleptThroughARollbackLandsNothingFromBeforeIt(t *testing.T) {
+	entry := change().Entry
+	entry.Write.Attempt = table.Attempt{Origin: 2, Serial: 1}
+	entry.Write.Name = entry.Write.Attempt.Name()
+	forward, rollback := commit.Message{From: 2, To: 1, Kind: commit.Forward, Entries: []commit.Entry{entry}}, table.Lineage{{History: nextHistory}}
+	for where, sleep := range map[string]func(*lone){
+		"socket": func(l *lone) { l.step(rollback); l.step(forward) },
+		"queue":  func(l *lone) { l.step(forward); l.step(rollback) },
+		"swap": func(l *lone) {
+			l.step(forward)
+			swap := l.swapsFor()[0]
+			l.step(rollback)
+			l.step(Returned{1, commit.Swapped{Swap: swap, Refusal: table.LaneMoved}})
+		},
+	} {
+		t.Run(where, func(t *testing.T) {
+			l := newPair()
+			sleep(l)
+			check(t, len(l.swapsFor()) == 0, "it lands a write that may have been refused")
+			again := forward
+			again.History = nextHistory
+			l.step(again)
+			check(t, len(l.swapsFor()) == 1, "an origin that still waits is not served")
+		})
+	}
+}
+
+// The forgotten history may have landed it. Until the store knows of the new one, a restore would believe a late stamp of that.
+func TestAnAttemptFromBeforeARollbackIsNotCalledNotWritten(t *testing.T) {
+	l := forwarded(table.Append)
+	l.step(table.Lineage{{History: nextHistory}})
+	result := commit.Result{Attempt: table.Attempt{Origin: 1, Serial: l.current.serial}, Outcome: commit.NotWritten}
+	l.step(commit.Message{From: 2, To: 1, Kind: commit.Results, Results: []commit.Result{result}, History: nextHistory})
+	check(t, len(l.answered) == 1 && l.answered[0].Result.Outcome == commit.Unknown, "it is")
+}

@@ -81,6 +81,7 @@ func (m *Machine) receiveEarly() {
 func (m *Machine) receive(e commit.Message) {
 	switch s := m.current; {
 	case m.evidence.lineage.Forgot(e.History, e.LastSwap): // Its results may be of versions that have since gone to others.
+	case e.Kind == commit.Forward && e.History.Before(m.History()): // See commit.HistoryBegan.
 	case max(e.From, e.To) <= m.status.View.Issued && !m.History().Before(e.History):
 		if s != nil && e.To == s.Self {
 			m.evidence.swap = max(m.evidence.swap, e.LastSwap)
@@ -89,6 +90,20 @@ func (m *Machine) receive(e commit.Message) {
 	case len(m.early) < maxEarlyMessages:
 		m.early = append(m.early, e)
 	}
+}
+
+// enterHistory tells the sessions of a new history. The last one may have landed their attempts in swaps that the catalog has forgotten.
+// Until the store has a stamp of the new one, a restore can bring those back, just as a replay can land a write from a lane.
+func (m *Machine) enterHistory() {
+	for _, s := range append(slices.Clip(m.fenced), m.current) {
+		if s == nil {
+			continue
+		}
+		for _, a := range s.waiting {
+			a.InLane = true
+		}
+	}
+	m.stepSessions(commit.HistoryBegan{})
 }
 
 // number numbers an attempt, and names it if it has no name.
