@@ -451,6 +451,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Planted bugs without patches](r5-planted-bugs.md)
 - [A token's quota, and a nearly full store](r5-quotas.md)
 - [Lookups and fresh reads from memory](r5-reads.md)
+- [Can a write that got 503 land?](r5-refused-and-landed.md)
 - [A new holder gets the last convoys again](r5-relaying-again.md)
 - [What a replay does about damage, a full store and old keys](r5-replay-and-damage.md)
 - [A request that could be for either of two tables is refused](r5-requests-without-a-generation.md)

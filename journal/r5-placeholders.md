@@ -59,6 +59,6 @@ No row had gone early, but the history said so, and `as_of` would have hidden ro
 
 ## What is left
 
-A delete that takes the placeholder which another had asked for has a time from a moment before it was sent.
+A delete could take the placeholder which another had asked for, and its time. [That is mended.](r5-refused-and-landed.md#two-smaller-answers)
 
 The simulator's deletes have no holds, and its catalog does not go back while there are deletes. It does check a replay after the answers in those runs. Holds beside placeholders have only a unit test and runs on real processes.

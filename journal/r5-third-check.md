@@ -81,13 +81,17 @@ None found an acknowledged write lost, doubled or moved. No record was kept, so 
 - **In 9401 a write landed in version 294 of `rescuing`, and the judge showed no attempt at it.** It leaves out those that got 503. So either a refused write landed, which breaks P19 and P108, or no attempt was recorded.
   The second is likelier. The last restore ended at version 295, so the write came just before the last fault, in which a node slept until about 10 s after the load had ended.
   An unnamed write waits up to 30 s in the background, and is noted only when it ends, but its process exits 1 s after the load. The first is not ruled out. To tell them apart, the client now waits for such attempts, and the judge shows every status.
-  Five more runs of that seed, with records and before those two changes, all held, and none had an attempt without a note. **So the cause is still unproved.**
+  Five more runs of that seed, with records and before those two changes, all held, and none had an attempt without a note. [A later entry](r5-refused-and-landed.md) shows the gap, and audits the refusals.
 - **In 9404 an expiry's version has the time 14:37:38.287, and removed rows from before 14:37:28.475,** with a `keep` of 10 s. That is 0.19 s too young by the version's time, and the judge allows 0.05 s.
   The limit comes from the clock before the search, so the rows were old enough when they went. But an expiry that takes a placeholder's place gets that convoy's time (`draft.swap`), which can be earlier.
   That is the likely cause, and it is the product's. A read with `as_of` in those 0.19 s would lack rows that were not yet due. [An expiry now takes no place](r5-placeholders.md#what-failed), and one more run of that seed held.
 
 The three fixes since `850f24d3` were also read. No way was found for them to lose, double or move an acknowledged write.
 
-- An answer that a name was reused now waits for its stamp. At worst it becomes `unknown`. `Superseded` also tells of another write, and outside a lane it still does not wait. That was not tested.
+- An answer that a name was reused now waits for its stamp. At worst it becomes `unknown`. `Superseded` also tells of another write, and outside a lane it did not wait [until later](r5-refused-and-landed.md#two-smaller-answers).
 - `dropLate` drops a history's records only from a version on that a restore replayed and a later history logged, and not if a later restore gave something up. It relies on that restore having noticed any part of the log that it lacked.
 - A convoy whose write has been overtaken is disbanded by the path that merging already used. Its writes are judged again by name, and land in an anchor.
+
+## At `e2136dd8`
+
+In an independent check of that commit, eight histories held: `repeats` 9401, 9501 and 9502, `shared-turns` 9503 and 9504, `replays` 9505, `lost-catalogs` 9506 and `rollbacks` 9507.

@@ -1,4 +1,4 @@
-"""The record of a mixed history must have every attempt. Here a node falls asleep with unnamed writes that it has uploaded, and wakes only
+"""The record of a mixed history must have every attempt. Here the store holds up the last unnamed writes until two seconds
 after the load has ended. If their client exits without noting them, the judge takes each one that lands for a refused write (P19)."""
 import json
 import multiprocessing
@@ -14,18 +14,19 @@ from harness import Cluster, expect, main
 
 
 def case() -> str:
-    cluster = Cluster("--nodes 3 --store-latency 200ms")
+    cluster = Cluster("--nodes 3")
     run = types.SimpleNamespace(cluster=cluster, seed=1, folder=pathlib.Path(tempfile.mkdtemp()), until=now() + 60, key_life=25)
     for name in FIXED + MOVING:
         assert http.create(Client(run, "operator"), name)["status"] in (200, 201, 409)
-    run.until = now() + 6
-    crew = multiprocessing.get_context("fork").Process(target=work_as_crew, args=(run, [(f"unnamed{n}", http.unnamed_writer) for n in range(12)]))
+    run.until = now() + 4
+    crew = multiprocessing.get_context("fork").Process(target=work_as_crew, args=(run, [(f"unnamed{n}", http.unnamed_writer) for n in range(3)]))
     crew.start()
-    time.sleep(5)
-    cluster.pause(cluster.nodes[-1])
-    time.sleep(6)
-    cluster.resume(cluster.nodes[-1])
+    time.sleep(max(0, run.until - 0.5 - now()))
+    cluster.pause("store")
+    crew.join(2.5)
+    cluster.resume("store")
     crew.join()
+    time.sleep(3)
     assert cluster.await_ready()
     events = [json.loads(line) for file in run.folder.iterdir() for line in file.read_text().splitlines()]
     statuses = {event["w"]: event["status"] for event in events if event["op"] == "append"}
