@@ -14,7 +14,7 @@ The case `mixed-history-checker-notes-every-attempt` runs the history's own unna
 | before `e2136dd8` | All failed: 12 to 14 of about 180 writes landed with no recorded attempt. |
 | since | All held. |
 
-The judge reports such a write just as it did in 9401. A first version of the case paused one node, as 9401 had. It showed the gap in only two runs of three, so we replaced it before it was committed to CI.
+The judge reports such a write just as it did in 9401. A first version of the case paused one node, as 9401 had. It showed the gap in only two runs of three, and this one shows it every time.
 
 ## The audit
 
@@ -56,5 +56,6 @@ No node sleeps through the simulator's rollbacks, so it could not have found tho
 ## Two smaller answers
 
 - A stream's `Superseded` tells of its next generation's write, and outside a lane did not wait for that write's stamp. It now does, as `NameReused` does.
+  Our first fix was wrong, as seven of 10,000 seeds with Kafka producers showed. An answer that got no stamp kept the other write's version, and the door acknowledged the batch with it.
 - A delete could take a placeholder that an earlier one had asked for, and so get a time from before it was sent. A placeholder now has the digest of its delete's name, and no other takes it.
   Comparing the times would have needed the uploader's clock to agree with the holder's.

@@ -457,7 +457,7 @@ func (s *Service) end(a *machine.Attempt, done <-chan struct{}) (table.Receipt, 
 		return table.Receipt{}, a.Err
 	}
 	if a.GapWait != 0 && s.awaitLog(a.Table, a.GapWait) != nil {
-		a.Result.Outcome = commit.Unknown // The version stays, since it has landed.
+		a.Doubt()
 	}
 	return Receipt(a.Result)
 }

@@ -208,13 +208,22 @@ func (m *Machine) onDurable(object string) {
 	}
 }
 
-// giveUp ends the wait of some attempts. Their results keep their versions, since those have landed.
+// Doubt makes the outcome of an attempt unknown, for lack of evidence. It keeps the version in which its write has landed.
+// That of Superseded is another write's, and a door would take it for this one's.
+func (a *Attempt) Doubt() {
+	if a.Result.Outcome == commit.Superseded {
+		a.Result.Version = 0
+	}
+	a.Result.Outcome = commit.Unknown
+}
+
+// giveUp ends the wait of some attempts.
 func (m *Machine) giveUp(which func(unstamped) bool) {
 	m.evidence.waiting = slices.DeleteFunc(m.evidence.waiting, func(u unstamped) bool {
 		if !which(u) {
 			return false
 		}
-		u.Result.Outcome = commit.Unknown
+		u.Doubt()
 		m.emit(u.Attempt)
 		return true
 	})

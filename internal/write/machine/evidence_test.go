@@ -111,6 +111,11 @@ func TestAStreamIsCalledSupersededOnlyOnceItsNextGenerationHasAStamp(t *testing.
 	check(t, len(l.answered) == 0, "it tells of a version that the catalog may forget")
 	l.storeAll()
 	check(t, len(l.answered) == 1 && l.answered[0].Result.Outcome == commit.Superseded, "it is not answered")
+
+	l = forwarded(table.Append)
+	l.hear(commit.Superseded)
+	l.wait(stampWait)
+	check(t, l.answered[0].Result.Outcome == commit.Unknown && l.answered[0].Result.Version == 0, "without a stamp, it seems to have landed")
 }
 
 func TestWithoutAStampNothingIsAcknowledged(t *testing.T) {
