@@ -181,7 +181,7 @@ func NewPlan(s Shape, nodes int, length time.Duration) (*Plan, error) {
 	p := &Plan{Writes: make([]Write, 0, int(expected*1.02)), tag: rand.Uint64N(1 << tagBits), start: time.Now().UnixMicro()}
 	p.spellSeconds(length)
 	random := rand.New(rand.NewPCG(s.Seed, uint64(s.Shard)))
-	shares, depots := s.cumulativeShares(), s.DepotCount()
+	shares, depots := s.CumulativeShares(), s.DepotCount()
 	if s.OwnConnections > 0 {
 		depots = (depots + s.Shards - 1) / s.Shards * s.Shards // so that each one drawn below is among those that connect
 	}
@@ -270,8 +270,8 @@ func (s Shape) address(writes []Write, nodes int) {
 	}
 }
 
-// cumulativeShares returns, for each rank, the share of writes that go to it or a hotter table.
-func (s Shape) cumulativeShares() []float64 {
+// CumulativeShares returns, for each rank, the share of writes that go to it or a hotter table.
+func (s Shape) CumulativeShares() []float64 {
 	weigh := harrowgateWeights
 	if s.PeakDay {
 		weigh = peakWeights

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/bench/load"
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/local/etcd"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	nodes, columns = 12, 8
+	latency        = 5 * time.Millisecond // as with --cloud
+	pollEvery      = 100 * time.Millisecond
+)
+
+// cluster stands in for the nodes. The first ones are the holders, and the next ones the uploaders.
+type cluster struct {
+	nodes  [nodes]*catalog.Client
+	tables []tableState // the hottest first
+	shares []float64    // of the writes that go to each table or a hotter one
+	fail   func(error)
+
+	versions, calls, received atomic.Int64
+	commits, reads            waits
+}
+
+func newCluster(ctx context.Context, m *members, fail func(error)) (_ *cluster, err error) {
+	c := &cluster{tables: make([]tableState, *tables), shares: load.Shape{Tables: *tables, PeakDay: *peakDay}.CumulativeShares(), fail: fail}
+	config := catalog.Config{
+		TLS: m.trust.ClientTLS(), Latency: latency,
+		OnCall: func() { c.calls.Add(1) }, OnSent: func(int) {}, OnReceived: func(n int) { c.received.Add(int64(n)) },
+	}
+	for _, address := range m.addresses {
+		for began := time.Now(); !etcd.Serving(ctx, address, m.trust) && time.Since(began) < time.Minute; {
+			time.Sleep(pollEvery)
+		}
+		config.Endpoints = append(config.Endpoints, "https://"+address)
+	}
+	for i := range c.nodes {
+		if c.nodes[i], err = catalog.Open(config); err != nil {
+			return nil, err
+		}
+	}
+	return c, c.createTables(ctx)
+}
+
+func (c *cluster) createTables(ctx context.Context) error {
+	var schema table.Schema
+	for i := range columns {
+		schema = append(schema, table.Column{Name: fmt.Sprint("column_", i), Type: table.Type{Primitive: table.String}})
+	}
+	var all []table.Snapshot
+	for i := range c.tables {
+		t := &c.tables[i]
+		t.id, t.name = table.ID(i+1), fmt.Sprint("bench_", i)
+		t.root = table.NewRoot(t.name, schema)
+		all = append(all, table.Snapshot{ID: t.id, Root: t.root})
+	}
+	return c.nodes[0].Overwrite(ctx, catalog.Contents{Tables: all, View: member.View{ID: 1}, Epoch: 1})
+}
+
+func (c *cluster) pick() *tableState { return &c.tables[sort.SearchFloat64s(c.shares, rand.Float64())] }
+
+func (c *cluster) check(err error) bool {
+	if err != nil {
+		c.fail(err)
+	}
+	return err == nil
+}
+
+func (c *cluster) size(ctx context.Context) int64 {
+	size, _ := c.nodes[0].Size(ctx)
+	return size
+}
+
+func (c *cluster) start(ctx context.Context) {
+	for g := range table.Group(table.DefaultGroups) {
+		h := &holder{cluster: c, group: g, packs: make(chan pack, 1024), checkpoints: make(chan checkpoint, *tables)}
+		go h.upload(ctx)
+		go h.commit(ctx)
+	}
+	// An uploader makes a pack every 4 ms if it is alone.
+	for _, uploader := range c.nodes[table.DefaultGroups:][:*gap/(4*time.Millisecond)] {
+		go func() {
+			for seen := int64(0); ctx.Err() == nil; {
+				_ = uploader.Follow(ctx, seen, func(c catalog.Changes) { seen = c.Through })
+			}
+		}()
+	}
+	go c.tend(ctx)
+	for _, node := range c.nodes {
+		if *peakDay && *lookups > 0 {
+			tails := node.Tails(512<<20, func(table.Root) {})
+			go c.lookUp(ctx, tails)
+			go c.follow(ctx, node)
+		}
+	}
+}
+
+func (c *cluster) tend(ctx context.Context) {
+	for client, revision := c.nodes[0], int64(1); sleep(ctx, 5*time.Second); revision = client.Revision() {
+		_ = client.Compact(ctx, revision)
+		c.check(client.ForgetLanded(ctx, revision))
+	}
+}
+
+func (c *cluster) lookUp(ctx context.Context, tails *catalog.Tails) {
+	for due := time.Now(); sleep(ctx, time.Until(due)); due = due.Add(time.Duration(rand.ExpFloat64() * nodes / *lookups * float64(time.Second))) {
+		go func() {
+			t := c.pick()
+			least := t.landed.Load()
+			s, err := tails.Read(catalog.Showing(ctx), t.name, 0)
+			isRight := s.Head.Version >= least && s.Root.Through+uint64(len(s.Tail)) == s.Head.Version
+			if c.reads.add(due); c.check(err) && !isRight {
+				c.fail(fmt.Errorf("%s had version %d, but a read found %d, with %d records after %d", t.name, least, s.Head.Version, len(s.Tail), s.Root.Through))
+			}
+		}()
+	}
+}
+
+// follow polls for one node's followers, each of which has a table of its own.
+func (c *cluster) follow(ctx context.Context, node *catalog.Client) {
+	var followed []table.TailAfter
+	for i := range min(load.PeakFollowers, len(c.tables)) {
+		if c.nodes[i%nodes] == node {
+			followed = append(followed, table.TailAfter{Table: c.tables[i].id})
+		}
+	}
+	for sleep(ctx, pollEvery) {
+		news, err := node.News(ctx, followed)
+		for i := 0; c.check(err) && i < len(news); i++ {
+			if followed[i].Version += uint64(len(news[i].Records)); news[i].Incomplete {
+				followed[i].Version = c.tables[followed[i].Table-1].landed.Load()
+			}
+		}
+	}
+}
