@@ -34,6 +34,10 @@ const (
 // Read returns a table with the records above after that are not yet archived.
 // The name must be canonical.
 func (c *Client) Read(ctx context.Context, name string, after uint64) (table.Snapshot, error) {
+	return orOnlyHead(after, func(after uint64) (table.Snapshot, error) { return c.readName(ctx, name, after) })
+}
+
+func (c *Client) readName(ctx context.Context, name string, after uint64) (table.Snapshot, error) {
 	id, _ := c.ids.Get(name)
 	for {
 		resp, err := c.retry(ctx, &pb.TxnRequest{
@@ -56,25 +60,48 @@ func (c *Client) Read(ctx context.Context, name string, after uint64) (table.Sna
 
 // ReadID is Read for a table whose id is known.
 func (c *Client) ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error) {
-	resp, err := c.do(ctx, readTable(id, after)...)
-	if err != nil {
-		return table.Snapshot{}, err
-	}
-	return c.finishRead(ctx, resp, id, after)
+	return orOnlyHead(after, func(after uint64) (table.Snapshot, error) {
+		resp, err := c.do(ctx, readTable(id, after)...)
+		if err != nil {
+			return table.Snapshot{}, err
+		}
+		return c.finishRead(ctx, resp, id, after)
+	})
 }
 
-func readTable(id table.ID, after uint64) []*pb.RequestOp {
-	operations := []*pb.RequestOp{get(epochKey), getRoot(id), getRecords(id, NoTail, 0, 1)}
-	if after != NoTail {
-		operations = append(operations, getRecords(id, NoTail, after, pageRecords))
+var errNotReached = fmt.Errorf("%w: the table changed while it was being read", table.ErrUnavailable)
+
+// orOnlyHead calls read. If the table has not reached the version after, it reads the head alone.
+func orOnlyHead(after uint64, read func(after uint64) (table.Snapshot, error)) (table.Snapshot, error) {
+	s, err := read(after)
+	if !errors.Is(err, errNotReached) {
+		return s, err
 	}
-	return operations
+	if s, err = read(NoTail); err == nil && s.Head.Version > after {
+		return read(after)
+	}
+	return s, err
 }
+
+// readTable asks for the record of version after too, which is the head if the table has not moved.
+// Asking for the head by itself would cost more: etcd visits every key of a range, whatever the limit, and trimmed ones too.
+func readTable(id table.ID, after uint64) []*pb.RequestOp {
+	records := getRecords(id, NoTail, 0, 1)
+	if after != NoTail {
+		records = getRecords(id, NoTail, below(after), pageRecords)
+	}
+	return []*pb.RequestOp{get(epochKey), getRoot(id), records}
+}
+
+func below(version uint64) uint64 { return max(version, 1) - 1 }
 
 func (c *Client) finishRead(ctx context.Context, resp *pb.TxnResponse, id table.ID, after uint64) (s table.Snapshot, err error) {
 	records := found(resp, 2)
-	if after != NoTail && len(found(resp, 3)) > 0 {
-		if records, err = c.allPages(ctx, resp, 3, found(resp, 1), id, after); err != nil {
+	if after != NoTail {
+		if len(records) == 0 && below(after) > 0 {
+			return s, errNotReached
+		}
+		if records, err = c.allPages(ctx, resp, 2, found(resp, 1), id, below(after)); err != nil {
 			return s, err
 		}
 	}

@@ -174,10 +174,9 @@ func (c *Client) TrialSwap(ctx context.Context) error {
 // A node that waits long for such a load is evicted. So its tables share one page of records, and longBytes of decoding.
 func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAfter, whole bool) (loaded table.GroupSnapshot, err error) {
 	// Each range starts one record early, which is the head if the table has not moved.
-	below := func(t table.TailAfter) uint64 { return max(t.Version, 1) - 1 }
 	operations := []*pb.RequestOp{get(groupKey(g)), get(epochKey)}
 	for _, t := range tables {
-		operations = append(operations, getRoot(t.Table), getRecords(t.Table, NoTail, below(t), int64(pageRecords/len(tables))))
+		operations = append(operations, getRoot(t.Table), getRecords(t.Table, NoTail, below(t.Version), int64(pageRecords/len(tables))))
 	}
 	firstKept := len(operations)
 	for _, t := range tables {
@@ -201,7 +200,7 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 		}
 		room -= bytesOf(tail)
 		var s table.Snapshot
-		records, err := c.allPages(ctx, resp, 3+2*i, found(resp, 2+2*i), t.Table, below(t))
+		records, err := c.allPages(ctx, resp, 3+2*i, found(resp, 2+2*i), t.Table, below(t.Version))
 		if err != nil && !errors.Is(err, errOvertaken) {
 			return loaded, err // The fault is not the table's, and another node might do better.
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 	"unsafe"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -18,49 +19,66 @@ import (
 )
 
 const (
-	// Calls for one table overlap, or a reader would wait half as long again for the end of the last (journal/r5-reads.md).
-	callGap, callsAtOnce = 2 * time.Millisecond, 4
+	// A round of calls begins when the last round's shared call has ended, but within these bounds of that round's beginning.
+	shortestRound, longestRound = 2 * time.Millisecond, 20 * time.Millisecond
+	// A call for many tables brings at most sharedRecords of each. A table whose last read brought more than half as many,
+	// or more than sharedBytes, gets a call of its own, so that the others do not wait for it.
+	sharedRecords, sharedBytes = 16, 1 << 20
 	// A kept tail is continued through up to so many versions that no reader has asked for. The next lookup would need them all.
 	maxUnwantedVersions = 64
 	tailIdleLife        = 30 * time.Second
 )
 
 // Tails reads tables for a node's readers, at a cost that grows neither with their number nor with the length of the tail.
-// Those who come together share one call, which begins after they all have come. It asks only for the records that earlier calls did not bring.
+// Those who come together share one call, which begins after they all have come, whichever tables they read.
+// It asks only for the records that earlier calls did not bring.
+//
+// A table is in one call at a time. Calls that overlapped would each bring the same records, and the more so the slower the catalog is.
 //
 // A kept record can't be out of date: it never changes, and if the catalog forgets one that the node has seen, the node starts afresh.
 type Tails struct {
 	client   *Client
 	prefetch func(table.Root)
 	shows    singleflight.Group
+	kept     *lru.Cache[string, keptTail] // An entry is changed only by its name's read.
 
-	mu sync.Mutex // is also held to change a kept tail
-	// next has every name for which dispatch is running, and the call to follow if anyone waits for one.
-	next map[string]*sharedCall
-	kept *lru.Cache[string, keptTail]
+	mu          sync.Mutex
+	waiting     map[string]*sharedRead // not begun
+	begun       map[string]bool
+	dispatching bool
 }
 
-type sharedCall struct {
+// sharedRead is one read of a table, for all the readers who came before it began.
+type sharedRead struct {
+	name  string
 	after uint64 // the lowest of its readers'
-	found table.Snapshot
+	kept  keptTail
 	err   error
 	done  chan struct{}
 }
 
-// keptTail is what the calls for a name have found. Readers share its records, so they are only ever appended to.
+// keptTail is what the reads of a name have found, or zero. Readers share its records, so they are only ever appended to.
 type keptTail struct {
-	id       table.ID
-	head     uint64
-	records  []table.Record // consecutive, and ending at head
-	bytes    int64
-	manifest string // the last that was prefetched
+	table.Snapshot // Its tail may begin anywhere.
+	bytes          int64
+	manifest       string // the last that was prefetched
+	bulky          bool   // see sharedRecords
+}
+
+// serves reports whether it has the records above after that a reader needs, as of its head.
+func (k *keptTail) serves(after uint64) bool {
+	return k.Head.Version-uint64(len(k.Tail)) <= max(after, k.Root.Through)
+}
+
+func (k *keptTail) worthContinuing(after uint64) bool {
+	return k.ID != 0 && after <= k.Head.Version+maxUnwantedVersions
 }
 
 // Tails returns one that keeps so many bytes of records. It calls prefetch when readers are going to need a root's manifest,
 // which can then be fetched while they wait for evidence of its checkpoint.
 func (c *Client) Tails(bytes int64, prefetch func(table.Root)) *Tails {
 	return &Tails{
-		client: c, prefetch: prefetch, next: map[string]*sharedCall{},
+		client: c, prefetch: prefetch, waiting: map[string]*sharedRead{}, begun: map[string]bool{},
 		kept: lru.New[string, keptTail](lru.Config{Bytes: bytes, MaxIdle: tailIdleLife, Sweeps: true}),
 	}
 }
@@ -70,100 +88,166 @@ func (t *Tails) Read(ctx context.Context, name string, after uint64) (table.Snap
 	if ctx.Value(showingKey{}) != true {
 		return t.client.Read(ctx, name, after)
 	}
-	call := t.join(name, after)
+	read := t.join(name, after)
 	select {
-	case <-call.done:
+	case <-read.done:
 	case <-ctx.Done():
 		return table.Snapshot{}, fmt.Errorf("%w: the catalog did not answer: %w", table.ErrUnavailable, ctx.Err())
 	}
-	if errors.Is(call.err, table.ErrNotFound) {
+	if errors.Is(read.err, table.ErrNotFound) {
 		return t.client.Read(ctx, name, after) // That a table has gone needs evidence too.
-	} else if call.err != nil {
-		return table.Snapshot{}, call.err
+	} else if read.err != nil {
+		return table.Snapshot{}, read.err
 	}
-	s := call.found
+	s := read.kept.Snapshot
 	s.Tail = slices.Clip(recordsAfter(s.Tail, after))
 	return s, t.show(ctx, s.Changed)
 }
 
-// join returns a call that has not begun.
-func (t *Tails) join(name string, after uint64) *sharedCall {
+// join returns a read that has not begun.
+func (t *Tails) join(name string, after uint64) *sharedRead {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	call, running := t.next[name]
-	if call == nil {
-		call = &sharedCall{after: after, done: make(chan struct{})}
-		t.next[name] = call
+	read := t.waiting[name]
+	if read == nil {
+		read = &sharedRead{name: name, after: after, done: make(chan struct{})}
+		t.waiting[name] = read
 	}
-	if call.after = min(call.after, after); !running {
-		go t.dispatch(name)
+	if read.after = min(read.after, after); !t.dispatching {
+		t.dispatching = true
+		go t.dispatch()
 	}
-	return call
+	return read
 }
 
-// dispatch begins a name's calls for as long as they are wanted.
-func (t *Tails) dispatch(name string) {
-	// They are charged to no token, or all readers would wait behind that one's other calls.
-	ctx := limit.WithRequest(context.Background(), limit.Client{Table: name}, nil)
-	for places := make(chan struct{}, callsAtOnce); ; time.Sleep(callGap) {
-		places <- struct{}{}
-		t.mu.Lock()
-		call, isIdle := t.next[name], t.next[name] == nil && len(places) == 1
-		if t.next[name] = nil; isIdle {
-			delete(t.next, name)
+// dispatch begins calls for as long as any read waits.
+func (t *Tails) dispatch() {
+	for reads, more := t.begin(); more; reads, more = t.begin() {
+		var together []*sharedRead
+		for _, r := range reads {
+			r.kept, _ = t.kept.Get(r.name)
+			if r.kept.worthContinuing(r.after) && r.kept.serves(r.after) && !r.kept.bulky {
+				together = append(together, r)
+			} else {
+				go t.readAlone(r)
+			}
 		}
-		t.mu.Unlock()
-		switch {
-		case isIdle:
-			return
-		case call == nil:
-			<-places
-		default:
+		round, endRound := context.WithTimeout(context.Background(), longestRound)
+		for some := range slices.Chunk(together, maxOperations/2-1) {
 			go func() {
-				call.found, call.err = t.read(ctx, name, call.after)
-				close(call.done)
-				<-places
+				defer endRound()
+				t.readTogether(some)
 			}()
 		}
+		if time.Sleep(shortestRound); together != nil {
+			<-round.Done()
+		}
+		endRound()
 	}
 }
 
-func (t *Tails) read(ctx context.Context, name string, after uint64) (table.Snapshot, error) {
-	if kept, ok := t.kept.Get(name); ok && after <= kept.head+maxUnwantedVersions {
-		s, err := t.client.Read(ctx, name, kept.head)
-		if err != nil {
-			return s, err
-		}
-		if s.Tail = t.keep(name, &s, after); s.Head.Version-uint64(len(s.Tail)) <= max(after, s.Root.Through) {
-			return s, nil
-		}
-	}
-	s, err := t.client.Read(ctx, name, after)
-	if err == nil {
-		t.keep(name, &s, after)
-	}
-	return s, err
-}
-
-// keep adds s's records to the kept ones, and returns all of those up to its head. A later call may have been quicker.
-func (t *Tails) keep(name string, s *table.Snapshot, after uint64) []table.Record {
+// begin takes the waiting reads whose tables are in no call. Once more is false, the next join starts dispatch again.
+func (t *Tails) begin() (reads []*sharedRead, more bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	k, _ := t.kept.Get(name)
-	if from := s.Head.Version - uint64(len(s.Tail)); k.id != s.ID || from > k.head || from < k.head-uint64(len(k.records)) {
-		k = keptTail{id: s.ID, head: from, manifest: k.manifest}
+	t.dispatching = len(t.waiting) > 0
+	for name, r := range t.waiting {
+		if !t.begun[name] {
+			reads, t.begun[name] = append(reads, r), true
+			delete(t.waiting, name)
+		}
 	}
-	if left := recordsAfter(k.records, s.Root.Through); len(left) < len(k.records) {
-		k.records, k.bytes = slices.Clone(left), sizeOf(left)
+	return reads, t.dispatching
+}
+
+// end answers a read's readers from r.kept, unless it has failed.
+func (t *Tails) end(r *sharedRead, err error) {
+	if r.err = err; err == nil {
+		if root := &r.kept.Root; r.after < root.Through && root.Manifest != r.kept.manifest {
+			r.kept.manifest = root.Manifest
+			go t.prefetch(*root)
+		}
+		t.kept.Add(r.name, r.kept, r.kept.bytes+2*int64(r.kept.Root.Size())+int64(unsafe.Sizeof(r.kept))+rememberedIDBytes)
+	} else if errors.Is(err, table.ErrNotFound) {
+		t.kept.Remove(r.name)
 	}
-	added := recordsAfter(s.Tail, k.head)
-	k.records, k.bytes, k.head = append(k.records, added...), k.bytes+sizeOf(added), max(k.head, s.Head.Version)
-	if after < s.Root.Through && s.Root.Manifest != k.manifest {
-		k.manifest = s.Root.Manifest
-		go t.prefetch(s.Root)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.begun, r.name)
+	close(r.done)
+}
+
+// chargedTo returns a context for calls that count against a table. If they counted against a token, all readers would wait behind that one's other calls.
+func chargedTo(name string) context.Context {
+	return limit.WithRequest(context.Background(), limit.Client{Table: name}, nil)
+}
+
+// readTogether continues some kept tails in one call. A name leads to the same table for as long as that table's root is unchanged.
+func (t *Tails) readTogether(reads []*sharedRead) {
+	operations := []*pb.RequestOp{get(epochKey)}
+	for _, r := range reads {
+		root := getRoot(r.kept.ID)
+		root.GetRequestRange().KeysOnly = true
+		operations = append(operations, root, getRecords(r.kept.ID, NoTail, r.kept.Head.Version, sharedRecords))
 	}
-	t.kept.Add(name, k, k.bytes+rememberedIDBytes)
-	return k.records[:len(k.records)-len(recordsAfter(k.records, s.Head.Version))]
+	const anyTable = "*"
+	resp, err := t.client.do(chargedTo(anyTable), operations...)
+	for i, r := range reads {
+		if err != nil || r.kept.continueWith(resp, 1+2*i) {
+			t.end(r, err)
+		} else {
+			go t.readAlone(r)
+		}
+	}
+}
+
+// continueWith takes the root's keys from the i-th operation, and records from the next. It reports whether those were enough.
+func (k *keptTail) continueWith(resp *pb.TxnResponse, i int) bool {
+	if rootChanged := lastChange(resp, i); rootChanged == 0 || rootChanged > k.Changed {
+		return false
+	}
+	news := decodeNews(resp, i+1, k.Head.Version)
+	if news.Incomplete {
+		return false
+	}
+	s := k.Snapshot
+	if s.Tail, s.Epoch = news.Records, table.Epoch(numberAtEnd(valueOf(resp, 0))); len(s.Tail) > 0 {
+		s.Head, s.Changed = s.Tail[len(s.Tail)-1].Head(), anchorOf(resp, i)
+	}
+	k.add(s)
+	return true
+}
+
+func (t *Tails) readAlone(r *sharedRead) {
+	readAfter := func(version uint64) error {
+		s, err := t.client.Read(chargedTo(r.name), r.name, version)
+		if err == nil {
+			r.kept.add(s)
+		}
+		return err
+	}
+	if r.kept.worthContinuing(r.after) {
+		if err := readAfter(r.kept.Head.Version); err != nil || r.kept.serves(r.after) {
+			t.end(r, err)
+			return
+		}
+	}
+	t.end(r, readAfter(r.after))
+}
+
+// add takes a later snapshot. It keeps its own records too, if the snapshot's follow them.
+func (k *keptTail) add(s table.Snapshot) {
+	older := recordsAfter(k.Tail, s.Root.Through)
+	if k.ID != s.ID || s.Head.Version-uint64(len(s.Tail)) != k.Head.Version {
+		older = nil
+	}
+	if len(older) < len(k.Tail) {
+		older, k.bytes = slices.Clone(older), sizeOf(older)
+	}
+	added := sizeOf(s.Tail)
+	k.bytes, k.bulky = k.bytes+added, len(s.Tail) > sharedRecords/2 || added > sharedBytes
+	s.Tail = append(older, s.Tail...)
+	k.Snapshot = s
 }
 
 // show lets the readers of one change share their wait for its evidence.
