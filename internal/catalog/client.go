@@ -89,8 +89,9 @@ type Client struct {
 	// tokenPage is a guess at the value of tokenPageKey.
 	tokenPage atomic.Uint64
 	// ids remembers which id each name led to. It is only a guess, which every read checks.
-	ids  *lru.Cache[string, table.ID]
-	room room
+	ids    *lru.Cache[string, table.ID]
+	room   room
+	blocks blocks // see Moved
 	// lastRestore is the value of restoreKey that this client goes by, or nil if it has not read one. See restored.go.
 	lastRestore   atomic.Pointer[[]byte]
 	restored      chan struct{}

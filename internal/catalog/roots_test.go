@@ -35,15 +35,19 @@ func newChanger(t *testing.T, c *catalog.Client, tables int, columns table.Schem
 	return ch
 }
 
-func (c *changer) land(s *table.Snapshot, change table.Change) {
+func (c *changer) land(s *table.Snapshot, change table.Change, writes ...table.Write) {
 	change.Generation = s.Root.Generation
 	root, err := s.Root.Apply(change)
 	must(c.t, err)
 	ticket, group := table.Ticket{Counter: 1, Incarnation: 1}, s.ID.Group(table.DefaultGroups)
-	r := &table.Record{Kind: change.Kind, Change: change, Ticket: ticket, Writes: []table.Write{{}}}
+	r := &table.Record{Kind: change.Kind, Change: change, Ticket: ticket, Writes: append([]table.Write{{}}, writes...)}
 	r.Follow(s.Head)
+	v := table.Version{Table: s.ID, Record: r}
+	if change.Kind != table.Append {
+		v.Root = &root
+	}
 	refusal, head, err := c.Swap(c.t.Context(), &table.Swap{
-		Group: group, View: 1, Parent: c.heads[group], Ticket: ticket, Oldest: 1, Versions: []table.Version{{Table: s.ID, Record: r, Root: &root}},
+		Group: group, View: 1, Parent: c.heads[group], Ticket: ticket, Oldest: 1, Versions: []table.Version{v},
 	})
 	if err != nil || refusal != table.NotRefused {
 		c.t.Fatal(refusal, err)

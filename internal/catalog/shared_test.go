@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"reflect"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +19,10 @@ import (
 
 // withReader returns a table, and a client of its own for that table's readers.
 func withReader(t *testing.T, reader catalog.Config) (*changer, *catalog.Tails) {
+	return withReaderOf(t, 1, reader)
+}
+
+func withReaderOf(t *testing.T, tables int, reader catalog.Config) (*changer, *catalog.Tails) {
 	etcd := etcdtest.Start(t)
 	connect := func(config catalog.Config) *catalog.Client {
 		config.Endpoints, config.TLS = etcd.Endpoints, etcd.TLS
@@ -25,7 +31,7 @@ func withReader(t *testing.T, reader catalog.Config) (*changer, *catalog.Tails) 
 		t.Cleanup(c.Close)
 		return c
 	}
-	return newChanger(t, connect(catalog.Config{}), 1, schema), connect(reader).Tails(1<<20, func(table.Root) {})
+	return newChanger(t, connect(catalog.Config{}), tables, schema), connect(reader).Tails(16<<20, func(table.Root) {})
 }
 
 var anAppend = table.Change{Kind: table.Append}
@@ -113,6 +119,73 @@ func TestASharedReadShowsNothingWithoutEvidence(t *testing.T) {
 			if _, err := tails.Read(catalog.Showing(t.Context()), "t0", 0); !errors.Is(err, want) {
 				t.Fatalf("got %v, want %v", err, want)
 			}
+		}
+	}
+}
+
+func TestReadersOfManyTablesShareCallsAndGetEachRecordOnce(t *testing.T) {
+	var calls, received atomic.Int64
+	c, tails := withReaderOf(t, 40, catalog.Config{
+		OnCall: func() { calls.Add(1) }, OnReceived: func(n int) { received.Add(int64(n)) }, Latency: 100 * time.Millisecond,
+	})
+	readAll := func(times int) {
+		var readers sync.WaitGroup
+		for range times {
+			for _, want := range c.tables {
+				readers.Go(func() {
+					if s, err := tails.Read(catalog.Showing(t.Context()), want.Root.Name, 0); err != nil || s.ID != want.ID || s.Head != want.Head {
+						t.Errorf("table %d at %+v, want %d at %+v: %v", s.ID, s.Head, want.ID, want.Head, err)
+					}
+				})
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+		readers.Wait()
+	}
+	readAll(1)
+	const recordBytes = 20_000
+	for i := range c.tables {
+		c.land(&c.tables[i], anAppend, slices.Repeat([]table.Write{{Name: table.Name{Kind: table.ByKey, Key: strings.Repeat("k", 100)}}}, recordBytes/100)...)
+	}
+	received.Store(0)
+	if readAll(10); received.Load() > 2*recordBytes*int64(len(c.tables)) {
+		t.Errorf("the readers took %d bytes", received.Load())
+	}
+	calls.Store(0)
+	if readAll(1); calls.Load() > int64(len(c.tables)/2) {
+		t.Errorf("the readers took %d calls", calls.Load())
+	}
+}
+
+func TestASharedReadIsLikeAPlainOneWhateverHasHappenedSinceTheLast(t *testing.T) {
+	c, tails := withReaderOf(t, 2, catalog.Config{})
+	rename := func(s *table.Snapshot, name string) {
+		c.land(s, table.Change{Kind: table.RenameTable, Alteration: table.Alteration{OldName: s.Root.Name, Name: name, FreeAt: c.Revision()}})
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for step := range 200 {
+		switch s, other := &c.tables[step%2], &c.tables[1-step%2]; random.IntN(8) {
+		case 0:
+			name, others := s.Root.Name, other.Root.Name
+			rename(s, "aside")
+			rename(other, name)
+			rename(s, others)
+		case 1:
+			c.land(s, checkpointOf(s))
+			must(t, c.Trim(t.Context(), s.ID, s.Root.Through))
+		default:
+			for range []int{0, 1, 1, 2, 2, 20}[random.IntN(6)] {
+				c.land(s, anAppend)
+			}
+		}
+		head := c.tables[random.IntN(2)].Head.Version
+		after := []uint64{0, 0, head / 2, head, head + 1, head + 1000, catalog.NoTail}[random.IntN(7)]
+		want, err := c.Read(t.Context(), "t0", 0)
+		must(t, err)
+		want.Tail = append([]table.Record{}, slices.DeleteFunc(want.Tail, func(r table.Record) bool { return r.Version <= after })...)
+		got, err := tails.Read(catalog.Showing(t.Context()), "t0", after)
+		if got.Tail = append([]table.Record{}, got.Tail...); err != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("step %d, after %d: got %+v and %v, want %+v", step, after, got, err, want)
 		}
 	}
 }
