@@ -200,11 +200,3 @@ func (c *Client) NoteEpochAge(ctx context.Context, e table.Epoch, age time.Durat
 	})
 	return err
 }
-
-// Compact lets etcd forget the revisions before this one. Turntable never reads an old one.
-func (c *Client) Compact(ctx context.Context, revision int64) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	_, err := c.router.current().kv.Compact(ctx, &pb.CompactionRequest{Revision: revision})
-	return err
-}

@@ -64,10 +64,11 @@ var (
 
 // room is what a client knows about the catalog's space.
 type room struct {
-	last     atomic.Pointer[pb.StatusResponse]
-	full     atomic.Bool
-	creating chan struct{}
-	scraper  scraper
+	last      atomic.Pointer[pb.StatusResponse]
+	full      atomic.Bool
+	leastUsed atomic.Int64 // see WorthCompacting
+	creating  chan struct{}
+	scraper   scraper
 	// busySince has the members, by URL, that take connections and have not answered since. Only WatchRoom touches it.
 	busySince map[string]time.Time
 }

@@ -107,7 +107,9 @@ func (c *cluster) start(ctx context.Context) {
 
 func (c *cluster) tend(ctx context.Context) {
 	for client, revision := c.nodes[0], int64(1); sleep(ctx, 5*time.Second); revision = client.Revision() {
-		_ = client.Compact(ctx, revision)
+		if c.size(ctx); client.RoomUsed() >= 0.5 || client.WorthCompacting() {
+			_ = client.Compact(ctx, revision)
+		}
 		c.check(client.ForgetLanded(ctx, revision))
 	}
 }

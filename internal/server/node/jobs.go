@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// compactEvery is also how much history etcd keeps, and so bounds its size under load.
+	// compactEvery is also how much history a compaction leaves.
 	compactEvery, longestUncompacted = 5 * time.Second, 2 * time.Minute
 	// A dozen syncs of slowCatalogWrite put every node in doubt of the catalog.
 	slowCatalogWrite = 250 * time.Millisecond
@@ -17,12 +17,13 @@ const (
 // ownsClusterJobs only spreads the work: nothing breaks if two nodes think so, or for a while none.
 func (n *Node) ownsClusterJobs() bool { return maintain.OwnsClusterJobs(n.writes) }
 
-// mayCompact puts a compaction off while the catalog is slow and has room, since one holds every call up for a dozen syncs of its disk.
+func (n *Node) mustCompact(last time.Time) bool {
+	return time.Since(last) >= longestUncompacted || n.catalog.RoomUsed() >= 0.5
+}
+
+// catalogIsQuick puts other compactions off, since one holds every call up for a dozen syncs of the catalog's disk.
 // Heartbeats take seconds to show that a disk has turned slow, so it also times a write of its own.
-func (n *Node) mayCompact(last time.Time) bool {
-	if time.Since(last) >= longestUncompacted || n.catalog.RoomUsed() >= 0.5 {
-		return true
-	}
+func (n *Node) catalogIsQuick() bool {
 	status := n.writes.Status()
 	return !status.SlowCatalog && !status.NoCatalog && n.catalog.WritesWithin(n.ctx, slowCatalogWrite)
 }
@@ -56,7 +57,10 @@ func (n *Node) tendCatalog() {
 			look()
 		}
 		if owns && n.config.CompactCatalog && time.Now().After(due) {
-			if n.mayCompact(compacted) {
+			switch {
+			case !n.mustCompact(compacted) && !n.catalog.WorthCompacting():
+				revision = n.catalog.Revision()
+			case n.mustCompact(compacted) || n.catalogIsQuick():
 				if revision != 0 {
 					_ = n.catalog.Compact(n.ctx, revision)
 				}
