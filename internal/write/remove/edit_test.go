@@ -134,3 +134,7 @@ func TestAnUpdateWhoseNameMayBeForgottenIsToldOfNoConflict(t *testing.T) {
 func (*uncommitted) InFormerTables(context.Context, write.Write, bool) ([]write.Earlier, error) {
 	return nil, nil
 }
+
+func (f *forgetful) Refresh(ctx context.Context, name string, found scan.Found) (scan.Found, error) {
+	return f.Shown(ctx, name, found)
+}
