@@ -28,7 +28,7 @@ The rules, in `rollback/damage.go`:
 - Otherwise the replay lands what it can, and *withholds* the table. That is one key beside its root, which makes the table unreadable, like one whose root is damaged.
   So reads, writes, `backup`, garbage collection and `restore` needed no new rule, and the restore names the loss. An empty object under the table's prefix tells a restore that has lost the catalog too.
 - The same goes for a table whose records, manifest or names can't be read, and for a pointer whose object is lost. That last one used to end a replay, or a restore's, in silence.
-- If the tag names no tables, the node refuses the catalog and changes nothing. To withhold all tables would be no kinder, and could not be undone by putting the pack back.
+- If the tag names no tables, the node refuses the catalog and changes nothing. To withhold all tables would be no kinder, and could not be undone by putting the pack back. [That has changed.](#a-pack-of-many-tables)
 
 We did not let a withheld table come back by itself once it is mended. Its packs would have to outlive their epochs, and a swap would have to ignore that.
 
@@ -42,6 +42,22 @@ Nodes keep nothing, and the acknowledgment waited for only that one PUT. So both
 - **If the pack is damaged,** a node must stop the table in the first run, and so it does in the second, where the catalog has lost nothing.
 - **If the pack has vanished,** both equal a third run in which the write was never sent, and there the node must go on. Only a second wait for the store could leave another trace.
   Hedged copies and pack stores make this rarer. The case `a-pack-vanishes-with-the-catalogs-last-moment` is expected to fail.
+
+### A pack of many tables
+
+Under load nearly every pack has more than three tables, so one damaged pack stopped the whole cluster.
+
+| option | why not, or why |
+| --- | --- |
+| List all ids. | About two bytes a table in each record: 400 for a pack of 200 tables. |
+| A filter of tables and convoys | It would spare the tables that have passed the pack. But void convoys make "the next convoy" a range, and each further test adds false hits. Not built. |
+| **113 bits, one for each remainder of a table's id** | Chosen. Its 24 bytes are no more than a tag of three tables can take. |
+
+All tables whose bit is set are withheld, even those that have passed the pack. By arithmetic, a pack of 10 tables stops 9% of all tables, and one of 100 stops 59%. With fewer than 114 ids it stops only its own.
+
+Putting the pack back used to mend a refused cluster, and never a withheld table. Now the replay's note lists the packs that the table needs, and a restore that can read them all names no loss.
+The note lists the sound ones too, since garbage collection goes on. Before, a restore without the catalog was content once it had the first missing version, and would have missed the later ones.
+The price is that an operator who finds the damaged pack an hour later must find those too.
 
 ## A rotten copy hid a sound one
 
@@ -101,6 +117,8 @@ No node sleeps through the simulator's rollback, and the groups' heads keep thei
 | fault | tests |
 | --- | --- |
 | damage | `TestADamagedPackStopsOnlyTheTablesThatMayLackItsWrites` and the others in `rollback/damage_test.go`; the cases `a-replay-passes-over-a-damaged-pack` and `holds-a-damaged-pack-stops-no-sound-catalog` |
+| a pack of many tables, or one that is back | `TestADamagedPackOfManyTablesStopsOnlyThose`; the case `a-restore-sees-a-loss-after-the-pack-is-back` |
+| `Secure` and `saveTail` | `TestADamagedPackKeepsNoOtherFromBeingSecured`, `TestAnUnreadableTableWithAForeseenVersionKeepsNoOtherPack` |
 | copies | `TestACopyWithRottenRowsHidesNoSoundOne`, `TestARestoreTakesTheCopyOfAConvoyWhoseRowsAreSound`, and the first of those cases |
 | full store | `TestAFullStoreKeepsWhatAnUnloggedWriteNeeds`; the case `a-full-store-loses-what-a-replay-needs` |
 | the second reading | the case `a-move-of-packs-skips-the-replay`, `TestACheckpointOfUnstampedVersionsStaysOutOfTheLanes`, `TestARestoresReplayForgetsTheKeysThatAReplayedCheckpointHasForgotten` |

@@ -204,3 +204,29 @@ func TestAFullStoreKeepsTheLogOfATailThatItCannotSave(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnreadableTableWithAForeseenVersionKeepsNoOtherPack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, garbage := newInstant(2), table.PackPrefixOf(1)+"garbage"
+		_ = c.Put(t.Context(), garbage, nil)
+		c.write(1, "key", table.PackPrefixOf(1)+"needed")
+		gc := newCollector(c.maintainer())
+		gc.Catalog, gc.Node = foreseenAndUnreadable{unreadableRoot{instant: c}}, guarded{c}
+		for range 2 * DefaultLimits.GraceEpochs {
+			_ = gc.step(t.Context())
+			time.Sleep(table.EpochLength)
+		}
+		if _, err := c.Get(t.Context(), garbage, 0, 0); err == nil {
+			t.Error("it does")
+		}
+	})
+}
+
+type foreseenAndUnreadable struct{ unreadableRoot }
+
+func (c foreseenAndUnreadable) Untrimmed(ctx context.Context, id table.ID) ([]table.Record, error) {
+	records, err := c.unreadableRoot.Untrimmed(ctx, id)
+	records = slices.Clone(records)
+	records[0].Anchor = 1
+	return records, err
+}

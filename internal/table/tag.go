@@ -9,11 +9,17 @@ import (
 
 // The name of a pack with convoys has a tag, which tells a replay what it may be missing if the pack is damaged.
 // For each table it is ~TABLE-LANE-CONVOY, in base 36, with that table's last convoy in the pack.
+// A pack of many tables has ~SET instead, which is no longer. That has one bit for each remainder of a table's id, in base 32.
 
 const (
 	tagMark = "~"
-	// maxTagged bounds the tables in a tag, since each of their records repeats the pack's name. With more, the tag is only its mark.
+	// maxTagged bounds the tables in a tag, since each of their records repeats the pack's name.
 	maxTagged = 3
+	// setBits is a prime, so that the tables of one group are spread over all the bits.
+	setBits   = 113
+	setDigits = "0123456789abcdefghijklmnopqrstuv"
+	digitBits = 5
+	setLength = (setBits + digitBits - 1) / digitBits
 )
 
 // Tagged is one table's part of a tag. Its cursor lacks Lane.RestoredIn.
@@ -31,7 +37,7 @@ func TagOf(convoys []Convoy) string {
 		case at >= 0:
 			tables[at].Last = tables[at].Last.Or(c.Cursor)
 		case len(tables) == maxTagged:
-			return tagMark
+			return setOf(convoys)
 		default:
 			tables = append(tables, Tagged{c.Table, c.Cursor})
 		}
@@ -43,6 +49,24 @@ func TagOf(convoys []Convoy) string {
 		tag = strconv.AppendUint(append(tag, '-'), t.Last.Convoy, 36)
 	}
 	return string(tag)
+}
+
+func setOf(convoys []Convoy) string {
+	var set [setLength]byte
+	for i := range convoys {
+		bit := convoys[i].Table % setBits
+		set[bit/digitBits] |= 1 << (bit % digitBits)
+	}
+	for i, digit := range set {
+		set[i] = setDigits[digit]
+	}
+	return tagMark + string(set[:])
+}
+
+// MayHave reports whether a pack whose tag names no tables may have a convoy of this one.
+func MayHave(key string, id ID) bool {
+	set, bit := strings.TrimPrefix(tagIn(key), tagMark), id%setBits
+	return len(set) != setLength || strings.IndexByte(setDigits, set[bit/digitBits])>>(bit%digitBits)&1 != 0
 }
 
 // HasTag reports whether a pack's key says that it has convoys.
@@ -65,7 +89,7 @@ func tagIn(key string) string {
 	return ""
 }
 
-// ParseTag returns the tables that a pack's key names. It is nil if the pack may have any.
+// ParseTag returns the tables that a pack's key names. It is nil for a pack of many; see MayHave.
 func ParseTag(key string) (tables []Tagged) {
 	for part := range strings.SplitSeq(strings.TrimPrefix(tagIn(key), tagMark), tagMark) {
 		var numbers []uint64
@@ -86,7 +110,9 @@ func ParseTag(key string) (tables []Tagged) {
 
 // checkTag notices what an index's checksum can't: a pack whose first bytes are damaged, or that is another pack.
 func checkTag(key string, convoys []Convoy) error {
-	if tag := tagIn(key); tag != "" && tag != TagOf(convoys) {
+	tag := tagIn(key)
+	withoutSet := tag == tagMark && len(convoys) > maxTagged // as early builds of this format wrote it
+	if tag != "" && !withoutSet && tag != TagOf(convoys) {
 		return fmt.Errorf("%w: %s lacks the convoys that its name tells of", ErrMalformed, key)
 	}
 	return nil

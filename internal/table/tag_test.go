@@ -21,6 +21,11 @@ func TestAPacksNameTellsWhatItHeld(t *testing.T) {
 	if key := keyOf(many); !HasTag(key) || ParseTag(key) != nil || HasTag(keyOf(nil)) {
 		t.Errorf("%s names %v", key, ParseTag(key))
 	}
+	for id := range ID(setBits) {
+		if has := slices.ContainsFunc(many, func(c Convoy) bool { return c.Table == id }); MayHave(keyOf(many), id) != has {
+			t.Errorf("%s may have table %d: %v", keyOf(many), id, !has)
+		}
+	}
 	for _, convoys := range [][]Convoy{few, many} {
 		key, index := keyOf(convoys), MarshalIndex(convoys)
 		if offset, _ := LogOffset(key); offset != 77 || StampOf(key) != 999 || !HasGaps(key) {

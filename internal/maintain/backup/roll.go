@@ -54,7 +54,7 @@ func newRoller(s store.Store, epoch table.Epoch) *roller {
 	return &roller{
 		store: s, archive: a, scanner: scan.New(scan.Config{Store: s, Archive: a}), reading: semaphore.NewWeighted(packBytesAtOnce),
 		epoch: epoch, incarnation: table.Incarnation(epoch) * incarnationsPerEpoch, sources: &sources{all: []*Backup{{}}},
-		scanned: scanned{convoys: map[table.ID][]table.Convoy{}, sound: map[string][]fingerprint{}},
+		scanned: scanned{convoys: map[table.ID][]table.Convoy{}, sound: map[string][]fingerprint{}, indexed: map[string]bool{}},
 	}
 }
 
@@ -146,6 +146,8 @@ type rolled struct {
 	reached  uint64            // the head's version before this restore adds any
 	progress progress
 	replayed []table.Record // the end of its tail, which no log had
+	// mended says that a replay has withheld it, and that all the packs which that needed are sound again.
+	mended bool
 	damage
 }
 

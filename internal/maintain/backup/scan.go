@@ -30,6 +30,7 @@ type scanned struct {
 	mu      sync.Mutex
 	convoys map[table.ID][]table.Convoy // with all their copies
 	sound   map[string][]fingerprint    // each pack's batches in order, from its first byte
+	indexed map[string]bool             // the packs in which it has found convoys
 }
 
 // scanPacks reads the packs that may have something newer than the sources.
@@ -126,7 +127,7 @@ func (s *scanned) add(convoys []table.Convoy) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range convoys {
-		s.convoys[c.Table] = append(s.convoys[c.Table], c)
+		s.convoys[c.Table], s.indexed[c.Object] = append(s.convoys[c.Table], c), true
 	}
 }
 

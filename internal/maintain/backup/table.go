@@ -56,7 +56,7 @@ func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapsho
 	if t == nil {
 		return result, r.leaveOut(ctx, &result, s)
 	}
-	if slices.Contains(r.sources.newest().Unreadable, id) {
+	if whole := t.mended && r.reliesOnLog(); !whole && slices.Contains(r.sources.newest().Unreadable, id) {
 		t.lose("the catalog's copy of the table is damaged, so any version after %d is lost. If a replay has withheld the table, that node's log says why", t.reached)
 	}
 	if len(saved) == 0 && t.reached == 0 && !r.reliesOnLog() {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
@@ -20,8 +21,14 @@ func (r *roller) findWitness(ctx context.Context, t *rolled) error {
 		return nil
 	}
 	restored := max(r.lastRestore(t), r.sources.lastRestoreBy(r.epoch)) // which has dealt with all before it
-	for key := range t.objects {
-		if version, ok := table.TailSpareVersion(key); ok && version > t.reached && epochOf(key) >= restored {
+	for key, size := range t.objects {
+		switch version, ok := table.TailSpareVersion(key); {
+		case !ok || epochOf(key) < restored:
+		case size > 0:
+			if err := r.findNeededPacks(ctx, t, key); err != nil {
+				return err
+			}
+		case version > t.reached:
 			t.lose("the store has lost the saved tail of which %s is the spare, or else a replay left that spare when it met damage. "+
 				"It went up to version %d, and the table ends at version %d", key, version, t.reached)
 			return nil
@@ -37,6 +44,22 @@ func (r *roller) findWitness(ctx context.Context, t *rolled) error {
 		t.lose("an outside engine was shown version %d with %d rows, but the table ends at version %d with %d", p.version, rows, t.reached, t.Head.Rows)
 	}
 	return err
+}
+
+// findNeededPacks takes the note that a replay has left when it withheld t for a damaged pack.
+func (r *roller) findNeededPacks(ctx context.Context, t *rolled, note string) error {
+	list, err := r.store.Get(ctx, note, 0, -1)
+	if archive.IsDamage(err) {
+		list = []byte(note)
+	} else if err != nil {
+		return err
+	}
+	lacking := slices.DeleteFunc(strings.Fields(string(list)), func(pack string) bool { return r.scanned.indexed[pack] })
+	if t.mended = len(lacking) == 0; !t.mended {
+		t.lose("a replay has withheld the table, and any writes after version %d are lost unless you put back %s and the other packs that %s lists",
+			t.reached, lacking[0], note)
+	}
+	return nil
 }
 
 // publication is an Iceberg metadata file. No engine can store an object with such a name.

@@ -127,15 +127,18 @@ func TestADamagedPackStopsOnlyTheTablesThatMayLackItsWrites(t *testing.T) {
 	}
 }
 
-func TestADamagedPackOfManyTablesIsRefusedUntilItIsPutBack(t *testing.T) {
+func TestADamagedPackOfManyTablesStopsOnlyThose(t *testing.T) {
 	c := newCrashed(t)
-	key := c.pack(1, 1, 2, 3, 4)
+	key := c.pack(1, 1, 2, 3, 5)
 	c.flip(key, 20)
-	if _, err := c.node(); !errors.Is(err, catalog.ErrRewound) || !strings.Contains(err.Error(), key) {
-		t.Fatalf("a node starts with %v", err)
+	behind := c.pack(2, 1)
+	c.pack(1, 4)
+	c.expect("withheld withheld withheld 1")
+	keys := keysOf(t, c.bucket)
+	note, err := c.bucket.Get(t.Context(), keys[slices.IndexFunc(keys, func(key string) bool { return strings.HasPrefix(key, table.Prefix(1)) })], 0, -1)
+	if string(note) != key+"\n"+behind {
+		t.Errorf("a restore is told that it needs %q: %v", note, err)
 	}
-	c.flip(key, 20)
-	c.expect("1 1 1 1")
 }
 
 func TestDamageStopsNothingIfNoWriteCanHaveFollowed(t *testing.T) {
