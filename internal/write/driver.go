@@ -104,7 +104,10 @@ func (s *Service) step(now commit.Now, event machine.Event) {
 			s.config.Log.Warn("refusing writes", "reason", is)
 		}
 	}
-	if _, ticked := event.(upload.Tick); ticked {
+	switch e := event.(type) {
+	case commit.Message:
+		s.showArchived(&e)
+	case upload.Tick:
 		s.report.Store(new(s.machine.Report()))
 		s.Ticked <- s.Report().Tick
 	}

@@ -25,7 +25,6 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
 	"github.com/turntable-db/turntable/internal/format/archive"
-	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -81,6 +80,7 @@ type Service struct {
 	log     *versionlog.Log
 	machine *machine.Machine // only Run touches it
 	events  chan machine.Event
+	relays  relays
 	stacks  *stacks.Pool
 	process string // keeps this process's keys apart from all others
 	packs   atomic.Uint64
@@ -103,6 +103,7 @@ func New(ctx context.Context, c Config) *Service {
 		config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
 		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()}),
 		events:  make(chan machine.Event, maxEvents), Ticked: make(chan member.Tick, 1),
+		relays:  relays{preparing: make(chan struct{}, maxPreparing)},
 		stacks:  stacks.NewPool(lentStacks),
 		schemas: NewSchemas(ctx, c.Catalog),
 		formers: lru.New[tenure, catalog.Tenures](lru.Config{Bytes: tuning.Grown[int64](formerCacheBytes)}),
@@ -120,7 +121,7 @@ func New(ctx context.Context, c Config) *Service {
 	s.refusal.Store(new(s.machine.Ready()))
 	s.report.Store(new(machine.Report))
 	s.metrics = newMetrics(s)
-	handle(s, mesh.Commits, func(_ string, p *pb.CommitMessage) (commit.Message, error) { return commit.MessageFromProto(p) })
+	mesh.Handle(c.Mesh, mesh.Commits, s.onCommitMessage)
 	handle(s, mesh.Fitness, func(_ string, n *machine.Notice) (*machine.Notice, error) { return n, nil })
 	handle(s, mesh.Uploads, upload.Receive)
 	mesh.Handle(c.Mesh, mesh.Schemas, s.onNotice)

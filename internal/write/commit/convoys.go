@@ -57,14 +57,8 @@ type voided struct {
 // has reports whether an entry is still with it, and in a state.
 func (c *convoy) has(w *waiting, state waitingState) bool { return w.convoy == c && w.state == state }
 
-// count returns how many of its entries are in a state.
-func (c *convoy) count(state waitingState) (n int) {
-	for _, w := range c.entries {
-		if c.has(w, state) {
-			n++
-		}
-	}
-	return n
+func (c *convoy) hasAny(state waitingState) bool {
+	return slices.ContainsFunc(c.entries, func(w *waiting) bool { return c.has(w, state) })
 }
 
 // Describe returns what a pack's index says of an entry. No convoy can land it from a pack of a later epoch than last.
@@ -86,34 +80,42 @@ func (e *Entry) description(last table.Epoch) *pb.CommitMessage_Entry {
 
 // entriesOf returns a convoy's entries, or nil if any is malformed or too old for its pack.
 func entriesOf(c *table.Convoy) []Entry {
-	epoch, _ := table.EpochOf(c.Object)
 	entries := make([]Entry, len(c.Entries))
+	if !decodeEntries(c, func(i int) *Entry { return &entries[i] }) {
+		return nil
+	}
+	return entries
+}
+
+// decodeEntries is entriesOf for a caller that has a place for each entry.
+func decodeEntries(c *table.Convoy, place func(int) *Entry) (ok bool) {
+	epoch, _ := table.EpochOf(c.Object)
+	p := new(pb.CommitMessage_Entry)
 	for i, description := range c.Entries {
-		p := new(pb.CommitMessage_Entry)
-		if proto.Unmarshal(description, p) != nil {
-			return nil
+		e, err := place(i), proto.Unmarshal(description, p)
+		if err == nil {
+			*e, err = entryFromProto(p, nil)
 		}
-		e, err := entryFromProto(p, nil)
 		if allowed := e.Change.Kind == table.Append || c.Pointer && e.Change.Kind == table.Checkpoint; err != nil || e.Epoch < epoch || !allowed {
-			return nil
+			return false
 		}
 		if e.Table = c.Table; c.Pointer {
 			e.Epoch, e.Write.File.Object = table.Epoch(p.ObjectsEpoch), p.Object
 		} else {
 			e.Epoch, e.Write.File.Object, e.Write.File.Offset = epoch, c.Object, c.Start+c.Offsets[i]
 		}
-		entries[i] = e
 	}
-	orderStreams(entries)
-	return entries
+	orderStreams(len(c.Entries), place)
+	return true
 }
 
 // orderStreams sorts each stream's writes among the places that they have, since they may have overtaken each other on the way to the uploader.
-func orderStreams(entries []Entry) {
-	for i := range entries {
-		for k := i + 1; k < len(entries) && entries[i].Write.Name.Kind == table.ByStream; k++ {
-			if a, b := entries[i].Write.Name, entries[k].Write.Name; a.Kind == b.Kind && a.Key == b.Key && b.Place().Before(a.Place()) {
-				entries[i], entries[k] = entries[k], entries[i]
+func orderStreams(n int, place func(int) *Entry) {
+	for i := range n {
+		for k, e := i+1, place(i); k < n && e.Write.Name.Kind == table.ByStream; k++ {
+			later := place(k)
+			if a, b := e.Write.Name, later.Write.Name; a.Kind == b.Kind && a.Key == b.Key && b.Place().Before(a.Place()) {
+				*e, *later = *later, *e
 			}
 		}
 	}
@@ -194,13 +196,15 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 		t := g.copies.get(sent.Table)
 		needsLoad = needsLoad || !g.copies.follows(t)
 		c := &convoy{uploader: from, cursor: sent.Cursor, voids: sent.Voids, time: sent.Time, pack: named, due: g.now + r.Patience}
-		for _, e := range entriesOf(sent) {
-			g.queue.board(c, &waiting{Entry: e, arrived: g.now, stamp: g.copies.stamp})
+		c.entries = r.entriesFor(i, &t.index)
+		for _, w := range c.entries {
+			w.arrived, w.stamp = g.now, g.copies.stamp
+			g.queue.board(c, w)
 		}
 		if !sent.Pointer {
 			t.busyUntil, t.patience = g.now+busyFor, r.Patience
 		}
-		if q := g.queue.tables[sent.Table]; c.count(riding) > 0 {
+		if q := g.queue.tables[sent.Table]; c.hasAny(riding) {
 			at, _ := slices.BinarySearchFunc(q.convoys, c, func(a, b *convoy) int { return a.cursor.Compare(b.cursor) })
 			q.convoys = slices.Insert(q.convoys, at, c)
 		}
@@ -208,9 +212,9 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 	return needsLoad
 }
 
-// board adds an entry to a convoy. If its origin has forwarded it already, it takes that entry's place, unless that is on its way.
+// board queues a convoy's entry. If its origin has forwarded it already, it takes that entry's place, unless that is on its way.
 func (q *queue) board(c *convoy, w *waiting) {
-	w.state, c.entries = dropped, append(c.entries, w)
+	w.state = dropped
 	if first := q.entries[w.Write.Attempt]; first != nil {
 		if first.convoy != nil || first.state == swapping {
 			return
@@ -224,7 +228,7 @@ func (q *queue) board(c *convoy, w *waiting) {
 
 // fillFromConvoys makes a version of each of a table's next convoys that is not empty, and disbands those that can have none.
 func (d *draft) fillFromConvoys(q *tableQueue, j *judge) {
-	q.convoys = slices.DeleteFunc(q.convoys, func(c *convoy) bool { return c.count(riding)+c.count(lookingUp) == 0 })
+	q.convoys = slices.DeleteFunc(q.convoys, func(c *convoy) bool { return !c.hasAny(riding) && !c.hasAny(lookingUp) })
 	for _, c := range q.convoys {
 		d.lookUpNames(j, c)
 	}
@@ -249,7 +253,7 @@ func (d *draft) fillFromConvoys(q *tableQueue, j *judge) {
 			continue
 		}
 		switch {
-		case c.count(swapping) > 0:
+		case c.hasAny(swapping):
 			d.foresee(j, c, run.oldest)
 			q.release(c)
 			cursor, empty, kept = c.cursor, emptyRun{}, append(kept, c) // It stays, in case the swap is refused.
@@ -287,7 +291,7 @@ func (d *draft) passEmpty(j *judge, c *convoy, run emptyRun) {
 // lookUpNames asks the store about a convoy's names before any of its entries is judged, so that none has to go without the others.
 func (d *draft) lookUpNames(j *judge, c *convoy) {
 	for _, w := range c.entries {
-		if w.state == riding && !j.root.Erased {
+		if w.state == riding && !j.root.Erased && !j.index.needsNoLookup(w) {
 			if r := j.onRepeat(w); r.action == lookUp {
 				d.lookups.add(w, r.name, &j.index)
 			}
@@ -310,7 +314,7 @@ func (d *draft) mustWait(j *judge, c *convoy, cursor table.Cursor) bool {
 	}
 	reached := cursor.Or(j.passed).Or(table.Cursor{Lane: d.copies.lane()})
 	early := c.cursor.Compare(reached) > 0 && !c.cursor.Follows(reached, c.voids)
-	return (early || c.count(lookingUp) > 0) && d.waitUntil(c.due)
+	return (early || c.hasAny(lookingUp)) && d.waitUntil(c.due)
 }
 
 // waitUntil reports whether a time is still to come, and if so asks for another draft then.
@@ -339,6 +343,7 @@ func (j *judge) headIsKept() bool {
 // takeAdmitted puts a convoy's entries into the swap, and reports whether a replay would take just the same ones.
 // If one of the others may yet land, run is not void.
 func (d *draft) takeAdmitted(j *judge, c *convoy, run *emptyRun) bool {
+	j.index.recent.prefetch(c.entries)
 	for _, w := range c.entries {
 		switch r := j.ruleAfter(d.names, w); {
 		case r.action == admit && c.has(w, riding) && d.add(j, w, nil):

@@ -35,7 +35,7 @@ func (r *rig) openLane() {
 }
 
 func (r *rig) relay(convoys ...table.Convoy) {
-	r.do(Message{From: 1, Kind: Convoys, Relay: Relay{convoys, convoyPatience}})
+	r.do(Message{From: 1, Kind: Convoys, Relay: Relay{Convoys: convoys, Patience: convoyPatience}})
 }
 
 // versions lands the swap in flight, if any, and gives the number of writes and the anchor of each of its versions.
@@ -126,7 +126,7 @@ func TestAReplayStopsAtTheFirstConvoyThatCannotHaveBeenForeseen(t *testing.T) {
 func FuzzRelay(f *testing.F) {
 	convoy := convoyOf(5, 2, sampleEntry(table.Attempt{Origin: 2, Serial: 1}))
 	pbtest.Fuzz(f, (*Message).Proto, MessageFromProto,
-		Message{From: 2, To: 1, Kind: Convoys, Relay: Relay{[]table.Convoy{convoy}, convoyPatience}},
+		Message{From: 2, To: 1, Kind: Convoys, Relay: Relay{Convoys: []table.Convoy{convoy}, Patience: convoyPatience}},
 		Message{From: 2, To: 1, Kind: Voided, Void: table.Void{Table: scans, Last: convoy.Cursor, Count: 2}},
 		Message{From: 2, To: 1, Kind: LaneOver, Lane: convoy.Cursor.Lane},
 		Message{From: 2, To: 1, Kind: Results, Results: []Result{{Attempt: table.Attempt{Origin: 1, Serial: 1}, Outcome: Landed, Version: 2, Anchor: 10}}},

@@ -290,7 +290,7 @@ func (c *copies) onNamesLoaded(e NamesLoaded) {
 	}
 	// Someone else's checkpoint may have replaced the manifest, which was then deleted.
 	t.restUntil, t.valid = c.now+member.TickInterval, t.valid && t.index.complete()
-	if len(t.index.order) >= maxRecentNames {
+	if t.index.recent.len() >= maxRecentNames {
 		t.index.forget(t.root.Through)
 	}
 }

@@ -138,7 +138,7 @@ func TestAnIndexForgetsOnlyWhatIsArchived(t *testing.T) {
 	x.remember(&table.Record{Version: 1, Writes: []table.Write{once, twice}})
 	x.remember(&table.Record{Version: 2, Writes: []table.Write{twice}})
 	x.adoptOlder(archivedRoot(1), noNames{})
-	if len(x.recent) != 1 || x.recent[twice.Name].Version != 2 {
+	if landing, _ := x.recent.find(twice.Name, hashOf(twice.Name)); x.recent.len() != 1 || landing.Version != 2 {
 		t.Errorf("it keeps %v", x.recent)
 	}
 }

@@ -55,7 +55,7 @@ type draft struct {
 
 	operations, bytes int
 	// These are of the table at hand: the names that are in the swap, and the versions after its removals.
-	names          map[table.Name]bool
+	names          *nameSet
 	foreseen       []version
 	writes, change version
 	// place has its placeholder, if the convoys have got that far.
@@ -88,7 +88,7 @@ func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
 		return
 	}
 	j := &judge{env: d.copies.env, tableCopy: t, readEpoch: d.copies.readEpoch}
-	clear(d.names)
+	d.names.clear()
 	d.outdated, d.foreseen, d.writes, d.change = nil, d.foreseen[:0], appendTo(t), version{table: t}
 	d.place = version{}
 	d.fillFromConvoys(q, j)
@@ -119,7 +119,7 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 		d.passedOver = true
 		return false
 	}
-	if d.names[w.Write.Name] {
+	if d.names.has(w) {
 		return false // The next draft finds that it is a repeat.
 	}
 	if d.maySwap && d.holds.keepsBack(w) || d.awaitsPlace(q, j, w) {
@@ -178,7 +178,8 @@ func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
 	default:
 		return false
 	}
-	w.state, d.names[w.Write.Name], d.bytes = swapping, true, d.bytes+bytesPerItem+len(w.Write.Name.Key)+len(w.Change.By)
+	d.names.add(w)
+	w.state, d.bytes = swapping, d.bytes+bytesPerItem+len(w.Write.Name.Key)+len(w.Change.By)
 	d.bytes += table.PartsSize(w.Parts)
 	w.blocked = false
 	j.note(w)

@@ -29,6 +29,8 @@ type (
 		Convoys []table.Convoy
 		// Patience is how long they should wait for an earlier convoy.
 		Patience time.Duration
+
+		prepared []prepared // see Prepare
 	}
 	// ViewChanged brings a newer view. If this node is not in it, it is fenced.
 	ViewChanged struct {

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -45,13 +46,13 @@ func newGroup(e *env, id table.Group, r *roles, t *trial) group {
 		queue:   queue{entries: map[table.Attempt]*waiting{}, tables: map[table.ID]*tableQueue{}},
 		lookups: lookups{env: e, tables: map[table.ID]*tableLookups{}},
 		copies:  copies{env: e, group: id, tables: map[table.ID]*tableCopy{}},
-		holder:  holder{names: map[table.Name]bool{}, holds: holds{}},
+		holder:  holder{holds: holds{}},
 	}
 }
 
 func (g *group) onSubmitted(attempts []*attempt) {
 	if !g.follow() {
-		g.forward(attempts, g.outbox.to)
+		g.forward(g.outbox.leaveToRelays(attempts), g.outbox.to)
 	}
 	// A new holder's longest waits are for whole tails and for manifests. So whoever would succeed the holder
 	// keeps loading tables. It takes those of its own writes, which favours the busiest, and one for each tick at most.
@@ -159,6 +160,9 @@ func (g *group) onView(joined, gone []table.Incarnation) {
 		g.copies.doubt() // The last holder may be among them, and will never say how far it got.
 	}
 	g.turns.tell(g.turns.OnView(joined, gone))
+	if len(gone) > 0 && g.alive(g.outbox.to) { // An uploader may be among them, whose last relays never left.
+		g.forward(g.outbox.leftToRelays(), g.outbox.to)
+	}
 }
 
 // onFenced turns the group to settling. None of our attempts can land any more, so a copy that is
@@ -281,6 +285,24 @@ func (g *group) tellLine() {
 		g.send(s.To, msg)
 	}
 	g.turns.unsent, g.landed = g.turns.unsent[:0], nil
+}
+
+// byOrigin divides results among their origins, in the order of those. Results come in runs of one origin, so this is far quicker than a sort.
+func byOrigin(results []Result) (lists [][]Result) {
+	for len(results) > 0 {
+		origin, n := results[0].Attempt.Origin, 1
+		for n < len(results) && results[n].Attempt.Origin == origin {
+			n++
+		}
+		at, found := slices.BinarySearchFunc(lists, origin, func(list []Result, origin table.Incarnation) int { return cmp.Compare(list[0].Attempt.Origin, origin) })
+		if found {
+			lists[at] = append(lists[at], results[:n]...)
+		} else {
+			lists = slices.Insert(lists, at, results[:n:n])
+		}
+		results = results[n:]
+	}
+	return lists
 }
 
 func (g *group) send(to table.Incarnation, msg Message) {

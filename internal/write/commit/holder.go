@@ -32,7 +32,7 @@ type holder struct {
 	badView uint64
 	// namingDue says that the next draft is for a change of a name. Two are never in a row while anything else waits.
 	namingDue bool
-	names     map[table.Name]bool // a buffer
+	names     nameSet // a buffer
 	holds     holds
 }
 
@@ -43,6 +43,13 @@ type flight struct {
 	late     time.Duration // since when it has been late with entries waiting behind it, or 0
 	copies   int           // how many await an answer
 	stamp    uint64
+}
+
+func (f *flight) entries() (n int) {
+	for i := range f.versions {
+		n += len(f.versions[i].entries)
+	}
+	return n
 }
 
 // enqueue takes a node's entries, which may be this node's. It reports whether any needs a load.
@@ -107,7 +114,7 @@ func (g *group) serve() {
 // choose answers the queued entries that must not land, which takes no turn: in a classic line the
 // next one may be far off. If this node may swap, it also returns the draft of that swap.
 func (g *group) choose(maySwap bool) draft {
-	d := draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: g.namingDue, names: g.names}
+	d := draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: g.namingDue, names: &g.names}
 	d.holds, d.crowded = g.holds, g.full >= crowdedAfter
 	d.fill()
 	if len(d.versions) == 0 && d.passedOver { // It is still empty, so it can be of the other sort.
@@ -209,7 +216,7 @@ func (g *group) onSwapped(e Swapped) {
 func (g *group) onLanded(f *flight, revision int64) {
 	g.copies.apply(f.Swap, revision)
 	g.copies.observe(f.Head(), f.stamp)
-	var results []Result
+	results := make([]Result, 0, f.entries())
 	for i, v := range f.versions {
 		number, anchor := f.Versions[i].Record.Version, v.table.forAppends(f.Versions[i].Record.Anchor)
 		if v.before != 0 {
@@ -279,14 +286,8 @@ func (g *group) giveUpMissing(f *flight, objects []string) {
 
 // conclude tells each attempt's origin its result, with one message for each origin.
 func (g *group) conclude(results []Result) {
-	slices.SortFunc(results, func(a, b Result) int { return cmp.Compare(a.Attempt.Origin, b.Attempt.Origin) })
-	for len(results) > 0 {
-		origin, n := results[0].Attempt.Origin, 1
-		for n < len(results) && results[n].Attempt.Origin == origin {
-			n++
-		}
-		g.reply(origin, results[:n])
-		results = results[n:]
+	for _, own := range byOrigin(results) {
+		g.reply(own[0].Attempt.Origin, own)
 	}
 }
 

@@ -10,9 +10,8 @@ import (
 // names are in memory. Of the archived ones it has a summary, which rules most names out
 // without a request to the store.
 type index struct {
-	// recent has the names of every version above from; order lists them oldest first.
-	recent map[table.Name]table.Landing
-	order  []landedName
+	// recent has the names of every version above from.
+	recent recentNames
 	from   uint64
 	// marks has two versions, table.NameEpochs apart, each with an epoch that had begun before it landed.
 	marks [2]mark
@@ -31,12 +30,6 @@ type mark struct {
 	epoch   table.Epoch
 }
 
-type landedName struct {
-	table.Name
-	version uint64
-	epoch   table.Epoch
-}
-
 // archived is what is known about one name in a table's archive.
 type archived struct {
 	// notUpTo: the name is in no archived version up to this one, but for the one in found.
@@ -47,11 +40,7 @@ type archived struct {
 
 // indexOf returns the index of a snapshot whose tail is whole.
 func indexOf(s *table.Snapshot) *index {
-	x, names := &index{from: s.Root.Through, removals: removals{dropped: s.Root.Through}}, 0
-	for i := range s.Tail {
-		names += len(s.Tail[i].Writes)
-	}
-	x.recent, x.order = make(map[table.Name]table.Landing, names), make([]landedName, 0, names)
+	x := &index{from: s.Root.Through, removals: removals{dropped: s.Root.Through}}
 	for i := range s.Tail {
 		x.remember(&s.Tail[i])
 	}
@@ -74,18 +63,11 @@ func (x *index) complete() bool { return x.olderRoot.Through >= x.from }
 
 func (x *index) remember(r *table.Record) {
 	x.removals.remember(r)
-	if x.recent == nil {
-		x.recent = map[table.Name]table.Landing{}
-	}
 	x.streams.remember(r)
 	if last := x.marks[1]; r.MadeIn != 0 && (last.version == 0 || r.MadeIn >= last.epoch+table.NameEpochs) {
 		x.marks = [2]mark{last, {r.Version, r.MadeIn}}
 	}
-	for i := range r.Writes {
-		w := &r.Writes[i]
-		x.recent[w.Name] = table.Landing{Version: r.Version, Digest: w.Digest, Attempt: w.Attempt}
-		x.order = append(x.order, landedName{w.Name, r.Version, r.Epoch})
-	}
+	x.recent.add(r)
 }
 
 // keeps reports whether the names in a version are certain to be in any manifest by which a pack of an epoch may be judged.
@@ -106,14 +88,19 @@ func (x *index) ruleOut(name table.Name, a *archived) (landing table.Landing, kn
 	return a.found, a.notUpTo >= x.olderRoot.Through || a.found.Version != 0
 }
 
-// find returns a name's landing, whose Version is 0 if there is none. If known is false, the
+// find returns the landing of an entry's name, whose Version is 0 if there is none. If known is false, the
 // store has to be asked first.
-func (x *index) find(name table.Name, a *archived) (landing table.Landing, known bool) {
+func (x *index) find(w *waiting) (landing table.Landing, known bool) {
 	assert(x.complete(), "only a complete index is searched")
-	if landing, ok := x.recent[name]; ok {
+	if landing, ok := x.recent.find(w.Write.Name, w.nameHash()); ok {
 		return landing, true
 	}
-	return x.ruleOut(name, a)
+	return x.ruleOut(w.Write.Name, &w.own)
+}
+
+// needsNoLookup reports whether it is known already that the archive has nothing to say about an entry.
+func (x *index) needsNoLookup(w *waiting) bool {
+	return w.own.notUpTo >= x.olderRoot.Through && w.Write.Name.Kind != table.ByStream
 }
 
 // adoptOlder takes a newer set of archived names, and forgets the recent ones that it covers.
@@ -124,7 +111,7 @@ func (x *index) adoptOlder(root table.Root, names table.OlderNames) {
 
 // newerThan reports whether at least so many of the recent names landed above a version.
 func (x *index) newerThan(version uint64, names int) bool {
-	return len(x.order) >= names && x.order[len(x.order)-names].version > version
+	return x.recent.len() >= names && x.recent.versionOf(x.recent.last+1-uint64(names)).version > version
 }
 
 // forget drops the recent names up to an archived version.
@@ -132,14 +119,5 @@ func (x *index) forget(through uint64) {
 	x.from = max(x.from, through)
 	x.streams.forget(x.from)
 	x.removals.archive(through)
-	covered := 0
-	for ; covered < len(x.order) && x.order[covered].version <= x.from; covered++ {
-		if name := x.order[covered].Name; x.recent[name].Version <= x.from {
-			delete(x.recent, name)
-		}
-	}
-	clear(x.order[:covered])
-	if x.order = x.order[covered:]; len(x.order) == 0 {
-		x.recent, x.order = nil, nil // a map never shrinks
-	}
+	x.recent.forget(x.from)
 }

@@ -153,7 +153,7 @@ func (j *judge) onRepeat(w *waiting) ruling {
 			return ruling{}
 		}
 	}
-	landing, known := j.index.find(name, &w.own)
+	landing, known := j.index.find(w)
 	switch {
 	case !known:
 		return ruling{action: lookUp, name: name}
@@ -192,9 +192,9 @@ func (j *judge) onTaken(w *waiting, landing, end table.Landing) ruling {
 }
 
 // ruleAfter is rule for an entry of a convoy, given the names that are in the swap already.
-func (j *judge) ruleAfter(names map[table.Name]bool, w *waiting) ruling {
+func (j *judge) ruleAfter(names *nameSet, w *waiting) ruling {
 	switch {
-	case !names[w.Write.Name]:
+	case !names.has(w):
 		return j.rule(w)
 	case w.Change.Kind != table.Append:
 		return ruling{action: postpone}

@@ -1,11 +1,6 @@
 package commit
 
-import (
-	"cmp"
-	"slices"
-
-	"github.com/turntable-db/turntable/internal/table"
-)
+import "github.com/turntable-db/turntable/internal/table"
 
 // lapseEpochs is for how long after its pack's epoch a write may still be judged again, by a replay or from a late relay.
 // It covers copies in later packs, the time until those close, and the time until they are deleted.
@@ -18,8 +13,8 @@ func (j *judge) mayLapse(w *waiting, landing table.Landing) bool {
 		return false
 	}
 	x, until := &j.index, w.Epoch+lapseEpochs
-	if i, isRecent := slices.BinarySearchFunc(x.order, landing.Version, func(n landedName, v uint64) int { return cmp.Compare(n.version, v) }); isRecent {
-		return until > x.order[i].epoch+table.KeyEpochs
+	if epoch, isRecent := x.recent.epochOf(landing.Version); isRecent {
+		return until > epoch+table.KeyEpochs
 	}
 	older, ok := x.older.(table.Aging)
 	return ok && landing.Version <= older.ForgottenIn(until)

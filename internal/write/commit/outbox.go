@@ -21,6 +21,9 @@ const (
 	patience = 2500 * time.Millisecond
 	// vacantPatience is the same for a turn that no one has claimed, however many successors come and go.
 	vacantPatience = 1500 * time.Millisecond
+
+	// manyAttempts of one origin in one pack and group are about 2,000 a second.
+	manyAttempts = 8
 )
 
 // outbox is the attempts that this node took from its own clients, and where it sends them.
@@ -56,6 +59,8 @@ type attempt struct {
 	began, sent time.Duration
 	// blocked: a node has said, since it last moved, that it waits for its own table.
 	blocked bool
+	// leftToRelay: it has not been forwarded, since its uploader has relayed it.
+	leftToRelay bool
 }
 
 // HasTimeLeft reports whether an entry is still worth submitting.
@@ -103,12 +108,30 @@ func (o *outbox) send(attempts []*attempt, to table.Incarnation) []Entry {
 		if a.state == answered {
 			continue
 		}
-		entries, a.sent = append(entries, a.Entry), o.now
+		entries, a.sent, a.leftToRelay = append(entries, a.Entry), o.now, false
 		if to != o.Self {
 			a.state, o.unheard = exposed, cmp.Or(o.unheard, o.now)
 		}
 	}
 	return entries
+}
+
+// leaveToRelays returns those of some new attempts that are to be forwarded at once. One that its uploader has relayed needs that only
+// if the relay is lost. A few such cost the holder little, but all of a hot table's would double its work. Those go once they are overdue.
+func (o *outbox) leaveToRelays(attempts []*attempt) (others []*attempt) {
+	if len(attempts) < manyAttempts || o.vacant != 0 || o.Mode == Classic {
+		return attempts
+	}
+	for i, a := range attempts {
+		if a.sent, a.leftToRelay = o.now, a.Relayed && i > 0; !a.leftToRelay { // The first shows whether the holder answers.
+			others = append(others, a)
+		}
+	}
+	return others
+}
+
+func (o *outbox) leftToRelays() []*attempt {
+	return slices.DeleteFunc(slices.Clone(o.attempts), func(a *attempt) bool { return !a.leftToRelay })
 }
 
 // expose notes that an attempt is in a swap of this node's.

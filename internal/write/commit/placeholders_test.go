@@ -106,7 +106,7 @@ func TestADeleteWaitsForNoPlaceholderOnASlowStore(t *testing.T) {
 	r, e := busy(t)
 	r.relay(r.placeholder(2))
 	r.expectVersions("1@0 ")
-	r.do(Message{From: 1, Kind: Convoys, Relay: Relay{[]table.Convoy{convoyOf(5, 3, r.write(scans, ofPeer))}, mostPlaceWait}})
+	r.do(Message{From: 1, Kind: Convoys, Relay: Relay{Convoys: []table.Convoy{convoyOf(5, 3, r.write(scans, ofPeer))}, Patience: mostPlaceWait}})
 	r.expectVersions("1@30 ")
 	r.forward(r.write(scans, ofPeer, func(next *Entry) { next.Write.Rows, next.Write.File, next.Change = 0, table.File{}, e.Change }))
 	r.expectVersions("1@0 ")

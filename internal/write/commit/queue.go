@@ -56,8 +56,8 @@ const (
 
 // waiting is an entry in the queue.
 type waiting struct {
-	Entry
 	state   waitingState
+	hash    uint32 // see nameHash
 	arrived time.Duration
 	// stamp is that of the last request that went to the catalog before it arrived. See copies.checked.
 	stamp uint64
@@ -66,6 +66,14 @@ type waiting struct {
 	// own and end say what is known of its name, and of its stream's end.
 	own, end archived
 	convoy   *convoy // or nil
+	Entry
+}
+
+func (w *waiting) nameHash() uint32 {
+	if w.hash == 0 {
+		w.hash = hashOf(w.Write.Name)
+	}
+	return w.hash
 }
 
 // about returns what is known of the entry's own name, or else of its stream's end.

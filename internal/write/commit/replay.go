@@ -108,7 +108,7 @@ func (r Replay) judge(t *tableCopy, entries []Entry, lookup LookupFunc) (version
 	if entries == nil {
 		return version{}, nil
 	}
-	j, v, names := &judge{tableCopy: t}, appendTo(t), map[table.Name]bool{}
+	j, v, names := &judge{tableCopy: t}, appendTo(t), new(nameSet)
 	for _, e := range entries {
 		w := &waiting{Entry: e}
 		if v.change = e.Change; r.Restoring && e.Change.Kind == table.Checkpoint {
@@ -129,7 +129,8 @@ func (r Replay) judge(t *tableCopy, entries []Entry, lookup LookupFunc) (version
 			return version{}, nil
 		}
 		j.note(w)
-		v.entries, names[w.Write.Name] = append(v.entries, w), true
+		names.add(w)
+		v.entries = append(v.entries, w)
 	}
 	return v, nil
 }

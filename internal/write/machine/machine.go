@@ -291,7 +291,7 @@ func (m *Machine) stepUploads(event upload.Event) {
 	// This node's own attempts must be waiting by now, since it may be their holder too.
 	for _, e := range durable {
 		if s := m.current; s != nil {
-			m.stepSession(s, commit.Relay(e))
+			m.stepSession(s, commit.Relay{Convoys: e.Convoys, Patience: e.Patience})
 		}
 	}
 }
