@@ -402,5 +402,9 @@ func (p *process) receive(e commit.Message) {
 	if key := (claim{e.Group, e.Ticket}); e.Kind == commit.Ack {
 		c.acks[key] = c.acks[key].with(e.From)
 	}
-	p.step(p.Bug.onReceive(c, e))
+	e = p.Bug.onReceive(c, e)
+	if session := p.writes.Session(e.To); session != nil && e.Kind == commit.Convoys {
+		e.Relay.Prepare(session.Archived)
+	}
+	p.step(e)
 }
