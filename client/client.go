@@ -156,6 +156,7 @@ func (c *Client) TablesAfter(ctx context.Context, after string, limit int) (page
 type Cluster struct {
 	View   uint64 `json:"view"`
 	Format uint32 `json:"format"` // the version of the stored forms and messages in use
+	Groups int    `json:"groups"` // how many turns the tables are divided among
 	Nodes  []Node `json:"nodes"`
 }
 
@@ -203,6 +204,11 @@ func (c *Client) Cluster(ctx context.Context) (Cluster, error) {
 // FinishUpgrade raises the cluster's format to the newest that its nodes have. It can't be undone.
 func (c *Client) FinishUpgrade(ctx context.Context) (Cluster, error) {
 	return call[Cluster](ctx, c, http.MethodPost, "/v1/cluster/finish-upgrade", nil)
+}
+
+// RaiseGroups divides the tables among more groups. Only a restore can undo it.
+func (c *Client) RaiseGroups(ctx context.Context, groups int) (Cluster, error) {
+	return call[Cluster](ctx, c, http.MethodPut, "/v1/cluster/groups", map[string]int{"groups": groups})
 }
 
 func tablePath(name string) string { return "/v1/tables/" + url.PathEscape(name) }

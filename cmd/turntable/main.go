@@ -52,7 +52,7 @@ func rootCommand() *cobra.Command {
 		tablesCommand(), describeCommand(), historyCommand(), rejectsCommand(), lastSequenceCommand(), statusCommand())
 	group("Change a table:", alterCommands()...)
 	group("Look after it:", tokenCommand(), topicCommand(), certsCommand(), verifyCommand(), backupCommand(), restoreCommand(),
-		packStoresCommand(), finishUpgradeCommand(), benchCommand())
+		packStoresCommand(), groupsCommand(), finishUpgradeCommand(), benchCommand())
 	root.AddCommand(versionCommand())
 	allowDays(root)
 	return root

@@ -93,6 +93,10 @@ func (c *Client) Heartbeat(ctx context.Context, h member.Heartbeat) (member.Hear
 // Propose swaps the view, which is the only way to join, leave, fence or raise the format.
 // It returns the view afterwards, and whether that is the one proposed.
 func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bool, error) {
+	return c.propose(ctx, p, nil)
+}
+
+func (c *Client) propose(ctx context.Context, p member.Propose, also []*pb.RequestOp) (member.View, bool, error) {
 	req := &pb.TxnRequest{
 		Compare: append(viewIs(p.Next.ID-1), notTooLate(ctx)...),
 		Success: []*pb.RequestOp{
@@ -106,7 +110,7 @@ func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bo
 		// One operation however many leave. Those who stay write theirs again when asked.
 		req.Success = append(req.Success, remove(heartbeatPrefix, endOf(heartbeatPrefix)))
 	}
-	req.Success = append(req.Success, putFormatsReached(p.Next.Format)...)
+	req.Success = append(append(req.Success, putFormatsReached(p.Next.Format)...), also...)
 	if p.Next.ID == 1 {
 		req.Success = append(req.Success, put(epochKey, number(1)))
 	}

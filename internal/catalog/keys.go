@@ -23,7 +23,7 @@ const (
 	// formatKey holds the oldest format of the build that wrote clusterKey, and never changes: the
 	// cluster's format is in the view. The first release's catalogs have none.
 	formatKey = Prefix + "format"
-	// groupsKey holds the number of groups of tables.
+	// groupsKey holds the number of groups of tables that the cluster began with. See also raisedGroupsKey.
 	groupsKey       = Prefix + "groups"
 	epochKey        = Prefix + "epoch"
 	epochAgeKey     = Prefix + "epoch-age" // see EpochAge

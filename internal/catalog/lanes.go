@@ -13,13 +13,14 @@ const lanePrefix = Prefix + "lane/"
 
 func laneKey(g table.Group) string { return lanePrefix + string(number(uint64(g))) }
 
-// OpenLanes ends the lanes of some groups, and returns the revision of their new ones, or 0 with an error.
-func (c *Client) OpenLanes(ctx context.Context, groups []table.Group) (int64, error) {
+// OpenLanes ends the lanes of some groups, and returns the revision of their new ones. That is 0 with an error, or unless
+// member.View.Groups is still raisedTo: the lanes would take the convoys of tables that have left them.
+func (c *Client) OpenLanes(ctx context.Context, groups []table.Group, raisedTo int) (int64, error) {
 	operations := []*pb.RequestOp{putChange()}
 	for _, g := range groups {
 		operations = append(operations, put(laneKey(g), nil))
 	}
-	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: operations})
+	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Compare: []*pb.Compare{groupsRaisedTo(raisedTo)}, Success: operations})
 	if err != nil || !resp.Succeeded {
 		return 0, err
 	}

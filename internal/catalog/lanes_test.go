@@ -46,7 +46,7 @@ func (l *laned) swap(anchor, lane, reach int64) table.Refusal {
 func TestASwapIsRefusedInAFormerLaneOrBeyondItsReach(t *testing.T) {
 	l := newLaned(t)
 	group := l.id.Group(table.DefaultGroups)
-	lane, err := l.OpenLanes(t.Context(), []table.Group{group})
+	lane, err := l.OpenLanes(t.Context(), []table.Group{group}, 0)
 	must(t, err)
 	if l.swap(0, lane-1, 0) != table.LaneMoved || l.LaneSeen(group) != lane || l.swap(0, lane, 0) != table.NotRefused {
 		t.Error("the lane is not compared")

@@ -55,7 +55,7 @@ func (c *Client) Traces(ctx context.Context) (keys []string, _ error) {
 	return keys, nil
 }
 
-// Groups returns the number of groups of tables, or 0 if the catalog is empty.
+// Groups returns the number of groups of tables that the cluster began with, or 0 if the catalog is empty.
 func (c *Client) Groups(ctx context.Context) (int, error) {
 	resp, err := c.do(ctx, get(groupsKey))
 	if err != nil {
@@ -111,7 +111,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 		return err
 	}
 	puts := putFormatsReached(all.View.Format)
-	groups := cmp.Or(all.Groups, table.DefaultGroups)
+	groups := cmp.Or(all.View.Groups, all.Groups, table.DefaultGroups)
 	var heads [table.MaxGroups]table.GroupHead
 	written := map[string]bool{}
 	for _, t := range all.Tables {

@@ -161,7 +161,8 @@ func (c *Client) checkGroups(stored []byte) error {
 	if stored == nil || c.config.Groups == 0 || numberAtEnd(stored) == uint64(c.config.Groups) {
 		return nil
 	}
-	return fmt.Errorf("the cluster divides its tables into %d groups and this node into %d (--groups), so %w",
+	return fmt.Errorf("the cluster divides its tables into %d groups and this node into %d (--groups), so %w. "+
+		"The flag is the number that the cluster began with, even after `turntable groups`",
 		numberAtEnd(stored), c.config.Groups, table.ErrUnsupportedFormat)
 }
 

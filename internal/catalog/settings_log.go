@@ -27,7 +27,7 @@ const (
 // loggedPrefixes start the keys that the log carries. It need not know what they mean.
 var loggedPrefixes = []string{
 	tokenPageKey, tokenNamePrefix, tokenRecordPrefix, namespacePrefix, declaredPrefix, topicPrefix,
-	groupsKey, settingPrefix + timingSetting, settingPrefix + calendarSetting,
+	groupsKey, raisedGroupsKey, settingPrefix + timingSetting, settingPrefix + calendarSetting,
 	tombstonePrefix, tokenBatchPrefix,
 }
 

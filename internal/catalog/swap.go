@@ -183,12 +183,15 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 	for _, t := range tables {
 		operations = append(operations, get(keptKey(t.Table)))
 	}
-	resp, err := c.do(ctx, append(operations, get(laneKey(g)), get(historyKey))...)
+	resp, err := c.do(ctx, append(operations, get(laneKey(g)), get(historyKey), get(raisedGroupsKey), get(changeKey))...)
 	if err != nil {
 		return loaded, err
 	}
 	loaded.Lane = max(lastChange(resp, len(operations)), lastChange(resp, len(operations)+1))
 	c.sawSwap(lastChange(resp, 0))
+	if loaded.Groups = int(numberAtEnd(valueOf(resp, len(operations)+2))); loaded.Groups != 0 {
+		c.sawSwap(lastChange(resp, len(operations)+3)) // A table may have had its last swap in its former group.
+	}
 	if loaded.Head, err = decodeGroupHead(g, valueOf(resp, 0)); err != nil {
 		return loaded, err
 	}

@@ -85,6 +85,17 @@ func (s *Session) FinishUpgrade(ctx context.Context) error {
 	})
 }
 
+// ShowGroups prints the number of groups in a node's answer.
+func (s *Session) ShowGroups(cluster client.Cluster, err error) error {
+	if err != nil {
+		return err
+	}
+	return s.show(map[string]int{"groups": cluster.Groups}, func() error {
+		_, err := fmt.Fprintf(s.Out, "the cluster has %s\n", count(int64(cluster.Groups), "group"))
+		return err
+	})
+}
+
 func (s *Session) whyNotReady(ctx context.Context, url string) string {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()

@@ -37,6 +37,9 @@ const FormatTokenBatches = FormatHistories
 // FormatQuotas lets a token have a quota.
 const FormatQuotas = FormatHistories
 
+// FormatMoreGroups lets a view raise the number of groups.
+const FormatMoreGroups = FormatHistories
+
 // OldestFormat is the lowest that this build can run at.
 const OldestFormat = FormatGuarded
 

@@ -11,7 +11,7 @@ type ID uint64
 
 // A cluster has one turn for each group of tables, so claims and catalog transactions do not grow with
 // the number of tables. More groups spread the holders' work, and cost the catalog more swaps
-// (journal/r3-4-groups.md). The catalog stores their number, and refuses a node that has another.
+// (journal/r3-4-groups.md). The catalog stores the number that the cluster began with, and refuses a node that has another. A view may raise it.
 const DefaultGroups, MaxGroups = 4, 32
 
 // Group numbers a group of tables, from 0.

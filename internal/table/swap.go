@@ -128,6 +128,7 @@ type News struct {
 type GroupSnapshot struct {
 	Head   GroupHead
 	Lane   int64 // as in Swap
+	Groups int   // to how many they had been raised, or 0
 	Tables []Snapshot
 	// TooLong lists the tables whose tails were left out, so as not to hold up the others.
 	TooLong []ID

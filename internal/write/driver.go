@@ -136,7 +136,7 @@ func (s *Service) carryOut(effect machine.Effect) {
 		go func() { s.post(machine.Confirmed{Confirm: e, Failed: s.config.Catalog.Confirm(s.ctx) != nil}) }()
 	case machine.OpenLanes:
 		go func() {
-			revision, _ := s.config.Catalog.OpenLanes(s.ctx, e.Groups) // The next write tries again.
+			revision, _ := s.config.Catalog.OpenLanes(s.ctx, e.Groups, e.RaisedTo) // The next write tries again.
 			s.post(machine.LanesOpened{OpenLanes: e, Revision: revision})
 		}()
 	case machine.Probe:
@@ -249,7 +249,7 @@ func (s *Service) call(request commit.Effect) commit.Event {
 		return loaded
 	case commit.LoadNames:
 		names, err := s.loadNames(e)
-		return commit.NamesLoaded{Table: e.Table, Root: e.Root, Names: names, Undelivered: undelivered(err)}
+		return commit.NamesLoaded{Group: e.Group, Table: e.Table, Root: e.Root, Names: names, Undelivered: undelivered(err)}
 	case commit.Sift:
 		ctx, cancel := store.WithTimeout(s.ctx, s.config.Store, storeWait)
 		defer cancel()

@@ -70,6 +70,10 @@ const (
 	UndeclaredVoid  Bug = "a holder goes past a convoy that no pack declares void"
 	LostPlaceholder Bug = "a pack lacks the placeholder that a holder was told of"
 	HastyDelete     Bug = "a delete that has taken a placeholder's place is acknowledged without its stamp"
+
+	LaneOfFormerGroups Bug = "a node opens lanes by a former number of groups"
+	LoadOfOtherGroups  Bug = "a load counts although the catalog had another number of groups"
+	TicketOfNewGroup   Bug = "a holder overlooks the ticket that a table has from its former group"
 )
 
 func (b Bug) onSwap(s *table.Swap, view uint64, head table.GroupHead) *table.Swap {
@@ -194,12 +198,18 @@ func (b Bug) onLoaded(e commit.Loaded, by *incarnation, c *catalog) commit.Loade
 	if b == OneTableFailsAll && len(e.Tables)+len(e.TooLong) < len(e.Load.Tables) {
 		return commit.Loaded{Load: e.Load, Failed: true}
 	}
+	if b == LoadOfOtherGroups {
+		e.Groups = by.process.status.View.Groups
+	}
 	if b == TornLoad {
 		e.Head = c.groups[e.Load.Group].head
 	}
 	for i := range e.Tables {
 		if s := &e.Tables[i]; b == ForgottenAnchor {
 			s.Changed = min(s.Changed, 1)
+		}
+		if b == TicketOfNewGroup {
+			e.Tables[i].Head.Ticket = table.Ticket{}
 		}
 		if s := &e.Tables[i]; b == LaggingLoad && !c.alive(by.Self) && len(s.Tail) > 0 {
 			s.Head.Version, s.Tail = s.Head.Version-uint64(len(s.Tail)), nil

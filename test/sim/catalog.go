@@ -31,6 +31,7 @@ type catalog struct {
 	requests int64 // for heartbeat records
 	epoch    table.Epoch
 	groups   [table.MaxGroups]group
+	raises   []snapshot // of the number of groups
 	tables   []*history
 	names
 	past
@@ -286,6 +287,9 @@ func (c *catalog) load(by *incarnation, e commit.Load) {
 	fail := func() { by.step(commit.Loaded{Load: e, Failed: true}) }
 	c.call(p, callTimeout, p.host.noCatalog || p.host.hung, fail, func(*request) func() {
 		reply := commit.Loaded{Load: e, GroupSnapshot: table.GroupSnapshot{Head: c.groups[e.Group].head, Lane: c.groups[e.Group].lane}, LastSwap: c.stamps.ofGroup[e.Group]}
+		if reply.Groups = c.view.Groups; reply.Groups != 0 {
+			reply.LastSwap = max(reply.LastSwap, c.raises[len(c.raises)-1].revision)
+		}
 		for _, asked := range e.Tables {
 			switch t := c.table(asked.Table); {
 			case t.noLoads:
@@ -322,7 +326,7 @@ func (c *catalog) trialSwap(by *incarnation, e commit.TrialSwap) {
 
 func (c *catalog) swap(by *incarnation, s *table.Swap) {
 	p, g := by.process, &c.groups[s.Group]
-	c.watch.onSwapSent(s)
+	c.watch.onSwapSent(s, c.groupsOfView(s.View))
 	look := p.lookFor(s)
 	fail := func() { by.step(c.Bug.onTimeout(s)) }
 	c.newest = c.call(p, callTimeout, p.host.losesSwaps() || p.host.fullSwapsHang, fail, func(r *request) func() {

@@ -12,7 +12,9 @@ import (
 func (c *catalog) openLanes(p *process, e machine.OpenLanes) {
 	fail := func() { p.step(machine.LanesOpened{OpenLanes: e}) }
 	c.call(p, callTimeout, p.host.losesSwaps(), fail, func(r *request) func() {
-		r.writes = true
+		if r.writes = true; e.RaisedTo != c.view.Groups && c.Bug != LaneOfFormerGroups {
+			return fail
+		}
 		c.counts[Lanes]++
 		c.stamps.revision++
 		reply := machine.LanesOpened{OpenLanes: e, Revision: c.stamps.revision}

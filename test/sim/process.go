@@ -278,7 +278,7 @@ func (p *process) step(event machine.Event) {
 	p.setTimer(event == commit.Wake{})
 	if p.status.Self != 0 && (!routine || len(effects) > 0) {
 		c := p.incarnation(p.status.Self)
-		for g := range table.Group(p.groupCount) {
+		for g := range table.Group(p.groupsIn(p.status.View)) {
 			p.watch.checkHolders(c, g)
 		}
 	}

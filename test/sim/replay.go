@@ -72,7 +72,7 @@ func (w *world) replay(t *history, s *table.Snapshot, revision int64) []table.Ve
 	var found []table.Convoy
 	for i := range t.convoys {
 		if c := &t.convoys[i]; c.Cursor.Compare(head.Cursor) > 0 {
-			if o := w.store.objects[c.Object]; o.durable && o.position.Revision >= revision-table.ReplayReach(w.groupCount) {
+			if o := w.store.objects[c.Object]; o.durable && o.position.Revision >= revision-table.ReplayReach(w.catalog.groupsAt(revision)) {
 				found = append(found, *c)
 			}
 		}

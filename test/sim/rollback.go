@@ -107,6 +107,7 @@ func (c *catalog) forgetMembers(then snapshot) {
 	c.counts[ForgottenJoins] += int(c.view.Issued - then.view.Issued)
 	c.counts[ForgottenEpochs] += int(c.epoch - then.epoch)
 	c.view, c.epoch, c.hostOf = then.view, then.epoch, c.hostOf[:then.view.Issued+1]
+	c.raises = slices.DeleteFunc(c.raises, func(r snapshot) bool { return r.view.ID > then.view.ID })
 	clear(c.records)
 }
 
@@ -138,8 +139,11 @@ func (c *catalog) forget(t *history, s *table.Snapshot) {
 }
 
 func (c *catalog) landReplayed(t *history, versions []table.Version) {
-	g := t.id.Group(c.groupCount)
+	g := t.id.Group(c.groupsIn(c.view))
 	s := &table.Swap{Group: g, Parent: c.groups[g].head, Ticket: c.groups[g].head.Ticket, Versions: versions}
+	if s.Ticket.Less(t.head.Ticket) { // which is of its former group
+		s.Ticket = t.head.Ticket
+	}
 	for _, v := range versions {
 		v.Record.Ticket = s.Ticket
 	}

@@ -85,6 +85,8 @@ func (a *words) direct(verb string) bool {
 	case "groups":
 		a.groupCount, a.catalog.tables = a.number(), nil
 		a.catalog.addTable(0)
+	case "more-groups":
+		a.catalog.raiseGroups(a.number())
 	case "zones":
 		a.zones, a.zoneRun = a.number(), 1
 		if a.accept("of") {

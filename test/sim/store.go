@@ -178,7 +178,7 @@ func (s *store) loadNames(by *incarnation, e commit.LoadNames) {
 	// A manifest that has been replaced may have been deleted.
 	found := func() bool { return !t.noNames && (e.Root.Manifest == t.root.Manifest || s.chance(0.5)) }
 	s.readNames(by.process, func(ok bool) {
-		reply := commit.NamesLoaded{Table: e.Table, Root: e.Root, Undelivered: !ok}
+		reply := commit.NamesLoaded{Group: e.Group, Table: e.Table, Root: e.Root, Undelivered: !ok}
 		if ok && found() {
 			reply.Names = s.manifests[e.Root.Manifest]
 		}

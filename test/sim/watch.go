@@ -99,14 +99,14 @@ func (w *watch) onPut() {
 // onLoad checks what package catalog demands of a load.
 func (w *watch) onLoad(e commit.Load) {
 	for _, asked := range e.Tables {
-		if asked.Table.Group(w.groupCount) != e.Group || asked.Version > w.catalog.table(asked.Table).head.Version || len(e.Tables) > 40 {
+		if !w.catalog.hasBeenIn(asked.Table, e.Group) || asked.Version > w.catalog.table(asked.Table).head.Version || len(e.Tables) > 40 {
 			w.violate(Protocol, "the catalog cannot serve %+v", e)
 		}
 	}
 }
 
 // onSwapSent checks that etcd would take the swap, and that all its rows are durable already.
-func (w *watch) onSwapSent(s *table.Swap) {
+func (w *watch) onSwapSent(s *table.Swap, groups int) {
 	operations, naming := 1, 0
 	for _, v := range s.Versions {
 		if operations++; v.Root != nil {
@@ -115,7 +115,7 @@ func (w *watch) onSwapSent(s *table.Swap) {
 		if c := &v.Record.Change; c.Name != "" || c.Releases() != "" {
 			operations, naming = operations+4, naming+1
 		}
-		if v.Table.Group(w.groupCount) != s.Group || operations > 512 || naming > 1 {
+		if v.Table.Group(groups) != s.Group || operations > 512 || naming > 1 {
 			w.violate(Protocol, "the catalog cannot take %s", describe(commit.Swap{Swap: s}))
 		}
 		for i := range v.Record.Writes {

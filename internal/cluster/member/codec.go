@@ -9,7 +9,7 @@ import (
 
 // Proto returns v's stored form.
 func (v *View) Proto() *pb.View {
-	p := &pb.View{Id: v.ID, Issued: uint64(v.Issued), Format: uint32(v.Format)}
+	p := &pb.View{Id: v.ID, Issued: uint64(v.Issued), Format: uint32(v.Format), Groups: uint32(v.Groups)}
 	p.ProtoReflect().SetUnknown([]byte(v.unknown))
 	for _, m := range v.Members {
 		p.Members = append(p.Members, m.proto())
@@ -42,7 +42,10 @@ func memberFromProto(p *pb.View_Member) Member {
 func ViewFromProto(p *pb.View) (View, error) {
 	v := View{
 		ID: p.GetId(), Issued: table.Incarnation(p.GetIssued()), Format: table.Format(p.GetFormat()),
-		unknown: string(p.ProtoReflect().GetUnknown()),
+		Groups: int(p.GetGroups()), unknown: string(p.ProtoReflect().GetUnknown()),
+	}
+	if p.GetGroups() > table.MaxGroups {
+		return View{}, table.ErrMalformed
 	}
 	for i, m := range p.GetMembers() {
 		if i > 0 && m.Incarnation <= p.Members[i-1].Incarnation {

@@ -71,6 +71,8 @@ type View struct {
 	// Format is the cluster's. No member's NewestFormat is below it: the catalog takes no
 	// proposal from such a node.
 	Format table.Format
+	// Groups is the number of groups of tables, or 0 while that is the one that the cluster began with.
+	Groups int
 
 	unknown string // as in Member
 }
@@ -132,7 +134,7 @@ func (v View) evictionsOf(name string) (n int) {
 
 // without returns the next view, less the members that verdicts names.
 func (v View) without(verdicts map[table.Incarnation]Reason, by string) View {
-	next := View{ID: v.ID + 1, Issued: v.Issued, Departures: slices.Clone(v.Departures), Format: v.Format, unknown: v.unknown}
+	next := View{ID: v.ID + 1, Issued: v.Issued, Departures: slices.Clone(v.Departures), Format: v.Format, Groups: v.Groups, unknown: v.unknown}
 	for _, m := range v.Members {
 		if reason, gone := verdicts[m.Incarnation]; gone {
 			next.Departures = append(next.Departures, Departure{m.Incarnation, m.Name, reason, by, next.ID, v.Issued})
@@ -179,6 +181,21 @@ func (v View) Upgraded(own table.Format) (View, error) {
 	}
 	next := v.without(nil, "")
 	next.Format = target
+	return next, nil
+}
+
+// WithGroups returns the next view, with so many groups, or v if it has them already. first is the number that the cluster began with.
+func (v View) WithGroups(groups, first int) (View, error) {
+	switch now := cmp.Or(v.Groups, first); {
+	case groups == now:
+		return v, nil
+	case groups < now || groups > table.MaxGroups:
+		return v, table.Invalidf("the cluster has %d groups, which can be raised to at most %d; only a restore can lower the number", now, table.MaxGroups)
+	case !v.Format.Allows(table.FormatMoreGroups):
+		return v, table.Invalidf("more groups need the cluster to be at format %d: upgrade every node, and run turntable finish-upgrade", table.FormatMoreGroups)
+	}
+	next := v.without(nil, "")
+	next.Groups = groups
 	return next, nil
 }
 

@@ -25,12 +25,14 @@ const (
 )
 
 type View struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Issued        uint64                 `protobuf:"varint,2,opt,name=issued,proto3" json:"issued,omitempty"`
-	Members       []*View_Member         `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	Departures    []*View_Departure      `protobuf:"bytes,4,rep,name=departures,proto3" json:"departures,omitempty"`
-	Format        uint32                 `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Issued     uint64                 `protobuf:"varint,2,opt,name=issued,proto3" json:"issued,omitempty"`
+	Members    []*View_Member         `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	Departures []*View_Departure      `protobuf:"bytes,4,rep,name=departures,proto3" json:"departures,omitempty"`
+	Format     uint32                 `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
+	// From format 5 on: the number of groups of tables, if it has been raised.
+	Groups        uint32 `protobuf:"varint,6,opt,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +98,13 @@ func (x *View) GetDepartures() []*View_Departure {
 func (x *View) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
+	}
+	return 0
+}
+
+func (x *View) GetGroups() uint32 {
+	if x != nil {
+		return x.Groups
 	}
 	return 0
 }
@@ -566,7 +575,7 @@ var File_member_proto protoreflect.FileDescriptor
 
 const file_member_proto_rawDesc = "" +
 	"\n" +
-	"\fmember.proto\x12\tturntable\"\xb9\x04\n" +
+	"\fmember.proto\x12\tturntable\"\xd1\x04\n" +
 	"\x04View\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06issued\x18\x02 \x01(\x04R\x06issued\x120\n" +
@@ -574,7 +583,8 @@ const file_member_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x04 \x03(\v2\x19.turntable.View.DepartureR\n" +
 	"departures\x12\x16\n" +
-	"\x06format\x18\x05 \x01(\rR\x06format\x1a\xeb\x01\n" +
+	"\x06format\x18\x05 \x01(\rR\x06format\x12\x16\n" +
+	"\x06groups\x18\x06 \x01(\rR\x06groups\x1a\xeb\x01\n" +
 	"\x06Member\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x12\n" +

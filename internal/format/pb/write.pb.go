@@ -269,6 +269,7 @@ type CommitMessage struct {
 	// From format 4 on: the catalog's revision at the last swap that the sender knows of.
 	LastSwap      int64    `protobuf:"varint,11,opt,name=last_swap,json=lastSwap,proto3" json:"last_swap,omitempty"`
 	History       *History `protobuf:"bytes,12,opt,name=history,proto3" json:"history,omitempty"` // that has last_swap
+	Groups        uint32   `protobuf:"varint,16,opt,name=groups,proto3" json:"groups,omitempty"`  // as in the sender's view
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +416,13 @@ func (x *CommitMessage) GetHistory() *History {
 		return x.History
 	}
 	return nil
+}
+
+func (x *CommitMessage) GetGroups() uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return 0
 }
 
 type isCommitMessage_Kind interface {
@@ -1156,7 +1164,7 @@ const file_write_proto_rawDesc = "" +
 	"\bleft_out\x18\x14 \x03(\bR\aleftOut\x12\x16\n" +
 	"\x06issued\x18\x15 \x01(\x04R\x06issued\x12\x14\n" +
 	"\x05round\x18\x16 \x01(\x04R\x05round\x12\x1c\n" +
-	"\tunhurried\x18\x17 \x01(\x06R\tunhurriedJ\x04\b\x04\x10\x05\"\xa7\x0e\n" +
+	"\tunhurried\x18\x17 \x01(\x06R\tunhurriedJ\x04\b\x04\x10\x05\"\xbf\x0e\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -1170,7 +1178,8 @@ const file_write_proto_rawDesc = "" +
 	"\tlane_over\x18\x0e \x01(\v2\x11.turntable.CursorH\x00R\blaneOver\x123\n" +
 	"\x04void\x18\x0f \x01(\v2\x1d.turntable.CommitMessage.VoidH\x00R\x04void\x12\x1b\n" +
 	"\tlast_swap\x18\v \x01(\x03R\blastSwap\x12,\n" +
-	"\ahistory\x18\f \x01(\v2\x12.turntable.HistoryR\ahistory\x1a\xbf\x01\n" +
+	"\ahistory\x18\f \x01(\v2\x12.turntable.HistoryR\ahistory\x12\x16\n" +
+	"\x06groups\x18\x10 \x01(\rR\x06groups\x1a\xbf\x01\n" +
 	"\x03Ack\x12)\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x11.turntable.TicketR\x06ticket\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +

@@ -215,8 +215,6 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 	if err != nil {
 		return all, err
 	}
-	all.Groups = cmp.Or(o.Groups, all.Groups)
-
 	for move, err := range objects.List(ctx, table.PackMovesPrefix, table.PackMovesPrefix+newest.position().String()) {
 		if err == nil {
 			all.Settings[table.PackStoresSetting], err = objects.Get(ctx, move.Key, 0, -1)
@@ -254,6 +252,7 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 	all.EndEras(known)
 	first := table.Incarnation(all.Epoch) * incarnationsPerEpoch
 	all.View = member.View{ID: uint64(first), Issued: first, Format: report.Format}
+	all.SetGroups(o.Groups)
 	return all, err
 }
 

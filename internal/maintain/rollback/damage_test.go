@@ -33,7 +33,7 @@ func newCrashed(t *testing.T) *crashed {
 		must(t, c.catalog.NoteKept(t.Context(), id, new(table.Record)))
 	}
 	var err error
-	c.lane.Revision, err = c.catalog.OpenLanes(t.Context(), []table.Group{0, 1, 2, 3})
+	c.lane.Revision, err = c.catalog.OpenLanes(t.Context(), []table.Group{0, 1, 2, 3}, 0)
 	must(t, err)
 	return c
 }

@@ -152,7 +152,11 @@ func (g *Guard) plan(ctx context.Context, before catalog.Standing) (p plan) {
 	if p.groups, p.err = g.Catalog.Groups(ctx); err != nil || p.err != nil || last.Revision == 0 {
 		return plan{err: cmp.Or(err, p.err)}
 	}
-	p.groups, p.epoch = cmp.Or(p.groups, table.DefaultGroups), last.Epoch+1-min(last.Epoch+1, table.OpenEpochs)
+	view, err := g.Catalog.View(ctx)
+	if err != nil {
+		return plan{err: err}
+	}
+	p.groups, p.epoch = cmp.Or(view.Groups, p.groups, table.DefaultGroups), last.Epoch+1-min(last.Epoch+1, table.OpenEpochs)
 	if p.from = max(before.LastSwap-table.ReplayReach(p.groups), 0); before.Claim.By != 0 {
 		p.from = before.Claim.From
 	}
@@ -316,7 +320,10 @@ func (g *Guard) swapAll(ctx context.Context, p plan, s table.Swap) error {
 	if err != nil {
 		return err
 	}
-	s.Parent, s.Ticket.Counter, s.Lane, s.StoreRestarts = p.heads[s.Group], loaded.Head.Ticket.Counter+1, loaded.Lane, p.restarts
+	s.Parent, s.Lane, s.StoreRestarts = p.heads[s.Group], loaded.Lane, p.restarts
+	for _, head := range p.heads { // A table's last ticket may be of its former group.
+		s.Ticket.Counter = max(s.Ticket.Counter, head.Ticket.Counter+1)
+	}
 	var versions []table.Version
 	for id, some := range p.versions {
 		if id.Group(p.groups) == s.Group {

@@ -190,7 +190,7 @@ func (m *Monitor) gather(ctx context.Context) Status {
 	if m.config.Working != nil {
 		owners = m.config.Working()
 	}
-	addTurns(s.Tables, owners, reports, m.config.Hot(), m.config.Groups)
+	addTurns(s.Tables, owners, reports, m.config.Hot(), cmp.Or(view.Groups, m.config.Groups))
 	for _, d := range slices.Backward(view.Departures) {
 		s.Departures = append(s.Departures, Departure{d.Name, d.Incarnation, d.Reason != member.Drained, d.Reason, d.By, d.View})
 	}

@@ -98,6 +98,7 @@ type Archive interface {
 type Cluster struct {
 	View   uint64          `json:"view"`
 	Format table.Format    `json:"format"`
+	Groups int             `json:"groups"`
 	Nodes  []member.Member `json:"nodes"`
 }
 
@@ -128,6 +129,9 @@ type Config struct {
 	Standing func() *member.Status
 	// FinishUpgrade raises the cluster's format to the newest that its members have.
 	FinishUpgrade func(context.Context) error
+	// FirstGroups is the number of groups that the cluster began with.
+	FirstGroups int
+	RaiseGroups func(ctx context.Context, groups int) error
 
 	// Other packages' handlers. Each sees the whole path, and a nil one is not served.
 	Metrics http.Handler // /metrics, open to all

@@ -84,6 +84,7 @@ func newFake() (*fake, Config) {
 		Writes: f, Account: f, Catalog: f, Archive: history, Auth: testTokens{}, MaxBody: testMaxBody, Log: slog.New(slog.DiscardHandler),
 		Scanner:       scan.New(scan.Config{Catalog: f, Store: f.store, Archive: history, CacheBytes: 1}),
 		View:          func(context.Context) (member.View, error) { return member.View{ID: 1}, nil },
+		RaiseGroups:   func(context.Context, int) error { return nil },
 		FinishUpgrade: func(context.Context) error { return nil },
 		Iceberg:       http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.URL.Path) }),
 	}

@@ -627,6 +627,32 @@ paths:
         "403": *refused
         "503": *later
 
+  /v1/cluster/groups:
+    put:
+      operationId: raiseGroups
+      summary: Raise the number of groups that the tables are divided among (admin of all tables)
+      description: Writes go on meanwhile. It is safe to repeat. A lower number than the cluster has gets 400.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [groups]
+              properties:
+                groups: {type: integer, minimum: 1, maximum: 32}
+      responses:
+        "200":
+          description: The view afterwards.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "503": *later
+        "504": *later
+
   /v1/status:
     get:
       operationId: status
@@ -973,10 +999,11 @@ components:
         older_than: {type: string, description: The time before which an expiry removed rows.}
     Cluster:
       type: object
-      required: [view, format, nodes]
+      required: [view, format, groups, nodes]
       properties:
         view: *count
         format: *count
+        groups: *count
         nodes:
           type: array
           items:

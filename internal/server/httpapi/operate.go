@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"encoding/json"
@@ -69,7 +70,7 @@ func (h *handler) cluster(w http.ResponseWriter, r *http.Request) error {
 	}
 	// That read has shown this node a revision which has all that was acknowledged before.
 	w.Header().Set(revisionHeader, strconv.FormatInt(h.Catalog.StartRevision(), 10))
-	sendJSON(w, http.StatusOK, jsonType, Cluster{view.ID, view.Format, append([]member.Member{}, view.Members...)})
+	sendJSON(w, http.StatusOK, jsonType, Cluster{view.ID, view.Format, cmp.Or(view.Groups, h.FirstGroups), append([]member.Member{}, view.Members...)})
 	return nil
 }
 
@@ -77,6 +78,21 @@ func (h *handler) finishUpgrade(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
 	defer cancel()
 	if err := h.FinishUpgrade(ctx); err != nil {
+		return err
+	}
+	return h.cluster(w, r)
+}
+
+func (h *handler) raiseGroups(w http.ResponseWriter, r *http.Request) error {
+	var body struct {
+		Groups int `json:"groups"`
+	}
+	if err := h.receiveJSON(w, r, &body, `{"groups": 16}`); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
+	defer cancel()
+	if err := h.RaiseGroups(ctx, body.Groups); err != nil {
 		return err
 	}
 	return h.cluster(w, r)

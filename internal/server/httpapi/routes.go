@@ -61,6 +61,7 @@ func (h *handler) routes() []route {
 		{http.MethodGet, "/v1/tables", auth.Read, h.listTables},
 		{http.MethodGet, "/v1/cluster", auth.Read, h.cluster},
 		{http.MethodPost, "/v1/cluster/finish-upgrade", auth.Admin, h.unlimited(h.finishUpgrade)},
+		{http.MethodPut, "/v1/cluster/groups", auth.Admin, h.unlimited(h.raiseGroups)},
 		{http.MethodPost, "/v1/tokens", auth.Admin, h.unlimited(h.createToken)},
 		{http.MethodGet, "/v1/tokens", auth.Admin, h.unlimited(h.listTokens)},
 		{http.MethodDelete, "/v1/tokens/{name}", auth.Admin, h.unlimited(h.revokeToken)},

@@ -123,7 +123,7 @@ func orderStreams(n int, place func(int) *Entry) {
 
 // relay sends the group's share of some convoys to its holder.
 func (g *group) relay(r Relay) {
-	r.Convoys = slices.DeleteFunc(slices.Clone(r.Convoys), func(c table.Convoy) bool { return c.Table.Group(g.Groups) != g.id })
+	r.Convoys = slices.DeleteFunc(slices.Clone(r.Convoys), func(c table.Convoy) bool { return !g.has(c.Table) })
 	if len(r.Convoys) == 0 || g.membership != active {
 		return
 	}
@@ -190,7 +190,7 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 	named, _ := table.ParsePosition(strings.TrimPrefix(r.Convoys[0].Object, table.PackPrefix))
 	for i := range r.Convoys {
 		sent := &r.Convoys[i]
-		if sent.Table.Group(g.Groups) != g.id {
+		if !g.has(sent.Table) {
 			continue
 		}
 		t := g.copies.get(sent.Table)

@@ -41,6 +41,8 @@ type copies struct {
 	// head is the newest that this node has seen. It has seen every swap above unbroken too.
 	head     table.GroupHead
 	unbroken uint64
+	// highest is the last ticket of any table that it has loaded. One that has come from another group may have a higher one than head.
+	highest table.Ticket
 	// known is the highest sequence number that it has heard of.
 	known uint64
 	// opened is as table.Swap.Lane, and revision is the catalog's at the last swap of any group, as far as this node knows.
@@ -136,7 +138,7 @@ func (c *copies) want(t *tableCopy) {
 	// Only with the names that a checkpoint has archived can the copy forget its own.
 	if t.root.Manifest != t.index.olderRoot.Manifest && !t.loadingNames {
 		t.loadingNames = true
-		c.emit(LoadNames{Table: t.id, Root: t.root, Urgent: !t.index.complete()})
+		c.emit(LoadNames{Group: c.group, Table: t.id, Root: t.root, Urgent: !t.index.complete()})
 	}
 	// While a swap is in flight, a newer head may just be that swap's.
 	if t.loading || c.current(t) || c.swapping && c.follows(t) || !t.long && c.loads >= maxLoads {
@@ -182,7 +184,7 @@ func (c *copies) onLoaded(e *Loaded) {
 	} else {
 		c.onLoadEnded(e.Failed)
 	}
-	if e.Failed {
+	if e.Failed = e.Failed || e.Groups != c.view.Groups; e.Failed { // See regroup.go.
 		c.restUntil = c.now + member.TickInterval
 	} else {
 		c.observe(e.Head, e.Load.Stamp)
@@ -203,6 +205,9 @@ func (c *copies) onLoaded(e *Loaded) {
 			t.adopt(&e.Tables[i], e.indexes[t.id])
 			t.kept, t.keptAsOf = slices.Contains(e.Kept, t.id) && t.head == e.Tables[i].Head, e.Load.Stamp
 			t.valid, t.asOf, t.long, t.restUntil = true, e.Head.Sequence, false, 0
+			if c.highest.Less(t.head.Ticket) {
+				c.highest = t.head.Ticket
+			}
 			c.readEpoch = max(c.readEpoch, e.Tables[i].Epoch)
 			c.epoch = max(c.epoch, c.readEpoch)
 		}

@@ -39,6 +39,7 @@ type (
 		Zones   placement.Zones
 		Memory  int64 // of the smallest member
 		Format  table.Format
+		Groups  int // as in member.View
 	}
 	// QuorumChanged says whether the node reaches most of its peers, and the catalog.
 	QuorumChanged struct{ HasQuorum bool }
@@ -58,6 +59,7 @@ type (
 	}
 	// NamesLoaded answers LoadNames. Names is nil if it failed.
 	NamesLoaded struct {
+		Group table.Group
 		Table table.ID
 		Root  table.Root
 		Names table.OlderNames
@@ -120,6 +122,7 @@ type (
 	}
 	// LoadNames fetches the summary of a root's archived names.
 	LoadNames struct {
+		Group table.Group
 		Table table.ID
 		Root  table.Root
 		// Urgent: writes wait for it. Otherwise an older one still serves.
@@ -127,6 +130,7 @@ type (
 	}
 	// Lookup searches the archived names for one that their summary may hold.
 	Lookup struct {
+		Group   table.Group
 		Table   table.ID
 		Attempt table.Attempt
 		Name    table.Name

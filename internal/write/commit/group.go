@@ -44,7 +44,7 @@ func newGroup(e *env, id table.Group, r *roles, t *trial) group {
 		outbox:  outbox{env: e, to: e.Self},
 		turns:   turns{env: e, Line: &r.lines[id], trial: t},
 		queue:   queue{entries: map[table.Attempt]*waiting{}, tables: map[table.ID]*tableQueue{}},
-		lookups: lookups{env: e, tables: map[table.ID]*tableLookups{}},
+		lookups: lookups{env: e, group: id, tables: map[table.ID]*tableLookups{}},
 		copies:  copies{env: e, group: id, tables: map[table.ID]*tableCopy{}},
 		holder:  holder{holds: holds{}},
 	}

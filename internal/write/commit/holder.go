@@ -58,7 +58,7 @@ func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool
 	var blocked []Result
 	for i := range entries {
 		e := &entries[i]
-		if e.Write.Attempt.Origin != from || e.Table.Group(g.Groups) != g.id {
+		if e.Write.Attempt.Origin != from || !g.has(e.Table) {
 			continue
 		}
 		t := g.copies.get(e.Table)
@@ -96,6 +96,7 @@ func (g *group) serve() {
 	g.gathered = 0
 	g.holds.advance(g.now)
 	g.turns.outbid(g.copies.head.Ticket)
+	g.turns.outbid(g.copies.highest)
 	d := g.choose(g.turns.holding() && g.membership == active && g.badView != g.view.ID)
 	if len(d.versions) > 0 {
 		g.flight = &flight{Swap: d.swap(g.turns.Held()), versions: d.versions, asked: g.now, stamp: g.copies.nextStamp()}
@@ -246,6 +247,9 @@ func (g *group) onLanded(f *flight, revision int64) {
 // onRefused puts a swap's entries back. An earlier copy of it may be what moved the head;
 // then the tables are loaded again, and their names are found to have landed.
 func (g *group) onRefused(f *flight, e Swapped) {
+	if e.Refusal == table.ViewMoved {
+		f.stamp = 0 // It checks no copy, since tables may have left the group.
+	}
 	g.copies.observe(e.Head, f.stamp)
 	for _, v := range f.versions {
 		for _, w := range v.entries {
@@ -255,6 +259,7 @@ func (g *group) onRefused(f *flight, e Swapped) {
 	switch e.Refusal {
 	case table.ViewMoved:
 		g.badView = f.View
+		g.dropMoved()
 	case table.NameTaken:
 		// The group's head had not moved, so no copy of the swap's one entry has landed, and now none can.
 		w := f.versions[0].entries[0]

@@ -9,6 +9,7 @@ const maxLookups = 128
 // lookups sends each table's lookups in order of arrival.
 type lookups struct {
 	*env
+	group    table.Group
 	tables   map[table.ID]*tableLookups
 	inFlight int
 	toSift   []table.ID // those that have unsifted names, and no Sift in flight
@@ -32,7 +33,7 @@ func (l *lookups) add(w *waiting, name table.Name, x *index) {
 		l.tables[w.Table] = t
 	}
 	w.state, w.blocked = lookingUp, true
-	asked := lookup{Lookup{w.Table, w.Write.Attempt, name, x.older, x.olderRoot.Through}, w}
+	asked := lookup{Lookup{l.group, w.Table, w.Write.Attempt, name, x.older, x.olderRoot.Through}, w}
 	if !overflows(x.older) {
 		t.waiting = append(t.waiting, asked)
 		l.send(t)

@@ -17,7 +17,7 @@
 //   - backlog.go has the tables that take no more writes.
 //
 // judge.go decides about one write, given its table's copy, and draft.go fills a swap with those that pass.
-// replay.go uses both to make again the versions that a catalog has forgotten.
+// regroup.go moves tables to other groups. replay.go uses both to make again the versions that a catalog has forgotten.
 //
 // One Machine serves one incarnation. Once fenced it only settles the writes that it had
 // taken; the node joins again with a new one.
@@ -30,7 +30,6 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
-	"github.com/turntable-db/turntable/internal/write/turn"
 )
 
 // resendAfter is how long a claim, a forward or a late swap goes unanswered before it is sent again.
@@ -56,7 +55,7 @@ type Config struct {
 	Name string
 	Mode Mode
 	// These have their defaults if zero.
-	Groups     int
+	Groups     int // until a view raises it
 	TurnLength time.Duration
 	MaxTail    TailSize
 }
@@ -117,12 +116,9 @@ type Machine struct {
 func New(c Config) *Machine {
 	c.TurnLength, c.MaxTail = cmp.Or(c.TurnLength, DefaultTurnLength), cmp.Or(c.MaxTail, DefaultMaxTail)
 	c.Groups = cmp.Or(c.Groups, table.DefaultGroups)
-	m := &Machine{env: env{Config: c}, groups: make([]group, c.Groups), leastTail: c.MaxTail}
+	m := &Machine{env: env{Config: c}, leastTail: c.MaxTail}
 	m.roles.env, m.trial.env = &m.env, &m.env
-	for i := range m.groups {
-		m.roles.lines[i] = turn.NewLine(c.Self)
-		m.groups[i] = newGroup(&m.env, table.Group(i), &m.roles, &m.trial)
-	}
+	m.addGroups()
 	return m
 }
 
@@ -156,12 +152,12 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		}
 		m.groups[e.Load.Group].advance()
 	case NamesLoaded:
-		m.groups[e.Table.Group(m.Groups)].copies.onNamesLoaded(e)
-		m.groups[e.Table.Group(m.Groups)].advance()
+		m.groups[e.Group].copies.onNamesLoaded(e)
+		m.groups[e.Group].advance()
 	case Sifted:
-		m.groups[e.Sift.Table.Group(m.Groups)].onSifted(e)
+		m.groups[e.Sift.Group].onSifted(e)
 	case LookedUp:
-		m.groups[e.Lookup.Table.Group(m.Groups)].onLookedUp(e)
+		m.groups[e.Lookup.Group].onLookedUp(e)
 	case Wake:
 		m.each((*group).advance)
 	case Tick:
@@ -242,7 +238,10 @@ func (m *Machine) adopt(v ViewChanged) {
 	if m.view.ID == 0 {
 		m.briefing.joined = m.now
 	}
-	old := m.peers
+	old, regrouped := m.peers, v.Groups != m.view.Groups
+	if regrouped {
+		m.regroup(v.Groups)
+	}
 	m.roles.rememberZones()
 	m.view, m.peers = v, difference(v.Members, []table.Incarnation{m.Self})
 	m.MaxTail = m.leastTail.grownFor(v.Memory)
@@ -253,6 +252,9 @@ func (m *Machine) adopt(v ViewChanged) {
 	}
 	joined, gone := difference(m.peers, old), difference(old, m.peers)
 	m.each(func(g *group) { g.onView(joined, gone) })
+	if regrouped {
+		m.each((*group).forwardAgain)
+	}
 	m.each((*group).advance)
 }
 

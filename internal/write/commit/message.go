@@ -21,6 +21,7 @@ type Message struct {
 	// LastSwap is the catalog's revision at the last swap that the sender knows of. Only package machine uses it.
 	LastSwap int64
 	History  table.History // that has LastSwap
+	Groups   int           // as in the sender's member.View, and likewise
 
 	Ticket table.Ticket // Claim, Ack
 
@@ -64,6 +65,7 @@ const (
 // Proto returns m's form on the wire.
 func (m *Message) Proto() *pb.CommitMessage {
 	p := &pb.CommitMessage{From: uint64(m.From), To: uint64(m.To), Group: uint32(m.Group), LastSwap: m.LastSwap, History: m.History.Proto()}
+	p.Groups = uint32(m.Groups)
 	switch m.Kind {
 	case Claim:
 		p.Kind = &pb.CommitMessage_Claim{Claim: m.Ticket.Proto()}
@@ -148,6 +150,7 @@ func MessageFromProto(p *pb.CommitMessage) (m Message, err error) {
 		return m, table.ErrMalformed
 	}
 	m = Message{From: table.Incarnation(p.From), To: table.Incarnation(p.To), Group: table.Group(p.Group), LastSwap: p.LastSwap, History: table.HistoryFromProto(p.History)}
+	m.Groups = int(p.Groups)
 	switch kind := p.Kind.(type) {
 	case *pb.CommitMessage_Claim:
 		m.Kind = Claim

@@ -67,17 +67,36 @@ type attempt struct {
 func (e *Entry) HasTimeLeft() bool { return e.Waited < writeDeadline-resendAfter }
 
 func (o *outbox) add(e *Entry) *attempt {
-	at, found := o.search(e.Write.Attempt.Serial)
-	if found {
-		assert(o.attempts[at].state == answered, "an attempt is submitted again only after its result")
-		o.attempts = slices.Delete(o.attempts, at, at+1)
-	}
 	a := &attempt{Entry: *e, began: o.now}
 	if e.InLane {
 		a.state = exposed
 	}
-	o.attempts, o.open = slices.Insert(o.attempts, at, a), o.open+1
+	o.insert(a)
 	return a
+}
+
+func (o *outbox) insert(a *attempt) {
+	at, found := o.search(a.Write.Attempt.Serial)
+	if found {
+		assert(o.attempts[at].state == answered, "an attempt is submitted again only after its result")
+		o.attempts = slices.Delete(o.attempts, at, at+1)
+	}
+	o.attempts, o.open = slices.Insert(o.attempts, at, a), o.open+1
+}
+
+// remove takes out some of the attempts that have no answer, and returns them.
+func (o *outbox) remove(which func(*attempt) bool) (removed []*attempt) {
+	o.attempts = slices.DeleteFunc(o.attempts, func(a *attempt) bool {
+		if a.state != answered && which(a) {
+			removed = append(removed, a)
+			return true
+		}
+		return a.state == answered
+	})
+	if o.open -= len(removed); o.open == 0 {
+		o.unheard = 0
+	}
+	return removed
 }
 
 func (o *outbox) search(serial uint64) (at int, found bool) {

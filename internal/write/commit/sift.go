@@ -8,6 +8,7 @@ const maxSiftNames = 1 << 16
 type (
 	// Sift takes the place of many lookups in archived names whose summaries don't fit into memory.
 	Sift struct {
+		Group   table.Group
 		Table   table.ID
 		Names   []table.Name
 		In      table.OlderNames
@@ -36,7 +37,7 @@ func (l *lookups) sendSifts() {
 		n := min(len(t.unsifted), maxSiftNames)
 		t.sifting, t.unsifted = t.unsifted[:n], append([]lookup(nil), t.unsifted[n:]...)
 		newest := &t.sifting[n-1]
-		sift := Sift{Table: id, Names: make([]table.Name, n), In: newest.In, Through: newest.Through}
+		sift := Sift{Group: l.group, Table: id, Names: make([]table.Name, n), In: newest.In, Through: newest.Through}
 		for i := range t.sifting {
 			sift.Names[i] = t.sifting[i].Name
 		}

@@ -86,7 +86,8 @@ type (
 	}
 	// OpenLanes writes the lane keys of some groups in the catalog, which counts as a swap for stamps.
 	OpenLanes struct {
-		Groups []table.Group
+		Groups   []table.Group
+		RaisedTo int // It fails unless this is still member.View.Groups.
 
 		history      table.History
 		self, issued table.Incarnation // as the view had them before

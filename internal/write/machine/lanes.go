@@ -146,7 +146,7 @@ func (m *Machine) openLanes() {
 	if l.opening != nil || m.now.Monotonic < l.next || m.refusal != nil || m.status.Slow {
 		return
 	}
-	open := OpenLanes{history: m.History(), self: m.status.Self, issued: m.status.View.Issued}
+	open := OpenLanes{RaisedTo: m.status.View.Groups, history: m.History(), self: m.status.Self, issued: m.status.View.Issued}
 	for g := range table.Group(m.current.Groups) {
 		if m.uploads.Leads(g) && m.uploads.Lane(g) == (table.Lane{}) {
 			open.Groups = append(open.Groups, g)
@@ -169,7 +169,7 @@ func (m *Machine) onLanesOpened(e LanesOpened) {
 func (m *Machine) useLanes() {
 	switch o := m.lanes.opening; {
 	case o == nil || o.Revision == 0:
-	case o.history != m.History() || o.self != m.status.Self || m.now.Monotonic > m.lanes.next+stampWait:
+	case o.history != m.History() || o.self != m.status.Self || o.RaisedTo != m.status.View.Groups || m.now.Monotonic > m.lanes.next+stampWait:
 		m.lanes.opening = nil
 	case o.Revision <= m.evidence.confirmed.whole:
 		for _, g := range o.Groups {
@@ -181,7 +181,7 @@ func (m *Machine) useLanes() {
 	}
 }
 
-// endLanes follows a new history or a new incarnation.
+// endLanes follows a new history, incarnation or number of groups.
 func (m *Machine) endLanes() {
 	for g := range table.Group(table.MaxGroups) {
 		m.uploads.SetLane(g, table.Lane{})

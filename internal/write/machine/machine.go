@@ -55,7 +55,7 @@ type Machine struct {
 
 	current *Session   // nil while the node is no member
 	fenced  []*Session // those that are still settling their writes
-	// early holds messages from or for an incarnation that the view does not have yet, or of a history that the node has not heard of.
+	// early holds messages from or for an incarnation that the view does not have yet, or of a history or a number of groups that the node has not heard of.
 	early []commit.Message
 
 	store   storeHealth

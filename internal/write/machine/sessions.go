@@ -40,13 +40,17 @@ func (m *Machine) Session(self table.Incarnation) *Session {
 }
 
 func (m *Machine) onStatus(status member.Status) {
+	if status.View.Groups != m.status.View.Groups {
+		m.endLanes()
+		m.uploads.Groups = cmp.Or(status.View.Groups, m.config.Commit.Groups, table.DefaultGroups)
+	}
 	m.status = status
 	m.uploads.Forget(func(origin table.Incarnation) bool {
 		_, isMember := status.View.Find(origin)
 		return !isMember && origin <= status.View.Issued
 	})
 	view := commit.ViewChanged{ID: status.View.ID, Members: status.View.Incarnations(), Zones: placement.ZonesOf(&status.View), Format: status.View.Format}
-	view.Memory = status.View.LeastMemory()
+	view.Memory, view.Groups = status.View.LeastMemory(), status.View.Groups
 	if old := m.current; old != nil && old.Self != status.Self {
 		m.current, m.fenced = nil, append(m.fenced, old)
 		if m.endLanes(); len(m.uploading) > 0 { // They may have been numbered in its name.
@@ -81,7 +85,7 @@ func (m *Machine) receiveEarly() {
 func (m *Machine) receive(e commit.Message) {
 	switch s := m.current; {
 	case m.evidence.lineage.Forgot(e.History, e.LastSwap): // Its results may be of versions that have since gone to others.
-	case max(e.From, e.To) <= m.status.View.Issued && !m.History().Before(e.History):
+	case max(e.From, e.To) <= m.status.View.Issued && e.Groups <= m.status.View.Groups && !m.History().Before(e.History):
 		if s != nil && e.To == s.Self {
 			m.evidence.swap = max(m.evidence.swap, e.LastSwap)
 			m.stepSession(s, e)
@@ -166,7 +170,7 @@ func (m *Machine) stepSession(s *Session, event commit.Event) {
 	for _, effect := range s.Step(m.now, event) {
 		switch e := effect.(type) {
 		case commit.Message:
-			e.LastSwap, e.History = m.evidence.swap, m.History()
+			e.LastSwap, e.History, e.Groups = m.evidence.swap, m.History(), s.view.Groups
 			m.emit(Send{s.address(e.To), e})
 		case commit.Answer:
 			for _, r := range e.Results {
