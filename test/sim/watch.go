@@ -543,7 +543,7 @@ func describe(v any) string {
 		e.Swap = nil
 		v = e
 	case commit.Message:
-		e.Swap = nil
+		e.Swap, e.Relay = nil, commit.Relay{Convoys: e.Relay.Convoys, Patience: e.Relay.Patience} // A trace must have no addresses.
 		v = e
 	}
 	return fmt.Sprintf("%s%+v", reflect.TypeOf(v).Name(), v)
