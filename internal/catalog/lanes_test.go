@@ -88,3 +88,22 @@ func TestASwapOfHundredsOfVersionsLandsWhole(t *testing.T) {
 		t.Errorf("the table has %d versions: %v", len(got.Tail), err)
 	}
 }
+
+func TestMoreGroupsEndEveryLaneAndNoneIsOpenedByTheOldNumber(t *testing.T) {
+	l := newLaned(t)
+	l.swap(0, 0, 0)
+	lastSwap := l.SwapSeen()
+	if taken, err := l.RaiseGroups(t.Context(), member.View{ID: 2, Groups: 8}); !taken {
+		t.Fatal(err)
+	}
+	if lane, err := l.OpenLanes(t.Context(), []table.Group{0}, 0); lane != 0 || err != nil {
+		t.Errorf("it has opened lane %d: %v", lane, err)
+	}
+	loaded, err := l.Load(t.Context(), 7, nil, false)
+	if err != nil || loaded.Groups != 8 || loaded.Lane <= lastSwap || l.SwapSeen() != loaded.Lane {
+		t.Errorf("a new group has %+v, and follows revision %d: %v", loaded, l.SwapSeen(), err)
+	}
+	if lane, err := l.OpenLanes(t.Context(), []table.Group{0}, 8); lane == 0 {
+		t.Errorf("it opens none by the new number: %v", err)
+	}
+}

@@ -111,7 +111,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 		return err
 	}
 	puts := putFormatsReached(all.View.Format)
-	groups := cmp.Or(all.View.Groups, all.Groups, table.DefaultGroups)
+	groups := cmp.Or(all.Groups, table.DefaultGroups)
 	var heads [table.MaxGroups]table.GroupHead
 	written := map[string]bool{}
 	for _, t := range all.Tables {
@@ -125,7 +125,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 			record.Anchor = 0 // It is a revision of another catalog.
 			puts = append(puts, putRecord(t.ID, &record))
 		}
-		if head := &heads[t.ID.Group(groups)]; head.Ticket.Less(t.Head.Ticket) {
+		if head := &heads[t.ID.Group(cmp.Or(all.View.Groups, groups))]; head.Ticket.Less(t.Head.Ticket) {
 			*head = table.GroupHead{Ticket: t.Head.Ticket, Sequence: 1} // so that no table's tickets fall
 		}
 		all.LastTable = max(all.LastTable, t.ID)

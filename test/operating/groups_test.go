@@ -3,6 +3,7 @@ package operating
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -81,4 +82,62 @@ func TestNodesThatSleptThroughAChangeOfGroupsAreRefused(t *testing.T) {
 	d.URLs = []string{c.Part("node-1").URL}
 	d.resumes()
 	d.check()
+}
+
+func TestGroupsAreRaisedUnderLoadBesideAKillAPauseAndALostCatalog(t *testing.T) {
+	t.Parallel()
+	config := up.Config{Dir: t.TempDir(), NodeEnv: []string{"TURNTABLE_TURN_LENGTH=50ms"}}
+	c, file := cluster.Start(t, config), filepath.Join(t.TempDir(), "backup")
+	var depots []*depot
+	var stops []func()
+	for i := range 8 {
+		d := depotOf(t, c, fmt.Sprint("scans", i))
+		d.write(3)
+		depots, stops = append(depots, d), append(stops, d.keepWriting())
+	}
+	allResume := func() {
+		for _, d := range depots {
+			d.resumes()
+		}
+	}
+	groups := func(node string, args ...string) (out string) {
+		cluster.Eventually(t, patience, func() (err error) {
+			out, err = turntable(t, []string{"TURNTABLE_URL=" + c.Part(node).URL, "TURNTABLE_TOKEN=" + c.Info().Token}, append([]string{"groups"}, args...)...)
+			return err
+		})
+		return out
+	}
+	succeeds(t, nil, "backup", file, "--dir", config.Dir)
+
+	groups("node-1", "5")
+	allResume()
+	fails(t, "only a restore", nil, "groups", "4", "--dir", config.Dir)
+
+	c.Kill("node-2")
+	groups("node-1", "7")
+	c.Restart("node-2")
+	allResume()
+
+	c.Pause("node-3")
+	groups("node-1", "8")
+	groups("node-2", "12")
+	c.Resume("node-3")
+	allResume()
+
+	groups("node-3", "16")
+	c.Kill("node-1", "node-2", "node-3")
+	for _, stop := range stops {
+		stop()
+	}
+	succeeds(t, nil, "restore", file, "--dir", loseCatalog(t, c))
+	c = cluster.Start(t, config)
+	if out := groups("node-1"); !strings.Contains(out, "16 groups") {
+		t.Errorf("after the restore, %s", out)
+	}
+	for _, d := range depots {
+		d.URLs = c.Info().NodeURLs()
+		d.resumes()
+		d.repeatUnknown()
+		d.check()
+	}
 }

@@ -71,9 +71,7 @@ const (
 	LostPlaceholder Bug = "a pack lacks the placeholder that a holder was told of"
 	HastyDelete     Bug = "a delete that has taken a placeholder's place is acknowledged without its stamp"
 
-	LaneOfFormerGroups Bug = "a node opens lanes by a former number of groups"
-	LoadOfOtherGroups  Bug = "a load counts although the catalog had another number of groups"
-	TicketOfNewGroup   Bug = "a holder overlooks the ticket that a table has from its former group"
+	TicketOfNewGroup Bug = "a holder overlooks the ticket that a table has from its former group"
 )
 
 func (b Bug) onSwap(s *table.Swap, view uint64, head table.GroupHead) *table.Swap {
@@ -197,9 +195,6 @@ func (b Bug) onReceive(to *incarnation, m commit.Message) commit.Message {
 func (b Bug) onLoaded(e commit.Loaded, by *incarnation, c *catalog) commit.Loaded {
 	if b == OneTableFailsAll && len(e.Tables)+len(e.TooLong) < len(e.Load.Tables) {
 		return commit.Loaded{Load: e.Load, Failed: true}
-	}
-	if b == LoadOfOtherGroups {
-		e.Groups = by.process.status.View.Groups
 	}
 	if b == TornLoad {
 		e.Head = c.groups[e.Load.Group].head

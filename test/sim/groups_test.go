@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -20,6 +21,8 @@ func drawWithMoreGroups(seed uint64) string {
 	if seed%2 == 0 {
 		script = drawWithRollbacks(seed)
 	}
+	// A raise is a new view, for which the swaps in flight are refused.
+	script = strings.ReplaceAll(script, "expect refusals = 0", "expect head-moved = 0; expect ticket-too-low = 0; expect epoch-closed = 0")
 	return fmt.Sprintf("groups %d\n", 1+dice.IntN(4)) + regexp.MustCompile(`wait [^;\n]*`).ReplaceAllStringFunc(script, func(wait string) string {
 		raise := fmt.Sprintf("more-groups %d", 1+dice.IntN(3))
 		switch dice.IntN(4) {

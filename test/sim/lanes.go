@@ -12,7 +12,7 @@ import (
 func (c *catalog) openLanes(p *process, e machine.OpenLanes) {
 	fail := func() { p.step(machine.LanesOpened{OpenLanes: e}) }
 	c.call(p, callTimeout, p.host.losesSwaps(), fail, func(r *request) func() {
-		if r.writes = true; e.RaisedTo != c.view.Groups && c.Bug != LaneOfFormerGroups {
+		if r.writes = true; e.RaisedTo != c.view.Groups {
 			return fail
 		}
 		c.counts[Lanes]++

@@ -38,10 +38,8 @@ var plants = []plant{
 	{TornLoad, OneChain, Draw},
 	{PartialSwap, OneChain, Draw},
 
-	// A table has one chain and one lane, though it moves to another group.
+	// A table has one chain, though it moves to another group.
 	{TicketOfNewGroup, OneChain, drawWithMoreGroups},
-	{LoadOfOtherGroups, OneChain, drawWithMoreGroups},
-	{LaneOfFormerGroups, Outlives, drawWithMoreGroups},
 
 	// A file is deleted only once it can no longer be committed.
 	{NoEpochCompare, Readable, Draw},

@@ -14,13 +14,14 @@ import (
 // and the store answer at once, but for swaps, lookups and whatever else the test holds back.
 type rig struct {
 	*Machine
-	t       *testing.T
-	clock   time.Duration
-	serial  uint64
-	catalog table.GroupHead
-	stored  map[table.ID]table.Snapshot // any other table is empty
-	names   table.OlderNames
-	holds   func(Effect) bool
+	t        *testing.T
+	clock    time.Duration
+	serial   uint64
+	catalog  table.GroupHead
+	stored   map[table.ID]table.Snapshot // any other table is empty
+	names    table.OlderNames
+	holds    func(Effect) bool
+	raisedTo int // the catalog's number of groups, or 0
 
 	log     []Effect // until a test takes them
 	results map[uint64]Result
@@ -79,13 +80,13 @@ func (r *rig) reply(effect Effect) Event {
 	case TrialSwap:
 		return TrialDone{TrialSwap: e}
 	case LoadNames:
-		return NamesLoaded{Table: e.Table, Root: e.Root, Names: r.names}
+		return NamesLoaded{Group: e.Group, Table: e.Table, Root: e.Root, Names: r.names}
 	case Message:
 		if isClaim(e) {
 			return Message{From: e.To, Kind: Ack, Group: e.Group, Ticket: e.Ticket}
 		}
 	case Load:
-		loaded := Loaded{Load: e, GroupSnapshot: table.GroupSnapshot{Head: r.catalog}}
+		loaded := Loaded{Load: e, GroupSnapshot: table.GroupSnapshot{Head: r.catalog, Groups: r.raisedTo}}
 		for _, asked := range e.Tables {
 			s, ok := r.stored[asked.Table]
 			if !ok {

@@ -2,7 +2,7 @@
 # seconds: 700
 """P106 to P110: the mixed history while the catalog is lost or goes back again and again, and all nodes crash or sleep. Nothing that a client was told may change.
 FLAGS are those of `up`. CLIENTS=steady has mostly plain appends, EPOCHS=default leaves every setting as it is, and FAULTS=upgrade begins with the last release (see _known_builds).
-parts/_mixed_run.py explains SEED and the other variables."""
+MORE_GROUPS=1 raises the number of groups around each crash. parts/_mixed_run.py explains SEED and the other variables."""
 import os
 
 from _mixed_run import play

@@ -1,4 +1,5 @@
 """The mixed history's faults for replays: the catalog is lost or goes back while every node crashes or sleeps, and its right disk never returns."""
+import os
 import pathlib
 import re
 import shutil
@@ -26,6 +27,7 @@ class ReplayFaults(Faults):
         self.backups: list[pathlib.Path] = []
         self.late_puts: threading.Event | None = None
         self.late_share = 0.0
+        self.groups = 4
         if client.run.relay:
             client.run.relay.on_put = self.hold_up
 
@@ -69,6 +71,12 @@ class ReplayFaults(Faults):
             subprocess.run(["cp", "-a", cluster.directory / "snapshot" / member, cluster.directory], check=True)
         cluster.start(*self.members)
         assert wait_until(lambda: all(cluster.log(member).count("is serving") > n for member, n in zip(self.members, starts, strict=True)), 40, 0.02)
+
+    def raise_groups(self) -> None:
+        """The change races with the trouble, the snapshot and the crash that follow."""
+        self.groups = min(self.groups + self.random.randint(1, 3), 32)
+        threading.Timer(self.random.uniform(0, 0.6), self.cluster.cli, ["groups", str(self.groups)]).start()
+        time.sleep(self.random.uniform(0, 0.8))
 
     def trouble(self) -> None:
         """What goes wrong just before the crash. The recovery mends it."""
@@ -194,6 +202,8 @@ class ReplayFaults(Faults):
             if self.client.chance(0.2):
                 self.backup()
             time.sleep(self.random.choice([0, 0.3, 1, 2, 3]))
+            if os.environ.get("MORE_GROUPS"):
+                self.raise_groups()
             self.trouble()
             unseen = self.client.chance(0.65)
             self.age = self.random.choice([0.01, 0.05, 0.15, 0.3, 1] if unseen else [0.01, 0.1, 0.5, 3, None, None, None])
