@@ -175,7 +175,7 @@ func TestAFullCatalogChangesNothingUntilItHasANewHistory(t *testing.T) {
 	c := f.start().Catalog
 	doubts := c.DoubtAfter(time.Hour)
 	alarm(pb.AlarmRequest_DEACTIVATE)
-	if _, err := c.OpenLanes(ctx, []table.Group{0}); !catalog.IsFull(err) || c.Lineage() != nil {
+	if _, err := c.OpenLanes(ctx, []table.Group{0}, 0); !catalog.IsFull(err) || c.Lineage() != nil {
 		t.Errorf("a change in the history %s got %v", c.Lineage().Current(), err)
 	}
 	go c.WatchRoom(ctx, false, f.config.Log)
