@@ -28,6 +28,8 @@ A table's former group stands still while the table goes on. Each rule that took
 ## What failed
 
 - **A restore stored the raised number as the one that the cluster began with,** and then refused every node. The test on real processes found that.
+- **A fenced incarnation took no more views,** so after a change none of its loads counted, and its writes waited 20 s for their answers. Five of 1,250 seeds showed that.
+- **A swap that was refused before the change, and answered after it,** put the writes of a table that had left back into the queue. Only a refusal for the view had dropped them. Two seeds showed that.
 - **The sweep's calm scripts expect that no swap is refused,** and one seed in 300 had a swap in flight at the change. Any new view refuses that. This sweep alone now expects none to be refused for another reason.
 
 `--groups` stays the number that the cluster began with, so no node's flags have to change.

@@ -211,6 +211,7 @@ func (g *group) onSwapped(e Swapped) {
 		g.onLanded(f, e.LastSwap)
 	} else {
 		g.onRefused(f, e)
+		g.dropMoved()
 	}
 	g.advance()
 }
@@ -260,7 +261,6 @@ func (g *group) onRefused(f *flight, e Swapped) {
 	switch e.Refusal {
 	case table.ViewMoved:
 		g.badView = f.View
-		g.dropMoved()
 	case table.NameTaken:
 		// The group's head had not moved, so no copy of the swap's one entry has landed, and now none can.
 		w := f.versions[0].entries[0]

@@ -234,6 +234,11 @@ func (m *Machine) onQuorum(has bool) {
 }
 
 func (m *Machine) adopt(v ViewChanged) {
+	if m.membership == fenced && v.Groups > m.view.Groups { // It needs loads that count, to settle its writes.
+		m.regroup(v.Groups)
+		m.view.Groups = v.Groups
+		m.each((*group).onFenced)
+	}
 	if v.ID <= m.view.ID || m.membership == fenced {
 		return
 	}

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/turn"
@@ -50,13 +51,16 @@ func (g *group) has(id table.ID) bool { return id.Group(g.Groups) == g.id }
 
 // dropMoved drops the queued entries of the tables that have left, but for those in the swap in flight.
 func (g *group) dropMoved() {
+	maps.DeleteFunc(g.holds, func(id table.ID, _ *hold) bool { return !g.has(id) })
+	if !slices.ContainsFunc(g.queue.order, func(q *tableQueue) bool { return !g.has(q.id) }) {
+		return
+	}
 	for id, w := range g.queue.entries {
 		if !g.has(w.Table) {
 			g.queue.cancel(id)
 		}
 	}
 	g.queue.tidy()
-	maps.DeleteFunc(g.holds, func(id table.ID, _ *hold) bool { return !g.has(id) })
 }
 
 func (g *group) forwardAgain() {

@@ -43,6 +43,9 @@ func (m *Machine) onStatus(status member.Status) {
 	if status.View.Groups != m.status.View.Groups {
 		m.endLanes()
 		m.uploads.Groups = cmp.Or(status.View.Groups, m.config.Commit.Groups, table.DefaultGroups)
+		for _, s := range m.fenced {
+			m.stepSession(s, commit.ViewChanged{Groups: status.View.Groups})
+		}
 	}
 	m.status = status
 	m.uploads.Forget(func(origin table.Incarnation) bool {
