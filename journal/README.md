@@ -429,6 +429,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The queue goes by measured use, and the simulator costs less](r5-headroom-in-the-queue.md)
 - [Hedging at a light load, at a high one, and on a quick store](r5-hedging.md)
 - [Each history of the catalog has an id](r5-histories.md)
+- [The serial cost of a hot table](r5-hot-table.md)
 - [Kafka producers kept asking the node that refused them](r5-kafka-asks-a-refusing-node.md)
 - [A balancer frees Kafka producers from a paused node](r5-kafka-balancer.md)
 - [A record's key, headers, timestamp and partition](r5-kafka-columns.md)
@@ -441,6 +442,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [One library reads foreign Parquet](r5-load-parquet-library.md)
 - [Many tables: listed, idle, quiet and cold](r5-many-tables.md)
 - [Many writes in a request](r5-many-writes-in-a-request.md)
+- [More groups under load](r5-more-groups.md)
 - [Nested types as vectors of entries](r5-nested-types.md)
 - [Limits that follow a node's memory](r5-node-memory.md)
 - [One wrong clock destroys no row](r5-one-clock.md)

@@ -46,7 +46,7 @@ func (l *laned) swap(anchor, lane, reach int64) table.Refusal {
 func TestASwapIsRefusedInAFormerLaneOrBeyondItsReach(t *testing.T) {
 	l := newLaned(t)
 	group := l.id.Group(table.DefaultGroups)
-	lane, err := l.OpenLanes(t.Context(), []table.Group{group})
+	lane, err := l.OpenLanes(t.Context(), []table.Group{group}, 0)
 	must(t, err)
 	if l.swap(0, lane-1, 0) != table.LaneMoved || l.LaneSeen(group) != lane || l.swap(0, lane, 0) != table.NotRefused {
 		t.Error("the lane is not compared")
@@ -86,5 +86,24 @@ func TestASwapOfHundredsOfVersionsLandsWhole(t *testing.T) {
 	}
 	if got, err := l.ReadID(t.Context(), l.id, 0); err != nil || len(got.Tail) != versions {
 		t.Errorf("the table has %d versions: %v", len(got.Tail), err)
+	}
+}
+
+func TestMoreGroupsEndEveryLaneAndNoneIsOpenedByTheOldNumber(t *testing.T) {
+	l := newLaned(t)
+	l.swap(0, 0, 0)
+	lastSwap := l.SwapSeen()
+	if taken, err := l.RaiseGroups(t.Context(), member.View{ID: 2, Groups: 8}); !taken {
+		t.Fatal(err)
+	}
+	if lane, err := l.OpenLanes(t.Context(), []table.Group{0}, 0); lane != 0 || err != nil {
+		t.Errorf("it has opened lane %d: %v", lane, err)
+	}
+	loaded, err := l.Load(t.Context(), 7, nil, false)
+	if err != nil || loaded.Groups != 8 || loaded.Lane <= lastSwap || l.SwapSeen() != loaded.Lane {
+		t.Errorf("a new group has %+v, and follows revision %d: %v", loaded, l.SwapSeen(), err)
+	}
+	if lane, err := l.OpenLanes(t.Context(), []table.Group{0}, 8); lane == 0 {
+		t.Errorf("it opens none by the new number: %v", err)
 	}
 }
