@@ -23,6 +23,9 @@ func (id ID) Group(groups int) Group { return Group(id % ID(groups)) }
 // DefaultNamespace holds the tables whose names have no namespace.
 const DefaultNamespace = "default"
 
+// ConsumerGroups names the table in which the nodes keep Kafka's consumer groups. Tokens may only read it.
+const ConsumerGroups = "turntable.consumer_groups"
+
 // isName is spelt out because a regular expression took 1% of a write's CPU.
 func isName(s string) bool {
 	for i, c := range []byte(s) {

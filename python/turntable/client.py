@@ -425,6 +425,10 @@ class Client:
         """Deletes a topic, and leaves its table."""
         self._on_name("DELETE", "/v1/topics/" + quote(name, safe=""))
 
+    def consumers(self) -> list[dict]:
+        """Returns a dict for each Kafka consumer group whose topics the token may read, with its members, positions and lag_rows."""
+        return self._json("GET", "/v1/consumers")["groups"]
+
     def delete(self, table, where, *, key=None, generation=None, rejects=False):
         """Removes the rows that match all the filters in where, and returns a Receipt that counts them.
 

@@ -18,6 +18,7 @@ const (
 	Fitness
 	Kafka
 	Quotas
+	Consumers
 	channels
 )
 

@@ -23,6 +23,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GroupMessage_Kind int32
+
+const (
+	GroupMessage_REQUEST GroupMessage_Kind = 0
+	GroupMessage_ANSWER  GroupMessage_Kind = 1
+	// Does the coordinator still have that request?
+	GroupMessage_PROBE GroupMessage_Kind = 2
+	// It does not.
+	GroupMessage_LOST GroupMessage_Kind = 3
+)
+
+// Enum value maps for GroupMessage_Kind.
+var (
+	GroupMessage_Kind_name = map[int32]string{
+		0: "REQUEST",
+		1: "ANSWER",
+		2: "PROBE",
+		3: "LOST",
+	}
+	GroupMessage_Kind_value = map[string]int32{
+		"REQUEST": 0,
+		"ANSWER":  1,
+		"PROBE":   2,
+		"LOST":    3,
+	}
+)
+
+func (x GroupMessage_Kind) Enum() *GroupMessage_Kind {
+	p := new(GroupMessage_Kind)
+	*p = x
+	return p
+}
+
+func (x GroupMessage_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GroupMessage_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_kafka_proto_enumTypes[0].Descriptor()
+}
+
+func (GroupMessage_Kind) Type() protoreflect.EnumType {
+	return &file_kafka_proto_enumTypes[0]
+}
+
+func (x GroupMessage_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GroupMessage_Kind.Descriptor instead.
+func (GroupMessage_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_kafka_proto_rawDescGZIP(), []int{1, 0}
+}
+
 // KeptMessage asks a node which partitions it keeps for a client, or answers that.
 type KeptMessage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -111,6 +165,125 @@ func (x *KeptMessage) GetMoves() bool {
 	return false
 }
 
+// GroupMessage carries a consumer's request to its group's coordinator, or the answer back. Package coordinator explains it, in relay.go.
+type GroupMessage struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   GroupMessage_Kind      `protobuf:"varint,1,opt,name=kind,proto3,enum=turntable.GroupMessage_Kind" json:"kind,omitempty"`
+	Serial uint64                 `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	// Kafka's kind of request and its version, and the request or the answer as Kafka encodes it.
+	Key      int32  `protobuf:"varint,3,opt,name=key,proto3" json:"key,omitempty"`
+	Version  int32  `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Body     []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	Group    string `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	Token    []byte `protobuf:"bytes,7,opt,name=token,proto3" json:"token,omitempty"`
+	ClientId []byte `protobuf:"bytes,8,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	Host     string `protobuf:"bytes,9,opt,name=host,proto3" json:"host,omitempty"`
+	// In an answer group.Reply's Challenge, and in a request the one that it confirms.
+	Challenge     uint64 `protobuf:"fixed64,10,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupMessage) Reset() {
+	*x = GroupMessage{}
+	mi := &file_kafka_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupMessage) ProtoMessage() {}
+
+func (x *GroupMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_kafka_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
+func (*GroupMessage) Descriptor() ([]byte, []int) {
+	return file_kafka_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GroupMessage) GetKind() GroupMessage_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return GroupMessage_REQUEST
+}
+
+func (x *GroupMessage) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *GroupMessage) GetKey() int32 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *GroupMessage) GetVersion() int32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *GroupMessage) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *GroupMessage) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *GroupMessage) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *GroupMessage) GetClientId() []byte {
+	if x != nil {
+		return x.ClientId
+	}
+	return nil
+}
+
+func (x *GroupMessage) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *GroupMessage) GetChallenge() uint64 {
+	if x != nil {
+		return x.Challenge
+	}
+	return 0
+}
+
 var File_kafka_proto protoreflect.FileDescriptor
 
 const file_kafka_proto_rawDesc = "" +
@@ -127,7 +300,25 @@ const file_kafka_proto_rawDesc = "" +
 	"\x05moves\x18\x06 \x01(\bR\x05moves\x1a=\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\aR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc9\x02\n" +
+	"\fGroupMessage\x120\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1c.turntable.GroupMessage.KindR\x04kind\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\x05R\x03key\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x05R\aversion\x12\x12\n" +
+	"\x04body\x18\x05 \x01(\fR\x04body\x12\x14\n" +
+	"\x05group\x18\x06 \x01(\tR\x05group\x12\x14\n" +
+	"\x05token\x18\a \x01(\fR\x05token\x12\x1b\n" +
+	"\tclient_id\x18\b \x01(\fR\bclientId\x12\x12\n" +
+	"\x04host\x18\t \x01(\tR\x04host\x12\x1c\n" +
+	"\tchallenge\x18\n" +
+	" \x01(\x06R\tchallenge\"4\n" +
+	"\x04Kind\x12\v\n" +
+	"\aREQUEST\x10\x00\x12\n" +
+	"\n" +
+	"\x06ANSWER\x10\x01\x12\t\n" +
+	"\x05PROBE\x10\x02\x12\b\n" +
+	"\x04LOST\x10\x03B6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
 
 var (
 	file_kafka_proto_rawDescOnce sync.Once
@@ -141,18 +332,22 @@ func file_kafka_proto_rawDescGZIP() []byte {
 	return file_kafka_proto_rawDescData
 }
 
-var file_kafka_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_kafka_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_kafka_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_kafka_proto_goTypes = []any{
-	(*KeptMessage)(nil), // 0: turntable.KeptMessage
-	nil,                 // 1: turntable.KeptMessage.PartitionsEntry
+	(GroupMessage_Kind)(0), // 0: turntable.GroupMessage.Kind
+	(*KeptMessage)(nil),    // 1: turntable.KeptMessage
+	(*GroupMessage)(nil),   // 2: turntable.GroupMessage
+	nil,                    // 3: turntable.KeptMessage.PartitionsEntry
 }
 var file_kafka_proto_depIdxs = []int32{
-	1, // 0: turntable.KeptMessage.partitions:type_name -> turntable.KeptMessage.PartitionsEntry
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: turntable.KeptMessage.partitions:type_name -> turntable.KeptMessage.PartitionsEntry
+	0, // 1: turntable.GroupMessage.kind:type_name -> turntable.GroupMessage.Kind
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_kafka_proto_init() }
@@ -165,13 +360,14 @@ func file_kafka_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kafka_proto_rawDesc), len(file_kafka_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   2,
+			NumEnums:      1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_kafka_proto_goTypes,
 		DependencyIndexes: file_kafka_proto_depIdxs,
+		EnumInfos:         file_kafka_proto_enumTypes,
 		MessageInfos:      file_kafka_proto_msgTypes,
 	}.Build()
 	File_kafka_proto = out.File

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -103,6 +104,10 @@ func (k *Keyring) Run(ctx context.Context) {
 
 // Authorize implements Authorizer. It answers table.ErrUnavailable if it cannot tell.
 func (k *Keyring) Authorize(secret string, right Right, tbl string) error {
+	if tbl == table.ConsumerGroups && right != Read {
+		_, err := k.Identify(secret)
+		return cmp.Or(err, fmt.Errorf("%w: only the nodes change %s", ErrForbidden, tbl))
+	}
 	if k.admin.Authorize(secret, right, tbl) == nil {
 		return nil
 	}

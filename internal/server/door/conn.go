@@ -139,6 +139,9 @@ func (c *Conn) CloseWrite() {
 // Delivered reports whether the client's kernel has all that was written.
 func (c *Conn) Delivered() bool { return socket.Unacknowledged(c.wire.Conn) == 0 }
 
+// HungUp reports whether the client has closed its end, even if some of its bytes are still unread.
+func (c *Conn) HungUp() bool { return socket.HungUp(c.wire.Conn) }
+
 // Close gives back all that the connection holds.
 func (c *Conn) Close() error {
 	err := c.Conn.Close()

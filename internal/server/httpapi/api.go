@@ -117,6 +117,8 @@ type Config struct {
 	Auth    auth.Authorizer
 	Tokens  Tokens
 	Topics  Topics
+	// Consumers shows Kafka's consumer groups.
+	Consumers Consumers
 	// LoadNotes has the notes of `turntable load`. It must not cache.
 	LoadNotes store.Store
 	// Setting, if set, is that of *catalog.Client.

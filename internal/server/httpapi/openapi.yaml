@@ -720,6 +720,27 @@ paths:
         "503": *later
         "504": *unknown
 
+  /v1/consumers:
+    get:
+      operationId: listConsumers
+      summary: List the Kafka consumer groups whose topics the token may read (read)
+      parameters:
+        - {name: after, in: query, description: Only groups whose names sort after this., schema: {type: string, maxLength: 1024}}
+        - {name: limit, in: query, description: The most groups to show., schema: {type: integer, minimum: 1}}
+      responses:
+        "200":
+          description: In the order of their names. `next` is the `after` of the next page, if there is one.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [groups]
+                properties: {groups: {type: array, items: {$ref: "#/components/schemas/ConsumerGroup"}}, next: {type: string}}
+        "400": *refused
+        "401": *refused
+        "403": *refused
+        "429": *later
+        "503": *later
   /v1/topics:
     get:
       operationId: listTopics
@@ -865,6 +886,36 @@ components:
       content: *problem
 
   schemas:
+    ConsumerGroup:
+      type: object
+      required: [name, state, generation, members, positions, lag_rows]
+      properties:
+        name: {type: string}
+        state: {type: string, enum: [Empty, PreparingRebalance, CompletingRebalance, Stable]}
+        generation: {type: integer}
+        members:
+          type: array
+          items:
+            type: object
+            required: [id, client_id, host, partitions]
+            properties:
+              id: {type: string}
+              instance_id: {type: string, description: Only for a static member.}
+              client_id: {type: string}
+              host: {type: string}
+              partitions: {type: object, description: By topic., additionalProperties: {type: array, items: {type: integer}}}
+        positions:
+          type: array
+          description: The committed offsets.
+          items:
+            type: object
+            required: [topic, partition, offset]
+            properties:
+              topic: {type: string}
+              partition: {type: integer}
+              offset: {type: integer, format: int64}
+              lag_rows: {type: integer, format: int64, description: "The partition's rows from that offset on. Absent if the topic leads to no table."}
+        lag_rows: {type: integer, format: int64, description: The sum over its positions.}
     Topic:
       type: object
       required: [table]

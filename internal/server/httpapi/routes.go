@@ -68,6 +68,7 @@ func (h *handler) routes() []route {
 		{http.MethodGet, "/v1/topics/{name}", auth.Admin, h.unlimited(h.getTopic)},
 		{http.MethodPut, "/v1/topics/{name}", auth.Admin, h.unlimited(h.setTopic)},
 		{http.MethodDelete, "/v1/topics/{name}", auth.Admin, h.unlimited(h.deleteTopic)},
+		{http.MethodGet, "/v1/consumers", auth.Read, h.listConsumers},
 		{http.MethodGet, "/healthz", open, h.healthy},
 		{http.MethodGet, "/readyz", open, h.ready},
 		{http.MethodGet, "/openapi.json", open, h.inTurn(describeAPI)},

@@ -18,6 +18,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
@@ -48,6 +49,8 @@ type conn struct {
 	*Server
 	ctx  context.Context
 	wire *door.Conn
+	// incarnation is the one that the node had when the client connected.
+	incarnation table.Incarnation
 	// token is set once, by the reading goroutine, and from then on watch checks it.
 	token string
 	watch door.Watch
@@ -87,6 +90,9 @@ type reply struct {
 	weight      int64
 	items       int64
 
+	// later, if set, waits for the response. See groups.go.
+	later func() kmsg.Response
+
 	// For Produce.
 	batches     []*batch
 	deadline    time.Time
@@ -95,7 +101,10 @@ type reply struct {
 }
 
 func (s *Server) newConn(wire *door.Conn) *conn {
-	return &conn{Server: s, ctx: wire.Context(), wire: wire, streams: map[streamKey]*stream{}, room: semaphore.NewWeighted(maxOpenBatches)}
+	return &conn{
+		Server: s, ctx: wire.Context(), wire: wire, incarnation: s.Writes.Status().Self,
+		streams: map[streamKey]*stream{}, room: semaphore.NewWeighted(maxOpenBatches),
+	}
 }
 
 // on returns the context for work that is charged to the connection's token, and to a table if it is about one.
@@ -257,6 +266,9 @@ func (c *conn) dequeue() *reply {
 func (c *conn) answer(r *reply) {
 	var failure *kerr.Error
 	for ; r != nil; r = c.dequeue() {
+		if r.later != nil {
+			r.response = r.later()
+		}
 		if failure = c.settle(r); failure == kerr.NotLeaderForPartition && c.idempotent.Load() {
 			c.owedLeaders.Store(true)
 		}

@@ -21,8 +21,10 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
+	"github.com/turntable-db/turntable/internal/server/kafka/coordinator"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
@@ -80,7 +82,9 @@ func (noTopics) Topics(_ context.Context, known *catalog.Topics) (*catalog.Topic
 }
 
 func newServer(f *fake) *Server {
+	logs := &coordinator.Logs{Writes: f, Open: func(context.Context, string, scan.Query) (coordinator.Rows, error) { return nil, table.ErrNotFound }}
 	return New(Config{
+		Groups: coordinator.New(coordinator.Config{Candidates: func() []member.Member { return nil }}), Directory: &coordinator.Directory{Logs: logs},
 		Writes: f, Account: admission.New(0, 0), Catalog: f, Auth: auth.AdminToken("token"), MaxBody: testMaxBody,
 		Door: door.New(door.Config{}), Watchlist: &door.Watchlist{Auth: auth.AdminToken("token")},
 		Topics:  topics.New(context.Background(), topics.Config{Catalog: noTopics{}}),
@@ -135,6 +139,8 @@ func FuzzConnection(f *testing.F) {
 		&kmsg.ApiVersionsRequest{Version: 3}, &kmsg.FindCoordinatorRequest{Version: 2},
 		&kmsg.ListOffsetsRequest{Version: 5, Topics: []kmsg.ListOffsetsRequestTopic{{Partitions: make([]kmsg.ListOffsetsRequestTopicPartition, 1)}}},
 		&kmsg.FetchRequest{Version: 11, Topics: []kmsg.FetchRequestTopic{{Partitions: make([]kmsg.FetchRequestTopicPartition, 1)}}}))
+	f.Add(frames(&kmsg.JoinGroupRequest{Version: 5, Group: "g"}, &kmsg.ListGroupsRequest{}, &kmsg.DescribeGroupsRequest{Groups: []string{"g"}},
+		&kmsg.OffsetCommitRequest{Version: 7, Group: "g", Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: make([]kmsg.OffsetCommitRequestTopicPartition, 1)}}}))
 	signIn := frames(&kmsg.SASLHandshakeRequest{Version: 1, Mechanism: "PLAIN"}, &kmsg.SASLAuthenticateRequest{SASLAuthBytes: []byte("\x00\x00token")})
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		var before, after runtime.MemStats

@@ -21,6 +21,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
+	"github.com/turntable-db/turntable/internal/server/kafka/coordinator"
 	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/server/quota"
 	"github.com/turntable-db/turntable/internal/server/refusals"
@@ -63,6 +64,9 @@ type Config struct {
 	Auth     auth.Authorizer
 	Topics   *topics.Service
 	Registry *registry.Client // optional
+	// Groups and Directory serve consumer groups.
+	Groups    *coordinator.Service
+	Directory *coordinator.Directory
 	// Door and Watchlist are shared with the HTTP door.
 	Door      *door.Door
 	Watchlist *door.Watchlist

@@ -16,14 +16,13 @@ import (
 const right = auth.Append
 
 // offered has the newest version of each kind of request. They stop short of the "flexible"
-// versions, which add nothing for a producer, and whose tagged fields would need bounds of their own.
-//
-// The consumers' requests are here to be refused with a reason. Also, librdkafka goes by Fetch and
-// FindCoordinator to decide that a broker knows record batches, lz4 and zstd.
+// versions, which add nothing that clients need, and whose tagged fields would need bounds of their own.
 var offered = map[kmsg.Key]int16{
 	kmsg.Produce: 8, kmsg.Metadata: 8, kmsg.InitProducerID: 1,
 	kmsg.ApiVersions: 4, kmsg.SASLHandshake: 1, kmsg.SASLAuthenticate: 1,
 	kmsg.Fetch: 11, kmsg.ListOffsets: 5, kmsg.FindCoordinator: 2,
+	kmsg.JoinGroup: 5, kmsg.SyncGroup: 3, kmsg.Heartbeat: 3, kmsg.LeaveGroup: 3, kmsg.OffsetCommit: 7, kmsg.OffsetFetch: 5,
+	kmsg.ListGroups: 2, kmsg.DescribeGroups: 4, kmsg.DeleteGroups: 1, kmsg.OffsetDelete: 0,
 }
 
 // handle starts on one request. An error closes the connection, once the earlier requests are answered.
@@ -33,7 +32,8 @@ func (c *conn) handle(frame []byte) error {
 	}
 	header := kbin.Reader{Src: frame}
 	key, version, correlation := kmsg.Key(header.Int16()), header.Int16(), header.Int32()
-	c.identify(header.UnsafeNullableString())
+	clientID := header.UnsafeNullableString()
+	c.identify(clientID)
 	newest, known := offered[key]
 	switch {
 	case !header.Ok() || !known || version < 0 || version > newest && key != kmsg.ApiVersions:
@@ -42,6 +42,10 @@ func (c *conn) handle(frame []byte) error {
 		return errNotSignedIn
 	case key == kmsg.Produce:
 		return c.produce(correlation, version, header.Src)
+	case isAboutGroups(key):
+		request := key.Request()
+		request.SetVersion(version)
+		return c.askGroups(correlation, clientID, request, header.Src)
 	case len(frame) > maxOtherRequest:
 		return errLongRequest
 	}
@@ -89,6 +93,10 @@ func (c *conn) respond(request kmsg.Request) (kmsg.Response, error) {
 		return nil, err
 	}
 	switch q := request.(type) {
+	case *kmsg.FindCoordinatorRequest:
+		return c.findCoordinator(q)
+	case *kmsg.ListGroupsRequest:
+		return c.listGroups(q)
 	case *kmsg.MetadataRequest:
 		return c.metadata(q)
 	case *kmsg.InitProducerIDRequest:
@@ -103,7 +111,7 @@ func apiVersions(version int16) kmsg.Response {
 	if response.Version = version; version > offered[kmsg.ApiVersions] {
 		response.Version, response.ErrorCode = 0, kerr.UnsupportedVersion.Code
 	}
-	for key := kmsg.Produce; key <= kmsg.SASLAuthenticate; key++ {
+	for key := kmsg.Produce; key <= kmsg.OffsetDelete; key++ {
 		if newest, ok := offered[key]; ok {
 			item := kmsg.NewApiVersionsResponseApiKey()
 			item.ApiKey, item.MaxVersion = key.Int16(), newest
@@ -190,14 +198,6 @@ func (s *Server) knownToken(token string) error {
 func refuseConsumer(request kmsg.Request) kmsg.Response {
 	response := request.ResponseKind()
 	switch q := request.(type) {
-	case *kmsg.FindCoordinatorRequest:
-		r := response.(*kmsg.FindCoordinatorResponse)
-		r.NodeID, r.Port = -1, -1
-		r.ErrorCode, r.ErrorMessage = kerr.UnsupportedVersion.Code,
-			new("Turntable takes Kafka producers only, with no consumers or transactions. Read a table over HTTP, with GET /v1/tables/TABLE/rows")
-		if q.CoordinatorType != 0 {
-			r.ErrorCode = kerr.TransactionalIDAuthorizationFailed.Code
-		}
 	case *kmsg.ListOffsetsRequest:
 		r := response.(*kmsg.ListOffsetsResponse)
 		for _, asked := range q.Topics {

@@ -27,6 +27,7 @@ func (n *Node) serveKafka(l net.Listener) *kafka.Server {
 		EpochLength: c.EpochLength, Stopped: &n.stopped, Registerer: n.metrics.registry, Log: n.log,
 		Topics: n.topics, Registry: schemas, Members: func() []member.Member { return n.writes.Status().View.Members },
 		Address: n.me.Address, Send: func(address string, m *pb.KeptMessage) { n.mesh.Send(address, mesh.Kafka, m) },
+		Groups: n.coordinate(), Directory: n.consumers,
 	})
 	mesh.Handle(n.mesh, mesh.Kafka, server.Receive)
 	go server.Serve(l)

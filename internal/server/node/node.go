@@ -36,6 +36,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
 	"github.com/turntable-db/turntable/internal/server/kafka"
+	"github.com/turntable-db/turntable/internal/server/kafka/coordinator"
 	"github.com/turntable-db/turntable/internal/server/quota"
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/store"
@@ -107,6 +108,7 @@ type Node struct {
 	quotas     *quota.Meter
 	settings   *settingslog.Log
 	topics     *topics.Service
+	consumers  *coordinator.Directory
 	vendor     *store.Vendor
 	door       *door.Door
 	watchlist  *door.Watchlist
@@ -353,6 +355,7 @@ func (n *Node) connect() (err error) {
 	n.keyring.OnRevoked = n.vendor.Revoke
 	alterer := alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes}
 	n.topics = topics.New(n.ctx, topics.Config{Catalog: n.catalog, Alterer: alterer, Epoch: n.writes.Epoch, AwaitSettings: n.settings.Await})
+	n.consumers = n.newDirectory(scanner, alterer)
 	exports := iceberg.New(iceberg.Config{
 		Alterer: alterer,
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
@@ -372,7 +375,7 @@ func (n *Node) connect() (err error) {
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,
-		Process: n.me.Process, Standing: n.writes.Status, Stamped: n.writes.Stamped, Topics: n.topics,
+		Process: n.me.Process, Standing: n.writes.Status, Stamped: n.writes.Stamped, Topics: n.topics, Consumers: n.consumers,
 	})
 	return nil
 }
