@@ -284,6 +284,11 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 		}
 	}
 	r.depots.dateSpares(r.record)
+	if r.kafka != nil {
+		if err := r.kafka.findVersions(ctx); err != nil {
+			r.findings.Add(history.Violationf(history.Unproven, "%v", err))
+		}
+	}
 	r.stopFollowers(ctx)
 	report := r.report(end)
 	r.reportFollowers(report, end)

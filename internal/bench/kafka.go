@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/bench/history"
 	"github.com/turntable-db/turntable/internal/bench/load"
 	"github.com/turntable-db/turntable/internal/bench/producer"
-	"github.com/turntable-db/turntable/internal/server/kafka"
 )
 
 // The doors through which writes can be sent.
@@ -36,8 +36,9 @@ const kafkaTimeout = 5 * time.Second
 // far more than a real one's do. Like a real one, it retries only its oldest unanswered batch.
 type kafkaDoor struct {
 	*run
-	batches []kafkaBatch // by write
-	idle    []idleConns  // by node
+	batches []kafkaBatch    // by write
+	idle    []idleConns     // by node
+	seen    []atomic.Uint64 // by table: a version that a read has shown
 }
 
 type kafkaBatch struct {
@@ -45,6 +46,7 @@ type kafkaBatch struct {
 	sequence     int32
 	after        int32 // the write before it in its partition, plus 1
 	acknowledged atomic.Bool
+	least        atomic.Uint64 // is at most its version, since the one before had been seen when it was first sent
 }
 
 type idleConns struct {
@@ -58,7 +60,7 @@ func (r *run) openKafka() error {
 		return errors.New("a Kafka producer cannot drop a batch and go on, so --overload is for HTTP only")
 	}
 	k := &kafkaDoor{run: r, batches: make([]kafkaBatch, len(r.plan.Writes)), idle: make([]idleConns, len(r.Nodes))}
-	r.kafka = k
+	r.kafka, k.seen = k, make([]atomic.Uint64, len(r.record.Tables))
 	conn, err := k.connect(0)
 	if err != nil {
 		return fmt.Errorf("connecting to the Kafka door of %s, at %q: %w", r.Nodes[0].Name, r.Nodes[0].Kafka, err)
@@ -145,6 +147,7 @@ func (k *kafkaDoor) exchange(attempt *history.Attempt) {
 	}
 	w, b, body := &k.plan.Writes[attempt.Write], &k.batches[attempt.Write], bodies.Get().(*[]byte)
 	defer bodies.Put(body)
+	b.least.CompareAndSwap(0, max(k.seen[w.Table].Load(), k.bases[w.Table])+1)
 	*body = k.plan.AppendBody((*body)[:0], attempt.Write)
 	request := producer.Batch{
 		Topic: k.record.Tables[w.Table], ID: b.producer, Sequence: b.sequence, Time: k.record.Start.Add(w.Due),
@@ -168,7 +171,7 @@ func (k *kafkaDoor) exchange(attempt *history.Attempt) {
 	k.idle[attempt.Node].put(conn)
 	switch answer.ErrorCode {
 	case 0:
-		attempt.Status, attempt.Outcome, attempt.Version = http.StatusOK, history.LandedOrDuplicate, uint64(answer.BaseOffset>>kafka.OffsetBits)
+		attempt.Status, attempt.Outcome, attempt.Version, attempt.Offset = http.StatusOK, history.LandedOrDuplicate, b.least.Load(), answer.BaseOffset
 		b.acknowledged.Store(true)
 	case kerr.RequestTimedOut.Code:
 		attempt.Status = http.StatusGatewayTimeout
@@ -180,6 +183,30 @@ func (k *kafkaDoor) exchange(attempt *history.Attempt) {
 		k.findings.Add(history.Violationf(history.WrongAnswer, "%s answered write %s to %s with %v %s", k.record.Nodes[attempt.Node],
 			k.key(attempt.Write), k.record.Tables[w.Table], kerr.ErrorForCode(answer.ErrorCode), *cmp.Or(answer.ErrorMessage, new(""))))
 	}
+}
+
+// findVersions gives each acknowledgment the version in which the history has that very batch at the offset that it was told.
+// Until then the probes have made do with a lower version.
+func (k *kafkaDoor) findVersions(ctx context.Context) error {
+	told := make([][]*history.Attempt, len(k.record.Tables))
+	for i := range k.record.Attempts {
+		if a := &k.record.Attempts[i]; a.Outcome.Acknowledged() {
+			t := k.plan.Writes[a.Write].Table
+			told[t] = append(told[t], a)
+		}
+	}
+	var tables errgroup.Group
+	tables.SetLimit(tablesAtOnce)
+	for t := range told {
+		tables.Go(func() error {
+			chain, err := k.readChain(ctx, t)
+			if err == nil {
+				k.findings.FindOffsets(k.record.Tables[t], chain, told[t], k.key)
+			}
+			return err
+		})
+	}
+	return tables.Wait()
 }
 
 // key returns a write's key in the history, after dropOwners.

@@ -81,6 +81,9 @@ func (r *run) sendProbes(ctx, loading context.Context, class string, rate float6
 }
 
 func (r *run) keep(read history.Read) {
+	if r.kafka != nil {
+		r.kafka.seen[read.Table].Store(read.Version)
+	}
 	r.mu.Lock()
 	r.record.Reads = append(r.record.Reads, read)
 	r.mu.Unlock()

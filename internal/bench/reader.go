@@ -92,13 +92,9 @@ func (r *run) checkTables(ctx context.Context) (rows int64, err error) {
 	tables.SetLimit(tablesAtOnce)
 	for t, name := range r.record.Tables {
 		tables.Go(func() error {
-			var chain []history.Version
-			err := r.cluster.persist(ctx, chainTimeout, func(ctx context.Context, node int) (err error) {
-				chain, err = r.cluster.chain(ctx, node, name, r.bases[t])
-				return err
-			})
+			chain, err := r.readChain(ctx, t)
 			if err != nil {
-				return fmt.Errorf("read the history of %s: %w", name, err)
+				return err
 			}
 			reads, sizes := splitIntoWindows(t, r.bases[t], chain)
 			if t < r.retainedTables() {
@@ -128,9 +124,6 @@ func (r *run) checkTables(ctx context.Context) (rows int64, err error) {
 					return fmt.Errorf("read the rows of %s: %w", name, err)
 				}
 			}
-			if r.kafka != nil {
-				dropOwners(chain)
-			}
 			checker.Check(t, r.bases[t], chain, reads)
 			if err := r.checkFollowers(ctx, t, chain); err != nil {
 				return fmt.Errorf("read the followed rows of %s: %w", name, err)
@@ -142,6 +135,20 @@ func (r *run) checkTables(ctx context.Context) (rows int64, err error) {
 	err = tables.Wait()
 	windows.Wait()
 	return total.Load(), err
+}
+
+func (r *run) readChain(ctx context.Context, table int) (chain []history.Version, _ error) {
+	name := r.record.Tables[table]
+	err := r.cluster.persist(ctx, chainTimeout, func(ctx context.Context, node int) (err error) {
+		chain, err = r.cluster.chain(ctx, node, name, r.bases[table])
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the history of %s: %w", name, err)
+	} else if r.kafka != nil {
+		dropOwners(chain)
+	}
+	return chain, nil
 }
 
 func (r *run) readWindow(ctx context.Context, read *history.Read) error {

@@ -79,6 +79,15 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 		born := cmp.Or(root.Dropped, table.Epoch(numberAtEnd(epoch)))
 		unborn = append(unborn, compare(epochKey, pb.Compare_LESS, number(uint64(born+table.NameEpochs))))
 	}
+	if root.Dropped == 0 {
+		free, err := c.FreeOffset(ctx, root.Name, 0, table.Epoch(numberAtEnd(valueOf(resp, 3))))
+		if err != nil {
+			return 0, err
+		} else if n := root.NumberedFrom(free); n != nil {
+			root.Jumps = n.Jumps
+		}
+		unborn = append(unborn, notReleasedSince(root.Name, resp.Header.Revision))
+	}
 	resp, err = c.retry(ctx, &pb.TxnRequest{
 		Compare: unborn,
 		Success: append(putTable(id, &root), putChange()),

@@ -28,6 +28,8 @@ type Topic struct {
 	Changed time.Time `json:"changed"`
 	// Former has the tables that it has left.
 	Former Tenures `json:"former,omitzero"`
+	// Shift is added to its table's offsets, which takes them past those that it had in the former ones.
+	Shift int64 `json:"shift,omitempty"`
 
 	revision int64 // 0 if it is not stored
 }

@@ -69,7 +69,9 @@ func (r Root) alter(c Change) (Root, error) {
 	if needsDropped := c.Kind == UndropTable || c.Kind == EraseTable; needsDropped != (r.Dropped != 0) {
 		return r, Invalidf("the table is not in a state for %s", c.Kind)
 	}
-	r.Generation++
+	if r.Generation++; c.Renumbering != nil {
+		r.Jumps = c.Renumbering.Jumps
+	}
 	switch c.Kind {
 	case RenameTable, UndropTable:
 		if c.OldName != r.Name || c.Name == c.Releases() {
@@ -145,7 +147,9 @@ func (r Root) Before(records []Record) Root {
 }
 
 func (r *Root) undo(c *Change) {
-	r.LastField -= c.NewFields()
+	if r.LastField -= c.NewFields(); c.Renumbering != nil {
+		r.Jumps = c.Renumbering.Former
+	}
 	switch c.Kind {
 	case EditTable:
 		for i := range slices.Backward(c.Edit.Steps) {

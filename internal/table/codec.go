@@ -131,7 +131,7 @@ func SchemaFromProto(columns []*pb.Column) (s Schema, err error) {
 func (r *Root) Proto() *pb.Root {
 	return &pb.Root{
 		Name: r.Name, Columns: r.Schema.Proto(), LastField: int32(r.LastField), Manifest: r.Manifest, Through: r.Through,
-		Generation: r.Generation, Dropped: uint64(r.Dropped), Erased: r.Erased, Rules: r.Rules,
+		Generation: r.Generation, Dropped: uint64(r.Dropped), Erased: r.Erased, Rules: r.Rules, Jumps: r.Jumps.proto(),
 		Retention: r.Retention.proto(), Unerased: uint64(r.Unerased), Intake: r.Intake.proto(), Annotations: r.Annotations.proto(),
 	}
 }
@@ -144,7 +144,7 @@ func RootFromProto(p *pb.Root) (Root, error) {
 	schema, err := SchemaFromProto(p.GetColumns())
 	return Root{
 		Name: p.GetName(), Schema: schema, LastField: FieldID(p.GetLastField()), Manifest: p.GetManifest(), Through: p.GetThrough(),
-		Generation: p.GetGeneration(), Dropped: Epoch(p.GetDropped()), Erased: p.GetErased(),
+		Generation: p.GetGeneration(), Dropped: Epoch(p.GetDropped()), Erased: p.GetErased(), Jumps: jumpsFromProto(p.GetJumps()),
 		Retention: retentionFromProto(p.GetRetention()), Unerased: Epoch(p.GetUnerased()), Intake: intakeFromProto(p.GetIntake()),
 		Annotations: annotationsFromProto(p.GetAnnotations()), Rules: p.GetRules(),
 	}, err
@@ -193,6 +193,9 @@ func (c *Change) Proto() *pb.Change {
 	if p != nil {
 		p.By = c.By
 	}
+	if n := c.Renumbering; n != nil {
+		p.Jumps, p.FormerJumps = n.Jumps.proto(), n.Former.proto()
+	}
 	return p
 }
 
@@ -232,7 +235,9 @@ func ChangeFromProto(p *pb.Change) (Change, error) {
 		return Change{}, err
 	}
 	c, err := kindFromProto(p)
-	c.By = p.By
+	if c.By = p.By; len(p.Jumps) > 0 {
+		c.Renumbering = &Renumbering{jumpsFromProto(p.Jumps), jumpsFromProto(p.FormerJumps)}
+	}
 	return c, err
 }
 

@@ -37,6 +37,9 @@ const FormatTokenBatches = FormatHistories
 // FormatQuotas lets a token have a quota.
 const FormatQuotas = FormatHistories
 
+// FormatConsumers lets a table's offsets jump, and has manifests say where each partition ends.
+const FormatConsumers = FormatHistories
+
 // OldestFormat is the lowest that this build can run at.
 const OldestFormat = FormatGuarded
 

@@ -36,6 +36,7 @@ func (s *Snapshot) FirstRoot() Root {
 	first := s.Root.Before(s.Tail)
 	root := NewRoot(first.Name, first.Schema)
 	root.Annotations, root.Dropped = first.Annotations, first.Dropped
+	root.Jumps = first.Jumps
 	return root
 }
 

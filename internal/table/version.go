@@ -166,6 +166,8 @@ type Change struct {
 	Edit      *Edit     // EditTable
 	// Rules, unless it is 0, is the root's after a SetRetention, which lands only if that is one more than before.
 	Rules uint64
+	// Renumbering may come with a new name, or with a restore's edit.
+	Renumbering *Renumbering
 }
 
 // Head sums up a table's newest version. It is not stored: the catalog always keeps that
@@ -240,6 +242,7 @@ type Root struct {
 	// Rules counts the changes of Retention since FormatGuarded. They leave the generation alone, which spares
 	// readers and writers. So this is what keeps a late copy of one from undoing the next.
 	Rules uint64
+	Jumps Jumps
 }
 
 // NewRoot returns the root of a new table, whose columns it numbers from 1.

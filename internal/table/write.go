@@ -122,6 +122,8 @@ type Landing struct {
 type Receipt struct {
 	Version   uint64
 	Duplicate bool
+	// End, unless it is 0, is the Placed.EndPosition of a stream's write.
+	End int64
 }
 
 // OlderNames knows the names of the writes in a table's archived versions. A value

@@ -484,7 +484,7 @@ func (s *Service) awaitLog(id table.ID, limit time.Duration) error {
 
 // Receipt returns what a door is told of a result.
 func Receipt(r commit.Result) (table.Receipt, error) {
-	return table.Receipt{Version: r.Version, Duplicate: r.Outcome == commit.Duplicate}, errorOf[r.Outcome]
+	return table.Receipt{Version: r.Version, Duplicate: r.Outcome == commit.Duplicate, End: r.End}, errorOf[r.Outcome]
 }
 
 // errorOf has every outcome that an attempt can end with.

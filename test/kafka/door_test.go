@@ -109,6 +109,15 @@ func (s site) checkpointed() error {
 	return nil
 }
 
+func (s site) versionAt(offset int64) uint64 {
+	s.Helper()
+	version := s.Caller("node-1", patience).VersionsByOffset(s, "t")[offset]
+	if version == 0 {
+		s.Fatalf("no write begins at the offset %d", offset)
+	}
+	return version
+}
+
 type client struct {
 	site
 	conn *producer.Conn

@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/turntable-db/turntable/internal/local/up"
-	"github.com/turntable-db/turntable/internal/server/kafka"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
@@ -27,7 +26,7 @@ func TestBatchesThatOvertakeEachOtherLandInOrderAndInOneVersion(t *testing.T) {
 	s.expectRows()
 	first := s.connect(0).send(batch(id, 0, 0, 0)).expect(ok)
 	for _, c := range later {
-		if version := c.expect(ok).BaseOffset >> kafka.OffsetBits; version != first.BaseOffset>>kafka.OffsetBits {
+		if version := s.versionAt(c.expect(ok).BaseOffset); version != s.versionAt(first.BaseOffset) {
 			t.Errorf("a batch that was waiting landed only in version %d", version)
 		}
 	}

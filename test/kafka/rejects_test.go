@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/local/up"
-	"github.com/turntable-db/turntable/internal/server/kafka"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
@@ -46,12 +45,12 @@ func TestBadRecordsAreKeptOnceAndFailNoBatch(t *testing.T) {
 	}
 	for i, line := range lines {
 		var got struct {
-			Version      int64
+			Version      uint64
 			Token, Error string
 			Record       []byte
 		}
 		s.must(json.Unmarshal(line, &got))
-		if got.Version != offsets[i]>>kafka.OffsetBits || got.Token != "depot" || got.Error == "" ||
+		if got.Version != s.versionAt(offsets[i]) || got.Token != "depot" || got.Error == "" ||
 			!bytes.Equal(got.Record, want[i]) || (got.Record == nil) != (want[i] == nil) {
 			t.Errorf("the record %q became %s", want[i], line)
 		}

@@ -33,7 +33,7 @@ func (r *run) produce() {
 	}
 	r.note("%d rows as a Kafka batch, with %v", len(b.Values), codec)
 
-	var versions []uint64
+	var offsets []int64
 	for range data.Pick(r.random, 1, 1, 2) {
 		raw, err := net.Dial("tcp", data.Pick(r.random, r.brokers...))
 		r.must(err)
@@ -51,11 +51,16 @@ func (r *run) produce() {
 		if r.must(err); answer.ErrorCode != 0 {
 			r.Fatalf("a batch got %v: %s", kerr.ErrorForCode(answer.ErrorCode), *answer.ErrorMessage)
 		}
-		versions = append(versions, uint64(answer.BaseOffset>>kafka.OffsetBits))
+		offsets = append(offsets, answer.BaseOffset)
 	}
-	line := r.nextChange()
-	if len(line.Writes) != 1 || versions[0] != line.Version || versions[len(versions)-1] != line.Version {
-		r.Fatalf("a batch was acknowledged in versions %v, and made %+v", versions, line)
+	line, received := r.nextChange(), int64(0)
+	for _, c := range r.model {
+		for _, w := range c.history.Writes {
+			received += int64(w.Rows + w.Rejected)
+		}
+	}
+	if len(line.Writes) != 1 || offsets[0] != received || offsets[len(offsets)-1] != received {
+		r.Fatalf("after %d rows and rejects a batch was told the offsets %v, and made %+v", received, offsets, line)
 	}
 	w.key, w.version = line.Writes[0].Key, line.Version
 	r.appended(w)

@@ -21,7 +21,6 @@ import (
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/bench/producer"
 	"github.com/turntable-db/turntable/internal/local/up"
-	"github.com/turntable-db/turntable/internal/server/kafka"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
@@ -33,6 +32,7 @@ type mixed struct {
 	mu      sync.Mutex
 	batches int32
 	landed  map[int32]uint64 // the version of each acknowledged batch
+	offsets map[int32]int64  // in place of that, for Kafka's
 }
 
 const (
@@ -98,7 +98,7 @@ func (m *mixed) post(ctx context.Context, early bool) {
 func (m *mixed) produce(ctx context.Context, early bool) {
 	var conn *producer.Conn
 	next := producer.Batch{Topic: scans, ID: -1, Time: time.Now()}
-	try := func() (version uint64, err error) {
+	try := func() (offset int64, err error) {
 		if conn == nil {
 			nodes := m.Info().Role(up.RoleNode)
 			raw, err := net.Dial("tcp", nodes[rand.N(len(nodes))].Kafka)
@@ -119,13 +119,13 @@ func (m *mixed) produce(ctx context.Context, early bool) {
 			next.ID = id
 		}
 		answer, err := conn.Produce(next.Request(time.Second))
-		return uint64(answer.BaseOffset >> kafka.OffsetBits), cmp.Or(err, kerr.ErrorForCode(answer.ErrorCode))
+		return answer.BaseOffset, cmp.Or(err, kerr.ErrorForCode(answer.ErrorCode))
 	}
 	for ; ctx.Err() == nil; next.Sequence += rowsInBatch + rejectsInBatch {
 		var batch int32
 		batch, next.Values = m.records(early)
-		version, err := try()
-		for began := time.Now(); err != nil; version, err = try() {
+		offset, err := try()
+		for began := time.Now(); err != nil; offset, err = try() {
 			if time.Since(began) > patience {
 				m.t.Errorf("batch %d: %v", batch, err)
 				return
@@ -136,7 +136,9 @@ func (m *mixed) produce(ctx context.Context, early bool) {
 			conn = nil
 			time.Sleep(20 * time.Millisecond)
 		}
-		m.acknowledged(batch, version)
+		m.mu.Lock()
+		m.offsets[batch] = offset
+		m.mu.Unlock()
 	}
 	if conn != nil {
 		conn.Close()
@@ -170,6 +172,12 @@ func (m *mixed) underFaults(early bool, more func(context.Context)) {
 // expectModel demands rows 1 and 2 of each batch once, and the rejects of the batches that landed above a version.
 func (m *mixed) expectModel(rejectsAfter uint64) {
 	m.t.Helper()
+	versions := m.Caller("node-1", patience).VersionsByOffset(m.t, scans)
+	for batch, offset := range m.offsets {
+		if m.landed[batch] = versions[offset]; versions[offset] == 0 {
+			m.t.Fatalf("batch %d was told the offset %d, at which no write begins", batch, offset)
+		}
+	}
 	rows, rejects := map[int32][]int32{}, map[int32]int{}
 	for _, row := range m.read(client.Query{}) {
 		rows[row.Batch] = append(rows[row.Batch], row.N)
@@ -205,7 +213,7 @@ func (m *mixed) expectModel(rejectsAfter uint64) {
 func TestRowsAndRejectsStayRightThroughErasureFaultsAnUndropAndARestore(t *testing.T) {
 	const epoch, within = 300 * time.Millisecond, 120
 	s := start(t, up.Config{}, epoch, within)
-	m := &mixed{site: s, all: cluster.NewCaller(s.Info().NodeURLs(), s.Info().Token, 2*time.Second), landed: map[int32]uint64{}}
+	m := &mixed{site: s, all: cluster.NewCaller(s.Info().NodeURLs(), s.Info().Token, 2*time.Second), landed: map[int32]uint64{}, offsets: map[int32]int64{}}
 	s.expect(http.StatusCreated, "POST", "/v1/tables/scans/columns", "", `{"name":"extra","type":"string"}`)
 	must(s.client.SetRetention(t.Context(), scans, &client.Retention{Column: "at", Keep: "1h"}))
 

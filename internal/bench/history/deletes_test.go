@@ -21,8 +21,8 @@ func TestDeletesAreReplayed(t *testing.T) {
 			{Sent: 5, Answered: 8, Version: 3, Write: 2, Outcome: Landed, Rows: 2},
 			{Sent: 6, Answered: 9, Version: 4, Write: 3, Outcome: Landed, Rows: 2},
 		}}, chain: []Version{
-			{Version: 1, Kind: "append", Ticket: "1.1", Writes: []Entry{{"0", 3}}},
-			{Version: 2, Parent: 1, Kind: "append", Ticket: "1.1", Writes: []Entry{{"1", 3}}},
+			{Version: 1, Kind: "append", Ticket: "1.1", Writes: []Entry{{Key: "0", Rows: 3}}},
+			{Version: 2, Parent: 1, Kind: "append", Ticket: "1.1", Writes: []Entry{{Key: "1", Rows: 3}}},
 			{Version: 3, Parent: 2, Kind: "delete", Ticket: "1.1", Key: "2", Removed: 2},
 			{Version: 4, Parent: 3, Kind: "delete", Ticket: "1.1", Key: "3", Removed: 2},
 		}, read: Read{Sent: 10, Answered: 11, Version: 4}}

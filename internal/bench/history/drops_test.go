@@ -14,7 +14,7 @@ func TestANameThatPassesOnIsCheckedForEachTable(t *testing.T) {
 	version := func(n uint64, kind string, keys ...string) Version {
 		v := Version{Version: n, Parent: n - 1, Kind: kind, Ticket: "1.1"}
 		for _, key := range keys {
-			v.Writes = append(v.Writes, Entry{key, 1})
+			v.Writes = append(v.Writes, Entry{Key: key, Rows: 1})
 		}
 		return v
 	}

@@ -53,7 +53,8 @@ type Attempt struct {
 	Sent     time.Duration `json:"sent"`
 	Answered time.Duration `json:"answered"` // or given up
 	Version  uint64        `json:"version,omitempty"`
-	Rows     int64         `json:"rows,omitempty"` // that a delete was told it had removed
+	Rows     int64         `json:"rows,omitempty"`   // that a delete was told it had removed
+	Offset   int64         `json:"offset,omitempty"` // that a Kafka batch was told
 	Write    int32         `json:"write"`
 	Node     int16         `json:"node"`
 	Status   int16         `json:"status,omitempty"`
@@ -107,8 +108,9 @@ type Version struct {
 
 // Entry is one write in a Version.
 type Entry struct {
-	Key  string `json:"key"`
-	Rows int64  `json:"rows"`
+	Key    string `json:"key"`
+	Rows   int64  `json:"rows"`
+	Offset *int64 `json:"offset,omitempty"` // of a Kafka batch
 }
 
 // Broken names a way to break a promise. The number is the promise's.

@@ -25,6 +25,7 @@ func (m *Manifest) proto() *pb.Manifest {
 		p.Former = append(p.Former, &pb.Manifest_Former{Until: f.Until, Column: table.Schema{f.Column}.Proto()[0]})
 	}
 	p.Removed, p.Trimmed = m.Removed.proto(), m.Trimmed
+	p.Ends, p.TrimmedEnds = m.ends.Proto(), m.TrimmedEnds.Proto()
 	for i := m.chunkedFiles; i < len(m.Files); i++ {
 		p.Files = append(p.Files, fileProto(&m.Files[i]))
 	}
@@ -78,6 +79,7 @@ func manifestFromProto(p *pb.Manifest) (*Manifest, error) {
 		m.Former = append(m.Former, FormerColumn{f.GetUntil(), column[0]})
 	}
 	m.Retention, m.Rules, m.Trimmed = root.Retention, root.Rules, p.Trimmed
+	m.Jumps, m.ends, m.TrimmedEnds = root.Jumps, table.EndsFromProto(p.Ends), table.EndsFromProto(p.TrimmedEnds)
 	if m.Removed, err = removedFromProto(p.Removed); err != nil {
 		return nil, err
 	}

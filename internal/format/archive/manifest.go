@@ -38,6 +38,9 @@ type Manifest struct {
 	Removed Removed
 	// Trimmed is the last version that retention has dropped from the history, or 0.
 	Trimmed uint64
+	// Jumps is the root's as of Through. See ends.go for the others.
+	Jumps             table.Jumps
+	ends, TrimmedEnds table.Ends
 
 	// rejects has the Head, Files and Removed of the table's rejects. It is nil until there has been one.
 	rejects *Manifest
@@ -96,7 +99,7 @@ func (m *Manifest) Root(key string) table.Root {
 	return table.Root{
 		Name: m.Name, Schema: m.Schema, LastField: m.LastField, Manifest: key, Through: m.Through,
 		Generation: m.Generation, Dropped: m.Dropped, Intake: m.Intake, Annotations: m.Annotations,
-		Retention: m.Retention, Rules: m.Rules, Unerased: m.Unerased(),
+		Retention: m.Retention, Rules: m.Rules, Unerased: m.Unerased(), Jumps: m.Jumps,
 	}
 }
 
@@ -112,6 +115,8 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	m.Name, m.Schema, m.LastField, m.Through = root.Name, root.Schema, root.LastField, m.Head.Version
 	m.Generation, m.Dropped, m.Annotations = root.Generation, root.Dropped, root.Annotations
 	m.Files, m.Retention, m.Rules = append(m.Files, files...), root.Retention, root.Rules
+	m.Jumps = root.Jumps
+	m.extendEnds(snap.Tail[:taken], root.PartitionKey() != nil)
 	if m.Schema.Field(m.Retention.Field) < 0 {
 		m.Retention = table.Retention{} // after a restore another column could get that id
 	}

@@ -144,11 +144,8 @@ func (r *avroReader) scalar(a *avroType, name []byte) error {
 		v.text = r.keep(uuid.UUID(v.text).String())
 	case a.kind == timeOfDay && (v.n < 0 || v.n >= int64(24*time.Hour/a.unit)):
 		return fmt.Errorf("expected a time of day, but found %d", v.n)
-	case a.kind == date:
-		v.n *= int64(a.unit / time.Second)
 	case a.unit != 0:
-		perSecond := int64(time.Second / a.unit)
-		v.n, v.nanos = v.n/perSecond, int32(v.n%perSecond*int64(a.unit))
+		v.setCount(v.n)
 	}
 	return r.add(v)
 }

@@ -63,7 +63,7 @@ func compileAvro(text string, references []Reference) (*Schema, error) {
 			return nil, err
 		}
 	}
-	r := &recordType{decode: root.decodeRecord, columns: sync.OnceValue(func() table.Schema {
+	r := &recordType{decode: root.decodeRecord, encode: root.encodeRecord, columns: sync.OnceValue(func() table.Schema {
 		records := []*avroType{root}
 		if root.form == "union" { // as for a topic with several kinds of event
 			records = root.inner

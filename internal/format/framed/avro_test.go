@@ -67,6 +67,9 @@ func TestEachAvroTypeGetsAColumnThatHoldsIt(t *testing.T) {
 		s := avroField(test.kind)
 		expect(t, test.kind, columnsFor(s, test.body)+".", "a:"+test.column+".")
 		expect(t, test.kind, stored(t, s, "a:"+test.column, test.body), `{"a":`+test.row+"}")
+		for _, columns := range []string{"a:" + test.column, "a:json", "rest:json"} {
+			expectBack(t, s, columns, test.body)
+		}
 	}
 }
 
@@ -104,6 +107,7 @@ func TestAValueIsStoredAsItWasSentOrRejectedByName(t *testing.T) {
 		{`"int"`, longs(1, 1), "int", "goes on after its last field"},
 	} {
 		expect(t, test.kind+" as "+test.column, stored(t, avroField(test.kind), "a:"+test.column, test.body), test.want)
+		expectBack(t, avroField(test.kind), "a:"+test.column, test.body)
 	}
 }
 
@@ -116,11 +120,13 @@ func TestAvroReferencesAndUnknownFields(t *testing.T) {
 	expect(t, "columns", columnsFor(s, body), "from:struct<zip:int,flat:int>,to:struct<at:struct<zip:int,flat:int>>")
 	expect(t, "rescued", stored(t, s, "from:struct<zip:int>,rest:json", body), `{"from":{"zip":1},"rest":{"from.flat":2,"to":{"at":{"zip":3,"flat":4}}}}`)
 	expect(t, "not rescued", stored(t, s, "from:struct<zip:int>", body), `no column "from.flat"`)
+	expectBack(t, s, "from:struct<zip:int>,to:struct<at:struct<flat:long>>,rest:json", body)
 
 	events := Compile("", `["A","B"]`, []Reference{
 		{"A", `{"type":"record","name":"A","fields":[{"name":"a","type":"int"}]}`}, {"B", `{"type":"record","name":"B","fields":[{"name":"b","type":"int"}]}`},
 	})
 	expect(t, "a union of events", stored(t, events, columnsFor(events, nil), longs(1, 5)), `{"a":null,"b":5}`)
+	expectBack(t, events, columnsFor(events, nil), longs(1, 5))
 }
 
 func FuzzDecimal(f *testing.F) {
@@ -146,7 +152,8 @@ func FuzzAvro(f *testing.F) {
 		{"name":"l","type":{"type":"array","items":"double"}},{"name":"m","type":{"type":"map","values":"bytes"}},{"name":"f","type":"float"},
 		{"name":"e","type":{"type":"enum","name":"E","symbols":["X","Y"]}}]}`
 	library := avro.MustParse(text)
-	r, _, _ := Compile("", text, nil).open(nil)
+	s := Compile("", text, nil)
+	r, _, _ := s.open(nil)
 	var inner any
 	for i := range 3 {
 		inner = map[string]any{"b": i == 1, "i": -i << 20, "u": inner, "l": []float64{0.1, float64(i)}, "m": map[string][]byte{"k": {byte(i)}}, "f": float32(0.3), "e": "Y"}
@@ -172,6 +179,8 @@ func FuzzAvro(f *testing.F) {
 			}
 			return
 		}
+		expectBack(t, s, columnsFor(s, nil), body)
+		expectBack(t, s, "rest:json", body)
 		wanted, _ := json.Marshal(want)
 		if got := decoded.json(0); refusal != nil || len(rest) > 0 || json.Valid(got) && utf8.Valid(got) && !reflect.DeepEqual(parsed(got), parsed(wanted)) {
 			t.Fatalf("%s, but the library reads %s: %v", got, wanted, refusal)

@@ -2,7 +2,7 @@
 // is a zero byte, its schema's id in four more, and then Avro, Protobuf or JSON.
 //
 // Compile makes a Schema of the registry's text. Avro and Protobuf are decoded into the same values (value.go),
-// which store.go gives to the columns. JSON goes to package rows as it is.
+// which store.go gives to the columns. JSON goes to package rows as it is. encode.go makes a record of a row again, for consumers.
 package framed
 
 import (
@@ -46,7 +46,10 @@ type Schema struct {
 // recordType is a whole Avro or JSON schema, or one message of a Protobuf schema.
 type recordType struct {
 	columns func() table.Schema
-	decode  func(*tape, []byte) error // nil for JSON
+	// JSON has a shape in place of these.
+	decode func(*tape, []byte) error
+	encode func(e *Encoder, dst []byte) ([]byte, error)
+	shape  jsonShape
 }
 
 func (r *recordType) schema() *Schema {

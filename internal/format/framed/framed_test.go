@@ -22,8 +22,8 @@ func columnsFor(s *Schema, body []byte) string {
 	return spell(Schemas{1: s}.Columns(slices.Values([][]byte{inFrame(body)})))
 }
 
-// stored returns a record's row as a read gives it, or else its reject's error. A column called "rest" is the rescue column.
-func stored(t testing.TB, s *Schema, columns string, body []byte) string {
+// rootOf makes a column called "rest" the rescue column.
+func rootOf(t testing.TB, columns string) table.Root {
 	t.Helper()
 	all, err := table.ParseType("struct<" + columns + ">")
 	if err != nil {
@@ -33,6 +33,13 @@ func stored(t testing.TB, s *Schema, columns string, body []byte) string {
 	if i := root.Schema.Index("rest"); i >= 0 {
 		root.Intake.Rescue = root.Schema[i].ID
 	}
+	return root
+}
+
+// stored returns a record's row as a read gives it, or else its reject's error.
+func stored(t testing.TB, s *Schema, columns string, body []byte) string {
+	t.Helper()
+	root := rootOf(t, columns)
 	file, err := Schemas{1: s}.Read(rows.NewRecords(root.Schema, rows.Divert("t", time.Time{}), rows.WithIntake(root.Intake)), slices.Values([][]byte{inFrame(body)}))
 	if err != nil || file.Rows+file.Rejects != 1 {
 		t.Fatalf("%d rows and %d rejects: %v", file.Rows, file.Rejects, err)

@@ -28,7 +28,7 @@ func compileJSON(text string, references []Reference) *Schema {
 	root = y.only(root)
 	y.inside = []any{root}
 	columns := fitted(y.fields(y.properties(root, 0)))
-	return (&recordType{columns: func() table.Schema { return columns }}).schema()
+	return (&recordType{columns: func() table.Schema { return columns }, shape: new(jsonTyper).shape(root, 0)}).schema()
 }
 
 var (

@@ -142,6 +142,7 @@ func (known messageTypes) addRecords(types map[protoreflect.MessageDescriptor]*r
 		types[m] = &recordType{
 			columns: sync.OnceValue(func() table.Schema { return fitted(protobufFields(&typer{inside: []any{m}}, m)) }),
 			decode:  known.of(m).decodeRecord,
+			encode:  known.of(m).encodeRecord,
 		}
 		known.addRecords(types, m.Messages())
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/bufbuild/protocompile"
@@ -77,6 +78,9 @@ func TestEachProtobufTypeGetsAColumnThatHoldsIt(t *testing.T) {
 			s, body := Compile("PROTOBUF", text, nil), encoded(t, file, test[1])
 			expect(t, test[0], columnsFor(s, body)+".", "a:"+test[2]+".")
 			expect(t, test[0], stored(t, s, "a:"+test[2], body), `{"a":`+test[3]+"}")
+			for _, columns := range []string{"a:" + strings.Replace(test[2], "8,2", "8,1", 1), "a:json", "rest:json"} { // A decimal comes back with its column's scale.
+				expectBack(t, s, columns, body)
+			}
 		}
 	}
 }
@@ -144,7 +148,8 @@ func FuzzProtobuf(f *testing.F) {
 	const file = `syntax = "proto2"; enum E { X = 0; Y = 1; } message M { optional M m = 1; map<uint64, M> v = 2; map<string, E> w = 3; repeated M l = 4;
 		oneof o { bool b = 5; M n = 6; string s = 7; } repeated sint32 z = 8; repeated sfixed32 x = 9 [packed = true]; optional int32 i = 10; optional uint32 u = 11;
 		optional fixed64 y = 12; optional sint64 k = 13; repeated bytes t = 14; optional group G = 15 { optional int64 j = 1; } }`
-	r, _, _ := Compile("PROTOBUF", file, nil).open([]byte{0})
+	s := Compile("PROTOBUF", file, nil)
+	r, _, _ := s.open([]byte{0})
 	var joined []byte
 	for _, record := range []string{
 		`m { u: 4294967295 } v { key: 18446744073709551615 value { i: -1 } } n { i: 1 } z: [-1, 2] x: [-3] G { j: -4 }`, `b: true w { key: "k" value: Y } l {} t: "a"`,
@@ -162,6 +167,8 @@ func FuzzProtobuf(f *testing.F) {
 		} else if err != nil || proto.Unmarshal(body, message) != nil { // The library sets unknown fields aside, and also checks overruled ones.
 			return
 		}
+		expectBack(t, s, columnsFor(s, []byte{0}), append([]byte{0}, body...))
+		expectBack(t, s, "rest:json", append([]byte{0}, body...))
 		want, _ := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message)
 		if got := decoded.json(0); loosely(got) != loosely(want) {
 			t.Fatalf("%s, but the library reads %s", got, want)

@@ -40,6 +40,8 @@ type Manifest struct {
 	Former        []*Manifest_Former `protobuf:"bytes,20,rep,name=former,proto3" json:"former,omitempty"`
 	Removed       *Removed           `protobuf:"bytes,16,opt,name=removed,proto3" json:"removed,omitempty"`
 	Trimmed       uint64             `protobuf:"varint,17,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	Ends          *Ends              `protobuf:"bytes,90,opt,name=ends,proto3" json:"ends,omitempty"`
+	TrimmedEnds   *Ends              `protobuf:"bytes,91,opt,name=trimmed_ends,json=trimmedEnds,proto3" json:"trimmed_ends,omitempty"`
 	LookupIndexes []*LookupIndex     `protobuf:"bytes,30,rep,name=lookup_indexes,json=lookupIndexes,proto3" json:"lookup_indexes,omitempty"` // of its own files and of its chunk's
 	Rejects       *Manifest          `protobuf:"bytes,31,opt,name=rejects,proto3" json:"rejects,omitempty"`                                  // with only files and removed rows
 	unknownFields protoimpl.UnknownFields
@@ -165,6 +167,20 @@ func (x *Manifest) GetTrimmed() uint64 {
 		return x.Trimmed
 	}
 	return 0
+}
+
+func (x *Manifest) GetEnds() *Ends {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+func (x *Manifest) GetTrimmedEnds() *Ends {
+	if x != nil {
+		return x.TrimmedEnds
+	}
+	return nil
 }
 
 func (x *Manifest) GetLookupIndexes() []*LookupIndex {
@@ -1143,7 +1159,7 @@ var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
 	"\n" +
-	"\rarchive.proto\x12\tturntable\x1a\vtable.proto\"\xfe\x06\n" +
+	"\rarchive.proto\x12\tturntable\x1a\vtable.proto\"\xd7\a\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12#\n" +
@@ -1158,7 +1174,9 @@ const file_archive_proto_rawDesc = "" +
 	" \x03(\v2\x12.turntable.SegmentR\tproducers\x122\n" +
 	"\x06former\x18\x14 \x03(\v2\x1a.turntable.Manifest.FormerR\x06former\x12,\n" +
 	"\aremoved\x18\x10 \x01(\v2\x12.turntable.RemovedR\aremoved\x12\x18\n" +
-	"\atrimmed\x18\x11 \x01(\x04R\atrimmed\x12=\n" +
+	"\atrimmed\x18\x11 \x01(\x04R\atrimmed\x12#\n" +
+	"\x04ends\x18Z \x01(\v2\x0f.turntable.EndsR\x04ends\x122\n" +
+	"\ftrimmed_ends\x18[ \x01(\v2\x0f.turntable.EndsR\vtrimmedEnds\x12=\n" +
 	"\x0elookup_indexes\x18\x1e \x03(\v2\x16.turntable.LookupIndexR\rlookupIndexes\x12-\n" +
 	"\arejects\x18\x1f \x01(\v2\x13.turntable.ManifestR\arejects\x1aI\n" +
 	"\x06Former\x12\x14\n" +
@@ -1278,9 +1296,10 @@ var file_archive_proto_goTypes = []any{
 	(*Manifest_Head)(nil),        // 10: turntable.Manifest.Head
 	(*DataFile_ColumnStats)(nil), // 11: turntable.DataFile.ColumnStats
 	(*Root)(nil),                 // 12: turntable.Root
-	(*Record)(nil),               // 13: turntable.Record
-	(*Column)(nil),               // 14: turntable.Column
-	(*Ticket)(nil),               // 15: turntable.Ticket
+	(*Ends)(nil),                 // 13: turntable.Ends
+	(*Record)(nil),               // 14: turntable.Record
+	(*Column)(nil),               // 15: turntable.Column
+	(*Ticket)(nil),               // 16: turntable.Ticket
 }
 var file_archive_proto_depIdxs = []int32{
 	12, // 0: turntable.Manifest.root:type_name -> turntable.Root
@@ -1291,21 +1310,23 @@ var file_archive_proto_depIdxs = []int32{
 	3,  // 5: turntable.Manifest.producers:type_name -> turntable.Segment
 	9,  // 6: turntable.Manifest.former:type_name -> turntable.Manifest.Former
 	6,  // 7: turntable.Manifest.removed:type_name -> turntable.Removed
-	2,  // 8: turntable.Manifest.lookup_indexes:type_name -> turntable.LookupIndex
-	0,  // 9: turntable.Manifest.rejects:type_name -> turntable.Manifest
-	11, // 10: turntable.DataFile.columns:type_name -> turntable.DataFile.ColumnStats
-	1,  // 11: turntable.DataFile.live:type_name -> turntable.DataFile
-	13, // 12: turntable.HistoryBlock.records:type_name -> turntable.Record
-	7,  // 13: turntable.Removed.deleted:type_name -> turntable.RowList
-	7,  // 14: turntable.Removed.expired:type_name -> turntable.RowList
-	7,  // 15: turntable.Removed.erasing:type_name -> turntable.RowList
-	14, // 16: turntable.Manifest.Former.column:type_name -> turntable.Column
-	15, // 17: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 8: turntable.Manifest.ends:type_name -> turntable.Ends
+	13, // 9: turntable.Manifest.trimmed_ends:type_name -> turntable.Ends
+	2,  // 10: turntable.Manifest.lookup_indexes:type_name -> turntable.LookupIndex
+	0,  // 11: turntable.Manifest.rejects:type_name -> turntable.Manifest
+	11, // 12: turntable.DataFile.columns:type_name -> turntable.DataFile.ColumnStats
+	1,  // 13: turntable.DataFile.live:type_name -> turntable.DataFile
+	14, // 14: turntable.HistoryBlock.records:type_name -> turntable.Record
+	7,  // 15: turntable.Removed.deleted:type_name -> turntable.RowList
+	7,  // 16: turntable.Removed.expired:type_name -> turntable.RowList
+	7,  // 17: turntable.Removed.erasing:type_name -> turntable.RowList
+	15, // 18: turntable.Manifest.Former.column:type_name -> turntable.Column
+	16, // 19: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }

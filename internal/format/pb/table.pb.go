@@ -226,6 +226,7 @@ type Root struct {
 	Rules         uint64                 `protobuf:"varint,29,opt,name=rules,proto3" json:"rules,omitempty"`
 	Intake        *Intake                `protobuf:"bytes,40,opt,name=intake,proto3" json:"intake,omitempty"`
 	Annotations   *Annotations           `protobuf:"bytes,75,opt,name=annotations,proto3" json:"annotations,omitempty"`
+	Jumps         []*Jump                `protobuf:"bytes,90,rep,name=jumps,proto3" json:"jumps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +352,118 @@ func (x *Root) GetAnnotations() *Annotations {
 	return nil
 }
 
+func (x *Root) GetJumps() []*Jump {
+	if x != nil {
+		return x.Jumps
+	}
+	return nil
+}
+
+type Jump struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      int64                  `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Jump) Reset() {
+	*x = Jump{}
+	mi := &file_table_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Jump) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Jump) ProtoMessage() {}
+
+func (x *Jump) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Jump.ProtoReflect.Descriptor instead.
+func (*Jump) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Jump) GetPosition() int64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Jump) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// Ends says where the records of each Kafka partition end, in the versions up to through.
+type Ends struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Positions     []int64                `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ends) Reset() {
+	*x = Ends{}
+	mi := &file_table_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ends) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ends) ProtoMessage() {}
+
+func (x *Ends) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ends.ProtoReflect.Descriptor instead.
+func (*Ends) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Ends) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Ends) GetPositions() []int64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 type Intake struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rescue        int32                  `protobuf:"varint,1,opt,name=rescue,proto3" json:"rescue,omitempty"`
@@ -362,7 +475,7 @@ type Intake struct {
 
 func (x *Intake) Reset() {
 	*x = Intake{}
-	mi := &file_table_proto_msgTypes[4]
+	mi := &file_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +487,7 @@ func (x *Intake) String() string {
 func (*Intake) ProtoMessage() {}
 
 func (x *Intake) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[4]
+	mi := &file_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +500,7 @@ func (x *Intake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intake.ProtoReflect.Descriptor instead.
 func (*Intake) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{4}
+	return file_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Intake) GetRescue() int32 {
@@ -421,7 +534,7 @@ type Annotations struct {
 
 func (x *Annotations) Reset() {
 	*x = Annotations{}
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +546,7 @@ func (x *Annotations) String() string {
 func (*Annotations) ProtoMessage() {}
 
 func (x *Annotations) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +559,7 @@ func (x *Annotations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Annotations.ProtoReflect.Descriptor instead.
 func (*Annotations) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{5}
+	return file_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Annotations) GetProperties() map[string]string {
@@ -475,7 +588,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +600,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +613,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{6}
+	return file_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Retention) GetField() int32 {
@@ -552,7 +665,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +677,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +690,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{7}
+	return file_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Removal) GetRows() []byte {
@@ -692,7 +805,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +817,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +830,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8}
+	return file_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Write) GetNameKind() uint32 {
@@ -849,13 +962,15 @@ type Change struct {
 	Generation    uint64        `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
 	Rules         uint64        `protobuf:"varint,29,opt,name=rules,proto3" json:"rules,omitempty"`
 	By            string        `protobuf:"bytes,45,opt,name=by,proto3" json:"by,omitempty"`
+	Jumps         []*Jump       `protobuf:"bytes,90,rep,name=jumps,proto3" json:"jumps,omitempty"` // replace the root's, if there are any
+	FormerJumps   []*Jump       `protobuf:"bytes,91,rep,name=former_jumps,json=formerJumps,proto3" json:"former_jumps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +982,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +995,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{9}
+	return file_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -1046,6 +1161,20 @@ func (x *Change) GetBy() string {
 	return ""
 }
 
+func (x *Change) GetJumps() []*Jump {
+	if x != nil {
+		return x.Jumps
+	}
+	return nil
+}
+
+func (x *Change) GetFormerJumps() []*Jump {
+	if x != nil {
+		return x.FormerJumps
+	}
+	return nil
+}
+
 type isChange_Kind interface {
 	isChange_Kind()
 }
@@ -1163,7 +1292,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1304,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1317,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{10}
+	return file_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1308,7 +1437,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1449,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1462,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{11}
+	return file_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cursor) GetRestoredIn() uint64 {
@@ -1373,7 +1502,7 @@ type Convoy struct {
 
 func (x *Convoy) Reset() {
 	*x = Convoy{}
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1514,7 @@ func (x *Convoy) String() string {
 func (*Convoy) ProtoMessage() {}
 
 func (x *Convoy) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1527,7 @@ func (x *Convoy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convoy.ProtoReflect.Descriptor instead.
 func (*Convoy) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{12}
+	return file_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Convoy) GetTable() uint64 {
@@ -1467,7 +1596,7 @@ type PackIndex struct {
 
 func (x *PackIndex) Reset() {
 	*x = PackIndex{}
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1608,7 @@ func (x *PackIndex) String() string {
 func (*PackIndex) ProtoMessage() {}
 
 func (x *PackIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1621,7 @@ func (x *PackIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackIndex.ProtoReflect.Descriptor instead.
 func (*PackIndex) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{13}
+	return file_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PackIndex) GetConvoys() []*Convoy {
@@ -1514,7 +1643,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1655,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1668,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{14}
+	return file_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *History) GetRestoredIn() uint64 {
@@ -1573,7 +1702,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1714,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1727,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{15}
+	return file_table_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lineage) GetForks() []*Lineage_Fork {
@@ -1622,7 +1751,7 @@ type Change_Alteration struct {
 
 func (x *Change_Alteration) Reset() {
 	*x = Change_Alteration{}
-	mi := &file_table_proto_msgTypes[18]
+	mi := &file_table_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1763,7 @@ func (x *Change_Alteration) String() string {
 func (*Change_Alteration) ProtoMessage() {}
 
 func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[18]
+	mi := &file_table_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1776,7 @@ func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Alteration.ProtoReflect.Descriptor instead.
 func (*Change_Alteration) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{9, 0}
+	return file_table_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Change_Alteration) GetColumn() *Column {
@@ -1704,7 +1833,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_table_proto_msgTypes[19]
+	mi := &file_table_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1845,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[19]
+	mi := &file_table_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1858,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{9, 1}
+	return file_table_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *Change_Edit) GetSteps() []*Change {
@@ -1772,7 +1901,7 @@ type Change_Checkpoint struct {
 
 func (x *Change_Checkpoint) Reset() {
 	*x = Change_Checkpoint{}
-	mi := &file_table_proto_msgTypes[20]
+	mi := &file_table_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1913,7 @@ func (x *Change_Checkpoint) String() string {
 func (*Change_Checkpoint) ProtoMessage() {}
 
 func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[20]
+	mi := &file_table_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1926,7 @@ func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Checkpoint.ProtoReflect.Descriptor instead.
 func (*Change_Checkpoint) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{9, 2}
+	return file_table_proto_rawDescGZIP(), []int{11, 2}
 }
 
 func (x *Change_Checkpoint) GetBase() string {
@@ -1838,7 +1967,7 @@ type Lineage_Fork struct {
 
 func (x *Lineage_Fork) Reset() {
 	*x = Lineage_Fork{}
-	mi := &file_table_proto_msgTypes[21]
+	mi := &file_table_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1979,7 @@ func (x *Lineage_Fork) String() string {
 func (*Lineage_Fork) ProtoMessage() {}
 
 func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[21]
+	mi := &file_table_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1992,7 @@ func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Fork.ProtoReflect.Descriptor instead.
 func (*Lineage_Fork) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{15, 0}
+	return file_table_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Lineage_Fork) GetHistory() *History {
@@ -1897,7 +2026,7 @@ const file_table_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x12\x1a\n" +
 	"\brequired\x18\x04 \x01(\bR\brequired\x12)\n" +
 	"\x06fields\x18\x05 \x03(\v2\x11.turntable.ColumnR\x06fields\x12\x12\n" +
-	"\x04unit\x18\x06 \x01(\tR\x04unit\"\xb9\x03\n" +
+	"\x04unit\x18\x06 \x01(\tR\x04unit\"\xe0\x03\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\acolumns\x18\x02 \x03(\v2\x11.turntable.ColumnR\acolumns\x12\x1d\n" +
@@ -1914,7 +2043,14 @@ const file_table_proto_rawDesc = "" +
 	"\bunerased\x18\r \x01(\x04R\bunerased\x12\x14\n" +
 	"\x05rules\x18\x1d \x01(\x04R\x05rules\x12)\n" +
 	"\x06intake\x18( \x01(\v2\x11.turntable.IntakeR\x06intake\x128\n" +
-	"\vannotations\x18K \x01(\v2\x16.turntable.AnnotationsR\vannotations\"g\n" +
+	"\vannotations\x18K \x01(\v2\x16.turntable.AnnotationsR\vannotations\x12%\n" +
+	"\x05jumps\x18Z \x03(\v2\x0f.turntable.JumpR\x05jumps\":\n" +
+	"\x04Jump\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x03R\bposition\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\">\n" +
+	"\x04Ends\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\x03R\tpositions\"g\n" +
 	"\x06Intake\x12\x16\n" +
 	"\x06rescue\x18\x01 \x01(\x05R\x06rescue\x12+\n" +
 	"\arenamed\x18\x02 \x03(\v2\x11.turntable.ColumnR\arenamed\x12\x18\n" +
@@ -1967,7 +2103,7 @@ const file_table_proto_rawDesc = "" +
 	"\arejects\x18\x0e \x01(\x03R\arejects\x12\x1f\n" +
 	"\vextra_lines\x18\x10 \x01(\x03R\n" +
 	"extraLines\x12\x1c\n" +
-	"\tpartition\x18\x11 \x01(\rR\tpartition\"\xbb\v\n" +
+	"\tpartition\x18\x11 \x01(\rR\tpartition\"\x96\f\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -1997,7 +2133,9 @@ const file_table_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05rules\x18\x1d \x01(\x04R\x05rules\x12\x0e\n" +
-	"\x02by\x18- \x01(\tR\x02by\x1a\xba\x01\n" +
+	"\x02by\x18- \x01(\tR\x02by\x12%\n" +
+	"\x05jumps\x18Z \x03(\v2\x0f.turntable.JumpR\x05jumps\x122\n" +
+	"\fformer_jumps\x18[ \x03(\v2\x0f.turntable.JumpR\vformerJumps\x1a\xba\x01\n" +
 	"\n" +
 	"Alteration\x12)\n" +
 	"\x06column\x18\x01 \x01(\v2\x11.turntable.ColumnR\x06column\x12#\n" +
@@ -2075,75 +2213,80 @@ func file_table_proto_rawDescGZIP() []byte {
 	return file_table_proto_rawDescData
 }
 
-var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_table_proto_goTypes = []any{
 	(*Ticket)(nil),            // 0: turntable.Ticket
 	(*GroupHead)(nil),         // 1: turntable.GroupHead
 	(*Column)(nil),            // 2: turntable.Column
 	(*Root)(nil),              // 3: turntable.Root
-	(*Intake)(nil),            // 4: turntable.Intake
-	(*Annotations)(nil),       // 5: turntable.Annotations
-	(*Retention)(nil),         // 6: turntable.Retention
-	(*Removal)(nil),           // 7: turntable.Removal
-	(*Write)(nil),             // 8: turntable.Write
-	(*Change)(nil),            // 9: turntable.Change
-	(*Record)(nil),            // 10: turntable.Record
-	(*Cursor)(nil),            // 11: turntable.Cursor
-	(*Convoy)(nil),            // 12: turntable.Convoy
-	(*PackIndex)(nil),         // 13: turntable.PackIndex
-	(*History)(nil),           // 14: turntable.History
-	(*Lineage)(nil),           // 15: turntable.Lineage
-	nil,                       // 16: turntable.Annotations.PropertiesEntry
-	nil,                       // 17: turntable.Annotations.CommentsEntry
-	(*Change_Alteration)(nil), // 18: turntable.Change.Alteration
-	(*Change_Edit)(nil),       // 19: turntable.Change.Edit
-	(*Change_Checkpoint)(nil), // 20: turntable.Change.Checkpoint
-	(*Lineage_Fork)(nil),      // 21: turntable.Lineage.Fork
+	(*Jump)(nil),              // 4: turntable.Jump
+	(*Ends)(nil),              // 5: turntable.Ends
+	(*Intake)(nil),            // 6: turntable.Intake
+	(*Annotations)(nil),       // 7: turntable.Annotations
+	(*Retention)(nil),         // 8: turntable.Retention
+	(*Removal)(nil),           // 9: turntable.Removal
+	(*Write)(nil),             // 10: turntable.Write
+	(*Change)(nil),            // 11: turntable.Change
+	(*Record)(nil),            // 12: turntable.Record
+	(*Cursor)(nil),            // 13: turntable.Cursor
+	(*Convoy)(nil),            // 14: turntable.Convoy
+	(*PackIndex)(nil),         // 15: turntable.PackIndex
+	(*History)(nil),           // 16: turntable.History
+	(*Lineage)(nil),           // 17: turntable.Lineage
+	nil,                       // 18: turntable.Annotations.PropertiesEntry
+	nil,                       // 19: turntable.Annotations.CommentsEntry
+	(*Change_Alteration)(nil), // 20: turntable.Change.Alteration
+	(*Change_Edit)(nil),       // 21: turntable.Change.Edit
+	(*Change_Checkpoint)(nil), // 22: turntable.Change.Checkpoint
+	(*Lineage_Fork)(nil),      // 23: turntable.Lineage.Fork
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
 	2,  // 1: turntable.Column.fields:type_name -> turntable.Column
 	2,  // 2: turntable.Root.columns:type_name -> turntable.Column
-	6,  // 3: turntable.Root.retention:type_name -> turntable.Retention
-	4,  // 4: turntable.Root.intake:type_name -> turntable.Intake
-	5,  // 5: turntable.Root.annotations:type_name -> turntable.Annotations
-	2,  // 6: turntable.Intake.renamed:type_name -> turntable.Column
-	16, // 7: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
-	17, // 8: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
-	6,  // 9: turntable.Removal.rule:type_name -> turntable.Retention
-	2,  // 10: turntable.Change.add_column:type_name -> turntable.Column
-	20, // 11: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
-	7,  // 12: turntable.Change.delete:type_name -> turntable.Removal
-	7,  // 13: turntable.Change.expire:type_name -> turntable.Removal
-	6,  // 14: turntable.Change.set_retention:type_name -> turntable.Retention
-	7,  // 15: turntable.Change.update:type_name -> turntable.Removal
-	18, // 16: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	18, // 17: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	18, // 18: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	18, // 19: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	18, // 20: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	18, // 21: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	18, // 22: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	18, // 23: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
-	19, // 24: turntable.Change.edit_table:type_name -> turntable.Change.Edit
-	0,  // 25: turntable.Record.ticket:type_name -> turntable.Ticket
-	8,  // 26: turntable.Record.writes:type_name -> turntable.Write
-	9,  // 27: turntable.Record.change:type_name -> turntable.Change
-	11, // 28: turntable.Record.cursor:type_name -> turntable.Cursor
-	11, // 29: turntable.Convoy.cursor:type_name -> turntable.Cursor
-	12, // 30: turntable.PackIndex.convoys:type_name -> turntable.Convoy
-	21, // 31: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
-	2,  // 32: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 33: turntable.Change.Alteration.was:type_name -> turntable.Column
-	9,  // 34: turntable.Change.Edit.steps:type_name -> turntable.Change
-	5,  // 35: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
-	5,  // 36: turntable.Change.Edit.former:type_name -> turntable.Annotations
-	14, // 37: turntable.Lineage.Fork.history:type_name -> turntable.History
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	8,  // 3: turntable.Root.retention:type_name -> turntable.Retention
+	6,  // 4: turntable.Root.intake:type_name -> turntable.Intake
+	7,  // 5: turntable.Root.annotations:type_name -> turntable.Annotations
+	4,  // 6: turntable.Root.jumps:type_name -> turntable.Jump
+	2,  // 7: turntable.Intake.renamed:type_name -> turntable.Column
+	18, // 8: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	19, // 9: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	8,  // 10: turntable.Removal.rule:type_name -> turntable.Retention
+	2,  // 11: turntable.Change.add_column:type_name -> turntable.Column
+	22, // 12: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	9,  // 13: turntable.Change.delete:type_name -> turntable.Removal
+	9,  // 14: turntable.Change.expire:type_name -> turntable.Removal
+	8,  // 15: turntable.Change.set_retention:type_name -> turntable.Retention
+	9,  // 16: turntable.Change.update:type_name -> turntable.Removal
+	20, // 17: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	20, // 18: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	20, // 19: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	20, // 20: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	20, // 21: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	20, // 22: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	20, // 23: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	20, // 24: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	21, // 25: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	4,  // 26: turntable.Change.jumps:type_name -> turntable.Jump
+	4,  // 27: turntable.Change.former_jumps:type_name -> turntable.Jump
+	0,  // 28: turntable.Record.ticket:type_name -> turntable.Ticket
+	10, // 29: turntable.Record.writes:type_name -> turntable.Write
+	11, // 30: turntable.Record.change:type_name -> turntable.Change
+	13, // 31: turntable.Record.cursor:type_name -> turntable.Cursor
+	13, // 32: turntable.Convoy.cursor:type_name -> turntable.Cursor
+	14, // 33: turntable.PackIndex.convoys:type_name -> turntable.Convoy
+	23, // 34: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
+	2,  // 35: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 36: turntable.Change.Alteration.was:type_name -> turntable.Column
+	11, // 37: turntable.Change.Edit.steps:type_name -> turntable.Change
+	7,  // 38: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	7,  // 39: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	16, // 40: turntable.Lineage.Fork.history:type_name -> turntable.History
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -2151,7 +2294,7 @@ func file_table_proto_init() {
 	if File_table_proto != nil {
 		return
 	}
-	file_table_proto_msgTypes[9].OneofWrappers = []any{
+	file_table_proto_msgTypes[11].OneofWrappers = []any{
 		(*Change_AddColumn)(nil),
 		(*Change_Checkpoint_)(nil),
 		(*Change_Delete)(nil),
@@ -2174,7 +2317,7 @@ func file_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_table_proto_rawDesc), len(file_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

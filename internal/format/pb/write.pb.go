@@ -1020,6 +1020,7 @@ type CommitMessage_Results struct {
 	Outcomes      []uint32               `protobuf:"varint,2,rep,packed,name=outcomes,proto3" json:"outcomes,omitempty"`
 	Versions      []uint64               `protobuf:"varint,3,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	Anchors       []int64                `protobuf:"varint,4,rep,packed,name=anchors,proto3" json:"anchors,omitempty"` // may end early
+	Ends          []int64                `protobuf:"varint,5,rep,packed,name=ends,proto3" json:"ends,omitempty"`       // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,6 +1079,13 @@ func (x *CommitMessage_Results) GetVersions() []uint64 {
 func (x *CommitMessage_Results) GetAnchors() []int64 {
 	if x != nil {
 		return x.Anchors
+	}
+	return nil
+}
+
+func (x *CommitMessage_Results) GetEnds() []int64 {
+	if x != nil {
+		return x.Ends
 	}
 	return nil
 }
@@ -1156,7 +1164,7 @@ const file_write_proto_rawDesc = "" +
 	"\bleft_out\x18\x14 \x03(\bR\aleftOut\x12\x16\n" +
 	"\x06issued\x18\x15 \x01(\x04R\x06issued\x12\x14\n" +
 	"\x05round\x18\x16 \x01(\x04R\x05round\x12\x1c\n" +
-	"\tunhurried\x18\x17 \x01(\x06R\tunhurriedJ\x04\b\x04\x10\x05\"\xa7\x0e\n" +
+	"\tunhurried\x18\x17 \x01(\x06R\tunhurriedJ\x04\b\x04\x10\x05\"\xbc\x0e\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -1211,12 +1219,13 @@ const file_write_proto_rawDesc = "" +
 	"\x04Void\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12%\n" +
 	"\x04last\x18\x02 \x01(\v2\x11.turntable.CursorR\x04last\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\x1au\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\x1a\x89\x01\n" +
 	"\aResults\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\x04R\aserials\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x03(\rR\boutcomes\x12\x1a\n" +
 	"\bversions\x18\x03 \x03(\x04R\bversions\x12\x18\n" +
-	"\aanchors\x18\x04 \x03(\x03R\aanchors\x1a!\n" +
+	"\aanchors\x18\x04 \x03(\x03R\aanchors\x12\x12\n" +
+	"\x04ends\x18\x05 \x03(\x03R\x04ends\x1a!\n" +
 	"\aBacklog\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\x04R\x06tablesB\x06\n" +
 	"\x04kindJ\x04\b\b\x10\tJ\x04\b\n" +

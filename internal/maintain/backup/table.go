@@ -143,7 +143,18 @@ func (r *roller) renew(t *table.Snapshot, oldName string) {
 	unused := r.unusedGeneration(t)
 	change := table.Change{Kind: table.EditTable, Generation: unused, Edit: &table.Edit{Annotations: t.Root.Annotations, Former: t.Root.Annotations}}
 	change.OldName, t.Root.Generation = oldName, unused+1
+	change.Renumbering = r.jumpOffsets(t)
 	r.extend(t, change)
+}
+
+// jumpOffsets takes t's next Kafka offset past all that its lost versions may have given out.
+func (r *roller) jumpOffsets(t *table.Snapshot) *table.Renumbering {
+	if !r.hasLanes { // They came in the same format as consumers.
+		return nil
+	}
+	former := t.Root.Jumps
+	t.Root.Jumps = former.AfterLoss(t.Head.Position(), r.epoch)
+	return &table.Renumbering{Jumps: t.Root.Jumps, Former: former}
 }
 
 // mayUndrop is also true of a lost change whose note can't be read.

@@ -337,6 +337,10 @@ func (f *fake) CheckColumns(context.Context, table.Schema) error { return nil }
 
 func (f *fake) CheckRoom(context.Context) error { return nil }
 
+func (f *fake) FreeOffset(context.Context, string, table.ID, table.Epoch) (int64, error) {
+	return 0, nil
+}
+
 func (f *fake) FreeAt(context.Context, string) (int64, error) { return 1, nil }
 
 func (*fake) AwaitStamp(context.Context) error { return nil }

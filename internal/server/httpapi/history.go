@@ -57,22 +57,28 @@ type writeEntry struct {
 	Key      string `json:"key"`
 	Rows     int64  `json:"rows"`
 	Rejected int64  `json:"rejected,omitempty"`
+	// A Kafka batch's records count up from Offset.
+	Offset *int64 `json:"offset,omitempty"`
 }
 
 // writeEntries shows a write that came in parts as the one write that it was.
-func writeEntries(writes []table.Write) []writeEntry {
-	entries := make([]writeEntry, 0, len(writes))
-	for _, write := range writes {
+func writeEntries(record *table.Record, jumps table.Jumps) []writeEntry {
+	entries, position := make([]writeEntry, 0, len(record.Writes)), record.Position()
+	for _, write := range record.Writes {
 		if write.Name.Kind != table.ByPart || len(entries) == 0 {
 			entries = append(entries, writeEntry{Key: write.Name.String()})
 		}
 		last := &entries[len(entries)-1]
 		last.Rows, last.Rejected = last.Rows+write.Rows, last.Rejected+write.Rejects
+		if write.Name.Kind == table.ByStream {
+			last.Offset = new(jumps.Offset(position))
+		}
+		position += write.Rows + write.Rejects
 	}
 	return entries
 }
 
-func lineOf(record table.Record) versionLine {
+func lineOf(record table.Record, jumps table.Jumps) versionLine {
 	line := versionLine{
 		Version: record.Version,
 		Parent:  record.Version - 1,
@@ -87,9 +93,9 @@ func lineOf(record table.Record) versionLine {
 	}
 	switch record.Kind {
 	case table.Append:
-		line.Writes = writeEntries(record.Writes)
+		line.Writes = writeEntries(&record, jumps)
 	case table.Update:
-		line.Writes, line.Removed = writeEntries(record.Writes), new(record.Removed())
+		line.Writes, line.Removed = writeEntries(&record, jumps), new(record.Removed())
 	case table.AddColumn, table.RenameColumn, table.WidenColumn, table.DropColumn, table.SetRescue:
 		line.columnLine = columnLineOf(&record.Change)
 	case table.EditTable:
@@ -148,7 +154,7 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
 		encoder.SetEscapeHTML(false)
 		for record, err := range h.Archive.History(ctx, snap, after) {
 			if err == nil {
-				err = encoder.Encode(lineOf(record))
+				err = encoder.Encode(lineOf(record, snap.Root.Jumps))
 			}
 			if left--; err != nil || left == 0 {
 				return err

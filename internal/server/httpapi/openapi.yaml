@@ -952,6 +952,7 @@ components:
               key: {type: string}
               rows: *count
               rejected: *count
+              offset: {type: integer, format: int64, description: "Of a Kafka batch: the offset of its first record."}
         removed_rejects: *count
         column: {$ref: "#/components/schemas/Column"}
         was: {$ref: "#/components/schemas/Column"}

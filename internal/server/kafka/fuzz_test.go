@@ -71,6 +71,10 @@ func (*fake) StreamEnd(context.Context, *write.Write, []table.ID) (table.Place, 
 
 func (*fake) LastReleased(context.Context, string) (map[table.ID]int64, error) { return nil, nil }
 
+func (*fake) ReadID(context.Context, table.ID, uint64) (table.Snapshot, error) {
+	return table.Snapshot{}, table.ErrNotFound
+}
+
 func (*fake) Status() *member.Status { return new(member.Status) }
 
 type noTopics struct{ topics.Catalog }

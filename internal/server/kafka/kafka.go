@@ -1,5 +1,5 @@
-// Package kafka is the door for Kafka producers. A topic leads to a table, a record's value is a row,
-// and a batch is one write, which goes through package write like any other. Nothing can be consumed.
+// Package kafka is the door for Kafka's clients. A topic leads to a table, a record's value is a row,
+// and a batch is one write, which goes through package write like any other. fetch.go serves the same table as a log.
 //
 // Package kmsg is the codec. conn.go reads requests and answers them in order, produce.go makes
 // writes of their batches, and order.go has the rules that keep a producer from doubling one.
@@ -15,10 +15,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/consume"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/server/kafka/registry"
@@ -51,6 +53,7 @@ type Writes interface {
 type Catalog interface {
 	Names(ctx context.Context) ([]string, error)
 	NextSerial(ctx context.Context) (uint64, table.Epoch, error)
+	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	LastReleased(ctx context.Context, name string) (map[table.ID]int64, error)
 }
 
@@ -62,6 +65,7 @@ type Config struct {
 	Catalog  Catalog
 	Auth     auth.Authorizer
 	Topics   *topics.Service
+	Logs     *consume.Logs
 	Registry *registry.Client // optional
 	// Door and Watchlist are shared with the HTTP door.
 	Door      *door.Door
@@ -104,6 +108,9 @@ type Server struct {
 	listing      limit.Fresh[struct{}, []string]
 	batches      *prometheus.CounterVec
 
+	fetchedBytes, outOfRange, failedReads prometheus.Counter
+	readWarnings                          rate.Sometimes
+
 	remembered  atomic.Int64 // streams, by all connections
 	connections atomic.Int64
 }
@@ -119,6 +126,10 @@ func New(c Config) *Server {
 		untold:  lru.New[writeKey, *begun](lru.Config{Bytes: untoldCacheBytes, MaxIdle: untoldFor}),
 		batches: metric.Counters(c.Registerer, "turntable_kafka_batches_total", "Batches from Kafka producers, by the error code that they were answered with.", "code"),
 	}
+	s.fetchedBytes = metric.Counter(c.Registerer, "turntable_kafka_fetched_bytes_total", "Records sent to Kafka consumers.")
+	s.outOfRange = metric.Counter(c.Registerer, "turntable_kafka_offset_out_of_range_total", "Fetches of a partition at an offset whose records have expired, or that was never given out.")
+	s.failedReads = metric.Counter(c.Registerer, "turntable_kafka_failed_reads_total", "Requests about a partition that a consumer was told to try again.")
+	s.readWarnings.Interval = 10 * time.Second
 	s.joins.roster.Store(new(roster))
 	s.joins.absentAt.Store(new(time.Now()))
 	s.joins.conns = map[*conn]*roster{}

@@ -21,8 +21,8 @@ import (
 )
 
 // Partitions is how many each topic has. They all lead into the one table. A producer keeps only five
-// batches of each in flight, so their number decides its rate. It cannot change without reordering keys.
-const Partitions = 16
+// batches of each in flight, so their number decides its rate.
+const Partitions = table.Partitions
 
 // maxTopics bounds one answer.
 const maxTopics = 4096
@@ -135,14 +135,14 @@ func (c *conn) topics(ctx context.Context, q *kmsg.MetadataRequest, refresh func
 		}
 	}
 	wantsAll := q.Topics == nil || q.Version == 0 && len(q.Topics) == 0
-	if wantsAll && c.Auth.Authorize(c.token, right, "") == nil {
+	if wantsAll && c.Auth.Authorize(c.token, auth.Any, "") == nil {
 		// Each kafka-go producer asks every few seconds.
 		tables, err := c.listing.Get(ctx, struct{}{}, func() ([]string, error) { return c.Catalog.Names(context.WithoutCancel(c.ctx)) })
 		if err = cmp.Or(err, refresh()); err != nil {
 			return nil, err
 		}
 		for _, name := range slices.Concat(c.Topics.Names(), tables) {
-			if _, err := c.allowedRoute(name); err == nil && len(names) < maxTopics {
+			if _, err := c.allowedRoute(name, auth.Any); err == nil && len(names) < maxTopics {
 				names = append(names, name)
 			}
 		}
@@ -156,7 +156,7 @@ func (c *conn) topics(ctx context.Context, q *kmsg.MetadataRequest, refresh func
 
 // checkTopic returns an error code. refresh brings the node's copy of the topics up to date.
 func (c *conn) checkTopic(ctx context.Context, version int16, topic string, refresh func() error) int16 {
-	route, err := c.allowedRoute(topic)
+	route, err := c.allowedRoute(topic, auth.Any)
 	if err == nil && !route.Evolve {
 		_, err = c.Writes.Find(ctx, route.Table)
 	}
@@ -164,7 +164,7 @@ func (c *conn) checkTopic(ctx context.Context, version int16, topic string, refr
 		if refresh() != nil {
 			return kerr.LeaderNotAvailable.Code
 		}
-		if now, refusal := c.allowedRoute(topic); refusal != nil {
+		if now, refusal := c.allowedRoute(topic, auth.Any); refusal != nil {
 			err = refusal
 		} else if now.Table != route.Table || now.Evolve != route.Evolve || route.Moving {
 			return c.checkTopic(ctx, version, topic, refresh)

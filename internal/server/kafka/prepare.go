@@ -31,7 +31,11 @@ var (
 
 // routeOf returns where a topic leads, if the connection's token may append there. It refuses only after a look at the catalog.
 func (c *conn) routeOf(ctx context.Context, topic string) (topics.Route, error) {
-	route, err := c.allowedRoute(topic)
+	return c.routeFor(ctx, topic, right)
+}
+
+func (c *conn) routeFor(ctx context.Context, topic string, needed auth.Right) (topics.Route, error) {
+	route, err := c.allowedRoute(topic, needed)
 	if err == nil || errors.Is(err, auth.ErrUnauthenticated) {
 		return route, err
 	} else if err := c.Writes.Ready(); err != nil {
@@ -39,14 +43,14 @@ func (c *conn) routeOf(ctx context.Context, topic string) (topics.Route, error) 
 	} else if err := c.Topics.Refresh(ctx); err != nil {
 		return route, err
 	}
-	return c.allowedRoute(topic)
+	return c.allowedRoute(topic, needed)
 }
 
 // allowedRoute goes by the node's copy of the topics.
-func (c *conn) allowedRoute(topic string) (topics.Route, error) {
+func (c *conn) allowedRoute(topic string, needed auth.Right) (topics.Route, error) {
 	route, err := c.Topics.Route(topic)
 	if err == nil {
-		err = c.Auth.Authorize(c.token, right, route.Table)
+		err = c.Auth.Authorize(c.token, needed, route.Table)
 	}
 	return route, err
 }
@@ -62,10 +66,12 @@ type parsing struct {
 	sender    string
 	client    limit.Client
 	needs     topics.Needs
+	jumps     table.Jumps
+	shift     int64
 }
 
 // prepare sets the table and the digest even if the batch has more values than a write may.
-func (c *conn) prepare(topic string, partition int32, records *kmsg.RecordBatch, charge *admission.Write) (w write.Write, err error) {
+func (c *conn) prepare(topic string, partition int32, records *kmsg.RecordBatch, charge *admission.Write) (w prepared, err error) {
 	p := parsing{conn: c, topic: topic, partition: partition, batch: records, client: charge.Client}
 	body, err := c.expand(records, charge)
 	if err != nil {
@@ -84,9 +90,9 @@ func (c *conn) prepare(topic string, partition int32, records *kmsg.RecordBatch,
 	}
 	p.sender, err = sender.TokenName(), errMoved
 	for try := 0; try < maxFits && errors.Is(err, errMoved); try++ {
-		w, err = p.fit()
+		w.Write, err = p.fit()
 	}
-	w.Digest = c.digestOf(p.list, records)
+	w.Digest, w.jumps, w.shift = c.digestOf(p.list, records), p.jumps, p.shift
 	return w, err
 }
 
@@ -100,7 +106,10 @@ func (p *parsing) fit() (write.Write, error) {
 		p.needs.Columns = p.schemas.Columns(p.list.values)
 	}
 	ctx := p.on(route.Table)
-	w, err := p.Writes.Prepare(ctx, route.Table, func(root table.Root) (rows.File, error) { return p.parse(&root, route.Evolve) })
+	w, err := p.Writes.Prepare(ctx, route.Table, func(root table.Root) (rows.File, error) {
+		p.jumps = root.Jumps
+		return p.parse(&root, route.Evolve)
+	})
 	lacks := errors.Is(err, errOutgrown) || errors.Is(err, table.ErrNotFound)
 	if err != nil && !lacks {
 		return w, err
@@ -116,7 +125,7 @@ func (p *parsing) fit() (write.Write, error) {
 	case now.Table != route.Table || now.Evolve != route.Evolve:
 		return w, errMoved
 	case !lacks || !route.Evolve:
-		w.Former = now.Former
+		w.Former, p.shift = now.Former, now.Shift
 		return w, err
 	}
 	if err := p.Topics.Evolve(ctx, p.sender, route.Table, &p.needs); err != nil {

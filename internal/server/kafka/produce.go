@@ -17,12 +17,8 @@ import (
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
-const (
-	// OffsetBits is how many low bits of an offset count records. The rest is the version that has them.
-	OffsetBits = 24
-	// maxMessages bounds the errors in one answer that are explained.
-	maxMessages = 16
-)
+// maxMessages bounds the errors in one answer that are explained.
+const maxMessages = 16
 
 func (c *conn) produce(correlation int32, version int16, body []byte) error {
 	q := kmsg.NewPtrProduceRequest()
@@ -158,7 +154,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 	}
 	w.ResumesBefore = b.ResumesBefore
 	b.locked(b.Begin)
-	if records.ProducerID >= 0 && c.rejoin(b, &records, &w) {
+	if records.ProducerID >= 0 && c.rejoin(b, &records, &w.Write) {
 		c.Account.Withdraw(charge)
 		return nil
 	}
@@ -169,7 +165,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		c.keeping.lands(c.client, 1)
 		release = func() { c.keeping.lands(c.client, -1) }
 	}
-	outcome := c.Writes.Submit(&w) // here, so that a stream's batches reach their lane in order
+	outcome := c.Writes.Submit(&w.Write) // here, so that a stream's batches reach their lane in order
 	go func() {
 		receipt, err := outcome.Result()
 		release()
@@ -181,10 +177,14 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 					"table", name, "stream", w.Name.Key, "missing_from", b.gap, "missing_before", w.Name.Place().String())
 			}
 		}
-		if own != nil {
-			own.receipt, own.err = receipt, err
+		var offset int64
+		if err == nil {
+			offset, err = c.offsetOf(&w, receipt, nil)
 		}
-		b.locked(func() { b.End(receipt, err) })
+		if own != nil {
+			own.receipt, own.offset, own.err = receipt, offset, err
+		}
+		b.end(receipt, offset, err)
 		close(b.done)
 	}()
 	return nil
@@ -229,10 +229,10 @@ func (c *conn) settle(r *reply) (failure *kerr.Error) {
 		for i := range topic.Partitions {
 			p, b := &topic.Partitions[i], rest[0]
 			rest = rest[1:]
-			version, err := b.await(c.ctx, r.deadline)
+			offset, err := b.await(c.ctx, r.deadline)
 			c.noteTold(b, err)
 			if err == nil {
-				p.BaseOffset = int64(version)<<OffsetBits | int64(b.First.Row())%(1<<(OffsetBits-1))
+				p.BaseOffset = offset
 				c.batches.WithLabelValues("NONE").Inc()
 				continue
 			}

@@ -64,7 +64,7 @@ func (c *conn) handle(frame []byte) error {
 		if request.SetVersion(version); request.ReadFrom(header.Src) != nil {
 			return errMalformed
 		}
-		r.response, err = c.respond(request)
+		r.response, err = c.respond(request, r)
 	}
 	if m, ok := r.response.(*kmsg.MetadataResponse); ok {
 		if err := c.hold(r, len(m.Topics)*itemsPerTopic); err != nil {
@@ -78,7 +78,7 @@ func (c *conn) handle(frame []byte) error {
 }
 
 // respond may return both a response and an error.
-func (c *conn) respond(request kmsg.Request) (kmsg.Response, error) {
+func (c *conn) respond(request kmsg.Request, r *reply) (kmsg.Response, error) {
 	switch q := request.(type) {
 	case *kmsg.SASLHandshakeRequest:
 		return c.handshake(q)
@@ -91,6 +91,10 @@ func (c *conn) respond(request kmsg.Request) (kmsg.Response, error) {
 	switch q := request.(type) {
 	case *kmsg.MetadataRequest:
 		return c.metadata(q)
+	case *kmsg.FetchRequest:
+		return c.fetch(q, r)
+	case *kmsg.ListOffsetsRequest:
+		return c.listOffsets(q)
 	case *kmsg.InitProducerIDRequest:
 		return c.initProducerID(q)
 	default:
@@ -197,30 +201,6 @@ func refuseConsumer(request kmsg.Request) kmsg.Response {
 			new("Turntable takes Kafka producers only, with no consumers or transactions. Read a table over HTTP, with GET /v1/tables/TABLE/rows")
 		if q.CoordinatorType != 0 {
 			r.ErrorCode = kerr.TransactionalIDAuthorizationFailed.Code
-		}
-	case *kmsg.ListOffsetsRequest:
-		r := response.(*kmsg.ListOffsetsResponse)
-		for _, asked := range q.Topics {
-			topic := kmsg.NewListOffsetsResponseTopic()
-			for _, p := range asked.Partitions {
-				partition := kmsg.NewListOffsetsResponseTopicPartition()
-				partition.Partition, partition.ErrorCode = p.Partition, kerr.TopicAuthorizationFailed.Code
-				topic.Partitions = append(topic.Partitions, partition)
-			}
-			topic.Topic = asked.Topic
-			r.Topics = append(r.Topics, topic)
-		}
-	case *kmsg.FetchRequest:
-		r := response.(*kmsg.FetchResponse)
-		for _, asked := range q.Topics {
-			topic := kmsg.NewFetchResponseTopic()
-			for _, p := range asked.Partitions {
-				partition := kmsg.NewFetchResponseTopicPartition()
-				partition.Partition, partition.ErrorCode, partition.RecordBatches = p.Partition, kerr.TopicAuthorizationFailed.Code, []byte{}
-				topic.Partitions = append(topic.Partitions, partition)
-			}
-			topic.Topic = asked.Topic
-			r.Topics = append(r.Topics, topic)
 		}
 	}
 	return response

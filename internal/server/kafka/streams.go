@@ -10,7 +10,6 @@ import (
 
 	"github.com/turntable-db/turntable/internal/server/kafka/order"
 	"github.com/turntable-db/turntable/internal/table"
-	"github.com/turntable-db/turntable/internal/write"
 )
 
 // This file gives package order its lock, its clock and the catalog.
@@ -40,6 +39,7 @@ type batch struct {
 	done    chan struct{} // closed once it has ended
 	gap     string        // the place from which earlier batches are missing, if it resumes its stream past them
 	contest *contest      // its stream's
+	offset  int64         // once it has landed
 	claims  bool          // see claim.go
 
 	// See untold.go. If it has rejoined, write is an earlier try's.
@@ -100,7 +100,8 @@ func (c *conn) forgetIdleStreams() {
 }
 
 // route reports whether the write of a batch with a producer id should begin. If not, the batch has ended.
-func (c *conn) route(b *batch, records *kmsg.RecordBatch, w *write.Write) bool {
+func (c *conn) route(b *batch, records *kmsg.RecordBatch, p *prepared) bool {
+	w := &p.Write
 	b.mu.Lock()
 	search, alone := b.Route(w.Table, w.Generation), b.Alone()
 	b.mu.Unlock()
@@ -113,6 +114,12 @@ func (c *conn) route(b *batch, records *kmsg.RecordBatch, w *write.Write) bool {
 	found := order.Search{Age: now - min(issued, now), Formers: len(former), Err: err}
 	if len(former) > 0 {
 		found.Version, found.Head, found.Err = c.Writes.Landing(ctx, *w, former)
+	}
+	var offset int64
+	if found.Version != 0 {
+		if offset, found.Err = c.offsetOf(p, table.Receipt{Version: found.Version}, former); found.Err != nil {
+			found.Version = 0
+		}
 	}
 	gap := ""
 	if len(former) > 0 && found.Version == 0 && found.Err == nil {
@@ -127,7 +134,7 @@ func (c *conn) route(b *batch, records *kmsg.RecordBatch, w *write.Write) bool {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.gap = gap
+	b.gap, b.offset = gap, offset
 	return b.Resume(found)
 }
 
@@ -145,8 +152,15 @@ func (b *batch) locked(do func()) {
 	do()
 }
 
+func (b *batch) end(receipt table.Receipt, offset int64, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.offset = offset
+	b.End(receipt, err)
+}
+
 // await returns what to tell the producer. It is called in the order in which the batches came.
-func (b *batch) await(ctx context.Context, deadline time.Time) (version uint64, err error) {
+func (b *batch) await(ctx context.Context, deadline time.Time) (offset int64, err error) {
 	b.locked(func() { deadline = b.came.Add(b.Patience(deadline.Sub(b.came))) })
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -155,8 +169,10 @@ func (b *batch) await(ctx context.Context, deadline time.Time) (version uint64, 
 	case <-ctx.Done():
 	}
 	if w := b.write; b.rejoined && w.ended() {
-		b.locked(func() { b.End(table.Receipt{Version: w.receipt.Version, Duplicate: true}, w.err) })
+		b.end(table.Receipt{Version: w.receipt.Version, Duplicate: true}, w.offset, w.err)
 	}
-	b.locked(func() { version, err = b.Tell() })
-	return version, err
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_, err = b.Tell()
+	return b.offset, err
 }

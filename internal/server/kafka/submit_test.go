@@ -18,8 +18,15 @@ func (o lazyOutcome) Wait() bool {
 	return err == nil && !receipt.Duplicate
 }
 
+// offsetsPerVersion puts each write at an offset that tells its version.
+const offsetsPerVersion = 1000
+
 func lazily(do func(write.Write) (table.Receipt, error), w *write.Write) write.Outcome {
-	return lazyOutcome(sync.OnceValues(func() (table.Receipt, error) { return do(*w) }))
+	return lazyOutcome(sync.OnceValues(func() (table.Receipt, error) {
+		r, err := do(*w)
+		r.End = int64(r.Version)*offsetsPerVersion + w.Rows + w.Rejects - w.ExtraLines
+		return r, err
+	}))
 }
 
 func (f *fake) Submit(w *write.Write) write.Outcome     { return lazily(f.Append, w) }

@@ -40,6 +40,7 @@ type begun struct {
 	at      time.Time
 	done    chan struct{}
 	receipt table.Receipt
+	offset  int64
 	err     error
 }
 

@@ -51,7 +51,7 @@ func expectAnswer(t *testing.T, s *Server, b producer.Batch, timeout time.Durati
 	for tries := 0; tries < 3 && err == nil && answer.ErrorCode == kerr.RequestTimedOut.Code && code == 0; tries++ {
 		answer, err = c.Produce(b.Request(timeout))
 	}
-	if err != nil || answer.ErrorCode != code || code == 0 && answer.BaseOffset>>OffsetBits != version {
+	if err != nil || answer.ErrorCode != code || code == 0 && answer.BaseOffset != version*offsetsPerVersion {
 		t.Fatalf("got %+v and %v, and not code %d with version %d", answer, err, code, version)
 	}
 }

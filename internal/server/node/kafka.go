@@ -9,23 +9,33 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
 	"github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/read/consume"
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/kafka"
 	"github.com/turntable-db/turntable/internal/server/kafka/registry"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 )
 
+// openLogs prepares what Kafka's consumers read.
+func (n *Node) openLogs(tails scan.Catalog, scanner *scan.Scanner) {
+	if address := n.config.SchemaRegistry; address != nil {
+		n.schemas = registry.New(n.ctx, address, n.metrics.registry)
+	}
+	n.logs = consume.New(n.ctx, consume.Config{
+		Catalog: tails, News: n.catalog.News, Archive: n.archive, Scanner: scanner, Schema: n.schemas.Schema,
+		AwaitStamp: n.writes.AwaitStamp, Stamped: n.writes.Stamped, Bytes: tuning.Memory() / 16, Registerer: n.metrics.registry,
+	})
+}
+
 func (n *Node) serveKafka(l net.Listener) *kafka.Server {
 	c := n.config
-	var schemas *registry.Client
-	if c.SchemaRegistry != nil {
-		schemas = registry.New(n.ctx, c.SchemaRegistry, n.metrics.registry)
-	}
 	server := kafka.New(kafka.Config{
 		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: stampedSerials{n.catalog, n.writes}, Auth: n.keyring, Secret: c.Trust.ProducerKey(), Brokers: n.brokers, Clock: n.receivedAt,
 		Door: n.door, Watchlist: n.watchlist, Refusals: n.refusals, Proxied: c.KafkaAdvertise != "", MaxBody: c.MaxBody,
 		EpochLength: c.EpochLength, Stopped: &n.stopped, Registerer: n.metrics.registry, Log: n.log,
-		Topics: n.topics, Registry: schemas, Members: func() []member.Member { return n.writes.Status().View.Members },
+		Topics: n.topics, Logs: n.logs, Registry: n.schemas, Members: func() []member.Member { return n.writes.Status().View.Members },
 		Address: n.me.Address, Send: func(address string, m *pb.KeptMessage) { n.mesh.Send(address, mesh.Kafka, m) },
 	})
 	mesh.Handle(n.mesh, mesh.Kafka, server.Receive)

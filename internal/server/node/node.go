@@ -28,6 +28,7 @@ import (
 	"github.com/turntable-db/turntable/internal/maintain/backup"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/maintain/settingslog"
+	"github.com/turntable-db/turntable/internal/read/consume"
 	"github.com/turntable-db/turntable/internal/read/peercache"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -36,6 +37,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
 	"github.com/turntable-db/turntable/internal/server/kafka"
+	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/server/quota"
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/store"
@@ -125,6 +127,8 @@ type Node struct {
 	monitor    *console.Monitor
 	handler    http.Handler
 	stopped    kafka.Stopped
+	schemas    *registry.Client // optional
+	logs       *consume.Logs
 	solitude   solitude
 
 	awaitingEvidence sync.Mutex // see evident
@@ -329,6 +333,7 @@ func (n *Node) connect() (err error) {
 	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
 	scanner := scan.New(scan.Config{Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: n.leastMemory})
 	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
+	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
 	})

@@ -33,6 +33,7 @@ type Writes interface {
 // Catalog is what it needs of *catalog.Client.
 type Catalog interface {
 	FreeAt(ctx context.Context, name string) (revision int64, err error)
+	FreeOffset(ctx context.Context, name string, id table.ID, now table.Epoch) (int64, error)
 	CheckRoom(ctx context.Context) error
 	CheckColumns(ctx context.Context, columns table.Schema) error
 	PadLog(ctx context.Context, root *table.Root) error
@@ -195,7 +196,11 @@ func (a Alterer) Name(ctx context.Context, name string, mayAdminister func(name 
 		}
 		ctx, cancel := context.WithTimeout(ctx, catalogWait)
 		defer cancel()
-		change.FreeAt, err = a.Catalog.FreeAt(ctx, change.Name)
+		if change.FreeAt, err = a.Catalog.FreeAt(ctx, change.Name); err != nil {
+			return change, err
+		}
+		free, err := a.Catalog.FreeOffset(ctx, change.Name, s.ID, s.Epoch)
+		change.Renumbering = s.Root.NumberedFrom(free)
 		return change, err
 	}
 }

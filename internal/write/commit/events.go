@@ -238,4 +238,5 @@ type Result struct {
 	Version uint64 // for Landed and Duplicate
 	// Anchor, unless it is 0, is a revision whose stamp makes the outcome outlive the catalog. Otherwise that takes the stamp of the last swap.
 	Anchor int64
+	End    int64 // see table.Receipt
 }

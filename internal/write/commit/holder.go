@@ -217,8 +217,12 @@ func (g *group) onLanded(f *flight, revision int64) {
 		} else if anchor == 0 {
 			v.table.standIn = standIn{}
 		}
+		position := f.Versions[i].Record.Position()
 		for _, w := range v.entries {
 			results = append(results, Result{Attempt: w.Write.Attempt, Outcome: Landed, Version: number, Anchor: cmp.Or(anchor, revision)})
+			if position += w.Write.Rows + w.Write.Rejects; w.Write.Name.Kind == table.ByStream {
+				results[len(results)-1].End = position - w.Write.ExtraLines
+			}
 			g.queue.drop(w)
 			g.holds.release(w)
 		}

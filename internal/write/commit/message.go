@@ -79,6 +79,9 @@ func (m *Message) Proto() *pb.CommitMessage {
 			if r.Anchor != 0 {
 				results.Anchors = append(append(results.Anchors, make([]int64, i-len(results.Anchors))...), r.Anchor)
 			}
+			if r.End != 0 {
+				results.Ends = append(append(results.Ends, make([]int64, i-len(results.Ends))...), r.End)
+			}
 		}
 		p.Kind = &pb.CommitMessage_Results_{Results: results}
 	case Backlog:
@@ -234,6 +237,9 @@ func (m *Message) readResults(p *pb.CommitMessage_Results) error {
 		}
 		if i < len(p.Anchors) {
 			m.Results[i].Anchor = p.Anchors[i]
+		}
+		if i < len(p.Ends) {
+			m.Results[i].End = p.Ends[i]
 		}
 	}
 	return nil

@@ -159,9 +159,24 @@ func (s *Service) finishMove(ctx context.Context, by, name string, t catalog.Top
 	if left.ID != 0 {
 		namesakes.Tables[left.ID] = s.config.Epoch()
 	}
+	used, err := s.usedOffsets(ctx, t.Leaving)
+	if err != nil {
+		return err
+	} else if used > 0 {
+		t.Shift += table.OffsetPast(used)
+	}
 	t.Leaving, t.Former = "", t.Former.With(namesakes).Newest(maxFormer)
 	_, err = s.config.Catalog.SwapTopic(ctx, name, t, nil)
 	return err
+}
+
+// usedOffsets returns an offset above all that have been given out under a table's name.
+func (s *Service) usedOffsets(ctx context.Context, name string) (int64, error) {
+	snap, err := s.config.Catalog.Read(ctx, name, catalog.NoTail)
+	if errors.Is(err, table.ErrNotFound) {
+		return s.config.Catalog.FreeOffset(ctx, name, 0, s.config.Epoch())
+	}
+	return snap.Root.Jumps.Offset(snap.Head.Position()), err
 }
 
 // finishIfAbandoned does not wait. A change that seems to lie in the future counts as old, so that a wrong clock holds up nothing.

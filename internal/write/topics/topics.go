@@ -44,6 +44,7 @@ type Catalog interface {
 	Topics(ctx context.Context, known *catalog.Topics) (*catalog.Topics, error)
 	SwapTopic(ctx context.Context, name string, topic catalog.Topic, forget map[string]catalog.Topic) (bool, error)
 	Tenures(ctx context.Context, name string) (catalog.Tenures, error)
+	FreeOffset(ctx context.Context, name string, id table.ID, now table.Epoch) (int64, error)
 	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)
 	CreateRoot(ctx context.Context, root table.Root) (table.ID, error)
 }
@@ -91,6 +92,7 @@ type Route struct {
 	Evolve bool
 	Moving bool
 	Former catalog.Tenures
+	Shift  int64 // see catalog.Topic
 }
 
 var namePattern = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
@@ -135,7 +137,7 @@ func (s *Service) read(ctx context.Context) (*reading, error) {
 // Route goes by the node's copy, however old, and never waits. A caller that would refuse a batch because of the answer must Refresh, and ask again.
 func (s *Service) Route(name string) (Route, error) {
 	t := s.known.Load().ByName[name]
-	route := Route{Table: leadsTo(name, &t), Evolve: t.Evolve, Moving: t.Leaving != "", Former: t.Former}
+	route := Route{Table: leadsTo(name, &t), Evolve: t.Evolve, Moving: t.Leaving != "", Former: t.Former, Shift: t.Shift}
 	switch {
 	case route.Moving:
 		s.finishIfAbandoned(name, t)

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -101,6 +102,13 @@ func (c *Client) Schemas(ctx context.Context, records iter.Seq[[]byte]) (schemas
 		c.forget(id, l) // A schema that was missing may be registered before the next batch.
 	}
 	return schemas, nil
+}
+
+// Schema is Schemas for one frame.
+func (c *Client) Schema(ctx context.Context, frame []byte) (*framed.Schema, error) {
+	id, _ := framed.ID(frame)
+	schemas, err := c.Schemas(ctx, slices.Values([][]byte{frame}))
+	return schemas[id], err
 }
 
 func (l *lookup) await(ctx context.Context) error {

@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// FreeOffset returns an offset above all that Kafka's clients have been given under a free name, by other tables than the one that is to get it.
+// A new table's id is 0 here. The answer holds until another table has had the name.
+func (c *Client) FreeOffset(ctx context.Context, name string, id table.ID, now table.Epoch) (free int64, _ error) {
+	all, err := c.Tenures(ctx, name)
+	if err != nil || len(all.Tables) == 0 && all.Forgotten.At.IsZero() {
+		return 0, err
+	}
+	if resp, err := c.do(ctx, get(formatReachedKey(table.FormatConsumers))); err != nil || len(found(resp, 0)) == 0 {
+		return 0, err
+	}
+	// Each table began above those that had the name before it, so only the last ones matter.
+	var last table.Epoch
+	for former, released := range all.Tables {
+		if former != 0 {
+			last = max(last, released)
+		}
+	}
+	if !all.Forgotten.At.IsZero() {
+		all.Tables[0] = max(all.Tables[0], all.Forgotten.Epoch)
+	}
+	for former, released := range all.Tables {
+		switch {
+		case released.ClosedAt(last):
+		case former == 0:
+			free = max(free, table.OffsetAfter(now))
+		case former != id:
+			switch snap, err := c.ReadID(NotShowing(ctx), former, NoTail); {
+			case errors.Is(err, table.ErrUnavailable), errors.Is(err, table.ErrBusy):
+				return 0, err
+			case err != nil || snap.Root.Erased:
+				free = max(free, table.OffsetAfter(now))
+			default:
+				free = max(free, snap.Root.Jumps.Offset(snap.Head.Position()))
+			}
+		}
+	}
+	return free, nil
+}
+
+// notReleasedSince returns the condition that no table has begun to give up a name after a revision.
+func notReleasedSince(name string, revision int64) *pb.Compare {
+	notes := getAll(formerPrefix + name + "/").GetRequestRange()
+	return &pb.Compare{
+		Key: notes.Key, RangeEnd: notes.RangeEnd, Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision + 1},
+	}
+}

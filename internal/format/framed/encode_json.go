@@ -1,0 +1,89 @@
+package framed
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/santhosh-tekuri/jsonschema/v6"
+
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// jsonShape is what it takes to spell a value so that its JSON schema accepts it. The zero shape knows nothing.
+type jsonShape struct {
+	// nullable says that the schema names null. A column does not tell a null from a missing field, so any other is left out.
+	nullable, isString, isNumber bool
+	members                      map[string]jsonShape
+	others                       *jsonShape // of a list's elements, or a map's values
+}
+
+func (y *jsonTyper) shape(s *jsonschema.Schema, depth int) (shape jsonShape) {
+	if y.typed++; y.typed > maxTyped || depth > table.MaxDepth {
+		return shape
+	}
+	only := y.only(s)
+	namesNull := func(s *jsonschema.Schema) bool { return s.Types != nil && slices.Contains(s.Types.ToStrings(), "null") }
+	shape.nullable = slices.ContainsFunc(slices.Concat(s.OneOf, s.AnyOf, only.OneOf, only.AnyOf, []*jsonschema.Schema{s, only}), namesNull)
+	types := typesBesideNull(only)
+	shape.isString, shape.isNumber = slices.Contains(types, "string"), slices.Contains(types, "integer") || slices.Contains(types, "number")
+	if slices.Contains(y.inside, any(only)) { // Its column is json.
+		return shape
+	}
+	y.inside = append(y.inside, only)
+	items, _ := only.Items.(*jsonschema.Schema)
+	values, _ := only.AdditionalProperties.(*jsonschema.Schema)
+	if others := cmp.Or(items, only.Items2020, values); others != nil {
+		shape.others = new(y.shape(others, depth+1))
+	}
+	shape.members = map[string]jsonShape{}
+	for name, property := range y.properties(only, 0) {
+		member := y.shape(property, depth+1)
+		member.nullable = member.nullable || slices.Contains(only.Required, name)
+		shape.members[name] = member
+	}
+	y.inside = y.inside[:len(y.inside)-1]
+	return shape
+}
+
+func (e *Encoder) appendShaped(dst []byte, shape jsonShape, at int32) []byte {
+	v, brackets := &e.values[at], "{}"
+	switch {
+	case v.kind == decimal && shape.isString:
+		return rows.AppendString(dst, v.text)
+	case v.isTime() && v.unit != 0 && shape.isNumber:
+		return strconv.AppendInt(dst, v.count(), 10)
+	case v.isScalar():
+		return e.appendJSON(dst, at)
+	case v.kind == list:
+		brackets = "[]"
+	}
+	dst = append(dst, brackets[0])
+	for i, start := at+1, len(dst); i < v.end; i = e.values[i].end {
+		name, inner := e.shapeOf(&shape, e.values[i].name, at == 0)
+		if unset := e.values[i].kind == null && e.values[i].n == inColumn; unset && (!inner.nullable || e.member(at, name, absent) != absent) {
+			continue
+		} else if len(dst) > start {
+			dst = append(dst, ',')
+		}
+		if v.kind == object {
+			dst = append(rows.AppendString(dst, name), ':')
+		}
+		dst = e.appendShaped(dst, inner, i)
+	}
+	return append(dst, brackets[1])
+}
+
+// shapeOf returns a member's name in the schema, which for a column may be an earlier one, and its shape.
+func (e *Encoder) shapeOf(outer *jsonShape, name []byte, isColumn bool) ([]byte, jsonShape) {
+	if shape, known := outer.members[string(name)]; known {
+		return name, shape
+	}
+	for earlier, present := range e.present {
+		if shape, known := outer.members[earlier]; known && isColumn && present == string(name) {
+			return []byte(earlier), shape
+		}
+	}
+	return name, *cmp.Or(outer.others, new(jsonShape))
+}

@@ -1,0 +1,87 @@
+package framed
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// back stores a record, makes some changes to its table, and returns the body that a consumer gets. That is nil for a reject.
+func back(t testing.TB, s *Schema, columns string, body []byte, changes ...table.Change) []byte {
+	t.Helper()
+	root := rootOf(t, columns)
+	out := rows.NewRecords(root.Schema, rows.Divert("t", time.Time{}), rows.WithIntake(root.Intake))
+	out.KeepKafka(table.PartitionNumbered(0))
+	out.Begin(&rows.KafkaRecord{})
+	file, err := Schemas{1: s}.Read(out, slices.Values([][]byte{inFrame(body)}))
+	if err != nil || file.Rows == 0 {
+		return nil
+	}
+	for _, c := range changes {
+		c.Was, c.Generation = root.Schema[root.Schema.Index(c.Was.Name)], root.Generation
+		if root, err = root.Apply(c); err != nil {
+			t.Fatal(err)
+		}
+	}
+	b, err := rows.Decode(root.Schema.WithKafka(), file.Bytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var nanoseconds []byte
+	kafka := b.Columns[len(root.Schema):]
+	if b.Schema, b.Columns = root.Schema, b.Columns[:len(root.Schema)]; !kafka[table.KafkaNanoseconds].IsNull(0) {
+		nanoseconds = kafka[table.KafkaNanoseconds].Bytes(0)
+	}
+	record, err := NewEncoder(root.Schema, root.Intake).Append(nil, s, kafka[table.KafkaFrame].Bytes(0), b, 0, nanoseconds)
+	if err != nil || !bytes.HasPrefix(record, inFrame(nil)) {
+		t.Fatalf("%s in %s became %q: %v", b.AppendNDJSON(nil), columns, record, err)
+	}
+	return record[frameSize:]
+}
+
+// expectBack demands that a record, unless it is rejected, comes back with equal values. The fuzzers hold the readers against the libraries.
+func expectBack(t testing.TB, s *Schema, columns string, body []byte) {
+	t.Helper()
+	read := func(body []byte) string {
+		decoded := tape{recordLeft: maxRecordCost, batchLeft: maxBatchCost}
+		r, body, err := s.open(body)
+		if err == nil {
+			err = r.decode(&decoded, body)
+		}
+		if err != nil {
+			return err.Error()
+		}
+		return string(bytes.ReplaceAll(decoded.json(0), []byte(" "), nil)) // Protobuf's JSON has spaces at random.
+	}
+	if got := back(t, s, columns, body); got != nil && read(got) != read(body) {
+		t.Errorf("in %s, %s came back as %s", columns, read(body), read(got))
+	}
+}
+
+func changeOf(kind table.Kind, was, now string) table.Change {
+	return table.Change{Kind: kind, Column: table.Column{Name: now}, Alteration: table.Alteration{Was: table.Column{Name: was}}}
+}
+
+func TestARecordComesBackThroughRenamesAndDrops(t *testing.T) {
+	s := Compile("", `{"type":"record","name":"R","fields":[{"name":"a","type":"long"},{"name":"b","type":"string"},{"name":"c","type":["long","null"]},
+		{"name":"l","type":{"type":"array","items":{"type":"record","name":"I","fields":[{"name":"at","type":`+logical("long", "timestamp-nanos")+`},{"name":"y","type":"int"}]}}}]}`, nil)
+	items := longs(2, 1001, 5, -1, 6, 0)
+	got := back(t, s, "a:long,b:string,c:long,l:list<struct<at:timestamptz>>,rest:json", slices.Concat(longs(7), sized("secret"), longs(0, 9), items),
+		changeOf(table.RenameColumn, "a", "z"), changeOf(table.RenameColumn, "l", "m"), changeOf(table.DropColumn, "b", ""), changeOf(table.DropColumn, "c", ""))
+	if want := slices.Concat(longs(7), sized(""), longs(1), items); !bytes.Equal(got, want) {
+		t.Errorf("got %x, not %x", got, want)
+	}
+}
+
+func TestAJSONRecordComesBackAsItsSchemaAllows(t *testing.T) {
+	s := Compile("JSON", `{"type":"object","additionalProperties":false,"properties":{"n":{"type":["integer","null"]},"left":{"type":"string"},"price":{"type":"string"},
+		"sum":{"type":"number"},"to":{"type":"array","items":{"properties":{"zip":{"type":"string"},"flat":{"type":"integer"}}}},"any":{},"new":{}}}`, nil)
+	const record = `{"n":null,"price":"1.50","sum":2.25,"to":[{"flat":1},null,{"zip":"A"}],"any":{"k":null},"new":[1.0]}`
+	got := back(t, s, "n:long,left:string,other:long,price:decimal(5,2),sum:decimal(5,2),to:list<struct<zip:string>>,any:json,rest:json", []byte(record),
+		changeOf(table.RenameColumn, "sum", "total"))
+	expect(t, "the record", string(got), record)
+}

@@ -1,0 +1,208 @@
+package consume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/sys/limit"
+)
+
+const (
+	// staleAfter is how old a view may be for an answer with records. Without any, it must be newer than the request.
+	staleAfter = 500 * time.Millisecond
+	// workWait is how much longer than it has asked a fetch waits, rather than get nothing, for work that it has started.
+	workWait = catalogWait + 500*time.Millisecond
+)
+
+// ErrOutOfRange means that an offset is beyond all that the table has given out, or that records at it or later have expired.
+var ErrOutOfRange = errors.New("the offset is before the start of the partition, or after the end of the table")
+
+// Fetch is one request. An answer has one batch at least, however large that is.
+type Fetch struct {
+	Token              string
+	Tables             []*Table
+	MinBytes, MaxBytes int
+	Wait               time.Duration
+}
+
+// Table is the part of a Fetch that is about one table.
+type Table struct {
+	Name       string // canonical
+	Partitions []*Partition
+	// Generation is the one that has answered, if any has.
+	Generation scan.Generation
+
+	log *log
+}
+
+// Partition is a question about one partition, and its answer.
+type Partition struct {
+	Number   int32
+	Offset   int64 // one below 0 lies in a gap before the first record
+	MaxBytes int
+	Answer
+}
+
+// Answer has -1 for an offset that is not known.
+type Answer struct {
+	Batches    []Batch
+	Bytes      int // of those
+	Start, End int64
+	Err        error
+}
+
+// attempt is one look at what the logs have for a fetch.
+type attempt struct {
+	*Fetch
+	came, checkedSince time.Time
+	bytes              int
+	// failed: a partition has an error. working: one waits for more than new writes.
+	failed, working bool
+}
+
+// Fetch fills in the answers, and may reorder each table's partitions. It waits for no table if another has enough.
+func (all *Logs) Fetch(ctx context.Context, f *Fetch) (bytes int) {
+	came, woken := time.Now(), make(chan struct{}, 1)
+	defer all.enter(f, woken)()
+	timer := time.NewTimer(f.Wait)
+	defer timer.Stop()
+	for overdue := f.Wait <= 0; ; {
+		a := attempt{Fetch: f, came: came, checkedSince: came.Add(-staleAfter)}
+		if overdue {
+			a.checkedSince = came
+			timer.Reset(time.Until(came.Add(f.Wait + workWait)))
+		}
+		all.try(&a)
+		if enough := a.bytes >= max(f.MinBytes, 1); enough || a.failed || overdue && (a.bytes > 0 || !a.working) {
+			return a.bytes
+		}
+		select {
+		case <-woken:
+		case <-ctx.Done():
+			return a.bytes
+		case <-timer.C:
+			if overdue {
+				return a.bytes
+			}
+			overdue = true
+		}
+	}
+}
+
+func (all *Logs) enter(f *Fetch, woken chan struct{}) (leave func()) {
+	for _, t := range f.Tables {
+		// The one that is furthest behind goes first. So its chunk serves the others, and it is not the one that MaxBytes leaves out.
+		slices.SortFunc(t.Partitions, func(a, b *Partition) int { return cmp.Compare(a.Offset, b.Offset) })
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, t := range f.Tables {
+		t.log = all.logLocked(t.Name)
+		for _, p := range t.Partitions {
+			t.log.waiting[woken] |= 1 << p.Number
+		}
+	}
+	return func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		for _, t := range f.Tables {
+			delete(t.log.waiting, woken)
+		}
+	}
+}
+
+func (all *Logs) try(a *attempt) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	now, first := time.Now(), rand.Int32()
+	for i := range a.Tables {
+		t := a.Tables[(int(first)+i)%len(a.Tables)] // so that none is always last
+		l := t.log
+		for _, p := range t.Partitions {
+			p.Answer, l.asked[p.Number] = Answer{Batches: p.Batches[:0], Start: -1, End: -1}, now
+		}
+		for _, p := range t.Partitions {
+			switch {
+			case l.err != nil && l.failed.After(a.came):
+				p.Err = l.err
+			case l.err != nil || l.checked.Before(a.checkedSince):
+				a.working = true
+				l.update(l.refresh)
+			default:
+				t.Generation, p.Err = scan.GenerationOf(&l.view.Snapshot), l.answer(a, p)
+			}
+			a.failed = a.failed || p.Err != nil
+		}
+	}
+}
+
+// answer never waits.
+func (l *log) answer(a *attempt, p *Partition) error {
+	v, jumps, client := l.view, l.view.Root.Jumps, limit.Client{Token: a.Token, Table: l.name}
+	if p.Offset > jumps.Offset(v.Head.Position()) {
+		if l.checked.After(a.came) {
+			return ErrOutOfRange
+		}
+		a.working = true // The consumer may have come from a node that is a poll ahead.
+		l.update(l.refresh)
+		return nil
+	}
+	// librdkafka knows that it is at the end only if the two are equal.
+	p.End = max(jumps.Offset(v.end(p.Number)), p.Offset)
+	position, more := v.next(p.Number, jumps.Position(max(p.Offset, 0)))
+	if v.expiredBelow == 0 {
+		p.Start = jumps.Offset(0)
+	} else if more && position < v.expiredBelow {
+		start := l.knownStart(client)
+		if start.made.IsZero() || start.err != nil {
+			a.working = true
+			return start.err
+		} else if p.Start = jumps.Offset(start.ends.Positions[p.Number]); position < start.ends.Positions[p.Number] {
+			return ErrOutOfRange
+		}
+		position, more = v.next(p.Number, max(position, start.position))
+	}
+	reached := p.Offset // No record is missing below it.
+	for ; more; position, more = v.next(p.Number, position) {
+		c := l.find(p.Number, position)
+		if c == nil {
+			c = l.begin(client, position)
+		}
+		if c.err != nil && len(p.Batches) == 0 {
+			return c.err
+		} else if c.err != nil || !c.finished() {
+			a.working = true
+			break
+		}
+		if l.use(client, p.Number, c); !a.take(p, c.batches[p.Number], jumps.Offset(position)) {
+			return nil
+		}
+		position, reached = c.to, jumps.Offset(c.to)
+	}
+	if !more {
+		reached = p.End
+	}
+	if len(p.Batches) == 0 && reached > p.Offset {
+		a.take(p, []Batch{gapBefore(reached)}, p.Offset)
+	}
+	return nil
+}
+
+// take adds the batches that have records from an offset on, and reports whether all of them had room.
+func (a *attempt) take(p *Partition, batches []Batch, offset int64) bool {
+	for _, b := range batches[sort.Search(len(batches), func(i int) bool { return batches[i].end() > offset }):] {
+		// Chunks may overlap, and clients pass over what they have had only in an answer's first batch.
+		overlaps := len(p.Batches) > 0 && b.first() < offset
+		if fits := len(b) <= min(p.MaxBytes-p.Bytes, a.MaxBytes-a.bytes); overlaps || !fits && a.bytes > 0 {
+			return false
+		}
+		p.Batches, p.Bytes, a.bytes = append(p.Batches, b), p.Bytes+len(b), a.bytes+len(b)
+	}
+	return true
+}

@@ -1,0 +1,262 @@
+// Package consume serves tables as Kafka's logs. table/offsets.go says what an offset is.
+//
+// A node has a log for each table that its consumers read. The log's view says where each partition ends, and one poll of the catalog
+// keeps all views up to date (poll.go). Records are encoded a stretch at a time, in chunks that all consumers share (chunk.go, encode.go).
+// At the head a chunk is the last poll's writes, whose rows the peer cache has. Further back it is some megabytes from data files, found
+// through the history (source.go), and read ahead. A fetch only copies from chunks, and starts the work for those that it lacks (fetch.go).
+//
+// All of this is a cache, so any node gives the same answers. journal/r5-kafka-fetch.md has the options and the measurements.
+package consume
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/format/framed"
+	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/metric"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// So many chunks are made at once, at the head and behind it. Searches take places among the latter.
+	maxAtHead, maxBehind = 16, 4
+	// A view has the records of about a second. A consumer that is further behind asks the catalog.
+	recentMicroseconds, maxRecent = 1_000_000, 512
+)
+
+// Config is what Logs stand on.
+type Config struct {
+	Catalog scan.Catalog
+	// News has one element for each table.
+	News    func(ctx context.Context, tables []table.TailAfter) ([]table.News, error)
+	Archive scan.Archive
+	Scanner *scan.Scanner
+	// Schema returns the registry's schema for a frame, or nil if there is no registry.
+	Schema func(ctx context.Context, frame []byte) (*framed.Schema, error)
+	// AwaitStamp and Stamped are write.Service's. No record goes out before it would outlive the catalog.
+	AwaitStamp func(context.Context) error
+	Stamped    func() int64
+	// Bytes bounds the finished chunks.
+	Bytes      int64
+	Registerer prometheus.Registerer // optional
+}
+
+// Logs serves all the consumers of one node. It does nothing while there are none, and is safe for concurrent use.
+type Logs struct {
+	config         Config
+	ctx            context.Context
+	atHead, behind *limit.Limit
+	encoded        *prometheus.CounterVec
+	unframed       prometheus.Counter
+
+	// mu also guards every log and chunk.
+	mu     sync.Mutex
+	byName map[string]*log // poll runs while there are any
+	kept   []*chunk        // the finished ones of all logs, oldest first
+	// bytes is the size of those. unread is that of the chunks which have been read ahead, finished or not, and not yet used.
+	bytes, unread int64
+}
+
+// New returns Logs that work until ctx ends.
+func New(ctx context.Context, c Config) *Logs {
+	all := &Logs{
+		config: c, ctx: ctx, byName: map[string]*log{}, atHead: limit.New(maxAtHead, 0, nil), behind: limit.New(maxBehind, 0, nil),
+		encoded:  metric.Counters(c.Registerer, "turntable_kafka_encoded_bytes_total", "Records that were made once for all of a node's consumers, at the head or behind it.", "at"),
+		unframed: metric.Counter(c.Registerer, "turntable_kafka_unframed_records_total", "Records that could not be put back into their registry's frame, and went out as JSON."),
+	}
+	metric.Gauge(c.Registerer, "turntable_kafka_log_bytes", "Memory that holds records for Kafka consumers.", func() int64 {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		return all.bytes
+	})
+	return all
+}
+
+// log is what a node knows of the table with one name.
+type log struct {
+	*Logs
+	name string
+	view *view // nil until the catalog has been read
+	// checked is when the call began that last showed the view to be whole. failed is when err, which no success has followed, came.
+	checked, failed time.Time
+	err             error
+	// updating says that work on the view is under way. Polls leave the table out meanwhile, so it holds up no other.
+	updating bool
+	moved    time.Time
+
+	used    time.Time
+	asked   [table.Partitions]time.Time
+	waiting map[chan struct{}]table.PartitionSet
+
+	chunks []*chunk // in the order of their ends
+	span   int64    // of the next one
+	start  *start
+}
+
+func (all *Logs) logLocked(name string) *log {
+	l := all.byName[name]
+	if l == nil {
+		if len(all.byName) == 0 {
+			go all.poll()
+		}
+		l = &log{Logs: all, name: name, waiting: map[chan struct{}]table.PartitionSet{}, span: firstSpan}
+		all.byName[name] = l
+	}
+	l.used = time.Now()
+	return l
+}
+
+// wake is for the fetches that wait for any of some partitions.
+func (l *log) wake(partitions table.PartitionSet) {
+	for woken, wanted := range l.waiting {
+		if wanted&partitions != 0 {
+			select {
+			case woken <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+func (l *log) fail(err error) {
+	l.err, l.failed = err, time.Now()
+	l.wake(table.AllPartitions)
+}
+
+// view is a table at one version. It never changes.
+type view struct {
+	// The Tail is only the recent records, and may reach back beyond the last checkpoint.
+	table.Snapshot
+	ends, endsBeforeTail table.Ends
+	// expiredAt is the version of the newest expiry. No record has expired from the position expiredBelow on.
+	expiredAt    uint64
+	expiredBelow int64
+}
+
+// viewOf takes a snapshot whose tail is whole.
+func viewOf(snap *table.Snapshot, m *archive.Manifest) *view {
+	v := &view{Snapshot: table.Snapshot{ID: snap.ID, Head: m.Head}, ends: m.KnownEnds(), endsBeforeTail: m.KnownEnds(), expiredAt: m.Removed.ExpiredAt}
+	if v.expiredAt > 0 || m.Trimmed > 0 {
+		v.expiredBelow = m.Head.Position()
+	}
+	return v.with(&snap.Root, snap.Tail)
+}
+
+func (v *view) keyed() bool { return v.Root.PartitionKey() != nil }
+
+// with returns the view after the records that follow v.
+func (v view) with(root *table.Root, records []table.Record) *view {
+	v.Root = *root
+	v.Root.Manifest, v.Root.Through = "", 0
+	for i := range records {
+		r := &records[i]
+		v.ends.Add(r, v.keyed())
+		if v.Head = r.Head(); r.Kind == table.Expire && r.Removed() > 0 {
+			v.expiredAt, v.expiredBelow = r.Version, r.Position()
+		}
+	}
+	all, old := slices.Concat(v.Tail, records), 0
+	for ; old < len(all) && (len(all)-old > maxRecent || v.Head.Time-all[old].Time > recentMicroseconds); old++ {
+		v.endsBeforeTail.Add(&all[old], v.keyed())
+	}
+	if v.Tail = all[old:]; old > len(v.Tail) {
+		v.Tail = slices.Clone(v.Tail)
+	}
+	return &v
+}
+
+// end returns the position at which a partition ends. After a jump that is beyond it, even if the partition has had no record since.
+func (v *view) end(partition int32) int64 {
+	return max(v.ends.Positions[partition], v.Root.Jumps.Last())
+}
+
+// tailFrom returns the position at which the recent records begin.
+func (v *view) tailFrom() int64 {
+	if len(v.Tail) == 0 {
+		return v.Head.Position()
+	}
+	return v.Tail[0].Position()
+}
+
+// next passes over the positions that are known to have no record of a partition. It reports false if none follows.
+func (v *view) next(partition int32, position int64) (int64, bool) {
+	if position >= v.ends.Positions[partition] {
+		return position, false
+	} else if position < v.endsBeforeTail.Positions[partition] {
+		return position, true
+	}
+	later := sort.Search(len(v.Tail), func(i int) bool { return v.Tail[i].Position() > position })
+	for i := max(later-1, 0); i < len(v.Tail); i++ {
+		for w := range v.Tail[i].Placed() {
+			if w.EndPosition() > position && w.Partitions(v.keyed()).Has(partition) {
+				return max(position, w.Position), true
+			}
+		}
+	}
+	return position, false
+}
+
+// advance takes consecutive records that end at the table's head, as a call that began at a time found it, and the root there.
+// It reports false if they do not continue the view.
+func (l *log) advance(id table.ID, root *table.Root, records []table.Record, began time.Time) bool {
+	old := l.view
+	if old == nil || old.ID != id || len(records) > 0 && records[0].Version > old.Head.Version+1 {
+		return false
+	}
+	records = records[sort.Search(len(records), func(i int) bool { return records[i].Version > old.Head.Version }):]
+	for i := range records {
+		if r := &records[i]; r.Removed() > 0 {
+			l.drop(func(c *chunk) bool { return c.mayHave(r.Change.Removal) })
+		}
+	}
+	if len(records) > 0 {
+		l.setView(old.with(root, records))
+	}
+	l.confirm(began)
+	return true
+}
+
+// replace takes a view that was made anew.
+func (l *log) replace(v *view, began time.Time) {
+	old := l.view
+	if old == nil || old.ID == v.ID && old.Head.Version < v.Head.Version || old.ID != v.ID && began.After(l.checked) {
+		l.drop(func(c *chunk) bool { return c.finished() }) // Rows may have been removed in between.
+		l.setView(v)
+	}
+	l.confirm(began)
+}
+
+func (l *log) setView(v *view) {
+	old := l.view
+	l.view, l.moved = v, time.Now()
+	if old == nil || old.ID != v.ID || old.Root.Generation != v.Root.Generation || old.Root.LastField != v.Root.LastField {
+		l.drop(func(*chunk) bool { return true })
+		l.start = nil
+		l.wake(table.AllPartitions)
+		return
+	}
+	var grown table.PartitionSet
+	for partition, end := range v.ends.Positions {
+		if end != old.ends.Positions[partition] {
+			grown |= 1 << partition
+		}
+	}
+	l.wake(grown)
+}
+
+func (l *log) confirm(began time.Time) {
+	if began.After(l.checked) {
+		l.checked = began
+	}
+	if began.After(l.failed) {
+		l.err = nil
+	}
+}

@@ -1,0 +1,284 @@
+package consume
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// This file answers questions about offsets. Each answer has every write that was acknowledged before the call.
+
+// Found is an offset in one partition, and the timestamp of its record if it was found by that. Either is -1 if there is none.
+type Found struct{ Offset, Timestamp int64 }
+
+// Offsets has one answer for each partition.
+type Offsets struct {
+	Generation scan.Generation
+	Found      [table.Partitions]Found
+}
+
+func offsetsOf(snap *table.Snapshot, position func(partition int32) int64) Offsets {
+	o := Offsets{Generation: scan.GenerationOf(snap)}
+	for partition := range table.AllPartitions.All {
+		o.Found[partition] = Found{snap.Root.Jumps.Offset(position(partition)), -1}
+	}
+	return o
+}
+
+func (all *Logs) log(name string) *log {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.logLocked(name)
+}
+
+func (l *log) newestView(ctx context.Context) (*view, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	err := l.refresh(ctx)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.view, err
+}
+
+// Ends returns the offsets after the last records of a table's partitions.
+func (all *Logs) Ends(ctx context.Context, name string) (Offsets, error) {
+	v, err := all.log(name).newestView(ctx)
+	if err != nil {
+		return Offsets{}, err
+	}
+	return offsetsOf(&v.Snapshot, v.end), nil
+}
+
+// Starts returns the offsets from which no record has expired.
+func (all *Logs) Starts(ctx context.Context, name string) (starts Offsets, _ error) {
+	l := all.log(name)
+	if v, err := l.newestView(ctx); err != nil {
+		return starts, err
+	} else if v.expiredBelow == 0 {
+		return offsetsOf(&v.Snapshot, func(int32) int64 { return 0 }), nil
+	}
+	err := l.read(ctx, func(s *source) error {
+		var found start
+		err := s.findStart(ctx, &found)
+		starts = offsetsOf(&s.Snapshot, func(partition int32) int64 { return found.ends.Positions[partition] })
+		return err
+	})
+	return starts, err
+}
+
+// timeSearch finds, in some partitions, the first record whose timestamp is at least a given one.
+type timeSearch struct {
+	*source
+	milliseconds int64
+	partitions   table.PartitionSet
+	// best starts at each partition's end, with no timestamp.
+	best [table.Partitions]place
+}
+
+// AtTime returns, for some partitions, the first record whose timestamp is at least so many milliseconds since 1970.
+func (all *Logs) AtTime(ctx context.Context, name string, partitions table.PartitionSet, milliseconds int64) (found Offsets, _ error) {
+	err := all.log(name).read(ctx, func(s *source) (err error) {
+		t := timeSearch{source: s, milliseconds: milliseconds, partitions: partitions}
+		for partition, end := range viewOf(&s.Snapshot, s.manifest).ends.Positions {
+			t.best[partition] = place{position: end, timestamp: -1}
+		}
+		if milliseconds < time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli() { // No column holds a later one.
+			if err = t.amongRecords(ctx); err == nil {
+				err = t.amongOtherRows(ctx)
+			}
+		}
+		found.Generation = scan.GenerationOf(&s.Snapshot)
+		for partition, at := range t.best {
+			if found.Found[partition] = (Found{-1, at.timestamp}); at.timestamp >= 0 {
+				found.Found[partition].Offset = s.Root.Jumps.Offset(at.position)
+			}
+		}
+		return err
+	})
+	return found, err
+}
+
+// open returns the partitions in which a record from a position on would be the best so far.
+func (t *timeSearch) open(position int64) (open table.PartitionSet) {
+	for partition := range t.partitions.All {
+		if t.best[partition].position > position {
+			open |= 1 << partition
+		}
+	}
+	return open
+}
+
+// amongRecords searches the rows that came from Kafka. Their timestamps are in no order, but files and row groups have bounds on them.
+func (t *timeSearch) amongRecords(ctx context.Context) error {
+	k, open := table.KafkaSchema, t.open(0)
+	if open == 0 {
+		return nil
+	}
+	where := []string{k[table.KafkaTimestamp].Name + ".ge." + time.UnixMilli(t.milliseconds).UTC().Format(time.RFC3339Nano)}
+	columns := []string{k[table.KafkaPartition].Name, k[table.KafkaTimestamp].Name, k[table.KafkaShift].Name}
+	for b, err := range t.scan(ctx, table.Schema{k[table.KafkaShift]}, where, columns, scan.Range{After: t.manifest.Trimmed, Through: t.Head.Version}) {
+		if err != nil {
+			return err
+		}
+		for i := range b.Rows {
+			at, id := place{partition: int32(b.Columns[0].Int(i)), timestamp: b.Columns[1].Int(i) / 1000}, table.RowID(b.Columns[3].Int(i))
+			if !open.Has(at.partition) {
+				continue
+			}
+			if at.position, err = t.positionOf(ctx, id); err != nil {
+				return err
+			} else if shifts := &b.Columns[2]; !shifts.IsNull(i) {
+				at.position += shifts.Int(i)
+			}
+			if t.best[at.partition], open = at, open&^(1<<at.partition); open == 0 {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// positionOf returns a row's position, but for its shift.
+func (s *source) positionOf(ctx context.Context, id table.RowID) (position int64, _ error) {
+	r, err := first(s.fromRow(ctx, id))
+	for w := range r.Placed() {
+		if w.FirstRow <= id {
+			position = w.Position + int64(id-w.FirstRow)
+		}
+	}
+	return position, err
+}
+
+// amongOtherRows searches those whose timestamp is their version's time.
+func (t *timeSearch) amongOtherRows(ctx context.Context) error {
+	if t.Head.Version == 0 || t.Head.Time/1000 < t.milliseconds {
+		return nil
+	}
+	r, err := first(t.fromTime(ctx, t.milliseconds*1000))
+	var key table.Schema
+	for _, field := range t.Root.PartitionKey() {
+		key = append(key, t.Root.Schema[t.Root.Schema.Field(field)])
+	}
+	for p, span := (plan{to: r.Position()}), int64(1024); err == nil && t.open(p.to) != 0; span = min(8*span, maxSpan) {
+		open := t.open(p.to)
+		p, err = t.plan(ctx, p.to, p.to+span, func(w *table.Write) table.PartitionSet {
+			if w.Partition != 0 {
+				return 0
+			}
+			return open
+		})
+		if err == nil {
+			err = t.amongPlanned(ctx, &p, key)
+		}
+	}
+	return err
+}
+
+func (t *timeSearch) amongPlanned(ctx context.Context, p *plan, key table.Schema) error {
+	for b, err := range t.rows(ctx, p, key) {
+		if err != nil {
+			return err
+		}
+		for _, at := range b.places {
+			if t.partitions.Has(at.partition) && at.position < t.best[at.partition].position {
+				t.best[at.partition] = at
+			}
+		}
+	}
+	return nil
+}
+
+// maxLagWrites bounds how much of the history Lag reads.
+const maxLagWrites = 100_000
+
+// Lag returns how many rows some partitions have received from their offsets on, and the offset after the table's last.
+// Beyond maxLagWrites it takes each partition's share to stay the same. Rows that get their partitions from their keys count evenly.
+func (all *Logs) Lag(ctx context.Context, name string, offsets map[int32]int64) (lags map[int32]int64, end int64, _ error) {
+	l := all.log(name)
+	v, err := l.newestView(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	c := lagCount{from: math.MaxInt64}
+	lags = map[int32]int64{}
+	for partition, offset := range offsets {
+		lags[partition] = 0
+		if position := v.Root.Jumps.Position(max(offset, 0)); uint32(partition) < table.Partitions && position < v.ends.Positions[partition] {
+			c.behind, c.positions[partition] = c.behind|1<<partition, position
+			c.from, c.to = min(c.from, position), max(c.to, v.ends.Positions[partition])
+		}
+	}
+	if c.behind != 0 {
+		err = l.read(ctx, func(s *source) error { return c.count(ctx, s) })
+	}
+	for partition := range c.behind.All {
+		unread := max(v.ends.Positions[partition]-max(c.reached, c.positions[partition]), 0)
+		lags[partition] = int64(math.Ceil(c.lags[partition] + float64(unread)*c.rows[partition]/max(c.all, 1)))
+	}
+	return lags, v.Root.Jumps.Offset(v.Head.Position()), err
+}
+
+// lagCount counts rows in the history between two positions, as far as reached.
+type lagCount struct {
+	behind            table.PartitionSet
+	positions         [table.Partitions]int64
+	from, to, reached int64
+	// rows has each partition's, and lags those from its position on. all has those of all partitions.
+	rows, lags [table.Partitions]float64
+	all        float64
+}
+
+func (c *lagCount) count(ctx context.Context, s *source) error {
+	*c = lagCount{behind: c.behind, positions: c.positions, from: c.from, to: c.to}
+	left := maxLagWrites
+	for r, err := range s.fromPosition(ctx, c.from) {
+		if err != nil {
+			return err
+		}
+		for w := range r.Placed() {
+			partitions, share := w.Partitions(s.keyed()), 1.0
+			if partitions == table.AllPartitions {
+				share /= table.Partitions
+			}
+			c.all += float64(w.Rows)
+			for partition := range (partitions & c.behind).All {
+				c.rows[partition] += share * float64(w.Rows)
+				if had := c.positions[partition] - w.Position; had <= 0 {
+					c.lags[partition] += share * float64(w.Rows)
+				} else {
+					c.lags[partition] += share * float64(min(max(w.EndPosition()-c.positions[partition], 0), w.Rows))
+				}
+			}
+		}
+		if c.reached, left = r.Head().Position(), left-len(r.Writes); left < 0 || c.reached >= c.to {
+			break
+		}
+	}
+	return nil
+}
+
+// Read is the catalog's.
+func (all *Logs) Read(ctx context.Context, name string, after uint64) (table.Snapshot, error) {
+	return all.config.Catalog.Read(ctx, name, after)
+}
+
+// OffsetOf returns the first offset of the write that has a name in a version, to which the snapshot's tail must reach back.
+// It returns -1 if there is no such write, or the history no longer has the version.
+func (all *Logs) OffsetOf(ctx context.Context, snap *table.Snapshot, version uint64, name table.Name) (int64, error) {
+	for r, err := range all.config.Archive.History(ctx, *snap, version-1) {
+		for w := range r.Placed() {
+			if w.Name == name {
+				return snap.Root.Jumps.Offset(w.Position), nil
+			}
+		}
+		if errors.Is(err, table.ErrExpired) {
+			break
+		}
+		return -1, err
+	}
+	return -1, nil
+}

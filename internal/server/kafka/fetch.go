@@ -1,0 +1,229 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/turntable-db/turntable/internal/read/consume"
+	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/topics"
+)
+
+// This file turns consumers' requests about topics into questions for package consume, which knows only tables.
+
+const (
+	// maxFetchBytes bounds an answer, but for its first batch.
+	maxFetchBytes = 8 << 20
+	// maxFetchWait is below the time after which clients give a request up. So is searchWait.
+	maxFetchWait, searchWait = 20 * time.Second, 20 * time.Second
+	// firstFetchOfBatches is the oldest version of Fetch whose clients read record batches.
+	firstFetchOfBatches = 4
+	// What ListOffsets has in place of a time.
+	latest, earliest = -1, -2
+)
+
+var (
+	errUpgrading = fmt.Errorf("%w: consumers need the cluster to be at format %d", table.ErrUnavailable, table.FormatConsumers)
+	errOldFetch  = errors.New("consumers need record batches, which came with Kafka 0.11")
+)
+
+// readRoute is routeOf for a consumer.
+func (c *conn) readRoute(topic string) (topics.Route, error) {
+	if err := c.Writes.Ready(); err != nil { // It may be cut off, or about to stop.
+		return topics.Route{}, err
+	} else if !c.Writes.Status().View.Format.Allows(table.FormatConsumers) {
+		return topics.Route{}, errUpgrading
+	}
+	return c.routeFor(c.ctx, topic, auth.Read)
+}
+
+// stillLeads comes after an answer has been found by a route. A topic that leaves a table raises its generation,
+// so however old the node's copy of the topics was, the answer has nothing that the table got afterwards.
+func (c *conn) stillLeads(topic string, route *topics.Route, g scan.Generation) error {
+	now, err := c.Topics.RouteAt(c.on(route.Table), topic, g.Table, g.Number)
+	if err == nil && (now.Table != route.Table || now.Shift != route.Shift) {
+		return errMoved
+	}
+	return cmp.Or(err, c.Auth.Authorize(c.token, auth.Read, route.Table))
+}
+
+// readCode returns 0 for no error.
+func (c *conn) readCode(topic string, route *topics.Route, err error) int16 {
+	switch {
+	case err == nil:
+		return 0
+	case errors.Is(err, consume.ErrOutOfRange):
+		c.outOfRange.Inc()
+		return kerr.OffsetOutOfRange.Code
+	case errors.Is(err, errOldFetch):
+		return kerr.UnsupportedVersion.Code
+	case errors.Is(err, table.ErrInvalid) && route.Table == "":
+		return kerr.UnknownTopicOrPartition.Code
+	}
+	// Consumers give up on most of the other codes that producers retry.
+	if code := codeOf(err); code == kerr.UnknownTopicOrPartition || code == kerr.TopicAuthorizationFailed {
+		return code.Code
+	}
+	c.failedReads.Inc()
+	c.readWarnings.Do(func() { c.Log.Warn("a Kafka consumer was told to try again", "topic", topic, "reason", err) })
+	return kerr.NotLeaderForPartition.Code
+}
+
+func checkPartition(partition int32) error {
+	if partition < 0 || partition >= Partitions {
+		return errNoPartition
+	}
+	return nil
+}
+
+// shifted takes -1 for an offset that is not known.
+func shifted(offset, shift int64) int64 {
+	if offset < 0 {
+		return offset
+	}
+	return offset + shift
+}
+
+// fetchedTopic is one topic of a request. partitions has one element for each that was asked for, and Table those that could be.
+type fetchedTopic struct {
+	consume.Table
+	route      topics.Route
+	partitions []consume.Partition
+}
+
+// fetch has no sessions, so each request names all its partitions. There are no transactions, so every record is committed.
+func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
+	f := consume.Fetch{
+		Token: c.token, MinBytes: min(int(q.MinBytes), maxFetchBytes/2), MaxBytes: min(int(q.MaxBytes), maxFetchBytes),
+		Wait: min(time.Duration(q.MaxWaitMillis)*time.Millisecond, maxFetchWait),
+	}
+	fetched := make([]fetchedTopic, len(q.Topics))
+	for i := range fetched {
+		t := &fetched[i]
+		if c.readTopic(t, &q.Topics[i], q.Version); len(t.Partitions) > 0 {
+			f.Tables = append(f.Tables, &t.Table)
+		}
+		if len(t.Partitions) < len(t.partitions) {
+			f.Wait = 0
+		}
+	}
+	if len(f.Tables) > 0 {
+		if err := c.hold(r, c.Logs.Fetch(c.ctx, &f)/(itemBytes/2)); err != nil { // The records are copied twice.
+			return nil, err
+		}
+	}
+	response := q.ResponseKind().(*kmsg.FetchResponse)
+	for i := range fetched {
+		response.Topics = append(response.Topics, c.fetchedTopic(q.Topics[i].Topic, &fetched[i]))
+	}
+	return response, c.sendsElsewhere()
+}
+
+// sendsElsewhere returns an error, which closes the connection, if only a new one can lead the client to a node that serves it.
+func (c *conn) sendsElsewhere() error {
+	if c.Proxied {
+		return c.Writes.Ready()
+	}
+	return nil
+}
+
+func (c *conn) readTopic(t *fetchedTopic, asked *kmsg.FetchRequestTopic, version int16) {
+	var err error
+	if t.route, err = c.readRoute(asked.Topic); version < firstFetchOfBatches {
+		err = errOldFetch
+	}
+	t.Name, t.partitions = t.route.Table, make([]consume.Partition, len(asked.Partitions))
+	for i, from := range asked.Partitions {
+		p := &t.partitions[i]
+		// An offset from before the topic's move lies in a gap before the table's first record.
+		p.Number, p.Offset, p.MaxBytes = from.Partition, max(from.FetchOffset, 0)-t.route.Shift, int(from.PartitionMaxBytes)
+		if p.Err = cmp.Or(err, checkPartition(p.Number)); p.Err == nil && from.FetchOffset < 0 {
+			p.Err = consume.ErrOutOfRange
+		} else if p.Err == nil {
+			t.Partitions = append(t.Partitions, p)
+		}
+	}
+}
+
+func (c *conn) fetchedTopic(name string, t *fetchedTopic) kmsg.FetchResponseTopic {
+	var moved error
+	if len(t.Partitions) > 0 {
+		moved = c.stillLeads(name, &t.route, t.Generation)
+	}
+	topic := kmsg.NewFetchResponseTopic()
+	topic.Topic, topic.Partitions = name, make([]kmsg.FetchResponseTopicPartition, len(t.partitions))
+	for i := range t.partitions {
+		p, answer := &t.partitions[i], &topic.Partitions[i]
+		answer.Default()
+		answer.Partition, answer.HighWatermark, answer.RecordBatches = p.Number, -1, []byte{}
+		if answer.ErrorCode = c.readCode(name, &t.route, cmp.Or(moved, p.Err)); answer.ErrorCode != 0 {
+			continue
+		}
+		answer.LogStartOffset, answer.HighWatermark = shifted(p.Start, t.route.Shift), shifted(p.End, t.route.Shift)
+		answer.LastStableOffset, answer.RecordBatches = answer.HighWatermark, slices.Grow(answer.RecordBatches, p.Bytes)
+		for _, b := range p.Batches {
+			answer.RecordBatches = b.AppendTo(answer.RecordBatches, t.route.Shift)
+		}
+		c.fetchedBytes.Add(float64(p.Bytes))
+	}
+	return topic
+}
+
+func (c *conn) listOffsets(q *kmsg.ListOffsetsRequest) (kmsg.Response, error) {
+	response, deadline := q.ResponseKind().(*kmsg.ListOffsetsResponse), time.Now().Add(searchWait)
+	for i := range q.Topics {
+		response.Topics = append(response.Topics, c.listTopic(&q.Topics[i], deadline))
+	}
+	return response, c.sendsElsewhere()
+}
+
+// listTopic searches once for all the partitions that are asked about the same time.
+func (c *conn) listTopic(asked *kmsg.ListOffsetsRequestTopic, deadline time.Time) kmsg.ListOffsetsResponseTopic {
+	route, refusal := c.readRoute(asked.Topic)
+	ctx, cancel := context.WithDeadline(c.on(route.Table), deadline)
+	defer cancel()
+	topic, byTime := kmsg.NewListOffsetsResponseTopic(), map[int64][]int{}
+	topic.Topic = asked.Topic
+	for i, p := range asked.Partitions {
+		answer := kmsg.NewListOffsetsResponseTopicPartition()
+		answer.Partition, answer.ErrorCode = p.Partition, c.readCode(asked.Topic, &route, cmp.Or(refusal, checkPartition(p.Partition)))
+		if topic.Partitions = append(topic.Partitions, answer); answer.ErrorCode == 0 {
+			byTime[p.Timestamp] = append(byTime[p.Timestamp], i)
+		}
+	}
+	for when, some := range byTime {
+		var partitions table.PartitionSet
+		for _, i := range some {
+			partitions |= 1 << asked.Partitions[i].Partition
+		}
+		found, err := c.findOffsets(ctx, route.Table, partitions, when)
+		err = cmp.Or(c.stillLeads(asked.Topic, &route, found.Generation), err)
+		for _, i := range some {
+			answer := &topic.Partitions[i]
+			if answer.ErrorCode = c.readCode(asked.Topic, &route, err); err == nil {
+				answer.Offset, answer.Timestamp = shifted(found.Found[answer.Partition].Offset, route.Shift), found.Found[answer.Partition].Timestamp
+				answer.OldStyleOffsets = []int64{answer.Offset}
+			}
+		}
+	}
+	return topic
+}
+
+func (c *conn) findOffsets(ctx context.Context, name string, partitions table.PartitionSet, when int64) (consume.Offsets, error) {
+	switch when {
+	case latest:
+		return c.Logs.Ends(ctx, name)
+	case earliest:
+		return c.Logs.Starts(ctx, name)
+	}
+	return c.Logs.AtTime(ctx, name, partitions, max(when, 0))
+}
