@@ -139,8 +139,6 @@ type Step struct {
 type Landed struct {
 	Key  string `json:"key"`
 	Rows int64  `json:"rows"`
-	// Offset is that of a Kafka batch's first record.
-	Offset *int64 `json:"offset,omitempty"`
 }
 
 // History yields a table's versions above after, oldest first.

@@ -7,7 +7,7 @@ tools-lint-python: .venv-lint/installed
 tools-model: spin
 tools-test-alerts: bin/promtool
 tools-test-cuts tools-test-independent-short: system-tools
-tools-test-kafka: .venv-kafka/Client.class .venv-kafka/bin/kafkago .venv-kafka/rsyslog .venv-kafka/registry
+tools-test-kafka: .venv-kafka/Client.class .venv-kafka/bin/kafkago .venv-kafka/rsyslog .venv-kafka/registry .venv-kafka/consumers
 tools-test-kit: bin/kit
 tools-test-python: .venv-python/installed
 tools-test-readers: system-tools .venv-readers/installed bin/kit bin/reference

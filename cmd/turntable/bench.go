@@ -136,6 +136,9 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.IntVar(&c.Followers.Count, "followers", 0, "clients that follow a table each, spread over the nodes; what they get is checked and timed")
 	flags.IntVar(&c.Followers.Tables, "followed-tables", 0, "spread the followers over only so many tables, the hottest first (default: all)")
 	flags.StringVar(&c.Followers.Columns, "followed-columns", "", "the columns that followers ask for, such as parcel,depot (default: all)")
+	// To time Kafka consumers, and see what they cost writers (journal/r5-kafka-fetch.md).
+	flags.IntVar(&c.Consumers.Groups, "consumers", 0, "Kafka consumer groups that each read the four hot tables; what they get is checked and timed")
+	flags.BoolVar(&c.Consumers.Late, "late-consumers", false, "start those after the warm-up, and time their catching up")
 	flags.Uint64Var(&c.Shape.Seed, "seed", 1, "decides the schedule and random faults; the rows are new in every run")
 	flags.StringVar(&f.shard, "shard", "1/1", "send part I of N of the load, and check that part")
 	// For a load too large for each shard to read back. It compares fewer values, and the time that it saves was not measured. No journal
@@ -241,14 +244,14 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 	if err := f.settleProbes(); err != nil {
 		return err
 	}
-	if c.Retention != 0 && (c.Retention < 0 || len(c.Probes) > 0 || c.Followers.Count > 0 || c.Shape.Shards > 1) {
-		return errors.New("--retention must be above 0, and can't be checked beside probes, faults, followers or other shards")
+	if c.Retention != 0 && (c.Retention < 0 || len(c.Probes) > 0 || c.Followers.Count+c.Consumers.Groups > 0 || c.Shape.Shards > 1) {
+		return errors.New("--retention must be above 0, and can't be checked beside probes, faults, followers, consumers or other shards")
 	}
 	if !slices.Contains([]string{bench.HTTP, bench.Gateway, bench.Kafka}, c.Door) || c.KafkaProducers < 0 {
 		return errors.New("--door must be http, gateway or kafka, and --kafka-producers not below 0")
 	}
-	if c.Door == bench.Kafka && f.up.TLS {
-		return errors.New("--door kafka can't be used with --tls")
+	if (c.Door == bench.Kafka || c.Consumers.Groups > 0) && f.up.TLS {
+		return errors.New("--door kafka and --consumers can't be used with --tls")
 	}
 	if c.Duration <= 0 || c.Warmup < 0 || c.ProbeRate <= 0 {
 		return errors.New("--duration and --probe-rate must be above 0, and --warmup not below it")

@@ -68,6 +68,7 @@ type Config struct {
 	ProbeRate  float64
 	ProbeRates map[string]float64
 	Followers  Followers
+	Consumers  Consumers
 	// Retention, if set, is how long the hot tables keep their rows, while a parcel is deleted from each of them every second.
 	Retention time.Duration
 
@@ -105,6 +106,7 @@ type run struct {
 	readBackEvery int32
 	findings      history.Findings
 	following     following
+	consuming     consuming
 	busy          sync.WaitGroup // all that makes requests during the load
 	open          atomic.Int64   // writes that are due and not over
 	heldBack      atomic.Int64   // attempts that found all connections to their node in use
@@ -240,6 +242,9 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 	if r.StartAt.IsZero() && r.Followers.Count > 0 {
 		r.StartAt = r.record.Start.Add(time.Second + time.Duration(r.Followers.Count)*timeToConnect)
 	}
+	if r.StartAt.IsZero() && r.Consumers.Groups > 0 {
+		r.StartAt = r.record.Start.Add(timeToJoin)
+	}
 	if !r.StartAt.IsZero() {
 		wait := time.Until(r.StartAt)
 		if wait < 0 {
@@ -249,6 +254,8 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 	}
 	r.startFollowers(ctx)
 	defer r.following.stop()
+	r.startConsumers(ctx)
+	defer r.consuming.stop()
 	r.progressf("%.0f writes/s to %d tables through %d nodes", r.Shape.Rate/float64(r.Shape.Shards), r.Shape.Tables, len(r.Nodes))
 	defer r.every(progressGap, r.showProgress)()
 	defer r.useFewCores()()
@@ -292,6 +299,7 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 	r.stopFollowers(ctx)
 	report := r.report(end)
 	r.reportFollowers(report, end)
+	r.reportConsumers(ctx, report, end)
 	report.Counters, report.Samples, report.UncountedNodes, report.NodePeakMiB = m.totals, m.samples, len(m.missed), peakMiB
 	return report, nil
 }
@@ -300,7 +308,7 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 // is called. With all of a large machine's, a third of its CPU went on waking idle threads.
 func (r *run) useFewCores() (restore func()) {
 	const least, writesPerCore = 3, 9_000
-	if !r.OwnProcess || r.Followers.Count > 0 || r.depots != nil || os.Getenv("GOMAXPROCS") != "" {
+	if !r.OwnProcess || r.Followers.Count+r.Consumers.Groups > 0 || r.depots != nil || os.Getenv("GOMAXPROCS") != "" {
 		return func() {}
 	}
 	all := runtime.GOMAXPROCS(0)

@@ -121,8 +121,8 @@ func (c *cluster) version(ctx context.Context, node int, table string) (uint64, 
 }
 
 // chain returns a table's history above a version.
-func (c *cluster) chain(ctx context.Context, node int, table string, after uint64) (chain []history.Version, err error) {
-	err = c.get(ctx, node, fmt.Sprintf("/v1/tables/%s/versions?after=%d", table, after), func(r *http.Response) error {
+func (c *cluster) chain(ctx context.Context, node int, table string, after uint64, more string) (chain []history.Version, err error) {
+	err = c.get(ctx, node, fmt.Sprintf("/v1/tables/%s/versions?after=%d%s", table, after, more), func(r *http.Response) error {
 		for decoder := json.NewDecoder(r.Body); ; {
 			var v history.Version
 			if err := decoder.Decode(&v); errors.Is(err, io.EOF) {

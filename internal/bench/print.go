@@ -16,7 +16,7 @@ var classTitles = [][2]string{
 	{classFirst, "first 5 minutes"}, {classLast, "last 5 minutes"}, {classDelete, "deleting a parcel"}, {classPlain, "a plain commit (PUT, then swap)"},
 	{ReadBack, "read back on another node"}, {Parcel, "look up one parcel"}, {Lookup, "look up a recent parcel"},
 	{Fresh, "read a fresh row"}, {Iceberg, "load through Iceberg"},
-	{classFollow, "acknowledgment to follower"}, {classLateness, "generator's own lateness"},
+	{classFollow, "acknowledgment to follower"}, {classConsume, "write's start to consumer"}, {classLateness, "generator's own lateness"},
 }
 
 // WriteJSON writes the summary, and then all of the report.
@@ -175,6 +175,9 @@ func (r *Report) printCosts(w io.Writer) {
 		fmt.Fprintf(w, "; catalog %.0f MiB", peak.CatalogMiB)
 	}
 	fmt.Fprintf(w, "\nattempts\t%d: %d got 429, %d got 503, %d had an unknown outcome\n", c.Attempts, c.Overloaded, c.Unavailable, c.Unknown)
+	if c.Backlog > 0 {
+		fmt.Fprintf(w, "consumers caught up\t%d rows in %.1f s: %.0f rows/s\n", c.Backlog, r.CatchUpSeconds, float64(c.Backlog)/r.CatchUpSeconds)
+	}
 	if c.Followers > 0 {
 		fmt.Fprintf(w, "followers\t%d: %.0f times one read by itself, and %d streams were refused or broken off\n", c.Followers, r.Counters["follow_catch_ups"], c.BrokenFollows)
 	}

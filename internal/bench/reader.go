@@ -138,9 +138,12 @@ func (r *run) checkTables(ctx context.Context) (rows int64, err error) {
 }
 
 func (r *run) readChain(ctx context.Context, table int) (chain []history.Version, _ error) {
-	name := r.record.Tables[table]
+	name, more := r.record.Tables[table], ""
+	if r.kafka != nil {
+		more = "&offsets=true"
+	}
 	err := r.cluster.persist(ctx, chainTimeout, func(ctx context.Context, node int) (err error) {
-		chain, err = r.cluster.chain(ctx, node, name, r.bases[table])
+		chain, err = r.cluster.chain(ctx, node, name, r.bases[table], more)
 		return err
 	})
 	if err != nil {

@@ -53,9 +53,11 @@ type Report struct {
 	UncountedNodes int `json:"uncounted_nodes,omitempty"`
 	// NodePeakMiB is the most memory that any node on this machine had, between the Samples too.
 	NodePeakMiB float64 `json:"node_peak_mib,omitempty"`
-	Waits       Classes `json:"waits"`
-	ByTable     Classes `json:"by_table"`
-	ByNode      Classes `json:"by_node"` // of the first attempt
+	// CatchUpSeconds is how long late consumers took for Counts.Backlog, once they had their partitions.
+	CatchUpSeconds float64 `json:"catch_up_seconds,omitempty"`
+	Waits          Classes `json:"waits"`
+	ByTable        Classes `json:"by_table"`
+	ByNode         Classes `json:"by_node"` // of the first attempt
 	// Versions has the first and last version acknowledged in each table.
 	Versions map[string][2]uint64 `json:"versions"`
 	Seconds  []Second             `json:"seconds"`
@@ -81,6 +83,7 @@ type Counts struct {
 	FailedProbes int64 `json:"failed_probes"` // plain commits included
 	RowsChecked  int64 `json:"rows_checked"`
 	Followers    int64 `json:"followers,omitempty"`
+	Backlog      int64 `json:"backlog,omitempty"`
 	// BrokenFollows is how often a follower was refused or broken off, and resumed on another node.
 	BrokenFollows int64 `json:"broken_follows,omitempty"`
 }

@@ -7,7 +7,6 @@ import org.apache.avro.generic.*;
 import org.apache.avro.io.*;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.*;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.*;
 
 /** Java's clients, driven by clients.py: Client MODE TOPIC SETTING=VALUE... */
@@ -22,7 +21,7 @@ public class Client {
             case "avro", "protobuf" -> sendFramed(args[1], settings, args[0].equals("avro"));
             case "keyed" -> sendKeyed(args[1], settings);
             case "flood" -> flood(args[1], settings);
-            default -> consume(args[1], settings, args[0].equals("assign"));
+            default -> consume(args[1], settings);
         }
     }
 
@@ -102,16 +101,16 @@ public class Client {
         System.out.println(count + " " + Math.round(count * 1e9 / (System.nanoTime() - began)));
     }
 
-    static void consume(String topic, Properties settings, boolean assign) {
-        try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-            if (assign) {
-                consumer.assign(List.of(new TopicPartition(topic, 0)));
-            } else {
-                consumer.subscribe(List.of(topic));
+    /** Prints records as reader.py does. */
+    static void consume(String topic, Properties settings) {
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            for (consumer.subscribe(List.of(topic)); ; ) {
+                for (var r : consumer.poll(Duration.ofSeconds(20))) {
+                    var headers = new StringJoiner(",");
+                    r.headers().forEach(h -> headers.add(h.key() + "=" + new String(h.value())));
+                    System.out.printf("%d %d %d %s %s %s%n", r.partition(), r.offset(), r.timestamp(), Objects.toString(r.key(), ""), r.value(), headers);
+                }
             }
-            consumer.poll(Duration.ofSeconds(20));
-        } catch (RuntimeException e) {
-            System.out.println(e);
         }
     }
 }

@@ -47,9 +47,9 @@ class Turntable(Cluster):
 class Kafka(contextlib.AbstractContextManager):
     """The first broker is also the controller. Each partition has one replica."""
 
-    token = ""
-
-    def __init__(self, directory, brokers):
+    def __init__(self, directory, brokers, password=""):
+        self.token, self.topics, self.protocol = password, 0, "SASL_PLAINTEXT" if password else "PLAINTEXT"
+        login = f'org.apache.kafka.common.security.plain.PlainLoginModule required username="any" password="{password}" user_any="{password}";'
         with contextlib.ExitStack() as stack:
             controller, *self.ports = [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(1 + brokers)]
         java, self.brokers = ["java", "-Xmx1g", "-cp", os.environ["KAFKA_BROKER_CLASSPATH"]], []
@@ -57,8 +57,11 @@ class Kafka(contextlib.AbstractContextManager):
             path = pathlib.Path(directory) / f"{node}.properties"
             path.write_text("\n".join(f"{k}={v}" for k, v in {
                 "node.id": node, "process.roles": "broker" if node else "broker,controller", "log.dirs": f"{directory}/{node}",
-                "listeners": f"PLAINTEXT://127.0.0.1:{port}" + ("" if node else f",CONTROLLER://127.0.0.1:{controller}"),
+                "listeners": f"{self.protocol}://127.0.0.1:{port}" + ("" if node else f",CONTROLLER://127.0.0.1:{controller}"),
                 "controller.listener.names": "CONTROLLER", "controller.quorum.voters": f"0@127.0.0.1:{controller}", "message.max.bytes": LIMIT,
+                "inter.broker.listener.name": self.protocol, "sasl.enabled.mechanisms": "PLAIN", "sasl.mechanism.inter.broker.protocol": "PLAIN",
+                "listener.security.protocol.map": f"CONTROLLER:PLAINTEXT,{self.protocol}:{self.protocol}",
+                "listener.name.sasl_plaintext.plain.sasl.jaas.config": login, "offsets.topic.replication.factor": 1, "log.retention.ms": -1,
             }.items()))
             quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
             subprocess.run([*java, "kafka.tools.StorageTool", "format", "-t", "dHVybnRhYmxlLWthZmthcw", "-c", path], check=True, **quiet)
@@ -71,14 +74,16 @@ class Kafka(contextlib.AbstractContextManager):
             broker.wait()
 
     def settings(self):
-        return {"bootstrap.servers": ",".join(f"127.0.0.1:{port}" for port in self.ports), "log_level": 0}
+        return {"bootstrap.servers": ",".join(f"127.0.0.1:{port}" for port in self.ports), "log_level": 0,
+                "security.protocol": self.protocol, "sasl.mechanism": "PLAIN"}
 
     def create(self):
-        admin = confluent_kafka.admin.AdminClient(self.settings())
+        admin, name = confluent_kafka.admin.AdminClient(Librdkafka.settings(self) if self.token else self.settings()), f"t{self.topics or ''}"
+        self.topics += 1
         while len(admin.list_topics(timeout=60).brokers) < len(self.brokers):
             time.sleep(0.5)
-        admin.create_topics([confluent_kafka.admin.NewTopic("t", 16, 1)])["t"].result()
-        return "t"
+        admin.create_topics([confluent_kafka.admin.NewTopic(name, 16, 1)])[name].result()
+        return name
 
     def numbers(self, topic):
         consumer = confluent_kafka.Consumer(self.settings() | {"group.id": "g", "enable.auto.commit": False, "enable.partition.eof": True})

@@ -153,22 +153,6 @@ def test_a_wrong_token_is_told_why(cluster):
     assert "must be a Turntable token" in check(cluster, table, p)[0]
 
 
-@pytest.mark.parametrize("mode", ["subscribe", "assign"])
-def test_a_consumer_gets_an_error(cluster, mode):
-    table = cluster.create()
-    group = {"group.id": "g"}
-    said = Java.start(cluster, mode, table, group if mode == "subscribe" else {}).communicate()[0]
-    assert ("UnsupportedVersion" if mode == "subscribe" else "TopicAuthorization") in said
-
-    consumer = confluent_kafka.Consumer(Librdkafka.settings(cluster) | group | {"enable.auto.commit": False})
-    if mode == "subscribe":
-        consumer.subscribe([table])
-    else:
-        consumer.assign([confluent_kafka.TopicPartition(table, 0, 0)])
-    said = str(consumer.poll(20).error())
-    assert "producers only" in said or mode == "assign" and "AUTHORIZATION" in said
-
-
 @contextlib.contextmanager
 def steady_load(producers, bad=lambda n: False):
     stop = threading.Event()

@@ -9,6 +9,7 @@ import re
 import subprocess
 import uuid
 
+import confluent_kafka
 import pytest
 from clients import BINARY, Cluster, Java, Librdkafka, until
 from confluent_kafka.schema_registry import (
@@ -17,9 +18,12 @@ from confluent_kafka.schema_registry import (
     SchemaRegistryClient,
     topic_subject_name_strategy,
 )
-from confluent_kafka.schema_registry.avro import AvroSerializer
-from confluent_kafka.schema_registry.json_schema import JSONSerializer
-from confluent_kafka.schema_registry.protobuf import ProtobufSerializer
+from confluent_kafka.schema_registry.avro import AvroDeserializer, AvroSerializer
+from confluent_kafka.schema_registry.json_schema import JSONDeserializer, JSONSerializer
+from confluent_kafka.schema_registry.protobuf import (
+    ProtobufDeserializer,
+    ProtobufSerializer,
+)
 from confluent_kafka.serialization import MessageField, SerializationContext
 from google.protobuf import (
     descriptor_pb2,
@@ -77,6 +81,11 @@ class Topic:
         java.communicate("".join(f"{line}\n" for line in lines))
         assert java.returncode == 0
 
+    def consume(self, *deserializers):
+        with confluent_kafka.Consumer(Librdkafka.settings(self.cluster) | {"group.id": self.name}) as consumer:
+            consumer.assign([confluent_kafka.TopicPartition(self.name, 0, 0)])
+            return [read(consumer.poll(60).value(), SerializationContext(self.name, MessageField.VALUE)) for read in deserializers]
+
     def get(self, path=""):
         return self.cluster.call("GET", f"/v1/tables/{self.table}{path}")
 
@@ -108,6 +117,8 @@ def test_avro_makes_its_table_and_a_later_schema_widens_it(topic, registry):
     assert topic.rows() == [{"grams": 80, "at": AT_TEXT, "charge": "-4.50", "stops": None},
                             {"grams": 1 << 40, "at": None, "charge": None, "stops": [{"zip": "LS1"}, {"zip": None}]}]
     assert topic.columns() == "grams:long at:timestamptz charge:decimal(9,2) stops:list<struct<zip:string>>"
+    assert topic.consume(*[AvroDeserializer(registry, conf=BY_TOPIC)] * 2) == [{"grams": 80, "at": AT, "charge": decimal.Decimal("-4.50")},
+                                                                               {"grams": 1 << 40, "stops": [{"zip": "LS1"}, {"zip": None}]}]
 
 
 def test_javas_avro(topic, registry):
@@ -131,6 +142,8 @@ def test_protobuf_from_python_and_java(topic, registry):
     topic.send_by_java("protobuf", registry.get_latest_version(topic.name + "-value").schema_id, base64.b64encode(file.serialized_pb).decode(), "grams: 3")
     assert topic.rows() == [{"grams": [-1, 2], "at": AT_TEXT, "address": None}, {"grams": None, "at": None, "address": {"zip": "LS1"}},
                             {"grams": [3], "at": None, "address": None}]
+    assert topic.consume(*(ProtobufDeserializer(kind, BY_TOPIC) for kind in (scan, delivery, scan))) == [
+        scan(grams=[-1, 2], at=AT), delivery(address={"zip": "LS1"}), scan(grams=[3])]
 
 
 def test_json_schema(topic, registry):
@@ -141,6 +154,7 @@ def test_json_schema(topic, registry):
     topic.send(serializer, {"to": {"zip": "LS1"}, "at": AT.isoformat(), "undeclared": 1})
     assert topic.rows() == [{"to": {"zip": "LS1"}, "at": AT_TEXT, "_rescued": {"undeclared": 1}}]
     assert topic.columns() == "to:struct<zip:string> at:timestamptz _rescued:json"
+    assert topic.consume(JSONDeserializer(None, schema_registry_client=registry, conf=BY_TOPIC)) == [{"to": {"zip": "LS1"}, "at": "2027-01-05T08:15:00Z", "undeclared": 1}]
 
 
 def test_a_schema_that_the_registry_lacks_makes_a_reject(topic):

@@ -61,8 +61,8 @@ type writeEntry struct {
 	Offset *int64 `json:"offset,omitempty"`
 }
 
-// writeEntries shows a write that came in parts as the one write that it was.
-func writeEntries(record *table.Record, jumps table.Jumps) []writeEntry {
+// writeEntries shows a write that came in parts as the one write that it was. Without jumps it shows no offsets.
+func writeEntries(record *table.Record, jumps *table.Jumps) []writeEntry {
 	entries, position := make([]writeEntry, 0, len(record.Writes)), record.Position()
 	for _, write := range record.Writes {
 		if write.Name.Kind != table.ByPart || len(entries) == 0 {
@@ -70,7 +70,7 @@ func writeEntries(record *table.Record, jumps table.Jumps) []writeEntry {
 		}
 		last := &entries[len(entries)-1]
 		last.Rows, last.Rejected = last.Rows+write.Rows, last.Rejected+write.Rejects
-		if write.Name.Kind == table.ByStream {
+		if write.Name.Kind == table.ByStream && jumps != nil {
 			last.Offset = new(jumps.Offset(position))
 		}
 		position += write.Rows + write.Rejects
@@ -78,7 +78,7 @@ func writeEntries(record *table.Record, jumps table.Jumps) []writeEntry {
 	return entries
 }
 
-func lineOf(record table.Record, jumps table.Jumps) versionLine {
+func lineOf(record table.Record, jumps *table.Jumps) versionLine {
 	line := versionLine{
 		Version: record.Version,
 		Parent:  record.Version - 1,
@@ -114,11 +114,11 @@ func lineOf(record table.Record, jumps table.Jumps) versionLine {
 	return line
 }
 
-var historyParameters = []string{"after", "limit"}
+var historyParameters = []string{"after", "limit", "offsets"}
 
 func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
 	p := parseParameters(r)
-	after, left := p.after(), p.number("limit")
+	after, left, offsets := p.after(), p.number("limit"), p.flag("offsets")
 	if p.err != nil {
 		return p.err
 	}
@@ -145,6 +145,10 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
+	var jumps *table.Jumps
+	if offsets {
+		jumps = &snap.Root.Jumps
+	}
 	s.describe(ndjsonType, snap.Head.Version)
 	return h.send(ctx, s, func(out *bufio.Writer) error {
 		if left == 0 || after >= snap.Head.Version {
@@ -154,7 +158,7 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
 		encoder.SetEscapeHTML(false)
 		for record, err := range h.Archive.History(ctx, snap, after) {
 			if err == nil {
-				err = encoder.Encode(lineOf(record, snap.Root.Jumps))
+				err = encoder.Encode(lineOf(record, jumps))
 			}
 			if left--; err != nil || left == 0 {
 				return err

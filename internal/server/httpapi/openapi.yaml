@@ -503,7 +503,8 @@ paths:
     get:
       operationId: history
       summary: Stream a table's history, oldest first
-      parameters: [*after, *limit, {$ref: "#/components/parameters/Generation"}]
+      parameters: [*after, *limit, {name: offsets, in: query, schema: {type: boolean}, description: "Show each Kafka batch's offset."},
+        {$ref: "#/components/parameters/Generation"}]
       responses:
         "200":
           description: One Version a line.
@@ -952,7 +953,7 @@ components:
               key: {type: string}
               rows: *count
               rejected: *count
-              offset: {type: integer, format: int64, description: "Of a Kafka batch: the offset of its first record."}
+              offset: {type: integer, format: int64, description: "Of a Kafka batch, with offsets=true: the offset of its first record."}
         removed_rejects: *count
         column: {$ref: "#/components/schemas/Column"}
         was: {$ref: "#/components/schemas/Column"}

@@ -2,6 +2,7 @@
 import base64, collections, json, sys
 
 from _mixed_clients import COLUMNS, EXPIRING, FIXED, RESCUING, STRICT, TRIMMED, UNSURE
+from _mixed_consumers import Offsets, grouped
 from _mixed_model import ALTERATIONS, NEVER, SLACK, Table, described, seconds, table_id
 
 BOUND = 15
@@ -20,22 +21,15 @@ def may_have_landed(attempt):
     return attempt["status"] in UNSURE or 200 <= attempt["status"] < 300 and not attempt["answer"].get("duplicate")
 
 
-def grouped(events, key):
-    groups = collections.defaultdict(list)
-    for event in events:
-        groups[key(event)].append(event)
-    return groups
-
-
-class Judge:
+class Judge(Offsets):
     def __init__(self, events):
         self.events = grouped(sorted(events, key=lambda event: event.get("begin", 0)), lambda event: event["op"])
         self.start, self.findings, self.counts, self.longest = self.events["start"][0], collections.defaultdict(list), collections.Counter(), {}
         self.writes = {write["w"]: write for write in self.events["write"]}
         self.attempts = grouped(self.events["append"] + self.events["commit"], lambda event: event["w"])
         self.reads = [{**read, "rows": lines(read["answer"])} for read in self.events["read"] if read["status"] == 200]
-        for step in (self.chains, self.landings, self.evidence, self.appends, self.removals, self.rows, self.followers, self.counts_of_rows, self.refusals,
-                     self.alterations, self.rejects, self.producers, self.tokens, self.delays, self.recovery):
+        for step in (self.chains, self.told_offsets, self.landings, self.evidence, self.appends, self.removals, self.rows, self.followers, self.counts_of_rows, self.refusals,
+                     self.alterations, self.rejects, self.producers, self.consumers, self.tokens, self.delays, self.recovery):
             try:
                 step()
             except LookupError as error:  # A forked history may make no sense.
@@ -495,7 +489,8 @@ class Judge:
     def unplayed(self):
         """What a run must have had for its verdict to mean anything."""
         rarer = () if self.start.get("steady") else ("engine", "delete", "expire", "add_column")
-        return [kind for kind in ("keyed", "numbered", "unnamed", "kafka", *rarer) if not self.acknowledged()[kind]]
+        return [kind for kind in ("keyed", "numbered", "unnamed", "kafka", *rarer) if not self.acknowledged()[kind]] + [
+            "consumers"] * (self.start.get("consumes", False) and not self.counts["P139", "consumer-skipped-rows"])
 
     def report(self):
         by_promise = grouped(self.counts.items(), lambda item: int(item[0][0][1:]))
@@ -503,7 +498,8 @@ class Judge:
             f"seed {self.start['seed']}: {self.start['flags']}, epochs of {self.start['epoch']} s; not judged: {sorted(set(FIXED) - self.tables.keys()) or 'nothing'}",
             "faults: " + ", ".join(f"{fault['begin'] - self.start['begin']:.1f}-{fault['end'] - self.start['begin']:.1f} {fault['kind']}"
                                    + f" {' '.join(fault['excused'])}" * (fault["excused"] not in ([], self.start["nodes"])) for fault in self.events["fault"]),
-            f"acknowledged: {dict(self.acknowledged())}, {len(self.reads)} reads, {len(self.events['follow'])} followers",
+            f"acknowledged: {dict(self.acknowledged())}, {len(self.reads)} reads, {len(self.events['follow'])} followers, "
+            f"{self.counts['P138', 'two-records-at-one-offset']} records consumed",
             f"acknowledged writes whose versions were made again: {self.remade()}",
             "checks: " + " ".join(f"P{number}={sum(count for _, count in items)}" for number, items in sorted(by_promise.items())),
             f"longest waits: {self.longest}",
