@@ -68,7 +68,7 @@ func (c *conn) handle(frame []byte) error {
 		if request.SetVersion(version); request.ReadFrom(header.Src) != nil {
 			return errMalformed
 		}
-		r.response, err = c.respond(request)
+		r.response, err = c.respond(request, r)
 	}
 	if m, ok := r.response.(*kmsg.MetadataResponse); ok {
 		if err := c.hold(r, len(m.Topics)*itemsPerTopic); err != nil {
@@ -82,7 +82,7 @@ func (c *conn) handle(frame []byte) error {
 }
 
 // respond may return both a response and an error.
-func (c *conn) respond(request kmsg.Request) (kmsg.Response, error) {
+func (c *conn) respond(request kmsg.Request, r *reply) (kmsg.Response, error) {
 	switch q := request.(type) {
 	case *kmsg.SASLHandshakeRequest:
 		return c.handshake(q)
@@ -99,10 +99,14 @@ func (c *conn) respond(request kmsg.Request) (kmsg.Response, error) {
 		return c.listGroups(q)
 	case *kmsg.MetadataRequest:
 		return c.metadata(q)
+	case *kmsg.FetchRequest:
+		return c.fetch(q, r)
+	case *kmsg.ListOffsetsRequest:
+		return c.listOffsets(q)
 	case *kmsg.InitProducerIDRequest:
 		return c.initProducerID(q)
 	default:
-		return refuseConsumer(request), nil
+		return nil, errMalformed
 	}
 }
 
@@ -192,36 +196,4 @@ func (c *conn) signIn(message []byte) error {
 func (s *Server) knownToken(token string) error {
 	_, err := s.Auth.Identify(token)
 	return err
-}
-
-// refuseConsumer uses the codes that consumers report to their callers. Most others they retry for ever.
-func refuseConsumer(request kmsg.Request) kmsg.Response {
-	response := request.ResponseKind()
-	switch q := request.(type) {
-	case *kmsg.ListOffsetsRequest:
-		r := response.(*kmsg.ListOffsetsResponse)
-		for _, asked := range q.Topics {
-			topic := kmsg.NewListOffsetsResponseTopic()
-			for _, p := range asked.Partitions {
-				partition := kmsg.NewListOffsetsResponseTopicPartition()
-				partition.Partition, partition.ErrorCode = p.Partition, kerr.TopicAuthorizationFailed.Code
-				topic.Partitions = append(topic.Partitions, partition)
-			}
-			topic.Topic = asked.Topic
-			r.Topics = append(r.Topics, topic)
-		}
-	case *kmsg.FetchRequest:
-		r := response.(*kmsg.FetchResponse)
-		for _, asked := range q.Topics {
-			topic := kmsg.NewFetchResponseTopic()
-			for _, p := range asked.Partitions {
-				partition := kmsg.NewFetchResponseTopicPartition()
-				partition.Partition, partition.ErrorCode, partition.RecordBatches = p.Partition, kerr.TopicAuthorizationFailed.Code, []byte{}
-				topic.Partitions = append(topic.Partitions, partition)
-			}
-			topic.Topic = asked.Topic
-			r.Topics = append(r.Topics, topic)
-		}
-	}
-	return response
 }

@@ -26,9 +26,7 @@ func (n *Node) newDirectory(scanner *scan.Scanner, alterer alter.Alterer) *coord
 	return &coordinator.Directory{
 		Logs:   &coordinator.Logs{Writes: n.writes, Open: open, Delete: n.remover.Delete, Create: create},
 		Access: &coordinator.Access{Auth: n.keyring, Topics: n.topics},
-		Lag: func(context.Context, string, map[int32]int64) (map[int32]int64, int64, error) {
-			return nil, 0, table.ErrNotFound
-		},
+		Lag:    n.logs.Lag,
 	}
 }
 
@@ -44,7 +42,7 @@ func (n *Node) coordinate() *coordinator.Service {
 }
 
 func (n *Node) coordinators() []member.Member {
-	if n.writes.Ready() != nil || !n.writes.Status().View.Format.Allows(table.FormatHistories) {
+	if n.writes.Ready() != nil || !n.writes.Status().View.Format.Allows(table.FormatConsumers) {
 		return nil
 	}
 	return n.brokers()
