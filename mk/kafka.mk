@@ -11,7 +11,7 @@ CI_TARGETS += test-kafka
 
 .PHONY: test-kafka bench-kafka bench-formats compare-kafka
 
-test-kafka: build $(KAFKA)/Client.class $(KAFKA)/bin/kafkago $(KAFKA)/rsyslog $(KAFKA)/registry $(KAFKA)/consumers ## Send to a real cluster, and read from it, with real Kafka clients
+test-kafka: build bin/haproxy $(KAFKA)/Client.class $(KAFKA)/bin/kafkago $(KAFKA)/rsyslog $(KAFKA)/registry $(KAFKA)/consumers ## Send to a real cluster, and read from it, with real Kafka clients
 	KAFKA_CLASSPATH='$(KAFKA):$(KAFKA)/jars/*' $(KAFKA)/bin/pytest $(PYTEST_FLAGS) test/kafka $(KAFKA_FLAGS)
 
 bench-kafka: build $(KAFKA)/Client.class ## Measure one Java producer with default settings, at cloud latency
@@ -21,7 +21,7 @@ bench-formats: ## Measure Kafka records of each format on three nodes of four co
 	go test ./test/kafka -run '^$$' -bench Formats -benchtime 8000000x
 
 compare-kafka: build $(KAFKA)/broker $(KAFKA)/Client.class $(KAFKA)/bin/kafkago $(KAFKA)/consumers ## Run the consumers' tests on Kafka itself, and count what clients double and lose on both
-	KAFKA_BROKER_CLASSPATH='$(KAFKA)/broker/*' KAFKA_CLASSPATH='$(KAFKA):$(KAFKA)/jars/*' $(KAFKA)/bin/pytest $(PYTEST_FLAGS) test/kafka/test_consumers.py
+	KAFKA_BROKER_CLASSPATH='$(KAFKA)/broker/*' KAFKA_CLASSPATH='$(KAFKA):$(KAFKA)/jars/*' $(KAFKA)/bin/pytest $(PYTEST_FLAGS) test/kafka/test_consumers.py test/kafka/test_groups.py -k "not balancer"
 	KAFKA_BROKER_CLASSPATH='$(KAFKA)/broker/*' PYTHONPATH=test/cases:test/cases/parts TEST_TURNTABLE_BINARY=bin/turntable $(KAFKA)/bin/python -B test/kafka/own_faults.py
 	KAFKA_BROKER_CLASSPATH='$(KAFKA)/broker/*' $(KAFKA)/bin/python test/kafka/compare.py $(KAFKA_FLAGS)
 
