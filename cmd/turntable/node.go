@@ -130,11 +130,11 @@ func nodeCommand() *cobra.Command {
 	flags.StringVar(&config.Listen, "listen", "", "the address to serve clients on (default: 127.0.0.1:7400, or the next port that is free)")
 	// Lets Kafka producers write with no broker. One Java producer made 142,000 to 155,000 rows/s, before stamps made writes wait longer
 	// (journal/r2-5-kafka.md). Off because it opens another port. Turn it on if you have such producers, as `up` always does.
-	flags.StringVar(&config.KafkaListen, "kafka-listen", "", "the address to serve Kafka producers on (default: none)")
+	flags.StringVar(&config.KafkaListen, "kafka-listen", "", "the address to serve Kafka's clients on (default: none)")
 	// Lets all nodes share one address for producers. That gain was not measured. Off because only the operator knows the address, and a
 	// node then hangs up to send a producer elsewhere. Set it behind NAT or a load balancer (journal/r3-5-depots.md).
 	flags.StringVar(&config.KafkaAdvertise, "kafka-advertise", "",
-		"the HOST:PORT to which Kafka producers are sent, behind NAT or a load balancer (default: --advertise and the port of --kafka-listen)")
+		"the HOST:PORT to which Kafka's clients are sent, behind NAT or a load balancer (default: --advertise and the port of --kafka-listen)")
 	// Makes rows of Avro and Protobuf records, which are otherwise rejects. Off because only you know the address.
 	// Set it if your producers' serializers use a registry (journal/r5-schema-registry.md).
 	flags.String("schema-registry", "", "the URL of a schema registry with Confluent's API, for Kafka records in Avro, Protobuf or JSON Schema (default: none)")

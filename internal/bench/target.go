@@ -51,7 +51,7 @@ func (t target) Holder(ctx context.Context, failed []string) (string, error) {
 			continue
 		}
 		if version, err := t.cluster.version(ctx, node, t.record.Tables[0]); err == nil && version > 0 {
-			chain, err := t.cluster.chain(ctx, node, t.record.Tables[0], version-1)
+			chain, err := t.cluster.chain(ctx, node, t.record.Tables[0], version-1, "")
 			if err == nil && len(chain) > 0 && !slices.Contains(failed, chain[len(chain)-1].Node) {
 				return chain[len(chain)-1].Node, nil
 			}

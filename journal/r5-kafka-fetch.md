@@ -1,0 +1,1 @@
+# Serving Kafka consumers from the table
