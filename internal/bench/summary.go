@@ -32,7 +32,7 @@ var comparedClasses = []string{classHottest, classAll, classCold}
 func (r *Report) Summary() (s Summary) {
 	add := func(key string, value float64) { s = append(s, Figure{key, shorten(value)}) }
 	for _, c := range classTitles {
-		if w := r.Waits[c[0]]; w.Count() > 0 {
+		if w := r.Waits[c[0]]; w.Count() > 0 && c[0] != classConsume { // The line has no room for that.
 			if !slices.Contains([]string{classLarge, classSlow, classBack, classBystander, classFirst, classLast, classLateness, Lookup, Fresh}, c[0]) {
 				add(c[0]+"_p50_ms", w.Percentile(50))
 			}
