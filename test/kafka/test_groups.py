@@ -24,7 +24,10 @@ CLIENTS = ["java", "librdkafka", "kafka-python"]
 
 def shares(admin: Any, group: str) -> list[int]:
     """Returns how many partitions each member has, or nothing during a rebalance."""
-    described = admin.describe_consumer_groups([group])[group].result()
+    try:
+        described = admin.describe_consumer_groups([group])[group].result()
+    except confluent_kafka.KafkaException:  # Kafka has no coordinator at first.
+        return []
     return sorted(len(m.assignment.topic_partitions) for m in described.members if described.state == ConsumerGroupState.STABLE)
 
 

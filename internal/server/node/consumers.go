@@ -15,7 +15,11 @@ import (
 
 func (n *Node) newDirectory(scanner *scan.Scanner, alterer alter.Alterer) *coordinator.Directory {
 	create := func(ctx context.Context, root table.Root) error {
-		if _, err := n.catalog.CreateRoot(ctx, root); err != nil && !errors.Is(err, table.ErrExists) {
+		_, err := n.writes.Find(ctx, root.Name)
+		if errors.Is(err, table.ErrNotFound) {
+			_, err = n.catalog.CreateRoot(ctx, root)
+		}
+		if err != nil && !errors.Is(err, table.ErrExists) {
 			return err
 		}
 		return alterer.Created(ctx, root.Name)

@@ -66,6 +66,8 @@ func (m *memoryTable) Append(w write.Write) (none table.Receipt, err error) {
 	return none, err
 }
 
+func exists(context.Context, table.Root) error { return nil }
+
 type batches []*rows.Batch
 
 func (all batches) Batches(context.Context) iter.Seq2[*rows.Batch, error] {
@@ -101,7 +103,7 @@ type node struct {
 // start returns a node that takes the one at an address for every group's coordinator. Its messages are lost.
 func (m *memoryTable) start(t *testing.T, address, coordinator string) node {
 	s := New(Config{
-		Logs:   &Logs{Writes: m, Open: m.open, Delete: func(context.Context, remove.Request) (remove.Result, error) { return remove.Result{}, nil }},
+		Logs:   &Logs{Writes: m, Create: exists, Open: m.open, Delete: func(context.Context, remove.Request) (remove.Result, error) { return remove.Result{}, nil }},
 		Access: &Access{Auth: anything{}, Topics: anything{}}, Address: address, Send: func(string, *pb.GroupMessage) {}, Log: slog.Default(),
 		Candidates: func() []member.Member { return []member.Member{{Incarnation: 1, Address: coordinator}} },
 	})
@@ -175,7 +177,7 @@ func (p pausing) Append(w write.Write) (table.Receipt, error) {
 
 func TestAnEntryIsRefusedAfterAnyPause(t *testing.T) {
 	withTable(t, func(t *testing.T, m *memoryTable) {
-		late := &Logs{Writes: pausing{m}, Open: m.open}
+		late := &Logs{Writes: pausing{m}, Create: exists, Open: m.open}
 		_, end, _ := late.read(t.Context(), shardOf("g"))
 		m.start(t, "a", "a").expectCommit(1, nil)
 		if _, err := late.append(t.Context(), encode(end, true, nil)); err == nil {

@@ -146,6 +146,10 @@ func (d *Directory) lagsOf(ctx context.Context, topic string, positions map[int3
 	if route.Table == "" {
 		return nil, table.ErrNotFound
 	}
-	lags, _, err := d.Lag(ctx, route.Table, positions)
+	inTable := map[int32]int64{}
+	for partition, offset := range positions {
+		inTable[partition] = max(offset, 0) - route.Shift
+	}
+	lags, _, err := d.Lag(ctx, route.Table, inTable)
 	return lags, err
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -73,6 +74,8 @@ type Logs struct {
 	Delete func(context.Context, remove.Request) (remove.Result, error)
 	// Create returns once a table with that name exists, and would outlive the catalog.
 	Create func(context.Context, table.Root) error
+
+	created atomic.Bool
 }
 
 // cursor is the end of one shard's log, as far as this node knows.
@@ -185,13 +188,13 @@ func (l *Logs) append(ctx context.Context, e entry) (cursor, error) {
 		}
 		e.after = found
 	}
-	parse := func(root table.Root) (rows.File, error) { return rows.FromNDJSON(root.Schema, e.body) }
-	w, err := l.Writes.Prepare(ctx, table.ConsumerGroups, parse)
-	if errors.Is(err, table.ErrNotFound) {
-		if err = l.Create(ctx, table.NewRoot(table.ConsumerGroups, columns)); err == nil {
-			w, err = l.Writes.Prepare(ctx, table.ConsumerGroups, parse)
+	if !l.created.Load() { // Even if the table is there, the node that made it may have died halfway.
+		if err := l.Create(ctx, table.NewRoot(table.ConsumerGroups, columns)); err != nil {
+			return end, err
 		}
+		l.created.Store(true)
 	}
+	w, err := l.Writes.Prepare(ctx, table.ConsumerGroups, func(root table.Root) (rows.File, error) { return rows.FromNDJSON(root.Schema, e.body) })
 	if err != nil {
 		return end, err
 	}

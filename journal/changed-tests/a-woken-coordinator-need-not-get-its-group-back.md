@@ -1,0 +1,9 @@
+# A coordinator that wakes need not get its group back
+
+`TestACoordinatorThatWakesCommitsNothing` failed on its first run, before it was committed. After the pause it waited for the node to coordinate the group again.
+But jobs are placed by incarnation, and the node comes back as a new one, so the group may stay where it is. No check of an offset or an answer had failed.
+
+It now waits, for as long, until the node has joined again. It then makes its last two checks through that node as well as through the other. The pause, the commits and the limits are the same.
+`TestTwoNodesThatBothCoordinateContradictNothing` covers a node that coordinates again with old state in its memory.
+
+Not yet checked by someone who did not write the change.
