@@ -6,4 +6,6 @@ But jobs are placed by incarnation, and the node comes back as a new one, so the
 It now waits, for as long, until the node has joined again. It then makes its last two checks through that node as well as through the other. The pause, the commits and the limits are the same.
 `TestTwoNodesThatBothCoordinateContradictNothing` covers a node that coordinates again with old state in its memory.
 
+The new case `holds-kafka-offsets-outlive-an-old-catalog` could not be played at first, because its `restore` lacked `--overwrite`. Only that flag was added.
+
 Not yet checked by someone who did not write the change.

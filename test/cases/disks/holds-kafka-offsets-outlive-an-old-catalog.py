@@ -30,7 +30,7 @@ def case():
     c.down()
     shutil.rmtree(c.directory / "catalog-1")
     (c.directory / "copy").rename(c.directory / "catalog-1")
-    c.cli("restore").check_returncode()
+    c.cli("restore", "--overwrite").check_returncode()
     c.up()
     found = [position(c, group) for group in ("early", "late")]
     expect(found == [2, 3], f"the groups are at {found}")
