@@ -154,16 +154,16 @@ func (l *log) answer(a *attempt, p *Partition) error {
 		return nil
 	}
 	// librdkafka knows that it is at the end only if the two are equal.
-	p.End = max(jumps.Offset(v.end(p.Number)), p.Offset)
+	p.End = max(v.end(p.Number), p.Offset)
 	position, more := v.next(p.Number, jumps.Position(max(p.Offset, 0)))
 	if v.expiredBelow == 0 {
-		p.Start = jumps.Offset(0)
+		p.Start = 0
 	} else if more && position < v.expiredBelow {
 		start := l.knownStart(client)
 		if start.made.IsZero() || start.err != nil {
 			a.working = true
 			return start.err
-		} else if p.Start = jumps.Offset(start.ends.Positions[p.Number]); position < start.ends.Positions[p.Number] {
+		} else if p.Start = start.offset(jumps, p.Number); position < start.ends.Positions[p.Number] {
 			return ErrOutOfRange
 		}
 		position, more = v.next(p.Number, max(position, start.position))

@@ -173,9 +173,9 @@ func (v view) with(root *table.Root, records []table.Record) *view {
 	return &v
 }
 
-// end returns the position at which a partition ends. After a jump that is beyond it, even if the partition has had no record since.
+// end returns the offset at which a partition ends. After a jump that is beyond it, even if the partition has had no record since.
 func (v *view) end(partition int32) int64 {
-	return max(v.ends.Positions[partition], v.Root.Jumps.Last())
+	return v.Root.Jumps.Offset(max(v.ends.Positions[partition], v.Root.Jumps.Last()))
 }
 
 // tailFrom returns the position at which the recent records begin.

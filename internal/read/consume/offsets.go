@@ -21,10 +21,10 @@ type Offsets struct {
 	Found      [table.Partitions]Found
 }
 
-func offsetsOf(snap *table.Snapshot, position func(partition int32) int64) Offsets {
+func offsetsOf(snap *table.Snapshot, offset func(partition int32) int64) Offsets {
 	o := Offsets{Generation: scan.GenerationOf(snap)}
 	for partition := range table.AllPartitions.All {
-		o.Found[partition] = Found{snap.Root.Jumps.Offset(position(partition)), -1}
+		o.Found[partition] = Found{offset(partition), -1}
 	}
 	return o
 }
@@ -64,7 +64,7 @@ func (all *Logs) Starts(ctx context.Context, name string) (starts Offsets, _ err
 	err := l.read(ctx, func(s *source) error {
 		var found start
 		err := s.findStart(ctx, &found)
-		starts = offsetsOf(&s.Snapshot, func(partition int32) int64 { return found.ends.Positions[partition] })
+		starts = offsetsOf(&s.Snapshot, func(partition int32) int64 { return found.offset(s.Root.Jumps, partition) })
 		return err
 	})
 	return starts, err

@@ -22,6 +22,14 @@ type start struct {
 	err       error
 }
 
+// offset is below any jump that follows the partition's last expired record. Spark would take a start beyond its position for a loss.
+func (s *start) offset(jumps table.Jumps, partition int32) int64 {
+	if end := s.ends.Positions[partition]; end > 0 {
+		return jumps.Offset(end-1) + 1
+	}
+	return 0
+}
+
 // knownStart begins to work the start out, unless it is known as of the view's last expiry.
 func (l *log) knownStart(client limit.Client) *start {
 	if s := l.start; s != nil {

@@ -85,9 +85,9 @@ func checkPartition(partition int32) error {
 	return nil
 }
 
-// shifted takes -1 for an offset that is not known.
-func shifted(offset, shift int64) int64 {
-	if offset < 0 {
+// shifted takes -1 for an offset that is not known. A partition of which nothing has expired starts at 0 in any topic.
+func shifted(offset, shift int64, isStart bool) int64 {
+	if wholeStart := isStart && offset == 0; wholeStart || offset < 0 {
 		return offset
 	}
 	return offset + shift
@@ -168,7 +168,7 @@ func (c *conn) fetchedTopic(name string, t *fetchedTopic) kmsg.FetchResponseTopi
 		if answer.ErrorCode = c.readCode(name, &t.route, cmp.Or(moved, p.Err)); answer.ErrorCode != 0 {
 			continue
 		}
-		answer.LogStartOffset, answer.HighWatermark = shifted(p.Start, t.route.Shift), shifted(p.End, t.route.Shift)
+		answer.LogStartOffset, answer.HighWatermark = shifted(p.Start, t.route.Shift, true), shifted(p.End, t.route.Shift, false)
 		answer.LastStableOffset, answer.RecordBatches = answer.HighWatermark, slices.Grow(answer.RecordBatches, p.Bytes)
 		for _, b := range p.Batches {
 			answer.RecordBatches = b.AppendTo(answer.RecordBatches, t.route.Shift)
@@ -210,7 +210,7 @@ func (c *conn) listTopic(asked *kmsg.ListOffsetsRequestTopic, deadline time.Time
 		for _, i := range some {
 			answer := &topic.Partitions[i]
 			if answer.ErrorCode = c.readCode(asked.Topic, &route, err); err == nil {
-				answer.Offset, answer.Timestamp = shifted(found.Found[answer.Partition].Offset, route.Shift), found.Found[answer.Partition].Timestamp
+				answer.Offset, answer.Timestamp = shifted(found.Found[answer.Partition].Offset, route.Shift, when == earliest), found.Found[answer.Partition].Timestamp
 				answer.OldStyleOffsets = []int64{answer.Offset}
 			}
 		}
