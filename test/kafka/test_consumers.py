@@ -92,7 +92,7 @@ def test_a_consumer_gets_old_and_new_records_as_they_were_sent(server: Any, clie
             server.call("PUT", "/v1/topics/" + topic, {"table": server.create()})  # The offsets jump.
         sent += send(server, topic, 100)
         until("the last ones have come", lambda: len(got) >= len(sent))
-    assert by_partition(got) == by_partition(sent)
+        assert by_partition(got) == by_partition(sent)
 
 
 def test_kcat_stops_at_the_end(server: Any) -> None:

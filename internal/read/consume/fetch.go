@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -29,6 +30,8 @@ type Fetch struct {
 	Tables             []*Table
 	MinBytes, MaxBytes int
 	Wait               time.Duration
+	// OnlyRecords is for a client that can't take a batch without any. Its position then stays short of the end after a reject or a deleted row.
+	OnlyRecords bool
 }
 
 // Table is the part of a Fetch that is about one table.
@@ -49,7 +52,10 @@ type Partition struct {
 	Answer
 }
 
-// Answer has -1 for an offset that is not known.
+// Unknown stands for an offset in an Answer.
+const Unknown = math.MinInt64
+
+// Answer is the records from an offset on, and the offsets at which the partition starts and ends.
 type Answer struct {
 	Batches    []Batch
 	Bytes      int // of those
@@ -125,7 +131,7 @@ func (all *Logs) try(a *attempt) {
 		t := a.Tables[(int(first)+i)%len(a.Tables)] // so that none is always last
 		l := t.log
 		for _, p := range t.Partitions {
-			p.Answer, l.asked[p.Number] = Answer{Batches: p.Batches[:0], Start: -1, End: -1}, now
+			p.Answer, l.asked[p.Number] = Answer{Batches: p.Batches[:0], Start: Unknown, End: Unknown}, now
 		}
 		for _, p := range t.Partitions {
 			switch {
@@ -188,7 +194,11 @@ func (l *log) answer(a *attempt, p *Partition) error {
 	if !more {
 		reached = p.End
 	}
-	if len(p.Batches) == 0 && reached > p.Offset {
+	switch {
+	case len(p.Batches) > 0 || reached == p.Offset:
+	case a.OnlyRecords:
+		p.End = p.Offset
+	default:
 		a.take(p, []Batch{gapBefore(reached)}, p.Offset)
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 
 // This file answers questions about offsets. Each answer has every write that was acknowledged before the call.
 
-// Found is an offset in one partition, and the timestamp of its record if it was found by that. Either is -1 if there is none.
+// Found is an offset in one partition, and the timestamp of its record if it was found by that. Without a record, they are Unknown and -1.
 type Found struct{ Offset, Timestamp int64 }
 
 // Offsets has one answer for each partition.
@@ -93,7 +93,7 @@ func (all *Logs) AtTime(ctx context.Context, name string, partitions table.Parti
 		}
 		found.Generation = scan.GenerationOf(&s.Snapshot)
 		for partition, at := range t.best {
-			if found.Found[partition] = (Found{-1, at.timestamp}); at.timestamp >= 0 {
+			if found.Found[partition] = (Found{Unknown, at.timestamp}); at.timestamp >= 0 {
 				found.Found[partition].Offset = s.Root.Jumps.Offset(at.position)
 			}
 		}

@@ -27,6 +27,8 @@ const (
 	maxFetchWait, searchWait = 20 * time.Second, 20 * time.Second
 	// firstFetchOfBatches is the oldest version of Fetch whose clients read record batches.
 	firstFetchOfBatches = 4
+	// kafkaGoFetch is the newest that kafka-go has. After an answer with only an empty batch, it goes back to the offset 1.
+	kafkaGoFetch = 10
 	// What ListOffsets has in place of a time.
 	latest, earliest = -1, -2
 )
@@ -85,10 +87,12 @@ func checkPartition(partition int32) error {
 	return nil
 }
 
-// shifted takes -1 for an offset that is not known. A partition of which nothing has expired starts at 0 in any topic.
+// shifted returns a topic's offset for its table's. A partition of which nothing has expired starts at 0 in any topic.
 func shifted(offset, shift int64, isStart bool) int64 {
-	if wholeStart := isStart && offset == 0; wholeStart || offset < 0 {
-		return offset
+	if offset == consume.Unknown {
+		return -1
+	} else if isStart && offset == 0 {
+		return 0
 	}
 	return offset + shift
 }
@@ -104,7 +108,7 @@ type fetchedTopic struct {
 func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
 	f := consume.Fetch{
 		Token: c.token, MinBytes: min(int(q.MinBytes), maxFetchBytes/2), MaxBytes: min(int(q.MaxBytes), maxFetchBytes),
-		Wait: min(time.Duration(q.MaxWaitMillis)*time.Millisecond, maxFetchWait),
+		Wait: min(time.Duration(q.MaxWaitMillis)*time.Millisecond, maxFetchWait), OnlyRecords: q.Version == kafkaGoFetch,
 	}
 	fetched := make([]fetchedTopic, len(q.Topics))
 	for i := range fetched {
