@@ -69,7 +69,7 @@ def reading(server: Any, client: str, topic: str) -> Iterator[list[str]]:
 
     def listen() -> None:
         for line in process.stdout or []:
-            lines.append(line.rstrip("\n"))  # noqa: PERF401 - the test looks meanwhile
+            lines.append(line.rstrip("\n"))
         lines.extend(["ended"] * 10_000)  # so that nothing waits for more
 
     threading.Thread(target=listen, daemon=True).start()

@@ -92,7 +92,8 @@ func (e *Encoder) appendField(dst []byte, f *messageField, at int32, evenIfZero 
 // appendMessage makes a well-known message's fields of one value.
 func (e *Encoder) appendMessage(dst []byte, m *messageType, at int32) (_ []byte, err error) {
 	var fields []value
-	v, ok := &e.values[at], false
+	var ok bool
+	v := &e.values[at]
 	number := func(n int64) value { return value{kind: integer, n: n} }
 	switch m.kind {
 	case object:

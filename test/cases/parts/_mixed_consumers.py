@@ -1,5 +1,9 @@
 """The mixed history's Kafka consumers, and the part of the judge that is about offsets."""
-import bisect, collections, json, math
+# ruff: noqa: B023 - a check calls its function at once
+import bisect
+import collections
+import json
+import math
 
 from _mixed_clients import EXPIRING, FIXED, TRIMMED, now
 
@@ -10,8 +14,8 @@ PATIENCE = 30  # seconds for which a consumer may read on after the run
 
 def consumer(client, names, lives=12):
     """One member after another of one group. Each commits now and then, and the next goes on from there. The last reads to the end."""
-    from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
     from _mixed_foreign import PATIENCE_MS, brokers
+    from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
     while now() < client.run.until:
         last = now() + 2 * lives > client.run.until
@@ -94,7 +98,7 @@ class Offsets:
                 self.consumed(event, topic, offset, *row)
         for topic in FIXED:
             seen = [(w, i, partition, offset) for (name, partition), log in logs.items() if name == topic for offset, (w, i) in log.items() if w in self.writes]
-            for w, rows in grouped(seen, lambda one: one[0]).items():
+            for rows in grouped(seen, lambda one: one[0]).values():
                 self.check("P138", "write-in-two-places", len({(partition, offset - i) for _, i, partition, offset in rows}) == 1, lambda: f"{topic}: {rows[:4]}")
             for producer, rows in grouped([one for one in seen if "/" in (self.writes[one[0]]["key"] or "")], lambda one: self.writes[one[0]]["key"].partition("/")[0]).items():
                 self.check("P138", "producer-in-two-partitions", len({row[2] for row in rows}) == 1, lambda: f"{producer} in {topic}")
