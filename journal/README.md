@@ -432,6 +432,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Kafka producers kept asking the node that refused them](r5-kafka-asks-a-refusing-node.md)
 - [A balancer frees Kafka producers from a paused node](r5-kafka-balancer.md)
 - [A record's key, headers, timestamp and partition](r5-kafka-columns.md)
+- [Serving Kafka consumers from the table](r5-kafka-fetch.md)
 - [The offsets that consumers will get](r5-kafka-offsets.md)
 - [A plain Kafka producer keeps its order at a join](r5-kafka-order-at-a-join.md)
 - [Lanes: a write waits for the store once](r5-lanes.md)

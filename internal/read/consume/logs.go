@@ -27,7 +27,7 @@ import (
 
 const (
 	// So many chunks are made at once, at the head and behind it. Searches take places among the latter.
-	maxAtHead, maxBehind = 16, 4
+	maxAtHead, maxBehind = 16, 8
 	// A view has the records of about a second. A consumer that is further behind asks the catalog.
 	recentMicroseconds, maxRecent = 1_000_000, 512
 )
