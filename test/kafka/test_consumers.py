@@ -69,7 +69,8 @@ def reading(server: Any, client: str, topic: str) -> Iterator[list[str]]:
 
     def listen() -> None:
         for line in process.stdout or []:
-            lines.append(line.rstrip("\n"))  # noqa: PERF401 - the test looks meanwhile
+            lines.append(line.rstrip("\n"))
+        lines.extend(["ended"] * 10_000)  # so that nothing waits for more
 
     threading.Thread(target=listen, daemon=True).start()
     try:
@@ -91,7 +92,7 @@ def test_a_consumer_gets_old_and_new_records_as_they_were_sent(server: Any, clie
             server.call("PUT", "/v1/topics/" + topic, {"table": server.create()})  # The offsets jump.
         sent += send(server, topic, 100)
         until("the last ones have come", lambda: len(got) >= len(sent))
-    assert by_partition(got) == by_partition(sent)
+        assert by_partition(got) == by_partition(sent)
 
 
 def test_kcat_stops_at_the_end(server: Any) -> None:

@@ -12,7 +12,7 @@ import (
 
 // This file answers questions about offsets. Each answer has every write that was acknowledged before the call.
 
-// Found is an offset in one partition, and the timestamp of its record if it was found by that. Either is -1 if there is none.
+// Found is an offset in one partition, and the timestamp of its record if it was found by that. Without a record, they are Unknown and -1.
 type Found struct{ Offset, Timestamp int64 }
 
 // Offsets has one answer for each partition.
@@ -21,10 +21,10 @@ type Offsets struct {
 	Found      [table.Partitions]Found
 }
 
-func offsetsOf(snap *table.Snapshot, position func(partition int32) int64) Offsets {
+func offsetsOf(snap *table.Snapshot, offset func(partition int32) int64) Offsets {
 	o := Offsets{Generation: scan.GenerationOf(snap)}
 	for partition := range table.AllPartitions.All {
-		o.Found[partition] = Found{snap.Root.Jumps.Offset(position(partition)), -1}
+		o.Found[partition] = Found{offset(partition), -1}
 	}
 	return o
 }
@@ -64,7 +64,7 @@ func (all *Logs) Starts(ctx context.Context, name string) (starts Offsets, _ err
 	err := l.read(ctx, func(s *source) error {
 		var found start
 		err := s.findStart(ctx, &found)
-		starts = offsetsOf(&s.Snapshot, func(partition int32) int64 { return found.ends.Positions[partition] })
+		starts = offsetsOf(&s.Snapshot, func(partition int32) int64 { return found.offset(s.Root.Jumps, partition) })
 		return err
 	})
 	return starts, err
@@ -93,7 +93,7 @@ func (all *Logs) AtTime(ctx context.Context, name string, partitions table.Parti
 		}
 		found.Generation = scan.GenerationOf(&s.Snapshot)
 		for partition, at := range t.best {
-			if found.Found[partition] = (Found{-1, at.timestamp}); at.timestamp >= 0 {
+			if found.Found[partition] = (Found{Unknown, at.timestamp}); at.timestamp >= 0 {
 				found.Found[partition].Offset = s.Root.Jumps.Offset(at.position)
 			}
 		}

@@ -106,7 +106,8 @@ func (m *Machine) answer(a *Attempt) {
 	landed := a.Result.Outcome == commit.Landed || a.Result.Outcome == commit.Duplicate
 	refusedInLane := a.InLane && a.Result.Outcome != commit.Unknown && a.Result.Outcome != commit.Forgotten
 	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
-	nameTaken := a.Result.Outcome == commit.NameReused // It tells of another write, which must not be forgotten then.
+	streamOver := a.Result.Outcome == commit.Superseded && kind == table.Append
+	nameTaken := a.Result.Outcome == commit.NameReused || streamOver // It tells of another write, which must not be forgotten then.
 	switch anchor := min(cmp.Or(a.Result.Anchor, e.swap), e.swap); {
 	case !refusedInLane && !landed && !nameTaken, maintenance && landed:
 		m.emit(a)
@@ -207,13 +208,22 @@ func (m *Machine) onDurable(object string) {
 	}
 }
 
-// giveUp ends the wait of some attempts. Their results keep their versions, since those have landed.
+// Doubt makes the outcome of an attempt unknown, for lack of evidence. It keeps the version in which its write has landed.
+// That of Superseded is another write's, and a door would take it for this one's.
+func (a *Attempt) Doubt() {
+	if a.Result.Outcome == commit.Superseded {
+		a.Result.Version = 0
+	}
+	a.Result.Outcome = commit.Unknown
+}
+
+// giveUp ends the wait of some attempts.
 func (m *Machine) giveUp(which func(unstamped) bool) {
 	m.evidence.waiting = slices.DeleteFunc(m.evidence.waiting, func(u unstamped) bool {
 		if !which(u) {
 			return false
 		}
-		u.Result.Outcome = commit.Unknown
+		u.Doubt()
 		m.emit(u.Attempt)
 		return true
 	})
@@ -276,6 +286,7 @@ func (m *Machine) onLineage(next table.Lineage) {
 		e.stamp.Revision = e.swap
 	}
 	e.lineage, e.asked, e.hurried, e.durable, e.confirming = next, 0, 0, e.confirmed, e.confirmed
+	m.enterHistory()
 	m.receiveEarly()
 }
 
