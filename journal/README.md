@@ -433,6 +433,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A balancer frees Kafka producers from a paused node](r5-kafka-balancer.md)
 - [A record's key, headers, timestamp and partition](r5-kafka-columns.md)
 - [Serving Kafka consumers from the table](r5-kafka-fetch.md)
+- [Consumer groups live in a table](r5-kafka-groups.md)
 - [The offsets that consumers will get](r5-kafka-offsets.md)
 - [A plain Kafka producer keeps its order at a join](r5-kafka-order-at-a-join.md)
 - [Lanes: a write waits for the store once](r5-lanes.md)

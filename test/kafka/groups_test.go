@@ -310,6 +310,11 @@ func TestAGroupBelongsToTheTokensThatMayReadItsTopics(t *testing.T) {
 		t.Errorf("its owner is shown %+v, and a stranger %+v", own, foreign)
 	}
 
+	shown, err := exec.Command(cluster.Binary(t), "consumers", "g", "--dir", s.Config().Dir).CombinedOutput()
+	if words := strings.Join(strings.Fields(string(shown)), " "); err != nil || !strings.Contains(words, "g Empty 0 1 0") || !strings.HasSuffix(words, "t 0 7 0") {
+		t.Errorf("the command shows %s: %v", shown, err)
+	}
+
 	admin, path := s.Caller("node-1", patience), "/v1/tables/"+table.ConsumerGroups
 	admin.Expect(t, 403, "POST", path+"/rows", `{"shard": 0, "entry": 9}`)
 	admin.Expect(t, 403, "DELETE", path+"/rows?where=entry.gt.0", "")

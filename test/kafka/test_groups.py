@@ -14,7 +14,11 @@ from typing import Any
 import confluent_kafka
 import pytest
 from clients import Cluster, Librdkafka, until
-from confluent_kafka import ConsumerGroupState, ConsumerGroupTopicPartitions, TopicPartition
+from confluent_kafka import (
+    ConsumerGroupState,
+    ConsumerGroupTopicPartitions,
+    TopicPartition,
+)
 from confluent_kafka.admin import AdminClient
 from test_consumers import reading, send, server  # noqa: F401 - a fixture
 from test_proxies import closed, ready
@@ -41,7 +45,7 @@ def test_different_clients_share_a_group(server: Any) -> None:  # noqa: F811
             until(f"{client} has its share", lambda expected=expected: shares(admin, topic) == expected)
         sent = send(server, topic, 1200)
         until("all has come", lambda: sum(map(len, members)) >= len(sent))
-    assert sorted(itertools.chain(*members)) == sorted(sent)
+        assert sorted(itertools.chain(*members)) == sorted(sent)
 
 
 def test_a_group_is_listed_reset_and_deleted(server: Any) -> None:  # noqa: F811

@@ -255,3 +255,21 @@ func TestAGroupIsBounded(t *testing.T) {
 		t.Fatal("ids that were never used are remembered")
 	}
 }
+
+func TestAnOffsetIsDeletedOnlyWhileNoMemberReadsItsTopic(t *testing.T) {
+	w := newWorld(t)
+	remove := func() int16 {
+		q := &kmsg.OffsetDeleteRequest{Topics: []kmsg.OffsetDeleteRequestTopic{{Topic: "t", Partitions: make([]kmsg.OffsetDeleteRequestTopicPartition, 1)}}}
+		return w.send(group.Call{Request: q})[0].Response.(*kmsg.OffsetDeleteResponse).Topics[0].Partitions[0].ErrorCode
+	}
+	w.send(group.Call{Request: commitOf("", -1, 1)})
+	if w.act(&consumer{instance: new("a")}); remove() != kerr.GroupSubscribedToTopic.Code {
+		t.Fatal("a member's offset was deleted")
+	}
+	w.pass(session)
+	w.pass(session)
+	code := remove()
+	if w.failOver(); code != 0 || w.Exists() {
+		t.Fatalf("the delete got %d, and left %v", code, w.Offsets)
+	}
+}

@@ -1,0 +1,60 @@
+# Consumer groups live in a table
+
+**The problem.** A committed offset is confirmed data, so it must outlive the catalog. Nodes keep nothing, a coordinator may wake from any pause, and behind a balancer a client can't choose its node.
+
+## Where offsets go
+
+Only the last option was built, so the others have no figures.
+
+| option | verdict |
+| --- | --- |
+| Keys in etcd, copied by the settings log | Each commit would load etcd, and wait for the store twice. |
+| An object for each group, with a conditional PUT | A PUT for each commit, and a new kind of object for restore, verify and garbage collection. |
+| A table, fenced only by the view | The swap refuses an evicted origin. But a coordinator also changes when a node joins, and then both are members. |
+| A table, with a stream or a producer for each shard | It fences, but those names are kept for ever, at about 51 bytes a write. |
+| **A table, with the key `shard-S/N`** | A second entry N is refused as a reused key. Keys expire, and `Began` already refuses a write that may have outlasted one. |
+
+It adds no kind of object, no catalog key, no flag and no rule in the holder. Members are stored with the offsets, so a new coordinator needs no rebalance.
+
+## Rules that were not obvious
+
+- **Reading offsets waits for a write too,** even an empty one. Without that a former coordinator gives old offsets.
+- **Relaying brings a hazard that Kafka lacks.** A paused node may relay a commit that its client gave up long ago, with a valid member and generation. So a node takes no group request on a connection
+  from its earlier incarnation, and a commit that moves an offset back needs a second round trip, for which its client must still be connected.
+  Two cases remain. Such a commit may move an offset *forward* after its member has rewound. And it may move one back if the client's hang-up has not reached a node that was never evicted.
+- **A connection is read on while its commits wait.** A client that commits after each poll would otherwise get ten commits a second on S3, and its heartbeats would queue behind them.
+- **A shard's clock steps by a second at most,** so a node that was held up does not end all sessions.
+
+Each of these fails a test when it is taken out: the key, `Began`, the check after a long idle time, the wait of replies that change nothing, the check of the generation, and the check for a hang-up.
+
+## Figures
+
+These are single runs with three nodes, on a shared machine at a load average of about 35 on 32 cores. There is no earlier version to compare with.
+
+`go test ./test/kafka -run '^$' -bench ManyGroups -benchtime 30x` has 1,000 groups commit 16 offsets once a second each, on S3 latency with 2 ms to the catalog.
+
+| | |
+| --- | --- |
+| a commit's wait | p50 100 ms, p99 239 ms |
+| writes | 246 a second |
+| all calls to the catalog | 89 a second |
+| longest wait after a node is killed | 303 ms |
+
+A commit needs at least one write, which took about 65 ms there. It waits for half a write more on average, because a shard has one under way at a time. Consumers commit in the background, so that was left.
+
+| from a fault until consumers have had new records of every partition | killed | paused |
+| --- | --- | --- |
+| Java, librdkafka and kafka-python behind HAProxy, in two runs of three faults each | 0.3 to 1.1 s | 0.7 to 4.3 s |
+| franz-go, producing too, with no balancer and during a rebalance | 4.6 and 4.7 s | not timed |
+
+franz-go's time is probably its 5 s between requests for metadata, which was not confirmed.
+
+## Wrong guesses
+
+- kafka-go can't share a group that Java leads: Java fails to parse its subscription. It fails in the same way with Apache Kafka 4.1.0.
+- A node that comes back [need not get its groups back](changed-tests/a-woken-coordinator-need-not-get-its-group-back.md).
+
+## What is left
+
+Deleted entries stay in the table's files for 43 to 86 hours, and a new coordinator scans two small columns of those to find its last snapshot. That was not timed with more than 30 s of commits.
+Groups that a tool made up and abandoned stay until someone deletes them. The simulator does not have groups, and the status page does not show them.
