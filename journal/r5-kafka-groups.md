@@ -40,7 +40,7 @@ These are single runs with three nodes, on a shared machine at a load average of
 | all calls to the catalog | 89 a second |
 | longest wait after a node is killed | 303 ms |
 
-A commit needs at least one write, which took about 65 ms there. It waits for half a write more on average, because a shard has one under way at a time. Consumers commit in the background, so that was left.
+A commit needs at least one write, which by that rate over 16 shards took about 65 ms. It waits for half a write more on average, because a shard has one under way at a time. Consumers commit in the background, so that was left.
 
 | from a fault until consumers have had new records of every partition | killed | paused |
 | --- | --- | --- |

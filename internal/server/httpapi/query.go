@@ -27,6 +27,7 @@ var knownParameters = map[string][]string{
 	"GET /v1/tables/{table}/rejects":    rejectsParameters,
 	"DELETE /v1/tables/{table}/rejects": deleteParameters,
 	"GET /v1/tokens":                    {"after", "limit"},
+	"GET /v1/consumers":                 {"after", "limit"},
 	"DELETE /v1/tokens/{name}":          {"made"},
 	"GET /v1/tables/{table}/versions":   historyParameters,
 }
