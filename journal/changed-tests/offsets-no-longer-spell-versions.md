@@ -8,7 +8,7 @@ These tests took a batch's version from its offset. Each now finds the version t
   and by the table in which a read has found the row. In the history with an upgrade, an offset of 2<sup>24</sup> or more is still taken for a version.
   The histories also have consumers now, which adds to their load, and four more forgeries.
 - `TestRowsAndRejectsStayRightThroughErasureFaultsAnUndropAndARestore`, `TestBatchesThatOvertakeEachOtherLandInOrderAndInOneVersion` and the test of rejects in `test/kafka` count the history too, and demand that a write begins exactly at the offset.
-- **The model-based test** demands the number of rows and rejects that its model has.
+- **The model-based test** demands the number of rows and rejects that its model has, plus the whole millions by which a reused name has jumped.
 - The tests in `untold_test.go` have their stand-in put each write at a thousand times its version.
 
 `test_a_consumer_gets_an_error` went with the refusal that it tested. `test_consumers.py` has the same clients.

@@ -446,3 +446,43 @@ func TestConsumersAtTheHeadShareTheirReads(t *testing.T) {
 		t.Errorf("%v bytes were encoded for %v that were sent", encoded, sent)
 	}
 }
+
+func TestATopicWhoseTableIsStillToBeMadeIsEmpty(t *testing.T) {
+	s := start(t, 1, growing(t, new(atomic.Bool)))
+	s.call("PUT", "/v1/topics/new-one", `{"table": "new", "evolve": true}`)
+	c, b := s.connect(0), batch(-1, 0, 0)
+	end := c.offsetAt("new-one", 0, latest)
+	c.expectLog("new-one", end)
+	b.Topic, b.Values = "new-one", [][]byte{grown(1, 5)}
+	if c.send(b).expect(ok); len(c.fetch("new-one", 0, end)) != 1 {
+		t.Error("its first record was passed over")
+	}
+}
+
+func TestConsumersThatAreBehindAndDoNotReadHoldLittleMemory(t *testing.T) {
+	const consumers, rows, mib = 150, 300, 1 << 20
+	s := start(t, 1, "TURNTABLE_MEMORY=1GiB")
+	s.call("POST", "/v1/tables/t/columns", `{"name": "s", "type": "string"}`)
+	c, b := s.connect(0), batch(-1, 0, 0)
+	for n := range rows {
+		b.Values = [][]byte{fmt.Appendf(nil, `{"n":%d,"s":"%s"}`, n, strings.Repeat("x", mib/2+mib*6*(n/(rows-1))))}
+		c.send(b).expect(ok)
+	}
+	for i := range int64(consumers) {
+		s.must(s.connect(0).conn.Send(&kmsg.FetchRequest{Version: 11, MinBytes: 50 * mib, MaxBytes: 50 * mib, MaxWaitMillis: 5000, Topics: []kmsg.FetchRequestTopic{{
+			Topic: "t", Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: i * rows / consumers, PartitionMaxBytes: 50 * mib}},
+		}}}))
+	}
+	for offset := int64(0); offset < rows; { // The last record is larger than any limit of the request.
+		got, next, _, err := c.fetchOnce("t", 0, offset, mib)
+		if c.must(err); int64(len(got)) != next-offset {
+			t.Fatalf("%d records led from %d to %d", len(got), offset, next)
+		} else if held := s.Metric("node-1", "turntable_kafka_log_bytes"); held > 64*mib {
+			t.Fatalf("the records take %v bytes", held)
+		}
+		offset = next
+	}
+	if peak := s.PeakMiB("node-1"); peak > 1024 && !cluster.Race() {
+		t.Errorf("the node took %d MiB", peak)
+	}
+}

@@ -59,7 +59,8 @@ func (r *run) produce() {
 			received += int64(w.Rows + w.Rejected)
 		}
 	}
-	if len(line.Writes) != 1 || offsets[0] != received || offsets[len(offsets)-1] != received {
+	const jump = 1_000_000 // A table whose name others have had begins at a multiple of this.
+	if len(line.Writes) != 1 || (offsets[0]-received)%jump != 0 || offsets[len(offsets)-1] != offsets[0] {
 		r.Fatalf("after %d rows and rejects a batch was told the offsets %v, and made %+v", received, offsets, line)
 	}
 	w.key, w.version = line.Writes[0].Key, line.Version

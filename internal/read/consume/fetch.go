@@ -12,6 +12,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	staleAfter = 500 * time.Millisecond
 	// workWait is how much longer than it has asked a fetch waits, rather than get nothing, for work that it has started.
 	workWait = catalogWait + 500*time.Millisecond
+	// Unsent answers share half as much memory as the chunks have. Each gets a quarter of what is left of that, and leastAnswer at least.
+	leastAnswer = 256 << 10
 )
 
 // ErrOutOfRange means that an offset is beyond all that the table has given out, or that records at it or later have expired.
@@ -32,12 +35,28 @@ type Fetch struct {
 	Wait               time.Duration
 	// OnlyRecords is for a client that can't take a batch without any. Its position then stays short of the end after a reject or a deleted row.
 	OnlyRecords bool
+
+	held int // of Logs.sending
+}
+
+// AnswerBytes is about the size of the answer. f may be nil.
+func (f *Fetch) AnswerBytes() (n int) {
+	const perPartition = 64
+	if f == nil {
+		return 0
+	}
+	for _, t := range f.Tables {
+		n += len(t.Name) + perPartition*len(t.Partitions)
+	}
+	return n + f.held
 }
 
 // Table is the part of a Fetch that is about one table.
 type Table struct {
 	Name       string // canonical
 	Partitions []*Partition
+	// MayBeMissing has a table that is still to be made count as empty.
+	MayBeMissing bool
 	// Generation is the one that has answered, if any has.
 	Generation scan.Generation
 
@@ -67,13 +86,14 @@ type Answer struct {
 type attempt struct {
 	*Fetch
 	came, checkedSince time.Time
-	bytes              int
-	// failed: a partition has an error. working: one waits for more than new writes.
-	failed, working bool
+	bytes, room        int
+	// failed: a partition has an error. working: one waits for more than new writes. full: a batch had no room.
+	failed, working, full bool
 }
 
 // Fetch fills in the answers, and may reorder each table's partitions. It waits for no table if another has enough.
-func (all *Logs) Fetch(ctx context.Context, f *Fetch) (bytes int) {
+// Sent must follow. It returns by how much the first batch is too large, which the caller must bound.
+func (all *Logs) Fetch(ctx context.Context, f *Fetch) (excess int) {
 	came, woken := time.Now(), make(chan struct{}, 1)
 	defer all.enter(f, woken)()
 	timer := time.NewTimer(f.Wait)
@@ -85,21 +105,31 @@ func (all *Logs) Fetch(ctx context.Context, f *Fetch) (bytes int) {
 			timer.Reset(time.Until(came.Add(f.Wait + workWait)))
 		}
 		all.try(&a)
-		if enough := a.bytes >= max(f.MinBytes, 1); enough || a.failed || overdue && (a.bytes > 0 || !a.working) {
-			return a.bytes
+		excess = max(a.bytes-a.room, 0)
+		if enough := a.full || a.bytes >= max(f.MinBytes, 1); enough || a.failed || overdue && (a.bytes > 0 || !a.working) {
+			return excess
 		}
 		select {
 		case <-woken:
 		case <-ctx.Done():
-			return a.bytes
+			return excess
 		case <-timer.C:
 			if overdue {
-				return a.bytes
+				return excess
 			}
 			overdue = true
 		}
 	}
 }
+
+// Sent says that the copies of an answer have been freed.
+func (all *Logs) Sent(f *Fetch) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.hold(f, 0)
+}
+
+func (all *Logs) hold(f *Fetch, bytes int) { all.sending, f.held = all.sending+bytes-f.held, bytes }
 
 func (all *Logs) enter(f *Fetch, woken chan struct{}) (leave func()) {
 	for _, t := range f.Tables {
@@ -126,6 +156,9 @@ func (all *Logs) enter(f *Fetch, woken chan struct{}) (leave func()) {
 func (all *Logs) try(a *attempt) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	all.hold(a.Fetch, 0)
+	defer func() { all.hold(a.Fetch, a.bytes) }()
+	a.room = min(max(a.MaxBytes, 0), max((int(all.config.Bytes)/2-all.sending)/4, leastAnswer))
 	now, first := time.Now(), rand.Int32()
 	for i := range a.Tables {
 		t := a.Tables[(int(first)+i)%len(a.Tables)] // so that none is always last
@@ -135,6 +168,8 @@ func (all *Logs) try(a *attempt) {
 		}
 		for _, p := range t.Partitions {
 			switch {
+			case t.MayBeMissing && errors.Is(l.err, table.ErrNotFound) && l.failed.After(a.came):
+				p.End = p.Offset
 			case l.err != nil && l.failed.After(a.came):
 				p.Err = l.err
 			case l.err != nil || l.checked.Before(a.checkedSince):
@@ -209,7 +244,8 @@ func (a *attempt) take(p *Partition, batches []Batch, offset int64) bool {
 	for _, b := range batches[sort.Search(len(batches), func(i int) bool { return batches[i].end() > offset }):] {
 		// Chunks may overlap, and clients pass over what they have had only in an answer's first batch.
 		overlaps := len(p.Batches) > 0 && b.first() < offset
-		if fits := len(b) <= min(p.MaxBytes-p.Bytes, a.MaxBytes-a.bytes); overlaps || !fits && a.bytes > 0 {
+		if fits := len(b) <= min(p.MaxBytes-p.Bytes, a.room-a.bytes); overlaps || !fits && a.bytes > 0 {
+			a.full = true
 			return false
 		}
 		p.Batches, p.Bytes, a.bytes = append(p.Batches, b), p.Bytes+len(b), a.bytes+len(b)

@@ -63,6 +63,7 @@ type Logs struct {
 	kept   []*chunk        // the finished ones of all logs, oldest first
 	// bytes is the size of those. unread is that of the chunks which have been read ahead, finished or not, and not yet used.
 	bytes, unread int64
+	sending       int // the size of the unsent answers
 }
 
 // New returns Logs that work until ctx ends.

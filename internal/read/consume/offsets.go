@@ -41,6 +41,9 @@ func (l *log) newestView(ctx context.Context) (*view, error) {
 	err := l.refresh(ctx)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if err != nil && l.view == nil {
+		l.fail(err)
+	}
 	return l.view, err
 }
 
@@ -81,7 +84,11 @@ type timeSearch struct {
 
 // AtTime returns, for some partitions, the first record whose timestamp is at least so many milliseconds since 1970.
 func (all *Logs) AtTime(ctx context.Context, name string, partitions table.PartitionSet, milliseconds int64) (found Offsets, _ error) {
-	err := all.log(name).read(ctx, func(s *source) (err error) {
+	l := all.log(name)
+	if _, err := l.newestView(ctx); err != nil {
+		return found, err
+	}
+	err := l.read(ctx, func(s *source) (err error) {
 		t := timeSearch{source: s, milliseconds: milliseconds, partitions: partitions}
 		for partition, end := range viewOf(&s.Snapshot, s.manifest).ends.Positions {
 			t.best[partition] = place{position: end, timestamp: -1}

@@ -62,7 +62,7 @@ func (all *Logs) due(quietToo bool) (logs []*log, views []*view, more bool) {
 			l.used = now
 		}
 		switch idle := now.Sub(l.used); {
-		case idle > logLife:
+		case idle > logLife, l.view == nil && l.err != nil && len(l.waiting) == 0: // Any name can be asked for.
 			l.drop(func(*chunk) bool { return true })
 			delete(all.byName, name)
 		case idle > polledFor, l.updating, l.view == nil, l.err != nil:

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/turntable-db/turntable/internal/read/consume"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -92,6 +93,8 @@ type reply struct {
 
 	// later, if set, waits for the response. See groups.go.
 	later func() kmsg.Response
+
+	fetch *consume.Fetch // may be nil
 
 	// For Produce.
 	batches     []*batch
@@ -275,7 +278,9 @@ func (c *conn) answer(r *reply) {
 		if r.silent && failure != nil || !r.silent && c.send(r) != nil {
 			c.close() // which is how a broker tells a producer that asked for no answers
 		}
-		c.openItems.Add(-r.items)
+		if c.openItems.Add(-r.items); r.fetch != nil {
+			c.Logs.Sent(r.fetch)
+		}
 		c.room.Release(r.weight)
 	}
 	// Told to ask who leads, the producer would hear the same address, and stay on this connection for
@@ -287,7 +292,7 @@ func (c *conn) answer(r *reply) {
 
 // send takes a reply with no response for an empty frame.
 func (c *conn) send(r *reply) error {
-	frame := make([]byte, 4, 256)
+	frame := make([]byte, 4, 256+r.fetch.AnswerBytes())
 	if r.response != nil {
 		frame = r.response.AppendTo(binary.BigEndian.AppendUint32(frame, uint32(r.correlation)))
 	}

@@ -107,7 +107,7 @@ type fetchedTopic struct {
 // fetch has no sessions, so each request names all its partitions. There are no transactions, so every record is committed.
 func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
 	f := consume.Fetch{
-		Token: c.token, MinBytes: min(int(q.MinBytes), maxFetchBytes/2), MaxBytes: min(int(q.MaxBytes), maxFetchBytes),
+		Token: c.token, MinBytes: int(q.MinBytes), MaxBytes: min(int(q.MaxBytes), maxFetchBytes),
 		Wait: min(time.Duration(q.MaxWaitMillis)*time.Millisecond, maxFetchWait), OnlyRecords: q.Version == kafkaGoFetch,
 	}
 	fetched := make([]fetchedTopic, len(q.Topics))
@@ -122,8 +122,10 @@ func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
 	}
 	if len(f.Tables) > 0 {
 		if err := c.hold(r, c.Logs.Fetch(c.ctx, &f)/(itemBytes/2)); err != nil { // The records are copied twice.
+			c.Logs.Sent(&f)
 			return nil, err
 		}
+		r.fetch = &f
 	}
 	response := q.ResponseKind().(*kmsg.FetchResponse)
 	for i := range fetched {
@@ -145,7 +147,7 @@ func (c *conn) readTopic(t *fetchedTopic, asked *kmsg.FetchRequestTopic, version
 	if t.route, err = c.readRoute(asked.Topic); version < firstFetchOfBatches {
 		err = errOldFetch
 	}
-	t.Name, t.partitions = t.route.Table, make([]consume.Partition, len(asked.Partitions))
+	t.Name, t.MayBeMissing, t.partitions = t.route.Table, t.route.Evolve, make([]consume.Partition, len(asked.Partitions))
 	for i, from := range asked.Partitions {
 		p := &t.partitions[i]
 		// An offset from before the topic's move lies in a gap before the table's first record.
@@ -210,6 +212,9 @@ func (c *conn) listTopic(asked *kmsg.ListOffsetsRequestTopic, deadline time.Time
 			partitions |= 1 << asked.Partitions[i].Partition
 		}
 		found, err := c.findOffsets(ctx, route.Table, partitions, when)
+		if route.Evolve && errors.Is(err, table.ErrNotFound) { // Its first record will make it.
+			found, err = emptyOffsets(when), nil
+		}
 		err = cmp.Or(c.stillLeads(asked.Topic, &route, found.Generation), err)
 		for _, i := range some {
 			answer := &topic.Partitions[i]
@@ -220,6 +225,15 @@ func (c *conn) listTopic(asked *kmsg.ListOffsetsRequestTopic, deadline time.Time
 		}
 	}
 	return topic
+}
+
+func emptyOffsets(when int64) (empty consume.Offsets) {
+	for partition := range empty.Found {
+		if empty.Found[partition].Timestamp = -1; when >= 0 {
+			empty.Found[partition].Offset = consume.Unknown
+		}
+	}
+	return empty
 }
 
 func (c *conn) findOffsets(ctx context.Context, name string, partitions table.PartitionSet, when int64) (consume.Offsets, error) {
