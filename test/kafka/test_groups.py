@@ -78,7 +78,7 @@ def test_a_group_is_listed_reset_and_deleted(server: Any) -> None:  # noqa: F811
     assert positions()[0] == offsets[3]
     if isinstance(server, Cluster):
         [lags] = [[p["lag_rows"] for p in g["positions"]] for g in server.call("GET", "/v1/consumers")[0]["groups"] if g["name"] == group]
-        assert lags[0] in (7, 8) and max(lags[1:]) <= 1  # The reject at the end of each batch may count.
+        assert lags[0] == 7 and not any(lags[1:])
     admin.delete_consumer_groups([group])[group].result()
     assert not listed() and not positions()
 

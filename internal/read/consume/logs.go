@@ -73,6 +73,8 @@ func New(ctx context.Context, c Config) *Logs {
 		encoded:  metric.Counters(c.Registerer, "turntable_kafka_encoded_bytes_total", "Records that were made once for all of a node's consumers, at the head or behind it.", "at"),
 		unframed: metric.Counter(c.Registerer, "turntable_kafka_unframed_records_total", "Records that could not be put back into their registry's frame, and went out as JSON."),
 	}
+	all.encoded.WithLabelValues("head")
+	all.encoded.WithLabelValues("behind")
 	metric.Gauge(c.Registerer, "turntable_kafka_log_bytes", "Memory that holds records for Kafka consumers.", func() int64 {
 		all.mu.Lock()
 		defer all.mu.Unlock()

@@ -257,7 +257,7 @@ func (c *lagCount) count(ctx context.Context, s *source) error {
 				if had := c.positions[partition] - w.Position; had <= 0 {
 					c.lags[partition] += share * float64(w.Rows)
 				} else {
-					c.lags[partition] += share * float64(min(max(w.EndPosition()-c.positions[partition], 0), w.Rows))
+					c.lags[partition] += share * float64(max(w.EndPosition()-c.positions[partition]-w.Rejects, 0)) // It may end in its rejects.
 				}
 			}
 		}
