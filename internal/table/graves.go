@@ -37,7 +37,7 @@ func NewGraveSecret() (secret GraveSecret) {
 }
 
 // Grave returns that of a key.
-func (secret GraveSecret) Grave(key string, rank Rank, version uint64) (g Grave) {
+func (secret GraveSecret) Grave(key []byte, rank Rank, version uint64) (g Grave) {
 	sum := sha256.Sum256(append(append(make([]byte, 0, 128), secret[:]...), key...))
 	copy(g[:digestSize], sum[:])
 	binary.BigEndian.PutUint64(g[digestSize:], uint64(rank))
@@ -71,7 +71,7 @@ func (run Graves) Secret() GraveSecret { return GraveSecret(run) }
 func (run Graves) at(i int) *Grave { return (*Grave)(run[secretSize+i*graveSize:]) }
 
 // Floor returns the greatest rank with which a key had been removed by a version, or 0.
-func Floor(runs []Graves, key string, version uint64) (floor Rank) {
+func Floor(runs []Graves, key []byte, version uint64) (floor Rank) {
 	var sought Grave
 	for n, run := range runs {
 		if n == 0 || run.Secret() != runs[n-1].Secret() {

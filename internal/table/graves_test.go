@@ -15,7 +15,7 @@ func TestMergedGravesKeepTheFloorOfEveryVersionThatCanBeRead(t *testing.T) {
 	for version := range uint64(versions) {
 		var dug []table.Grave
 		for range 5 {
-			dug = append(dug, secret.Grave(fmt.Sprint(random.IntN(keys)), table.Rank(version+random.Uint64N(20)), version))
+			dug = append(dug, secret.Grave(fmt.Append(nil, random.IntN(keys)), table.Rank(version+random.Uint64N(20)), version))
 		}
 		runs = append(runs, secret.Run(dug))
 	}
@@ -25,7 +25,7 @@ func TestMergedGravesKeepTheFloorOfEveryVersionThatCanBeRead(t *testing.T) {
 	}
 	for key := range keys + 1 {
 		for version := uint64(oldest); version < versions; version++ {
-			if got, want := table.Floor([]table.Graves{merged}, fmt.Sprint(key), version), table.Floor(runs, fmt.Sprint(key), version); got != want || (want == 0) != (key == keys) {
+			if got, want := table.Floor([]table.Graves{merged}, fmt.Append(nil, key), version), table.Floor(runs, fmt.Append(nil, key), version); got != want || (want == 0) != (key == keys) {
 				t.Fatalf("key %d has the floor %d at version %d, want %d", key, got, version, want)
 			}
 		}

@@ -27,7 +27,7 @@ var (
 	plain      = flag.Bool("plain", false, "give its table no key, for comparison")
 	changeRate = flag.Int("changes", 50_000, "its changed rows a second")
 	lookupRate = flag.Int("lookups", 2000, "its lookups a second")
-	phase      = flag.Duration("phase", 15*time.Second, "how long it times changes alone, and then with lookups")
+	phase      = flag.Duration("phase", 10*time.Second, "how long it times changes alone, and then with lookups")
 	nodeMemory = flag.Int64("node-gib", 4, "the memory of each of its nodes")
 )
 
@@ -75,9 +75,9 @@ func BenchmarkKeys(b *testing.B) {
 	}
 	changes("warm-up", *phase/4)
 	changes("writes", *phase)
+	beside("writes while caches fill", *phase, func() { l.atRate("first lookups", *lookupRate/2, *phase, l.lookUp) })
 	beside("writes beside lookups", *phase, func() {
-		l.atRate("first lookups", *lookupRate, *phase/2, l.lookUp)
-		l.atRate("lookups", *lookupRate, *phase/2, l.lookUp)
+		l.atRate("lookups", *lookupRate, *phase, l.lookUp)
 	})
 	beside("writes beside loads and a scan", 10*time.Second, func() {
 		l.each("Iceberg load", 3, func() error { return l.call(http.MethodGet, "/iceberg/v1/namespaces/default/tables/t", "", nil) })

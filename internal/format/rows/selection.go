@@ -298,7 +298,19 @@ func (r *Reader) wantPage(g *Group, chunks [][]byte, lo int, removed table.RowSe
 	if err := g.appendChunk(&r.pageIDs, g.idChunk(), chunks, r.wanted); err != nil {
 		return err
 	}
-	r.wanted = slices.DeleteFunc(r.wanted, func(row int32) bool { return removed.Has(table.RowID(r.pageIDs.Int(int(row) - lo))) })
+	// Both lists rise. To ask the set about each row would take as long as to decode a key.
+	ids, kept, i := r.pageIDs.nums, r.wanted[:0], 0
+	for id := range removed.From(table.RowID(ids[0])) {
+		for ; i < len(ids) && ids[i] <= int64(id); i++ {
+			if ids[i] < int64(id) {
+				kept = append(kept, r.wanted[i])
+			}
+		}
+		if i == len(ids) {
+			break
+		}
+	}
+	r.wanted = append(kept, r.wanted[i:]...) //nolint:gocritic // kept is its beginning
 	return nil
 }
 

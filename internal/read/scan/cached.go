@@ -146,7 +146,7 @@ func (p *plan) sought() []rows.Sought {
 		return p.lookup.sought
 	}
 	sought := slices.Clone(p.lookup.sought)
-	sought[0].Without = p.removed
+	sought[0].Without, sought[0].First, sought[0].End = p.removed, p.within.First, p.within.End
 	return sought
 }
 
@@ -218,7 +218,7 @@ func (s *Scanner) allCached(ctx context.Context, p *plan) (parts []*part, ok boo
 		return nil, false
 	}
 	for i := range p.files {
-		if f := &p.files[i]; p.overlaps(f.First, f.Last) && !take(&p.inFiles, f.FirstRow, f.EndRow(), f.Rows) {
+		if f := &p.files[i]; p.overlaps(f.First, f.Last) && !take(&p.inFiles, f.FirstRow, f.EndRow(), f.Rows) && !p.allRemoved(f.FirstRow, f.EndRow()) {
 			return nil, false
 		}
 	}

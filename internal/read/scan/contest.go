@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"hash/maphash"
 	"math"
 	"slices"
 	"sync"
@@ -12,12 +11,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/rowcache"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// contest finds the dead rows of a keyed table at one version. It puts the keys of the unsettled rows into a map, streams
-// the settled rows' keys past that, and then plays the changes of each key in the map in the order of their landing.
+// contest finds the dead rows of a keyed table at one version. It puts the keys of the unsettled rows into a set, streams
+// the settled rows' keys past that, and then plays the changes of each key in the set in the order of their landing.
 // So its memory goes by the unsettled rows, and its time by all keys. See journal/r5-keyed-tables.md.
 type contest struct {
 	*Result
@@ -30,16 +30,16 @@ type contest struct {
 	secret *table.GraveSecret
 	dug    []table.Grave
 
-	mu   sync.Mutex // guards dead, and the changes of the share at hand
+	mu   sync.Mutex // guards dead
 	dead table.RowSetBuilder
 }
 
 const (
-	// A contest holds about shareBytes at most. If the keys need more, it divides them into shares and reads the table for each.
+	// A contest holds about shareBytes at most, or more on a larger node. If the keys need more, it divides them into shares and reads the table for each.
 	shareBytes = 128 << 20
-	// A change takes about changeBytes, and a key keyBytes besides its text.
-	changeBytes, keyBytes = 48, 64
-	usualRowBytes         = changeBytes + keyBytes + 16
+	// standingBytes is for each key, with the change of its settled row. usualRowBytes also has a short key in a keySet.
+	changeBytes, standingBytes = 32, 56
+	usualRowBytes              = changeBytes + standingBytes + 48
 	// The settled rows are read in slices of about sliceRows, of which a read takes so many at once.
 	sliceRows, maxSlicesAtOnce = 1 << 20, 8
 )
@@ -104,8 +104,8 @@ func (c *contest) goneAt(k *rows.KeyRows, row int) table.RowID {
 type share struct {
 	*contest
 	number, of uint64
-	room       int // how many more bytes it may take
-	slots      map[string]int32
+	room       int // how many bytes it may take
+	slots      keySet
 	changes    []change
 	standings  []standing // by slot, once it has been played
 	from       outcome    // zero unless it goes on from an earlier one
@@ -119,8 +119,6 @@ type change struct {
 	removes, unranked bool
 }
 
-var shareSeed = maphash.MakeSeed()
-
 // inShares has find go through all keys, of at most so many rows. If a share has too many, find returns errEnough.
 func (c *contest) inShares(ctx context.Context, count int64, find func(*share, context.Context) error) error {
 	// Most contests are small, and must not wait behind the large ones.
@@ -133,7 +131,7 @@ func (c *contest) inShares(ctx context.Context, count int64, find func(*share, c
 	if c.secret != nil {
 		room = c.scanner.settling.Await
 	}
-	release, err := room(ctx, min(count*usualRowBytes, shareBytes))
+	release, err := room(ctx, min(count*usualRowBytes, int64(c.scanner.shareBytes)))
 	if err != nil {
 		return err
 	}
@@ -150,41 +148,47 @@ func (c *contest) inShares(ctx context.Context, count int64, find func(*share, c
 	if c.keys.IsFiltered() || c.Version < c.source.Root.Through {
 		count = 0 // It may be far too high.
 	}
-	return divide(0, 1, uint64(1+count*usualRowBytes/shareBytes))
+	return divide(0, 1, uint64(1+count*usualRowBytes/int64(c.scanner.shareBytes)))
 }
 
-func (s *share) has(key []byte) bool {
-	return s.of == 1 || maphash.Bytes(shareSeed, key)%s.of == s.number
-}
-
-// enter puts the keys of a read's rows into the map, and notes their changes. One key can't be divided, so that never has too many.
+// enter puts the keys of a read's rows into s.slots, and notes their changes. One key can't be divided, so that never has too many.
 func (s *share) enter(ctx context.Context, r *Result) error {
-	var key []byte
+	var p probes
 	return r.eachKey(ctx, func(k *rows.KeyRows) bool {
-		if s.slots == nil {
-			s.slots = map[string]int32{}
-		}
-		for row := range k.Rows {
-			if key = rows.AppendKey(key[:0], k.Key, row); !s.has(key) {
-				continue
-			} else if k.Lacks(row) >= table.LacksKey {
+		s.slots.reserve(k.Rows)
+		p.prepare(k, &s.slots)
+		for row, hash := range p.hashes {
+			switch {
+			case s.of > 1 && uint64(uint32(hash))%s.of != s.number:
+			case k.Lacks(row) >= table.LacksKey:
 				s.dead.Add(k.ID(row))
-				continue
+			default:
+				s.changes = append(s.changes, s.changeOf(k, row, s.slots.add(p.key(row), hash)))
 			}
-			slot, known := s.slots[string(key)]
-			if !known {
-				slot, s.room = int32(len(s.slots)), s.room-keyBytes-len(key)
-				s.slots[string(key)] = slot
-			}
-			s.changes, s.room = append(s.changes, s.changeOf(k, row, slot)), s.room-changeBytes
 		}
-		return s.room > 0 || len(s.slots) <= 1
+		return s.slots.bytes()+s.slots.len()*standingBytes+len(s.changes)*changeBytes < s.room || s.slots.len() <= 1
 	})
 }
 
-func (s *share) changeOf(k *rows.KeyRows, row int, slot int32) change {
+// eachSlot calls f for each of a read's rows, with its key's number in s.slots, or -1.
+func (s *share) eachSlot(ctx context.Context, r *Result, f func(k *rows.KeyRows, row, slot int)) error {
+	var p probes
+	return r.eachKey(ctx, func(k *rows.KeyRows) bool {
+		p.prepare(k, &s.slots)
+		for row, hash := range p.hashes {
+			slot := -1
+			if p.first[row] != 0 {
+				slot, _ = s.slots.find(p.key(row), hash)
+			}
+			f(k, row, slot)
+		}
+		return true
+	})
+}
+
+func (s *share) changeOf(k *rows.KeyRows, row, slot int) change {
 	return change{
-		id: k.ID(row), goneAt: s.goneAt(k, row), rank: k.Rank(row), slot: slot,
+		id: k.ID(row), goneAt: s.goneAt(k, row), rank: k.Rank(row), slot: int32(slot),
 		removes: k.Removes(row), unranked: k.Lacks(row) == table.LacksNewestBy,
 	}
 }
@@ -197,22 +201,29 @@ func (s *share) findDead(ctx context.Context) error {
 		}
 	}
 	truncated := slices.ContainsFunc(s.Truncations, func(t table.Truncation) bool { return t.Row >= s.Below })
-	if len(s.slots) == 0 && !truncated {
+	if s.slots.len() == 0 && !truncated {
 		return nil
-	} else if len(s.slots) == len(s.from.slots) && s.from.version > 0 {
+	} else if s.slots.len() == len(s.from.keys) && s.from.version > 0 {
 		return s.play(ctx)
 	}
+	s.slots.reserve(0)
 	group, failed := errgroup.WithContext(ctx)
 	if group.SetLimit(min(tuning.Cores, maxSlicesAtOnce)); s.secret != nil {
 		group.SetLimit(1)
 	}
-	for _, settled := range append(s.slices(), s.takenRows()) {
+	reads := append(s.slices(), s.takenRows())
+	met := make([][]change, len(reads))
+	for i, settled := range reads {
 		settled.Version = s.Through
-		group.Go(func() error { return s.meet(failed, settled, truncated) })
+		group.Go(func() (err error) {
+			met[i], err = s.meet(failed, settled, truncated)
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	s.changes = slices.Insert(s.changes, 0, slices.Concat(met...)...) // They are then in order, but for the rows that users have removed.
 	return s.play(ctx)
 }
 
@@ -221,6 +232,7 @@ func (s *share) slices() (reads []*Result) {
 	var first table.RowID
 	cut := func(end table.RowID) {
 		r := s.reading(s.keys)
+		r.within = rowcache.Range{First: first, End: end}
 		r.leaveOut(first.Earlier().Or(table.RowRange(end, s.source.Head.NextRow)))
 		reads, first = append(reads, r), end
 	}
@@ -238,27 +250,20 @@ func (s *share) slices() (reads []*Result) {
 	return reads
 }
 
-// meet notes those of some settled rows whose keys are in the map. Whole keys are compared, and not just their hashes.
-func (s *share) meet(ctx context.Context, settled *Result, truncated bool) error {
-	var key []byte
-	var met []change
+// meet returns the changes of those settled rows whose keys are in s.slots.
+func (s *share) meet(ctx context.Context, settled *Result, truncated bool) (met []change, _ error) {
 	var covered table.RowSetBuilder
-	err := settled.eachKey(ctx, func(k *rows.KeyRows) bool {
-		for row := range k.Rows {
-			key = rows.AppendKey(key[:0], k.Key, row)
-			if slot, known := s.slots[string(key)]; known && int(slot) >= len(s.from.keys) {
-				met = append(met, s.changeOf(k, row, slot))
-			} else if truncated && s.goneAt(k, row) != never && !s.taken.Has(k.ID(row)) {
-				covered.Add(k.ID(row))
-			}
+	err := s.eachSlot(ctx, settled, func(k *rows.KeyRows, row, slot int) {
+		if slot >= len(s.from.keys) {
+			met = append(met, s.changeOf(k, row, slot))
+		} else if truncated && s.goneAt(k, row) != never && !s.taken.Has(k.ID(row)) {
+			covered.Add(k.ID(row))
 		}
-		return true
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.changes = append(s.changes, met...)
 	s.dead.AddSet(covered.Finish())
-	return err
+	return met, err
 }
 
 // standing is what the changes so far have made of a key.
@@ -298,8 +303,8 @@ func (s *share) play(ctx context.Context) error {
 	}
 	keys := s.recalled()
 	if s.standings = keys; len(runs) > 0 {
-		for key, slot := range s.slots {
-			floor := table.Floor(runs, key, s.Version)
+		for slot := range keys {
+			floor := table.Floor(runs, s.slots.key(slot), s.Version)
 			keys[slot] = standing{floor: max(floor, keys[slot].floor), dug: floor}
 		}
 	}
@@ -314,9 +319,9 @@ func (s *share) play(ctx context.Context) error {
 		}
 	}
 	if s.secret != nil {
-		for key, slot := range s.slots {
+		for slot := range keys {
 			if k := &keys[slot]; k.floor > k.dug {
-				s.dug = append(s.dug, s.secret.Grave(key, k.floor, s.Version))
+				s.dug = append(s.dug, s.secret.Grave(s.slots.key(slot), k.floor, s.Version))
 			}
 		}
 	}
@@ -325,21 +330,16 @@ func (s *share) play(ctx context.Context) error {
 
 // findDeleted is for leaveOutDeleted. It keeps the removals, which say of a key only that it has gone.
 func (s *share) findDeleted(ctx context.Context) error {
-	if err := s.enter(ctx, s.takenRows()); err != nil || len(s.slots) == 0 {
+	if err := s.enter(ctx, s.takenRows()); err != nil || s.slots.len() == 0 {
 		return err
 	}
-	deletedAt := make([]table.RowID, len(s.slots))
+	deletedAt := make([]table.RowID, s.slots.len())
 	for _, deleted := range s.changes {
 		deletedAt[deleted.slot] = max(deletedAt[deleted.slot], deleted.goneAt)
 	}
-	var key []byte
-	return s.reading(s.keys).eachKey(ctx, func(k *rows.KeyRows) bool {
-		for row := range k.Rows {
-			key = rows.AppendKey(key[:0], k.Key, row)
-			if slot, known := s.slots[string(key)]; known && k.ID(row) < deletedAt[slot] && !k.Removes(row) {
-				s.dead.Add(k.ID(row))
-			}
+	return s.eachSlot(ctx, s.reading(s.keys), func(k *rows.KeyRows, row, slot int) {
+		if slot >= 0 && k.ID(row) < deletedAt[slot] && !k.Removes(row) {
+			s.dead.Add(k.ID(row))
 		}
-		return true
 	})
 }

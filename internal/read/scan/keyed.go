@@ -90,6 +90,7 @@ func (r *Result) reading(selection *rows.Selection) *Result {
 // only makes r a read of some rows that may have been removed after a version.
 func (r *Result) only(ids table.RowSet, shownAt uint64) *Result {
 	r.removed, r.removedBy = table.RowSets{r.source.Head.NextRow.Earlier().Without(ids)}, shownAt
+	r.within.First, r.within.End = ids.Bounds()
 	return r
 }
 

@@ -65,6 +65,8 @@ func TestKeysThatDoNotFitInMemoryAreTakenInShares(t *testing.T) {
 		w.change(t, 12_000, 20_000)
 	}
 	w.expect(t, scan.Query{Limit: -1}, w.rowsOf(func(int) bool { return true }))
+	w.change(t, 100_000, 200_000) // With a condition on the key, the number of shares is found by trying.
+	w.expect(t, scan.Query{Limit: -1, Where: []string{"k.ge.5"}}, w.rowsOf(func(k int) bool { return k >= 5 }))
 }
 
 func TestALookupThatGoesOnFromTheLastSeesEveryChange(t *testing.T) {
@@ -84,5 +86,33 @@ func TestALookupThatGoesOnFromTheLastSeesEveryChange(t *testing.T) {
 				Large: true, Count: found.Rows.Len(), SettledBelow: found.NextRow, SettledThrough: found.Version, GravesSize: int64(len(found.Graves)),
 			}}})
 		}
+	}
+}
+
+// BenchmarkContest finds the dead rows among four million settled keys and 400,000 changes, on one core.
+func BenchmarkContest(b *testing.B) {
+	const keys, each = 4_000_000, 100_000
+	schema, err := table.Schema{{Name: "k", Type: table.Type{Primitive: table.String}, Required: true},
+		{Name: "at", Type: table.Type{Primitive: table.Long}, Required: true}}.WithKey([]string{"k"}, "at")
+	must(b, err)
+	w := newWorld(schema, scan.Config{})
+	write := func(key func(int) int) {
+		var body []byte
+		for i := range each {
+			body = fmt.Appendf(body, `{"k":%q,"at":%d}`+"\n", parcel(key(i)), w.snap.Head.Version)
+		}
+		w.write(b, string(body))
+	}
+	for first := 0; first < keys; first += each {
+		write(func(i int) int { return first + i })
+	}
+	w.checkpoint(b, 0, len(w.snap.Tail))
+	w.manifest.Removed.Settlement = table.Settlement{Below: keys, Through: w.snap.Head.Version}
+	for range keys / each / 10 {
+		write(func(int) int { return rand.IntN(keys) })
+	}
+	for b.Loop() {
+		_, err := w.FindUnsettled(b.Context(), scansID, "scans")
+		must(b, err)
 	}
 }

@@ -24,6 +24,7 @@ type plan struct {
 	after, through uint64
 	selection      *rows.Selection
 	removed        table.RowSets  // rows that are not wanted
+	within         rowcache.Range // as in a Result
 	wholeIndex     bool           // fetch each data file's index in full, as a compaction needs it
 	cached         bool           // keep what is fetched in the cache
 	window         int64          // see ahead
@@ -37,7 +38,16 @@ func (p *plan) overlaps(first, last uint64) bool { return last > p.after && firs
 
 // allRemoved reports whether none of the ids from first to end-1 is wanted.
 func (p *plan) allRemoved(first, end table.RowID) bool {
-	// Counting makes no garbage, and nearly always settles it.
+	if p.within.End != 0 && (end <= p.within.First || first >= p.within.End) {
+		return true
+	}
+	// A few ids, or else counting, nearly always settle it.
+	const samples = 64
+	for id := first; id < end; id += 1 + (end-first)/samples {
+		if !p.removed.Has(id) {
+			return false
+		}
+	}
 	return len(p.removed) > 0 && p.removed.CountWithin(first, end) >= int64(end-first) && p.removed.Cover(table.RowRange(first, end))
 }
 
@@ -101,13 +111,16 @@ func (s *Scanner) parts(ctx context.Context, p plan) iter.Seq2[*part, error] {
 // reads all the time, and changing the number of cores for them would stop the world each time.
 func (p *plan) isBrief() bool {
 	const briefRows, briefBytes = 2048, 128 << 10
+	if slices.ContainsFunc(p.files, func(f table.DataFile) bool { return p.overlaps(f.First, f.Last) }) {
+		return false
+	}
 	var count, bytes int64
 	for _, w := range p.writes {
 		if count, bytes = count+w.Rows, bytes+w.File.Length; count > briefRows || bytes > briefBytes {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(p.files, func(f table.DataFile) bool { return p.overlaps(f.First, f.Last) })
+	return true
 }
 
 // open fetches the footers and stripes of all wanted files side by side, so that a lookup

@@ -84,7 +84,10 @@ func (c *cursor) read(ctx context.Context) error {
 	p := plan{
 		table: c.source.ID, files: c.withLiveCopies(), tail: c.source.Tail, previewed: c.source.previewed,
 		after: c.version - 1, through: c.Version, selection: c.selection, window: c.window, large: c.scanner.fetched, cached: true,
-		removed: c.skip, lookup: c.lookup,
+		removed: c.skip, lookup: c.lookup, within: c.within,
+	}
+	if c.within.End != 0 {
+		p.tail = p.around(c.within).tail
 	}
 	reader := c.selection.Reader(p.after, p.through)
 	reader.Removed, reader.Found = c.skip, c.found

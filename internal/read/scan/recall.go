@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -15,7 +14,7 @@ import (
 // outcome is a finished share, as of a version. Nothing changes it.
 type outcome struct {
 	version uint64
-	slots   map[string]int32
+	slots   keySet
 	keys    []standing
 	beaten  table.RowSet // the settled rows that are dead
 }
@@ -36,7 +35,7 @@ func (c *contest) lookUp(ctx context.Context, where []string) error {
 	s := &share{contest: c, of: 1, room: largeFetch}
 	earlier, known := c.scanner.outcomes.Get(name)
 	if known && earlier.version <= c.Version {
-		s.from, s.slots = *earlier, maps.Clone(earlier.slots)
+		s.from, s.slots = *earlier, earlier.slots.clone()
 		s.dead.AddSet(earlier.beaten)
 	}
 	if err := s.findDead(ctx); err != nil {
@@ -52,23 +51,22 @@ func (c *contest) lookUp(ctx context.Context, where []string) error {
 		}
 	}
 	if s.from.version > 0 || !known && len(s.changes) >= minRecalled {
-		c.scanner.outcomes.Add(name, now, int64((1+len(now.keys))*(len(name)+entryOverhead)+now.beaten.Size()))
+		c.scanner.outcomes.Add(name, now, int64((1+len(now.keys))*(len(name)+entryOverhead)+now.beaten.Size()+now.slots.bytes()))
 	}
 	rows := shown.Finish()
-	if len(s.slots) == 0 || !c.keys.NamesOneKey() {
+	if s.slots.len() == 0 || !c.keys.NamesOneKey() {
 		c.leaveOut(table.RowRange(c.Below, c.source.Head.NextRow).Without(rows).Or(now.beaten))
 		return nil
 	}
 	if c.only(rows, c.Version); rows.IsEmpty() {
 		c.left = 0
 	}
-	c.lookup.sought[0].First, c.lookup.sought[0].End = rows.Bounds()
 	return nil
 }
 
 // recalled returns the standings to go on from, and puts the rows that they show among the changes, since those may yet be beaten.
 func (s *share) recalled() []standing {
-	keys := append(slices.Clone(s.from.keys), make([]standing, len(s.slots)-len(s.from.keys))...)
+	keys := append(slices.Clone(s.from.keys), make([]standing, s.slots.len()-len(s.from.keys))...)
 	for i := range s.from.keys {
 		if keys[i].row != nil {
 			s.changes, keys[i].row = append(s.changes, *keys[i].row), nil

@@ -122,10 +122,10 @@ func New(c Config) *Scanner {
 		wide:            newRoom(wideBytes),
 		compactionCores: semaphore.NewWeighted(int64(max(tuning.Cores/2, 1))),
 		groupBytes:      c.GroupBytes,
-		shareBytes:      cmp.Or(c.ShareBytes, shareBytes),
+		shareBytes:      cmp.Or(c.ShareBytes, tuning.Grown(shareBytes)),
 		outcomes:        lru.New[string, *outcome](lru.Config{Bytes: outcomeBytes, MaxIdle: idleLife, Sweeps: true}),
-		contests:        newRoom(2 * shareBytes),
-		settling:        newRoom(shareBytes),
+		contests:        newRoom(2 * tuning.Grown[int64](shareBytes)),
+		settling:        newRoom(tuning.Grown[int64](shareBytes)),
 		graves:          lru.New[cacheKey, table.Graves](lru.Config{Bytes: fetchedBytes, MaxIdle: idleLife, Sweeps: true, KeepNewest: true}),
 	}
 }
@@ -172,8 +172,10 @@ type Result struct {
 	removed   table.RowSets // the rows to leave out
 	// removedBy is the version as of which it does so. The rows of later removals must be shown.
 	removedBy uint64
-	found     func(table.RowID) // set only by a search
-	left      int64             // how many more rows the limit allows; negative for any number
+	// within, unless it is zero, says that removed has all other rows. That spares the read a look at each of them.
+	within rowcache.Range
+	found  func(table.RowID) // set only by a search
+	left   int64             // how many more rows the limit allows; negative for any number
 }
 
 // source is where one look at the catalog found a table's rows.

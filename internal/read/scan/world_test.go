@@ -150,7 +150,7 @@ func (w *world) checkpoint(t tester, files, records int) {
 		for _, earlier := range next.Files[:kept] {
 			before += earlier.Rows
 		}
-		if last := len(f.Columns) - 1; f.FirstRow != table.RowID(before) || f.Columns[last].Field != w.snap.Root.Schema.Leaves()[last].ID {
+		if last := len(f.Columns) - 1; f.FirstRow != table.RowID(before) || f.Columns[last].Field != w.snap.Root.Schema.Stored().Leaves()[last].ID {
 			t.Fatal("the file after ", before, " rows is described as ", f)
 		}
 		next.Files = append(next.Files[:kept], f)

@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -21,10 +22,11 @@ type draft struct {
 	objects map[string][]byte
 	since   int64 // the Time of its new snapshots
 	// removing is how many rows have left the table since its newest snapshot.
-	removing int64
-	mayLack  bool           // some of those may be in no file any more
-	uploads  []func() error // wait for copies that are still on their way
-	dead     table.RowSet   // see keyed.go
+	removing  int64
+	mayLack   bool           // some of those may be in no file any more
+	uploads   []func() error // wait for copies that are still on their way
+	dead      table.RowSet   // see keyed.go
+	awaitDead func() error   // Until it has returned, Removed and removing lack the dead rows.
 	// keepFiles puts off a new base for a while. It is for the load with which Java's client works out
 	// a DELETE of whole files again, and gives up if those have been merged with others.
 	keepFiles bool
@@ -38,9 +40,7 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 		Schema: columnsOf(&snap.Root), Properties: snap.Root.Annotations.Properties, LastField: snap.Root.LastField, Generation: snap.Root.Generation,
 		Removed: max(int64(snap.Head.NextRow)-snap.Head.Rows, 0),
 	}}
-	if err := d.findDead(ctx); err != nil {
-		return nil, err
-	}
+	d.awaitDead = d.findDead(ctx)
 	if snap.Root.Generation >= table.RestoredGenerations {
 		id = drawID() // Engines may know its version as that of a lost snapshot.
 	}
@@ -64,7 +64,7 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 		}
 	}
 	if snap.Head.Rows+d.Removed == 0 && len(d.Snapshots) == 0 || after.Version == d.Version && d.serves(d.Version, snap.Epoch) {
-		return d, nil // The table has never had a row, or only the old end of the list has aged.
+		return d, d.awaitDead() // The table has never had a row, or only the old end of the list has aged.
 	}
 	listed := len(d.Snapshots)
 	changed, more := s.firstChange(ctx, snap, after.Version)
@@ -112,12 +112,16 @@ func (d *draft) extend(ctx context.Context, after uint64, id int64, several bool
 		return err
 	}
 	c := planCopies(manifest.Files, d.snap.Tail, after, d.snap.Root.Schema.Width())
-	newBase := after == 0 || d.removing > 0 || d.baseIsDue(c)
+	maySupersede := d.snap.Root.Keyed && len(c.rest)+len(c.whole)+len(c.newer) > 0
+	if !maySupersede && d.awaitDead() != nil {
+		return d.awaitDead()
+	}
+	newBase := after == 0 || maySupersede || d.removing > 0 || d.baseIsDue(c)
 	if !newBase {
 		c.older = nil
 	}
 	files, uploads, err := d.server.copy(ctx, d.snap, c)
-	if err != nil {
+	if err = cmp.Or(err, d.awaitDead()); err != nil {
 		return err
 	}
 	d.uploads = uploads

@@ -3,22 +3,34 @@ package iceberg
 import (
 	"context"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// findDead notes the rows of a keyed table that are dead, but not yet settled. Engines get position deletes for them as for
-// any removed row. No dead row ever comes back, so Removed still only rises.
-func (d *draft) findDead(ctx context.Context) error {
+// findDead begins to look for the rows of a keyed table that are dead, but not yet settled. That takes about as long as to copy the tail, so the two overlap.
+// Engines get position deletes for those rows as for any removed one. No dead row ever comes back, so Removed still only rises.
+func (d *draft) findDead(ctx context.Context) (await func() error) {
 	if !d.snap.Root.Keyed {
-		return nil
+		return func() error { return nil }
 	}
-	manifest, err := d.server.cfg.Archive.Manifest(ctx, d.snap.Root)
-	if err == nil {
-		d.dead, err = d.server.cfg.Removals.Dead(ctx, d.snap, manifest)
-	}
-	d.Removed += d.dead.Len()
-	return err
+	var search errgroup.Group
+	search.Go(func() error {
+		manifest, err := d.server.cfg.Archive.Manifest(ctx, d.snap.Root)
+		if err == nil {
+			d.dead, err = d.server.cfg.Removals.Dead(ctx, d.snap, manifest)
+		}
+		return err
+	})
+	return sync.OnceValue(func() error {
+		err := search.Wait()
+		if d.Removed += d.dead.Len(); len(d.Snapshots) > 0 {
+			d.removing += d.dead.Len()
+		}
+		return err
+	})
 }
 
 // rows returns how many the table shows.
