@@ -46,9 +46,6 @@ func (r *Record) Placed() iter.Seq[Placed] {
 	}
 }
 
-// PartitionKey returns the columns from which the partition of a row follows, unless it came from Kafka. Only a keyed table has any.
-func (r *Root) PartitionKey() []FieldID { return nil }
-
 // PartitionSet has one bit for each partition.
 type PartitionSet uint16
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
@@ -484,5 +485,52 @@ func TestConsumersThatAreBehindAndDoNotReadHoldLittleMemory(t *testing.T) {
 	}
 	if peak := s.PeakMiB("node-1"); peak > 1024 && !cluster.Race() {
 		t.Errorf("the node took %d MiB", peak)
+	}
+}
+
+func TestAKeyedTableGivesEveryChangeAndKeepsAKeyInOnePartition(t *testing.T) {
+	const keys = 100
+	s := start(t, 1, "TURNTABLE_EPOCH_LENGTH=1s")
+	s.call("PUT", "/v1/tables/k", `{"columns": [{"name": "v", "type": "long", "required": true}, {"name": "id", "type": "int", "required": true}], "key": ["id"]}`)
+	want := map[string][]string{}
+	for _, row := range []string{`{"v":1,"id":%d}`, `{"v":2,"id":%d}`, `{"v":null,"id":%d,"_turntable_deleted":true}`} {
+		var lines []string
+		for id := range keys {
+			key := fmt.Sprintf(`{"id":%d}`, id)
+			lines = append(lines, fmt.Sprintf(row, id))
+			want[key] = append(want[key], lines[id])
+		}
+		s.call("POST", "/v1/tables/k/rows", strings.Join(lines, "\n"))
+	}
+	tombstone := producer.Batch{Topic: "k", ID: -1, Time: time.Now(), Values: [][]byte{nil}, Rest: func(_ int, r *kmsg.Record) { r.Key = []byte(`{"id": -1}`) }}
+	s.connect(0).send(tombstone).expect(ok)
+	want[`{"id": -1}`] = []string{`{"v":null,"id":-1,"_turntable_deleted":true}`}
+	read := func() (all [kafka.Partitions][]message) {
+		c, got := s.connect(0), map[string][]string{}
+		for partition := range int32(kafka.Partitions) {
+			own := map[string][]string{}
+			all[partition] = c.fetch("k", partition, 0)
+			for _, m := range all[partition] {
+				own[string(m.Key)] = append(own[string(m.Key)], m.Value)
+			}
+			if maps.Copy(got, own); len(own) == 0 || c.offsetAt("k", partition, 0) != all[partition][0].Offset {
+				t.Fatalf("partition %d has %v", partition, all[partition])
+			}
+		}
+		if !reflect.DeepEqual(got, want) {
+			t.Fatalf("got %v", got)
+		}
+		return all
+	}
+	before := read()
+	s.call("PATCH", "/v1/tables/k/columns/id", `{"type": "long"}`)
+	cluster.Eventually(t, 2*patience, func() error {
+		if !bytes.Contains(s.call("GET", "/v1/tables/k/versions", ""), []byte("checkpoint")) {
+			return errors.New("there is no checkpoint")
+		}
+		return nil
+	})
+	if after := read(); !reflect.DeepEqual(before, after) {
+		t.Errorf("%v became %v", before, after)
 	}
 }

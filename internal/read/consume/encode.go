@@ -111,8 +111,8 @@ func (e *encoder) add(ctx context.Context, b *placedRows) (err error) {
 
 func (e *encoder) beginRecord(b *placedRows, row int) {
 	e.last = b.places[row]
-	if key := e.root.PartitionKey(); key != nil && b.kafka[table.KafkaPartition].IsNull(row) {
-		e.headers = appendKey(e.headers[:0], b.Batch, row, key)
+	if e.root.Keyed && b.kafka[table.KafkaPartition].IsNull(row) {
+		e.headers = appendKey(e.headers[:0], &b.key, row)
 		e.key = append(binary.AppendVarint(e.key[:0], int64(len(e.headers))), e.headers...)
 	} else {
 		e.key = appendBytes(e.key[:0], &b.kafka[table.KafkaKey], row)
@@ -131,10 +131,9 @@ func (e *encoder) beginRecord(b *placedRows, row int) {
 }
 
 // appendKey appends an object of a row's key columns, as a tombstone's key is.
-func appendKey(dst []byte, b *rows.Batch, row int, key []table.FieldID) []byte {
+func appendKey(dst []byte, b *rows.Batch, row int) []byte {
 	separator := byte('{')
-	for _, field := range key {
-		c := b.Schema.Field(field)
+	for c := range b.Columns {
 		dst = append(rows.AppendString(append(dst, separator), []byte(b.Schema[c].Name)), ':')
 		dst, separator = b.Columns[c].StreamJSON(dst, row, keepText), ','
 	}
@@ -151,7 +150,7 @@ func appendBytes(dst []byte, v *rows.Vector, row int) []byte {
 // appendFramed fails only while the registry does not answer.
 func (e *encoder) appendFramed(ctx context.Context, dst []byte, b *placedRows, row int) (_ []byte, err error) {
 	if e.framer == nil {
-		e.framer, e.schemas = framed.NewEncoder(e.root.Schema, e.root.Intake), map[uint32]*framed.Schema{}
+		e.framer, e.schemas = framed.NewEncoder(b.Schema, e.root.Intake), map[uint32]*framed.Schema{}
 	}
 	frame := b.kafka[table.KafkaFrame].Bytes(row)
 	id, _ := framed.ID(frame)

@@ -153,22 +153,20 @@ func viewOf(snap *table.Snapshot, m *archive.Manifest) *view {
 	return v.with(&snap.Root, snap.Tail)
 }
 
-func (v *view) keyed() bool { return v.Root.PartitionKey() != nil }
-
 // with returns the view after the records that follow v.
 func (v view) with(root *table.Root, records []table.Record) *view {
 	v.Root = *root
 	v.Root.Manifest, v.Root.Through = "", 0
 	for i := range records {
 		r := &records[i]
-		v.ends.Add(r, v.keyed())
+		v.ends.Add(r, v.Root.Keyed)
 		if v.Head = r.Head(); r.Kind == table.Expire && r.Removed() > 0 {
 			v.expiredAt, v.expiredBelow = r.Version, r.Position()
 		}
 	}
 	all, old := slices.Concat(v.Tail, records), 0
 	for ; old < len(all) && (len(all)-old > maxRecent || v.Head.Time-all[old].Time > recentMicroseconds); old++ {
-		v.endsBeforeTail.Add(&all[old], v.keyed())
+		v.endsBeforeTail.Add(&all[old], v.Root.Keyed)
 	}
 	if v.Tail = all[old:]; old > len(v.Tail) {
 		v.Tail = slices.Clone(v.Tail)
@@ -199,7 +197,7 @@ func (v *view) next(partition int32, position int64) (int64, bool) {
 	later := sort.Search(len(v.Tail), func(i int) bool { return v.Tail[i].Position() > position })
 	for i := max(later-1, 0); i < len(v.Tail); i++ {
 		for w := range v.Tail[i].Placed() {
-			if w.EndPosition() > position && w.Partitions(v.keyed()).Has(partition) {
+			if w.EndPosition() > position && w.Partitions(v.Root.Keyed).Has(partition) {
 				return max(position, w.Position), true
 			}
 		}
@@ -216,7 +214,7 @@ func (l *log) advance(id table.ID, root *table.Root, records []table.Record, beg
 	}
 	records = records[sort.Search(len(records), func(i int) bool { return records[i].Version > old.Head.Version }):]
 	for i := range records {
-		if r := &records[i]; r.Removed() > 0 {
+		if r := &records[i]; r.Removed() > 0 && !root.Keyed {
 			l.drop(func(c *chunk) bool { return c.mayHave(r.Change.Removal) })
 		}
 	}

@@ -166,10 +166,6 @@ func (t *timeSearch) amongOtherRows(ctx context.Context) error {
 		return nil
 	}
 	r, err := first(t.fromTime(ctx, t.milliseconds*1000))
-	var key table.Schema
-	for _, field := range t.Root.PartitionKey() {
-		key = append(key, t.Root.Schema[t.Root.Schema.Field(field)])
-	}
 	for p, span := (plan{to: r.Position()}), int64(1024); err == nil && t.open(p.to) != 0; span = min(8*span, maxSpan) {
 		open := t.open(p.to)
 		p, err = t.plan(ctx, p.to, p.to+span, func(w *table.Write) table.PartitionSet {
@@ -179,14 +175,14 @@ func (t *timeSearch) amongOtherRows(ctx context.Context) error {
 			return open
 		})
 		if err == nil {
-			err = t.amongPlanned(ctx, &p, key)
+			err = t.amongPlanned(ctx, &p)
 		}
 	}
 	return err
 }
 
-func (t *timeSearch) amongPlanned(ctx context.Context, p *plan, key table.Schema) error {
-	for b, err := range t.rows(ctx, p, key) {
+func (t *timeSearch) amongPlanned(ctx context.Context, p *plan) error {
+	for b, err := range t.rows(ctx, p, t.Root.Schema.Key()) {
 		if err != nil {
 			return err
 		}
@@ -247,7 +243,7 @@ func (c *lagCount) count(ctx context.Context, s *source) error {
 			return err
 		}
 		for w := range r.Placed() {
-			partitions, share := w.Partitions(s.keyed()), 1.0
+			partitions, share := w.Partitions(s.Root.Keyed), 1.0
 			if partitions == table.AllPartitions {
 				share /= table.Partitions
 			}

@@ -64,8 +64,6 @@ func (l *log) read(ctx context.Context, work func(*source) error) error {
 	return err
 }
 
-func (s *source) keyed() bool { return s.Root.PartitionKey() != nil }
-
 // mark is a version, and the value that a measure has after it, or about that.
 type mark struct {
 	version uint64
@@ -181,7 +179,7 @@ func (s *source) plan(ctx context.Context, from, to int64, wanted func(*table.Wr
 			if w.Rows == 0 || w.EndPosition() <= from || w.Position >= p.to {
 				continue
 			}
-			partitions, first, end := w.Partitions(s.keyed()), w.FirstRow, w.FirstRow+table.RowID(w.Rows)
+			partitions, first, end := w.Partitions(s.Root.Keyed), w.FirstRow, w.FirstRow+table.RowID(w.Rows)
 			if partitions&wanted(w.Write) == 0 {
 				continue
 			} else if len(p.pieces) == 0 {
@@ -210,6 +208,7 @@ type place struct {
 // placedRows is a batch of a table's columns, the same rows' Kafka columns, and each row's place. It is valid until the next.
 type placedRows struct {
 	*rows.Batch
+	key    rows.Batch // those of the columns, in a keyed table
 	kafka  []rows.Vector
 	places []place
 }
@@ -228,7 +227,10 @@ func (s *source) rows(ctx context.Context, p *plan, columns table.Schema) iter.S
 				return
 			}
 			out.Batch, out.kafka = &rows.Batch{Schema: b.Schema[:len(columns)], Columns: b.Columns[:len(columns)], Rows: b.Rows}, b.Columns[len(columns):]
-			if pieces = out.place(pieces, s.Root.PartitionKey()); !yield(out, nil) {
+			if s.Root.Keyed {
+				out.Schema, out.Columns = out.Schema.Writable(), append(slices.Clip(out.Columns), out.kafka[len(table.KafkaSchema)])
+			}
+			if pieces = out.place(pieces); !yield(out, nil) {
 				return
 			}
 		}
@@ -253,24 +255,32 @@ func (s *source) endRowAt(version uint64) table.RowID {
 }
 
 // scan leaves out the removed rows, and adds each row's id as the last column.
+// A keyed table's consumers get every change until it is erased, and table.DeletedColumn comes before the id.
 func (s *source) scan(ctx context.Context, schema table.Schema, where, columns []string, r scan.Range) iter.Seq2[*rows.Batch, error] {
 	selection, err := rows.NewSelection(schema, where, columns)
 	var removed table.RowSets
-	if err == nil {
+	if err == nil && s.Root.Keyed {
+		removed, err = s.Scanner.Removed(ctx, &s.Snapshot, s.manifest, 0)
+	} else if err == nil {
 		removed, err = s.Scanner.Removed(ctx, &s.Snapshot, s.manifest, s.Head.Version)
 	}
 	if err != nil {
 		return func(yield func(*rows.Batch, error) bool) { yield(nil, err) }
 	}
-	r.Skip = append(r.Skip, removed...)
-	return s.Scanner.ReadRange(&s.Snapshot, s.manifest, selection.WithRowID(), r).Batches(ctx)
+	if r.Skip, selection = append(r.Skip, removed...), selection.WithRowID(); schema.IsKeyed() {
+		selection = selection.OfChanges()
+	}
+	return s.Scanner.ReadRange(&s.Snapshot, s.manifest, selection, r).Batches(ctx)
 }
 
 // place fills in the places, and returns the pieces that may have later rows.
-func (b *placedRows) place(pieces []piece, key []table.FieldID) []piece {
-	ids, shifts := &b.kafka[len(table.KafkaSchema)], &b.kafka[table.KafkaShift]
+func (b *placedRows) place(pieces []piece) []piece {
+	ids, shifts := &b.kafka[len(b.kafka)-1], &b.kafka[table.KafkaShift]
 	times, rawTimes := &b.kafka[table.KafkaTimestamp], &b.kafka[table.KafkaRawTimestamp]
-	b.places = b.places[:0]
+	b.places, b.key = b.places[:0], rows.Batch{Schema: b.Schema.Key(), Rows: b.Rows}
+	for _, c := range b.key.Schema {
+		b.key.Columns = append(b.key.Columns, b.Columns[b.Schema.Field(c.ID)])
+	}
 	var text []byte
 	for i := range b.Rows {
 		id := table.RowID(ids.Int(i))
@@ -288,10 +298,7 @@ func (b *placedRows) place(pieces []piece, key []table.FieldID) []piece {
 			at.timestamp = rawTimes.Int(i)
 		}
 		if p.partitions == table.AllPartitions {
-			text = text[:0]
-			for _, field := range key { // Without the names, which may change.
-				text = append(b.Columns[b.Schema.Field(field)].AppendText(text, i), 0)
-			}
+			text = rows.AppendKey(text[:0], b.key.Columns, i)
 			at.partition = int32(table.Checksum(text) % table.Partitions)
 		}
 		b.places = append(b.places, at)

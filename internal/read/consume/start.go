@@ -77,7 +77,7 @@ func (s *source) findStart(ctx context.Context, found *start) error {
 		} else if found.position = w.EndPosition(); gone < w.Rows {
 			found.position = w.Position + max(gone-w.ExtraLines, 0)
 		}
-		for partition := range w.Partitions(s.keyed()).All {
+		for partition := range w.Partitions(s.Root.Keyed).All {
 			found.ends.Positions[partition] = found.position
 		}
 	}
@@ -101,6 +101,10 @@ func (s *source) firstRowLeft(ctx context.Context, expiry uint64) (table.RowID, 
 	if err != nil {
 		return 0, err
 	}
+	most := r.FirstRow
+	if d := r.Change.Removal; s.Root.Keyed && d != nil && !d.Large { // The rows after those may all have been superseded a moment ago.
+		_, most = d.Rows.Bounds()
+	}
 	removed, err := s.Scanner.Removed(ctx, &s.Snapshot, s.manifest, expiry)
 	for i := 0; i <= len(s.manifest.Files) && err == nil; i++ {
 		stored := table.RowRange(s.manifest.Head.NextRow, s.Head.NextRow)
@@ -108,10 +112,10 @@ func (s *source) firstRowLeft(ctx context.Context, expiry uint64) (table.RowID, 
 			stored, err = s.Scanner.RowIDs(ctx, &s.manifest.Files[i])
 		}
 		if left := stored.Without(removed.Within(stored.Bounds())); !left.IsEmpty() {
-			return min(left.At(0), r.FirstRow), err
+			return min(left.At(0), most), err
 		}
 	}
-	return r.FirstRow, err
+	return most, err
 }
 
 // endsBefore returns the ends of the versions before r, given those at the head. It reads back until it has met every partition that has gone on since.
@@ -132,7 +136,7 @@ func (s *source) endsBefore(ctx context.Context, r *table.Record, newest *table.
 				return ends, err
 			}
 			position = min(position, r.Position())
-			if part.Add(&r, s.keyed()); r.Version == through {
+			if part.Add(&r, s.Root.Keyed); r.Version == through {
 				break
 			}
 		}
