@@ -131,6 +131,11 @@ func Run(ctx context.Context, c Config) (*Report, *history.Record, error) {
 			return nil, nil, err
 		}
 	}
+	if c.Shape.PeakDay && r.depots == nil && r.kafka == nil && r.gateways == nil {
+		if err := r.openPool(); err != nil {
+			return nil, nil, err
+		}
+	}
 	report, err := r.drive(ctx)
 	if err != nil {
 		return nil, nil, err

@@ -36,7 +36,7 @@ func newCluster(nodes []Node, token, caFile string) (*cluster, error) {
 	}
 	c := &cluster{bearer: "Bearer " + token, tls: config, http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
-		MaxIdleConnsPerHost: tokensAtOnce, IdleConnTimeout: 30 * time.Second, DisableCompression: true, ReadBufferSize: 64 << 10,
+		MaxIdleConnsPerHost: maxProbes, IdleConnTimeout: 90 * time.Second, DisableCompression: true, ReadBufferSize: 64 << 10,
 		// A machine that is gone sends no refusal, and would hold each attempt for all of its limit.
 		DialContext: (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 	}}}
