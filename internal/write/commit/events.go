@@ -29,6 +29,8 @@ type (
 		Convoys []table.Convoy
 		// Patience is how long they should wait for an earlier convoy.
 		Patience time.Duration
+
+		prepared []prepared // see Prepare
 	}
 	// ViewChanged brings a newer view. If this node is not in it, it is fenced.
 	ViewChanged struct {
@@ -37,6 +39,7 @@ type (
 		Zones   placement.Zones
 		Memory  int64 // of the smallest member
 		Format  table.Format
+		Groups  int // as in member.View
 	}
 	// QuorumChanged says whether the node reaches most of its peers, and the catalog.
 	QuorumChanged struct{ HasQuorum bool }
@@ -56,6 +59,7 @@ type (
 	}
 	// NamesLoaded answers LoadNames. Names is nil if it failed.
 	NamesLoaded struct {
+		Group table.Group
 		Table table.ID
 		Root  table.Root
 		Names table.OlderNames
@@ -118,6 +122,7 @@ type (
 	}
 	// LoadNames fetches the summary of a root's archived names.
 	LoadNames struct {
+		Group table.Group
 		Table table.ID
 		Root  table.Root
 		// Urgent: writes wait for it. Otherwise an older one still serves.
@@ -125,6 +130,7 @@ type (
 	}
 	// Lookup searches the archived names for one that their summary may hold.
 	Lookup struct {
+		Group   table.Group
 		Table   table.ID
 		Attempt table.Attempt
 		Name    table.Name
@@ -146,6 +152,7 @@ type (
 	PlaceWanted struct {
 		Table      table.ID
 		Generation uint64
+		For        table.Name // the delete's
 	}
 	// Answer ends some of the attempts that were submitted.
 	Answer struct{ Results []Result }
@@ -192,6 +199,7 @@ type Entry struct {
 	// Waited is how much of its deadline the write has spent in earlier packs. It stays on its origin.
 	Waited time.Duration
 	// InLane says that it has been described to an uploader, and so may land without being forwarded. It stays on its origin too.
+	// An entry that has outlived a history counts as such, since a restore may bring back what that history did with it.
 	InLane bool
 	// Relayed says that its uploader has put it into a convoy, and sent that to the holder.
 	Relayed bool
