@@ -202,6 +202,7 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 	imply(f.singleTable, map[string]string{"tables": "1"})
 	if c.Shape.PeakDay {
 		c.Shape.Rate = cmp.Or(c.Shape.Rate, f.scale*load.PeakRate)
+		c.Shape.Ramp = c.Warmup / 2
 		scale := c.Shape.Rate / load.PeakRate
 		imply(true, map[string]string{
 			"tables": fmt.Sprint(load.PeakTables), "depots": fmt.Sprint(load.PeakDepots),

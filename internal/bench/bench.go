@@ -8,15 +8,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/bench/history"
 	"github.com/turntable-db/turntable/internal/bench/load"
@@ -207,23 +204,6 @@ func prepare(ctx context.Context, c Config) (*run, error) {
 		return nil, err
 	}
 	return r, r.setRetention(ctx, fmt.Sprintf(`{"column": "scanned_at", "keep": %q}`, c.Retention))
-}
-
-func (r *run) createTables(ctx context.Context) error {
-	r.bases = make([]uint64, len(r.record.Tables))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(tablesAtOnce)
-	for t, name := range r.record.Tables {
-		group.Go(func() error {
-			return r.cluster.persist(ctx, attemptTimeout, func(ctx context.Context, node int) (err error) {
-				if err = r.cluster.call(ctx, node, http.MethodPut, "/v1/tables/"+name, load.Schema, discard); err == nil {
-					r.bases[t], err = r.cluster.version(ctx, node, name)
-				}
-				return err
-			})
-		})
-	}
-	return group.Wait()
 }
 
 func (r *run) hangUp() {

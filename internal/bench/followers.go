@@ -21,6 +21,7 @@ import (
 
 // Followers describes the clients that follow tables during a run.
 type Followers struct {
+	// Count is for each shard, but on the peak day for all of them.
 	Count int
 	// Tables is how many tables they are spread over evenly, the hottest first. Zero means all.
 	Tables int
@@ -77,6 +78,9 @@ func (r *run) startFollowers(ctx context.Context) {
 	}
 	unanswered := make(chan struct{}, connecting)
 	for i := range r.Followers.Count {
+		if r.Shape.PeakDay && i%r.Shape.Shards != r.Shape.Shard-1 {
+			continue
+		}
 		f := &follower{table: i % tables, moving: i%movingEvery == 0}
 		f.marks = []mark{{version: r.bases[f.table]}}
 		r.following.all = append(r.following.all, f)

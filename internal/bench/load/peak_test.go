@@ -40,3 +40,19 @@ func TestAHundredThousandTables(t *testing.T) {
 	}
 	near(t, "the last table", float64(highest), 100_000)
 }
+
+func TestARampRisesEvenlyToTheRate(t *testing.T) {
+	p, err := NewPlan(Shape{Rate: 40_000, Tables: 1, Names: Mixed, Shard: 1, Shards: 1, Ramp: 2 * time.Second}, 3, 3*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var bySecond [3]float64
+	for _, w := range p.Writes {
+		bySecond[w.Due/time.Second]++
+	}
+	for second, want := range []float64{10_000, 30_000, 40_000} {
+		if got := bySecond[second]; got < 0.95*want || got > 1.05*want {
+			t.Errorf("second %d has %.0f writes, want about %.0f", second, got, want)
+		}
+	}
+}

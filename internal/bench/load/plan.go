@@ -83,6 +83,8 @@ type Shape struct {
 	Seed    uint64    `json:"seed"`
 	// PeakDay gives the writes the sizes of the peak day, and deals them out among the tables as it does.
 	PeakDay bool `json:"peak_day,omitempty"`
+	// Ramp, if set, is the time in which the rate rises evenly from nothing.
+	Ramp time.Duration `json:"ramp,omitempty"`
 	// Surge, if set, is a time with another rate.
 	Surge Surge `json:"surge,omitzero"`
 	// OwnConnections, if set, gives each depot its own token and connection, and makes a tenth of
@@ -238,6 +240,9 @@ func (s Shape) next(due time.Duration, random *rand.Rand) time.Duration {
 	}
 	for {
 		due += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
+		if due < s.Ramp && random.Int64N(int64(s.Ramp)) >= int64(due) {
+			continue
+		}
 		if !s.has(Bursts) || due%period < time.Second || random.Float64() < lull/peak {
 			return due
 		}
