@@ -3,12 +3,38 @@ package catalog
 import (
 	"context"
 	"math"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// smallBytes are compacted in a moment.
-const smallBytes = 16 << 20
+// A compaction begins with a pass over etcd's index, which hardly ever lets go of its lock. Meanwhile etcd puts or deletes only about
+// ten keys in a millisecond, so one trim holds all swaps up for a tenth of a second (journal/r5-catalog-load.md). Compactions therefore
+// begin at multiples of CompactEvery by the clock, and trims keep out of the way. A wrong clock costs only time.
+const (
+	// CompactEvery is also how much history a compaction leaves.
+	CompactEvery = 5 * time.Second
+	// The pass takes less than a second for so many bytes.
+	passBytes = 64 << 20
+	// smallBytes are compacted in a moment.
+	smallBytes = 16 << 20
+)
+
+// UntilCompaction returns how long it is until the next may begin.
+func UntilCompaction() time.Duration {
+	now := time.Now()
+	return now.Truncate(CompactEvery).Add(CompactEvery).Sub(now)
+}
+
+// TrimDelay returns for how long a Trim should be put off, which is mostly 0. It needs WatchRoom to be running.
+func (c *Client) TrimDelay() time.Duration {
+	used := c.room.last.Load().GetDbSizeInUse()
+	pass := min(time.Duration(used)*(time.Second/passBytes), CompactEvery/2)
+	if used < smallBytes || CompactEvery-UntilCompaction() >= pass {
+		return 0
+	}
+	return pass // and not just what is left of it, or all would come at once
+}
 
 // Compact lets etcd forget the revisions before this one. Turntable never reads an old one.
 func (c *Client) Compact(ctx context.Context, revision int64) error {

@@ -87,8 +87,11 @@ func decodeLanded(lists []*mvccpb.KeyValue) (landed []Landed) {
 	return landed
 }
 
-// ForgetLanded removes the lists of the swaps up to the revision of a marker that has been recorded.
+// ForgetLanded removes the lists of the swaps up to the revision of a marker that has been recorded. While trims are put off, it leaves them for the next.
 func (c *Client) ForgetLanded(ctx context.Context, revision int64) error {
+	if c.TrimDelay() > 0 {
+		return nil
+	}
 	lists := getAll(landedPrefix)
 	lists.GetRequestRange().KeysOnly = true
 	resp, err := c.do(ctx, lists)

@@ -143,8 +143,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	if m.OnArchived != nil {
 		m.OnArchived(id, snap.Tail[:taken])
 	}
-	// If this fails, the next checkpoint or the garbage collector trims instead.
-	m.note("trim", id, m.Catalog.Trim(ctx, id, next.Through))
+	m.trim(ctx, id, next.Through)
 
 	done.manifest, done.behind = next, taken < len(snap.Tail)
 	if len(results) > 0 || next.Removed.Rows() != base.Removed.Rows() {
@@ -201,4 +200,19 @@ func (m *Maintainer) compactRows(ctx context.Context, snap *table.Snapshot, extr
 	}
 	m.metrics.compactedBytes.Add(float64(f.Size))
 	return f, nil
+}
+
+// trim deletes archived records from the catalog. If that fails, the next checkpoint or the garbage collector trims instead.
+func (m *Maintainer) trim(ctx context.Context, id table.ID, through uint64) {
+	trim := func() { m.note("trim", id, m.Catalog.Trim(ctx, id, through)) }
+	delay := m.TrimDelay()
+	if delay == 0 {
+		trim()
+		return
+	}
+	m.jobs.Go(func() {
+		if sleep(ctx, delay) {
+			trim()
+		}
+	})
 }

@@ -113,6 +113,8 @@ type Config struct {
 	RoomUsed func() float64
 	// Moved, if set, is the method of *catalog.Client. It saves reading idle tables.
 	Moved func(context.Context, []table.TailAfter) ([]table.ID, table.Epoch, error)
+	// TrimDelay, if set, is the method of *catalog.Client.
+	TrimDelay func() time.Duration
 	// Crowded, if set, reports whether all writes are refused until tails have become shorter.
 	Crowded func() bool
 	// Clock, if set, returns the time that most nodes agree on, or the zero time if that is not known.
@@ -202,6 +204,9 @@ func New(c Config) *Maintainer {
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.Hot == nil {
 		c.Hot = func() []table.ID { return nil }
+	}
+	if c.TrimDelay == nil {
+		c.TrimDelay = func() time.Duration { return 0 }
 	}
 	if c.Clock == nil {
 		c.Clock = func(context.Context) time.Time { return time.Time{} }

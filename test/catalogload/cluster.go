@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"sort"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 const (
 	nodes, columns = 12, 8
 	latency        = 5 * time.Millisecond // as with --cloud
+	markEvery      = 2 * time.Second
 	pollEvery      = 100 * time.Millisecond
 )
 
@@ -95,8 +97,10 @@ func (c *cluster) start(ctx context.Context) {
 			}
 		}()
 	}
-	go c.tend(ctx)
+	go compact(ctx, c.nodes[0])
+	go c.mark(ctx, c.nodes[0])
 	for _, node := range c.nodes {
+		go node.WatchRoom(ctx, true, slog.Default())
 		if *peakDay && *lookups > 0 {
 			tails := node.Tails(512<<20, func(table.Root) {})
 			go c.lookUp(ctx, tails)
@@ -105,12 +109,17 @@ func (c *cluster) start(ctx context.Context) {
 	}
 }
 
-func (c *cluster) tend(ctx context.Context) {
-	for client, revision := c.nodes[0], int64(1); sleep(ctx, 5*time.Second); revision = client.Revision() {
-		if c.size(ctx); client.RoomUsed() >= 0.5 || client.WorthCompacting() {
-			_ = client.Compact(ctx, revision)
+func compact(ctx context.Context, node *catalog.Client) {
+	for revision := int64(1); sleep(ctx, catalog.UntilCompaction()); revision = node.Revision() {
+		if node.RoomUsed() >= 0.5 || node.WorthCompacting() {
+			_ = node.Compact(ctx, revision)
 		}
-		c.check(client.ForgetLanded(ctx, revision))
+	}
+}
+
+func (c *cluster) mark(ctx context.Context, node *catalog.Client) {
+	for sleep(ctx, markEvery) {
+		c.check(node.ForgetLanded(ctx, node.Revision()))
 	}
 }
 

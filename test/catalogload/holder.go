@@ -97,7 +97,8 @@ func (h *holder) commit(ctx context.Context) {
 		}
 		for _, v := range s.Versions {
 			if h.tables[v.Table-1].landed.Store(v.Record.Version); v.Root != nil {
-				go func() { h.check(h.nodes[v.Table%nodes].Trim(ctx, v.Table, v.Root.Through)) }()
+				node := h.nodes[v.Table%nodes]
+				time.AfterFunc(node.TrimDelay(), func() { h.check(node.Trim(ctx, v.Table, v.Root.Through)) })
 			}
 		}
 	}

@@ -3,13 +3,13 @@ package node
 import (
 	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 const (
-	// compactEvery is also how much history a compaction leaves.
-	compactEvery, longestUncompacted = 5 * time.Second, 2 * time.Minute
+	longestUncompacted = 2 * time.Minute
 	// A dozen syncs of slowCatalogWrite put every node in doubt of the catalog.
 	slowCatalogWrite = 250 * time.Millisecond
 )
@@ -28,14 +28,11 @@ func (n *Node) catalogIsQuick() bool {
 	return !status.SlowCatalog && !status.NoCatalog && n.catalog.WritesWithin(n.ctx, slowCatalogWrite)
 }
 
-// tendCatalog advances the epoch and compacts etcd's history, when those are this node's jobs.
+// tendCatalog advances the epoch, when that is this node's job.
 func (n *Node) tendCatalog() {
 	var (
-		epoch     table.Epoch
-		seen      time.Time // when we first saw epoch; it began no later
-		revision  int64
-		compacted time.Time
-		due       time.Time // when to consider the next compaction
+		epoch table.Epoch
+		seen  time.Time // when we first saw epoch; it began no later
 	)
 	punctual := maintain.NeedsPunctualEpochs(n.config.EraseWithin, n.config.EpochLength)
 	look := func() {
@@ -50,28 +47,38 @@ func (n *Node) tendCatalog() {
 	}
 	for tick := time.Tick(min(time.Second, n.config.EpochLength/4)); ; {
 		look()
-		owns := n.ownsClusterJobs()
-		// A failure of either is only a delay, and is tried again.
-		if owns && time.Since(seen) >= n.epochLength() {
+		// A failure is only a delay, and is tried again.
+		if n.ownsClusterJobs() && time.Since(seen) >= n.epochLength() {
 			_ = n.catalog.AdvanceEpoch(n.ctx, epoch)
 			look()
-		}
-		if owns && n.config.CompactCatalog && time.Now().After(due) {
-			switch {
-			case !n.mustCompact(compacted) && !n.catalog.WorthCompacting():
-				revision = n.catalog.Revision()
-			case n.mustCompact(compacted) || n.catalogIsQuick():
-				if revision != 0 {
-					_ = n.catalog.Compact(n.ctx, revision)
-				}
-				revision, compacted = n.catalog.Revision(), time.Now()
-			}
-			due = time.Now().Add(compactEvery)
 		}
 		select {
 		case <-tick:
 		case <-n.ctx.Done():
 			return
+		}
+	}
+}
+
+// compactCatalog compacts etcd's history, when that is this node's job. A failure is only a delay.
+func (n *Node) compactCatalog() {
+	var (
+		revision  int64 // up to which the next compaction goes
+		compacted time.Time
+	)
+	for n.config.CompactCatalog {
+		select {
+		case <-time.After(catalog.UntilCompaction()):
+		case <-n.ctx.Done():
+			return
+		}
+		switch must := n.mustCompact(compacted); {
+		case !n.ownsClusterJobs():
+		case revision == 0, !must && !n.catalog.WorthCompacting():
+			revision = n.catalog.Revision()
+		case must || n.catalogIsQuick():
+			_ = n.catalog.Compact(n.ctx, revision)
+			revision, compacted = n.catalog.Revision(), time.Now()
 		}
 	}
 }

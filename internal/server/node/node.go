@@ -226,6 +226,7 @@ func (n *Node) start() {
 	n.background.Go(n.liveness.run)
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.tendCatalog)
+	n.background.Go(n.compactCatalog)
 	n.background.Go(func() { relayEpochs(n.ctx, n.catalog, n.config.EpochLength, n.writes.Epoch, n.relaysEpochs) })
 	n.guard.MakeRoom()
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
@@ -343,7 +344,7 @@ func (n *Node) connect() (err error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
 		Keeper: n.catalog, AwaitLog: n.writes.AwaitWholeLog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
-		FirstUnlogged: n.catalog.FirstUnlogged,
+		FirstUnlogged: n.catalog.FirstUnlogged, TrimDelay: n.catalog.TrimDelay,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
 	scanner.OnLostIndex = n.maintainer.LostIndex
