@@ -103,7 +103,7 @@ func putTable(id table.ID, root *table.Root) []*pb.RequestOp {
 }
 
 func putRecord(id table.ID, r *table.Record) *pb.RequestOp {
-	return put(versionKey(id, r.Version), table.Marshal(r.Proto()))
+	return put(versionKey(id, r.Version), table.Marshal(r.CatalogProto()))
 }
 
 // Trim deletes the records up to through, which a landed checkpoint must have archived. The

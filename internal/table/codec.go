@@ -331,6 +331,11 @@ func RecordFromProto(p *pb.Record) (r Record, err error) {
 			return r, err
 		}
 	}
+	if p.WriteColumns != nil {
+		if r.Writes, err = writesFromColumns(p.WriteColumns, p.Objects); err != nil || len(p.Writes) > 0 {
+			return r, cmp.Or(err, ErrMalformed)
+		}
+	}
 	r.Change, err = ChangeFromProto(p.Change)
 	r.Kind = r.Change.Kind
 	return r, err

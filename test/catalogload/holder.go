@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"strconv"
 	"sync/atomic"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/bench/load"
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -111,8 +111,8 @@ func (h *holder) addPack(ctx context.Context, s *table.Swap, p pack) (total int)
 		convoy := make([]table.Write, n)
 		for i := range convoy {
 			convoy[i] = table.Write{
-				Name: table.Name{Kind: table.ByKey, Key: strconv.FormatUint(rand.Uint64(), 10)}, Digest: rand.Uint64(), Rows: 5,
-				Attempt: table.Attempt{Origin: 1, Serial: rand.N[uint64](1 << 24)},
+				Name: newName(), Digest: rand.Uint64(), Rows: 5,
+				Attempt: table.Attempt{Origin: 1, Serial: 1<<24 + rand.N[uint64](1<<12)},
 				File:    table.File{Object: object, Offset: int64(total+i) * 300, Length: 300, Checksum: rand.Uint32()},
 			}
 		}
@@ -136,7 +136,7 @@ func (h *holder) archive(ctx context.Context, t *tableState) {
 }
 
 func add(s *table.Swap, t *tableState, change table.Change, writes []table.Write) {
-	r := &table.Record{Kind: change.Kind, Change: change, Writes: writes, Time: time.Now().UnixMicro(), Ticket: s.Ticket, Node: "node-1", Epoch: s.Oldest}
+	r := &table.Record{Kind: change.Kind, Change: change, Writes: writes, Time: time.Now().UnixMicro(), Ticket: s.Ticket, Node: "node-1", Epoch: s.Oldest, MadeIn: s.Oldest}
 	r.Follow(t.head)
 	v := table.Version{Table: t.id, Record: r}
 	if t.head = r.Head(); change.Kind != table.Append {
@@ -144,4 +144,12 @@ func add(s *table.Swap, t *tableState, change table.Change, writes []table.Write
 		v.Root = new(t.root)
 	}
 	s.Versions = append(s.Versions, v)
+}
+
+func newName() table.Name {
+	depot := fmt.Sprintf("depot-%d-3w5e11264sgsf", rand.N(load.PeakDepots))
+	if rand.N(2) == 0 {
+		return table.Name{Kind: table.ByProducer, Key: depot, Sequence: rand.N[uint64](300)}
+	}
+	return table.Name{Kind: table.ByKey, Key: fmt.Sprintf("%s:%x-%x", depot, rand.Uint64(), rand.Uint64())}
 }

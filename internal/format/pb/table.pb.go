@@ -1157,6 +1157,7 @@ type Record struct {
 	Cursor          *Cursor                `protobuf:"bytes,11,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	MadeIn          uint64                 `protobuf:"varint,12,opt,name=made_in,json=madeIn,proto3" json:"made_in,omitempty"`
 	Anchor          int64                  `protobuf:"varint,13,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	WriteColumns    *WriteColumns          `protobuf:"bytes,30,opt,name=write_columns,json=writeColumns,proto3" json:"write_columns,omitempty"` // from format 5 on, in place of writes
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1296,6 +1297,186 @@ func (x *Record) GetAnchor() int64 {
 	return 0
 }
 
+func (x *Record) GetWriteColumns() *WriteColumns {
+	if x != nil {
+		return x.WriteColumns
+	}
+	return nil
+}
+
+// Many writes, with a list for each field of Write. A list of sint64 may end early: its last value then repeats, or 0 if it has none.
+type WriteColumns struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digests       []uint64               `protobuf:"fixed64,1,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	Checksums     []uint32               `protobuf:"fixed32,2,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	Keys          []byte                 `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`              // one after the other
+	Compressed    bool                   `protobuf:"varint,4,opt,name=compressed,proto3" json:"compressed,omitempty"` // the keys are a zstd frame
+	KeyLengths    []int64                `protobuf:"zigzag64,5,rep,packed,name=key_lengths,json=keyLengths,proto3" json:"key_lengths,omitempty"`
+	NameKinds     []int64                `protobuf:"zigzag64,6,rep,packed,name=name_kinds,json=nameKinds,proto3" json:"name_kinds,omitempty"`
+	Sequences     []int64                `protobuf:"zigzag64,7,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	OriginSteps   []int64                `protobuf:"zigzag64,8,rep,packed,name=origin_steps,json=originSteps,proto3" json:"origin_steps,omitempty"` // from the write before
+	SerialSteps   []int64                `protobuf:"zigzag64,9,rep,packed,name=serial_steps,json=serialSteps,proto3" json:"serial_steps,omitempty"` // likewise
+	Rows          []int64                `protobuf:"zigzag64,10,rep,packed,name=rows,proto3" json:"rows,omitempty"`
+	Objects       []int64                `protobuf:"zigzag64,11,rep,packed,name=objects,proto3" json:"objects,omitempty"`
+	Gaps          []int64                `protobuf:"zigzag64,12,rep,packed,name=gaps,proto3" json:"gaps,omitempty"` // from the end of the write before to the offset
+	Lengths       []int64                `protobuf:"zigzag64,13,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	Rejects       []int64                `protobuf:"zigzag64,14,rep,packed,name=rejects,proto3" json:"rejects,omitempty"`
+	Partitions    []int64                `protobuf:"zigzag64,15,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	ExtraLines    []int64                `protobuf:"zigzag64,16,rep,packed,name=extra_lines,json=extraLines,proto3" json:"extra_lines,omitempty"`
+	DataSizes     []int64                `protobuf:"zigzag64,17,rep,packed,name=data_sizes,json=dataSizes,proto3" json:"data_sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteColumns) Reset() {
+	*x = WriteColumns{}
+	mi := &file_table_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteColumns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteColumns) ProtoMessage() {}
+
+func (x *WriteColumns) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteColumns.ProtoReflect.Descriptor instead.
+func (*WriteColumns) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WriteColumns) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetChecksums() []uint32 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
+	}
+	return false
+}
+
+func (x *WriteColumns) GetKeyLengths() []int64 {
+	if x != nil {
+		return x.KeyLengths
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetNameKinds() []int64 {
+	if x != nil {
+		return x.NameKinds
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetSequences() []int64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetOriginSteps() []int64 {
+	if x != nil {
+		return x.OriginSteps
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetSerialSteps() []int64 {
+	if x != nil {
+		return x.SerialSteps
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetRows() []int64 {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetObjects() []int64 {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetGaps() []int64 {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetLengths() []int64 {
+	if x != nil {
+		return x.Lengths
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetRejects() []int64 {
+	if x != nil {
+		return x.Rejects
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetPartitions() []int64 {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetExtraLines() []int64 {
+	if x != nil {
+		return x.ExtraLines
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetDataSizes() []int64 {
+	if x != nil {
+		return x.DataSizes
+	}
+	return nil
+}
+
 // How far a table has got in a lane.
 type Cursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1308,7 +1489,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1501,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1514,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{11}
+	return file_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cursor) GetRestoredIn() uint64 {
@@ -1373,7 +1554,7 @@ type Convoy struct {
 
 func (x *Convoy) Reset() {
 	*x = Convoy{}
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1566,7 @@ func (x *Convoy) String() string {
 func (*Convoy) ProtoMessage() {}
 
 func (x *Convoy) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1579,7 @@ func (x *Convoy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convoy.ProtoReflect.Descriptor instead.
 func (*Convoy) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{12}
+	return file_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Convoy) GetTable() uint64 {
@@ -1467,7 +1648,7 @@ type PackIndex struct {
 
 func (x *PackIndex) Reset() {
 	*x = PackIndex{}
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1660,7 @@ func (x *PackIndex) String() string {
 func (*PackIndex) ProtoMessage() {}
 
 func (x *PackIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1673,7 @@ func (x *PackIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackIndex.ProtoReflect.Descriptor instead.
 func (*PackIndex) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{13}
+	return file_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PackIndex) GetConvoys() []*Convoy {
@@ -1514,7 +1695,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1707,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1720,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{14}
+	return file_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *History) GetRestoredIn() uint64 {
@@ -1573,7 +1754,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1766,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1779,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{15}
+	return file_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lineage) GetForks() []*Lineage_Fork {
@@ -1622,7 +1803,7 @@ type Change_Alteration struct {
 
 func (x *Change_Alteration) Reset() {
 	*x = Change_Alteration{}
-	mi := &file_table_proto_msgTypes[18]
+	mi := &file_table_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1815,7 @@ func (x *Change_Alteration) String() string {
 func (*Change_Alteration) ProtoMessage() {}
 
 func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[18]
+	mi := &file_table_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1885,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_table_proto_msgTypes[19]
+	mi := &file_table_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1897,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[19]
+	mi := &file_table_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1953,7 @@ type Change_Checkpoint struct {
 
 func (x *Change_Checkpoint) Reset() {
 	*x = Change_Checkpoint{}
-	mi := &file_table_proto_msgTypes[20]
+	mi := &file_table_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1965,7 @@ func (x *Change_Checkpoint) String() string {
 func (*Change_Checkpoint) ProtoMessage() {}
 
 func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[20]
+	mi := &file_table_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +2019,7 @@ type Lineage_Fork struct {
 
 func (x *Lineage_Fork) Reset() {
 	*x = Lineage_Fork{}
-	mi := &file_table_proto_msgTypes[21]
+	mi := &file_table_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2031,7 @@ func (x *Lineage_Fork) String() string {
 func (*Lineage_Fork) ProtoMessage() {}
 
 func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[21]
+	mi := &file_table_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2044,7 @@ func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Fork.ProtoReflect.Descriptor instead.
 func (*Lineage_Fork) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{15, 0}
+	return file_table_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Lineage_Fork) GetHistory() *History {
@@ -2017,7 +2198,7 @@ const file_table_proto_rawDesc = "" +
 	"\bmanifest\x18\x02 \x01(\tR\bmanifest\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1a\n" +
 	"\bunerased\x18\x04 \x01(\x04R\bunerasedB\x06\n" +
-	"\x04kind\"\xe8\x03\n" +
+	"\x04kind\"\xa6\x04\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12)\n" +
@@ -2035,7 +2216,35 @@ const file_table_proto_rawDesc = "" +
 	"\frejects_held\x18\x0f \x01(\x03R\vrejectsHeld\x12)\n" +
 	"\x06cursor\x18\v \x01(\v2\x11.turntable.CursorR\x06cursor\x12\x17\n" +
 	"\amade_in\x18\f \x01(\x04R\x06madeIn\x12\x16\n" +
-	"\x06anchor\x18\r \x01(\x03R\x06anchorJ\x06\b\xe8\a\x10\xe9\a\"U\n" +
+	"\x06anchor\x18\r \x01(\x03R\x06anchor\x12<\n" +
+	"\rwrite_columns\x18\x1e \x01(\v2\x17.turntable.WriteColumnsR\fwriteColumnsJ\x06\b\xe8\a\x10\xe9\a\"\xf4\x03\n" +
+	"\fWriteColumns\x12\x18\n" +
+	"\adigests\x18\x01 \x03(\x06R\adigests\x12\x1c\n" +
+	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x12\x12\n" +
+	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\x04 \x01(\bR\n" +
+	"compressed\x12\x1f\n" +
+	"\vkey_lengths\x18\x05 \x03(\x12R\n" +
+	"keyLengths\x12\x1d\n" +
+	"\n" +
+	"name_kinds\x18\x06 \x03(\x12R\tnameKinds\x12\x1c\n" +
+	"\tsequences\x18\a \x03(\x12R\tsequences\x12!\n" +
+	"\forigin_steps\x18\b \x03(\x12R\voriginSteps\x12!\n" +
+	"\fserial_steps\x18\t \x03(\x12R\vserialSteps\x12\x12\n" +
+	"\x04rows\x18\n" +
+	" \x03(\x12R\x04rows\x12\x18\n" +
+	"\aobjects\x18\v \x03(\x12R\aobjects\x12\x12\n" +
+	"\x04gaps\x18\f \x03(\x12R\x04gaps\x12\x18\n" +
+	"\alengths\x18\r \x03(\x12R\alengths\x12\x18\n" +
+	"\arejects\x18\x0e \x03(\x12R\arejects\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x0f \x03(\x12R\n" +
+	"partitions\x12\x1f\n" +
+	"\vextra_lines\x18\x10 \x03(\x12R\n" +
+	"extraLines\x12\x1d\n" +
+	"\n" +
+	"data_sizes\x18\x11 \x03(\x12R\tdataSizes\"U\n" +
 	"\x06Cursor\x12\x1f\n" +
 	"\vrestored_in\x18\x01 \x01(\x04R\n" +
 	"restoredIn\x12\x12\n" +
@@ -2075,7 +2284,7 @@ func file_table_proto_rawDescGZIP() []byte {
 	return file_table_proto_rawDescData
 }
 
-var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_table_proto_goTypes = []any{
 	(*Ticket)(nil),            // 0: turntable.Ticket
 	(*GroupHead)(nil),         // 1: turntable.GroupHead
@@ -2088,17 +2297,18 @@ var file_table_proto_goTypes = []any{
 	(*Write)(nil),             // 8: turntable.Write
 	(*Change)(nil),            // 9: turntable.Change
 	(*Record)(nil),            // 10: turntable.Record
-	(*Cursor)(nil),            // 11: turntable.Cursor
-	(*Convoy)(nil),            // 12: turntable.Convoy
-	(*PackIndex)(nil),         // 13: turntable.PackIndex
-	(*History)(nil),           // 14: turntable.History
-	(*Lineage)(nil),           // 15: turntable.Lineage
-	nil,                       // 16: turntable.Annotations.PropertiesEntry
-	nil,                       // 17: turntable.Annotations.CommentsEntry
-	(*Change_Alteration)(nil), // 18: turntable.Change.Alteration
-	(*Change_Edit)(nil),       // 19: turntable.Change.Edit
-	(*Change_Checkpoint)(nil), // 20: turntable.Change.Checkpoint
-	(*Lineage_Fork)(nil),      // 21: turntable.Lineage.Fork
+	(*WriteColumns)(nil),      // 11: turntable.WriteColumns
+	(*Cursor)(nil),            // 12: turntable.Cursor
+	(*Convoy)(nil),            // 13: turntable.Convoy
+	(*PackIndex)(nil),         // 14: turntable.PackIndex
+	(*History)(nil),           // 15: turntable.History
+	(*Lineage)(nil),           // 16: turntable.Lineage
+	nil,                       // 17: turntable.Annotations.PropertiesEntry
+	nil,                       // 18: turntable.Annotations.CommentsEntry
+	(*Change_Alteration)(nil), // 19: turntable.Change.Alteration
+	(*Change_Edit)(nil),       // 20: turntable.Change.Edit
+	(*Change_Checkpoint)(nil), // 21: turntable.Change.Checkpoint
+	(*Lineage_Fork)(nil),      // 22: turntable.Lineage.Fork
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
@@ -2108,42 +2318,43 @@ var file_table_proto_depIdxs = []int32{
 	4,  // 4: turntable.Root.intake:type_name -> turntable.Intake
 	5,  // 5: turntable.Root.annotations:type_name -> turntable.Annotations
 	2,  // 6: turntable.Intake.renamed:type_name -> turntable.Column
-	16, // 7: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
-	17, // 8: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	17, // 7: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	18, // 8: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
 	6,  // 9: turntable.Removal.rule:type_name -> turntable.Retention
 	2,  // 10: turntable.Change.add_column:type_name -> turntable.Column
-	20, // 11: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	21, // 11: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
 	7,  // 12: turntable.Change.delete:type_name -> turntable.Removal
 	7,  // 13: turntable.Change.expire:type_name -> turntable.Removal
 	6,  // 14: turntable.Change.set_retention:type_name -> turntable.Retention
 	7,  // 15: turntable.Change.update:type_name -> turntable.Removal
-	18, // 16: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	18, // 17: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	18, // 18: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	18, // 19: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	18, // 20: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	18, // 21: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	18, // 22: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	18, // 23: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
-	19, // 24: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	19, // 16: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	19, // 17: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	19, // 18: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	19, // 19: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	19, // 20: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	19, // 21: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	19, // 22: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	19, // 23: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	20, // 24: turntable.Change.edit_table:type_name -> turntable.Change.Edit
 	0,  // 25: turntable.Record.ticket:type_name -> turntable.Ticket
 	8,  // 26: turntable.Record.writes:type_name -> turntable.Write
 	9,  // 27: turntable.Record.change:type_name -> turntable.Change
-	11, // 28: turntable.Record.cursor:type_name -> turntable.Cursor
-	11, // 29: turntable.Convoy.cursor:type_name -> turntable.Cursor
-	12, // 30: turntable.PackIndex.convoys:type_name -> turntable.Convoy
-	21, // 31: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
-	2,  // 32: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 33: turntable.Change.Alteration.was:type_name -> turntable.Column
-	9,  // 34: turntable.Change.Edit.steps:type_name -> turntable.Change
-	5,  // 35: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
-	5,  // 36: turntable.Change.Edit.former:type_name -> turntable.Annotations
-	14, // 37: turntable.Lineage.Fork.history:type_name -> turntable.History
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	12, // 28: turntable.Record.cursor:type_name -> turntable.Cursor
+	11, // 29: turntable.Record.write_columns:type_name -> turntable.WriteColumns
+	12, // 30: turntable.Convoy.cursor:type_name -> turntable.Cursor
+	13, // 31: turntable.PackIndex.convoys:type_name -> turntable.Convoy
+	22, // 32: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
+	2,  // 33: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 34: turntable.Change.Alteration.was:type_name -> turntable.Column
+	9,  // 35: turntable.Change.Edit.steps:type_name -> turntable.Change
+	5,  // 36: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	5,  // 37: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	15, // 38: turntable.Lineage.Fork.history:type_name -> turntable.History
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -2174,7 +2385,7 @@ func file_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_table_proto_rawDesc), len(file_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
