@@ -4,6 +4,7 @@
 // It speaks etcd's gRPC API directly, because etcd's own client spreads requests over
 // all members and keeps sending to one that has gone silent. This one talks to the
 // leader, which saves a hop on every swap, and looks for another as soon as a call fails.
+// Only busy readers use the other members: see followers.go.
 package catalog
 
 import (
@@ -186,7 +187,7 @@ func (c *Client) sendOnce(ctx context.Context, timeout time.Duration, req *pb.Tx
 	defer cancel()
 	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
 	lastRestore := c.lastRestore.Load()
-	to := c.router.current()
+	to := c.router.memberFor(ctx)
 	resp, err := to.kv.Txn(call, ifFormatKnown(ifNotRestored(req, lastRestore)), lifeOptions(ctx)...)
 	if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
 		c.room.full.Store(true)
@@ -235,7 +236,7 @@ func (c *Client) retry(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse
 	}
 	defer release()
 	for {
-		resp, err := c.txn(ctx, min(callTimeout, time.Until(deadline)), req)
+		resp, err := c.txnAnywhere(ctx, min(callTimeout, time.Until(deadline)), req)
 		if err == nil || ctx.Err() != nil || c.barriers.rewound.Load() != nil || errors.Is(err, errWrongPassword) || errors.Is(err, errFull) ||
 			time.Until(deadline) < 2*retryPause {
 			return resp, err

@@ -20,7 +20,7 @@ const (
 // every 126 tables. A table that has not moved costs etcd only a look at its index.
 func (c *Client) News(ctx context.Context, tables []table.TailAfter) ([]table.News, error) {
 	news := make([]table.News, len(tables))
-	calls, ctx := errgroup.WithContext(ctx)
+	calls, ctx := errgroup.WithContext(forReaders(ctx))
 	calls.SetLimit(newsCalls)
 	for first := 0; first < len(tables); first += maxOperations {
 		some := tables[first:min(first+maxOperations, len(tables))]

@@ -57,16 +57,17 @@ func newReign(term uint64) *reign {
 
 // router keeps calls pointed at the catalog's leader, or failing that at a member that has one.
 type router struct {
-	config Config
-	all    []*endpoint // owned by run
-	chosen atomic.Pointer[endpoint]
-	reign  atomic.Pointer[reign]
-	term   atomic.Uint64
-	nudge  chan struct{}
-	stop   context.CancelFunc
-	done   sync.WaitGroup
-	open   socket.Open
-	pace   pace
+	config    Config
+	all       []*endpoint // owned by run
+	chosen    atomic.Pointer[endpoint]
+	reign     atomic.Pointer[reign]
+	term      atomic.Uint64
+	nudge     chan struct{}
+	stop      context.CancelFunc
+	done      sync.WaitGroup
+	open      socket.Open
+	pace      pace
+	followers followers
 	// guessing is set once etcd has refused to say who leads.
 	guessing atomic.Bool
 }
@@ -258,6 +259,7 @@ func (r *router) survey(ctx context.Context) bool {
 	}
 	was := r.current()
 	var chosen sighting
+	following := map[*endpoint]uint64{}
 	for unheard := len(r.all); unheard > 0; {
 		got := <-reports
 		e := got.from
@@ -271,6 +273,9 @@ func (r *router) survey(ctx context.Context) bool {
 			continue
 		}
 		e.silent = time.Time{}
+		if following[e] = got.seen.term; got.seen.best {
+			delete(following, e)
+		}
 		if got.seen.rank() > chosen.rank() {
 			chosen = got.seen
 			r.chosen.Store(e)
@@ -279,6 +284,7 @@ func (r *router) survey(ctx context.Context) bool {
 			r.crown(chosen.term)
 		}
 	}
+	r.followers.found(following, chosen)
 	for i, e := range r.all {
 		// Closing the connection that we have left also ends the calls that hang on it.
 		left := e == was && e != r.current()

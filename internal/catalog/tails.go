@@ -179,7 +179,7 @@ func (t *Tails) end(r *sharedRead, err error) {
 
 // chargedTo returns a context for calls that count against a table. If they counted against a token, all readers would wait behind that one's other calls.
 func chargedTo(name string) context.Context {
-	return limit.WithRequest(context.Background(), limit.Client{Table: name}, nil)
+	return limit.WithRequest(forReaders(context.Background()), limit.Client{Table: name}, nil)
 }
 
 // readTogether continues some kept tails in one call. A name leads to the same table for as long as that table's root is unchanged.
