@@ -2,14 +2,12 @@ package catalog
 
 import (
 	"context"
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc"
 )
 
 // counter is a member that counts its transactions. The first leads.
@@ -35,21 +33,8 @@ func (m *counter) Txn(ctx context.Context, _ *pb.TxnRequest) (*pb.TxnResponse, e
 }
 
 func TestHeavyReadsLeaveTheLeaderAndComeBackIfTheFollowerHangs(t *testing.T) {
-	var config Config
 	leader, follower := &counter{id: 1}, &counter{id: 2}
-	for _, member := range []*counter{leader, follower} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		server := grpc.NewServer()
-		pb.RegisterKVServer(server, member)
-		pb.RegisterMaintenanceServer(server, member)
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
-		config.Endpoints = append(config.Endpoints, "http://"+listener.Addr().String())
-	}
-	c, err := Open(config)
+	c, err := Open(Config{Endpoints: []string{serve(t, leader), serve(t, follower)}})
 	if err != nil {
 		t.Fatal(err)
 	}

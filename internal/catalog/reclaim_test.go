@@ -44,7 +44,11 @@ func (m *fullMember) Txn(_ context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	return &pb.TxnResponse{Header: &pb.ResponseHeader{}, Succeeded: true}, nil
 }
 
-func (m *fullMember) open(t *testing.T) *Client {
+// serve returns the URL of a fake member.
+func serve(t *testing.T, m interface {
+	pb.KVServer
+	pb.MaintenanceServer
+}) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -54,7 +58,11 @@ func (m *fullMember) open(t *testing.T) *Client {
 	pb.RegisterMaintenanceServer(server, m)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	c, err := Open(Config{Endpoints: []string{"http://" + listener.Addr().String()}})
+	return "http://" + listener.Addr().String()
+}
+
+func (m *fullMember) open(t *testing.T) *Client {
+	c, err := Open(Config{Endpoints: []string{serve(t, m)}})
 	if err != nil {
 		t.Fatal(err)
 	}
