@@ -53,3 +53,22 @@ func decodeNews(resp *pb.TxnResponse, i int, after uint64) (news table.News) {
 	}
 	return news
 }
+
+// News is Client.News, but does not fetch again the records that readers have brought. They are shared, and must not be changed.
+func (t *Tails) News(ctx context.Context, tables []table.TailAfter) ([]table.News, error) {
+	known, rest := make([][]table.Record, len(tables)), slices.Clone(tables)
+	for i, asked := range tables {
+		name, _ := t.names.Get(asked.Table)
+		k, _ := t.kept.Get(name)
+		if records := recordsAfter(k.Tail, asked.Version); k.ID == asked.Table && len(records) <= newsRecords && len(records) > 0 && records[0].Version == asked.Version+1 {
+			known[i], rest[i].Version = records, k.Head.Version
+		}
+	}
+	news, err := t.client.News(ctx, rest)
+	for i := range news {
+		if known[i] != nil && !news[i].Incomplete {
+			news[i].Records = slices.Concat(known[i], news[i].Records)
+		}
+	}
+	return news, err
+}

@@ -151,6 +151,10 @@ func TestReadersOfManyTablesShareCallsAndGetEachRecordOnce(t *testing.T) {
 	if readAll(10); received.Load() > 2*recordBytes*int64(len(c.tables)) {
 		t.Errorf("the readers took %d bytes", received.Load())
 	}
+	received.Store(0)
+	if news, err := tails.News(t.Context(), []table.TailAfter{{Table: 1}}); err != nil || len(news[0].Records) != 1 || received.Load() > recordBytes {
+		t.Errorf("a follower's poll took %d bytes: %v", received.Load(), err)
+	}
 	calls.Store(0)
 	if readAll(1); calls.Load() > int64(len(c.tables)/2) {
 		t.Errorf("the readers took %d calls", calls.Load())
@@ -186,6 +190,17 @@ func TestASharedReadIsLikeAPlainOneWhateverHasHappenedSinceTheLast(t *testing.T)
 		got, err := tails.Read(catalog.Showing(t.Context()), "t0", after)
 		if got.Tail = append([]table.Record{}, got.Tail...); err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("step %d, after %d: got %+v and %v, want %+v", step, after, got, err, want)
+		}
+		for _, s := range c.tables {
+			asked := []table.TailAfter{{Table: s.ID, Version: s.Head.Version - min(s.Head.Version, random.Uint64N(30))}}
+			plain, err := c.News(t.Context(), asked)
+			must(t, err)
+			news, err := tails.News(t.Context(), asked)
+			must(t, err)
+			isWhole := uint64(len(news[0].Records)) == s.Head.Version-asked[0].Version // It may still have records that are trimmed.
+			if knowsMore := plain[0].Incomplete && isWhole; !knowsMore && !reflect.DeepEqual(news, plain) {
+				t.Fatalf("step %d: the news of %+v are %+v, not %+v", step, asked, news, plain)
+			}
 		}
 	}
 }

@@ -41,6 +41,7 @@ type Tails struct {
 	prefetch func(table.Root)
 	shows    singleflight.Group
 	kept     *lru.Cache[string, keptTail] // An entry is changed only by its name's read.
+	names    *lru.Cache[table.ID, string] // under which each table was last kept
 
 	mu          sync.Mutex
 	waiting     map[string]*sharedRead // not begun
@@ -79,7 +80,8 @@ func (k *keptTail) worthContinuing(after uint64) bool {
 func (c *Client) Tails(bytes int64, prefetch func(table.Root)) *Tails {
 	return &Tails{
 		client: c, prefetch: prefetch, waiting: map[string]*sharedRead{}, begun: map[string]bool{},
-		kept: lru.New[string, keptTail](lru.Config{Bytes: bytes, MaxIdle: tailIdleLife, Sweeps: true}),
+		names: lru.New[table.ID, string](lru.Config{Bytes: maxRememberedIDs * rememberedIDBytes}),
+		kept:  lru.New[string, keptTail](lru.Config{Bytes: bytes, MaxIdle: tailIdleLife, Sweeps: true}),
 	}
 }
 
@@ -223,6 +225,7 @@ func (t *Tails) readAlone(r *sharedRead) {
 		s, err := t.client.Read(chargedTo(r.name), r.name, version)
 		if err == nil {
 			r.kept.add(s)
+			t.names.Add(s.ID, r.name, rememberedIDBytes)
 		}
 		return err
 	}
