@@ -29,6 +29,8 @@ type (
 		Convoys []table.Convoy
 		// Patience is how long they should wait for an earlier convoy.
 		Patience time.Duration
+
+		prepared []prepared // see Prepare
 	}
 	// ViewChanged brings a newer view. If this node is not in it, it is fenced.
 	ViewChanged struct {
@@ -37,6 +39,7 @@ type (
 		Zones   placement.Zones
 		Memory  int64 // of the smallest member
 		Format  table.Format
+		Groups  int // as in member.View
 	}
 	// QuorumChanged says whether the node reaches most of its peers, and the catalog.
 	QuorumChanged struct{ HasQuorum bool }
@@ -56,6 +59,7 @@ type (
 	}
 	// NamesLoaded answers LoadNames. Names is nil if it failed.
 	NamesLoaded struct {
+		Group table.Group
 		Table table.ID
 		Root  table.Root
 		Names table.OlderNames
@@ -118,6 +122,7 @@ type (
 	}
 	// LoadNames fetches the summary of a root's archived names.
 	LoadNames struct {
+		Group table.Group
 		Table table.ID
 		Root  table.Root
 		// Urgent: writes wait for it. Otherwise an older one still serves.
@@ -125,6 +130,7 @@ type (
 	}
 	// Lookup searches the archived names for one that their summary may hold.
 	Lookup struct {
+		Group   table.Group
 		Table   table.ID
 		Attempt table.Attempt
 		Name    table.Name
