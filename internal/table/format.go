@@ -40,6 +40,9 @@ const FormatQuotas = FormatHistories
 // FormatConsumers lets a table's offsets jump, and has manifests say where each partition ends.
 const FormatConsumers = FormatHistories
 
+// FormatMoreGroups lets a view raise the number of groups.
+const FormatMoreGroups = FormatHistories
+
 // OldestFormat is the lowest that this build can run at.
 const OldestFormat = FormatGuarded
 

@@ -55,7 +55,7 @@ type Machine struct {
 
 	current *Session   // nil while the node is no member
 	fenced  []*Session // those that are still settling their writes
-	// early holds messages from or for an incarnation that the view does not have yet, or of a history that the node has not heard of.
+	// early holds messages from or for an incarnation that the view does not have yet, or of a history or a number of groups that the node has not heard of.
 	early []commit.Message
 
 	store   storeHealth
@@ -291,7 +291,7 @@ func (m *Machine) stepUploads(event upload.Event) {
 	// This node's own attempts must be waiting by now, since it may be their holder too.
 	for _, e := range durable {
 		if s := m.current; s != nil {
-			m.stepSession(s, commit.Relay(e))
+			m.stepSession(s, commit.Relay{Convoys: e.Convoys, Patience: e.Patience})
 		}
 	}
 }
