@@ -139,6 +139,7 @@ type view struct {
 	// The Tail is only the recent records, and may reach back beyond the last checkpoint.
 	table.Snapshot
 	ends, endsBeforeTail table.Ends
+	spans                [table.Partitions][]span // of the tail's writes
 	// expiredAt is the version of the newest expiry. No record has expired from the position expiredBelow on.
 	expiredAt    uint64
 	expiredBelow int64
@@ -159,6 +160,7 @@ func (v view) with(root *table.Root, records []table.Record) *view {
 	v.Root.Manifest, v.Root.Through = "", 0
 	for i := range records {
 		r := &records[i]
+		v.addSpans(r)
 		v.ends.Add(r, v.Root.Keyed)
 		if v.Head = r.Head(); r.Kind == table.Expire && r.Removed() > 0 {
 			v.expiredAt, v.expiredBelow = r.Version, r.Position()
@@ -170,6 +172,10 @@ func (v view) with(root *table.Root, records []table.Record) *view {
 	}
 	if v.Tail = all[old:]; old > len(v.Tail) {
 		v.Tail = slices.Clone(v.Tail)
+	}
+	from := v.tailFrom()
+	for partition, spans := range v.spans {
+		v.spans[partition] = spans[firstAbove(spans, from):]
 	}
 	return &v
 }
@@ -194,15 +200,24 @@ func (v *view) next(partition int32, position int64) (int64, bool) {
 	} else if position < v.endsBeforeTail.Positions[partition] {
 		return position, true
 	}
-	later := sort.Search(len(v.Tail), func(i int) bool { return v.Tail[i].Position() > position })
-	for i := max(later-1, 0); i < len(v.Tail); i++ {
-		for w := range v.Tail[i].Placed() {
-			if w.EndPosition() > position && w.Partitions(v.Root.Keyed).Has(partition) {
-				return max(position, w.Position), true
-			}
+	spans := v.spans[partition]
+	return max(position, spans[firstAbove(spans, position)].from), true
+}
+
+// span is the positions of one write's records.
+type span struct{ from, to int64 }
+
+func firstAbove(spans []span, position int64) int {
+	return sort.Search(len(spans), func(i int) bool { return spans[i].to > position })
+}
+
+// addSpans appends in place, which is safe since only a log's newest view is ever continued.
+func (v *view) addSpans(r *table.Record) {
+	for w := range r.Placed() {
+		for partition := range w.Partitions(v.Root.Keyed).All {
+			v.spans[partition] = append(v.spans[partition], span{w.Position, w.EndPosition()})
 		}
 	}
-	return position, false
 }
 
 // advance takes consecutive records that end at the table's head, as a call that began at a time found it, and the root there.
