@@ -433,6 +433,8 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Kafka producers kept asking the node that refused them](r5-kafka-asks-a-refusing-node.md)
 - [A balancer frees Kafka producers from a paused node](r5-kafka-balancer.md)
 - [A record's key, headers, timestamp and partition](r5-kafka-columns.md)
+- [Serving Kafka consumers from the table](r5-kafka-fetch.md)
+- [Consumer groups live in a table](r5-kafka-groups.md)
 - [The offsets that consumers will get](r5-kafka-offsets.md)
 - [A plain Kafka producer keeps its order at a join](r5-kafka-order-at-a-join.md)
 - [Keyed tables without a change to the write path](r5-keyed-tables.md)
@@ -449,6 +451,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [One wait for the store, measured](r5-one-wait-measured.md)
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)
 - [The peak day as a load](r5-peak-day-load.md)
+- [The peak day on separate machines](r5-peak-day-on-machines.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
 - [A placeholder in the lane for each delete](r5-placeholders.md)
 - [Planted bugs without patches](r5-planted-bugs.md)

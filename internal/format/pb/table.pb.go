@@ -243,6 +243,7 @@ type Root struct {
 	Intake        *Intake                `protobuf:"bytes,40,opt,name=intake,proto3" json:"intake,omitempty"`
 	Annotations   *Annotations           `protobuf:"bytes,75,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	Keyed         bool                   `protobuf:"varint,50,opt,name=keyed,proto3" json:"keyed,omitempty"`
+	Jumps         []*Jump                `protobuf:"bytes,90,rep,name=jumps,proto3" json:"jumps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +376,118 @@ func (x *Root) GetKeyed() bool {
 	return false
 }
 
+func (x *Root) GetJumps() []*Jump {
+	if x != nil {
+		return x.Jumps
+	}
+	return nil
+}
+
+type Jump struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      int64                  `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Jump) Reset() {
+	*x = Jump{}
+	mi := &file_table_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Jump) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Jump) ProtoMessage() {}
+
+func (x *Jump) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Jump.ProtoReflect.Descriptor instead.
+func (*Jump) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Jump) GetPosition() int64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Jump) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// Ends says where the records of each Kafka partition end, in the versions up to through.
+type Ends struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Positions     []int64                `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ends) Reset() {
+	*x = Ends{}
+	mi := &file_table_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ends) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ends) ProtoMessage() {}
+
+func (x *Ends) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ends.ProtoReflect.Descriptor instead.
+func (*Ends) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Ends) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Ends) GetPositions() []int64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 type Intake struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rescue        int32                  `protobuf:"varint,1,opt,name=rescue,proto3" json:"rescue,omitempty"`
@@ -386,7 +499,7 @@ type Intake struct {
 
 func (x *Intake) Reset() {
 	*x = Intake{}
-	mi := &file_table_proto_msgTypes[4]
+	mi := &file_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +511,7 @@ func (x *Intake) String() string {
 func (*Intake) ProtoMessage() {}
 
 func (x *Intake) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[4]
+	mi := &file_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +524,7 @@ func (x *Intake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intake.ProtoReflect.Descriptor instead.
 func (*Intake) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{4}
+	return file_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Intake) GetRescue() int32 {
@@ -445,7 +558,7 @@ type Annotations struct {
 
 func (x *Annotations) Reset() {
 	*x = Annotations{}
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +570,7 @@ func (x *Annotations) String() string {
 func (*Annotations) ProtoMessage() {}
 
 func (x *Annotations) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +583,7 @@ func (x *Annotations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Annotations.ProtoReflect.Descriptor instead.
 func (*Annotations) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{5}
+	return file_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Annotations) GetProperties() map[string]string {
@@ -499,7 +612,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +624,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +637,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{6}
+	return file_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Retention) GetField() int32 {
@@ -579,7 +692,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +704,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +717,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{7}
+	return file_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Removal) GetRows() []byte {
@@ -725,7 +838,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +850,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +863,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8}
+	return file_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settlement) GetBelow() int64 {
@@ -817,7 +930,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +942,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +955,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{9}
+	return file_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Write) GetNameKind() uint32 {
@@ -981,13 +1094,15 @@ type Change struct {
 	Generation    uint64        `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
 	Rules         uint64        `protobuf:"varint,29,opt,name=rules,proto3" json:"rules,omitempty"`
 	By            string        `protobuf:"bytes,45,opt,name=by,proto3" json:"by,omitempty"`
+	Jumps         []*Jump       `protobuf:"bytes,90,rep,name=jumps,proto3" json:"jumps,omitempty"` // replace the root's, if there are any
+	FormerJumps   []*Jump       `protobuf:"bytes,91,rep,name=former_jumps,json=formerJumps,proto3" json:"former_jumps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1114,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1127,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{10}
+	return file_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -1178,6 +1293,20 @@ func (x *Change) GetBy() string {
 	return ""
 }
 
+func (x *Change) GetJumps() []*Jump {
+	if x != nil {
+		return x.Jumps
+	}
+	return nil
+}
+
+func (x *Change) GetFormerJumps() []*Jump {
+	if x != nil {
+		return x.FormerJumps
+	}
+	return nil
+}
+
 type isChange_Kind interface {
 	isChange_Kind()
 }
@@ -1296,7 +1425,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1437,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1450,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{11}
+	return file_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1462,7 +1591,7 @@ type WriteColumns struct {
 
 func (x *WriteColumns) Reset() {
 	*x = WriteColumns{}
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1603,7 @@ func (x *WriteColumns) String() string {
 func (*WriteColumns) ProtoMessage() {}
 
 func (x *WriteColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1616,7 @@ func (x *WriteColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteColumns.ProtoReflect.Descriptor instead.
 func (*WriteColumns) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{12}
+	return file_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteColumns) GetDigests() []uint64 {
@@ -1621,7 +1750,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1762,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1775,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{13}
+	return file_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cursor) GetRestoredIn() uint64 {
@@ -1686,7 +1815,7 @@ type Convoy struct {
 
 func (x *Convoy) Reset() {
 	*x = Convoy{}
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1827,7 @@ func (x *Convoy) String() string {
 func (*Convoy) ProtoMessage() {}
 
 func (x *Convoy) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1840,7 @@ func (x *Convoy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convoy.ProtoReflect.Descriptor instead.
 func (*Convoy) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{14}
+	return file_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Convoy) GetTable() uint64 {
@@ -1780,7 +1909,7 @@ type PackIndex struct {
 
 func (x *PackIndex) Reset() {
 	*x = PackIndex{}
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1921,7 @@ func (x *PackIndex) String() string {
 func (*PackIndex) ProtoMessage() {}
 
 func (x *PackIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1934,7 @@ func (x *PackIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackIndex.ProtoReflect.Descriptor instead.
 func (*PackIndex) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{15}
+	return file_table_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PackIndex) GetConvoys() []*Convoy {
@@ -1827,7 +1956,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_table_proto_msgTypes[16]
+	mi := &file_table_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1968,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[16]
+	mi := &file_table_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1981,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{16}
+	return file_table_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *History) GetRestoredIn() uint64 {
@@ -1886,7 +2015,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_table_proto_msgTypes[17]
+	mi := &file_table_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2027,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[17]
+	mi := &file_table_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2040,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{17}
+	return file_table_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lineage) GetForks() []*Lineage_Fork {
@@ -1932,7 +2061,7 @@ type Settlement_Event struct {
 
 func (x *Settlement_Event) Reset() {
 	*x = Settlement_Event{}
-	mi := &file_table_proto_msgTypes[20]
+	mi := &file_table_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2073,7 @@ func (x *Settlement_Event) String() string {
 func (*Settlement_Event) ProtoMessage() {}
 
 func (x *Settlement_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[20]
+	mi := &file_table_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2086,7 @@ func (x *Settlement_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement_Event.ProtoReflect.Descriptor instead.
 func (*Settlement_Event) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8, 0}
+	return file_table_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Settlement_Event) GetRow() int64 {
@@ -1995,7 +2124,7 @@ type Change_Alteration struct {
 
 func (x *Change_Alteration) Reset() {
 	*x = Change_Alteration{}
-	mi := &file_table_proto_msgTypes[21]
+	mi := &file_table_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2136,7 @@ func (x *Change_Alteration) String() string {
 func (*Change_Alteration) ProtoMessage() {}
 
 func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[21]
+	mi := &file_table_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2149,7 @@ func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Alteration.ProtoReflect.Descriptor instead.
 func (*Change_Alteration) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{10, 0}
+	return file_table_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Change_Alteration) GetColumn() *Column {
@@ -2077,7 +2206,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_table_proto_msgTypes[22]
+	mi := &file_table_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2218,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[22]
+	mi := &file_table_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2231,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{10, 1}
+	return file_table_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *Change_Edit) GetSteps() []*Change {
@@ -2145,7 +2274,7 @@ type Change_Checkpoint struct {
 
 func (x *Change_Checkpoint) Reset() {
 	*x = Change_Checkpoint{}
-	mi := &file_table_proto_msgTypes[23]
+	mi := &file_table_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2286,7 @@ func (x *Change_Checkpoint) String() string {
 func (*Change_Checkpoint) ProtoMessage() {}
 
 func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[23]
+	mi := &file_table_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2299,7 @@ func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Checkpoint.ProtoReflect.Descriptor instead.
 func (*Change_Checkpoint) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{10, 2}
+	return file_table_proto_rawDescGZIP(), []int{12, 2}
 }
 
 func (x *Change_Checkpoint) GetBase() string {
@@ -2211,7 +2340,7 @@ type Lineage_Fork struct {
 
 func (x *Lineage_Fork) Reset() {
 	*x = Lineage_Fork{}
-	mi := &file_table_proto_msgTypes[24]
+	mi := &file_table_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2352,7 @@ func (x *Lineage_Fork) String() string {
 func (*Lineage_Fork) ProtoMessage() {}
 
 func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[24]
+	mi := &file_table_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2365,7 @@ func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Fork.ProtoReflect.Descriptor instead.
 func (*Lineage_Fork) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{17, 0}
+	return file_table_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Lineage_Fork) GetHistory() *History {
@@ -2272,7 +2401,7 @@ const file_table_proto_rawDesc = "" +
 	"\x06fields\x18\x05 \x03(\v2\x11.turntable.ColumnR\x06fields\x12\x12\n" +
 	"\x04unit\x18\x06 \x01(\tR\x04unit\x12\x19\n" +
 	"\bkey_part\x182 \x01(\rR\akeyPart\x12\x1b\n" +
-	"\tnewest_by\x183 \x01(\bR\bnewestBy\"\xcf\x03\n" +
+	"\tnewest_by\x183 \x01(\bR\bnewestBy\"\xf6\x03\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\acolumns\x18\x02 \x03(\v2\x11.turntable.ColumnR\acolumns\x12\x1d\n" +
@@ -2290,7 +2419,14 @@ const file_table_proto_rawDesc = "" +
 	"\x05rules\x18\x1d \x01(\x04R\x05rules\x12)\n" +
 	"\x06intake\x18( \x01(\v2\x11.turntable.IntakeR\x06intake\x128\n" +
 	"\vannotations\x18K \x01(\v2\x16.turntable.AnnotationsR\vannotations\x12\x14\n" +
-	"\x05keyed\x182 \x01(\bR\x05keyed\"g\n" +
+	"\x05keyed\x182 \x01(\bR\x05keyed\x12%\n" +
+	"\x05jumps\x18Z \x03(\v2\x0f.turntable.JumpR\x05jumps\":\n" +
+	"\x04Jump\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x03R\bposition\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\">\n" +
+	"\x04Ends\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\x03R\tpositions\"g\n" +
 	"\x06Intake\x12\x16\n" +
 	"\x06rescue\x18\x01 \x01(\x05R\x06rescue\x12+\n" +
 	"\arenamed\x18\x02 \x03(\v2\x11.turntable.ColumnR\arenamed\x12\x18\n" +
@@ -2361,7 +2497,7 @@ const file_table_proto_rawDesc = "" +
 	"\tpartition\x18\x11 \x01(\rR\tpartition\x12\x1e\n" +
 	"\n" +
 	"truncation\x182 \x01(\fR\n" +
-	"truncation\"\xbb\v\n" +
+	"truncation\"\x96\f\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -2391,7 +2527,9 @@ const file_table_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05rules\x18\x1d \x01(\x04R\x05rules\x12\x0e\n" +
-	"\x02by\x18- \x01(\tR\x02by\x1a\xba\x01\n" +
+	"\x02by\x18- \x01(\tR\x02by\x12%\n" +
+	"\x05jumps\x18Z \x03(\v2\x0f.turntable.JumpR\x05jumps\x122\n" +
+	"\fformer_jumps\x18[ \x03(\v2\x0f.turntable.JumpR\vformerJumps\x1a\xba\x01\n" +
 	"\n" +
 	"Alteration\x12)\n" +
 	"\x06column\x18\x01 \x01(\v2\x11.turntable.ColumnR\x06column\x12#\n" +
@@ -2497,81 +2635,86 @@ func file_table_proto_rawDescGZIP() []byte {
 	return file_table_proto_rawDescData
 }
 
-var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_table_proto_goTypes = []any{
 	(*Ticket)(nil),            // 0: turntable.Ticket
 	(*GroupHead)(nil),         // 1: turntable.GroupHead
 	(*Column)(nil),            // 2: turntable.Column
 	(*Root)(nil),              // 3: turntable.Root
-	(*Intake)(nil),            // 4: turntable.Intake
-	(*Annotations)(nil),       // 5: turntable.Annotations
-	(*Retention)(nil),         // 6: turntable.Retention
-	(*Removal)(nil),           // 7: turntable.Removal
-	(*Settlement)(nil),        // 8: turntable.Settlement
-	(*Write)(nil),             // 9: turntable.Write
-	(*Change)(nil),            // 10: turntable.Change
-	(*Record)(nil),            // 11: turntable.Record
-	(*WriteColumns)(nil),      // 12: turntable.WriteColumns
-	(*Cursor)(nil),            // 13: turntable.Cursor
-	(*Convoy)(nil),            // 14: turntable.Convoy
-	(*PackIndex)(nil),         // 15: turntable.PackIndex
-	(*History)(nil),           // 16: turntable.History
-	(*Lineage)(nil),           // 17: turntable.Lineage
-	nil,                       // 18: turntable.Annotations.PropertiesEntry
-	nil,                       // 19: turntable.Annotations.CommentsEntry
-	(*Settlement_Event)(nil),  // 20: turntable.Settlement.Event
-	(*Change_Alteration)(nil), // 21: turntable.Change.Alteration
-	(*Change_Edit)(nil),       // 22: turntable.Change.Edit
-	(*Change_Checkpoint)(nil), // 23: turntable.Change.Checkpoint
-	(*Lineage_Fork)(nil),      // 24: turntable.Lineage.Fork
+	(*Jump)(nil),              // 4: turntable.Jump
+	(*Ends)(nil),              // 5: turntable.Ends
+	(*Intake)(nil),            // 6: turntable.Intake
+	(*Annotations)(nil),       // 7: turntable.Annotations
+	(*Retention)(nil),         // 8: turntable.Retention
+	(*Removal)(nil),           // 9: turntable.Removal
+	(*Settlement)(nil),        // 10: turntable.Settlement
+	(*Write)(nil),             // 11: turntable.Write
+	(*Change)(nil),            // 12: turntable.Change
+	(*Record)(nil),            // 13: turntable.Record
+	(*WriteColumns)(nil),      // 14: turntable.WriteColumns
+	(*Cursor)(nil),            // 15: turntable.Cursor
+	(*Convoy)(nil),            // 16: turntable.Convoy
+	(*PackIndex)(nil),         // 17: turntable.PackIndex
+	(*History)(nil),           // 18: turntable.History
+	(*Lineage)(nil),           // 19: turntable.Lineage
+	nil,                       // 20: turntable.Annotations.PropertiesEntry
+	nil,                       // 21: turntable.Annotations.CommentsEntry
+	(*Settlement_Event)(nil),  // 22: turntable.Settlement.Event
+	(*Change_Alteration)(nil), // 23: turntable.Change.Alteration
+	(*Change_Edit)(nil),       // 24: turntable.Change.Edit
+	(*Change_Checkpoint)(nil), // 25: turntable.Change.Checkpoint
+	(*Lineage_Fork)(nil),      // 26: turntable.Lineage.Fork
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
 	2,  // 1: turntable.Column.fields:type_name -> turntable.Column
 	2,  // 2: turntable.Root.columns:type_name -> turntable.Column
-	6,  // 3: turntable.Root.retention:type_name -> turntable.Retention
-	4,  // 4: turntable.Root.intake:type_name -> turntable.Intake
-	5,  // 5: turntable.Root.annotations:type_name -> turntable.Annotations
-	2,  // 6: turntable.Intake.renamed:type_name -> turntable.Column
-	18, // 7: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
-	19, // 8: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
-	6,  // 9: turntable.Removal.rule:type_name -> turntable.Retention
-	20, // 10: turntable.Settlement.removals:type_name -> turntable.Settlement.Event
-	20, // 11: turntable.Settlement.truncations:type_name -> turntable.Settlement.Event
-	2,  // 12: turntable.Change.add_column:type_name -> turntable.Column
-	23, // 13: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
-	7,  // 14: turntable.Change.delete:type_name -> turntable.Removal
-	7,  // 15: turntable.Change.expire:type_name -> turntable.Removal
-	6,  // 16: turntable.Change.set_retention:type_name -> turntable.Retention
-	7,  // 17: turntable.Change.update:type_name -> turntable.Removal
-	21, // 18: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	21, // 19: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	21, // 20: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	21, // 21: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	21, // 22: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	21, // 23: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	21, // 24: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	21, // 25: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
-	22, // 26: turntable.Change.edit_table:type_name -> turntable.Change.Edit
-	0,  // 27: turntable.Record.ticket:type_name -> turntable.Ticket
-	9,  // 28: turntable.Record.writes:type_name -> turntable.Write
-	10, // 29: turntable.Record.change:type_name -> turntable.Change
-	13, // 30: turntable.Record.cursor:type_name -> turntable.Cursor
-	12, // 31: turntable.Record.write_columns:type_name -> turntable.WriteColumns
-	13, // 32: turntable.Convoy.cursor:type_name -> turntable.Cursor
-	14, // 33: turntable.PackIndex.convoys:type_name -> turntable.Convoy
-	24, // 34: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
-	2,  // 35: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 36: turntable.Change.Alteration.was:type_name -> turntable.Column
-	10, // 37: turntable.Change.Edit.steps:type_name -> turntable.Change
-	5,  // 38: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
-	5,  // 39: turntable.Change.Edit.former:type_name -> turntable.Annotations
-	16, // 40: turntable.Lineage.Fork.history:type_name -> turntable.History
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	8,  // 3: turntable.Root.retention:type_name -> turntable.Retention
+	6,  // 4: turntable.Root.intake:type_name -> turntable.Intake
+	7,  // 5: turntable.Root.annotations:type_name -> turntable.Annotations
+	4,  // 6: turntable.Root.jumps:type_name -> turntable.Jump
+	2,  // 7: turntable.Intake.renamed:type_name -> turntable.Column
+	20, // 8: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	21, // 9: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	8,  // 10: turntable.Removal.rule:type_name -> turntable.Retention
+	22, // 11: turntable.Settlement.removals:type_name -> turntable.Settlement.Event
+	22, // 12: turntable.Settlement.truncations:type_name -> turntable.Settlement.Event
+	2,  // 13: turntable.Change.add_column:type_name -> turntable.Column
+	25, // 14: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	9,  // 15: turntable.Change.delete:type_name -> turntable.Removal
+	9,  // 16: turntable.Change.expire:type_name -> turntable.Removal
+	8,  // 17: turntable.Change.set_retention:type_name -> turntable.Retention
+	9,  // 18: turntable.Change.update:type_name -> turntable.Removal
+	23, // 19: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	23, // 20: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	23, // 21: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	23, // 22: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	23, // 23: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	23, // 24: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	23, // 25: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	23, // 26: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	24, // 27: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	4,  // 28: turntable.Change.jumps:type_name -> turntable.Jump
+	4,  // 29: turntable.Change.former_jumps:type_name -> turntable.Jump
+	0,  // 30: turntable.Record.ticket:type_name -> turntable.Ticket
+	11, // 31: turntable.Record.writes:type_name -> turntable.Write
+	12, // 32: turntable.Record.change:type_name -> turntable.Change
+	15, // 33: turntable.Record.cursor:type_name -> turntable.Cursor
+	14, // 34: turntable.Record.write_columns:type_name -> turntable.WriteColumns
+	15, // 35: turntable.Convoy.cursor:type_name -> turntable.Cursor
+	16, // 36: turntable.PackIndex.convoys:type_name -> turntable.Convoy
+	26, // 37: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
+	2,  // 38: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 39: turntable.Change.Alteration.was:type_name -> turntable.Column
+	12, // 40: turntable.Change.Edit.steps:type_name -> turntable.Change
+	7,  // 41: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	7,  // 42: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	18, // 43: turntable.Lineage.Fork.history:type_name -> turntable.History
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -2579,7 +2722,7 @@ func file_table_proto_init() {
 	if File_table_proto != nil {
 		return
 	}
-	file_table_proto_msgTypes[10].OneofWrappers = []any{
+	file_table_proto_msgTypes[12].OneofWrappers = []any{
 		(*Change_AddColumn)(nil),
 		(*Change_Checkpoint_)(nil),
 		(*Change_Delete)(nil),
@@ -2602,7 +2745,7 @@ func file_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_table_proto_rawDesc), len(file_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

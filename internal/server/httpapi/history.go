@@ -57,22 +57,28 @@ type writeEntry struct {
 	Key      string `json:"key"`
 	Rows     int64  `json:"rows"`
 	Rejected int64  `json:"rejected,omitempty"`
+	// A Kafka batch's records count up from Offset.
+	Offset *int64 `json:"offset,omitempty"`
 }
 
-// writeEntries shows a write that came in parts as the one write that it was.
-func writeEntries(writes []table.Write) []writeEntry {
-	entries := make([]writeEntry, 0, len(writes))
-	for _, write := range writes {
+// writeEntries shows a write that came in parts as the one write that it was. Without jumps it shows no offsets.
+func writeEntries(record *table.Record, jumps *table.Jumps) []writeEntry {
+	entries, position := make([]writeEntry, 0, len(record.Writes)), record.Position()
+	for _, write := range record.Writes {
 		if write.Name.Kind != table.ByPart || len(entries) == 0 {
 			entries = append(entries, writeEntry{Key: write.Name.String()})
 		}
 		last := &entries[len(entries)-1]
 		last.Rows, last.Rejected = last.Rows+write.Rows, last.Rejected+write.Rejects
+		if write.Name.Kind == table.ByStream && jumps != nil {
+			last.Offset = new(jumps.Offset(position))
+		}
+		position += write.Rows + write.Rejects
 	}
 	return entries
 }
 
-func lineOf(record table.Record) versionLine {
+func lineOf(record table.Record, jumps *table.Jumps) versionLine {
 	line := versionLine{
 		Version: record.Version,
 		Parent:  record.Version - 1,
@@ -87,9 +93,9 @@ func lineOf(record table.Record) versionLine {
 	}
 	switch record.Kind {
 	case table.Append:
-		line.Writes = writeEntries(record.Writes)
+		line.Writes = writeEntries(&record, jumps)
 	case table.Update:
-		line.Writes, line.Removed = writeEntries(record.Writes), new(record.Removed())
+		line.Writes, line.Removed = writeEntries(&record, jumps), new(record.Removed())
 	case table.AddColumn, table.RenameColumn, table.WidenColumn, table.DropColumn, table.SetRescue:
 		line.columnLine = columnLineOf(&record.Change)
 	case table.EditTable:
@@ -111,11 +117,11 @@ func lineOf(record table.Record) versionLine {
 	return line
 }
 
-var historyParameters = []string{"after", "limit"}
+var historyParameters = []string{"after", "limit", "offsets"}
 
 func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
 	p := parseParameters(r)
-	after, left := p.after(), p.number("limit")
+	after, left, offsets := p.after(), p.number("limit"), p.flag("offsets")
 	if p.err != nil {
 		return p.err
 	}
@@ -142,6 +148,10 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
+	var jumps *table.Jumps
+	if offsets {
+		jumps = &snap.Root.Jumps
+	}
 	s.describe(ndjsonType, snap.Head.Version)
 	return h.send(ctx, s, func(out *bufio.Writer) error {
 		if left == 0 || after >= snap.Head.Version {
@@ -151,7 +161,7 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
 		encoder.SetEscapeHTML(false)
 		for record, err := range h.Archive.History(ctx, snap, after) {
 			if err == nil {
-				err = encoder.Encode(lineOf(record))
+				err = encoder.Encode(lineOf(record, jumps))
 			}
 			if left--; err != nil || left == 0 {
 				return err

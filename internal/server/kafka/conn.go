@@ -15,9 +15,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/turntable-db/turntable/internal/read/consume"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
@@ -48,6 +50,8 @@ type conn struct {
 	*Server
 	ctx  context.Context
 	wire *door.Conn
+	// incarnation is the one that the node had when the client connected.
+	incarnation table.Incarnation
 	// token is set once, by the reading goroutine, and from then on watch checks it.
 	token string
 	watch door.Watch
@@ -87,6 +91,11 @@ type reply struct {
 	weight      int64
 	items       int64
 
+	// later, if set, waits for the response. See groups.go.
+	later func() kmsg.Response
+
+	fetch *consume.Fetch // may be nil
+
 	// For Produce.
 	batches     []*batch
 	deadline    time.Time
@@ -95,7 +104,10 @@ type reply struct {
 }
 
 func (s *Server) newConn(wire *door.Conn) *conn {
-	return &conn{Server: s, ctx: wire.Context(), wire: wire, streams: map[streamKey]*stream{}, room: semaphore.NewWeighted(maxOpenBatches)}
+	return &conn{
+		Server: s, ctx: wire.Context(), wire: wire, incarnation: s.Writes.Status().Self,
+		streams: map[streamKey]*stream{}, room: semaphore.NewWeighted(maxOpenBatches),
+	}
 }
 
 // on returns the context for work that is charged to the connection's token, and to a table if it is about one.
@@ -257,13 +269,18 @@ func (c *conn) dequeue() *reply {
 func (c *conn) answer(r *reply) {
 	var failure *kerr.Error
 	for ; r != nil; r = c.dequeue() {
+		if r.later != nil {
+			r.response = r.later()
+		}
 		if failure = c.settle(r); failure == kerr.NotLeaderForPartition && c.idempotent.Load() {
 			c.owedLeaders.Store(true)
 		}
 		if r.silent && failure != nil || !r.silent && c.send(r) != nil {
 			c.close() // which is how a broker tells a producer that asked for no answers
 		}
-		c.openItems.Add(-r.items)
+		if c.openItems.Add(-r.items); r.fetch != nil {
+			c.Logs.Sent(r.fetch)
+		}
 		c.room.Release(r.weight)
 	}
 	// Told to ask who leads, the producer would hear the same address, and stay on this connection for
@@ -275,7 +292,7 @@ func (c *conn) answer(r *reply) {
 
 // send takes a reply with no response for an empty frame.
 func (c *conn) send(r *reply) error {
-	frame := make([]byte, 4, 256)
+	frame := make([]byte, 4, 256+r.fetch.AnswerBytes())
 	if r.response != nil {
 		frame = r.response.AppendTo(binary.BigEndian.AppendUint32(frame, uint32(r.correlation)))
 	}
