@@ -64,14 +64,14 @@ def record(cluster: Cluster, run: Any, faults: str) -> None:
 
 
 def case() -> str:
-    seed, faults, erases = int(os.environ.get("SEED", 1)), os.environ.get("FAULTS", "mixed"), bool(os.environ.get("ERASE"))
+    seed, faults, erases = int(os.environ.get("SEED", "1")), os.environ.get("FAULTS", "mixed"), bool(os.environ.get("ERASE"))
     flags, epoch = os.environ.get("FLAGS", "--nodes 3 --catalog-members 3 --store-latency 15ms"), 30 if os.environ.get("EPOCHS") == "default" else 1
     settings = ({"epoch_length": "1s", "file_bytes": 1 << 16} if epoch == 1 else {}) | ({"erase_within": "120s"} if erases else {})
     cluster = Cluster(flags, None if faults in ("mixed", "losses") else small_disk(), **settings)
     relay = Relay(cluster) if faults == "replays" and "--pack-stores" not in flags else None
     create_tables(cluster)
     run = types.SimpleNamespace(cluster=cluster, seed=seed, folder=pathlib.Path(tempfile.mkdtemp()), key_life=min(25 * epoch, 60), relay=relay,
-                                until=now() + int(os.environ.get("LOAD_SECONDS", 90)))
+                                until=now() + int(os.environ.get("LOAD_SECONDS", "90")))
     Client(run, "operator").note("start", seed=seed, flags=flags, faults=faults, epoch=epoch, erases=erases)
     try:
         record(cluster, run, faults)

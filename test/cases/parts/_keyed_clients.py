@@ -119,7 +119,7 @@ def engine(client: Client) -> None:
             if snapshot := client.random.choice(table.snapshots() or [None]) if old else table.current_snapshot():
                 rows = table.scan(snapshot_id=snapshot.snapshot_id).to_arrow().to_pylist()
                 client.note("load", name=name, node=node, old=old, begin=begin, end=now(), version=snapshot.sequence_number, rows=rows)
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001 - an engine may fail in any way while a part is down
             client.note("engine-error", name=name, begin=begin, end=now(), error=repr(error)[:300])
 
 

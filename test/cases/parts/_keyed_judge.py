@@ -40,6 +40,7 @@ class Table:
         self.name, self.head = name, 0
         self.rows: dict[int, list[tuple[int, Row]]] = collections.defaultdict(list)  # by key: each row or removal that won, with its version
         self.changes: list[tuple[int, int, Row]] = []  # version, offset and row
+        self.removed_at: dict[int, float] = collections.defaultdict(lambda: -math.inf)  # by key: its newest removal, which outlives a delete
         self.deleted: dict[int, list[int]] = collections.defaultdict(list)  # by key: the versions that deleted its row
         self.sought: dict[int, list[int]] = collections.defaultdict(list)  # and those that may have met a superseded row of it while they searched
 
@@ -49,14 +50,15 @@ class Table:
             row = {**row, "big": last.get("big", PLACEHOLDER)}
         self.changes.append((version, offset, row))
         newest = last.get("at", -math.inf)
+        if REMOVED in row:
+            self.removed_at[row["id"]] = max(self.removed_at[row["id"]], row.get("at", newest))
         if self.name != DATED or row.get("at", newest) >= newest:
             self.rows[row["id"]].append((version, {"at": newest, **row}))
 
     def delete(self, version: int, where: str) -> int:
         gone = self.state(version, [where])
         for row in gone:
-            removals = [won for _, won in self.rows[row["id"]] if REMOVED in won]
-            self.rows[row["id"]].append((version, removals[-1] if removals else {REMOVED: True}))  # A removal is still remembered.
+            self.rows[row["id"]].append((version, {REMOVED: True, "at": self.removed_at[row["id"]]}))
             self.deleted[row["id"]].append(version)
         return len(gone)
 
@@ -131,7 +133,7 @@ class Judge:
         for entry in map(json.loads, history["answer"].splitlines()):
             self.check("P2 gap", table.head and entry["version"] != table.head + 1, entry)
             table.head = version = entry["version"]
-            for write in entry["writes"]:
+            for write in [write for write in entry["writes"] if write["rows"] or write.get("rejected")]:  # A placeholder has neither.
                 offsets = range(write.get("offset", -write["rows"]), write.get("offset", -write["rows"]) + write["rows"])
                 names = [records[offset] for offset in offsets if offset in records] if write["key"].startswith("kafka-") else [write["key"]]
                 rows = [row for w in names for row in writes[w]["rows"]]
@@ -211,8 +213,7 @@ class Judge:
                 home = row["id"] % 4 if told >= 0 else partitions.setdefault((topic, row["id"]), partition)
                 self.check("P147 change-moved", had.setdefault((topic, place), (home, offset)) != (partition, offset) and shown, event)
         for table in self.tables.values() if not self.events["start"][0]["erases"] else ():
-            missed = [(place, version, row) for place, (version, _, row) in enumerate(table.changes)
-                      if (table.name, place) not in had and not table.may_be_deleted(version, row, table.head)]
+            missed = [(place, version, row) for place, (version, _, row) in enumerate(table.changes) if (table.name, place) not in had]
             self.check("P147 group-missed-changes", missed and f"{len(missed)} of {len(table.changes)} in {table.name}, such as {missed[:3]}", {})
 
     def commits(self) -> None:
