@@ -30,7 +30,7 @@ const Never = time.Duration(math.MaxInt64)
 
 const (
 	// These suit S3 Standard.
-	defaultGap, defaultCopies, defaultOwnPacks, defaultMinLate = 4 * time.Millisecond, 6, 4, 100 * time.Millisecond
+	defaultGap, defaultCopies, defaultOwnPacks, defaultMinLate = 4 * time.Millisecond, 10, 4, 100 * time.Millisecond
 	// DefaultLeastGap is for a store whose requests are free, as those of nearly any so quick are.
 	DefaultLeastGap = time.Millisecond
 	// recent is how long what was seen of the store, a peer or the load is taken to hold.

@@ -35,7 +35,7 @@ func TestPutsStayWithinTheirBudgetAndNoFileStarves(t *testing.T) {
 		{"cloud", load{times: 0.01}, 50 * ms, 100 * ms, 110, 4.5},
 		{"cloud", load{times: 0.1}, 50 * ms, 100 * ms, 280, 6.1},
 		{"cloud", once, 50 * ms, 100 * ms, 280, 6.1},
-		{"s3", once, 80 * ms, 150 * ms, 280, 6.1},
+		{"s3", once, 80 * ms, 150 * ms, 280, 8.1},
 		{"cloud", load{times: 1, sticky: true}, 50 * ms, 100 * ms, 280, 6.1},
 		{"cloud", load{times: 1, uneven: true}, 60 * ms, 200 * ms, 300, 2.5},
 		{"cloud", load{times: 10}, 70 * ms, 150 * ms, 280, 3.5},

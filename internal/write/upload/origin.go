@@ -165,6 +165,9 @@ func (o *origin) sweep() {
 		if w.due <= now && o.inHand(w) {
 			w.due = now + o.patience()
 		} else if w.due <= now {
+			w.due = o.excusedUntil(w)
+		}
+		if w.due <= now {
 			o.queue(w)
 		}
 		o.sweepAt = min(o.sweepAt, max(w.due, now+sendGap))
@@ -175,6 +178,17 @@ func (o *origin) sweep() {
 func (o *origin) inHand(w *write) bool {
 	return w.atWork() > 1 && o.m.now-w.asked[0].at < lostAfter && o.m.now-o.stored < o.patience() &&
 		slices.ContainsFunc(w.asked, func(a ask) bool { return !a.failed && o.peers[a.uploader].avoidFor == 0 })
+}
+
+// excusedUntil returns how long a late write stays with its first uploader, if that has just been slow to store others.
+// The uploader is then alive, and the store probably slow for all. Were a second one to win, the write's table would get an anchor.
+func (o *origin) excusedUntil(w *write) time.Duration {
+	first := w.asked[0]
+	p := o.peers[first.uploader]
+	if len(w.asked) > 1 || p.won < first.at || o.patience() >= recent {
+		return 0
+	}
+	return min(first.at+2*p.slowest, p.won+o.patience())
 }
 
 // patience returns how long a write may take before it is late. A store that throttles is the same
@@ -253,7 +267,7 @@ func padded[T any](s []T, n int) []T { return append(s, make([]T, n-len(s))...) 
 func (o *origin) onAnswer(from string, msg *Message) {
 	now := o.m.now
 	if p := o.peers[from]; !msg.Refused && now < p.tried+o.grace() {
-		o.peers[from] = peer{won: p.won}
+		o.peers[from] = peer{won: p.won, slowest: p.slowest}
 	}
 	for i, id := range msg.Ids {
 		w := o.byID[id]
@@ -285,6 +299,7 @@ func (o *origin) learn(w *write, winner string, sample bool) {
 			o.peers.avoid(a.uploader, a.at)
 		}
 	}
+	p.slowest = max(o.m.now-w.asked[at].at, p.slowest-(o.m.now-p.won)/2)
 	p.won, o.stored = o.m.now, o.m.now
 	o.peers[winner] = p
 	if sample {

@@ -9,22 +9,30 @@ const (
 	// Copies may take this many bytes a second, shared among the uploaders.
 	copyRate = 10 << 20
 	// Each new byte also earns between these many bytes for copies.
-	leastShare, mostShare = 1.0 / 3, 2
+	leastShare, mostShare = 1.0 / 3, 3
 	// So many slow packs in a row are no chance.
-	queueAfter = 10
+	// But a queue grows little by little. Packs that are much slower at once have met a slow moment of the store, after which the share is as before.
+	queueAfter, slowMomentLasts = 10, 80
 )
 
 // spare is the bytes that an uploader's copies may take.
 type spare struct {
-	bytes    float64 // now, up to copyRate
-	refilled time.Duration
-	share    float64       // that a new byte earns
-	quickest time.Duration // that the store's median has lately been
-	slow     int           // how many packs in a row have taken clearly longer
-	withheld float64       // from mostShare
+	bytes     float64 // now, up to copyRate
+	refilled  time.Duration
+	share     float64       // that a new byte earns
+	quickest  time.Duration // that the store's median has lately been
+	slow      int           // how many packs in a row have taken clearly longer
+	tolerated int           // how many of those show a queue
+	withheld  float64       // from mostShare
 }
 
-func (s *spare) earn(newBytes int) { s.bytes += float64(newBytes) * max(s.share, leastShare) }
+func (s *spare) earn(newBytes int) {
+	share := leastShare
+	if s.slow < queueAfter {
+		share = max(share, s.share)
+	}
+	s.bytes += float64(newBytes) * share
+}
 
 func (s *spare) refill(now time.Duration, sharers int) {
 	s.bytes, s.refilled = min(s.bytes+(now-s.refilled).Seconds()*copyRate/float64(sharers), copyRate), now
@@ -34,9 +42,11 @@ func (s *spare) refill(now time.Duration, sharers int) {
 // then starts again from the least, and is slow to pass half of what it was.
 func (s *spare) stored(took time.Duration) {
 	if s.slow++; s.quickest == 0 || took < s.quickest*5/4 {
-		s.slow = 0
+		s.slow, s.tolerated = 0, queueAfter
+	} else if s.slow <= queueAfter && took > s.quickest*5/2 {
+		s.tolerated = slowMomentLasts
 	}
-	if s.slow == queueAfter && s.share > leastShare {
+	if s.slow == s.tolerated && s.share > leastShare {
 		s.withheld, s.share = mostShare-s.share/2, 0
 	}
 }
