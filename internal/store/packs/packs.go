@@ -31,6 +31,8 @@ const (
 	// maxBehind bounds a store's requests that are left to finish when no one waits for them any more.
 	// Each counts once, and once more for each MiB. Cancelling one costs its connection.
 	maxBehind = 16
+	// maxEagerBytes is the largest pack that Config.Eager holds for. At a high load it is the bytes that cost.
+	maxEagerBytes = 128 << 10
 	// maxReads bounds a node's reads of packs. When a zone is lost, its tables' new owners fetch thousands at once.
 	// Queued in a store's client they would all seem late, and hold up the look that shows the store to be there.
 	maxReads = 32
@@ -44,7 +46,7 @@ const Gap = 7 * time.Millisecond
 // LeastGap is the shortest for some stores, given that for free requests. Amazon charges for each.
 func LeastGap(urls []string, free time.Duration) time.Duration {
 	if slices.ContainsFunc(urls, func(url string) bool { return strings.HasPrefix(url, "s3://") }) {
-		return 4 * time.Millisecond
+		return 6 * time.Millisecond
 	}
 	return free
 }
@@ -112,7 +114,11 @@ func (r *routed) Put(ctx context.Context, key string, body []byte) error {
 		return r.Store.Put(ctx, key, body)
 	}
 	body = bytes.Clone(body) // the third request may outlive this call
-	_, err := v.ask(ctx, Write(key, v.standings()), key, int64(len(body)), func(z *zone) *patience { return &z.writes },
+	q := Write(key, v.standings())
+	if r.packs.config.Eager && len(body) <= maxEagerBytes {
+		q.WidenIfAllKeepUp()
+	}
+	_, err := v.ask(ctx, q, key, int64(len(body)), func(z *zone) *patience { return &z.writes },
 		func(ctx context.Context, z *zone) ([]byte, error) {
 			err := z.Put(ctx, key, body)
 			if err == nil {

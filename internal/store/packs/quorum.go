@@ -101,6 +101,14 @@ func (q *Quorum) Next() (store int, ok bool) {
 // Widen has one more store asked than is needed so far.
 func (q *Quorum) Widen() { q.width++ }
 
+// WidenIfAllKeepUp is Widen, unless a store has fallen behind. Each further request to that one would only be cancelled.
+func (q *Quorum) WidenIfAllKeepUp() {
+	const usuallyBehind = 4
+	if !slices.ContainsFunc(q.stores[:], func(s Standing) bool { return s.Behind > usuallyBehind }) {
+		q.Widen()
+	}
+}
+
 // Answered takes the one answer of a store that Next has named.
 func (q *Quorum) Answered(store int, a Answer) {
 	q.running--

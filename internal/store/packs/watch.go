@@ -52,6 +52,9 @@ type Config struct {
 	// Needed returns the packs that the tables' tails refer to, each with their files in it. Without it nothing is mended.
 	Needed func(context.Context) (map[string][]table.File, error)
 	Log    *slog.Logger
+	// Eager sends a small pack to all three stores at once, so that it waits for the two quickest. Without it, the third is asked only
+	// when one is late, which takes a third fewer requests. Nodes are eager unless they have a budget (journal/r5-the-slowest-writes.md).
+	Eager bool
 }
 
 // Node is what Run needs of the node that it runs in.
