@@ -3,6 +3,7 @@ package main
 import (
 	"log/slog"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -32,6 +33,9 @@ func catalogCommand() *cobra.Command {
 			}
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(400) // etcd's heap is small, and its garbage plentiful
+				// Each collection holds up the swaps under way (journal/r5-the-slowest-writes.md). These bytes are never touched, so
+				// they take no memory. But they count as heap, so 128 MiB more garbage gathers between collections.
+				defer runtime.KeepAlive(make([]byte, 32<<20))
 			}
 			if err := profiles.serve(false); err != nil {
 				return err

@@ -19,6 +19,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/turntable-db/turntable/internal/sys/delay"
 )
 
 const (
@@ -67,6 +69,9 @@ func (a *auditor) read(after int64) (fresh *sums, settled bool, err error) {
 		tx := beginRead(a.backend())
 		defer tx.RUnlock()
 		var r records
+		if after == 0 { // On few cores, a swap would otherwise wait at each of its hops for the runtime to preempt this.
+			r.rest = func() { delay.Sleep(time.Nanosecond) }
+		}
 		r.compacting, _ = mvcc.UnsafeReadScheduledCompact(tx)
 		r.compacted, _ = mvcc.UnsafeReadFinishedCompact(tx)
 		r.revisions, r.values = tx.UnsafeRange(schema.Key,

@@ -36,13 +36,21 @@ type records struct {
 	revisions, values [][]byte
 	// Compaction removes old records up to the revision compacting, and has done so up to compacted.
 	compacting, compacted int64
+	// rest, unless it is nil, is called after every restEvery records.
+	rest func()
 }
+
+// restEvery records take about a quarter of a millisecond to check.
+const restEvery = 256
 
 // each decodes the records in turn.
 func (r records) each(yield func(*mvccpb.KeyValue) error) error {
 	const plain = 17 // two numbers and a separator; a deletion has a 't' after them
 	var kv mvccpb.KeyValue
 	for i, revision := range r.revisions {
+		if r.rest != nil && i%restEvery == restEvery-1 {
+			r.rest()
+		}
 		deletion := len(revision) == plain+1 && revision[plain] == 't'
 		if len(revision) != plain && !deletion || revision[8] != '_' {
 			return fmt.Errorf("%w: %x is no revision", errDamaged, revision)
