@@ -20,9 +20,9 @@ const (
 	// maxCachedColumns bounds the cache. A table's size in it is its number of columns and earlier names, and a little for annotations.
 	maxCachedColumns = 400_000
 	// With thousands of tables and dozens of nodes, most writes would be the first to their table
-	// on their node. So after this many misses a node reads all tables, but not often.
-	missesBeforeAll = 32
-	allAtMostEvery  = time.Minute
+	// on their node. So after this many misses a node reads all tables, but not often. The first time takes only a few.
+	missesBeforeAll, missesBeforeFirst = 32, 3
+	allAtMostEvery                     = time.Minute
 
 	// readGap bounds what one table's bad rows cost the catalog, however fast they come.
 	readGap = 20 * time.Millisecond
@@ -64,7 +64,7 @@ func supersedes(snap, old table.Snapshot) bool {
 // NewSchemas returns an empty cache, which may read in the background until ctx ends.
 func NewSchemas(ctx context.Context, source SchemaSource) *Schemas {
 	known := lru.New[string, table.Snapshot](lru.Config{Bytes: roomForColumns()})
-	return &Schemas{ctx: ctx, catalog: source, reads: limit.Fresh[string, table.Snapshot]{Gap: readGap}, known: known}
+	return &Schemas{ctx: ctx, catalog: source, reads: limit.Fresh[string, table.Snapshot]{Gap: readGap}, known: known, misses: missesBeforeAll - missesBeforeFirst}
 }
 
 // Prepare is Service.Prepare, without its metric.
