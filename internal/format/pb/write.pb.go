@@ -265,6 +265,7 @@ type CommitMessage struct {
 	//	*CommitMessage_Relay_
 	//	*CommitMessage_LaneOver
 	//	*CommitMessage_Void_
+	//	*CommitMessage_Coming
 	Kind isCommitMessage_Kind `protobuf_oneof:"kind"`
 	// From format 4 on: the catalog's revision at the last swap that the sender knows of.
 	LastSwap      int64    `protobuf:"varint,11,opt,name=last_swap,json=lastSwap,proto3" json:"last_swap,omitempty"`
@@ -403,6 +404,15 @@ func (x *CommitMessage) GetVoid() *CommitMessage_Void {
 	return nil
 }
 
+func (x *CommitMessage) GetComing() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*CommitMessage_Coming); ok {
+			return x.Coming
+		}
+	}
+	return 0
+}
+
 func (x *CommitMessage) GetLastSwap() int64 {
 	if x != nil {
 		return x.LastSwap
@@ -453,6 +463,10 @@ type CommitMessage_Void_ struct {
 	Void *CommitMessage_Void `protobuf:"bytes,15,opt,name=void,proto3,oneof"`
 }
 
+type CommitMessage_Coming struct {
+	Coming uint64 `protobuf:"varint,17,opt,name=coming,proto3,oneof"` // a table
+}
+
 func (*CommitMessage_Claim) isCommitMessage_Kind() {}
 
 func (*CommitMessage_Ack_) isCommitMessage_Kind() {}
@@ -468,6 +482,8 @@ func (*CommitMessage_Relay_) isCommitMessage_Kind() {}
 func (*CommitMessage_LaneOver) isCommitMessage_Kind() {}
 
 func (*CommitMessage_Void_) isCommitMessage_Kind() {}
+
+func (*CommitMessage_Coming) isCommitMessage_Kind() {}
 
 // FitnessMessage is repeated to every member while the sender is not fit for any role.
 type FitnessMessage struct {
@@ -1156,7 +1172,7 @@ const file_write_proto_rawDesc = "" +
 	"\bleft_out\x18\x14 \x03(\bR\aleftOut\x12\x16\n" +
 	"\x06issued\x18\x15 \x01(\x04R\x06issued\x12\x14\n" +
 	"\x05round\x18\x16 \x01(\x04R\x05round\x12\x1c\n" +
-	"\tunhurried\x18\x17 \x01(\x06R\tunhurriedJ\x04\b\x04\x10\x05\"\xa7\x0e\n" +
+	"\tunhurried\x18\x17 \x01(\x06R\tunhurriedJ\x04\b\x04\x10\x05\"\xc1\x0e\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -1168,7 +1184,8 @@ const file_write_proto_rawDesc = "" +
 	"\abacklog\x18\t \x01(\v2 .turntable.CommitMessage.BacklogH\x00R\abacklog\x126\n" +
 	"\x05relay\x18\r \x01(\v2\x1e.turntable.CommitMessage.RelayH\x00R\x05relay\x120\n" +
 	"\tlane_over\x18\x0e \x01(\v2\x11.turntable.CursorH\x00R\blaneOver\x123\n" +
-	"\x04void\x18\x0f \x01(\v2\x1d.turntable.CommitMessage.VoidH\x00R\x04void\x12\x1b\n" +
+	"\x04void\x18\x0f \x01(\v2\x1d.turntable.CommitMessage.VoidH\x00R\x04void\x12\x18\n" +
+	"\x06coming\x18\x11 \x01(\x04H\x00R\x06coming\x12\x1b\n" +
 	"\tlast_swap\x18\v \x01(\x03R\blastSwap\x12,\n" +
 	"\ahistory\x18\f \x01(\v2\x12.turntable.HistoryR\ahistory\x1a\xbf\x01\n" +
 	"\x03Ack\x12)\n" +
@@ -1305,6 +1322,7 @@ func file_write_proto_init() {
 		(*CommitMessage_Relay_)(nil),
 		(*CommitMessage_LaneOver)(nil),
 		(*CommitMessage_Void_)(nil),
+		(*CommitMessage_Coming)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

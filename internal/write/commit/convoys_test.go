@@ -129,6 +129,7 @@ func FuzzRelay(f *testing.F) {
 		Message{From: 2, To: 1, Kind: Convoys, Relay: Relay{[]table.Convoy{convoy}, convoyPatience}},
 		Message{From: 2, To: 1, Kind: Voided, Void: table.Void{Table: scans, Last: convoy.Cursor, Count: 2}},
 		Message{From: 2, To: 1, Kind: LaneOver, Lane: convoy.Cursor.Lane},
+		Message{From: 2, To: 1, Kind: Coming, Table: scans},
 		Message{From: 2, To: 1, Kind: Results, Results: []Result{{Attempt: table.Attempt{Origin: 1, Serial: 1}, Outcome: Landed, Version: 2, Anchor: 10}}},
 	)
 }

@@ -30,6 +30,8 @@ type (
 		// Patience is how long they should wait for an earlier convoy.
 		Patience time.Duration
 	}
+	// Expect says that this node has begun to upload a convoy of a table that has had none for a while.
+	Expect struct{ Table table.ID }
 	// ViewChanged brings a newer view. If this node is not in it, it is fenced.
 	ViewChanged struct {
 		ID      uint64
@@ -93,6 +95,7 @@ func (Tick) event()           {}
 func (Wake) event()           {}
 func (Submit) event()         {}
 func (Relay) event()          {}
+func (Expect) event()         {}
 func (Message) event()        {}
 func (ViewChanged) event()    {}
 func (QuorumChanged) event()  {}

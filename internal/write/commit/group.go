@@ -119,6 +119,9 @@ func (g *group) receive(from table.Incarnation, msg *Message) {
 		if needsLoad := g.onRelay(from, msg.Relay); g.flight != nil && !needsLoad {
 			return
 		}
+	case Coming:
+		g.onComing(msg.Table)
+		return
 	case LaneOver:
 		g.emit(LaneEnded{g.id, msg.Lane})
 		return

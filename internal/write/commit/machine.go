@@ -139,6 +139,8 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		}
 	case Relay:
 		m.each(func(g *group) { g.relay(e) })
+	case Expect:
+		m.groups[e.Table.Group(m.Groups)].expect(e.Table)
 	case Message:
 		if int(e.Group) < m.Groups && m.membership != fenced && e.From != m.Self && m.alive(e.From) {
 			m.groups[e.Group].receive(e.From, &e)

@@ -38,6 +38,7 @@ type Message struct {
 	Relay      Relay      // Convoys
 	Lane       table.Lane // LaneOver
 	Void       table.Void // Voided
+	Table      table.ID   // Coming
 }
 
 // MessageKind is the type of a Message.
@@ -59,6 +60,8 @@ const (
 	LaneOver
 	// Voided answers it, if a table's last convoys are void.
 	Voided
+	// Coming tells the holder that a convoy of a quiet table is on its way to the store.
+	Coming
 )
 
 // Proto returns m's form on the wire.
@@ -91,6 +94,8 @@ func (m *Message) Proto() *pb.CommitMessage {
 		p.Kind = &pb.CommitMessage_Relay_{Relay: m.Relay.proto()}
 	case LaneOver:
 		p.Kind = &pb.CommitMessage_LaneOver{LaneOver: table.Cursor{Lane: m.Lane}.Proto()}
+	case Coming:
+		p.Kind = &pb.CommitMessage_Coming{Coming: uint64(m.Table)}
 	case Voided:
 		p.Kind = &pb.CommitMessage_Void_{Void: &pb.CommitMessage_Void{Table: uint64(m.Void.Table), Last: m.Void.Last.Proto(), Count: m.Void.Count}}
 	}
@@ -165,6 +170,8 @@ func MessageFromProto(p *pb.CommitMessage) (m Message, err error) {
 		m.Kind, m.Lane = LaneOver, table.CursorFromProto(kind.LaneOver).Lane
 	case *pb.CommitMessage_Void_:
 		m.Kind, m.Void = Voided, table.Void{Table: table.ID(kind.Void.Table), Last: table.CursorFromProto(kind.Void.Last), Count: kind.Void.Count}
+	case *pb.CommitMessage_Coming:
+		m.Kind, m.Table = Coming, table.ID(kind.Coming)
 	case *pb.CommitMessage_Backlog_:
 		m.Kind = Backlog
 		for _, id := range kind.Backlog.Tables {

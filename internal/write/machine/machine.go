@@ -284,6 +284,10 @@ func (m *Machine) stepUploads(event upload.Event) {
 			m.emit(e)
 		case upload.LaneWanted:
 			m.openLanes()
+		case upload.Woken:
+			if s := m.current; s != nil {
+				m.stepSession(s, commit.Expect(e))
+			}
 		case upload.Durable:
 			durable = append(durable, e)
 		}

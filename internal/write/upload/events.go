@@ -73,6 +73,8 @@ type (
 		Convoys  []table.Convoy
 		Patience time.Duration
 	}
+	// Woken says that a pack has a table's first convoy in this lane, or its first for a while.
+	Woken struct{ Table table.ID }
 	// LaneWanted says that a write could have ridden in a lane of this node's, had it had one.
 	LaneWanted struct{}
 	// Done ends some of the writes that were submitted.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -14,6 +15,9 @@ import (
 // maxLaneTables bounds the tables whose convoys one lane counts. Beyond that another lane is opened.
 const maxLaneTables = 1 << 20
 
+// A table is quiet after so long without a convoy. Its holder keeps its copy for longer than that.
+const quietAfter = 5 * time.Minute
+
 // lane is this node's for one group. It has none while the id is zero.
 type lane struct {
 	id      table.Lane
@@ -21,7 +25,10 @@ type lane struct {
 }
 
 // tally is how many convoys a table has had, and how many of the last of them its holder has called void.
-type tally struct{ all, voids uint64 }
+type tally struct {
+	all, voids uint64
+	at         time.Duration // of the last
+}
 
 // Leads reports whether origins send a group's writes to this node first, if they see the cluster as it does.
 func (m *Machine) Leads(g table.Group) bool {
@@ -40,7 +47,7 @@ func (m *Machine) SetLane(g table.Group, id table.Lane) {
 func (m *Machine) NoteVoid(v table.Void) {
 	l := &m.lanes[v.Table.Group(m.Groups)]
 	if had, ok := l.convoys[v.Table]; ok && v.Last == (table.Cursor{Lane: l.id, Convoy: had.all}) {
-		l.convoys[v.Table] = tally{had.all, v.Count}
+		l.convoys[v.Table] = tally{had.all, v.Count, had.at}
 	}
 }
 
@@ -114,7 +121,10 @@ func (m *Machine) seat(b *block, w *request, offset int64) {
 	i := slices.IndexFunc(b.convoys, func(c table.Convoy) bool { return c.Table == w.table && c.Cursor == last })
 	if pointer := len(w.rows) == 0; i < 0 || pointer || b.convoys[i].Pointer || len(b.convoys[i].Entries) == table.MaxConvoyWrites {
 		last.Convoy++
-		l.convoys[w.table] = tally{all: last.Convoy}
+		l.convoys[w.table] = tally{all: last.Convoy, at: m.now}
+		if had.all == 0 || m.now-had.at > quietAfter {
+			m.emit(Woken{w.table})
+		}
 		i, b.convoys = len(b.convoys), append(b.convoys, table.Convoy{Table: w.table, Cursor: last, Time: m.wall, Pointer: pointer, Voids: had.voids})
 	}
 	c := &b.convoys[i]
