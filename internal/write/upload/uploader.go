@@ -127,10 +127,14 @@ func (u *uploader) lateAfter() time.Duration { return max(u.latency.value*3/2, b
 // isQuick reports whether the store is such a one.
 func (u *uploader) isQuick() bool { return u.latency.value > 0 && u.lateAfter() == burst*u.m.Gap }
 
-// gap returns the time between packs. A quick store gets four in the time that it takes for three.
+// gap returns the time between packs. A quick store gets two in the time that it takes for one.
 // However slow the store, they are spread over its latency and don't go in one bunch.
 func (u *uploader) gap() time.Duration {
-	alone := min(u.m.Gap, max(u.latency.value*3/4, u.m.LeastGap))
+	forSpeed := u.latency.value / 2
+	if u.m.RequestsPerPack > 1 { // Pack stores gain more from a third request for each pack than from more packs.
+		forSpeed += forSpeed / 2
+	}
+	alone := min(u.m.Gap, max(forSpeed, u.m.LeastGap))
 	return max(alone*time.Duration(min(u.sharers, maxStretch)), u.lateAfter()/maxPacks, u.m.gap(u.m.budget.balance, u.sharers))
 }
 
