@@ -32,7 +32,7 @@ type holder struct {
 	badView uint64
 	// namingDue says that the next draft is for a change of a name. Two are never in a row while anything else waits.
 	namingDue bool
-	names     map[table.Name]bool // a buffer
+	names     nameSet // a buffer
 	holds     holds
 }
 
@@ -46,13 +46,20 @@ type flight struct {
 	outlived bool // its history has ended; see history.go
 }
 
+func (f *flight) entries() (n int) {
+	for i := range f.versions {
+		n += len(f.versions[i].entries)
+	}
+	return n
+}
+
 // enqueue takes a node's entries, which may be this node's. It reports whether any needs a load.
 func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool) {
 	var repeated bool
 	var blocked []Result
 	for i := range entries {
 		e := &entries[i]
-		if e.Write.Attempt.Origin != from || e.Table.Group(g.Groups) != g.id {
+		if e.Write.Attempt.Origin != from || !g.has(e.Table) {
 			continue
 		}
 		t := g.copies.get(e.Table)
@@ -90,6 +97,7 @@ func (g *group) serve() {
 	g.gathered = 0
 	g.holds.advance(g.now)
 	g.turns.outbid(g.copies.head.Ticket)
+	g.turns.outbid(g.copies.highest)
 	d := g.choose(g.turns.holding() && g.membership == active && g.badView != g.view.ID)
 	if len(d.versions) > 0 {
 		g.flight = &flight{Swap: d.swap(g.turns.Held()), versions: d.versions, asked: g.now, stamp: g.copies.nextStamp()}
@@ -108,7 +116,7 @@ func (g *group) serve() {
 // choose answers the queued entries that must not land, which takes no turn: in a classic line the
 // next one may be far off. If this node may swap, it also returns the draft of that swap.
 func (g *group) choose(maySwap bool) draft {
-	d := draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: g.namingDue, names: g.names}
+	d := draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: g.namingDue, names: &g.names}
 	d.holds, d.crowded = g.holds, g.full >= crowdedAfter
 	d.fill()
 	if len(d.versions) == 0 && d.passedOver { // It is still empty, so it can be of the other sort.
@@ -203,6 +211,7 @@ func (g *group) onSwapped(e Swapped) {
 		g.onLanded(f, e.LastSwap)
 	} else {
 		g.onRefused(f, e)
+		g.dropMoved()
 	}
 	g.advance()
 }
@@ -210,7 +219,7 @@ func (g *group) onSwapped(e Swapped) {
 func (g *group) onLanded(f *flight, revision int64) {
 	g.copies.apply(f.Swap, revision)
 	g.copies.observe(f.Head(), f.stamp)
-	var results []Result
+	results := make([]Result, 0, f.entries())
 	for i, v := range f.versions {
 		number, anchor := f.Versions[i].Record.Version, v.table.forAppends(f.Versions[i].Record.Anchor)
 		if v.before != 0 {
@@ -240,6 +249,9 @@ func (g *group) onLanded(f *flight, revision int64) {
 // onRefused puts a swap's entries back. An earlier copy of it may be what moved the head;
 // then the tables are loaded again, and their names are found to have landed.
 func (g *group) onRefused(f *flight, e Swapped) {
+	if e.Refusal == table.ViewMoved {
+		f.stamp = 0 // It checks no copy, since tables may have left the group.
+	}
 	g.copies.observe(e.Head, f.stamp)
 	for _, v := range f.versions {
 		for _, w := range v.entries {
@@ -281,14 +293,8 @@ func (g *group) giveUpMissing(f *flight, objects []string) {
 
 // conclude tells each attempt's origin its result, with one message for each origin.
 func (g *group) conclude(results []Result) {
-	slices.SortFunc(results, func(a, b Result) int { return cmp.Compare(a.Attempt.Origin, b.Attempt.Origin) })
-	for len(results) > 0 {
-		origin, n := results[0].Attempt.Origin, 1
-		for n < len(results) && results[n].Attempt.Origin == origin {
-			n++
-		}
-		g.reply(origin, results[:n])
-		results = results[n:]
+	for _, own := range byOrigin(results) {
+		g.reply(own[0].Attempt.Origin, own)
 	}
 }
 

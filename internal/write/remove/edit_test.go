@@ -67,7 +67,7 @@ type stalled struct {
 	ends <-chan struct{}
 }
 
-func (s *stalled) Refresh(_ context.Context, _ string, found scan.Found) (scan.Found, error) {
+func (s *stalled) Shown(_ context.Context, _ string, found scan.Found) (scan.Found, error) {
 	return found, nil
 }
 
@@ -108,7 +108,7 @@ type forgetful struct {
 	Scanner
 }
 
-func (f *forgetful) Refresh(_ context.Context, _ string, found scan.Found) (scan.Found, error) {
+func (f *forgetful) Shown(_ context.Context, _ string, found scan.Found) (scan.Found, error) {
 	if f.epoch > 0 {
 		found.Rows = table.RowSet{}
 	}
@@ -133,4 +133,8 @@ func TestAnUpdateWhoseNameMayBeForgottenIsToldOfNoConflict(t *testing.T) {
 
 func (*uncommitted) InFormerTables(context.Context, write.Write, bool) ([]write.Earlier, error) {
 	return nil, nil
+}
+
+func (f *forgetful) Refresh(ctx context.Context, name string, found scan.Found) (scan.Found, error) {
+	return f.Shown(ctx, name, found)
 }
