@@ -228,6 +228,7 @@ func (n *Node) start() {
 	n.background.Go(n.liveness.run)
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.tendCatalog)
+	n.background.Go(n.compactCatalog)
 	n.background.Go(func() { relayEpochs(n.ctx, n.catalog, n.config.EpochLength, n.writes.Epoch, n.relaysEpochs) })
 	n.guard.MakeRoom()
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
@@ -345,7 +346,7 @@ func (n *Node) connect() (err error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
 		Keeper: n.catalog, AwaitLog: n.writes.AwaitWholeLog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
-		FirstUnlogged: n.catalog.FirstUnlogged,
+		FirstUnlogged: n.catalog.FirstUnlogged, TrimDelay: n.catalog.TrimDelay,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
 	scanner.OnLostIndex = n.maintainer.LostIndex
@@ -371,7 +372,7 @@ func (n *Node) connect() (err error) {
 	})
 	n.monitor, n.quotas = n.newMonitor(), n.newMeter()
 	n.handler = httpapi.New(httpapi.Config{
-		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
+		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: n.catalog, News: tails, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FirstGroups: n.config.Groups, RaiseGroups: n.raiseGroups,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
