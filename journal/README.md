@@ -449,6 +449,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [One wait for the store, measured](r5-one-wait-measured.md)
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)
 - [The peak day as a load](r5-peak-day-load.md)
+- [The peak day on separate machines](r5-peak-day-on-machines.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
 - [A placeholder in the lane for each delete](r5-placeholders.md)
 - [Planted bugs without patches](r5-planted-bugs.md)
@@ -474,6 +475,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Very starved nodes get back into the view](r5-starved-nodes-outside.md)
 - [Ten times the load: where the wait went](r5-ten-times.md)
 - [One queue for the tests](r5-test-queue.md)
+- [The slowest writes](r5-the-slowest-writes.md)
 - [Quick paths for the usual write](r5-the-usual-write.md)
 - [The check of damage, repeats in lanes and Kafka's columns](r5-third-check.md)
 - [Topics, and how one moves without doubling a batch](r5-topics.md)

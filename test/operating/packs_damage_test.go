@@ -67,7 +67,7 @@ func TestAPackThatIsDamagedInOneStoreIsReadFromAnother(t *testing.T) {
 
 func TestAStoreIsNotReplacedWhileAnotherHasComeBackOldUnnoticed(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, zonal())
+	c := cluster.Start(t, zonal("TURNTABLE_PUT_BUDGET=100000")) // With a budget, a pack goes to only two stores.
 	d, old := depotOf(t, c, "scans"), c.Part("pack-store-1")
 	c.Pause(old.Name)
 	disk := copyOf(t, old.Dir)

@@ -303,6 +303,7 @@ func (p *process) carryOut(effect machine.Effect) {
 	case machine.OpenLanes:
 		p.catalog.openLanes(p, e)
 	case machine.Committing:
+		p.stage.happen(momentUploaded, p)
 		for _, a := range e.Attempts {
 			p.clients.onCommitting(a)
 			p.clients.uploads = append(p.clients.uploads, p.now-a.Caller.(*attempt).began)

@@ -39,6 +39,7 @@ const (
 	momentReply    moment = "reply"    // the holder knows, and its messages are on their way
 	momentLoad     moment = "load"     // served by the catalog, and its answer is on its way
 	momentPut      moment = "put"      // of a pack: sent, and not yet durable
+	momentUploaded moment = "uploaded" // a write: its origin knows that it is durable, and forwards it
 	momentProposal moment = "proposal" // of a view: sent, and not yet at the catalog
 )
 
