@@ -28,6 +28,7 @@ import (
 	"github.com/turntable-db/turntable/internal/maintain/backup"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/maintain/settingslog"
+	"github.com/turntable-db/turntable/internal/read/consume"
 	"github.com/turntable-db/turntable/internal/read/peercache"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -36,6 +37,8 @@ import (
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
 	"github.com/turntable-db/turntable/internal/server/kafka"
+	"github.com/turntable-db/turntable/internal/server/kafka/coordinator"
+	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/server/quota"
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/store"
@@ -108,6 +111,7 @@ type Node struct {
 	quotas     *quota.Meter
 	settings   *settingslog.Log
 	topics     *topics.Service
+	consumers  *coordinator.Directory
 	vendor     *store.Vendor
 	door       *door.Door
 	watchlist  *door.Watchlist
@@ -127,6 +131,8 @@ type Node struct {
 	monitor    *console.Monitor
 	handler    http.Handler
 	stopped    kafka.Stopped
+	schemas    *registry.Client // optional
+	logs       *consume.Logs
 	solitude   solitude
 
 	awaitingEvidence sync.Mutex // see evident
@@ -332,6 +338,7 @@ func (n *Node) connect() (err error) {
 	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
 	scanner := scan.New(scan.Config{Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: n.leastMemory})
 	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
+	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
 	})
@@ -357,6 +364,7 @@ func (n *Node) connect() (err error) {
 	alterer := alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes}
 	n.maintainer.Settle, n.reader = n.settler(alterer, c.MaxKeys), scanner
 	n.topics = topics.New(n.ctx, topics.Config{Catalog: n.catalog, Alterer: alterer, Epoch: n.writes.Epoch, AwaitSettings: n.settings.Await})
+	n.consumers = n.newDirectory(scanner, alterer)
 	exports := iceberg.New(iceberg.Config{
 		Alterer: alterer,
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
@@ -377,7 +385,7 @@ func (n *Node) connect() (err error) {
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,
-		Process: n.me.Process, Standing: n.writes.Status, Stamped: n.writes.Stamped, Topics: n.topics,
+		Process: n.me.Process, Standing: n.writes.Status, Stamped: n.writes.Stamped, Topics: n.topics, Consumers: n.consumers,
 	})
 	return nil
 }
