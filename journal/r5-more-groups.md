@@ -31,5 +31,6 @@ A table's former group stands still while the table goes on. Each rule that took
 - **A fenced incarnation took no more views,** so after a change none of its loads counted, and its writes waited 20 s for their answers. Five of 1,250 seeds showed that.
 - **A swap that was refused before the change, and answered after it,** put the writes of a table that had left back into the queue. Only a refusal for the view had dropped them. Two seeds showed that.
 - **The sweep's calm scripts expect that no swap is refused,** and one seed in 300 had a swap in flight at the change. Any new view refuses that. This sweep alone now expects none to be refused for another reason.
+  Someone who did not write that found it **looser than it need be,** since it allowed any number of refusals for the view, even in a script with no raise. The sweep now allows one for each group at each raise. All 59 calm scripts of 2,500 seeds keep to that.
 
 `--groups` stays the number that the cluster began with, so no node's flags have to change.

@@ -8,4 +8,6 @@ It now waits, for as long, until the node has joined again. It then makes its la
 
 The new case `holds-kafka-offsets-outlive-an-old-catalog` could not be played at first, because its `restore` lacked `--overwrite`. Only that flag was added.
 
-Not yet checked by someone who did not write the change.
+**Checked by someone who did not write the change: strict enough, as far as can be seen.** The first form was never committed, so the two could not be compared.
+Nothing promises that a node gets its group back. The test still demands that the woken node acknowledges neither commit, and that the offset stays 20 throughout. The case gained only its flag.
+The same commit loosened two tests without faults in `test_groups.py`. The lag is exact again, and kafka-go stays out of the group of different clients.

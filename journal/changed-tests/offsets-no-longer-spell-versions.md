@@ -12,3 +12,7 @@ These tests took a batch's version from its offset. Each now finds the version t
 - The tests in `untold_test.go` have their stand-in put each write at a thousand times its version.
 
 `test_a_consumer_gets_an_error` went with the refusal that it tested. `test_consumers.py` has the same clients.
+
+**Checked by someone who did not write the change: as strict.** Each test still ties an acknowledgment to one version, and most now to one place in it.
+The benchmark finds the versions before it judges any read, so a stale read-back still shows. It takes the history's word for a batch's offset, while the other tests count for themselves.
+Two tests allow more than they need, in what is new: the model-based one takes any whole millions, even for a name that was never reused, and the mixed history takes a jump after any restore, even one that lost nothing.

@@ -21,9 +21,8 @@ func drawWithMoreGroups(seed uint64) string {
 	if seed%2 == 0 {
 		script = drawWithRollbacks(seed)
 	}
-	// A raise is a new view, for which the swaps in flight are refused.
-	script = strings.ReplaceAll(script, "expect refusals = 0", "expect head-moved = 0; expect ticket-too-low = 0; expect epoch-closed = 0")
-	return fmt.Sprintf("groups %d\n", 1+dice.IntN(4)) + regexp.MustCompile(`wait [^;\n]*`).ReplaceAllStringFunc(script, func(wait string) string {
+	groups := 1 + dice.IntN(4)
+	script = fmt.Sprintf("groups %d\n", groups) + regexp.MustCompile(`wait [^;\n]*`).ReplaceAllStringFunc(script, func(wait string) string {
 		raise := fmt.Sprintf("more-groups %d", 1+dice.IntN(3))
 		switch dice.IntN(4) {
 		case 0:
@@ -33,6 +32,13 @@ func drawWithMoreGroups(seed uint64) string {
 		}
 		return wait
 	})
+	// A raise is a new view, for which each group's swap in flight is refused.
+	inFlight := 0
+	for _, raise := range regexp.MustCompile(`more-groups (\d)`).FindAllStringSubmatch(script, -1) {
+		inFlight, groups = inFlight+groups, groups+int(raise[1][0]-'0')
+	}
+	return strings.ReplaceAll(script, "expect refusals = 0",
+		fmt.Sprintf("expect refusals <= %d; expect head-moved = 0; expect ticket-too-low = 0; expect epoch-closed = 0", inFlight))
 }
 
 func TestSeedsWithMoreGroups(t *testing.T) {

@@ -1,8 +1,8 @@
 # needs: readers kafka
 # seconds: 600
-"""P138 to P148: keyed tables are written, read, followed, consumed and loaded by an engine while parts fail, and the record is judged against a model.
+"""P138 to P150: keyed tables are written, read, followed, consumed and loaded by an engine while parts fail, and the record is judged against a model.
 FAULTS is mixed, replays, losses, rollbacks or disks. FLAGS are those of `up`. ERASE=1 has superseded rows erased within the run, and EPOCHS=default leaves
-every setting as it is. MORE_GROUPS=1 goes with replays. parts/_mixed_run.py explains SEED, LOAD_SECONDS and RECORD."""
+every setting as it is. PUBLISH=1 publishes the tables, and MORE_GROUPS=1 goes with replays. parts/_mixed_run.py explains SEED, LOAD_SECONDS and RECORD."""
 import json
 import multiprocessing
 import os
@@ -30,7 +30,7 @@ def crews(nodes: list[str]) -> list[list[Any]]:
     return [[(f"writer{crew}-{n}", keyed.writer) for n in range(6)] + [(f"deleter{crew}", keyed.deleter)] for crew in range(2)] + [
         [(f"reader-{node}", keyed.reader, node) for node in nodes] + [(f"follower-{name}", keyed.follower, name) for name in keyed.TABLES],
         [("producer", keyed.producer), ("stayer", keyed.consumer, 1000), ("leaver", keyed.consumer, 11)] + [(f"committer{n}", keyed.committer) for n in range(3)],
-        [("engine", keyed.engine)]]
+        [("engine", keyed.engine)], [("static", keyed.static_engine)]]
 
 
 def create_tables(cluster: Cluster) -> None:
@@ -40,6 +40,10 @@ def create_tables(cluster: Cluster) -> None:
         columns = [{"name": column, "type": kind, "required": column in ("id", *newest.values())} for column, kind in keyed.COLUMNS.items()]
         cluster.call("PUT", f"/v1/tables/{name}", {"columns": columns, "key": ["id"], **newest}).ok()
     cluster.call("PUT", f"/v1/topics/{keyed.EVENTS}", {"table": keyed.EVENTS, "envelope": "debezium"}).ok()
+
+
+def publish(cluster: Cluster, name: str) -> Any:
+    return cluster.call("PATCH", f"/v1/tables/{name}", {"publish": {"every": "2s", "keep": "1h"}}).ok().json()["publish"]["location"]
 
 
 def last_look(client: Client, name: str) -> None:
@@ -72,6 +76,7 @@ def case() -> str:
     create_tables(cluster)
     run = types.SimpleNamespace(cluster=cluster, seed=seed, folder=pathlib.Path(tempfile.mkdtemp()), key_life=min(25 * epoch, 60), relay=relay,
                                 until=now() + int(os.environ.get("LOAD_SECONDS", "90")))
+    run.published = {name: publish(cluster, name) for name in keyed.TABLES if os.environ.get("PUBLISH")}
     Client(run, "operator").note("start", seed=seed, flags=flags, faults=faults, epoch=epoch, erases=erases)
     try:
         record(cluster, run, faults)
@@ -84,7 +89,8 @@ def case() -> str:
     print(judge.report())
     assert not judge.events["client-failed"], judge.events["client-failed"][0]["error"]
     expect(not judge.findings, f"seed {seed} broke " + ", ".join(f"{kind} ({len(found)})" for kind, found in judge.findings.items()))
-    assert all(judge.counts[kind] for kind in NEEDED), f"the run had no check of {[kind for kind in NEEDED if not judge.counts[kind]]}"
+    unplayed = [kind for kind in NEEDED + ("P150 published-wrong-rows",) * bool(run.published) if not judge.counts[kind]]
+    assert not unplayed, f"the run had no check of {unplayed}"
     return f"seed {seed}: {judge.counts.total()} checks hold"
 
 

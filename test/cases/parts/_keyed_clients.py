@@ -123,6 +123,25 @@ def engine(client: Client) -> None:
             client.note("engine-error", name=name, begin=begin, end=now(), error=repr(error)[:300])
 
 
+def static_engine(client: Client) -> None:
+    """Reads published snapshots from the store alone: the newest, or one that it has seen before."""
+    from pyiceberg.table import StaticTable
+    prepare_engine()
+    store, seen = client.cluster.info["store"], list(client.run.published.items())
+    properties = {"s3.endpoint": store["endpoint"], "s3.access-key-id": store["engine_access_key"], "s3.secret-access-key": store["engine_secret_key"],
+                  "client.region": "us-east-1", "s3.connect-timeout": "3", "s3.request-timeout": "5"}
+    for _ in client.rounds(0.3) if seen else ():
+        begin, old = now(), client.chance(0.4)
+        name, location = client.random.choice(seen if old else seen[:len(TABLES)])
+        about = {"name": name, "location": location, "newest": location == client.run.published[name], "begin": begin}
+        try:
+            table = StaticTable.from_metadata(location, properties)
+            client.note("published", **about, version=table.metadata.last_sequence_number, rows=table.scan().to_arrow().to_pylist(), end=now())
+            seen.append((name, table.metadata_location))
+        except Exception as error:  # noqa: BLE001 - likewise
+            client.note("published", **about, error=repr(error)[:300], end=now())
+
+
 def new_consumer(client: Client, group: str) -> Any:
     from confluent_kafka import Consumer
     return Consumer({"bootstrap.servers": ",".join(brokers(client)), "security.protocol": "SASL_PLAINTEXT", "sasl.mechanism": "PLAIN", "sasl.username": "any",

@@ -108,6 +108,7 @@ class Judge:
         self.told = {name: [(0, 0)] for name in self.tables}  # when a client first knew of each newer version
         self.writes()
         self.reads()
+        self.published()
         self.followers()
         self.consumers()
         self.commits()
@@ -182,11 +183,22 @@ class Judge:
             may_expire = self.events["start"][0]["erases"] and {"after", "version"} & read["query"].keys()
             self.check("P142 read-refused", 400 <= read["status"] < 429 and not (read["status"] == 410 and may_expire) and read["answer"], read)
         for seen in self.answered("describe"):
-            due = self.tables[seen["name"]].state(seen["answer"]["version"], [])
-            self.check("P142 wrong-count", seen["answer"].get("rows", len(due)) != len(due) and f"{seen['answer']['rows']} for {len(due)}", seen)
+            extra = seen["answer"]["rows"] - len(self.tables[seen["name"]].state(seen["answer"]["version"], []))
+            self.check("P142 wrong-count", min(extra, 0) if seen["answer"].get("rows_at_most") else extra, seen)
         for load in self.events["load"]:
             due = self.tables[load["name"]].state(load["version"] if load["old"] else max(load["version"], self.floor(load)), [])
             self.check("P145 engine-got-wrong-rows", difference(load["rows"], due), load)
+
+    def published(self) -> None:
+        newest: dict[str, int] = {}
+        for load in self.events["published"]:
+            if load["name"] in newest and not self.events["start"][0]["erases"]:
+                self.check("P150 published-file-gone", "FileNotFound" in load.get("error", "") and load["error"], load)
+            if "error" not in load:
+                self.check("P150 published-wrong-rows", difference(load["rows"], self.tables[load["name"]].state(load["version"], [])), load)
+                if load["newest"]:
+                    self.check("P150 hint-went-back", load["version"] < newest.get(load["name"], 0) and newest[load["name"]], load)
+                    newest[load["name"]] = load["version"]
 
     def followers(self) -> None:
         for follow in self.answered("follow"):

@@ -1,4 +1,4 @@
-"""P135 and P109. A damaged pack has acknowledged writes of five tables. Each of them must be withheld, and have all its writes once the pack is back."""
+"""P135 and P109. A few damaged packs have acknowledged writes of 16 tables. Each of them must be withheld, and have all its writes once the pack is back."""
 import time
 
 from _durability_parts import get, keys, put, start, stop, tool
@@ -6,9 +6,9 @@ from _unstamped import TABLES, Unstamped
 from harness import expect, main
 
 
-class OnePack(Unstamped):
+class Bundled(Unstamped):
     def write_unstamped(self, first: int, last: str) -> bool:
-        """Writes to all tables in one request, which must make a single pack."""
+        """Writes to all tables in one request, which must make a pack with more than three of them."""
         c, i = self.cluster, first + 50
         before = keys(c, "packs/")
         lines = [line for table in TABLES for line in ({"_turntable_write": {"table": table, "key": f"key-{i}"}}, {"id": i})]
@@ -18,12 +18,12 @@ class OnePack(Unstamped):
         self.told |= {(answer["table"], i): answer["version"] for answer in reply.lines()}
         time.sleep(0.3)  # for any copy that the proxy is still passing on
         self.packs = {key: get(c, key) for key in set(keys(c, "packs/")) - set(before)}
-        return len(set(self.packs.values())) == 1
+        return 3 * len(set(self.packs.values())) < len(TABLES)
 
 
 def case() -> None:
-    TABLES.extend("de")
-    writes = OnePack()
+    TABLES.extend("defghijklmnop")
+    writes = Bundled()
     c, sound = writes.cluster, writes.packs
     assert writes.etcd
     c.kill(*c.nodes)
