@@ -21,7 +21,9 @@ It adds no kind of object, no catalog key, no flag and no rule in the holder. Me
 - **Reading offsets waits for a write too,** even an empty one. Without that a former coordinator gives old offsets.
 - **Relaying brings a hazard that Kafka lacks.** A paused node may relay a commit that its client gave up long ago, with a valid member and generation. So a node takes no group request on a connection
   from its earlier incarnation, and a commit that moves an offset back needs a second round trip, for which its client must still be connected.
-  Two cases remain. Such a commit may move an offset *forward* after its member has rewound. And it may move one back if the client's hang-up has not reached a node that was never evicted.
+  A hang-up can be lost, so a member may also undo its commit from another connection only on one that signed in after that commit. The two nodes compare elapsed times, not clocks, and doubt closes the connection.
+  A number in the stored row would not do: the log is in order already, and Kafka's requests carry nothing that says which was sent first. Taking the highest offset would forbid rewinds.
+  Two cases remain. A late commit may move an offset *forward* after its member has rewound. And one from outside the group, which can't be told from an operator's reset, has only the hang-up to stop it.
 - **A connection is read on while its commits wait.** A client that commits after each poll would otherwise get ten commits a second on S3, and its heartbeats would queue behind them.
 - **A shard's clock steps by a second at most,** so a node that was held up does not end all sessions.
 

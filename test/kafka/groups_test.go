@@ -201,6 +201,21 @@ func TestAnAbandonedCommitMovesNoOffsetBack(t *testing.T) {
 	c.expectCommitted("g", 5)
 }
 
+func TestACommitThatComesLateOnAnOlderConnectionMovesNoOffsetBack(t *testing.T) {
+	s := start(t, 2)
+	at, err := s.connect(0).sit("g")
+	s.must(err)
+	for node := range 2 { // One of them relays.
+		old, c := s.connect(node), s.connect(1-node)
+		s.must(c.commit(at, 20))
+		s.must(old.conn.Send(at.commitOf("t", 0, 10, ""))) // The client's hang-up never arrives.
+		old.expectClosed(patience)
+		c.expectCommitted("g", 20)
+		s.must(c.commit(at, 5))
+		c.expectCommitted("g", 5)
+	}
+}
+
 func TestPipelinedCommitsShareWritesAndKeepTheirOrder(t *testing.T) {
 	s := start(t, 2)
 	node := s.connect(0).coordinator("g")

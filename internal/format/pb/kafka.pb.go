@@ -180,6 +180,8 @@ type GroupMessage struct {
 	Host     string `protobuf:"bytes,9,opt,name=host,proto3" json:"host,omitempty"`
 	// In an answer group.Reply's Challenge, and in a request the one that it confirms.
 	Challenge     uint64 `protobuf:"fixed64,10,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Connection    uint64 `protobuf:"fixed64,11,opt,name=connection,proto3" json:"connection,omitempty"`            // group.Call's
+	RivalAge      int64  `protobuf:"varint,12,opt,name=rival_age,json=rivalAge,proto3" json:"rival_age,omitempty"` // group.Reply's, in nanoseconds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +286,20 @@ func (x *GroupMessage) GetChallenge() uint64 {
 	return 0
 }
 
+func (x *GroupMessage) GetConnection() uint64 {
+	if x != nil {
+		return x.Connection
+	}
+	return 0
+}
+
+func (x *GroupMessage) GetRivalAge() int64 {
+	if x != nil {
+		return x.RivalAge
+	}
+	return 0
+}
+
 var File_kafka_proto protoreflect.FileDescriptor
 
 const file_kafka_proto_rawDesc = "" +
@@ -300,7 +316,7 @@ const file_kafka_proto_rawDesc = "" +
 	"\x05moves\x18\x06 \x01(\bR\x05moves\x1a=\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\aR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc9\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x86\x03\n" +
 	"\fGroupMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.turntable.GroupMessage.KindR\x04kind\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x10\n" +
@@ -312,7 +328,11 @@ const file_kafka_proto_rawDesc = "" +
 	"\tclient_id\x18\b \x01(\fR\bclientId\x12\x12\n" +
 	"\x04host\x18\t \x01(\tR\x04host\x12\x1c\n" +
 	"\tchallenge\x18\n" +
-	" \x01(\x06R\tchallenge\"4\n" +
+	" \x01(\x06R\tchallenge\x12\x1e\n" +
+	"\n" +
+	"connection\x18\v \x01(\x06R\n" +
+	"connection\x12\x1b\n" +
+	"\trival_age\x18\f \x01(\x03R\brivalAge\"4\n" +
 	"\x04Kind\x12\v\n" +
 	"\aREQUEST\x10\x00\x12\n" +
 	"\n" +

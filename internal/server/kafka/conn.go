@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -52,6 +53,9 @@ type conn struct {
 	wire *door.Conn
 	// incarnation is the one that the node had when the client connected.
 	incarnation table.Incarnation
+	// serial and signedIn tell a commit that comes late. See group.Call.
+	serial   uint64
+	signedIn time.Time
 	// token is set once, by the reading goroutine, and from then on watch checks it.
 	token string
 	watch door.Watch
@@ -121,6 +125,7 @@ func (c *conn) close() { c.wire.Abort() }
 // trust says that the connection has shown a token.
 func (c *conn) trust(token string) {
 	c.token, c.watch = token, door.Watch{Token: token, Failed: c}
+	c.serial, c.signedIn = rand.Uint64(), time.Now()
 	c.wire.Trust(token)
 	c.Watchlist.Add(&c.watch)
 }

@@ -69,7 +69,7 @@ func (c *conn) askGroups(correlation int32, clientID *string, request kmsg.Reque
 	if request.ReadFrom(body) != nil {
 		return errMalformed
 	}
-	q := coordinator.Request{Body: request, Token: c.token}
+	q := coordinator.Request{Body: request, Token: c.token, Connection: c.serial}
 	if q.Host, _, _ = net.SplitHostPort(fmt.Sprint(c.wire.RemoteAddr())); clientID != nil {
 		q.ClientID = strings.Clone(*clientID) // or a member would keep the whole frame
 	}
@@ -135,7 +135,9 @@ func (c *conn) commit(q coordinator.Request, asked *kmsg.OffsetCommitRequest) fu
 	pending := c.Groups.Begin(q)
 	return func() kmsg.Response {
 		reply := pending.Await(c.ctx)
-		if reply.Challenge != 0 && !c.wire.HungUp() && c.serving() == nil { // Package group says why, at commit.
+		if pending.Overtaken(c.signedIn) {
+			c.close() // A client that still means it sends it again on a new connection.
+		} else if reply.Challenge != 0 && !c.wire.HungUp() && c.serving() == nil { // Package group says why, at commit.
 			q.Confirms = reply.Challenge
 			reply = c.Groups.Begin(q).Await(c.ctx)
 		}

@@ -113,8 +113,8 @@ type Request struct {
 	Group                 string
 	Body                  kmsg.Request
 	Token, ClientID, Host string
-	// Confirms is as in a group.Call.
-	Confirms uint64
+	// These are as in a group.Call.
+	Confirms, Connection uint64
 }
 
 // call is a request at its coordinator.
@@ -132,7 +132,7 @@ func (c *call) refuse(why *kerr.Error) {
 // serve does not block. A group's requests are handled in the order of these calls.
 func (s *Service) serve(q Request, size int, done func(group.Reply)) {
 	c := &call{name: q.Group, token: q.Token, done: done}
-	c.Call = group.Call{Request: q.Body, ClientID: q.ClientID, Host: q.Host, Unique: rand.Text(), Confirms: q.Confirms, Caller: c}
+	c.Call = group.Call{Request: q.Body, ClientID: q.ClientID, Host: q.Host, Unique: rand.Text(), Confirms: q.Confirms, Connection: q.Connection, Caller: c}
 	weight := int64(requestBytes + size + len(q.ClientID))
 	if !s.room.TryAcquire(weight) {
 		c.refuse(kerr.CoordinatorNotAvailable)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -36,6 +37,7 @@ type Pending struct {
 	to      member.Member
 	serial  uint64 // 0 unless it was relayed
 	reply   chan group.Reply
+	rivalAt atomic.Pointer[time.Time]
 }
 
 // Begin does not block. One goroutine's requests reach the coordinator in order. Await must follow.
@@ -53,7 +55,7 @@ func (s *Service) Begin(q Request) *Pending {
 		s.relayed.Store(p.serial, p)
 		s.Send(p.to.Address, &pb.GroupMessage{
 			Serial: p.serial, Key: int32(q.Body.Key()), Version: int32(q.Body.GetVersion()), Body: body,
-			Group: q.Group, Token: []byte(q.Token), ClientId: []byte(q.ClientID), Host: q.Host, Challenge: q.Confirms,
+			Group: q.Group, Token: []byte(q.Token), ClientId: []byte(q.ClientID), Host: q.Host, Challenge: q.Confirms, Connection: q.Connection,
 		})
 	}
 	return p
@@ -61,10 +63,19 @@ func (s *Service) Begin(q Request) *Pending {
 
 // finish keeps the first reply that it is given.
 func (p *Pending) finish(r group.Reply) {
+	if r.RivalAge != 0 {
+		p.rivalAt.Store(new(time.Now().Add(-r.RivalAge)))
+	}
 	select {
 	case p.reply <- r:
 	default:
 	}
+}
+
+// Overtaken reports, after Await, whether the member may have committed on another connection since a time.
+func (p *Pending) Overtaken(since time.Time) bool {
+	at := p.rivalAt.Load()
+	return at != nil && !at.Before(since)
 }
 
 func (p *Pending) refuse(why *kerr.Error) {
@@ -123,9 +134,9 @@ func (s *Service) onRequest(from origin, m *pb.GroupMessage) error {
 		return err
 	}
 	s.serving.Store(from, nil)
-	q := Request{Group: m.Group, Body: body, Token: string(m.Token), ClientID: string(m.ClientId), Host: m.Host, Confirms: m.Challenge}
+	q := Request{Group: m.Group, Body: body, Token: string(m.Token), ClientID: string(m.ClientId), Host: m.Host, Confirms: m.Challenge, Connection: m.Connection}
 	s.serve(q, len(m.Body), func(r group.Reply) {
-		s.Send(from.address, &pb.GroupMessage{Kind: pb.GroupMessage_ANSWER, Serial: from.serial, Body: r.Response.AppendTo(nil), Challenge: r.Challenge})
+		s.Send(from.address, &pb.GroupMessage{Kind: pb.GroupMessage_ANSWER, Serial: from.serial, Body: r.Response.AppendTo(nil), Challenge: r.Challenge, RivalAge: int64(r.RivalAge)})
 		s.serving.Delete(from)
 	})
 	return nil
@@ -133,7 +144,7 @@ func (s *Service) onRequest(from origin, m *pb.GroupMessage) error {
 
 func (p *Pending) onAnswer(m *pb.GroupMessage) {
 	if response := p.request.Body.ResponseKind(); m.Kind == pb.GroupMessage_ANSWER && response.ReadFrom(m.Body) == nil {
-		p.finish(group.Reply{Response: response, Challenge: m.Challenge})
+		p.finish(group.Reply{Response: response, Challenge: m.Challenge, RivalAge: time.Duration(m.RivalAge)})
 	} else {
 		p.refuse(kerr.NotCoordinator)
 	}

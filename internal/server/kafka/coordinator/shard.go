@@ -30,7 +30,7 @@ const (
 // shard drives the groups that share one log. Only run touches its fields, but for the atomic ones and the inbox.
 //
 // A reply waits until an entry has landed that was made after it, even if that entry has no changes. So each reply
-// is about stored state, and comes from a node that was still the coordinator. Only a heartbeat that succeeds does not wait.
+// is about stored state, and comes from a node that was still the coordinator. Only a challenge, and a heartbeat that succeeds, do not wait.
 type shard struct {
 	*Service
 	number   int
@@ -178,7 +178,8 @@ func (t *term) step(name string, g *group.Group, event func()) {
 	event()
 	t.charge(g, g.Size()-before)
 	for _, r := range g.TakeReplies() {
-		if beat, ok := r.Response.(*kmsg.HeartbeatResponse); ok && beat.ErrorCode == 0 {
+		beat, isBeat := r.Response.(*kmsg.HeartbeatResponse)
+		if heard := isBeat && beat.ErrorCode == 0; heard || r.Challenge != 0 {
 			r.To.Caller.(*call).done(r)
 		} else {
 			t.held = append(t.held, r)

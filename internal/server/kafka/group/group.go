@@ -84,6 +84,8 @@ type Call struct {
 	Room int
 	// Confirms is the Challenge of an earlier reply to the same request, or 0.
 	Confirms uint64
+	// Connection is the same only for calls that came on one connection, and so in the order in which they were sent.
+	Connection uint64
 	// Caller is for whoever sends the replies.
 	Caller any
 }
@@ -94,10 +96,14 @@ type Reply struct {
 	Response kmsg.Response
 	// Challenge is not 0 if the call was a commit that would move an offset back. See commit.
 	Challenge uint64
+	// RivalAge, unless it is 0, is at most the age of the newest such offset that the same member may have committed on another connection.
+	RivalAge time.Duration
 }
 
 // Group is not safe for concurrent use. Its times may count from any moment.
 type Group struct {
+	resumed time.Duration // when this coordinator read it from the log
+
 	Membership
 	Offsets Offsets
 
@@ -136,7 +142,7 @@ func (g *Group) Resume(now time.Duration) {
 	for _, m := range g.Members {
 		m.heard = now
 	}
-	g.deadline = now + g.rebalanceTimeout()
+	g.deadline, g.resumed = now+g.rebalanceTimeout(), now
 }
 
 // Whole returns the one change that rebuilds the group. It is valid until the next call or tick.

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/fnv"
 	"maps"
@@ -16,7 +17,9 @@ type Offset struct {
 	Offset   int64  `json:"offset"`
 	Metadata []byte `json:"metadata,omitempty"`
 
-	committed time.Duration // or 0, if that was under an earlier coordinator
+	committed  time.Duration // or 0, if that was under an earlier coordinator
+	member     string
+	connection uint64
 }
 
 func (o *Offset) size() int {
@@ -60,6 +63,9 @@ func (g *Group) setOffset(topic string, partition int32, o *Offset) {
 // then undo those, and it has the same member and generation. But a client may also move an offset back on purpose. So such a commit is
 // refused with a challenge. The node that has its connection sends it again with that, if the client is still waiting.
 // It is then taken, unless those partitions have had yet another commit.
+//
+// A hang-up may never arrive. So the challenge also says how long ago the member last committed on another connection.
+// Only on a connection that is younger than that was the request surely sent afterwards.
 func (g *Group) commit(now time.Duration, c *Call, q *kmsg.OffsetCommitRequest) *kerr.Error {
 	if fromOutside := q.Generation < 0 && q.MemberID == ""; !fromOutside || g.State != Empty {
 		if _, refusal := g.hear(now, q.MemberID, q.InstanceID, q.Generation); refusal != nil {
@@ -87,7 +93,7 @@ func (g *Group) commit(now time.Duration, c *Call, q *kmsg.OffsetCommitRequest) 
 		return kerr.InvalidCommitOffsetSize
 	}
 	if rewinds && c.Confirms != g.challenge(q) {
-		g.replies = append(g.replies, Reply{To: c, Response: Answer(q, kerr.CoordinatorLoadInProgress.Code), Challenge: g.challenge(q)})
+		g.replies = append(g.replies, Reply{To: c, Response: Answer(q, kerr.CoordinatorLoadInProgress.Code), Challenge: g.challenge(q), RivalAge: g.rivalAge(now, c, q)})
 		return nil
 	}
 	if !g.Exists() {
@@ -96,6 +102,7 @@ func (g *Group) commit(now time.Duration, c *Call, q *kmsg.OffsetCommitRequest) 
 	for _, t := range q.Topics {
 		for _, p := range t.Partitions {
 			o := offsetOf(now, &p)
+			o.member, o.connection = q.MemberID, c.Connection
 			g.setOffset(t.Topic, p.Partition, o)
 			g.change.Offsets.put(t.Topic, p.Partition, o)
 		}
@@ -123,6 +130,22 @@ func (g *Group) challenge(q *kmsg.OffsetCommitRequest) uint64 {
 		}
 	}
 	return digest.Sum64() | 1
+}
+
+func (g *Group) rivalAge(now time.Duration, c *Call, q *kmsg.OffsetCommitRequest) (age time.Duration) {
+	for _, t := range q.Topics {
+		for _, p := range t.Partitions {
+			old := g.Offsets[t.Topic][p.Partition]
+			if q.MemberID == "" || old == nil || p.Offset >= old.Offset {
+				continue
+			}
+			if elsewhere := old.member == q.MemberID && old.connection != c.Connection; elsewhere || old.committed == 0 {
+				own := max(now-cmp.Or(old.committed, g.resumed), 1)
+				age = min(cmp.Or(age, own), own)
+			}
+		}
+	}
+	return age
 }
 
 func (g *Group) fetchOffsets(c *Call, q *kmsg.OffsetFetchRequest) {
