@@ -1,1 +1,44 @@
 # Serving Kafka consumers from the table
+
+A firm that sent its scans here still needed Kafka for every service that reacts to them. [The offsets](r5-kafka-offsets.md) were settled before, and [groups](r5-kafka-groups.md) have their own entry.
+
+## The roofline
+
+| | least | why |
+| --- | --- | --- |
+| a consumer's wait beyond the writer's | about 5 ms | The writer hears from the holder. A consumer's node must hear from the catalog, and get the rows from their owner. |
+| CPU at the head | each row decoded and encoded once on a node, and one request for each answer | It need not grow with the groups, but for the requests. |
+| catching up | about 1 µs a row on each node, by a profile | Each node decodes all rows of a row group, and makes JSON of its own partitions. One core each gives a million rows a second. |
+
+## Choices
+
+| question | options | chosen |
+| --- | --- | --- |
+| Where does a partition end? | At the table's end: every write would wake all 16 with empty batches, and no lag would ever be 0. By searching the history backwards: unbounded for an unused partition, and with a bound, nodes would disagree. | Each manifest has 16 ends, some 80 bytes. |
+| Where does it start? | At the table's first live row: a quiet partition's consumer would be out of range though it had missed nothing, and by default would skip to the end. | After its own last expired record. The manifest also has the ends of the trimmed history. |
+| How do offsets jump? | By the table's id: a renamed table may have a lower one. By a key for each topic, made at first use: a new kind of key, and a wait for the settings log. By the notes of former tables: those are forgotten. | A list in the root, set by the change that gives the name or by the restore. A moved topic has a shift of its own, so its new table's consumers notice nothing. |
+| How does a producer learn its offset? | From the history: a call to the catalog for each batch. In the dedup index: a larger entry for every write. | The holder's result has it, for Kafka's writes only. Only a repeat reads the history. |
+| How does a node learn of writes? | Followers' poll, at 100 ms, would use up the whole target. A push from holders would save perhaps 5 ms, and was not built. | The same call every 10 ms, for all tables together. |
+| A framed value | Keeping the record's bytes would double the data, and keep a dropped column's values. | It is made again from the row. The readers' fuzzers also demand that it comes back equal. |
+
+## Measurements
+
+A quiet machine ran `bench --nodes 3 --node-cores 4 --cloud --store-profile s3` at 1×, in alternating runs. Waits are in ms.
+
+FIGURES
+
+## What went wrong
+
+- **kafka-go read the same records for ever.** After an answer that has only an empty batch, as one does behind a reject, it goes back to the start. Clients that fetch at version 10 now get no such batch.
+- **Spark stopped at a jump.** A partition then started after the jump, and so beyond Spark's position. It now starts before it, and Spark goes on.
+- Finding a partition's next record hashed the names of recent writes again for every fetch, under the lock: 4.6% of a node's CPU beside 20 groups. A view now lists each partition's writes. That was not timed alone.
+- Catching up waited for the store, with the cores mostly idle. On a busy machine, in one run each, four chunks at once gave 808,000 rows a second, and eight gave 1,232,000.
+
+## Known limits
+
+- The history is read to place each row, which was a sixth of the CPU of catching up.
+- A checkpoint reads only the last 4,096 versions that it trims. A consumer of a partition that had no record in those, and has had one since, may be told `OFFSET_OUT_OF_RANGE` needlessly.
+- Deleted rows that follow expired ones at the start of a table count as expired.
+- A deleted topic's shift is forgotten with the topic, once 10,000 others need the room.
+- If a column is renamed and a new one takes its name, an older framed record gets the new column's null for that field.
+- Consumers of hundreds of busy tables on one node, and the peak day, were not measured.

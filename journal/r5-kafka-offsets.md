@@ -61,6 +61,8 @@ Three things are knowingly not stored: fields that a Protobuf record has and its
 
 ## Left for consumers
 
+All four have [been built since](r5-kafka-fetch.md).
+
 - **Telling producers the base.** The holder's result has only the version, so it needs the base too. The history checker, the model-based test, the mixed history and four other tests take a version from an offset,
   and must look it up in the history instead. Nothing can use the new offsets yet, so this waits for the same format as consumers. Records from before then have offsets that their producers were not told.
 - **A partition for other rows.** It must follow from what the history has, such as the producer in a write's name, or else a hash of that name.

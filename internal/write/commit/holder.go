@@ -233,6 +233,9 @@ func (g *group) onLanded(f *flight, revision int64) {
 			if position += w.Write.Rows + w.Write.Rejects; w.Write.Name.Kind == table.ByStream {
 				results[len(results)-1].End = position - w.Write.ExtraLines
 			}
+			for j := range w.Parts {
+				position += w.Parts[j].Rows + w.Parts[j].Rejects
+			}
 			g.queue.drop(w)
 			g.holds.release(w)
 		}
