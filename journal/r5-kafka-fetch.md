@@ -25,10 +25,17 @@ A firm that sent its scans here still needed Kafka for every service that reacts
 
 A quiet machine ran `bench --nodes 3 --node-cores 4 --cloud --store-profile s3` at 1×, in alternating runs. Waits are in ms.
 
-FIGURES
+| 18 s each, at 67efb60c | p99 of all writes | the nodes' ms a write |
+| --- | --- | --- |
+| before consumers (01994c00) | 97.6, 95.9, 97.0 | 0.466, 0.458, 0.503 |
+| with the code, and no consumer | 96.1, 98.1, 96.5 | 0.506, 0.474, 0.458 |
+| beside 20 groups | 254, 259, 234 | 1.20, 1.09, 1.01 |
+
+In the last row the groups' own p99 was 281, 271 and 249. Those runs began 5 s later, for the groups to join, and so probably were the only ones to meet the slow moment that the store has 30 s after its start.
 
 ## What went wrong
 
+- **A batch was told too low an offset** if an engine's append came before it in the same version, since the holder did not count that one's parts. The first mixed history held, and the next two found it.
 - **kafka-go read the same records for ever.** After an answer that has only an empty batch, as one does behind a reject, it goes back to the start. Clients that fetch at version 10 now get no such batch.
 - **Spark stopped at a jump.** A partition then started after the jump, and so beyond Spark's position. It now starts before it, and Spark goes on.
 - Finding a partition's next record hashed the names of recent writes again for every fetch, under the lock: 4.6% of a node's CPU beside 20 groups. A view now lists each partition's writes. That was not timed alone.
