@@ -477,6 +477,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Very starved nodes get back into the view](r5-starved-nodes-outside.md)
 - [Ten times the load: where the wait went](r5-ten-times.md)
 - [One queue for the tests](r5-test-queue.md)
+- [The slowest writes](r5-the-slowest-writes.md)
 - [Quick paths for the usual write](r5-the-usual-write.md)
 - [The check of damage, repeats in lanes and Kafka's columns](r5-third-check.md)
 - [Topics, and how one moves without doubling a batch](r5-topics.md)
