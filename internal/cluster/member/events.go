@@ -98,6 +98,8 @@ type Status struct {
 	Isolated, NoCatalog bool
 	// Slow means that it is clearly slower than its peers, and should leave every role to them.
 	Slow bool
+	// Starved means that its work queues for a CPU, while that of many peers does not.
+	Starved bool
 	// SlowCatalog means that the catalog answers it, but slowly. It is only for operators.
 	SlowCatalog bool
 	// MayHang means that it was lately evicted because its commits hung, and should have no role either.

@@ -100,6 +100,7 @@ type Machine struct {
 	crowding   crowding
 	pace       Pace
 	behindFor  time.Duration // rises at each tick at which it is slower than its peers, and falls at every other
+	starvedFor time.Duration // see judgeLag
 	usualLag   time.Duration // like pace.Lag, but over several seconds
 	slowUntil  time.Duration
 }
@@ -299,7 +300,7 @@ func (m *Machine) report() {
 	s := Status{
 		Self: m.me.Incarnation, View: m.view,
 		Isolated: m.isolated != never, NoCatalog: m.now-m.catalog.answered > noCatalogAfter+m.ownStarvation(),
-		Slow: m.isSlow(), SlowCatalog: m.now < m.catalog.slowUntil,
+		Slow: m.isSlow(), Starved: m.starvedFor >= slowAfter, SlowCatalog: m.now < m.catalog.slowUntil,
 	}
 	s.MayHang = m.join.mayHang && m.now-m.join.fenced < forgiveAfter
 	old := m.status

@@ -17,6 +17,8 @@ const (
 	// Its neighbours may share its trouble, so a node compares itself with so many peers from all round
 	// the ring. It pings them only while its own round trips are long enough to matter.
 	sampledPeers = 6
+	// A Lag is clearly longer than another if it is starvedFactor times as long and slowMargin more.
+	starvedFactor = 4
 )
 
 // Pace is how quickly a node gets things done. A round trip is the quicker of the last two, or 0 if there has been none lately.
@@ -68,11 +70,12 @@ func (m *Machine) sample(yield func(*peer) bool) {
 }
 
 func (m *Machine) judgePace() {
-	if max(m.pace.Peer, m.pace.Catalog) > slowMargin {
+	if max(m.pace.Peer, m.pace.Catalog, m.pace.Lag) > slowMargin {
 		for p := range m.sample {
 			p.watchUntil = m.now + slowFor
 		}
 	}
+	m.judgeLag()
 	// A heartbeat passes through more goroutines than a ping, and so waits for a CPU more often.
 	// A few ticks may be on time by chance, while the heartbeats still wait.
 	behind := m.slowerThanPeers(m.pace.Peer, func(theirs Pace) time.Duration { return theirs.Peer }) ||
@@ -91,6 +94,25 @@ func (m *Machine) judgePace() {
 	m.behindFor = min(m.behindFor+TickInterval, slowAfter)
 	if m.behindFor == slowAfter {
 		m.slowUntil = m.now + slowFor
+	}
+}
+
+// judgeLag counts by how much longer this node's Lag has been clearly above that of a third of its sample than it has not.
+func (m *Machine) judgeLag() {
+	idler, others := 0, 0
+	for p := range m.sample {
+		switch {
+		case !m.hears(p):
+		case m.pace.Lag > starvedFactor*p.pace.Lag+slowMargin:
+			idler++
+		default:
+			others++
+		}
+	}
+	if idler > 0 && 2*idler >= others {
+		m.starvedFor = min(m.starvedFor+TickInterval, 2*slowAfter)
+	} else {
+		m.starvedFor = max(m.starvedFor-TickInterval, 0)
 	}
 }
 

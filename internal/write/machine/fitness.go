@@ -10,7 +10,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// A role belongs to whoever does it well. A node that is leaving, slow, or in trouble with the store or its swaps
+// A role belongs to whoever does it well. A node that is leaving, slow, starved, or in trouble with the store or its swaps
 // keeps telling its peers so, and they take its turns and send their uploads and producers elsewhere.
 //
 // The store usually fails for everyone at once, and moving a role then only adds to the wait. So a
@@ -18,6 +18,10 @@ import (
 
 // A notice is repeated after noticeEvery, and lapses if several in a row are lost.
 const noticeEvery, noticeLasts = 500 * time.Millisecond, 2 * time.Second
+
+// A starved node rests for restFor. But the want of CPU may come with the role, and a handover only adds to the work.
+// So none begins to rest within restsApart of a peer's becoming unfit. See journal/r5-starved-holders.md.
+const restFor, restsApart = time.Minute, 20 * time.Second
 
 // Fitness is what a node is good for. The numbers are part of the peer protocol.
 type Fitness uint8
@@ -40,6 +44,8 @@ type fitness struct {
 	peers map[table.Incarnation]heard // those that are not fit
 	// neededUntil is a little after the last time at which no peer was fit.
 	neededUntil time.Duration
+	// This node gives its roles away for want of CPU until restUntil. It does not begin to before mayRest.
+	restUntil, mayRest time.Duration
 }
 
 type heard struct {
@@ -64,9 +70,20 @@ func (f *fitness) hear(n *Notice, now time.Duration) bool {
 		delete(f.peers, from)
 		return false
 	}
+	if f.peers[from].Fitness == Fit {
+		f.mayRest = now + restsApart
+	}
 	believed := f.peers[from].believed
 	f.peers[from] = heard{said, now, believed}
 	return !believed
+}
+
+// rests reports whether this node should leave roles to others because it has lately been starved.
+func (f *fitness) rests(starved bool, now time.Duration) bool {
+	if allowed := now < f.restUntil || now >= f.mayRest; starved && allowed {
+		f.restUntil = now + restFor
+	}
+	return now < f.restUntil
 }
 
 func (f *fitness) believe() {
