@@ -305,7 +305,7 @@ func (m *Machine) report() {
 	s.MayHang = m.join.mayHang && m.now-m.join.fenced < forgiveAfter
 	old := m.status
 	if s.View.ID != old.View.ID || s.Isolated != old.Isolated || s.NoCatalog != old.NoCatalog || s.Slow != old.Slow || s.MayHang != old.MayHang ||
-		s.SlowCatalog != old.SlowCatalog {
+		s.SlowCatalog != old.SlowCatalog || s.Starved != old.Starved {
 		m.status = s
 		m.effects = append(m.effects, Changed{Status: s})
 	}
