@@ -194,23 +194,27 @@ func decodeSnapshot(id table.ID, epoch []byte, root, records []*mvccpb.KeyValue,
 // to do this.
 func decodeRecords(tableName string, records []*mvccpb.KeyValue) ([]table.Record, error) {
 	decoded := make([]table.Record, len(records))
-	decodePage := func(first int) (err error) {
-		for i := first; i < min(first+pageRecords, len(records)); i++ {
+	decode := func(from, to int) (err error) {
+		for i := from; i < to; i++ {
 			if decoded[i], err = table.Unmarshal(records[i].Value, table.RecordFromProto); err != nil {
 				return damaged(fmt.Sprintf("version %d of table %s", versionOf(records[i]), tableName), err)
 			}
 		}
 		return nil
 	}
-	if len(records) <= pageRecords {
-		return decoded, decodePage(0)
-	}
+	const pageBytes = 1 << 20 // A hot table's records are few and long.
 	var pages errgroup.Group
 	pages.SetLimit(pagesDecodedAtOnce)
-	for first := 0; first < len(records); first += pageRecords {
-		pages.Go(func() error { return decodePage(first) })
+	first, size := 0, 0
+	for i, kv := range records {
+		if from := first; i-from == pageRecords || size >= pageBytes {
+			pages.Go(func() error { return decode(from, i) })
+			first, size = i, 0
+		}
+		size += len(kv.Value)
 	}
-	return decoded, pages.Wait()
+	err := decode(first, len(records))
+	return decoded, cmp.Or(pages.Wait(), err)
 }
 
 // Roots returns every table with its id, its root and the epoch alone, in order of id, from

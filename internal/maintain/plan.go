@@ -24,6 +24,9 @@ type Limits struct {
 	// ends with the version that brings it to PartWrites writes or PartBytes bytes.
 	Parts, PartWrites int
 	PartBytes         int64
+	// If the tail is too long for that, parts have up to LongPartWrites. A checkpoint reads
+	// the whole tail, so one that archived less would be the slower the further it is behind.
+	LongPartWrites int
 
 	// A compaction takes MinInputs to MaxInputs neighbours, and is at least Growth times
 	// the size of each. So a row is rewritten once for every Growth times that it has grown.
@@ -57,7 +60,7 @@ const PackGraceEpochs = 2
 // DefaultLimits are explained in docs/storage.md.
 var DefaultLimits = Limits{
 	TailWriteEpochs: 480, TailEpochs: 5, TailWrites: 32 << 10, TailBytes: 32 << 20,
-	Parts: 32, PartWrites: 4096, PartBytes: 8 << 20,
+	Parts: 32, PartWrites: 4096, LongPartWrites: 32 << 10, PartBytes: 8 << 20,
 	MinInputs: 12, MaxInputs: 48, Growth: 8,
 	FileBytes: 128 << 20, SegmentBytes: 8 << 20, RunNames: 256 << 10,
 	LargeBytes:   8 << 20,
@@ -109,8 +112,9 @@ func (l *Limits) parts(tail []table.Record, columns int) (parts []part, taken in
 		start := taken
 		// Parts of equal length leave no small file, whose rows a compaction would have to encode again.
 		most := l.PartWrites
-		if count := (left + most - 1) / most; count > 1 && count <= l.Parts-len(parts) {
-			most = (left + count - 1) / count
+		if left > most {
+			count := min((left+most-1)/most, l.Parts-len(parts))
+			most = min((left+count-1)/count, max(l.LongPartWrites, most))
 		}
 		for writes := 0; taken < len(tail) && writes < most && c.weight < l.PartBytes; taken++ {
 			left -= len(tail[taken].Writes)

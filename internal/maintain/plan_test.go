@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -151,5 +152,12 @@ func TestFilesThatAreAboutToExpireAreNotCompacted(t *testing.T) {
 func TestNoSizeForFilesIsTheDefault(t *testing.T) {
 	if l := DefaultLimits.WithFileBytes(0); l != DefaultLimits {
 		t.Errorf("a checkpoint would take nothing with %+v", l)
+	}
+}
+
+func TestOneCheckpointTakesTheLongestTailOfSmallWrites(t *testing.T) {
+	tail := slices.Repeat([]table.Record{{Writes: make([]table.Write, 500)}}, 2000)
+	if parts, taken := DefaultLimits.parts(tail, 1); taken != len(tail) || len(parts) > DefaultLimits.Parts {
+		t.Errorf("it takes %d versions, in %d parts", taken, len(parts))
 	}
 }

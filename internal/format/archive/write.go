@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -16,49 +17,62 @@ type Addition struct {
 
 // NewAddition encodes records, which must be consecutive versions.
 func NewAddition(records []table.Record) Addition {
+	whole := Segment{First: records[0].Version, Last: records[len(records)-1].Version}
+	for i := range records {
+		// A checkpoint's epoch lies ahead, and would keep all these keys longer. Its own name
+		// may go early: a repeat of it is refused anyway, since its base has been replaced.
+		if r := &records[i]; r.Kind != table.Checkpoint {
+			whole.Epoch = max(whole.Epoch, r.Epoch)
+		}
+	}
+	// A table has one checkpoint at a time, so this bounds its rate of writes.
 	var (
-		whole   = Segment{First: records[0].Version, Last: records[len(records)-1].Version}
-		entries [len(AllSeries)][]entry
-		landed  [len(AllSeries)][]span
+		encoding sync.WaitGroup
+		segments [len(AllSeries)]Segment
+		encoded  [len(AllSeries)][]byte
+	)
+	for _, s := range AllSeries {
+		segments[s] = whole
+		encoding.Go(func() { encoded[s] = encodeSeries(s, &segments[s], records) })
+	}
+	encoding.Wait()
+	var a Addition
+	for _, s := range AllSeries {
+		if segments[s].Offset = int64(len(a.bytes)); encoded[s] != nil {
+			a.segments[s], a.bytes = []Segment{segments[s]}, append(a.bytes, encoded[s]...)
+		}
+	}
+	return a
+}
+
+// encodeSeries completes p with what some records add to a series, and returns its bytes. They are nil if that is nothing.
+func encodeSeries(s Series, p *Segment, records []table.Record) (out []byte) {
+	if s == History {
+		writeHistory(&out, p, records)
+		return out
+	}
+	var (
+		entries []entry
+		landed  []span
 		ends    = streamEnds{}
 	)
 	for i := range records {
 		r := &records[i]
-		// A checkpoint's epoch lies ahead, and would keep all these keys longer. Its own name
-		// may go early: a repeat of it is refused anyway, since its base has been replaced.
-		if r.Kind != table.Checkpoint {
-			whole.Epoch = max(whole.Epoch, r.Epoch)
-		}
 		for j := range r.Writes {
 			w := &r.Writes[j]
-			s := seriesOf(w.Name)
-			if s == Producers {
-				landed[s] = append(landed[s], spanOf(w.Name))
+			if seriesOf(w.Name) != s {
+				continue
 			}
-			entries[s] = append(entries[s], entryOf(r, w))
-			ends.add(r, w)
+			if entries = append(entries, entryOf(r, w)); s == Producers {
+				landed = append(landed, spanOf(w.Name))
+				ends.add(r, w)
+			}
 		}
 	}
-	entries[Producers] = ends.appendTo(entries[Producers])
-
-	var (
-		out      []byte
-		segments Segments
-	)
-	for _, s := range AllSeries {
-		p := whole
-		p.Offset = int64(len(out))
-		switch {
-		case s == History:
-			writeHistory(&out, &p, records)
-		case len(entries[s]) > 0:
-			writeRun(&out, &p, entries[s], joinSpans(landed[s]))
-		default:
-			continue
-		}
-		segments[s] = []Segment{p}
+	if entries = ends.appendTo(entries); len(entries) > 0 {
+		writeRun(&out, p, entries, joinSpans(landed))
 	}
-	return Addition{segments, out}
+	return out
 }
 
 // Compact uploads one segment that can replace the segments from … to-1 of one of m's series.
