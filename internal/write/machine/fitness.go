@@ -70,7 +70,7 @@ func (f *fitness) hear(n *Notice, now time.Duration) bool {
 		delete(f.peers, from)
 		return false
 	}
-	if f.peers[from].Fitness == Fit {
+	if said == Unfit && f.peers[from].Fitness == Fit {
 		f.mayRest = now + restsApart
 	}
 	believed := f.peers[from].believed
