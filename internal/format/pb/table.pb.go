@@ -243,6 +243,7 @@ type Root struct {
 	Intake        *Intake                `protobuf:"bytes,40,opt,name=intake,proto3" json:"intake,omitempty"`
 	Annotations   *Annotations           `protobuf:"bytes,75,opt,name=annotations,proto3" json:"annotations,omitempty"`
 	Keyed         bool                   `protobuf:"varint,50,opt,name=keyed,proto3" json:"keyed,omitempty"`
+	Jumps         []*Jump                `protobuf:"bytes,90,rep,name=jumps,proto3" json:"jumps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +376,118 @@ func (x *Root) GetKeyed() bool {
 	return false
 }
 
+func (x *Root) GetJumps() []*Jump {
+	if x != nil {
+		return x.Jumps
+	}
+	return nil
+}
+
+type Jump struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      int64                  `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Jump) Reset() {
+	*x = Jump{}
+	mi := &file_table_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Jump) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Jump) ProtoMessage() {}
+
+func (x *Jump) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Jump.ProtoReflect.Descriptor instead.
+func (*Jump) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Jump) GetPosition() int64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Jump) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// Ends says where the records of each Kafka partition end, in the versions up to through.
+type Ends struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Positions     []int64                `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ends) Reset() {
+	*x = Ends{}
+	mi := &file_table_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ends) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ends) ProtoMessage() {}
+
+func (x *Ends) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ends.ProtoReflect.Descriptor instead.
+func (*Ends) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Ends) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Ends) GetPositions() []int64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 type Intake struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rescue        int32                  `protobuf:"varint,1,opt,name=rescue,proto3" json:"rescue,omitempty"`
@@ -386,7 +499,7 @@ type Intake struct {
 
 func (x *Intake) Reset() {
 	*x = Intake{}
-	mi := &file_table_proto_msgTypes[4]
+	mi := &file_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +511,7 @@ func (x *Intake) String() string {
 func (*Intake) ProtoMessage() {}
 
 func (x *Intake) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[4]
+	mi := &file_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +524,7 @@ func (x *Intake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intake.ProtoReflect.Descriptor instead.
 func (*Intake) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{4}
+	return file_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Intake) GetRescue() int32 {
@@ -445,7 +558,7 @@ type Annotations struct {
 
 func (x *Annotations) Reset() {
 	*x = Annotations{}
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +570,7 @@ func (x *Annotations) String() string {
 func (*Annotations) ProtoMessage() {}
 
 func (x *Annotations) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[5]
+	mi := &file_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +583,7 @@ func (x *Annotations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Annotations.ProtoReflect.Descriptor instead.
 func (*Annotations) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{5}
+	return file_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Annotations) GetProperties() map[string]string {
@@ -499,7 +612,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +624,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +637,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{6}
+	return file_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Retention) GetField() int32 {
@@ -579,7 +692,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +704,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +717,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{7}
+	return file_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Removal) GetRows() []byte {
@@ -725,7 +838,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +850,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +863,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8}
+	return file_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settlement) GetBelow() int64 {
@@ -817,7 +930,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +942,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +955,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{9}
+	return file_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Write) GetNameKind() uint32 {
@@ -981,13 +1094,15 @@ type Change struct {
 	Generation    uint64        `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
 	Rules         uint64        `protobuf:"varint,29,opt,name=rules,proto3" json:"rules,omitempty"`
 	By            string        `protobuf:"bytes,45,opt,name=by,proto3" json:"by,omitempty"`
+	Jumps         []*Jump       `protobuf:"bytes,90,rep,name=jumps,proto3" json:"jumps,omitempty"` // replace the root's, if there are any
+	FormerJumps   []*Jump       `protobuf:"bytes,91,rep,name=former_jumps,json=formerJumps,proto3" json:"former_jumps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1114,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1127,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{10}
+	return file_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -1178,6 +1293,20 @@ func (x *Change) GetBy() string {
 	return ""
 }
 
+func (x *Change) GetJumps() []*Jump {
+	if x != nil {
+		return x.Jumps
+	}
+	return nil
+}
+
+func (x *Change) GetFormerJumps() []*Jump {
+	if x != nil {
+		return x.FormerJumps
+	}
+	return nil
+}
+
 type isChange_Kind interface {
 	isChange_Kind()
 }
@@ -1289,13 +1418,14 @@ type Record struct {
 	Cursor          *Cursor                `protobuf:"bytes,11,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	MadeIn          uint64                 `protobuf:"varint,12,opt,name=made_in,json=madeIn,proto3" json:"made_in,omitempty"`
 	Anchor          int64                  `protobuf:"varint,13,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	WriteColumns    *WriteColumns          `protobuf:"bytes,30,opt,name=write_columns,json=writeColumns,proto3" json:"write_columns,omitempty"` // from format 5 on, in place of writes
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1437,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1450,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{11}
+	return file_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1428,6 +1558,186 @@ func (x *Record) GetAnchor() int64 {
 	return 0
 }
 
+func (x *Record) GetWriteColumns() *WriteColumns {
+	if x != nil {
+		return x.WriteColumns
+	}
+	return nil
+}
+
+// Many writes, with a list for each field of Write. A list of sint64 may end early: its last value then repeats, or 0 if it has none.
+type WriteColumns struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digests       []uint64               `protobuf:"fixed64,1,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	Checksums     []uint32               `protobuf:"fixed32,2,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	Keys          []byte                 `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`              // one after the other
+	Compressed    bool                   `protobuf:"varint,4,opt,name=compressed,proto3" json:"compressed,omitempty"` // the keys are a zstd frame
+	KeyLengths    []int64                `protobuf:"zigzag64,5,rep,packed,name=key_lengths,json=keyLengths,proto3" json:"key_lengths,omitempty"`
+	NameKinds     []int64                `protobuf:"zigzag64,6,rep,packed,name=name_kinds,json=nameKinds,proto3" json:"name_kinds,omitempty"`
+	Sequences     []int64                `protobuf:"zigzag64,7,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	OriginSteps   []int64                `protobuf:"zigzag64,8,rep,packed,name=origin_steps,json=originSteps,proto3" json:"origin_steps,omitempty"` // from the write before
+	SerialSteps   []int64                `protobuf:"zigzag64,9,rep,packed,name=serial_steps,json=serialSteps,proto3" json:"serial_steps,omitempty"` // likewise
+	Rows          []int64                `protobuf:"zigzag64,10,rep,packed,name=rows,proto3" json:"rows,omitempty"`
+	Objects       []int64                `protobuf:"zigzag64,11,rep,packed,name=objects,proto3" json:"objects,omitempty"`
+	Gaps          []int64                `protobuf:"zigzag64,12,rep,packed,name=gaps,proto3" json:"gaps,omitempty"` // from the end of the write before to the offset
+	Lengths       []int64                `protobuf:"zigzag64,13,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	Rejects       []int64                `protobuf:"zigzag64,14,rep,packed,name=rejects,proto3" json:"rejects,omitempty"`
+	Partitions    []int64                `protobuf:"zigzag64,15,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	ExtraLines    []int64                `protobuf:"zigzag64,16,rep,packed,name=extra_lines,json=extraLines,proto3" json:"extra_lines,omitempty"`
+	DataSizes     []int64                `protobuf:"zigzag64,17,rep,packed,name=data_sizes,json=dataSizes,proto3" json:"data_sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteColumns) Reset() {
+	*x = WriteColumns{}
+	mi := &file_table_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteColumns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteColumns) ProtoMessage() {}
+
+func (x *WriteColumns) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteColumns.ProtoReflect.Descriptor instead.
+func (*WriteColumns) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WriteColumns) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetChecksums() []uint32 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
+	}
+	return false
+}
+
+func (x *WriteColumns) GetKeyLengths() []int64 {
+	if x != nil {
+		return x.KeyLengths
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetNameKinds() []int64 {
+	if x != nil {
+		return x.NameKinds
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetSequences() []int64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetOriginSteps() []int64 {
+	if x != nil {
+		return x.OriginSteps
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetSerialSteps() []int64 {
+	if x != nil {
+		return x.SerialSteps
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetRows() []int64 {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetObjects() []int64 {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetGaps() []int64 {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetLengths() []int64 {
+	if x != nil {
+		return x.Lengths
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetRejects() []int64 {
+	if x != nil {
+		return x.Rejects
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetPartitions() []int64 {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetExtraLines() []int64 {
+	if x != nil {
+		return x.ExtraLines
+	}
+	return nil
+}
+
+func (x *WriteColumns) GetDataSizes() []int64 {
+	if x != nil {
+		return x.DataSizes
+	}
+	return nil
+}
+
 // How far a table has got in a lane.
 type Cursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1440,7 +1750,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1762,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1775,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{12}
+	return file_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cursor) GetRestoredIn() uint64 {
@@ -1505,7 +1815,7 @@ type Convoy struct {
 
 func (x *Convoy) Reset() {
 	*x = Convoy{}
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1827,7 @@ func (x *Convoy) String() string {
 func (*Convoy) ProtoMessage() {}
 
 func (x *Convoy) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1840,7 @@ func (x *Convoy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convoy.ProtoReflect.Descriptor instead.
 func (*Convoy) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{13}
+	return file_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Convoy) GetTable() uint64 {
@@ -1599,7 +1909,7 @@ type PackIndex struct {
 
 func (x *PackIndex) Reset() {
 	*x = PackIndex{}
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1921,7 @@ func (x *PackIndex) String() string {
 func (*PackIndex) ProtoMessage() {}
 
 func (x *PackIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1934,7 @@ func (x *PackIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackIndex.ProtoReflect.Descriptor instead.
 func (*PackIndex) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{14}
+	return file_table_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PackIndex) GetConvoys() []*Convoy {
@@ -1646,7 +1956,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1968,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1981,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{15}
+	return file_table_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *History) GetRestoredIn() uint64 {
@@ -1705,7 +2015,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_table_proto_msgTypes[16]
+	mi := &file_table_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +2027,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[16]
+	mi := &file_table_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +2040,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{16}
+	return file_table_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lineage) GetForks() []*Lineage_Fork {
@@ -1751,7 +2061,7 @@ type Settlement_Event struct {
 
 func (x *Settlement_Event) Reset() {
 	*x = Settlement_Event{}
-	mi := &file_table_proto_msgTypes[19]
+	mi := &file_table_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +2073,7 @@ func (x *Settlement_Event) String() string {
 func (*Settlement_Event) ProtoMessage() {}
 
 func (x *Settlement_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[19]
+	mi := &file_table_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +2086,7 @@ func (x *Settlement_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement_Event.ProtoReflect.Descriptor instead.
 func (*Settlement_Event) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8, 0}
+	return file_table_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Settlement_Event) GetRow() int64 {
@@ -1814,7 +2124,7 @@ type Change_Alteration struct {
 
 func (x *Change_Alteration) Reset() {
 	*x = Change_Alteration{}
-	mi := &file_table_proto_msgTypes[20]
+	mi := &file_table_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +2136,7 @@ func (x *Change_Alteration) String() string {
 func (*Change_Alteration) ProtoMessage() {}
 
 func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[20]
+	mi := &file_table_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +2149,7 @@ func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Alteration.ProtoReflect.Descriptor instead.
 func (*Change_Alteration) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{10, 0}
+	return file_table_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Change_Alteration) GetColumn() *Column {
@@ -1896,7 +2206,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_table_proto_msgTypes[21]
+	mi := &file_table_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2218,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[21]
+	mi := &file_table_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2231,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{10, 1}
+	return file_table_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *Change_Edit) GetSteps() []*Change {
@@ -1964,7 +2274,7 @@ type Change_Checkpoint struct {
 
 func (x *Change_Checkpoint) Reset() {
 	*x = Change_Checkpoint{}
-	mi := &file_table_proto_msgTypes[22]
+	mi := &file_table_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2286,7 @@ func (x *Change_Checkpoint) String() string {
 func (*Change_Checkpoint) ProtoMessage() {}
 
 func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[22]
+	mi := &file_table_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2299,7 @@ func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Checkpoint.ProtoReflect.Descriptor instead.
 func (*Change_Checkpoint) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{10, 2}
+	return file_table_proto_rawDescGZIP(), []int{12, 2}
 }
 
 func (x *Change_Checkpoint) GetBase() string {
@@ -2030,7 +2340,7 @@ type Lineage_Fork struct {
 
 func (x *Lineage_Fork) Reset() {
 	*x = Lineage_Fork{}
-	mi := &file_table_proto_msgTypes[23]
+	mi := &file_table_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2352,7 @@ func (x *Lineage_Fork) String() string {
 func (*Lineage_Fork) ProtoMessage() {}
 
 func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[23]
+	mi := &file_table_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2365,7 @@ func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Fork.ProtoReflect.Descriptor instead.
 func (*Lineage_Fork) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{16, 0}
+	return file_table_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Lineage_Fork) GetHistory() *History {
@@ -2091,7 +2401,7 @@ const file_table_proto_rawDesc = "" +
 	"\x06fields\x18\x05 \x03(\v2\x11.turntable.ColumnR\x06fields\x12\x12\n" +
 	"\x04unit\x18\x06 \x01(\tR\x04unit\x12\x19\n" +
 	"\bkey_part\x182 \x01(\rR\akeyPart\x12\x1b\n" +
-	"\tnewest_by\x183 \x01(\bR\bnewestBy\"\xcf\x03\n" +
+	"\tnewest_by\x183 \x01(\bR\bnewestBy\"\xf6\x03\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\acolumns\x18\x02 \x03(\v2\x11.turntable.ColumnR\acolumns\x12\x1d\n" +
@@ -2109,7 +2419,14 @@ const file_table_proto_rawDesc = "" +
 	"\x05rules\x18\x1d \x01(\x04R\x05rules\x12)\n" +
 	"\x06intake\x18( \x01(\v2\x11.turntable.IntakeR\x06intake\x128\n" +
 	"\vannotations\x18K \x01(\v2\x16.turntable.AnnotationsR\vannotations\x12\x14\n" +
-	"\x05keyed\x182 \x01(\bR\x05keyed\"g\n" +
+	"\x05keyed\x182 \x01(\bR\x05keyed\x12%\n" +
+	"\x05jumps\x18Z \x03(\v2\x0f.turntable.JumpR\x05jumps\":\n" +
+	"\x04Jump\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x03R\bposition\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\">\n" +
+	"\x04Ends\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\x03R\tpositions\"g\n" +
 	"\x06Intake\x12\x16\n" +
 	"\x06rescue\x18\x01 \x01(\x05R\x06rescue\x12+\n" +
 	"\arenamed\x18\x02 \x03(\v2\x11.turntable.ColumnR\arenamed\x12\x18\n" +
@@ -2180,7 +2497,7 @@ const file_table_proto_rawDesc = "" +
 	"\tpartition\x18\x11 \x01(\rR\tpartition\x12\x1e\n" +
 	"\n" +
 	"truncation\x182 \x01(\fR\n" +
-	"truncation\"\xbb\v\n" +
+	"truncation\"\x96\f\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -2210,7 +2527,9 @@ const file_table_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05rules\x18\x1d \x01(\x04R\x05rules\x12\x0e\n" +
-	"\x02by\x18- \x01(\tR\x02by\x1a\xba\x01\n" +
+	"\x02by\x18- \x01(\tR\x02by\x12%\n" +
+	"\x05jumps\x18Z \x03(\v2\x0f.turntable.JumpR\x05jumps\x122\n" +
+	"\fformer_jumps\x18[ \x03(\v2\x0f.turntable.JumpR\vformerJumps\x1a\xba\x01\n" +
 	"\n" +
 	"Alteration\x12)\n" +
 	"\x06column\x18\x01 \x01(\v2\x11.turntable.ColumnR\x06column\x12#\n" +
@@ -2230,7 +2549,7 @@ const file_table_proto_rawDesc = "" +
 	"\bmanifest\x18\x02 \x01(\tR\bmanifest\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1a\n" +
 	"\bunerased\x18\x04 \x01(\x04R\bunerasedB\x06\n" +
-	"\x04kind\"\xe8\x03\n" +
+	"\x04kind\"\xa6\x04\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12)\n" +
@@ -2248,7 +2567,35 @@ const file_table_proto_rawDesc = "" +
 	"\frejects_held\x18\x0f \x01(\x03R\vrejectsHeld\x12)\n" +
 	"\x06cursor\x18\v \x01(\v2\x11.turntable.CursorR\x06cursor\x12\x17\n" +
 	"\amade_in\x18\f \x01(\x04R\x06madeIn\x12\x16\n" +
-	"\x06anchor\x18\r \x01(\x03R\x06anchorJ\x06\b\xe8\a\x10\xe9\a\"U\n" +
+	"\x06anchor\x18\r \x01(\x03R\x06anchor\x12<\n" +
+	"\rwrite_columns\x18\x1e \x01(\v2\x17.turntable.WriteColumnsR\fwriteColumnsJ\x06\b\xe8\a\x10\xe9\a\"\xf4\x03\n" +
+	"\fWriteColumns\x12\x18\n" +
+	"\adigests\x18\x01 \x03(\x06R\adigests\x12\x1c\n" +
+	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x12\x12\n" +
+	"\x04keys\x18\x03 \x01(\fR\x04keys\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\x04 \x01(\bR\n" +
+	"compressed\x12\x1f\n" +
+	"\vkey_lengths\x18\x05 \x03(\x12R\n" +
+	"keyLengths\x12\x1d\n" +
+	"\n" +
+	"name_kinds\x18\x06 \x03(\x12R\tnameKinds\x12\x1c\n" +
+	"\tsequences\x18\a \x03(\x12R\tsequences\x12!\n" +
+	"\forigin_steps\x18\b \x03(\x12R\voriginSteps\x12!\n" +
+	"\fserial_steps\x18\t \x03(\x12R\vserialSteps\x12\x12\n" +
+	"\x04rows\x18\n" +
+	" \x03(\x12R\x04rows\x12\x18\n" +
+	"\aobjects\x18\v \x03(\x12R\aobjects\x12\x12\n" +
+	"\x04gaps\x18\f \x03(\x12R\x04gaps\x12\x18\n" +
+	"\alengths\x18\r \x03(\x12R\alengths\x12\x18\n" +
+	"\arejects\x18\x0e \x03(\x12R\arejects\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x0f \x03(\x12R\n" +
+	"partitions\x12\x1f\n" +
+	"\vextra_lines\x18\x10 \x03(\x12R\n" +
+	"extraLines\x12\x1d\n" +
+	"\n" +
+	"data_sizes\x18\x11 \x03(\x12R\tdataSizes\"U\n" +
 	"\x06Cursor\x12\x1f\n" +
 	"\vrestored_in\x18\x01 \x01(\x04R\n" +
 	"restoredIn\x12\x12\n" +
@@ -2288,79 +2635,86 @@ func file_table_proto_rawDescGZIP() []byte {
 	return file_table_proto_rawDescData
 }
 
-var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_table_proto_goTypes = []any{
 	(*Ticket)(nil),            // 0: turntable.Ticket
 	(*GroupHead)(nil),         // 1: turntable.GroupHead
 	(*Column)(nil),            // 2: turntable.Column
 	(*Root)(nil),              // 3: turntable.Root
-	(*Intake)(nil),            // 4: turntable.Intake
-	(*Annotations)(nil),       // 5: turntable.Annotations
-	(*Retention)(nil),         // 6: turntable.Retention
-	(*Removal)(nil),           // 7: turntable.Removal
-	(*Settlement)(nil),        // 8: turntable.Settlement
-	(*Write)(nil),             // 9: turntable.Write
-	(*Change)(nil),            // 10: turntable.Change
-	(*Record)(nil),            // 11: turntable.Record
-	(*Cursor)(nil),            // 12: turntable.Cursor
-	(*Convoy)(nil),            // 13: turntable.Convoy
-	(*PackIndex)(nil),         // 14: turntable.PackIndex
-	(*History)(nil),           // 15: turntable.History
-	(*Lineage)(nil),           // 16: turntable.Lineage
-	nil,                       // 17: turntable.Annotations.PropertiesEntry
-	nil,                       // 18: turntable.Annotations.CommentsEntry
-	(*Settlement_Event)(nil),  // 19: turntable.Settlement.Event
-	(*Change_Alteration)(nil), // 20: turntable.Change.Alteration
-	(*Change_Edit)(nil),       // 21: turntable.Change.Edit
-	(*Change_Checkpoint)(nil), // 22: turntable.Change.Checkpoint
-	(*Lineage_Fork)(nil),      // 23: turntable.Lineage.Fork
+	(*Jump)(nil),              // 4: turntable.Jump
+	(*Ends)(nil),              // 5: turntable.Ends
+	(*Intake)(nil),            // 6: turntable.Intake
+	(*Annotations)(nil),       // 7: turntable.Annotations
+	(*Retention)(nil),         // 8: turntable.Retention
+	(*Removal)(nil),           // 9: turntable.Removal
+	(*Settlement)(nil),        // 10: turntable.Settlement
+	(*Write)(nil),             // 11: turntable.Write
+	(*Change)(nil),            // 12: turntable.Change
+	(*Record)(nil),            // 13: turntable.Record
+	(*WriteColumns)(nil),      // 14: turntable.WriteColumns
+	(*Cursor)(nil),            // 15: turntable.Cursor
+	(*Convoy)(nil),            // 16: turntable.Convoy
+	(*PackIndex)(nil),         // 17: turntable.PackIndex
+	(*History)(nil),           // 18: turntable.History
+	(*Lineage)(nil),           // 19: turntable.Lineage
+	nil,                       // 20: turntable.Annotations.PropertiesEntry
+	nil,                       // 21: turntable.Annotations.CommentsEntry
+	(*Settlement_Event)(nil),  // 22: turntable.Settlement.Event
+	(*Change_Alteration)(nil), // 23: turntable.Change.Alteration
+	(*Change_Edit)(nil),       // 24: turntable.Change.Edit
+	(*Change_Checkpoint)(nil), // 25: turntable.Change.Checkpoint
+	(*Lineage_Fork)(nil),      // 26: turntable.Lineage.Fork
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
 	2,  // 1: turntable.Column.fields:type_name -> turntable.Column
 	2,  // 2: turntable.Root.columns:type_name -> turntable.Column
-	6,  // 3: turntable.Root.retention:type_name -> turntable.Retention
-	4,  // 4: turntable.Root.intake:type_name -> turntable.Intake
-	5,  // 5: turntable.Root.annotations:type_name -> turntable.Annotations
-	2,  // 6: turntable.Intake.renamed:type_name -> turntable.Column
-	17, // 7: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
-	18, // 8: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
-	6,  // 9: turntable.Removal.rule:type_name -> turntable.Retention
-	19, // 10: turntable.Settlement.removals:type_name -> turntable.Settlement.Event
-	19, // 11: turntable.Settlement.truncations:type_name -> turntable.Settlement.Event
-	2,  // 12: turntable.Change.add_column:type_name -> turntable.Column
-	22, // 13: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
-	7,  // 14: turntable.Change.delete:type_name -> turntable.Removal
-	7,  // 15: turntable.Change.expire:type_name -> turntable.Removal
-	6,  // 16: turntable.Change.set_retention:type_name -> turntable.Retention
-	7,  // 17: turntable.Change.update:type_name -> turntable.Removal
-	20, // 18: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	20, // 19: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	20, // 20: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	20, // 21: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	20, // 22: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	20, // 23: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	20, // 24: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	20, // 25: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
-	21, // 26: turntable.Change.edit_table:type_name -> turntable.Change.Edit
-	0,  // 27: turntable.Record.ticket:type_name -> turntable.Ticket
-	9,  // 28: turntable.Record.writes:type_name -> turntable.Write
-	10, // 29: turntable.Record.change:type_name -> turntable.Change
-	12, // 30: turntable.Record.cursor:type_name -> turntable.Cursor
-	12, // 31: turntable.Convoy.cursor:type_name -> turntable.Cursor
-	13, // 32: turntable.PackIndex.convoys:type_name -> turntable.Convoy
-	23, // 33: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
-	2,  // 34: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 35: turntable.Change.Alteration.was:type_name -> turntable.Column
-	10, // 36: turntable.Change.Edit.steps:type_name -> turntable.Change
-	5,  // 37: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
-	5,  // 38: turntable.Change.Edit.former:type_name -> turntable.Annotations
-	15, // 39: turntable.Lineage.Fork.history:type_name -> turntable.History
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	8,  // 3: turntable.Root.retention:type_name -> turntable.Retention
+	6,  // 4: turntable.Root.intake:type_name -> turntable.Intake
+	7,  // 5: turntable.Root.annotations:type_name -> turntable.Annotations
+	4,  // 6: turntable.Root.jumps:type_name -> turntable.Jump
+	2,  // 7: turntable.Intake.renamed:type_name -> turntable.Column
+	20, // 8: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	21, // 9: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	8,  // 10: turntable.Removal.rule:type_name -> turntable.Retention
+	22, // 11: turntable.Settlement.removals:type_name -> turntable.Settlement.Event
+	22, // 12: turntable.Settlement.truncations:type_name -> turntable.Settlement.Event
+	2,  // 13: turntable.Change.add_column:type_name -> turntable.Column
+	25, // 14: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	9,  // 15: turntable.Change.delete:type_name -> turntable.Removal
+	9,  // 16: turntable.Change.expire:type_name -> turntable.Removal
+	8,  // 17: turntable.Change.set_retention:type_name -> turntable.Retention
+	9,  // 18: turntable.Change.update:type_name -> turntable.Removal
+	23, // 19: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	23, // 20: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	23, // 21: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	23, // 22: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	23, // 23: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	23, // 24: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	23, // 25: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	23, // 26: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	24, // 27: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	4,  // 28: turntable.Change.jumps:type_name -> turntable.Jump
+	4,  // 29: turntable.Change.former_jumps:type_name -> turntable.Jump
+	0,  // 30: turntable.Record.ticket:type_name -> turntable.Ticket
+	11, // 31: turntable.Record.writes:type_name -> turntable.Write
+	12, // 32: turntable.Record.change:type_name -> turntable.Change
+	15, // 33: turntable.Record.cursor:type_name -> turntable.Cursor
+	14, // 34: turntable.Record.write_columns:type_name -> turntable.WriteColumns
+	15, // 35: turntable.Convoy.cursor:type_name -> turntable.Cursor
+	16, // 36: turntable.PackIndex.convoys:type_name -> turntable.Convoy
+	26, // 37: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
+	2,  // 38: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 39: turntable.Change.Alteration.was:type_name -> turntable.Column
+	12, // 40: turntable.Change.Edit.steps:type_name -> turntable.Change
+	7,  // 41: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	7,  // 42: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	18, // 43: turntable.Lineage.Fork.history:type_name -> turntable.History
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -2368,7 +2722,7 @@ func file_table_proto_init() {
 	if File_table_proto != nil {
 		return
 	}
-	file_table_proto_msgTypes[10].OneofWrappers = []any{
+	file_table_proto_msgTypes[12].OneofWrappers = []any{
 		(*Change_AddColumn)(nil),
 		(*Change_Checkpoint_)(nil),
 		(*Change_Delete)(nil),
@@ -2391,7 +2745,7 @@ func file_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_table_proto_rawDesc), len(file_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
