@@ -12,6 +12,8 @@ type Event interface{ event() }
 type (
 	// Tick comes every TickInterval, with what package commit has to report.
 	Tick struct {
+		// Busy says that the process has lately used a whole core or more.
+		Busy    bool
 		Awaited []table.Incarnation // peers that writes are waiting for, in order
 		Watched []table.Incarnation // peers that owe an answer for which no write waits yet
 		// CatalogWait is for how long this node's oldest swap or load has gone unanswered.

@@ -109,7 +109,8 @@ func (m *Machine) judgeLag() {
 			others++
 		}
 	}
-	if idler > 0 && 2*idler >= others {
+	// A node that is late although it gets whole cores probably has a heavy role, which would make any other as late.
+	if idler > 0 && 2*idler >= others && !m.tick.Busy {
 		m.starvedFor = min(m.starvedFor+TickInterval, 2*slowAfter)
 	} else {
 		m.starvedFor = max(m.starvedFor-TickInterval, 0)

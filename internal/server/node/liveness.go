@@ -9,6 +9,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
 	"github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -70,6 +71,7 @@ func tickWithoutWaiting(ctx context.Context, ask func(), reports <-chan member.T
 		case <-time.After(reportPatience):
 			last.Late = time.Since(asked)
 		}
+		last.Busy = tuning.FillsACore()
 		step(last)
 		select {
 		case <-ctx.Done():

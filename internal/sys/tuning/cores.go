@@ -20,6 +20,7 @@ const (
 	// Shares of one core. More threads use more CPU for the same work, hence the gap.
 	widenAbove  = 0.6
 	narrowBelow = 0.45
+	fullAbove   = 0.9
 	leastWidth  = 4
 	// Over about ten seconds, which one compaction does not fill.
 	strainedAbove, strainLooks = 0.5, 40
@@ -38,6 +39,11 @@ var strained atomic.Bool
 
 // Strained reports whether the process has needed much CPU for a good while.
 func Strained() bool { return strained.Load() }
+
+var fillsACore atomic.Bool
+
+// FillsACore reports whether the process has used about a whole core, or more, in the last moment.
+func FillsACore() bool { return fillsACore.Load() }
 
 var writes atomic.Int64
 
@@ -148,6 +154,7 @@ func run(ctx context.Context, cpuTime func() time.Duration) {
 		setNarrow(state.busy == 0 && !pressed && now.After(crowdedUntil) && (share < narrowBelow || state.narrow && share <= widenAbove))
 		state.Unlock()
 		strain += (min(share, 1) - strain) / strainLooks
+		fillsACore.Store(share > fullAbove)
 		strained.Store(strain > strainedAbove)
 		appetite += (float64(writes.Swap(0))/lookEvery.Seconds() - appetite) / strainLooks
 		heap.hungry = appetite > hungryAbove || now.UnixNano() < overloadedUntil.Load()
