@@ -1,10 +1,10 @@
 package interchange
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 
@@ -67,25 +67,18 @@ func ArrowRows(body []byte) int64 {
 func mostArrowRows(body []byte) int64 { return max(64<<10, 8*int64(len(body))) }
 
 func (c *arrowCheck) stream(stream []byte) error {
-	for len(stream) > 0 {
-		rest, ok := bytes.CutPrefix(stream, []byte{0xff, 0xff, 0xff, 0xff})
-		if !ok {
-			return errors.New("a message lacks its marker (the stream format is needed, not the file format)")
-		}
-		size := int(binary.LittleEndian.Uint32(rest))
-		if rest = slices.Clip(rest[4:]); size == 0 {
-			if len(rest) > 0 {
-				return errors.New("more follows the end of the stream")
-			}
+	for {
+		metadata, _, rest, err := cutMessage(stream)
+		if errors.Is(err, io.EOF) {
 			return nil
-		}
-		message := flatTable{Bytes: rest[:size:size]}.at(0)
-		if err := c.message(message); err != nil {
+		} else if err != nil {
 			return err
 		}
-		stream = rest[size:][message.int64At(messageBodyLength):]
+		if err := c.message(flatTable{Bytes: metadata}.at(0)); err != nil {
+			return err
+		}
+		stream = rest
 	}
-	return nil
 }
 
 // arrowCheck remembers from the schema how many columns are views. The library reads that

@@ -1,7 +1,6 @@
 package interchange
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/extensions"
-	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/apache/arrow-go/v18/arrow/memory"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -44,7 +42,7 @@ func FromArrow(schema table.Schema, body []byte, limit int64, options ...rows.Op
 	if count > mostArrowRows(body) {
 		return file, ErrTooLarge
 	}
-	reader, err := ipc.NewReader(bytes.NewReader(body), ipc.WithAllocator(allocator))
+	reader, err := readInPlace(body, allocator)
 	if err != nil {
 		return file, notArrow(err)
 	}

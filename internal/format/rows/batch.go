@@ -211,13 +211,14 @@ func (v *Vector) hasValue() bool { return slices.Contains(v.nulls, false) }
 
 // appendValued appends the numbers of the rows that are not null.
 func (v *Vector) appendValued(rows []int32) []int32 {
-	rows = slices.Grow(rows, v.Len())
+	n := len(rows)
+	rows = slices.Grow(rows, v.Len())[:n+v.Len()]
 	for i, null := range v.nulls {
-		if !null {
-			rows = append(rows, int32(i))
+		if rows[n] = int32(i); !null {
+			n++
 		}
 	}
-	return rows
+	return rows[:n]
 }
 
 func (v *Vector) addFrom(src *Vector, i int) {

@@ -93,7 +93,7 @@ func (d *decoder) appendColumn(v *Vector, c *storedColumn, rows int) (ok bool) {
 		// No encoding takes more for a value than its bytes, its length, its position and a bit.
 		size := in.count(c.dataSize + rows*(2*8+1) + 64)
 		var err error
-		if d.page, err = compression.Decode(slices.Grow(d.page[:0], size), in.rest); err != nil || len(d.page) != size {
+		if d.page, err = decompressed(slices.Grow(d.page[:0], size), in.rest); err != nil || len(d.page) != size {
 			return false
 		}
 		in.rest = d.page

@@ -45,9 +45,9 @@ type Compactor struct {
 // compactionSpace is a Compactor's memory, which passes from one to the next. Growing it anew for each
 // checkpoint left 14 KB of garbage for each write.
 type compactionSpace struct {
-	// A vector of pending ends with the last rows that had its column, and so is empty if none did. See pad.
+	// A vector of pending ends with the last rows that had its column, and so is empty if none did.
 	pending *Batch
-	encoder groupEncoder
+	encoder chunkEncoder
 }
 
 // spacePool keeps spaces of up to most bytes. A space goes back only to the pool that it came from:
@@ -292,27 +292,21 @@ func (m *Compactor) flush() error {
 		return nil
 	}
 	width, size := m.width(), m.size()
-	narrow := Batch{Rows: m.pending.Rows}
-	for c, column := range m.out.schema {
+	for c := range m.pending.Columns {
 		if v := &m.pending.Columns[c]; v.Len() > 0 || v.inner != nil {
-			v.padTo(narrow.Rows)
-			narrow.Schema, narrow.Columns = append(narrow.Schema, column), append(narrow.Columns, *v)
+			v.padTo(m.pending.Rows)
 		}
 	}
-	m.encoder.yield = m.Yield
-	g, err := m.out.encodeGroup(&m.encoder, &narrow)
-	m.encoder.yield = nil // The encoder goes back to a pool.
+	checksums, err := m.out.encodeGroup(&m.encoder, m.pending, m.Yield)
 	if err != nil {
 		return err
 	}
-	filter := newGroupFilter(g.keys)
+	filter := newGroupFilter(m.encoder.keys)
 	m.filters = append(m.filters, filter)
-	m.notes = append(m.notes, groupNotes{Size: size, FilterSize: len(filter), Checksums: g.checksums})
+	m.notes = append(m.notes, groupNotes{Size: size, FilterSize: len(filter), Checksums: checksums})
 	m.pending.reset(m.pending.Schema)
 	m.pending.trim(5 * groupSize(width) / 2) // vectors grow by doubling
-	if m.encoder.output.Cap() > groupSize(width) {
-		m.encoder.output = bytes.Buffer{}
-	}
+	m.encoder.trim(groupSize(width))
 	return nil
 }
 

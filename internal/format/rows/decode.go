@@ -125,7 +125,7 @@ func (d *decoder) decompress(c *chunk, body []byte) (_ []byte, err error) {
 		return body, nil
 	}
 	size := max(0, int(d.header.UncompressedPageSize))
-	if d.page, err = compression.Decode(slices.Grow(d.page[:0], size), body); err != nil {
+	if d.page, err = decompressed(slices.Grow(d.page[:0], size), body); err != nil {
 		return nil, malformed("%v", err)
 	}
 	return d.page, nil

@@ -3,8 +3,6 @@ package rows
 import (
 	"slices"
 
-	"github.com/parquet-go/parquet-go"
-
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -80,40 +78,58 @@ func (p leafPath) appendLeaves(paths []leafPath) []leafPath {
 	return paths
 }
 
-// appendValues appends the leaf's values and gaps within the first step's rows from lo up to hi.
+// pageLevels has the two levels of each value and gap in a page, and lists the leaf's rows that hold the values.
+type pageLevels struct {
+	repetitions, definitions []byte
+	rows                     []int32
+}
+
+func (l *pageLevels) add(repetition, definition byte) {
+	l.repetitions = append(l.repetitions, repetition)
+	l.definitions = append(l.definitions, definition)
+}
+
+// addLevels adds the leaf's values and gaps within the first step's rows from lo up to hi.
 // The first of them has that repetition level.
-func (p leafPath) appendValues(dst []parquet.Value, lo, hi int, repetition byte) []parquet.Value {
+func (p leafPath) addLevels(to *pageLevels, lo, hi int, repetition byte) {
 	s := &p[0]
-	valued := s.around.of(s.column).definition
+	valued := s.around.of(s.column)
 	for ; lo < hi; repetition = s.around.repetition {
 		end := lo + 1
 		switch {
 		case s.nulls[lo]:
-			dst = append(dst, parquet.Value{}.Level(int(repetition), int(s.around.definition), 0))
+			to.add(repetition, s.around.definition)
 		case s.Type.Repeats() && s.offsets[lo] == s.offsets[end]:
-			dst = append(dst, parquet.Value{}.Level(int(repetition), int(valued), 0))
+			to.add(repetition, valued.definition)
+		case s.Type.Repeats():
+			p[1:].addLevels(to, int(s.offsets[lo]), int(s.offsets[end]), repetition)
+		case len(p) > 1:
+			end = s.nextNull(end, hi)
+			p[1:].addLevels(to, int(s.offsets[lo]), int(s.offsets[end]), repetition)
 		default:
-			for !s.Type.Repeats() && end < hi && !s.nulls[end] {
-				end++
-			}
-			if len(p) > 1 {
-				dst = p[1:].appendValues(dst, int(s.offsets[lo]), int(s.offsets[end]), repetition)
-			} else {
-				dst = s.appendRun(dst, lo, end, repetition)
-			}
+			end = s.nextNull(end, hi)
+			to.addRun(lo, end, repetition, valued)
 		}
 		lo = end
 	}
-	return dst
 }
 
-// appendRun is appendValues for rows of a leaf that are not null.
-func (s *step) appendRun(dst []parquet.Value, lo, hi int, repetition byte) []parquet.Value {
-	dst = grow(dst, hi-lo)[:len(dst)+hi-lo]
-	run, valued := dst[len(dst)-(hi-lo):], s.around.of(s.column)
-	s.makeValues(run, lo)
-	for i := range run {
-		run[i], repetition = run[i].Level(int(repetition), int(valued.definition), 0), valued.repetition
+// nextNull returns the first null row from lo on, or hi if there is none before that.
+func (v *Vector) nextNull(lo, hi int) int {
+	if i := slices.Index(v.nulls[lo:hi], true); i >= 0 {
+		return lo + i
 	}
-	return dst
+	return hi
+}
+
+// addRun adds rows of a leaf that are not null.
+func (l *pageLevels) addRun(lo, hi int, firstRepetition byte, valued levels) {
+	n := hi - lo
+	l.repetitions = appendRepeated(grow(l.repetitions, n), valued.repetition, n)
+	l.repetitions[len(l.repetitions)-n] = firstRepetition
+	l.definitions = appendRepeated(grow(l.definitions, n), valued.definition, n)
+	l.rows = grow(l.rows, n)[:len(l.rows)+n]
+	for i, added := 0, l.rows[len(l.rows)-n:]; i < len(added); i++ {
+		added[i] = int32(lo + i)
+	}
 }

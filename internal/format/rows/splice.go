@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 
@@ -45,55 +44,29 @@ func (s *splicer) write(b []byte) error {
 	return err
 }
 
-// encodedGroup is what encodeGroup learns on the way. It is valid until the encoder is used again.
-type encodedGroup struct {
-	keys      []uint64 // the distinct keys of all columns
-	checksums []uint32 // of each column's chunk
-}
-
-// encodeGroup takes a batch with some or all of the file's columns, in the file's order. It must have the nested ones.
-func (s *splicer) encodeGroup(e *groupEncoder, b *Batch) (g encodedGroup, err error) {
-	var repetitive []int
-	g.keys = e.keys[:0]
+// encodeGroup takes a batch with the file's columns, in which the vector of a flat column without a value may be empty.
+// It returns the checksum of each chunk, and leaves the distinct keys of all columns in e.keys.
+func (s *splicer) encodeGroup(e *chunkEncoder, b *Batch, yield func()) (checksums []uint32, err error) {
+	if s.offset == 0 {
+		if err := s.begin(new(emptyFooter(s.schema))); err != nil {
+			return nil, err
+		}
+	}
 	paths := b.leafPaths()
-	for c, path := range paths {
-		leaf := path.leaf()
-		if !isKey(leaf.Type) || isLineage(leaf.column.ID) { // lineage is in order, so its bounds say it all
-			continue
+	g := format.RowGroup{NumRows: int64(b.Rows), FileOffset: s.offset, Columns: make([]format.ColumnChunk, 0, len(paths))}
+	e.keys, e.nulls = e.keys[:0], encodedChunk{}
+	for _, path := range paths {
+		chunk, err := e.encode(path, b.Rows, yield)
+		if err != nil {
+			return nil, fmt.Errorf("encoding column %q: %w", path[0].column.Name, err)
 		}
-		before := len(g.keys)
-		g.keys = e.set.appendDistinct(g.keys, leaf.column.ID, leaf.Vector)
-		n := len(g.keys) - before
-		if leaf.around.repetition > 0 { // No condition can name it.
-			g.keys = g.keys[:before]
+		if err := s.addChunk(&g, chunk); err != nil {
+			return nil, err
 		}
-		if n > 0 && n <= max(b.Rows, leaf.Len())/2 {
-			repetitive = append(repetitive, c)
-		}
+		checksums = append(checksums, table.Checksum(chunk.pages))
 	}
-	e.keys = g.keys
-	file, meta, err := e.encode(b, repetitive...)
-	if err != nil {
-		return g, err
-	}
-	chunks := make([][]byte, len(paths))
-	for c := range chunks {
-		m := &meta.RowGroups[0].Columns[c].MetaData
-		correctBounds(paths[c].leaf().Type, m)
-		if parquet.Kind(m.Type) == parquet.ByteArray {
-			// The library leaves this out if there is a dictionary, and decodedSize needs it.
-			m.SizeStatistics.UnencodedByteArrayDataBytes = int64(len(paths[c].leaf().data))
-		}
-		offset, length := chunkRange(m)
-		chunks[c] = file[offset : offset+length]
-	}
-	if len(b.Schema) < len(s.schema) {
-		if meta, chunks, err = s.pad(b.Schema, meta.RowGroups[0], chunks); err != nil {
-			return g, err
-		}
-	}
-	g.checksums, err = s.copyGroup(meta, 0, chunks)
-	return g, err
+	s.addGroup(g)
+	return checksums, nil
 }
 
 func chunkRange(m *format.ColumnMetaData) (offset, length int64) {
@@ -108,31 +81,44 @@ func chunkRange(m *format.ColumnMetaData) (offset, length int64) {
 // Page indexes are left behind: they hold offsets, and none of our readers needs them.
 func (s *splicer) copyGroup(from *format.FileMetaData, group int, chunks [][]byte) (checksums []uint32, err error) {
 	if s.offset == 0 {
-		s.meta = format.FileMetaData{
-			Version: from.Version, Schema: from.Schema, CreatedBy: from.CreatedBy, ColumnOrders: from.ColumnOrders,
-		}
-		if err := s.write([]byte(magic)); err != nil {
+		if err := s.begin(from); err != nil {
 			return nil, err
 		}
 	}
-	g := from.RowGroups[group]
-	g.FileOffset, g.Ordinal, g.Columns = s.offset, int16(len(s.meta.RowGroups)), slices.Clone(g.Columns)
-	for c, chunk := range chunks {
-		m := g.Columns[c].MetaData
-		was, _ := chunkRange(&m)
-		m.DataPageOffset += s.offset - was
-		if m.DictionaryPageOffset > 0 {
-			m.DictionaryPageOffset = s.offset
-		}
-		g.Columns[c] = format.ColumnChunk{MetaData: detached(m)}
-		if err := s.write(chunk); err != nil {
+	g := format.RowGroup{NumRows: from.RowGroups[group].NumRows, FileOffset: s.offset, SortingColumns: from.RowGroups[group].SortingColumns}
+	for c, pages := range chunks {
+		if err := s.addChunk(&g, encodedChunk{detached(from.RowGroups[group].Columns[c].MetaData), pages}); err != nil {
 			return nil, err
 		}
-		checksums = append(checksums, table.Checksum(chunk))
+		checksums = append(checksums, table.Checksum(pages))
 	}
+	s.addGroup(g)
+	return checksums, nil
+}
+
+// begin starts a file with the columns of another.
+func (s *splicer) begin(like *format.FileMetaData) error {
+	s.meta = format.FileMetaData{Version: like.Version, Schema: like.Schema, CreatedBy: like.CreatedBy, ColumnOrders: like.ColumnOrders}
+	return s.write([]byte(magic))
+}
+
+// addChunk writes the next chunk of g, and moves its offsets to where it now is.
+func (s *splicer) addChunk(g *format.RowGroup, c encodedChunk) error {
+	was, _ := chunkRange(&c.meta)
+	c.meta.DataPageOffset += s.offset - was
+	if c.meta.DictionaryPageOffset > 0 {
+		c.meta.DictionaryPageOffset = s.offset
+	}
+	g.Columns = append(g.Columns, format.ColumnChunk{MetaData: c.meta})
+	g.TotalByteSize += c.meta.TotalUncompressedSize
+	g.TotalCompressedSize += c.meta.TotalCompressedSize
+	return s.write(c.pages)
+}
+
+func (s *splicer) addGroup(g format.RowGroup) {
+	g.Ordinal = int16(len(s.meta.RowGroups))
 	s.meta.RowGroups = append(s.meta.RowGroups, g)
 	s.meta.NumRows += g.NumRows
-	return checksums, nil
 }
 
 // detached returns m with no pointer into the footer that it was read from. The library's

@@ -24,6 +24,8 @@ const (
 	SlowestRate = 32 << 10
 	// From largeBody on, parsing takes long enough to need a core of its own.
 	largeBody = 4 * SmallBody
+	// Bodies over bulkBody that come in quick succession are a bulk load.
+	bulkBody = 1 << 20
 	// placeWait is how long a request waits for its turn before it is told that the node is busy.
 	placeWait = 3 * time.Second
 )
@@ -40,6 +42,7 @@ type Account struct {
 	gate Gate
 	// rested is when the last client that was told to rest is due back.
 	rested time.Time
+	bulkAt time.Time // when the last body over bulkBody came
 }
 
 // New returns an empty account. slack is how much longer than usual writes are meant to take.
@@ -208,6 +211,20 @@ func (a *Account) Parse(ctx context.Context, c limit.Client, size int, values in
 	if err != nil || !sparse && size <= largeBody {
 		return done, err
 	}
+	if size > bulkBody {
+		a.noteBulk()
+	}
 	release, idle := done, tuning.Busy()
 	return func() { idle(); release() }, nil
+}
+
+// noteBulk gives a bulk load room for its garbage. Below a quiet node's ceiling, collecting that takes a fifth of the CPU.
+func (a *Account) noteBulk() {
+	now := time.Now()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if now.Sub(a.bulkAt) < stallTime {
+		tuning.Pressed(now)
+	}
+	a.bulkAt = now
 }
