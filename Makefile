@@ -28,7 +28,7 @@ QUEUE_FLAGS ?=
 QUEUE = MAKEFLAGS= go run ./test/queue -targets '$(CI_TARGETS)' -busy '$(BUSY_JOBS)' -test-flags '$(TEST_FLAGS)' $(QUEUE_FLAGS)
 quoted = $(foreach word,$(1),'$(word)')
 
-.PHONY: build test gate test-faults test-memory test-race neighbours crowd lint bench clean
+.PHONY: build test gate test-faults test-memory test-race neighbours crowd bulk lint bench clean
 
 build: ## Build bin/turntable
 	go build -o bin/turntable ./cmd/turntable
@@ -53,6 +53,9 @@ neighbours: build ## Check that no client more than doubles another's p99 (needs
 
 crowd: build ## Measure 12,000 depots that overload a node, or reconnect (needs Linux, and eight quiet cores)
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 -v ./test/crowd -depots 12000 $(CROWD_FLAGS)
+
+bulk: build ## Measure the rows that a node loads for each second of its CPU (needs Linux)
+	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 -v ./test/bulk -rows 4000000
 
 lint: bin/golangci-lint ## Check the code's format and style
 	nice bin/golangci-lint run

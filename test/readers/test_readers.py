@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import datetime
+import hashlib
 import itertools
 import json
 import os
@@ -87,6 +88,15 @@ def test_every_type_right_after_each_acknowledgment(cluster, engine):
         assert values.rows_of(engine.read(table.name)) == table.rows
     table.wait_until_checkpointed()
     assert values.rows_of(engine.read(table.name)) == table.rows
+
+
+def test_pages_that_are_compressed_without_a_search(cluster, engine):
+    """Values of one width get zstd frames of our own making (rows/regular.go). Each engine has its own decoder."""
+    table = Table(cluster, [{"name": "n", "type": "long"}, {"name": "code", "type": "string"}, {"name": "digest", "type": "string"}])
+    digests = [hashlib.sha1(b"%d" % i).hexdigest() for i in range(9000)]
+    rows = [{"n": int(d[:10], 16), "code": f"HG{d[10:19]}", "digest": d if d[0] != "0" else None} for d in digests]
+    table.node.append(table.name, values.ndjson(rows))
+    assert sorted(engine.read(table.name).to_pylist(), key=lambda r: r["n"]) == sorted(rows, key=lambda r: r["n"])
 
 
 def test_while_writes_and_compactions_run(cluster, engine):
