@@ -445,6 +445,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [One wrong clock destroys no row](r5-one-clock.md)
 - [One wait for the store, measured](r5-one-wait-measured.md)
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)
+- [Parquet's pages, straight from vectors](r5-pages-from-vectors.md)
 - [The peak day as a load](r5-peak-day-load.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
 - [A placeholder in the lane for each delete](r5-placeholders.md)
