@@ -429,6 +429,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The queue goes by measured use, and the simulator costs less](r5-headroom-in-the-queue.md)
 - [Hedging at a light load, at a high one, and on a quick store](r5-hedging.md)
 - [Each history of the catalog has an id](r5-histories.md)
+- [A crowd that gives up after a second](r5-impatient-crowds.md)
 - [Kafka producers kept asking the node that refused them](r5-kafka-asks-a-refusing-node.md)
 - [A balancer frees Kafka producers from a paused node](r5-kafka-balancer.md)
 - [A record's key, headers, timestamp and partition](r5-kafka-columns.md)

@@ -27,6 +27,8 @@ type inlet struct {
 	setDeadline func(time.Time) error
 	// empty is an epoch that had begun before anything that is still to come out of the socket arrived.
 	empty atomic.Uint64
+	// shortened is set while a listener has a short queue: see crowd.go.
+	shortened atomic.Bool
 
 	mu       sync.Mutex
 	deadline time.Time // the one that its user has set
@@ -105,6 +107,7 @@ func (d *Door) accept(l net.Listener) (net.Conn, table.Epoch, error) {
 		setDeadline = timed.SetDeadline
 	}
 	in := d.inletOf(l, setDeadline, 0)
+	d.holdBack(l, in)
 	for {
 		made := in.look(d.Epoch())
 		raw, err := l.Accept()

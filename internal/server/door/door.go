@@ -63,6 +63,7 @@ type Door struct {
 	listener      *admission.Listener
 	conns, memory *limit.Limit
 	handshakes    handshakes
+	crowd         crowd
 	keeping       atomic.Int32 // connections that wait with a buffer
 
 	// See arrival.go.

@@ -22,16 +22,17 @@ var errLate = errors.New("the handshake is late")
 type handshakes struct {
 	// Whoever has a place in late may wait for one in places again, for as long as that takes.
 	*limit.Limit
-	late *limit.Limit
+	late   *limit.Limit
+	places int
 }
 
 func newHandshakes(places int64) handshakes {
-	return handshakes{limit.New(places, promptFor, errLate), limit.New(places, GreetingWait, errFull)}
+	return handshakes{limit.New(places, promptFor, errLate), limit.New(places, GreetingWait, errFull), int(places)}
 }
 
 // take waits for w's turn. It fails if the client has gone meanwhile.
 func (h handshakes) take(w *wire) (leave func(), err error) {
-	if h.Held() > 0 && socket.HungUp(w.Conn) { // while it waited to be accepted
+	if busy := h.Held() > 0 || w.door.crowd.lasts(); busy && h.hasGone(w) { // while it waited to be accepted
 		return nil, errClosed
 	}
 	if leave, err = h.TakeFor(w.ctx, w.stranger, 1); !errors.Is(err, errLate) {
@@ -43,7 +44,7 @@ func (h handshakes) take(w *wire) (leave func(), err error) {
 		return nil, err
 	}
 	defer leaveLate()
-	if socket.HungUp(w.Conn) {
+	if h.hasGone(w) {
 		return nil, errClosed
 	}
 	return h.TakeWithin(w.ctx, &limit.Hold{Client: w.stranger}, 1, 0)
@@ -77,6 +78,7 @@ func (w *wire) enterHandshakes() (err error) {
 		delay.Sleep(time.Nanosecond) // to the back of the runtime's poller, behind all that can run now
 		// That was its turn to be read too. A client that had to queue again would give up with the handshake's cost spent.
 		w.reads.Store(freeReads)
+		w.door.crowd.greeted.Add(1)
 	}
 	return err
 }

@@ -160,6 +160,13 @@ func (l *Limit) Tokens() int {
 	return len(l.room.tokens)
 }
 
+// Tables returns for how many tables some is held, or waited for.
+func (l *Limit) Tables() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.room.tables)
+}
+
 // OfToken returns how much a token holds and waits for.
 func (l *Limit) OfToken(token string) int64 {
 	l.mu.Lock()

@@ -40,6 +40,18 @@ func Unread(conn any, most int) (n int) {
 	return max(n, 0)
 }
 
+// LongestBacklog is for SetBacklog. The kernel cuts it down to its own limit, with which every listener begins.
+const LongestBacklog = 1<<16 - 1
+
+// SetBacklog says how many connections may wait for a listener to accept them. While so many do, the kernel lets no client connect.
+func SetBacklog(listener any, most int) {
+	if l, ok := listener.(syscall.Conn); ok {
+		if raw, err := l.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { _ = unix.Listen(int(fd), most) }) // Both fail only on a closed socket.
+		}
+	}
+}
+
 // SyscallConn is that of net.TCPListener.
 func (l listener) SyscallConn() (syscall.RawConn, error) {
 	return l.Listener.(syscall.Conn).SyscallConn()

@@ -21,9 +21,9 @@ func TestOnlyACrowdIsRefusedBeforeItsWaitIsLong(t *testing.T) {
 	}{
 		{2000, 2000, 2 * sec, false, false},
 		{3000, 1, 2 * sec, false, false},
-		{3000, 3000, 700 * ms, false, false},
-		{3000, 3000, 800 * ms, true, false},
-		{3000, 3000, 1100 * ms, true, true},
+		{3000, 3000, 350 * ms, false, false},
+		{3000, 3000, 450 * ms, true, false},
+		{3000, 3000, 550 * ms, true, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			l, leave := blocked(t)

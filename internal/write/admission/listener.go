@@ -20,7 +20,8 @@ const (
 	manyWaiting = 8192
 	// A crowd is more tokens than a slow machine keeps waiting when its writers are ordinary. If thousands timed out
 	// together, each would come back with a handshake. So a crowd's wait is long from crowdWait on, and too long from swampWait.
-	crowd, crowdWait, swampWait = 2048, 750 * time.Millisecond, time.Second
+	// That leaves time to answer clients that give up after a second (journal/r5-impatient-crowds.md).
+	crowd, crowdWait, swampWait = 2048, 400 * time.Millisecond, 500 * time.Millisecond
 )
 
 // Listener keeps a flood of clients from starving the node's own traffic, or other clients.

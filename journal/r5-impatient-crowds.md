@@ -1,0 +1,34 @@
+# A crowd that gives up after a second
+
+**The problem.** [Earlier work](r5-crowds.md) left one collapse: with 1 s of patience, 12,000 depots stopped a node of one core for good. It acknowledged about 50 writes a second, of the 5,800 that it can.
+
+A profile of that state showed why. The node held 16,000 connections, which was its limit, and over 3,400 more waited in the kernel. It accepted and closed 12,000 a second, at 80 µs each.
+Handshakes got 3% of the core. So the queue for handshakes, which lets new ones pass, was never the limit: the work in front of it was.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Make accepting and closing cheaper | Not built. Their system calls alone took a quarter of the core, and a crowd four times as large would take all of it. |
+| Always keep the kernel's queue short | Not built. Patient depots that reconnect together would each lose a second or more, and one address's flood would keep its neighbours out. |
+| **Keep it short while many addresses are giving up** (`door/crowd.go`) | Chosen. The kernel then drops the excess for next to nothing. |
+| **Refuse a crowd from 400 ms on,** in place of 750 | Chosen. A depot that gets its 429 in time keeps its connection. The cost is that patient depots are refused sooner too, once 2,048 of them wait that long at one node. |
+
+## What each gained alone
+
+`make crowd CROWD_FLAGS='-run Three -flood 5s -patience 1s'`, once each on a crowded machine. At the best rate the backlog takes 13.3 s.
+
+| | of the best rate, in the flood | after it | seconds to drain | timeouts |
+| --- | --- | --- | --- | --- |
+| before | 25% | 1% | never | 427,000 in 35 s |
+| a queue of 16 in a crowd | 39% | 63% | over 30 | 173,000 |
+| a queue of 250 ms of handshakes | 68% | 71% | 24.4 | 117,000 |
+| and earlier refusals | 90% | 89% | 16.0 | none after the start |
+
+The queue of 16 left the node partly idle. We think that is because retries come in waves, most of which it dropped.
+In the last row no depot timed out, so the short queue was never used. It is what brings a node back when refusals come too late, as after a pause.
+
+## Not solved
+
+- A crowd is counted in addresses, so one behind a proxy that hides them is not seen.
+- Without TLS there are no handshakes, and only the earlier refusals help.
