@@ -429,18 +429,23 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The queue goes by measured use, and the simulator costs less](r5-headroom-in-the-queue.md)
 - [Hedging at a light load, at a high one, and on a quick store](r5-hedging.md)
 - [Each history of the catalog has an id](r5-histories.md)
+- [The serial cost of a hot table](r5-hot-table.md)
 - [A crowd that gives up after a second](r5-impatient-crowds.md)
 - [Kafka producers kept asking the node that refused them](r5-kafka-asks-a-refusing-node.md)
 - [A balancer frees Kafka producers from a paused node](r5-kafka-balancer.md)
 - [A record's key, headers, timestamp and partition](r5-kafka-columns.md)
+- [Serving Kafka consumers from the table](r5-kafka-fetch.md)
+- [Consumer groups live in a table](r5-kafka-groups.md)
 - [The offsets that consumers will get](r5-kafka-offsets.md)
 - [A plain Kafka producer keeps its order at a join](r5-kafka-order-at-a-join.md)
+- [Keyed tables without a change to the write path](r5-keyed-tables.md)
 - [Lanes: a write waits for the store once](r5-lanes.md)
 - [Leaving format 3](r5-leaving-format-3.md)
 - [`load` finds a file's layout, and asks about its values](r5-load-asks.md)
 - [One library reads foreign Parquet](r5-load-parquet-library.md)
 - [Many tables: listed, idle, quiet and cold](r5-many-tables.md)
 - [Many writes in a request](r5-many-writes-in-a-request.md)
+- [More groups under load](r5-more-groups.md)
 - [Nested types as vectors of entries](r5-nested-types.md)
 - [Limits that follow a node's memory](r5-node-memory.md)
 - [One wrong clock destroys no row](r5-one-clock.md)
@@ -448,11 +453,13 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)
 - [Parquet's pages, straight from vectors](r5-pages-from-vectors.md)
 - [The peak day as a load](r5-peak-day-load.md)
+- [The peak day on separate machines](r5-peak-day-on-machines.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
 - [A placeholder in the lane for each delete](r5-placeholders.md)
 - [Planted bugs without patches](r5-planted-bugs.md)
 - [A token's quota, and a nearly full store](r5-quotas.md)
 - [Lookups and fresh reads from memory](r5-reads.md)
+- [Can a write that got 503 land?](r5-refused-and-landed.md)
 - [A new holder gets the last convoys again](r5-relaying-again.md)
 - [What a replay does about damage, a full store and old keys](r5-replay-and-damage.md)
 - [A request that could be for either of two tables is refused](r5-requests-without-a-generation.md)
@@ -472,6 +479,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Very starved nodes get back into the view](r5-starved-nodes-outside.md)
 - [Ten times the load: where the wait went](r5-ten-times.md)
 - [One queue for the tests](r5-test-queue.md)
+- [The slowest writes](r5-the-slowest-writes.md)
 - [Quick paths for the usual write](r5-the-usual-write.md)
 - [The check of damage, repeats in lanes and Kafka's columns](r5-third-check.md)
 - [Topics, and how one moves without doubling a batch](r5-topics.md)

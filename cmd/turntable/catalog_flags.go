@@ -37,7 +37,7 @@ func (c *catalogFlags) config(cluster *trust.Trust) (config catalog.Config, err 
 
 func registerGroups(flags *pflag.FlagSet, groups *int) {
 	*groups = table.DefaultGroups
-	flags.Func("groups", fmt.Sprintf("how many turns the tables are divided among, the same on all nodes; only a restore can change it (default %d)", *groups),
+	flags.Func("groups", fmt.Sprintf("how many turns a new cluster's tables are divided among, the same on all nodes; the groups command raises the number later (default %d)", *groups),
 		func(text string) (err error) {
 			if *groups, err = strconv.Atoi(text); err != nil || *groups < 1 || *groups > table.MaxGroups {
 				return fmt.Errorf("it must be from 1 to %d", table.MaxGroups)

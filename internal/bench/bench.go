@@ -8,15 +8,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/bench/history"
 	"github.com/turntable-db/turntable/internal/bench/load"
@@ -68,6 +65,7 @@ type Config struct {
 	ProbeRate  float64
 	ProbeRates map[string]float64
 	Followers  Followers
+	Consumers  Consumers
 	// Retention, if set, is how long the hot tables keep their rows, while a parcel is deleted from each of them every second.
 	Retention time.Duration
 
@@ -105,6 +103,7 @@ type run struct {
 	readBackEvery int32
 	findings      history.Findings
 	following     following
+	consuming     consuming
 	busy          sync.WaitGroup // all that makes requests during the load
 	open          atomic.Int64   // writes that are due and not over
 	heldBack      atomic.Int64   // attempts that found all connections to their node in use
@@ -128,6 +127,11 @@ func Run(ctx context.Context, c Config) (*Report, *history.Record, error) {
 	if c.Shape.OwnConnections > 0 {
 		defer r.revokeTokens(ctx)
 		if err := r.makeDepots(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	if c.Shape.PeakDay && r.depots == nil && r.kafka == nil && r.gateways == nil {
+		if err := r.openPool(); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -204,23 +208,6 @@ func prepare(ctx context.Context, c Config) (*run, error) {
 	return r, r.setRetention(ctx, fmt.Sprintf(`{"column": "scanned_at", "keep": %q}`, c.Retention))
 }
 
-func (r *run) createTables(ctx context.Context) error {
-	r.bases = make([]uint64, len(r.record.Tables))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(tablesAtOnce)
-	for t, name := range r.record.Tables {
-		group.Go(func() error {
-			return r.cluster.persist(ctx, attemptTimeout, func(ctx context.Context, node int) (err error) {
-				if err = r.cluster.call(ctx, node, http.MethodPut, "/v1/tables/"+name, load.Schema, discard); err == nil {
-					r.bases[t], err = r.cluster.version(ctx, node, name)
-				}
-				return err
-			})
-		})
-	}
-	return group.Wait()
-}
-
 func (r *run) hangUp() {
 	r.depots.hangUp()
 	r.cluster.http.CloseIdleConnections()
@@ -240,6 +227,9 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 	if r.StartAt.IsZero() && r.Followers.Count > 0 {
 		r.StartAt = r.record.Start.Add(time.Second + time.Duration(r.Followers.Count)*timeToConnect)
 	}
+	if r.StartAt.IsZero() && r.Consumers.Groups > 0 {
+		r.StartAt = r.record.Start.Add(timeToJoin)
+	}
 	if !r.StartAt.IsZero() {
 		wait := time.Until(r.StartAt)
 		if wait < 0 {
@@ -249,6 +239,8 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 	}
 	r.startFollowers(ctx)
 	defer r.following.stop()
+	r.startConsumers(ctx)
+	defer r.consuming.stop()
 	r.progressf("%.0f writes/s to %d tables through %d nodes", r.Shape.Rate/float64(r.Shape.Shards), r.Shape.Tables, len(r.Nodes))
 	defer r.every(progressGap, r.showProgress)()
 	defer r.useFewCores()()
@@ -284,9 +276,15 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 		}
 	}
 	r.depots.dateSpares(r.record)
+	if r.kafka != nil {
+		if err := r.kafka.findVersions(ctx); err != nil {
+			r.findings.Add(history.Violationf(history.Unproven, "%v", err))
+		}
+	}
 	r.stopFollowers(ctx)
 	report := r.report(end)
 	r.reportFollowers(report, end)
+	r.reportConsumers(ctx, report, end)
 	report.Counters, report.Samples, report.UncountedNodes, report.NodePeakMiB = m.totals, m.samples, len(m.missed), peakMiB
 	return report, nil
 }
@@ -295,7 +293,7 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 // is called. With all of a large machine's, a third of its CPU went on waking idle threads.
 func (r *run) useFewCores() (restore func()) {
 	const least, writesPerCore = 3, 9_000
-	if !r.OwnProcess || r.Followers.Count > 0 || r.depots != nil || os.Getenv("GOMAXPROCS") != "" {
+	if !r.OwnProcess || r.Followers.Count+r.Consumers.Groups > 0 || r.depots != nil || os.Getenv("GOMAXPROCS") != "" {
 		return func() {}
 	}
 	all := runtime.GOMAXPROCS(0)

@@ -174,21 +174,23 @@ func (c *Client) TrialSwap(ctx context.Context) error {
 // A node that waits long for such a load is evicted. So its tables share one page of records, and longBytes of decoding.
 func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAfter, whole bool) (loaded table.GroupSnapshot, err error) {
 	// Each range starts one record early, which is the head if the table has not moved.
-	below := func(t table.TailAfter) uint64 { return max(t.Version, 1) - 1 }
 	operations := []*pb.RequestOp{get(groupKey(g)), get(epochKey)}
 	for _, t := range tables {
-		operations = append(operations, getRoot(t.Table), getRecords(t.Table, NoTail, below(t), int64(pageRecords/len(tables))))
+		operations = append(operations, getRoot(t.Table), getRecords(t.Table, NoTail, below(t.Version), int64(pageRecords/len(tables))))
 	}
 	firstKept := len(operations)
 	for _, t := range tables {
 		operations = append(operations, get(keptKey(t.Table)))
 	}
-	resp, err := c.do(ctx, append(operations, get(laneKey(g)), get(historyKey))...)
+	resp, err := c.do(ctx, append(operations, get(laneKey(g)), get(historyKey), get(raisedGroupsKey), get(changeKey))...)
 	if err != nil {
 		return loaded, err
 	}
 	loaded.Lane = max(lastChange(resp, len(operations)), lastChange(resp, len(operations)+1))
 	c.sawSwap(lastChange(resp, 0))
+	if loaded.Groups = int(numberAtEnd(valueOf(resp, len(operations)+2))); loaded.Groups != 0 {
+		c.sawSwap(lastChange(resp, len(operations)+3)) // A table may have had its last swap in its former group.
+	}
 	if loaded.Head, err = decodeGroupHead(g, valueOf(resp, 0)); err != nil {
 		return loaded, err
 	}
@@ -201,7 +203,7 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 		}
 		room -= bytesOf(tail)
 		var s table.Snapshot
-		records, err := c.allPages(ctx, resp, 3+2*i, found(resp, 2+2*i), t.Table, below(t))
+		records, err := c.allPages(ctx, resp, 3+2*i, found(resp, 2+2*i), t.Table, below(t.Version))
 		if err != nil && !errors.Is(err, errOvertaken) {
 			return loaded, err // The fault is not the table's, and another node might do better.
 		}

@@ -21,13 +21,16 @@ const (
 
 // Topic is stored as JSON. One that has been deleted stays, without a Table, for the sake of Former.
 type Topic struct {
-	Table  string `json:"table,omitempty"`
-	Evolve bool   `json:"evolve,omitempty"`
+	Table    string `json:"table,omitempty"`
+	Evolve   bool   `json:"evolve,omitempty"`
+	Envelope string `json:"envelope,omitempty"`
 	// Leaving is the table that the topic led to before, for as long as its batches may still land there.
 	Leaving string    `json:"leaving,omitempty"`
 	Changed time.Time `json:"changed"`
 	// Former has the tables that it has left.
 	Former Tenures `json:"former,omitzero"`
+	// Shift is added to its table's offsets, which takes them past those that it had in the former ones.
+	Shift int64 `json:"shift,omitempty"`
 
 	revision int64 // 0 if it is not stored
 }

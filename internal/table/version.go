@@ -166,6 +166,8 @@ type Change struct {
 	Edit      *Edit     // EditTable
 	// Rules, unless it is 0, is the root's after a SetRetention, which lands only if that is one more than before.
 	Rules uint64
+	// Renumbering may come with a new name, or with a restore's edit.
+	Renumbering *Renumbering
 }
 
 // Head sums up a table's newest version. It is not stored: the catalog always keeps that
@@ -220,6 +222,8 @@ type Root struct {
 	Name   string // canonical
 	Schema Schema
 	Intake Intake
+	// Keyed is Schema.IsKeyed, for those who have the root without its columns.
+	Keyed bool
 	// LastField is the highest field id that the table has ever used.
 	LastField FieldID
 	// Generation counts the table's alterations.
@@ -240,11 +244,12 @@ type Root struct {
 	// Rules counts the changes of Retention since FormatGuarded. They leave the generation alone, which spares
 	// readers and writers. So this is what keeps a late copy of one from undoing the next.
 	Rules uint64
+	Jumps Jumps
 }
 
 // NewRoot returns the root of a new table, whose columns it numbers from 1.
 func NewRoot(name string, columns Schema) Root {
-	r := Root{Name: name}
+	r := Root{Name: name, Keyed: columns.IsKeyed()}
 	r.Schema = columns.mapIDs(func(FieldID) FieldID { r.LastField++; return r.LastField })
 	return r
 }

@@ -38,6 +38,9 @@ var plants = []plant{
 	{TornLoad, OneChain, Draw},
 	{PartialSwap, OneChain, Draw},
 
+	// A table has one chain, though it moves to another group.
+	{TicketOfNewGroup, OneChain, drawWithMoreGroups},
+
 	// A file is deleted only once it can no longer be committed.
 	{NoEpochCompare, Readable, Draw},
 	{OriginsEpoch, Readable, Draw},

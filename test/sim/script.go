@@ -18,6 +18,7 @@ type stage struct {
 	over     bool
 	heals    int  // so far
 	mixed    bool // the load has repeats, races and changes in it
+	unnamed  bool // most of its writes have no name, and are sent only once
 	altered  bool // and alterations too
 	groups   map[string][]*host
 	writes   map[string]*write
@@ -38,6 +39,7 @@ const (
 	momentReply    moment = "reply"    // the holder knows, and its messages are on their way
 	momentLoad     moment = "load"     // served by the catalog, and its answer is on its way
 	momentPut      moment = "put"      // of a pack: sent, and not yet durable
+	momentUploaded moment = "uploaded" // a write: its origin knows that it is durable, and forwards it
 	momentProposal moment = "proposal" // of a view: sent, and not yet at the catalog
 )
 
@@ -85,6 +87,8 @@ func (a *words) direct(verb string) bool {
 	case "groups":
 		a.groupCount, a.catalog.tables = a.number(), nil
 		a.catalog.addTable(0)
+	case "more-groups":
+		a.catalog.raiseGroups(a.number())
 	case "zones":
 		a.zones, a.zoneRun = a.number(), 1
 		if a.accept("of") {
@@ -116,6 +120,7 @@ func (a *words) direct(verb string) bool {
 		a.network.latency, a.catalog.latency, a.store.latency = a.duration()/2, a.duration()/2, a.duration()
 	case "load":
 		rate := a.number()
+		a.stage.unnamed = a.accept("unnamed")
 		altered := a.accept("altered")
 		if altered && !a.stage.altered {
 			a.clients.tendDropped()

@@ -83,6 +83,8 @@ type Shape struct {
 	Seed    uint64    `json:"seed"`
 	// PeakDay gives the writes the sizes of the peak day, and deals them out among the tables as it does.
 	PeakDay bool `json:"peak_day,omitempty"`
+	// Ramp, if set, is the time in which the rate rises evenly from nothing.
+	Ramp time.Duration `json:"ramp,omitempty"`
 	// Surge, if set, is a time with another rate.
 	Surge Surge `json:"surge,omitzero"`
 	// OwnConnections, if set, gives each depot its own token and connection, and makes a tenth of
@@ -181,7 +183,7 @@ func NewPlan(s Shape, nodes int, length time.Duration) (*Plan, error) {
 	p := &Plan{Writes: make([]Write, 0, int(expected*1.02)), tag: rand.Uint64N(1 << tagBits), start: time.Now().UnixMicro()}
 	p.spellSeconds(length)
 	random := rand.New(rand.NewPCG(s.Seed, uint64(s.Shard)))
-	shares, depots := s.cumulativeShares(), s.DepotCount()
+	shares, depots := s.CumulativeShares(), s.DepotCount()
 	if s.OwnConnections > 0 {
 		depots = (depots + s.Shards - 1) / s.Shards * s.Shards // so that each one drawn below is among those that connect
 	}
@@ -238,6 +240,9 @@ func (s Shape) next(due time.Duration, random *rand.Rand) time.Duration {
 	}
 	for {
 		due += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
+		if due < s.Ramp && random.Int64N(int64(s.Ramp)) >= int64(due) {
+			continue
+		}
 		if !s.has(Bursts) || due%period < time.Second || random.Float64() < lull/peak {
 			return due
 		}
@@ -270,8 +275,8 @@ func (s Shape) address(writes []Write, nodes int) {
 	}
 }
 
-// cumulativeShares returns, for each rank, the share of writes that go to it or a hotter table.
-func (s Shape) cumulativeShares() []float64 {
+// CumulativeShares returns, for each rank, the share of writes that go to it or a hotter table.
+func (s Shape) CumulativeShares() []float64 {
 	weigh := harrowgateWeights
 	if s.PeakDay {
 		weigh = peakWeights

@@ -38,6 +38,9 @@ type Manifest struct {
 	Removed Removed
 	// Trimmed is the last version that retention has dropped from the history, or 0.
 	Trimmed uint64
+	// Jumps is the root's as of Through. See ends.go for the others.
+	Jumps             table.Jumps
+	ends, TrimmedEnds table.Ends
 
 	// rejects has the Head, Files and Removed of the table's rejects. It is nil until there has been one.
 	rejects *Manifest
@@ -96,7 +99,7 @@ func (m *Manifest) Root(key string) table.Root {
 	return table.Root{
 		Name: m.Name, Schema: m.Schema, LastField: m.LastField, Manifest: key, Through: m.Through,
 		Generation: m.Generation, Dropped: m.Dropped, Intake: m.Intake, Annotations: m.Annotations,
-		Retention: m.Retention, Rules: m.Rules, Unerased: m.Unerased(),
+		Retention: m.Retention, Rules: m.Rules, Unerased: m.Unerased(), Keyed: m.Schema.IsKeyed(), Jumps: m.Jumps,
 	}
 }
 
@@ -112,6 +115,8 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	m.Name, m.Schema, m.LastField, m.Through = root.Name, root.Schema, root.LastField, m.Head.Version
 	m.Generation, m.Dropped, m.Annotations = root.Generation, root.Dropped, root.Annotations
 	m.Files, m.Retention, m.Rules = append(m.Files, files...), root.Retention, root.Rules
+	m.Jumps = root.Jumps
+	m.extendEnds(snap.Tail[:taken], root.Keyed)
 	if m.Schema.Field(m.Retention.Field) < 0 {
 		m.Retention = table.Retention{} // after a restore another column could get that id
 	}
@@ -124,6 +129,9 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	m.unsaved = slices.Concat(m.unsaved, addition.bytes)
 	for i := range snap.Tail[:taken] {
 		r := &snap.Tail[i]
+		if root.Keyed {
+			m.Removed.Settlement.Advance(r)
+		}
 		for _, c := range r.Change.Steps() {
 			m.Intake = m.Intake.After(&c)
 			for range c.NewFields() {
@@ -163,7 +171,7 @@ func (m *Manifest) Objects() iter.Seq[string] {
 		if m.chunk != "" && !yield(m.chunk) {
 			return
 		}
-		for _, list := range m.Removed.lists() {
+		for _, list := range m.Removed.listsAndGraves() {
 			if list.Object != "" && !yield(list.Object) {
 				return
 			}
@@ -236,7 +244,7 @@ func (m *Manifest) weight() int {
 	if m.rejects != nil {
 		n += m.rejects.weight()
 	}
-	for _, list := range m.Removed.lists() {
+	for _, list := range m.Removed.listsAndGraves() {
 		n += perEntry + 3*len(list.data)
 	}
 	for i := range m.Files {

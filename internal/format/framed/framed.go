@@ -2,7 +2,7 @@
 // is a zero byte, its schema's id in four more, and then Avro, Protobuf or JSON.
 //
 // Compile makes a Schema of the registry's text. Avro and Protobuf are decoded into the same values (value.go),
-// which store.go gives to the columns. JSON goes to package rows as it is.
+// which store.go gives to the columns. JSON goes to package rows as it is. encode.go makes a record of a row again, for consumers.
 package framed
 
 import (
@@ -46,7 +46,10 @@ type Schema struct {
 // recordType is a whole Avro or JSON schema, or one message of a Protobuf schema.
 type recordType struct {
 	columns func() table.Schema
-	decode  func(*tape, []byte) error // nil for JSON
+	// JSON has a shape in place of these.
+	decode func(*tape, []byte) error
+	encode func(e *Encoder, dst []byte) ([]byte, error)
+	shape  jsonShape
 }
 
 func (r *recordType) schema() *Schema {
@@ -166,7 +169,9 @@ func (all Schemas) Read(out *rows.Records, records iter.Seq[[]byte]) (rows.File,
 	t := tape{batchLeft: maxBatchCost}
 	for record := range records {
 		var err error
-		if id, framed := ID(record); !framed {
+		if record == nil && out.IsKeyed() {
+			err = all.tombstone(&t, out)
+		} else if id, framed := ID(record); !framed {
 			err = out.JSON(record)
 		} else if r, body, bad := all.open(id, record[frameSize:]); bad != nil {
 			err = out.Reject(record, bad)
@@ -180,4 +185,23 @@ func (all Schemas) Read(out *rows.Records, records iter.Seq[[]byte]) (rows.File,
 		}
 	}
 	return out.File()
+}
+
+// tombstone removes the key of a record that has no value.
+func (all Schemas) tombstone(t *tape, out *rows.Records) error {
+	out.Remove(table.LacksNewestBy)
+	id, framed := ID(out.Key())
+	if !framed {
+		return out.JSONOf(nil, out.Key())
+	}
+	r, body, bad := all.open(id, out.Key()[frameSize:])
+	if bad == nil && r.decode == nil {
+		return out.JSONOf(nil, body)
+	} else if bad == nil {
+		bad = t.row(out.Builder, r, body)
+	}
+	if bad != nil {
+		return out.Reject(nil, bad)
+	}
+	return nil
 }

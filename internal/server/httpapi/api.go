@@ -98,6 +98,7 @@ type Archive interface {
 type Cluster struct {
 	View   uint64          `json:"view"`
 	Format table.Format    `json:"format"`
+	Groups int             `json:"groups"`
 	Nodes  []member.Member `json:"nodes"`
 }
 
@@ -110,6 +111,7 @@ type Config struct {
 	Account Account
 	Quotas  *quota.Meter // optional
 	Catalog Catalog
+	News    follow.Catalog // if set, followers poll it in place of Catalog
 	Scanner Scanner
 	Archive Archive
 	Remover Remover
@@ -117,6 +119,8 @@ type Config struct {
 	Auth    auth.Authorizer
 	Tokens  Tokens
 	Topics  Topics
+	// Consumers shows Kafka's consumer groups.
+	Consumers Consumers
 	// LoadNotes has the notes of `turntable load`. It must not cache.
 	LoadNotes store.Store
 	// Setting, if set, is that of *catalog.Client.
@@ -128,6 +132,9 @@ type Config struct {
 	Standing func() *member.Status
 	// FinishUpgrade raises the cluster's format to the newest that its members have.
 	FinishUpgrade func(context.Context) error
+	// FirstGroups is the number of groups that the cluster began with.
+	FirstGroups int
+	RaiseGroups func(ctx context.Context, groups int) error
 
 	// Other packages' handlers. Each sees the whole path, and a nil one is not served.
 	Metrics http.Handler // /metrics, open to all
@@ -193,7 +200,7 @@ func newHandler(c Config) *handler {
 		problems: metric.Counters(c.Registerer, "turntable_http_problems_total", "Requests answered with an error, by the error's code.", "code"),
 	}
 	h.followers = follow.New(follow.Config{
-		Catalog: c.Catalog, Scanner: c.Scanner, Reads: h.reads, Registerer: c.Registerer,
+		Catalog: cmp.Or[follow.Catalog](c.News, c.Catalog), Scanner: c.Scanner, Reads: h.reads, Registerer: c.Registerer,
 		AwaitStamp: func(ctx context.Context) error { return c.Writes.AwaitStamp(ctx) }, Stamped: c.Stamped,
 	})
 	h.gaveWay = metric.Counter(c.Registerer, "turntable_stalled_reads_total", "Reads that were broken off because their client had stopped reading while others waited.")

@@ -1,0 +1,345 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/rowcache"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// contest finds the dead rows of a keyed table at one version. It puts the keys of the unsettled rows into a set, streams
+// the settled rows' keys past that, and then plays the changes of each key in the set in the order of their landing.
+// So its memory goes by the unsettled rows, and its time by all keys. See journal/r5-keyed-tables.md.
+type contest struct {
+	*Result
+	table.Settlement
+	keys *rows.Selection
+	// takenBy has the rows of each of Removals, and taken those of all.
+	takenBy []table.RowSet
+	taken   table.RowSet
+	// secret is set only if the contest is to settle the table. It then digs graves.
+	secret *table.GraveSecret
+	dug    []table.Grave
+
+	mu   sync.Mutex // guards dead
+	dead table.RowSetBuilder
+}
+
+const (
+	// A contest holds about shareBytes at most, or more on a larger node. If the keys need more, it divides them into shares and reads the table for each.
+	shareBytes = 128 << 20
+	// standingBytes is for each key, with the change of its settled row. usualRowBytes also has a short key in a keySet.
+	changeBytes, standingBytes = 32, 56
+	usualRowBytes              = changeBytes + standingBytes + 48
+	// The settled rows are read in slices of about sliceRows, of which a read takes so many at once.
+	sliceRows, maxSlicesAtOnce = 1 << 20, 8
+)
+
+// never is the id of a row that no table gets to.
+const never = table.RowID(math.MaxInt64)
+
+func (r *Result) newContest(ctx context.Context) (*contest, error) {
+	s, err := r.Settlement(ctx)
+	return &contest{Result: r, Settlement: s, keys: r.selection.Keys(false, len(s.Truncations) > 0)}, err
+}
+
+// isOver reports whether all rows are settled.
+func (c *contest) isOver() bool { return c.Below >= c.source.Head.NextRow }
+
+func (c *contest) decide(ctx context.Context) error {
+	if err := c.readRemovals(ctx); err != nil {
+		return err
+	}
+	return c.inShares(ctx, int64(c.source.Head.NextRow-c.Below), (*share).findDead)
+}
+
+func (c *contest) readRemovals(ctx context.Context) error {
+	var all table.RowSetBuilder
+	for _, at := range c.Removals {
+		ids, err := c.removedAt(ctx, at.Version)
+		if err != nil {
+			return err
+		}
+		c.takenBy = append(c.takenBy, ids)
+		all.AddSet(ids)
+	}
+	c.taken = all.Finish()
+	return nil
+}
+
+// takenRows returns a read of them.
+func (c *contest) takenRows() *Result {
+	r := c.reading(c.keys)
+	if c.taken.IsEmpty() {
+		r.left = 0
+		return r
+	}
+	return r.only(c.taken, c.Removals[0].Version-1)
+}
+
+// goneAt returns the id of the first row that landed after a user or a truncation had removed this one.
+func (c *contest) goneAt(k *rows.KeyRows, row int) table.RowID {
+	id, at := k.ID(row), never
+	if c.taken.Has(id) {
+		at = c.Removals[slices.IndexFunc(c.takenBy, func(ids table.RowSet) bool { return ids.Has(id) })].NextRow
+	}
+	for i := range c.Truncations {
+		if t := &c.Truncations[i]; t.Covers(id, k.Source(row)) {
+			at = min(at, t.Row)
+		}
+	}
+	return at
+}
+
+// share is a contest among the keys whose hashes leave the remainder number when they are divided by of.
+type share struct {
+	*contest
+	number, of uint64
+	room       int // how many bytes it may take
+	slots      keySet
+	changes    []change
+	standings  []standing // by slot, once it has been played
+	from       outcome    // zero unless it goes on from an earlier one
+}
+
+// change is a row, as far as a contest cares.
+type change struct {
+	id, goneAt        table.RowID
+	rank              table.Rank
+	slot              int32
+	removes, unranked bool
+}
+
+// inShares has find go through all keys, of at most so many rows. If a share has too many, find returns errEnough.
+func (c *contest) inShares(ctx context.Context, count int64, find func(*share, context.Context) error) error {
+	// Most contests are small, and must not wait behind the large ones.
+	if c.keys.IsFiltered() || count*usualRowBytes <= largeFetch || c.Version < c.source.Head.Version {
+		if err := find(&share{contest: c, of: 1, room: largeFetch}, ctx); !errors.Is(err, errEnough) {
+			return err
+		}
+	}
+	room := c.scanner.contests.Take
+	if c.secret != nil {
+		room = c.scanner.settling.Await
+	}
+	release, err := room(ctx, min(count*usualRowBytes, int64(c.scanner.shareBytes)))
+	if err != nil {
+		return err
+	}
+	defer release()
+	var divide func(number, of, into uint64) error
+	divide = func(number, of, into uint64) (err error) {
+		for i := uint64(0); i < into && err == nil; i++ {
+			if err = find(&share{contest: c, number: number + i*of, of: of * into, room: c.scanner.shareBytes}, ctx); errors.Is(err, errEnough) {
+				err = divide(number+i*of, of*into, 4)
+			}
+		}
+		return err
+	}
+	if c.keys.IsFiltered() || c.Version < c.source.Root.Through {
+		count = 0 // It may be far too high.
+	}
+	return divide(0, 1, uint64(1+count*usualRowBytes/int64(c.scanner.shareBytes)))
+}
+
+// enter puts the keys of a read's rows into s.slots, and notes their changes. One key can't be divided, so that never has too many.
+func (s *share) enter(ctx context.Context, r *Result) error {
+	var p probes
+	return r.eachKey(ctx, func(k *rows.KeyRows) bool {
+		s.slots.reserve(k.Rows)
+		p.prepare(k, &s.slots)
+		for row, hash := range p.hashes {
+			switch {
+			case s.of > 1 && uint64(uint32(hash))%s.of != s.number:
+			case k.Lacks(row) >= table.LacksKey:
+				s.dead.Add(k.ID(row))
+			default:
+				s.changes = append(s.changes, s.changeOf(k, row, s.slots.add(p.key(row), hash)))
+			}
+		}
+		return s.slots.bytes()+s.slots.len()*standingBytes+len(s.changes)*changeBytes < s.room || s.slots.len() <= 1
+	})
+}
+
+// eachSlot calls f for each of a read's rows, with its key's number in s.slots, or -1.
+func (s *share) eachSlot(ctx context.Context, r *Result, f func(k *rows.KeyRows, row, slot int)) error {
+	var p probes
+	return r.eachKey(ctx, func(k *rows.KeyRows) bool {
+		p.prepare(k, &s.slots)
+		for row, hash := range p.hashes {
+			slot := -1
+			if p.first[row] != 0 {
+				slot, _ = s.slots.find(p.key(row), hash)
+			}
+			f(k, row, slot)
+		}
+		return true
+	})
+}
+
+func (s *share) changeOf(k *rows.KeyRows, row, slot int) change {
+	return change{
+		id: k.ID(row), goneAt: s.goneAt(k, row), rank: k.Rank(row), slot: int32(slot),
+		removes: k.Removes(row), unranked: k.Lacks(row) == table.LacksNewestBy,
+	}
+}
+
+func (s *share) findDead(ctx context.Context) error {
+	for _, unsettled := range []*Result{s.reading(s.keys), s.takenRows()} {
+		unsettled.after = max(s.Through, s.from.version)
+		if err := s.enter(ctx, unsettled); err != nil {
+			return err
+		}
+	}
+	truncated := slices.ContainsFunc(s.Truncations, func(t table.Truncation) bool { return t.Row >= s.Below })
+	if s.slots.len() == 0 && !truncated {
+		return nil
+	} else if s.slots.len() == len(s.from.keys) && s.from.version > 0 {
+		return s.play(ctx)
+	}
+	s.slots.reserve(0)
+	group, failed := errgroup.WithContext(ctx)
+	if group.SetLimit(min(tuning.Cores, maxSlicesAtOnce)); s.secret != nil {
+		group.SetLimit(1)
+	}
+	reads := append(s.slices(), s.takenRows())
+	met := make([][]change, len(reads))
+	for i, settled := range reads {
+		settled.Version = s.Through
+		group.Go(func() (err error) {
+			met[i], err = s.meet(failed, settled, truncated)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	s.changes = slices.Insert(s.changes, 0, slices.Concat(met...)...) // They are then in order, but for the rows that users have removed.
+	return s.play(ctx)
+}
+
+// slices returns reads that together have all settled rows which are left.
+func (s *share) slices() (reads []*Result) {
+	var first table.RowID
+	cut := func(end table.RowID) {
+		r := s.reading(s.keys)
+		r.within = rowcache.Range{First: first, End: end}
+		r.leaveOut(first.Earlier().Or(table.RowRange(end, s.source.Head.NextRow)))
+		reads, first = append(reads, r), end
+	}
+	var count int64
+	for i := 0; i < len(s.source.manifest.Files) && !s.keys.NamesKeys(); i++ {
+		f := cmp.Or(s.source.manifest.Files[i].Live, &s.source.manifest.Files[i])
+		for count += f.Rows; count >= sliceRows; {
+			count -= sliceRows
+			if end := f.EndRow() - table.RowID(float64(count)/float64(f.Rows)*float64(f.Rows+f.Holes)); end < s.Below {
+				cut(end)
+			}
+		}
+	}
+	cut(s.Below)
+	return reads
+}
+
+// meet returns the changes of those settled rows whose keys are in s.slots.
+func (s *share) meet(ctx context.Context, settled *Result, truncated bool) (met []change, _ error) {
+	var covered table.RowSetBuilder
+	err := s.eachSlot(ctx, settled, func(k *rows.KeyRows, row, slot int) {
+		if slot >= len(s.from.keys) {
+			met = append(met, s.changeOf(k, row, slot))
+		} else if truncated && s.goneAt(k, row) != never && !s.taken.Has(k.ID(row)) {
+			covered.Add(k.ID(row))
+		}
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dead.AddSet(covered.Finish())
+	return met, err
+}
+
+// standing is what the changes so far have made of a key.
+type standing struct {
+	row   *change    // nil if it has none
+	floor table.Rank // that of its highest removal
+	dug   table.Rank // the floor that has a grave
+}
+
+// apply is the rule of keyed tables.
+func (k *standing) apply(next *change) {
+	if k.row != nil && k.row.goneAt <= next.id {
+		k.row = nil
+	}
+	highest := k.floor
+	if k.row != nil {
+		highest = k.row.rank
+	}
+	if next.unranked {
+		next.rank = highest
+	}
+	switch {
+	case next.goneAt <= next.id: // A truncation has overtaken it.
+	case next.removes && next.rank >= highest:
+		k.row, k.floor = nil, next.rank
+	case next.removes:
+		k.floor = max(k.floor, next.rank)
+	case next.rank >= highest:
+		k.row = next
+	}
+}
+
+func (s *share) play(ctx context.Context) error {
+	runs, err := s.graves(ctx)
+	if err != nil {
+		return err
+	}
+	keys := s.recalled()
+	if s.standings = keys; len(runs) > 0 {
+		for slot := range keys {
+			floor := table.Floor(runs, s.slots.key(slot), s.Version)
+			keys[slot] = standing{floor: max(floor, keys[slot].floor), dug: floor}
+		}
+	}
+	slices.SortFunc(s.changes, func(a, b change) int { return cmp.Compare(a.id, b.id) })
+	for i := range s.changes {
+		keys[s.changes[i].slot].apply(&s.changes[i])
+	}
+	for i := range s.changes {
+		next := &s.changes[i]
+		if shown := keys[next.slot].row == next && next.goneAt == never; !shown && !s.taken.Has(next.id) {
+			s.dead.Add(next.id)
+		}
+	}
+	if s.secret != nil {
+		for slot := range keys {
+			if k := &keys[slot]; k.floor > k.dug {
+				s.dug = append(s.dug, s.secret.Grave(s.slots.key(slot), k.floor, s.Version))
+			}
+		}
+	}
+	return nil
+}
+
+// findDeleted is for leaveOutDeleted. It keeps the removals, which say of a key only that it has gone.
+func (s *share) findDeleted(ctx context.Context) error {
+	if err := s.enter(ctx, s.takenRows()); err != nil || s.slots.len() == 0 {
+		return err
+	}
+	deletedAt := make([]table.RowID, s.slots.len())
+	for _, deleted := range s.changes {
+		deletedAt[deleted.slot] = max(deletedAt[deleted.slot], deleted.goneAt)
+	}
+	return s.eachSlot(ctx, s.reading(s.keys), func(k *rows.KeyRows, row, slot int) {
+		if slot >= 0 && k.ID(row) < deletedAt[slot] && !k.Removes(row) {
+			s.dead.Add(k.ID(row))
+		}
+	})
+}
