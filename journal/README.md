@@ -430,6 +430,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Hedging at a light load, at a high one, and on a quick store](r5-hedging.md)
 - [Each history of the catalog has an id](r5-histories.md)
 - [The serial cost of a hot table](r5-hot-table.md)
+- [A crowd that gives up after a second](r5-impatient-crowds.md)
 - [Kafka producers kept asking the node that refused them](r5-kafka-asks-a-refusing-node.md)
 - [A balancer frees Kafka producers from a paused node](r5-kafka-balancer.md)
 - [A record's key, headers, timestamp and partition](r5-kafka-columns.md)
@@ -450,6 +451,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [One wrong clock destroys no row](r5-one-clock.md)
 - [One wait for the store, measured](r5-one-wait-measured.md)
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)
+- [Parquet's pages, straight from vectors](r5-pages-from-vectors.md)
 - [The peak day as a load](r5-peak-day-load.md)
 - [The peak day on separate machines](r5-peak-day-on-machines.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
