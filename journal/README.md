@@ -414,6 +414,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A million tokens](r5-a-million-tokens.md)
 - [Slack for a silent zone that has the catalog's leader](r5-a-silent-zone-with-the-leader.md)
 - [The fixes for wrong answers were tried as a user could break them](r5-attack-on-right-answers.md)
+- [What the catalog pays for](r5-catalog-load.md)
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
 - [Cloud keys, and Amazon's kinds of bucket](r5-cloud-keys-and-buckets.md)
 - [Everything is killed at once](r5-cold-restart.md)

@@ -31,7 +31,7 @@ Now each asks only whether there is a newer version, which etcd answers from its
 The next step is to ask nothing for each table. A record for each swap would say which tables have moved. A scan of all keys by revision would too, but every node would pay for every tail.
 Tables with a retention rule are still read in every epoch.
 
-Three shorter ways were weighed, and none was built.
+[A fourth way](r5-catalog-load.md#idle-tables) came later. Three shorter ways were weighed, and none was built.
 
 | way | why not |
 | --- | --- |
