@@ -414,6 +414,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A million tokens](r5-a-million-tokens.md)
 - [Slack for a silent zone that has the catalog's leader](r5-a-silent-zone-with-the-leader.md)
 - [The fixes for wrong answers were tried as a user could break them](r5-attack-on-right-answers.md)
+- [What the catalog pays for](r5-catalog-load.md)
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
 - [Cloud keys, and Amazon's kinds of bucket](r5-cloud-keys-and-buckets.md)
 - [Everything is killed at once](r5-cold-restart.md)
@@ -430,6 +431,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Hedging at a light load, at a high one, and on a quick store](r5-hedging.md)
 - [Each history of the catalog has an id](r5-histories.md)
 - [The serial cost of a hot table](r5-hot-table.md)
+- [A crowd that gives up after a second](r5-impatient-crowds.md)
 - [Kafka producers kept asking the node that refused them](r5-kafka-asks-a-refusing-node.md)
 - [A balancer frees Kafka producers from a paused node](r5-kafka-balancer.md)
 - [A record's key, headers, timestamp and partition](r5-kafka-columns.md)
@@ -450,6 +452,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [One wrong clock destroys no row](r5-one-clock.md)
 - [One wait for the store, measured](r5-one-wait-measured.md)
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)
+- [Parquet's pages, straight from vectors](r5-pages-from-vectors.md)
 - [The peak day as a load](r5-peak-day-load.md)
 - [The peak day on separate machines](r5-peak-day-on-machines.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
@@ -474,6 +477,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A slow disk under the catalog](r5-slow-catalog.md)
 - [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
 - [A slow store is waited for](r5-slow-store.md)
+- [A holder that is short of CPU](r5-starved-holders.md)
 - [Very starved nodes get back into the view](r5-starved-nodes-outside.md)
 - [Ten times the load: where the wait went](r5-ten-times.md)
 - [One queue for the tests](r5-test-queue.md)
