@@ -23,7 +23,7 @@ from harness import Cluster, expect, main, wait_until
 
 INJECTORS = {"mixed": Faults, "replays": ReplayFaults, "losses": LostCatalogFaults, "rollbacks": RollbackFaults, "disks": DiskFaults}
 NEEDED = ("P142 wrong-rows", "P143 wrong-rows-at-a-version", "P144 wrong-changes", "P144 follower-got-wrong-changes", "P145 engine-got-wrong-rows",
-          "P146 delete-counted-too-few", "P147 consumed-another-change", "P140 commit-forgotten")
+          "P146 delete-miscounted", "P147 consumed-another-change", "P140 commit-forgotten")
 
 
 def crews(nodes: list[str]) -> list[list[Any]]:
@@ -52,11 +52,13 @@ def last_look(client: Client, name: str) -> None:
 
 
 def record(cluster: Cluster, run: Any, faults: str) -> None:
+    run.healed = multiprocessing.RawValue("d", float("inf"))
     processes = [multiprocessing.get_context("fork").Process(target=work_as_crew, args=(run, crew)) for crew in crews(cluster.nodes)]
     for process in processes:
         process.start()
     injector = INJECTORS[faults](Client(run, "faults"))
     injector.play(run.until - 3)
+    run.healed.value = now()
     for process in processes:
         process.join()
     injector.check_parts()

@@ -151,11 +151,11 @@ def new_consumer(client: Client, group: str) -> Any:
 
 
 def consumer(client: Client, life: float) -> None:
-    """One of several members of a group. It leaves and joins again after each `life`."""
+    """One of several members of a group. It leaves and joins again after each `life`, and stops once it has had nothing for 15 s without faults."""
     while now() < client.run.until:
         member, until, heard = new_consumer(client, "changes"), now() + life, now()
-        member.subscribe(list(TABLES))
-        while now() < min(until, max(client.run.until, heard) + 15):
+        member.subscribe(list(TABLES), on_assign=lambda _, partitions: client.note("assigned", partitions=len(partitions), end=now()))
+        while now() < min(until, max(client.run.until, client.run.healed.value, heard) + 15):
             if got := [[one.topic(), one.partition(), one.offset(), one.key() and json.loads(one.key()), one.value() and json.loads(one.value())]
                        for one in member.consume(5000, 0.2) if not one.error()]:
                 heard = client.note("consumed", end=now(), records=got)["end"]

@@ -42,7 +42,6 @@ class Table:
         self.changes: list[tuple[int, int, Row]] = []  # version, offset and row
         self.removed_at: dict[int, float] = collections.defaultdict(lambda: -math.inf)  # by key: its newest removal, which outlives a delete
         self.deleted: dict[int, list[int]] = collections.defaultdict(list)  # by key: the versions that deleted its row
-        self.sought: dict[int, list[int]] = collections.defaultdict(list)  # and those that may have met a superseded row of it while they searched
 
     def change(self, version: int, offset: int, row: Row) -> None:
         last = self.rows[row["id"]][-1][1] if self.rows[row["id"]] else {}
@@ -70,16 +69,6 @@ class Table:
     def is_deleted(self, version: int, row: Row, by: int) -> bool:
         return REMOVED not in row and any(version < delete <= by for delete in self.deleted[row["id"]])
 
-    def may_be_deleted(self, version: int, row: Row, by: int) -> bool:
-        """A row that a read still shows after a delete is never left out for it."""
-        return self.is_deleted(version, row, by) or REMOVED not in row and any(
-            version < delete <= by and self.state(delete, [f"id.eq.{row['id']}"]) != [row] for delete in self.sought[row["id"]])
-
-    def search(self, began: int, version: int, where: str) -> None:
-        met = self.state(began, [where]) + [row for _, _, row in self.between(began, version) if REMOVED not in row and matches(row, [where])]
-        for key in {row["id"] for row in met} if began < version else ():
-            self.sought[key].append(version)
-
     def between(self, after: int, until: int) -> list[tuple[int, int, Row]]:
         first, last = (bisect.bisect(self.changes, version, key=lambda change: change[0]) for version in (after, until))
         return self.changes[first:last]
@@ -90,7 +79,7 @@ class Table:
         for version, _, row in self.between(after, until):
             deleted, furthest = self.is_deleted(version, row, until) and (version, row) in self.rows[row["id"]], max(places)
             taken = {n + 1 for n in places if n < len(got) and same_change(got[n], row) and (following or not deleted)}
-            if not (places := taken | places if self.may_be_deleted(version, row, until) else taken):
+            if not (places := taken | places if self.is_deleted(version, row, until) else taken):
                 return f"has {got[furthest:furthest + 1]} where {row} of version {version} is due"
         return "" if len(got) in places else f"has {got[max(places)]} too"
 
@@ -156,14 +145,12 @@ class Judge:
         for one in self.answered("append", "delete"):
             self.check("P1 acknowledged-and-not-there", self.landed.get(one["w"]) != one["answer"]["version"], one)
         for one in self.answered("delete"):
-            self.check("P146 delete-counted-too-few", one["answer"]["rows"] < self.removed.get(one["w"], 0), one)
+            self.check("P146 delete-miscounted", one["answer"]["rows"] - self.removed.get(one["w"], 0), one)
         for one in self.events["produced"]:
             self.check("P1 acknowledged-and-not-there", one["error"] or one["w"] not in self.landed, one)
         for one in sorted(self.answered("append", "delete", "read") + self.events["produced"], key=lambda event: event["end"]):
             if (version := self.landed.get(one["w"], 0) if "w" in one else one["version"]) > self.told[one["name"]][-1][1]:
                 self.told[one["name"]].append((one["end"], version))
-        for one in [one for one in self.events["delete"] if one["w"] in self.landed]:
-            self.tables[one["name"]].search(self.floor(one), self.landed[one["w"]], one["where"])
 
     def floor(self, event: Row) -> int:
         told = self.told[event["name"]]
@@ -190,10 +177,11 @@ class Judge:
             self.check("P145 engine-got-wrong-rows", difference(load["rows"], due), load)
 
     def published(self) -> None:
+        """Only the last metadata files stay, but the files of their snapshots must."""
         newest: dict[str, int] = {}
         for load in self.events["published"]:
             if load["name"] in newest and not self.events["start"][0]["erases"]:
-                self.check("P150 published-file-gone", "FileNotFound" in load.get("error", "") and load["error"], load)
+                self.check("P150 published-file-gone", "FileNotFound" in load.get("error", "") and (load["newest"] or "metadata.json" not in load["error"]), load)
             if "error" not in load:
                 self.check("P150 published-wrong-rows", difference(load["rows"], self.tables[load["name"]].state(load["version"], [])), load)
                 if load["newest"]:
