@@ -3,6 +3,7 @@ package keyed
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -133,6 +134,28 @@ func (s *site) produce(topic string, partition int32, records ...string) error {
 	}
 }
 
+func (s *site) bucket() *store.S3 {
+	bucket, err := store.Open(s.t.Context(), store.Config{URL: s.Info().Store.Endpoint, AccessKey: s.Info().Store.AccessKey, SecretKey: s.Info().Store.SecretKey})
+	s.must(err)
+	return bucket
+}
+
+// restore loses the only node and the catalog, and does some more damage first.
+func (s *site) restore(damage func(), flags ...string) {
+	s.Kill("node-1")
+	s.EmptyCatalog()
+	damage()
+	info := s.Info()
+	restore := exec.CommandContext(s.t.Context(), cluster.Binary(t), "restore", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
+		"--secret-file", filepath.Join(s.Config().Dir, "secret"))
+	restore.Args = append(restore.Args, flags...)
+	restore.Env = []string{"AWS_ACCESS_KEY_ID=" + info.Store.AccessKey, "AWS_SECRET_ACCESS_KEY=" + info.Store.SecretKey, "AWS_EC2_METADATA_DISABLED=true"}
+	if out, err := restore.CombinedOutput(); err != nil {
+		s.t.Fatalf("%v: %s", err, out)
+	}
+	s.Restart("node-1")
+}
+
 func TestWrongKeysAreRefused(t *testing.T) {
 	t.Parallel()
 	s := start(t, up.Config{Nodes: 1}, parcels)
@@ -154,8 +177,7 @@ func TestWrongKeysAreRefused(t *testing.T) {
 func TestErasureTakesSupersededRowsAndRemovedKeysButALateRowStaysOut(t *testing.T) {
 	t.Parallel()
 	s := start(t, up.Config{Nodes: 1, Env: []string{shortEpochs, "TURNTABLE_ERASE_WITHIN=36s"}}, parcels)
-	bucket, err := store.Open(t.Context(), store.Config{URL: s.Info().Store.Endpoint, AccessKey: s.Info().Store.AccessKey, SecretKey: s.Info().Store.SecretKey})
-	s.must(err)
+	bucket := s.bucket()
 	find := func(texts ...string) error {
 		for o, err := range bucket.List(t.Context(), "", "") {
 			s.must(err)
@@ -198,16 +220,7 @@ func TestARestoreFromTheStoreAloneKeepsTheRowsAndTheRemovals(t *testing.T) {
 	s.write(removal("c", 5), parcel("d", 1, "old"))
 	s.awaitSettled()
 	s.write(removal("e", 5), parcel("d", 2, "new"))
-	s.Kill("node-1")
-	s.EmptyCatalog()
-	info := s.Info()
-	restore := exec.CommandContext(t.Context(), cluster.Binary(t), "restore", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
-		"--secret-file", filepath.Join(s.Config().Dir, "secret"))
-	restore.Env = []string{"AWS_ACCESS_KEY_ID=" + info.Store.AccessKey, "AWS_SECRET_ACCESS_KEY=" + info.Store.SecretKey, "AWS_EC2_METADATA_DISABLED=true"}
-	if out, err := restore.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	s.Restart("node-1")
+	s.restore(func() {})
 	s.write(parcel("b", 4, "late"), parcel("c", 4, "late"), parcel("e", 4, "late"))
 	s.expect("", parcel("a", 2, "new"), parcel("d", 2, "new"))
 }
@@ -231,4 +244,30 @@ func TestATableWithTooManyKeysTakesOnlyRemovals(t *testing.T) {
 	s.write(`{"id": "b", "_turntable_deleted": true}`)
 	await(http.StatusOK, "")
 	s.expect("?columns=id", `{"id":"c"}`, `{"id":"a"}`)
+}
+
+func TestARestoreThatHasLostTheSettlementsStillShowsOneRowForEachKey(t *testing.T) {
+	t.Parallel()
+	const keys = 40_000 // so that neither the ids nor the graves fit into a record or a manifest
+	s := start(t, up.Config{Nodes: 1, Env: []string{"TURNTABLE_EPOCH_LENGTH=1s"}}, parcels)
+	var lines []string
+	for i := range keys {
+		lines = append(lines, parcel(fmt.Sprint(i), 1, "old"), parcel(fmt.Sprint(i), 2, "new"), removal(fmt.Sprint(-1-i), 1))
+	}
+	s.write(lines...)
+	s.awaitSettled()
+	s.write(parcel("0", 2, "new")) // A checkpoint after its settlement has archived the first.
+	s.awaitSettled("checkpoint")
+	bucket, lost := s.bucket(), 0
+	s.restore(func() {
+		for o, err := range bucket.List(t.Context(), "tables/1/removed/", "") {
+			s.must(cmp.Or(err, bucket.Delete(t.Context(), []string{o.Key})))
+			lost++
+		}
+	}, "--accept-loss")
+	s.write(parcel("0", 3, "new"))
+	s.expect("?where=status.ne.new")
+	if rows := strings.Count(s.call(http.MethodGet, "/rows", ""), "\n"); rows != keys || lost < 2 {
+		t.Errorf("%d rows are left after %d objects were lost", rows, lost)
+	}
 }

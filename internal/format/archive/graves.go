@@ -69,3 +69,20 @@ func (a *Archive) RemovedBy(ctx context.Context, m *Manifest, version uint64) (t
 	}
 	return table.RowSet{}, nil
 }
+
+// GiveUpGraves drops the runs that can't be read, and returns their objects.
+func (a *Archive) GiveUpGraves(ctx context.Context, m *Manifest) (objects []string, _ error) {
+	var kept []RowList
+	for _, l := range m.Removed.Graves {
+		switch _, err := a.gravesIn(ctx, &l); {
+		case IsDamage(err):
+			objects = append(objects, l.Object)
+		case err != nil:
+			return nil, err
+		default:
+			kept = append(kept, l)
+		}
+	}
+	m.Removed.Graves = kept
+	return objects, nil
+}

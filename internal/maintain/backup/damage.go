@@ -107,6 +107,12 @@ func (r *roller) findLostHistory(ctx context.Context, t *rolled) error {
 			t.lose("%s said which rows were removed. Those of large deletes, and of those that are no longer in the history, are back", strings.Join(lists, ", "))
 		}
 	}
+	if graves, err := r.archive.GiveUpGraves(ctx, m); err != nil {
+		return err
+	} else if len(graves) > 0 {
+		t.needsRepair = true
+		t.lose("%s said which keys had been removed. An older row that comes late now brings such a key back", strings.Join(graves, ", "))
+	}
 	if t.relisted { // The numbers of rows in the history are no longer true.
 		m.Unchunk()
 		m.Trimmed, m.Segments[archive.History] = m.Through, nil
