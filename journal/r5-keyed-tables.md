@@ -29,5 +29,7 @@ So erasure, live copies, position deletes, replay and restore work on superseded
 ## What the tests found
 
 - The model: Arrow's fast path made rows without passing `EndRow`, so a `false` removed its key. And `is.null` missed a removal's made-up values.
+- The independent check: to keep its hold short, a delete took all new rows that matched, dead or not. That changed no plain read, but its count was wrong, and `after=` then hid the live rows of those keys.
+  It now holds a contest for what it has found, and `after=` hides only what the deleted row had beaten. The case is `a-delete-hides-live`.
 - Debezium under kills: the table equalled its source, but a change held the placeholder for an unavailable value. An update that a truncation has overtaken finds no row to take it from, and is now ignored.
   That cause was inferred. `TestATruncationGoesByTheSourcesOrderAcrossPartitions` has the case, and the unchanged test then passed.

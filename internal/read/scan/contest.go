@@ -333,12 +333,17 @@ func (s *share) findDeleted(ctx context.Context) error {
 	if err := s.enter(ctx, s.takenRows()); err != nil || s.slots.len() == 0 {
 		return err
 	}
-	deletedAt := make([]table.RowID, s.slots.len())
-	for _, deleted := range s.changes {
-		deletedAt[deleted.slot] = max(deletedAt[deleted.slot], deleted.goneAt)
+	last := make([]*change, s.slots.len())
+	for i := range s.changes {
+		last[s.changes[i].slot] = &s.changes[i]
 	}
 	return s.eachSlot(ctx, s.reading(s.keys), func(k *rows.KeyRows, row, slot int) {
-		if slot >= 0 && k.ID(row) < deletedAt[slot] && !k.Removes(row) {
+		if slot < 0 || k.Removes(row) {
+			return
+		}
+		// An expiry or an engine may take a row that has just been superseded. The row that has won then stays.
+		deleted := last[slot]
+		if cameLate := k.ID(row) < deleted.goneAt && k.Rank(row) < deleted.rank; cameLate || k.ID(row) <= deleted.id {
 			s.dead.Add(k.ID(row))
 		}
 	})

@@ -314,6 +314,28 @@ func (s *Scanner) FindUnsettled(ctx context.Context, id table.ID, name string) (
 	})
 }
 
+// withoutDead returns those of the rows found that their version shows. Writers may be waiting, so it asks only about their keys if those are few.
+func (s *Scanner) withoutDead(ctx context.Context, name string, found Found) (table.RowSet, error) {
+	r, err := s.start(ctx, name, Query{
+		Version: &found.Version, Partial: true, Limit: -1, Generation: Generation{found.Table, found.Generation}.String(), searching: true,
+	})
+	if err != nil {
+		return table.RowSet{}, err
+	}
+	c, err := r.newContest(ctx)
+	if err != nil {
+		return table.RowSet{}, err
+	}
+	var few rows.FewKeys
+	if err = r.reading(c.keys).only(found.Rows, r.Version).eachKey(ctx, few.Add); err == nil {
+		few.Narrow(c.keys)
+	} else if !errors.Is(err, errEnough) {
+		return table.RowSet{}, err
+	}
+	err = c.decide(ctx)
+	return found.Rows.Without(c.dead.Finish()), err
+}
+
 // Shown is Refresh for rows that an engine has read. Of a keyed table it also leaves out those that have been superseded since.
 func (s *Scanner) Shown(ctx context.Context, name string, old Found) (Found, error) {
 	return s.refresh(ctx, name, old, true)

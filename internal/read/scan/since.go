@@ -15,12 +15,8 @@ import (
 // and adds those of later versions that match the same conditions. It fails with ErrAltered in another generation.
 func (s *Scanner) FindNewer(ctx context.Context, name string, old Found, where []string) (Found, error) {
 	return again(func() (Found, error) {
-		generation, where := Generation{old.Table, old.Generation}.String(), where
+		generation := Generation{old.Table, old.Generation}.String()
 		r, err := s.start(ctx, name, Query{Content: old.Content, After: old.Version, Limit: -1, Generation: generation, searching: true})
-		if err == nil && r.source.isKeyed() {
-			// Writers may be waiting, so there is no contest. To remove a dead row changes no read.
-			where = append(slices.Clip(where), table.DeletedColumn+".is.null")
-		}
 		if err == nil {
 			r.selection, err = rows.NewSelection(r.source.Root.Schema, where, []string{table.VersionColumn})
 		}
@@ -37,6 +33,9 @@ func (s *Scanner) FindNewer(ctx context.Context, name string, old Found, where [
 		left.Rows = left.Rows.Without(r.removed.Within(left.Rows.Bounds()))
 		found, err := r.find(ctx, unboundedIDs)
 		found.Rows = left.Rows.Or(found.Rows.Within(old.NextRow, found.NextRow))
+		if hasNewRows := found.NextRow > old.NextRow; err == nil && r.source.isKeyed() && hasNewRows && !found.Rows.IsEmpty() {
+			found.Rows, err = s.withoutDead(ctx, name, found)
+		}
 		return found, err
 	})
 }
