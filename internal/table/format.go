@@ -37,6 +37,9 @@ const FormatTokenBatches = FormatHistories
 // FormatQuotas lets a token have a quota.
 const FormatQuotas = FormatHistories
 
+// FormatConsumers lets a table's offsets jump, and has manifests say where each partition ends.
+const FormatConsumers = FormatHistories
+
 // FormatMoreGroups lets a view raise the number of groups.
 const FormatMoreGroups = FormatHistories
 

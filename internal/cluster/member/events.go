@@ -12,6 +12,8 @@ type Event interface{ event() }
 type (
 	// Tick comes every TickInterval, with what package commit has to report.
 	Tick struct {
+		// Busy says that the process has lately used a whole core or more.
+		Busy    bool
 		Awaited []table.Incarnation // peers that writes are waiting for, in order
 		Watched []table.Incarnation // peers that owe an answer for which no write waits yet
 		// CatalogWait is for how long this node's oldest swap or load has gone unanswered.
@@ -98,6 +100,8 @@ type Status struct {
 	Isolated, NoCatalog bool
 	// Slow means that it is clearly slower than its peers, and should leave every role to them.
 	Slow bool
+	// Starved means that its work queues for a CPU, while that of many peers does not.
+	Starved bool
 	// SlowCatalog means that the catalog answers it, but slowly. It is only for operators.
 	SlowCatalog bool
 	// MayHang means that it was lately evicted because its commits hung, and should have no role either.

@@ -195,7 +195,7 @@ func (m *Machine) settle() {
 	} else if state == late || m.status.Slow || spared {
 		own = Unfit
 	}
-	if m.reads.unfit > 0 {
+	if rests := m.fitness.rests(m.status.Starved, m.now.Monotonic) && m.anyPeerIsFit(); rests || m.reads.unfit > 0 {
 		own = max(own, Unfit)
 	}
 	if s := m.current; s != nil {
@@ -284,6 +284,10 @@ func (m *Machine) stepUploads(event upload.Event) {
 			m.emit(e)
 		case upload.LaneWanted:
 			m.openLanes()
+		case upload.Woken:
+			if s := m.current; s != nil {
+				m.stepSession(s, commit.Expect(e))
+			}
 		case upload.Durable:
 			durable = append(durable, e)
 		}
