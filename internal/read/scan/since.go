@@ -2,7 +2,6 @@ package scan
 
 import (
 	"context"
-	"slices"
 	"sort"
 
 	"github.com/turntable-db/turntable/internal/format/rows"

@@ -1,4 +1,3 @@
-# fails: lacks the live rows
 """P144 and P146. A delete in a keyed table goes by the rows that a read shows. Here it matches only late rows, which no read ever showed.
 It takes those that land while it searches, and a read with `after` then leaves out the live rows of their keys."""
 import threading
