@@ -38,7 +38,16 @@ Eight nodes with `--cloud` and 8 GiB shared 32 cores with the catalog, the store
 | and records stored by column | 200 | 170 to 193 | 53% | 29% |
 | the same | 150 | 130 to 175 | 54% | 32% |
 
-**The target is missed.** Every run had writes refused with 429, and a p99 of seconds. The last four also had the first rule for [starved holders](r5-starved-holders.md), which probably moved the turn.
+The last four of those also had the first rule for [starved holders](r5-starved-holders.md), which probably moved the turn. The final runs had its final form, and a load that rose over 9 s:
+
+| build | offered | for | landed | the holder's goroutine | waits, ms |
+| --- | --- | --- | --- | --- | --- |
+| all but the checkpoint's changes, on a busy host | 200 | 20 s | 91 to 123 | 50% | p50 1,400 to 2,000 |
+| all | 200 | 60 s | 131 to 200, and 162 on average | 58% | p50 1,075; a fifth were given up after 10 s. All 11.2 million rows were right. |
+| all | 150 | 60 s | all | 40% | in each 5 s, p50 122 to 404 and p99 199 to 1,655. It was stopped before its check. |
+
+**The target is missed.** In all three, the one reason for 429 that the status page gave was that checkpoints were not keeping up.
+A table has one at a time, and its reading, encoding, storing and commit follow each other. The next step is to begin one while the last is being stored.
 
 ## Why there is still one goroutine
 
@@ -47,4 +56,4 @@ Eight nodes with `--cloud` and 8 GiB shared 32 cores with the catalog, the store
 | A goroutine for each group, and one for uploads | Not built. A hot table is in one group, and its holder is seldom its uploader, so neither would have less to do. Stamps, lanes and roles are shared, so the simulator would need their new races too. |
 | Take what needs no order out of the machine | Chosen. The machines stay pure, and the simulator prepares relays as nodes do. |
 
-A hot table still shares each swap with its group's other tables, which wait for its bytes.
+A hot table still shares each swap with its group's other tables, which wait for its bytes. Runs through gateways can't show that, since a bundle's writes are answered together.

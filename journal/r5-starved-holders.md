@@ -15,6 +15,8 @@ Five nodes took 5,000 writes a second on one table, on S3 latency and a shared m
 | | after | 87 to 92 | 881 to 926 |
 | a node without a role | before | 97 to 98 | 1,020 to 1,106 |
 
+Those runs had the rule's first form (see below). The final one, on a busier machine, took the holder's p50 from 1,507 back to between 117 and 157.
+
 **So most writes are as quick as ever, but p99 gets worse.** It is that of the starved node's own clients, a fifth of all, who now wait as on any starved node without a role.
 Two thirds of that wait is in the commit, and we have not found why.
 
