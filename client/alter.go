@@ -100,6 +100,22 @@ func (c *Client) SetRescue(ctx context.Context, t Table, column string) (Table, 
 	return c.alter(ctx, t, http.MethodPatch, "", map[string]*string{"rescue": name})
 }
 
+// Publishing has an Iceberg snapshot published that often while a table changes, and kept that long. Both are times such as 1m or 7d.
+type Publishing struct {
+	Every string `json:"every"`
+	Keep  string `json:"keep"`
+	// Location is the folder in the bucket that engines can read without a node. The cluster chooses it.
+	Location string `json:"location,omitempty"`
+}
+
+// SetPublishing sets that rule. nil turns it off, which deletes what was published.
+func (c *Client) SetPublishing(ctx context.Context, t Table, rule *Publishing) (Table, error) {
+	if rule != nil {
+		rule = &Publishing{Every: rule.Every, Keep: rule.Keep}
+	}
+	return c.alter(ctx, t, http.MethodPatch, "", map[string]*Publishing{"publish": rule})
+}
+
 // DropColumn drops a column from every version. It can't be undone.
 func (c *Client) DropColumn(ctx context.Context, t Table, column string) error {
 	_, err := c.alter(ctx, t, http.MethodDelete, columnPath(column), nil)

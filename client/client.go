@@ -130,8 +130,9 @@ type Table struct {
 	// Generation changes when the table is replaced or renamed, or a column is renamed, widened, dropped or made the rescue column.
 	// It also changes with the retention rule, but that matters only to SetRetention.
 	// CreateTable and Tables may leave it empty.
-	Generation string     `json:"generation,omitempty"`
-	Retention  *Retention `json:"retention,omitempty"`
+	Generation string      `json:"generation,omitempty"`
+	Retention  *Retention  `json:"retention,omitempty"`
+	Publish    *Publishing `json:"publish,omitempty"`
 	// ExpiryHeld says that no rows expire until SetRetention is called again, because the clocks have jumped. Only Client.Table sets it.
 	ExpiryHeld bool   `json:"expiry_held,omitempty"`
 	Rescue     string `json:"rescue,omitempty"` // see SetRescue

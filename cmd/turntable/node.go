@@ -17,6 +17,7 @@ import (
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
+	"github.com/turntable-db/turntable/internal/server/iceberg/outside"
 	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/server/node"
 	"github.com/turntable-db/turntable/internal/store/packs"
@@ -61,6 +62,11 @@ func nodeCommand() *cobra.Command {
 			if address := cmd.Flag("schema-registry").Value.String(); address != "" {
 				if config.SchemaRegistry, err = registry.ParseURL(address); err != nil {
 					return fmt.Errorf("--schema-registry: %w", err)
+				}
+			}
+			if address := cmd.Flag("publish-catalog").Value.String(); address != "" {
+				if config.PublishCatalog, err = outside.New(address, cmd.Flag("publish-catalog-token").Value.String()); err != nil {
+					return fmt.Errorf("--publish-catalog: %w", err)
 				}
 			}
 			if !zoneName.MatchString(config.Zone) {
@@ -138,6 +144,9 @@ func nodeCommand() *cobra.Command {
 	// Makes rows of Avro and Protobuf records, which are otherwise rejects. Off because only you know the address.
 	// Set it if your producers' serializers use a registry (journal/r5-schema-registry.md).
 	flags.String("schema-registry", "", "the URL of a schema registry with Confluent's API, for Kafka records in Avro, Protobuf or JSON Schema (default: none)")
+	// Lets engines find published tables in the catalog that they use already. Off because only you know the address (journal/r5-publishing.md).
+	flags.String("publish-catalog", "", "the base URI of an Iceberg REST catalog in which to register the published tables (default: none)")
+	flags.String("publish-catalog-token", "", "its bearer token; better set TURNTABLE_PUBLISH_CATALOG_TOKEN")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "the address to serve peers on (default: on 127.0.0.1, 600 above the port of --listen)")
 	flags.StringVar(&config.Advertise, "advertise", "127.0.0.1", "the host by which peers and clients reach this node")
 	flags.IPVar(&config.DialFrom, "dial-from", nil, "the local address to dial peers, the catalog and the store from")

@@ -60,6 +60,7 @@ func putName(id table.ID, name string) []*pb.RequestOp {
 func (c *Client) Forget(ctx context.Context, id table.ID) error {
 	_, err := c.do(ctx, remove(rootKey(id), rootKey(id+1)), remove(versionKey(id, NoTail), versionKey(id, 0)), remove(keptKey(id), ""),
 		remove(settingPrefix+table.PublicationSetting(id), ""), remove(settingPrefix+table.RenewalSetting(id), ""),
+		remove(settingPrefix+table.PublishedSetting(id), ""),
 		remove(settingPrefix+table.AncestrySetting(id), ""), remove(settingPrefix+table.ExpiryClockSetting(id), ""))
 	return err
 }

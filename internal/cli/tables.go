@@ -69,6 +69,9 @@ func (s *Session) showTable(t client.Table, err error) error {
 		if t.ExpiryHeld {
 			fmt.Fprint(s.Out, "None leave for now, because the clocks have jumped or the cluster was stopped. If the time is right, run turntable retain again.\n\n")
 		}
+		if p := t.Publish; p != nil {
+			fmt.Fprintf(s.Out, "A snapshot is published at %s every %s, and kept for %s.\n\n", p.Location, p.Every, p.Keep)
+		}
 		if t.Rescue != "" {
 			fmt.Fprintf(s.Out, "Fields that are no column are rescued into %s.\n\n", t.Rescue)
 		}

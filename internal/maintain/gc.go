@@ -403,7 +403,7 @@ func (c *collector) unreached(ctx context.Context, m mark[map[table.ID]markedRoo
 			}
 		}
 	}
-	return slices.DeleteFunc(t.keys, func(key string) bool { return reached[key] })
+	return c.unpublished(ctx, t.id, slices.DeleteFunc(t.keys, func(key string) bool { return reached[key] }))
 }
 
 // delete deletes keys in batches, at deleteRate, while the listing that yields them goes on.

@@ -83,6 +83,8 @@ type Config struct {
 	Archive   *archive.Archive
 	Compactor Compactor
 	Rows      Rows
+	// Needs, if set, is that of *iceberg.Server.
+	Needs func(ctx context.Context, id table.ID, now table.Epoch) (func(key string) bool, error)
 	// Expire removes the rows of a table that have outlived its retention.
 	Expire func(ctx context.Context, name string, now time.Time) (expired bool, err error)
 	// EraseWithin is the time from a row's removal until its values must be gone from the store.

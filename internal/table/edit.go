@@ -16,7 +16,7 @@ const (
 	MaxAnnotationBytes = 16 << 10
 )
 
-// Annotations is what Iceberg engines have noted about a table. It is kept for them, and means nothing here, but for inferredProperty.
+// Annotations is what Iceberg engines have noted about a table. It is kept for them, and means nothing here, but for inferredProperty and Publishing.
 type Annotations struct {
 	Properties map[string]string
 	Comments   map[FieldID]string // on columns

@@ -304,6 +304,9 @@ func NewDeleteFileKey(id ID, e Epoch, digest string) string {
 	return NewObjectKey(id, deletesFolder, e, digest+".parquet")
 }
 
+// IsDeleteFileKey reports whether a key is from NewDeleteFileKey.
+func IsDeleteFileKey(key string) bool { return strings.HasSuffix(path.Dir(key), deletesFolder) }
+
 // DeleteFileDigest returns the digest in a key from NewDeleteFileKey.
 func DeleteFileDigest(key string) string {
 	return strings.TrimPrefix(path.Ext(strings.TrimSuffix(key, ".parquet")), ".")

@@ -110,9 +110,7 @@ func ParseTag(key string) (tables []Tagged) {
 
 // checkTag notices what an index's checksum can't: a pack whose first bytes are damaged, or that is another pack.
 func checkTag(key string, convoys []Convoy) error {
-	tag := tagIn(key)
-	withoutSet := tag == tagMark && len(convoys) > maxTagged // as early builds of this format wrote it
-	if tag != "" && !withoutSet && tag != TagOf(convoys) {
+	if tag := tagIn(key); tag != "" && tag != TagOf(convoys) {
 		return fmt.Errorf("%w: %s lacks the convoys that its name tells of", ErrMalformed, key)
 	}
 	return nil

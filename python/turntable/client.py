@@ -105,6 +105,10 @@ class Client:
         """Makes an optional json column take each row's fields that are no column. None turns that off."""
         return self._alter("PATCH", table, "", {"rescue": column}).json()
 
+    def set_publishing(self, table, every, keep="7d"):
+        """Publishes an Iceberg snapshot that often, such as "1m", and keeps it that long. An every of None turns that off."""
+        return self._alter("PATCH", table, "", {"publish": None if every is None else {"every": every, "keep": keep}}).json()
+
     def drop_column(self, table, column):
         """Drops a column from every version. It can't be undone."""
         self._alter("DELETE", table, _column_path(column))

@@ -7,6 +7,7 @@ import importlib.resources
 import json
 import os
 import pathlib
+import socket
 import subprocess
 import time
 import urllib.parse
@@ -18,6 +19,8 @@ import pyarrow.fs
 BINARY = pathlib.Path(__file__).parents[2] / "bin" / "turntable"
 REGION = "us-east-1"
 DELEGATION = "header.X-Iceberg-Access-Delegation"
+# No engine's AWS library may look for keys beyond this machine.
+os.environ.update(AWS_EC2_METADATA_DISABLED="true", AWS_ENDPOINT_URL_STS="http://127.0.0.1:1")
 
 
 class Cluster:
@@ -44,6 +47,11 @@ class Cluster:
 
     def node(self, i):
         return Node(self.urls[i % len(self.urls)], self.token)
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        return free.getsockname()[1]
 
 
 def await_cluster(process, directory, seconds=120):

@@ -1,5 +1,6 @@
 """The engines' own faults. Each is the same on Apache Iceberg's reference REST server. When one goes, so must its line in docs/iceberg.md."""
 
+import contextlib
 import gzip
 import itertools
 import os
@@ -60,21 +61,27 @@ def listens(port):
         return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
-@pytest.fixture(scope="module")
-def reference(cluster, tmp_path_factory):
-    folder = tmp_path_factory.mktemp("reference")
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
+@contextlib.contextmanager
+def reference_server(folder, port, properties):
+    """Runs Apache's server, and gives its URL."""
     jars = os.pathsep.join(str(local.BINARY.parent / name / "*") for name in ("kit", "reference"))
-    settings = {"CATALOG_REST_PORT": str(port), "CATALOG_WAREHOUSE": str(folder), "CATALOG_URI": f"jdbc:sqlite:{folder}/catalog.db"}
+    properties = {"rest.port": str(port), "warehouse": str(folder), "uri": f"jdbc:sqlite:{folder}/catalog.db", **properties}
+    settings = {"CATALOG_" + key.upper().replace("-", "__").replace(".", "_"): value for key, value in properties.items()}
     with subprocess.Popen(["java", "-Xmx512m", "-cp", jars, "org.apache.iceberg.rest.RESTCatalogServer"], env=os.environ | settings) as process:
         try:
             wait_until(lambda: listens(port), "the reference server")
-            server = Server(cluster, f"http://127.0.0.1:{port}", "", folder)
-            server.catalog.create_namespace("default")
-            yield server
+            yield f"http://127.0.0.1:{port}"
         finally:
             process.kill()
+
+
+@pytest.fixture(scope="module")
+def reference(cluster, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("reference")
+    with reference_server(folder, local.free_port(), {}) as url:
+        server = Server(cluster, url, "", folder)
+        server.catalog.create_namespace("default")
+        yield server
 
 
 @pytest.fixture(params=["turntable", "reference"])

@@ -119,6 +119,8 @@ type Config struct {
 	Topics  Topics
 	// LoadNotes has the notes of `turntable load`. It must not cache.
 	LoadNotes store.Store
+	// Publisher is needed once a table has a rule for that.
+	Publisher Publisher
 	// Setting, if set, is that of *catalog.Client.
 	Setting func(ctx context.Context, key string) ([]byte, error)
 	// View asks the catalog, since this node's own view may be that of the cut-off.

@@ -117,7 +117,7 @@ func (h *handler) writeList(ctx context.Context, out *bufio.Writer, r *http.Requ
 			return failure
 		}
 		for _, snap := range snaps {
-			put(separator, describe(snap))
+			put(separator, h.describe(snap))
 			separator = ","
 		}
 		if err != nil {
@@ -150,13 +150,13 @@ func (h *handler) listDropped(w http.ResponseWriter, r *http.Request) error {
 	}
 	tables, namesakes := []description{}, map[string][]table.Snapshot{}
 	for _, snap := range snaps {
-		tables = append(tables, describe(snap))
+		tables = append(tables, h.describe(snap))
 		namesakes[snap.Root.Name] = append(namesakes[snap.Root.Name], snap)
 	}
 	last := map[string]bool{} // by generation
 	for _, dropped := range namesakes {
 		if snap, err := h.lastOf(ctx, dropped); err == nil {
-			last[describe(snap).Generation] = true
+			last[h.describe(snap).Generation] = true
 		} else if !errors.Is(err, table.ErrInvalid) {
 			return err
 		}

@@ -82,9 +82,9 @@ paths:
         "503": *later
     patch:
       operationId: alterTable
-      summary: Rename a table, or set its retention rule or its rescue column (admin)
+      summary: Rename a table, or set its retention rule, its rescue column or how it is published (admin)
       description: >-
-        Give one of the three. A retention or a rescue of null turns it off. On a rename its rows, history and dedup index go with it. The right is needed on both names. 409 means that the name is taken.
+        Give only one. A retention, rescue or publish of null turns it off. On a rename its rows, history and dedup index go with it. The right is needed on both names. 409 means that the name is taken.
       parameters: &sameGeneration [{$ref: "#/components/parameters/Generation"}]
       requestBody:
         required: true
@@ -96,6 +96,7 @@ paths:
               properties:
                 name: {type: string}
                 retention: {$ref: "#/components/schemas/Retention"}
+                publish: {$ref: "#/components/schemas/Publishing"}
                 rescue: {type: string, nullable: true, description: "An optional json column, which takes each row's fields that are no column."}
       responses:
         "200": *described
@@ -898,6 +899,17 @@ components:
         earlier_names: *earlierNames
         retention: {$ref: "#/components/schemas/Retention"}
         expiry_held: {type: boolean, description: "Only in a GET of one table. The clocks have jumped, so no rows expire until the rule is set again."}
+        publish: {$ref: "#/components/schemas/Publishing"}
+    Publishing:
+      type: object
+      nullable: true
+      description: An Iceberg snapshot is published that often while the table changes, and is kept that long, unless erasure needs its rows.
+      additionalProperties: false
+      required: [every, keep]
+      properties:
+        every: {type: string, example: 1m, description: At least two epochs.}
+        keep: {type: string, example: 7d}
+        location: {type: string, readOnly: true, description: "The folder in the bucket whose metadata/version-hint.text leads to the newest snapshot."}
     Retention:
       type: object
       nullable: true

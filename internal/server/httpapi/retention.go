@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -26,14 +27,18 @@ func retentionOf(root *table.Root) *retention {
 	if i < 0 {
 		return nil
 	}
-	keep := root.Retention.Keep.String()
-	if strings.HasSuffix(keep, "m0s") {
-		keep = strings.TrimSuffix(keep, "0s")
+	return &retention{root.Schema[i].Name, spell(root.Retention.Keep)}
+}
+
+func spell(d time.Duration) string {
+	text := d.String()
+	if strings.HasSuffix(text, "m0s") {
+		text = strings.TrimSuffix(text, "0s")
 	}
-	if strings.HasSuffix(keep, "h0m") {
-		keep = strings.TrimSuffix(keep, "0m")
+	if strings.HasSuffix(text, "h0m") {
+		text = strings.TrimSuffix(text, "0m")
 	}
-	return &retention{root.Schema[i].Name, keep}
+	return text
 }
 
 // expiryIsHeld reports whether a table's rule waits to be set again. See table.ExpiryClock.

@@ -46,9 +46,10 @@ func shapeOf(root *table.Root) shape {
 
 type description struct {
 	shape
-	Version   uint64     `json:"version"`
-	Rows      int64      `json:"rows"`
-	Retention *retention `json:"retention,omitempty"`
+	Version   uint64      `json:"version"`
+	Rows      int64       `json:"rows"`
+	Retention *retention  `json:"retention,omitempty"`
+	Publish   *publishing `json:"publish,omitempty"`
 	// ExpiryHeld is only for a GET of one table.
 	ExpiryHeld bool `json:"expiry_held,omitempty"`
 	// Generation is only for the list of dropped tables, which their names do not tell apart.
@@ -57,18 +58,18 @@ type description struct {
 	DroppedLast bool `json:"dropped_last,omitempty"`
 }
 
-func describe(snap table.Snapshot) description {
+func (h *handler) describe(snap table.Snapshot) description {
 	d := description{shape: shapeOf(&snap.Root), Version: snap.Head.Version, Rows: snap.Head.Rows}
-	d.Retention = retentionOf(&snap.Root)
+	d.Retention, d.Publish = retentionOf(&snap.Root), h.publishingOf(&snap)
 	if snap.Root.Dropped != 0 {
 		d.Generation = scan.GenerationOf(&snap).String()
 	}
 	return d
 }
 
-func sendDescription(w http.ResponseWriter, status int, snap table.Snapshot) {
+func (h *handler) sendDescription(w http.ResponseWriter, status int, snap table.Snapshot) {
 	w.Header().Set(generationHeader, scan.StateOf(&snap))
-	sendJSON(w, status, jsonType, describe(snap))
+	sendJSON(w, status, jsonType, h.describe(snap))
 }
 
 // noTail asks the catalog for a table without any of its version records.
@@ -148,7 +149,7 @@ func (h *handler) addColumn(w http.ResponseWriter, r *http.Request) error {
 		return table.Change{Kind: table.AddColumn, Column: column}, nil
 	})
 	if err == nil {
-		sendDescription(w, status, snap)
+		h.sendDescription(w, status, snap)
 	}
 	return err
 }
@@ -158,7 +159,7 @@ func (h *handler) describeTable(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	d := describe(snap)
+	d := h.describe(snap)
 	if d.ExpiryHeld, err = h.expiryIsHeld(r.Context(), &snap); err != nil {
 		return err
 	}

@@ -37,7 +37,9 @@ func askForKeys(ctx context.Context, s *Server, path string, has auth.Right) *ht
 }
 
 func TestKeysWriteOnlyForAWriterThatMay(t *testing.T) {
-	node := newWorld().node()
+	w := newPublishing(t, 1)
+	w.publish()
+	node := w.node()
 	node.cfg.Vendor = spellingVendor{}
 	for _, base := range Bases {
 		for _, right := range []auth.Right{auth.Read, auth.Write, auth.Admin} {

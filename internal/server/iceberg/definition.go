@@ -85,11 +85,15 @@ var choices = map[string][]string{
 // reservedProperties are the prefixes of those by which Iceberg controls how a table is written and maintained.
 var reservedProperties = []string{"write.", "commit.", "history.", "gc.", "schema.", "compatibility.", "encryption.", "format-version", "location"}
 
+var errPublishProperty = unsupported("properties for publishing: use `turntable publish`")
+
 // setProperties puts into kept those of the properties that are the user's own.
 func setProperties(kept, properties map[string]string) error {
 	for _, key := range slices.Sorted(maps.Keys(properties)) {
 		value, fixed := properties[key], cmp.Or(ownProperties[key], writersProperties[key], impliedProperties[key])
 		switch {
+		case table.IsPublishProperty(key):
+			return errPublishProperty
 		case choices[key] != nil:
 			if kept[key] = strings.ToLower(value); !slices.Contains(choices[key], kept[key]) {
 				return table.Invalidf("the property %s must be %s, not %.40q", key, strings.Join(choices[key], " or "), value)
@@ -109,6 +113,9 @@ func setProperties(kept, properties map[string]string) error {
 
 func removeProperties(kept map[string]string, keys []string) error {
 	for _, key := range keys {
+		if table.IsPublishProperty(key) {
+			return errPublishProperty
+		}
 		if fixed := cmp.Or(ownProperties[key], writersProperties[key]); fixed != "" {
 			return unsupported("removing the property %s: it is always %s", key, fixed)
 		}

@@ -24,6 +24,13 @@ type draft struct {
 	removing int64
 	mayLack  bool           // some of those may be in no file any more
 	uploads  []func() error // wait for copies that are still on their way
+	after    uint64         // the version up to which its parent's snapshots reach
+	drafting
+}
+
+// drafting says what a draft is for.
+type drafting struct {
+	published bool // see publisher.go
 	// keepFiles puts off a new base for a while. It is for the load with which Java's client works out
 	// a DELETE of whole files again, and gives up if those have been merged with others.
 	keepFiles bool
@@ -31,12 +38,13 @@ type draft struct {
 
 // draft continues parent, which may be nil and is at no later version, up to snap's head.
 // The last snapshot that it adds has the given id.
-func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *publication, id int64, keepFiles bool) (*draft, error) {
-	d := &draft{server: s, snap: snap, keepFiles: keepFiles, objects: map[string][]byte{}, publication: &publication{
+func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *publication, id int64, how drafting) (*draft, error) {
+	d := &draft{server: s, snap: snap, drafting: how, objects: map[string][]byte{}, publication: &publication{
 		Stem: newStem(snap), Table: snap.ID, Version: snap.Head.Version, Time: snap.Head.Time,
 		Schema: columnsOf(&snap.Root), Properties: snap.Root.Annotations.Properties, LastField: snap.Root.LastField, Generation: snap.Root.Generation,
 		Removed: max(int64(snap.Head.NextRow)-snap.Head.Rows, 0),
 	}}
+	d.followRule()
 	if snap.Root.Generation >= table.RestoredGenerations {
 		id = drawID() // Engines may know its version as that of a lost snapshot.
 	}
@@ -56,7 +64,7 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 		if d.inherit(parent, snap.Epoch); len(d.Snapshots) > 0 {
 			after = table.Head{Version: parent.Version, Time: parent.Time}
 			d.Appended, d.BaseManifest = parent.Appended, parent.BaseManifest
-			d.removing = d.Removed - parent.Removed
+			d.removing, d.after = d.Removed-parent.Removed, parent.Version
 		}
 	}
 	if snap.Head.Rows+d.Removed == 0 && len(d.Snapshots) == 0 || after.Version == d.Version && d.serves(d.Version, snap.Epoch) {
@@ -80,7 +88,7 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 		first.GapFrom = changed
 	}
 	first.GapFrom = d.gapBefore(listed)
-	d.Snapshots = listable(d.Snapshots, snap.Epoch)
+	d.Snapshots = d.listable(d.Snapshots, snap.Epoch)
 	return d, nil
 }
 
@@ -123,7 +131,7 @@ func (d *draft) extend(ctx context.Context, after uint64, id int64, several bool
 		if after == 0 {
 			add = func(id int64) error { return d.addBase(ctx, id, manifest, all) }
 		}
-		if !several {
+		if !several || d.published {
 			return add(id)
 		}
 		// A stream that starts from now, as Flink's do, begins with the rows of the current snapshot. So that gets none of the older ones.
@@ -156,9 +164,9 @@ func (d *draft) baseIsDue(c copies) bool {
 	if d.keepFiles {
 		compacted, slack = false, 2
 	}
-	return since[0].Generation != d.Generation || since[0].Columns != len(d.Schema) ||
+	return d.isAged(d.snap.Epoch) || d.outlivesErasure() || since[0].Generation != d.Generation || since[0].Columns != len(d.Schema) ||
 		len(d.Appended)+len(c.rest)+len(c.whole)+len(c.newer) > slack*maxAppendedFiles || len(since) > slack*maxAppendedSnapshots ||
-		!young(d.snap.Epoch).admits(since[0].Base.Epoch) || compacted || since[0].Base.Outdated && d.BaseManifest != d.snap.Root.Manifest
+		compacted || since[0].Base.Outdated && d.BaseManifest != d.snap.Root.Manifest
 }
 
 func (d *draft) next(id int64, files []table.DataFile) (snapshot, []file) {
@@ -186,6 +194,9 @@ func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, file
 	s, entries := d.next(id, files)
 	s.Base = &base{Epoch: d.snap.Epoch, Removes: d.removing > 0, Outdated: outdated, Floats: outdated && slices.ContainsFunc(files, d.hasFloats)}
 	if err := d.addDeletes(ctx, &s, holed); err != nil {
+		return err
+	}
+	if err := d.noteLasting(ctx, &s, files); err != nil {
 		return err
 	}
 	d.removing, d.mayLack = 0, false
@@ -227,14 +238,17 @@ func (d *draft) checkRows() error {
 // storedMetadata is a metadata file. Engines ignore the member that they do not know, and
 // keeping it here saves each load a PUT.
 type storedMetadata struct {
-	tableMetadata
-	Publication *publication `json:"turntable"`
+	*tableMetadata              // which the published chain has elsewhere
+	Publication    *publication `json:"turntable"`
 }
 
 // upload writes the draft's objects, all at once: no one looks for them before the pointer moves.
 func (d *draft) upload(ctx context.Context) (err error) {
-	stored := storedMetadata{d.server.metadata(d.publication), d.publication}
-	if d.objects[d.Stem+metadataSuffix], err = json.Marshal(stored); err != nil {
+	stored := storedMetadata{Publication: d.publication}
+	if !d.published {
+		stored.tableMetadata = new(d.server.metadata(d.publication))
+	}
+	if d.objects[stateKey(d.Stem)], err = json.Marshal(stored); err != nil {
 		return err
 	}
 	g, ctx := errgroup.WithContext(ctx)

@@ -11,6 +11,7 @@
 // epoch e needs only objects that outlive epoch e+grace: maintenance keeps replaced files that
 // long, and so it does this package's objects, to which no table refers. The snapshot is
 // handed out for the first half of that time, which leaves the second half to whoever is reading it.
+// The exception is a table whose snapshots are to last: see lasting.go.
 package iceberg
 
 import (
@@ -25,6 +26,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/server/iceberg/outside"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
@@ -45,6 +47,8 @@ type Catalog interface {
 	LastID(ctx context.Context) (table.ID, table.Epoch, error)
 	Setting(ctx context.Context, key string) ([]byte, error)
 	SwapSetting(ctx context.Context, key string, old, value []byte) (bool, error)
+	SwapSettingBefore(ctx context.Context, key string, old, value []byte, e table.Epoch) (bool, error)
+	Settings(ctx context.Context, prefix string) (map[string][]byte, error)
 }
 
 // Archive finds a table's data files and its history.
@@ -108,7 +112,11 @@ type Config struct {
 	StoreClock func() time.Time
 	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.
 	PutRate func() float64
-	Log     *slog.Logger
+	// EraseEpochs is that of *maintain.Maintainer.
+	EraseEpochs table.Epoch
+	EpochLength time.Duration
+	Outside     *outside.Catalog // may be nil
+	Log         *slog.Logger
 }
 
 const (
@@ -132,6 +140,8 @@ type Server struct {
 	publishing *limit.Limit
 	puts       *rate.Limiter
 
+	seenPublished *lru.Cache[table.ID, *publication] // like seen, for the published chains
+
 	commits, largeCommits, pins *limit.Limit
 }
 
@@ -139,6 +149,7 @@ type Server struct {
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, publishing: limit.New(maxPublishing, 0, nil), puts: rate.NewLimiter(rate.Inf, savedPuts)}
 	s.seen = lru.New[table.ID, *publication](lru.Config{Bytes: cachedPublications}) // each counts as one
+	s.seenPublished = lru.New[table.ID, *publication](lru.Config{Bytes: cachedPublications})
 	s.noted = lru.New[string, struct{}](lru.Config{Bytes: rememberedNotes})
 	s.commits, s.largeCommits = admission.Places("commits", maxCommits), limit.New(1, 0, nil)
 	s.pins = admission.Places("pinned loads", maxPinsAtOnce)

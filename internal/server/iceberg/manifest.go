@@ -31,8 +31,11 @@ func (d *draft) addManifests(files []file) error {
 	hasNulls := func(f file) bool {
 		return slices.ContainsFunc(f.Columns, func(c table.ColumnStats) bool { return c.Nulls > 0 }) || !f.hasAll(d.snap.Root.Schema)
 	}
-	if err := d.addManifestsAs(files, "", false); err != nil || !since[0].ForWriters && !slices.ContainsFunc(files, hasNulls) {
+	if err := d.addManifestsAs(files, "", false); err != nil || d.published {
 		return err
+	}
+	if !since[0].ForWriters && !slices.ContainsFunc(files, hasNulls) {
+		return nil
 	}
 	since[len(since)-1].ForWriters = true
 	return d.addManifestsAs(files, writersInfix, true)

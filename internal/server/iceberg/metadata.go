@@ -101,6 +101,7 @@ func (s *Server) metadataFor(p *publication, writers bool) tableMetadata {
 		Refs:               map[string]branch{},
 	}
 	maps.Copy(m.Properties, p.Properties)
+	maps.DeleteFunc(m.Properties, func(key, _ string) bool { return table.IsPublishProperty(key) })
 	addSchema := func(id int, columns []column) {
 		if n := len(m.Schemas); n == 0 || m.Schemas[n-1].ID != id {
 			m.Schemas = append(m.Schemas, schemaOf(id, columns))

@@ -38,7 +38,7 @@ const (
 )
 
 var (
-	viewName  = regexp.MustCompile(`^\d{1,19}-\d{1,20}-[a-z0-9]{16}$`)
+	viewName  = regexp.MustCompile(`^\d{1,19}-\d{1,20}-[a-z0-9]{16}(` + lastingMark + `)?$`)
 	errLapsed = errors.New("the view of the table that this commit is based on has lapsed")
 )
 

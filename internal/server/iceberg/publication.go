@@ -64,6 +64,8 @@ type publication struct {
 	BaseManifest string `json:"merged"`
 	// Removed is how many rows had ever left the table by Version.
 	Removed int64 `json:"removed,omitempty"`
+	// Lasting is nil if its snapshots die of age.
+	Lasting *lasting `json:"lasting,omitempty"`
 }
 
 // file is a data file, with the snapshot that added it.
@@ -106,6 +108,9 @@ type snapshot struct {
 	ForWriters bool `json:"for_writers,omitempty"`
 	// Changed is until when the table was exactly as the snapshot before shows it, or zero if that is not known.
 	Changed int64 `json:"changed,omitempty"`
+	// Files is for a lasting snapshot before the newest base. It has the files that it added, by their keys within
+	// the table's prefix. A base leaves out those that the next base has too.
+	Files []string `json:"files,omitempty"`
 }
 
 // list returns the key of the snapshot's manifest list.
@@ -131,6 +136,12 @@ type base struct {
 	// Deletes counts its position delete files, and the positions in them.
 	Deletes            count `json:"deletes,omitzero"`
 	DeleteManifestSize int64 `json:"delete_manifest_size,omitempty"`
+
+	// Only a lasting one has the rest. Made is in Unix microseconds.
+	Made int64 `json:"made,omitempty"`
+	// Unless they are 0, values were removed from the epoch Ends on that the snapshots before it show, and from Holds on that its own files have.
+	Ends  table.Epoch `json:"ends,omitempty"`
+	Holds table.Epoch `json:"holds,omitempty"`
 }
 
 // count sums up some files.
@@ -184,15 +195,18 @@ func (h horizon) admitsKey(key string) bool {
 
 // listable returns the newest run of snapshots that may be handed out in epoch now. Cutting
 // only at the old end, and only at a base, keeps the chain whole from its first row.
-func listable(snapshots []snapshot, now table.Epoch) []snapshot {
-	oldest := len(snapshots)
-	for counted := 0; oldest > 0 && counted < maxSnapshots; oldest-- {
+func (p *publication) listable(snapshots []snapshot, now table.Epoch) []snapshot {
+	oldest, needed, most, alive := len(snapshots), 0, maxSnapshots, servable(now)
+	if l := p.Lasting; l != nil {
+		needed, most, alive = l.oldestNeeded(snapshots, now), l.most(), 0
+	}
+	for counted := 0; oldest > needed && counted < most; oldest-- {
 		if snapshots[oldest-1].GapFrom == 0 {
 			counted++
 		}
 	}
 	for i, s := range snapshots {
-		if s.Base == nil || !servable(now).admits(s.Base.Epoch) || i < oldest {
+		if s.Base == nil || !alive.admits(s.Base.Epoch) || i < oldest {
 			continue
 		}
 		kept := slices.Clone(snapshots[i:])
@@ -243,7 +257,20 @@ func (p *publication) serves(version uint64, now table.Epoch) bool {
 	if len(p.Snapshots) == 0 {
 		return p.Removed == 0 // An emptied table needs a snapshot, so that time travel finds a gap before it.
 	}
-	return servable(now).admits(p.Snapshots[0].Base.Epoch) && young(now).admits(p.sinceBase()[0].Base.Epoch)
+	return p.listsAll(now) && !p.isAged(now)
+}
+
+// listsAll reports whether all of p's snapshots may still be handed out.
+func (p *publication) listsAll(now table.Epoch) bool {
+	if p.Lasting != nil {
+		return p.Lasting.oldestNeeded(p.Snapshots, now) == 0
+	}
+	return len(p.Snapshots) == 0 || servable(now).admits(p.Snapshots[0].Base.Epoch)
+}
+
+// isAged reports whether p's newest base is no longer young. That does not matter in the published chain, onto which no engine commits.
+func (p *publication) isAged(now table.Epoch) bool {
+	return !p.isPublished() && !young(now).admits(p.sinceBase()[0].Base.Epoch)
 }
 
 // summary describes a snapshot in Iceberg's words, given the files that it has and that it drops,

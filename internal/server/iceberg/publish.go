@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -80,7 +81,7 @@ func (s *Server) awaitPut(ctx context.Context) error {
 func (s *Server) current(ctx context.Context, id table.ID, now table.Epoch) (*publication, []byte, error) {
 	pointer, err := s.cfg.Catalog.Setting(ctx, pointerKey(id))
 	stem := string(pointer)
-	if err != nil || !servable(now).admitsKey(stem) {
+	if alive := servable(now).admitsKey(stem) || strings.HasSuffix(stem, lastingMark); err != nil || !alive {
 		return nil, pointer, err
 	}
 	p, err := s.fetch(ctx, id, stem)
@@ -95,7 +96,10 @@ func (s *Server) fetch(ctx context.Context, id table.ID, stem string) (*publicat
 	if p, ok := s.seen.Get(id); ok && p.Stem == stem {
 		return p, nil
 	}
-	state, err := s.cfg.Store.Get(ctx, stem+metadataSuffix, 0, -1)
+	if p, ok := s.seenPublished.Get(id); ok && p.Stem == stem {
+		return p, nil
+	}
+	state, err := s.cfg.Store.Get(ctx, stateKey(stem), 0, -1)
 	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged) {
 		return nil, nil // all of it can be made again
 	} else if err != nil {
@@ -123,7 +127,7 @@ func (s *Server) publish(ctx context.Context, id table.ID, wanted uint64, parent
 		if err != nil {
 			return nil, err
 		}
-		d, err := s.draft(ctx, &snap, parent, idFor(snap.Head.Version, pointer), keepFiles)
+		d, err := s.draft(ctx, &snap, parent, idFor(snap.Head.Version, pointer), drafting{keepFiles: keepFiles})
 		if errors.Is(err, store.ErrNotFound) && redrafts < maxRedrafts {
 			redrafts++ // A checkpoint has overtaken a long copy, and the packs have been deleted.
 			continue
@@ -137,7 +141,11 @@ func (s *Server) publish(ctx context.Context, id table.ID, wanted uint64, parent
 		if err != nil {
 			return nil, err
 		}
-		won, err := s.cfg.Catalog.SwapSetting(ctx, pointerKey(id), pointer, []byte(d.Stem))
+		swap := s.cfg.Catalog.SwapSetting
+		if d.Lasting != nil {
+			swap = d.swapLasting
+		}
+		won, err := swap(ctx, pointerKey(id), pointer, []byte(d.Stem))
 		if err != nil {
 			return nil, err
 		}

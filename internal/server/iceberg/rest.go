@@ -20,8 +20,11 @@ const requestTimeout = time.Minute
 // The base URIs. Only the writers' one takes changes. The third is for DuckDB's travel by timestamp (duckdb.go).
 const readersBase, writersBase, historyBase = "/iceberg", "/iceberg/rw", "/iceberg/history"
 
+// publishedBase shows the published chain (publisher.go).
+const publishedBase = "/iceberg/published"
+
 // Bases lists the base URIs.
-var Bases = []string{readersBase, writersBase, historyBase}
+var Bases = []string{readersBase, writersBase, historyBase, publishedBase}
 
 // forWriter reports whether r came through the base URI for engines that write.
 func forWriter(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, writersBase+"/") }
@@ -185,6 +188,9 @@ func (s *Server) loadTable(r *http.Request) (any, error) {
 	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
 	if err != nil {
 		return nil, err
+	}
+	if strings.HasPrefix(r.URL.Path, publishedBase+"/") {
+		return s.loadPublished(r, &t, name)
 	}
 	return s.describe(r, t, name)
 }

@@ -10,7 +10,7 @@ import (
 
 // maxEarlier bounds the earlier generations whose columns a metadata file lists. After more
 // alterations than that within a few minutes, the oldest snapshots leave the list.
-const maxEarlier = 8
+const maxEarlier, maxLastingEarlier = 8, 64
 
 // schemaID rises with every change of the columns.
 func schemaID(last table.FieldID, generation uint64) int { return int(last) + int(generation) }
@@ -29,18 +29,27 @@ func (p *publication) columnsAt(s *snapshot) []column {
 
 // inherit takes over those of parent's snapshots that can still be listed, with their columns.
 func (p *publication) inherit(parent *publication, now table.Epoch) {
-	for p.Snapshots = listable(parent.Snapshots, now); ; {
+	snapshots, most := parent.Snapshots, maxEarlier
+	if p.Lasting != nil {
+		most = maxLastingEarlier
+	}
+	if since := parent.sinceBase(); p.Lasting != nil && parent.Lasting == nil { // Those before have not noted their files.
+		if snapshots = parent.listable(since, now); snapshots != nil && len(since) < len(parent.Snapshots) {
+			snapshots[0].GapFrom = beginningOfTime
+		}
+	}
+	for p.Snapshots = p.listable(snapshots, now); ; {
 		p.Earlier = map[uint64][]column{}
 		for i := range p.Snapshots {
 			if s := &p.Snapshots[i]; s.Generation != p.Generation {
 				p.Earlier[s.Generation] = parent.columnsAt(s)
 			}
 		}
-		if len(p.Earlier) <= maxEarlier {
+		if len(p.Earlier) <= most {
 			return
 		}
 		// Only the oldest go, since a statement that is under way needs the snapshot that it has read.
-		if p.Snapshots = listable(p.Snapshots[1:], now); p.Snapshots != nil {
+		if p.Snapshots = p.listable(p.Snapshots[1:], now); p.Snapshots != nil {
 			p.Snapshots[0].GapFrom = beginningOfTime
 		}
 	}

@@ -35,7 +35,7 @@ func (s *Server) guardStarts(ctx context.Context, m *tableMetadata, p *publicati
 	}
 	list, checked := p.Stem+startsInfix+listSuffix, false
 	for i, v := range slices.Backward(slices.Clone(m.Snapshots)) {
-		if gaps[v.ID] == 0 || v.Summary["operation"] != "append" || v.count("added-records") == 0 {
+		if gaps[v.ID] == 0 || v.Summary["operation"] != "append" || v.count("added-records") == 0 || p.startsOnTime(v.Time-gaps[v.ID]) {
 			continue
 		}
 		before := v

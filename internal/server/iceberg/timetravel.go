@@ -48,6 +48,10 @@ func (p *publication) gapBefore(i int) int64 {
 	if i > 0 {
 		from = cmp.Or(s.Changed, p.Snapshots[i-1].Time)
 	}
+	// The published chain is like any Iceberg table: a time leads to the last snapshot before it.
+	if dropped := i == 0 && from == beginningOfTime; p.isPublished() && !dropped {
+		return 0
+	}
 	if from/1000 >= s.Time/1000 {
 		return 0
 	}

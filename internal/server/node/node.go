@@ -35,6 +35,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
+	"github.com/turntable-db/turntable/internal/server/iceberg/outside"
 	"github.com/turntable-db/turntable/internal/server/kafka"
 	"github.com/turntable-db/turntable/internal/server/quota"
 	"github.com/turntable-db/turntable/internal/server/refusals"
@@ -65,6 +66,8 @@ type Config struct {
 	Advertise      string   // the host by which peers and clients reach it
 	KafkaAdvertise string   // the HOST:PORT to which producers are sent, if not Advertise and the door's port
 	SchemaRegistry *url.URL // nil for none
+
+	PublishCatalog *outside.Catalog // nil for none
 	DialFrom       net.IP
 
 	TLS        *tls.Config    // towards clients; nil for plain HTTP
@@ -122,6 +125,7 @@ type Node struct {
 	peerCache  *peercache.Cache
 	remover    *remove.Remover
 	maintainer *maintain.Maintainer
+	schedule   *iceberg.Schedule
 	monitor    *console.Monitor
 	handler    http.Handler
 	stopped    kafka.Stopped
@@ -226,6 +230,7 @@ func (n *Node) start() {
 	n.background.Go(n.liveness.run)
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.tendCatalog)
+	n.background.Go(func() { n.schedule.Run(n.ctx) })
 	n.background.Go(func() { relayEpochs(n.ctx, n.catalog, n.config.EpochLength, n.writes.Epoch, n.relaysEpochs) })
 	n.guard.MakeRoom()
 	n.background.Go(func() { n.keyring.Run(n.ctx) })
@@ -333,7 +338,11 @@ func (n *Node) connect() (err error) {
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
 	})
 	crowded := func() bool { return n.catalog.Crowded() != nil }
+	var exports *iceberg.Server
 	n.maintainer = maintain.New(maintain.Config{
+		Needs: func(ctx context.Context, id table.ID, now table.Epoch) (func(string) bool, error) {
+			return exports.Needs(ctx, id, now)
+		},
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Marks: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Crowded: crowded, Pressed: func() bool { return n.packs.Degraded() > 0 || crowded() },
 		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
@@ -353,8 +362,8 @@ func (n *Node) connect() (err error) {
 	n.keyring.OnRevoked = n.vendor.Revoke
 	alterer := alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes}
 	n.topics = topics.New(n.ctx, topics.Config{Catalog: n.catalog, Alterer: alterer, Epoch: n.writes.Epoch, AwaitSettings: n.settings.Await})
-	exports := iceberg.New(iceberg.Config{
-		Alterer: alterer,
+	exports = iceberg.New(iceberg.Config{
+		Alterer: alterer, EpochLength: c.EpochLength, EraseEpochs: n.maintainer.EraseEpochs(), Outside: c.PublishCatalog,
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket:     iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region(), Encryption: n.bucket.EncryptionSettings()},
 		Vendor:     n.vendor,
@@ -366,9 +375,11 @@ func (n *Node) connect() (err error) {
 		},
 		Statements: iceberg.Statements{Store: bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
 	})
+	n.schedule = n.newSchedule(exports)
 	n.monitor, n.quotas = n.newMonitor(), n.newMeter()
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: n.catalog, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
+		Publisher:     exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,

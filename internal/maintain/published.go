@@ -1,0 +1,23 @@
+package maintain
+
+import (
+	"context"
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// unpublished returns those of a table's garbage objects that no lasting snapshot needs, or none if that is not known.
+func (c *collector) unpublished(ctx context.Context, id table.ID, garbage []string) []string {
+	if c.Needs == nil || len(garbage) == 0 {
+		return garbage
+	}
+	needed, err := c.Needs(ctx, id, c.Node.Epoch())
+	if c.note("delete", id, err) {
+		return nil
+	}
+	return slices.DeleteFunc(garbage, needed)
+}
+
+// EraseEpochs is for how long after a removal its values may still be in use, if garbage collection is to keep the deadline.
+func (m *Maintainer) EraseEpochs() table.Epoch { return m.epochsToErase(m.EpochLength) - afterRound }

@@ -1,0 +1,320 @@
+package iceberg
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"path"
+	"strconv"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// The published chain (lasting.go) is an Iceberg table that needs no node. Its publications are numbered, and each takes these steps:
+//
+//  1. Its objects are stored under new names, as a load's are.
+//  2. Its pointer in the catalog is swapped. That decides which publication has the number.
+//  3. metadata/vN.metadata.json is stored, and then N in metadata/version-hint.text.
+//  4. An outside catalog is told, if there is one.
+//
+// Any node can finish the last two. A node that was paused may store an old hint, which is a true but earlier state. The next round mends it.
+
+const (
+	hintFile, metadataFile = "version-hint.text", "v%d" + metadataSuffix
+	// Between keptMetadata and twice as many metadata files stay. A reader that has one open finds the next by its number.
+	keptMetadata = 16
+)
+
+var (
+	errOvertaken = errors.New("another node has published the table meanwhile, or this one took too long")
+	errOutdated  = errors.New("its files must first be written anew in today's columns")
+)
+
+func metadataFolder(id table.ID) string { return table.PublishedFolder(id) + "/metadata/" }
+
+func metadataKey(id table.ID, number int) string {
+	return metadataFolder(id) + fmt.Sprintf(metadataFile, number)
+}
+
+// PublishedLocation returns the URL of a table's table.PublishedFolder.
+func (s *Server) PublishedLocation(id table.ID) string { return s.url(table.PublishedFolder(id)) }
+
+// PrepareRule must succeed before a table gets a rule.
+func (s *Server) PrepareRule(ctx context.Context, id table.ID, rule table.Publishing) error {
+	if least := 2 * s.cfg.EpochLength; rule.Every < least {
+		return table.Invalidf("every must be at least two epochs, which is %s", least)
+	}
+	_, err := s.cfg.Catalog.SwapSetting(ctx, table.PublishedSetting(id), nil, []byte(table.NothingPublished))
+	return err
+}
+
+// publishedPointer is the value of a table.PublishedSetting.
+type publishedPointer struct {
+	Number int    `json:"number,omitempty"`
+	Stem   string `json:"stem,omitempty"` // or "" while nothing is published
+	// Outside is the name under which the outside catalog may have the table.
+	Outside string `json:"outside,omitempty"`
+}
+
+func (p publishedPointer) marshal() []byte {
+	b, _ := json.Marshal(p) // only strings and numbers
+	return b
+}
+
+// numberedMetadata is a metadata file of that chain. It leads back to its publication, should the catalog lose the pointer.
+type numberedMetadata struct {
+	tableMetadata
+	Stem string `json:"turntable-stem"`
+}
+
+// published is how far that chain has got.
+type published struct {
+	publishedPointer
+	id          table.ID
+	stored      []byte       // the pointer as the catalog has it
+	hint        int          // as the store has it, or 0
+	publication *publication // or nil
+	// adopted says that the store was ahead of the catalog, as after a restore. The table may have lost the version that it shows.
+	adopted bool
+}
+
+// getIfSound returns nil for an object that is missing or damaged.
+func (s *Server) getIfSound(ctx context.Context, key string) ([]byte, error) {
+	body, err := s.cfg.Store.Get(ctx, key, 0, -1)
+	if archive.IsDamage(err) {
+		return nil, nil
+	}
+	return body, err
+}
+
+func (s *Server) findPublished(ctx context.Context, id table.ID) (p published, err error) {
+	p.id = id
+	if p.stored, err = s.cfg.Catalog.Setting(ctx, table.PublishedSetting(id)); p.stored == nil {
+		return p, err
+	}
+	_ = json.Unmarshal(p.stored, &p.publishedPointer) // The hint makes up for a damaged one.
+	hint, err := s.getIfSound(ctx, metadataFolder(id)+hintFile)
+	if p.hint, _ = strconv.Atoi(string(hint)); p.hint > p.Number {
+		var body []byte
+		var file struct {
+			Stem string `json:"turntable-stem"` // as in numberedMetadata
+		}
+		body, err = s.getIfSound(ctx, metadataKey(id, p.hint))
+		_ = json.Unmarshal(body, &file) // Without it the chain begins anew.
+		p.Number, p.Stem, p.adopted = p.hint, file.Stem, true
+	}
+	if err == nil && p.Stem != "" {
+		p.publication, err = s.fetch(ctx, id, p.Stem)
+	}
+	if p.publication != nil {
+		s.seenPublished.Add(id, p.publication, 1)
+	}
+	return p, err
+}
+
+// Publish brings what is published of a table in line with its head and its rule.
+func (s *Server) Publish(ctx context.Context, id table.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	p, err := s.findPublished(ctx, id)
+	if err != nil {
+		return err
+	}
+	// Read after the pointer, so the head is at or past the version that was published.
+	snap, err := s.cfg.Catalog.ReadID(catalog.Showing(ctx), id, 0)
+	if err != nil {
+		return err
+	}
+	if ruleOf(&snap.Root) == (table.Publishing{}) {
+		return errors.Join(s.register(ctx, &p, ""), s.withdraw(ctx, &p), s.stopLasting(ctx, &snap))
+	}
+	if err = s.extendPublished(ctx, &p, &snap); err == nil {
+		err = s.announce(ctx, &p)
+	}
+	unloaded := s.extendLoaded(ctx, &snap)
+	if err == nil {
+		err = s.register(ctx, &p, snap.Root.Name)
+	}
+	return errors.Join(err, unloaded)
+}
+
+// extendPublished takes the first two steps, unless there is nothing new.
+func (s *Server) extendPublished(ctx context.Context, p *published, snap *table.Snapshot) error {
+	parent := p.publication
+	if p.adopted && parent != nil {
+		if err := s.checkVersionKept(ctx, snap, path.Base(parent.Stem)); errors.Is(err, errLapsed) {
+			parent = nil
+		} else if err != nil {
+			return err
+		}
+	}
+	if !p.adopted && parent.serves(snap.Head.Version, snap.Epoch) {
+		return nil
+	}
+	release, err := s.publishing.Await(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer release()
+	// All its ids are drawn, since a reader's place in the other chain must not be found in this one.
+	d, err := s.draft(ctx, snap, parent, drawID(), drafting{published: true})
+	if err != nil {
+		return err
+	}
+	if err := d.upload(ctx); err != nil {
+		return err
+	}
+	// No node is there to withhold such files from the engines that they mislead.
+	if since := d.sinceBase(); since != nil && since[0].Base.Outdated && s.cfg.Renew != nil {
+		s.cfg.Renew(p.id)
+		return errOutdated
+	}
+	next := publishedPointer{p.Number + 1, d.Stem, p.Outside}
+	if won, err := d.swapLasting(ctx, table.PublishedSetting(p.id), p.stored, next.marshal()); !won {
+		return cmp.Or(err, errOvertaken)
+	}
+	p.publishedPointer, p.stored, p.publication = next, next.marshal(), d.publication
+	return nil
+}
+
+// extendLoaded gives the other chain this moment too, unless nothing has changed.
+func (s *Server) extendLoaded(ctx context.Context, snap *table.Snapshot) error {
+	p, _, err := s.current(ctx, snap.ID, snap.Epoch)
+	if err != nil || p != nil && p.Version >= snap.Head.Version && p.listsAll(snap.Epoch) {
+		return err
+	}
+	_, err = s.load(ctx, *snap, false)
+	return err
+}
+
+// point swaps the pointer for one that brings in no new publication.
+func (s *Server) point(ctx context.Context, p *published, next publishedPointer) error {
+	if won, err := s.cfg.Catalog.SwapSetting(ctx, table.PublishedSetting(p.id), p.stored, next.marshal()); !won {
+		return cmp.Or(err, errOvertaken)
+	}
+	p.publishedPointer, p.stored = next, next.marshal()
+	return nil
+}
+
+// publishedMetadata is the same for every engine.
+func (s *Server) publishedMetadata(p *publication) tableMetadata {
+	m, withheld := s.metadata(p), map[int64]string{}
+	for _, v := range p.Snapshots {
+		if v.Outdated {
+			withheld[v.ID] = s.url(v.Stem + withheldInfix + listSuffix)
+		}
+	}
+	for i, v := range m.Snapshots {
+		if list, ok := withheld[v.ID]; ok {
+			m.Snapshots[i].ManifestList = list
+		}
+	}
+	return m
+}
+
+// announce takes the third step, unless the hint shows that done.
+func (s *Server) announce(ctx context.Context, p *published) error {
+	if p.hint == p.Number {
+		return nil
+	}
+	body, err := json.Marshal(numberedMetadata{s.publishedMetadata(p.publication), p.Stem})
+	if err != nil {
+		return err
+	}
+	s.puts.ReserveN(time.Now(), 2)
+	if err := s.cfg.Store.Put(ctx, metadataKey(p.id, p.Number), body); err != nil {
+		return err
+	}
+	if err := s.cfg.Store.Put(ctx, metadataFolder(p.id)+hintFile, []byte(strconv.Itoa(p.Number))); err != nil || p.Number%keptMetadata != 0 {
+		return err
+	}
+	return s.deleteMetadata(ctx, p.id, p.Number-keptMetadata)
+}
+
+// deleteMetadata deletes a table's metadata files up to a number.
+func (s *Server) deleteMetadata(ctx context.Context, id table.ID, through int) error {
+	var keys []string
+	for o, err := range s.cfg.Store.List(ctx, metadataFolder(id), "") {
+		if err != nil {
+			return err
+		}
+		var number int
+		if _, err := fmt.Sscanf(path.Base(o.Key), metadataFile, &number); err == nil && number <= through {
+			keys = append(keys, o.Key)
+		}
+	}
+	return s.cfg.Store.Delete(ctx, keys)
+}
+
+// withdraw ends the published chain. Garbage collection then takes its files.
+func (s *Server) withdraw(ctx context.Context, p *published) error {
+	if p.Stem == "" && p.hint == 0 {
+		return nil
+	}
+	if err := s.deleteMetadata(ctx, p.id, p.Number); err != nil {
+		return err
+	}
+	if err := s.cfg.Store.Delete(ctx, []string{metadataFolder(p.id) + hintFile}); err != nil {
+		return err
+	}
+	return s.point(ctx, p, publishedPointer{Number: p.Number, Outside: p.Outside})
+}
+
+// stopLasting lets the other chain die of age again.
+func (s *Server) stopLasting(ctx context.Context, snap *table.Snapshot) error {
+	p, _, err := s.current(ctx, snap.ID, snap.Epoch)
+	if p != nil && p.Lasting != nil && !snap.Root.Erased {
+		_, err = s.load(ctx, *snap, false)
+	}
+	return err
+}
+
+// register takes the last step. With the name "" it only takes the table out of the outside catalog.
+func (s *Server) register(ctx context.Context, p *published, name string) error {
+	if s.cfg.Outside == nil {
+		return nil
+	}
+	if p.Outside != name {
+		if p.Outside != "" {
+			if err := s.cfg.Outside.Unregister(ctx, p.Outside, s.url(table.Prefix(p.id))); err != nil {
+				return err
+			}
+		}
+		if err := s.point(ctx, p, publishedPointer{p.Number, p.Stem, name}); err != nil {
+			return err
+		}
+	}
+	if name == "" {
+		return nil
+	}
+	return s.cfg.Outside.Register(ctx, name, s.url(metadataKey(p.id, p.Number)), s.url(table.TablesPrefix))
+}
+
+// loadPublished answers a load through publishedBase. It publishes nothing.
+func (s *Server) loadPublished(r *http.Request, t *table.Snapshot, name string) (loadResult, error) {
+	if ruleOf(&t.Root) == (table.Publishing{}) {
+		return loadResult{}, noSuch("Table", name+" (it is not published: see `turntable publish`)")
+	}
+	p, err := s.findPublished(r.Context(), t.ID)
+	if err == nil && p.adopted { // The hint has probably just overtaken the pointer that was read.
+		p, err = s.findPublished(r.Context(), t.ID)
+	}
+	if err == nil && (p.publication == nil || p.adopted) {
+		err = errors.New("the table is about to be published")
+	}
+	if err == nil {
+		err = s.announce(r.Context(), &p) // ClickHouse reads that file.
+	}
+	if err != nil {
+		return loadResult{}, err
+	}
+	result := loadResult{Location: s.url(metadataKey(t.ID, p.Number)), Metadata: s.publishedMetadata(p.publication), Config: map[string]string{}}
+	err = s.vend(r, t.ID, name, &result)
+	return result, err
+}
