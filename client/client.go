@@ -127,6 +127,11 @@ type Table struct {
 	Columns []Column `json:"columns"`
 	Version uint64   `json:"version"`
 	Rows    int64    `json:"rows"`
+	// RowsAtMost says that Rows also counts some superseded rows of a keyed table.
+	RowsAtMost bool `json:"rows_at_most,omitempty"`
+	// Key and NewestBy are those of CreateKeyed.
+	Key      []string `json:"key,omitempty"`
+	NewestBy string   `json:"newest_by,omitempty"`
 	// Generation changes when the table is replaced or renamed, or a column is renamed, widened, dropped or made the rescue column.
 	// It also changes with the retention rule, but that matters only to SetRetention.
 	// CreateTable and Tables may leave it empty.
@@ -157,6 +162,7 @@ func (c *Client) TablesAfter(ctx context.Context, after string, limit int) (page
 type Cluster struct {
 	View   uint64 `json:"view"`
 	Format uint32 `json:"format"` // the version of the stored forms and messages in use
+	Groups int    `json:"groups"` // how many turns the tables are divided among
 	Nodes  []Node `json:"nodes"`
 }
 
@@ -173,6 +179,12 @@ type Node struct {
 // CreateTable succeeds also if the table is there already with these columns.
 func (c *Client) CreateTable(ctx context.Context, name string, columns []Column) (Table, error) {
 	return callOnName[Table](ctx, c, http.MethodPut, tablePath(name), map[string]any{"columns": columns})
+}
+
+// CreateKeyed is CreateTable for one that shows a single row for each key: that with the greatest newestBy, and among equals,
+// or if that is empty, the last to land. Both name required columns. A row with "_turntable_deleted": true removes its key.
+func (c *Client) CreateKeyed(ctx context.Context, name string, columns []Column, key []string, newestBy string) (Table, error) {
+	return callOnName[Table](ctx, c, http.MethodPut, tablePath(name), map[string]any{"columns": columns, "key": key, "newest_by": newestBy})
 }
 
 // AddColumn adds an optional column. It succeeds also if the column is there already with this type.
@@ -204,6 +216,11 @@ func (c *Client) Cluster(ctx context.Context) (Cluster, error) {
 // FinishUpgrade raises the cluster's format to the newest that its nodes have. It can't be undone.
 func (c *Client) FinishUpgrade(ctx context.Context) (Cluster, error) {
 	return call[Cluster](ctx, c, http.MethodPost, "/v1/cluster/finish-upgrade", nil)
+}
+
+// RaiseGroups divides the tables among more groups. Only a restore can undo it.
+func (c *Client) RaiseGroups(ctx context.Context, groups int) (Cluster, error) {
+	return call[Cluster](ctx, c, http.MethodPut, "/v1/cluster/groups", map[string]int{"groups": groups})
 }
 
 func tablePath(name string) string { return "/v1/tables/" + url.PathEscape(name) }

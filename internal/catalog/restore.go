@@ -55,7 +55,7 @@ func (c *Client) Traces(ctx context.Context) (keys []string, _ error) {
 	return keys, nil
 }
 
-// Groups returns the number of groups of tables, or 0 if the catalog is empty.
+// Groups returns the number of groups of tables that the cluster began with, or 0 if the catalog is empty.
 func (c *Client) Groups(ctx context.Context) (int, error) {
 	resp, err := c.do(ctx, get(groupsKey))
 	if err != nil {
@@ -125,7 +125,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 			record.Anchor = 0 // It is a revision of another catalog.
 			puts = append(puts, putRecord(t.ID, &record))
 		}
-		if head := &heads[t.ID.Group(groups)]; head.Ticket.Less(t.Head.Ticket) {
+		if head := &heads[t.ID.Group(cmp.Or(all.View.Groups, groups))]; head.Ticket.Less(t.Head.Ticket) {
 			*head = table.GroupHead{Ticket: t.Head.Ticket, Sequence: 1} // so that no table's tickets fall
 		}
 		all.LastTable = max(all.LastTable, t.ID)

@@ -51,11 +51,12 @@ def s3_properties(store):
 class Published:
     """A table with a rule, and what an engine finds of it with only the engines' keys to the bucket."""
 
-    def __init__(self, cluster, keep="1h"):
+    def __init__(self, cluster, **more):
         self.cluster, self.node, self.name, self.rows, self.written = cluster.with_engine_keys(), cluster.node(0), f"p{next(serial)}", [], 0
         self.bucket = local.file_system(cluster.store)
-        self.node.create(self.name, [{"name": "n", "type": "long"}, {"name": "secret", "type": "string"}])
-        self.location = self.patch(publish={"every": f"{EVERY}s", "keep": keep})["publish"]["location"]
+        columns = [{"name": "n", "type": "long", "required": True}, {"name": "secret", "type": "string"}]
+        self.node.call("PUT", f"/v1/tables/{self.name}", json.dumps({"columns": columns, **more}))
+        self.location = self.patch(publish={"every": f"{EVERY}s", "keep": "1h"})["publish"]["location"]
 
     def patch(self, **change):
         return json.loads(self.node.call("PATCH", f"/v1/tables/{self.name}", json.dumps(change)))
@@ -182,6 +183,12 @@ def test_history_outlasts_garbage_collection_and_the_nodes(tmp_path):
         table.node.call("POST", f"/v1/tables/{table.name}/columns", json.dumps({"name": "added", "type": "long"}))
         table.append(10)
         note()
+        keyed = Published(cluster, key=["n"])
+        keyed.append(10, secrets=False)
+        keyed.await_published()
+        changes = [{"n": n, "secret": secret(n)} for n in range(5)] + [{"n": 9, "_turntable_deleted": True}]
+        keyed.node.append(keyed.name, "\n".join(map(json.dumps, changes)))
+        keyed.await_published()
         table.outwait_garbage()
 
         assert paused.catch_up() == [list(range(table.written))] * 2
@@ -199,6 +206,8 @@ def test_history_outlasts_garbage_collection_and_the_nodes(tmp_path):
             assert {row["n"]: row["secret"] for row in read().to_pylist()} == {n: secret(n) for n in table.rows}
             for snapshot, at, rows in past:
                 assert numbers(read(snapshot=snapshot)) == numbers(read(at=at)) == rows, read.__name__
+        for read in readers_of_the_bucket(keyed):
+            assert read().sort_by("n").to_pylist() == [{"n": n, "secret": secret(n) if n < 5 else None} for n in range(9)]
 
 
 def test_erasure_reaches_published_snapshots_and_spares_the_streams_behind_it(tmp_path):
