@@ -36,7 +36,7 @@ func newCluster(nodes []Node, token, caFile string) (*cluster, error) {
 	}
 	c := &cluster{bearer: "Bearer " + token, tls: config, http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
-		MaxIdleConnsPerHost: tokensAtOnce, IdleConnTimeout: 30 * time.Second, DisableCompression: true, ReadBufferSize: 64 << 10,
+		MaxIdleConnsPerHost: maxProbes, IdleConnTimeout: 90 * time.Second, DisableCompression: true, ReadBufferSize: 64 << 10,
 		// A machine that is gone sends no refusal, and would hold each attempt for all of its limit.
 		DialContext: (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 	}}}
@@ -121,8 +121,8 @@ func (c *cluster) version(ctx context.Context, node int, table string) (uint64, 
 }
 
 // chain returns a table's history above a version.
-func (c *cluster) chain(ctx context.Context, node int, table string, after uint64) (chain []history.Version, err error) {
-	err = c.get(ctx, node, fmt.Sprintf("/v1/tables/%s/versions?after=%d", table, after), func(r *http.Response) error {
+func (c *cluster) chain(ctx context.Context, node int, table string, after uint64, more string) (chain []history.Version, err error) {
+	err = c.get(ctx, node, fmt.Sprintf("/v1/tables/%s/versions?after=%d%s", table, after, more), func(r *http.Response) error {
 		for decoder := json.NewDecoder(r.Body); ; {
 			var v history.Version
 			if err := decoder.Decode(&v); errors.Is(err, io.EOF) {

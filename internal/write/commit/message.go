@@ -39,6 +39,7 @@ type Message struct {
 	Relay      Relay      // Convoys
 	Lane       table.Lane // LaneOver
 	Void       table.Void // Voided
+	Table      table.ID   // Coming
 }
 
 // MessageKind is the type of a Message.
@@ -60,6 +61,8 @@ const (
 	LaneOver
 	// Voided answers it, if a table's last convoys are void.
 	Voided
+	// Coming tells the holder that a convoy of a quiet table is on its way to the store.
+	Coming
 )
 
 // Proto returns m's form on the wire.
@@ -81,6 +84,9 @@ func (m *Message) Proto() *pb.CommitMessage {
 			if r.Anchor != 0 {
 				results.Anchors = append(append(results.Anchors, make([]int64, i-len(results.Anchors))...), r.Anchor)
 			}
+			if r.End != 0 {
+				results.Ends = append(append(results.Ends, make([]int64, i-len(results.Ends))...), r.End)
+			}
 		}
 		p.Kind = &pb.CommitMessage_Results_{Results: results}
 	case Backlog:
@@ -93,6 +99,8 @@ func (m *Message) Proto() *pb.CommitMessage {
 		p.Kind = &pb.CommitMessage_Relay_{Relay: m.Relay.proto()}
 	case LaneOver:
 		p.Kind = &pb.CommitMessage_LaneOver{LaneOver: table.Cursor{Lane: m.Lane}.Proto()}
+	case Coming:
+		p.Kind = &pb.CommitMessage_Coming{Coming: uint64(m.Table)}
 	case Voided:
 		p.Kind = &pb.CommitMessage_Void_{Void: &pb.CommitMessage_Void{Table: uint64(m.Void.Table), Last: m.Void.Last.Proto(), Count: m.Void.Count}}
 	}
@@ -168,6 +176,8 @@ func MessageFromProto(p *pb.CommitMessage) (m Message, err error) {
 		m.Kind, m.Lane = LaneOver, table.CursorFromProto(kind.LaneOver).Lane
 	case *pb.CommitMessage_Void_:
 		m.Kind, m.Void = Voided, table.Void{Table: table.ID(kind.Void.Table), Last: table.CursorFromProto(kind.Void.Last), Count: kind.Void.Count}
+	case *pb.CommitMessage_Coming:
+		m.Kind, m.Table = Coming, table.ID(kind.Coming)
 	case *pb.CommitMessage_Backlog_:
 		m.Kind = Backlog
 		for _, id := range kind.Backlog.Tables {
@@ -237,6 +247,9 @@ func (m *Message) readResults(p *pb.CommitMessage_Results) error {
 		}
 		if i < len(p.Anchors) {
 			m.Results[i].Anchor = p.Anchors[i]
+		}
+		if i < len(p.Ends) {
+			m.Results[i].End = p.Ends[i]
 		}
 	}
 	return nil
