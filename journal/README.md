@@ -458,6 +458,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
 - [A placeholder in the lane for each delete](r5-placeholders.md)
 - [Planted bugs without patches](r5-planted-bugs.md)
+- [Publishing: snapshots that outlast garbage collection and the nodes](r5-publishing.md)
 - [A token's quota, and a nearly full store](r5-quotas.md)
 - [Lookups and fresh reads from memory](r5-reads.md)
 - [Can a write that got 503 land?](r5-refused-and-landed.md)

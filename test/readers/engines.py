@@ -73,7 +73,7 @@ class Spark:
 
     def __init__(self, cluster, url, base="iceberg", cached=False, tells=False):
         os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
-        jars = pathlib.Path(os.environ["ICEBERG_JARS"]).glob("*.jar")
+        jars = [*pathlib.Path(os.environ["ICEBERG_JARS"]).glob("*.jar"), *local.BINARY.parent.glob("reference/sqlite-jdbc-*.jar")]
         self.catalog = next(self.catalogs)
         settings = {"type": "rest", "uri": f"{url}/{base}", "rest.auth.type": "oauth2", "token": cluster.token,
                     "cache-enabled": str(cached).lower(), **local.s3_keys(cluster.store)}

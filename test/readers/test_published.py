@@ -117,7 +117,7 @@ def inflated(avro):
     return plain
 
 
-def readers_of_the_bucket(table):
+def readers_of_the_bucket(table, directory):
     """Returns, for each engine, a function that reads the newest snapshot, or one by its id or by a time."""
     db = local.connect_duckdb(table.cluster.store, "avro", "iceberg")
 
@@ -131,11 +131,10 @@ def readers_of_the_bucket(table):
 
     session, catalog = engines.Spark(table.cluster, table.cluster.urls[0]).spark, f"bucket{next(serial)}"
     session.conf.set(f"spark.sql.catalog.{catalog}", "org.apache.iceberg.spark.SparkCatalog")
-    settings = {"type": "jdbc", "uri": f"jdbc:derby:memory:{catalog};create=true", "warehouse": "s3://unused",
+    settings = {"type": "jdbc", "uri": f"jdbc:sqlite:{directory}/{catalog}.db", "warehouse": "s3://unused",
                 "io-impl": "org.apache.iceberg.aws.s3.S3FileIO", **s3_properties(table.cluster.store)}
     for key, value in settings.items():
         session.conf.set(f"spark.sql.catalog.{catalog}.{key}", value)
-    session._jvm.System.setProperty("derby.stream.error.file", os.devnull)
     session.sql(f"CREATE NAMESPACE {catalog}.default")
     session.sql(f"CALL {catalog}.system.register_table('default.t', '{table.static().metadata_location}')")
 
@@ -202,11 +201,11 @@ def test_history_outlasts_garbage_collection_and_the_nodes(tmp_path):
         for process in json.loads((tmp_path / "cluster" / "cluster.json").read_text())["processes"]:
             if process["role"] != "store":
                 os.kill(process["pid"], signal.SIGKILL)
-        for read in readers_of_the_bucket(table):
+        for read in readers_of_the_bucket(table, tmp_path):
             assert {row["n"]: row["secret"] for row in read().to_pylist()} == {n: secret(n) for n in table.rows}
             for snapshot, at, rows in past:
                 assert numbers(read(snapshot=snapshot)) == numbers(read(at=at)) == rows, read.__name__
-        for read in readers_of_the_bucket(keyed):
+        for read in readers_of_the_bucket(keyed, tmp_path):
             assert read().sort_by("n").to_pylist() == [{"n": n, "secret": secret(n) if n < 5 else None} for n in range(9)]
 
 
