@@ -32,6 +32,18 @@ A quiet machine ran `bench --nodes 3 --node-cores 4 --cloud --store-profile s3` 
 | beside 20 groups | 254, 259, 234 | 1.20, 1.09, 1.01 |
 
 In the last row the groups' own p99 was 281, 271 and 249. Those runs began 5 s later, for the groups to join, and so probably were the only ones to meet the slow moment that the store has 30 s after its start.
+The quiet machine was not free again, so that was not confirmed there.
+
+These are **single runs on a busy machine,** with S3 latency and three nodes that had no cores of their own. Every row was checked.
+
+| | load | result | target |
+| --- | --- | --- | --- |
+| from a write's start to its consumer, 20 groups | 1× for 12 s, outside a slow moment, with one catalog member | p50 80, p99 105 | 150 |
+| writers beside them | the same run | p50 73, p99 95; there was no run without them | a tenth more |
+| a group catching up, 4.1 million rows | 0.3× | 1.23 million rows a second; the writers' p99 was 106 | a million |
+| a node is killed, 5 groups | 0.3× | the longest wait was 570 | 5 s |
+
+franz-go asks for leaders at most every 5 s, so it has also taken 4.7 s after a kill, in the groups' own test.
 
 ## What went wrong
 
@@ -43,6 +55,7 @@ In the last row the groups' own p99 was 281, 271 and 249. Those runs began 5 s l
 
 ## Known limits
 
+- The one mixed history that was run with an upgrade failed. After a rollback, a replay passed over 84 acknowledged versions of one table. HTTP writes were hit too, and the cause was not found here.
 - The history is read to place each row, which was a sixth of the CPU of catching up.
 - A checkpoint reads only the last 4,096 versions that it trims. A consumer of a partition that had no record in those, and has had one since, may be told `OFFSET_OUT_OF_RANGE` needlessly.
 - Deleted rows that follow expired ones at the start of a table count as expired.

@@ -5,7 +5,7 @@ These tests took a batch's version from its offset. Each now finds the version t
 - **The benchmark's checker** looks for the very batch at that offset in the history, after the load, and reports it as misplaced otherwise.
   During the load a read-back probe does not know the version. It reads after one that had been seen before the batch was first sent, and so checks more rows.
 - **The mixed history's judge** counts the rows and rejects in the history itself. An offset must lie in a batch of the record's partition. For the names that pass between tables it goes by the last six digits,
-  and by the table in which a read has found the row. In the history with an upgrade, an offset of 2<sup>24</sup> or more is still taken for a version.
+  and by the table in which a read has found the row. For a record that was sent before an upgrade had ended, an offset of 2<sup>24</sup> or more is still taken for a version, and consumers are not held to it.
   The histories also have consumers now, which adds to their load, and four more forgeries.
 - `TestRowsAndRejectsStayRightThroughErasureFaultsAnUndropAndARestore`, `TestBatchesThatOvertakeEachOtherLandInOrderAndInOneVersion` and the test of rejects in `test/kafka` count the history too, and demand that a write begins exactly at the offset.
 - **The model-based test** demands the number of rows and rejects that its model has, plus the whole millions by which a reused name has jumped.

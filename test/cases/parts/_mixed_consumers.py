@@ -63,6 +63,10 @@ class Offsets:
             if position == offset or table.id not in FIXED or table.restores and table.restores[0] < version:
                 yield version, write, position - first, offset - position
 
+    def before_upgrade(self, ack):
+        """Until an upgrade has finished, a record may be told another offset than consumers will get. The first other fault follows that at once."""
+        return self.start.get("upgrades") and all(ack["begin"] < fault["begin"] for fault in self.events["fault"] if fault["kind"] != "upgrade")
+
     def told_offsets(self):
         """Gives each of Kafka's acknowledgments the version that has its offset. One that is in no batch of its partition gets a version that no table has."""
         self.jumps = collections.defaultdict(set)
@@ -78,7 +82,7 @@ class Offsets:
             table, partition = self.tables.get(write["name"]) or homes.get(ack["w"]), write["stream"].split()[2]
             if not table or offset < 0:
                 self.check("P138", "offset-not-told", offset >= 0 or write["name"] not in self.tables or write["name"] in (EXPIRING, TRIMMED), lambda: self.show(ack))
-            elif self.start.get("upgrades") and offset >> OLD_BITS:
+            elif self.before_upgrade(ack) and offset >> OLD_BITS:
                 ack["answer"] = {"version": offset >> OLD_BITS}
             else:
                 found = [(version, jump) for version, one, _, jump in self.places(table, offset) if one["key"].startswith("kafka-") and one["key"].split("-")[-2] == partition]
@@ -89,7 +93,7 @@ class Offsets:
     def consumers(self):
         logs = collections.defaultdict(dict)  # by topic and partition: the row at each offset, by any client's word
         for ack in [event for event in self.events["append"] if event["status"] == 200 and (event["answer"].get("offset") or -1) >= 0]:
-            if (write := self.writes[ack["w"]])["rows"]:
+            if (write := self.writes[ack["w"]])["rows"] and not self.before_upgrade(ack):
                 logs[write["name"], int(write["stream"].split()[2])][ack["answer"]["offset"]] = ack["w"], 0
         for event in self.events["consumed"]:
             for topic, partition, offset, *row in [record for record in event["records"] if record[3:]]:
