@@ -56,7 +56,8 @@ type description struct {
 	Rows      int64      `json:"rows"`
 	Retention *retention `json:"retention,omitempty"`
 	// RowsAtMost says that Rows also counts some superseded rows of a keyed table.
-	RowsAtMost bool `json:"rows_at_most,omitempty"`
+	RowsAtMost bool        `json:"rows_at_most,omitempty"`
+	Publish    *publishing `json:"publish,omitempty"`
 	// ExpiryHeld is only for a GET of one table.
 	ExpiryHeld bool `json:"expiry_held,omitempty"`
 	// Generation is only for the list of dropped tables, which their names do not tell apart.
@@ -65,18 +66,18 @@ type description struct {
 	DroppedLast bool `json:"dropped_last,omitempty"`
 }
 
-func describe(snap table.Snapshot) description {
+func (h *handler) describe(snap table.Snapshot) description {
 	d := description{shape: shapeOf(&snap.Root), Version: snap.Head.Version, Rows: snap.Head.Rows, RowsAtMost: snap.Root.Keyed && snap.Head.Rows > 0}
-	d.Retention = retentionOf(&snap.Root)
+	d.Retention, d.Publish = retentionOf(&snap.Root), h.publishingOf(&snap)
 	if snap.Root.Dropped != 0 {
 		d.Generation = scan.GenerationOf(&snap).String()
 	}
 	return d
 }
 
-func sendDescription(w http.ResponseWriter, status int, snap table.Snapshot) {
+func (h *handler) sendDescription(w http.ResponseWriter, status int, snap table.Snapshot) {
 	w.Header().Set(generationHeader, scan.StateOf(&snap))
-	sendJSON(w, status, jsonType, describe(snap))
+	sendJSON(w, status, jsonType, h.describe(snap))
 }
 
 // noTail asks the catalog for a table without any of its version records.
@@ -161,7 +162,7 @@ func (h *handler) addColumn(w http.ResponseWriter, r *http.Request) error {
 		return table.Change{Kind: table.AddColumn, Column: column}, nil
 	})
 	if err == nil {
-		sendDescription(w, status, snap)
+		h.sendDescription(w, status, snap)
 	}
 	return err
 }
@@ -171,7 +172,7 @@ func (h *handler) describeTable(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	d := describe(snap)
+	d := h.describe(snap)
 	h.countKeys(r.Context(), &snap, &d)
 	if d.ExpiryHeld, err = h.expiryIsHeld(r.Context(), &snap); err != nil {
 		return err
