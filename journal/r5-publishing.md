@@ -40,9 +40,21 @@ Until then a reader gets an earlier snapshot or a missing file. After a restore 
 
 ## What failed
 
+- **PyIceberg read a table of 626 rows as empty,** in an independent check. Arrow asks for the hint's size and then for that many bytes. When 9 became 10 in between, it read 1. Numbers now begin at 1,000,000,001, so the hint never grows.
+  The case is `a-longer-hint-leads-an-engine-to-the-first-snapshot`.
 - Apache's server can't load a table whose metadata file is gone, so after a long outage a node could not have told that the table was its own. It now looks for its own prefix in the error.
 - Spark reads `version-hint.text` only through Hadoop's file system for S3, which the tests don't install. They register the file that the hint names in a JDBC catalog instead.
 
 ## What it adds
 
 One kind of catalog key, and three kinds of object: the state, the numbered metadata and the hint. The rule is two of the table's properties, so it needs no new stored form, and a restore brings it back.
+
+## What it costs
+
+[The docs](../docs/publishing.md#what-it-costs) have the figures. They come from the objects in the bucket after one run, before any was collected. Replaced files were counted only for the published chain.
+An ordinary Iceberg commit with a hint takes five PUTs, and ours took 13 and 28. Of the busy table's 337, 187 were copies of rows, since a load copies 128 writes to a file in order to be quick, and each chain makes its own.
+Larger copies, shared by both chains, would save most of those. That was not built. Nor did we run more than a few dozen publications, so an engine's time on a week's metadata is unknown.
+
+## The tests
+
+Four planted faults were each caught: no check of the epoch in the swap, no spared files, no clock beside the epochs, and no lapse of bases. The last shows only in `test_published.py`, which searches every object for the erased value.

@@ -29,6 +29,9 @@ const (
 	hintFile, metadataFile = "version-hint.text", "v%d" + metadataSuffix
 	// Between keptMetadata and twice as many metadata files stay. A reader that has one open finds the next by its number.
 	keptMetadata = 16
+	// firstHint gives all hints one length, within Java's int. An engine may ask for the hint's size and then for
+	// that many bytes. If 9 became 10 in between it would read 1, and take the first snapshot for the newest.
+	firstHint = 1_000_000_001
 )
 
 var (
@@ -175,7 +178,7 @@ func (s *Server) extendPublished(ctx context.Context, p *published, snap *table.
 		s.cfg.Renew(p.id)
 		return errOutdated
 	}
-	next := publishedPointer{p.Number + 1, d.Stem, p.Outside}
+	next := publishedPointer{max(p.Number+1, firstHint), d.Stem, p.Outside}
 	if won, err := d.swapLasting(ctx, table.PublishedSetting(p.id), p.stored, next.marshal()); !won {
 		return cmp.Or(err, errOvertaken)
 	}

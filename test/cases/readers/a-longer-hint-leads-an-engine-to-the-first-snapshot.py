@@ -1,5 +1,4 @@
 # needs: readers
-# fails: an engine got
 """P150. An engine asks for the hint's size, and then for that many bytes. If "9" becomes "10" in between, it reads "1", and gets the first snapshot for the newest."""
 import contextlib
 import os
