@@ -453,6 +453,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [One wait for the store, measured](r5-one-wait-measured.md)
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)
 - [Parquet's pages, straight from vectors](r5-pages-from-vectors.md)
+- [The peak day beside faults](r5-peak-day-faults.md)
 - [The peak day as a load](r5-peak-day-load.md)
 - [The peak day on separate machines](r5-peak-day-on-machines.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
@@ -486,6 +487,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Quick paths for the usual write](r5-the-usual-write.md)
 - [The check of damage, repeats in lanes and Kafka's columns](r5-third-check.md)
 - [Topics, and how one moves without doubling a batch](r5-topics.md)
+- [Two encodings of one record looked like a fork](r5-two-encodings.md)
 - [Each token lists all its makers](r5-who-made-a-token.md)
 - [An earlier version is whole or refused](r5-whole-versions.md)
 - [Roles are spread over zones](r5-zones.md)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -148,13 +149,18 @@ func (l *logReader) add(log table.Log) {
 		}
 		at := place{e.Table, progress{log.RestoredIn, record.Version}}
 		l.mu.Lock()
-		if _, forked := l.records[at]; forked {
-			l.records[at] = nil
-		} else {
+		if earlier, known := l.records[at]; !known {
 			l.records[at] = &record
+		} else if earlier != nil && !sameRecord(earlier, &record) {
+			l.records[at] = nil
 		}
 		l.mu.Unlock()
 	}
+}
+
+// sameRecord goes by one encoding of both, since a record has more than one stored form.
+func sameRecord(a, b *table.Record) bool {
+	return bytes.Equal(table.Marshal(a.Proto()), table.Marshal(b.Proto()))
 }
 
 // unseen takes a part's first roots, and returns those of its records that no other part has had. Under load most are in several.
