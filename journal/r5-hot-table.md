@@ -57,3 +57,7 @@ A table has one at a time, and its reading, encoding, storing and commit follow 
 | Take what needs no order out of the machine | Chosen. The machines stay pure, and the simulator prepares relays as nodes do. |
 
 A hot table still shares each swap with its group's other tables, which wait for its bytes. Runs through gateways can't show that, since a bundle's writes are answered together.
+
+## What failed
+
+Under seed 2403 the simulator panicked in `Prepare`. For an erased table that the catalog had forgotten, its store gave a nil manifest, where the real archive gives an empty one. No judge had ever looked at it.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -180,7 +181,7 @@ func (s *store) loadNames(by *incarnation, e commit.LoadNames) {
 	s.readNames(by.process, func(ok bool) {
 		reply := commit.NamesLoaded{Group: e.Group, Table: e.Table, Root: e.Root, Undelivered: !ok}
 		if ok && found() {
-			reply.Names = s.manifests[e.Root.Manifest]
+			reply.Names = cmp.Or(s.manifests[e.Root.Manifest], &manifest{history: t}) // An erased table that the catalog has forgotten has none.
 		}
 		by.step(reply)
 	})
