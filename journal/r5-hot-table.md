@@ -57,6 +57,7 @@ A table has one at a time, and its reading, encoding, storing and commit follow 
 | Take what needs no order out of the machine | Chosen. The machines stay pure, and the simulator prepares relays as nodes do. |
 
 A hot table still shares each swap with its group's other tables, which wait for its bytes. Runs through gateways can't show that, since a bundle's writes are answered together.
+[On separate machines](r5-peak-day-on-machines.md#a-second-look-at-the-last-two-runs) it seems to cost them 20 to 40 ms.
 
 ## What failed
 

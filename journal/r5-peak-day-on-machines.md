@@ -38,6 +38,24 @@ The third row changed the build and the load together, so it does not show what 
 
 No node's process used more than 3.2 of its eight cores.
 
+## A second look at the last two runs
+
+This is from their metrics and one shard's report. The run on one machine that would test it has not been made.
+
+**The spell** began in the 12th second with the writes alone, and in the 25th at half the load.
+
+- With the writes alone, waits rose four seconds before the first 429, so refusals did not start it. All of the 16 busiest tables had it.
+- In that run a turn moved. One node had made 818 swaps, which is about 16 s of them, and held nothing afterwards. Its own clients had the worst p99, 4.2 s against 0.8 to 3.0, and it had grown to 3.9 GB.
+  If that build had the first rule for [starved holders](r5-starved-holders.md), the rule may have moved it. No turn moved at half the load.
+- In both runs a second uploader began during the spell, going by the counts of packs, and nearly every node stored a few packs itself. That would explain why they all watched the version log.
+- The largest node went on growing for 10 s after the spell at half the load, so growth alone does not explain it.
+
+**The commit** was no wait for stamps, since over 99% of versions were foreseen. Each holder had a swap in flight for 77 to 88% of the time, so a write waits about 1.4 swaps, or 22 ms of the 58.
+The rest is not measured. The likeliest part is the wait for earlier convoys, whose PUTs may end later than a write's own.
+
+**The hot table probably slows its group.** The busiest tables' p50s fall into sets: 164 to 171 ms beside the hottest's 183, and otherwise 129 to 146. At half the load it is 136 to 138 beside 145, and otherwise 105 to 116.
+The report does not say which group a table is in.
+
 ## The failed check
 
 In the second run each generator's first follower of the hottest table was still far behind 15 s after the last write, and four of five had no version at all. No write was lost or doubled.
