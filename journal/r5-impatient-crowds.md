@@ -24,11 +24,15 @@ Handshakes got 3% of the core. So the queue for handshakes, which lets new ones 
 | a queue of 16 in a crowd | 39% | 63% | over 30 | 173,000 |
 | a queue of 250 ms of handshakes | 68% | 71% | 24.4 | 117,000 |
 | and earlier refusals | 90% | 89% | 16.0 | none after the start |
+| the same, with three nodes on the one core | 37% | 71% | 28.1 | 145,000 |
 
 The queue of 16 left the node partly idle. We think that is because retries come in waves, most of which it dropped.
-In the last row no depot timed out, so the short queue was never used. It is what brings a node back when refusals come too late, as after a pause.
+With both changes and one node, no depot timed out in the flood. With three nodes the refusals came too late, and the short queue brought them back after three seconds.
 
 ## Not solved
 
 - A crowd is counted in addresses, so one behind a proxy that hides them is not seen.
 - Without TLS there are no handshakes, and only the earlier refusals help.
+- **A greedy client still slows the others.** In runs of 6 s on a crowded machine, 14 of the 37 kinds in `test/neighbours` more than doubled the others' p99, and the worst made it 7.6 times as long.
+  It is not only the start of a flood: beside a flood of one table, the others' median stayed at 51 to 93 ms for 10 s, where their p99 had been 52.
+  That flood got 10,000 writes a second, which is about what the pacer's least allowance of 192 writes for each node lets through. So that floor is the next thing to try. Lowering it could starve an honest gateway on an uneven store.
