@@ -52,6 +52,7 @@ func (f *fake) start(t *testing.T) []Node {
 	handle("/v1/tables/{table}", func(w http.ResponseWriter, _ *http.Request, _ []byte) {
 		fmt.Fprintf(w, `{"version": %d}`, len(f.versions))
 	})
+	handle("GET /v1/tables", func(w http.ResponseWriter, _ *http.Request, _ []byte) { fmt.Fprint(w, `{"tables": []}`) })
 	handle("POST /v1/tables/{table}/rows", f.write)
 	mux.HandleFunc("GET /v1/tables/{table}/rows", func(w http.ResponseWriter, r *http.Request) {
 		if r.FormValue("follow") != "" {
