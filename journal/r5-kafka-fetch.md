@@ -50,6 +50,7 @@ franz-go asks for leaders at most every 5 s, so it has also taken 4.7 s after a 
 - **A batch was told too low an offset** if an engine's append came before it in the same version, since the holder did not count that one's parts. The first mixed history held, and the next two found it.
 - **kafka-go read the same records for ever.** After an answer that has only an empty batch, as one does behind a reject, it goes back to the start. Clients that fetch at version 10 now get no such batch.
 - **Spark stopped at a jump.** A partition then started after the jump, and so beyond Spark's position. It now starts before it, and Spark goes on.
+- **A partition that was behind got nothing while its node served others at the head.** The keyed history found it (`SEED=10214 FAULTS=rollbacks`). A search for a chunk gave up after 64, in the order of their ends, and the long chunk for the late partition ended after all the short ones of the head. So every look began it again: 27 MB for one record in the test that now covers it, with no answer. In the history the node's other partitions crawled at 25 offsets a second, which fits their waiting for those copies. The guesses of a shrunken span and a missed wake-up were wrong. The search now has no bound, and passes over the chunks of 10 s at worst. That was not timed.
 - Finding a partition's next record hashed the names of recent writes again for every fetch, under the lock: 4.6% of a node's CPU beside 20 groups. A view now lists each partition's writes. That was not timed alone.
 - Catching up waited for the store, with the cores mostly idle. On a busy machine, in one run each, four chunks at once gave 808,000 rows a second, and eight gave 1,232,000.
 

@@ -426,6 +426,10 @@ func TestAFramedRecordWaitsForTheRegistryAndComesBackInItsFrame(t *testing.T) {
 	})
 }
 
+func (s site) encodedBytes() float64 {
+	return s.Metric("node-1", `turntable_kafka_encoded_bytes_total{at="head"}`) + s.Metric("node-1", `turntable_kafka_encoded_bytes_total{at="behind"}`)
+}
+
 func TestConsumersAtTheHeadShareTheirReads(t *testing.T) {
 	const consumers, writes = 20, 50
 	s := start(t, 1)
@@ -442,9 +446,26 @@ func TestConsumersAtTheHeadShareTheirReads(t *testing.T) {
 		s.call("POST", "/v1/tables/t/rows", strings.Repeat("{\"n\":1234567890}\n", 100))
 	}
 	reading.Wait()
-	encoded := s.Metric("node-1", `turntable_kafka_encoded_bytes_total{at="head"}`) + s.Metric("node-1", `turntable_kafka_encoded_bytes_total{at="behind"}`)
+	encoded := s.encodedBytes()
 	if sent := s.Metric("node-1", "turntable_kafka_fetched_bytes_total"); encoded == 0 || encoded > sent/4 {
 		t.Errorf("%v bytes were encoded for %v that were sent", encoded, sent)
+	}
+}
+
+// Each write leaves a small chunk without the late partition, and they all end before the one that is made for it.
+func TestAPartitionThatIsBehindIsEncodedOnceWhileAnotherIsReadAtTheHead(t *testing.T) {
+	s := start(t, 1)
+	c, late := s.connect(0), batch(-1, 0, 0, 0)
+	late.Partition = 1
+	c.send(late).expect(ok)
+	for n := int64(1); n <= 100; n++ {
+		c.send(batch(-1, 0, 0, int(n))).expect(ok)
+		c.expectLog("t", n, n, n)
+	}
+	small := s.encodedBytes()
+	got, _, _, err := c.fetchOnce("t", 1, 0, 1<<20)
+	if more := s.encodedBytes() - small; err != nil || len(got) != 1 || more > small {
+		t.Errorf("it got %v and %v, for which %v bytes were encoded, after %v for all the other records", got, err, more, small)
 	}
 }
 

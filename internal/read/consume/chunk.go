@@ -27,8 +27,6 @@ const (
 	askedFor = 5 * time.Second
 	// buildWait bounds the making of one.
 	buildWait = time.Minute
-	// maxOverlaps is how many chunks of other partitions a search for one passes over.
-	maxOverlaps = 64
 )
 
 // chunk is some partitions' records between two positions, as Kafka's record batches.
@@ -60,10 +58,9 @@ func (c *chunk) mayHave(r *table.Removal) bool {
 
 func (all *Logs) chunkBytes() int64 { return min(all.config.Bytes/chunkShare, maxChunkBytes) }
 
-// later returns the first few chunks that end above a position.
+// later returns the chunks that end above a position. The one that has it may be the last, after many short ones of other partitions.
 func (l *log) later(position int64) []*chunk {
-	i := sort.Search(len(l.chunks), func(i int) bool { return l.chunks[i].to > position })
-	return l.chunks[i:min(i+maxOverlaps, len(l.chunks))]
+	return l.chunks[sort.Search(len(l.chunks), func(i int) bool { return l.chunks[i].to > position }):]
 }
 
 // find returns the chunk that has a partition's position, or nil.
