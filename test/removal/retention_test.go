@@ -60,6 +60,7 @@ func TestATableAtSteadyLoadStaysLevel(t *testing.T) {
 	// Each epoch brings the same writes, so that a slow machine changes no figure.
 	type level struct{ storeBytes, objects, catalogBytes, listed int64 }
 	var peaks [3]level
+	var stored [len(peaks)]int64 // The bytes are summed, since their peak depends on whether a sample meets a rewrite.
 	first := s.snapshot().Epoch
 	for n := range table.Epoch(len(peaks) * window) {
 		for s.snapshot().Epoch < first+n {
@@ -80,12 +81,16 @@ func TestATableAtSteadyLoadStaysLevel(t *testing.T) {
 			now.catalogBytes += int64(len(kv.Key) + len(kv.Value))
 		}
 		now.listed = int64(len(slices.Collect(s.manifest().Objects())))
+		stored[n/window] += now.storeBytes
 		p := &peaks[n/window]
 		*p = level{max(p.storeBytes, now.storeBytes), max(p.objects, now.objects), max(p.catalogBytes, now.catalogBytes), max(p.listed, now.listed)}
 	}
 	t.Logf("peaks in each %d epochs: %+v", window, peaks)
 	// Without retention the third would be half as much again as the second.
-	if a, b := peaks[1], peaks[2]; b.storeBytes > a.storeBytes*5/4 || b.objects > a.objects*3/2 || b.catalogBytes > 2*a.catalogBytes || b.listed > 2*a.listed {
+	if stored[2] > stored[1]*5/4 {
+		t.Errorf("the table's bytes grew %.2f times, on average", float64(stored[2])/float64(stored[1]))
+	}
+	if a, b := peaks[1], peaks[2]; b.storeBytes > a.storeBytes*3/2 || b.objects > a.objects*3/2 || b.catalogBytes > 2*a.catalogBytes || b.listed > 2*a.listed {
 		t.Errorf("the table grew from %+v to %+v", a, b)
 	}
 
