@@ -116,3 +116,21 @@ func BenchmarkContest(b *testing.B) {
 		must(b, err)
 	}
 }
+
+// That happens when two nodes settle a table at once.
+func TestASettlementMayHaveGravesAndNoRows(t *testing.T) {
+	schema, err := table.Schema{{Name: "k", Type: table.Type{Primitive: table.String}, Required: true}}.WithKey([]string{"k"}, "")
+	must(t, err)
+	w, secret := newWorld(schema, scan.Config{}), table.NewGraveSecret()
+	w.write(t, `{"k":"a"}`+"\n")
+	graves := secret.Run([]table.Grave{secret.Grave([]byte("b"), 1, 1)})
+	file := table.File{Object: w.newKey(), Length: int64(len(graves)), Checksum: table.Checksum(graves)}
+	must(t, w.Put(t.Context(), file.Object, graves))
+	w.land(t, table.Record{Kind: table.Delete, Writes: []table.Write{{File: file}}, Change: table.Change{Kind: table.Delete, Removal: &table.Removal{
+		Large: true, SettledBelow: 1, SettledThrough: 1, GravesSize: file.Length,
+	}}})
+	removals, err := w.Removals(t.Context(), w.snap.ID, w.snap.Tail)
+	if must(t, err); len(removals) != 1 || !removals[0].Rows.IsEmpty() || removals[0].Graves.Len() != 1 {
+		t.Errorf("got %+v, want one grave and no rows", removals)
+	}
+}

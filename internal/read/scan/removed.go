@@ -53,7 +53,7 @@ func (s *Scanner) largeRemoval(ctx context.Context, id table.ID, r *table.Record
 		if err != nil {
 			return table.RowSet{}, err
 		}
-		ids, err := table.ParseRowSet(data[0])
+		ids, err := table.ParseRowSet(data[0][:max(w.File.Length-r.Change.Removal.GravesSize, 0)])
 		return ids.Without(except), err
 	})
 }
