@@ -35,4 +35,5 @@ With both changes and one node, no depot timed out in the flood. With three node
 - Without TLS there are no handshakes, and only the earlier refusals help.
 - **A greedy client still slows the others.** In runs of 6 s on a crowded machine, 14 of the 37 kinds in `test/neighbours` more than doubled the others' p99, and the worst made it 7.6 times as long.
   It is not only the start of a flood: beside a flood of one table, the others' median stayed at 51 to 93 ms for 10 s, where their p99 had been 52.
-  That flood got 10,000 writes a second, which is about what the pacer's least allowance of 192 writes for each node lets through. So that floor is the next thing to try. Lowering it could starve an honest gateway on an uneven store.
+  That flood got 10,000 writes a second, which is about what the pacer's least allowance of 192 writes for each node lets through.
+  An eighth of that floor, with 1.2 times the usual wait tolerated, failed two tests of the pacer: a client that slows no one lost a fifth of its rate. It was left out, and not timed on real nodes.
