@@ -47,7 +47,7 @@ def publish(cluster: Cluster, name: str) -> Any:
 
 
 def last_look(client: Client, name: str) -> None:
-    assert wait_until(lambda: client.read(name, timeout=30)["status"] == 200, 30, 1)
+    expect(wait_until(lambda: client.read(name, timeout=30)["status"] == 200, 30, 1), f"{name} cannot be read after the last fault")
     assert wait_until(lambda: client.ask("history", "GET", f"/v1/tables/{name}/versions?offsets=true", about={"name": name}, timeout=30)["status"] == 200, 30, 1)
 
 

@@ -18,6 +18,7 @@ from _mixed_clients import (
     now,
     stamp,
 )
+from _mixed_consumers import consumer
 
 BUSY = PLAIN, DELETING, DELETING, EXPIRING
 KAFKA_COLUMNS = "_turntable_key,_turntable_headers,_turntable_timestamp,_turntable_partition"
@@ -109,4 +110,4 @@ def busy_crews() -> list[list[tuple[Any, ...]]]:
     return [[(f"repeater{crew}-{n}", repeater) for n in range(5)] + [(f"steady{crew}", http.steady_writer), (f"unnamed{crew}", http.unnamed_writer)] for crew in range(3)] + [
         [(f"deleter{n}", http.deleter) for n in range(3)] + [("historian", http.historian), ("gateway", http.gateway)],
         [("reader", http.reader, "node-1")] + [(f"follower-{name}", http.follower, name) for name in (PLAIN, DELETING)],
-        [("librdkafka0", kafka_producer), ("go", go_writer)]]
+        [("librdkafka0", kafka_producer), ("go", go_writer)], [("consumer0", consumer, (PLAIN, DELETING, EXPIRING), 1000)]]

@@ -65,7 +65,7 @@ class Offsets:
 
     def before_upgrade(self, ack):
         """Until an upgrade has finished, a record may be told another offset than consumers will get. The first other fault follows that at once."""
-        return self.start.get("upgrades") and all(ack["begin"] < fault["begin"] for fault in self.events["fault"] if fault["kind"] != "upgrade")
+        return self.start.get("upgrades") and all(ack["end"] < fault["begin"] for fault in self.events["fault"] if fault["kind"] != "upgrade")
 
     def told_offsets(self):
         """Gives each of Kafka's acknowledgments the version that has its offset. One that is in no batch of its partition gets a version that no table has."""
