@@ -5,4 +5,4 @@ The judge took those large offsets for the last release's, which spell a version
 
 `mixed-history-repeats` could not be played, since the judge now demands a consumer and it had none. It has one now. No fault, limit or seed has changed in either.
 
-Not yet checked by someone who did not write the change.
+Checked by someone who did not write the change: as strict. Such a record is now judged like any later one.
