@@ -9,4 +9,4 @@ Checked by someone who did not write the change: **as strict in what P147 promis
 
 - The judge still demands every change. If the last fault ends before the load does, the deadline is the same. Otherwise it is later by just the overrun.
 - The old deadline was wrong: 3 s is less than the members' 6 s session, and no document promises it. The new test still caught a real stall, with seed 10214.
-- Neither form demands progress between faults. In the failed run with seed 10211 the group got nothing after the first fault began, though there were five pauses of 2 to 5 s. That record can't show that it would have recovered. In the run after the change it had all 6 s after the last fault.
+- Neither form demands progress between faults. In the failed run with seed 10211 the group got nothing after the first fault began, though there were five pauses of 2 to 5 s. That record can't show that it would have recovered. In the run after the change it had every change within 7 s of the last fault.
