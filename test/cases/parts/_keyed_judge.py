@@ -180,11 +180,12 @@ class Judge:
         """Only the last metadata files stay, but the files of their snapshots must."""
         newest: dict[str, int] = {}
         for load in self.events["published"]:
-            if load["name"] in newest and not self.events["start"][0]["erases"]:
+            on_wrong_disk = any(fault["kind"].startswith(("old store", "empty store")) and fault["begin"] < load["end"] and load["begin"] < fault["end"] for fault in self.events["fault"])
+            if load["name"] in newest and not on_wrong_disk and not self.events["start"][0]["erases"]:
                 self.check("P150 published-file-gone", "FileNotFound" in load.get("error", "") and (load["newest"] or "metadata.json" not in load["error"]), load)
             if "error" not in load:
                 self.check("P150 published-wrong-rows", difference(load["rows"], self.tables[load["name"]].state(load["version"], [])), load)
-                if load["newest"]:
+                if load["newest"] and not on_wrong_disk:
                     self.check("P150 hint-went-back", load["version"] < newest.get(load["name"], 0) and newest[load["name"]], load)
                     newest[load["name"]] = load["version"]
 
