@@ -427,6 +427,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A lost manifest's deletes are taken from whatever else names them](r5-deletes-of-a-lost-manifest.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)
 - [An etcd user that is not root](r5-etcd-without-root.md)
+- [The check of keyed tables, consumers and publishing](r5-fourth-check.md)
 - [The queue goes by measured use, and the simulator costs less](r5-headroom-in-the-queue.md)
 - [Hedging at a light load, at a high one, and on a quick store](r5-hedging.md)
 - [Each history of the catalog has an id](r5-histories.md)
