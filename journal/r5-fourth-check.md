@@ -20,7 +20,7 @@ Its judge takes only the order of landing from the history, and works out each v
 | 3 | PyIceberg **read a published table of 626 rows as empty.** It asks for the hint's size and then for that many bytes, so as 9 became 10 it read 1. | keyed 10211, and `a-longer-hint-leads-an-engine-to-the-first-snapshot` | Fixed in `df17a2ca`. |
 | 4 | A group **did not catch up in the 52 s after the last fault.** Some partitions advanced by 25 offsets a second, and two got nothing. | keyed 10214 | Fixed in `82c47eef`: a search for a chunk gave up too early. |
 | 5 | **A keyed table answered 503 for good,** through two restores, and its checkpoints stopped. A settlement with graves but no rows could not be parsed. We infer that two owners had settled at once. | keyed 10215 | Fixed in `c99051c7`, with `TestASettlementMayHaveGravesAndNoRows`. |
-| 6 | After a rollback and a restore, `verify` said that **one name had landed in two versions** of a keyed table. Neither was a client's, and every answer was right. | keyed 10215, at `2331bcb5` | **Open.** |
+| 6 | After a rollback and a restore, `verify` said that **one name had landed in two versions** of a keyed table. Neither was a client's, and every answer was right. | keyed 10215, at `2331bcb5` | **Open.** From the code: a restore's replay gives a checkpoint a new base, so it does not look its name up, and lands it again. |
 
 Smaller things:
 
