@@ -123,3 +123,8 @@ No node sleeps through the simulator's rollback, and the groups' heads keep thei
 | full store | `TestAFullStoreKeepsWhatAnUnloggedWriteNeeds`; the case `a-full-store-loses-what-a-replay-needs` |
 | the second reading | the case `a-move-of-packs-skips-the-replay`, `TestACheckpointOfUnstampedVersionsStaysOutOfTheLanes`, `TestARestoresReplayForgetsTheKeysThatAReplayedCheckpointHasForgotten` |
 | old keys | `TestAWriteIsNotRefusedForAKeyThatMayBeForgottenWhileItCanLand` |
+
+## A restore landed a checkpoint twice
+
+After a keyed history (seed 10215), `verify` found one name in two versions, both checkpoints. The judge skips a checkpoint's lookup, since its base shows whether it has landed. But a restore's replay rewrites the base.
+So that replay now looks the name up first (`TestAReplayDoesNotLandACheckpointWhoseNameIsArchived`). Excusing checkpoints in `verify` would only have hidden it. No row was wrong.

@@ -5,4 +5,4 @@ Such a reader asks no node, so nothing can refuse it, and [the guarantees](../..
 
 Those two demands now leave out the reads that overlap such a fault. Their rows must still be those of their version. No fault, load or seed has changed, and both records were judged again, not played again.
 
-Not yet checked by someone who did not write the change.
+Checked by someone who did not write the change: as strict wherever the store is the right one, which is all that is promised.

@@ -67,7 +67,7 @@ func newWorld(t testing.TB) *world {
 	must(t, json.Unmarshal([]byte(load.Schema), &create))
 	w := &world{objects: new(store.Memory), limits: maintain.DefaultLimits, settings: map[string][]byte{}}
 	w.snap = table.Snapshot{ID: scans, Epoch: 1, Root: table.NewRoot(name, create.Columns)}
-	w.limits.FileBytes, w.limits.PartWrites, w.limits.Parts, w.limits.TailWrites = 1, 1, 256, 1
+	w.limits.FileBytes, w.limits.PartWrites, w.limits.LongPartWrites, w.limits.Parts, w.limits.TailWrites = 1, 1, 1, 256, 1
 	return w
 }
 

@@ -60,3 +60,22 @@ func TestARestoresReplayForgetsTheKeysThatAReplayedCheckpointHasForgotten(t *tes
 		}
 	}
 }
+
+func TestAReplayDoesNotLandACheckpointWhoseNameIsArchived(t *testing.T) {
+	r := newRig(t, Shared)
+	checkpoint := r.write(scans, changing(table.Change{Kind: table.Checkpoint, Manifest: "landed before", Through: 1}))
+	pointer := convoyOf(5, 1, checkpoint)
+	pointer.Pointer, pointer.Entries[0] = true, checkpoint.Point(1)
+	r.store(scans, archivedRoot(1), appended(r.write(scans).Write))
+	archived := func(table.Root) (table.OlderNames, LookupFunc, error) {
+		return agedNames{}, func(table.Name) (table.Landing, error) {
+			return table.Landing{Version: 1, Attempt: checkpoint.Write.Attempt}, nil
+		}, nil
+	}
+	for _, restoring := range []bool{false, true} {
+		replay := Replay{Table: new(r.stored[scans]), Convoys: []table.Convoy{pointer}, Names: archived, Restoring: restoring}
+		if versions, err := replay.Versions(); err != nil || len(versions) != 0 {
+			t.Errorf("with Restoring %v, it makes %d versions: %v", restoring, len(versions), err)
+		}
+	}
+}

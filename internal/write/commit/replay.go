@@ -113,6 +113,10 @@ func (r Replay) judge(t *tableCopy, entries []Entry, lookup LookupFunc) (version
 		w := &waiting{Entry: e}
 		if v.change = e.Change; r.Restoring && e.Change.Kind == table.Checkpoint {
 			w.Change.Base, w.Change.Through = t.root.Manifest, t.root.Through
+			// The base can then no longer show that it has landed. An index that can't be read must not stop it: it may be the repair.
+			if t.index.older.MayHold(e.Write.Name) {
+				w.own.found, _ = lookup(e.Write.Name)
+			}
 		}
 		verdict := j.ruleAfter(names, w)
 		for ; verdict.action == lookUp; verdict = j.rule(w) {
