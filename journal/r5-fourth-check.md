@@ -1,7 +1,7 @@
 # The check of keyed tables, consumers and publishing
 
 Someone who wrote none of them listed [the new promises](../test/independent/promises.md), P141 to P157, and checked them and P138 to P140 under faults.
-No acknowledged write or committed offset was lost, and no write was doubled or moved. **The check found six bugs:** three wrong answers, a table that could no longer be read, a stall, and a table that `verify` calls damaged. The last is open.
+No acknowledged write or committed offset was lost, and no write was doubled or moved. **The check found six bugs:** three wrong answers, a table that could no longer be read, a stall, and a table that `verify` calls damaged. All are fixed.
 
 The runs shared a machine whose load average was 20 to 290, so their waits say little.
 
@@ -20,7 +20,7 @@ Its judge takes only the order of landing from the history, and works out each v
 | 3 | PyIceberg **read a published table of 626 rows as empty.** It asks for the hint's size and then for that many bytes, so as 9 became 10 it read 1. | keyed 10211, and `a-longer-hint-leads-an-engine-to-the-first-snapshot` | Fixed in `df17a2ca`. |
 | 4 | A group **did not catch up in the 52 s after the last fault.** Some partitions advanced by 25 offsets a second, and two got nothing. | keyed 10214 | Fixed in `82c47eef`: a search for a chunk gave up too early. |
 | 5 | **A keyed table answered 503 for good,** through two restores, and its checkpoints stopped. A settlement with graves but no rows could not be parsed. We infer that two owners had settled at once. | keyed 10215 | Fixed in `c99051c7`, with `TestASettlementMayHaveGravesAndNoRows`. |
-| 6 | After a rollback and a restore, `verify` said that **one name had landed in two versions** of a keyed table. Neither was a client's, and every answer was right. | keyed 10215, at `2331bcb5` | **Open.** From the code: a restore's replay gives a checkpoint a new base, so it does not look its name up, and lands it again. |
+| 6 | After a rollback and a restore, `verify` said that **one name had landed in two versions** of a keyed table. Neither was a client's, and every answer was right. | keyed 10215, at `2331bcb5` | Fixed in `21b45d2b`: [a restore had landed a checkpoint twice](r5-replay-and-damage.md#a-restore-landed-a-checkpoint-twice). |
 
 Smaller things:
 
@@ -52,6 +52,11 @@ A plus marks a trial merge of main with work that had yet to land. A seed does n
 | `2331bcb5` | keyed 10214 (rollbacks) and 10216 (disks) | **Both failed,** by [the judge's mistake](changed-tests/a-static-engine-reads-the-wrong-disk.md). Their records hold with the mended one. |
 
 Some runs also met known issues: an engine's delete beside an update, and kafka-python's sleep after a restore.
+
+## After the last fixes
+
+Seven histories were played at `21b45d2b`, once each, and all held: keyed 10215 (replays, erasure), 10217 (rollbacks), 10218 (replays, more groups) and 10219 (five nodes),
+`replays` 10119 (more groups), `lost-catalogs` 10120 and `shared-turns` 10121. Bugs 4 to 6 had each shown in only one run, so their fixes rest more on their own tests than on these.
 
 ## The check's own mistakes
 
