@@ -5,7 +5,8 @@ With `--accept-loss` it left out 84 acknowledged versions. The store had lost no
 
 **The cause.** [Records by column](r5-catalog-load.md) gave a record two stored forms. The version log copies the catalog's, and a saved tail, which follows every replay, has the plain one.
 A restore took two copies that differed in their bytes for a fork, and trusted neither. That run's store is gone, so the link to it is by reading: the first lost version followed a stall, and so had many writes.
-`TestTwoEncodingsOfOneRecordAreNoFork` shows the fault itself. No release has it.
+`TestTwoEncodingsOfOneRecordAreNoFork` shows the fault itself. On real processes, `TestGroupsAreRaisedUnderLoadBesideAKillAPauseAndALostCatalog` failed with such holes
+in 10 runs of 12 on a build from before the fix, and in none of 12 after it. No release has the fault.
 
 | option | verdict |
 | --- | --- |
