@@ -63,3 +63,14 @@ franz-go asks for leaders at most every 5 s, so it has also taken 4.7 s after a 
 - A deleted topic's shift is forgotten with the topic, once 10,000 others need the room.
 - If a column is renamed and a new one takes its name, an older framed record gets the new column's null for that field.
 - Consumers of hundreds of busy tables on one node, and the peak day, were not measured.
+
+## With and without consumers, in turn
+
+One build ran `bench --plain-rate 0 --nodes 3 --node-cores 4 --cloud --store-profile s3 --warmup 6s --duration 60s` alternately without and with `--consumers 20`. Each run has one slow moment of the store, and every check held.
+
+| p99 in ms | without | with 20 groups | target |
+| --- | --- | --- | --- |
+| from a write's start to its consumer | | 109, 126, 110 | 150: met |
+| writers | 100.4, 100.0, 99.5 | 99.3, **110.4**, 99.6 | a tenth more: just missed in one run |
+
+In the run that missed, the machine waited 31 s for its host's CPUs, against 2 s at most in the others. The groups double the nodes' CPU, from 0.5 ms a write to 1.05.

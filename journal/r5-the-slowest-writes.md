@@ -85,3 +85,8 @@ We did not run the builds just before and after them alternately. Two things got
 - **One uploader at 10×, with a share of four,** is 5 ms quicker in the model, and one run had 145. It needs a link of 140 MB/s.
 - **A backend commit every 30 ms,** with no audit and few collections, had 141 at 10× in one run. We did not get to measure it alone.
 - **A link that all uploaders share can stay full after a slow moment.** In the model at 10× and 70 MiB/s, origins then send each write to several uploaders, and p99 is 5 s, before these changes and after. At 90 MiB/s it went from 207 ms to 142.
+
+## Before and after, at 10×
+
+`e2136dd8` and `2051d84b` ran alternately for 60 s each. Between them lie these changes, and those to [the catalog](r5-catalog-load.md) and [the holder](r5-hot-table.md).
+Their p99 was 4,608, 605 and 177 ms before, and 545, 377 and 156 after. The host starved the first two pairs, which waited 290 to 680 s for its CPUs. So only one pair counts, and **that does not prove a gain.**
