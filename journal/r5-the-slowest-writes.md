@@ -90,3 +90,11 @@ We did not run the builds just before and after them alternately. Two things got
 
 `e2136dd8` and `2051d84b` ran alternately for 60 s each. Between them lie these changes, and those to [the catalog](r5-catalog-load.md) and [the holder](r5-hot-table.md).
 Their p99 was 4,608, 605 and 177 ms before, and 545, 377 and 156 after. The host starved the first two pairs, which waited 290 to 680 s for its CPUs. So only one pair counts, and **that does not prove a gain.**
+
+The same two builds ran alternately at 1× on 48 nodes with `--faults kill,pause,pause:uploader --fault-length 8s`, on a quiet host. Every promise held, and no stall has grown.
+
+| other writers' longest stall, ms | before | after |
+| --- | --- | --- |
+| the holder is killed | 264, 182, 193 | 183, 177, 180 |
+| the holder is paused | 771, 812, 747 | 750, 770, 715 |
+| the uploader is paused | 413, 427, 387 | 409, 396, 418 |
