@@ -56,7 +56,7 @@ franz-go asks for leaders at most every 5 s, so it has also taken 4.7 s after a 
 
 ## Known limits
 
-- The one mixed history that was run with an upgrade failed. After a rollback, a replay passed over 84 acknowledged versions of one table. HTTP writes were hit too, and the cause was not found here.
+- The one mixed history that was run with an upgrade failed, through [a fault of the restore](r5-two-encodings.md) that is fixed.
 - The history is read to place each row, which was a sixth of the CPU of catching up.
 - A checkpoint reads only the last 4,096 versions that it trims. A consumer of a partition that had no record in those, and has had one since, may be told `OFFSET_OUT_OF_RANGE` needlessly.
 - Deleted rows that follow expired ones at the start of a table count as expired.
