@@ -42,11 +42,14 @@ def case():
     c.down()
     restore(c.directory / "backup")
 
-    signed = set(keys(c, "settings/"))
+    def signers():
+        return {key.rsplit("-", 1)[1].split(".")[0] for key in keys(c, "settings/")}
+
+    former = signers()
     c.down()
     change_secret("1")
     c.up()
-    assert wait_until(lambda: not signed & set(keys(c, "settings/")), 30)
+    assert wait_until(lambda: not former & signers(), 30)
     c.down()
     restore()
 
