@@ -40,6 +40,11 @@ type endpoint struct {
 	answered atomic.Pointer[time.Time]
 }
 
+func (e *endpoint) answeredWithin(d time.Duration) bool {
+	answered := e.answered.Load()
+	return answered != nil && time.Since(*answered) < d
+}
+
 // reign is the time of one leader, as far as surveys have seen.
 //
 // A follower passes a call on to the leader that it knows, and if that one has died never
@@ -258,7 +263,11 @@ func (r *router) survey(ctx context.Context) bool {
 		go r.canvass(ctx, e, reports, over)
 	}
 	was := r.current()
+	// A member that has just answered keeps the calls until it, a leader or a later term is heard of.
+	// A follower that happens to report first must not get them.
+	awaited := was.answeredWithin(r.lateAfter())
 	var chosen sighting
+	best := was
 	following := map[*endpoint]uint64{}
 	for unheard := len(r.all); unheard > 0; {
 		got := <-reports
@@ -266,19 +275,20 @@ func (r *router) survey(ctx context.Context) bool {
 		if got.first {
 			unheard--
 		}
-		if got.err != nil {
-			if e.silent.IsZero() {
-				e.silent = time.Now()
+		if got.err == nil {
+			e.silent = time.Time{}
+			if following[e] = got.seen.term; got.seen.best {
+				delete(following, e)
 			}
-			continue
+			if got.seen.rank() > chosen.rank() {
+				best, chosen = e, got.seen
+			}
+		} else if e.silent.IsZero() {
+			e.silent = time.Now()
 		}
-		e.silent = time.Time{}
-		if following[e] = got.seen.term; got.seen.best {
-			delete(following, e)
-		}
-		if got.seen.rank() > chosen.rank() {
-			chosen = got.seen
-			r.chosen.Store(e)
+		awaited = awaited && e != was
+		if !awaited || chosen.best || chosen.term > r.term.Load() {
+			r.chosen.Store(best)
 		}
 		if chosen.best && chosen.term > r.reign.Load().term {
 			r.crown(chosen.term)
@@ -288,8 +298,7 @@ func (r *router) survey(ctx context.Context) bool {
 	for i, e := range r.all {
 		// Closing the connection that we have left also ends the calls that hang on it.
 		left := e == was && e != r.current()
-		answered := e.answered.Load()
-		onlySlow := answered != nil && time.Since(*answered) < r.pace.patience()
+		onlySlow := e.answeredWithin(r.pace.patience())
 		if due := left || time.Since(e.silent) >= redialAfter; due && !e.silent.IsZero() && !onlySlow {
 			if fresh, err := r.dial(e.url); err == nil {
 				r.all[i] = fresh

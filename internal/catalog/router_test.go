@@ -70,3 +70,39 @@ func TestACallThatALostLeaderTookWithItEndsWhenTheNextIsFound(t *testing.T) {
 		t.Fatal("the call outlived its leader")
 	}
 }
+
+// tardy is a member that is slow to say who leads.
+type tardy struct {
+	counter
+	asked atomic.Int64
+}
+
+func (m *tardy) Status(ctx context.Context, r *pb.StatusRequest) (*pb.StatusResponse, error) {
+	m.asked.Add(1)
+	time.Sleep(surveyTimeout / 40)
+	return m.counter.Status(ctx, r)
+}
+
+func TestCallsStayWithTheLeaderWhileASurveyWaitsForIt(t *testing.T) {
+	leader, follower := &tardy{counter: counter{id: 1}}, &counter{id: 2}
+	c, err := Open(Config{Endpoints: []string{serve(t, leader), serve(t, follower)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	const surveys = 8
+	strayed := map[int64]bool{}
+	for leader.asked.Load() <= surveys {
+		c.router.reconsider()
+		if _, err := c.do(t.Context(), get(epochKey)); err != nil {
+			t.Fatal(err)
+		}
+		if follower.calls.Swap(0) > 0 {
+			strayed[leader.asked.Load()] = true
+		}
+	}
+	// The first survey knows of no leader, and a stalled machine makes one look silent.
+	if len(strayed) > surveys/2 {
+		t.Errorf("calls went to the follower during %d of %d surveys", len(strayed), surveys)
+	}
+}
