@@ -414,6 +414,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A million tokens](r5-a-million-tokens.md)
 - [Slack for a silent zone that has the catalog's leader](r5-a-silent-zone-with-the-leader.md)
 - [The fixes for wrong answers were tried as a user could break them](r5-attack-on-right-answers.md)
+- [Calls left the catalog's leader during a survey](r5-calls-strayed-during-surveys.md)
 - [What the catalog pays for](r5-catalog-load.md)
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
 - [Cloud keys, and Amazon's kinds of bucket](r5-cloud-keys-and-buckets.md)
@@ -466,6 +467,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Can a write that got 503 land?](r5-refused-and-landed.md)
 - [A new holder gets the last convoys again](r5-relaying-again.md)
 - [What a replay does about damage, a full store and old keys](r5-replay-and-damage.md)
+- [Requests that wait had no bound](r5-requests-under-way.md)
 - [A request that could be for either of two tables is refused](r5-requests-without-a-generation.md)
 - [A restore records from which version each table went on](r5-restore-ancestry.md)
 - [A restore dates its evidence, and asks for the time that it can't know](r5-restore-dates-its-evidence.md)

@@ -171,6 +171,7 @@ type handler struct {
 	json                  *limit.Limit // see json.go
 	lists                 *limit.Limit // see list.go
 	bundles               *limit.Limit // see writes.go
+	underWay              *limit.Limit // see underway.go
 	tails                 limit.Fresh[string, table.Snapshot]
 	hasRejects            limit.Fresh[table.ID, bool] // see repeats.go
 	counts                limit.Fresh[tableVersion, versionCounts]
@@ -199,6 +200,7 @@ func newHandler(c Config) *handler {
 		pages:    admission.Places("requests for metrics or pages", 1),
 		json:     limit.New(jsonBytes, 0, errTooMuchJSON).SetSize(jsonBytes, spareJSONBytes),
 		bundles:  limit.New(bundleBytes, 0, errTooManyBundles).SetSize(tuning.Grown[int64](bundleBytes), bundleBytes/8),
+		underWay: newUnderWay(),
 		problems: metric.Counters(c.Registerer, "turntable_http_problems_total", "Requests answered with an error, by the error's code.", "code"),
 	}
 	h.followers = follow.New(follow.Config{

@@ -240,6 +240,13 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 	if err := checkUnderstood(r, rt); err != nil {
 		return err
 	}
+	if !hasOwnLimit(r, rt) {
+		hold := &limit.Hold{Client: clientOf(r)}
+		if err := h.underWay.Resize(hold, 1); err != nil {
+			return err
+		}
+		defer func() { _ = h.underWay.Resize(hold, 0) }() // which cannot fail
+	}
 	ctx, err := started(r.Context(), w, r)
 	if err != nil {
 		return err
