@@ -10,6 +10,7 @@ import local
 import polars
 import pytest
 import writers
+from proxy import Proxy
 from test_statements import cluster_with
 
 pytestmark = pytest.mark.xdist_group("keyed_tables")
@@ -80,6 +81,41 @@ def test_an_update_of_a_row_that_has_been_superseded_is_refused(cluster: local.C
     with pytest.raises(Exception, match="changed or deleted"):
         writer.run("COMMIT")
     assert writers.rows_in(node, table, "n.eq.5") == [(5, 5, 50)]
+
+
+def merge_beside_a_write(cluster: local.Cluster, kind: Any, other_key: int, matched: str) -> tuple[bool, list[tuple[int, ...]]]:
+    """A depot writes key 8 after a MERGE has found that the table lacks it. Returns whether the MERGE was refused, and the rows of 5 and 8."""
+    node = cluster.node(0)
+    table = changed_table(node)
+    writers.choose(node, table, writers.SNAPSHOT)
+    unwritten = [[(8, 1, 99)]]
+
+    def write() -> None:
+        while unwritten:
+            writers.append(node, table, unwritten.pop())
+
+    with Proxy(cluster.urls[1], write) as proxy:
+        writer, refused = kind(cluster, proxy.url), False
+        if kind is writers.Spark and matched:  # It loads the table again, and commits onto that.
+            proxy.on_load = lambda: proxy.loads == 2 and write()
+        try:
+            writer.run(f"""MERGE INTO {writer.name(table)} t USING (SELECT * FROM (VALUES ({other_key}, 5, 50), (8, 1, 80)) AS s(n, lane, v)) s
+                           ON t.n = s.n {matched} WHEN NOT MATCHED THEN INSERT (n, lane, v) VALUES (s.n, s.lane, s.v)""")
+        except Exception as error:
+            if not (refused := "changed or deleted" in str(error)):
+                raise
+    return refused, writers.rows_in(node, table, "n.in.[5,8]")
+
+
+@pytest.mark.parametrize(("kind", "other_key"), [(writers.DuckDB, 5), (writers.Spark, 5), (writers.Spark, 7)])
+def test_a_merge_that_would_replace_a_write_is_refused(cluster: local.Cluster, kind: Any, other_key: int) -> None:
+    assert merge_beside_a_write(cluster, kind, other_key, "WHEN MATCHED AND t.n = 5 THEN UPDATE SET v = s.v") == (True, [(5, 5, 0), (8, 1, 99)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its commit is that of an INSERT: journal/r5-statements-on-keyed-tables.md")
+@pytest.mark.parametrize("kind", [writers.DuckDB, writers.Spark])
+def test_a_merge_that_only_inserts_replaces_no_write(cluster: local.Cluster, kind: Any) -> None:
+    assert merge_beside_a_write(cluster, kind, 7, "")[1] == [(5, 5, 0), (8, 1, 99)]
 
 
 def test_an_incremental_read_never_takes_a_removal_for_a_row(cluster: local.Cluster) -> None:

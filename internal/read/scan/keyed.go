@@ -191,22 +191,27 @@ func (s *Scanner) gravesOf(ctx context.Context, r *table.Record) (table.Graves, 
 }
 
 // showChanges makes r show the superseded rows too. That fails if any has been erased.
-func (r *Result) showChanges(ctx context.Context, q *Query) (err error) {
+func (r *Result) showChanges(ctx context.Context, q *Query) error {
 	r.selection = r.selection.OfChanges()
 	if r.Schema = r.selection.Schema(); q.WithVersion && !slices.Contains(q.Columns, table.VersionColumn) {
 		r.Schema = rows.WithVersion(r.Schema)
 	}
+	if err := r.withSuperseded(ctx, q.Partial); err != nil || r.left == 0 || r.after >= r.Version {
+		return err
+	}
+	return r.leaveOutDeleted(ctx)
+}
+
+// withSuperseded makes r read every row that has landed after r.after. Unless partial, it fails with table.ErrExpired if any has been erased.
+func (r *Result) withSuperseded(ctx context.Context, partial bool) (err error) {
 	s, src := r.scanner, &r.source
 	if r.removedBy = r.after; r.after >= r.Version {
 		return nil
 	}
-	if r.removed, err = s.Removed(ctx, &src.Snapshot, src.manifest, 0); err == nil && !q.Partial {
+	if r.removed, err = s.Removed(ctx, &src.Snapshot, src.manifest, 0); err == nil && !partial {
 		err = s.checkNoGap(ctx, src, r.after, r.removed)
 	}
-	if err != nil || r.left == 0 {
-		return err
-	}
-	return r.leaveOutDeleted(ctx)
+	return err
 }
 
 // leaveOutDeleted takes out the rows that deletes and expiries have removed, with the earlier rows of their keys.

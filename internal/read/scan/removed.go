@@ -218,6 +218,8 @@ type Found struct {
 	NextRow table.RowID
 	// Partial means that the search stopped at table.MaxRemovalBytes of ids, and more rows may match.
 	Partial bool
+	// Watch is nil unless an engine's statement removes them from a keyed table.
+	Watch *Watch
 }
 
 // checkSizeEvery is after how many matches, at least, a search packs its result and looks at its size. So

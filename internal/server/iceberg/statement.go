@@ -199,8 +199,15 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 		return err
 	}
 	merges := y.has((*snapshotMetadata).insertsUnmatched) || change.InsertsBeside(removed)
+	var read uint64
+	if hasRead := merges || !removed.IsEmpty(); hasRead && t.Root.Keyed && view != nil {
+		if read, err = y.versionRead(ctx, t, view, change); err != nil {
+			return err
+		}
+	}
 	_, err = y.cfg.Statements.Edit(ctx, remove.Edit{
 		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest, Remove: removed, Add: added,
+		Key: t.Root.Schema.Key(), Read: read, Merges: merges,
 		Authorize: func() (string, error) {
 			if merges { // This comes last, since storing the rows may take long.
 				if err := y.checkOtherMerges(ctx, t, view); err != nil {
@@ -214,6 +221,16 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 		},
 	})
 	return err
+}
+
+// versionRead returns the version of the table that a statement has read. Java's client commits onto a later one.
+func (y *try) versionRead(ctx context.Context, t *table.Snapshot, view *publication, change *rebase.Change) (_ uint64, err error) {
+	if change.Refreshes {
+		if view, err = y.targetOf(ctx, t, view, change); err != nil {
+			return 0, err
+		}
+	}
+	return view.Version, nil
 }
 
 // judge refuses a statement that may have been misled about the table's rows. Of the rows that it would remove, it returns those that are to go.

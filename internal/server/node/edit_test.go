@@ -107,18 +107,21 @@ func (s *editor) batches(first, count int64) iter.Seq2[rows.File, error] {
 	}
 }
 
-// edit sends a commit again, as an engine would, for as long as its failure is the cluster's.
 func (s *editor) edit(key string, ids table.RowSet, add iter.Seq2[rows.File, error]) (table.Receipt, error) {
+	return s.send(key, remove.Edit{Remove: ids, Add: add})
+}
+
+// send sends a commit again, as an engine would, for as long as its failure is the cluster's.
+func (s *editor) send(key string, edit remove.Edit) (table.Receipt, error) {
+	edit.Table, edit.TableName, edit.Name, edit.Digest = s.table.ID, s.table.Root.Name, table.Name{Kind: table.ByKey, Key: key}, 1
+	edit.Authorize = func() (string, error) {
+		if len(s.meanwhile) > 0 {
+			(<-s.meanwhile)()
+		}
+		return "analyst", nil
+	}
 	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
-		receipt, err := s.node.remover.Edit(s.t.Context(), remove.Edit{
-			Table: s.table.ID, TableName: scans, Name: table.Name{Kind: table.ByKey, Key: key}, Digest: 1, Remove: ids, Add: add,
-			Authorize: func() (string, error) {
-				if len(s.meanwhile) > 0 {
-					(<-s.meanwhile)()
-				}
-				return "analyst", nil
-			},
-		})
+		receipt, err := s.node.remover.Edit(s.t.Context(), edit)
 		passing := errors.Is(err, table.ErrOutcomeUnknown) || errors.Is(err, table.ErrUnavailable) && !errors.Is(err, table.ErrStale)
 		if !passing || time.Since(began) > patience {
 			return receipt, err
@@ -143,7 +146,7 @@ func numbers(from iter.Seq2[json.RawMessage, error], most int) (all []int64) {
 
 func (s *editor) expect(q client.Query, want []int64) {
 	s.t.Helper()
-	if got := numbers(s.client.Rows(s.t.Context(), scans, q), -1); !slices.Equal(got, want) {
+	if got := numbers(s.client.Rows(s.t.Context(), s.table.Root.Name, q), -1); !slices.Equal(got, want) {
 		s.t.Fatalf("%+v gives %v, want %v", q, got, want)
 	}
 }

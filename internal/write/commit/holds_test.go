@@ -96,3 +96,15 @@ func TestADeleteByConditionsSharesNoSwapWithAnEarlierUpdate(t *testing.T) {
 	r.land()
 	r.check(r.outcome(byConditions) == Outdated, "the update's new row may match")
 }
+
+func TestAnUpdateThatWatchesKeysLandsOnlyWhenItHasSearchedEveryRow(t *testing.T) {
+	r := newTenRows(t, Shared)
+	update := func(row, searchedBelow table.RowID) Entry {
+		return r.write(scans, updating(table.RowRange(row, row+1)), func(e *Entry) { e.ByConditions, e.SearchedBelow = true, searchedBelow })
+	}
+	behind, first, second := update(1, 9), update(2, 10), update(3, 10)
+	r.submit(behind, first, second)
+	r.land()
+	r.check(r.outcome(behind) == Outdated && r.outcome(first) == Landed, "row 9 may have one of its keys")
+	r.check(r.outcome(second) == Outdated, "so may the new row of an update in the same swap")
+}

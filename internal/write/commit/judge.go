@@ -296,11 +296,11 @@ func (j *judge) onRemoval(w *waiting) ruling {
 	return refuse(Outdated)
 }
 
-// onNewRows admits a removal, unless it is a delete that has not seen rows which it may have to remove:
-// any new row if it goes by conditions, and otherwise the new form of one of its own.
+// onNewRows admits a removal, unless it has not seen rows that may matter to it:
+// any new row if it goes by conditions, and for any other delete the new form of one of its own.
 func (j *judge) onNewRows(w *waiting) ruling {
 	switch asked := w.Change.Removal; {
-	case w.Change.Kind != table.Delete:
+	case w.Change.Kind != table.Delete && !w.ByConditions:
 	case w.ByConditions && w.SearchedBelow != j.head.Of(asked.Content).NextRow || j.index.removals.replaced(asked.Rows, asked.Seen):
 		return refuse(Outdated)
 	case w.ByConditions && j.updating || !asked.Rows.And(j.replacing).IsEmpty():

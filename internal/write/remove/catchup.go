@@ -35,7 +35,9 @@ func (r *Remover) closeIn(ctx context.Context, tableName string, found scan.Foun
 
 // catchUp brings a removal's rows up to the newest version. With conditions, that includes the new rows which match them.
 func (r *Remover) catchUp(ctx context.Context, tableName string, old scan.Found, where []string) (scan.Found, error) {
-	if where == nil {
+	if old.Watch != nil {
+		return r.Scanner.FindWrites(ctx, tableName, old)
+	} else if where == nil {
 		return r.Scanner.Refresh(ctx, tableName, old)
 	}
 	found, err := r.Scanner.FindNewer(ctx, tableName, old, where)
@@ -56,10 +58,20 @@ func (r *Remover) catchUp(ctx context.Context, tableName string, old scan.Found,
 // row lives on under a new id, and only the engine knows whether its statement means that one too.
 func (r *Remover) conflicts(ctx context.Context, tableName string, kind table.Kind, asked table.RowSet, left scan.Found) (bool, error) {
 	switch {
+	case missesWrite(asked, left):
+		return true, nil
 	case left.Rows.Len() == asked.Len():
 		return false, nil
 	case kind == table.Delete:
 		return r.Scanner.Replaced(ctx, left.Table, tableName, asked.Without(left.Rows))
 	}
 	return kind == table.Update, nil
+}
+
+// missesWrite reports whether a statement on a keyed table would land after a change to one of its keys that it has not read.
+func missesWrite(asked table.RowSet, left scan.Found) bool {
+	if left.Watch == nil {
+		return false
+	}
+	return left.Watch.Written || left.Rows.Len() < asked.Len()
 }

@@ -50,6 +50,12 @@ type Edit struct {
 	// next is asked for. An error from it fails the edit, and is returned as it is.
 	Add iter.Seq2[rows.File, error]
 
+	// Key is the table's table.Schema.Key. If it has one, Read is the version that the engine read,
+	// and Merges says that the edit adds rows because that version lacked their keys.
+	Key    table.Schema
+	Read   uint64
+	Merges bool
+
 	// Authorize is asked once the rows are durable, and returns the name of the token.
 	Authorize func() (by string, err error)
 }
@@ -61,6 +67,8 @@ type Edit struct {
 //     If any has been updated, it fails as an update does.
 //   - One that does both is a version of kind update. If any row that it removes is gone, it fails with
 //     table.ErrConflict, and no try at it has landed or ever will.
+//   - In a keyed table, one that removes or merges also fails so if any of its keys has been written since
+//     it was read. One that merges is of kind update there, even if it removes nothing.
 //
 // A repeat gets the first landing, even while the first try is in flight, and without reading Add if
 // that one has landed. After table.ErrOutcomeUnknown, this try may yet land. After any other error it
@@ -80,13 +88,17 @@ func (r *Remover) Edit(ctx context.Context, edit Edit) (table.Receipt, error) {
 	if receipt.Duplicate {
 		return receipt, nil
 	}
+	var watch *scan.Watch
+	if hasRead := edit.Merges || !edit.Remove.IsEmpty(); hasRead && len(edit.Key) > 0 {
+		watch = &scan.Watch{Version: edit.Read}
+	}
 	var size int64
 	if edit.Add != nil {
-		if e.Parts, size, err = r.upload(ctx, &edit, partsEpoch); err != nil {
+		if e.Parts, size, err = r.upload(ctx, &edit, watch, partsEpoch); err != nil {
 			return receipt, err
 		}
 	}
-	receipt, err = r.commitEdit(ctx, &edit, e)
+	receipt, err = r.commitEdit(ctx, &edit, watch, e)
 	if errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrNotFound) {
 		receipt, err = r.unlessLanded(&e, table.ErrStale)
 	}
@@ -99,9 +111,9 @@ func (r *Remover) Edit(ctx context.Context, edit Edit) (table.Receipt, error) {
 	return receipt, err
 }
 
-func (r *Remover) commitEdit(ctx context.Context, edit *Edit, e commit.Entry) (table.Receipt, error) {
-	found := scan.Found{Table: edit.Table, Generation: edit.Generation, Rows: edit.Remove}
-	if edit.Remove.IsEmpty() {
+func (r *Remover) commitEdit(ctx context.Context, edit *Edit, watch *scan.Watch, e commit.Entry) (table.Receipt, error) {
+	found := scan.Found{Table: edit.Table, Generation: edit.Generation, Rows: edit.Remove, Watch: watch}
+	if edit.Remove.IsEmpty() && watch == nil {
 		if _, err := edit.Authorize(); err != nil {
 			return table.Receipt{}, err
 		}
@@ -124,13 +136,18 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, e commit.Entry) (t
 	if conflict {
 		return r.unlessLanded(&e, table.ErrConflict)
 	}
+	if watch != nil {
+		if err := r.Scanner.WatchRows(ctx, edit.TableName, found); err != nil {
+			return table.Receipt{}, err
+		}
+	}
 	receipt, _, err := r.commitMarked(ctx, edit.TableName, found, nil, nil, edit.Authorize, e)
 	return receipt, err
 }
 
 // upload makes an edit's new rows durable, one batch at a time, and returns them as parts with their size.
-// They go to the main store and share no object, so no other write waits behind their bytes.
-func (r *Remover) upload(ctx context.Context, edit *Edit, epoch table.Epoch) (parts []table.Write, size int64, _ error) {
+// They go to the main store and share no object, so no other write waits behind their bytes. Their keys are added to watch, unless that is nil.
+func (r *Remover) upload(ctx context.Context, edit *Edit, watch *scan.Watch, epoch table.Epoch) (parts []table.Write, size int64, _ error) {
 	for batch, err := range edit.Add {
 		if err != nil {
 			return nil, 0, err
@@ -145,6 +162,11 @@ func (r *Remover) upload(ctx context.Context, edit *Edit, epoch table.Epoch) (pa
 		}
 		if epoch.ClosedAt(r.Writes.Epoch()) {
 			return nil, 0, errTooSlow
+		}
+		if watch != nil {
+			if err := watch.AddFile(edit.Key, batch.Bytes); err != nil {
+				return nil, 0, err
+			}
 		}
 		if err := r.Store.Put(ctx, file.Object, batch.Bytes); err != nil {
 			return nil, 0, errNotStored(err)

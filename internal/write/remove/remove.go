@@ -35,6 +35,8 @@ type Scanner interface {
 	Refresh(ctx context.Context, name string, old scan.Found) (scan.Found, error)
 	FindNewer(ctx context.Context, name string, old scan.Found, where []string) (scan.Found, error)
 	Shown(ctx context.Context, name string, old scan.Found) (scan.Found, error)
+	WatchRows(ctx context.Context, name string, found scan.Found) error
+	FindWrites(ctx context.Context, name string, old scan.Found) (scan.Found, error)
 	FindUnsettled(ctx context.Context, id table.ID, name string) (scan.Unsettled, error)
 	Replaced(ctx context.Context, id table.ID, name string, gone table.RowSet) (bool, error)
 }
@@ -221,7 +223,7 @@ func errNotStored(cause error) error {
 }
 
 // commit lands e, with a removal of those of the rows found that are still there. For an update, that must be all of them.
-// Unless where is nil, it also removes the rows that match it and have landed since.
+// Unless where is nil, it also removes the rows that match it and have landed since. With found.Watch, it lands after no write to those keys.
 func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, where []string, e commit.Entry) (table.Receipt, error) {
 	if e.Write.Name == (table.Name{}) {
 		e.Write.Name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
@@ -242,10 +244,14 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 	}
 	defer sending.Release(weight)
 	e.Table, e.Generation = found.Table, found.Generation
-	if e.ByConditions = where != nil; e.ByConditions {
+	if e.ByConditions = where != nil || found.Watch != nil; e.ByConditions {
+		asked := found.Rows
 		var err error
 		if found, err = r.closeIn(ctx, tableName, found, where); err != nil {
 			return table.Receipt{}, err
+		}
+		if missesWrite(asked, found) {
+			return r.unlessLanded(&e, table.ErrConflict)
 		}
 	}
 	for attempt := 1; ; attempt++ {
