@@ -484,6 +484,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A slow store is waited for](r5-slow-store.md)
 - [A holder that is short of CPU](r5-starved-holders.md)
 - [Very starved nodes get back into the view](r5-starved-nodes-outside.md)
+- [An engine's statement replaced a write to a keyed table](r5-statements-on-keyed-tables.md)
 - [Ten times the load: where the wait went](r5-ten-times.md)
 - [One queue for the tests](r5-test-queue.md)
 - [The slowest writes](r5-the-slowest-writes.md)
