@@ -7,6 +7,7 @@ BENCH_FLAGS ?=
 PYTEST_FLAGS := -q -p no:cacheprovider -o tmp_path_retention_policy=failed
 CI_TARGETS := lint
 
+COMMIT = $(shell git describe --always --dirty --abbrev=40 --exclude '*' 2>/dev/null)
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 # Followed by Debian packages. Targets run side by side, and apt fails beside itself.
@@ -31,7 +32,7 @@ quoted = $(foreach word,$(1),'$(word)')
 .PHONY: build test gate test-faults test-memory test-race neighbours crowd bulk lint bench clean
 
 build: ## Build bin/turntable
-	go build -o bin/turntable ./cmd/turntable
+	go build -ldflags '-X github.com/turntable-db/turntable/internal/cli.linkedCommit=$(COMMIT)' -o bin/turntable ./cmd/turntable
 
 test: ## Run the Go tests but for the long suites. JOBS chooses other jobs, and JOBS=all is what CI runs
 	@$(QUEUE) -- $(call quoted,$(patsubst all,$(ALL_JOBS),$(JOBS)))
