@@ -10,6 +10,9 @@ import (
 	"testing"
 )
 
+// These references are written by the packages that they describe.
+//go:generate go test ../../cmd/turntable ../../internal/server/httpapi -run TestTheReferenceIsUpToDate -update
+
 var (
 	repository = os.DirFS("../..")
 

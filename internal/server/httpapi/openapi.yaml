@@ -5,6 +5,8 @@ info:
   description: >-
     Append rows to tables through any node, and read them back from any other. Every node
     serves the same API. An Apache Iceberg REST catalog, which has its own description, is at /iceberg.
+    Send your token in the header `Authorization: Bearer TOKEN`. Under /v1, a misspelt parameter gets 400, since ignoring it
+    would return the wrong rows. So does a body on a DELETE.
   license: {name: Apache-2.0}
 security: [{token: []}]
 
@@ -16,11 +18,11 @@ paths:
       parameters:
         - name: dropped
           in: query
-          description: List instead the dropped tables that can still be brought back. That list has no pages.
+          description: List instead the dropped tables that can still be brought back. That list has no pages, and gives each table's generation.
           schema: {type: boolean}
         - name: after
           in: query
-          description: List only the tables whose names sort after this.
+          description: List only the tables whose names sort after this. A table that is renamed between two pages may be in both or in neither.
           schema: {type: string}
         - name: limit
           in: query
@@ -60,9 +62,9 @@ paths:
               additionalProperties: false
               properties:
                 columns: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Column"}}
-                inferred: {type: boolean, description: "Nobody has chosen these types, so `turntable load` refuses a value that one would change."}
-                key: &tableKey {type: array, maxItems: 16, items: {type: string}, description: "Required columns, for each value of which the table shows one row. A row with `_turntable_deleted` removes its key."}
-                newest_by: &newestBy {type: string, description: "The required column whose greatest value marks a key's row. Among equals, or without it, the last to land counts."}
+                inferred: {type: boolean, description: "Set by `turntable load` when it has inferred the types. It then refuses a value that such a type would change."}
+                key: &tableKey {type: array, maxItems: 16, items: {type: string}, description: "The key of a keyed table, which shows one row for each value of these required columns. A row with `_turntable_deleted` removes its key."}
+                newest_by: &newestBy {type: string, description: "In a keyed table, the row with the greatest value in this required column wins. Among equals, or without this, the last to land wins."}
       responses:
         "200": &described {$ref: "#/components/responses/Table"}
         "201": *described
@@ -86,7 +88,8 @@ paths:
       operationId: alterTable
       summary: Rename a table, or set its retention rule, its rescue column or how it is published (admin)
       description: >-
-        Give only one. A retention, rescue or publish of null turns it off. On a rename its rows, history and dedup index go with it. The right is needed on both names. 409 means that the name is taken.
+        Give only one field. To turn `retention`, `rescue` or `publish` off, set it to null.
+        A renamed table keeps its rows, its history and the names of its writes. A rename needs the right on both names, and gets 409 if the new one is taken.
       parameters: &sameGeneration [{$ref: "#/components/parameters/Generation"}]
       requestBody:
         required: true
@@ -99,7 +102,7 @@ paths:
                 name: {type: string}
                 retention: {$ref: "#/components/schemas/Retention"}
                 publish: {$ref: "#/components/schemas/Publishing"}
-                rescue: {type: string, nullable: true, description: "An optional json column, which takes each row's fields that are no column."}
+                rescue: {type: string, nullable: true, description: "An optional json column, which takes each row's unknown fields."}
       responses:
         "200": *described
         "400": *refused
@@ -263,7 +266,7 @@ paths:
         - &unknownFields
           name: unknown
           in: query
-          description: What becomes of a field that is no column. With ignore it is dropped.
+          description: What becomes of a field for which the table has no column. With ignore it is dropped.
           schema: {type: string, enum: [refuse, ignore], default: refuse}
         - &badRows
           name: bad_rows
@@ -306,6 +309,7 @@ paths:
     options:
       operationId: describeWrites
       summary: The columns that a row may have (append)
+      description: This describes the table to a writer that may not read it. The answer has the header Turntable-Generation.
       responses:
         "200":
           description: The table's name and columns.
@@ -322,7 +326,7 @@ paths:
                   columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
                   key: *tableKey
                   newest_by: *newestBy
-                  rescue: &rescue {type: string, description: The column that takes the fields that are no column.}
+                  rescue: &rescue {type: string, description: The column that takes unknown fields.}
                   earlier_names: &earlierNames
                     {type: object, additionalProperties: {type: string}, description: "From each name that writes may still use, to the column's present one."}
         "400": *refused
@@ -386,7 +390,7 @@ paths:
           schema: {type: array, items: {type: string}}
         - name: columns
           in: query
-          description: Only these columns. An escaped comma is part of a name if a column has that name. _turntable_version gives the version in which each row landed.
+          description: Only these columns, in this order, with commas between them. An escaped comma (%2C) is part of a name if a column has that name. _turntable_version gives the version in which each row landed.
             _turntable_key (binary), _turntable_headers (list<struct<key:string,value:binary>>), _turntable_timestamp (timestamptz) and _turntable_partition (int) give the rest of a Kafka record, and are null for other rows.
           explode: false
           schema: {type: array, items: {type: string}}
@@ -407,11 +411,11 @@ paths:
           schema: {type: boolean}
         - name: as_of
           in: query
-          description: In place of version, the newest one whose time in the history is at or before this.
+          description: In place of version, the newest one whose time in the history is at or before this. The answer is 400 if there is none, and 410 if retention has trimmed it.
           schema: {type: string, format: date-time}
         - name: partial
           in: query
-          description: With version, send the rows that are left if some have been erased. Without it, such a read gets 410.
+          description: With version or as_of, send the rows that are left if some have been erased. Without it, such a read gets 410.
           schema: {type: boolean}
         - name: from_row
           in: query
@@ -551,7 +555,7 @@ paths:
       summary: What `turntable load` has noted about an input (append)
       responses:
         "200":
-          description: The note, or null.
+          description: 'The note, or null. One that the store has damaged reads as `{"damaged": true}`. A token that is bound to a producer has notes of its own.'
           content: &note
             application/json:
               schema: {type: object, required: [note], properties: {note: {nullable: true, description: Any JSON of up to 16 KiB.}}}
@@ -563,7 +567,7 @@ paths:
         "503": *later
     put:
       operationId: putLoadNote
-      summary: Replace such a note, or with null remove it (append)
+      summary: Replace a note of `turntable load`, or with null remove it (append)
       requestBody: {required: true, content: *note}
       responses:
         "204": {description: It is durable.}
@@ -776,7 +780,7 @@ paths:
   /v1/topics:
     get:
       operationId: listTopics
-      summary: List the topics of Kafka producers (admin of all tables)
+      summary: List the Kafka topics (admin of all tables)
       responses:
         "200":
           description: In the order of their names.
@@ -876,20 +880,20 @@ components:
       name: Turntable-Generation
       in: header
       description: >-
-        As the header of this name gave it, in the answer to a read or a description. If the table has been replaced
+        The value of this header in the answer to a read or a description. If the table has been replaced
         or altered since, the answer is 409 table_altered.
       schema: {type: string}
     Epoch:
       name: Turntable-Epoch
       in: header
       description: >-
-        As the header of this name gave it in any recent answer. Every request that changes something may have it, and gets
+        The value of this header in any recent answer. Every request that changes something may have it, and gets
         503 too_late once 48 epochs have passed since.
       schema: {type: integer, format: int64, minimum: 1}
     Revision:
       name: Turntable-Revision
       in: header
-      description: As the header of this name gave it in the answer to GET /v1/cluster. If the name may have changed hands since, the answer is 409 overtaken.
+      description: The value of this header in the answer to GET /v1/cluster. If the name may have changed hands since, the answer is 409 overtaken.
       schema: {type: integer, format: int64, minimum: 1}
     Table:
       name: table
@@ -1032,6 +1036,12 @@ components:
         _turntable_partition: {description: "Its partition, or null."}
     Version:
       type: object
+      description: >-
+        One step in a table's history. A `checkpoint` is maintenance, and a `settle` takes superseded rows out of a keyed table.
+        A change to a column has the column as it is now in `column`, and as it was in `was`; a new unit or field counts as `widen_column`.
+        A `rename_table` or `undrop_table` has `name` and `old_name`. A version that removes rows counts them in `removed`.
+        An engine's commit is an `append` if it only adds rows, a `delete` if it only removes them, and otherwise an `update`.
+        An engine's statement that changes several columns, or comments or properties, is an `edit_table`.
       required: [version, parent, kind, time, ticket, node, writes]
       properties:
         version: *count
@@ -1066,7 +1076,7 @@ components:
               was: {$ref: "#/components/schemas/Column"}
         name: {type: string}
         old_name: {type: string}
-        by: {type: string, description: "The name of the token that asked for it, unless it is an append."}
+        by: {type: string, description: "The name of the token that asked for it, unless it is an append. The token that is derived from the secret is called first."}
         removed: *count
         key: {type: string, description: Of a delete.}
         older_than: {type: string, description: The time before which an expiry removed rows.}
@@ -1112,7 +1122,7 @@ components:
         token: {type: string, readOnly: true, description: What a client sends as its bearer token.}
     Problem:
       type: object
-      description: RFC 9457.
+      description: An error, as `application/problem+json` (RFC 9457). Programs should go by `code`, and show people `detail`.
       required: [title, status, code, detail]
       properties:
         title: {type: string}
@@ -1124,5 +1134,34 @@ components:
              method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
              body_too_large, unsupported_media_type, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased,
              key_reused, version_expired, token_not_found, token_exists, topic_not_found, overloaded, quota_exceeded, unavailable, outcome_unknown]
+          x-enumDescriptions:
+            invalid_request: Correct the request. A bad row is named by its line or item, and its column. A path with `//`, `.` or `..` is refused, and never redirected.
+            incomplete_body: The body was cut off or came too slowly. Send it again.
+            column_not_found: The table does not have the column that the path names.
+            unauthorized: The token is missing, wrong, expired or revoked.
+            forbidden: The token lacks the right for this request.
+            catalog_full: The catalog has no room for more tables, columns or tokens. A write of rows never gets this.
+            table_not_found: Create the table, or correct its name.
+            token_not_found: No token has this name.
+            topic_not_found: No topic has this name.
+            not_found: Correct the path.
+            method_not_allowed: The `Allow` header lists the path's methods.
+            table_exists: The name belongs to a table with other columns, or is not free for a rename.
+            column_exists: The name belongs to a column of another type, or is not free for a rename.
+            token_exists: Revoke that token first, or choose another name.
+            table_altered: The table has changed since the `Turntable-Generation` that you sent. Or you sent none, and the request may be meant for a former table of this name.
+            overtaken: The name may have changed hands since the `Turntable-Revision` that you sent.
+            table_erased: The table of this `Turntable-Generation` has been erased, so nobody can tell whether the write had landed in it.
+            version_expired: Rows of that version have been erased, or retention has trimmed it. Ask for a later one, or read with `partial=true`.
+            body_too_large: Split the write.
+            unsupported_media_type: Set `Content-Type`. By itself, `curl -d` sends that of a form.
+            key_reused: This name belongs to a write with another body. Give each new write a new name.
+            quota_exceeded: The token is over its quota, on all nodes. Wait for `Retry-After`.
+            overloaded: Try another node now, or this one after `Retry-After`.
+            unavailable: This node cannot serve the request now. Try another, or this one after `Retry-After`.
+            too_late: The request was under way for too long. Send it again if its first attempt was less than 15 minutes ago. Otherwise, check first whether that has landed.
+            key_forgotten: The write was under way for so long that its key may be forgotten, or the key was used for another body over half an hour ago. Act as for `too_late`.
+            outcome_unknown: The request may or may not land. Send it again under the same name, to any node.
+            revocation_not_noted: The catalog has the revocation but the store does not, so a rollback or a restore could undo it. List the tokens once the store is back, and revoke this one again if it is there.
         detail: {type: string}
-        outcome: {type: string, enum: [not_written, unknown]}
+        outcome: {type: string, enum: [not_written, unknown], description: "For a write or a delete of rows, unknown with a 504 and otherwise not_written. That speaks only for this attempt."}
