@@ -27,8 +27,7 @@ func newMetrics(n *Node) *metrics {
 	m := &metrics{registry: prometheus.NewRegistry()}
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	r := m.registry
-	meter := func(name, help string) func(int) {
-		c := metric.Counter(r, name, help)
+	meter := func(c prometheus.Counter) func(int) {
 		return func(bytes int) { c.Add(float64(bytes)) }
 	}
 
@@ -36,13 +35,13 @@ func newMetrics(n *Node) *metrics {
 	m.peerMessages = metric.Counter(r, "turntable_peer_messages_sent_total", "Messages to peers, heartbeats included.")
 	m.catalogCalls = metric.Counter(r, "turntable_catalog_calls_total", "Transactions sent to the catalog.")
 	m.evictions = metric.Counter(r, "turntable_evictions_total", "Members that this node voted out.")
-	m.requests = metric.Counters(r, "turntable_store_requests_total", "Requests to the store, hedges and retries included.", "method", "store")
-	m.sent = metric.Counters(r, "turntable_store_sent_bytes_total", "Bytes in the bodies of those requests.", "store")
+	m.requests = metric.Counters(r, "turntable_store_requests_total", "Requests to the main store and the pack stores, hedges and retries included. A bulk delete is one POST.", "method", "store")
+	m.sent = metric.Counters(r, "turntable_store_sent_bytes_total", "Bytes in the bodies of requests to the store.", "store")
 	metric.Gauge(r, "turntable_pack_stores_degraded", "Pack stores that are away, or may lack packs that are still needed.",
 		func() float64 { return float64(n.packs.Degraded()) })
-	m.toPeers = meter("turntable_peer_sent_bytes_total", "Bytes sent to peers, with the overhead of TLS.")
-	m.toCatalog = meter("turntable_catalog_sent_bytes_total", "Bytes sent to the catalog, with the overhead of gRPC and TLS.")
-	m.fromCatalog = meter("turntable_catalog_received_bytes_total", "Bytes received from the catalog, likewise.")
+	m.toPeers = meter(metric.Counter(r, "turntable_peer_sent_bytes_total", "Bytes sent to peers, with the overhead of TLS."))
+	m.toCatalog = meter(metric.Counter(r, "turntable_catalog_sent_bytes_total", "Bytes sent to the catalog, with the overhead of gRPC and TLS."))
+	m.fromCatalog = meter(metric.Counter(r, "turntable_catalog_received_bytes_total", "Bytes received from the catalog, with the overhead of gRPC and TLS."))
 	metric.Gauge(r, "turntable_members", "Members in this node's view.", func() int { return len(n.writes.Status().View.Members) })
 	metric.Flag(r, "turntable_slow", "1 while this node's round trips are clearly slower than its peers', so that it leaves its roles to them.",
 		func() bool { return n.writes.Status().Slow })

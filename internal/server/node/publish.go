@@ -9,7 +9,7 @@ import (
 
 func (n *Node) newSchedule(exports *iceberg.Server) *iceberg.Schedule {
 	rounds := metric.Counter(n.metrics.registry, "turntable_publish_rounds_total", "Times that this node has looked whether a table must be published, and done so.")
-	failures := metric.Counter(n.metrics.registry, "turntable_publish_failures_total", "Those of them that failed.")
+	failures := metric.Counter(n.metrics.registry, "turntable_publish_failures_total", "Rounds of publishing that failed.")
 	return &iceberg.Schedule{
 		Server: exports,
 		Owns: func(id table.ID) bool {
