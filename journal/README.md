@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each decision: the problem, the options with their figures, the choice, and the guesses that were wrong.
-An entry tells how things stood when it was written; [docs/](../README.md#read-on) says how they are now.
+An entry tells how things stood when it was written; [docs/](../docs/README.md) says how they are now.
 For the heart of it, read the baseline, shared turns, fencing and liveness.
 
 ## Old words

@@ -228,7 +228,7 @@ func TestAnObjectsAgeIsByTheStoresClock(t *testing.T) {
 }
 
 func TestTheDocumentedPolicyForEnginesIsTheBundledStores(t *testing.T) {
-	page, err := os.ReadFile("../../docs/store.md")
+	page, err := os.ReadFile("../../docs/reference/stores.md")
 	want, _ := json.Marshal(objects.EngineAccess.Policy("BUCKET", ""))
 	if err != nil || !bytes.Contains(bytes.Join(bytes.Fields(page), nil), want) {
 		t.Errorf("the page lacks %s (%v)", want, err)

@@ -1,7 +1,8 @@
-// Package guarantees keeps docs/guarantees.md from naming evidence that is gone.
+// Package guarantees keeps the promises and the known issues from naming evidence that is gone.
 package guarantees
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"regexp"
@@ -43,10 +44,19 @@ func TestThePageNamesOnlyWhatExists(t *testing.T) {
 	}
 
 	evidence := regexp.MustCompile("`((?:Test|Fuzz)\\w+|\\d\\d-[\\w-]+|[a-z]+_[a-z_]+)`")
-	names := evidence.FindAllStringSubmatch(read("docs/guarantees.md"), -1)
+	promises := read("docs/guarantees.md")
+	names := evidence.FindAllStringSubmatch(promises+read("docs/reference/fault-tests.md"), -1)
 	if len(names) < 100 {
-		t.Errorf("found only %d names on the page", len(names))
+		t.Errorf("found only %d names on the pages", len(names))
 	}
+	goTest := regexp.MustCompile("`(Test\\w+)")
+	for promise := 1; promise <= 5; promise++ {
+		_, rest, _ := strings.Cut(promises, fmt.Sprintf("\n## %d. ", promise))
+		if section, _, _ := strings.Cut(rest, "\n## "); !goTest.MatchString(section) {
+			t.Errorf("promise %d names no test", promise)
+		}
+	}
+	names = append(names, goTest.FindAllStringSubmatch(read("README.md")+read("docs/known-issues.md"), -1)...)
 	for _, name := range names {
 		if !exists[name[1]] {
 			t.Errorf("there is no test, script, property or guard called %s", name[1])

@@ -1,20 +1,22 @@
-# On separate machines
+# Earlier builds on separate machines
+
+This was a page of the manual until `ecef575f`. [Performance](../docs/performance.md) has the current figures.
 
 | | target | measured |
 | --- | --- | --- |
-| [The peak day](../journal/r5-peak-day-on-machines.md) on twelve eight-core nodes with S3 latency, p99 over 50 s | ≤ 150 ms | **missed.** It holds 100,000 writes a second beside the reads, with waits of seconds at p99. The other rows are of earlier builds. |
+| [The peak day](r5-peak-day-on-machines.md) on twelve eight-core nodes with S3 latency, p99 over 50 s | ≤ 150 ms | **missed.** It holds 100,000 writes a second beside the reads, with waits of seconds at p99. The other rows are of earlier builds. |
 | [10× on 48 two-core nodes](#loads), p99 over 20 minutes | ≤ 120 ms | **met with pack stores,** at 110 ms, and **missed without,** at 138. An earlier run without had 267. |
 | 30× on the same, over five minutes | ≤ 200 ms, from 5 s after a cold start | **just missed:** 200.4 ms. The cold start was over after 2 s, and the middle second had 167. |
 | 100× on 48 eight-core nodes, over two minutes | ≤ 250 ms | **missed.** With 16 groups one run held the rate with a p99 of 387 ms, and one on busier hosts fell behind. There 60× had 413 ms. |
 | [192 nodes at 4× against 48 at 1×](#more-nodes): messages, CPU and PUTs a write | ≤ 1.25 × | 1.04 ×, 0.84 × and 0.27 × |
 | [Seven faults at 10×](#faults) | nothing lost or doubled, and no stall over 15 s | met after a fix: 13 s after a loss of power, and under 6 s otherwise in the last runs |
 | [30,000 real depots](#three-nodes): the quick ones' p99 | ≤ 1.25 × the ordinary run's | 1.13 × in the median of three runs, and **1.29 ×** in the worst |
-| the other depots' p99 when one node of three dies | ≤ 250 ms | **met in one run of three:** 260, 201 and 602 ms. [On one machine](benchmarks.md#real-depots-and-retention) it was met in two: 190, 220 and 256 ms. |
+| the other depots' p99 when one node of three dies | ≤ 250 ms | **met in one run of three:** 260, 201 and 602 ms. [On one machine](../docs/benchmarks.md#real-depots-and-retention) it was met in two: 190, 220 and 256 ms. |
 | [From idle to 12×](#three-nodes), every second's p99 from the third on | ≤ 250 ms | **met in three runs of six,** and only with other cores for the tunnel |
 | [The smallest cluster](#the-smallest-cluster) that carries 1× with one node dead | $1,500 a month | two nodes with `--put-budget 75`: $1,448 while both live |
 | [0.5% of packets lost](#lost-packets), p99 | 100 ms | 101 ms |
 
-Each figure is **one run** unless several are given, over **a tunnelled network**. [The journal](../journal/r3-4-separate-machines.md) has the runs that led to fixes, and [earlier rounds'](../journal/r2-separate-machines.md).
+Each figure is **one run** unless several are given, over **a tunnelled network**. [The journal](r3-4-separate-machines.md) has the runs that led to fixes, and [earlier rounds'](r2-separate-machines.md).
 
 ## Conditions
 
@@ -25,7 +27,7 @@ Each figure is **one run** unless several are given, over **a tunnelled network*
 - For the loads the store was SeaweedFS on 7 to 31 machines, with one copy of each object. It synced each object's data, but not its index of names.
   In front of it was `tools/slowstore`, which holds each answer back until cloud latency (25 ms, log-normal) has passed. SeaweedFS itself took about 20 ms for a PUT, so this store is slower than the bundled one.
   The other runs used the bundled store with `--latency 25ms`, and pack stores with `--store-profile s3-express`.
-- [`turntable bench`](bench.md#from-several-machines) sent the load. With several shards it had `--share-read-back`: every write was found once in the history and every row counted, but only some rows' values were compared.
+- [`turntable bench`](../docs/bench.md#from-several-machines) sent the load. With several shards it had `--share-read-back`: every write was found once in the history and every row counted, but only some rows' values were compared.
 
 ## Loads
 
@@ -44,13 +46,13 @@ Times are in milliseconds. Runs from `1b6da4f` on had all three of the journal's
 | 100×, on other such machines, in a trial build with 16 groups | `1b6da4f` | 120 | 100 | **387** | 730 | 0.7% | 0.19 |
 
 - **At 10×** an upload takes 39 to 46 ms on average, or 30 to 33 with pack stores, and a commit 21 to 32. Without pack stores the middle second's p99 is 115 ms in a quiet minute, which leaves no room for anything.
-  It was 129 over the first five minutes and 147 over the last, while the catalog leader's machine [lost more and more CPU](../journal/r3-4-separate-machines.md#the-drift-at-10). With pack stores those were 123 and 112.
+  It was 129 over the first five minutes and 147 over the last, while the catalog leader's machine [lost more and more CPU](r3-4-separate-machines.md#the-drift-at-10). With pack stores those were 123 and 112.
 - **Uneven writes** cost about as much as even ones. In the first run one of the five generators was short of memory, and the other four had a p99 of 142 ms.
 - **At 30×** an upload takes about 57 ms, of which 16 are the wait for the next pack, and a commit 30. The holders and the hot tables' owners are nearly full, so this is close to the most that two cores carry.
   One node was evicted with no fault injected, and near the end p99 was 0.6 to 3.2 s for five seconds. With only six generators, their own TLS handshakes made each hiccup last 2 s.
 - **At 60×** the limit was the catalog: a swap took 23 to 34 ms on average, and over 90 at p99. Its leader used 1.9 of eight cores but lost one or two, and the nodes lost 0.7 on average.
 - **At 100×** the limit is the holder of a hot table's group, with about 37,000 writes a second. One whose machine lost two cores made 8 swaps a second, and never caught up after the cold start.
-  The cluster refused the excess, and took some 270,000 writes a second. With four groups it [collapses](../journal/r3-4-separate-machines.md#four-groups-are-the-ceiling-at-100). **No load above 30× has been shown to stay under 250 ms.**
+  The cluster refused the excess, and took some 270,000 writes a second. With four groups it [collapses](r3-4-separate-machines.md#four-groups-are-the-ceiling-at-100). **No load above 30× has been shown to stay under 250 ms.**
 
 | cores busy at 30×, by each machine's kernel | has | busy | of which Turntable's process |
 | --- | --- | --- | --- |
@@ -74,7 +76,7 @@ Both ran for 90 s on the same 48 eight-core machines, with one or four nodes on 
 
 These runs alternated between `6d63176` and `e278847`, over the tunnelled network, with the bundled store. Times are in milliseconds.
 
-| 30,000 [real depots](bench.md#real-depots) at 1×, on four-core machines | `6d63176` | `e278847` |
+| 30,000 [real depots](../docs/bench.md#real-depots) at 1×, on four-core machines | `6d63176` | `e278847` |
 | --- | --- | --- |
 | the ordinary run's p99, over 30 s | 75; 76; 68 | |
 | the quick depots' p99, after 25 s in which they connect | 85; **98**; 70 | |
@@ -112,16 +114,16 @@ A loss of power kills the processes, and drops what they had not synced.
 The 13 s are spent on the 270,000 writes that had piled up. The disk that can lose power held only 8 GB, and was full near the end of both restarts.
 Writes went on, but the last five or six nodes could not join again.
 
-![p50 and p99 through the loss of power and the restart of every node](separate-machines-power.svg)
+![p50 and p99 through the loss of power and the restart of every node](r5-earlier-separate-machines-power.svg)
 
 The plateaus below are clients that chose a paused or vanished node and waited out their own 10 s. The benchmark never learns to avoid one.
 
-![p50 and p99 through the pause, the cut, the split and the loss of a zone](separate-machines-faults.svg)
+![p50 and p99 through the pause, the cut, the split and the loss of a zone](r5-earlier-separate-machines-faults.svg)
 
 ## The smallest cluster
 
 Two two-core nodes carry 1× with one of them dead: the other then uses 0.75 of a core, tunnel included. The runs with both alive took two to four minutes on `6d63176`, and the others three on `4ac4067`.
-The bill is [the benchmark's](bench.md#the-bill) for 30 days, with two cores for each of two nodes and three catalog members at $26 a core.
+The bill is [the benchmark's](../docs/bench.md#the-bill) for 30 days, with two cores for each of two nodes and three catalog members at $26 a core.
 
 | | p50 | p99 | store requests | traffic | storage | machines | in all |
 | --- | --- | --- | --- | --- | --- | --- | --- |

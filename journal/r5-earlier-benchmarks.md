@@ -1,19 +1,21 @@
-# Benchmarks
+# The benchmarks of earlier builds
 
-At the [Harrowgate load](bench.md#the-load) and S3's latency, a write waits **76 ms** at the median. Its p99 was **103 to 113 ms** in three runs, and **47 to 56 ms** with [pack stores](pack-stores.md).
-This page has the figures on one machine: first today's, and then [those of earlier builds](#earlier-builds). [Separate machines](separate-machines.md) and [the rivals](rivals.md) have their own pages, also of earlier builds.
+This was the manual's page of benchmarks at `ecef575f`, and "today" means that time. [Performance](../docs/performance.md) has the current figures.
+
+At the [Harrowgate load](../docs/bench.md#the-load) and S3's latency, a write waits **76 ms** at the median. Its p99 was **103 to 113 ms** in three runs, and **47 to 56 ms** with [pack stores](../docs/pack-stores.md).
+This page has the figures on one machine: first today's, and then [those of earlier builds](#earlier-builds). [Separate machines](../docs/separate-machines.md) and [the rivals](../docs/rivals.md) have their own pages, also of earlier builds.
 
 ## Conditions
 
 - One virtual machine with 32 cores ran the nodes, three catalog members, the bundled stores and the load generator. Its host had other tenants.
 - Latency is imitated. *Cloud latency* is 25 ms for the store (125 at p99), 5 ms for the catalog and 1 ms for a peer. *S3 latency* is the same with `--store-profile s3`, which has one slow moment a minute. Nothing was measured on Amazon S3.
 - 1× is 3,000 writes a second to 400 tables.
-- A cell has three runs, in their order or as a range. They alternated with runs of an older build, whose figures are in [the journal](../journal/r5-one-wait-measured.md), and for 1× and 10× in [a later entry](../journal/r5-ten-times.md#against-the-last-release).
+- A cell has three runs, in their order or as a range. They alternated with runs of an older build, whose figures are in [the journal](r5-one-wait-measured.md), and for 1× and 10× in [a later entry](r5-ten-times.md#against-the-last-release).
 - Maintenance was on. Every row was read back and checked, and no check failed.
 
 ## A write's wait
 
-Waits are in ms. A target is for the p99 of all tables and of the hottest. [The journal](../journal/r5-the-slowest-writes.md#the-misses) puts each miss beside what the store allows.
+Waits are in ms. A target is for the p99 of all tables and of the hottest. [The journal](r5-the-slowest-writes.md#the-misses) puts each miss beside what the store allows.
 
 | | p50 | p99, all tables | p99, hottest table | target |
 | --- | --- | --- | --- | --- |
@@ -28,7 +30,7 @@ Waits are in ms. A target is for the p99 of all tables and of the hottest. [The 
 At 10× each catalog member may use six cores, and otherwise two. At 5 writes/s a run has only 267 writes, so its p99 rests on the slowest three.
 The last four rows are at 3,000 writes/s. The deletes come once a second on each of the four hot tables. On the local disk no latency is added, and all stores and catalog members share that disk.
 
-| | PUTs a second | [the bill](bench.md#the-bill) for a month |
+| | PUTs a second | [the bill](../docs/bench.md#the-bill) for a month |
 | --- | --- | --- |
 | 1× | 247–252 | $3,897, $3,946, $3,956 |
 | 5 writes/s | 22 | $302–305 |
@@ -67,11 +69,11 @@ Those runs end before the store's slow moment, which by itself makes some writes
 | killed | 191, 155, 195, 208, 208 and **259 ms** | 250 ms: met five times of six |
 | paused | 794, 771 and 774 ms | 1 s: met |
 
-Over the runs with kills the median was 78, 75 and 76 ms, and p99 was 113, 114 and 134. A fault run also sends [repeats](bench.md#faults), which [cost other writes no second wait](../journal/r5-skipping-repeats.md).
+Over the runs with kills the median was 78, 75 and 76 ms, and p99 was 113, 114 and 134. A fault run also sends [repeats](../docs/bench.md#faults), which [cost other writes no second wait](r5-skipping-repeats.md).
 
 ## Earlier builds
 
-**Nothing below was measured on today's build.** These builds also waited for the store once, but had no [lanes](../journal/r5-lanes.md), and made fewer versions. So at high loads today's may be slower.
+**Nothing below was measured on today's build.** These builds also waited for the store once, but had no [lanes](r5-lanes.md), and made fewer versions. So at high loads today's may be slower.
 Runs had cloud latency and lasted 20 to 25 s, unless said.
 
 ### With pack stores
@@ -105,11 +107,11 @@ Each had three to ten seconds near its start, warm-up included, with a p99 over 
 | | p99 | target |
 | --- | --- | --- |
 | 8 nodes at 22×, for 24 s after 6 | 164, 173 and **742 ms**, the last on a busy host | 250 ms: **met in two runs of three** |
-| 12 nodes, one table at 60,000 writes/s, for 40 s after 5 | 139, 140 and 159 ms | 250 ms for five minutes: **missed** in [the only run of that length](../journal/r3-4-maintenance-cpu.md), in which an earlier build held about 50,000 |
+| 12 nodes, one table at 60,000 writes/s, for 40 s after 5 | 139, 140 and 159 ms | 250 ms for five minutes: **missed** in [the only run of that length](r3-4-maintenance-cpu.md), in which an earlier build held about 50,000 |
 
 ### Real depots, and retention
 
-Three nodes of four cores served 30,000 [real depots](bench.md#real-depots) at 1× with cloud latency, and one node was killed 5 s into 15 measured seconds.
+Three nodes of four cores served 30,000 [real depots](../docs/bench.md#real-depots) at 1× with cloud latency, and one node was killed 5 s into 15 measured seconds.
 The build was `b64e031`, and the two generators were not confined to other cores.
 
 | | measured | target |
@@ -122,7 +124,7 @@ Retention was measured again, as [the row for deletes](#a-writes-wait).
 ### Stalls
 
 The longest wait of a write through any other node, with 48 nodes. The victim held the hottest table's turn.
-The kills with 400 tables, the drains and the cuts are from a build after `1b6da4f`, whose successors [load tables ahead](../journal/r3-2-stalls.md#kills).
+The kills with 400 tables, the drains and the cuts are from a build after `1b6da4f`, whose successors [load tables ahead](r3-2-stalls.md#kills).
 
 | fault | measured | target |
 | --- | --- | --- |
@@ -133,7 +135,7 @@ The kills with 400 tables, the drains and the cuts are from a build after `1b6da
 | cut off from the catalog | 744–772 ms | 1 s: met |
 | paused | 687–798 ms | 1 s: met |
 
-[Slow nodes](../journal/r3-2-slow-and-hung.md), [lost swaps](../journal/r3-2-stalls.md), [bad neighbours](../journal/r3-2-account.md) and [overload](../journal/r3-2-overload.md) have their figures in the journal. The last three miss some of their targets.
+[Slow nodes](r3-2-slow-and-hung.md), [lost swaps](r3-2-stalls.md), [bad neighbours](r3-2-account.md) and [overload](r3-2-overload.md) have their figures in the journal. The last three miss some of their targets.
 
 ### Followers and the Kafka door
 
@@ -152,7 +154,7 @@ Kafka's target, of 1.25 times the wait through HTTP, is met.
 
 ### Older still
 
-[The journal](../journal/r2-3-results.md) has more from that time.
+[The journal](r2-3-results.md) has more from that time.
 
 | | |
 | --- | --- |
@@ -160,3 +162,57 @@ Kafka's target, of 1.25 times the wait through HTTP, is met.
 | reading a write back on another node, p99 | 19–20 ms |
 | 10,000 tables once warm, p99 of all and of the cold half | 62–64 and 67–69 ms |
 | 5,000 followers of the hottest table: the writers' p99, and that of new rows | 67 and 144 ms |
+
+## Sizing and cost
+
+The chart, the rows marked †, the bill's smaller parts and the figures for higher loads are of earlier builds.
+
+![p99 against the monthly bill, with one store and with pack stores](r5-earlier-p99-against-bill.svg)
+
+| with S3 latency | PUT-priced requests a second | [the whole bill](../docs/bench.md#the-bill) for a month | p99 |
+| --- | --- | --- | --- |
+| one store | 250 | $3,900 to $3,960 | 103 to 113 ms |
+| one store and `--put-budget 60` | 57 | $1,360 to $1,370 | 137 to 156 ms |
+| [pack stores](../docs/pack-stores.md), whose PUTs cost $2.93 for each a second, with 3 nodes | 440 | $1,950 | 45 to 55 ms |
+| **pack stores and `--put-budget 120`** † | 114 | **$1,060** | **55 to 58 ms** |
+
+So **on a store that charges by the request, use pack stores with `--put-budget 120`.** When last measured, that was both quicker and cheaper than any setting with one store, and the budget cost 11 ms.
+With one store, set a budget unless you need the last 40 ms. Give all nodes the same budget. It changes no guarantee: if maintenance or the load's bytes
+don't fit, the budget gives way, and `turntable_put_budget_exceeded_total` and the log say so.
+Iceberg loads of tables that have changed may spend a quarter of the budget, at about five PUTs each. Beyond that they wait, and are still fresh.
+
+Besides the PUTs, the bill has about $500:
+
+- **Rows** take [about 36 bytes](4-merged-files.md) once merged. A month of 60,000 rows a second is 5.6 TB,
+  which adds $130 to every later month's bill. [Lookup indexes](../docs/storage.md#old-tables) add up to a sixth to that. Packs and replaced files are gone within half an hour, unless there are [many tables](../docs/storage.md#many-tables).
+- **GETs** are 0.03 a write, which is $100 a month. A write of over 32 KiB takes one more, when it is checkpointed.
+  Reads come on top: a lookup of [cached rows](../docs/rows.md#what-a-read-costs) makes none. On a cold node it makes a request or two for each of the table's newest files, and one for every 128 of its old ones.
+- **An idle cluster** makes two PUTs and one listing every 2 s, which is $19 a month, and each node one GET a second, which is $1.
+- **Traffic between zones** is about $220 a month. A small write's rows go from its node to an uploader and to its table's owner.
+
+| | measured |
+| --- | --- |
+| CPU a write | 1.2 ms at 62 writes/s a node, maintenance included. Earlier builds took 0.5 ms at 1,000, and 0.22 ms at 12,000. |
+| an idle TLS connection | 8 KiB, besides the kernel's memory and the room that the collector leaves for garbage |
+| memory at the example's load † | 121 MiB on average, and 175 at most |
+| memory from about 4,000 writes/s a node | about 800 MiB, which the node takes to collect garbage less often |
+| the owner of a table that takes 60,000 writes/s | up to 780 MiB, and four or five cores |
+
+So the example needs under 4 cores of nodes in all, and fewer nodes need less. More nodes add capacity across tables; one table's checkpoints are all made by its owner.
+Every node keeps connections to every other:
+[the journal](6-thousand-nodes.md) says what gives way on the road to 1,000.
+
+### The catalog
+
+Run **three members, each with 4 cores and an SSD**, near the nodes: every write waits for one of etcd's commits. The members together
+spend about 0.5 ms of CPU a write, so 1.5 cores in the example, and under 3 cores at 22 times its load.
+
+Its work goes by swaps and versions, not rows. There are about 450 swaps a second, and a busy table puts many writes into one version, so many quiet tables cost more than a few busy ones.
+One member makes [about 20,000 versions a second](r2-3-groups.md) at most, and more members would not raise that.
+
+Its size does not grow with time, since checkpoints move old versions to the store. The bundled catalog's [quota](../docs/operating.md#a-full-catalog) is 8 GiB; leave that much disk and memory free for it.
+
+### The bundled store
+
+One machine. The example uploads about 18 MB a second, and 22 times its load about 160. Packs live about six minutes, so
+allow for six minutes of uploads and the data files, and [as much again](../docs/store.md#the-bundled-store) for garbage. With [many tables](../docs/storage.md#many-tables), packs live for up to 50 minutes.

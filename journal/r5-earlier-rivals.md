@@ -1,4 +1,6 @@
-# Against Iceberg, Delta Lake and DuckLake
+# An earlier build against Iceberg, Delta Lake and DuckLake
+
+This was a page of the manual until `ecef575f`. Its "92 times" was dropped, because no one would run those formats with a commit for each small write. [Performance](../docs/performance.md) has the current figures.
 
 Many writers, small batches, one table: Turntable took 1,229 writes a second from 48 writers, and the best rival 13.
 If you can send everything through one batching process instead, every rival keeps up, at three to eleven times Turntable's median
