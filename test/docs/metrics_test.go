@@ -8,21 +8,21 @@ import (
 	"go/types"
 	"io/fs"
 	"maps"
-	"os"
 	"path"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/turntable-db/turntable/test/docs/generated"
 )
 
 //go:generate go test -run TestTheMetricsPageIsUpToDate -update
 
 const (
-	metricsPage  = "docs/reference/metrics.md"
+	metricsPage  = "../../docs/reference/metrics.md"
 	metricsIntro = "# Metrics\n\n" +
-		"<!-- go generate ./test/docs writes this page. To change a line, change that metric's help text in the code. -->\n\n" +
 		"Every node serves these at `/metrics`, in Prometheus's format, with the usual `go_*` and `process_*` metrics. No token is needed.\n" +
 		"The metrics of Kafka and of the schema registry appear only on nodes that use those.\n" +
 		"[Running a cluster](../operating.md#watching-it) says which ones to watch.\n\n" +
@@ -57,14 +57,7 @@ func TestTheMetricsPageIsUpToDate(t *testing.T) {
 		m := declared[name]
 		want += fmt.Sprintf("| `%s` | %s | %s | %s |\n", name, m.kind, strings.Join(m.labels, ", "), m.help)
 	}
-	if *update {
-		if err := os.WriteFile("../../"+metricsPage, []byte(want), 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if prose(t, metricsPage) != want {
-		t.Errorf("%s is stale: run go generate ./test/docs", metricsPage)
-	}
+	generated.Check(t, metricsPage, want, *update)
 }
 
 // metricsInTheSource returns the declared metrics, and a file for each string that looks like a metric's name.
