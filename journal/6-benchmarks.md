@@ -1,8 +1,8 @@
 # The first round's benchmarks
 
-At the [Harrowgate load](../docs/bench.md#the-load), a write to the hottest table now waits **58 to 64 ms** at p99. At the tag `baseline` it waited 1,079 to 1,399.
+At the [Harrowgate load](../docs/reference/bench.md#the-load), a write to the hottest table now waits **58 to 64 ms** at p99. At the tag `baseline` it waited 1,079 to 1,399.
 The floor, one plain PUT and then one compare-and-swap, is 132 to 144: nodes beat it by [overtaking slow uploads](3-packs-and-hedging.md), [together](3-pooled-uploads.md).
-This page has the runs on one machine, and [every target](#the-targets), met or missed. [Separate machines](r2-separate-machines.md) and [the rivals](../docs/rivals.md) have their own.
+This page has the runs on one machine, and [every target](#the-targets), met or missed. [Separate machines](r2-separate-machines.md) and [the rivals](r5-earlier-rivals.md) have their own.
 
 ## Conditions
 
@@ -173,7 +173,7 @@ All from [the run of 33 minutes](#half-an-hour).
 | Messages and CPU a write grow ≤ 1.5 × from 48 nodes to 192 | met, at 188 nodes | 1.02 × and 1.05 ×, before pooled uploads | [separate machines](r2-separate-machines.md#more-nodes) |
 | A thousand nodes | simulated only | 3.7 messages a write; the catalog should give way first | [journal](6-thousand-nodes.md) |
 | Five faults lose nothing, and stall others ≤ 3 s (15 s for a split) | met, after a fix | 1.1 to 2.1 s; one took 6.1 s before it | [separate machines](r2-separate-machines.md#faults) |
-| ≥ 50 × the best rival's rate on one table | met | 92 ×, in one run on a quiet machine | [rivals](../docs/rivals.md) |
+| ≥ 50 × the best rival's rate on one table | met | 92 ×, in one run on a quiet machine | [rivals](r5-earlier-rivals.md) |
 
 ## Repeating it
 

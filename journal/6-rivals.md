@@ -1,6 +1,6 @@
 # Comparing fairly with the rivals
 
-The results are in [docs/rivals.md](../docs/rivals.md). This is what we changed on the way so as not to flatter ourselves.
+The results are in [docs/rivals.md](r5-earlier-rivals.md). This is what we changed on the way so as not to flatter ourselves.
 
 - **Retries.** Each rival's own loop is used, since it keeps the uploaded file; retrying from outside would upload it again. We guessed
   that tuning the back-off would move the rate a lot. It hardly did: DuckLake made 9.1 and 10.2 writes/s (plain, inlined) with its default,

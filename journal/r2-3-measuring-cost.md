@@ -2,7 +2,7 @@
 
 The first round's benchmark reported waits, PUTs and CPU. It counted a listing as a GET, and counted no bytes, so a design could
 look cheap by spending what was not measured. Its imitated store had a long tail and independent requests, which flatters hedging.
-So before the write path changes, the benchmark reports [a bill](../docs/bench.md#the-bill), and the store has `--store-profile s3`.
+So before the write path changes, the benchmark reports [a bill](../docs/reference/bench.md#the-bill), and the store has `--store-profile s3`.
 
 ## Choices
 

@@ -1,6 +1,6 @@
 # From a working write path to the targets
 
-The new write path first ran with Parquet still in its packs. This entry follows the bottleneck from there. [The benchmarks](../docs/benchmarks.md) have the final figures.
+The new write path first ran with Parquet still in its packs. This entry follows the bottleneck from there. [The benchmarks](r5-earlier-benchmarks.md) have the final figures.
 Everything here is on one quiet 32-core machine with cloud latency, in single runs of about 15 s unless said.
 
 | step | 48 nodes at 1×: p99; the catalog's CPU a write | 3 nodes of 4 cores | the whole machine |

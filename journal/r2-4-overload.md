@@ -2,7 +2,7 @@
 
 **Problem.** At three times their capacity, nodes should keep 80% of their best rate, refuse the rest cheaply, evict no one, and be normal again within 3 s.
 The new write path made this harder. A write now costs about 170 µs of a core, so a refusal through net/http, at some 40 µs, is no longer small beside it.
-[`turntable bench --flood`](../docs/bench.md#floods) reproduces each case. **The targets are met only in part**; see the end.
+[`turntable bench --flood`](../docs/reference/bench.md#floods) reproduces each case. **The targets are met only in part**; see the end.
 
 All figures are for three nodes of one core each with cloud latency, on one 32-core machine, unless it says otherwise. Each is one run. Two to four clusters ran at
 once on separate cores, and in the runs marked † the machine's host was short of CPU. "Before" is the new write path with the [old admission control](3-overload.md).

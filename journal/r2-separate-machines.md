@@ -1,6 +1,6 @@
 # Earlier runs on separate machines
 
-These are of the first two rounds. [The current figures](../docs/separate-machines.md) have their own page.
+These are of the first two rounds. [The current figures](r5-earlier-separate-machines.md) have their own page.
 
 ## With turns for groups
 
@@ -40,7 +40,7 @@ All that follows was measured before the write path was redesigned. "The floor" 
 - The bundled store with `--latency 25ms` (125 ms at p99), and `--catalog-latency 5ms`. No latency was added between nodes.
   An fsync takes under a millisecond on these disks.
 - Upkeep, tokens, signed store requests, and mutual TLS among nodes and to the catalog were on. Clients and the store spoke plain HTTP.
-- [`turntable bench`](../docs/bench.md#from-several-machines) sent the load, after 10 s of warm-up. Every finished run read all its rows back, and none broke a promise.
+- [`turntable bench`](../docs/reference/bench.md#from-several-machines) sent the load, after 10 s of warm-up. Every finished run read all its rows back, and none broke a promise.
 - Each row below is **one run**, and times are in milliseconds. Several builds had extra logging of slow steps. Runs from `c820867` on had another set of machines.
 
 ## The Harrowgate load

@@ -72,7 +72,7 @@ In three traced kills the large swap then landed 24 to 30 ms after the view. It 
 
 **Three kills of 18 still missed the 250 ms, and we have not shown that they are as quick as at `e278847`.** Only the first row is from a fairly quiet machine. A quiet table's first write still waits for its manifest.
 
-On a quiet machine [kills without a prefetch](../docs/benchmarks.md#stalls) stay under 200 ms, about 30 ms later than at `e278847`. So we kept only the load during the trial, which costs nothing.
+On a quiet machine [kills without a prefetch](r5-earlier-benchmarks.md#stalls) stay under 200 ms, about 30 ms later than at `e278847`. So we kept only the load during the trial, which costs nothing.
 Loading ahead was removed until its cost had been measured. On a quiet machine, in three alternating runs of two clusters side by side, **it restores the stalls, so it is back**:
 
 | 48 nodes | `e278847` | without it | with it |

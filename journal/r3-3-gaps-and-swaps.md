@@ -11,7 +11,7 @@
 | the swap: 5 ms of imitated distance, and etcd's syncs | 8 |
 
 The upload, the commit and the swap are measured, and the rest follows from the settings. Every figure below is the range of three alternating runs of 15 to 18 s
-at 1×, with two or three clusters side by side on one machine. Bills are those runs' own. [The benchmarks](../docs/benchmarks.md#with-pack-stores) have the final figures.
+at 1×, with two or three clusters side by side on one machine. Bills are those runs' own. [The benchmarks](r5-earlier-benchmarks.md#with-pack-stores) have the final figures.
 
 ## Letting a pack's writes gather
 

@@ -1,7 +1,7 @@
 # Packs on two of three stores
 
 **The problem.** With S3's latency a pack's PUT is two thirds of the wait and most of the bill. Zonal storage is ten times as fast at a quarter
-of the price, but is lost with its zone. [The page for operators](../docs/pack-stores.md) says what was built; this one says why.
+of the price, but is lost with its zone. [The page for operators](../docs/operating.md#pack-stores) says what was built; this one says why.
 
 ## Behind the store's interface
 

@@ -47,7 +47,7 @@ From these we estimated about 40 µs a write. That no longer holds, since it cou
 
 Over 35 s at 12× on three nodes of four cores, `e278847` had a p99 of 138, 215 and 265 ms, with 0.215 to 0.247 ms of CPU a write and a largest node of 477 to 578 MiB.
 `59bcd2b` had 132, 134 and 166 ms, 0.181 to 0.213 ms, and 798 to 805 MiB. In the second round, one table at 60,000 writes/s for 20 s had 140, 187 and 424 ms.
-[The benchmarks](../docs/benchmarks.md#the-highest-load) have the longer runs.
+[The benchmarks](r5-earlier-benchmarks.md#the-highest-load) have the longer runs.
 
 ## What failed
 

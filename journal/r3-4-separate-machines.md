@@ -1,6 +1,6 @@
 # Ten, thirty and a hundred times the load, on separate machines
 
-[The figures and conditions](../docs/separate-machines.md) have their own page. This one has what went wrong on the way. Each figure is one run.
+[The figures and conditions](r5-earlier-separate-machines.md) have their own page. This one has what went wrong on the way. Each figure is one run.
 
 ## Two hot tables drew one owner
 

@@ -63,4 +63,4 @@ We changed neither. The second is the one to take if the promise may be narrowed
 
 `turntable bench --retention 20s` runs that load and checks it. All figures are the p99 over all tables, on three nodes at cloud latency, on a machine that others kept busy.
 Run one after the other, two pairs gave 58 and 59 ms without it, and 68 and 67 ms with it, but the generator itself was twice as late in the slower runs.
-Run side by side, so that they shared the noise, two pairs gave 92 and 72 ms without it, and 96 and 72 ms with it. [The benchmarks](../docs/benchmarks.md#real-depots-and-retention) have short runs on a quiet one.
+Run side by side, so that they shared the noise, two pairs gave 92 and 72 ms without it, and 96 and 72 ms with it. [The benchmarks](r5-earlier-benchmarks.md#real-depots-and-retention) have short runs on a quiet one.

@@ -98,4 +98,4 @@ The [version log](r4-30-lost-catalog-costs-the-last-writes.md) adds no request, 
 
 ## Formats
 
-Keys are kept 2.4 times as long. [Upgrading](../docs/upgrading.md) lists what has changed in the stored forms and the protocols.
+Keys are kept 2.4 times as long. [Upgrading](../docs/operating.md#upgrading) lists what has changed in the stored forms and the protocols.

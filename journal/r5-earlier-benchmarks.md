@@ -2,8 +2,8 @@
 
 This was the manual's page of benchmarks at `ecef575f`, and "today" means that time. [Performance](../docs/performance.md) has the current figures.
 
-At the [Harrowgate load](../docs/bench.md#the-load) and S3's latency, a write waits **76 ms** at the median. Its p99 was **103 to 113 ms** in three runs, and **47 to 56 ms** with [pack stores](../docs/pack-stores.md).
-This page has the figures on one machine: first today's, and then [those of earlier builds](#earlier-builds). [Separate machines](../docs/separate-machines.md) and [the rivals](../docs/rivals.md) have their own pages, also of earlier builds.
+At the [Harrowgate load](../docs/reference/bench.md#the-load) and S3's latency, a write waits **76 ms** at the median. Its p99 was **103 to 113 ms** in three runs, and **47 to 56 ms** with [pack stores](../docs/operating.md#pack-stores).
+This page has the figures on one machine: first today's, and then [those of earlier builds](#earlier-builds). [Separate machines](r5-earlier-separate-machines.md) and [the rivals](r5-earlier-rivals.md) have their own pages, also of earlier builds.
 
 ## Conditions
 
@@ -30,7 +30,7 @@ Waits are in ms. A target is for the p99 of all tables and of the hottest. [The 
 At 10× each catalog member may use six cores, and otherwise two. At 5 writes/s a run has only 267 writes, so its p99 rests on the slowest three.
 The last four rows are at 3,000 writes/s. The deletes come once a second on each of the four hot tables. On the local disk no latency is added, and all stores and catalog members share that disk.
 
-| | PUTs a second | [the bill](../docs/bench.md#the-bill) for a month |
+| | PUTs a second | [the bill](../docs/reference/bench.md#the-bill) for a month |
 | --- | --- | --- |
 | 1× | 247–252 | $3,897, $3,946, $3,956 |
 | 5 writes/s | 22 | $302–305 |
@@ -69,7 +69,7 @@ Those runs end before the store's slow moment, which by itself makes some writes
 | killed | 191, 155, 195, 208, 208 and **259 ms** | 250 ms: met five times of six |
 | paused | 794, 771 and 774 ms | 1 s: met |
 
-Over the runs with kills the median was 78, 75 and 76 ms, and p99 was 113, 114 and 134. A fault run also sends [repeats](../docs/bench.md#faults), which [cost other writes no second wait](r5-skipping-repeats.md).
+Over the runs with kills the median was 78, 75 and 76 ms, and p99 was 113, 114 and 134. A fault run also sends [repeats](../docs/reference/bench.md#faults), which [cost other writes no second wait](r5-skipping-repeats.md).
 
 ## Earlier builds
 
@@ -111,7 +111,7 @@ Each had three to ten seconds near its start, warm-up included, with a p99 over 
 
 ### Real depots, and retention
 
-Three nodes of four cores served 30,000 [real depots](../docs/bench.md#real-depots) at 1× with cloud latency, and one node was killed 5 s into 15 measured seconds.
+Three nodes of four cores served 30,000 [real depots](../docs/reference/bench.md#real-depots) at 1× with cloud latency, and one node was killed 5 s into 15 measured seconds.
 The build was `b64e031`, and the two generators were not confined to other cores.
 
 | | measured | target |
@@ -169,11 +169,11 @@ The chart, the rows marked †, the bill's smaller parts and the figures for hig
 
 ![p99 against the monthly bill, with one store and with pack stores](r5-earlier-p99-against-bill.svg)
 
-| with S3 latency | PUT-priced requests a second | [the whole bill](../docs/bench.md#the-bill) for a month | p99 |
+| with S3 latency | PUT-priced requests a second | [the whole bill](../docs/reference/bench.md#the-bill) for a month | p99 |
 | --- | --- | --- | --- |
 | one store | 250 | $3,900 to $3,960 | 103 to 113 ms |
 | one store and `--put-budget 60` | 57 | $1,360 to $1,370 | 137 to 156 ms |
-| [pack stores](../docs/pack-stores.md), whose PUTs cost $2.93 for each a second, with 3 nodes | 440 | $1,950 | 45 to 55 ms |
+| [pack stores](../docs/operating.md#pack-stores), whose PUTs cost $2.93 for each a second, with 3 nodes | 440 | $1,950 | 45 to 55 ms |
 | **pack stores and `--put-budget 120`** † | 114 | **$1,060** | **55 to 58 ms** |
 
 So **on a store that charges by the request, use pack stores with `--put-budget 120`.** When last measured, that was both quicker and cheaper than any setting with one store, and the budget cost 11 ms.
@@ -184,7 +184,7 @@ Iceberg loads of tables that have changed may spend a quarter of the budget, at 
 Besides the PUTs, the bill has about $500:
 
 - **Rows** take [about 36 bytes](4-merged-files.md) once merged. A month of 60,000 rows a second is 5.6 TB,
-  which adds $130 to every later month's bill. [Lookup indexes](../docs/storage.md#old-tables) add up to a sixth to that. Packs and replaced files are gone within half an hour, unless there are [many tables](../docs/storage.md#many-tables).
+  which adds $130 to every later month's bill. [Lookup indexes](../docs/reference/storage.md#lookup-indexes) add up to a sixth to that. Packs and replaced files are gone within half an hour, unless there are [many tables](../docs/reference/storage.md#many-tables).
 - **GETs** are 0.03 a write, which is $100 a month. A write of over 32 KiB takes one more, when it is checkpointed.
   Reads come on top: a lookup of [cached rows](../docs/rows.md#what-a-read-costs) makes none. On a cold node it makes a request or two for each of the table's newest files, and one for every 128 of its old ones.
 - **An idle cluster** makes two PUTs and one listing every 2 s, which is $19 a month, and each node one GET a second, which is $1.
@@ -210,9 +210,9 @@ spend about 0.5 ms of CPU a write, so 1.5 cores in the example, and under 3 core
 Its work goes by swaps and versions, not rows. There are about 450 swaps a second, and a busy table puts many writes into one version, so many quiet tables cost more than a few busy ones.
 One member makes [about 20,000 versions a second](r2-3-groups.md) at most, and more members would not raise that.
 
-Its size does not grow with time, since checkpoints move old versions to the store. The bundled catalog's [quota](../docs/operating.md#a-full-catalog) is 8 GiB; leave that much disk and memory free for it.
+Its size does not grow with time, since checkpoints move old versions to the store. The bundled catalog's [quota](../docs/recovery.md#a-full-catalog) is 8 GiB; leave that much disk and memory free for it.
 
 ### The bundled store
 
 One machine. The example uploads about 18 MB a second, and 22 times its load about 160. Packs live about six minutes, so
-allow for six minutes of uploads and the data files, and [as much again](../docs/store.md#the-bundled-store) for garbage. With [many tables](../docs/storage.md#many-tables), packs live for up to 50 minutes.
+allow for six minutes of uploads and the data files, and [as much again](../docs/reference/stores.md#the-bundled-store) for garbage. With [many tables](../docs/reference/storage.md#many-tables), packs live for up to 50 minutes.

@@ -11,7 +11,7 @@ This was a page of the manual until `ecef575f`. [Performance](../docs/performanc
 | [192 nodes at 4× against 48 at 1×](#more-nodes): messages, CPU and PUTs a write | ≤ 1.25 × | 1.04 ×, 0.84 × and 0.27 × |
 | [Seven faults at 10×](#faults) | nothing lost or doubled, and no stall over 15 s | met after a fix: 13 s after a loss of power, and under 6 s otherwise in the last runs |
 | [30,000 real depots](#three-nodes): the quick ones' p99 | ≤ 1.25 × the ordinary run's | 1.13 × in the median of three runs, and **1.29 ×** in the worst |
-| the other depots' p99 when one node of three dies | ≤ 250 ms | **met in one run of three:** 260, 201 and 602 ms. [On one machine](../docs/benchmarks.md#real-depots-and-retention) it was met in two: 190, 220 and 256 ms. |
+| the other depots' p99 when one node of three dies | ≤ 250 ms | **met in one run of three:** 260, 201 and 602 ms. [On one machine](r5-earlier-benchmarks.md#real-depots-and-retention) it was met in two: 190, 220 and 256 ms. |
 | [From idle to 12×](#three-nodes), every second's p99 from the third on | ≤ 250 ms | **met in three runs of six,** and only with other cores for the tunnel |
 | [The smallest cluster](#the-smallest-cluster) that carries 1× with one node dead | $1,500 a month | two nodes with `--put-budget 75`: $1,448 while both live |
 | [0.5% of packets lost](#lost-packets), p99 | 100 ms | 101 ms |
@@ -27,7 +27,7 @@ Each figure is **one run** unless several are given, over **a tunnelled network*
 - For the loads the store was SeaweedFS on 7 to 31 machines, with one copy of each object. It synced each object's data, but not its index of names.
   In front of it was `tools/slowstore`, which holds each answer back until cloud latency (25 ms, log-normal) has passed. SeaweedFS itself took about 20 ms for a PUT, so this store is slower than the bundled one.
   The other runs used the bundled store with `--latency 25ms`, and pack stores with `--store-profile s3-express`.
-- [`turntable bench`](../docs/bench.md#from-several-machines) sent the load. With several shards it had `--share-read-back`: every write was found once in the history and every row counted, but only some rows' values were compared.
+- [`turntable bench`](../docs/reference/bench.md#from-several-machines) sent the load. With several shards it had `--share-read-back`: every write was found once in the history and every row counted, but only some rows' values were compared.
 
 ## Loads
 
@@ -76,7 +76,7 @@ Both ran for 90 s on the same 48 eight-core machines, with one or four nodes on 
 
 These runs alternated between `6d63176` and `e278847`, over the tunnelled network, with the bundled store. Times are in milliseconds.
 
-| 30,000 [real depots](../docs/bench.md#real-depots) at 1×, on four-core machines | `6d63176` | `e278847` |
+| 30,000 [real depots](../docs/reference/bench.md#real-depots) at 1×, on four-core machines | `6d63176` | `e278847` |
 | --- | --- | --- |
 | the ordinary run's p99, over 30 s | 75; 76; 68 | |
 | the quick depots' p99, after 25 s in which they connect | 85; **98**; 70 | |
@@ -123,7 +123,7 @@ The plateaus below are clients that chose a paused or vanished node and waited o
 ## The smallest cluster
 
 Two two-core nodes carry 1× with one of them dead: the other then uses 0.75 of a core, tunnel included. The runs with both alive took two to four minutes on `6d63176`, and the others three on `4ac4067`.
-The bill is [the benchmark's](../docs/bench.md#the-bill) for 30 days, with two cores for each of two nodes and three catalog members at $26 a core.
+The bill is [the benchmark's](../docs/reference/bench.md#the-bill) for 30 days, with two cores for each of two nodes and three catalog members at $26 a core.
 
 | | p50 | p99 | store requests | traffic | storage | machines | in all |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -5,7 +5,7 @@
 ## Method
 
 Before is `52f489f5`, which waits for the store twice. Each build ran its own generator and stores, three times, alternately, on a quiet 32-core machine.
-[The benchmarks](../docs/benchmarks.md#a-writes-wait) have each row's flags and build, and say which ran side by side. No run broke a promise. Waits are in ms, in the order of the runs.
+[The benchmarks](r5-earlier-benchmarks.md#a-writes-wait) have each row's flags and build, and say which ran side by side. No run broke a promise. Waits are in ms, in the order of the runs.
 
 | | | p50 | p99, all tables | p99, hottest | PUTs/s | $ a month |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -54,6 +54,6 @@ The rooflines are **modelled,** with the imitation's latencies and no cost for C
 
 ## Without a "before"
 
-- **[PUTs whose times go together](../docs/benchmarks.md#when-slow-puts-come-together)** gave a p99 of 152, 132 and 126 at 1×. No one has checked which profile is nearer to Amazon S3.
-- **[A kill](../docs/benchmarks.md#when-a-node-fails)** stalled others for 419 to 442 ms, and a pause for 771 to 794. The older 92 to 222 for a kill had a quicker store, so we can't say whether lanes made it worse.
+- **[PUTs whose times go together](r5-earlier-benchmarks.md#when-slow-puts-come-together)** gave a p99 of 152, 132 and 126 at 1×. No one has checked which profile is nearer to Amazon S3.
+- **[A kill](r5-earlier-benchmarks.md#when-a-node-fails)** stalled others for 419 to 442 ms, and a pause for 771 to 794. The older 92 to 222 for a kill had a quicker store, so we can't say whether lanes made it worse.
 - **The fault runs' median was 136 to 157, which is that of two waits.** They send repeats, and a repeat makes an anchor, so we suspect those. `--traffic repeats` without faults would tell, and was not run.

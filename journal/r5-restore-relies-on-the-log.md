@@ -60,7 +60,7 @@ Take a second run that is the same, but in which P's upload is slow, and all nod
 Whatever else the first run stored did not wait for P, or was a request that a client could have sent anyway, so the second stores it too. Both leave the same objects, and no catalog.
 So a restore that refuses the first must refuse the second, which is any crash. `TestALostLastPackThatNothingNamesIsExpectedToGoUnnoticed` shows it.
 
-Only a second object that is stored before the answer could tell the two apart. [Pack stores](../docs/pack-stores.md) are that. On one store it would be the second wait that lanes have removed.
+Only a second object that is stored before the answer could tell the two apart. [Pack stores](../docs/operating.md#pack-stores) are that. On one store it would be the second wait that lanes have removed.
 
 ## The size
 

@@ -52,7 +52,7 @@ Modelled figures are the upload machine's in virtual time: the wait for the stor
 
 ## Against the last release
 
-`52f489f5` and `8349cf92` ran alternately, three times each, under the newer generator and store. [The benchmarks](../docs/benchmarks.md#a-writes-wait) have the flags, and say which rows shared the machine.
+`52f489f5` and `8349cf92` ran alternately, three times each, under the newer generator and store. [The benchmarks](r5-earlier-benchmarks.md#a-writes-wait) have the flags, and say which rows shared the machine.
 For want of time **the older build ran for only 10 s,** which spares it the slow moment, and left its runs with deletes unproven, since no row expired. No other check failed.
 
 | p99, all tables | `52f489f5` | earlier runs, before this entry's changes | now | now, hottest | roofline, modelled | target |

@@ -1,4 +1,4 @@
-# Needs Python 3.10 or later, and Postgres installed (not running). See docs/rivals.md.
+# Needs Python 3.10 or later, and Postgres installed (not running). See docs/performance.md.
 RIVALS := .venv-rivals
 
 .PHONY: rivals

@@ -1,4 +1,4 @@
-"""Compares Turntable with Iceberg, Delta Lake and DuckLake on this machine. See docs/rivals.md."""
+"""Compares Turntable with Iceberg, Delta Lake and DuckLake on this machine. See docs/performance.md."""
 
 import argparse
 import functools

@@ -1,6 +1,6 @@
 """Each system behind one interface. An instance is one client, with connections and caches of its own.
 
-docs/rivals.md gives the reason for each setting.
+journal/r5-earlier-rivals.md gives the reason for each setting.
 """
 
 import io

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the benchmark with 30,000 real depots against a cluster of its own. It takes two generators,
-# because many systems allow one process fewer open files than that. See docs/bench.md.
+# because many systems allow one process fewer open files than that. See docs/reference/bench.md.
 #
 #   tools/real-depots.sh [FLAGS OF UP]
 #

@@ -103,7 +103,7 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.StringVar((*string)(&c.Shape.Names), "names", string(load.Mixed), "how writes are named: key, producer or mixed")
 	// Choose gateway or kafka to time and check that door (journal/r5-many-writes-in-a-request.md, journal/r2-5-kafka.md).
 	flags.StringVar(&c.Door, "door", bench.HTTP, "send the writes by http, many in a request as a gateway does, or as the batches of idempotent kafka producers")
-	// To check the order of a producer that has several batches in flight. No journal entry covers the flag: see docs/bench.md.
+	// To check the order of a producer that has several batches in flight. No journal entry covers the flag: see docs/reference/bench.md.
 	flags.IntVar(&c.KafkaProducers, "kafka-producers", 0, "the depots share this many producers, whose batches must land in order (default: one each)")
 	// To see whether a result holds under a load that is less even (journal/3-uneven-traffic.md).
 	flags.StringSliceVar(&f.traffic, "traffic", nil, fmt.Sprintf("make the load uneven, with any of %v", load.AllTraffic))
@@ -142,14 +142,14 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.Uint64Var(&c.Shape.Seed, "seed", 1, "decides the schedule and random faults; the rows are new in every run")
 	flags.StringVar(&f.shard, "shard", "1/1", "send part I of N of the load, and check that part")
 	// For a load too large for each shard to read back. It compares fewer values, and the time that it saves was not measured. No journal
-	// entry covers it: see docs/bench.md.
+	// entry covers it: see docs/reference/bench.md.
 	flags.BoolVar(&f.config.ShareReadBack, "share-read-back", false, "with --shard: read back only a share of the rows, so that all shards together read each once")
 	flags.StringVar(&f.startAt, "start-at", "", "begin at this moment (RFC 3339), so that shards begin together")
 	// To check the promises, and time the stalls, while parts of the cluster fail (journal/3-stalls.md).
 	flags.StringSliceVar(&f.faults, "faults", nil, "faults to inject after the warm-up, one after another")
 	flags.DurationVar(&f.faultLength, "fault-length", fault.DefaultLength, "how long each fault lasts")
 	// This and --fault-log are for faults that the benchmark cannot inject, as on other machines. No journal entry covers the flags: see
-	// docs/bench.md.
+	// docs/reference/bench.md.
 	flags.BoolVar(&f.outsideFaults, "outside-faults", false, "check as with --faults while someone else injects them")
 	flags.StringVar(&f.faultLog, "fault-log", "", "like --outside-faults, with their times in this file once the load ends")
 }

@@ -157,7 +157,7 @@ func nodeCommand() *cobra.Command {
 	flags.StringVar(&config.EngineRole, "engine-role", "",
 		"the ARN of a role to assume for outside engines' keys, on any store but the bundled one (default: engines bring their own keys)")
 	// With imitated S3 and S3 Express, pack stores took p99 from 101-104 ms to 44-47, and a month's bill from $3,900 to $1,720
-	// (docs/sizing-and-cost.md). That was before stamps, and was not measured again. Off because it needs three more stores in three
+	// (journal/r5-earlier-benchmarks.md). That was before stamps, and was not measured again. Off because it needs three more stores in three
 	// zones, and has not run on AWS. Turn it on where zonal storage is quicker or cheaper than the main store
 	// (journal/r3-3-pack-stores.md).
 	flags.StringSliceVar(&config.PackStores, "pack-stores", nil,
@@ -170,7 +170,7 @@ func nodeCommand() *cobra.Command {
 	registerGroups(flags, &config.Groups)
 	flags.DurationVar(&config.TurnLength, "turn-length", commit.DefaultTurnLength, "how long a shared turn lasts on one ticket")
 	// With imitated S3, a budget of 60 took a month's bill from $3,900 to $1,250, and p99 from 101-104 ms to 138-139. With pack stores,
-	// 120 gave $1,060 and 55-58 ms (docs/sizing-and-cost.md). That was before stamps, with which a write waits for two of the budget's
+	// 120 gave $1,060 and 55-58 ms (journal/r5-earlier-benchmarks.md). That was before stamps, with which a write waits for two of the budget's
 	// gaps. Off because writes wait longer. Set it on a store that charges by the request (journal/r2-3-uploads.md).
 	flags.Float64Var(&config.PutBudget, "put-budget", 0,
 		"the most PUT-priced requests a second for the whole cluster, the same on all nodes; writes wait longer instead (default: no limit)")

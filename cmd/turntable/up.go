@@ -78,7 +78,7 @@ func upCommand() *cobra.Command {
 	flags.DurationVar(&cfg.CatalogLatency, "catalog-latency", 0, "round trip added between a node and the catalog")
 	flags.DurationVar(&cfg.PeerLatency, "peer-latency", 0, "round trip added between nodes")
 	// Lets a test cut single links, which is no gain to measure. Off because it needs Linux. Turn it on to cut links with a firewall. No
-	// journal entry covers it: see docs/bench.md.
+	// journal entry covers it: see docs/reference/bench.md.
 	flags.BoolVar(&cfg.OwnAddresses, "own-addresses", false, "give each process its own 127.x.y.z address, so that a firewall can cut any link (Linux)")
 	// Makes nodes behave as on small machines, which is no gain to measure. Off because it needs Linux, and keeps nodes from idle cores.
 	// Set it to measure what a node of that size can carry (journal/r2-3-measuring-cost.md).

@@ -1,6 +1,6 @@
 package bench
 
-// List prices in dollars, for S3 Standard and EC2 in us-east-1. docs/bench.md explains the bill.
+// List prices in dollars, for S3 Standard and EC2 in us-east-1. docs/reference/bench.md explains the bill.
 const (
 	putPrice      = 5.0 / 1e6 // also of a POST or a listing
 	getPrice      = 0.4 / 1e6 // also of a HEAD

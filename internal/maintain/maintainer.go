@@ -7,7 +7,7 @@
 // only the first change to a given manifest lands.
 //
 // The decisions are pure: schedule.go says when, plan.go what to write, and marks.go what to
-// delete. The other files carry them out. docs/storage.md tells the whole story.
+// delete. The other files carry them out. docs/reference/storage.md tells the whole story.
 package maintain
 
 import (

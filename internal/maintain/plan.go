@@ -57,7 +57,7 @@ type Limits struct {
 // them. A read that is slower goes on from the data file.
 const PackGraceEpochs = 2
 
-// DefaultLimits are explained in docs/storage.md.
+// DefaultLimits are explained in docs/reference/storage.md.
 var DefaultLimits = Limits{
 	TailWriteEpochs: 480, TailEpochs: 5, TailWrites: 32 << 10, TailBytes: 32 << 20,
 	Parts: 32, PartWrites: 4096, LongPartWrites: 32 << 10, PartBytes: 8 << 20,

@@ -61,4 +61,4 @@ func Invalidf(format string, args ...any) error { return invalidError(fmt.Sprint
 var ErrOldFormat = errors.New("is in the stored format of an earlier release, and has been left as it was. " +
 	"To move the data, run that release on it and save each table with `turntable read`. Then start this release " +
 	"on an empty directory (or an empty catalog and bucket), and use `turntable create` and `turntable load`. " +
-	"docs/upgrading.md has the commands")
+	"docs/reference/storage.md has the commands")

@@ -7,7 +7,7 @@ import (
 
 // Format is a cluster's format version. It says which stored forms and peer messages every
 // member understands, and it only rises. The view holds it, so that it changes atomically with
-// the membership and every swap is fenced by it. docs/upgrading.md has the operator's side.
+// the membership and every swap is fenced by it. docs/operating.md has the operator's side.
 //
 // To store or send anything that the last release would not understand:
 //  1. Add a constant below, and make it NewestFormat.
@@ -59,7 +59,7 @@ var ErrUnsupportedFormat = errors.New("this release of Turntable can't use it, a
 func (f Format) Check(what string) error {
 	switch {
 	case f > NewestFormat():
-		return fmt.Errorf("%s has been upgraded beyond format %d, so %w. Run a newer release; docs/upgrading.md says more",
+		return fmt.Errorf("%s has been upgraded beyond format %d, so %w. Run a newer release; docs/operating.md says more",
 			what, NewestFormat(), ErrUnsupportedFormat)
 	case f <= FormatTagged: // no release upgrades from it
 		return fmt.Errorf("%s %w", what, ErrOldFormat)

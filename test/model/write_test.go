@@ -300,7 +300,7 @@ func (r *run) awaitCheckpoint() {
 	}
 }
 
-// provokeCompaction makes more files of about one size than docs/storage.md says are left uncompacted.
+// provokeCompaction makes more files of about one size than docs/reference/storage.md says are left uncompacted.
 // The size is kept by shuffling the same rows. Some files have more columns than the others.
 func (r *run) provokeCompaction() {
 	const files = 14

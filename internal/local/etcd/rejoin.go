@@ -204,7 +204,7 @@ func (m *Member) salvaging() bool {
 
 // beyondRepair is the error of an only member, which has no one to copy from.
 func (m *Member) beyondRepair(damage error) error {
-	return fmt.Errorf(`%s was left as it is, and is not served: %w; see "A damaged catalog" in docs/operating.md`, m.cfg.Dir, damage)
+	return fmt.Errorf(`%s was left as it is, and is not served: %w; see "A damaged catalog" in docs/recovery.md`, m.cfg.Dir, damage)
 }
 
 func (m *Member) currentStanding() (s standing, err error) {

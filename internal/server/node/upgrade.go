@@ -47,7 +47,7 @@ func (n *Node) finishUpgrade(ctx context.Context) error {
 
 var errOlderNodesRun = fmt.Errorf("the cluster is at format %d and some of its nodes are running, so %w. "+
 	"Stop every node, and then start this release. To upgrade without a stop, go by way of 52f489f5 and "+
-	"run its `turntable finish-upgrade` first; docs/upgrading.md says more", table.FormatShortRoots, table.ErrUnsupportedFormat)
+	"run its `turntable finish-upgrade` first; docs/reference/storage.md says more", table.FormatShortRoots, table.ErrUnsupportedFormat)
 
 // migrate raises a cluster of format 3 to table.OldestFormat, unless one of its nodes runs.
 //

@@ -2,7 +2,7 @@
 // two have it. To the rest of a node it is one store.Store, whose other keys go to the main store.
 //
 // quorum.go has the rule, and this file carries it out. list.go says which stores are the cluster's,
-// and watch.go keeps a node's knowledge of them fresh. docs/pack-stores.md has the operator's side.
+// and watch.go keeps a node's knowledge of them fresh. docs/reference/stores.md has the operator's side.
 package packs
 
 import (

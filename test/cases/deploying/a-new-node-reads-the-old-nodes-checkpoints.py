@@ -1,5 +1,5 @@
 # seconds: 600
-"""docs/upgrading.md: nodes of 52f489f5 and of this build work together. One node is upgraded while the cluster has no data file.
+"""docs/operating.md: nodes of 52f489f5 and of this build work together. One node is upgraded while the cluster has no data file.
 It must read what the cluster then acknowledges. The short epochs only bring the checkpoints sooner."""
 from _known_builds import THIS, build, restart
 from harness import Cluster, expect, main, wait_until

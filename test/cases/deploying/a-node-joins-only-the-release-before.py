@@ -1,5 +1,5 @@
 # seconds: 600
-"""docs/upgrading.md: a further node of this build joins running nodes of 52f489f5. Beside those of 08d015a it exits, and leaves them working."""
+"""docs/operating.md: a further node of this build joins running nodes of 52f489f5. Beside those of 08d015a it exits, and leaves them working."""
 from _known_builds import THIS, build
 from harness import Cluster, expect, main, wait_until
 

@@ -1,5 +1,5 @@
 # seconds: 600
-"""docs/upgrading.md: nodes of 08d015a that only seemed stopped do no harm. All three are frozen under load, and one is replaced by this
+"""docs/operating.md: nodes of 08d015a that only seemed stopped do no harm. All three are frozen under load, and one is replaced by this
 build, which raises the format. The other two wake, and must exit and say why. Every acknowledged write must be there once."""
 import itertools
 import threading

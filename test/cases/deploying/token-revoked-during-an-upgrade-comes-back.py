@@ -1,6 +1,6 @@
 # takes: 54
 # seconds: 600
-"""P95, and docs/operating.md: "Revoked ones stay revoked". The backup is that of step 1 of docs/upgrading.md. A token is revoked through
+"""P95, and docs/reference/restore.md: "Revoked tokens stay revoked". The backup is that of step 1 of docs/operating.md. A token is revoked through
 a node that still runs the earlier release, and the upgrade is finished. After a lost catalog and a restore, the token must still be refused."""
 import harness, _durability_parts
 from _durability_parts import *

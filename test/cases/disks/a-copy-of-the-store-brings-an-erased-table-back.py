@@ -1,4 +1,4 @@
-"""P88: a restore brings back no erased table without saying so. The store is lost and a copy is put back, as docs/operating.md says.
+"""P88: a restore brings back no erased table without saying so. The store is lost and a copy is put back, as docs/recovery.md says.
 The catalog is sound, and no longer has a table of the copy, which has since been dropped and erased."""
 from _durability_parts import *
 from harness import *

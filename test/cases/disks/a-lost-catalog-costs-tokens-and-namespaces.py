@@ -1,4 +1,4 @@
-"""docs/operating.md: a restore brings back every token, namespace and setting. One token and one namespace are made before the backup, one after it,
+"""docs/recovery.md: a restore brings back every token, namespace and setting. One token and one namespace are made before the backup, one after it,
 and one is removed after it. A token's name is used again. The nodes crash, and the catalog is lost and restored: first from the backup,
 then from the store alone after a change of the secret, and then together with another change."""
 import shutil

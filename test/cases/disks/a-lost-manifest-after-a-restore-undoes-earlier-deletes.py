@@ -1,4 +1,4 @@
-"""docs/operating.md: after the loss of the newest manifest only "the deletes that only it knew are undone".
+"""docs/recovery.md: after the loss of the newest manifest only "the deletes that only it knew are undone".
 Two rows are deleted, and a manifest lists them as removed. A restore loses nothing. The store then loses the first manifest that is written after it.
 The one before is sound, but the next restore passes over it, because it is from before the first restore."""
 from _durability_parts import *

@@ -1,5 +1,5 @@
 # needs: readers
-"""docs/operating.md: a restore names what it loses, and after a lost manifest only "the deletes that only it knew are undone".
+"""docs/recovery.md: a restore names what it loses, and after a lost manifest only "the deletes that only it knew are undone".
 Two rows are deleted and erased, and the file that had them awaits garbage collection. Two more are written. The store loses their file and the newest manifest.
 The restore takes the garbage in the place of the file that the sound manifest before lists. So the erased rows are back, and hide the lost ones."""
 import io, pyarrow.parquet

@@ -1,4 +1,4 @@
-"""docs/operating.md: "An ordinary crash never makes a sound catalog look old". Two writes land, and all nodes crash while the stamps are on their way.
+"""docs/recovery.md: "An ordinary crash never makes a sound catalog look old". Two writes land, and all nodes crash while the stamps are on their way.
 The catalog comes back from a snapshot of just before. It lacks nothing that a client was told of, and the nodes accept it and serve reads. The stamps arrive
 some seconds late. If the catalog or a node restarts before the next write, the nodes call that same catalog old, and serve nothing until an operator restores."""
 import time

@@ -1,4 +1,4 @@
-"""docs/operating.md: a restore names each loss, and asks for nothing after a plain crash. A delete is the cluster's last request.
+"""docs/recovery.md: a restore names each loss, and asks for nothing after a plain crash. A delete is the cluster's last request.
 The catalog is lost with the last part of the version log, which must be refused. With that part put back, one command is enough."""
 import time
 

@@ -1,4 +1,4 @@
-"""docs/operating.md: a restore names each loss that has left a trace. A delete is the cluster's last change, and an engine loads the table after it.
+"""docs/recovery.md: a restore names each loss that has left a trace. A delete is the cluster's last change, and an engine loads the table after it.
 The catalog is lost, with all that the version log and the markers have got since. With those put back, one command is enough."""
 import time
 

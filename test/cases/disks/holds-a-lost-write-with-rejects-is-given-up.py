@@ -1,4 +1,4 @@
-"""docs/operating.md: a write whose pack is lost can be given up while the nodes run. That also goes for a write that had a reject."""
+"""docs/recovery.md: a write whose pack is lost can be given up while the nodes run. That also goes for a write that had a reject."""
 from _durability_parts import *
 from harness import *
 

@@ -1,4 +1,4 @@
-"""docs/operating.md: if a rehearsal has made the nodes refuse their catalog, `restore --overwrite` on that catalog mends it, and loses nothing."""
+"""docs/recovery.md: if a rehearsal has made the nodes refuse their catalog, `restore --overwrite` on that catalog mends it, and loses nothing."""
 from _durability_parts import *
 from harness import *
 

@@ -1,7 +1,7 @@
 # takes: 95
 # needs: readers
 # seconds: 600
-"""docs/operating.md: whichever object or catalog disk is lost, damaged or rolled back, a restore names the loss, and keeps every row that still has a copy.
+"""docs/recovery.md: whichever object or catalog disk is lost, damaged or rolled back, a restore names the loss, and keeps every row that still has a copy.
 DAMAGE_SEED=N plays another history."""
 from _damage import play
 from harness import main

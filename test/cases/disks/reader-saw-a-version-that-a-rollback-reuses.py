@@ -1,4 +1,4 @@
-"""Promise 2. docs/operating.md admits this gap. A read sees a version whose stamp is not yet in the store, so its write has not been acknowledged.
+"""Promise 2. docs/recovery.md admits this gap. A read sees a version whose stamp is not yet in the store, so its write has not been acknowledged.
 The node then crashes, and the catalog comes back from a snapshot of just before. The same version is given to another write."""
 import concurrent.futures
 from _durability_parts import *

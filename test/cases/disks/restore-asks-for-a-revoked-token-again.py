@@ -1,4 +1,4 @@
-"""docs/operating.md: revoked tokens stay revoked. One that is newer than the backup is revoked while the store is down, and its node
+"""docs/recovery.md: revoked tokens stay revoked. One that is newer than the backup is revoked while the store is down, and its node
 tells the store later. `restore` must not take it for a lost one, which the operator should make again."""
 from _durability_parts import *
 from harness import *

@@ -1,5 +1,5 @@
 # needs: readers
-"""docs/operating.md: with --accept-loss a restore keeps every row that still has a copy, and the table works again.
+"""docs/recovery.md: with --accept-loss a restore keeps every row that still has a copy, and the table works again.
 A table with deleted rows loses a data file, an earlier manifest and a pack. Afterwards nodes compact, delete and collect garbage, and an engine reads it."""
 from _durability_parts import *
 from _engines_common import pyiceberg

@@ -1,4 +1,4 @@
-"""docs/operating.md: a restore that would lose something names it, and changes nothing. The page admits this one gap.
+"""docs/recovery.md: a restore that would lose something names it, and changes nothing. The page admits this one gap.
 A write's pack is stored before the backup, but the store's answer is held up, so it is acknowledged only afterwards. No other write follows."""
 import concurrent.futures
 import _durability_parts

@@ -1,4 +1,4 @@
-"""docs/operating.md: a restore names each loss. With pack stores, only those show the writes that came after the backup.
+"""docs/recovery.md: a restore names each loss. With pack stores, only those show the writes that came after the backup.
 So it must find them although it is given neither a backup nor --pack-stores, and must not take empty ones for proof that there were none."""
 from _durability_parts import *
 from harness import *

@@ -1,4 +1,4 @@
-"""docs/operating.md: a restore names each loss. A write is acknowledged while one pack store is away. The other two then come back from snapshots
+"""docs/recovery.md: a restore names each loss. A write is acknowledged while one pack store is away. The other two then come back from snapshots
 that lack it, and the catalog is lost. The restore must bring the write back, or else refuse."""
 from _durability_parts import *
 from harness import *

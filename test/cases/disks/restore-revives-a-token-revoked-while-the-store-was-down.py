@@ -1,4 +1,4 @@
-"""docs/operating.md: a restore names what it undoes. The page admits this gap: a token is revoked while the store is down,
+"""docs/recovery.md: a restore names what it undoes. The page admits this gap: a token is revoked while the store is down,
 and its node stops before the store is back. Only the catalog then knows of it, and a restore from an earlier backup revives the token."""
 from _durability_parts import *
 from harness import *

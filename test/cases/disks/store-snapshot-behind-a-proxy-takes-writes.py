@@ -1,4 +1,4 @@
-"""Nothing old takes a write. docs/operating.md admits this gap. The store restarts on a snapshot from after the last rollback marker,
+"""Nothing old takes a write. docs/recovery.md admits this gap. The store restarts on a snapshot from after the last rollback marker,
 behind a proxy that keeps its connections to the node, which therefore sees no restart."""
 from _durability_parts import *
 from harness import *

@@ -1,4 +1,4 @@
-"""docs/storage.md: `verify` names what is wrong. The catalog comes back from a snapshot that lacks acknowledged writes, so the nodes refuse it.
+"""docs/recovery.md: `verify` names what is wrong. The catalog comes back from a snapshot that lacks acknowledged writes, so the nodes refuse it.
 Each of its tables is sound in itself, but `verify` must not exit with 0."""
 from _durability_parts import *
 from harness import *

@@ -1,4 +1,4 @@
-"""docs/storage.md: `verify` can run beside writers. Tables are renamed, replaced and dropped after it has listed them.
+"""docs/recovery.md: `verify` can run beside writers. Tables are renamed, replaced and dropped after it has listed them.
 It must check the renamed ones, and must not say "ok" for the dropped one."""
 import fcntl, struct, termios
 from harness import *

@@ -1,4 +1,4 @@
-"""docs/security.md: a read token only reads; docs/store.md gives the bundled store's memory. With the keys of a read token,
+"""docs/security.md: a read token only reads; docs/reference/stores.md gives the bundled store's memory. With the keys of a read token,
 five clients keep sending deletes whose 4 MB of XML are all nested tags, or all attributes of one tag."""
 from harness import *
 from _hostile_parts import *

@@ -1,5 +1,5 @@
 """A seeded history of losses. Each round uses some tables, stops the node, harms one object of each table or the catalog's disk,
-recovers as docs/operating.md says, and demands every row that still has a copy. The next round goes on from there.
+recovers as docs/recovery.md says, and demands every row that still has a copy. The next round goes on from there.
 
 A seed fixes the choices but not the timing of maintenance, so what is demanded is worked out from the objects that were hit."""
 import io, random

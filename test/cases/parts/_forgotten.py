@@ -62,7 +62,7 @@ class Forgotten:
 
         for name in c.nodes if later_epochs else []:
             c.parts[name]["env"] += [f"TURNTABLE_EPOCH_LENGTH={later_epochs}", "TURNTABLE_CHANGE_SETTINGS=true"]
-        if not self.start("node-2", "node-3"):  # That is right too, and docs/operating.md says how to go on.
+        if not self.start("node-2", "node-3"):  # That is right too, and docs/recovery.md says how to go on.
             print("the nodes refuse the snapshot")
             c.kill(*c.nodes)
             must(tool(c, "backup", "old.backup"))

@@ -44,7 +44,7 @@ class DiskFaults(Faults):
         def mend():
             serves = lambda: self.cluster.log(member).count("is serving") > starts
             wait_until(lambda: serves() or not self.cluster.is_running(member), 40)
-            if kind == "damaged member" and "start with --replace" in self.cluster.log(member).splitlines()[-1]:  # as docs/operating.md says
+            if kind == "damaged member" and "start with --replace" in self.cluster.log(member).splitlines()[-1]:  # as docs/recovery.md says
                 self.cluster.parts[member]["argv"].append("--replace")
                 self.cluster.start(member)
                 self.cluster.parts[member]["argv"].pop()
