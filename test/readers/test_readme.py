@@ -1,4 +1,4 @@
-"""Runs the README's shell blocks in a copy of the repository, and then those of docs/api.md, which go on from them.
+"""Runs the README's shell blocks in a copy of the repository, and the tutorial's in an empty directory.
 
 A line that starts with "# " is output that its block must print. Only the ports are changed, to free ones.
 """
@@ -14,6 +14,7 @@ import sys
 import urllib.parse
 
 import local
+import pytest
 
 ROOT = pathlib.Path(__file__).parents[2]
 DEFAULT_PORT = 7400
@@ -47,17 +48,11 @@ def with_duckdb(home):
     return env
 
 
-def test_the_readme_works(tmp_path):
-    start, *steps = blocks("README.md")
-    steps.remove("make test\n")  # CI runs that itself.
-    steps += blocks("docs/api.md")
-    clone = tmp_path / "clone"
-    shutil.copytree(ROOT, clone, ignore=shutil.ignore_patterns(".*", "bin", "turntable-data"))
-
-    with first_terminal(start, clone) as cluster:
+def play(start: str, steps: list[str], directory: pathlib.Path, home: pathlib.Path) -> None:
+    with first_terminal(start, directory) as cluster:
         shift = urllib.parse.urlsplit(cluster.urls[0]).port - DEFAULT_PORT
         script = re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda port: str(int(port[0]) + shift), "printf '\\0'\n".join(steps))
-        done = subprocess.run(["bash", "-euc", script], cwd=clone, env=with_duckdb(tmp_path),
+        done = subprocess.run(["bash", "-euc", script], cwd=directory, env=with_duckdb(home),
                               capture_output=True, text=True, timeout=120)
 
     assert done.returncode == 0, done.stderr
@@ -66,3 +61,19 @@ def test_the_readme_works(tmp_path):
         assert promised, f"this block shows no output, so nothing would notice if it broke:\n{block}"
         for line in promised:
             assert line in printed.splitlines(), f"{block}\nprinted:\n{printed}"
+
+
+def test_the_readme_works(tmp_path: pathlib.Path) -> None:
+    start, *steps = blocks("README.md")
+    steps.remove("make test\n")  # CI runs that itself.
+    clone = tmp_path / "clone"
+    shutil.copytree(ROOT, clone, ignore=shutil.ignore_patterns(".*", "bin", "turntable-data"))
+    play(start, steps, clone, tmp_path)
+
+
+def test_the_tutorial_works(tmp_path: pathlib.Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    _install_program, _install_client, start, *steps = blocks("docs/tutorial.md")  # `make build` stands in for the first.
+    monkeypatch.setenv("PATH", str(ROOT / "bin"), prepend=os.pathsep)
+    empty = tmp_path / "empty"
+    empty.mkdir()
+    play(start, steps, empty, tmp_path)

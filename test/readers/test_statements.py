@@ -301,7 +301,7 @@ def test_a_pin_works_on_any_node_and_dies_with_its_token(site):
 
 
 def test_the_examples_in_the_documentation(site):
-    page = (pathlib.Path(__file__).parents[2] / "docs" / "iceberg.md").read_text()
+    page = (pathlib.Path(__file__).parents[2] / "docs" / "engines.md").read_text()
     section = page.split("## Changing rows")[1].split("\n## ")[0].replace("http://127.0.0.1:7400", site.urls[0]).replace("'TOKEN'", repr(site.token))
     (_, duckdb), (_, spark), (_, python) = re.findall(r"^```(sql|python)\n(.*?)^```$", section, re.MULTILINE | re.DOTALL)
     node = site.node(1)

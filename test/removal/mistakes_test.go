@@ -43,9 +43,9 @@ func TestTheHistorySaysWhoAsked(t *testing.T) {
 	}
 }
 
-// mend runs the commands that docs/deleting.md gives after a comment, with these numbers in place of its own.
+// mend runs the commands that docs/tables.md gives after a comment, with these numbers in place of its own.
 func (s *site) mend(comment string, oldAndNew ...string) {
-	_, script, found := strings.Cut(string(must(os.ReadFile("../../docs/deleting.md"))), "# "+comment+"\n")
+	_, script, found := strings.Cut(string(must(os.ReadFile("../../docs/tables.md"))), "# "+comment+"\n")
 	script, _, _ = strings.Cut(script, "```")
 	cmd := exec.CommandContext(s.t.Context(), "sh", "-ec", `turntable() { "$BINARY" "$@"; }`+"\n"+strings.NewReplacer(oldAndNew...).Replace(script))
 	cmd.Dir, cmd.Env = s.t.TempDir(), append(os.Environ(), "BINARY="+cluster.Binary(s.t), "TURNTABLE_DIR="+s.dir)
