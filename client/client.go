@@ -96,7 +96,7 @@ func (c *Client) Close() { c.config.HTTPClient.CloseIdleConnections() }
 // Error is a node's refusal.
 type Error struct {
 	Status int    `json:"status"`
-	Code   string `json:"code"` // such as table_not_found or key_reused; see docs/api.md
+	Code   string `json:"code"` // such as table_not_found or key_reused; see docs/reference/api.md
 	Detail string `json:"detail"`
 	// Outcome is "not_written" if this attempt at a write will never land.
 	Outcome string `json:"outcome"`

@@ -426,6 +426,9 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
 - [A dedup index that is larger than memory](r5-dedup-beyond-memory.md)
 - [A lost manifest's deletes are taken from whatever else names them](r5-deletes-of-a-lost-manifest.md)
+- [The benchmarks of earlier builds](r5-earlier-benchmarks.md)
+- [An earlier build against Iceberg, Delta Lake and DuckLake](r5-earlier-rivals.md)
+- [Earlier builds on separate machines](r5-earlier-separate-machines.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)
 - [An etcd user that is not root](r5-etcd-without-root.md)
 - [The check of keyed tables, consumers and publishing](r5-fourth-check.md)
@@ -487,7 +490,9 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An engine's statement replaced a write to a keyed table](r5-statements-on-keyed-tables.md)
 - [Ten times the load: where the wait went](r5-ten-times.md)
 - [One queue for the tests](r5-test-queue.md)
+- [Cutting the operator's half of the manual](r5-the-operators-manual.md)
 - [The slowest writes](r5-the-slowest-writes.md)
+- [Rewriting the user's half of the manual](r5-the-users-manual.md)
 - [Quick paths for the usual write](r5-the-usual-write.md)
 - [The check of damage, repeats in lanes and Kafka's columns](r5-third-check.md)
 - [Topics, and how one moves without doubling a batch](r5-topics.md)

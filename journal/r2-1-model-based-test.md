@@ -46,7 +46,7 @@ times, and still missed that bug.
   60,000 rows of 100 UUIDs from 56 KB to 106 KB, and of 10,000 UUIDs from 288 KB to 982 KB. Instead those chunks now leave out the optional
   `encoding_stats`, without which a reader can't know that the dictionary holds every value.
 - **`turntable read --where` could not name a column with `=` in it**, in 8 of the first 1,000 seeds.
-- Two habits of PyIceberg that are not ours to fix. They are in [the documents](../docs/iceberg.md), and the test steps round them.
+- Two habits of PyIceberg that are not ours to fix. They are in [the documents](../docs/engines.md), and the test steps round them.
 
 After those fixes nothing more failed: seeds 0 to 1,999 with the bounds on memory in place, and seeds 3,000 to 4,999 and 60 large ones with the new
 Iceberg history as well. The last 2,000 wrote 46 million rows, and 378 of them saw a merge. PyIceberg, DuckDB and Spark agreed with the model

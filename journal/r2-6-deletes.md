@@ -1,6 +1,6 @@
 # Deletes, erasure and retention
 
-Nothing could be removed, so a mistaken load was permanent and a customer's data could not be erased. [The page for users](../docs/deleting.md)
+Nothing could be removed, so a mistaken load was permanent and a customer's data could not be erased. [The page for users](../docs/tables.md#deleting-rows)
 says what was built. This one says why. Options without figures were ruled out by argument, and not built.
 
 ## Exact counts when deletes overlap

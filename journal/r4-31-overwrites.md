@@ -7,7 +7,7 @@ Two overwrites of an empty table both stayed. Of two PyIceberg transactions that
 An overwrite of an empty table removes no row, so it could not conflict. And PyIceberg's own new rows were taken for the survivors of a delete.
 
 **The fix.** Nothing in a commit says what was read, but a statement can have read only what a load has shown. So a node notes each load by Java's client in the store before it answers,
-and [refuses](../docs/iceberg.md#sparks-overwrites) an overwrite or a MERGE that any of those loads could have misled. An overwrite that lands removes only the rows of its target.
+and [refuses](../docs/reference/iceberg.md#sparks-overwrites) an overwrite or a MERGE that any of those loads could have misled. An overwrite that lands removes only the rows of its target.
 Overwrites of one empty snapshot share a name, so the holder lets one land. Rows cancel as survivors only before a commit's first append.
 
 | option | why not |

@@ -6,7 +6,7 @@ The attack also found lost rows: an overwrite from a kept DataFrame that had no 
 **The cause.** All of these only drop files, and their requests are the same. A TRUNCATE must take every row from before it began, which with Spark's cache on is long after its load. An overwrite must spare every row that it never read.
 A trace of both, and a reading of Iceberg 1.12's classes, found nothing in the requests that tells the two statements apart, or shows whether the cache is on.
 
-**The fix.** [Spark's setup](../docs/iceberg.md#spark) has two more lines, which say just that.
+**The fix.** [Spark's setup](../docs/engines.md#spark) has two more lines, which say just that.
 
 - A header says that the cache is off. The statement then began before its load, so the node spares the rows that arrived later, as it does for any other DELETE. It refuses only if one of those comes from an update.
 - A snapshot property marks writes. Spark gives it to an overwrite and not to a delete, so an overwrite with no rows is judged like any other.

@@ -9,7 +9,7 @@ These break promise 5. Each changes nothing. A commit has values and positions, 
 | what is refused | why it must be | test |
 | --- | --- | --- |
 | An update of a row that was updated, deleted or expired meanwhile, or a delete of one that was updated. An overwrite updates all rows. | Landing both would double the row or bring it back, and dropping one would lose it. | `test_two_statements_on_one_row_both_land` |
-| Spark's overwrite or inserting MERGE [beside other writers](../docs/iceberg.md#sparks-overwrites), and without [two settings](r4-31-truncate-beside-appenders.md) its TRUNCATE or DELETE of whole files. Also after 20,000 noted loads. | [It may have read another version.](r4-31-overwrites.md) | `test_spark_replaces_rows_beside_a_depot`, `test_spark_overwrites_a_table_that_has_changed_since_it_read_it` |
+| Spark's overwrite or inserting MERGE [beside other writers](../docs/reference/iceberg.md#sparks-overwrites), and without [two settings](r4-31-truncate-beside-appenders.md) its TRUNCATE or DELETE of whole files. Also after 20,000 noted loads. | [It may have read another version.](r4-31-overwrites.md) | `test_spark_replaces_rows_beside_a_depot`, `test_spark_overwrites_a_table_that_has_changed_since_it_read_it` |
 | Spark's or PyIceberg's overwrite of an empty table, after another engine's commit. | Two overwrites would leave a mixture. | `test_spark_overwrites_an_empty_table_beside_another_engine` |
 | Spark's DELETE of whole files, if a new one matches in part. | Java's client gives up before it sends anything. | `test_spark_deletes_whole_files_while_one_arrives_that_matches_in_part` |
 | A delete or update on a view of over 21 to 31 epochs, or a commit whose version or files a restore has lost. | The files that give its positions their meaning have gone, or their ids are other rows'. | `test_a_slow_delete_lands` |

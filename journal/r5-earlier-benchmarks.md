@@ -186,7 +186,7 @@ Besides the PUTs, the bill has about $500:
 - **Rows** take [about 36 bytes](4-merged-files.md) once merged. A month of 60,000 rows a second is 5.6 TB,
   which adds $130 to every later month's bill. [Lookup indexes](../docs/reference/storage.md#lookup-indexes) add up to a sixth to that. Packs and replaced files are gone within half an hour, unless there are [many tables](../docs/reference/storage.md#many-tables).
 - **GETs** are 0.03 a write, which is $100 a month. A write of over 32 KiB takes one more, when it is checkpointed.
-  Reads come on top: a lookup of [cached rows](../docs/rows.md#what-a-read-costs) makes none. On a cold node it makes a request or two for each of the table's newest files, and one for every 128 of its old ones.
+  Reads come on top: a lookup of [cached rows](../docs/reading.md#what-a-read-costs) makes none. On a cold node it makes a request or two for each of the table's newest files, and one for every 128 of its old ones.
 - **An idle cluster** makes two PUTs and one listing every 2 s, which is $19 a month, and each node one GET a second, which is $1.
 - **Traffic between zones** is about $220 a month. A small write's rows go from its node to an uploader and to its table's owner.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Snapshots lived for 5 to 10 minutes. In a trial a Spark stream that had paused for 16 could not resume, and with the nodes off the bucket had no table that could be read rightly.
-[The docs](../docs/publishing.md) say what there is now. Of each set of options below, only the chosen one was built.
+[The docs](../docs/engines.md#publishing) say what there is now. Of each set of options below, only the chosen one was built.
 
 ## One chain or two
 
@@ -51,7 +51,7 @@ One kind of catalog key, and three kinds of object: the state, the numbered meta
 
 ## What it costs
 
-[The docs](../docs/publishing.md#what-it-costs) have the figures. They come from the objects in the bucket after one run, before any was collected. Replaced files were counted only for the published chain.
+[The docs](../docs/performance.md) have the figures. They come from the objects in the bucket after one run, before any was collected. Replaced files were counted only for the published chain.
 An ordinary Iceberg commit with a hint takes five PUTs, and ours took 13 and 28. Of the busy table's 337, 187 were copies of rows, since a load copies 128 writes to a file in order to be quick, and each chain makes its own.
 Larger copies, shared by both chains, would save most of those. That was not built. Nor did we run more than a few dozen publications, so an engine's time on a week's metadata is unknown.
 

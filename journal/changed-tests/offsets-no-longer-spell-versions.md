@@ -18,4 +18,4 @@ The benchmark finds the versions before it judges any read, so a stale read-back
 Two tests allow more than they need, in what is new: the model-based one takes any whole millions, even for a name that was never reused, and the mixed history takes a jump after any restore, even one that lost nothing.
 
 The later change for upgrades is as strict too. It takes fewer offsets for versions, and each record from before the upgrade is still tied to its version.
-Only the comparison with consumers is dropped, which [is not promised](../../docs/kafka-consumers.md#offsets) for those records. That excuse lasts until the next fault, which is up to about 2 s too long.
+Only the comparison with consumers is dropped, which [is not promised](../../docs/reference/kafka.md#offsets) for those records. That excuse lasts until the next fault, which is up to about 2 s too long.

@@ -6,7 +6,7 @@ class TurntableError(Exception):
 
 
 class Refused(TurntableError):
-    """The request is wrong; correct it. The codes are listed in docs/api.md."""
+    """The request is wrong; correct it. The codes are listed in docs/reference/api.md."""
 
     def __init__(self, status, code, detail):
         super().__init__(detail)

@@ -14,7 +14,7 @@ RIGHTS = ("read", "write", "admin")
 
 
 class Follower(threading.Thread):
-    """Follows a table from node to node, resuming as docs/api.md says: from the last mark, skipping what came since."""
+    """Follows a table from node to node, resuming as docs/reference/clients.md says: from the last mark, skipping what came since."""
 
     def __init__(self, client, table, token=None, nodes=None):
         super().__init__(daemon=True)

@@ -136,7 +136,7 @@ def valid_flood(s, padding=0):
 
 
 def filling_flood(s):
-    """These bodies come to 94 MiB a node, and docs/api.md gives those in progress 64."""
+    """These bodies come to 94 MiB a node, and docs/reference/limits.md gives those in progress 64."""
     valid_flood(s, padding=64 << 10)
 
 

@@ -1,4 +1,4 @@
-"""Plays the faults that docs/kafka.md calls the clients' own, against Turntable and against Kafka itself. It fails if Kafka does not show one."""
+"""Plays the faults that docs/reference/kafka.md calls the clients' own, against Turntable and against Kafka itself. It fails if Kafka does not show one."""
 
 import contextlib
 import json

@@ -1,4 +1,4 @@
-"""The outside engines, behind one interface. Each is set up as docs/iceberg.md tells users to."""
+"""The outside engines, behind one interface. Each is set up as docs/engines.md tells users to."""
 
 import itertools
 import os

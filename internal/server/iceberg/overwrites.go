@@ -34,7 +34,7 @@ const anyVersion, anyRow = math.MaxUint64, math.MaxInt64
 // errUnknownSource is the reason for those refusals.
 var errUnknownSource = errors.New("the table has changed between Spark's loads of it, and the commit does not say which of them its statement read")
 
-// Two of Spark's settings, which docs/iceberg.md gives, tell what its requests would not show.
+// Two of Spark's settings, which docs/engines.md gives, tell what its requests would not show.
 // With both, statements have snapshot isolation (isolation.go), a TRUNCATE lands beside appenders, and an overwrite with no rows is checked like any other. That gain was not measured. They
 // are off until Spark sends them, since its cache is on by default and a node cannot see that. Set both whenever Spark changes rows with
 // cache-enabled false, and never send the header otherwise (journal/r4-31-truncate-beside-appenders.md).
@@ -63,7 +63,7 @@ var (
 
 var errOverwriteOfAll = table.Invalidf("this statement replaces every row of a table that is also written to over HTTP or by Kafka producers, "+
 	"so it would lose those that have arrived since its source was read. Nothing has been changed. To allow it, set the table property %s=true. "+
-	"To empty the table, delete its rows over HTTP, or set Spark up as docs/iceberg.md says, since its TRUNCATE otherwise looks like an overwrite", allowOverwrite)
+	"To empty the table, delete its rows over HTTP, or set Spark up as docs/engines.md says, since its TRUNCATE otherwise looks like an overwrite", allowOverwrite)
 
 func allowsOverwrite(t *table.Snapshot) bool {
 	return t.Root.Annotations.Properties[allowOverwrite] == "true"

@@ -1,5 +1,5 @@
 # takes: 40
-"""docs/deleting.md: within --erase-within, deleted values are in no object. Packs rot on the store's disk, so a table that needs them gets no checkpoint.
+"""docs/tables.md: within --erase-within, deleted values are in no object. Packs rot on the store's disk, so a table that needs them gets no checkpoint.
 They also hold rows of another table, which has had its checkpoint and deletes them. Short epochs only compress time."""
 import concurrent.futures
 

@@ -1,4 +1,4 @@
-"""docs/deleting.md: within --erase-within, deleted values are in no object. docs/reference/storage.md: a stuck table holds up no other.
+"""docs/tables.md: within --erase-within, deleted values are in no object. docs/reference/storage.md: a stuck table holds up no other.
 One table has lost a pack, so it gets no checkpoint. Its later packs also hold rows of another table, which are deleted. Short epochs only compress time."""
 import concurrent.futures
 from _durability_parts import *

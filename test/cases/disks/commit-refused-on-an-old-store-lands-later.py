@@ -1,5 +1,5 @@
 # needs: readers
-"""P62: a refused commit never lands, and docs/iceberg.md: "a refusal is final". An engine has staged its files when the store restarts on an older snapshot.
+"""P62: a refused commit never lands, and docs/engines.md: "a refusal is final". An engine has staged its files when the store restarts on an older snapshot.
 Its commit is sent at once, and once more when the right disk is back, as a try would be that had lain in a paused node. An engine that is refused runs its statement
 again, so the first answer must not be a refusal if the second try lands."""
 from harness import *

@@ -1,5 +1,5 @@
 # takes: 43
-"""docs/deleting.md: deleted values are erased within --erase-within, and docs/reference/stores.md: a full store "still reads and deletes".
+"""docs/tables.md: deleted values are erased within --erase-within, and docs/reference/stores.md: a full store "still reads and deletes".
 One table fills the bundled store. Its rows are deleted, and another table must take writes again. Short epochs only compress time."""
 from _durability_parts import *
 from harness import *

@@ -1,5 +1,5 @@
 # needs: kafka
-"""docs/kafka-groups.md: a committed offset outlives the catalog. A group commits before and after a copy of the catalog is made, and another only after it.
+"""docs/kafka.md: a committed offset outlives the catalog. A group commits before and after a copy of the catalog is made, and another only after it.
 The nodes crash, and the catalog goes back to the copy. After a restore, both groups must have their last offsets."""
 import shutil
 

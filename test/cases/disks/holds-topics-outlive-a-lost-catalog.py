@@ -1,4 +1,4 @@
-"""docs/kafka.md: topics come back with a restore. One topic is moved after a batch has landed, and another is deleted. The nodes crash, and the
+"""docs/reference/kafka.md: topics come back with a restore. One topic is moved after a batch has landed, and another is deleted. The nodes crash, and the
 catalog is lost with no backup. The topics must be as they were, and a repeat of that batch must not land in the new table."""
 import shutil
 

@@ -1,4 +1,4 @@
-"""docs/api.md: a key that was used for another request gets 422. All deletes have one digest, and a write whose body has that digest takes a delete's key.
+"""docs/writing.md: a key that was used for another request gets 422. All deletes have one digest, and a write whose body has that digest takes a delete's key.
 The delete must be refused, and not be told for 15 minutes that it may have landed."""
 from harness import *
 

@@ -1,4 +1,4 @@
-"""Judges the record of a keyed history by docs/keyed-tables.md. `python3 _keyed_judge.py FILE` judges one that was kept.
+"""Judges the record of a keyed history by docs/reference/tables.md. `python3 _keyed_judge.py FILE` judges one that was kept.
 
 The histories give only the order of landing. What each version must show is worked out from what the clients sent."""
 import bisect

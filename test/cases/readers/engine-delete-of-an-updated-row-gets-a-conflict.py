@@ -1,6 +1,6 @@
 # fails: DELETE WHERE id = 1 got .*(409|Conflict)
 # needs: readers
-"""Promise 5: clients never see a commit conflict, and P63: nothing makes a commit fail that only removes rows. docs/iceberg.md admits this one.
+"""Promise 5: clients never see a commit conflict, and P63: nothing makes a commit fail that only removes rows. docs/engines.md admits this one.
 DuckDB's DELETE is held at its commit while another DuckDB updates the row. It must be acknowledged, and the row must be gone.
 delete-misses-updated-row.py plays the same, and accepts a refusal."""
 from harness import *

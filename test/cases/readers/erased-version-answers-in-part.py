@@ -1,4 +1,4 @@
-"""`version=V` is "the table as it was at V" (docs/api.md). Once rows that were deleted later are erased, it must not answer 200 with the rest,
+"""`version=V` is "the table as it was at V" (docs/reading.md). Once rows that were deleted later are erased, it must not answer 200 with the rest,
 but 410, unless `partial=true` is given. The short settings only save the 43 to 86 hours."""
 from _removal_common import delete, expect_whole_and_then_gone, ids_of
 from harness import Cluster, expect, main

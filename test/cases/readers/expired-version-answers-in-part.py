@@ -1,4 +1,4 @@
-"""`version=V` is "the table as it was at V" (docs/api.md). Once retention has taken some of its rows, it must not answer 200 with the rest.
+"""`version=V` is "the table as it was at V" (docs/reading.md). Once retention has taken some of its rows, it must not answer 200 with the rest.
 It must stay whole, or answer 410 unless `partial=true` is given. The short settings only save time."""
 from _removal_common import ago, expect_whole_and_then_gone, retain
 from harness import Cluster, main

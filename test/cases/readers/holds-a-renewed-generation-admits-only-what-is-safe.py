@@ -1,4 +1,4 @@
-"""docs/api.md: a request with a Turntable-Generation acts on that table as it was, or gets 409. A restore without a settings log takes an unfinished delete for a lost version.
+"""docs/reference/clients.md: a request with a Turntable-Generation acts on that table as it was, or gets 409. A restore without a settings log takes an unfinished delete for a lost version.
 Writes and plain deletes of the former generation go on. Readers, deletes by version, and all that comes after an alteration do not."""
 from harness import *
 import _durability_parts as parts

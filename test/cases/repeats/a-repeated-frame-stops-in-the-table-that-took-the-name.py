@@ -1,4 +1,4 @@
-"""Promise 1; docs/clients.md: a frame that stops with table_altered "says how much is in the old table. Sent again, all of it lands in the new one."
+"""Promise 1; docs/reference/clients.md: a frame that stops with table_altered "says how much is in the old table. Sent again, all of it lands in the new one."
 A large frame's outcome is unknown, and none of it has landed. The table is rotated, and the frame is repeated under the error's name.
 Its first piece goes on to the new table. The second still names the old one, and is refused with the words that the first is in the former table."""
 # needs: python

@@ -1,5 +1,5 @@
 # needs: python
-"""Promise 1; docs/clients.md: "If the outcome is unknown, the error's name includes the generation". A large frame is repeated after a rotation.
+"""Promise 1; docs/reference/clients.md: "If the outcome is unknown, the error's name includes the generation". A large frame is repeated after a rotation.
 Its first piece goes on to the new table and lands, but the answer is lost. The error still names the old table, so after the next rotation that piece lands again."""
 import pyarrow, turntable, http.server, http.client, threading, urllib.parse
 from harness import Cluster, expect, main

@@ -1,4 +1,4 @@
-"""P1: an acknowledged write "appears in exactly one table version"; api.md: with a name, "send it again, to any node". Its "Late requests" admits this one.
+"""P1: an acknowledged write "appears in exactly one table version"; writing.md: with a name, "send it again, to any node". Its "Late requests" admits this one.
 A keyed write without a generation lands, and its answer is lost. Before the retry the table is dropped and another takes its name. The first is then
 brought back. The retry may be answered as a duplicate or be refused, but the row must not be in both tables."""
 from harness import Cluster, expect, main

@@ -1,4 +1,4 @@
-"""docs/kafka.md: without idempotence, "a partition's order holds as long as nothing is retried". librdkafka, with acks=0, sends to all
+"""docs/reference/kafka.md: without idempotence, "a partition's order holds as long as nothing is retried". librdkafka, with acks=0, sends to all
 partitions through a slow store while three nodes join. It keeps its connections, since it would lose records unseen with them."""
 # needs: kafka
 from harness import expect, main

@@ -1,4 +1,4 @@
-"""docs/kafka.md: after a join a node "first answers all that it has read" and then hangs up, so the retry that this causes doubles nothing.
+"""docs/reference/kafka.md: after a join a node "first answers all that it has read" and then hangs up, so the retry that this causes doubles nothing.
 librdkafka, with default settings, sends over a link that holds the answers up for a few seconds, as lost packets do, and a node joins just then."""
 # needs: kafka
 import time

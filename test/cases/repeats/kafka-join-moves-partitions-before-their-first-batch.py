@@ -1,5 +1,5 @@
 # needs: kafka
-"""docs/kafka.md: a join moves no partition of a producer without idempotence. No node can tell whether a first batch is on its way, so that must
+"""docs/reference/kafka.md: a join moves no partition of a producer without idempotence. No node can tell whether a first batch is on its way, so that must
 hold before any has been read. librdkafka learns the leaders from three nodes, and asks again once two more have joined. An idempotent one must use those."""
 from _ingest_kafka import Librdkafka
 from harness import Cluster, expect, main, wait_until

@@ -1,4 +1,4 @@
-"""docs/kafka.md: without idempotence, "a partition's order holds as long as nothing is retried". A producer sends one batch to the
+"""docs/reference/kafka.md: without idempotence, "a partition's order holds as long as nothing is retried". A producer sends one batch to the
 partition's former leader, and the next to the new one without waiting. The first is held up for longer than a new leader waits."""
 import threading, time
 from harness import Cluster, expect, main, wait_until

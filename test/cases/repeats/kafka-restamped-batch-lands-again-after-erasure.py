@@ -1,4 +1,4 @@
-"""docs/kafka.md: an idempotent producer's records land once, "however late it repeats them". A batch lands, and its table is dropped,
+"""docs/reference/kafka.md: an idempotent producer's records land once, "however late it repeats them". A batch lands, and its table is dropped,
 created anew and erased. Then the batch is repeated with the time of now, as kafkajs stamps each try. The erased row must not come back.
 Short epochs only compress time: by default this takes a repeat that is over five days late."""
 from harness import Cluster, expect, main

@@ -1,6 +1,6 @@
 # seconds: 900
 # takes: 90
-"""Retention never takes a row that is younger than `keep` (docs/deleting.md). But nodes on one machine, or on one time server, are one clock.
+"""Retention never takes a row that is younger than `keep` (docs/tables.md). But nodes on one machine, or on one time server, are one clock.
 The machine comes back a day ahead. No row may expire until a person sets the rule again, and a person who is wrong too must get the rows back
 from their own version, as after a delete. The short epoch only saves time."""
 import harness

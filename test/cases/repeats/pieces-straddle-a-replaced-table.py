@@ -1,5 +1,5 @@
-"""Promise 1; docs/clients.md: "If the name passes to another table during a call, the rows land in one of the two. The receipt says
-Former if that is the old one." docs/cli.md: after a load has stopped, the same command lands "every row once, in the file's order".
+"""Promise 1; docs/reference/clients.md: "If the name passes to another table during a call, the rows land in one of the two. The receipt says
+Former if that is the old one." docs/reference/load.md: after a load has stopped, the same command lands "every row once, in the file's order".
 A table is rotated (renamed, and made anew) after the first piece of a large frame, and of a load, has landed."""
 # needs: python
 import os, signal, subprocess, sys, tempfile

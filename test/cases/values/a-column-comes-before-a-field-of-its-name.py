@@ -1,4 +1,4 @@
-"""docs/rows.md: `address.zip` names a struct's field, but "a column that is itself called `address.zip` comes first"."""
+"""docs/reference/values.md: `address.zip` names a struct's field, but "a column that is itself called `address.zip` comes first"."""
 from harness import Cluster, expect, main
 
 

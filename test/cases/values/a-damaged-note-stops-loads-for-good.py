@@ -1,4 +1,4 @@
-"""docs/cli.md: "anything, with a new --as NAME" is loaded. The store damages the notes of a load.
+"""docs/reference/load.md: "anything, with a new --as NAME" is loaded. The store damages the notes of a load.
 The file may be refused from then on, but its owner must be able to go on, and no row may land twice."""
 import pathlib, re, subprocess, tempfile
 from harness import Cluster, expect, main

@@ -1,5 +1,5 @@
 # takes: 30
-"""docs/deleting.md: a dropped column leaves the store. A nested one is stored as its leaves, which must all go, and those of the others stay."""
+"""docs/tables.md: a dropped column leaves the store. A nested one is stored as its leaves, which must all go, and those of the others stay."""
 import secrets
 import time
 

@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-// docs/rows.md: a string comes back as the same characters, and invalid UTF-8 is refused.
+// docs/reference/values.md: a string comes back as the same characters, and invalid UTF-8 is refused.
 // Append gets a Latin-1 string. It must refuse it, or send it for the node to refuse, but not send another string.
 func TestCaseAppendKeepsOrRefusesInvalidUTF8(t *testing.T) {
 	var sent []byte

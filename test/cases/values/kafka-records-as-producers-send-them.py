@@ -1,4 +1,4 @@
-"""docs/kafka-records.md, without a registry: framed JSON and several lines are rows, an indented object is one row, and a framed record that
+"""docs/reference/kafka.md, without a registry: framed JSON and several lines are rows, an indented object is one row, and a framed record that
 is no JSON is a reject that names the flag. Each was a reject with no hint of its cause."""
 # needs: kafka
 import base64

@@ -1,4 +1,4 @@
-"""docs/cli.md: a path with other contents is refused without --new or --same-file.
+"""docs/reference/load.md: a path with other contents is refused without --new or --same-file.
 Two machines each load a file of their own from the same path. The first then corrects its first row, and loads the file again."""
 import pathlib, subprocess, sys, tempfile
 from harness import BINARY, Cluster, expect, main

@@ -1,4 +1,4 @@
-"""docs/cli.md: a path with other contents is refused without --new or --same-file.
+"""docs/reference/load.md: a path with other contents is refused without --new or --same-file.
 A file is loaded, the table gets another column, and the file is exported again with a value for it in every row."""
 import pathlib, tempfile
 from harness import Cluster, expect, main

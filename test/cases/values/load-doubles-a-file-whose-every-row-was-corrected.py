@@ -1,4 +1,4 @@
-"""docs/cli.md: "every row lands once". A file is loaded to its end. It is then saved with a value of every row corrected, or without
+"""docs/reference/load.md: "every row lands once". A file is loaded to its end. It is then saved with a value of every row corrected, or without
 one of its columns, and loaded again from the same path. That must add nothing, or be refused."""
 import pathlib, tempfile
 from harness import Cluster, expect, main

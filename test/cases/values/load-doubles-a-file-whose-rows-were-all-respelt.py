@@ -1,4 +1,4 @@
-"""docs/cli.md: "every row lands once". A file is loaded to its end. A spreadsheet then saves it with every time spelt in another way,
+"""docs/reference/load.md: "every row lands once". A file is loaded to its end. A spreadsheet then saves it with every time spelt in another way,
 and it is loaded again from the same path. That must add nothing, or be refused."""
 import pathlib, tempfile
 from harness import Cluster, expect, main

@@ -1,4 +1,4 @@
-"""docs/cli.md: "every row lands once". These requests are what the `load` of 08d015a sent, which kept no notes.
+"""docs/reference/load.md: "every row lands once". These requests are what the `load` of 08d015a sent, which kept no notes.
 The file is then saved with other quotes and loaded again. That must add nothing, or be refused. A file with another row must land with --new."""
 import hashlib, itertools, json, pathlib, tempfile
 from harness import Cluster, expect, main

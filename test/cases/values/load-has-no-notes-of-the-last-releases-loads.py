@@ -1,4 +1,4 @@
-"""docs/cli.md: "every row lands once", and an inferred type changes no value. These requests are what the `load` of 08d015a sent, which kept no notes.
+"""docs/reference/load.md: "every row lands once", and an inferred type changes no value. These requests are what the `load` of 08d015a sent, which kept no notes.
 The file is then saved without its quotes and loaded again, and another file has a code with a leading zero. Each must be right, or be refused."""
 import hashlib, pathlib, tempfile
 from harness import Cluster, expect, main

@@ -1,4 +1,4 @@
-"""docs/cli.md: Parquet brings its own types. A month of pandas is not the number 672, five seconds are not 5000 in one file and 5 in the next,
+"""docs/reference/load.md: Parquet brings its own types. A month of pandas is not the number 672, five seconds are not 5000 in one file and 5 in the next,
 and Polars' Int128 is not bytes. Times in a category have a zone like any others. Each must be stored as what it is, or be refused."""
 # needs: python
 import pathlib, tempfile

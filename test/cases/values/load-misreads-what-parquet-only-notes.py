@@ -1,4 +1,4 @@
-"""docs/cli.md: Parquet brings its own types. A float16 and an interval are not bytes, and the ids that pandas has saved
+"""docs/reference/load.md: Parquet brings its own types. A float16 and an interval are not bytes, and the ids that pandas has saved
 as a range are values too. Each must be stored as what it is, or be refused."""
 # needs: readers
 import pathlib, tempfile

@@ -1,4 +1,4 @@
-"""docs/cli.md: "every row lands once". `load` takes a file for new if it has no note. The store restarts on a disk from before a note was kept.
+"""docs/reference/load.md: "every row lands once". `load` takes a file for new if it has no note. The store restarts on a disk from before a note was kept.
 A node may fail to give that note, but must not say that there is none: the right disk may be back by the time of the load's first write."""
 import threading, time
 from harness import Cluster, expect, main

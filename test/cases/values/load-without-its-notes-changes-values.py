@@ -1,4 +1,4 @@
-"""docs/cli.md: an inferred type holds all its values "with every digit". A table's types are inferred on one machine.
+"""docs/reference/load.md: an inferred type holds all its values "with every digit". A table's types are inferred on one machine.
 A load from another, which has no note of that, must keep 02134 or refuse it."""
 import os, tempfile
 from harness import Cluster, expect, main

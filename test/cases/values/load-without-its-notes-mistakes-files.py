@@ -1,4 +1,4 @@
-"""docs/cli.md: "every row lands once". Each load runs as on a machine of its own, without the notes of the one before.
+"""docs/reference/load.md: "every row lands once". Each load runs as on a machine of its own, without the notes of the one before.
 A file whose first row has been respelt must not land twice, and another file that looks the same must land or be refused."""
 import os, pathlib, tempfile
 from harness import Cluster, expect, main

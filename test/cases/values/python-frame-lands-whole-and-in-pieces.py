@@ -1,4 +1,4 @@
-"""docs/clients.md: "after a restart send the same rows under the same numbers", and they land once.
+"""docs/writing.md: "after a restart send the same rows under the same numbers", and they land once.
 A frame lands as one write, and is repeated under the same name in pieces, or the other way round. The repeat must add nothing."""
 # needs: python
 import pyarrow, turntable

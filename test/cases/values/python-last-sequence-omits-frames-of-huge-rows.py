@@ -1,4 +1,4 @@
-"""docs/clients.md: `last_sequence` counts a frame once all of it has landed. This one has rows of 6 MiB, so each is a piece of its own."""
+"""docs/writing.md: `last_sequence` counts a frame once all of it has landed. This one has rows of 6 MiB, so each is a piece of its own."""
 # needs: python
 import pyarrow, turntable
 from harness import Cluster, expect, main

@@ -22,7 +22,7 @@ var arrowTypes = map[string]arrow.DataType{
 	"json": arrow.BinaryTypes.String,
 }
 
-// arrowType is the type that docs/api.md gives the column.
+// arrowType is the type that docs/reference/values.md gives the column.
 func (c Column) arrowType() arrow.DataType {
 	var fields []arrow.Field
 	for _, f := range c.Fields() {

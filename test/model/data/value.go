@@ -91,7 +91,7 @@ const (
 	timeLayout    = "2006-01-02T15:04:05.000000"
 )
 
-// Text spells a value that is not null as docs/rows.md says that a read does, without JSON's quotes.
+// Text spells a value that is not null as docs/reference/values.md says that a read does, without JSON's quotes.
 func (c Column) Text(v Value) string {
 	switch c.Kind() {
 	case "struct", "list", "map":

@@ -1,4 +1,4 @@
-// Package coordinator runs Kafka's consumer groups. docs/kafka-groups.md is the user's side.
+// Package coordinator runs Kafka's consumer groups. docs/kafka.md is the user's side.
 //
 // Groups are divided into shards by their names, and every node works out each shard's coordinator from the view.
 // Any node takes any group's requests, and relays them there (relay.go). The coordinator gives them to the state machines

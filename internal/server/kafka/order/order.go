@@ -41,7 +41,7 @@ const (
 )
 
 var (
-	// ErrSendAgain is an error that producers retry, but for some old ones that docs/kafka.md names.
+	// ErrSendAgain is an error that producers retry, but for some old ones that docs/reference/kafka.md names.
 	ErrSendAgain = errors.New("send this batch again, once those before it are acknowledged")
 	// ErrTooLarge means that the batch can never be taken.
 	ErrTooLarge  = errors.New("the batch is too large")
