@@ -2,7 +2,7 @@
 
 ## The problem
 
-Fifteen pages on writing, reading, engines and Kafka had 26,400 words. There was no tutorial, and no page said what an epoch or a generation is, though most used those words.
+Fifteen pages on writing, reading, engines and Kafka had 27,400 words. There was no tutorial, and no page said what an epoch or a generation is, though most used those words.
 The rule for a write that arrives after a rename and a restore stood beside the first example of a write.
 
 ## The choice

@@ -53,7 +53,7 @@ def play(start: str, steps: list[str], directory: pathlib.Path, home: pathlib.Pa
         shift = urllib.parse.urlsplit(cluster.urls[0]).port - DEFAULT_PORT
         script = re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda port: str(int(port[0]) + shift), "printf '\\0'\n".join(steps))
         done = subprocess.run(["bash", "-euc", script], cwd=directory, env=with_duckdb(home),
-                              capture_output=True, text=True, timeout=120)
+                              check=False, capture_output=True, text=True, timeout=120)
 
     assert done.returncode == 0, done.stderr
     for block, printed in zip(steps, done.stdout.split("\0"), strict=True):
