@@ -4,3 +4,5 @@
 It also demands a test in each promise's own section, and checks the Go tests that the README and the known issues name.
 
 `TestTheDocumentedPolicyForEnginesIsTheBundledStores` reads `docs/reference/stores.md`, to which the policy has moved unchanged.
+
+Checked by someone who did not write the change: the first is stricter, and the second as strict.
