@@ -134,8 +134,8 @@ func nodeCommand() *cobra.Command {
 	// the zone. Set it on every node of a cluster that spans several (journal/r5-zones.md).
 	flags.StringVar(&config.Zone, "zone", "", "the node's availability zone; once all nodes have one, turns and uploads are spread over the zones")
 	flags.StringVar(&config.Listen, "listen", "", "the address to serve clients on (default: 127.0.0.1:7400, or the next port that is free)")
-	// Lets Kafka producers write with no broker. One Java producer made 142,000 to 155,000 rows/s, before stamps made writes wait longer
-	// (journal/r2-5-kafka.md). Off because it opens another port. Turn it on if you have such producers, as `up` always does.
+	// Serves Kafka's producers and consumers with no broker: three nodes of four cores took 810,000 to 1,040,000 Avro records a second
+	// (journal/r5-kafka-columns.md). Off because it opens another port. Turn it on if you have such clients, as `up` always does.
 	flags.StringVar(&config.KafkaListen, "kafka-listen", "", "the address to serve Kafka's clients on (default: none)")
 	// Lets all nodes share one address for producers. That gain was not measured. Off because only the operator knows the address, and a
 	// node then hangs up to send a producer elsewhere. Set it behind NAT or a load balancer (journal/r3-5-depots.md).
@@ -144,7 +144,8 @@ func nodeCommand() *cobra.Command {
 	// Makes rows of Avro and Protobuf records, which are otherwise rejects. Off because only you know the address.
 	// Set it if your producers' serializers use a registry (journal/r5-schema-registry.md).
 	flags.String("schema-registry", "", "the URL of a schema registry with Confluent's API, for Kafka records in Avro, Protobuf or JSON Schema (default: none)")
-	// Lets engines find published tables in the catalog that they use already. Off because only you know the address (journal/r5-publishing.md).
+	// Lets engines find published tables without a node, which is no gain to measure. Off because only you know the address. Set it if your
+	// engines already use another REST catalog (journal/r5-publishing.md).
 	flags.String("publish-catalog", "", "the base URI of an Iceberg REST catalog in which to register the published tables (default: none)")
 	flags.String("publish-catalog-token", "", "its bearer token; better set TURNTABLE_PUBLISH_CATALOG_TOKEN")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "the address to serve peers on (default: on 127.0.0.1, 600 above the port of --listen)")
@@ -156,10 +157,9 @@ func nodeCommand() *cobra.Command {
 	// store whose STS obeys that policy. The bundled store needs no role (journal/r3-6-store-keys.md).
 	flags.StringVar(&config.EngineRole, "engine-role", "",
 		"the ARN of a role to assume for outside engines' keys, on any store but the bundled one (default: engines bring their own keys)")
-	// With imitated S3 and S3 Express, pack stores took p99 from 101-104 ms to 44-47, and a month's bill from $3,900 to $1,720
-	// (journal/r5-earlier-benchmarks.md). That was before stamps, and was not measured again. Off because it needs three more stores in three
-	// zones, and has not run on AWS. Turn it on where zonal storage is quicker or cheaper than the main store
-	// (journal/r3-3-pack-stores.md).
+	// With imitated S3 and S3 Express, pack stores about halve both a write's p99 and the bill (docs/performance.md has the runs). Off
+	// because it needs three more stores in three zones, and has not run on AWS. Turn it on where zonal storage is quicker or cheaper than
+	// the main store (journal/r3-3-pack-stores.md).
 	flags.StringSliceVar(&config.PackStores, "pack-stores", nil,
 		"three stores for the packs, one in each zone, the same on all nodes; a pack is durable once two have it (default: --store alone)")
 	flags.StringVar(&config.Token, "token", "", "the admin token (default: derived from the secret); set it as TURNTABLE_TOKEN")
@@ -169,9 +169,8 @@ func nodeCommand() *cobra.Command {
 	flags.StringVar(&turns, "turns", string(commit.Shared), "how nodes take turns, the same on all: shared, or classic")
 	registerGroups(flags, &config.Groups)
 	flags.DurationVar(&config.TurnLength, "turn-length", commit.DefaultTurnLength, "how long a shared turn lasts on one ticket")
-	// With imitated S3, a budget of 60 took a month's bill from $3,900 to $1,250, and p99 from 101-104 ms to 138-139. With pack stores,
-	// 120 gave $1,060 and 55-58 ms (journal/r5-earlier-benchmarks.md). That was before stamps, with which a write waits for two of the budget's
-	// gaps. Off because writes wait longer. Set it on a store that charges by the request (journal/r2-3-uploads.md).
+	// With imitated S3, a budget of 60 cuts the bill to about a third, and adds about 35 ms to a write's p99 (docs/performance.md has the
+	// runs). Off because writes wait longer. Set it on a store that charges by the request (journal/r2-3-uploads.md).
 	flags.Float64Var(&config.PutBudget, "put-budget", 0,
 		"the most PUT-priced requests a second for the whole cluster, the same on all nodes; writes wait longer instead (default: no limit)")
 	flags.Int64Var(&config.MaxBody, "max-body", httpapi.DefaultMaxBody, "the largest body of a write, in bytes")

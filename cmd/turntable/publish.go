@@ -18,6 +18,8 @@ func publishCommand() *cobra.Command {
 		Args:        arguments(1, 1),
 		Annotations: namesATable,
 	}
+	// Publishing lets engines read a table with no node running, and travel back for days. Off because recent rows then take over twice their
+	// room. Turn it on for tables whose queries or streams outlast a view (journal/r5-publishing.md).
 	cmd.Flags().StringVar(&rule.Every, "every", "", "how often to publish while the table changes, such as 1m; at least two epochs")
 	cmd.Flags().StringVar(&rule.Keep, "keep", "", "how long a snapshot stays readable, such as 7d, unless erasure needs its rows")
 	cmd.Flags().BoolVar(&off, "off", false, "stop, and delete the published snapshots")

@@ -38,6 +38,8 @@ func tokenCommand() *cobra.Command {
 	})
 	create.Flags().StringVar(&token.Right, "right", "read", "read, append (rows, and nothing else), write (both of those) or admin")
 	create.Flags().StringVar(&token.Producer, "producer", "", "bind it to this producer: it can use no other's sequence numbers or keys")
+	// Keeps one client from filling the store. Off because only you know what a client needs. Set it for every client that you do not run
+	// yourself (journal/r5-quotas.md).
 	create.Flags().Int64Var(&token.Quota.BytesPerSecond, "bytes-per-second", 0, "its quota for writes to the whole cluster (default: none)")
 	create.Flags().TimeVar(&token.ExpiresAt, "expires-at", time.Time{}, []string{time.RFC3339, time.DateOnly}, "end it at this RFC 3339 time, or as this date begins in UTC (default: never)")
 	create.Flags().StringSliceVar(&token.Tables, "tables", nil, "limit it to these tables (default: all)")
@@ -63,6 +65,8 @@ func revokeTokenCommand() *cobra.Command {
 		Use: "revoke NAME", Short: "End a token on every node", Args: arguments(1, 1),
 		Example: "  turntable token revoke depot-9\n  turntable token revoke stolen-admin --made revoke",
 	}
+	// With revoke, a thief loses the tokens that they have made. Off because retiring an admin's token would then stop every client that it
+	// set up. Choose it for a stolen token (journal/r5-who-made-a-token.md).
 	cmd.Flags().StringVar(&made, "made", "keep", "what becomes of the tokens that it has made, and of theirs: keep or revoke")
 	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
 		if made != "keep" && made != "revoke" {

@@ -21,6 +21,8 @@ func topicCommand() *cobra.Command {
 	// Spares making the table and its columns by hand. Off because any token that may append can then change the table.
 	// Turn it on if the producers' schemas are to decide the columns (journal/r5-topics.md).
 	set.Flags().BoolVar(&evolve, "evolve", false, "let records create the table, and add and widen its columns")
+	// Keeps a keyed table equal to a table in another database. Off because records of any other shape would be rejects. Set it for
+	// Debezium's topics (journal/r5-keyed-tables.md).
 	set.Flags().StringVar(&envelope, "envelope", "", "debezium, if the records are its change events for a keyed table")
 
 	cmd := &cobra.Command{

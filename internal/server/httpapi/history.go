@@ -121,6 +121,8 @@ var historyParameters = []string{"after", "limit", "offsets"}
 
 func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
 	p := parseParameters(r)
+	// offsets=true shows which version has a Kafka offset, which is no gain to measure. Off because only Kafka's users need it. Give it to
+	// trace a record back to its write (journal/r5-kafka-offsets.md).
 	after, left, offsets := p.after(), p.number("limit"), p.flag("offsets")
 	if p.err != nil {
 		return p.err

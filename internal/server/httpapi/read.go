@@ -25,8 +25,8 @@ func (h *handler) read(w http.ResponseWriter, r *http.Request) error {
 	p := parseParameters(r)
 	q, mediaType := scanQuery(p), accepted(r.Header)
 	q.Generation, q.Changes = r.Header.Get(generationHeader), p.values["after"] != nil
-	// follow=true sends new rows as they land. With 5,000 followers they came within 123-128 ms at p99 (journal/r5-earlier-benchmarks.md), before reads
-	// waited for stamps. Off because the answer then never ends. Use it in place of polling (journal/r2-4-followers.md).
+	// follow=true sends new rows as they land. A node encodes them once for all its followers, and the journal has their lag.
+	// Off because the answer then never ends. Use it in place of polling (journal/r2-4-followers.md).
 	// marks=true lets a follower resume, which is no gain to measure. Off because every reader would have to skip the marks. Use it if the
 	// follower must outlive a broken stream (journal/4-following.md).
 	follow, marks := p.flag("follow"), p.flag("marks")

@@ -25,7 +25,8 @@ import (
 //
 // The source may also be another engine's read, or one of any age. So an overwrite of all rows never takes a depot's, unless the table allows that.
 
-// allowOverwrite is the table property by which a user does.
+// allowOverwrite is the table property that lets an engine overwrite all rows, depots' too. Off because an overwrite from a stale read
+// would remove acknowledged rows unseen. Set it on a table that is meant to be replaced whole (journal/r5-engines-right-or-refused.md).
 const allowOverwrite = "turntable.allow-overwrite"
 
 // These are the bounds of a search that has none.
