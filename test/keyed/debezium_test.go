@@ -173,6 +173,12 @@ func TestDebeziumLeavesATableEqualToItsSourceWhileNodesAreKilled(t *testing.T) {
 		s.must(<-changed)
 		awaitEqual()
 	}
+	// Rows with large values get new keys, one at a time, so that no two batches need each other's deletes.
+	for _, id := range []int{5000, 5020} {
+		_, err := sql(fmt.Sprintf(upsert, id, id) + fmt.Sprint("update orders set id = id + 1 where id = ", id))
+		s.must(err)
+		awaitEqual()
+	}
 	changes := s.call(http.MethodGet, "/rows?after=0&columns=id,essay", "")
 	if t.Logf("%d changes, %d of them truncations", strings.Count(changes, "\n"), strings.Count(changes, `"id":null`)); strings.Contains(changes, "unavailable") {
 		t.Error("a placeholder has been stored")

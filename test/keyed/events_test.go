@@ -6,10 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"github.com/turntable-db/turntable/internal/local/up"
 )
 
 const orders = `{"key": ["id"], "columns": [{"name": "id", "type": "long", "required": true}, {"name": "note", "type": "string"}]}`
+
+const unavailable = "__debezium_unavailable_value"
 
 func startEvents(t *testing.T, definition string, env ...string) *site {
 	s := start(t, up.Config{Nodes: 1, Env: env}, definition)
@@ -48,7 +52,6 @@ func TestATruncationGoesByTheSourcesOrderAcrossPartitions(t *testing.T) {
 
 func TestAPlaceholderNeverReplacesAValueAndATombstoneDoesNothing(t *testing.T) {
 	t.Parallel()
-	const unavailable = "__debezium_unavailable_value"
 	s := startEvents(t, orders)
 	s.must(s.produce("events", 0, "", update(1, 1, "stored"), "", update(2, 2, "old"), "", update(3, 3, "goes"), "", update(4, 4, "goes")))
 	s.must(s.produce("events", 0, "", update(5, 1, unavailable), "", update(6, 2, "in the batch"), "", update(7, 2, unavailable), "", update(8, 2, unavailable),
@@ -59,6 +62,55 @@ func TestAPlaceholderNeverReplacesAValueAndATombstoneDoesNothing(t *testing.T) {
 	if rejects := s.call(http.MethodGet, "/rejects", ""); strings.Count(rejects, "\n") != 2 {
 		t.Errorf("the rejects are %s", rejects)
 	}
+}
+
+// leaves and arrives are the two events of an update of a primary key.
+func leaves(place, id int) string { return event(place, "d", fmt.Sprintf(`"before":{"id":%d}`, id)) }
+
+func arrives(place, id int) string { return event(place, "c", `"after":`+order(id, unavailable)) }
+
+func TestALargeValueFollowsAnUpdateOfItsPrimaryKey(t *testing.T) {
+	t.Parallel()
+	s := startEvents(t, orders, "TURNTABLE_EPOCH_LENGTH=1s")
+	s.must(s.produce("events", 0, "", update(1, 1, "one"), "", update(2, 2, "stale"), "", update(3, 3, "three"), "", update(4, 4, "stale")))
+	inOneBatch := []string{"", leaves(5, 1), `{"id":1}`, "", "", arrives(5, 11), "", leaves(6, 11), "", arrives(6, 21), "", update(7, 21, unavailable)}
+	s.must(s.produce("events", 0, inOneBatch...))
+	s.must(s.produce("events", 0, inOneBatch...)) // as after a restart of Connect
+
+	if err := s.produce("events", 1, "", arrives(9, 12)); !kerr.IsRetriable(err) {
+		t.Errorf("a creation that has overtaken its delete gets %v", err)
+	}
+	s.must(s.produce("events", 0, "", update(8, 2, "two"), "", leaves(9, 2), "", update(10, 2, "another row")))
+	s.must(s.produce("events", 1, "", arrives(9, 12)))
+
+	s.must(s.produce("events", 0, "", leaves(11, 3), "", update(12, 4, "four"), "", leaves(13, 4)))
+	s.awaitSettled("checkpoint")
+	s.must(s.produce("events", 1, "", arrives(11, 13), "", arrives(13, 14)))
+	s.expect("", order(21, "one"), order(2, "another row"), order(12, "two"), order(13, "three"), order(14, "four"))
+	if rejects := s.call(http.MethodGet, "/rejects", ""); rejects != "" {
+		t.Errorf("the rejects are %s", rejects)
+	}
+}
+
+func TestAnEventWhoseLargeValueIsUnknownIsAReject(t *testing.T) {
+	t.Parallel()
+	s := startEvents(t, orders)
+	s.must(s.produce("events", 0, "", update(1, 1, unavailable), "", leaves(2, 2), "", arrives(2, 12), "", leaves(3, 3), "", update(4, 4, "goes")))
+	s.must(s.produce("events", 0, "", leaves(5, 4), "", update(6, 4, unavailable)))
+	s.must(s.produce("events", 1, "", arrives(3, 13), "", update(7, 13, unavailable), "", `{"op":"c","after":`+order(5, unavailable)+"}"))
+	s.expect("")
+	if rejects := s.call(http.MethodGet, "/rejects", ""); strings.Count(rejects, "REPLICA IDENTITY FULL") != 6 {
+		t.Errorf("the rejects are %s", rejects)
+	}
+}
+
+func TestARescuedFieldKeepsItsLargeValue(t *testing.T) {
+	t.Parallel()
+	s := startEvents(t, `{"key": ["id"], "columns": [{"name": "id", "type": "long", "required": true}, {"name": "rest", "type": "json"}]}`)
+	s.call(http.MethodPatch, "", `{"rescue": "rest"}`)
+	s.must(s.produce("events", 0, "", update(1, 1, "large")))
+	s.must(s.produce("events", 0, "", update(2, 1, unavailable), "", update(3, 2, unavailable)))
+	s.expect("", `{"id":1,"rest":{"note":"large"}}`)
 }
 
 func TestEventsWithoutSchemasGoByTheColumnsTypes(t *testing.T) {

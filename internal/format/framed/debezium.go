@@ -19,6 +19,9 @@ type Events struct {
 	key    table.Schema
 	byName map[string]*table.Column // also by their earlier names
 	events []event
+	// rescue names the table's rescue column, if it has one. That takes no field of a dropped column.
+	rescue  string
+	dropped []string
 
 	// Nearly all events of a batch carry the same schema.
 	schemaText json.RawMessage
@@ -58,11 +61,14 @@ type envelope struct {
 	Source members `json:"source"`
 }
 
-const opDelete, opTruncate = "d", "t"
+const opCreate, opDelete, opTruncate = "c", "d", "t"
 
 // Events reads the records of a batch, given as keys and values.
 func (all Schemas) Events(root *table.Root, records iter.Seq2[[]byte, []byte]) *Events {
-	e := &Events{key: root.Schema.Key(), byName: map[string]*table.Column{}}
+	e := &Events{key: root.Schema.Key(), byName: map[string]*table.Column{}, dropped: root.Intake.Dropped}
+	if i := root.Schema.Field(root.Intake.Rescue); i >= 0 {
+		e.rescue = root.Schema[i].Name
+	}
 	for _, earlier := range root.Intake.Renamed {
 		if i := root.Schema.Field(earlier.Field); i >= 0 {
 			e.byName[earlier.Name] = &root.Schema[i]
@@ -118,7 +124,7 @@ func (e *Events) read(into *event, asJSON func([]byte) ([]byte, error), key, val
 		return table.Invalidf("the record is none of Debezium's change events: %.200v", err)
 	}
 	switch into.op, into.source = inner.Op, sourceOf(inner.Source); inner.Op {
-	case "c", "r", "u":
+	case opCreate, "r", "u":
 		into.row, err = e.spell(inner.After, schema.field("after"))
 	case opDelete:
 		into.row, err = e.keyOfDelete(inner.Before, schema.field("before"), func() ([]byte, error) { return asJSON(key) })

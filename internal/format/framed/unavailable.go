@@ -2,6 +2,7 @@ package framed
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"iter"
 	"maps"
@@ -12,7 +13,7 @@ import (
 )
 
 // Postgres does not log a large value that an update has left alone, and Debezium sends a placeholder for it.
-// The value is then taken from the key's last row: in the same batch, or else in the table.
+// The value is then taken from the key's last row: in the same batch, or else in the table. If the key itself was updated, see moves.go.
 
 const unavailable = "__debezium_unavailable_value"
 
@@ -31,81 +32,186 @@ var placeholders = func() map[string]bool {
 	return forms
 }()
 
-// Table is the newest version of the one that events are for.
+// Table is the one that events are for.
 type Table interface {
-	Read(where, columns []string) iter.Seq2[*rows.Batch, error]
-	Truncations() ([]table.Truncation, error)
+	Read(Query) iter.Seq2[*rows.Batch, error]
+	Head() (version uint64, _ []table.Truncation, _ error)
+	// Await returns an error if the batch should be sent again, since the delete at this place in the source's log may yet land.
+	Await(place string) error
+}
+
+// Query has the fields of scan.Query that events need.
+type Query struct {
+	Version          *uint64
+	After            uint64
+	Changes, Partial bool
+	Where, Columns   []string
 }
 
 // keysInRead is how many keys one read asks for.
 const keysInRead = 128
 
-// Lacking returns the columns in which some event has a placeholder.
+// Lacking returns the fields in which some event has a placeholder that would be stored.
 func (e *Events) Lacking() []string {
-	columns := map[string]bool{}
+	fields := map[string]bool{}
 	for i := range e.events {
 		for name, value := range e.events[i].row {
-			if c := e.byName[name]; c != nil && c.KeyPart == 0 && placeholders[string(value)] {
-				columns[name] = true
+			if placeholders[string(value)] && (e.byName[name] != nil || e.rescues(name)) {
+				fields[name] = true
 			}
 		}
 	}
-	return slices.Sorted(maps.Keys(columns))
+	return slices.Sorted(maps.Keys(fields))
 }
 
-// Fill replaces the placeholders. One stays if its key has no row. admit is told how many bytes have been read or added so far, and may refuse them.
+func (e *Events) rescues(name string) bool {
+	return e.rescue != "" && e.byName[name] == nil && !slices.Contains(e.dropped, name)
+}
+
+// filling is the state of one Fill.
+type filling struct {
+	*Events
+	from    Table
+	lacking []string
+	columns []string // the key's, and then those that have the lacking fields
+	admit   func(bytes int64) error
+	size    int64
+}
+
+// Fill replaces the placeholders. An event for which a value can't be had becomes a reject.
+// admit is told how many bytes have been read or added so far, and may refuse them.
 func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
-	lacking, keys := e.Lacking(), make([]string, len(e.events))
-	last := map[string]members{}
-	var wanted []members
+	f := &filling{Events: e, from: from, lacking: e.Lacking(), admit: admit}
+	f.chooseColumns()
+	keys, moves := make([]members, len(e.events)), map[string]bool{}
 	for i := range e.events {
-		row := e.events[i].row
-		key := e.keyOf(row)
-		keys[i] = string(key.text())
-		_, seen := last[keys[i]]
-		if last[keys[i]] = nil; !seen && key != nil && slices.ContainsFunc(lacking, func(name string) bool { return placeholders[string(row[name])] }) {
-			wanted = append(wanted, key)
+		next := &e.events[i]
+		if keys[i] = e.keyOf(next.row); next.op == opCreate && next.source != nil && f.firstLacking(next.row) != "" {
+			moves[next.place()] = true
 		}
 	}
-	var size int64
-	for some := range slices.Chunk(wanted, keysInRead) {
-		for batch, err := range from.Read(e.query(some, lacking)) {
-			if err != nil {
-				return err
-			}
-			for line := range bytes.Lines(batch.AppendNDJSON(nil)) {
-				var row members
-				if err := json.Unmarshal(line, &row); err != nil {
-					return err
-				}
-				key := string(e.pickKey(row).text())
-				if _, needed := last[key]; needed {
-					last[key], size = row, size+int64(len(line))
-				}
-			}
-			if err := admit(size); err != nil {
-				return err
-			}
-		}
-	}
-	truncations, err := from.Truncations() // after the reads, so that it has any which those have seen
+	last, err := f.findLast(keys, moves)
 	if err != nil {
 		return err
 	}
-	size = 0
+	moved, err := f.findMoved(moves)
+	if err != nil {
+		return err
+	}
+	_, truncations, err := from.Head() // after the reads, so that it has any which those have seen
+	if err != nil {
+		return err
+	}
+	f.size = 0
 	for i := range e.events {
-		next := &e.events[i]
-		if slices.ContainsFunc(truncations, func(t table.Truncation) bool { return t.Covers(t.Row, next.source) }) {
+		next, key := &e.events[i], string(keys[i].text())
+		before, place := last[key], next.place()
+		old, deleted := moved[place]
+		switch awaited := moves[place] && !deleted; {
+		case slices.ContainsFunc(truncations, func(t table.Truncation) bool { return t.Covers(t.Row, next.source) }):
 			next.op = "" // It has been overtaken, so its values have gone, and it would change nothing.
-		}
-		for _, name := range lacking {
-			if value, known := last[keys[i]][name]; known && placeholders[string(next.row[name])] {
-				next.row[name], size = value, size+int64(len(value))
+		case next.op == opDelete && awaited:
+			moved[place] = before
+		case next.op == opCreate:
+			if before = old; awaited {
+				err = cmp.Or(err, from.Await(place))
 			}
 		}
-		last[keys[i]] = next.row
+		f.fill(next, before)
+		last[key] = next.row
 	}
-	return admit(size)
+	return cmp.Or(err, admit(f.size))
+}
+
+func (f *filling) chooseColumns() {
+	for _, c := range f.key {
+		f.columns = append(f.columns, c.Name)
+	}
+	for _, name := range f.lacking {
+		if f.rescues(name) {
+			name = f.rescue
+		}
+		if !slices.Contains(f.columns, name) {
+			f.columns = append(f.columns, name)
+		}
+	}
+}
+
+// firstLacking returns the name of a field in which row has a placeholder, if there is one.
+func (f *filling) firstLacking(row members) string {
+	if i := slices.IndexFunc(f.lacking, func(name string) bool { return placeholders[string(row[name])] }); i >= 0 {
+		return f.lacking[i]
+	}
+	return ""
+}
+
+func (f *filling) fill(next *event, before members) {
+	for _, name := range f.lacking {
+		if value, known := before[name]; known && placeholders[string(next.row[name])] {
+			next.row[name], f.size = value, f.size+int64(len(value))
+		}
+	}
+	if name := f.firstLacking(next.row); name != "" && next.op != "" {
+		next.bad = table.Invalidf("the event leaves out the large value of %.100q, and no earlier row that has it was found. "+
+			"Give the source's table REPLICA IDENTITY FULL, and update the row again", name)
+	}
+}
+
+// findLast returns the table's rows of those keys whose first event in the batch may need one, by the keys' texts.
+func (f *filling) findLast(keys []members, moves map[string]bool) (map[string]members, error) {
+	last := map[string]members{}
+	var wanted []members
+	for i, key := range keys {
+		next, text := &f.events[i], string(key.text())
+		_, seen := last[text]
+		needs := f.firstLacking(next.row) != "" || moves[next.place()]
+		if last[text] = nil; !seen && key != nil && needs {
+			wanted = append(wanted, key)
+		}
+	}
+	for some := range slices.Chunk(wanted, keysInRead) {
+		err := f.each(Query{Where: f.where(some), Columns: f.columns}, func(row members) {
+			key := string(f.pickKey(row).text())
+			if _, needed := last[key]; needed {
+				last[key], f.size = row, f.size+row.size()
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return last, nil
+}
+
+// each gives take the rows of a read, with their rescued fields beside their columns.
+func (f *filling) each(q Query, take func(members)) error {
+	for batch, err := range f.from.Read(q) {
+		if err != nil {
+			return err
+		}
+		for line := range bytes.Lines(batch.AppendNDJSON(nil)) {
+			var row, rescued members
+			if err := json.Unmarshal(line, &row); err != nil {
+				return err
+			}
+			if json.Unmarshal(row[f.rescue], &rescued) == nil {
+				maps.DeleteFunc(rescued, func(name string, _ json.RawMessage) bool { return row[name] != nil })
+				maps.Copy(row, rescued)
+			}
+			take(row)
+		}
+		if err := f.admit(f.size); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m members) size() (size int64) {
+	for name, value := range m {
+		size += int64(len(name) + len(value))
+	}
+	return size
 }
 
 func (e *Events) pickKey(row members) members {
@@ -130,13 +236,13 @@ func (e *Events) keyOf(row members) (key members) {
 	return key
 }
 
-func (e *Events) query(keys []members, lacking []string) (where, columns []string) {
+func (e *Events) where(keys []members) (where []string) {
 	for _, c := range e.key {
 		values := make([][]byte, len(keys))
 		for i, key := range keys {
 			values[i] = key[c.Name]
 		}
-		where, columns = append(where, c.Name+".in.["+string(bytes.Join(values, []byte(",")))+"]"), append(columns, c.Name)
+		where = append(where, c.Name+".in.["+string(bytes.Join(values, []byte(",")))+"]")
 	}
-	return where, append(columns, lacking...)
+	return where
 }

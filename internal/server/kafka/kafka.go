@@ -109,6 +109,7 @@ type Server struct {
 	joins        joins
 	keeping      keeping
 	reservations reservations
+	moves        moveWaits
 	untold       *lru.Cache[writeKey, *begun]
 	listing      limit.Fresh[struct{}, []string]
 	batches      *prometheus.CounterVec
@@ -127,7 +128,7 @@ func New(c Config) *Server {
 		c.Clock = time.Now
 	}
 	s := &Server{
-		Config: c, ids: producerIDs{catalog: c.Catalog},
+		Config: c, ids: producerIDs{catalog: c.Catalog}, moves: newMoveWaits(),
 		untold:  lru.New[writeKey, *begun](lru.Config{Bytes: untoldCacheBytes, MaxIdle: untoldFor}),
 		batches: metric.Counters(c.Registerer, "turntable_kafka_batches_total", "Batches from Kafka producers, by the error code that they were answered with.", "code"),
 	}

@@ -2,8 +2,10 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -73,7 +75,7 @@ func (p *parsing) events(root *table.Root) (*framed.Events, error) {
 	if err := p.awaitEarlier(); err != nil {
 		return nil, err
 	}
-	return events, events.Fill(newest{p, root.Name}, func(bytes int64) error {
+	return events, events.Fill(eventTable{p, root.Name}, func(bytes int64) error {
 		if bytes > maxFilled {
 			return errMuchToFill
 		}
@@ -104,33 +106,36 @@ func (c *conn) awaitEarlier() error {
 	return nil
 }
 
-// newest is a framed.Table.
-type newest struct {
+// eventTable is a framed.Table.
+type eventTable struct {
 	*parsing
 	name string
 }
 
-func (t newest) open(q scan.Query) (*scan.Result, error) {
-	result, err := t.Reader.Open(t.on(t.name), t.name, q)
-	if err != nil {
-		err = fmt.Errorf("%w: the values that the batch leaves out could not be read: %v", table.ErrUnavailable, err) //nolint:errorlint // no record is at fault
+func (t eventTable) Read(q framed.Query) iter.Seq2[*rows.Batch, error] {
+	result, err := t.Reader.Open(t.on(t.name), t.name, scan.Query{
+		Version: q.Version, After: q.After, Changes: q.Changes, Partial: q.Partial, Where: q.Where, Columns: q.Columns, Limit: -1,
+	})
+	if err == nil {
+		return result.Batches(t.on(t.name))
 	}
-	return result, err
+	if neverReadable := errors.Is(err, table.ErrExpired) || errors.Is(err, table.ErrInvalid); q.Version == nil || !neverReadable {
+		err = errUnread(err)
+	}
+	return func(yield func(*rows.Batch, error) bool) { yield(nil, err) }
 }
 
-func (t newest) Read(where, columns []string) iter.Seq2[*rows.Batch, error] {
-	result, err := t.open(scan.Query{Where: where, Columns: columns, Limit: -1})
-	if err != nil {
-		return func(yield func(*rows.Batch, error) bool) { yield(nil, err) }
-	}
-	return result.Batches(t.on(t.name))
+func errUnread(cause error) error {
+	return fmt.Errorf("%w: the values that the batch leaves out could not be read: %v", table.ErrUnavailable, cause) //nolint:errorlint // no record is at fault
 }
 
-func (t newest) Truncations() ([]table.Truncation, error) {
-	result, err := t.open(scan.Query{})
+func (t eventTable) Head() (uint64, []table.Truncation, error) {
+	result, err := t.Reader.Open(t.on(t.name), t.name, scan.Query{})
 	if err != nil {
-		return nil, err
+		return 0, nil, errUnread(err)
 	}
 	settlement, err := result.Settlement(t.on(t.name))
-	return settlement.Truncations, err
+	return result.Version, settlement.Truncations, err
 }
+
+func (t eventTable) Await(place string) error { return t.moves.await(move{t.name, place}, time.Now()) }
