@@ -424,6 +424,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A crowd of depots that time out](r5-crowds.md)
 - [Cuts on a busy machine](r5-cuts-on-a-busy-machine.md)
 - [One table's damage kept other tables' deleted values](r5-damage-kept-values.md)
+- [Debezium's placeholder after an update of a primary key](r5-debezium-key-updates.md)
 - [A dedup index that is larger than memory](r5-dedup-beyond-memory.md)
 - [A lost manifest's deletes are taken from whatever else names them](r5-deletes-of-a-lost-manifest.md)
 - [The benchmarks of earlier builds](r5-earlier-benchmarks.md)
