@@ -61,7 +61,6 @@ franz-go asks for leaders at most every 5 s, so it has also taken 4.7 s after a 
 - A checkpoint reads only the last 4,096 versions that it trims. A consumer of a partition that had no record in those, and has had one since, may be told `OFFSET_OUT_OF_RANGE` needlessly.
 - Deleted rows that follow expired ones at the start of a table count as expired.
 - A deleted topic's shift is forgotten with the topic, once 10,000 others need the room.
-- If a column is renamed and a new one takes its name, an older framed record gets the new column's null for that field.
 - Consumers of hundreds of busy tables on one node, and the peak day, were not measured.
 
 ## With and without consumers, in turn

@@ -24,6 +24,7 @@ const (
 	// among its rejects. It is null for 0, which it is until the batch has a reject or a record of several lines.
 	KafkaShift
 	// KafkaFrame is the bytes that a schema registry's serializer put before the value: the schema's id, and which Protobuf message it is.
+	// Package framed follows them with the ids of the columns that took the record's fields.
 	KafkaFrame
 	// KafkaRawTimestamp is the number that was sent as the timestamp, if that is no time which KafkaTimestamp can hold.
 	KafkaRawTimestamp

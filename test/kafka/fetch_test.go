@@ -426,6 +426,30 @@ func TestAFramedRecordWaitsForTheRegistryAndComesBackInItsFrame(t *testing.T) {
 	})
 }
 
+func TestAFramedRecordComesBackWholeAfterItsNamesHavePassedToOtherColumns(t *testing.T) {
+	s := start(t, 1, growing(t, new(atomic.Bool)))
+	s.call("PUT", "/v1/topics/t", `{"table": "t", "evolve": true}`)
+	var sent [][]byte
+	send := func() {
+		b := batch(-1, 0, 0)
+		b.Values = [][]byte{grown(1, 5+len(sent))}
+		s.connect(0).send(b).expect(ok)
+		sent = append(sent, b.Values...)
+	}
+	send()
+	s.call("PATCH", "/v1/tables/t/columns/f0", `{"name": "former"}`)
+	send()
+	s.call("POST", "/v1/tables/t/columns", `{"name": "f0", "type": "long"}`)
+	send()
+	cluster.Eventually(t, patience, func() error {
+		got, _, _, err := s.connect(0).fetchOnce("t", 0, 0, 1<<20)
+		if !slices.EqualFunc(got, sent, func(m message, sent []byte) bool { return m.Value == string(sent) }) {
+			return errors.Join(err, fmt.Errorf("got %v", got))
+		}
+		return nil
+	})
+}
+
 func (s site) encodedBytes() float64 {
 	return s.Metric("node-1", `turntable_kafka_encoded_bytes_total{at="head"}`) + s.Metric("node-1", `turntable_kafka_encoded_bytes_total{at="behind"}`)
 }

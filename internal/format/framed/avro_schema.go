@@ -50,6 +50,15 @@ var avroTimes = map[[2]string]struct {
 	{"long", "local-timestamp-nanos"}:  {localTime, time.Nanosecond},
 }
 
+func fieldNamesOf(records []*avroType) (names []string) {
+	for _, record := range records {
+		for i := 0; i < len(record.names) && record.form == "record"; i++ {
+			names = append(names, string(record.names[i]))
+		}
+	}
+	return names
+}
+
 func compileAvro(text string, references []Reference) (*Schema, error) {
 	var cache avro.SchemaCache
 	var root *avroType
@@ -63,11 +72,12 @@ func compileAvro(text string, references []Reference) (*Schema, error) {
 			return nil, err
 		}
 	}
-	r := &recordType{decode: root.decodeRecord, encode: root.encodeRecord, columns: sync.OnceValue(func() table.Schema {
-		records := []*avroType{root}
-		if root.form == "union" { // as for a topic with several kinds of event
-			records = root.inner
-		}
+	records := []*avroType{root}
+	if root.form == "union" { // as for a topic with several kinds of event
+		records = root.inner
+	}
+	names := sortedOnce(func() []string { return fieldNamesOf(records) })
+	r := &recordType{decode: root.decodeRecord, encode: root.encodeRecord, names: names, columns: sync.OnceValue(func() table.Schema {
 		var columns table.Schema
 		var y typer
 		for _, record := range records {

@@ -32,10 +32,11 @@ const (
 // Encoder makes records of one table's rows. It is not safe for concurrent use.
 type Encoder struct {
 	tape
-	rescue  int               // the rescue column's position, or -1
-	present map[string]string // the name of the column that has had each earlier name
+	columns  table.Schema
+	bindings map[string]*binding // by table.KafkaFrame
 
 	// These are about one row.
+	binding     *binding
 	parsesJSON  bool
 	nanoseconds map[table.FieldID][]int32
 	rescued     map[string]map[string]json.RawMessage // by the place of their struct, which is empty for the row
@@ -43,28 +44,40 @@ type Encoder struct {
 }
 
 // NewEncoder takes a table's present columns.
-func NewEncoder(columns table.Schema, intake table.Intake) *Encoder {
-	e := &Encoder{
-		rescue: columns.Field(intake.Rescue), present: map[string]string{},
+func NewEncoder(columns table.Schema) *Encoder {
+	return &Encoder{
+		columns: columns, bindings: map[string]*binding{},
 		nanoseconds: map[table.FieldID][]int32{}, rescued: map[string]map[string]json.RawMessage{},
 	}
-	for _, earlier := range intake.Renamed {
-		if c := columns.Field(earlier.Field); c >= 0 {
-			e.present[earlier.Name] = columns[c].Name
+}
+
+// bindingOf takes a row's table.KafkaFrame, and the schema that it names.
+func (e *Encoder) bindingOf(s *Schema, stored []byte) (b *binding, err error) {
+	if b = e.bindings[string(stored)]; b != nil {
+		return b, nil
+	}
+	r, rest := plainJSON, stored[frameSize:]
+	if s != nil {
+		if r, rest, err = s.open(rest); err != nil {
+			return nil, err
 		}
 	}
-	return e
+	if b, err = r.parseBinding(rest, e.columns); err != nil {
+		return nil, err
+	} else if len(e.bindings) == MaxSchemas {
+		clear(e.bindings)
+	}
+	b.frameBytes, e.bindings[string(stored)] = len(stored)-len(rest), b
+	return b, nil
 }
 
 // Append appends the record that a row was made of, given its table.KafkaFrame and table.KafkaNanoseconds. The schema is nil without a registry.
 // A field whose column has been dropped is null if it may be, and otherwise zero.
 func (e *Encoder) Append(dst []byte, s *Schema, frame []byte, b *rows.Batch, row int, nanoseconds []byte) (_ []byte, err error) {
-	r := plainJSON
-	if s != nil {
-		if r, _, err = s.open(frame[frameSize:]); err != nil {
-			return nil, err
-		}
+	if e.binding, err = e.bindingOf(s, frame); err != nil {
+		return nil, err
 	}
+	r := e.binding.record
 	e.reset()
 	e.recordLeft, e.batchLeft, e.parsesJSON = math.MaxInt64, math.MaxInt64, r.encode != nil // The record was bounded when it came.
 	clear(e.nanoseconds)
@@ -73,25 +86,30 @@ func (e *Encoder) Append(dst []byte, s *Schema, frame []byte, b *rows.Batch, row
 		rest, _ := binary.ReadUvarint(in)
 		e.nanoseconds[table.FieldID(field)] = append(e.nanoseconds[table.FieldID(field)], int32(rest))
 	}
-	if err := e.addRow(b, row, r); err != nil {
+	if err := e.addRow(b, row); err != nil {
 		return nil, err
-	} else if dst = append(dst, frame...); r.encode == nil {
+	} else if dst = append(dst, frame[:e.binding.frameBytes]...); r.encode == nil {
 		return e.appendShaped(dst, r.shape, 0), nil
 	}
 	return r.encode(e, dst)
 }
 
-func (e *Encoder) addRow(b *rows.Batch, row int, r *recordType) error {
+func (e *Encoder) addRow(b *rows.Batch, row int) error {
 	clear(e.rescued)
-	rescues := e.rescue >= 0 && (b.Columns[e.rescue].IsNull(row) || r.columns().Index(b.Schema[e.rescue].Name) < 0)
-	if rescues && !b.Columns[e.rescue].IsNull(row) {
-		rescues = e.sortRescued(b.Columns[e.rescue].Bytes(row), b.Schema)
+	rescue := e.binding.rescue
+	rescues := rescue >= 0 && (b.Columns[rescue].IsNull(row) || !e.binding.columns[rescue].isBound)
+	if rescues && !b.Columns[rescue].IsNull(row) {
+		rescues = e.sortRescued(b.Columns[rescue].Bytes(row))
 	}
 	return e.nest(object, nil, func() (err error) {
 		for c := 0; c < len(b.Columns) && err == nil; c++ {
-			if column := &b.Schema[c]; c != e.rescue || !rescues {
-				e.place = append(e.place[:0], column.Name...)
-				err = e.addValue(e.keep(column.Name), column, column.Unit.Length(), &b.Columns[c], row)
+			switch column, bound := &b.Schema[c], &e.binding.columns[c]; {
+			case c == rescue && rescues, bound.isUsurper && b.Columns[c].IsNull(row):
+			case bound.isUsurper: // JSON had a field that its schema lacks, and two of its fields would now have one name.
+				err = errMisfit
+			default:
+				e.place = append(e.place[:0], bound.name...)
+				err = e.addValue(e.keep(bound.name), column, column.Unit.Length(), &b.Columns[c], row)
 			}
 		}
 		return cmp.Or(err, e.addRescued(nil))
@@ -99,7 +117,7 @@ func (e *Encoder) addRow(b *rows.Batch, row int, r *recordType) error {
 }
 
 // sortRescued takes the value of the rescue column, in which a struct's field is called like "items[2].colour". It is false if that is no object.
-func (e *Encoder) sortRescued(object []byte, columns table.Schema) bool {
+func (e *Encoder) sortRescued(object []byte) bool {
 	var fields map[string]json.RawMessage
 	if json.Unmarshal(object, &fields) != nil {
 		return false
@@ -108,7 +126,7 @@ func (e *Encoder) sortRescued(object []byte, columns table.Schema) bool {
 		place := ""
 		if dot := strings.LastIndexByte(name, '.'); dot > 0 {
 			end := strings.IndexAny(name, ".[")
-			if column := cmp.Or(e.present[name[:end]], name[:end]); columns.Index(column) >= 0 && columns[columns.Index(column)].Type.IsNested() {
+			if column, isNested := e.binding.nested[name[:end]]; isNested {
 				place, name = column+name[end:dot], name[dot+1:]
 			}
 		}
@@ -266,12 +284,8 @@ func (e *Encoder) member(of int32, name []byte, last int32) int32 {
 	if next := max(e.at(last).end, of+1); next < end && e.values[next].kind != null && bytes.Equal(e.values[next].name, name) {
 		return next
 	}
-	present := string(name)
-	if renamed, ok := e.present[present]; ok && of == 0 {
-		present = renamed
-	}
 	for i := of + 1; i < end; i = e.values[i].end {
-		if v := &e.values[i]; v.kind != null && (string(v.name) == present || bytes.Equal(v.name, name)) {
+		if v := &e.values[i]; v.kind != null && bytes.Equal(v.name, name) {
 			return i
 		}
 	}

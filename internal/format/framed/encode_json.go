@@ -61,7 +61,8 @@ func (e *Encoder) appendShaped(dst []byte, shape jsonShape, at int32) []byte {
 	}
 	dst = append(dst, brackets[0])
 	for i, start := at+1, len(dst); i < v.end; i = e.values[i].end {
-		name, inner := e.shapeOf(&shape, e.values[i].name, at == 0)
+		name := e.values[i].name
+		inner := shape.of(name)
 		if unset := e.values[i].kind == null && e.values[i].n == inColumn; unset && (!inner.nullable || e.member(at, name, absent) != absent) {
 			continue
 		} else if len(dst) > start {
@@ -75,15 +76,10 @@ func (e *Encoder) appendShaped(dst []byte, shape jsonShape, at int32) []byte {
 	return append(dst, brackets[1])
 }
 
-// shapeOf returns a member's name in the schema, which for a column may be an earlier one, and its shape.
-func (e *Encoder) shapeOf(outer *jsonShape, name []byte, isColumn bool) ([]byte, jsonShape) {
-	if shape, known := outer.members[string(name)]; known {
-		return name, shape
+// of returns the shape of a member.
+func (s *jsonShape) of(name []byte) jsonShape {
+	if shape, known := s.members[string(name)]; known {
+		return shape
 	}
-	for earlier, present := range e.present {
-		if shape, known := outer.members[earlier]; known && isColumn && present == string(name) {
-			return []byte(earlier), shape
-		}
-	}
-	return name, *cmp.Or(outer.others, new(jsonShape))
+	return *cmp.Or(s.others, new(jsonShape))
 }

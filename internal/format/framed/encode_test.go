@@ -13,7 +13,30 @@ import (
 // back stores a record, makes some changes to its table, and returns the body that a consumer gets. That is nil for a reject.
 func back(t testing.TB, s *Schema, columns string, body []byte, changes ...table.Change) []byte {
 	t.Helper()
-	root := rootOf(t, columns)
+	return backFrom(t, s, rootOf(t, columns), body, changes...)
+}
+
+func changed(t testing.TB, root table.Root, changes ...table.Change) table.Root {
+	t.Helper()
+	var err error
+	for _, c := range changes {
+		switch c.Generation = root.Generation; {
+		case c.Kind == table.AddColumn:
+			c.Column.Type.Primitive = table.JSON
+		case c.Kind != table.SetRescue:
+			c.Was = root.Schema[root.Schema.Index(c.Was.Name)]
+		case c.Column.Name != "":
+			c.Column = root.Schema[root.Schema.Index(c.Column.Name)]
+		}
+		if root, err = root.Apply(c); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return root
+}
+
+func backFrom(t testing.TB, s *Schema, root table.Root, body []byte, changes ...table.Change) []byte {
+	t.Helper()
 	out := rows.NewRecords(root.Schema, rows.Divert("t", time.Time{}), rows.WithIntake(root.Intake))
 	out.KeepKafka(table.PartitionNumbered(0))
 	out.Begin(&rows.KafkaRecord{})
@@ -21,12 +44,7 @@ func back(t testing.TB, s *Schema, columns string, body []byte, changes ...table
 	if err != nil || file.Rows == 0 {
 		return nil
 	}
-	for _, c := range changes {
-		c.Was, c.Generation = root.Schema[root.Schema.Index(c.Was.Name)], root.Generation
-		if root, err = root.Apply(c); err != nil {
-			t.Fatal(err)
-		}
-	}
+	root = changed(t, root, changes...)
 	b, err := rows.Decode(root.Schema.WithKafka(), file.Bytes)
 	if err != nil {
 		t.Fatal(err)
@@ -36,9 +54,9 @@ func back(t testing.TB, s *Schema, columns string, body []byte, changes ...table
 	if b.Schema, b.Columns = root.Schema, b.Columns[:len(root.Schema)]; !kafka[table.KafkaNanoseconds].IsNull(0) {
 		nanoseconds = kafka[table.KafkaNanoseconds].Bytes(0)
 	}
-	record, err := NewEncoder(root.Schema, root.Intake).Append(nil, s, kafka[table.KafkaFrame].Bytes(0), b, 0, nanoseconds)
+	record, err := NewEncoder(root.Schema).Append(nil, s, kafka[table.KafkaFrame].Bytes(0), b, 0, nanoseconds)
 	if err != nil || !bytes.HasPrefix(record, inFrame(nil)) {
-		t.Fatalf("%s in %s became %q: %v", b.AppendNDJSON(nil), columns, record, err)
+		t.Fatalf("%s in %s became %q: %v", b.AppendNDJSON(nil), spell(root.Schema), record, err)
 	}
 	return record[frameSize:]
 }

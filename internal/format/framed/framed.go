@@ -46,6 +46,7 @@ type Schema struct {
 // recordType is a whole Avro or JSON schema, or one message of a Protobuf schema.
 type recordType struct {
 	columns func() table.Schema
+	names   func() fieldNames
 	// JSON has a shape in place of these.
 	decode func(*tape, []byte) error
 	encode func(e *Encoder, dst []byte) ([]byte, error)
@@ -133,7 +134,7 @@ const MaxSchemas = 256
 var (
 	errNoRegistry = table.Invalidf("the record has a schema registry's frame and is no JSON: start the nodes with --schema-registry")
 	errTooMany    = table.Invalidf("the records of one batch may have %d schemas", MaxSchemas)
-	plainJSON     = &recordType{columns: func() table.Schema { return nil }}
+	plainJSON     = &recordType{columns: func() table.Schema { return nil }, names: func() fieldNames { return fieldNames{} }}
 )
 
 func (all Schemas) open(id uint32, body []byte) (*recordType, []byte, error) {
@@ -166,7 +167,7 @@ func (all Schemas) Columns(records iter.Seq[[]byte]) (columns table.Schema) {
 
 // Read gives out a row or a reject for each record, whether it has a frame or not.
 func (all Schemas) Read(out *rows.Records, records iter.Seq[[]byte]) (rows.File, error) {
-	t := tape{batchLeft: maxBatchCost}
+	t, bindings := tape{batchLeft: maxBatchCost}, binder{shared: map[*recordType][]byte{}}
 	for record := range records {
 		var err error
 		if record == nil && out.IsKeyed() {
@@ -175,7 +176,7 @@ func (all Schemas) Read(out *rows.Records, records iter.Seq[[]byte]) (rows.File,
 			err = out.JSON(record)
 		} else if r, body, bad := all.open(id, record[frameSize:]); bad != nil {
 			err = out.Reject(record, bad)
-		} else if out.SetFrame(record[:len(record)-len(body)]); r.decode == nil {
+		} else if bindings.bind(out, &t, r, record, body); r.decode == nil {
 			err = out.FramedJSON(record, frameSize)
 		} else if bad := t.row(out.Builder, r, body); bad != nil {
 			err = out.Reject(record, bad)

@@ -27,8 +27,11 @@ func compileJSON(text string, references []Reference) *Schema {
 	}
 	root = y.only(root)
 	y.inside = []any{root}
-	columns := fitted(y.fields(y.properties(root, 0)))
-	return (&recordType{columns: func() table.Schema { return columns }, shape: new(jsonTyper).shape(root, 0)}).schema()
+	properties := y.properties(root, 0)
+	columns := fitted(y.fields(properties))
+	shape := new(jsonTyper).shape(root, 0)
+	names := sortedOnce(func() []string { return slices.Collect(maps.Keys(properties)) })
+	return (&recordType{columns: func() table.Schema { return columns }, names: names, shape: shape}).schema()
 }
 
 var (

@@ -135,12 +135,20 @@ func (known messageTypes) of(d protoreflect.MessageDescriptor) *messageType {
 	return m
 }
 
+func (m *messageType) fieldNames() (names []string) {
+	for i := range m.fields {
+		names = append(names, string(m.fields[i].name))
+	}
+	return names
+}
+
 // addRecords makes a type for each of some messages, and of those that are defined in them.
 func (known messageTypes) addRecords(types map[protoreflect.MessageDescriptor]*recordType, messages protoreflect.MessageDescriptors) {
 	for i := range messages.Len() {
 		m := messages.Get(i)
 		types[m] = &recordType{
 			columns: sync.OnceValue(func() table.Schema { return fitted(protobufFields(&typer{inside: []any{m}}, m)) }),
+			names:   sortedOnce(known.of(m).fieldNames),
 			decode:  known.of(m).decodeRecord,
 			encode:  known.of(m).encodeRecord,
 		}

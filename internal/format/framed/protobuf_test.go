@@ -3,6 +3,7 @@ package framed
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -188,7 +189,8 @@ func TestARowKeepsItsFrameAndItsNanoseconds(t *testing.T) {
 		t.Fatal(err)
 	}
 	got, err := rows.Decode(table.Schema{columns[0], table.KafkaSchema[table.KafkaFrame], table.KafkaSchema[table.KafkaNanoseconds]}, file.Bytes)
-	if err != nil || got.Columns[0].Int(0) != 1 || string(got.Columns[1].Bytes(0)) != "\x00\x00\x00\x00\x01"+second || string(got.Columns[2].Bytes(0)) != "\x03\x07" {
+	binding := string(binary.AppendUvarint(nil, 2*uint64(table.Checksum([]byte("at"))))) + "\x00\x03\x02"
+	if err != nil || got.Columns[0].Int(0) != 1 || string(got.Columns[1].Bytes(0)) != "\x00\x00\x00\x00\x01"+second+binding || string(got.Columns[2].Bytes(0)) != "\x03\x07" {
 		t.Errorf("%s: %v", got.AppendNDJSON(nil), err)
 	}
 }

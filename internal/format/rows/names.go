@@ -26,6 +26,9 @@ type names struct {
 	rescue      int            // the position of the rescue column, if otherNames is set
 }
 
+// Names returns what Find goes by.
+func (b *Builder) Names() (table.Schema, table.Intake) { return b.named, b.options.intake }
+
 // Find returns the position of the column that a field's name means, Discarded, Rescued, or an error.
 // Most writers send columns in order, so guess is tried first.
 func (b *Builder) Find(name []byte, guess int) (int, error) {

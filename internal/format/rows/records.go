@@ -47,7 +47,7 @@ func (r *Records) Begin(record *KafkaRecord) {
 // Key returns that of the record which has begun.
 func (r *Records) Key() []byte { return r.source.Key }
 
-// SetFrame notes the bytes that a schema registry's serializer has put before that value.
+// SetFrame gives that record its table.KafkaFrame.
 func (r *Records) SetFrame(frame []byte) { r.source.frame = frame }
 
 // JSON takes a record that is one object. If it has one on each line, each line is a row or a reject by itself.

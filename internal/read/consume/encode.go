@@ -150,7 +150,7 @@ func appendBytes(dst []byte, v *rows.Vector, row int) []byte {
 // appendFramed fails only while the registry does not answer.
 func (e *encoder) appendFramed(ctx context.Context, dst []byte, b *placedRows, row int) (_ []byte, err error) {
 	if e.framer == nil {
-		e.framer, e.schemas = framed.NewEncoder(b.Schema, e.root.Intake), map[uint32]*framed.Schema{}
+		e.framer, e.schemas = framed.NewEncoder(b.Schema), map[uint32]*framed.Schema{}
 	}
 	frame := b.kafka[table.KafkaFrame].Bytes(row)
 	id, _ := framed.ID(frame)

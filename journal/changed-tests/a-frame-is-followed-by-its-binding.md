@@ -1,0 +1,4 @@
+# A stored frame is followed by its binding
+
+`TestARowKeepsItsFrameAndItsNanoseconds` demands the exact bytes of a row's `KafkaFrame`. Those now end with [the binding](../r5-kafka-bindings.md), so it demands the same frame and then the binding's exact bytes.
+It has no faults, and nothing else in it has changed.
