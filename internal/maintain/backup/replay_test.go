@@ -78,6 +78,25 @@ func TestARestoreMakesForeseenVersionsAgain(t *testing.T) {
 	}
 }
 
+func TestAConsumerPassesOverNoRecordThatAReplayHasMovedAfterAHole(t *testing.T) {
+	c := openCatalog(t)
+	r := newWithLanes(t, c)
+	kept := r.snap.Head.Position()
+	r.append(0)
+	r.lose(r.parts[1])
+	reached := r.snap.Head.Position() // by a consumer
+	r.goOn(1)
+	r.convoys(0, 1)
+	r.crash()
+	r.refuses(nil, "new Kafka offsets")
+	r.restore(nil, true)
+	got, err := c.ReadID(t.Context(), scans, 0)
+	must(t, err)
+	if jumps := got.Root.Jumps; got.Head.Position() != kept+2 || jumps.Position(reached) != kept || jumps.Offset(kept-1) != kept-1 {
+		t.Errorf("the replayed records are from %d to %d, and the jumps are %v", kept, got.Head.Position(), jumps)
+	}
+}
+
 func TestRequestsThatNeverLandedAreNoLoss(t *testing.T) {
 	r := newWithLanes(t, openCatalog(t))
 	b, told := r.take(), r.snap

@@ -132,7 +132,8 @@ func (r *Report) Losses() (losses []string) {
 			"Writes that no checkpoint has, from before or after it, may have had all their copies there.", r.EmptyPackStores))
 	}
 	if r.LogHole != "" {
-		losses = append(losses, "a part of the version log is lost or damaged, in "+r.LogHole+". It may have had a table's last versions, and later writes may get other versions than they had.")
+		losses = append(losses, "a part of the version log is lost or damaged, in "+r.LogHole+". It may have had a table's last versions, and later writes may get other versions than they had. "+
+			"Those writes also get new Kafka offsets, so consumers may get their records a second time.")
 	}
 	if r.LostPacks > 0 {
 		losses = append(losses, fmt.Sprintf("the store has %d packs that may be newer than the backup, with rows that no checkpoint and no logged version accounts for. "+

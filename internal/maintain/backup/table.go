@@ -127,7 +127,7 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 		if len(result.Losses)+len(result.LostChanges) == 0 && result.DroppedIn == 0 && result.displacedFrom == "" {
 			result.former = new(t.Root.Generation)
 		}
-		r.renew(&t.Snapshot, name)
+		r.renew(&t.Snapshot, name, r.firstUnsurePosition(t))
 	case result.Dropped && !t.Root.Erased && slices.ContainsFunc(result.changes, mayUndrop):
 		r.dropAgain(&t.Snapshot)
 	case unlogged && result.laterManifest && t.Root.Manifest != "":
@@ -139,21 +139,30 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 
 // renew gives t a generation that it has never had, by an edit that changes nothing. A reader that goes on
 // from a lost version names a generation of the lost history, and is then told that the table is no longer the same.
-func (r *roller) renew(t *table.Snapshot, oldName string) {
+func (r *roller) renew(t *table.Snapshot, oldName string, unsure int64) {
 	unused := r.unusedGeneration(t)
 	change := table.Change{Kind: table.EditTable, Generation: unused, Edit: &table.Edit{Annotations: t.Root.Annotations, Former: t.Root.Annotations}}
 	change.OldName, t.Root.Generation = oldName, unused+1
-	change.Renumbering = r.jumpOffsets(t)
+	change.Renumbering = r.jumpOffsets(t, unsure)
 	r.extend(t, change)
 }
 
-// jumpOffsets takes t's next Kafka offset past all that its lost versions may have given out.
-func (r *roller) jumpOffsets(t *table.Snapshot) *table.Renumbering {
+// firstUnsurePosition returns the first at which a Kafka consumer may have had another record than t has now.
+// After a hole in the log, a replay may have passed over a lost version, and so moved the records that follow it.
+func (r *roller) firstUnsurePosition(t *rolled) int64 {
+	if r.hole != "" && len(t.replayed) > 0 {
+		return t.replayed[0].Position()
+	}
+	return t.Head.Position()
+}
+
+// jumpOffsets takes t's Kafka offsets, from a position on, past all that its lost versions may have given out.
+func (r *roller) jumpOffsets(t *table.Snapshot, from int64) *table.Renumbering {
 	if !r.hasLanes { // They came in the same format as consumers.
 		return nil
 	}
 	former := t.Root.Jumps
-	t.Root.Jumps = former.AfterLoss(t.Head.Position(), r.epoch)
+	t.Root.Jumps = former.AfterLoss(from, r.epoch)
 	return &table.Renumbering{Jumps: t.Root.Jumps, Former: former}
 }
 
