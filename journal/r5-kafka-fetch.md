@@ -15,11 +15,11 @@ A firm that sent its scans here still needed Kafka for every service that reacts
 | question | options | chosen |
 | --- | --- | --- |
 | Where does a partition end? | At the table's end: every write would wake all 16 with empty batches, and no lag would ever be 0. By searching the history backwards: unbounded for an unused partition, and with a bound, nodes would disagree. | Each manifest has 16 ends, some 80 bytes. |
-| Where does it start? | At the table's first live row: a quiet partition's consumer would be out of range though it had missed nothing, and by default would skip to the end. | After its own last expired record. The manifest also has the ends of the trimmed history. |
+| Where does it start? | At the table's first live row: a quiet partition's consumer would be out of range though it had missed nothing, and by default would skip to the end. | After its own last expired record. The manifest also has the ends as of each segment of the history, and of the trimmed history. |
 | How do offsets jump? | By the table's id: a renamed table may have a lower one. By a key for each topic, made at first use: a new kind of key, and a wait for the settings log. By the notes of former tables: those are forgotten. | A list in the root, set by the change that gives the name or by the restore. A moved topic has a shift of its own, so its new table's consumers notice nothing. |
 | How does a producer learn its offset? | From the history: a call to the catalog for each batch. In the dedup index: a larger entry for every write. | The holder's result has it, for Kafka's writes only. Only a repeat reads the history. |
 | How does a node learn of writes? | Followers' poll, at 100 ms, would use up the whole target. A push from holders would save perhaps 5 ms, and was not built. | The same call every 10 ms, for all tables together. |
-| A framed value | Keeping the record's bytes would double the data, and keep a dropped column's values. | It is made again from the row. The readers' fuzzers also demand that it comes back equal. |
+| A framed value | Keeping the record's bytes would double the data, and keep a dropped column's values. | It is made again from the row, which [knows its fields' columns](r5-kafka-bindings.md). The readers' fuzzers also demand that it comes back equal. |
 
 ## Measurements
 
@@ -51,6 +51,9 @@ franz-go asks for leaders at most every 5 s, so it has also taken 4.7 s after a 
 - **kafka-go read the same records for ever.** After an answer that has only an empty batch, as one does behind a reject, it goes back to the start. Clients that fetch at version 10 now get no such batch.
 - **Spark stopped at a jump.** A partition then started after the jump, and so beyond Spark's position. It now starts before it, and Spark goes on.
 - **A partition that was behind got nothing while its node served others at the head.** The keyed history found it (`SEED=10214 FAULTS=rollbacks`). A search for a chunk gave up after 64, in the order of their ends, and the long chunk for the late partition ended after all the short ones of the head. So every look began it again: 27 MB for one record in the test that now covers it, with no answer. In the history the node's other partitions crawled at 25 offsets a second, which fits their waiting for those copies. The guesses of a shrunken span and a missed wake-up were wrong. The search now has no bound, and passes over the chunks of 10 s at worst. That was not timed.
+- **A consumer of a quiet partition could be told `OFFSET_OUT_OF_RANGE` at its next record,** and by default then skipped it. The search for a partition's last expired record gave up after 4,096 versions in a checkpoint and 65,000 in a fetch, or at an error, and took the worst.
+  Without a bound it could read days of history. Each segment now has the 16 ends as of its last version, so a checkpoint reads nothing for them, and a fetch one segment at most. Deleted rows just after the expired ones had raised the start too.
+- **After a hole in the version log, a consumer could pass over records.** A restore with `--accept-loss` replays later writes in the place of the lost ones, so at lower positions, but offsets jumped only at the table's end. They now jump at the first replayed record, and the restore says that consumers may get those twice.
 - Finding a partition's next record hashed the names of recent writes again for every fetch, under the lock: 4.6% of a node's CPU beside 20 groups. A view now lists each partition's writes. That was not timed alone.
 - Catching up waited for the store, with the cores mostly idle. On a busy machine, in one run each, four chunks at once gave 808,000 rows a second, and eight gave 1,232,000.
 
@@ -58,8 +61,8 @@ franz-go asks for leaders at most every 5 s, so it has also taken 4.7 s after a 
 
 - The one mixed history that was run with an upgrade failed, through [a fault of the restore](r5-two-encodings.md) that is fixed.
 - The history is read to place each row, which was a sixth of the CPU of catching up.
-- A checkpoint reads only the last 4,096 versions that it trims. A consumer of a partition that had no record in those, and has had one since, may be told `OFFSET_OUT_OF_RANGE` needlessly.
-- Deleted rows that follow expired ones at the start of a table count as expired.
+- A deleted row or a reject counts as expired once a later row has expired, or retention has trimmed its version. After an expiry whose ids are too many for its record, so do deleted rows just behind it.
+- The history from before `finish-upgrade` has no ends, so its expired records may count as every partition's.
 - A deleted topic's shift is forgotten with the topic, once 10,000 others need the room.
 - Consumers of hundreds of busy tables on one node, and the peak day, were not measured.
 

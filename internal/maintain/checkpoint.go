@@ -114,7 +114,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 			return nil, err
 		}
 	}
-	m.Archive.TrimHistory(ctx, next, snap.Root.Keyed)
+	next.TrimHistory()
 	manifestKey := m.namer(&snap, 0, manifestFolder, "manifest")
 	if m.Limits.chunkDue(next) {
 		if err := m.Archive.SaveChunk(ctx, next, m.Limits.finalFiles(next.Files), manifestKey); err != nil {

@@ -114,9 +114,9 @@ func (e *Ends) Skip(through uint64, position int64) {
 	}
 }
 
-// Proto returns e's stored form.
+// Proto returns e's stored form. e may be nil.
 func (e *Ends) Proto() *pb.Ends {
-	if e.Through == 0 {
+	if e == nil || e.Through == 0 {
 		return nil
 	}
 	return &pb.Ends{Through: e.Through, Positions: e.Positions[:]}

@@ -325,6 +325,29 @@ func TestOnlyAConsumerThatHasMissedExpiredRecordsIsOutOfRange(t *testing.T) {
 	}
 }
 
+func TestADeletedRowAfterTheExpiredOnesPutsNoConsumerOutOfRange(t *testing.T) {
+	s := start(t, 1, "TURNTABLE_EPOCH_LENGTH=2s")
+	s.call("POST", "/v1/tables/t/columns", `{"name": "at", "type": "timestamptz"}`)
+	b := batch(-1, 0, 0)
+	for n, year := range []int{2000, 3000, 3000} {
+		b.Values = append(b.Values, fmt.Appendf(nil, `{"n":%d,"at":"%d-01-01T00:00:00Z"}`, n, year))
+	}
+	s.connect(0).send(b).expect(ok)
+	s.call("DELETE", "/v1/tables/t/rows?where=n.eq.1", "")
+	s.call("PATCH", "/v1/tables/t", `{"retention": {"column": "at", "keep": "1h"}}`)
+	cluster.Eventually(t, 4*patience, func() error {
+		if bytes.Contains(s.call("GET", "/v1/tables/t/rows", ""), []byte("2000")) {
+			return errors.New("the old row is left")
+		}
+		return nil
+	})
+	c := s.connect(0)
+	c.expectRefusal("t", 0, 0, kerr.OffsetOutOfRange)
+	if got, _, _, err := c.fetchOnce("t", 0, 1, 1<<20); err != nil || len(got) != 1 || got[0].Offset != 2 {
+		t.Fatalf("got %v: %v", got, err)
+	}
+}
+
 func (s site) produceTo(topic string, n int) int64 {
 	b := batch(-1, 0, 0, n)
 	b.Topic = topic

@@ -25,7 +25,7 @@ func (m *Manifest) proto() *pb.Manifest {
 		p.Former = append(p.Former, &pb.Manifest_Former{Until: f.Until, Column: table.Schema{f.Column}.Proto()[0]})
 	}
 	p.Removed, p.Trimmed = m.Removed.proto(), m.Trimmed
-	p.Ends, p.TrimmedEnds = m.ends.Proto(), m.TrimmedEnds.Proto()
+	p.Ends, p.TrimmedEnds = m.ends.Proto(), m.trimmedEnds.Proto()
 	for i := m.chunkedFiles; i < len(m.Files); i++ {
 		p.Files = append(p.Files, fileProto(&m.Files[i]))
 	}
@@ -35,7 +35,7 @@ func (m *Manifest) proto() *pb.Manifest {
 			*list = append(*list, &pb.Segment{
 				Object: g.Object, Offset: g.Offset, Size: g.Size, IndexSize: g.IndexSize, Index: g.Index,
 				First: g.First, Last: g.Last, Count: g.Count, Epoch: uint64(g.Epoch), Final: g.Final,
-				Filter: g.Filter, Spans: g.Spans, Chained: g.Chained,
+				Filter: g.Filter, Spans: g.Spans, Chained: g.Chained, Ends: g.Ends.Proto(),
 			})
 		}
 	}
@@ -79,7 +79,7 @@ func manifestFromProto(p *pb.Manifest) (*Manifest, error) {
 		m.Former = append(m.Former, FormerColumn{f.GetUntil(), column[0]})
 	}
 	m.Retention, m.Rules, m.Trimmed = root.Retention, root.Rules, p.Trimmed
-	m.Jumps, m.ends, m.TrimmedEnds = root.Jumps, table.EndsFromProto(p.Ends), table.EndsFromProto(p.TrimmedEnds)
+	m.Jumps, m.ends, m.trimmedEnds = root.Jumps, table.EndsFromProto(p.Ends), table.EndsFromProto(p.TrimmedEnds)
 	if m.Removed, err = removedFromProto(p.Removed); err != nil {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func manifestFromProto(p *pb.Manifest) (*Manifest, error) {
 			m.Segments[s] = append(m.Segments[s], Segment{
 				Object: g.Object, Offset: g.Offset, Size: g.Size, IndexSize: g.IndexSize, Index: g.Index,
 				First: g.First, Last: g.Last, Count: g.Count, Epoch: table.Epoch(g.Epoch), Final: g.Final,
-				Filter: g.Filter, Spans: g.Spans, Chained: g.Chained,
+				Filter: g.Filter, Spans: g.Spans, Chained: g.Chained, Ends: endsOfSegment(g),
 			})
 			if Series(s) != History && !m.Segments[s][len(m.Segments[s])-1].isRun() {
 				return nil, table.ErrMalformed
@@ -114,6 +114,13 @@ func manifestFromProto(p *pb.Manifest) (*Manifest, error) {
 		}
 	}
 	return m, nil
+}
+
+func endsOfSegment(g *pb.Segment) *table.Ends {
+	if ends := table.EndsFromProto(g.Ends); g.Ends != nil && ends.Through == g.Last {
+		return new(ends)
+	}
+	return nil
 }
 
 // isRun reports whether p's sizes fit together as a run's.

@@ -1,16 +1,14 @@
 package archive
 
 import (
-	"context"
+	"sort"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A manifest says where each Kafka partition ends, so that nobody has to search the history for a quiet partition's last record.
-// It says the same of the history that has been trimmed, by which a consumer that has missed records is told from one that has merely had none.
-
-// maxTrimmedVersions bounds how many of the versions that it trims a checkpoint reads.
-const maxTrimmedVersions = 4096
+// It says the same as of each segment of the history, and of the history that has been trimmed. By those a consumer that has
+// missed expired records is told from one whose partition has merely had none.
 
 // KnownEnds returns those of the archived versions.
 func (m *Manifest) KnownEnds() table.Ends {
@@ -30,23 +28,18 @@ func (m *Manifest) extendEnds(records []table.Record, keyed bool) {
 	}
 }
 
-// TrimHistory is Manifest.TrimHistory, and keeps TrimmedEnds up to date. If the history can't be read, they are left behind, and so count as unknown.
-func (a *Archive) TrimHistory(ctx context.Context, m *Manifest, keyed bool) {
-	before := Manifest{Segments: m.Segments, Trimmed: m.Trimmed}
-	if m.TrimHistory(); m.Trimmed == before.Trimmed || m.ends.Through != m.Through {
-		return
+// EndsAround takes a version that has not been trimmed. through is the last one before its segment, or before the tail.
+// before is the ends as of that, and after those as of the segment's last version. Either is nil if it is not known.
+func (m *Manifest) EndsAround(version uint64) (through uint64, before, after *table.Ends) {
+	segments := m.Segments[History]
+	i := sort.Search(len(segments), func(i int) bool { return segments[i].Last >= version })
+	if i < len(segments) {
+		after = segments[i].Ends
 	}
-	ends, after := m.TrimmedEnds, m.Trimmed-min(m.Trimmed-before.Trimmed, maxTrimmedVersions)
-	err := a.archived(ctx, &before, after, func(r table.Record) bool {
-		if r.Version > after {
-			ends.Add(&r, keyed)
-		}
-		return r.Version < m.Trimmed
-	})
-	for partition, end := range m.ends.Positions {
-		ends.Positions[partition] = min(ends.Positions[partition], end)
+	if i > 0 {
+		return segments[i-1].Last, segments[i-1].Ends, after
+	} else if m.trimmedEnds.Through == m.Trimmed {
+		return m.Trimmed, &m.trimmedEnds, after
 	}
-	if err == nil {
-		m.TrimmedEnds = ends
-	}
+	return m.Trimmed, nil, after
 }

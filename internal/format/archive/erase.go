@@ -307,6 +307,9 @@ func (m *Manifest) TrimHistory() {
 		if m.chunkedSegments[History] > 0 {
 			m.Unchunk()
 		}
+		if ends := m.Segments[History][0].Ends; ends != nil {
+			m.trimmedEnds = *ends
+		}
 		m.Trimmed, m.Segments[History] = m.Segments[History][0].Last, m.Segments[History][1:]
 	}
 }

@@ -40,7 +40,7 @@ type Manifest struct {
 	Trimmed uint64
 	// Jumps is the root's as of Through. See ends.go for the others.
 	Jumps             table.Jumps
-	ends, TrimmedEnds table.Ends
+	ends, trimmedEnds table.Ends
 
 	// rejects has the Head, Files and Removed of the table's rejects. It is nil until there has been one.
 	rejects *Manifest
@@ -123,6 +123,9 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	for s, segments := range addition.segments {
 		for _, segment := range segments {
 			segment.Offset += int64(len(m.unsaved))
+			if Series(s) == History && m.ends.Through == segment.Last {
+				segment.Ends = new(m.ends)
+			}
 			m.Segments[s] = append(m.Segments[s], segment)
 		}
 	}

@@ -48,6 +48,8 @@ type Segment struct {
 	// those of the run before it do.
 	Spans   int64
 	Chained bool
+	// Ends is as of Last. Only History has them, from table.FormatConsumers on. They are shared, and never change.
+	Ends *table.Ends
 }
 
 // maxInline is the largest filter, and the largest index of a compacted segment, that is copied into the manifest.

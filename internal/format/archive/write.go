@@ -90,7 +90,8 @@ func (a *Archive) Compact(ctx context.Context, m *Manifest, s Series, from, to i
 
 // combine completes p with all that some neighbours hold, and uploads it. before is as for compactRuns.
 func (a *Archive) combine(ctx context.Context, id table.ID, s Series, p Segment, inputs []Segment, before *Segment, newKey func() string) (Segment, error) {
-	p.First, p.Last = inputs[0].First, inputs[len(inputs)-1].Last
+	newest := &inputs[len(inputs)-1]
+	p.First, p.Last, p.Ends = inputs[0].First, newest.Last, newest.Ends
 	var size int64
 	for i := range inputs {
 		p.Epoch, size = max(p.Epoch, inputs[i].Epoch), size+inputs[i].Size

@@ -452,6 +452,7 @@ type Segment struct {
 	Filter        []byte                 `protobuf:"bytes,11,opt,name=filter,proto3" json:"filter,omitempty"`
 	Spans         int64                  `protobuf:"varint,12,opt,name=spans,proto3" json:"spans,omitempty"`
 	Chained       bool                   `protobuf:"varint,13,opt,name=chained,proto3" json:"chained,omitempty"`
+	Ends          *Ends                  `protobuf:"bytes,14,opt,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +576,13 @@ func (x *Segment) GetChained() bool {
 		return x.Chained
 	}
 	return false
+}
+
+func (x *Segment) GetEnds() *Ends {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
 }
 
 type SegmentIndex struct {
@@ -1246,7 +1254,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x05files\x18\x02 \x01(\x05R\x05files\x12\x18\n" +
 	"\astripes\x18\x03 \x01(\x05R\astripes\x12\x1f\n" +
 	"\vstripe_size\x18\x04 \x01(\x03R\n" +
-	"stripeSize\"\xb6\x02\n" +
+	"stripeSize\"\xdb\x02\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
@@ -1262,7 +1270,8 @@ const file_archive_proto_rawDesc = "" +
 	" \x01(\bR\x05final\x12\x16\n" +
 	"\x06filter\x18\v \x01(\fR\x06filter\x12\x14\n" +
 	"\x05spans\x18\f \x01(\x03R\x05spans\x12\x18\n" +
-	"\achained\x18\r \x01(\bR\achained\"\xa9\x01\n" +
+	"\achained\x18\r \x01(\bR\achained\x12#\n" +
+	"\x04ends\x18\x0e \x01(\v2\x0f.turntable.EndsR\x04ends\"\xa9\x01\n" +
 	"\fSegmentIndex\x12\x18\n" +
 	"\alengths\x18\x01 \x03(\x03R\alengths\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x03R\x06counts\x12\x16\n" +
@@ -1346,19 +1355,20 @@ var file_archive_proto_depIdxs = []int32{
 	0,  // 11: turntable.Manifest.rejects:type_name -> turntable.Manifest
 	11, // 12: turntable.DataFile.columns:type_name -> turntable.DataFile.ColumnStats
 	1,  // 13: turntable.DataFile.live:type_name -> turntable.DataFile
-	14, // 14: turntable.HistoryBlock.records:type_name -> turntable.Record
-	7,  // 15: turntable.Removed.deleted:type_name -> turntable.RowList
-	7,  // 16: turntable.Removed.expired:type_name -> turntable.RowList
-	7,  // 17: turntable.Removed.erasing:type_name -> turntable.RowList
-	15, // 18: turntable.Removed.settlement:type_name -> turntable.Settlement
-	7,  // 19: turntable.Removed.graves:type_name -> turntable.RowList
-	16, // 20: turntable.Manifest.Former.column:type_name -> turntable.Column
-	17, // 21: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 14: turntable.Segment.ends:type_name -> turntable.Ends
+	14, // 15: turntable.HistoryBlock.records:type_name -> turntable.Record
+	7,  // 16: turntable.Removed.deleted:type_name -> turntable.RowList
+	7,  // 17: turntable.Removed.expired:type_name -> turntable.RowList
+	7,  // 18: turntable.Removed.erasing:type_name -> turntable.RowList
+	15, // 19: turntable.Removed.settlement:type_name -> turntable.Settlement
+	7,  // 20: turntable.Removed.graves:type_name -> turntable.RowList
+	16, // 21: turntable.Manifest.Former.column:type_name -> turntable.Column
+	17, // 22: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }

@@ -1,15 +1,13 @@
 package consume
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
-
-// maxLookBack bounds the versions that are searched for a quiet partition's last expired record.
-const maxLookBack = 64 << 10
 
 // start says where a log begins, once rows have expired. All rows before position have gone. Each partition starts where its own
 // records before that end, so a consumer that had read them all is not told that it has missed some.
@@ -102,7 +100,7 @@ func (s *source) firstRowLeft(ctx context.Context, expiry uint64) (table.RowID, 
 		return 0, err
 	}
 	most := r.FirstRow
-	if d := r.Change.Removal; s.Root.Keyed && d != nil && !d.Large { // The rows after those may all have been superseded a moment ago.
+	if d := r.Change.Removal; d != nil && !d.Large && !d.Rows.IsEmpty() { // Those after its rows may be deleted or superseded, but have not expired.
 		_, most = d.Rows.Bounds()
 	}
 	removed, err := s.Scanner.Removed(ctx, &s.Snapshot, s.manifest, expiry)
@@ -118,9 +116,11 @@ func (s *source) firstRowLeft(ctx context.Context, expiry uint64) (table.RowID, 
 	return most, err
 }
 
-// endsBefore returns the ends of the versions before r, given those at the head. It reads back until it has met every partition that has gone on since.
+// endsBefore returns the ends of the versions before r, given those at the head. It reads back until it has met every partition
+// that has gone on since, and at most to the start of r's segment.
 func (s *source) endsBefore(ctx context.Context, r *table.Record, newest *table.Ends) (table.Ends, error) {
-	ends, trimmed, position := *newest, s.manifest.Trimmed, r.Position()
+	floor, earlier, later := s.manifest.EndsAround(r.Version)
+	ends, position := *cmp.Or(later, newest), r.Position()
 	var missing table.PartitionSet
 	for partition, end := range ends.Positions {
 		if end > position {
@@ -128,8 +128,8 @@ func (s *source) endsBefore(ctx context.Context, r *table.Record, newest *table.
 		}
 	}
 	through := r.Version - 1
-	for step := uint64(64); missing != 0 && through > trimmed && step < maxLookBack; step *= 2 {
-		after := through - min(step, through-trimmed)
+	for step := uint64(64); missing != 0 && through > floor; step *= 2 {
+		after := through - min(step, through-floor)
 		part := table.Ends{Through: after}
 		for r, err := range s.Archive.History(ctx, s.Snapshot, after) {
 			if limit.Yield(ctx); err != nil {
@@ -147,8 +147,8 @@ func (s *source) endsBefore(ctx context.Context, r *table.Record, newest *table.
 		}
 		through = after
 	}
-	earlier := s.manifest.TrimmedEnds
-	if earlier.Through != through {
+	if earlier == nil {
+		earlier = new(table.Ends)
 		earlier.Skip(through, position)
 	}
 	for partition := range missing.All {
