@@ -27,7 +27,7 @@ Smaller things:
 - A removal is still remembered after a delete of its key, even if it had lost to a newer row. `after=` keeps a deleted key's removals. The page said otherwise, and was corrected.
 - While parts are down, `GET /v1/tables/T` may give `rows_at_most` even for a small keyed table. The page does not say so.
 - A restore that named no loss made new offsets jump in the two tables with a retention rule. No record's offset changed.
-- In the first run of 10211 the group got nothing during six outages in 95 s, though other groups' commits went through between them. Bug 4, or rebalances that never had time to end, could explain that. We proved neither.
+- In the first run of 10211 the group got nothing during six outages in 95 s, though other groups' commits went through between them. Bug 4, or rebalances that never had time to end, could explain that. We proved neither. The second [has since been shown, with Apache Kafka too](r5-kafka-groups.md#two-things-that-apache-kafka-does-too).
 
 ## What ran
 

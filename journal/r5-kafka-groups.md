@@ -56,6 +56,25 @@ franz-go's time is probably its 5 s between requests for metadata, which was not
 - kafka-go can't share a group that Java leads: Java fails to parse its subscription. It fails in the same way with Apache Kafka 4.1.0.
 - A node that comes back [need not get its groups back](changed-tests/a-woken-coordinator-need-not-get-its-group-back.md).
 
+## Two things that Apache Kafka does too
+
+**A late commit from outside a group.** It is refused while the group has members. Once they have left it lands, even on a connection that is older than their commits, and moves their offset back.
+`test_a_commit_from_outside_lands_whenever_the_group_is_empty` passes here and on Apache Kafka 4.1.0. The request has no time and no generation, so no server can tell it from an operator's reset.
+We could close such a connection, as we do a member's. But that would also refuse a reset by any tool that had connected before the consumers stopped, which Kafka takes.
+
+**A group gets nothing between outages that come closer together than its sessions last.** [One history](r5-fourth-check.md) showed that for 95 s, with sessions of 6 s and pauses of 2 to 5 s.
+We gave two librdkafka consumers its settings, and six times killed every node or broker, for 10 to 18 s, with 3.5 s of service in between. Each ran once.
+
+| server | the longest time without a record | consuming again after the last outage |
+| --- | --- | --- |
+| one node | 89 s, through all six | 6.2 s |
+| three nodes | 58 s, through three | 3.4 s |
+| Apache Kafka 4.1.0, one broker | 129 s, through all six | 3.2 s |
+
+librdkafka's log shows why. When its session lapses it forgets its member id, and joins as a new member. A new coordinator gives each stored member a whole session to come back, as Kafka's does.
+So the rebalance waits 6 s for members that no longer exist, and the next outage begins it again. Dropping those members sooner would take the partitions from consumers that are only slow to find the coordinator.
+The history had no such log, so for that run this is an inference.
+
 ## What is left
 
 Deleted entries stay in the table's files for 43 to 86 hours, and a new coordinator scans two small columns of those to find its last snapshot. That was not timed with more than 30 s of commits.

@@ -83,6 +83,33 @@ def test_a_group_is_listed_reset_and_deleted(server: Any) -> None:  # noqa: F811
     assert not listed() and not positions()
 
 
+def test_a_commit_from_outside_lands_whenever_the_group_is_empty(server: Any) -> None:  # noqa: F811
+    """A server can't tell when such a commit was sent. So one that is late on an old connection is refused while the group has members, and replaces their offsets afterwards."""
+    group = server.create()
+    send(server, group, 120)
+    settings = Librdkafka.settings(server) | {"group.id": group, "auto.offset.reset": "earliest", "enable.auto.commit": False}
+    outsider: Any = confluent_kafka.Consumer(settings)
+    member: Any = confluent_kafka.Consumer(settings)
+
+    def commit_from_outside() -> None:
+        outsider.commit(offsets=[TopicPartition(group, 0, 0)], asynchronous=False)
+
+    def position() -> Any:
+        return outsider.committed([TopicPartition(group, 0)], 60)[0].offset
+
+    commit_from_outside()
+    member.subscribe([group])
+    assert len(member.consume(120, 120)) == 120
+    member.commit(asynchronous=False)
+    with pytest.raises(confluent_kafka.KafkaException, match="UNKNOWN_MEMBER_ID"):
+        commit_from_outside()
+    member.close()
+    assert position() > 0
+    commit_from_outside()
+    assert position() == 0
+    outsider.close()
+
+
 def haproxy(cluster: Any, address: str, path: pathlib.Path) -> "subprocess.Popen[bytes]":
     """Runs deploy/haproxy/haproxy.cfg with other addresses, and without TLS."""
     lines = pathlib.Path("deploy/haproxy/haproxy.cfg").read_text().replace("bind :9092", f"bind {address}").splitlines()
