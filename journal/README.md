@@ -440,6 +440,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A crowd that gives up after a second](r5-impatient-crowds.md)
 - [Kafka producers kept asking the node that refused them](r5-kafka-asks-a-refusing-node.md)
 - [A balancer frees Kafka producers from a paused node](r5-kafka-balancer.md)
+- [A framed row remembers which columns took its fields](r5-kafka-bindings.md)
 - [A record's key, headers, timestamp and partition](r5-kafka-columns.md)
 - [Serving Kafka consumers from the table](r5-kafka-fetch.md)
 - [Consumer groups live in a table](r5-kafka-groups.md)
