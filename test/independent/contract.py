@@ -16,7 +16,7 @@ METRICS = (
 # By type: values as written and as read back, in rising order, and then values that must be refused.
 VALUES = {
     "boolean": ([(False, False), (True, True)], [1, "true"]),
-    "int": ([(-(2**31),) * 2, (0, 0), (1.0, 1), (2**31 - 1,) * 2], [2**31, 1.5, "7"]),
+    "int": ([(-(2**31),) * 2, (0, 0), (1.0, 1), ("7", 7), (2**31 - 1,) * 2], [2**31, 1.5, "007", "1.000", str(2**31)]),
     "long": ([(n, n) for n in (-(2**63), 2**53, 2**53 + 1, 2**63 - 1)], [2**63, 1.5]),
     "float": ([(n, n) for n in (-0.25, 0.0, 0.1, 3e38)], [1e39, "NaN"]),
     "double": ([(n, n) for n in (-1.7976931348623157e308, 5e-324, 0.1)], ["1"]),
@@ -122,7 +122,7 @@ class Contract:
         ):
             self.refused(self.write("api_bad", body, headers), status, what, outcome="not_written")
         self.refused(self.write("api_absent", good), 404, "no such table", outcome="not_written")
-        detail = self.write("api_bad", good + b"\n" + ndjson({"text": "a", "number": "7"})).json()["detail"]
+        detail = self.write("api_bad", good + b"\n" + ndjson({"text": "a", "number": "007"})).json()["detail"]
         self.equal("line 3" in detail and "number" in detail, True, f"{detail} names the line and the column")
         self.send_part_of_a_body("api_bad", good)
         self.equal(self.lines("api_bad"), [], "the rows of refused writes")
