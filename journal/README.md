@@ -432,6 +432,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Earlier builds on separate machines](r5-earlier-separate-machines.md)
 - [An engine's statement is right or refused](r5-engines-right-or-refused.md)
 - [An etcd user that is not root](r5-etcd-without-root.md)
+- [The round's last checks](r5-final-checks.md)
 - [The check of keyed tables, consumers and publishing](r5-fourth-check.md)
 - [The queue goes by measured use, and the simulator costs less](r5-headroom-in-the-queue.md)
 - [Hedging at a light load, at a high one, and on a quick store](r5-hedging.md)

@@ -218,6 +218,7 @@ func FuzzFromNDJSON(f *testing.F) {
 	f.Add([]byte(everyValue + everyNull))
 	f.Add([]byte(` { "s" : "\ud83d\ude00" , "m":"1e2", "tz":"2026-01-01t00:00:00-01:30" }` + "\r\n{}"))
 	f.Add([]byte(`{"l":12.0,"i":1e3,"m":4.5,"tz":"2026-01-01 10:00:00+00","ts":"2026-01-01 10:00:00-0000"}`))
+	f.Add([]byte("\ufeff" + `{"l":"0"}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		file, err := rows.FromNDJSON(s, body)
 		if err != nil {
@@ -232,13 +233,20 @@ func FuzzFromNDJSON(f *testing.F) {
 		}
 		// encoding/json is the second opinion on what is JSON, and on what a string says.
 		results := json.NewDecoder(strings.NewReader(out))
-		for line := range bytes.Lines(body) {
+		for line := range bytes.Lines(bytes.TrimPrefix(body, []byte("\ufeff"))) {
 			var sent, got map[string]any
 			if len(bytes.TrimSpace(line)) == 0 {
 				continue
 			}
 			if err := errors.Join(json.Unmarshal(line, &sent), results.Decode(&got)); err != nil || !utf8.Valid(line) {
 				t.Fatalf("accepted %q: %v", line, err)
+			}
+			if quoted, is := sent["l"].(string); is {
+				var number float64
+				if err := json.Unmarshal([]byte(quoted), &number); err != nil {
+					t.Fatalf("accepted %q: %v", line, err)
+				}
+				sent["l"] = number
 			}
 			for _, column := range []string{"z", "l", "d", "s", "day"} {
 				if sent[column] != got[column] {
