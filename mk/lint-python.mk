@@ -1,7 +1,7 @@
 # Needs Python 3.10 or later, and the whole git history. The Python files of this commit are not held to these checks.
 LINTED_SINCE := 52f489f5
 NEW_PYTHON = $(shell git diff --name-only --find-renames --diff-filter=A $(LINTED_SINCE) -- '*.py'; git ls-files --others --exclude-standard '*.py')
-NEW_PYTHON_SOURCE = $(filter-out test/% python/tests/%,$(NEW_PYTHON))
+NEW_PYTHON_SOURCE = $(filter-out test/% python/tests/%,$(NEW_PYTHON)) $(filter test/doors/%,$(NEW_PYTHON))
 CI_TARGETS += lint-python
 
 .PHONY: lint-python
