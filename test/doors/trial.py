@@ -64,7 +64,8 @@ class Trial:
 
     def filled(self, keyed: bool = False) -> str:
         """Returns a new table whose rows are in data files. In a keyed one, every third row has replaced an older one."""
-        table, frame = self.create(keyed), self.data.frame
+        table, frame = self.new_name(), self.data.frame
+        self.client.rename_table(self.create(keyed), table)  # Version 1 then has no rows, and followers can resume after it.
         if keyed:
             self.client.append(table, frame.take(list(range(0, frame.num_rows, 3))).drop_columns("customer"))
         for piece in self.data.pieces:

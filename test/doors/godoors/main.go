@@ -109,7 +109,7 @@ func (t *trial) read(ctx context.Context) error {
 	return t.collect(t.client.Rows(ctx, t.table, client.Query{}))
 }
 
-// follow resumes after the table's creation, so that all rows come by the stream.
+// follow resumes before the table's first row, so that all rows come by the stream.
 func (t *trial) follow(ctx context.Context) error {
 	described, err := t.client.Table(ctx, t.table)
 	if err != nil {
