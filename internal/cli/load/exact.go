@@ -4,34 +4,36 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"maps"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A node refuses a value that does not fit its column, but it rounds to a double or a microsecond,
 // and reads 007 as 7. So load refuses those values itself, unless it is given --allow-rounding.
 
 // exactTypes has the types that could change a value and must not, by each name that a write may use.
-type exactTypes map[string]string
+type exactTypes map[string]*exactType
 
 func (l *Loader) exactIn(t client.Table) exactTypes {
 	if l.AllowRounding {
 		return nil
 	}
 	types := exactTypes{}
-	for _, c := range t.Columns {
-		if mayRound(c.Type) || isNested(c.Type) {
-			types[c.Name] = c.Type
+	add := func(name, kind string) {
+		parsed, _ := table.ParseType(kind) // A node has spelt it, or will refuse it.
+		if rule := newExactType(name, parsed); rule != nil {
+			types[name] = rule
 		}
 	}
-	for earlier, present := range t.EarlierNames {
-		if kind := types[present]; kind != "" {
-			types[earlier] = kind
-		}
+	for _, c := range t.Columns {
+		add(c.Name, c.Type)
+	}
+	for earlier := range t.EarlierNames {
+		add(earlier, typeIn(t, earlier))
 	}
 	return types
 }
@@ -79,84 +81,38 @@ func finerThanMicros(text []byte) bool {
 const roundingAdvice = "Give --allow-rounding to store such values as that type can, or create a table with another type"
 
 func checkKept(name, kind string, text []byte) error {
-	if isNested(kind) {
-		return checkNestedKept(name, kind, text)
-	}
 	if how := changes(kind, text); how != "" {
 		return fmt.Errorf("column %q is a %s, which would %s %.40s. %s", name, kind, how, text, roundingAdvice)
 	}
 	return nil
 }
 
-func (types exactTypes) checkValue(line int, name string, text []byte) error {
-	if kind := types[name]; kind != "" {
-		if err := checkKept(name, kind, text); err != nil {
-			return fmt.Errorf("line %d: %w", line, err)
-		}
-	}
-	return nil
-}
-
-// checkNDJSON passes over what it cannot read, which is for a node to refuse or divert.
+// checkNDJSON passes over a line that is no JSON, which is for a node to refuse or divert.
 func (types exactTypes) checkNDJSON(body []byte) error {
-	number, names, row := 0, slices.Sorted(maps.Keys(types)), map[string]json.RawMessage{}
-	safeDigits := doubleDigits
-	if slices.Contains(slices.Collect(maps.Values(types)), "float") {
-		safeDigits = floatDigits
-	}
+	number := 0
 	for line := range bytes.Lines(body) {
 		number++
-		if clear(row); !mayBeChanged(line, safeDigits) || json.Unmarshal(line, &row) != nil {
-			continue
-		}
-		for _, name := range names {
-			if err := types.checkValue(number, name, unquoted(row[name])); err != nil {
-				return err
+		line = rows.TrimByteOrderMark(bytes.TrimSpace(line)) // as a node does, for files that have been joined
+		for name, value := range rows.Members(line) {
+			if rule := types[string(name)]; rule != nil {
+				if err := rule.checkJSON(value); err != nil && json.Valid(line) {
+					return fmt.Errorf("line %d: %w", number, err)
+				}
 			}
 		}
 	}
 	return nil
-}
-
-// mayBeChanged spares most lines of JSON from being parsed. It is true for one with a long number,
-// over six decimals, an exponent, a string that starts as a code does, or an escape that could hide those.
-func mayBeChanged(line []byte, safeDigits int) bool {
-	run := 0 // of digits and points
-	for i, c := range line {
-		switch rest := line[i+1:]; {
-		case isDigit(c), c == '.':
-			if run++; run > safeDigits {
-				return true
-			} else if c == '.' && countDigits(rest) > 6 {
-				return true
-			}
-			continue
-		case run > 0 && c|' ' == 'e', c == '\\' && bytes.HasPrefix(rest, []byte("u")), c == '"' && isCode(rest):
-			return true
-		}
-		run = 0
-	}
-	return false
-}
-
-// unquoted returns the text of a JSON string, and any other value as it is.
-func unquoted(value []byte) []byte {
-	var text string
-	if bytes.Contains(value, []byte(`\`)) && json.Unmarshal(value, &text) == nil {
-		return []byte(text)
-	}
-	return bytes.Trim(value, `"`)
 }
 
 // checkPartitions looks at the directories' own text, which no batch shows. Two digits are a month, a day or an hour, and no code.
 func (types exactTypes) checkPartitions(in *input) error {
 	for _, p := range in.partitions {
-		kind := types[p.column]
-		if kind == "" || len(p.value) == len("01") && p.value[0] == '0' {
+		rule := types[p.column]
+		if rule == nil || len(p.value) == len("01") && p.value[0] == '0' {
 			continue
 		}
-		if how := changes(kind, []byte(p.value)); how != "" {
-			return fmt.Errorf("column %q is a %s, which would %s its directory's %.40s. %s", p.column, kind, how, p.value, roundingAdvice)
+		if how := changes(rule.kind, []byte(p.value)); how != "" {
+			return fmt.Errorf("column %q is a %s, which would %s its directory's %.40s. %s", p.column, rule.kind, how, p.value, roundingAdvice)
 		}
 	}
 	return nil

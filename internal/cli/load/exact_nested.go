@@ -1,58 +1,61 @@
 package load
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
-	"fmt"
-	"strings"
-	"sync"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-func isNested(kind string) bool { return strings.HasSuffix(kind, ">") }
-
-// parsedTypes has a table.Type for each nested column that this load checks.
-var parsedTypes sync.Map
-
-// checkNestedKept is checkKept for each value within some JSON. It passes over what a node will refuse.
-func checkNestedKept(name, kind string, text []byte) error {
-	parsed, known := parsedTypes.Load(kind)
-	if !known {
-		parsed, _ = table.ParseType(kind) // A node has spelt it.
-		parsedTypes.Store(kind, parsed)
-	}
-	var v any
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.UseNumber()
-	_ = decoder.Decode(&v)
-	t, _ := parsed.(table.Type)
-	return checkWithin(name, t, v)
+// exactType is a column or a field whose type could change a value, or has fields that could.
+// It is nil for any other, and its methods then pass every value.
+type exactType struct {
+	name, kind string
+	nested     bool
+	fields     map[string]*exactType // of a struct
+	key        *exactType            // of a map
+	element    *exactType            // of a list, or a map's value
 }
 
-func checkWithin(name string, t table.Type, v any) (err error) {
-	check := func(field int, inner any) {
-		if field >= 0 {
-			err = cmp.Or(err, checkWithin(name+"."+t.Fields()[field].Name, t.Fields()[field].Type, inner))
+func newExactType(name string, t table.Type) *exactType {
+	e := &exactType{name: name, kind: t.String(), nested: t.IsNested(), fields: map[string]*exactType{}}
+	mayChange := !e.nested && mayRound(e.kind)
+	for i, field := range t.Fields() {
+		inner := newExactType(name+"."+field.Name, field.Type)
+		mayChange = mayChange || inner != nil
+		switch {
+		case t.Primitive == table.Struct:
+			e.fields[field.Name] = inner
+		case t.Primitive == table.Map && i == 0:
+			e.key = inner
+		default:
+			e.element = inner
 		}
 	}
-	switch v := v.(type) {
-	case []any:
-		for _, element := range v {
-			check(len(t.Fields())-1, element)
-		}
-	case map[string]any:
-		for key, inner := range v {
-			if t.Primitive == table.Map {
-				key = "value"
-			}
-			check(t.Fields().Index(key), inner)
-		}
-	case string, json.Number:
-		if !t.IsNested() && mayRound(t.String()) {
-			return checkKept(name, t.String(), fmt.Append(nil, v))
+	if !mayChange {
+		return nil
+	}
+	return e
+}
+
+// check is checkKept for a value as CSV has it, and for each one within it.
+func (e *exactType) check(text []byte) error {
+	if e == nil {
+		return nil
+	} else if !e.nested {
+		return checkKept(e.name, e.kind, text)
+	}
+	for name, value := range rows.Members(text) {
+		if err := cmp.Or(e.key.check(name), cmp.Or(e.element, e.fields[string(name)]).checkJSON(value)); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
+}
+
+func (e *exactType) checkJSON(value []byte) error {
+	if e == nil {
+		return nil
+	}
+	return e.check(rows.Unquote(value))
 }

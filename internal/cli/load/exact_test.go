@@ -59,13 +59,41 @@ func FuzzNoLineThatWouldBeChangedIsSpared(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		for kind, digits := range map[string]int{"float": floatDigits, "double": doubleDigits, "timestamp": doubleDigits} {
-			isDecimal := strings.Trim(text, "0123456789+-.eE:TZ") == ""
-			if isDecimal && changes(kind, []byte(text)) != "" && !mayBeChanged([]byte(`{"v":"`+text+`"}`), digits) {
-				t.Errorf("a %s would change %s", kind, text)
+		for _, kind := range []string{"float", "double", "timestamp"} {
+			if isDecimal := strings.Trim(text, "0123456789+-.eE:TZ") == ""; !isDecimal || changes(kind, []byte(text)) == "" {
+				continue
+			}
+			for _, c := range []struct{ kind, line string }{
+				{"%s", `{"v":"%s"}`},
+				{"%s", "\ufeff" + `{"s": "\",}" , "\u0076" : "%s" }`},
+				{"list<%s>", `{"v":[null,"%s"]}`},
+				{"struct<s:string,m:map<string,%s>>", `{"v":{"s":"]","m":{"k":"%s"}}}`},
+			} {
+				if c.kind = fmt.Sprintf(c.kind, kind); checkLine(c.kind, fmt.Sprintf(c.line, text)) == nil {
+					t.Errorf("a %s would change %s in %s", c.kind, text, c.line)
+				}
 			}
 		}
 	})
+}
+
+func checkLine(kind, line string) error {
+	return new(Loader).exactIn(client.Table{Columns: []client.Column{{Name: "v", Type: kind}}}).checkNDJSON([]byte(line))
+}
+
+func TestInnerValuesAndMapKeysAreKeptOrRefused(t *testing.T) {
+	for _, c := range []struct{ kind, line, want string }{
+		{"list<float>", `{"v":[1,16777217]}`, `"v.element" is a float, which would round 16777217`},
+		{"map<int,string>", `{"v":{"007":"a"}}`, `"v.key" is a int, which would drop the start of 007`},
+		{"map<timestamp,int>", `{"v":{"2026-01-01T00:00:00.123456789":1}}`, "drop the nanoseconds"},
+		{"map<string,float>", `{"v":{"007":0.1,"16777217":16777216}}`, "<nil>"},
+		{"struct<a:float,b:long>", `{"v":{"b":16777217,"c":16777217}}`, "<nil>"},
+		{"list<float>", `{"v":[16777217],}`, "<nil>"}, // A node refuses or diverts it.
+	} {
+		if got := fmt.Sprint(checkLine(c.kind, c.line)); !strings.Contains(got, c.want) {
+			t.Errorf("%s in a %s: got %s, want %s", c.line, c.kind, got, c.want)
+		}
+	}
 }
 
 type deltaRow struct {

@@ -191,3 +191,12 @@ func parseAnyTime(text string) (time.Time, bool) {
 	}
 	return time.Time{}, false
 }
+
+// unquoted returns the text of a JSON string, and any other value as it is.
+func unquoted(value []byte) []byte {
+	var text string
+	if bytes.Contains(value, []byte(`\`)) && json.Unmarshal(value, &text) == nil {
+		return []byte(text)
+	}
+	return bytes.Trim(value, `"`)
+}

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -169,15 +170,18 @@ func (d *Dialect) plain(kind string, value []byte) []byte {
 
 // respell returns a batch's body as it is sent to the table, or stops at a value that needs a flag.
 func (f *csvFile) respell(body []byte, exact exactTypes) ([]byte, error) {
-	kinds, mustKeep := make([]string, len(f.names)), make([]bool, len(f.names))
+	kinds, mustKeep := make([]string, len(f.names)), make([]*exactType, len(f.names))
 	for i, name := range f.names {
-		kinds[i], mustKeep[i] = typeIn(f.table, name), exact[name] != ""
+		kinds[i], mustKeep[i] = typeIn(f.table, name), exact[name]
 	}
 	return editRows(body, func(_ int, fields [][]byte, _ bool) (changed bool, _ error) {
 		if len(fields) < len(kinds) {
 			return false, nil
 		}
 		for i, kind := range kinds {
+			if kind == "string" || len(fields[i]) == 0 {
+				continue
+			}
 			value := valueOf(fields[i])
 			plain := f.plain(kind, value)
 			if !bytes.Equal(plain, value) {
@@ -186,10 +190,9 @@ func (f *csvFile) respell(body []byte, exact exactTypes) ([]byte, error) {
 			if flags := f.flagsFor(kind, plain); flags != 0 && !f.diverts {
 				return false, fmt.Errorf("column %q is a %s, and has %.40q. %s", f.names[i], kind, value, flags.advice())
 			}
-			if mustKeep[i] {
-				if err := checkKept(f.names[i], kind, plain); err != nil {
-					return false, err
-				}
+			// A nested value that is no JSON is for a node to refuse or divert.
+			if err := mustKeep[i].check(plain); err != nil && (!mustKeep[i].nested || json.Valid(plain)) {
+				return false, err
 			}
 		}
 		return changed, nil

@@ -77,6 +77,7 @@ func measure(s []byte) (length, deepest int) {
 		case c == '"':
 			quoted = !quoted
 		case quoted:
+			length += plainPrefix(s[length+1:])
 		case c == '{' || c == '[':
 			depth++
 			deepest = max(deepest, depth)
