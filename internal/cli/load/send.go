@@ -35,14 +35,13 @@ func (r *run) send(ctx context.Context, in *input) error {
 	}
 	progress := Progress{File: in.name}
 	var w *watch
+	source := &batches{in: in, prepare: func(b batch) (batch, error) { return in.prepare(b, r.exact) }}
+	defer source.stop()
 	for sequence := uint64(0); ; {
-		b, err := in.next()
+		b, err := source.next()
 		if errors.Is(err, io.EOF) {
 			return r.finish(ctx, in, w, progress, sequence)
 		} else if err != nil {
-			return err
-		}
-		if b, err = in.prepare(b, r.exact); err != nil {
 			return err
 		}
 		if w == nil {
@@ -64,8 +63,12 @@ func (r *run) send(ctx context.Context, in *input) error {
 		if err != nil {
 			return err
 		}
+		if !in.landed {
+			in.landed = true
+			source.readAhead()
+		}
 		// The receipt of a write whose version has expired counts no rows.
-		in.landed, w.uncounted = true, w.uncounted || receipt.Rows+receipt.Rejected == 0
+		w.uncounted = w.uncounted || receipt.Rows+receipt.Rejected == 0
 		if landedBefore {
 			progress.Repeated += receipt.Rows
 			progress.Resent = true
