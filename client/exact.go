@@ -26,7 +26,7 @@ var oldTime = regexp.MustCompile(`"[01]\d{3}-\d\d-\d\dT`)
 // keepExact refuses or corrects the line that body has from start on, which is row's.
 func keepExact(body *bytes.Buffer, start int, row any) error {
 	line := body.Bytes()[start:]
-	replaced := bytes.Contains(line, []byte(`\ufffd`))
+	replaced := hasReplacement(line)
 	if !replaced && !mayBeFilledUp(line) && !oldTime.Match(line) {
 		return nil
 	}
@@ -57,6 +57,8 @@ func keepExact(body *bytes.Buffer, start int, row any) error {
 	body.Write(line)
 	return err
 }
+
+func hasReplacement(line []byte) bool { return bytes.Contains(line, []byte(`\ufffd`)) }
 
 // mayBeFilledUp looks for a number that is above 2^24 and ends in a zero.
 func mayBeFilledUp(line []byte) bool {
@@ -112,10 +114,8 @@ func (f *findings) walk(v reflect.Value, depth int) {
 	case kind == reflect.Pointer:
 		f.walk(v.Elem(), depth+1)
 	case kind == reflect.Struct:
-		for field, value := range v.Fields() {
-			if (field.IsExported() || field.Anonymous) && field.Tag.Get("json") != "-" {
-				f.walk(value, depth+1)
-			}
+		for _, i := range encodedFields(v.Type()) {
+			f.walk(v.Field(i), depth+1)
 		}
 	case kind == reflect.Map:
 		for key, value := range v.Seq2() {

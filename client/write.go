@@ -101,7 +101,9 @@ func encodeRows[Row any](ctx context.Context, c *Client, table string, rows []Ro
 	for i := range rows {
 		start := body.Len()
 		err := encoder.Encode(&rows[i])
-		if err == nil {
+		if err == nil && !hasReplacement(body.Bytes()[start:]) && isPlain(reflect.ValueOf(&rows[i]), 0) {
+			continue
+		} else if err == nil {
 			err = keepExact(&body, start, &rows[i])
 		}
 		if err != nil {
