@@ -38,6 +38,13 @@ def test_bytes_do_not_become_base64_in_a_string(db):
             db.append("not_base64", rows, divert=divert)
 
 
+def test_a_writer_refuses_bytes_of_any_kind_in_any_row(db):
+    db.create_table("late_bytes", {"s": "string"})
+    for value in b"York", bytearray(b"York"), memoryview(b"York"), np.bytes_(b"York"):
+        with db.writer() as writer, pytest.raises(ValueError, match="column 's' is a string"):
+            writer.append("late_bytes", [{"s": DAY}, {"s": value}, {"s": DAY}])
+
+
 def test_a_uuid_is_spelt_out_in_a_string(db):
     db.create_table("spelt", {"s": "string"})
     db.append("spelt", pa.table({"s": pa.array([b"0" * 16], pa.uuid())}))

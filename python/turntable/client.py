@@ -163,8 +163,7 @@ class Client:
             if (in_pieces or begun) and frame is not None:
                 raise ValueError("divert sends one write, which would repeat the pieces that have landed: leave it out")
             rows = self._as_dicts(table, frame) if frame is not None else [rows] if isinstance(rows, dict) else list(rows)
-            body = as_ndjson(rows)
-            self._check_bytes(table, rows)
+            body = self._encode(table, rows)
             return self._write(table, NDJSON, body, _with_generation(name, generation), "?bad_rows=divert" if divert else "", made_up)
         # With a generation, the name is that of an error, and its first piece may yet land.
         begun = begun or in_pieces and (begun is None or generation)
@@ -203,6 +202,12 @@ class Client:
             if field.type.num_fields or types.get(field.name) == "json" or frame.column_names.count(field.name) > 1:
                 raise ValueError(f"divert cannot keep the values of the frame's column {field.name!r} as they are: give dicts")
         return frame.to_pylist()
+
+    def _encode(self, table: str, rows: list) -> bytes:
+        body, has_bytes = as_ndjson(rows)
+        if has_bytes:  # Searching the rows takes longer than encoding them.
+            self._check_bytes(table, rows)
+        return body
 
     def _check_bytes(self, table, rows):
         # JSON spells bytes in base64, which a string column would take for the text.

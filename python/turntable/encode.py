@@ -6,21 +6,35 @@ import decimal
 import json
 import sys
 import uuid
+from typing import Any
 
 NDJSON = "application/x-ndjson"
 ARROW = "application/vnd.apache.arrow.stream"
 
 
-def as_ndjson(rows):
-    """Returns a body for a dict, or for several. The same rows always give the same bytes."""
-    if isinstance(rows, dict):
-        rows = [rows]
-    return b"".join(as_json(dict(row.items())) + b"\n" for row in rows)
+def as_ndjson(rows: list[Any]) -> tuple[bytes, bool]:
+    """Returns a body for some dicts, and whether it spells any bytes in base64. The same rows always give the same body."""
+    has_bytes = False
+
+    def plain(v: object) -> object:
+        nonlocal has_bytes
+        if type(v) is datetime.datetime:  # the commonest, and no NaT
+            return v.isoformat()
+        has_bytes = has_bytes or isinstance(v, (bytes, bytearray, memoryview))
+        return _plain(v)
+
+    encode = json.JSONEncoder(ensure_ascii=False, default=plain).encode
+    lines = [_as_utf8(encode(row if type(row) is dict else dict(row.items()))) for row in rows]
+    return b"\n".join([*lines, b""]), has_bytes
 
 
 def as_json(value):
+    return _as_utf8(_ENCODER.encode(value))
+
+
+def _as_utf8(text: str) -> bytes:
     # Half a surrogate pair becomes JSON's escape for it, so that the node judges its row alone.
-    return _ENCODER.encode(value).encode(errors="backslashreplace")
+    return text.encode("utf-8", "backslashreplace")
 
 
 def _plain(v):

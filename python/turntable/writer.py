@@ -7,7 +7,7 @@ import uuid
 from typing import TYPE_CHECKING, Any
 
 from .bundle import Bundle, Pending
-from .encode import NDJSON, as_ndjson
+from .encode import NDJSON
 from .receipt import Receipt
 
 if TYPE_CHECKING:
@@ -50,8 +50,7 @@ class Writer:
         rows = [rows] if isinstance(rows, dict) else list(rows)
         given = {"key": key, "producer": producer, "sequence": sequence}
         name: dict[str, Any] = {part: value for part, value in given.items() if value is not None}
-        write = Pending(table, as_ndjson(rows), (name or {"key": uuid.uuid4().hex}) | ({"generation": generation} if generation else {}), made_up=not name)
-        self._client._check_bytes(table, rows)
+        write = Pending(table, self._client._encode(table, rows), (name or {"key": uuid.uuid4().hex}) | ({"generation": generation} if generation else {}), made_up=not name)
         write.future.set_running_or_notify_cancel()  # It can't be taken back.
         write.future.add_done_callback(lambda _: self._ended(write))
         cost = len(write.body) + _WRITE_COST
