@@ -51,7 +51,7 @@ type guess struct {
 	// hasCode and hasNanos say that it has a value such as 007, or a time finer than a microsecond.
 	hasCode, hasNanos bool
 	marker            string // one of usualMarkers that it has, which the candidates have not been shown
-	// The node's own parser judges the values, so it never refuses what was inferred.
+	// The node's own parser judges all but the plainest values, so it never refuses what was inferred.
 	candidates []candidate
 	// whole and scale are the most digits that a number has before its point, and after it.
 	whole, scale int
@@ -144,11 +144,23 @@ func (g *inference) checkMarkers() error {
 
 // addAll uses up the input.
 func (g *inference) addAll(ctx context.Context, in *input) error {
+	if err := cmp.Or(ctx.Err(), g.addFirst(in)); err != nil || in.peeked == nil {
+		return err
+	}
+	in.peeked = nil
+	rest := &batches{in: in, prepare: func(b batch) (batch, error) { return g.screen(in, b) }}
+	rest.readAhead()
+	defer rest.stop()
 	for {
-		if err := cmp.Or(ctx.Err(), g.addFirst(in)); err != nil || in.peeked == nil {
+		b, err := rest.next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			err = cmp.Or(ctx.Err(), g.add(in, b))
+		}
+		if err != nil {
 			return err
 		}
-		in.peeked = nil
 	}
 }
 
@@ -172,7 +184,45 @@ func (g *inference) addFirst(in *input) error {
 	} else if !errors.Is(err, io.EOF) {
 		return err
 	}
-	return g.add(in, b)
+	screened, err := g.screen(in, b)
+	if err != nil {
+		return err
+	}
+	return g.add(in, screened)
+}
+
+// screen stops at a line of JSON that can be no row. If such lines are diverted, it returns a copy of the batch in which they are blank.
+func (g *inference) screen(in *input, b batch) (batch, error) {
+	if in.format == client.CSV {
+		return b, nil
+	}
+	good, number := make([]byte, 0, len(b.body)), 0
+	for line := range bytes.Lines(b.body) {
+		number++
+		switch err := checkObject(line); {
+		case err == nil:
+			good = append(good, line...)
+		case g.diverts:
+			good = append(good, '\n')
+		default:
+			return b, in.locate(fmt.Errorf("line %d %w", number, err), b)
+		}
+	}
+	b.body = good
+	return b, nil
+}
+
+func checkObject(line []byte) error {
+	switch bare := bytes.TrimSpace(line); {
+	case !utf8.Valid(line):
+		return errors.New("is not valid UTF-8. " + encodingAdvice)
+	case len(bare) == 0, bare[0] == '{' && json.Valid(line):
+		return nil
+	}
+	if err := json.Unmarshal(line, new(map[string]json.RawMessage)); err != nil {
+		return fmt.Errorf("is no JSON object: %w", err)
+	}
+	return nil
 }
 
 func (g *inference) add(in *input, b batch) error {
@@ -249,16 +299,9 @@ func (g *inference) addCSV(body []byte, d *Dialect) error {
 func (g *inference) addNDJSON(body []byte) error {
 	number := 0
 	for line := range bytes.Lines(body) {
-		if number++; len(bytes.TrimSpace(line)) == 0 || g.diverts && !utf8.Valid(line) {
-			continue
-		}
-		var row map[string]json.RawMessage
-		if err := json.Unmarshal(line, &row); err != nil && !g.diverts {
-			return fmt.Errorf("line %d is no JSON object: %w", number, err)
-		}
-		g.addNames(line, row)
-		for name, value := range row {
-			if c := g.byName[name]; c != nil && !c.narrowJSON(value) {
+		number++
+		for name, value := range rows.Members(line) {
+			if c := g.columnFor(name); c != nil && !c.narrowJSON(value) {
 				return c.misfit(number, value)
 			}
 		}
@@ -266,24 +309,18 @@ func (g *inference) addNDJSON(body []byte) error {
 	return nil
 }
 
-// addNames adds a row's new columns in the order in which its line has them.
-func (g *inference) addNames(line []byte, row map[string]json.RawMessage) {
-	var names []string
-	for name := range row {
-		if g.byName[name] == nil {
-			names = append(names, name)
-		}
+// columnFor returns the column of a JSON key, or nil if the key is to be rescued.
+func (g *inference) columnFor(key []byte) *guess {
+	if known := g.byName[string(key)]; known != nil {
+		return known
 	}
-	position := func(name string) int { return bytes.Index(line, []byte(`"`+name+`"`)) }
-	slices.SortFunc(names, func(a, b string) int { return cmp.Or(position(a)-position(b), cmp.Compare(a, b)) })
-	for _, name := range names {
-		alone := table.Schema{{Name: name, Type: table.Type{Primitive: table.JSON}}}
-		if len(g.columns) < table.MaxColumns && !g.folded[strings.ToLower(name)] && alone.Validate() == nil {
-			g.column(name)
-		} else {
-			g.rescues = true
-		}
+	name := string(key)
+	alone := table.Schema{{Name: name, Type: table.Type{Primitive: table.JSON}}}
+	if len(g.columns) < table.MaxColumns && !g.folded[strings.ToLower(name)] && alone.Validate() == nil {
+		return g.column(name)
 	}
+	g.rescues = true
+	return nil
 }
 
 func (c *guess) narrowJSON(value json.RawMessage) bool {
@@ -295,8 +332,7 @@ func (c *guess) narrowJSON(value json.RawMessage) bool {
 	case '{', '[':
 		return c.narrow(value, jsonNested)
 	case '"':
-		var s string
-		return json.Unmarshal(value, &s) == nil && c.narrow([]byte(s), jsonStrings)
+		return c.narrow(rows.Unquote(value), jsonStrings)
 	}
 	return c.narrow(value, jsonNumbers)
 }
@@ -345,6 +381,10 @@ func (c *guess) holds(t *candidate, text []byte) bool {
 	switch {
 	case t.kind == table.JSON:
 		return true
+	case t.kind == table.String:
+		return utf8.Valid(text)
+	case slices.Contains(numbers, t.kind) && c.surelyHolds(t.kind, text):
+		return true
 	case slices.Contains(numbers, t.kind) && !isQuantity(text),
 		t.kind == table.Long && !isWhole(text), // A long would take 1.0, but later files may have 1.5.
 		t.kind == table.Double && !keepsDigits(text),
@@ -359,4 +399,17 @@ func (c *guess) holds(t *candidate, text []byte) bool {
 		t.builder = rows.NewBuilder(table.Schema{{Name: c.name, Type: table.Type{Primitive: t.kind}}})
 	}
 	return interchange.AddText(t.builder.Slot(0), text) == nil && t.builder.EndRow() == nil
+}
+
+// surelyHolds spares the usual number from being parsed once for each type.
+func (c *guess) surelyHolds(kind table.Primitive, text []byte) bool {
+	whole, scale, ok := shortNumber(text)
+	switch kind {
+	case table.Long:
+		return ok && scale == 0
+	case table.Decimal:
+		return ok && whole <= c.whole && scale <= c.scale
+	default:
+		return ok
+	}
 }

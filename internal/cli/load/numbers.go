@@ -9,7 +9,6 @@ import (
 const (
 	maxPrecision = 38 // of a decimal
 	doubleDigits = 15 // A double keeps any number of so many digits.
-	floatDigits  = 6
 )
 
 // isQuantity is false for what is no number, and for what a number would mangle: 007, +44 or a 22-digit tracking code.
@@ -19,6 +18,23 @@ func isQuantity(text []byte) bool {
 		_, err = strconv.ParseInt(string(text), 10, 64)
 	}
 	return err == nil && json.Valid(text)
+}
+
+// shortNumber counts the digits around the point of a number such as -12.50, which JSON would take and a double keeps.
+func shortNumber(text []byte) (whole, scale int, ok bool) {
+	digits := bytes.TrimPrefix(text, []byte("-"))
+	if whole = countDigits(digits); whole == 0 || len(text) > doubleDigits {
+		return 0, 0, false
+	}
+	if rest := digits[whole:]; len(rest) > 0 {
+		if scale = countDigits(rest[1:]); rest[0] != '.' || scale == 0 || scale < len(rest)-1 {
+			return 0, 0, false
+		}
+	}
+	if digits[0] == '0' {
+		return 0, scale, whole == 1
+	}
+	return whole, scale, true
 }
 
 func isWhole(text []byte) bool { return !bytes.ContainsAny(text, ".eE") }
@@ -53,6 +69,9 @@ func keepsDigits(text []byte) bool {
 	f, err := strconv.ParseFloat(string(text), 64)
 	if err != nil {
 		return true // No double comes of it, and a node says so.
+	}
+	if bytes.Equal(text, strconv.AppendFloat(make([]byte, 0, 32), f, 'f', -1, 64)) {
+		return true
 	}
 	isPrintedWith := func(decimals int) bool { return sameNumber(text, strconv.AppendFloat(nil, f, 'e', decimals, 64)) }
 	// NumPy and C print a double with more digits than it needs, as in 1.000000000000000056e-01 for 0.1.
