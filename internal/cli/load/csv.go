@@ -163,7 +163,7 @@ func (f *csvFile) review(body []byte) ([]byte, error) {
 			return false, nil
 		}
 		for i, field := range own {
-			value := bytes.TrimSpace(valueOf(field))
+			value := bytes.TrimSpace(withinQuotes(field))
 			f.marks[i].add(value, line)
 			f.sums[i].add(&f.Dialect, value)
 		}

@@ -56,6 +56,7 @@ type input struct {
 	headerLines int
 	firstRow    []byte // as the input has it, whatever the flags
 	lines       int    // read so far, but for the header's
+	lastSize    int    // of the last batch, as a guess at the next
 	landed      bool   // some of its rows have
 	peeked      *batch // to be returned again
 }
@@ -81,7 +82,7 @@ func (in *input) next() (b batch, err error) {
 		in.lines, in.firstRow = in.lines+made.rows, in.parquet.firstRow
 		return made.batch, made.err
 	}
-	b = batch{body: slices.Clone(in.header), linesBefore: in.lines}
+	b = batch{body: slices.Grow(slices.Clone(in.header), in.lastSize+in.lastSize/16), linesBefore: in.lines}
 	blankIsRow := in.blankIsRow()
 	for hasRow := false; !hasRow || len(b.body) < batchSize; {
 		start := len(b.body)
@@ -99,6 +100,7 @@ func (in *input) next() (b batch, err error) {
 			b.body, b.linesBefore = b.body[:start], in.lines
 		}
 	}
+	in.lastSize = min(len(b.body), batchSize)
 	if in.csv != nil {
 		if b.body, err = in.csv.review(b.body); err != nil {
 			return b, in.stopAt(err, b)

@@ -125,13 +125,19 @@ func quotedLength(s []byte) (n int) {
 
 // valueOf returns a field without its quotes.
 func valueOf(field []byte) []byte {
+	text := withinQuotes(field)
+	if len(text) == len(field) || bytes.IndexByte(text, '"') < 0 {
+		return text
+	}
+	return bytes.ReplaceAll(text, []byte(`""`), []byte(`"`))
+}
+
+// withinQuotes is valueOf, but leaves inner quotes doubled. That copies nothing, and is enough to tell numbers from text.
+func withinQuotes(field []byte) []byte {
 	if len(field) < 2 || field[0] != '"' {
 		return field
 	}
-	if field = field[1 : len(field)-1]; bytes.IndexByte(field, '"') < 0 {
-		return field
-	}
-	return bytes.ReplaceAll(field, []byte(`""`), []byte(`"`))
+	return field[1 : len(field)-1]
 }
 
 // editRows calls edit with the fields of each row of a batch of CSV, and returns the body with the rows that it has changed.

@@ -43,7 +43,7 @@ func (f *csvFile) isTotal(fields [][]byte, last bool) bool {
 	var label []byte
 	amounts, sums, breaks, addends := 0, 0, false, 0
 	for i, field := range fields {
-		value, c := bytes.TrimSpace(valueOf(field)), &f.sums[i]
+		value, c := bytes.TrimSpace(withinQuotes(field)), &f.sums[i]
 		if len(value) == 0 {
 			breaks = breaks || !c.hasGaps && (c.hasText || c.addends > 0)
 			continue
