@@ -23,28 +23,33 @@ func (l *Loader) exactIn(t client.Table) exactTypes {
 		return nil
 	}
 	types := exactTypes{}
-	add := func(name, kind string) {
-		parsed, _ := table.ParseType(kind) // A node has spelt it, or will refuse it.
-		if rule := newExactType(name, parsed); rule != nil {
-			types[name] = rule
+	for _, c := range t.Columns {
+		// A node has spelt these, or will refuse them.
+		var unit table.Unit
+		_ = unit.UnmarshalText([]byte(c.Unit))
+		parsed, _ := table.ParseType(c.Type)
+		if rule := newExactType(c.Name, parsed, unit); rule != nil {
+			types[c.Name] = rule
 		}
 	}
-	for _, c := range t.Columns {
-		add(c.Name, c.Type)
-	}
-	for earlier := range t.EarlierNames {
-		add(earlier, typeIn(t, earlier))
+	for earlier, present := range t.EarlierNames {
+		if rule := types[present]; rule != nil {
+			types[earlier] = new(*rule)
+			types[earlier].name = earlier
+		}
 	}
 	return types
 }
 
 func mayRound(kind string) bool { return isNumeric(kind) || strings.HasPrefix(kind, "timestamp") }
 
+const dropsNanos = "drop the nanoseconds of"
+
 // changes says how a column of a type would change a value, or nothing if it would keep or refuse it.
 func changes(kind string, text []byte) string {
 	if kind == "timestamp" || kind == "timestamptz" {
 		if finerThanMicros(text) {
-			return "drop the nanoseconds of"
+			return dropsNanos
 		}
 		return ""
 	}
@@ -79,13 +84,6 @@ func finerThanMicros(text []byte) bool {
 }
 
 const roundingAdvice = "Give --allow-rounding to store such values as that type can, or create a table with another type"
-
-func checkKept(name, kind string, text []byte) error {
-	if how := changes(kind, text); how != "" {
-		return fmt.Errorf("column %q is a %s, which would %s %.40s. %s", name, kind, how, text, roundingAdvice)
-	}
-	return nil
-}
 
 // checkNDJSON passes over a line that is no JSON, which is for a node to refuse or divert.
 func (types exactTypes) checkNDJSON(body []byte) error {

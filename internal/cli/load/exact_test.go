@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -94,6 +95,56 @@ func TestInnerValuesAndMapKeysAreKeptOrRefused(t *testing.T) {
 			t.Errorf("%s in a %s: got %s, want %s", c.line, c.kind, got, c.want)
 		}
 	}
+}
+
+func TestATimeAsANumberKeepsItsNanosecondsOrIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		unit, number string
+		refused      bool
+	}{
+		{"ns", "1700000000123456789", true}, {"ns", "1700000000123456000", false}, {"ns", "-1", true},
+		{"us", "1700000000123457", false}, {"s", "1700000000.1234567", true}, {"s", "1700000000.123456", false},
+	} {
+		files := map[string]string{"v\n" + c.number + "\n": "timestamp", `{"v":[` + c.number + "]}\n": "list<timestamp>"}
+		if n, err := strconv.ParseInt(c.number, 10, 64); err == nil {
+			type row struct {
+				V map[int64]int64 `parquet:"v"`
+			}
+			for _, entries := range []map[int64]int64{{n: 0}, {0: n}} {
+				var file bytes.Buffer
+				if err := parquet.Write(&file, []row{{entries}}); err != nil {
+					t.Fatal(err)
+				}
+				files[file.String()] = "map<timestamp,timestamp>"
+			}
+		}
+		for file, kind := range files {
+			err := prepareFirst(t, file, client.Table{Columns: []client.Column{{Name: "v", Type: kind, Unit: c.unit}}})
+			if (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), dropsNanos) {
+				t.Errorf("%s %s in a %s: %v", c.number, c.unit, kind, err)
+			}
+		}
+	}
+}
+
+func prepareFirst(t *testing.T, file string, target client.Table) error {
+	t.Helper()
+	in, err := openStream("file", strings.NewReader(file), Dialect{table: target})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = in.close() }()
+	exact := new(Loader).exactIn(target)
+	if in.parquet != nil {
+		in.parquet.exact = exact
+		in.parquet.start(target, nil)
+		defer in.parquet.stop()
+	}
+	b, err := in.next()
+	if err == nil {
+		_, err = in.prepare(b, exact)
+	}
+	return err
 }
 
 type deltaRow struct {

@@ -169,7 +169,7 @@ func (f *parquetFile) start(t client.Table, partitions []partition) {
 	var fields []arrow.Field
 	for i := range f.columns {
 		c := &f.columns[i]
-		fields = append(fields, arrow.Field{Name: c.name, Type: c.aimAt(typeIn(t, c.name), f.exact != nil), Nullable: true})
+		fields = append(fields, arrow.Field{Name: c.name, Type: c.aimAt(typeIn(t, c.name), f.exact[c.name]), Nullable: true})
 	}
 	for _, p := range partitions {
 		if slices.ContainsFunc(f.columns, func(c parquetColumn) bool { return c.name == p.column }) {

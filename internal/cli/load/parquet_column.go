@@ -23,11 +23,11 @@ type parquetColumn struct {
 	mayBeInfinite, mustBeFinite bool // see parquet_infinity.go
 
 	// These depend on the table.
-	target    string // the type of its column, if it has one
-	mayChange bool   // that type may not keep all of the values, and must
-	size      int    // what each value counts for
-	to        array.Builder
-	add       func(value)
+	target string     // the type of its column, if it has one
+	exact  *exactType // nil unless that type may not keep all of the values, and must
+	size   int        // what each value counts for
+	to     array.Builder
+	add    func(value)
 
 	values arrow.Array // of the present run
 
@@ -50,11 +50,14 @@ func (f *footer) column(field *pqarrow.SchemaField, name string) (parquetColumn,
 }
 
 // aimAt returns the type in which the values go to a table's column of the type target.
-func (c *parquetColumn) aimAt(target string, exact bool) arrow.DataType {
+func (c *parquetColumn) aimAt(target string, exact *exactType) arrow.DataType {
 	if c.fields != nil {
 		return c.aimFieldsAt(target, exact)
 	}
-	c.target, c.mayChange = target, exact && mayRound(target) && (c.kind != target || c.hasNanos != nil)
+	c.target = target
+	if isConverted := c.kind != target || c.hasNanos != nil; isConverted {
+		c.exact = exact
+	}
 	if c.goesAsText(target) {
 		return arrow.BinaryTypes.String
 	}
@@ -108,9 +111,9 @@ func (c *parquetColumn) copyTo(b *madeBatch, i int) error {
 		return fmt.Errorf("the value of column %q %s", c.name, julianAdvice)
 	case c.mustBeFinite && infinity(v) != "": // It would be rescued as a far day, or stored as a time in 1677 or 2262.
 		return fmt.Errorf("the value of column %q is %s, which no column but a string can keep", c.name, infinity(v))
-	case !c.mayChange || b.inexact != nil:
+	case c.exact == nil || b.inexact != nil:
 	case c.hasNanos == nil || c.hasNanos(v):
-		if err := checkKept(c.name, c.target, []byte(c.exactText(v))); err != nil {
+		if err := c.exact.check([]byte(c.exactText(v))); err != nil {
 			b.inexact = fmt.Errorf("row %d: %w", b.rows+1, err)
 		}
 	}

@@ -81,10 +81,11 @@ func (c *parquetColumn) dropsZone(target string) bool {
 	return target == "timestamp"
 }
 
-func (c *parquetColumn) aimFieldsAt(target string, exact bool) arrow.DataType {
+func (c *parquetColumn) aimFieldsAt(target string, exact *exactType) arrow.DataType {
 	var fields []arrow.Field
 	for i, inner := range c.fieldTargets(target) {
-		fields = append(fields, arrow.Field{Name: c.nested.Fields()[i].Name, Type: c.fields[i].aimAt(inner, exact), Nullable: true})
+		name := c.nested.Fields()[i].Name
+		fields = append(fields, arrow.Field{Name: name, Type: c.fields[i].aimAt(inner, exact.field(name)), Nullable: true})
 	}
 	switch c.nested.Primitive {
 	case table.List:

@@ -13,27 +13,36 @@ func (v *Vector) acceptCount(text []byte, unit table.Unit) bool {
 	if unit == 0 || !v.Type.IsTime() || !isNumber(text) {
 		return false
 	}
-	micros, ok := microsOf(text, unit.Length())
+	micros, _, ok := microsOf(text, unit.Length())
 	if v.Type.Primitive == table.Date {
 		return ok && micros%microsPerDay == 0 && v.acceptInt(micros/microsPerDay)
 	}
 	return ok && v.acceptInt(micros)
 }
 
+// DropsNanos reports whether text is a number of units that comes to no whole microsecond.
+func DropsNanos(text []byte, unit table.Unit) bool {
+	if unit == 0 || !isNumber(text) {
+		return false
+	}
+	_, dropped, ok := microsOf(text, unit.Length())
+	return dropped && ok
+}
+
 // microsOf drops what is finer than a microsecond, as parseTime does. The digits never pass through a float.
-func microsOf(number []byte, unit time.Duration) (micros int64, ok bool) {
+func microsOf(number []byte, unit time.Duration) (micros int64, dropped, ok bool) {
 	if n, err := strconv.ParseInt(string(number), 10, 64); err == nil && n >= 0 {
 		if unit == time.Nanosecond {
-			return n / 1000, true
+			return n / 1000, n%1000 != 0, true
 		}
 		micros = n * unit.Microseconds()
-		return micros, micros/unit.Microseconds() == n
+		return micros, false, micros/unit.Microseconds() == n
 	}
 	const places = 18
 	w, ok := parseDecimal(number, table.Type{Primitive: table.Decimal, Precision: maxPrecision, Scale: places})
 	n := w.big()
-	n.Div(n.Mul(n, big.NewInt(unit.Nanoseconds())), powersOfTen[places+3].big())
-	return n.Int64(), ok && n.IsInt64()
+	_, rest := n.DivMod(n.Mul(n, big.NewInt(unit.Nanoseconds())), powersOfTen[places+3].big(), new(big.Int))
+	return n.Int64(), rest.Sign() != 0, ok && n.IsInt64()
 }
 
 func (w wide) big() *big.Int {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/table"
@@ -12,16 +13,20 @@ import (
 type exactType struct {
 	name, kind string
 	nested     bool
+	unit       table.Unit            // of a timestamp
 	fields     map[string]*exactType // of a struct
 	key        *exactType            // of a map
 	element    *exactType            // of a list, or a map's value
 }
 
-func newExactType(name string, t table.Type) *exactType {
+func newExactType(name string, t table.Type, unit table.Unit) *exactType {
 	e := &exactType{name: name, kind: t.String(), nested: t.IsNested(), fields: map[string]*exactType{}}
+	if t.IsTime() {
+		e.unit = unit
+	}
 	mayChange := !e.nested && mayRound(e.kind)
 	for i, field := range t.Fields() {
-		inner := newExactType(name+"."+field.Name, field.Type)
+		inner := newExactType(name+"."+field.Name, field.Type, unit)
 		mayChange = mayChange || inner != nil
 		switch {
 		case t.Primitive == table.Struct:
@@ -38,12 +43,31 @@ func newExactType(name string, t table.Type) *exactType {
 	return e
 }
 
-// check is checkKept for a value as CSV has it, and for each one within it.
+// field takes the name that a field has in its type, such as "element".
+func (e *exactType) field(name string) *exactType {
+	if e == nil {
+		return nil
+	} else if name == "key" {
+		return cmp.Or(e.fields[name], e.key)
+	}
+	return cmp.Or(e.fields[name], e.element)
+}
+
+func (e *exactType) refusal(how string, text []byte) error {
+	if how == "" {
+		return nil
+	}
+	return fmt.Errorf("column %q is a %s, which would %s %.40s. %s", e.name, e.kind, how, text, roundingAdvice)
+}
+
+// check stops at a value that would be changed, or has one within it. It takes the value as CSV has it.
 func (e *exactType) check(text []byte) error {
 	if e == nil {
 		return nil
+	} else if rows.DropsNanos(text, e.unit) {
+		return e.refusal(dropsNanos, text)
 	} else if !e.nested {
-		return checkKept(e.name, e.kind, text)
+		return e.refusal(changes(e.kind, text), text)
 	}
 	for name, value := range rows.Members(text) {
 		if err := cmp.Or(e.key.check(name), cmp.Or(e.element, e.fields[string(name)]).checkJSON(value)); err != nil {
