@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -59,13 +60,91 @@ func FuzzNoLineThatWouldBeChangedIsSpared(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		for kind, digits := range map[string]int{"float": floatDigits, "double": doubleDigits, "timestamp": doubleDigits} {
-			isDecimal := strings.Trim(text, "0123456789+-.eE:TZ") == ""
-			if isDecimal && changes(kind, []byte(text)) != "" && !mayBeChanged([]byte(`{"v":"`+text+`"}`), digits) {
-				t.Errorf("a %s would change %s", kind, text)
+		for _, kind := range []string{"float", "double", "timestamp"} {
+			if isDecimal := strings.Trim(text, "0123456789+-.eE:TZ") == ""; !isDecimal || changes(kind, []byte(text)) == "" {
+				continue
+			}
+			for _, c := range []struct{ kind, line string }{
+				{"%s", `{"v":"%s"}`},
+				{"%s", "\ufeff" + `{"s": "\",}" , "\u0076" : "%s" }`},
+				{"list<%s>", `{"v":[null,"%s"]}`},
+				{"struct<s:string,m:map<string,%s>>", `{"v":{"s":"]","m":{"k":"%s"}}}`},
+			} {
+				if c.kind = fmt.Sprintf(c.kind, kind); checkLine(c.kind, fmt.Sprintf(c.line, text)) == nil {
+					t.Errorf("a %s would change %s in %s", c.kind, text, c.line)
+				}
 			}
 		}
 	})
+}
+
+func checkLine(kind, line string) error {
+	return new(Loader).exactIn(client.Table{Columns: []client.Column{{Name: "v", Type: kind}}}).checkNDJSON([]byte(line))
+}
+
+func TestInnerValuesAndMapKeysAreKeptOrRefused(t *testing.T) {
+	for _, c := range []struct{ kind, line, want string }{
+		{"list<float>", `{"v":[1,16777217]}`, `"v.element" is a float, which would round 16777217`},
+		{"map<int,string>", `{"v":{"007":"a"}}`, `"v.key" is a int, which would drop the start of 007`},
+		{"map<timestamp,int>", `{"v":{"2026-01-01T00:00:00.123456789":1}}`, "drop the nanoseconds"},
+		{"map<string,float>", `{"v":{"007":0.1,"16777217":16777216}}`, "<nil>"},
+		{"struct<a:float,b:long>", `{"v":{"b":16777217,"c":16777217}}`, "<nil>"},
+		{"list<float>", `{"v":[16777217],}`, "<nil>"}, // A node refuses or diverts it.
+	} {
+		if got := fmt.Sprint(checkLine(c.kind, c.line)); !strings.Contains(got, c.want) {
+			t.Errorf("%s in a %s: got %s, want %s", c.line, c.kind, got, c.want)
+		}
+	}
+}
+
+func TestATimeAsANumberKeepsItsNanosecondsOrIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		unit, number string
+		refused      bool
+	}{
+		{"ns", "1700000000123456789", true}, {"ns", "1700000000123456000", false}, {"ns", "-1", true},
+		{"us", "1700000000123457", false}, {"s", "1700000000.1234567", true}, {"s", "1700000000.123456", false},
+	} {
+		files := map[string]string{"v\n" + c.number + "\n": "timestamp", `{"v":[` + c.number + "]}\n": "list<timestamp>"}
+		if n, err := strconv.ParseInt(c.number, 10, 64); err == nil {
+			type row struct {
+				V map[int64]int64 `parquet:"v"`
+			}
+			for _, entries := range []map[int64]int64{{n: 0}, {0: n}} {
+				var file bytes.Buffer
+				if err := parquet.Write(&file, []row{{entries}}); err != nil {
+					t.Fatal(err)
+				}
+				files[file.String()] = "map<timestamp,timestamp>"
+			}
+		}
+		for file, kind := range files {
+			err := prepareFirst(t, file, client.Table{Columns: []client.Column{{Name: "v", Type: kind, Unit: c.unit}}})
+			if (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), dropsNanos) {
+				t.Errorf("%s %s in a %s: %v", c.number, c.unit, kind, err)
+			}
+		}
+	}
+}
+
+func prepareFirst(t *testing.T, file string, target client.Table) error {
+	t.Helper()
+	in, err := openStream("file", strings.NewReader(file), Dialect{table: target})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = in.close() }()
+	exact := new(Loader).exactIn(target)
+	if in.parquet != nil {
+		in.parquet.exact = exact
+		in.parquet.start(target, nil)
+		defer in.parquet.stop()
+	}
+	b, err := in.next()
+	if err == nil {
+		_, err = in.prepare(b, exact)
+	}
+	return err
 }
 
 type deltaRow struct {
