@@ -427,6 +427,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Debezium's placeholder after an update of a primary key](r5-debezium-key-updates.md)
 - [A dedup index that is larger than memory](r5-dedup-beyond-memory.md)
 - [A lost manifest's deletes are taken from whatever else names them](r5-deletes-of-a-lost-manifest.md)
+- [Every door is timed](r5-doors-timed.md)
 - [The benchmarks of earlier builds](r5-earlier-benchmarks.md)
 - [An earlier build against Iceberg, Delta Lake and DuckLake](r5-earlier-rivals.md)
 - [Earlier builds on separate machines](r5-earlier-separate-machines.md)
