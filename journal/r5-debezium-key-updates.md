@@ -33,6 +33,8 @@ One statement updated the keys of 2,000 rows, of which 200 had large values. Eac
 We had expected rejects in the first line too. Events with schemas are so large that a default batch probably has only one or two.
 The last line used Debezium's `PartitionRouting`, with `partition.payload.fields=source.table` and `partition.topic.num=1`. `REPLICA IDENTITY FULL` avoids placeholders altogether.
 
-## What is left
+## After a reject
 
-A placeholder stands for the key's last value *in the table*. If the event that last changed it became a reject, that is an older value than the source's, until the reject is dealt with.
+Writing this up showed one more wrong row. If the event that last changed a large value became a reject, the next update took the older value from the table.
+So a batch with placeholders now also reads the rejects that have the same Kafka key as the row and came after it, and takes the value from there. If such a record can't be read, the event is a reject too.
+That is one more read for each such batch, which was not timed. Whoever deletes a reject without mending its row has given that value up.

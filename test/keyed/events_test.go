@@ -104,6 +104,23 @@ func TestAnEventWhoseLargeValueIsUnknownIsAReject(t *testing.T) {
 	}
 }
 
+func TestALargeValueThatARejectedEventHasChangedDoesNotComeBack(t *testing.T) {
+	t.Parallel()
+	s := startEvents(t, strings.Replace(orders, `}]}`, `}, {"name": "at", "type": "timestamp"}]}`, 1), "TURNTABLE_EPOCH_LENGTH=1s")
+	bad := func(place, id int, note string) string {
+		return event(place, "u", fmt.Sprintf(`"after":{"id":%d,"note":%q,"at":1}`, id, note))
+	}
+	s.must(s.produce("events", 0, "k1", update(1, 1, "old"), "k2", update(2, 2, "old"), "k3", update(3, 3, "old"), "k4", update(4, 4, "kept"),
+		"k5", bad(5, 5, "old"), "k5", update(6, 5, "kept"), "k6", update(7, 6, "unknown")))
+	s.must(s.produce("events", 0, "k1", bad(8, 1, "new"), "k4", bad(9, 4, unavailable), "k6", "["))
+	s.awaitSettled("checkpoint")
+	s.must(s.produce("events", 0, "k3", bad(10, 3, "new"), "k3", leaves(11, 3), "k3", bad(12, 3, "another row")))
+	s.must(s.produce("events", 0, "k1", update(13, 1, unavailable), "k2", bad(14, 2, "new"), "k2", update(15, 2, unavailable),
+		"k4", update(16, 4, unavailable), "k5", update(17, 5, unavailable), "k6", update(18, 6, unavailable)))
+	s.must(s.produce("events", 1, "k13", arrives(11, 13)))
+	s.expect("?columns=id,note", order(6, "unknown"), order(1, "new"), order(2, "new"), order(4, "kept"), order(5, "kept"), order(13, "new"))
+}
+
 func TestARescuedFieldKeepsItsLargeValue(t *testing.T) {
 	t.Parallel()
 	s := startEvents(t, `{"key": ["id"], "columns": [{"name": "id", "type": "long", "required": true}, {"name": "rest", "type": "json"}]}`)

@@ -16,9 +16,10 @@ import (
 // Events is a batch of Debezium's change events on its way into a keyed table. Each is first spelt as the JSON row
 // that a depot would send. The values that Debezium has left out are then filled in (unavailable.go), and the rows are made.
 type Events struct {
-	key    table.Schema
-	byName map[string]*table.Column // also by their earlier names
-	events []event
+	schemas Schemas
+	key     table.Schema
+	byName  map[string]*table.Column // also by their earlier names
+	events  []event
 	// rescue names the table's rescue column, if it has one. That takes no field of a dropped column.
 	rescue  string
 	dropped []string
@@ -65,7 +66,7 @@ const opCreate, opDelete, opTruncate = "c", "d", "t"
 
 // Events reads the records of a batch, given as keys and values.
 func (all Schemas) Events(root *table.Root, records iter.Seq2[[]byte, []byte]) *Events {
-	e := &Events{key: root.Schema.Key(), byName: map[string]*table.Column{}, dropped: root.Intake.Dropped}
+	e := &Events{schemas: all, key: root.Schema.Key(), byName: map[string]*table.Column{}, dropped: root.Intake.Dropped}
 	if i := root.Schema.Field(root.Intake.Rescue); i >= 0 {
 		e.rescue = root.Schema[i].Name
 	}
@@ -81,7 +82,7 @@ func (all Schemas) Events(root *table.Root, records iter.Seq2[[]byte, []byte]) *
 	for key, value := range records {
 		var next event
 		if value != nil { // A tombstone only repeats the delete before it.
-			next.bad = e.read(&next, func(record []byte) ([]byte, error) { return all.asJSON(&t, record) }, key, value)
+			next.bad = e.read(&next, &t, key, value)
 		}
 		e.events = append(e.events, next)
 	}
@@ -105,8 +106,8 @@ func (all Schemas) asJSON(t *tape, record []byte) ([]byte, error) {
 	return t.json(0), nil
 }
 
-func (e *Events) read(into *event, asJSON func([]byte) ([]byte, error), key, value []byte) error {
-	text, err := asJSON(value)
+func (e *Events) read(into *event, t *tape, key, value []byte) error {
+	text, err := e.schemas.asJSON(t, value)
 	if err != nil {
 		return err
 	}
@@ -127,7 +128,7 @@ func (e *Events) read(into *event, asJSON func([]byte) ([]byte, error), key, val
 	case opCreate, "r", "u":
 		into.row, err = e.spell(inner.After, schema.field("after"))
 	case opDelete:
-		into.row, err = e.keyOfDelete(inner.Before, schema.field("before"), func() ([]byte, error) { return asJSON(key) })
+		into.row, err = e.keyOfDelete(inner.Before, schema.field("before"), func() ([]byte, error) { return e.schemas.asJSON(t, key) })
 	case opTruncate:
 	default:
 		err = table.Invalidf(`the topic takes Debezium's change events, whose "op" is c, r, u, d or t, and not %.20q`, inner.Op)
@@ -168,8 +169,9 @@ func (e *Events) keyOfDelete(before members, schema *connectSchema, recordKey fu
 	return e.spell(before, schema)
 }
 
-func (e *Events) spell(sent members, schema *connectSchema) (members, error) {
-	row := make(members, len(sent))
+// spell returns the other values even if one is bad, since later events may leave them out.
+func (e *Events) spell(sent members, schema *connectSchema) (row members, bad error) {
+	row = make(members, len(sent))
 	for name, value := range sent {
 		c := e.byName[name]
 		if c == nil {
@@ -178,11 +180,12 @@ func (e *Events) spell(sent members, schema *connectSchema) (members, error) {
 		}
 		spelt, err := schema.field(name).spell(value, c.Type, c.Unit)
 		if err != nil {
-			return nil, table.Invalidf("column %q (%s) can't take %.48s: %v", c.Name, c.Type, value, err)
+			bad = table.Invalidf("column %q (%s) can't take %.48s: %v", c.Name, c.Type, value, err)
+			continue
 		}
 		row[c.Name] = spelt
 	}
-	return row, nil
+	return row, bad
 }
 
 // sourceOf returns an event's table.ChangeSource: the time of its commit, and then its place in Postgres's log.

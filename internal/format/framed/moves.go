@@ -61,12 +61,8 @@ func (f *filling) findMoved(places map[string]bool) (map[string]members, error) 
 
 // rowBefore returns the row that a removal has taken. It may have come in the same version.
 func (f *filling) rowBefore(removal members) (before members, _ error) {
-	var version uint64
-	key := f.keyOf(removal)
-	if err := json.Unmarshal(removal[table.VersionColumn], &version); err != nil || key == nil {
-		return nil, err
-	}
-	q := Query{Version: new(version - 1), Where: f.where([]members{key}), Columns: append(slices.Clip(f.columns), sourceColumn)}
+	key, version := f.pickKey(removal), removal.version()
+	q := Query{Version: new(version - 1), Where: f.where([]members{key}), Columns: f.columns}
 	err := f.each(q, func(row members) { before = row })
 	var reached bool
 	if q.Changes, q.After, q.Version = true, version-1, &version; err == nil {
@@ -86,9 +82,9 @@ func (f *filling) rowBefore(removal members) (before members, _ error) {
 	if errors.Is(err, table.ErrExpired) || errors.Is(err, table.ErrInvalid) { // That version has lost rows, or lacked a column.
 		err = nil
 	}
-	if !reached {
+	if !reached || err != nil {
 		return nil, err
 	}
 	f.size += before.size()
-	return before, err
+	return before, f.addRejected([]members{before}, removal.bytes(sourceColumn))
 }

@@ -42,6 +42,7 @@ type Table interface {
 
 // Query has the fields of scan.Query that events need.
 type Query struct {
+	Content          table.Content
 	Version          *uint64
 	After            uint64
 	Changes, Partial bool
@@ -73,7 +74,7 @@ type filling struct {
 	*Events
 	from    Table
 	lacking []string
-	columns []string // the key's, and then those that have the lacking fields
+	columns []string // the key's, then those that tell where a row came from, and those that have the lacking fields
 	admit   func(bytes int64) error
 	size    int64
 }
@@ -127,6 +128,7 @@ func (f *filling) chooseColumns() {
 	for _, c := range f.key {
 		f.columns = append(f.columns, c.Name)
 	}
+	f.columns = append(f.columns, sourceColumn, recordKeyColumn, table.VersionColumn)
 	for _, name := range f.lacking {
 		if f.rescues(name) {
 			name = f.rescue
@@ -170,12 +172,16 @@ func (f *filling) findLast(keys []members, moves map[string]bool) (map[string]me
 		}
 	}
 	for some := range slices.Chunk(wanted, keysInRead) {
+		var stored []members
 		err := f.each(Query{Where: f.where(some), Columns: f.columns}, func(row members) {
 			key := string(f.pickKey(row).text())
 			if _, needed := last[key]; needed {
-				last[key], f.size = row, f.size+row.size()
+				last[key], stored, f.size = row, append(stored, row), f.size+row.size()
 			}
 		})
+		if err == nil {
+			err = f.addRejected(stored, nil)
+		}
 		if err != nil {
 			return nil, err
 		}
