@@ -435,6 +435,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An etcd user that is not root](r5-etcd-without-root.md)
 - [The round's last checks](r5-final-checks.md)
 - [The check of keyed tables, consumers and publishing](r5-fourth-check.md)
+- [The graves' secret stays in the store](r5-graves-secret.md)
 - [The queue goes by measured use, and the simulator costs less](r5-headroom-in-the-queue.md)
 - [Hedging at a light load, at a high one, and on a quick store](r5-hedging.md)
 - [Each history of the catalog has an id](r5-histories.md)
