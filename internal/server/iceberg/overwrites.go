@@ -348,5 +348,5 @@ func (s *Server) findWrite(ctx context.Context, t *table.Snapshot, after, throug
 
 // isCommit reports whether n names an engine's commit, or a part of one.
 func isCommit(n table.Name) bool {
-	return n.Kind == table.ByPart || n.Kind == table.ByKey && strings.HasPrefix(n.Key, table.ProducerKey("", commitPrefix).Key)
+	return n.Kind == table.ByPart || strings.HasPrefix(n.Key, table.ProducerKey("", commitPrefix).Key)
 }

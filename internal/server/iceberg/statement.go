@@ -64,7 +64,9 @@ func (st *statement) parent() int64 { return *cmp.Or(st.Snapshots[0].Parent, new
 // they could conflict, so they all get the same name, and the holder lets only one of them land.
 func (st *statement) write(ctx context.Context, t *table.Snapshot) write.Write {
 	w := st.name().write(ctx, t)
-	if st.fills() {
+	if name, isMicroBatch := st.microBatch(); isMicroBatch {
+		w.Name, w.Digest = name, table.Digest([]byte(name.String())) // Its repeat has other files.
+	} else if st.fills() {
 		w.Name = table.ProducerKey("", fmt.Sprint(fillPrefix, st.parent()))
 	}
 	return w
@@ -138,15 +140,15 @@ func (y *try) explain(err error) error {
 
 // check refuses the snapshots whose meaning would be lost in a difference of rows.
 func (st *statement) check() error {
+	if err := st.checkSink(); err != nil {
+		return err
+	}
 	for i, v := range st.Snapshots {
 		switch operation := v.Summary["operation"]; {
 		case operation == "replace":
 			return unsupported("an engine's rewriting of files or manifests: it compacts tables itself")
 		case operation != "append" && operation != "overwrite" && operation != "delete":
 			return unsupported("the operation %.40q", operation)
-		case v.Summary["spark.sql.streaming.epochId"] != "" || v.Summary["flink.max-committed-checkpoint-id"] != "":
-			// After a restart they look for their last commit in the summaries, which are not kept, and would make it again.
-			return unsupported("the streaming sinks of Spark and Flink: send streams through Kafka's protocol or HTTP")
 		case i > 0 && (v.Parent == nil || *v.Parent != st.Snapshots[i-1].ID):
 			return table.Invalidf("each of a commit's snapshots must be the child of the one before")
 		}

@@ -11,6 +11,7 @@ var harmlessKey = regexp.MustCompile(`^(operation|replace-partitions|changed-par
 	`|(added|removed|deleted|total)-(records|files-size|dvs|(data|delete|position-delete|equality-delete)-files|(position|equality)-deletes)` +
 	`|manifests-(created|kept|replaced)|partitions\..*|deleted-duplicate-files` +
 	`|iceberg-version|engine-(name|version)|app-(id|name)|spark\.app\.id|spark\.(merge-into|update|delete)\..*|trino_(query_id|user)` +
+	`|` + regexp.QuoteMeta(sparkQueryKey) + `|` + regexp.QuoteMeta(sparkBatchKey) + // See sinks.go.
 	`|` + regexp.QuoteMeta(writeKey) + `)$`)
 
 // mergeKey starts the keys under which Spark counts what a MERGE did.

@@ -1,0 +1,44 @@
+package iceberg
+
+import (
+	"regexp"
+	"strconv"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// After a restart, a streaming sink looks for its last commit in the snapshots' summaries. Those are not kept, so it makes that commit again.
+// Spark numbers each query's micro-batches, and keeps the query's id in its checkpoint. So the two name the write as a producer and
+// a sequence do, which a table remembers for ever. Flink's commits are refused.
+
+const (
+	sparkQueryKey, sparkBatchKey = "spark.sql.streaming.queryId", "spark.sql.streaming.epochId"
+	flinkCheckpointKey           = "flink.max-committed-checkpoint-id"
+
+	microBatchPrefix = commitPrefix + "/spark-stream/"
+)
+
+var sparkQueryID = regexp.MustCompile(`^[0-9a-f-]{36}$`)
+
+func (v *snapshotMetadata) isFromSink() bool {
+	return v.Summary[sparkQueryKey]+v.Summary[sparkBatchKey]+v.Summary[flinkCheckpointKey] != ""
+}
+
+// microBatch returns the name of an append by Spark's sink, or false for any other commit.
+func (st *statement) microBatch() (table.Name, bool) {
+	summary := st.last().Summary
+	number, err := strconv.ParseUint(summary[sparkBatchKey], 10, 63)
+	if err != nil || len(st.Snapshots) != 1 || summary["operation"] != "append" || !sparkQueryID.MatchString(summary[sparkQueryKey]) {
+		return table.Name{}, false
+	}
+	name := table.ProducerKey("", microBatchPrefix+summary[sparkQueryKey])
+	name.Kind, name.Sequence = table.ByProducer, number
+	return name, true
+}
+
+func (st *statement) checkSink() error {
+	if _, isMicroBatch := st.microBatch(); !isMicroBatch && st.has((*snapshotMetadata).isFromSink) {
+		return unsupported("streaming sinks, but for Spark's in the output mode append: send streams through Kafka's protocol or HTTP")
+	}
+	return nil
+}

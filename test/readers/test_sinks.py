@@ -1,0 +1,78 @@
+"""Spark's streaming sink appends each micro-batch once, although it can't find its earlier commits among the snapshots."""
+
+import json
+import pathlib
+from collections.abc import Iterator
+from typing import Any
+
+import engines
+import local
+import pyspark
+import pytest
+
+pytestmark = pytest.mark.xdist_group("sinks")
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Any]:
+    with local.up(tmp_path_factory.mktemp("sinks"), 0) as cluster:
+        yield cluster
+
+
+class Sink:
+    """A stream from a folder into a new table. Each start has another token, and goes to the next node."""
+
+    def __init__(self, site: Any, name: str, directory: pathlib.Path) -> None:
+        self.site, self.name, self.directory, self.starts = site, name, directory, 0
+        site.node(0).create(name, [{"name": "n", "type": "long"}])
+        (directory / "source").mkdir()
+
+    def feed(self, n: int) -> None:
+        (self.directory / "next").write_text(json.dumps({"n": n}))
+        (self.directory / "next").rename(self.directory / "source" / f"{n}.json")
+
+    def start(self, mode: str = "append", checkpoint: str = "checkpoint") -> Any:
+        self.starts += 1
+        engine = engines.Spark(self.site.token_only("write"), self.site.node(self.starts).url, "iceberg/rw")
+        rows = engine.spark.readStream.schema("n long").json(str(self.directory / "source"))
+        if mode == "complete":
+            rows = rows.selectExpr("max(n) AS n")
+        return rows.writeStream.outputMode(mode).option("checkpointLocation", str(self.directory / checkpoint)).toTable(f"{engine.catalog}.default.{self.name}")
+
+    def rows(self) -> list[int]:
+        return sorted(json.loads(line)["n"] for line in self.site.node(0).call("GET", f"/v1/tables/{self.name}/rows").splitlines())
+
+
+def drain(query: Any) -> None:
+    try:
+        query.processAllAvailable()
+    finally:
+        query.stop()
+
+
+def test_a_micro_batch_that_spark_repeats_after_a_crash_lands_once(site: Any, tmp_path: pathlib.Path) -> None:
+    sink = Sink(site, "appended", tmp_path)
+    query = sink.start()
+    for n in range(3):
+        sink.feed(n)
+        query.processAllAvailable()
+        site.node(0).append(sink.name, json.dumps({"n": 100 + n}))
+    query.stop()
+    (tmp_path / "checkpoint" / "commits" / "2").unlink()  # as if the driver had died just after the table took the batch
+    (tmp_path / "checkpoint" / "commits" / ".2.crc").unlink(missing_ok=True)
+    sink.feed(3)
+    drain(query := sink.start())
+    assert [progress.batchId for progress in query.recentProgress if progress.numInputRows] == [2, 3]
+    assert sink.rows() == [0, 1, 2, 3, 100, 101, 102]
+
+    drain(sink.start(checkpoint="another query"))
+    assert sink.rows() == [0, 0, 1, 1, 2, 2, 3, 3, 100, 101, 102]
+
+
+def test_a_sink_that_overwrites_is_refused(site: Any, tmp_path: pathlib.Path) -> None:
+    sink = Sink(site, "overwritten", tmp_path)
+    site.node(0).append(sink.name, json.dumps({"n": 100}))
+    sink.feed(0)
+    with pytest.raises(pyspark.errors.StreamingQueryException, match="output mode append"):
+        drain(sink.start("complete"))
+    assert sink.rows() == [100]
