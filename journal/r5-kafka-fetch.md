@@ -53,6 +53,7 @@ franz-go asks for leaders at most every 5 s, so it has also taken 4.7 s after a 
 - **A partition that was behind got nothing while its node served others at the head.** The keyed history found it (`SEED=10214 FAULTS=rollbacks`). A search for a chunk gave up after 64, in the order of their ends, and the long chunk for the late partition ended after all the short ones of the head. So every look began it again: 27 MB for one record in the test that now covers it, with no answer. In the history the node's other partitions crawled at 25 offsets a second, which fits their waiting for those copies. The guesses of a shrunken span and a missed wake-up were wrong. The search now has no bound, and passes over the chunks of 10 s at worst. That was not timed.
 - **A consumer of a quiet partition could be told `OFFSET_OUT_OF_RANGE` at its next record,** and by default then skipped it. The search for a partition's last expired record gave up after 4,096 versions in a checkpoint and 65,000 in a fetch, or at an error, and took the worst.
   Without a bound it could read days of history. Each segment now has the 16 ends as of its last version, so a checkpoint reads nothing for them, and a fetch one segment at most. Deleted rows just after the expired ones had raised the start too.
+  Our first fix for those held the start to the last expiry's rows. The independent check showed that a consumer then passed in silence over records that an earlier expiry had taken out of order. The manifest now keeps the highest id of all expiries.
 - **After a hole in the version log, a consumer could pass over records.** A restore with `--accept-loss` replays later writes in the place of the lost ones, so at lower positions, but offsets jumped only at the table's end. They now jump at the first replayed record, and the restore says that consumers may get those twice.
 - Finding a partition's next record hashed the names of recent writes again for every fetch, under the lock: 4.6% of a node's CPU beside 20 groups. A view now lists each partition's writes. That was not timed alone.
 - Catching up waited for the store, with the cores mostly idle. On a busy machine, in one run each, four chunks at once gave 808,000 rows a second, and eight gave 1,232,000.
@@ -61,7 +62,7 @@ franz-go asks for leaders at most every 5 s, so it has also taken 4.7 s after a 
 
 - The one mixed history that was run with an upgrade failed, through [a fault of the restore](r5-two-encodings.md) that is fixed.
 - The history is read to place each row, which was a sixth of the CPU of catching up.
-- A deleted row or a reject counts as expired once a later row has expired, or retention has trimmed its version. After an expiry whose ids are too many for its record, so do deleted rows just behind it.
+- A deleted row or a reject counts as expired once a later row has expired, or retention has trimmed its version.
 - The history from before `finish-upgrade` has no ends, so its expired records may count as every partition's.
 - A deleted topic's shift is forgotten with the topic, once 10,000 others need the room.
 - Consumers of hundreds of busy tables on one node, and the peak day, were not measured.

@@ -325,27 +325,70 @@ func TestOnlyAConsumerThatHasMissedExpiredRecordsIsOutOfRange(t *testing.T) {
 	}
 }
 
-func TestADeletedRowAfterTheExpiredOnesPutsNoConsumerOutOfRange(t *testing.T) {
-	s := start(t, 1, "TURNTABLE_EPOCH_LENGTH=2s")
-	s.call("POST", "/v1/tables/t/columns", `{"name": "at", "type": "timestamptz"}`)
-	b := batch(-1, 0, 0)
-	for n, year := range []int{2000, 3000, 3000} {
-		b.Values = append(b.Values, fmt.Appendf(nil, `{"n":%d,"at":"%d-01-01T00:00:00Z"}`, n, year))
+// sendYears makes a table, and sends it a record of each year, with n counting from 0.
+func (s site) sendYears(name, options string, years ...int) {
+	s.call("PUT", "/v1/tables/"+name, `{"columns": [{"name": "n", "type": "long", "required": true}, {"name": "at", "type": "timestamptz"}]`+options+`}`)
+	b := batch(s.connect(0).newID(), 0, 0)
+	for n, year := range years {
+		b.Topic, b.Values = name, append(b.Values, fmt.Appendf(nil, `{"n":%d,"at":"%d-01-01T00:00:00Z"}`, n, year))
 	}
-	s.connect(0).send(b).expect(ok)
-	s.call("DELETE", "/v1/tables/t/rows?where=n.eq.1", "")
-	s.call("PATCH", "/v1/tables/t", `{"retention": {"column": "at", "keep": "1h"}}`)
-	cluster.Eventually(t, 4*patience, func() error {
-		if bytes.Contains(s.call("GET", "/v1/tables/t/rows", ""), []byte("2000")) {
-			return errors.New("the old row is left")
+	cluster.Eventually(s, patience, func() error { // With short epochs a write may be refused.
+		answer, err := s.connect(0).conn.Produce(b.Request(patience))
+		return cmp.Or(err, kerr.ErrorForCode(answer.ErrorCode))
+	})
+}
+
+func (s site) awaitBody(path string, holds func(body string) bool) {
+	cluster.Eventually(s, 4*patience, func() error {
+		if body := string(s.call("GET", path, "")); !holds(body) {
+			return errors.New(body)
 		}
 		return nil
 	})
-	c := s.connect(0)
-	c.expectRefusal("t", 0, 0, kerr.OffsetOutOfRange)
-	if got, _, _, err := c.fetchOnce("t", 0, 1, 1<<20); err != nil || len(got) != 1 || got[0].Offset != 2 {
-		t.Fatalf("got %v: %v", got, err)
+}
+
+// expire returns once a rule has taken a year's rows out of some tables.
+func (s site) expire(keep, year string, names ...string) {
+	for _, name := range names {
+		s.call("PATCH", "/v1/tables/"+name, `{"retention": {"column": "at", "keep": "`+keep+`"}}`)
 	}
+	for _, name := range names {
+		s.awaitBody("/v1/tables/"+name+"/rows", func(rows string) bool { return !strings.Contains(rows, year) })
+	}
+}
+
+// expectStart checks partition 0 at once, and again after a checkpoint. log is as for expectLog.
+func (s site) expectStart(name string, start int64, log ...int64) {
+	check := func() {
+		c := s.connect(0)
+		c.expectRefusal(name, 0, start-1, kerr.OffsetOutOfRange)
+		if c.expectLog(name, start, log...); c.offsetAt(name, 0, earliest) != start {
+			s.Errorf("%s does not start at %d", name, start)
+		}
+	}
+	check()
+	s.awaitBody("/v1/tables/"+name+"/versions", func(history string) bool {
+		return strings.LastIndex(history, `"checkpoint"`) > strings.LastIndex(history, `"expire"`)
+	})
+	check()
+}
+
+func TestADeletedRowAfterTheExpiredOnesPutsNoConsumerOutOfRange(t *testing.T) {
+	s := start(t, 1, "TURNTABLE_EPOCH_LENGTH=1s")
+	s.sendYears("u", "", 2000, 3000, 3000)
+	s.call("DELETE", "/v1/tables/u/rows?where=n.eq.1", "")
+	s.expire("1h", "2000", "u")
+	s.expectStart("u", 1, 2, 2)
+}
+
+func TestRecordsThatExpireOutOfOrderAllCountForTheStart(t *testing.T) {
+	s := start(t, 1, "TURNTABLE_EPOCH_LENGTH=1s")
+	s.sendYears("plain", "", 2020, 1900, 1900, 3000)
+	s.sendYears("keyed", `, "key": ["n"]`, 2020, 1900, 1900, 3000)
+	s.expire("700000h", "1900", "plain", "keyed")
+	s.expire("1h", "2020", "plain", "keyed")
+	s.expectStart("plain", 3, 3, 3)
+	s.expectStart("keyed", 3, 3, 3)
 }
 
 func (s site) produceTo(topic string, n int) int64 {

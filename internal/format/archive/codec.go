@@ -24,7 +24,7 @@ func (m *Manifest) proto() *pb.Manifest {
 	for _, f := range m.Former {
 		p.Former = append(p.Former, &pb.Manifest_Former{Until: f.Until, Column: table.Schema{f.Column}.Proto()[0]})
 	}
-	p.Removed, p.Trimmed = m.Removed.proto(), m.Trimmed
+	p.Removed, p.Trimmed, p.ExpiredEnd = m.Removed.proto(), m.Trimmed, int64(m.expiredEnd)
 	p.Ends, p.TrimmedEnds = m.ends.Proto(), m.trimmedEnds.Proto()
 	for i := m.chunkedFiles; i < len(m.Files); i++ {
 		p.Files = append(p.Files, fileProto(&m.Files[i]))
@@ -78,7 +78,7 @@ func manifestFromProto(p *pb.Manifest) (*Manifest, error) {
 		}
 		m.Former = append(m.Former, FormerColumn{f.GetUntil(), column[0]})
 	}
-	m.Retention, m.Rules, m.Trimmed = root.Retention, root.Rules, p.Trimmed
+	m.Retention, m.Rules, m.Trimmed, m.expiredEnd = root.Retention, root.Rules, p.Trimmed, table.RowID(p.ExpiredEnd)
 	m.Jumps, m.ends, m.trimmedEnds = root.Jumps, table.EndsFromProto(p.Ends), table.EndsFromProto(p.TrimmedEnds)
 	if m.Removed, err = removedFromProto(p.Removed); err != nil {
 		return nil, err

@@ -28,6 +28,20 @@ func (m *Manifest) extendEnds(records []table.Record, keyed bool) {
 	}
 }
 
+// ExpiredEnd returns the id after the highest that any expiry has taken, whether it is archived or among some later removals.
+func (m *Manifest) ExpiredEnd(later []Removal) table.RowID {
+	end := m.expiredEnd
+	if end == 0 && m.Removed.ExpiredAt != 0 { // It was not kept before table.FormatConsumers.
+		end = m.Head.NextRow
+	}
+	for i := range later {
+		if _, own := later[i].Rows.Bounds(); later[i].Kind == table.Expire {
+			end = max(end, own)
+		}
+	}
+	return end
+}
+
 // EndsAround takes a version that has not been trimmed. through is the last one before its segment, or before the tail.
 // before is the ends as of that, and after those as of the segment's last version. Either is nil if it is not known.
 func (m *Manifest) EndsAround(version uint64) (through uint64, before, after *table.Ends) {

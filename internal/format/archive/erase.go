@@ -130,6 +130,9 @@ func InBatches(records []table.Record) (batches [][]table.Record) {
 
 // AddRemovals adds the removals of newly archived versions, which must be in order. See InBatches.
 func (a *Archive) AddRemovals(ctx context.Context, m *Manifest, h *Hidden, removals []Removal, p Periods, newKey func() string) error {
+	if m.ends.Through != 0 { // as from table.FormatConsumers on
+		m.expiredEnd = m.ExpiredEnd(removals)
+	}
 	for i := range removals {
 		if err := a.addGraves(ctx, &m.Removed, removals[i].Graves, newKey); err != nil {
 			return err

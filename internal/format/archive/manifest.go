@@ -41,6 +41,7 @@ type Manifest struct {
 	// Jumps is the root's as of Through. See ends.go for the others.
 	Jumps             table.Jumps
 	ends, trimmedEnds table.Ends
+	expiredEnd        table.RowID
 
 	// rejects has the Head, Files and Removed of the table's rejects. It is nil until there has been one.
 	rejects *Manifest

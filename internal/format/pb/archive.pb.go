@@ -42,6 +42,7 @@ type Manifest struct {
 	Trimmed       uint64             `protobuf:"varint,17,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	Ends          *Ends              `protobuf:"bytes,90,opt,name=ends,proto3" json:"ends,omitempty"`
 	TrimmedEnds   *Ends              `protobuf:"bytes,91,opt,name=trimmed_ends,json=trimmedEnds,proto3" json:"trimmed_ends,omitempty"`
+	ExpiredEnd    int64              `protobuf:"varint,92,opt,name=expired_end,json=expiredEnd,proto3" json:"expired_end,omitempty"`
 	LookupIndexes []*LookupIndex     `protobuf:"bytes,30,rep,name=lookup_indexes,json=lookupIndexes,proto3" json:"lookup_indexes,omitempty"` // of its own files and of its chunk's
 	Rejects       *Manifest          `protobuf:"bytes,31,opt,name=rejects,proto3" json:"rejects,omitempty"`                                  // with only files and removed rows
 	unknownFields protoimpl.UnknownFields
@@ -181,6 +182,13 @@ func (x *Manifest) GetTrimmedEnds() *Ends {
 		return x.TrimmedEnds
 	}
 	return nil
+}
+
+func (x *Manifest) GetExpiredEnd() int64 {
+	if x != nil {
+		return x.ExpiredEnd
+	}
+	return 0
 }
 
 func (x *Manifest) GetLookupIndexes() []*LookupIndex {
@@ -1191,7 +1199,7 @@ var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
 	"\n" +
-	"\rarchive.proto\x12\tturntable\x1a\vtable.proto\"\xd7\a\n" +
+	"\rarchive.proto\x12\tturntable\x1a\vtable.proto\"\xf8\a\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12#\n" +
@@ -1208,7 +1216,9 @@ const file_archive_proto_rawDesc = "" +
 	"\aremoved\x18\x10 \x01(\v2\x12.turntable.RemovedR\aremoved\x12\x18\n" +
 	"\atrimmed\x18\x11 \x01(\x04R\atrimmed\x12#\n" +
 	"\x04ends\x18Z \x01(\v2\x0f.turntable.EndsR\x04ends\x122\n" +
-	"\ftrimmed_ends\x18[ \x01(\v2\x0f.turntable.EndsR\vtrimmedEnds\x12=\n" +
+	"\ftrimmed_ends\x18[ \x01(\v2\x0f.turntable.EndsR\vtrimmedEnds\x12\x1f\n" +
+	"\vexpired_end\x18\\ \x01(\x03R\n" +
+	"expiredEnd\x12=\n" +
 	"\x0elookup_indexes\x18\x1e \x03(\v2\x16.turntable.LookupIndexR\rlookupIndexes\x12-\n" +
 	"\arejects\x18\x1f \x01(\v2\x13.turntable.ManifestR\arejects\x1aI\n" +
 	"\x06Former\x12\x14\n" +

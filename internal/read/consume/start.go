@@ -3,6 +3,7 @@ package consume
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -90,19 +91,18 @@ func first(records func(yield func(table.Record, error) bool)) (table.Record, er
 	return table.Record{}, table.ErrMalformed
 }
 
-// firstRowLeft returns the id of the first row that an expiry left, or else of the next that was to come.
+// firstRowLeft returns the id of the first row that an expiry left, or else the one after the last that has expired.
+// The rows beyond that may all be deleted or superseded, which puts no consumer out of range.
 func (s *source) firstRowLeft(ctx context.Context, expiry uint64) (table.RowID, error) {
 	if expiry <= s.manifest.Trimmed {
 		return 0, nil // The log starts where the history does.
 	}
-	r, err := first(s.Archive.History(ctx, s.Snapshot, expiry-1))
+	expiries := slices.DeleteFunc(slices.Clone(s.Tail), func(r table.Record) bool { return r.Kind != table.Expire })
+	recent, err := s.Scanner.Removals(ctx, s.ID, expiries)
 	if err != nil {
 		return 0, err
 	}
-	most := r.FirstRow
-	if d := r.Change.Removal; d != nil && !d.Large && !d.Rows.IsEmpty() { // Those after its rows may be deleted or superseded, but have not expired.
-		_, most = d.Rows.Bounds()
-	}
+	most := s.manifest.ExpiredEnd(recent)
 	removed, err := s.Scanner.Removed(ctx, &s.Snapshot, s.manifest, expiry)
 	for i := 0; i <= len(s.manifest.Files) && err == nil; i++ {
 		stored := table.RowRange(s.manifest.Head.NextRow, s.Head.NextRow)
