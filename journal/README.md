@@ -490,6 +490,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A slow disk under the catalog](r5-slow-catalog.md)
 - [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
 - [A slow store is waited for](r5-slow-store.md)
+- [Spark's streaming sink appends once](r5-spark-sink.md)
 - [A holder that is short of CPU](r5-starved-holders.md)
 - [Very starved nodes get back into the view](r5-starved-nodes-outside.md)
 - [An engine's statement replaced a write to a keyed table](r5-statements-on-keyed-tables.md)
