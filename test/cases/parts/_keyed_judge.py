@@ -40,19 +40,26 @@ class Table:
         self.name, self.head = name, 0
         self.rows: dict[int, list[tuple[int, Row]]] = collections.defaultdict(list)  # by key: each row or removal that won, with its version
         self.changes: list[tuple[int, int, Row]] = []  # version, offset and row
+        self.places: list[tuple[int, int, Row] | None] = []  # the same, with None for each reject
         self.removed_at: dict[int, float] = collections.defaultdict(lambda: -math.inf)  # by key: its newest removal, which outlives a delete
         self.deleted: dict[int, list[int]] = collections.defaultdict(list)  # by key: the versions that deleted its row
 
-    def change(self, version: int, offset: int, row: Row) -> None:
+    def change(self, version: int, offset: int, row: Row) -> bool:
+        """Returns whether the row becomes a reject, as one does whose placeholder stands for nothing."""
         last = self.rows[row["id"]][-1][1] if self.rows[row["id"]] else {}
         if row.get("big") == PLACEHOLDER:
-            row = {**row, "big": last.get("big", PLACEHOLDER)}
+            if "big" not in last:
+                self.places.append(None)
+                return True
+            row = {**row, "big": last["big"]}
         self.changes.append((version, offset, row))
+        self.places.append(self.changes[-1])
         newest = last.get("at", -math.inf)
         if REMOVED in row:
             self.removed_at[row["id"]] = max(self.removed_at[row["id"]], row.get("at", newest))
         if self.name != DATED or row.get("at", newest) >= newest:
             self.rows[row["id"]].append((version, {"at": newest, **row}))
+        return False
 
     def delete(self, version: int, where: str) -> int:
         gone = self.state(version, [where])
@@ -124,13 +131,13 @@ class Judge:
             self.check("P2 gap", table.head and entry["version"] != table.head + 1, entry)
             table.head = version = entry["version"]
             for write in [write for write in entry["writes"] if write["rows"] or write.get("rejected")]:  # A placeholder has neither.
-                offsets = range(write.get("offset", -write["rows"]), write.get("offset", -write["rows"]) + write["rows"])
+                offsets = range(write.get("offset", -write["rows"]), write.get("offset", -write["rows"]) + write["rows"] + write.get("rejected", 0))
                 names = [records[offset] for offset in offsets if offset in records] if write["key"].startswith("kafka-") else [write["key"]]
                 rows = [row for w in names for row in writes[w]["rows"]]
-                self.check("P1 landed-twice-or-in-part", len(rows) != write["rows"] or write.get("rejected") or any(w in self.landed for w in names), entry | write)
+                self.check("P1 landed-twice-or-in-part", len(rows) != len(offsets) or any(w in self.landed for w in names), entry | write)
                 self.landed |= dict.fromkeys(names, version)
-                for offset, row in zip(offsets, rows, strict=False):
-                    table.change(version, offset, row)
+                rejects = sum(table.change(version, offset, row) for offset, row in zip(offsets, rows, strict=False))
+                self.check("P148 wrong-rejects", rejects != write.get("rejected", 0), entry | write)
             if entry["kind"] == "delete":
                 self.check("P1 landed-twice-or-in-part", entry["key"] in self.landed, entry)
                 self.landed[entry["key"]], self.removed[entry["key"]] = version, table.delete(version, writes[entry["key"]]["where"])
@@ -203,18 +210,18 @@ class Judge:
                 after, got = mark, []
 
     def consumers(self) -> None:
-        """A record's offset is its place among the changes, but for jumps by whole millions."""
+        """A record's offset is its place among the changes and rejects, but for jumps by whole millions."""
         had: dict[tuple[str, int], tuple[int, int]] = {}
         partitions: dict[tuple[str, int], int] = {}
         for event in self.events["consumed"]:
             for topic, partition, offset, key, value in event["records"]:
                 place, shown = offset % 10**6, f"{topic}/{partition}/{offset} has {key} {value}"
-                _, told, row = (self.tables[topic].changes[place:place + 1] or [(0, 0, {"id": 0})])[0]
+                _, told, row = (self.tables[topic].places[place:place + 1] or [None])[0] or (0, 0, {"id": 0})
                 self.check("P147 consumed-another-change", not same_change(value or {**key, REMOVED: True}, row) and f"{shown} for {row}", event)
                 home = row["id"] % 4 if told >= 0 else partitions.setdefault((topic, row["id"]), partition)
                 self.check("P147 change-moved", had.setdefault((topic, place), (home, offset)) != (partition, offset) and shown, event)
         for table in self.tables.values() if not self.events["start"][0]["erases"] else ():
-            missed = [(place, version, row) for place, (version, _, row) in enumerate(table.changes) if (table.name, place) not in had]
+            missed = [(place, change) for place, change in enumerate(table.places) if change and (table.name, place) not in had]
             self.check("P147 group-missed-changes", missed and f"{len(missed)} of {len(table.changes)} in {table.name}, such as {missed[:3]}", {})
 
     def commits(self) -> None:
