@@ -65,3 +65,16 @@ func TestAPartitionStartsAfterItsOwnLastRecordHoweverLongItWasQuiet(t *testing.T
 		}
 	}
 }
+
+// This is a known issue. Partition 1 has had no record, so it ought to start at 0.
+func TestExpiredRecordsFromBeforeAnUpgradeAreExpectedToCountForEveryPartition(t *testing.T) {
+	old := table.Record{Kind: table.Append, Change: table.Change{Kind: table.Append}, Writes: []table.Write{{Rows: 5, Name: table.Name{Kind: table.ByStream, Key: "kafka-7-0-a"}}}}
+	old.Follow(table.Head{})
+	next, m := table.Record{Kind: table.Checkpoint, MadeIn: 1}, &archive.Manifest{}
+	next.Follow(old.Head())
+	m.Extend(&table.Snapshot{ID: 1, Tail: []table.Record{old}}, 1, nil, archive.NewAddition([]table.Record{old}))
+	starts, err := (&source{manifest: m}).endsBefore(t.Context(), &next, new(m.KnownEnds()))
+	if err != nil || starts.Positions[0] != 5 || starts.Positions[1] != 5 {
+		t.Errorf("the starts are %v (%v). If the issue is fixed, take it out of the docs", starts.Positions, err)
+	}
+}
