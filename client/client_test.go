@@ -178,6 +178,16 @@ func TestFollowCarriesOnFromInsideAVersion(t *testing.T) {
 		"limit=5", "after=3&follow=true&limit=4&marks=true", "after=4&follow=true&limit=3&marks=true")
 }
 
+func TestFollowRepeatsNoRowAfterAnEarlyMark(t *testing.T) {
+	c, s := play(t, 2, Config{},
+		stream("3", withID(10), true), stream("9", `2 3 4 `, false), stream("9", `2 {"_turntable_mark":4} 3 `, false), stream("9", "3 4 5 ", true))
+	expectResumed(t, s, c.Follow(t.Context(), "t", Query{Limit: 5}), `{"a":1} 2 3 4 5`,
+		"limit=5", "after=3&follow=true&limit=4&marks=true", "after=3&follow=true&limit=4&marks=true", "after=4&follow=true&limit=3&marks=true")
+	if asked := s.seen(func(r *http.Request) string { return r.Header.Get("Turntable-Early-Marks") }); asked[len(asked)-1] != "true" {
+		t.Errorf("it asked for early marks with %q", asked)
+	}
+}
+
 func TestFollowBeginsAfterAVersion(t *testing.T) {
 	c, s := play(t, 1, Config{}, stream("3", "", true), stream("3", "1 2 ", true))
 	expectResumed(t, s, c.Follow(t.Context(), "t", Query{After: 1, Limit: 2}), "1 2",

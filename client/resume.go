@@ -125,8 +125,10 @@ func (c *Client) appends(ctx context.Context, table string, p *progress) iter.Se
 		values.Set("after", strconv.FormatUint(p.After, 10))
 		values.Set("follow", "true")
 		values.Set("marks", "true")
+		header := accept(NDJSON)
+		header.Set("Turntable-Early-Marks", "true")
 		received = 0
-		return c.open(ctx, tablePath(table)+"/rows", values, accept(NDJSON), &p.Generation)
+		return c.open(ctx, tablePath(table)+"/rows", values, header, &p.Generation)
 	}, func(line []byte) (row []byte, more bool) {
 		digits, isMark := bytes.CutPrefix(line, markPrefix)
 		if version, err := strconv.ParseUint(string(bytes.TrimSuffix(digits, []byte("}"))), 10, 64); isMark && err == nil {

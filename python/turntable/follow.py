@@ -34,7 +34,7 @@ def _appends(nodes: Nodes, path: str, mark: int, generation: str) -> Iterator[di
     yielded = breaks = 0
     while breaks <= _MAX_BREAKS:
         query, received = urlencode({"follow": "true", "marks": "true", "after": mark}), 0
-        stream = nodes.request("GET", f"{path}&{query}", {"Turntable-Generation": generation}, streams=True)
+        stream = nodes.request("GET", f"{path}&{query}", {"Turntable-Generation": generation, "Turntable-Early-Marks": "true"}, streams=True)
         breaks += 1
         try:
             with contextlib.closing(stream):

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/format/interchange"
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
@@ -19,11 +21,15 @@ import (
 // version carries on exactly. A row can't be taken for one: no column has the name.
 const markLine = `{"` + table.MarkName + `":%d}` + "\n"
 
+const markBytes = 256 << 10
+
 // Request is what a client asks for.
 type Request struct {
 	Table string
 	Query scan.Query
 	Marks bool
+	// EarlyMarks, with Resumes, allows marks below the first answer's version. The client may have had rows beyond such a mark.
+	EarlyMarks bool
 	// Resumes says that the client has followed the table up to Query.After. It gets every row that was appended
 	// since, as if it had never left, and not what a read would show.
 	Resumes bool
@@ -50,7 +56,7 @@ type follower struct {
 	// sent so many bytes of the rows of the versions after that, up to through.
 	version, through uint64
 	sent             int64
-	first            uint64 // the first answer's version, below which there is no mark
+	first            uint64 // the version below which there is no mark
 	left             int64  // how many more rows the limit allows; negative for any number
 }
 
@@ -103,11 +109,13 @@ func (f *follower) start(ctx context.Context, r Request) error {
 	f.hub.mu.Lock()
 	recent := f.version < f.first && (r.Resumes || !result.Omits()) && (f.version == f.feed.version || f.feed.find(f.version) != nil)
 	f.hub.mu.Unlock()
+	var divided bool
 	switch {
-	case recent || !result.Omits():
-	case r.Resumes:
-		result, err = f.appended(ctx, f.first)
-	case f.version > 0:
+	case recent:
+	case r.Resumes && (result.Omits() || r.EarlyMarks && f.version < f.first):
+		divided = r.Marks && r.EarlyMarks
+		result, err = f.appended(ctx, f.first, divided)
+	case result.Omits() && f.version > 0:
 		err = result.CheckNoneExpired(ctx)
 	}
 	if err != nil {
@@ -119,10 +127,13 @@ func (f *follower) start(ctx context.Context, r Request) error {
 	if f.left == 0 {
 		return errLimit
 	}
+	if r.Resumes && r.EarlyMarks {
+		f.first = 0
+	}
 	if recent {
 		return nil
 	}
-	return f.sendResult(ctx, result)
+	return f.sendResult(ctx, result, divided)
 }
 
 // step sends the next block, or waits for one.
@@ -194,15 +205,16 @@ func (f *follower) catchUp(ctx context.Context) error {
 	if f.sent > 0 {
 		through = f.through // The same versions always give the same text, so it can carry on in the middle of a row.
 	}
-	result, err := f.appended(ctx, through)
+	result, err := f.appended(ctx, through, f.marks)
 	if err != nil {
 		return err
 	}
-	return f.sendResult(ctx, result)
+	return f.sendResult(ctx, result, f.marks)
 }
 
 // appended starts a read of every row that was appended after f.version, up to through or to the head.
-func (f *follower) appended(ctx context.Context, through uint64) (*scan.Result, error) {
+// If it is to be divided by marks, its last column is the version.
+func (f *follower) appended(ctx context.Context, through uint64, divided bool) (*scan.Result, error) {
 	in, err := f.feed.query.Locate(ctx, f.version)
 	if err == nil {
 		err = f.feed.query.CheckNoGap(ctx, in, f.version)
@@ -210,19 +222,45 @@ func (f *follower) appended(ctx context.Context, through uint64) (*scan.Result, 
 	if err != nil {
 		return nil, err
 	}
-	return f.feed.query.Read(in, f.version, min(through, in.Head.Version), false), nil
+	return f.feed.query.Read(in, f.version, min(through, in.Head.Version), divided), nil
 }
 
 // sendResult sends the rows after f.version, without the bytes that have been sent.
-func (f *follower) sendResult(ctx context.Context, result *scan.Result) error {
-	w := &skipper{skip: f.sent, send: f.sendRows}
-	if err := interchange.WriteNDJSON(w, result.Schema, result.Batches(ctx)); err != nil {
+func (f *follower) sendResult(ctx context.Context, result *scan.Result, divided bool) error {
+	w, batches := &skipper{skip: f.sent, send: f.sendRows}, result.Batches(ctx)
+	if divided {
+		batches = f.withMarks(batches, w)
+	}
+	if err := interchange.WriteNDJSON(w, nil, batches); err != nil {
 		return err
 	}
 	if w.skip > 0 {
 		return fmt.Errorf("%w: versions %d to %d have fewer rows than before", table.ErrUnavailable, f.version+1, result.Version)
 	}
 	return f.reach(max(f.version, result.Version))
+}
+
+// withMarks leaves out the batches' last column, and puts a mark between two versions after every markBytes that w has passed on.
+// Otherwise a follower whose streams break sooner than it can catch up would never gain ground.
+func (f *follower) withMarks(batches iter.Seq2[*rows.Batch, error], w *skipper) iter.Seq2[*rows.Batch, error] {
+	return func(yield func(*rows.Batch, error) bool) {
+		var last uint64
+		for batch, err := range batches {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for version, part := range byVersion(batch) {
+				// WriteNDJSON has written all of a batch before it asks for the next.
+				if last != 0 && version > last && w.skip == 0 && f.sent >= markBytes {
+					err = f.reach(last)
+				}
+				if last = version; !yield(part, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
 }
 
 // sendRows sends text up to the limit. Only the end of a row is ever a newline.

@@ -134,9 +134,14 @@ type client struct {
 }
 
 func (w *world) follow(id table.ID, q scan.Query, stallAt int) *client {
-	c := &client{ctx: w.ctx, table: id, after: q.After, stallAt: stallAt, resumed: make(chan struct{})}
+	return w.request(id, Request{Query: q}, stallAt)
+}
+
+func (w *world) request(id table.ID, r Request, stallAt int) *client {
+	r.Table, r.Marks = names[id], true
+	c := &client{ctx: w.ctx, table: id, after: r.Query.After, stallAt: stallAt, resumed: make(chan struct{})}
 	w.clients.Go(func() {
-		err := w.Follow(w.ctx, Request{Table: names[id], Query: q, Marks: true}, c)
+		err := w.Follow(w.ctx, r, c)
 		_ = c.Flush()
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -10,6 +10,9 @@ import (
 	"github.com/turntable-db/turntable/internal/read/scan"
 )
 
+// earlyMarksHeader is no parameter, so that a client can send it to a release that does not know it.
+const earlyMarksHeader = "Turntable-Early-Marks"
+
 // follow streams rows as they land. Only reaching the limit ends the stream as whole.
 func (h *handler) follow(ctx context.Context, s *stream, name string, q scan.Query, marks bool) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -19,6 +22,9 @@ func (h *handler) follow(ctx context.Context, s *stream, name string, q scan.Que
 	}
 	request := follow.Request{Table: name, Query: q, Marks: marks, Bytes: headerBytes(s.r)}
 	request.Resumes = q.Generation != "" && s.r.URL.Query().Has("after")
+	// Early marks let a follower that is far behind keep what it gains between breaks. Off because a client that skips a count of rows
+	// might take a mark for the end of that count. Ask for them if the client carries it over (journal/r5-marks-while-catching-up.md).
+	request.EarlyMarks = s.r.Header.Get(earlyMarksHeader) == "true"
 	check := func(found scan.Generation) error { return h.checkAfter(ctx, s.r, q.After, found) }
 	err := h.followers.Follow(ctx, request, followed{s, h.whileValid(s.r, s), check})
 	if errors.Is(err, errOnlyHeaders) {

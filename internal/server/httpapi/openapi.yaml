@@ -408,6 +408,7 @@ paths:
           description: >-
             With follow, send the line {"_turntable_mark": V} whenever all rows up to version V
             have been sent. after=V with Turntable-Generation then carries on exactly, on any node, or gets 410.
+            With the header "Turntable-Early-Marks: true" it also has marks before it has caught up.
           schema: {type: boolean}
         - name: as_of
           in: query
