@@ -158,7 +158,7 @@ const DefaultMaxBody = 16 << 20
 const (
 	// catalogWait leaves time to answer 503 within the 5 s that a cut-off node has.
 	catalogWait = 4 * time.Second
-	// maxReads bounds the memory that streams hold. A follower counts only while it reads by itself.
+	// maxReads, for each GiB, bounds the memory that streams hold. A follower counts only while it reads by itself.
 	maxReads = 32
 	// maxDeletes bounds the memory that searches hold.
 	maxDeletes = 16
@@ -194,7 +194,7 @@ func newHandler(c Config) *handler {
 	h := &handler{
 		Config:   c,
 		alterer:  alter.Alterer{Writes: c.Writes, Catalog: c.Catalog, Notes: c.Notes},
-		reads:    admission.Places("reads", maxReads),
+		reads:    admission.Places("reads", tuning.Grown[int64](maxReads)),
 		lists:    admission.Places("lists of tables", maxLists),
 		deletes:  admission.Places("deletes", maxDeletes),
 		pages:    admission.Places("requests for metrics or pages", 1),

@@ -15,6 +15,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -127,14 +128,40 @@ func TestFollow(t *testing.T) {
 	}
 }
 
+func TestAFollowerThatResumesMayAskForEarlyMarks(t *testing.T) {
+	f := serve(t)
+	many := strings.Repeat(oneRow, 300<<10/len(oneRow))
+	for _, body := range []string{many, oneRow} {
+		f.send(t, postRows, body).expect(t, 200)
+	}
+	generation := f.open(t, getRows+"?limit=0", http.NoBody).Header.Get(generationHeader)
+	resumed := f.open(t, getRows+"?follow=true&marks=true&after=0", http.NoBody, generationHeader, generation, earlyMarksHeader, "true")
+	lines := bufio.NewReader(resumed.Body)
+	if _, err := lines.Discard(len(many)); err != nil {
+		t.Fatal(err)
+	}
+	expectLines(t, lines, `{"_turntable_mark":1}`+"\n", oneRow, `{"_turntable_mark":2}`+"\n")
+}
+
 func TestReadsBeyondTheBoundAreRefusedAndWritesAreNot(t *testing.T) {
 	t.Parallel()
+	expectRoomForReads(t, maxReads)
+}
+
+// It is not parallel, because the memory is the whole process's.
+func TestALargerNodeTakesMoreReadsAtOnce(t *testing.T) {
+	tuning.FindMemory(2 * tuning.LeastMemory)
+	defer tuning.FindMemory(tuning.LeastMemory)
+	expectRoomForReads(t, 2*maxReads)
+}
+
+func expectRoomForReads(t *testing.T, reads int) {
 	f, config := newFake()
 	stuck := stuckArchive{entered: make(chan struct{})}
 	config.Archive = stuck
 	f.url = listen(t, newServer(New(config)))
 	f.send(t, postRows, oneRow).expect(t, 200)
-	for range maxReads {
+	for range reads {
 		dial(t, f.url, "GET /v1/tables/scans/versions HTTP/1.1", "\r\n")
 		<-stuck.entered
 	}

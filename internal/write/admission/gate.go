@@ -53,7 +53,7 @@ type Write struct {
 // NewGate takes how much longer than usual writes are meant to take.
 func NewGate(slack time.Duration) Gate {
 	size := tuning.Grown[int64](maxBytes)
-	return Gate{room: limit.Room{Size: size, Spare: size / 8}, queue: queue{slack: slack}}
+	return Gate{room: limit.Room{Size: size, Spare: size / 8}, queue: queue{slack: slack}, pace: pace{floor: tuning.Grown[int64](leastAllowance)}}
 }
 
 // Screen says whether to take on a client's next write. unread is how long requests are waiting to be read.

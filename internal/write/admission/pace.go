@@ -25,8 +25,10 @@ type pace struct {
 	others     waits // in this window
 	// wait is the others' latest, and quiet what it is when no one dominates.
 	wait, quiet time.Duration
-	// least is more than leastAllowance on a slow store, where the same rate needs more under way.
+	// least is more than floor on a slow store, where the same rate needs more under way.
 	allowance, least int64
+	// floor is leastAllowance for each GiB. A large node's hottest table has a thousand writes under way when all is well.
+	floor int64
 }
 
 func (p *pace) notice(now time.Time, c limit.Client) {
@@ -41,13 +43,13 @@ func (p *pace) notice(now time.Time, c limit.Client) {
 
 // dominates reports whether c is a large holder, and its token or its table has a third of all while others write too.
 func (p *pace) dominates(now time.Time, l *limit.Ledger, c limit.Client) bool {
-	most := max(l.Total()/3, leastAllowance)
+	most := max(l.Total()/3, p.floor)
 	return l.Total() > most &&
 		(now.Sub(p.otherToken) < placeWait && l.Token(c.Token) > most || now.Sub(p.otherTable) < placeWait && l.Table(c.Table) > most) &&
 		l.Large(c, 0)
 }
 
-func (p *pace) allowed() int64 { return max(p.allowance, p.least, leastAllowance) }
+func (p *pace) allowed() int64 { return max(p.allowance, p.least, p.floor) }
 
 func (p *pace) add(bytes int64) {
 	p.held += bytes
@@ -77,11 +79,11 @@ func (p *pace) learn(now time.Time) {
 		p.quiet = p.wait
 	case p.wait < p.quiet || p.peak == 0 && !alone:
 		p.quiet = smooth(p.quiet, p.wait)
-	case p.peak > 0 && p.allowance <= max(p.least, leastAllowance):
+	case p.peak > 0 && p.allowance <= max(p.least, p.floor):
 		// It can be given no less, so the store may really have slowed. But a flood's start looks the same.
 		p.quiet = smooth(p.quiet, min(p.wait, p.quiet+p.quiet/4))
 	}
 	if p.peak == 0 && !alone {
-		p.least = leastAllowance * int64(min(p.quiet, maxUsual)) / int64(burstTime/2)
+		p.least = p.floor * int64(min(p.quiet, maxUsual)) / int64(burstTime/2)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
 
 // link is a store that takes so long, and to which bytes go in order at so many a second.
@@ -188,4 +190,29 @@ func TestAPacedClientsSmallWritesDoNotWaitBehindItsLargeOnes(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The hot table has its share of the peak day. Holding it back does nothing for the others, whose wait has doubled for another reason.
+func TestALargeNodeDoesNotRefuseItsHotTableWhenAllWritesSlowDown(t *testing.T) {
+	tuning.FindMemory(8 * tuning.LeastMemory)
+	defer tuning.FindMemory(tuning.LeastMemory)
+	inTown(t, func(_ context.Context, w *town) {
+		const perSecond, seconds = 4000, 4
+		w.latency = 100 * ms
+		w.depots(3 * sec)
+		w.latency = 220 * ms
+		w.Go(func() { w.depots(seconds * sec) })
+		var refused atomic.Int64
+		for i := range seconds * perSecond {
+			time.Sleep(sec / perSecond)
+			w.Go(func() {
+				if !w.write(strconv.Itoa(i)+"/hot", 500, func() { w.send(500) }) {
+					refused.Add(1)
+				}
+			})
+		}
+		if w.Wait(); refused.Load() > 0 {
+			t.Errorf("%d of the hot table's writes were refused", refused.Load())
+		}
+	})
 }

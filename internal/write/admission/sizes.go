@@ -1,6 +1,9 @@
 package admission
 
-import "github.com/turntable-db/turntable/internal/sys/limit"
+import (
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
+)
 
 // sizeQueues is where paced writes wait, each with those of about its size. In one queue, a write of 100 bytes would wait for
 // every megabyte before it. A Kafka connection starts its batches one after another, so it would wait that long for each.
@@ -11,7 +14,7 @@ type sizeQueues [4]*limit.Limit
 func newSizeQueues() *sizeQueues {
 	var l sizeQueues
 	for i := range l {
-		l[i] = limit.New(leastAllowance, 0, busy("this client's writes are slowing those of others"))
+		l[i] = limit.New(tuning.Grown[int64](leastAllowance), 0, busy("this client's writes are slowing those of others"))
 	}
 	return &l
 }
