@@ -456,6 +456,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [One library reads foreign Parquet](r5-load-parquet-library.md)
 - [Many tables: listed, idle, quiet and cold](r5-many-tables.md)
 - [Many writes in a request](r5-many-writes-in-a-request.md)
+- [Marks while a follower catches up](r5-marks-while-catching-up.md)
 - [More groups under load](r5-more-groups.md)
 - [Nested types as vectors of entries](r5-nested-types.md)
 - [Limits that follow a node's memory](r5-node-memory.md)
@@ -464,6 +465,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Paced writes wait only with those of their size](r5-pacing-by-size.md)
 - [Parquet's pages, straight from vectors](r5-pages-from-vectors.md)
 - [The peak day beside faults](r5-peak-day-faults.md)
+- [An hour of the peak day](r5-peak-day-hour.md)
 - [The peak day as a load](r5-peak-day-load.md)
 - [The peak day on separate machines](r5-peak-day-on-machines.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)

@@ -122,6 +122,8 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.burst, "burst", 0, "a flood of twice the load for so long, in which no write is dropped")
 	flags.BoolVar(&f.floodCPU, "flood-cpu", false, "like --flood, but all nodes share one node's --node-cores for that time")
 	flags.DurationVar(&c.Flood.Length, "flood-length", 0, "how long the flood lasts; 15s by default")
+	// To meet a cluster that has run for a while (journal/r5-peak-day-hour.md).
+	flags.DurationVar(&c.Flood.After, "flood-after", 0, "begin the flood or burst so long after the warm-up")
 	flags.Float64Var(&c.Flood.BestRate, "best-rate", 0, "the cluster's best rate, with which to compare its rate in the flood")
 	flags.IntVar(&c.Connections, "connections", bench.DefaultConnections, "the most connections for writes, over all nodes")
 	flags.Float64Var(&c.PlainRate, "plain-rate", 200, "plain commits a second, to compare the waits with; their CPU is in the catalog's and the store's")
@@ -259,6 +261,9 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 	}
 	if l := c.Flood.Length; l != 0 && (l < 0 || l%time.Second != 0 || c.Warmup%time.Second != 0 || c.Warmup == 0 || l >= c.Duration) {
 		return errors.New("a flood needs a --warmup and a --flood-length of whole seconds, and a longer --duration")
+	}
+	if a := c.Flood.After; a < 0 || a%time.Second != 0 || a+c.Flood.Length >= c.Duration {
+		return errors.New("--flood-after must be whole seconds, and let the flood end within --duration")
 	}
 	return errors.Join(err, c.Shape.Validate())
 }

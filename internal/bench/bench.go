@@ -112,6 +112,7 @@ type run struct {
 	record    *history.Record
 	timings   []timing
 	recent    Waits      // since the last line of progress
+	refusals  refusals   // likewise
 	hotWrites []hotWrite // the first table's acknowledged writes
 	removals  removals
 }
@@ -171,7 +172,8 @@ func prepare(ctx context.Context, c Config) (*run, error) {
 		length = max(length, c.Warmup+c.Faults.Longest())
 	}
 	if c.Flood.Rate > 0 {
-		c.Shape.Surge = load.Surge{Rate: c.Flood.Rate, From: c.Warmup, To: c.Warmup + c.Flood.Length}
+		from := c.Warmup + c.Flood.After
+		c.Shape.Surge = load.Surge{Rate: c.Flood.Rate, From: from, To: from + c.Flood.Length}
 	}
 	plan, err := load.NewPlan(c.Shape, len(c.Nodes), length)
 	if err != nil {
@@ -373,11 +375,14 @@ func (r *run) every(gap time.Duration, f func()) (stop func()) {
 
 func (r *run) showProgress() {
 	r.mu.Lock()
-	recent := r.recent
-	r.recent = newWaits(coarse)
+	recent, refused := r.recent, r.refusals
+	r.recent, r.refusals = newWaits(coarse), nil
 	r.mu.Unlock()
 	r.progressf("%4.0f s  %6.0f writes/s  p50 %7.1f ms  p99 %7.1f ms  %d waiting", r.now().Seconds(),
 		float64(recent.Count())/progressGap.Seconds(), recent.Percentile(50), recent.Percentile(99), r.open.Load())
+	for _, line := range refused.commonest() {
+		r.progressf("        %s", line)
+	}
 }
 
 func (r *run) progressf(format string, args ...any) { fmt.Fprintf(r.Progress, format+"\n", args...) }

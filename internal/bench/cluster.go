@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -66,10 +67,15 @@ func passing(err error) bool {
 
 // call makes one request, and hands a successful answer to use.
 func (c *cluster) call(ctx context.Context, node int, method, path, body string, use func(*http.Response) error) error {
+	return c.callWith(ctx, node, method, path, body, nil, use)
+}
+
+func (c *cluster) callWith(ctx context.Context, node int, method, path, body string, header http.Header, use func(*http.Response) error) error {
 	request, err := http.NewRequestWithContext(ctx, method, c.urls[node].String()+path, strings.NewReader(body))
 	if err != nil {
 		return err
 	}
+	maps.Copy(request.Header, header)
 	request.Header.Set("Authorization", c.bearer)
 	if body != "" {
 		request.Header.Set("Content-Type", "application/json")

@@ -68,7 +68,11 @@ func (f *fake) start(t *testing.T) []Node {
 	})
 	handle("GET /v1/tables/{table}/versions", func(w http.ResponseWriter, r *http.Request, _ []byte) {
 		after, _ := strconv.Atoi(r.FormValue("after"))
-		for _, v := range f.versions[after:] {
+		versions := f.versions[after:]
+		if limit, err := strconv.Atoi(r.FormValue("limit")); err == nil {
+			versions = versions[:min(limit, len(versions))]
+		}
+		for _, v := range versions {
 			_ = json.NewEncoder(w).Encode(v)
 		}
 	})

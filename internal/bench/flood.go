@@ -8,10 +8,11 @@ import (
 	"time"
 )
 
-// Flood is a spell of overload, which begins when the warm-up ends. Either the load rises to
+// Flood is a spell of overload, which begins After the end of the warm-up. Either the load rises to
 // Rate, or Squeeze takes something away from the cluster, or both.
 type Flood struct {
 	Length time.Duration // zero for no flood
+	After  time.Duration
 	Rate   float64
 	// Squeeze is called with true as the flood begins, and with false as it ends.
 	Squeeze func(on bool) error
@@ -20,7 +21,7 @@ type Flood struct {
 }
 
 // A second is normal if none of its writes was refused or given up, and their p99 is below
-// normalP99 or within normalFactor of what it was in the last second of the warm-up.
+// normalP99 or within normalFactor of what it was in the last second before the flood.
 const (
 	normalP99    = 250 // ms
 	normalFactor = 2
@@ -43,14 +44,15 @@ func (r *run) squeeze(ctx context.Context) error {
 	if r.Flood.Squeeze == nil {
 		return nil
 	}
+	r.await(ctx, r.Warmup+r.Flood.After)
 	err := r.Flood.Squeeze(true)
-	r.await(ctx, r.Warmup+r.Flood.Length)
+	r.await(ctx, r.Warmup+r.Flood.After+r.Flood.Length)
 	return cmp.Or(err, r.Flood.Squeeze(false))
 }
 
 // floodReport is nil if there was no flood. The flood must begin and end on whole seconds.
 func (r *Report) floodReport() *FloodReport {
-	from, to := int(r.Warmup), int(r.Warmup+r.FloodSeconds)
+	from, to := int(r.Warmup+r.FloodAfter), int(r.Warmup+r.FloodAfter+r.FloodSeconds)
 	if from < 1 || to <= from || to > len(r.Seconds) {
 		return nil
 	}

@@ -21,6 +21,11 @@ func TestRecoveryIsTheLastSecondThatWasNotNormal(t *testing.T) {
 		if got, want := *r.floodReport(), (FloodReport{Offered: 90, Goodput: 30, Recovery: 2, Recovered: true}); got != want {
 			t.Errorf("%s: got %+v, want %+v", name, got, want)
 		}
+		later := r
+		later.FloodAfter, later.Duration, later.Seconds = 1, 7, append([]Second{normal}, r.Seconds...)
+		if got, want := *later.floodReport(), *r.floodReport(); got != want {
+			t.Errorf("%s, a second later: got %+v, want %+v", name, got, want)
+		}
 		if r.Seconds[6] = odd; r.floodReport().Recovered {
 			t.Errorf("%s to the end, and yet recovered", name)
 		}

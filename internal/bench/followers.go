@@ -59,6 +59,7 @@ type follower struct {
 	moving bool
 	marks  []mark        // the first is where it started, and was not received
 	has    atomic.Uint64 // the last mark's version
+	resume http.Header   // nil until its first answer
 }
 
 // following is a run's followers.
@@ -124,7 +125,8 @@ func (r *run) followOn(ctx context.Context, f *follower, node int, answered func
 	defer late.Stop()
 	last := f.marks[len(f.marks)-1]
 	first := history.Read{Table: int32(f.table), Node: int16(node), Sent: r.now()}
-	return r.cluster.get(ctx, node, r.followedPath(f.table, last.version, "follow=true&marks=true"), func(response *http.Response) (err error) {
+	path := r.followedPath(f.table, last.version, "follow=true&marks=true")
+	return r.cluster.callWith(ctx, node, http.MethodGet, path, "", f.resume, func(response *http.Response) (err error) {
 		late.Stop()
 		answered()
 		if first.Version, err = strconv.ParseUint(response.Header.Get("Turntable-Version"), 10, 64); err != nil {
@@ -133,6 +135,7 @@ func (r *run) followOn(ctx context.Context, f *follower, node int, answered func
 		// The first answer is a read like any other, which must miss nothing acknowledged before.
 		first.After, first.Answered = first.Version, r.now()
 		r.keep(first)
+		f.resume = http.Header{"Turntable-Generation": response.Header["Turntable-Generation"], "Turntable-Early-Marks": {"true"}}
 		if f.moving {
 			late.Reset(moveGap/2 + rand.N(moveGap))
 		}

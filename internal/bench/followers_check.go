@@ -5,9 +5,12 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"net/http"
 	"sort"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/bench/history"
 )
@@ -21,11 +24,8 @@ func (r *run) checkFollowers(ctx context.Context, table int, chain []history.Ver
 			continue
 		}
 		if sums == nil {
-			err := r.cluster.persist(ctx, chainTimeout, func(ctx context.Context, node int) (err error) {
-				sums, err = r.readSums(ctx, node, table, chain)
-				return err
-			})
-			if err != nil {
+			var err error
+			if sums, err = r.readSums(ctx, table, chain, f.marks); err != nil {
 				return err
 			}
 		}
@@ -40,27 +40,48 @@ func (r *run) checkFollowers(ctx context.Context, table int, chain []history.Ver
 	return nil
 }
 
-// readSums returns the checksum of the rows up to each version, starting with the run's base.
-func (r *run) readSums(ctx context.Context, node, table int, chain []history.Version) ([]uint32, error) {
-	sums, base := []uint32{0}, r.bases[table]
-	path := r.followedPath(table, base, fmt.Sprint("version=", base+uint64(len(chain))))
-	err := r.cluster.get(ctx, node, path, func(response *http.Response) error {
-		lines, sum := bufio.NewReaderSize(response.Body, 32<<10), uint32(0)
-		for _, v := range chain {
-			for _, w := range v.Writes {
-				for range w.Rows {
-					line, err := lines.ReadSlice('\n')
-					if err != nil {
-						return err
-					}
-					sum = crc32.Update(sum, castagnoli, line)
-				}
-			}
-			sums = append(sums, sum)
+// readSums returns the checksum of the rows up to each version, starting with the run's base. A long table is read in stretches, side by side.
+// Each begins with a follower's sum at one of its marks, which the stretch before bears out or shows to be wrong.
+func (r *run) readSums(ctx context.Context, table int, chain []history.Version, marks []mark) ([]uint32, error) {
+	sums, base := make([]uint32, 1+len(chain)), r.bases[table]
+	stretches, ctx := errgroup.WithContext(ctx)
+	stretches.SetLimit(readers)
+	from, rows := marks[0], int64(0)
+	for i, v := range chain {
+		version := base + uint64(i+1)
+		for len(marks) > 1 && marks[0].version < version {
+			marks = marks[1:]
 		}
-		return nil
-	})
-	return sums, err
+		if rows += v.Rows(); i < len(chain)-1 && (rows < windowRows || marks[0].version != version) {
+			continue
+		}
+		start, at := from, from.version-base
+		stretches.Go(func() error {
+			return r.cluster.persist(ctx, chainTimeout, func(ctx context.Context, node int) error {
+				return r.cluster.get(ctx, node, r.followedPath(table, start.version, fmt.Sprint("version=", version)), func(response *http.Response) error {
+					return sumVersions(response.Body, start.sum, chain[at:i+1], sums[at+1:])
+				})
+			})
+		})
+		from, rows = marks[0], 0
+	}
+	return sums, stretches.Wait()
+}
+
+// sumVersions adds the rows of each version to sum, and notes in sums what that has come to.
+func sumVersions(text io.Reader, sum uint32, versions []history.Version, sums []uint32) error {
+	lines := bufio.NewReaderSize(text, 32<<10)
+	for i, v := range versions {
+		for range v.Rows() {
+			line, err := lines.ReadSlice('\n')
+			if err != nil {
+				return err
+			}
+			sum = crc32.Update(sum, castagnoli, line)
+		}
+		sums[i] = sum
+	}
+	return nil
 }
 
 // reportFollowers times every write that was due before end at every follower of its table.

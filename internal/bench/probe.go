@@ -49,6 +49,7 @@ func (r *run) measure(ctx context.Context, class string, due time.Duration, prob
 	t := timing{class: class, due: due, wait: r.now() - due, failed: err != nil}
 	if t.failed {
 		t.wait = max(t.wait, attemptTimeout)
+		r.refused(class, err.Error())
 	}
 	if !passing(err) {
 		r.findings.Add(history.Violationf(history.WrongAnswer, "%v", err))

@@ -137,23 +137,6 @@ func (r *run) checkTables(ctx context.Context) (rows int64, err error) {
 	return total.Load(), err
 }
 
-func (r *run) readChain(ctx context.Context, table int) (chain []history.Version, _ error) {
-	name, more := r.record.Tables[table], ""
-	if r.kafka != nil {
-		more = "&offsets=true"
-	}
-	err := r.cluster.persist(ctx, chainTimeout, func(ctx context.Context, node int) (err error) {
-		chain, err = r.cluster.chain(ctx, node, name, r.bases[table], more)
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("read the history of %s: %w", name, err)
-	} else if r.kafka != nil {
-		dropOwners(chain)
-	}
-	return chain, nil
-}
-
 func (r *run) readWindow(ctx context.Context, read *history.Read) error {
 	return r.cluster.persist(ctx, windowTimeout, func(ctx context.Context, node int) error {
 		read.Node = int16(node)
@@ -164,10 +147,7 @@ func (r *run) readWindow(ctx context.Context, read *history.Read) error {
 func splitIntoWindows(table int, base uint64, chain []history.Version) (reads []history.Read, sizes []int64) {
 	var rows int64
 	for i, v := range chain {
-		for _, w := range v.Writes {
-			rows += w.Rows
-		}
-		if rows >= windowRows || i == len(chain)-1 {
+		if rows += v.Rows(); rows >= windowRows || i == len(chain)-1 {
 			reads = append(reads, history.Read{Table: int32(table), After: base, Version: v.Version, Pinned: true})
 			sizes = append(sizes, rows)
 			base, rows = v.Version, 0

@@ -38,8 +38,9 @@ type Report struct {
 	Start      time.Time  `json:"start"`
 	Warmup     float64    `json:"warmup_seconds"`
 	Duration   float64    `json:"duration_seconds"`
-	// FloodSeconds and BestRate are those of Config.Flood.
+	// FloodSeconds, FloodAfter and BestRate are those of Config.Flood.
 	FloodSeconds float64 `json:"flood_seconds,omitempty"`
+	FloodAfter   float64 `json:"flood_after_seconds,omitempty"`
 	BestRate     float64 `json:"best_rate,omitempty"`
 	// SharedReadBack is Config.ShareReadBack.
 	SharedReadBack bool `json:"shared_read_back,omitempty"`
@@ -100,7 +101,8 @@ type Second struct {
 func (r *run) report(end time.Duration) *Report {
 	report := &Report{
 		Shape: r.Shape, Shards: []int{r.Shape.Shard}, Nodes: len(r.Nodes), Conditions: r.Conditions, Start: r.record.Start,
-		Warmup: r.Warmup.Seconds(), Duration: (end - r.Warmup).Seconds(), FloodSeconds: r.Flood.Length.Seconds(), BestRate: r.Flood.BestRate,
+		Warmup: r.Warmup.Seconds(), Duration: (end - r.Warmup).Seconds(),
+		FloodSeconds: r.Flood.Length.Seconds(), FloodAfter: r.Flood.After.Seconds(), BestRate: r.Flood.BestRate,
 		Counts: Counts{HeldBack: r.heldBack.Load()}, SharedReadBack: r.ShareReadBack,
 		Waits: Classes{}, ByTable: Classes{}, ByNode: Classes{}, Versions: map[string][2]uint64{},
 		Seconds: make([]Second, (end+time.Second-1)/time.Second),

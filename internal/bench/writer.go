@@ -275,6 +275,8 @@ func (r *run) judge(attempt *history.Attempt, status int, answer []byte, retryAf
 			attempt.Outcome, attempt.Version = history.Landed, version
 			return 0
 		}
+	} else {
+		r.refused("write", string(answer))
 	}
 	seconds, err := strconv.Atoi(retryAfter)
 	if !r.interpret(attempt, answer, err == nil) {

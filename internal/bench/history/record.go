@@ -106,6 +106,14 @@ type Version struct {
 	Removed int64  `json:"removed,omitempty"`
 }
 
+// Rows returns how many rows its writes have.
+func (v Version) Rows() (rows int64) {
+	for _, w := range v.Writes {
+		rows += w.Rows
+	}
+	return rows
+}
+
 // Entry is one write in a Version.
 type Entry struct {
 	Key    string `json:"key"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -72,6 +73,17 @@ func (p *Plan) Key(write int32) string {
 	}
 	// As long and as random as the UUID that a real client would send.
 	return strconv.FormatUint(p.id(write, 0), 16) + "-" + strconv.FormatUint(p.id(write, 1), 16)
+}
+
+// MayOwn is true of each of this plan's keys, also behind a producer's name, and of hardly any other plan's.
+func (p *Plan) MayOwn(key string) bool {
+	if end := strings.IndexAny(key, "/:"); end >= 0 {
+		tag, err := strconv.ParseUint(key[strings.LastIndexByte(key[:end], '-')+1:end], 36, 64)
+		return err == nil && tag == p.tag
+	}
+	first, _, _ := strings.Cut(key, "-")
+	id, err := strconv.ParseUint(first, 16, 64)
+	return err == nil && scramble(id, inverse)>>(writeBits+rowBits) == p.tag
 }
 
 // AppendParcel appends the id of the parcel in one row.
