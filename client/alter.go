@@ -116,6 +116,11 @@ func (c *Client) SetPublishing(ctx context.Context, t Table, rule *Publishing) (
 	return c.alter(ctx, t, http.MethodPatch, "", map[string]*Publishing{"publish": rule})
 }
 
+// SetSortOrder has engines read sorted copies of a table's larger files. A term is a column, or one such as "day(scanned_at)". None turns that off.
+func (c *Client) SetSortOrder(ctx context.Context, t Table, terms ...string) (Table, error) {
+	return c.alter(ctx, t, http.MethodPatch, "", map[string][]string{"sort_by": terms})
+}
+
 // DropColumn drops a column from every version. It can't be undone.
 func (c *Client) DropColumn(ctx context.Context, t Table, column string) error {
 	_, err := c.alter(ctx, t, http.MethodDelete, columnPath(column), nil)

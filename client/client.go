@@ -138,6 +138,9 @@ type Table struct {
 	Generation string      `json:"generation,omitempty"`
 	Retention  *Retention  `json:"retention,omitempty"`
 	Publish    *Publishing `json:"publish,omitempty"`
+	SortBy     []string    `json:"sort_by,omitempty"` // see SetSortOrder
+	// UnsortedRows is the most rows that are in no sorted file. Only Client.Table sets it, and only with SortBy.
+	UnsortedRows *int64 `json:"unsorted_rows,omitempty"`
 	// ExpiryHeld says that no rows expire until SetRetention is called again, because the clocks have jumped. Only Client.Table sets it.
 	ExpiryHeld bool   `json:"expiry_held,omitempty"`
 	Rescue     string `json:"rescue,omitempty"` // see SetRescue

@@ -30,7 +30,7 @@ func alterCommands() []*cobra.Command {
 			func(ctx context.Context, c *client.Client, t client.Table, args []string) (client.Table, error) {
 				return c.SetUnit(ctx, t, args[1], args[2])
 			}),
-		rescueCommand(), publishCommand(), dropColumnCommand(), dropCommand(), undropCommand(),
+		rescueCommand(), publishCommand(), sortCommand(), dropColumnCommand(), dropCommand(), undropCommand(),
 	}
 }
 

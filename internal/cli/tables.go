@@ -83,6 +83,13 @@ func (s *Session) showTable(t client.Table, err error) error {
 		if p := t.Publish; p != nil {
 			fmt.Fprintf(s.Out, "A snapshot is published at %s every %s, and kept for %s.\n\n", p.Location, p.Every, p.Keep)
 		}
+		if t.SortBy != nil {
+			fmt.Fprintf(s.Out, "Its larger files are sorted by %s.", strings.Join(t.SortBy, ", "))
+			if t.UnsortedRows != nil {
+				fmt.Fprintf(s.Out, " Unsorted rows: %d.", *t.UnsortedRows)
+			}
+			fmt.Fprint(s.Out, "\n\n")
+		}
 		if t.Rescue != "" {
 			fmt.Fprintf(s.Out, "Fields that are no column are rescued into %s.\n\n", t.Rescue)
 		}

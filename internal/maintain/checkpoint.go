@@ -40,7 +40,9 @@ type outcome struct {
 	snap     table.Snapshot // as read before, without its tail
 	manifest *archive.Manifest
 	hidden   [len(table.Contents)]archive.Hidden // the manifest's
-	copies   []*compaction                       // the live copies that it is due for
+	copies   []*compaction                       // the live and sorted copies that it is due for
+	order    string                              // by which those are sorted
+	sorted   bool                                // it lacks no sorted copy
 	narrower map[string]bool                     // see findNarrower
 	behind   bool                                // the tail was too long for one checkpoint
 }
@@ -105,6 +107,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 		return nil, err
 	}
 	forget(next, snap.Epoch)
+	dropOtherOrders(next, &snap.Root)
 	for _, content := range table.Contents {
 		if err := m.Archive.SignRowLists(ctx, next.Of(content), m.namer(&snap, 0, removedFolder, "ids")); err != nil {
 			return nil, err

@@ -198,6 +198,11 @@ func (m *Maintainer) compact(ctx context.Context, snap *table.Snapshot, c *compa
 		}
 		return err
 	}
+	if c.sorts {
+		c.file, err = m.Sort(ctx, snap.ID, snap.Root, m.namer(snap, c.extraLead, dataFolder, table.SortedExtension), *c.files()[0].LiveOrSelf())
+		m.metrics.compactedBytes.Add(float64(c.file.Size))
+		return err
+	}
 	without := c.without
 	if c.live {
 		if without, err = m.deletedFrom(ctx, c); err != nil {

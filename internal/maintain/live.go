@@ -58,7 +58,7 @@ func (m *compaction) applyLive(next *archive.Manifest, chunked int) (ok bool) {
 	if i < 0 {
 		return false
 	}
-	next.Files[i].Live = new(m.file)
+	next.Files[i].Live, next.Files[i].Sorted = new(m.file), nil
 	if i < chunked {
 		next.Unchunk()
 	}

@@ -105,6 +105,8 @@ type Config struct {
 	FirstUnlogged func(context.Context, table.ID) (uint64, error)
 	// Narrower, if set, is the method of *scan.Scanner. It finds more files to renew.
 	Narrower func(context.Context, *table.Root, []table.DataFile) (map[string]bool, error)
+	// Sort, if set, is the method of *scan.Scanner.
+	Sort func(ctx context.Context, id table.ID, root table.Root, key func() string, f table.DataFile) (table.DataFile, error)
 	// Marks, if set, lets the marks of garbage collection outlive this node.
 	Marks MarkCatalog
 	// Hot, if set, returns the tables that placement.Owner keeps apart.
@@ -176,6 +178,7 @@ type tableState struct {
 
 	expiry   expiry
 	settling settling
+	sorting  sorting
 	// Its lookup indexes have a fourth. See lookup.go.
 	indexes     lane
 	lostIndexes []string
@@ -349,16 +352,19 @@ func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 		for _, l := range t.lanes() {
 			results = append(results, l.offer(epoch, m.Limits.LeadEpochs)...)
 		}
-		taken, extraLead, renews := t.backlog, t.lead.extra, !t.renewalAsked.IsZero()
+		taken, extraLead, renews, sorts := t.backlog, t.lead.extra, !t.renewalAsked.IsZero(), t.sorting.asked
 		t.backlog, t.checkpointing, t.lead.began = backlog{}, true, epoch
 		m.checkpoints++
 		m.jobs.Go(func() {
 			done, err := m.checkpoint(ctx, t.id, results, extraLead)
-			if renews && done == nil && err == nil {
+			if wanted := renews || sorts; wanted && done == nil && err == nil {
 				done, err = m.asItIs(ctx, t.id)
 			}
 			if renews && done != nil && err == nil {
 				m.findNarrower(ctx, done)
+			}
+			if done != nil && err == nil {
+				m.planSorting(done)
 			}
 			m.note("checkpoint", t.id, err)
 			m.finish(ctx, t, taken, done, err)
@@ -389,6 +395,7 @@ func (m *Maintainer) finish(ctx context.Context, t *tableState, taken backlog, d
 		}
 	case done != nil:
 		t.through = done.manifest.Through
+		t.sorting.note(done)
 		if done.behind {
 			t.backlog.hurry(t.id, time.Now())
 		}

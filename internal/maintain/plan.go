@@ -188,6 +188,7 @@ type compaction struct {
 	without   table.RowSet
 	erases    bool
 	live      bool // its result does not replace its one input, but is that file's live copy
+	sorts     bool // likewise, but it is the sorted copy
 	renews    bool // its one input is outdated
 	extraLead table.Epoch
 
@@ -257,6 +258,9 @@ func (m *compaction) apply(next *archive.Manifest) (ok bool) {
 		chunked, _ := next.Chunked()
 		if m.live {
 			return m.applyLive(next, chunked)
+		}
+		if m.sorts {
+			return m.applySorted(next)
 		}
 		if m.erases || m.renews || !m.without.IsEmpty() {
 			return m.applyRewrite(next, chunked)

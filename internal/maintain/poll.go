@@ -88,6 +88,11 @@ func (m *Maintainer) poll(ctx context.Context) error {
 	}
 	m.mu.Unlock()
 
+	for i := range snaps {
+		if owned[snaps[i].ID] {
+			m.tendSorting(&snaps[i])
+		}
+	}
 	for _, snap := range suspect {
 		if err := m.standBy(ctx, snap.ID); m.note("poll", snap.ID, err) && errors.Is(err, context.Canceled) {
 			return nil

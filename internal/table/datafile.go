@@ -1,6 +1,9 @@
 package table
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // DataFile is a Parquet object of its own that holds every row of the versions First
 // to Last that has not been erased, in order, with each row's version and id beside the table's columns.
@@ -29,6 +32,30 @@ type DataFile struct {
 	// Live, if it is set, is a copy without the rows that had been deleted when it was made. Outside engines
 	// read it instead, since they are slow to leave rows out. Earlier versions still need the file itself.
 	Live *DataFile `json:"-"`
+	// Sorted, if it is set, is a copy with the same rows in the table's SortOrder. Only outside engines read it, so for all of
+	// our own reads a row's id still rises with its position. If there is a live copy, that has it instead.
+	Sorted *DataFile `json:"-"`
+	// SortedBy is set only in such a copy, to the SortOrder.String by which it was made.
+	SortedBy string `json:"-"`
+}
+
+// LiveOrSelf returns f's live copy, or else f.
+func (f *DataFile) LiveOrSelf() *DataFile { return cmp.Or(f.Live, f) }
+
+// ForEngines returns the copy that outside engines read in place of f, or else f.
+func (f *DataFile) ForEngines() *DataFile { return cmp.Or(f.LiveOrSelf().Sorted, f.LiveOrSelf()) }
+
+// IsSortedBy reports whether f has a sorted copy in an order.
+func (f *DataFile) IsSortedBy(order string) bool {
+	return f.Sorted != nil && f.Sorted.SortedBy == order
+}
+
+// SetSorted sets that of LiveOrSelf, without changing a live copy that other manifests share.
+func (f *DataFile) SetSorted(sorted *DataFile) {
+	if f.Live != nil {
+		f.Live = new(*f.Live)
+	}
+	f.LiveOrSelf().Sorted = sorted
 }
 
 // A footer describes every column in every row group, and is held whole while its file is written

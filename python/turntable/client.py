@@ -113,6 +113,10 @@ class Client:
         """Publishes an Iceberg snapshot that often, such as "1m", and keeps it that long. An every of None turns that off."""
         return self._alter("PATCH", table, "", {"publish": None if every is None else {"every": every, "keep": keep}}).json()
 
+    def set_sort_order(self, table: str, *terms: str) -> dict:
+        """Has engines read sorted copies of the larger files. A term is a column, or one such as "day(at)". No terms turn that off."""
+        return self._alter("PATCH", table, "", {"sort_by": list(terms)}).json()
+
     def drop_column(self, table, column):
         """Drops a column from every version. It can't be undone."""
         self._alter("DELETE", table, _column_path(column))

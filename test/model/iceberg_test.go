@@ -66,6 +66,9 @@ func (r *run) checkIceberg() {
 		for position, row := range rows {
 			if at := (place{f.FilePath(), int64(position)}); deleted[at] {
 				delete(deleted, at)
+				if strings.HasSuffix(at.path, ".sorted.parquet") {
+					r.reached.add("position deletes in sorted files", 1)
+				}
 			} else {
 				got = append(got, row)
 			}

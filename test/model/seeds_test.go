@@ -36,6 +36,8 @@ const (
 	firstNestedSeed = 1_000_000
 	// Those from this one on draw keyed tables, and are brought along in the same way.
 	firstKeyedSeed = 2_000_000
+	// Those from this one on draw sort orders instead. A quarter of the first seeds bring one along.
+	firstSortedSeed = 3_000_000
 	// A quiet table gets a checkpoint after two or three epochs.
 	epochLength = "300ms"
 	eraseWithin = "36s" // the least for such epochs
@@ -78,11 +80,20 @@ func TestEveryReadAgreesWithTheModel(t *testing.T) {
 		t.Run(fmt.Sprint("cluster-", first), func(t *testing.T) {
 			// On one cluster deleted rows stay in their files, and on the other they are soon erased.
 			sites := []*site{newSite(t, false), newSite(t, true)}
+			all := withTwins(first, min(end, first+seedsPerCluster))
+			if slices.Max(all) >= firstSortedSeed { // These need small files.
+				small := fmt.Sprint("TURNTABLE_FILE_BYTES=", sortedFileBytes)
+				sites = append(sites, newSite(t, false, small), newSite(t, true, small))
+			}
 			var seeds errgroup.Group
 			seeds.SetLimit(*atOnce)
-			for _, seed := range withTwins(first, min(end, first+seedsPerCluster)) {
+			for _, seed := range all {
+				site := sites[seed%2]
+				if seed >= firstSortedSeed {
+					site = sites[2+seed%2]
+				}
 				seeds.Go(func() error {
-					t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { newRun(t, sites[seed%2], seed, &reached).play() })
+					t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { newRun(t, site, seed, &reached).play() })
 					return nil
 				})
 			}
@@ -96,7 +107,7 @@ func TestEveryReadAgreesWithTheModel(t *testing.T) {
 	// The test must not go on passing once it no longer gets as far as these.
 	for _, event := range []string{"await a checkpoint", "data files", "writes that shared a version", "reads with rows", "Kafka batches", "bounds", "widened columns",
 		"deletes with rows", "position deletes", "erasures", "expiries", "deleted rejects", "earlier names", "rescued fields", "discarded fields",
-		"reads with nested values", "bounds of fields", "removals of keys", "tombstones", "settled rows"} {
+		"reads with nested values", "bounds of fields", "removals of keys", "tombstones", "settled rows", "position deletes in sorted files"} {
 		if reached.counts[event] == 0 {
 			t.Errorf("no seed reached %q", event)
 		}
@@ -108,15 +119,18 @@ func withTwins(first, end uint64) (seeds []uint64) {
 		if seeds = append(seeds, seed); seed%8 < 4 && seed < firstNestedSeed && *seedCount > 1 && *exportDir == "" {
 			seeds = append(seeds, firstNestedSeed+seed, firstKeyedSeed+seed)
 		}
+		if sorts := seed%8 == 5 || seed%8 == 6; sorts && seed < firstNestedSeed && *seedCount > 1 && *exportDir == "" {
+			seeds = append(seeds, firstSortedSeed+seed)
+		}
 	}
 	return seeds
 }
 
-func newSite(t *testing.T, erases bool) *site {
+func newSite(t *testing.T, erases bool, env ...string) *site {
 	dir := *clusterDir
 	if dir == "" {
 		dir = t.TempDir()
-		env := []string{"TURNTABLE_EPOCH_LENGTH=" + epochLength}
+		env = append(env, "TURNTABLE_EPOCH_LENGTH="+epochLength)
 		if erases {
 			env = append(env, "TURNTABLE_ERASE_WITHIN="+eraseWithin)
 		}
@@ -136,6 +150,7 @@ type run struct {
 	model   model
 	reached *tally
 
+	sorted bool
 	keyed  bool
 	keying *keying // once a keyed table has been made
 
@@ -155,8 +170,9 @@ type run struct {
 
 func newRun(t *testing.T, s *site, seed uint64, reached *tally) *run {
 	r := &run{T: t, site: s, random: data.NewRandom(seed), table: fmt.Sprint("seed_", seed), reached: reached}
-	r.keyed = seed >= firstKeyedSeed
-	r.random.Nests = seed >= firstNestedSeed && (!r.keyed || seed%16 >= 8)
+	r.sorted = seed >= firstSortedSeed
+	r.keyed = seed >= firstKeyedSeed && !r.sorted
+	r.random.Nests = seed >= firstNestedSeed && (seed < firstKeyedSeed || seed%16 >= 8)
 	r.valueRoom = data.Pick(r.random, 1000, 1000, 20_000, 20_000, 60_000, 60_000, 150_000, 150_000)
 	r.longBytes = data.Pick(r.random, 0, 0, 2000, 100_000)
 	if seed%4 >= 2 {
@@ -190,6 +206,11 @@ func (r *run) play() {
 	}
 	if r.keyed {
 		choices = append(choices, slices.Repeat([]operation{{name: "remove keys", do: (*run).removeKeys}}, 8)...)
+	}
+	if r.sorted {
+		r.step(operation{name: "sort", do: (*run).sortBy})
+		choices = append(choices, slices.Repeat([]operation{{name: "sort", do: (*run).sortBy}}, 3)...)
+		choices = append(choices, slices.Repeat([]operation{{name: "delete from sorted files", do: (*run).deleteFromSorted}}, 8)...)
 	}
 	steps := 8 + r.random.IntN(24)
 	compactAt := r.random.IntN(5 * steps) // in one run of five, as it takes many seconds

@@ -341,6 +341,16 @@ func TestHistoryJoinsTheTailAndRefusesAGap(t *testing.T) {
 	}
 }
 
+// withCopies prints all of f but its Filter. Pointers would print as their addresses.
+func withCopies(f *table.DataFile) string {
+	if f == nil {
+		return "none"
+	}
+	flat := *f
+	flat.Filter, flat.Live, flat.Sorted = table.FilterPlace{}, nil, nil
+	return fmt.Sprintf("%v (%s) (%s)", flat, withCopies(f.Live), withCopies(f.Sorted))
+}
+
 // A field added to DataFile but not to its encoding would be lost without a sound.
 func TestEveryFieldOfAFileIsStored(t *testing.T) {
 	roundTrip := func(f table.DataFile) bool {
@@ -355,12 +365,14 @@ func TestEveryFieldOfAFileIsStored(t *testing.T) {
 			positive(reflect.ValueOf(f.Live).Elem())
 			f.Live.Filter, f.Live.Live = table.FilterPlace{}, nil // a copy has neither
 		}
-		got, err := reencode(&Manifest{Files: []table.DataFile{f}})
-		if err != nil || !reflect.DeepEqual(got.Files[0].Filter, f.Filter) || fmt.Sprint(got.Files[0].Live) != fmt.Sprint(f.Live) {
-			return false
+		for _, of := range []*table.DataFile{&f, f.LiveOrSelf()} {
+			if c := of.Sorted; c != nil {
+				positive(reflect.ValueOf(c).Elem())
+				c.Filter, c.Live, c.Sorted = table.FilterPlace{}, nil, nil
+			}
 		}
-		got.Files[0].Filter, got.Files[0].Live = f.Filter, f.Live // pointers print as their addresses
-		return fmt.Sprint(got.Files[0]) == fmt.Sprint(f)
+		got, err := reencode(&Manifest{Files: []table.DataFile{f}})
+		return err == nil && reflect.DeepEqual(got.Files[0].Filter, f.Filter) && withCopies(&got.Files[0]) == withCopies(&f)
 	}
 	if err := quick.Check(roundTrip, nil); err != nil {
 		t.Error(err)

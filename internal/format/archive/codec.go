@@ -132,13 +132,16 @@ func fileProto(f *table.DataFile) *pb.DataFile {
 	p := &pb.DataFile{
 		Object: f.Object, Size: f.Size, Checksum: f.Checksum, Rows: f.Rows, FirstRow: int64(f.FirstRow), First: f.First, Last: f.Last,
 		FooterOffset: f.Footer.Offset, FooterLength: f.Footer.Length, FooterChecksum: f.Footer.Checksum,
-		Stripes: int32(f.Stripes), StripeSize: f.StripeSize, Holes: f.Holes,
+		Stripes: int32(f.Stripes), StripeSize: f.StripeSize, Holes: f.Holes, SortedBy: f.SortedBy,
 	}
 	for _, c := range f.Columns {
 		p.Columns = append(p.Columns, &pb.DataFile_ColumnStats{Field: int32(c.Field), Nulls: c.Nulls, Lower: c.Lower, Upper: c.Upper})
 	}
 	if f.Live != nil {
 		p.Live = fileProto(f.Live)
+	}
+	if f.Sorted != nil {
+		p.Sorted = fileProto(f.Sorted)
 	}
 	return p
 }
@@ -154,6 +157,9 @@ func checkFile(f *pb.DataFile) error {
 	if f.Live != nil {
 		err = cmp.Or(err, checkFile(f.Live))
 	}
+	if f.Sorted != nil {
+		err = cmp.Or(err, checkFile(f.Sorted))
+	}
 	return err
 }
 
@@ -161,13 +167,16 @@ func fileFromProto(p *pb.DataFile) table.DataFile {
 	f := table.DataFile{
 		Object: p.Object, Size: p.Size, Checksum: p.Checksum, Rows: p.Rows, FirstRow: table.RowID(p.FirstRow), First: p.First, Last: p.Last,
 		Footer:  table.Extent{Offset: p.FooterOffset, Length: p.FooterLength, Checksum: p.FooterChecksum},
-		Stripes: int(p.Stripes), StripeSize: p.StripeSize, Holes: p.Holes, Columns: make([]table.ColumnStats, len(p.Columns)),
+		Stripes: int(p.Stripes), StripeSize: p.StripeSize, Holes: p.Holes, SortedBy: p.SortedBy, Columns: make([]table.ColumnStats, len(p.Columns)),
 	}
 	for i, c := range p.Columns {
 		f.Columns[i] = table.ColumnStats{Field: table.FieldID(c.Field), Nulls: c.Nulls, Lower: c.Lower, Upper: c.Upper}
 	}
 	if p.Live != nil {
 		f.Live = new(fileFromProto(p.Live))
+	}
+	if p.Sorted != nil {
+		f.Sorted = new(fileFromProto(p.Sorted))
 	}
 	return f
 }

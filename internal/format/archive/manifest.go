@@ -184,6 +184,9 @@ func (m *Manifest) Objects() iter.Seq[string] {
 			if f := &m.Files[i]; !yield(f.Object) || f.Filter.Index != nil && !yield(f.Filter.Object()) || f.Live != nil && !yield(f.Live.Object) {
 				return
 			}
+			if sorted := m.Files[i].LiveOrSelf().Sorted; sorted != nil && !yield(sorted.Object) {
+				return
+			}
 		}
 		for _, segments := range m.Segments {
 			for i := range segments {

@@ -224,6 +224,8 @@ type DataFile struct {
 	LookupIndex    uint32                  `protobuf:"varint,14,opt,name=lookup_index,json=lookupIndex,proto3" json:"lookup_index,omitempty"` // counts from 1 in the manifest's list; 0 for none
 	FilterOffset   int64                   `protobuf:"varint,15,opt,name=filter_offset,json=filterOffset,proto3" json:"filter_offset,omitempty"`
 	Live           *DataFile               `protobuf:"bytes,55,opt,name=live,proto3" json:"live,omitempty"`
+	Sorted         *DataFile               `protobuf:"bytes,56,opt,name=sorted,proto3" json:"sorted,omitempty"`
+	SortedBy       string                  `protobuf:"bytes,57,opt,name=sorted_by,json=sortedBy,proto3" json:"sorted_by,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -375,6 +377,20 @@ func (x *DataFile) GetLive() *DataFile {
 		return x.Live
 	}
 	return nil
+}
+
+func (x *DataFile) GetSorted() *DataFile {
+	if x != nil {
+		return x.Sorted
+	}
+	return nil
+}
+
+func (x *DataFile) GetSortedBy() string {
+	if x != nil {
+		return x.SortedBy
+	}
+	return ""
 }
 
 type LookupIndex struct {
@@ -1231,7 +1247,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x01(\x03R\x04rows\x12\x19\n" +
 	"\bnext_row\x18\x05 \x01(\x03R\anextRow\x12)\n" +
 	"\x10rejects_received\x18\x06 \x01(\x03R\x0frejectsReceived\x12!\n" +
-	"\frejects_held\x18\a \x01(\x03R\vrejectsHeld\"\xa3\x05\n" +
+	"\frejects_held\x18\a \x01(\x03R\vrejectsHeld\"\xed\x05\n" +
 	"\bDataFile\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
@@ -1251,7 +1267,9 @@ const file_archive_proto_rawDesc = "" +
 	"\x05holes\x18\x10 \x01(\x03R\x05holes\x12!\n" +
 	"\flookup_index\x18\x0e \x01(\rR\vlookupIndex\x12#\n" +
 	"\rfilter_offset\x18\x0f \x01(\x03R\ffilterOffset\x12'\n" +
-	"\x04live\x187 \x01(\v2\x13.turntable.DataFileR\x04live\x1a\x83\x01\n" +
+	"\x04live\x187 \x01(\v2\x13.turntable.DataFileR\x04live\x12+\n" +
+	"\x06sorted\x188 \x01(\v2\x13.turntable.DataFileR\x06sorted\x12\x1b\n" +
+	"\tsorted_by\x189 \x01(\tR\bsortedBy\x1a\x83\x01\n" +
 	"\vColumnStats\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\x05R\x05field\x12\x14\n" +
 	"\x05nulls\x18\x02 \x01(\x03R\x05nulls\x12\x19\n" +
@@ -1365,20 +1383,21 @@ var file_archive_proto_depIdxs = []int32{
 	0,  // 11: turntable.Manifest.rejects:type_name -> turntable.Manifest
 	11, // 12: turntable.DataFile.columns:type_name -> turntable.DataFile.ColumnStats
 	1,  // 13: turntable.DataFile.live:type_name -> turntable.DataFile
-	13, // 14: turntable.Segment.ends:type_name -> turntable.Ends
-	14, // 15: turntable.HistoryBlock.records:type_name -> turntable.Record
-	7,  // 16: turntable.Removed.deleted:type_name -> turntable.RowList
-	7,  // 17: turntable.Removed.expired:type_name -> turntable.RowList
-	7,  // 18: turntable.Removed.erasing:type_name -> turntable.RowList
-	15, // 19: turntable.Removed.settlement:type_name -> turntable.Settlement
-	7,  // 20: turntable.Removed.graves:type_name -> turntable.RowList
-	16, // 21: turntable.Manifest.Former.column:type_name -> turntable.Column
-	17, // 22: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	1,  // 14: turntable.DataFile.sorted:type_name -> turntable.DataFile
+	13, // 15: turntable.Segment.ends:type_name -> turntable.Ends
+	14, // 16: turntable.HistoryBlock.records:type_name -> turntable.Record
+	7,  // 17: turntable.Removed.deleted:type_name -> turntable.RowList
+	7,  // 18: turntable.Removed.expired:type_name -> turntable.RowList
+	7,  // 19: turntable.Removed.erasing:type_name -> turntable.RowList
+	15, // 20: turntable.Removed.settlement:type_name -> turntable.Settlement
+	7,  // 21: turntable.Removed.graves:type_name -> turntable.RowList
+	16, // 22: turntable.Manifest.Former.column:type_name -> turntable.Column
+	17, // 23: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }

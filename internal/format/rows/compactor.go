@@ -40,6 +40,7 @@ type Compactor struct {
 	expected   int64 // rows in all, or zero if that is not known
 	notes      []groupNotes
 	filters    [][]byte
+	sorted     bool // it writes for a Sorter
 }
 
 // compactionSpace is a Compactor's memory, which passes from one to the next. Growing it anew for each
@@ -301,12 +302,19 @@ func (m *Compactor) flush() error {
 	if err != nil {
 		return err
 	}
+	if m.sorted { // No lookup reads the file, so its index stays empty.
+		m.encoder.keys = m.encoder.keys[:0]
+	}
 	filter := newGroupFilter(m.encoder.keys)
 	m.filters = append(m.filters, filter)
 	m.notes = append(m.notes, groupNotes{Size: size, FilterSize: len(filter), Checksums: checksums})
 	m.pending.reset(m.pending.Schema)
-	m.pending.trim(5 * groupSize(width) / 2) // vectors grow by doubling
-	m.encoder.trim(groupSize(width))
+	full := groupSize(width)
+	if m.sorted {
+		full *= sortedGroupGrowth
+	}
+	m.pending.trim(5 * full / 2) // vectors grow by doubling
+	m.encoder.trim(full)
 	return nil
 }
 
@@ -329,6 +337,9 @@ func (m *Compactor) Close() (f table.DataFile, err error) {
 		return f, fmt.Errorf("encoding a footer: %w", err)
 	}
 	m.out.meta.KeyValueMetadata = []format.KeyValue{{Key: notesKey, Value: string(notes)}}
+	if m.sorted {
+		m.out.meta.KeyValueMetadata[0].Key = sortedNotesKey
+	}
 	offset := m.out.offset
 	footer, err := m.out.close()
 	if err != nil {

@@ -61,7 +61,7 @@ type Group struct {
 
 // ParseFooter reads the bytes at f.Footer.
 func ParseFooter(f *table.DataFile, data []byte) (*Footer, error) {
-	footer, err := parseFooter(data, f.Size)
+	footer, err := parseFooter(data, f.Size, notesKey)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,7 @@ func ParseFooter(f *table.DataFile, data []byte) (*Footer, error) {
 
 // GroupsOf returns the row groups of a data file of which only the size is known. They cannot use its index.
 func GroupsOf(size int64, get func(offset, length int64) ([]byte, error)) ([]Group, error) {
-	footer, _, err := findFooter(size, get)
+	footer, _, err := findFooter(size, notesKey, get)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,7 @@ func GroupsOf(size int64, get func(offset, length int64) ([]byte, error)) ([]Gro
 
 // Describe says enough of such a file to read it: all but its Object, its Checksum, and the bounds of its columns.
 func Describe(size int64, get func(offset, length int64) ([]byte, error)) (f table.DataFile, _ error) {
-	footer, data, err := findFooter(size, get)
+	footer, data, err := findFooter(size, notesKey, get)
 	if err != nil {
 		return f, err
 	}
@@ -122,7 +122,7 @@ func Describe(size int64, get func(offset, length int64) ([]byte, error)) (f tab
 	return f, nil
 }
 
-func findFooter(size int64, get func(offset, length int64) ([]byte, error)) (_ *Footer, data []byte, _ error) {
+func findFooter(size int64, key string, get func(offset, length int64) ([]byte, error)) (_ *Footer, data []byte, _ error) {
 	const usualFooter = 64 << 10
 	end, err := get(max(size-usualFooter, 0), min(size, usualFooter))
 	if n := footerSize(end) + int64(trailerSize); err == nil && n > int64(len(end)) && n <= size {
@@ -134,19 +134,20 @@ func findFooter(size int64, get func(offset, length int64) ([]byte, error)) (_ *
 	if data, err = footerOf(end); err != nil {
 		return nil, nil, err
 	}
-	footer, err := parseFooter(data, size)
+	footer, err := parseFooter(data, size, key)
 	return footer, data, err
 }
 
-func parseFooter(data []byte, fileSize int64) (*Footer, error) {
+// parseFooter expects the notes under key.
+func parseFooter(data []byte, fileSize int64, key string) (*Footer, error) {
 	meta, err := newThriftReader().readFooter(data)
 	if err != nil {
 		return nil, err
 	}
 	var notes []groupNotes
-	if kv := meta.KeyValueMetadata; len(kv) != 1 || kv[0].Key != notesKey ||
+	if kv := meta.KeyValueMetadata; len(kv) != 1 || kv[0].Key != key ||
 		json.Unmarshal([]byte(kv[0].Value), &notes) != nil || len(notes) != len(meta.RowGroups) || len(notes) == 0 {
-		return nil, malformed("the footer lacks %s; another version of Turntable may have written it", notesKey)
+		return nil, malformed("the footer lacks %s; another version of Turntable may have written it", key)
 	}
 	schema, err := readSchema(meta)
 	if err != nil {
@@ -162,7 +163,7 @@ func parseFooter(data []byte, fileSize int64) (*Footer, error) {
 		if err := g.describe(fileSize); err != nil {
 			return nil, err
 		}
-		if i > 0 && g.FirstRow < footer.Groups[i-1].EndRow {
+		if i > 0 && key != sortedNotesKey && g.FirstRow < footer.Groups[i-1].EndRow {
 			return nil, malformed("the ids of row group %d are out of order", i)
 		}
 	}

@@ -47,10 +47,12 @@ func (r *roller) copiesOf(ctx context.Context, t *rolled, lost *table.DataFile, 
 		}
 	}
 	for i := range best.files {
-		best.files[i].Filter, best.files[i].Live = table.FilterPlace{}, nil
+		best.files[i].Filter, best.files[i].Live, best.files[i].Sorted = table.FilterPlace{}, nil, nil
 	}
 	if lost.Live != nil && best.rows() < lost.Rows {
-		return substitutes{files: []table.DataFile{*lost.Live}}, nil
+		live := *lost.Live
+		live.Sorted = nil
+		return substitutes{files: []table.DataFile{live}}, nil
 	}
 	return best, nil
 }

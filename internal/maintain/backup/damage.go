@@ -62,6 +62,10 @@ func (r *roller) findDamage(ctx context.Context, t *rolled, from *state) error {
 			if f.Live != nil && t.lacks(f.Live.Object) {
 				f.Live, t.needsRepair = nil, true
 			}
+			if sorted := f.LiveOrSelf().Sorted; sorted != nil && t.lacks(sorted.Object) {
+				f.SetSorted(nil)
+				t.needsRepair = true
+			}
 			if !t.lacks(f.Object) {
 				if t.relisted {
 					f.Live = nil // It lacks the rows that are back.

@@ -367,6 +367,9 @@ func (c *checker) checkObjects(ctx context.Context, m *archive.Manifest) {
 			if f.Live != nil {
 				check(func() error { return scanner.Verify(ctx, schema, *f.Live) })
 			}
+			if shown := f.LiveOrSelf(); shown.Sorted != nil {
+				check(func() error { return scanner.VerifySorted(ctx, shown) })
+			}
 		}
 	}
 	for _, x := range slices.Backward(archive.LookupIndexes(m.Files)) {

@@ -107,6 +107,11 @@ func (s *Scanner) startCompaction(ctx context.Context, id table.ID, root table.R
 			return f, func() error { return nil }, nil
 		}
 	}
+	return s.upload(ctx, root, key, p, count)
+}
+
+// upload writes the count rows of p into a new object.
+func (s *Scanner) upload(ctx context.Context, root table.Root, key func() string, p plan, count int64) (f table.DataFile, uploaded func() error, err error) {
 	r, w := io.Pipe()
 	key = sync.OnceValue(key)
 	upload, ctx := errgroup.WithContext(ctx)
@@ -169,6 +174,11 @@ func (s *Scanner) write(ctx context.Context, root table.Root, p plan, count int6
 	// On a node of one core, each step of each write would otherwise wait 10 ms for this.
 	background := limit.WithRequest(ctx, limit.Client{}, nil)
 	compactor.Yield = func() { limit.Yield(background) }
+	add, finish := func(next *part) error { return next.addTo(compactor, &p) }, compactor.Close
+	if p.order != nil {
+		sorter := rows.NewSorter(compactor, p.order, sortMemory())
+		add, finish = func(next *part) error { return sorter.AddGroup(next.group, next.data) }, sorter.Close
+	}
 	step := func(compute func() error) error {
 		if err := s.compactionCores.Acquire(ctx, 1); err != nil {
 			return err
@@ -184,7 +194,7 @@ func (s *Scanner) write(ctx context.Context, root table.Root, p plan, count int6
 	}
 	for part, err := range s.parts(ctx, p) {
 		if err == nil {
-			err = step(func() error { return part.addTo(compactor, &p) })
+			err = step(func() error { return add(part) })
 		}
 		if err != nil {
 			return table.DataFile{}, err
@@ -192,7 +202,7 @@ func (s *Scanner) write(ctx context.Context, root table.Root, p plan, count int6
 	}
 	var f table.DataFile
 	err := step(func() (err error) {
-		if f, err = compactor.Close(); err != nil {
+		if f, err = finish(); err != nil {
 			return err
 		}
 		return out.Flush()

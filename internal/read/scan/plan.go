@@ -18,6 +18,8 @@ import (
 
 // plan says which bytes of a table are wanted.
 type plan struct {
+	order table.SortOrder // only for the making of a sorted copy
+
 	table          table.ID
 	files          []table.DataFile
 	tail           []table.Record

@@ -124,6 +124,9 @@ func again[T any](look func() (T, error)) (result T, err error) {
 
 // RowIDs returns the ids of a data file's rows. They rise with the rows' positions.
 func (s *Scanner) RowIDs(ctx context.Context, f *table.DataFile) (table.RowSet, error) {
+	if f.SortedBy != "" {
+		return table.RowSet{}, fmt.Errorf("%s is a sorted copy, whose ids do not rise", f.Object)
+	}
 	if f.Holes == 0 {
 		return table.RowRange(f.FirstRow, f.EndRow()), nil
 	}
@@ -148,23 +151,32 @@ func (s *Scanner) RowIDs(ctx context.Context, f *table.DataFile) (table.RowSet, 
 // The row at position p has the id At(p), if p is below Len. No checksum vouches for the footer here, so all ids
 // are read from the chunks whose checksums it has. Damage to either is then an error.
 func (s *Scanner) PublishedIDs(ctx context.Context, key string) (table.RowSet, error) {
+	groups, err := groupsByKey(ctx, s, key, rows.GroupsOf)
+	if err != nil {
+		return table.RowSet{}, err
+	}
+	return s.readIDs(ctx, key, groups)
+}
+
+// groupsByKey finds an object's size, and has groupsOf read its footer.
+func groupsByKey[G any](ctx context.Context, s *Scanner, key string, groupsOf func(int64, func(offset, length int64) ([]byte, error)) ([]G, error)) ([]G, error) {
 	for o, err := range s.fetcher.store.List(ctx, key, "") {
 		if err != nil {
-			return table.RowSet{}, unavailable(err)
+			return nil, unavailable(err)
 		}
 		if o.Key != key {
 			break
 		}
-		groups, err := rows.GroupsOf(o.Size, func(offset, length int64) ([]byte, error) {
+		groups, err := groupsOf(o.Size, func(offset, length int64) ([]byte, error) {
 			data, err := s.fetcher.store.Get(ctx, key, offset, length)
 			return data, unavailable(err)
 		})
 		if err != nil {
-			return table.RowSet{}, fmt.Errorf("%s: %w", key, err)
+			return nil, fmt.Errorf("%s: %w", key, err)
 		}
-		return s.readIDs(ctx, key, groups)
+		return groups, nil
 	}
-	return table.RowSet{}, fmt.Errorf("%s: %w", key, store.ErrNotFound)
+	return nil, fmt.Errorf("%s: %w", key, store.ErrNotFound)
 }
 
 func (s *Scanner) readIDs(ctx context.Context, object string, groups []rows.Group) (table.RowSet, error) {

@@ -107,19 +107,20 @@ func (h *handler) name(r *http.Request, name string) alter.Plan {
 
 // patchTable takes one change at a time, so that a request lands whole or not at all.
 func (h *handler) patchTable(w http.ResponseWriter, r *http.Request) error {
-	const example = `{"name": "other"}, {"rescue": "extra"}, ` + publishExample + ` or ` + retentionExample
+	const example = `{"name": "other"}, {"rescue": "extra"}, ` + sortExample + `, ` + publishExample + ` or ` + retentionExample
 	var request struct {
 		Name      *string         `json:"name"`
 		Retention json.RawMessage `json:"retention"`
 		Rescue    json.RawMessage `json:"rescue"`
 		Publish   json.RawMessage `json:"publish"`
+		SortBy    json.RawMessage `json:"sort_by"`
 	}
 	if err := h.receiveJSON(w, r, &request, example); err != nil {
 		return err
 	}
 	return h.alterAndDescribe(w, r, h.byName, func(s *table.Snapshot) (table.Change, error) {
 		switch {
-		case howMany(request.Name != nil, request.Retention != nil, request.Rescue != nil, request.Publish != nil) != 1:
+		case howMany(request.Name != nil, request.Retention != nil, request.Rescue != nil, request.Publish != nil, request.SortBy != nil) != 1:
 			return table.Change{}, table.Invalidf("the body must be JSON such as %s", example)
 		case request.Retention != nil:
 			held, err := h.expiryIsHeld(r.Context(), s)
@@ -129,6 +130,8 @@ func (h *handler) patchTable(w http.ResponseWriter, r *http.Request) error {
 			return planRetention(request.Retention, s, r.Header.Get(generationHeader), held)
 		case request.Publish != nil:
 			return h.planPublishing(r.Context(), request.Publish, s)
+		case request.SortBy != nil:
+			return h.planSorting(r.Context(), request.SortBy, &s.Root)
 		case request.Rescue != nil:
 			return planRescue(request.Rescue, &s.Root)
 		}

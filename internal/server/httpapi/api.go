@@ -79,6 +79,7 @@ type Catalog interface {
 
 // Scanner reads rows.
 type Scanner interface {
+	UnsortedRows(ctx context.Context, snap *table.Snapshot) (int64, error)
 	Open(ctx context.Context, tbl string, q scan.Query) (*scan.Result, error)
 }
 

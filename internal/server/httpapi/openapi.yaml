@@ -86,9 +86,9 @@ paths:
         "503": *later
     patch:
       operationId: alterTable
-      summary: Rename a table, or set its retention rule, its rescue column or how it is published (admin)
+      summary: Rename a table, or set its retention rule, its rescue column, its sort order or how it is published (admin)
       description: >-
-        Give only one field. To turn `retention`, `rescue` or `publish` off, set it to null.
+        Give only one field. To turn `retention`, `rescue`, `sort_by` or `publish` off, set it to null.
         A renamed table keeps its rows, its history and the names of its writes. A rename needs the right on both names, and gets 409 if the new one is taken.
       parameters: &sameGeneration [{$ref: "#/components/parameters/Generation"}]
       requestBody:
@@ -102,6 +102,7 @@ paths:
                 name: {type: string}
                 retention: {$ref: "#/components/schemas/Retention"}
                 publish: {$ref: "#/components/schemas/Publishing"}
+                sort_by: {$ref: "#/components/schemas/SortOrder"}
                 rescue: {type: string, nullable: true, description: "An optional json column, which takes each row's unknown fields."}
       responses:
         "200": *described
@@ -991,6 +992,15 @@ components:
         retention: {$ref: "#/components/schemas/Retention"}
         expiry_held: {type: boolean, description: "Only in a GET of one table. The clocks have jumped, so no rows expire until the rule is set again."}
         publish: {$ref: "#/components/schemas/Publishing"}
+        sort_by: {$ref: "#/components/schemas/SortOrder"}
+        unsorted_rows: {type: integer, description: "Only in a GET of one table with `sort_by`, while the store answers. At most so many of its rows are in no sorted file."}
+    SortOrder:
+      type: array
+      nullable: true
+      maxItems: 8
+      description: Engines read copies of the table's larger files that are sorted by these columns, or by the `hour`, `day` or `month` of one. A keyed table can't have any.
+      items: {type: string}
+      example: [day(scanned_at), depot]
     Publishing:
       type: object
       nullable: true

@@ -58,8 +58,10 @@ type description struct {
 	// RowsAtMost says that Rows also counts some superseded rows of a keyed table.
 	RowsAtMost bool        `json:"rows_at_most,omitempty"`
 	Publish    *publishing `json:"publish,omitempty"`
-	// ExpiryHeld is only for a GET of one table.
-	ExpiryHeld bool `json:"expiry_held,omitempty"`
+	SortBy     []string    `json:"sort_by,omitempty"`
+	// UnsortedRows and ExpiryHeld are only for a GET of one table.
+	UnsortedRows *int64 `json:"unsorted_rows,omitempty"`
+	ExpiryHeld   bool   `json:"expiry_held,omitempty"`
 	// Generation is only for the list of dropped tables, which their names do not tell apart.
 	Generation string `json:"generation,omitempty"`
 	// DroppedLast marks the one in that list which an undrop of its name would bring back.
@@ -69,6 +71,7 @@ type description struct {
 func (h *handler) describe(snap table.Snapshot) description {
 	d := description{shape: shapeOf(&snap.Root), Version: snap.Head.Version, Rows: snap.Head.Rows, RowsAtMost: snap.Root.Keyed && snap.Head.Rows > 0}
 	d.Retention, d.Publish = retentionOf(&snap.Root), h.publishingOf(&snap)
+	d.SortBy = snap.Root.SortOrder().Names(snap.Root.Schema)
 	if snap.Root.Dropped != 0 {
 		d.Generation = scan.GenerationOf(&snap).String()
 	}
@@ -174,6 +177,7 @@ func (h *handler) describeTable(w http.ResponseWriter, r *http.Request) error {
 	}
 	d := h.describe(snap)
 	h.countKeys(r.Context(), &snap, &d)
+	h.countUnsorted(r.Context(), &snap, &d)
 	if d.ExpiryHeld, err = h.expiryIsHeld(r.Context(), &snap); err != nil {
 		return err
 	}

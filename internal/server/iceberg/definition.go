@@ -56,7 +56,7 @@ func checkLayout(partitions, order layout) error {
 		return unsupported("partition specs: it lays files out by itself, in the order that rows arrive")
 	}
 	if len(order.Fields) > 0 {
-		return unsupported("sort orders: it keeps rows in the order that they arrive")
+		return errSortOrder
 	}
 	return nil
 }
@@ -85,7 +85,10 @@ var choices = map[string][]string{
 // reservedProperties are the prefixes of those by which Iceberg controls how a table is written and maintained.
 var reservedProperties = []string{"write.", "commit.", "history.", "gc.", "schema.", "compatibility.", "encryption.", "format-version", "location"}
 
-var errPublishProperty = unsupported("properties for publishing: use `turntable publish`")
+var (
+	errPublishProperty = unsupported("properties for publishing: use `turntable publish`")
+	errSortOrder       = unsupported("sort orders that an engine sets: use `turntable sort`")
+)
 
 // setProperties puts into kept those of the properties that are the user's own.
 func setProperties(kept, properties map[string]string) error {
@@ -94,6 +97,8 @@ func setProperties(kept, properties map[string]string) error {
 		switch {
 		case table.IsPublishProperty(key):
 			return errPublishProperty
+		case key == table.SortProperty:
+			return errSortOrder
 		case choices[key] != nil:
 			if kept[key] = strings.ToLower(value); !slices.Contains(choices[key], kept[key]) {
 				return table.Invalidf("the property %s must be %s, not %.40q", key, strings.Join(choices[key], " or "), value)
@@ -115,6 +120,9 @@ func removeProperties(kept map[string]string, keys []string) error {
 	for _, key := range keys {
 		if table.IsPublishProperty(key) {
 			return errPublishProperty
+		}
+		if key == table.SortProperty {
+			return errSortOrder
 		}
 		if fixed := cmp.Or(ownProperties[key], writersProperties[key]); fixed != "" {
 			return unsupported("removing the property %s: it is always %s", key, fixed)

@@ -2,7 +2,6 @@ package iceberg
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -40,7 +39,7 @@ const (
 	positionsInGroup     = 1 << 20
 	maxDeleteFilesAtOnce = 8
 
-	// A delete file of at least minReused positions is kept for later bases, for between one and two times
+	// A delete file that costs at least minReused is kept for later bases, for between one and two times
 	// reuseEpochs. It holds no values, so erasure need not wait for it.
 	minReused   = 1 << 12
 	reuseEpochs = 120
@@ -60,11 +59,23 @@ type holed struct {
 	positions int64        // how many of them it has
 }
 
-// findRemoved returns those of files that still have a row of the table, or their live copies, and those
+// cost is about how much work f's position deletes are, counted in positions. For a sorted copy, all ids must be read.
+func (f *holed) cost() int64 {
+	const idsForAPosition = 32
+	if f.SortedBy != "" {
+		return f.positions + f.Rows/idsForAPosition
+	}
+	return f.positions
+}
+
+// findRemoved returns those of files that still have a row of the table, or their copies for engines, and those
 // among them that also have removed ones, in the order of their URLs.
 func (d *draft) findRemoved(ctx context.Context, m *archive.Manifest, files []table.DataFile) (kept []table.DataFile, some []holed, _ error) {
 	if d.Removed == 0 {
-		return files, nil, nil
+		for i := range files {
+			kept = append(kept, *files[i].ForEngines())
+		}
+		return kept, nil, nil
 	}
 	all, err := d.server.cfg.Removals.Removed(ctx, d.snap, m, d.Version)
 	if err != nil {
@@ -73,7 +84,7 @@ func (d *draft) findRemoved(ctx context.Context, m *archive.Manifest, files []ta
 	all = append(all, d.dead)
 	for i := range files {
 		f := &files[i]
-		shown, removed := cmp.Or(f.Live, f), all.Within(f.FirstRow, f.EndRow())
+		shown, removed := f.ForEngines(), all.Within(f.FirstRow, f.EndRow())
 		live := f.Rows - removed.Len()
 		if live > 0 {
 			kept = append(kept, *shown)
@@ -90,6 +101,7 @@ func (d *draft) findRemoved(ctx context.Context, m *archive.Manifest, files []ta
 type deleteFile struct {
 	of        []holed
 	positions int64
+	cost      int64
 	digest    string // of its contents
 	store.Object
 	body []byte // nil if it is in the store already
@@ -98,13 +110,13 @@ type deleteFile struct {
 // planDeletes shares data files out among delete files. Whether one ends after a data file depends on that
 // file alone, so a change to one delete file does not shift the contents of all that follow.
 func planDeletes(files []holed) (all []deleteFile) {
-	start, positions, digest := 0, int64(0), sha256.New()
+	start, positions, cost, digest := 0, int64(0), int64(0), sha256.New()
 	for i, f := range files {
-		positions += f.positions
+		positions, cost = positions+f.positions, cost+f.cost()
 		_, _ = fmt.Fprintf(digest, "%q %x\n", f.url, sha256.Sum256(f.removed.Bytes()))
-		if draw := int64(table.Checksum([]byte(f.url)) % positionsInFile); draw < f.positions || i == len(files)-1 {
-			all = append(all, deleteFile{of: files[start : i+1], positions: positions, digest: hex.EncodeToString(digest.Sum(nil)[:16])})
-			start, positions, digest = i+1, 0, sha256.New()
+		if draw := int64(table.Checksum([]byte(f.url)) % positionsInFile); draw < f.cost() || i == len(files)-1 {
+			all = append(all, deleteFile{of: files[start : i+1], positions: positions, cost: cost, digest: hex.EncodeToString(digest.Sum(nil)[:16])})
+			start, positions, cost, digest = i+1, 0, 0, sha256.New()
 		}
 	}
 	return all
@@ -115,7 +127,7 @@ func planDeletes(files []holed) (all []deleteFile) {
 func (d *draft) reuseDeletes(ctx context.Context, files []deleteFile) error {
 	wanted := map[string]*deleteFile{}
 	for i := range files {
-		if files[i].positions >= minReused {
+		if files[i].cost >= minReused {
 			wanted[files[i].digest] = &files[i]
 		}
 	}
@@ -143,7 +155,7 @@ func (d *draft) makeDeletes(ctx context.Context, files []deleteFile) error {
 		if f.Key != "" {
 			continue
 		}
-		if f.positions >= minReused {
+		if f.cost >= minReused {
 			until += reuseEpochs + rand.N[table.Epoch](reuseEpochs) // so that no one load has to write them all again
 		}
 		g.Go(func() (err error) {
@@ -202,9 +214,8 @@ func (s *Server) positionsOf(ctx context.Context, files []holed) ([]table.RowSet
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(maxDeleteFilesAtOnce)
 	for i, f := range files {
-		g.Go(func() error {
-			ids, err := s.cfg.Removals.RowIDs(ctx, f.DataFile)
-			all[i] = ids.PositionsOf(f.removed)
+		g.Go(func() (err error) {
+			all[i], err = s.positionsIn(ctx, f)
 			if err == nil && all[i].Len() != f.positions {
 				err = fmt.Errorf("%s should hold %d removed rows, but holds %d", f.Object, f.positions, all[i].Len())
 			}
@@ -212,6 +223,20 @@ func (s *Server) positionsOf(ctx context.Context, files []holed) ([]table.RowSet
 		})
 	}
 	return all, g.Wait()
+}
+
+func (s *Server) positionsIn(ctx context.Context, f holed) (table.RowSet, error) {
+	if f.SortedBy == "" {
+		ids, err := s.cfg.Removals.RowIDs(ctx, f.DataFile)
+		return ids.PositionsOf(f.removed), err
+	}
+	var positions table.RowSetBuilder
+	err := s.cfg.SortedIDs(ctx, f.Object, func(position, id table.RowID) {
+		if f.removed.Has(id) {
+			positions.Add(position)
+		}
+	})
+	return positions.Finish(), err
 }
 
 func (s *Server) encodeDeletes(ctx context.Context, files []holed) ([]byte, error) {

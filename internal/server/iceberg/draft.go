@@ -45,7 +45,7 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 	d := &draft{server: s, snap: snap, drafting: how, objects: map[string][]byte{}, publication: &publication{
 		Stem: newStem(snap), Table: snap.ID, Version: snap.Head.Version, Time: snap.Head.Time,
 		Schema: columnsOf(&snap.Root), Properties: snap.Root.Annotations.Properties, LastField: snap.Root.LastField, Generation: snap.Root.Generation,
-		Removed: max(int64(snap.Head.NextRow)-snap.Head.Rows, 0),
+		Removed: max(int64(snap.Head.NextRow)-snap.Head.Rows, 0), SortOrder: sortFieldsOf(&snap.Root),
 	}}
 	d.followRule()
 	d.awaitDead = d.findDead(ctx)
@@ -193,7 +193,7 @@ func (d *draft) addBase(ctx context.Context, id int64, m *archive.Manifest, file
 	if err != nil {
 		return err
 	}
-	files, holed, err := d.findRemoved(ctx, m, files)
+	files, holed, err := d.findRemoved(ctx, m, withoutSorted(files, tooMany))
 	if err != nil {
 		return err
 	}

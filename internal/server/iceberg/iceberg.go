@@ -99,6 +99,8 @@ type Config struct {
 	Archive    Archive
 	Removals   Removals
 	Statements Statements
+	// SortedIDs is the method of *scan.Scanner. It is needed once a table has a sort order.
+	SortedIDs func(ctx context.Context, key string, each func(position, id table.RowID)) error
 	// HasColumns is the method of *scan.Scanner. If it is nil, outdated files are listed as they are.
 	HasColumns func(context.Context, *table.DataFile, table.Schema) (bool, error)
 	// Narrower is the method of *scan.Scanner. If it is nil, only statistics show which files of a large table are outdated.

@@ -35,11 +35,6 @@ type tableMetadata struct {
 	Refs               map[string]branch    `json:"refs"`
 }
 
-type sortOrder struct {
-	ID     int         `json:"order-id"`
-	Fields [0]struct{} `json:"fields"`
-}
-
 type snapshotLogEntry struct {
 	ID   int64 `json:"snapshot-id"`
 	Time int64 `json:"timestamp-ms"`
@@ -94,14 +89,14 @@ func (s *Server) metadataFor(p *publication, writers bool) tableMetadata {
 		CurrentSchemaID:    p.schemaID(),
 		PartitionSpecs:     []spec.PartitionSpec{*spec.UnpartitionedSpec},
 		LastPartitionID:    spec.PartitionDataIDStart - 1,
-		SortOrders:         []sortOrder{{}},
 		Properties:         maps.Clone(ownProperties),
 		Snapshots:          []snapshotMetadata{},
 		SnapshotLog:        []snapshotLogEntry{},
 		Refs:               map[string]branch{},
 	}
+	m.setSortOrder(p.SortOrder, writers)
 	maps.Copy(m.Properties, p.Properties)
-	maps.DeleteFunc(m.Properties, func(key, _ string) bool { return table.IsPublishProperty(key) })
+	maps.DeleteFunc(m.Properties, func(key, _ string) bool { return table.IsPublishProperty(key) || key == table.SortProperty })
 	addSchema := func(id int, columns []column) {
 		if n := len(m.Schemas); n == 0 || m.Schemas[n-1].ID != id {
 			m.Schemas = append(m.Schemas, schemaOf(id, columns))

@@ -52,6 +52,7 @@ type publication struct {
 	LastField table.FieldID `json:"last_field"`
 	// Properties are those that users have set.
 	Properties map[string]string `json:"properties,omitempty"`
+	SortOrder  []sortField       `json:"sort_order,omitempty"`
 	// Generation is the table's. Earlier has the last columns of each earlier one that a snapshot is of.
 	Generation uint64              `json:"generation,omitempty"`
 	Earlier    map[uint64][]column `json:"earlier,omitempty"`

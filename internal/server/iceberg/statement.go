@@ -277,7 +277,7 @@ func epochOfView(name string) (table.Epoch, bool) {
 // A plain append needs neither, so if its view has lapsed, that is nil.
 func (y *try) parentOf(ctx context.Context, t *table.Snapshot) (_ rebase.Commit, view *publication, _ error) {
 	c := rebase.Commit{
-		Store: y.cfg.Statements.Store, IDs: y.cfg.Statements.IDs, Bucket: y.url(""), Table: t.ID,
+		Store: y.cfg.Statements.Store, IDs: y.cfg.Statements.IDs, SortedIDs: y.cfg.SortedIDs, Bucket: y.url(""), Table: t.ID,
 		Staging: y.stagingPrefix(ctx, t.ID), List: y.last().ManifestList, Rewrites: y.rewrites(), Refreshes: y.last().isJavas(),
 		Sparks: y.has((*snapshotMetadata).isSparks),
 	}

@@ -49,6 +49,8 @@ type Commit struct {
 	Store Store
 	// IDs returns the ids of the rows in one of our data files, which rise with their positions.
 	IDs func(ctx context.Context, key string) (table.RowSet, error)
+	// SortedIDs is the method of *scan.Scanner. It takes the place of IDs for a sorted copy.
+	SortedIDs func(ctx context.Context, key string, each func(position, id table.RowID)) error
 
 	Bucket  string // what a URL has before a key
 	Table   table.ID

@@ -101,13 +101,13 @@ func (c *Change) readDeleted(ctx context.Context) (positions, error) {
 		length, known := lengths[key]
 		if !known && c.Refreshes && c.isOurs(c.Bucket+key) && len(lengths) < maxEntries {
 			// It has been replaced since the engine read it, but still has the ids of its rows.
-			ids, err := c.IDs(ctx, key)
+			_, count, err := c.idsIn(ctx, key, table.RowSet{})
 			if errors.Is(err, store.ErrNotFound) {
 				return false, ErrElsewhere
 			} else if err != nil {
 				return false, err
 			}
-			length, known = ids.Len(), true
+			length, known = count, true
 			lengths[key], c.parent[key] = length, file{key: key, rows: length}
 		}
 		left--
@@ -303,14 +303,14 @@ func (c *Change) idsAt(ctx context.Context, at positions) (table.RowSet, error) 
 			continue
 		}
 		g.Go(func() error {
-			ids, err := c.IDs(failed, key)
+			ids, count, err := c.idsIn(failed, key, at[key])
 			if err != nil {
 				return err
 			}
-			if ids.Len() != c.parent[key].rows {
-				return fmt.Errorf("%s has %d rows, but %d ids", key, c.parent[key].rows, ids.Len())
+			if count != c.parent[key].rows {
+				return fmt.Errorf("%s has %d rows, but %d ids", key, c.parent[key].rows, count)
 			}
-			each[i] = pick(failed, ids, at[key])
+			each[i] = ids
 			return nil
 		})
 	}
@@ -320,6 +320,24 @@ func (c *Change) idsAt(ctx context.Context, at positions) (table.RowSet, error) 
 		all.AddSet(ids)
 	}
 	return all.Finish(), err
+}
+
+// idsIn returns the ids of the rows at some positions in one of our files, and how many rows it has.
+func (c *Change) idsIn(ctx context.Context, key string, at table.RowSet) (_ table.RowSet, count int64, _ error) {
+	if !table.IsSortedKey(key) {
+		ids, err := c.IDs(ctx, key)
+		if err != nil || at.IsEmpty() {
+			return table.RowSet{}, ids.Len(), err
+		}
+		return pick(ctx, ids, at), ids.Len(), nil
+	}
+	var picked table.RowSetBuilder
+	err := c.SortedIDs(ctx, key, func(position, id table.RowID) {
+		if count++; at.Has(position) {
+			picked.Add(id)
+		}
+	})
+	return picked.Finish(), count, err
 }
 
 // pick returns the ids at some positions.
