@@ -59,7 +59,7 @@ func (m *Maintainer) planSorting(done *outcome) {
 	for i := range done.manifest.Files {
 		file := &done.manifest.Files[i]
 		if f := file.LiveOrSelf(); file.Weight() >= m.Limits.FileBytes/sortedShare && !f.IsSortedBy(done.order) {
-			if done.sorted = false; len(done.copies) >= maxRewrites || bytes >= m.Limits.FileBytes {
+			if done.sorted = false; len(done.copies) >= maxRewrites || bytes >= max(m.Limits.FileBytes, m.Limits.LargeBytes) {
 				return
 			}
 			if !takes(done.copies, i) { // Otherwise its new live copy is sorted later.

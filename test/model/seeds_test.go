@@ -210,7 +210,7 @@ func (r *run) play() {
 	if r.sorted {
 		r.step(operation{name: "sort", do: (*run).sortBy})
 		choices = append(choices, slices.Repeat([]operation{{name: "sort", do: (*run).sortBy}}, 3)...)
-		choices = append(choices, slices.Repeat([]operation{{name: "delete from sorted files", do: (*run).deleteFromSorted}}, 8)...)
+		choices = append(choices, slices.Repeat([]operation{{name: "delete from sorted files", do: (*run).deleteFromSorted}}, 6)...)
 	}
 	steps := 8 + r.random.IntN(24)
 	compactAt := r.random.IntN(5 * steps) // in one run of five, as it takes many seconds

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +10,7 @@ import (
 	"github.com/turntable-db/turntable/test/model/data"
 )
 
-// sortedFileBytes is so small that nearly every file gets a sorted copy.
+// sortedFileBytes is so small that every file gets a sorted copy.
 const sortedFileBytes = 256 << 10
 
 type sortedTable struct {
@@ -43,15 +44,16 @@ func (r *run) sortBy() {
 	r.changed("edit_table")
 }
 
-// deleteFromSorted gives maintenance a while to sort, and then deletes. A tiny file is never sorted, so the wait can't fail.
+// deleteFromSorted waits until all rows are sorted, and then deletes some.
 func (r *run) deleteFromSorted() {
-	r.awaitCheckpoint()
-	for range 20 {
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
 		var now sortedTable
-		if r.call("GET", r.path(""), nil, &now); now.Unsorted == nil || *now.Unsorted == 0 {
+		if r.call("GET", r.path(""), nil, &now); now.SortBy == nil || *cmp.Or(now.Unsorted, new(1)) == 0 {
 			break
 		}
-		time.Sleep(100 * time.Millisecond)
+		if time.Now().After(deadline) {
+			r.Fatalf("some rows are still unsorted after %v", patience)
+		}
 	}
 	r.delete()
 	r.checkIceberg()

@@ -1,0 +1,34 @@
+package backup
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+func TestARestoreDoesWithoutALostSortedCopy(t *testing.T) {
+	l := &ledger{site: newSite(t, openCatalog(t)), random: rand.New(rand.NewPCG(1, 1)), versions: map[table.RowID]uint64{}}
+	l.add()
+	ctx, root, m := t.Context(), l.snap.Root, new(archive.Manifest)
+	root.Annotations = root.Annotations.WithSortOrder(table.SortOrder{{Field: root.Schema[0].ID}})
+	f, err := l.scanner.Compact(ctx, scans, root, l.namer(scans, table.DataFolder, "parquet"), nil, l.snap.Tail)
+	must(t, err)
+	sorted, err := l.scanner.Sort(ctx, scans, root, l.namer(scans, table.DataFolder, table.SortedExtension), f)
+	must(t, err)
+	f.Sorted = &sorted
+	m.Extend(&l.snap, len(l.snap.Tail), []table.DataFile{f}, archive.NewAddition(l.snap.Tail))
+	key, err := l.archive.Save(ctx, m, l.namer(scans, "manifests", "manifest"))
+	must(t, err)
+	l.snap.Tail = nil
+	l.land(table.Change{Kind: table.Checkpoint, Manifest: key, Through: m.Through})
+	l.ticket()
+
+	must(t, l.store.Delete(ctx, []string{sorted.Object}))
+	l.restoreAndCompare()
+	m, err = l.archive.Manifest(ctx, l.snap.Root)
+	if must(t, err); int64(len(l.versions)) != f.Rows || m.Files[0].Sorted != nil {
+		t.Errorf("%d of %d rows are left, in %+v", len(l.versions), f.Rows, m.Files)
+	}
+}

@@ -1,0 +1,125 @@
+package maintain
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// sortable is a table of more final files than one checkpoint sorts, most of them in a manifest chunk, that has just got an order.
+type sortable struct {
+	*aging
+	format table.Format
+}
+
+const sortableFiles = maxRewrites + 3
+
+func (s *sortable) Standing() (*member.View, table.Incarnation, bool) {
+	return &member.View{Format: s.format}, 1, true
+}
+
+func newSortable(t *testing.T, format table.Format) *sortable {
+	a := &aging{t: t, random: rand.New(rand.NewPCG(1, 6)), removed: map[int64]table.Record{}, reached: map[string]int{}}
+	a.snap = table.Snapshot{ID: 1, Epoch: 1, Root: table.NewRoot("t", table.Schema{{Name: "id", Type: table.Type{Primitive: table.Long}}})}
+	s, limits, files := &sortable{a, format}, DefaultLimits, archive.New(&a.store)
+	limits.FileBytes, limits.ChunkEntries = 1<<10, 3
+	a.Scanner = scan.New(scan.Config{Catalog: a, Store: &a.store, Archive: files})
+	a.m = New(Config{Node: s, Catalog: a, Store: &a.store, Archive: files, Compactor: a, Rows: a, Sort: a.Sort, Limits: limits, EraseWithin: time.Hour})
+	for range sortableFiles {
+		a.append()
+		a.maintain()
+	}
+	s.setOrder(table.SortOrder{{Field: 1}})
+	return s
+}
+
+func (s *sortable) setOrder(order table.SortOrder) {
+	was := s.snap.Root
+	c := table.Change{Kind: table.EditTable, Generation: was.Generation, Edit: &table.Edit{Former: was.Annotations, Annotations: was.Annotations.WithSortOrder(order)}}
+	root, err := was.Apply(c)
+	s.check(err)
+	s.snap.Root = root
+	s.land(c, table.Write{})
+}
+
+// sortSome brings in the last sorted copies, and makes the next.
+func (s *sortable) sortSome() {
+	done, err := s.m.checkpoint(s.t.Context(), s.snap.ID, s.results, 0)
+	s.check(err)
+	s.m.planSorting(done)
+	s.m.table(s.snap.ID).sorting.note(done)
+	for _, c := range done.copies {
+		s.check(s.m.compact(s.t.Context(), &done.snap, c))
+	}
+	s.results = done.copies
+}
+
+func (s *sortable) expectCopies(want int) {
+	s.t.Helper()
+	m := s.manifest()
+	if got := slices.DeleteFunc(slices.Collect(m.Objects()), func(key string) bool { return !table.IsSortedKey(key) }); len(got) != want {
+		s.t.Fatalf("the stored manifest keeps %d sorted copies, not %d", len(got), want)
+	}
+	for _, f := range m.Files {
+		if f.Sorted != nil {
+			s.check(s.VerifySorted(s.t.Context(), &f))
+		}
+	}
+}
+
+func TestSortedCopiesComeAndGoWithTheOrder(t *testing.T) {
+	s := newSortable(t, table.FormatSorting)
+	for _, want := range []int{0, maxRewrites, sortableFiles} {
+		s.sortSome()
+		s.expectCopies(want)
+	}
+	s.setOrder(nil)
+	s.sortSome()
+	s.expectCopies(0)
+}
+
+func TestNoFileIsSortedBeforeAnUpgradeIsFinished(t *testing.T) {
+	s := newSortable(t, table.FormatSorting-1)
+	if s.sortSome(); s.results != nil {
+		t.Error("there are copies, and an older node would refuse their manifest")
+	}
+}
+
+func TestASortedCopyDoesNotOutliveTheErasureOfItsRows(t *testing.T) {
+	s := newSortable(t, table.FormatSorting)
+	s.sortSome()
+	s.sortSome()
+	late := s.results
+	s.results = nil
+	var ids table.RowSetBuilder
+	for _, f := range s.manifest().Files {
+		ids.Add(f.FirstRow)
+	}
+	s.land(table.Change{Kind: table.Delete, Removal: &table.Removal{Rows: ids.Finish(), Count: sortableFiles}}, table.Write{})
+	s.snap.Epoch += 200
+	for range 30 {
+		s.maintain()
+	}
+	s.append()
+	s.results = late
+	s.sortSome()
+	s.expectCopies(0)
+}
+
+func TestAnIdleTableIsWokenJustWhileItLacksSortedCopies(t *testing.T) {
+	s := newSortable(t, table.FormatSorting)
+	for _, want := range []bool{true, true, false} {
+		s.sortSome() // No lane has these copies, as after a failure.
+		state := s.m.table(s.snap.ID)
+		state.backlog = backlog{}
+		if s.m.tendSorting(&s.snap); state.backlog.urgent != want {
+			t.Fatalf("woken: %t", !want)
+		}
+	}
+}
