@@ -63,7 +63,8 @@ def front(cluster: Any, store: str, by_hand: Any) -> str:
             if "/tables/by_hand" in self.path:
                 body = f'{{"metadata-location": "{by_hand.metadata_location}", "metadata": {by_hand.metadata.model_dump_json()}}}'.encode()
             else:
-                body = cluster.node(0).call("GET", self.path).replace(store.encode(), cluster.store["endpoint"].encode())
+                body = cluster.node(0).call("GET", self.path, headers={"User-Agent": self.headers.get("User-Agent", "")})
+                body = body.replace(store.encode(), cluster.store["endpoint"].encode())
             self.send_response_only(200)
             self.send_header("Content-Type", "application/json")
             self.send_header("Content-Length", str(len(body)))

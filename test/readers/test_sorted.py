@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import pathlib
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -19,17 +20,26 @@ names = (f"sorted{i}" for i in itertools.count())
 ROWS, LANES, PATIENCE = 20_000, 7, 240
 
 
-@pytest.fixture(scope="module")
-def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Any]:
-    """Every file is large enough to be sorted, and a view lasts for a minute and a half."""
-    directory = tmp_path_factory.mktemp("sorted")
+def running(directory: pathlib.Path, epoch: str) -> Iterator[Any]:
+    """Every file is large enough to be sorted."""
     with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("TURNTABLE_EPOCH_LENGTH", "3s")
+        patch.setenv("TURNTABLE_EPOCH_LENGTH", epoch)
         patch.setenv("TURNTABLE_FILE_BYTES", str(256 << 10))
         with local.up(directory, 0, "--nodes", "2") as cluster:
             patch.undo()
             cluster.directory = directory
             yield cluster
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Any]:
+    """A statement has a minute and a half."""
+    yield from running(tmp_path_factory.mktemp("sorted"), "3s")
+
+
+@pytest.fixture
+def quick_site(tmp_path: pathlib.Path) -> Iterator[Any]:
+    yield from running(tmp_path, "1s")
 
 
 def wait_for(condition: Callable[[], bool]) -> None:
@@ -120,8 +130,8 @@ def test_a_live_copy_is_sorted_too(site: Any) -> None:
     table.verify()
 
 
-def test_the_order_follows_its_columns_and_can_be_turned_off(site: Any) -> None:
-    table = Sorted(site)
+def test_the_order_follows_its_columns_and_can_be_turned_off(quick_site: Any) -> None:
+    table = Sorted(quick_site)
     table.call("PATCH", "/columns/v", name="value")
     assert table.call("GET")["sort_by"] == ["lane", "value"]
     table.call("DELETE", "/columns/lane")

@@ -62,7 +62,7 @@ type holed struct {
 // cost is about how much work f's position deletes are, counted in positions. For a sorted copy, all ids must be read.
 func (f *holed) cost() int64 {
 	const idsForAPosition = 32
-	if f.SortedBy != "" {
+	if table.IsSortedKey(f.url) {
 		return f.positions + f.Rows/idsForAPosition
 	}
 	return f.positions
