@@ -98,6 +98,19 @@ def test_an_engine_reads_sorted_files_without_their_deleted_rows(site: Any, hole
         assert sorted((r["n"], r["lane"], r["v"]) for r in engine.read(holed.name, where).to_pylist()) == want
 
 
+def test_no_engine_takes_an_unsorted_file_for_a_sorted_one(site: Any, holed: Sorted) -> None:
+    name, node, cluster = next(names), site.node(0), site.token_only()
+    node.create(name, writers.COLUMNS)
+    node.call("PATCH", f"/v1/tables/{name}", '{"sort_by": ["lane", "v"]}')
+    writers.append(node, name, holed.rows)
+    want = sorted((lane, v) for _, lane, v in holed.rows)[:50]
+    query, clickhouse = "SELECT lane, v FROM {} ORDER BY lane NULLS FIRST, v NULLS FIRST LIMIT 50", engines.ClickHouse(cluster, node.url)
+    assert [(r["lane"], r["v"]) for r in clickhouse.select(query.format(f"{clickhouse.database}.`default.{name}`")).to_pylist()] == want
+    assert engines.DuckDB(cluster, node.url).db.execute(query.format(f"turntable.default.{name}")).fetchall() == want
+    spark = engines.Spark(cluster, node.url)
+    assert list(map(tuple, spark.spark.sql(query.format(f"{spark.catalog}.default.{name}")).collect())) == want
+
+
 def test_only_engines_see_the_order(holed: Sorted) -> None:
     stored = holed.stored("lane", "v", "n")
     assert stored == sorted(stored)
