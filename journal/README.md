@@ -492,6 +492,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A slow disk under the catalog](r5-slow-catalog.md)
 - [Two tests that seemed to fail by chance](r5-slow-readers-and-the-spare-decoder.md)
 - [A slow store is waited for](r5-slow-store.md)
+- [Sorted files: a copy for engines, and the order of landing for us](r5-sorted-files.md)
 - [Spark's streaming sink appends once](r5-spark-sink.md)
 - [A holder that is short of CPU](r5-starved-holders.md)
 - [Very starved nodes get back into the view](r5-starved-nodes-outside.md)

@@ -70,4 +70,13 @@ These are the likely causes, none of them isolated:
 - A load of a busy table writes a snapshot, and the hand-sorted table is static. That would explain the 0.1 to 0.3 s that most short queries lose.
 - ClickHouse reads about as many bytes for one parcel as the whole table has, sorted or not.
 
-P99
+### The append's wait
+
+Two clusters ran side by side on the same overloaded machine, three times for 60 s. Each had three nodes, `--store-profile s3` and 1,500 writes/s to one table. Every promise held.
+
+| `sort_by` | p50 in ms | p99 in ms | nodes' CPU for a write, in ms |
+| --- | --- | --- | --- |
+| off | 68.4, 119.4, 62.7 | 496.1, 1083.4, 105.5 | 0.459, 0.379, 0.453 |
+| on | 69.4, 128.7, 62.4 | 502.8, 1406.0, 98.4 | 0.527, 0.432, 0.507 |
+
+The overload decides these waits, so **they do not show that the p99 stays within 5%.**
