@@ -9,6 +9,8 @@ import (
 	"github.com/turntable-db/turntable/internal/cli"
 )
 
+// sortCommand sets an order, with which DuckDB reads one depot's rows six times as fast. A table has none by default, since the
+// copies double its stored bytes. Set one if engines mostly filter a large table by the same columns (journal/r5-sorted-files.md).
 func sortCommand() *cobra.Command {
 	var terms []string
 	cmd := &cobra.Command{
