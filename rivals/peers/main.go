@@ -42,12 +42,13 @@ var systems = map[string]func(context.Context, *servers) (system, error){
 		return startKafka(ctx, s, "log.flush.interval.messages=1", "num.io.threads=32", "num.replica.fetchers=8")
 	},
 	"postgres":        startPostgres,
-	"turntable":       func(ctx context.Context, s *servers) (system, error) { return startTurntable(ctx, s, false) },
-	"turntable-kafka": func(ctx context.Context, s *servers) (system, error) { return startTurntable(ctx, s, true) },
+	"turntable":       byClient.startTurntable,
+	"turntable-named": byNumbers.startTurntable,
+	"turntable-kafka": byKafka.startTurntable,
 }
 
 var (
-	names       = pflag.StringSlice("systems", []string{"kafka", "kafka-fsync", "postgres", "turntable", "turntable-kafka"}, "what to run, in order")
+	names       = pflag.StringSlice("systems", []string{"kafka", "kafka-fsync", "postgres", "turntable", "turntable-named", "turntable-kafka"}, "what to run, in order")
 	rates       = pflag.IntSlice("rates", []int{3000, 20_000, 200_000}, "writes a second to offer; one that is out of reach shows the highest rate")
 	window      = pflag.Duration("window", 8*time.Second, "how long each rate is measured")
 	warmRate    = pflag.Int("warm-rate", 12_000, "writes a second in the warm-up")

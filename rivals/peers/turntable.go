@@ -18,20 +18,29 @@ import (
 	"github.com/turntable-db/turntable/internal/local/up"
 )
 
+// A door is a way to send writes to Turntable.
+type door int
+
+const (
+	byClient  door = iota // the Go client, which makes up each write's key
+	byNumbers             // the same with the writer's own numbers, which cost one more request each
+	byKafka
+)
+
 // turntable is three nodes, three catalog members, three pack stores and a main store, with default settings.
 type turntable struct {
 	up.Info
-	byKafka bool // writes go to the Kafka port, and not by HTTP
+	door    door
 	readers [copies]*client.Client
 	seen    atomic.Uint64 // a version of probedTable that has been read
 }
 
-func startTurntable(ctx context.Context, s *servers, byKafka bool) (system, error) {
+func (d door) startTurntable(ctx context.Context, s *servers) (system, error) {
 	command, err := filepath.Abs(*binary)
 	if err != nil {
 		return nil, err
 	}
-	t, dir := &turntable{byKafka: byKafka}, filepath.Join(s.dir, "cluster")
+	t, dir := &turntable{door: d}, filepath.Join(s.dir, "cluster")
 	if err := s.start(command, "up", "--dir", dir, "--base-port", "0", "--nodes", "3", "--catalog-members", "3", "--pack-stores", "3"); err != nil {
 		return nil, err
 	}
@@ -60,13 +69,17 @@ func (t *turntable) dial(ctx context.Context, node int) (*client.Client, error) 
 }
 
 func (t *turntable) connect(ctx context.Context, writer, table int) (sender, error) {
-	if t.byKafka {
+	if t.door == byKafka {
 		return producer(ctx, writer, table, kgo.SeedBrokers(t.Role(up.RoleNode)[writer%copies].Kafka),
 			kgo.SASL(plain.Auth{User: "any", Pass: t.Token}.AsMechanism()))
 	}
 	c, err := t.dial(ctx, writer%copies)
 	return func(ctx context.Context, w *write) error {
-		_, err := c.Write(ctx, tableName(table), client.Write{Body: w.ndjson(), Producer: fmt.Sprint("writer-", writer), Sequence: uint64(w.sequence)})
+		out := client.Write{Body: w.ndjson()}
+		if t.door == byNumbers {
+			out.Producer, out.Sequence = fmt.Sprint("writer-", writer), uint64(w.sequence)
+		}
+		_, err := c.Write(ctx, tableName(table), out)
 		return err
 	}, err
 }
