@@ -172,7 +172,7 @@ type handler struct {
 	lists                 *limit.Limit // see list.go
 	bundles               *limit.Limit // see writes.go
 	underWay              *limit.Limit // see underway.go
-	tails, heads          limit.Fresh[string, table.Snapshot]
+	tails                 limit.Fresh[string, table.Snapshot]
 	hasRejects            limit.Fresh[table.ID, bool] // see repeats.go
 	counts                limit.Fresh[tableVersion, versionCounts]
 	followers             *follow.Hub

@@ -6,7 +6,6 @@ import (
 
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
-	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -46,7 +45,7 @@ func (h *handler) lastSequence(w http.ResponseWriter, r *http.Request) error {
 
 // describeWrites tells a writer what a row may have, and nothing of the rows that are there.
 func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
-	snap, err := h.readHead(r.Context(), r.PathValue("table"))
+	snap, err := readTable(r.Context(), h.Catalog, r.PathValue("table"), noTail)
 	if err != nil {
 		return err
 	}
@@ -62,16 +61,6 @@ func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
 		Landed   *bool    `json:"landed,omitempty"`
 	}{shapeOf(&snap.Root), snap.Head.Version, snap.Root.Inferred(), landed})
 	return nil
-}
-
-// readHead lets those who ask together share one read of a table, which begins after they all have come. The clients ask before
-// each write that their caller has named, and a read for each would saturate the catalog (journal/r5-peers.md).
-func (h *handler) readHead(ctx context.Context, name string) (table.Snapshot, error) {
-	// If the read counted against one token, all would wait behind that one's other calls.
-	shared := limit.WithRequest(context.WithoutCancel(ctx), limit.Client{Table: name}, nil)
-	ctx, cancel := context.WithTimeout(ctx, catalogWait)
-	defer cancel()
-	return h.heads.Get(ctx, name, func() (table.Snapshot, error) { return readTable(shared, h.Catalog, name, noTail) })
 }
 
 // landed reports whether a write with the name in the request's headers has landed, with any body. It is nil if they have none.
