@@ -414,6 +414,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A million tokens](r5-a-million-tokens.md)
 - [Slack for a silent zone that has the catalog's leader](r5-a-silent-zone-with-the-leader.md)
 - [The fixes for wrong answers were tried as a user could break them](r5-attack-on-right-answers.md)
+- [Committing etcd's backend more often gains nothing](r5-backend-commits.md)
 - [Calls left the catalog's leader during a survey](r5-calls-strayed-during-surveys.md)
 - [What the catalog pays for](r5-catalog-load.md)
 - [Clients race questions, and not writes, to leave a silent zone](r5-clients-and-a-silent-zone.md)
@@ -469,6 +470,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The peak day as a load](r5-peak-day-load.md)
 - [The peak day on separate machines](r5-peak-day-on-machines.md)
 - [The catalog lists its nodes' addresses for the main store](r5-peers-addresses-for-the-main-store.md)
+- [Beside Kafka and replicated Postgres](r5-peers.md)
 - [A placeholder in the lane for each delete](r5-placeholders.md)
 - [Planted bugs without patches](r5-planted-bugs.md)
 - [Publishing: snapshots that outlast garbage collection and the nodes](r5-publishing.md)
