@@ -8,10 +8,10 @@ Someone with many small writers would weigh us against Kafka or Postgres. `make 
 ## Method
 
 - **One machine** with 32 cores and one virtual disk (ext4) ran nothing else. Each system's processes shared 12 cores, and the generator had 16 others. No latency was added.
-- **The load** is that of `turntable bench`: random arrivals of about 20 new rows, to 100 tables of which four have 44%. A wait counts from when the write was due.
+- **The load** is that of `turntable bench`: random arrivals of about 20 new rows, to 100 tables of which four have 46%. A wait counts from when the write was due.
   There are 900 writers. Each is a client of its own with one write in flight, and nothing is compressed on the way.
 - **A run** starts the system afresh, and warms it for 15 s at 12,000 writes/s. It then measures 8 s each at 3,000, at 20,000, and at more than any system can take.
-- **Every row is read back** and compared. It must be there once, in its table, as it was sent. No system failed that, or gave a writer an error.
+- **Every row is read back** and compared. It must be there once, in its table, as it was sent. No system failed that, and no write failed.
 - **Until a row can be read** is from when its write was due until another client has it, for about 200 writes of one table. So its p99 rests on two or three.
   Postgres's primary finds the row by the write's key. Turntable looks for its parcel among the rows since the last probe. Kafka has no query, so a waiting consumer gets it.
 
@@ -50,7 +50,7 @@ We feared that 900 connections without a pooler would be unfair to Postgres. Wit
 
 - **The wait.** At 3,000 writes/s our p99 is about nine times Postgres's, and four or five times plain Kafka's. At 20,000 it is about five and nine times. We sync a pack and then a swap, where Postgres has one log.
 - **The time until a row can be read,** by about seven times at the median.
-- **CPU at a light load.** We take 3.6 times Postgres's and 2.4 times Kafka's, since on a quick disk [nearly every write gets a pack of its own](r5-one-wait-measured.md#the-misses). At 20,000 we still take 7% and 18% more.
+- **CPU at a light load.** We take 3.6 times Postgres's and 2.4 times Kafka's, since on a quick disk [we make many small packs](r5-one-wait-measured.md#the-misses). At 20,000 we still take 7% and 18% more.
 - **The highest rate** is half of plain Kafka's, at twice the CPU a write.
 
 We take a third more writes than Postgres. Kafka with fsync waits about four times as long at p99 as we do, and takes a fifth as many writes.
