@@ -80,3 +80,7 @@ Two clusters ran side by side on the same overloaded machine, three times for 60
 | on | 69.4, 128.7, 62.4 | 502.8, 1406.0, 98.4 | 0.527, 0.432, 0.507 |
 
 The overload decides these waits, so **they do not show that the p99 stays within 5%.**
+
+### Memory
+
+An otherwise idle node with `--memory 1GiB` sorted a file of 134 MiB, once. Its peak size went from 307 MiB, after the loading, to 348 MiB. The copy had 134 MiB too.
