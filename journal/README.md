@@ -455,6 +455,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Leaving format 3](r5-leaving-format-3.md)
 - [`load` finds a file's layout, and asks about its values](r5-load-asks.md)
 - [One library reads foreign Parquet](r5-load-parquet-library.md)
+- [Lookups, keyed tables and publishing, three runs each](r5-lookups-measured.md)
 - [Many tables: listed, idle, quiet and cold](r5-many-tables.md)
 - [Many writes in a request](r5-many-writes-in-a-request.md)
 - [Marks while a follower catches up](r5-marks-while-catching-up.md)
