@@ -55,6 +55,18 @@ which took 12 s with syncs of 600 ms, and 17 s with 900. The wrong guess was tha
 So a node now times a write before each compaction, and puts that off if the write takes 250 ms. Before, the case had 0, 1,022 and 2,558 writes over 15 s, at a load average of 150 to 230.
 After, four runs had none, and the longest wait was 9.8 s. But the load average had fallen to about 30 by their ends, so that comparison is weak.
 
+## The first compaction was never put off
+
+The case later failed in CI with 438 writes never acknowledged. A compaction can be put off for two minutes since the last, but a node that had made none counted from the year 1.
+So its first was forced, and in the case that often fell just after the disk had turned slow. The two minutes now count from when the node got the job.
+
+| | runs | with waits over 15 s | with writes never acknowledged |
+| --- | --- | --- | --- |
+| before | 8 | 5 | 1 |
+| after | 12 | 0; the longest wait was 8.3 s | 0 |
+
+Both sets ran side by side among themselves, at a load average of about 40.
+
 ## Still open
 
 Any other stall of 3 s on so slow a disk still puts nodes in doubt, and writes then wait over 15 s. The case keeps that limit, and only that failure of it is excused.

@@ -63,8 +63,8 @@ func (n *Node) tendCatalog() {
 // compactCatalog compacts etcd's history, when that is this node's job. A failure is only a delay.
 func (n *Node) compactCatalog() {
 	var (
-		revision  int64 // up to which the next compaction goes
-		compacted time.Time
+		revision  int64        // up to which the next compaction goes
+		compacted = time.Now() // or when this became its job
 	)
 	for n.config.CompactCatalog {
 		select {
@@ -74,6 +74,7 @@ func (n *Node) compactCatalog() {
 		}
 		switch must := n.mustCompact(compacted); {
 		case !n.ownsClusterJobs():
+			compacted = time.Now()
 		case revision == 0, !must && !n.catalog.WorthCompacting():
 			revision = n.catalog.Revision()
 		case must || n.catalogIsQuick():
