@@ -5,7 +5,7 @@
 [The first runs](r5-peak-day-faults.md) lasted 90 s. Do twelve nodes of eight cores carry the peak day for an hour, through a rolling restart, a lost node, a silent zone and the burst,
 with every write right? One machine of 32 cores makes only a third of that load, and has no disk for an hour of it.
 
-**They do not.** Both attempts at the hour fell behind for good within five minutes, before any fault.
+**They do not.** Both attempts at the hour fell behind for good within five minutes, before any fault. **No hour was completed at any load.** A third of the writes ran for 20 minutes with all four events, and its check failed.
 
 ## Method
 
@@ -59,7 +59,54 @@ With four uploaders each makes a pack every 16 ms, of 0.5 to 1 MB. So 150 ms at 
 
 That quarter was an accident: six generators were not ready for their start time. It ran for 275 s with 125 lookups a second, unchecked. Most of its spans of 5 s had a p50 near 100 ms and a p99 of 140 to 250.
 
+## A third of the writes
+
+Both runs had `--scale 0.33 --followers 1000 --probes lookup=500`.
+
+**The fifth was meant for an hour, and our own script spoilt it.** In the rolling restart after 20 minutes, each new process found the old one's debug port still in use, so none came back. We started all twelve 105 s after the last had stopped.
+One store's machine was then lost with its objects, for a reason that we don't know. The cluster had not caught up when we stopped it two minutes later, and nothing was checked.
+
+Its first 20 minutes had no fault, and **drifted:**
+
+| in each quarter of that time | first | second | third | fourth |
+| --- | --- | --- | --- | --- |
+| one shard's p50 / p99, in the median span of 5 s, ms | 104 / 174 | 113 / 206 | 140 / 281 | 164 / 358 |
+| a swap, ms | 12 | 15 | 20 | 30 |
+| cores that the catalog's busiest member lost to its host | 0.3 | 1.0 | 0.9 | 1.4 |
+| `turntable_catalog_room_used_ratio` at its end | 0.5 | 0.5 | 0.9 | 1.4 |
+
+We can't tell the host's part in that from the catalog's. Above a ratio of 1 a cluster refuses new tables, columns and tokens. The third and fourth runs passed it too.
+
+**The sixth lasted 20 minutes,** on 39 stores. It had a restart of a node every 20 s, a loss of power on the hot table's holder, 30 s of silence from the zone with the catalog's busiest member, and 17 s after that the burst.
+
+| | target | at a third, in one run | |
+| --- | --- | --- | --- |
+| load | 100,000 writes a second for an hour | 33,000 for 20 minutes. None was given up, and 37,424 refused ones were not retried. | missed |
+| depots | a million, each with a token, and a third reconnecting | a million names, with one token | not run |
+| tables | 10,000 | 10,000 | met |
+| any two zones carry the load | | Two zones took 20,000 to 33,000 a second, while clients kept trying the third. | not shown |
+| p99 / p99.9 | 150 ms / 1 s | 2.1 s / 20 s, with p50 126 ms. Those count clients that chose a silent node and waited 10 s for it. Before any fault the median second's p99 was 177 ms. | missed |
+| burst | twice the load, and normal 15 s later | It took 65,884 of 66,001 a second. Waits fell at once, but for later slow seconds the benchmark counts 120 s. | missed |
+| rolling restart | 0.5 s | The longest wait of any write was 1.0 to 5.1 s, by the node. See below. | missed |
+| lost node | 1 s | 1.5 s | missed |
+| silent zone | 3 s | 6.0 s | missed |
+| lookups | 5,000 a second, p99 150 ms | 500 a second, with p50 84 ms. 1.1% failed, which includes those sent to victims. | missed |
+| followers | 1,000, under 1 s behind | 97 ms at the median, and 3.5 s at p99 | missed |
+| bill for a million writes | $0.05 | $0.13 without CPU, or $0.060 in the second run | missed |
+
+**Its check failed in two ways.**
+
+- **It reported a stall of 18 to 21 s for every restart,** which would break promise 4. We think that the times in our log of faults caused this: they came from the nodes' clocks, and the benchmark needs the generator's.
+  If a victim's first refusal seems to come before its fault, the victim counts as a healthy node that refused until 15 s after the fault's end. Each figure is just above that sum.
+  No write waited over 5.1 s in those minutes, and only 4 to 9 seconds of each 20 had any refusal. But the record was not saved, so it could not be judged again.
+- **A second store's machine was lost during the read-back.** By then the busiest 5,400 tables or more had been checked, and 210.4 million rows read, of about 210.7 million. **No write among those was lost, doubled or out of place.** The other tables are unchecked.
+
+## Next
+
+Find why swaps slow down as the catalog fills. Keep lookups off a hot table's owner and holder, and compact its files side by side. Give the two busiest tables different groups.
+For the next hour, use stores with more memory and a second copy, rehearse every fault under load, note each fault's start before it strikes, and save the record.
+
 ## The benchmark
 
 It still keeps each write's record in memory. But it now reads a history in pages, keeps only a count of the other shards' writes, and reads a followed table in stretches side by side.
-Before, each shard would have held 180 million names of one table, and read its 900 million rows in one request. `--flood-after` puts the burst late in a run.
+Before, each shard would have held 180 million names of one table, and read its 900 million rows in one request. The most that it has been seen to check is 42 million writes. `--flood-after` puts the burst late in a run.
