@@ -22,7 +22,7 @@ Someone with many small writers would weigh us against Kafka or Postgres. `make 
 | Postgres 15.18 | a primary and two standbys, a `COPY` of CSV, and a unique index with one entry for each write | the primary and one standby have synced it |
 | Turntable | `up --nodes 3 --catalog-members 3 --pack-stores 3` | two pack stores and two catalog members have synced it |
 
-Turntable ran in three ways: with the Go client as it comes, with that client and the writer's own producer and sequence ("named"), and with the producers that Kafka got.
+The command runs Turntable in three ways: with the Go client as it comes, with that client and the writer's own producer and sequence ("named"), and with the producers that Kafka got.
 
 ## Results
 
@@ -43,6 +43,9 @@ Each cell has three runs in their order, and the systems took turns. Turntable w
 | Kafka with fsync | fell behind | | | 5,600, 5,300, 5,600 | 0.95, 0.97, 0.93 |
 | Turntable, Kafka producers | 67, 26, 21 | 345, 176, 191 | 0.48, 0.48, 0.47 | 29,500, 29,700, 30,900 | 0.33, 0.33, 0.32 |
 | Turntable, named | fell behind | | | 4,100, 3,600, 3,300 | 1.77, 1.98, 2.15 |
+
+**The Go client as it comes was not measured under these conditions.** It had one run of 4 s on a busy machine, with the servers on all 32 cores, which can't be set beside the rows above.
+Its p50 and p99 were 11 and 26 at 3,000 writes/s, and 16 and 43 at 20,000.
 
 We feared that 900 connections without a pooler would be unfair to Postgres. With `--writers 200` it did about the same: a p99 of 2.9, 2.7 and 3.1 at 3,000, and at most 21,600, 22,400 and 21,100 writes/s.
 
