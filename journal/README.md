@@ -413,6 +413,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A catalog member gave up as it began to copy](r5-a-copying-member-gave-up.md)
 - [A million tokens](r5-a-million-tokens.md)
 - [Slack for a silent zone that has the catalog's leader](r5-a-silent-zone-with-the-leader.md)
+- [A slow uploader was found late on a starved machine](r5-a-slow-uploader-was-found-late.md)
 - [The fixes for wrong answers were tried as a user could break them](r5-attack-on-right-answers.md)
 - [Committing etcd's backend more often gains nothing](r5-backend-commits.md)
 - [Calls left the catalog's leader during a survey](r5-calls-strayed-during-surveys.md)
