@@ -7,3 +7,5 @@ No limit, load or verdict of a test has changed. The benchmark's check, which th
 
 The fake cluster now obeys `limit` for a history. `TestRecoveryIsTheLastSecondThatWasNotNormal` has one more case.
 `TestReadsBeyondTheBoundAreRefusedAndWritesAreNot` shares its body with a new test.
+
+Checked by someone who did not write the change: as strict. A wrong sum at a mark is reported by the stretch that ends there.
