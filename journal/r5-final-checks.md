@@ -1,9 +1,10 @@
 # The round's last checks
 
 Someone who wrote no product code ran the long checks that CI does not, played histories with new seeds, and tried the last fixes against [the list of promises](../test/independent/promises.md).
-No acknowledged write or committed offset was lost or doubled, and no part crashed. **One of the last fixes brought in a wrong answer,** which is fixed. **One independent scenario failed,** and its cause is open.
+Apart from a known bug of keyed tables, which is now fixed, no acknowledged write or committed offset was lost or doubled, and no part crashed. **One of the last fixes brought in a wrong answer,** which is fixed. **One independent scenario failed,** and its cause is open.
 
-The runs shared a machine of 32 cores whose load average was mostly 45 to 175, and once 390. So their waits say little. None missed the promised 5 s or 15 s.
+The runs shared a machine of 32 cores whose load average was mostly 45 to 175, and once 390. So their waits say little.
+**One run missed a deadline.** In `lost-catalogs` 20121, at a load average of 52 at most, kafka-python waited up to 24.5 s after a restore, while no other writer waited over 3.5 s. The judge counts that as the known `kafka-python-sleeps-on-after-an-outage`.
 
 ## What was found
 
@@ -44,7 +45,8 @@ Each was played once, and a seed does not fix the timing. Some met the known con
 | `309ca8cc`, with the fixes of keyed tables and consumers | that errand, 20321; keyed 20204 and 20205 (replays, more groups), with [a judge that follows the fix](changed-tests/a-placeholder-without-a-row-is-a-reject.md) | All held. |
 | `1e6a3764` | `errands` 20307; `errands-of-damaged-packs` 20308; `repeats` 20105 (moments) | All held. |
 | the branch of `sort_by`, with the tables sorted and small files | `shared-turns` 20401; `lost-catalogs` 20402; `disks` 20403; `errands` 20404; `errands-of-engines` 20405 | All held. |
-LATER
+| `27891329` | keyed 20211 (rollbacks), 20212 (lost catalogs, erasure) and 20213 (replays, more groups, default epochs); `rollbacks` 20111; `lost-catalogs` 20112; `replays` 20113 (more groups) and 20114 (upgrade); the errands of groups 20312, of gateways 20313 and of keyed updates 20322 | All held. |
+| `3740c6c8`, with all features | keyed 20221 (replays, more groups), 20222 (lost catalogs, erasure) and 20223 (rollbacks); `lost-catalogs` 20121; `replays` 20122 (more groups); `shared-turns` 20123; `rollbacks` 20124; `errands-of-keyed-updates` 20323 | All held, but for kafka-python's wait. |
 
 `errands-of-groups` and `errands-of-keyed-updates` are new, and CI does not play them. The first has former members that go on committing, another table's token, a rising number of groups, `as_of`, and Python's `follow`.
 
