@@ -1,7 +1,7 @@
 # The round's last checks
 
 Someone who wrote no product code ran the long checks that CI does not, played histories with new seeds, and tried the last fixes against [the list of promises](../test/independent/promises.md).
-Apart from a known bug of keyed tables, which is now fixed, no acknowledged write or committed offset was lost or doubled, and no part crashed. **One of the last fixes brought in a wrong answer,** which is fixed. **One independent scenario failed,** and its cause is open.
+Apart from a known bug of keyed tables, which is now fixed, no acknowledged write or committed offset was lost or doubled, and no part crashed. **One of the last fixes brought in a wrong answer,** which is fixed. **One independent scenario and one history failed,** and their causes are open.
 
 The runs shared a machine of 32 cores whose load average was mostly 45 to 175, and once 390. So their waits say little.
 **One run missed a deadline.** In `lost-catalogs` 20121, at a load average of 52 at most, kafka-python waited up to 24.5 s after a restore, while no other writer waited over 3.5 s. The judge counts that as the known `kafka-python-sleeps-on-after-an-outage`.
@@ -14,6 +14,9 @@ We saw that by reading the change, and then showed it without any fault. Keyed t
 **`uploader-stranded` failed,** at a load average of 60 to 90. The uploader was cut off from the catalog for 2.5 s. It joined again 8 s after its eviction, wrote 9.3 s after the cut's end, and took no role in the next 23 s. The check demands that the member with the fewest turns uploads.
 We infer that the node took the cut for hung commits, since that is the rule which gives a first eviction 8 s of probation, and then no role for a minute. `52f489f5` has the same rule. No log or metric shows that state.
 The record broke none of the five promises, but the scenario's last three faults and its last reads were not played. It was neither changed nor run again.
+
+**`replays` 20131 failed on `a510aa56`, and its cause is open.** The judge reported seven of librdkafka's records as acknowledged and lost. The three that it printed are there once, in version 378 of a table that gets renamed.
+They were answered after 21 s with the offsets 0 to 2, which the judge takes to mean version 480. So either the offsets or the judge's reading of them is wrong. The history was not run again.
 
 **With `sort_by`, a restore gives up the rows of a lost data file although its sorted copy has them all.** It names the loss, as it would without the copy.
 
