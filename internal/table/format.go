@@ -26,6 +26,8 @@ const (
 	FormatGuarded
 	// FormatHistories gives each History an id, which packs, markers, the version log and peers' messages carry. It also has the settings log.
 	FormatHistories
+	// FormatChecked adds the records and checks by which more kinds of damage, loss and conflict are noticed.
+	FormatChecked
 )
 
 // FormatLanes begins packs with an index of their convoys, and gives each record a Cursor.
@@ -47,7 +49,7 @@ const FormatMoreGroups = FormatHistories
 const OldestFormat = FormatGuarded
 
 // NewestFormat returns the highest that this build can run at.
-func NewestFormat() Format { return FormatHistories + rehearsedFormats }
+func NewestFormat() Format { return FormatChecked + rehearsedFormats }
 
 // Allows reports whether a cluster at format f may use what came with feature.
 func (f Format) Allows(feature Format) bool { return f >= feature }
