@@ -90,7 +90,7 @@ func restoreCommand() *cobra.Command {
 				}
 			}
 			strays := at.packs.WithStrays(at.store)
-			options.FindStrays, options.CopyStrays = strays.Find, strays.CopyAll
+			options.FindStrays, options.CopyStrays, options.Remains = strays.Find, strays.CopyAll, strays.Remains
 			report, err := backup.Restore(cmd.Context(), at.catalog, strays, saved, options)
 			if err != nil {
 				return err

@@ -1,6 +1,10 @@
 package store
 
-import "context"
+import (
+	"bytes"
+	"context"
+	"fmt"
+)
 
 type checkKey struct{}
 
@@ -15,6 +19,21 @@ func WithCheck(ctx context.Context, check func(body []byte) error) context.Conte
 func Check(ctx context.Context, body []byte) error {
 	if check, ok := ctx.Value(checkKey{}).(func([]byte) error); ok {
 		return check(body)
+	}
+	return nil
+}
+
+// PutChecked stores an object and reads it back. It is for a copy whose original is going to go.
+func PutChecked(ctx context.Context, s Store, key string, body []byte) error {
+	if err := s.Put(ctx, key, body); err != nil {
+		return err
+	}
+	stored, err := s.Get(ctx, key, 0, -1)
+	if err == nil && !bytes.Equal(stored, body) {
+		err = ErrDamaged
+	}
+	if err != nil { // It is not wrapped, so that no one takes the original for damaged.
+		return fmt.Errorf("the store does not give back %s as it has taken it: %s", key, err.Error())
 	}
 	return nil
 }

@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"hash/crc32"
 	"io"
 
 	"golang.org/x/sync/errgroup"
@@ -18,12 +21,12 @@ const (
 
 // setAside copies what the restore leaves out to where it stays until erasure needs it gone, and returns that folder, if any.
 // The objects of a table that is left out as a whole need no copy, since garbage collection leaves them alone.
-func (r *roller) setAside(ctx context.Context, all []restored, packs []pack) (string, error) {
+func (r *roller) setAside(ctx context.Context, all []restored, packs []pack, o Options) (string, error) {
 	keys, err := r.worthKeeping(ctx, packs)
 	if err != nil {
 		return "", err
 	}
-	sizes, left, kept := map[string]int64{}, places{}, places{}
+	sizes, left, kept := map[string]int64{}, table.Files{}, table.Files{}
 	for _, key := range keys {
 		sizes[key] = -1
 	}
@@ -31,16 +34,16 @@ func (r *roller) setAside(ctx context.Context, all []restored, packs []pack) (st
 		t := result.table
 		if t == nil || len(t.losses) > 0 {
 			for _, saved := range result.saved {
-				left.add(saved.Tail)
+				left.Add(saved.Tail)
 			}
 		}
 		if t == nil || len(t.losses) == 0 {
 			continue
 		}
-		kept.add(t.Tail)
-		logged := places{} // These packs may be all that is left of a lost data file.
+		kept.Add(t.Tail)
+		logged := table.Files{} // These packs may be all that is left of a lost data file.
 		for _, run := range t.log.runs {
-			logged.add(run.records)
+			logged.Add(run.records)
 		}
 		for key := range logged {
 			sizes[key] = -1
@@ -63,12 +66,12 @@ func (r *roller) setAside(ctx context.Context, all []restored, packs []pack) (st
 			sizes[key] = -1
 		}
 	}
-	for o, err := range r.store.List(ctx, table.SalvagePrefix, "") { // They may be all that is left of those packs.
+	for salvaged, err := range r.store.List(ctx, table.SalvagePrefix, "") { // They may be all that is left of those packs.
 		if err != nil {
 			return "", err
 		}
-		if f, ours := table.ParseSalvageKey(o.Key); ours && sizes[f.Object] != 0 {
-			sizes[o.Key] = o.Size
+		if f, ours := table.ParseSalvageKey(salvaged.Key); ours && sizes[f.Object] != 0 {
+			sizes[salvaged.Key] = salvaged.Size
 		}
 	}
 
@@ -81,37 +84,74 @@ func (r *roller) setAside(ctx context.Context, all []restored, packs []pack) (st
 	if present := r.sources.present; present != nil {
 		group.Go(func() error { return r.store.Put(ctx, folder+"catalog.backup", present.Marshal()) })
 	}
+	writes := knownWrites(all)
 	for key, size := range sizes {
 		group.Go(func() error {
-			if err := copyObject(ctx, r.store, key, folder+key, size); !archive.IsDamage(err) {
-				return err
+			if !table.IsPack(key) || o.Remains == nil {
+				return copyObject(ctx, r.store, key, folder+key, size)
 			}
-			return nil // There is nothing left to save.
+			bodies, err := o.Remains(ctx, key, writes[key])
+			for i, suffix := 0, ""; i < len(bodies) && err == nil; i, suffix = i+1, fmt.Sprint(".copy-", i+2) {
+				err = store.PutChecked(ctx, r.store, folder+key+suffix, bodies[i])
+			}
+			return err
 		})
 	}
 	return folder, group.Wait()
 }
 
-// copyObject takes a negative size for an object that is known to fit in memory.
+// knownWrites returns all writes whose checksums the restore has found, in any source.
+func knownWrites(all []restored) table.Files {
+	writes := table.Files{}
+	for _, result := range all {
+		for _, saved := range result.saved {
+			writes.Add(saved.Tail)
+		}
+		if t := result.table; t != nil {
+			writes.Add(t.Tail)
+			for _, run := range t.log.runs {
+				writes.Add(run.records)
+			}
+		}
+	}
+	return writes
+}
+
+// copyObject copies an object and checks the copy, unless there is nothing left to save. It takes a negative size for one that is known to fit in memory.
 func copyObject(ctx context.Context, s store.Store, from, to string, size int64) error {
 	if size <= copyBytes {
 		body, err := s.Get(ctx, from, 0, -1)
-		if err != nil {
-			return err
+		if err == nil {
+			err = store.PutChecked(ctx, s, to, body)
 		}
-		return s.Put(ctx, to, body)
+		return unlessDamage(err)
 	}
+	original, copied := crc32.NewIEEE(), crc32.NewIEEE()
 	r, w := io.Pipe()
 	defer func() { _ = r.Close() }()
-	go func() {
-		var err error
-		for at := int64(0); at < size && err == nil; at += copyBytes {
-			var part []byte
-			if part, err = s.Get(ctx, from, at, min(copyBytes, size-at)); err == nil {
-				_, err = w.Write(part)
-			}
+	go func() { w.CloseWithError(download(ctx, s, from, size, io.MultiWriter(original, w))) }()
+	if err := s.Upload(ctx, to, r); err != nil {
+		return unlessDamage(err)
+	}
+	if err := download(ctx, s, to, size, copied); err != nil || copied.Sum32() != original.Sum32() {
+		return fmt.Errorf("checking %s: %w", to, cmp.Or(err, store.ErrDamaged))
+	}
+	return nil
+}
+
+func download(ctx context.Context, s store.Store, key string, size int64, w io.Writer) (err error) {
+	for at := int64(0); at < size && err == nil; at += copyBytes {
+		var part []byte
+		if part, err = s.Get(ctx, key, at, min(copyBytes, size-at)); err == nil {
+			_, err = w.Write(part)
 		}
-		w.CloseWithError(err)
-	}()
-	return s.Upload(ctx, to, r)
+	}
+	return err
+}
+
+func unlessDamage(err error) error {
+	if archive.IsDamage(err) {
+		return nil
+	}
+	return err
 }

@@ -95,7 +95,7 @@ func (r *roller) lostPacks(ctx context.Context, all []restored) ([]pack, error) 
 	if r.placed, landed, err = r.landedRows(ctx, all, packs[0].Epoch); err != nil {
 		return nil, err
 	}
-	packs = slices.DeleteFunc(packs, func(p pack) bool { return p.isFilledBy(r.placed.in(p.key)) })
+	packs = slices.DeleteFunc(packs, func(p pack) bool { return p.isFilledBy(inOrder(r.placed[p.key])) })
 	seen := copies{}
 	for key, files := range r.placed {
 		here := copies{}
@@ -252,7 +252,7 @@ func (r *roller) readRests(ctx context.Context, packs []pack) ([]rest, error) {
 			if err != nil && !archive.IsDamage(err) {
 				return err
 			}
-			known := append([]table.File{{Length: table.IndexLength(body)}}, r.placed.in(p.key)...)
+			known := append([]table.File{{Length: table.IndexLength(body)}}, inOrder(r.placed[p.key])...)
 			files, ok := rows.SplitPack(without(body[:min(p.rowBytes, int64(len(body)))], known))
 			rests[i].damaged = err != nil || !ok
 			for _, f := range files {
@@ -321,8 +321,8 @@ func (a archivedRows) add(epoch table.Epoch, w *table.Write, placed bool) {
 
 // landedRows returns where the restored writes are, as far as tails and the log tell, and counts
 // the rows of the other archived versions that may have come from packs of an epoch or a later one.
-func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epoch) (places, archivedRows, error) {
-	placed, taken := places{}, map[table.ID]uint64{}
+func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epoch) (table.Files, archivedRows, error) {
+	placed, taken := table.Files{}, map[table.ID]uint64{}
 	landed := archivedRows{countsByEpoch{}, map[int64]bool{}, map[uint64]bool{}}
 	if r.sources.settled || r.sources.newest().Packs != nil { // The packs of its versions are not among the later ones.
 		for _, t := range r.sources.newest().Tables {
@@ -334,13 +334,13 @@ func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epo
 		if t == nil {
 			continue
 		}
-		placed.add(t.Tail)
+		placed.Add(t.Tail)
 		for record, err := range r.archivedSince(ctx, t, first, taken[t.id]) {
 			if err != nil {
 				return nil, landed, err
 			}
 			logged := t.log.find(record.Head()) // Only that copy says where its writes were.
-			placed.add(logged)
+			placed.Add(logged)
 			for _, w := range record.Writes {
 				if w.Name.Kind != table.ByPart {
 					landed.add(record.Epoch, &w, logged != nil)
@@ -367,19 +367,6 @@ func (r *roller) archivedSince(ctx context.Context, t *rolled, first table.Epoch
 	}
 }
 
-// places holds the files of writes, by their objects.
-type places map[string][]table.File
-
-func (p places) add(tail []table.Record) {
-	for i := range tail {
-		for _, w := range tail[i].Writes {
-			if w.File.Length > 0 {
-				p[w.File.Object] = append(p[w.File.Object], w.File)
-			}
-		}
-	}
-}
-
-func (p places) in(key string) []table.File {
-	return slices.SortedFunc(slices.Values(p[key]), func(a, b table.File) int { return int(a.Offset - b.Offset) })
+func inOrder(files []table.File) []table.File {
+	return slices.SortedFunc(slices.Values(files), func(a, b table.File) int { return int(a.Offset - b.Offset) })
 }

@@ -13,8 +13,8 @@ func (r *roller) findLostParts(ctx context.Context, t *rolled) error {
 	if r.sources.settled && !r.sources.wentOn() {
 		return nil
 	}
-	placed, stored := places{}, countsByEpoch{}
-	placed.add(t.Tail)
+	placed, stored := table.Files{}, countsByEpoch{}
+	placed.Add(t.Tail)
 	var suspect []table.Epoch
 	for key := range t.objects {
 		named, ours := table.EpochOf(key)

@@ -56,7 +56,9 @@ type Options struct {
 	// Traces, if set, follows PackStores too, and is given the same setting. See evidence.go.
 	Traces func(ctx context.Context, known string) (Traces, error)
 	// CopyStrays, if set, brings those packs to the pack stores. A restore that is refused does not call it.
-	CopyStrays func(ctx context.Context) error
+	CopyStrays func(ctx context.Context, needed table.Files) error
+	// Remains, if set, returns all that the stores have left of a pack with some writes, the best copy first. A plain read may give a damaged one.
+	Remains func(ctx context.Context, pack string, writes []table.File) ([][]byte, error)
 }
 
 // Restore fills the catalog from the store, from b unless that is nil, and from what the catalog holds now.
@@ -159,12 +161,12 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	}
 
 	if o.CopyStrays != nil {
-		if err := o.CopyStrays(ctx); err != nil {
+		if err := o.CopyStrays(ctx, knownWrites(all)); err != nil {
 			return nil, err
 		}
 	}
 	if len(losses) > 0 {
-		if report.SetAside, err = r.setAside(ctx, all, packs); err != nil {
+		if report.SetAside, err = r.setAside(ctx, all, packs, o); err != nil {
 			return nil, fmt.Errorf("setting aside what is left out: %w", err)
 		}
 	}

@@ -37,7 +37,7 @@ type roller struct {
 	created     map[table.ID][]store.Object // the notes of each table's creation
 	log         map[table.ID]logged
 	published   map[table.ID]publication // the last of each table
-	placed      places                   // where the restored writes are, once lostPacks has run
+	placed      table.Files              // where the restored writes are, once lostPacks has run
 	reading     *semaphore.Weighted      // of packBytesAtOnce
 
 	scanned scanned

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -148,7 +149,7 @@ func (s *Stores) Describe() (lines []string) {
 //
 // Every pack has a copy in one of the two stores that stay, unless one of those has lost packs. That holds
 // too for a pack that is written by a node which has not heard of the change. A store can come back old
-// without any node having seen it away, so the packs of the tables' tails are looked for as well.
+// without any node having seen it away, or damage a pack, so the packs of the tables' tails are read as well.
 func (s *Stores) Replace(ctx context.Context, old, next string, tables []table.Snapshot) error {
 	v := s.view.Load()
 	var urls []string
@@ -173,12 +174,24 @@ func (s *Stores) Replace(ctx context.Context, old, next string, tables []table.S
 		return fmt.Errorf("running nodes would take %s for %s, and stay with that one: give an empty store, at a new address. "+
 			"If the store has only moved, change --pack-stores and restart the nodes instead", next, old)
 	}
-	kept, err := packsIn(ctx, slices.Delete(slices.Clone(v.zones), i, i+1)...)
+	if err := s.relieve(ctx, v, i, tables); err != nil {
+		return err
+	}
+	l := slices.Clone(v.list)
+	l[i] = Member{Name: vetted[i].Name, URL: next, LackingSince: v.Revision, Replacement: true}
+	return s.swap(ctx, v, l)
+}
+
+// relieve makes sure that the i-th store has no needed write, and no part of the version log, that is not sound in another.
+func (s *Stores) relieve(ctx context.Context, v *view, i int, tables []table.Snapshot) error {
+	staying := []store.Store{v.zones[(i+1)%Zones], v.zones[(i+2)%Zones]}
+	kept, err := keysIn(ctx, moving, staying...)
 	if err != nil {
 		return err
 	}
-	isSalvaged := s.isSalvaged(ctx)
+	needed, isSalvaged := table.Files{}, s.isSalvaged(ctx)
 	for _, t := range tables {
+		needed.Add(t.Tail)
 		for _, r := range t.Tail {
 			for _, w := range r.Writes {
 				if key := w.File.Object; strings.HasPrefix(key, table.PackPrefix) && !kept[key] && !isSalvaged(w.File) {
@@ -187,9 +200,20 @@ func (s *Stores) Replace(ctx context.Context, old, next string, tables []table.S
 			}
 		}
 	}
-	l := slices.Clone(v.list)
-	l[i] = Member{Name: vetted[i].Name, URL: next, LackingSince: v.Revision, Replacement: true}
-	return s.swap(ctx, v, l)
+	var leaving []store.Store
+	if !v.zones[i].away.Load() {
+		leaving = append(leaving, v.zones[i])
+	}
+	return eachPack(ctx, maps.Keys(kept), func(ctx context.Context, key string) error {
+		if _, hasLog := table.LogOffset(key); !hasLog && needed[key] == nil && !table.HasTag(key) {
+			return nil
+		}
+		err := transfer{key: key, needed: needed[key], from: leaving, to: staying, copies: 1, isSalvaged: isSalvaged}.run(ctx)
+		if errors.Is(err, store.ErrNotFound) { // It was listed, so garbage collection has taken it.
+			return nil
+		}
+		return err
+	})
 }
 
 // Move follows Borrow, and takes a cluster's packs from the main store to the stores at urls or, without
@@ -234,7 +258,7 @@ func (s *Stores) Move(ctx context.Context, urls []string, c *catalog.Client) err
 		return err
 	}
 	if len(v.list) > 0 { // an earlier run was cut short at its last step, but nothing shows that it saw these packs
-		if err := s.copyPacks(ctx, main, s.Over(main), keys); err != nil {
+		if err := s.copyPacks(ctx, c, v, keys); err != nil {
 			return err
 		}
 		return main.Delete(ctx, slices.Collect(maps.Keys(keys)))
@@ -252,7 +276,7 @@ func (s *Stores) move(ctx context.Context, c *catalog.Client, from store.Store, 
 	if err != nil {
 		return err
 	}
-	if err := s.copyPacks(ctx, from, target.Over(s.config.Main), keys); err != nil {
+	if err := s.copyPacks(ctx, c, target.view.Load(), keys); err != nil {
 		return err
 	}
 	moved, err := c.MovePacks(ctx, v.Revision, setting, v.Epoch+staleEpochs+table.OpenEpochs)
@@ -266,23 +290,64 @@ func (s *Stores) move(ctx context.Context, c *catalog.Client, from store.Store, 
 	return from.Delete(ctx, slices.Collect(maps.Keys(keys)))
 }
 
-// copyPacks ends by checking the main store again, since one side of the copy is that store and the originals go next.
-func (s *Stores) copyPacks(ctx context.Context, from, to store.Store, keys map[string]bool) error {
-	group, copying := errgroup.WithContext(ctx)
-	group.SetLimit(copiesAtOnce)
-	for key := range keys {
-		group.Go(func() error {
-			body, err := from.Get(copying, key, 0, -1)
-			if err != nil {
-				return err
-			}
-			return to.Put(copying, key, body)
-		})
+// copyPacks gives the stores of a view, or else the main store, the packs that the other side has.
+// It ends by checking the main store again, since the originals go next.
+func (s *Stores) copyPacks(ctx context.Context, c *catalog.Client, to *view, keys map[string]bool) error {
+	needed, unreadable, err := neededIn(ctx, c)
+	if err != nil {
+		return err
 	}
-	if err := group.Wait(); err != nil {
+	main, isSalvaged := []store.Store{s.config.Main}, s.isSalvaged(ctx)
+	var zones []store.Store
+	for _, z := range s.view.Load().zones {
+		zones = append(zones, z)
+	}
+	err = eachPack(ctx, maps.Keys(keys), func(ctx context.Context, key string) error {
+		t := transfer{key: key, needed: needed[key], from: zones, to: main, copies: 1}
+		if len(to.zones) > 0 {
+			t = to.among(key, needed[key])
+			t.from = main
+		}
+		if unreadable != nil && len(t.readAll(ctx).bodies()) != 1 {
+			return fmt.Errorf("a copy of %s is damaged, and it is not known which of its writes are needed: %w", key, unreadable)
+		}
+		t.isSalvaged = isSalvaged
+		return t.run(ctx)
+	})
+	if err != nil {
 		return err
 	}
 	return rollback.CheckOwn(ctx, s.config.Catalog, s.config.Main)
+}
+
+// eachPack stops at the first error.
+func eachPack(ctx context.Context, keys iter.Seq[string], do func(ctx context.Context, key string) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(copiesAtOnce)
+	for key := range keys {
+		group.Go(func() error { return do(ctx, key) })
+	}
+	return group.Wait()
+}
+
+// neededIn returns the writes in the tails of a catalog's tables, and why it has had to leave out a table, if it has.
+func neededIn(ctx context.Context, c *catalog.Client) (needed table.Files, unreadable, err error) {
+	ids, err := c.TableIDs(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	needed = table.Files{}
+	for _, id := range ids {
+		switch t, err := c.ReadID(ctx, id, 0); {
+		case errors.Is(err, catalog.ErrUnreadable):
+			unreadable = err
+		case err == nil:
+			needed.Add(t.Tail)
+		case !errors.Is(err, table.ErrNotFound):
+			return nil, nil, err
+		}
+	}
+	return needed, unreadable, nil
 }
 
 // packsIn returns the packs that any of the stores has. They must all answer.

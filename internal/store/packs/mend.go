@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,6 +19,8 @@ import (
 
 // After a failure, mending waits twice as long each time, up to this. It reads every tail and lists every pack.
 const maxMendPause = time.Minute
+
+const scrubsAtOnce = 4
 
 // sampler notices a store that has come back old between two looks, by asking it for a pack that it has acknowledged.
 // It asks for the one before too, since under load the last has already gone to the old disk.
@@ -83,7 +84,7 @@ func (m *mender) step(ctx context.Context, s *Stores, v *view, n Node) error {
 	if !wanted || !n.Keeps() && s.Ready() == nil || v.PackStores == m.failed && time.Now().Before(m.notBefore) {
 		return nil
 	}
-	if err := errors.Join(s.mend(ctx, v), s.mendLog(ctx, v)); err != nil {
+	if err := s.mendAll(ctx, v); err != nil {
 		m.pause = min(max(2*m.pause, lookEvery), maxMendPause)
 		m.failed, m.notBefore = v.PackStores, time.Now().Add(m.pause)
 		if ctx.Err() == nil && !errors.Is(err, ErrAway) {
@@ -95,6 +96,14 @@ func (m *mender) step(ctx context.Context, s *Stores, v *view, n Node) error {
 		m.startLooks = looksToNote // mendLog has given way, and the new list may show no trouble.
 	}
 	return nil
+}
+
+func (s *Stores) mendAll(ctx context.Context, v *view) error {
+	err := errors.Join(s.mend(ctx, v), s.mendLog(ctx, v))
+	if errors.Is(err, ErrAway) {
+		return err
+	}
+	return errors.Join(err, s.scrub(ctx, v))
 }
 
 // mend gives each pack that a tail refers to two copies in the stores that are there. If that
@@ -129,7 +138,9 @@ func (s *Stores) mend(ctx context.Context, v *view) error {
 		}
 		if len(holders) < Copies || everywhere {
 			group.Go(func() error {
-				err := copyPack(ctx, key, holders, others, everywhere)
+				t := v.among(key, files)
+				t.isSalvaged = isSalvaged
+				err := t.run(ctx)
 				if err == nil {
 					copied.Add(1)
 				}
@@ -177,7 +188,7 @@ func (s *Stores) mendLog(ctx context.Context, v *view) (err error) {
 			err = nil
 		}
 	}()
-	has, parts := map[*zone]map[string]bool{}, map[string]int64{}
+	has, parts := map[*zone]map[string]bool{}, map[string]bool{}
 	for i, z := range v.zones {
 		if z.away.Load() {
 			continue
@@ -189,8 +200,8 @@ func (s *Stores) mendLog(ctx context.Context, v *view) (err error) {
 		}
 		has[z] = keys
 		for key := range keys {
-			if offset, ok := table.LogOffset(key); ok {
-				parts[key] = offset
+			if _, ok := table.LogOffset(key); ok {
+				parts[key] = true
 			}
 		}
 	}
@@ -199,49 +210,41 @@ func (s *Stores) mendLog(ctx context.Context, v *view) (err error) {
 	}
 	var group errgroup.Group
 	group.SetLimit(copiesAtOnce)
-	for key, offset := range parts {
-		holders, others, everywhere := v.whereIs(key, has)
+	for key := range parts {
+		holders, _, everywhere := v.whereIs(key, has)
 		if len(holders) >= Copies && !everywhere || ctx.Err() != nil {
 			continue
 		}
-		sound := store.WithCheck(ctx, func(body []byte) error {
-			_, err := table.ParseLog(body[min(offset, int64(len(body))):])
-			return err
-		})
-		group.Go(func() error {
-			if err := copyPack(sound, key, holders, others, everywhere); !errors.Is(err, store.ErrNotFound) {
-				return err
-			}
-			return nil // Garbage collection was deleting it.
-		})
+		group.Go(func() error { return unlessGone(v.among(key, nil).run(ctx)) }) // Garbage collection may be deleting it.
 	}
 	return group.Wait()
 }
 
-// copyPack puts a pack into one of the others, or into all. It takes the first copy that can be read and passes store.Check.
-func copyPack(ctx context.Context, key string, holders, others []*zone, all bool) error {
-	if len(holders) == 0 {
-		return fmt.Errorf("none of the pack stores that are there has %s", key)
+// scrub follows mend, which goes by listings so as to be quick. A damaged copy is listed too, so scrub reads every needed pack, a few
+// at a time. It does so only while a store may have lost packs, and gives way when the list changes.
+func (s *Stores) scrub(ctx context.Context, v *view) error {
+	if !v.list.lacking() {
+		return nil
 	}
-	var body []byte
-	var err error
-	for _, z := range holders {
-		if body, err = z.Get(ctx, key, 0, -1); err == nil {
-			err = store.Check(ctx, body)
-		}
-		if err == nil {
+	needed, err := s.config.Needed(ctx)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(scrubsAtOnce)
+	for key, files := range needed {
+		if ctx.Err() != nil || v.current.Err() != nil {
 			break
 		}
+		group.Go(func() error { return unlessGone(v.among(key, files).run(ctx)) })
 	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", key, err)
-	}
-	for _, z := range others {
-		failed := z.Put(ctx, key, body)
-		if failed == nil && !all {
-			return nil
-		}
-		err = errors.Join(err, failed)
+	return group.Wait()
+}
+
+// unlessGone passes over the error of a transfer that has found nothing more to save.
+func unlessGone(err error) error {
+	if isGone(err) {
+		return nil
 	}
 	return err
 }

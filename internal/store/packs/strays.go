@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -21,14 +19,13 @@ type Strays struct {
 	store.Store
 	packs *Stores
 
-	all   []string
+	all   map[string]bool
 	alone map[string]store.Object // those that no pack store has
-	short map[string][]*zone      // the stores that are to get a copy
 }
 
 // WithStrays takes what Over has returned.
 func (s *Stores) WithStrays(over store.Store) *Strays {
-	return &Strays{Store: over, packs: s, alone: map[string]store.Object{}, short: map[string][]*zone{}}
+	return &Strays{Store: over, packs: s, alone: map[string]store.Object{}, all: map[string]bool{}}
 }
 
 // Find follows Enlist, and changes no store. It counts the packs with rows that only the main store has.
@@ -57,12 +54,8 @@ func (s *Strays) Find(ctx context.Context) (withRows int, err error) {
 		}
 	}
 	for _, o := range found {
-		s.all = append(s.all, o.Key)
-		holders, others, _ := v.whereIs(o.Key, has)
-		if len(holders) < Copies {
-			s.short[o.Key] = others[:Copies-len(holders)]
-		}
-		if len(holders) == 0 {
+		s.all[o.Key] = true
+		if holders, _, _ := v.whereIs(o.Key, has); len(holders) == 0 {
 			if s.alone[o.Key] = o; o.Size > 0 && strings.HasPrefix(o.Key, table.PackPrefix) {
 				withRows++
 			}
@@ -75,14 +68,20 @@ func isGone(err error) bool {
 	return errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged)
 }
 
-// Get turns to the main store for a pack that only it has.
+// Get turns to the main store for a pack that only it has, or has soundly.
 func (s *Strays) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	if _, alone := s.alone[key]; alone {
 		if body, err := s.packs.config.Main.Get(ctx, key, offset, length); !isGone(err) {
 			return body, err
 		}
 	}
-	return s.Store.Get(ctx, key, offset, length)
+	body, err := s.Store.Get(ctx, key, offset, length)
+	if err != nil && s.all[key] {
+		if stray, failed := s.packs.config.Main.Get(ctx, key, offset, length); failed == nil && store.Check(ctx, stray) == nil {
+			return stray, nil
+		}
+	}
+	return body, err
 }
 
 // List adds those packs, in order.
@@ -110,25 +109,36 @@ func (s *Strays) List(ctx context.Context, prefix, after string) iter.Seq2[store
 	}
 }
 
-// CopyAll gives each of them two copies in the pack stores. It replaces none that is there.
-func (s *Strays) CopyAll(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(copiesAtOnce)
-	for key, zones := range s.short {
-		group.Go(func() error {
-			body, err := s.packs.config.Main.Get(ctx, key, 0, -1)
-			if isGone(err) {
-				return nil // If it was needed, the restore has named it as lost.
-			}
-			for _, z := range zones {
-				if err == nil {
-					err = z.Put(ctx, key, body)
-				}
-			}
-			return err
-		})
+// transferOf takes the main store's copy into account, if there is one.
+func (s *Strays) transferOf(key string, needed []table.File) transfer {
+	t := s.packs.view.Load().among(key, needed)
+	if s.all[key] {
+		t.from = []store.Store{s.packs.config.Main}
 	}
-	if err := group.Wait(); err != nil {
+	return t
+}
+
+// Secure implements replay.Replicated.
+func (s *Strays) Secure(ctx context.Context, key string, needed []table.File) error {
+	return s.transferOf(key, needed).run(ctx)
+}
+
+// Remains returns all that is left of a pack: its copies that still differ once each has been mended, the least damaged first.
+func (s *Strays) Remains(ctx context.Context, key string, writes []table.File) ([][]byte, error) {
+	t := transfer{key: key, needed: writes, from: []store.Store{s.packs.config.Main}}
+	if len(s.packs.view.Load().zones) > 0 {
+		t = s.transferOf(key, writes)
+	}
+	in := t.readAll(ctx)
+	return in.bodies(), in.unheard
+}
+
+// CopyAll gives each of them two copies in the pack stores. needed has the writes of the restored tables.
+func (s *Strays) CopyAll(ctx context.Context, needed table.Files) error {
+	err := eachPack(ctx, maps.Keys(s.all), func(ctx context.Context, key string) error {
+		return unlessGone(s.Secure(ctx, key, needed[key])) // If it was needed, the restore has named it as lost.
+	})
+	if err != nil {
 		return fmt.Errorf("copying the main store's packs to the pack stores: %w", err)
 	}
 	return nil
@@ -136,10 +146,10 @@ func (s *Strays) CopyAll(ctx context.Context) error {
 
 // DeleteOriginals follows CopyAll, once the restore has succeeded.
 func (s *Strays) DeleteOriginals(ctx context.Context) error {
-	if s.all == nil {
+	if len(s.all) == 0 {
 		return nil
 	}
-	if err := s.packs.config.Main.Delete(ctx, s.all); err != nil {
+	if err := s.packs.config.Main.Delete(ctx, slices.Collect(maps.Keys(s.all))); err != nil {
 		return fmt.Errorf("the catalog is restored, but the main store still has packs that erasure does not reach; run `pack-stores move` with the same stores: %w", err)
 	}
 	return nil

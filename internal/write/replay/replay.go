@@ -161,26 +161,32 @@ func lookUpAll(ctx context.Context, names *archive.Names, convoys []table.Convoy
 	return func(name table.Name) (table.Landing, error) { return lookups[name]() }
 }
 
-// Secure stores the packs of some replayed records again. With pack stores, one whose upload was cut short may be on only one of them.
-// It leaves a damaged pack as it is. Only the reads of that pack's rows fail then, as they would without a replay.
+// Replicated is a store that keeps several copies of each pack.
+type Replicated interface {
+	// Secure gives a pack all its copies, and mends those in which its index or one of the needed writes is damaged.
+	Secure(ctx context.Context, key string, needed []table.File) error
+}
+
+// Secure gives the packs of some replayed records their second copies, if s is Replicated. One whose upload was cut short may have only one.
+// A write that is sound nowhere stays as it is. Only the reads of its rows fail then, as they would without a replay.
 func Secure(ctx context.Context, s store.Store, records []table.Record) error {
+	replicated, ok := s.(Replicated)
+	if !ok {
+		return nil
+	}
+	needed := table.Files{}
+	needed.Add(records)
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(packsAtOnce / 8)
-	seen := map[string]bool{"": true}
-	for i := range records {
-		key := records[i].Writes[0].File.Object // A convoy lies in one pack.
-		if seen[key] {
+	for key, files := range needed {
+		if !table.IsPack(key) {
 			continue
 		}
-		seen[key] = true
 		copies.Go(func() error {
-			body, err := s.Get(ctx, key, 0, -1)
-			if archive.IsDamage(err) {
-				return nil
-			} else if err != nil {
+			if err := replicated.Secure(ctx, key, files); !archive.IsDamage(err) {
 				return err
 			}
-			return s.Put(ctx, key, body)
+			return nil
 		})
 	}
 	return copies.Wait()

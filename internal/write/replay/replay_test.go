@@ -9,24 +9,26 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-type notingPuts struct {
+type notingSecured struct {
 	store.Store
 	keys []string
 }
 
-func (s *notingPuts) Put(_ context.Context, key string, _ []byte) error {
+func (s *notingSecured) Secure(_ context.Context, key string, _ []table.File) error {
+	if key == "packs/damaged" {
+		return store.ErrDamaged
+	}
 	s.keys = append(s.keys, key)
 	return nil
 }
 
 // A replay that failed for it would fail for ever, and no node would start.
 func TestADamagedPackKeepsNoOtherFromBeingSecured(t *testing.T) {
-	s := &notingPuts{Store: new(store.Memory)}
-	_ = s.Store.Put(t.Context(), "sound", []byte("rows"))
+	s := new(notingSecured)
 	in := func(pack string) table.Record {
-		return table.Record{Writes: []table.Write{{File: table.File{Object: pack}}}}
+		return table.Record{Writes: []table.Write{{File: table.File{Object: table.PackPrefix + pack, Length: 1}}}}
 	}
-	if err := Secure(t.Context(), s, []table.Record{in("damaged"), in("sound")}); err != nil || !slices.Equal(s.keys, []string{"sound"}) {
-		t.Errorf("it stores %v: %v", s.keys, err)
+	if err := Secure(t.Context(), s, []table.Record{in("damaged"), in("sound")}); err != nil || !slices.Equal(s.keys, []string{"packs/sound"}) {
+		t.Errorf("it secures %v: %v", s.keys, err)
 	}
 }
