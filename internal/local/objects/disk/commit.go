@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // A batch takes no more submissions once it is this long.
@@ -88,10 +89,17 @@ type keyed struct {
 func (d *Disk) commitLoop() {
 	defer close(d.stopped)
 	c := committer{Disk: d, outcome: make(map[string]entry)}
+	idle := time.NewTimer(d.markAfter)
+	defer idle.Stop()
 	for {
 		select {
 		case s := <-d.queue:
 			c.commit(s)
+			idle.Reset(d.markAfter)
+		case <-idle.C:
+			if d.markAfter > 0 { // If this fails, as on a full disk, recovery has less to go by.
+				c.commit(&submission{changes: []change{{record: endMark}}, done: make(chan struct{})})
+			}
 		case <-d.closing:
 			c.begin()
 			c.add(endMark)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestAFlippedBitInAHeaderCostsNothing(t *testing.T) {
@@ -62,4 +63,57 @@ func TestAFlippedBitInTheLastBatchIsNotTakenForATornTail(t *testing.T) {
 		}
 		check(d.Close())
 	}
+}
+
+func TestAFlippedBitInTheLastBatchsBlocksSpoilsOnlyThatObject(t *testing.T) {
+	log := crashed(t)
+	for at := 200 + headerSize + len("c1"); at < 300; at++ {
+		flipped := bytes.Clone(log)
+		flipped[at] ^= 1 << (at % 8)
+		d := must(openLog(t, flipped))
+		listed, _ := d.List("", "", "", 10)
+		if _, err := get(d, "c1"); !errors.Is(err, ErrDamaged) || len(listed) != 4 {
+			t.Errorf("with a bit of byte %d flipped, the store has %d objects, and that one gives %v", at, len(listed), err)
+		}
+		check(d.Close())
+	}
+}
+
+func TestNoDamageIsTakenForATornEndOnceTheLogHasRested(t *testing.T) {
+	env, synced := testEnvironment(), make(chan []byte, 100)
+	env.markAfter, env.sync = time.Millisecond, func(f *os.File) error {
+		if log, err := os.ReadFile(f.Name()); err == nil {
+			synced <- log
+		}
+		return nil
+	}
+	check(put(start(t, t.TempDir(), env), "key", "some bytes"))
+	for {
+		select {
+		case <-time.After(time.Minute):
+			t.Fatal("the log's end is not marked")
+		case log := <-synced:
+			at := bytes.Index(log, []byte("some bytes"))
+			if at < 0 || len(log) < at+headerSize {
+				continue
+			}
+			clear(log[at:][:len("some bytes")])
+			d := must(openLog(t, log))
+			if _, err := get(d, "key"); !errors.Is(err, ErrDamaged) {
+				t.Errorf("the object gives %v", err)
+			}
+			check(d.Close())
+			return
+		}
+	}
+}
+
+func TestATornEndIsKeptForAWhile(t *testing.T) {
+	log := crashed(t)
+	clear(log[270:290])
+	d := must(openLog(t, log))
+	if ids := must(fileIDs(d.orphanDir())); len(ids) != 1 || !bytes.Equal(must(os.ReadFile(d.orphanPath(ids[0]))), log[200:]) {
+		t.Errorf("it has kept %x", ids)
+	}
+	check(d.Close())
 }

@@ -9,7 +9,7 @@
 //
 //	DIR/log/0000000000000001     segments
 //	DIR/large/9f3c...            large objects
-//	DIR/orphans/9f3c...          large files that no record names: see orphans.go
+//	DIR/orphans/9f3c...          large files that no record names, and torn ends of the log: see orphans.go
 package disk
 
 import (
@@ -57,6 +57,7 @@ type entry struct {
 type environment struct {
 	segmentSize  int64
 	reclaimEvery time.Duration
+	markAfter    time.Duration // how long the log rests before it gets an endMark, or 0 for ever
 	sync         func(*os.File) error
 	freeSpace    func(dir string) (int64, error)
 	acceptLoss   bool
@@ -90,7 +91,7 @@ func OpenAcceptingLoss(dir string) (*Disk, error) {
 	return open(dir, env)
 }
 
-var realEnvironment = environment{segmentSize: 64 << 20, reclaimEvery: time.Second, sync: (*os.File).Sync, freeSpace: freeSpace}
+var realEnvironment = environment{segmentSize: 64 << 20, reclaimEvery: time.Second, markAfter: 100 * time.Millisecond, sync: (*os.File).Sync, freeSpace: freeSpace}
 
 func open(dir string, env environment) (*Disk, error) {
 	d := &Disk{

@@ -214,10 +214,7 @@ func TestATornTailIsDropped(t *testing.T) {
 	log := crashed(t)
 	for at := 200; at < len(log); at += 7 {
 		flipped := bytes.Clone(log)
-		flipped[at] ^= 1
-		if at%100 < headerSize+len("c1") {
-			flipped[at] ^= 2 // One bit of a header is corrected.
-		}
+		flipped[at] ^= 3 // One flipped bit is damage, and no torn write.
 		for _, torn := range [][]byte{log[:at], flipped, append(log[:at:at], make([]byte, 500)...)} {
 			d := must(openLog(t, torn))
 			check(errors.Join(put(d, "next", ""), d.Close()))
@@ -260,7 +257,7 @@ func FuzzParseRecord(f *testing.F) {
 			le.PutUint32(log, headerCRC(log[4:min(len(log), headerSize+int(le.Uint16(log[6:])))], 1, 0))
 		}
 		if r, ok := parseRecord(log, 1, 0); ok {
-			allIntact(r.blocks)
+			mayBeTorn(r.blocks)
 			if !bytes.HasPrefix(log, r.append(nil, 1, 0)) {
 				t.Error("the record does not encode as it was")
 			}

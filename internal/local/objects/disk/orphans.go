@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -58,6 +59,17 @@ func (d *Disk) sortLargeFiles(logged map[uint64]bool) error {
 		return nil
 	}
 	return d.syncDir(d.largeDir())
+}
+
+// dropTornEnd cuts a segment off. Damage to a batch that was acknowledged just before the crash looks the same, so the bytes are kept for a while.
+func (d *Disk) dropTornEnd(f *os.File, contents []byte, from int64) error {
+	aside := d.orphanPath(rand.Uint64() | 1)
+	slog.Warn("dropping the end of the store's log, which a crash cut short", "bytes", int64(len(contents))-from, "kept", aside, "for", orphansKept)
+	// A full disk must still start, since only deletes can free it.
+	if err := d.setAside(aside, contents[from:]); err != nil && !errors.Is(asFull(err), ErrFull) {
+		return err
+	}
+	return f.Truncate(from)
 }
 
 // expireOrphans removes the files that were set aside over orphansKept ago.

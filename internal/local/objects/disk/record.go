@@ -3,6 +3,7 @@ package disk
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math/bits"
 )
 
 // A record on disk is a header, the key, and for a small object its blocks.
@@ -119,10 +120,26 @@ func firstBlock(blocks []byte) (data, rest []byte, intact bool) {
 	return data, blocks[n:], crc32.Checksum(data, castagnoli) == le.Uint32(blocks[len(data):])
 }
 
-func allIntact(blocks []byte) bool {
-	intact := true
-	for intact && len(blocks) > 0 {
-		_, blocks, intact = firstBlock(blocks)
+// mayBeTorn reports whether a crash can have left some blocks as they are. A crash loses whole sectors, and flips no single bit.
+func mayBeTorn(blocks []byte) bool {
+	for len(blocks) > 0 {
+		data, rest, intact := firstBlock(blocks)
+		if !intact && !isOneBitOff(data, le.Uint32(blocks[len(data):])) {
+			return true
+		}
+		blocks = rest
 	}
-	return intact
+	return false
+}
+
+// isOneBitOff reports whether flipping one bit of data or of its CRC would make the two agree.
+// A CRC is linear, so each bit changes it in a way that depends only on that bit's distance from the end.
+func isOneBitOff(data []byte, crc uint32) bool {
+	difference, ofBit := crc32.Checksum(data, castagnoli)^crc, uint32(1)
+	for range 8 * len(data) {
+		if ofBit = ofBit>>1 ^ (ofBit&1)*crc32.Castagnoli; ofBit == difference {
+			return true
+		}
+	}
+	return bits.OnesCount32(difference) == 1
 }

@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -94,11 +93,10 @@ func (d *Disk) replay(id uint64, last bool, logged map[uint64]bool, buffer *[]by
 		if ok && r.kind > lastKind {
 			return fmt.Errorf("%s was written by a newer version of Turntable", path)
 		}
-		if last && s.size >= durable && !(ok && allIntact(r.blocks)) {
+		if last && s.size >= durable && (!ok || mayBeTorn(r.blocks)) {
 			durable = laterBatch(contents, id, s.size)
 			if durable == 0 {
-				slog.Warn("dropping the end of the store's log, which a crash cut short", "bytes", int64(len(contents))-s.size)
-				return f.Truncate(s.size)
+				return d.dropTornEnd(f, contents, s.size)
 			}
 		}
 		// Damaged blocks spoil one object, and reading it says so. Behind a damaged header could
