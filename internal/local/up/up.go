@@ -110,23 +110,6 @@ func (c *Cluster) prepareDir() error {
 	return errors.Join(err, os.MkdirAll(filepath.Join(c.cfg.Dir, "logs"), 0o700))
 }
 
-func (c *Cluster) loadSecret() (err error) {
-	if c.cfg.Secret == "" {
-		path := filepath.Join(c.cfg.Dir, secretFile)
-		b, err := os.ReadFile(path)
-		if errors.Is(err, os.ErrNotExist) {
-			b = []byte(trust.NewSecret() + "\n")
-			err = WritePrivate(path, b)
-		}
-		if err != nil {
-			return err
-		}
-		c.cfg.Secret = strings.TrimSpace(string(b))
-	}
-	c.trust, err = trust.New(c.cfg.Secret)
-	return err
-}
-
 func (c *Cluster) claimPorts() error {
 	if c.cfg.BasePort == 0 {
 		base, release, err := ports.Reserve(c.cfg.offsets())

@@ -55,6 +55,18 @@ func issuedIn(id int64, now table.Epoch) table.Epoch {
 // owner stands for a token. It tells nothing about the token to those who see it in a history.
 type owner [sha256.Size]byte
 
+func (c *conn) ownerFor(token string) (_ owner, err error) {
+	var secret []byte
+	if c.Secret != nil {
+		ctx, cancel := context.WithTimeout(c.ctx, catalogWait)
+		defer cancel()
+		if secret, err = c.Secret(ctx); err != nil {
+			return owner{}, err
+		}
+	}
+	return ownerOf(secret, token), nil
+}
+
 func ownerOf(secret []byte, token string) owner {
 	mac := hmac.New(sha256.New, secret)
 	mac.Write([]byte(token))

@@ -85,8 +85,8 @@ type Config struct {
 	Send    func(address string, m *pb.KeptMessage)
 	// Proxied says that the address which producers are given may lead to other nodes too.
 	Proxied bool
-	// Secret is the same on all nodes, and ties producer ids to tokens.
-	Secret []byte
+	// Secret, if set, returns the key that ties producer ids to tokens. It is the same on all nodes.
+	Secret func(context.Context) ([]byte, error)
 
 	EpochLength time.Duration
 	MaxBody     int64                 // of a batch, compressed or not

@@ -187,8 +187,12 @@ func (c *conn) signIn(message []byte) error {
 		c.Refusals.Refused(limit.Client{Token: token}, kerr.SaslAuthenticationFailed.Message, err)
 		return err
 	}
+	owner, err := c.ownerFor(token)
+	if err != nil {
+		return err
+	}
 	c.trust(token)
-	c.sasl, c.owner = signedIn, ownerOf(c.Secret, token)
+	c.sasl, c.owner = signedIn, owner
 	return nil
 }
 

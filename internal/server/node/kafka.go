@@ -32,7 +32,7 @@ func (n *Node) openLogs(tails scan.Catalog, scanner *scan.Scanner) {
 func (n *Node) serveKafka(l net.Listener) *kafka.Server {
 	c := n.config
 	server := kafka.New(kafka.Config{
-		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: stampedSerials{n.catalog, n.writes}, Auth: n.keyring, Secret: c.Trust.ProducerKey(), Brokers: n.brokers, Clock: n.receivedAt,
+		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: stampedSerials{n.catalog, n.writes}, Auth: n.keyring, Secret: n.kafkaKey.await, Brokers: n.brokers, Clock: n.receivedAt,
 		Door: n.door, Watchlist: n.watchlist, Refusals: n.refusals, Proxied: c.KafkaAdvertise != "", MaxBody: c.MaxBody,
 		EpochLength: c.EpochLength, Stopped: &n.stopped, Registerer: n.metrics.registry, Log: n.log,
 		Topics: n.topics, Logs: n.logs, Reader: n.reader, Registry: n.schemas, Members: func() []member.Member { return n.writes.Status().View.Members },

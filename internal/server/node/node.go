@@ -111,6 +111,7 @@ type Node struct {
 
 	catalog    *catalog.Client
 	keyring    *auth.Keyring
+	kafkaKey   producerKey
 	quotas     *quota.Meter
 	settings   *settingslog.Log
 	topics     *topics.Service
@@ -184,6 +185,7 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	*n = Node{config: c, me: me, log: slog.With("node", me.Name), started: time.Now(), ctx: life}
+	n.kafkaKey.loaded = make(chan struct{})
 	if err := n.connect(); err != nil {
 		return err
 	}
@@ -235,6 +237,7 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 
 // start sets going all that acts on the catalog, which has been found to be the right one.
 func (n *Node) start() {
+	n.background.Go(n.loadProducerKey)
 	n.background.Go(n.liveness.run)
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.tendCatalog)

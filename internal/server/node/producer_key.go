@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+	"time"
+)
+
+// producerKey is the node's copy of catalog.ProducerKeySetting.
+type producerKey struct {
+	key    []byte
+	loaded chan struct{}
+}
+
+// loadProducerKey keeps trying until the catalog answers.
+// A node without a door for Kafka does it too, since the secret may have changed by the time that one has a door again.
+func (n *Node) loadProducerKey() {
+	k := &n.kafkaKey
+	for {
+		var err error
+		if k.key, err = n.catalog.ProducerKey(n.ctx, n.config.Trust.ProducerKey()); err == nil {
+			close(k.loaded)
+			return
+		}
+		select {
+		case <-time.After(timingPause):
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func (k *producerKey) await(ctx context.Context) ([]byte, error) {
+	select {
+	case <-k.loaded:
+		return k.key, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
