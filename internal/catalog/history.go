@@ -150,21 +150,29 @@ func laterRemembered(revision int64, kv *mvccpb.KeyValue) int64 {
 type Standing struct {
 	LastSwap int64 // the revision of any group's
 	Claim    ReplayClaim
+	// HasLanes says that the format allows them, so that there may be packs to replay.
+	HasLanes bool
 
-	next  table.Lineage // with a history that forks there, or nil if the format allows none
+	next  table.Lineage // with a history that forks there, or nil if some member would not heed it
 	still []*pb.Compare // that it stands there
 }
 
 // Standing reads it, even while other calls are barred.
 func (c *Client) Standing(ctx context.Context) (s Standing, _ error) {
-	operations := []*pb.RequestOp{get(formatReachedKey(table.FormatHistories)), get(restoreKey), get(lineageKey), get(replayKey)}
+	operations := []*pb.RequestOp{get(formatReachedKey(table.FormatHistories)), get(restoreKey), get(lineageKey), get(replayKey), get(viewKey)}
 	first := len(operations)
 	for _, keys := range milestones {
 		operations = append(operations, getRange(keys[0], keys[1]))
 	}
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: operations})
-	if err != nil || len(found(resp, 0)) == 0 {
+	if err != nil {
 		return s, err
+	}
+	reached := len(found(resp, 0)) > 0
+	if !reached { // The view is a milestone, so no older node can join before the history begins.
+		if view, err := decodeView(valueOf(resp, 4)); err != nil || view.Format != table.FormatGuarded || !view.AllKnow(table.FormatChecked) {
+			return s, err
+		}
 	}
 	lineage, err := decodeLineage(valueOf(resp, 2))
 	if err != nil {
@@ -174,16 +182,13 @@ func (c *Client) Standing(ctx context.Context) (s Standing, _ error) {
 	for i := range milestones {
 		fork.Revision = max(fork.Revision, lastChange(resp, first+i))
 	}
-	s = Standing{LastSwap: lastChange(resp, first), Claim: decodeClaim(valueOf(resp, 3)), next: lineage.Then(fork)}
+	s = Standing{LastSwap: lastChange(resp, first), Claim: decodeClaim(valueOf(resp, 3)), HasLanes: reached, next: lineage.Then(fork)}
 	s.still = []*pb.Compare{is(lineageKey, valueOf(resp, 2)), is(replayKey, valueOf(resp, 3))}
 	for _, keys := range milestones {
 		s.still = append(s.still, unchangedSince(fork.Revision, keys[0], keys[1]))
 	}
 	return s, nil
 }
-
-// HasHistories reports whether the cluster's format does.
-func (s Standing) HasHistories() bool { return s.next != nil }
 
 func (s Standing) begin() []*pb.RequestOp {
 	return []*pb.RequestOp{

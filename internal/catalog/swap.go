@@ -131,8 +131,10 @@ type LastSwap struct {
 	table.Position
 	RestoredIn table.Epoch // that of the last restore, or 0
 	Lineage    table.Lineage
-	PackStores bool   // the cluster has them
-	Marker     string // as in State
+	// PredatesHistories is as in table.Format.
+	PredatesHistories bool
+	PackStores        bool   // the cluster has them
+	Marker            string // as in State
 	// Landed has the packs and table.SparedObjects of all swaps since that marker, and perhaps of some before it.
 	Landed []Landed
 }
@@ -141,12 +143,13 @@ type LastSwap struct {
 func (c *Client) LastSwap(ctx context.Context) (LastSwap, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{
 		getAll(groupPrefix), get(epochKey), get(restoreKey), get(packStoresKey), getAll(landedPrefix), get(markerKey), get(changeKey), get(lineageKey),
+		get(formatReachedKey(table.FormatHistories)),
 	}})
 	if err != nil {
 		return LastSwap{}, err
 	}
 	last := LastSwap{Position: table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1))), Revision: max(lastChange(resp, 0), lastChange(resp, 6))}}
-	last.PackStores = len(valueOf(resp, 3)) > 0
+	last.PackStores, last.PredatesHistories = len(valueOf(resp, 3)) > 0, len(found(resp, 8)) == 0
 	last.Landed, last.Marker = decodeLanded(found(resp, 4)), string(valueOf(resp, 5))
 	if restore := valueOf(resp, 2); len(restore) >= 8 {
 		last.RestoredIn = table.Epoch(binary.BigEndian.Uint64(restore))

@@ -15,7 +15,10 @@ import (
 // nodes cannot tell that from a crash. So they begin a new history after either, and a revision means something only
 // together with its history. spec/history.pml has the rules, and package rollback carries them out.
 //
-// A new or restored catalog, and any before FormatHistories, is in the zero History.
+// A new or restored catalog is in the zero History.
+//
+// Before FormatHistories a node of a release without histories may join at any time, and can't read a key that names one.
+// So markers then name none, and packs only while the view has no such node. What names none is taken to be of the current history.
 type History struct {
 	RestoredIn Epoch  // that of the last restore, or 0
 	Number     uint32 // counts from 1 after each restore
@@ -55,16 +58,27 @@ func HistoryFromProto(p *pb.History) History {
 	return History{Epoch(p.GetRestoredIn()), p.GetNumber(), p.GetRandom()}
 }
 
-// StampedIn is Stamped for a pack of any history. swap is 0 if the pack has no stamp.
+// StampedIn is Stamped for a pack of any history. swap is 0 if the pack has no stamp. It leaves the zero History out.
 func StampedIn(key string, swap int64, h History) string {
 	switch {
 	case h != History{}:
-		return Stamped(key, swap) + "." + h.String()
+		return WithHistory(key, swap, h)
 	case swap != 0:
 		return Stamped(key, swap)
 	}
 	return key
 }
+
+// WithHistory is StampedIn, but names the zero History too.
+func WithHistory(key string, swap int64, h History) string {
+	return Stamped(key, swap) + "." + h.String()
+}
+
+// NamesHistory reports whether a pack's key does.
+func NamesHistory(key string) bool { return strings.Count(key, ".") > 1 }
+
+// PredatesHistories reports whether a cluster at format f admits nodes that know no histories. It is false while f is not known.
+func (f Format) PredatesHistories() bool { return f != 0 && !f.Allows(FormatHistories) }
 
 // HistoryOf returns the history in a pack's key.
 func HistoryOf(key string) History {

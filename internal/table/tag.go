@@ -9,7 +9,7 @@ import (
 
 // The name of a pack with convoys has a tag, which tells a replay what it may be missing if the pack is damaged.
 // For each table it is ~TABLE-LANE-CONVOY, in base 36, with that table's last convoy in the pack.
-// A pack of many tables has ~SET instead, which is no longer. That has one bit for each remainder of a table's id, in base 32.
+// A pack of many tables has ~SET instead, which is no longer. That has one bit for each remainder of a table's id, in base 32. But see taglist.go.
 
 const (
 	tagMark = "~"
@@ -57,14 +57,22 @@ func setOf(convoys []Convoy) string {
 		bit := convoys[i].Table % setBits
 		set[bit/digitBits] |= 1 << (bit % digitBits)
 	}
-	for i, digit := range set {
-		set[i] = setDigits[digit]
-	}
-	return tagMark + string(set[:])
+	return tagMark + spell(set[:])
 }
 
-// MayHave reports whether a pack whose tag names no tables may have a convoy of this one.
+// spell overwrites its argument.
+func spell(digits []byte) string {
+	for i, digit := range digits {
+		digits[i] = setDigits[digit]
+	}
+	return string(digits)
+}
+
+// MayHave reports whether a pack for which ParseTag is nil may have a convoy of this one.
 func MayHave(key string, id ID) bool {
+	if list, ok := strings.CutPrefix(tagIn(key), listMark); ok {
+		return isListed(list, id)
+	}
 	set, bit := strings.TrimPrefix(tagIn(key), tagMark), id%setBits
 	return len(set) != setLength || strings.IndexByte(setDigits, set[bit/digitBits])>>(bit%digitBits)&1 != 0
 }
@@ -110,7 +118,7 @@ func ParseTag(key string) (tables []Tagged) {
 
 // checkTag notices what an index's checksum can't: a pack whose first bytes are damaged, or that is another pack.
 func checkTag(key string, convoys []Convoy) error {
-	if tag := tagIn(key); tag != "" && tag != TagOf(convoys) {
+	if tag := tagIn(key); tag != "" && tag != TagOf(convoys) && tag != ListTagOf(convoys) {
 		return fmt.Errorf("%w: %s lacks the convoys that its name tells of", ErrMalformed, key)
 	}
 	return nil

@@ -2,6 +2,7 @@ package table
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -39,5 +40,40 @@ func TestAPacksNameTellsWhatItHeld(t *testing.T) {
 				t.Errorf("%q passes for %s", body, key)
 			}
 		}
+	}
+}
+
+func TestAListTagHasJustThePacksTables(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for tables, most := range map[int]int{5: 5, 130: 130, 400: 400, 10_000: 70} {
+		for n := maxTagged + 1; n <= most; n += 1 + n/20 {
+			var convoys []Convoy
+			in := dice.Perm(tables)[:n]
+			for _, i := range append(in, in[0]) {
+				convoys = append(convoys, Convoy{Table: ID(i + 1), Entries: [][]byte{{1}}, Offsets: []int64{0}})
+			}
+			key := Stamped(WithLog(PackPrefix+"a-1"+ListTagOf(convoys), 77), 999)
+			if _, err := ParseIndex(key, MarshalIndex(convoys)); err != nil || !HasTag(key) || ParseTag(key) != nil {
+				t.Fatalf("%d of %d tables give %s: %v", n, tables, key, err)
+			}
+			if _, err := ParseIndex(key, MarshalIndex(convoys[1:n])); !errors.Is(err, ErrMalformed) {
+				t.Errorf("another pack passes for %s", key)
+			}
+			for i := range tables + 10 {
+				if MayHave(key, ID(i+1)) != slices.Contains(in, i) {
+					t.Fatalf("%s is wrong about table %d", key, i+1)
+				}
+			}
+		}
+	}
+}
+
+func TestAListThatIsTooLongIsNotUsed(t *testing.T) {
+	var convoys []Convoy
+	for id := range ID(200) {
+		convoys = append(convoys, Convoy{Table: 1 + 50*id})
+	}
+	if tag := ListTagOf(convoys); tag != "" {
+		t.Errorf("it is %s", tag)
 	}
 }

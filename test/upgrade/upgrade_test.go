@@ -1,4 +1,4 @@
-// Package upgrade takes a cluster under load to the next release, node by node, from this checkout and from the release before it.
+// Package upgrade takes a cluster under load to the next release, node by node, from this checkout and from earlier releases.
 //
 // The next release is this checkout, built with the tag "rehearsal". Once the cluster
 // allows its format it puts a field into every record, and no other build can read such a record.
@@ -36,15 +36,42 @@ func TestRollingUpgradeFromTheReleaseBeforeUnderLoad(t *testing.T) {
 	start(t, old, table.FormatGuarded, "next").upgrade()
 }
 
-func (s *site) upgrade() {
-	t := s.t
-	early := filepath.Join(t.TempDir(), "early.backup")
-	report, err := s.underLoad(func() error {
-		if err := s.upgradeAllButNode4(); err != nil {
-			return err
+func TestRollingUpgradeFromFormat5UnderLoad(t *testing.T) {
+	old := release(t, "143dcc3b")
+	t.Parallel()
+	start(t, old, table.FormatHistories, "next").upgrade()
+}
+
+// Once all nodes are new they begin histories, of which the old release knows nothing.
+func TestFormat4CanBePutBackUnderLoadAfterAHistoryHasBegun(t *testing.T) {
+	old := release(t, "52f489f5")
+	t.Parallel()
+	s := start(t, old, table.FormatGuarded, "next")
+	s.Terminate(nodes...)
+	for _, node := range nodes {
+		must(t, s.startAs(node, s.next))
+	}
+	cluster.Eventually(t, time.Minute, func() error {
+		if !strings.Contains(s.contents(), table.ForksPrefix) {
+			return errors.New("no history has begun")
 		}
-		return s.finishWithoutNode4(early)
+		return nil
 	})
+	s.checkLoad(s.underLoad(func() (err error) {
+		for _, binary := range []string{s.old, s.next} {
+			for _, node := range nodes {
+				if err == nil {
+					err = s.replace(node, binary)
+				}
+			}
+		}
+		return errors.Join(err, s.prints(s.next, "the cluster is at format", "finish-upgrade", "--dir", s.Config().Dir))
+	}))
+	must(t, s.prints(s.next, "scans", "verify", "--dir", s.Config().Dir))
+}
+
+func (s *site) checkLoad(report *bench.Report, err error) {
+	t := s.t
 	must(t, err)
 	for _, v := range report.Violations {
 		t.Error(v)
@@ -56,6 +83,29 @@ func (s *site) upgrade() {
 		t.Logf("%s stalled other writers for at most %.0f ms", stall.Name, stall.LongestMS)
 	}
 	t.Logf("%+v", report.Counts)
+}
+
+// replace restarts a node on another release, and leaves the load some time on that mixture.
+func (s *site) replace(node, binary string) error {
+	defer time.Sleep(time.Second)
+	return s.during("replacing "+node, node, func() error {
+		if err := s.Cluster.Cluster.Terminate(node); err != nil {
+			return err
+		}
+		return s.startAs(node, binary)
+	})
+}
+
+func (s *site) upgrade() {
+	t := s.t
+	early := filepath.Join(t.TempDir(), "early.backup")
+	report, err := s.underLoad(func() error {
+		if err := s.upgradeAllButNode4(); err != nil {
+			return err
+		}
+		return s.finishWithoutNode4(early)
+	})
+	s.checkLoad(report, err)
 	for _, node := range nodes {
 		if got := s.Metric(node, "turntable_cluster_format"); got != float64(nextFormat) {
 			t.Errorf("%s is at format %v", node, got)
@@ -82,16 +132,10 @@ func (s *site) upgradeAllButNode4() error {
 		{"node-3", s.next},
 		{"node-1", s.next},
 	} {
-		err := s.during("replacing "+step.node, step.node, func() error {
-			if err := s.Cluster.Cluster.Terminate(step.node); err != nil {
-				return err
-			}
-			return s.startAs(step.node, step.binary)
-		})
+		err := s.replace(step.node, step.binary)
 		if err != nil {
 			return err
 		}
-		time.Sleep(time.Second) // of load on this mixture
 		if writers := s.newFormatWriters(); len(writers) > 0 {
 			return fmt.Errorf("%w, by %v", errTooEarly, writers)
 		}

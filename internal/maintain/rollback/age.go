@@ -36,12 +36,12 @@ func recordedIn(state catalog.State) Marker {
 
 // nextMarker returns the marker that follows the recorded one.
 func nextMarker(state catalog.State) Marker {
-	m := Marker{Position: state.Position, LastTable: state.LastTable, Cluster: state.Cluster, History: state.History}
+	m := Marker{Position: state.Position, LastTable: state.LastTable, Cluster: state.Cluster}
 	if state.Joined {
 		m.Count = recordedIn(state).Count + 1
 	}
 	if state.Format.Allows(table.FormatHistories) {
-		m.Logged = state.Logged
+		m.History, m.Logged = state.History, state.Logged
 	}
 	return m
 }

@@ -32,7 +32,7 @@ func CheckAndReplay(ctx context.Context, c *catalog.Client, s store.Store, log *
 	if err != nil {
 		return err
 	}
-	if err := Check(ctx, c, s); err != nil || !standing.HasHistories() {
+	if err := Check(ctx, c, s); err != nil || !standing.HasLanes {
 		return err
 	}
 	g := &Guard{Catalog: c, Store: s, Address: table.Replayer, Log: log}

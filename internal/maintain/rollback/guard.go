@@ -82,6 +82,8 @@ type Guard struct {
 	stoppedReplays int
 	stoppedAt      int64
 	noted          atomic.Pointer[table.History] // see NoteHistory
+	// predatesHistories is as in table.Format, as of the last look at the catalog.
+	predatesHistories atomic.Bool
 
 	mu       sync.Mutex
 	required Marker    // the last that is known to have been recorded
@@ -162,6 +164,7 @@ func (g *Guard) admit(ctx context.Context) error {
 		return err
 	}
 	g.cluster = state.Cluster
+	g.predatesHistories.Store(state.Format.PredatesHistories())
 	if !state.Joined { // a new cluster starts at the format of its first member
 		if err := LeaveFormat(ctx, g.Store, table.NewestFormat()); err != nil {
 			return err
@@ -288,6 +291,9 @@ func (g *Guard) Run(ctx context.Context) {
 		return // a marker would make the wrong store look like the right one
 	}
 	m := Marker{History: g.Catalog.Lineage().Current(), Position: g.Position(), Cluster: g.cluster}
+	if g.predatesHistories.Load() {
+		m.History = table.History{}
+	}
 	if recorded, _ := g.requirement(); recorded.Count > 0 && recorded.Epoch == m.Epoch { // so no restore lies between them
 		m.Count = recorded.Count + 1
 	}
@@ -337,6 +343,7 @@ func (g *Guard) keepUp(ctx context.Context) {
 		}
 		if state, err := g.Catalog.State(ctx); err == nil && state.Cluster == g.cluster && state.Joined {
 			g.learn(recordedIn(state))
+			g.predatesHistories.Store(state.Format.PredatesHistories())
 			_, age := g.requirement()
 			due = due || state.MarkerRequest > recordedIn(state).Revision || min(age, time.Since(tended)) > standIn
 		}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +33,11 @@ type forgetful struct {
 }
 
 func newForgetful(t *testing.T) *forgetful {
+	return newForgetfulAt(t, table.NewestFormat(), table.NewestFormat())
+}
+
+// newForgetfulAt takes the cluster's format, and the newest of its one member.
+func newForgetfulAt(t *testing.T, format, newest table.Format) *forgetful {
 	keys, err := trust.New(trust.NewSecret())
 	must(t, err)
 	address := etcdtest.Addresses(t, 1)[0]
@@ -42,8 +48,8 @@ func newForgetful(t *testing.T) *forgetful {
 	f.restartFrom(t.TempDir())
 	c, err := admit(t, f.at, f.bucket)
 	must(t, err)
-	first := member.Member{Incarnation: 1, Name: "first", Address: "first", NewestFormat: table.NewestFormat()}
-	_, _, err = c.Propose(t.Context(), member.Propose{Next: member.View{ID: 1, Issued: 1, Format: first.NewestFormat, Members: []member.Member{first}}})
+	first := member.Member{Incarnation: 1, Name: "first", Address: "first", NewestFormat: newest}
+	_, _, err = c.Propose(t.Context(), member.Propose{Next: member.View{ID: 1, Issued: 1, Format: format, Members: []member.Member{first}}})
 	must(t, err)
 	return f
 }
@@ -109,11 +115,7 @@ func TestWhatAForgottenHistoryStoresLateCountsForNothing(t *testing.T) {
 			table.StampedIn(table.PackPrefix+far.String()+"-node-1", 0, h),
 			rollback.Marker{Position: far, Cluster: state.Cluster, Count: 2, History: h}.Key(),
 		} {
-			must(t, f.bucket.Put(t.Context(), key, nil))
-			if err := rollback.Check(t.Context(), f.client(), f.bucket); !errors.Is(err, want) {
-				t.Errorf("%s: got %v, want %v", key, err, want)
-			}
-			must(t, f.bucket.Delete(t.Context(), []string{key}))
+			f.checkWith(key, want)
 		}
 	}
 
@@ -180,4 +182,43 @@ func TestAFullCatalogChangesNothingUntilItHasANewHistory(t *testing.T) {
 	}
 	go c.WatchRoom(ctx, false, f.config.Log)
 	await(t, "a doubt", func() bool { return c.Confirm(ctx) != nil && len(doubts) == 1 })
+}
+
+func TestNoHistoryBeginsWhileAMemberWouldNotHeedIt(t *testing.T) {
+	t.Parallel()
+	if lineage := newForgetfulAt(t, table.FormatGuarded, table.FormatGuarded).start().Catalog.Lineage(); lineage != nil {
+		t.Errorf("it has the forks %v", lineage)
+	}
+}
+
+func TestBeforeAnUpgradeIsFinishedOnlyWhatNamesAForgottenHistoryIsPassedOver(t *testing.T) {
+	t.Parallel()
+	f := newForgetfulAt(t, table.FormatGuarded, table.NewestFormat())
+	c := f.start().Catalog
+	state, err := c.State(t.Context())
+	must(t, err)
+	now, far := c.Lineage().Current(), table.Position{Epoch: 1, Revision: 5000}
+	if now.Number != 1 || strings.Contains(state.Marker, now.String()) {
+		t.Fatalf("the history is %s, and an older node could not read the marker %s", now, state.Marker)
+	}
+	for _, name := range []string{table.StampPrefix + state.Position.String() + "-node-1", table.PackPrefix + far.String() + "-node-1"} {
+		for key, want := range map[string]error{
+			table.WithHistory(name, 5000, table.History{}):                         nil,
+			table.WithHistory(name, 5000, now):                                     catalog.ErrRewound,
+			table.Stamped(name, 5000):                                              catalog.ErrRewound,
+			rollback.Marker{Position: far, Cluster: state.Cluster, Count: 2}.Key(): catalog.ErrRewound,
+		} {
+			f.checkWith(key, want)
+		}
+	}
+}
+
+// checkWith compares the catalog with a store that has one more object.
+func (f *forgetful) checkWith(key string, want error) {
+	f.Helper()
+	must(f.T, f.bucket.Put(f.Context(), key, nil))
+	if err := rollback.Check(f.Context(), f.client(), f.bucket); !errors.Is(err, want) {
+		f.Errorf("%s: got %v, want %v", key, err, want)
+	}
+	must(f.T, f.bucket.Delete(f.Context(), []string{key}))
 }

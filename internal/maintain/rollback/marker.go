@@ -52,7 +52,8 @@ type Marker struct {
 // A restore's marker has neither a history nor a count, and is above every epoch before it.
 func (m Marker) leftBehindBy(state catalog.State) bool {
 	ofRestore := m.Count == 0 && m.History == table.History{}
-	return m.Cluster == state.Cluster && !ofRestore && leftBehind(m.History, state)
+	unnamed := state.Format.PredatesHistories() && m.History == table.History{}
+	return m.Cluster == state.Cluster && !ofRestore && !unnamed && leftBehind(m.History, state)
 }
 
 func leftBehind(h table.History, state catalog.State) bool {
@@ -151,7 +152,9 @@ func packAbove(ctx context.Context, s store.Store, state catalog.State) (table.P
 			if err != nil {
 				return p, err
 			}
-			if above, ok := table.ParsePosition(strings.TrimPrefix(o.Key, folder)); ok && !leftBehind(table.HistoryOf(o.Key), state) {
+			unnamed := state.Format.PredatesHistories() && !table.NamesHistory(o.Key)
+			counts := unnamed || !leftBehind(table.HistoryOf(o.Key), state)
+			if above, ok := table.ParsePosition(strings.TrimPrefix(o.Key, folder)); ok && counts {
 				return above, confirm(ctx, s, o.Key)
 			}
 		}

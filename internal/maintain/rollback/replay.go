@@ -61,8 +61,8 @@ func (p *plan) isEmpty() bool { return len(p.versions)+len(p.withheld) == 0 }
 
 // recover begins a history, and returns once that or another node's has all that the packs can give it.
 func (g *Guard) recover(ctx context.Context, before catalog.Standing) error {
-	if !before.HasHistories() {
-		return nil
+	if !before.HasLanes {
+		return g.Catalog.BeginHistory(ctx, before)
 	}
 	ctx, cancel := context.WithCancel(catalog.EvenIfHeld(ctx))
 	defer cancel()

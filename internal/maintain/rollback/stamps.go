@@ -34,7 +34,9 @@ func CheckSwaps(ctx context.Context, c SwapReader, s store.Store) error {
 	if err := checkHistory(ctx, c, s, before); err != nil {
 		return err
 	}
-	before.Revision = max(before.Revision, before.Lineage.Last().Revision)
+	if !before.PredatesHistories { // A stamp that names no history counts whatever the forks say.
+		before.Revision = max(before.Revision, before.Lineage.Last().Revision)
+	}
 	stamp, err := StampAbove(ctx, s, before)
 	if err != nil || stamp == 0 {
 		return err
@@ -72,7 +74,7 @@ func stampUnder(ctx context.Context, s store.Store, prefix string, from table.Po
 		if err != nil {
 			return 0, err
 		}
-		if stamp := table.StampOf(o.Key); stamp > from.Revision && !last.Lineage.Forgot(table.HistoryOf(o.Key), stamp) {
+		if stamp := table.StampOf(o.Key); stamp > from.Revision && !isForgotten(o.Key, last) {
 			return stamp, confirm(ctx, s, o.Key)
 		}
 		at, ok := table.ParsePosition(o.Key[len(prefix):])
@@ -81,6 +83,13 @@ func stampUnder(ctx context.Context, s store.Store, prefix string, from table.Po
 		}
 	}
 	return 0, nil
+}
+
+func isForgotten(pack string, last catalog.LastSwap) bool {
+	if last.PredatesHistories && !table.NamesHistory(pack) {
+		return false
+	}
+	return last.Lineage.Forgot(table.HistoryOf(pack), table.StampOf(pack))
 }
 
 // GuardRestarts makes s take no change after a restart until it has passed CheckLastObjects. The restart
@@ -168,6 +177,7 @@ func hasOrHad(ctx context.Context, s store.Store, last catalog.LastSwap, object 
 	}
 	epoch, _ := table.EpochOf(object.Key)
 	before := catalog.LastSwap{Position: table.Position{Epoch: epoch, Revision: object.Swap - 1}, RestoredIn: last.RestoredIn, Lineage: last.Lineage}
+	before.PredatesHistories = last.PredatesHistories
 	stamp, err := StampAbove(ctx, s, before)
 	return stamp != 0, err
 }

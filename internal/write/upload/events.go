@@ -67,6 +67,8 @@ type (
 		Stamp int64       // likewise, or 0 for none
 		Parts [][]byte
 		Tag   string // for the key; see table.TagOf
+		// ListTag, unless it is empty, takes the place of Tag from table.FormatTagLists on.
+		ListTag string
 	}
 	// Durable tells of convoys that have just become so, all in one pack. An earlier one should follow within Patience, if at all.
 	Durable struct {

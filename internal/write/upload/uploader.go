@@ -241,7 +241,7 @@ func (u *uploader) sendPack() {
 	u.free = u.paced - (burst-1)*gap
 	u.packs, u.flyingBytes = append(u.packs, p), u.flyingBytes+p.bytes
 	u.m.budget.spend()
-	u.m.emit(Put{Pack: p.id, Parts: parts, Tag: table.TagOf(convoys)})
+	u.m.emit(Put{Pack: p.id, Parts: parts, Tag: table.TagOf(convoys), ListTag: table.ListTagOf(convoys)})
 }
 
 // onStored reports whether the pack was this uploader's.
