@@ -55,7 +55,7 @@ func restoreCommand() *cobra.Command {
 				if err != nil {
 					return fmt.Errorf("--previous-secret-file: %w", err)
 				}
-				options.SettingsKeys = append(options.SettingsKeys, keys.SettingsKey())
+				options.SettingsKeys, options.ProducerKey = append(options.SettingsKeys, keys.SettingsKey()), keys.ProducerKey()
 			}
 			var saved *backup.Backup
 			for _, path := range args {
@@ -209,6 +209,22 @@ func startWithoutNodes(ctx context.Context, b *backendFlags) (*up.Cluster, error
 	return up.Start(ctx, up.Config{Dir: b.dir, Secret: secret, WithoutNodes: true})
 }
 
+// printRule prints no command for a dropped table, since its name may be another table's by now.
+func printRule(w io.Writer, o backup.Outcome) {
+	switch rule := o.Retention; {
+	case rule == nil:
+	case o.Dropped && rule.On:
+		fmt.Fprintf(w, "If it is undropped, rows leave it once their %s is older than %s.\n", rule.Column, rule.Keep)
+	case o.Dropped:
+		fmt.Fprintf(w, "Its retention rule, which kept rows for %s by their %s, is OFF. If you undrop it, set that again.\n", rule.Keep, rule.Column)
+	case rule.On:
+		fmt.Fprintf(w, "\nRetention is on for %s: rows leave once their %s is older than %s.\n", o.Table, rule.Column, rule.Keep)
+	default:
+		fmt.Fprintf(w, "\nRetention is OFF for %s. If its restored rule is still wanted, confirm it:\n"+
+			"  turntable retain %[1]s --column %q --keep %s\n", o.Table, rule.Column, rule.Keep)
+	}
+}
+
 func printRestored(w io.Writer, report *backup.Report) error {
 	columns := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(columns, "TABLE\tVERSION IN THE BACKUP\tVERSION NOW\tROWS")
@@ -226,13 +242,8 @@ func printRestored(w io.Writer, report *backup.Report) error {
 		case o.Dropped:
 			fmt.Fprintf(columns, "\nThe table %s at version %d is dropped, and stays so.\n", o.Table, o.Version)
 		}
-		if rule := o.Retention; rule != nil && rule.On {
-			fmt.Fprintf(columns, "\nRetention is on for %s: rows leave once their %s is older than %s.\n", o.Table, rule.Column, rule.Keep)
-		} else if rule != nil {
-			fmt.Fprintf(columns, "\nRetention is OFF for %s. If its restored rule is still wanted, confirm it:\n"+
-				"  turntable retain %[1]s --column %q --keep %s\n", o.Table, rule.Column, rule.Keep)
-		}
-		if o.Rescue != "" {
+		printRule(columns, o)
+		if o.Rescue != "" && !o.Dropped {
 			fmt.Fprintf(columns, "\nThe rescue column of %s is %s.\n", o.Table, o.Rescue)
 		}
 		for _, object := range o.LostIndexes {

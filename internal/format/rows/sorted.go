@@ -62,25 +62,42 @@ func (s *Sorter) AddGroup(g *Group, chunks [][]byte) error {
 			return err
 		}
 	}
-	added := &sortedGroup{Batch: NewBatch(m.out.schema), left: make([]int32, g.Rows)}
-	added.Rows = g.Rows
-	for _, c := range m.incoming {
-		m.Yield()
-		if err := g.appendColumn(&added.Columns[c], g.footer.field(m.out.schema[c].ID), chunks, nil); err != nil {
-			return err
-		}
+	b, err := s.decode(g, chunks)
+	if err != nil {
+		return err
 	}
+	var keys []*Vector
 	for _, term := range s.order {
 		c := m.out.schema.Field(term.Field)
 		if c < 0 {
 			return errors.New("the schema lacks a column of the sort order")
 		}
-		added.keys = append(added.keys, sortKey(&added.Columns[c], term.Transform, g.Rows))
+		keys = append(keys, sortKey(&b.Columns[c], term.Transform, g.Rows))
 	}
-	added.sort(m.Yield)
-	s.groups, s.valued = append(s.groups, added), s.withIncoming()
-	s.rows, s.size = s.rows+g.Rows, s.size+added.held()+g.Rows*valueSize*len(s.order)
+	s.hold(b, keys)
 	return nil
+}
+
+// decode takes a group that has just been placed.
+func (s *Sorter) decode(g *Group, chunks [][]byte) (*Batch, error) {
+	m := s.out
+	b := NewBatch(m.out.schema)
+	b.Rows = g.Rows
+	for _, c := range m.incoming {
+		m.Yield()
+		if err := g.appendColumn(&b.Columns[c], g.footer.field(m.out.schema[c].ID), chunks, nil); err != nil {
+			return nil, err
+		}
+	}
+	return b, nil
+}
+
+// hold adds rows of that group to the run.
+func (s *Sorter) hold(b *Batch, keys []*Vector) {
+	added := &sortedGroup{Batch: b, keys: keys, left: make([]int32, b.Rows)}
+	added.sort(s.out.Yield)
+	s.groups, s.valued = append(s.groups, added), s.withIncoming()
+	s.rows, s.size = s.rows+b.Rows, s.size+added.held()+b.Rows*valueSize*len(keys)
 }
 
 func (s *Sorter) withIncoming() []int {
@@ -203,13 +220,20 @@ func (s *Sorter) merge() error {
 			return err
 		}
 	}
+	return s.endRun()
+}
+
+func (s *Sorter) endRun() error {
 	s.valued, s.rows, s.size = nil, 0, 0
 	return s.out.flush()
 }
 
 // write moves the next so many rows to the output, and ends a row group whenever it has groupRows.
 func (s *Sorter) write(rows, groupRows int) error {
-	pending, full := s.out.pending, sortedGroupGrowth*s.out.full(len(s.valued))
+	pending, full := s.out.pending, s.out.full(len(s.valued))
+	if s.out.sorted {
+		full *= sortedGroupGrowth
+	}
 	for range rows {
 		g := s.groups[0]
 		for _, c := range s.valued {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -22,6 +23,12 @@ type sortedRow struct {
 	ID    int64   `parquet:"_row_id"`
 }
 
+var sortedSchema = table.Schema{
+	{ID: 1, Name: "at", Type: table.Type{Primitive: table.Timestamptz}, Required: true},
+	{ID: 2, Name: "depot", Type: table.Type{Primitive: table.String}},
+	{ID: 3, Name: "n", Type: table.Type{Primitive: table.Long}, Required: true},
+}
+
 // sortedCopy returns the sorted copy of a file of several row groups, whose times lie around 1970. Each row's n is its id.
 func sortedCopy(t *testing.T, order table.SortOrder, memory int) (table.DataFile, []byte, []sortedRow) {
 	t.Helper()
@@ -32,11 +39,7 @@ func sortedCopy(t *testing.T, order table.SortOrder, memory int) (table.DataFile
 			t.Fatal(err)
 		}
 	}
-	schema := table.Schema{
-		{ID: 1, Name: "at", Type: table.Type{Primitive: table.Timestamptz}, Required: true},
-		{ID: 2, Name: "depot", Type: table.Type{Primitive: table.String}},
-		{ID: 3, Name: "n", Type: table.Type{Primitive: table.Long}, Required: true},
-	}
+	schema := sortedSchema
 	var plain, sorted bytes.Buffer
 	compactor, dice := NewCompactor(schema, &plain, 100<<10, count), rand.New(rand.NewPCG(1, 2))
 	for first := 0; first < count; first += 1000 {
@@ -144,6 +147,29 @@ func TestASortedCopyDoesNotPassForADataFile(t *testing.T) {
 	for _, err := range []error{parsing, listing, describing} {
 		if !errors.Is(err, ErrMalformed) {
 			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestASortedCopyGivesItsDataFileBack(t *testing.T) {
+	sorted, body, want := sortedCopy(t, byDayAndDepot, 1<<30)
+	slices.SortFunc(want, func(a, b sortedRow) int { return cmp.Compare(a.ID, b.ID) })
+	groups, _ := SortedGroupsOf(sorted.Size, rangesOf(body))
+	for _, memory := range []int{1 << 30, 50 << 10} {
+		var plain bytes.Buffer
+		f, err := Unsort(NewCompactor(sortedSchema, &plain, 100<<10, sorted.Rows), groups, memory, func(extents []table.Extent) (chunks [][]byte, _ error) {
+			for _, e := range extents {
+				chunks = append(chunks, body[e.Offset:][:e.Length])
+			}
+			return chunks, nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, malformed := ParseFooter(&f, plain.Bytes()[f.Footer.Offset:][:f.Footer.Length])
+		got, err := parquet.Read[sortedRow](bytes.NewReader(plain.Bytes()), f.Size)
+		if err = cmp.Or(malformed, err); err != nil || !reflect.DeepEqual(got, want) || f.First != sorted.First || f.Last != sorted.Last {
+			t.Errorf("with %d bytes of memory, it has %d rows, or other ones: %v", memory, len(got), err)
 		}
 	}
 }

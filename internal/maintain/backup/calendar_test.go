@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +64,7 @@ func TestARestoreCountsTheEpochsSinceItsBackupUntilTheyMayHaveBeenShorter(t *tes
 	part, err := s.store.Get(ctx, shortened[0], 0, -1)
 	must(t, err)
 	s.lose(shortened...)
+	s.lose(slices.Max(s.keys("settings-ends/"))) // So the change has never reached the store.
 	restoreIn(501, 500*time.Minute)
 	restoreIn(900, 500*time.Minute) // The backup does not know what settings the first restore had.
 	must(t, s.store.Put(ctx, shortened[1], part))

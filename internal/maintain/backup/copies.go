@@ -17,7 +17,7 @@ type substitutes struct {
 
 func (c substitutes) rows() int64 { return rowsIn(c.files) - c.erased.Len() }
 
-// copiesOf returns the files that a lost one was compacted from, or else its live copy.
+// copiesOf returns the files that a lost one was compacted from, or else its sorted or its live copy.
 func (r *roller) copiesOf(ctx context.Context, t *rolled, lost *table.DataFile, content table.Content) (substitutes, error) {
 	var earlier []*archive.Manifest
 	var inputs []table.DataFile
@@ -49,10 +49,20 @@ func (r *roller) copiesOf(ctx context.Context, t *rolled, lost *table.DataFile, 
 	for i := range best.files {
 		best.files[i].Filter, best.files[i].Live, best.files[i].Sorted = table.FilterPlace{}, nil, nil
 	}
-	if lost.Live != nil && best.rows() < lost.Rows {
-		live := *lost.Live
-		live.Sorted = nil
-		return substitutes{files: []table.DataFile{live}}, nil
+	for _, c := range []*table.DataFile{lost.Sorted, lost.Live, lost.LiveOrSelf().Sorted} {
+		if c == nil || t.lacks(c.Object) || best.rows() >= lost.Rows {
+			continue
+		}
+		if c.SortedBy != "" {
+			if err := r.scanner.CheckSorted(ctx, c); archive.IsDamage(err) {
+				continue
+			} else if err != nil {
+				return substitutes{}, err
+			}
+		}
+		found := *c
+		found.Sorted = nil
+		return substitutes{files: []table.DataFile{found}}, nil
 	}
 	return best, nil
 }

@@ -59,6 +59,7 @@ func (r *roller) findDamage(ctx context.Context, t *rolled, from *state) error {
 		of := t.manifest.Of(content)
 		var files []table.DataFile
 		for _, f := range of.Files {
+			withCopies := f
 			if f.Live != nil && t.lacks(f.Live.Object) {
 				f.Live, t.needsRepair = nil, true
 			}
@@ -73,7 +74,7 @@ func (r *roller) findDamage(ctx context.Context, t *rolled, from *state) error {
 				files = append(files, f)
 				continue
 			}
-			found, err := r.copiesOf(ctx, t, &f, content)
+			found, err := r.copiesOf(ctx, t, &withCopies, content)
 			if err != nil {
 				return err
 			}

@@ -102,10 +102,13 @@ func forgetLostWrites(t *rolled) {
 func (r *roller) archiveTail(ctx context.Context, t *rolled, m *archive.Manifest, content table.Content) (live int64, err error) {
 	of, newFile, newList := t.Of(content), r.namer(t.id, table.DataFolder, "parquet"), r.namer(t.id, table.RemovedFolder, "ids")
 	for i, f := range m.Files {
-		if erased, stray := t.strays[f.Object]; stray {
-			if m.Files[i], err = r.scanner.Rewrite(ctx, t.id, of.Root, newFile, []table.DataFile{f}, erased); err != nil {
-				return 0, err
-			}
+		if erased, stray := t.strays[f.Object]; f.SortedBy != "" {
+			m.Files[i], err = r.scanner.Unsort(ctx, of.Root, newFile, f)
+		} else if stray {
+			m.Files[i], err = r.scanner.Rewrite(ctx, t.id, of.Root, newFile, []table.DataFile{f}, erased)
+		}
+		if err != nil {
+			return 0, err
 		}
 	}
 	sound := slices.DeleteFunc(table.Apart(of.Tail), func(r table.Record) bool { return t.lostWrites[r.Writes[0].File] })

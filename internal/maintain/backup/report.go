@@ -116,12 +116,13 @@ func (r *Report) Losses() (losses []string) {
 		}
 	}
 	if r.UnsignedSettings != "" {
-		losses = append(losses, r.UnsignedSettings+" is not signed with this cluster's secret, so the tokens and namespaces that only such objects have are left out. "+
+		losses = append(losses, r.UnsignedSettings+" is not signed with this cluster's secret, so the tokens, namespaces, topics and settings that only such objects have are left out. "+
 			"If the secret has been changed since nodes last ran, give the former one as --previous-secret-file.")
 	}
 	if r.SettingsGap != "" {
 		losses = append(losses, "the settings log is damaged or has a gap at "+r.SettingsGap+". Any earlier token may have been revoked there, "+
-			"so all of those are left out, and namespaces may be out of date. A later backup has what is missing.")
+			"so all of those are left out. Namespaces, the number of groups, the settings and Kafka topics may be out of date, so a topic may lead to a former table: "+
+			"check `turntable topics` before producers come back. A later backup has what is missing.")
 	}
 	if r.StrayPacks > 0 {
 		losses = append(losses, fmt.Sprintf("the main store has %d packs that the pack stores lack, so it may be a copy from before the packs were moved. "+

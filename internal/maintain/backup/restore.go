@@ -46,6 +46,8 @@ type Options struct {
 	Groups int
 	// SettingsKeys are those with which the settings log may be signed.
 	SettingsKeys []settingslog.Key
+	// ProducerKey, if set, is that of the secret with which nodes last ran. It is for a cluster that has stored no catalog.ProducerKeySetting.
+	ProducerKey []byte
 	// PackStores, if set, makes the store lead to the cluster's packs. It is given the last known
 	// table.PackStoresSetting, and returns the one that the catalog is to have.
 	PackStores func(ctx context.Context, cluster, known string) ([]byte, error)

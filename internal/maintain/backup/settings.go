@@ -14,6 +14,20 @@ func (b *Backup) inSettingsLog() settingslog.Position {
 	return settingslog.Position{RestoredIn: b.RestoredIn, Revision: b.SettingsRevision}
 }
 
+// markersBeforeLog is how many markers nodes may leave at a format with a settings log before they have stored any of that.
+const markersBeforeLog = 3
+
+// hadSettingsLog reports whether anything but the log itself shows that the cluster has had one.
+func (s *sources) hadSettingsLog() bool {
+	markers := 0
+	for _, m := range s.markers {
+		if m.Logged != (table.Position{}) { // which came with the same format
+			markers++
+		}
+	}
+	return markers > markersBeforeLog || slices.ContainsFunc(s.all, func(b *Backup) bool { return b.SettingsRevision != 0 })
+}
+
 // rollSettings takes contents that have the newest source's tokens, namespaces and settings, and brings those up to date.
 // It returns the epoch before which none was shorter than the settings say.
 func (s *sources) rollSettings(ctx context.Context, objects store.Store, all *catalog.Contents, o Options, report *Report) (table.Epoch, error) {
@@ -29,10 +43,19 @@ func (s *sources) rollSettings(ctx context.Context, objects store.Store, all *ca
 	if err := (settingslog.Reader{Store: objects, Cluster: all.Cluster, Keys: o.SettingsKeys}).Replay(ctx, &log); err != nil {
 		return 0, err
 	}
+	if !log.Found && !log.EndKnown && s.mayLackVersions() && s.hadSettingsLog() {
+		log.SkipGap(settingslog.Prefix + "*")
+	}
 	all.SetLogged(log.Values)
+	for _, key := range [][]byte{from.Settings[catalog.ProducerKeySetting], o.ProducerKey} { // A snapshot may be older than that setting.
+		if all.Settings[catalog.ProducerKeySetting] == nil && key != nil {
+			all.Settings[catalog.ProducerKeySetting] = key
+		}
+	}
 	report.SettingsGap, report.UnsignedSettings = log.Gap, log.Unsigned
 	continued := log.BeganEarlier || log.Found && from.SettingsRevision != 0
-	report.NoSettingsLog = !log.Snapshot && !continued
+	vanished := !log.Found && (log.EndKnown || log.Gap != "")
+	report.NoSettingsLog = !log.Snapshot && !continued && !vanished
 	for _, b := range s.all {
 		// Without the log, an earlier restore may have lost what only an older source has. All revocations then have notes.
 		if !log.Found && from.SettingsRevision == 0 && b.RestoredIn < from.RestoredIn {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/maintain/settingslog"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -267,5 +268,47 @@ func TestManyTokensOutliveTheCatalog(t *testing.T) {
 	t.Logf("the restore took %v", time.Since(began))
 	if got := len(s.tokens()); got != *manyTokens {
 		t.Errorf("%d tokens are restored", got)
+	}
+}
+
+func TestALostEndOfTheSettingsLogRevivesNoToken(t *testing.T) {
+	c := openCatalog(t)
+	for name, lost := range map[string]func(s *site, last []string) []string{
+		"its last part":           func(_ *site, last []string) []string { return last },
+		"all of it":               func(s *site, _ []string) []string { return s.keys(settingslog.Prefix) },
+		"the note of its end too": func(s *site, _ []string) []string { return s.keys("settings") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLogging(t, c)
+			s.makeToken("stolen")
+			s.makeToken("depot")
+			s.logged(settingsKey)
+			early := s.take()
+			s.revoke("stolen")
+			last, late := s.logged(settingsKey), s.take()
+			must(t, rollback.Leave(t.Context(), s.store, rollback.Marker{Cluster: late.Cluster, Position: late.Position}))
+			s.lose(lost(s, last)...)
+			s.loseCatalog()
+			s.refuses(early, "has a gap")
+			s.restore(late, false)
+			s.hasTokens("depot")
+			s.loseCatalog()
+			s.restore(early, true)
+			s.hasTokens()
+		})
+	}
+}
+
+func TestTheProducersKeyOutlivesAChangeOfTheSecretAndALostCatalog(t *testing.T) {
+	s := newLogging(t, openCatalog(t))
+	for _, derived := range []string{"first", "second"} {
+		if key, err := s.catalog.ProducerKey(t.Context(), []byte(derived)); string(key) != "first" {
+			t.Fatalf("the key is %q: %v", key, err)
+		}
+		for _, secret := range []settingslog.Key{[]byte(derived), settingsKey} {
+			must(t, s.settings(secret).Tend(t.Context()))
+		}
+		s.loseCatalog()
+		s.restore(beforeTheTable, false)
 	}
 }

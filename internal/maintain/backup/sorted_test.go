@@ -8,7 +8,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-func TestARestoreDoesWithoutALostSortedCopy(t *testing.T) {
+func withSortedCopy(t *testing.T) (*ledger, table.DataFile) {
 	l := &ledger{site: newSite(t, openCatalog(t)), random: rand.New(rand.NewPCG(1, 1)), versions: map[table.RowID]uint64{}}
 	l.add()
 	ctx, root, m := t.Context(), l.snap.Root, new(archive.Manifest)
@@ -24,10 +24,34 @@ func TestARestoreDoesWithoutALostSortedCopy(t *testing.T) {
 	l.snap.Tail = nil
 	l.land(table.Change{Kind: table.Checkpoint, Manifest: key, Through: m.Through})
 	l.ticket()
+	return l, f
+}
 
-	must(t, l.store.Delete(ctx, []string{sorted.Object}))
+func TestARestoreTakesALostFilesRowsFromItsSortedCopy(t *testing.T) {
+	l, f := withSortedCopy(t)
+	must(t, l.store.Delete(t.Context(), []string{f.Object}))
+	if l.restoreAndCompare(); int64(len(l.versions)) != f.Rows {
+		t.Errorf("%d of %d rows are left", len(l.versions), f.Rows)
+	}
+}
+
+func TestADamagedSortedCopyKeepsNoLostFileFromBeingGivenUp(t *testing.T) {
+	l, f := withSortedCopy(t)
+	body, err := l.store.Get(t.Context(), f.Sorted.Object, 0, -1)
+	must(t, err)
+	body[10] ^= 1
+	must(t, l.store.Put(t.Context(), f.Sorted.Object, body))
+	must(t, l.store.Delete(t.Context(), []string{f.Object}))
+	if l.restoreAndCompare(); len(l.versions) != 0 {
+		t.Errorf("%d rows are left", len(l.versions))
+	}
+}
+
+func TestARestoreDoesWithoutALostSortedCopy(t *testing.T) {
+	l, f := withSortedCopy(t)
+	must(t, l.store.Delete(t.Context(), []string{f.Sorted.Object}))
 	l.restoreAndCompare()
-	m, err = l.archive.Manifest(ctx, l.snap.Root)
+	m, err := l.archive.Manifest(t.Context(), l.snap.Root)
 	if must(t, err); int64(len(l.versions)) != f.Rows || m.Files[0].Sorted != nil {
 		t.Errorf("%d of %d rows are left, in %+v", len(l.versions), f.Rows, m.Files)
 	}

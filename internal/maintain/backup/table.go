@@ -129,7 +129,9 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 		}
 		r.renew(&t.Snapshot, name, r.firstUnsurePosition(t))
 	case result.Dropped && !t.Root.Erased && slices.ContainsFunc(result.changes, mayUndrop):
-		r.dropAgain(&t.Snapshot)
+		r.dropAgain(&t.Snapshot, r.epoch)
+	case result.Dropped && !t.Root.Erased && len(result.Losses) > 0:
+		r.dropAgain(&t.Snapshot, t.Root.Dropped)
 	case unlogged && result.laterManifest && t.Root.Manifest != "":
 		r.skipVersion(&t.Snapshot)
 	}
@@ -169,12 +171,12 @@ func (r *roller) jumpOffsets(t *table.Snapshot, from int64) *table.Renumbering {
 // mayUndrop is also true of a lost change whose note can't be read.
 func mayUndrop(c table.Change) bool { return c.Kind == table.UndropTable || c.Kind == 0 }
 
-// dropAgain is renew for a dropped table whose undrop is lost. It also gives the user the whole time to repeat that.
-func (r *roller) dropAgain(t *table.Snapshot) {
+// dropAgain is renew for a dropped table, which then counts as dropped in an epoch. The restore's own gives the user the whole time to repeat a lost undrop.
+func (r *roller) dropAgain(t *table.Snapshot, in table.Epoch) {
 	unused, name := r.unusedGeneration(t), t.Root.Name
 	r.extend(t, table.Change{Kind: table.UndropTable, Generation: unused, Alteration: table.Alteration{OldName: name, Name: name, Epoch: t.Root.Dropped}})
-	r.extend(t, table.Change{Kind: table.DropTable, Generation: unused + 1, Alteration: table.Alteration{OldName: name, Epoch: r.epoch}})
-	t.Root.Generation, t.Root.Dropped = unused+2, r.epoch
+	r.extend(t, table.Change{Kind: table.DropTable, Generation: unused + 1, Alteration: table.Alteration{OldName: name, Epoch: in}})
+	t.Root.Generation, t.Root.Dropped = unused+2, in
 }
 
 func (r *roller) unusedGeneration(t *table.Snapshot) uint64 {

@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,8 @@ type State struct {
 
 	// Found says that the store has a log, BeganEarlier that some of it is older than the given state, and Snapshot that one of its snapshots was used.
 	Found, BeganEarlier, Snapshot bool
+	// EndKnown says that the store has a note of how far the log went.
+	EndKnown bool
 	// Gap, if set, is the last object before or in which changes are missing. Any earlier token may have been revoked there, so Values has none.
 	Gap string
 	// Unsigned, if set, is an object that none of the keys has signed. Such objects have only taken values away.
@@ -68,20 +71,25 @@ func (r Reader) Replay(ctx context.Context, s *State) error {
 		}
 	}
 	if n := len(steps); n > 0 && s.Before(steps[n-1].Position) {
-		s.skipGap(steps[n-1])
+		s.SkipGap(steps[n-1].Key)
 	}
-	return nil
+	ends, err := listEnds(ctx, r.Store)
+	if s.EndKnown = len(ends) > 0; s.EndKnown && s.Before(ends[len(ends)-1]) {
+		s.SkipGap(Prefix + strings.TrimPrefix(endKey(ends[len(ends)-1]), endsPrefix) + "-*")
+	}
+	return err
 }
 
-func (s *State) skipGap(end opened) {
-	s.Gap = end.Key
+// SkipGap sets Gap.
+func (s *State) SkipGap(key string) {
+	s.Gap = key
 	s.Values.RemoveAllTokens()
 }
 
 // apply treats an object that it can't decode as missing.
 func (s *State) apply(o opened) {
 	if !o.follows(s.Position) {
-		s.skipGap(o)
+		s.SkipGap(o.Key)
 	}
 	if o.isSnapshot() {
 		all := catalog.Logged{}

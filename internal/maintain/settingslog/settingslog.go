@@ -7,7 +7,7 @@
 //  2. Any node may store the waiting copies as one part, once their stamp counts. So no part has what the catalog may yet forget.
 //  3. It then removes those copies. Only now is the change acknowledged.
 //
-// Each part says which revision it follows, so a restore notices one that is missing. Each object is signed with a key
+// Each part says which revision it follows, so a restore notices one that is missing (for the last, see ends.go). Each object is signed with a key
 // that comes from the cluster's secret, so whoever can write to the bucket can't make a token.
 package settingslog
 
@@ -137,6 +137,9 @@ func (l *Log) storePart(ctx context.Context, u catalog.Unlogged) error {
 		puts.Go(func() error { return l.config.Store.Put(ctx, key, body) })
 	}
 	if err := puts.Wait(); err != nil {
+		return err
+	}
+	if err := l.config.Store.Put(ctx, endKey(part.Position), nil); err != nil {
 		return err
 	}
 	// This also fails if the catalog has been restored meanwhile, from a log that lacked the part.

@@ -67,7 +67,10 @@ func (l *Log) Tend(ctx context.Context) error {
 			return err
 		}
 	}
-	var replaced []string
+	replaced, err := l.tendEnds(ctx, slices.MaxFunc([]Position{start, {u.RestoredIn, u.After}}, Position.compare))
+	if err != nil {
+		return err
+	}
 	for _, o := range all {
 		if o.Before(start) || o.Position == start && !o.isSnapshot() {
 			replaced = append(replaced, o.Key)

@@ -112,6 +112,11 @@ func (s *Scanner) startCompaction(ctx context.Context, id table.ID, root table.R
 
 // upload writes the count rows of p into a new object.
 func (s *Scanner) upload(ctx context.Context, root table.Root, key func() string, p plan, count int64) (f table.DataFile, uploaded func() error, err error) {
+	return s.uploadFrom(ctx, key, func(ctx context.Context, w io.Writer) (table.DataFile, error) { return s.write(ctx, root, p, count, w) })
+}
+
+func (s *Scanner) uploadFrom(ctx context.Context, key func() string, write func(context.Context, io.Writer) (table.DataFile, error),
+) (f table.DataFile, uploaded func() error, err error) {
 	r, w := io.Pipe()
 	key = sync.OnceValue(key)
 	upload, ctx := errgroup.WithContext(ctx)
@@ -126,7 +131,7 @@ func (s *Scanner) upload(ctx context.Context, root table.Root, key func() string
 		}
 		return nil
 	})
-	f, err = s.write(ctx, root, p, count, w)
+	f, err = write(ctx, w)
 	if w.CloseWithError(err); err != nil {
 		return f, nil, cmp.Or(upload.Wait(), err)
 	}

@@ -65,17 +65,22 @@ func (s *Scanner) SortedIDs(ctx context.Context, key string, each func(position,
 	return nil
 }
 
+// CheckSorted checks the checksums of a sorted copy.
+func (s *Scanner) CheckSorted(ctx context.Context, sorted *table.DataFile) error {
+	if _, err := s.fetcher.fetch(ctx, sorted.Object, []table.Extent{sorted.Footer}, false); err != nil {
+		return err
+	}
+	groups, err := groupsByKey(ctx, s, sorted.Object, rows.SortedGroupsOf)
+	for i := 0; i < len(groups) && err == nil; i++ {
+		_, err = s.fetcher.fetch(ctx, sorted.Object, groups[i].Chunks(), false)
+	}
+	return err
+}
+
 // VerifySorted checks the checksums of f's sorted copy, and that it has just the rows of f.
 func (s *Scanner) VerifySorted(ctx context.Context, f *table.DataFile) error {
 	key := f.Sorted.Object
-	if _, err := s.fetcher.fetch(ctx, key, []table.Extent{f.Sorted.Footer}, false); err != nil {
-		return err
-	}
-	groups, err := groupsByKey(ctx, s, key, rows.SortedGroupsOf)
-	for i := 0; i < len(groups) && err == nil; i++ {
-		_, err = s.fetcher.fetch(ctx, key, groups[i].Chunks(), false)
-	}
-	if err != nil {
+	if err := s.CheckSorted(ctx, f.Sorted); err != nil {
 		return err
 	}
 	want, err := s.RowIDs(ctx, f)

@@ -95,7 +95,8 @@ func (t transfer) read(ctx context.Context) *inspection {
 			sound = !inspect(ctx, t.key, t.needed, []replica{r}).unsound
 		}
 		if sound && targets >= t.copies {
-			defer time.AfterFunc(max(time.Since(began), maxPatience), cancel).Stop()
+			grace := time.AfterFunc(max(time.Since(began), maxPatience), cancel)
+			defer grace.Stop()
 		}
 	}
 	return inspect(ctx, t.key, t.needed, replicas)
