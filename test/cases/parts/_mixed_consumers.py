@@ -23,15 +23,17 @@ def consumer(client, names, lives=12):
                            "sasl.password": client.cluster.token, "group.id": client.name, "auto.offset.reset": "earliest", "enable.auto.commit": False,
                            "enable.partition.eof": True, "session.timeout.ms": 6000, "heartbeat.interval.ms": 1000, "socket.timeout.ms": PATIENCE_MS,
                            "socket.connection.setup.timeout.ms": PATIENCE_MS, "topic.metadata.refresh.interval.ms": 3000, "log_level": 0})
-        member.subscribe(list(names))
         life, until, positions, quiet = next(client.numbers), client.run.until + PATIENCE if last else now() + lives, {}, now()
-        while now() < until and now() < max(client.run.until, quiet) + (5 if positions else PATIENCE):
+        # A member fetches its offsets when it is given its partitions. If it then committed positions from before that, it would read on below its own commit.
+        member.subscribe(list(names), on_assign=lambda *_: positions.clear())
+        has_read = False
+        while now() < until and now() < max(client.run.until, quiet) + (5 if has_read else PATIENCE):
             begin, got = now(), []
             for message in member.consume(5000, 0.2):
                 if not message.error():
                     row = json.loads(message.value())
                     got.append([message.topic(), message.partition(), message.offset(), *(row[name] for name in ("w", "i", "g", "s", "x", "at"))])
-                    positions[message.topic(), message.partition()], quiet = message.offset() + 1, now()
+                    positions[message.topic(), message.partition()], quiet, has_read = message.offset() + 1, now(), True
                 elif message.error().code() == KafkaError._PARTITION_EOF:
                     got.append([message.topic(), message.partition(), message.offset()])
             if got:
