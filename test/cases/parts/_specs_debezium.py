@@ -1,0 +1,63 @@
+"""A real Postgres, and Debezium in a standalone Kafka Connect. They need Debian's postgresql and .venv-connect."""
+import glob
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+
+from harness import wait_until
+
+NOBODY = {"user": 65534, "group": 65534, "extra_groups": []} if os.geteuid() == 0 else {}
+
+
+class Postgres:
+    def __init__(self):
+        self.programs, self.directory = glob.glob("/usr/lib/postgresql/*/bin")[0], tempfile.mkdtemp(dir="/tmp")
+        if NOBODY:
+            os.chown(self.directory, 65534, 65534)
+        options = {"cwd": self.directory, "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL, **NOBODY}
+        subprocess.run([f"{self.programs}/initdb", "-D", ".", "-U", "shop", "-A", "trust", "-E", "UTF8", "--no-sync"], check=True, **options)
+        self.process = subprocess.Popen([f"{self.programs}/postgres", "-D", ".", "-h", "127.0.0.1", "-k", self.directory, "-F", "-c", "wal_level=logical"], **options)
+        assert wait_until(lambda: self.attempt("select 1").returncode == 0, 60)
+
+    def attempt(self, text):
+        return subprocess.run([f"{self.programs}/psql", "-XqAt", "-h", "127.0.0.1", "-U", "shop", "-d", "postgres", "-c", text], capture_output=True, text=True, check=False)
+
+    def sql(self, text):
+        done = self.attempt(text)
+        assert done.returncode == 0, done.stderr
+        return done.stdout.strip()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.send_signal(signal.SIGQUIT)
+        self.process.wait(30)
+        shutil.rmtree(self.directory)
+
+
+def connect(cluster, worker=(), source=()):
+    """Its topics are called shop.public.TABLE."""
+    directory = tempfile.mkdtemp()
+    login = f'org.apache.kafka.common.security.plain.PlainLoginModule required username="any" password="{cluster.token}";'
+    secure = ["security.protocol=SASL_PLAINTEXT", "sasl.mechanism=PLAIN", f"sasl.jaas.config={login}"]
+    files = {
+        "worker": [f"bootstrap.servers={cluster.parts[cluster.nodes[0]]['kafka']}", f"offset.storage.file.filename={directory}/offsets", "listeners=http://127.0.0.1:0",
+                   "plugin.discovery=service_load", "key.converter=org.apache.kafka.connect.json.JsonConverter", "value.converter=org.apache.kafka.connect.json.JsonConverter",
+                   "producer.enable.idempotence=true", *secure, *(f"producer.{line}" for line in secure), *worker],
+        "source": ["name=shop", "connector.class=io.debezium.connector.postgresql.PostgresConnector", "plugin.name=pgoutput", "topic.prefix=shop", "skipped.operations=none",
+                   "database.hostname=127.0.0.1", "database.port=5432", "database.user=shop", "database.dbname=postgres", *source],
+        "log4j": ["log4j.rootLogger=FATAL,out", "log4j.appender.out=org.apache.log4j.ConsoleAppender", "log4j.appender.out.layout=org.apache.log4j.SimpleLayout"]}
+    for name, lines in files.items():
+        with open(f"{directory}/{name}.properties", "w") as file:
+            file.write("\n".join(lines))
+    return subprocess.Popen(["java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "-cp", f"{directory}:.venv-connect/*",
+                             "org.apache.kafka.connect.cli.ConnectStandalone", f"{directory}/worker.properties", f"{directory}/source.properties"], stderr=subprocess.DEVNULL)
+
+
+def mirror(cluster, table, *columns):
+    for words in ["create", table, "id:long:required", *columns, "--key", "id"], ["topic", "set", f"shop.public.{table}", table, "--envelope", "debezium"]:
+        done = cluster.cli(*words)
+        assert done.returncode == 0, done.stderr
