@@ -58,6 +58,7 @@ type collector struct {
 	releasing             atomic.Bool // and while their copies are being checked
 	keeping               atomic.Bool // and while resting tables' heads are being saved
 	nextSweep, nextCopies table.Epoch
+	recent                recentEpochs
 	// trimmed is up to where this node has trimmed each table that had gone quiet.
 	trimmed map[table.ID]uint64
 	saved   sync.Map // by a table's id, the version up to which this node has saved its tail
@@ -83,6 +84,7 @@ func (c *collector) step(ctx context.Context) (err error) {
 		err = c.mark(ctx, owner)
 	}
 	now := max(c.Node.Epoch(), c.epoch)
+	c.recent.note(now, c.Limits.GraceEpochs)
 	if owner {
 		c.sweepStaging(ctx, now)
 	}

@@ -2,6 +2,8 @@ package maintain
 
 import (
 	"context"
+	"maps"
+	"sync"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -30,6 +32,36 @@ func (c *collector) sweepStaging(ctx context.Context, now table.Epoch) {
 	})
 }
 
+// stagedFor is how long the last grace period has taken. An epoch lasts longer than EpochLength on a busy
+// cluster, and through an outage. Views lapse by epochs, so the files staged for them must not go by the clock alone.
 func (c *collector) stagedFor() time.Duration {
-	return time.Duration(c.Limits.GraceEpochs) * c.EpochLength
+	return max(time.Duration(c.Limits.GraceEpochs)*c.EpochLength, c.recent.span())
+}
+
+// recentEpochs remembers when this node first saw each epoch of the last grace period.
+type recentEpochs struct {
+	mu   sync.Mutex
+	seen map[table.Epoch]time.Time
+}
+
+func (r *recentEpochs) note(now, grace table.Epoch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.seen == nil {
+		r.seen = map[table.Epoch]time.Time{}
+	}
+	if _, ok := r.seen[now]; !ok {
+		r.seen[now] = time.Now()
+	}
+	maps.DeleteFunc(r.seen, func(e table.Epoch, _ time.Time) bool { return e+grace < now })
+}
+
+// span is the time since the oldest of them was seen. Whatever is younger was made within the last grace period.
+func (r *recentEpochs) span() (longest time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, at := range r.seen {
+		longest = max(longest, time.Since(at))
+	}
+	return longest
 }

@@ -35,6 +35,29 @@ func TestStagedFilesOutliveAStatementButNotTheShortestErasureDeadline(t *testing
 	})
 }
 
+func TestStagedFilesGetTheirEpochsHoweverLongThoseTake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newInstant(0)
+		m := c.maintainer()
+		m.EpochLength = table.EpochLength / 2 // so each takes twice as long as it should
+		gc, grace := newCollector(m), int(DefaultLimits.GraceEpochs)
+		key := table.StagingPrefixOf(1, "ann") + "metadata/snap.avro"
+		_ = c.Put(t.Context(), key, nil)
+		for age := range MinEraseEpochs - grace {
+			if err := gc.step(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(table.EpochLength)
+			if _, err := c.Get(t.Context(), key, 0, 0); err != nil && age <= grace {
+				t.Fatalf("it is gone after %d epochs", age)
+			}
+		}
+		if _, err := c.Get(t.Context(), key, 0, 0); err == nil {
+			t.Error("it is still there")
+		}
+	})
+}
+
 // Its name starts like that of an object from the first epoch, or from one that will never come.
 func TestDuckDBsDeleteFilesGoByAgeAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
