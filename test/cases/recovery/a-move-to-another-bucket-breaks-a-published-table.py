@@ -6,7 +6,6 @@ docs/engines.md: a published table is "an ordinary Iceberg table in the bucket",
 
 The store is moved in that way, here to another prefix, and the old place is emptied. The table's published snapshots still name the old place.
 Engines fail on them for as long as the table does not change. CONTROL=1 restarts the nodes without the move."""
-# ruff: noqa: B023 - a function made in a loop is used in that round
 import os
 import urllib.parse
 
