@@ -1,4 +1,3 @@
-# fails: the restore exited with 0, and the revoked admin token works again
 """docs/reference/restore.md: "Revoked tokens stay revoked". docs/recovery.md: "If the store has lost objects too, restore names each loss, changes nothing, and exits with 1".
 A token is revoked, and the cluster goes on taking writes for ten seconds. The store loses the newest part of the settings log, and the catalog is lost.
 The restore exits with 0 and names no loss, and the token works again. With CONTROL=1 the store loses nothing."""

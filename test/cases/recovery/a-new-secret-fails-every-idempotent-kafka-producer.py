@@ -1,4 +1,3 @@
-# fails: The repeat of a batch that had landed got the code
 # needs: kafka
 """docs/security.md: "To change the secret, stop everything and start it with the new one. Data and tokens stay valid."
 docs/kafka.md: "An idempotent producer's records land once", and docs/reference/kafka.md: "a producer can come back after any time".

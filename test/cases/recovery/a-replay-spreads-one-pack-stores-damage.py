@@ -1,4 +1,3 @@
-# fails: packs now have no sound copy, and the table can't be read
 # takes: 60
 """docs/reference/stores.md: if one pack store "has damaged a pack", clients see "nothing". docs/recovery.md: "If the catalog lacks only the last appends,
 the nodes get those back from the store by themselves."

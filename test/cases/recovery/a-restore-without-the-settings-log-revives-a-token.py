@@ -1,4 +1,3 @@
-# fails: the restore exited with 0\. The revoked token gets
 """docs/reference/restore.md: "Revoked tokens stay revoked". docs/recovery.md: "If the store has lost objects too, restore names each loss, changes nothing, and exits with 1".
 After a backup, one token is revoked and another is made. The store loses its few objects under settings/, and the catalog is lost. The restore takes the cluster
 for one from before format 5, and exits with 0. The revoked token works again, and the new one is gone. With CONTROL=1 the store loses nothing."""

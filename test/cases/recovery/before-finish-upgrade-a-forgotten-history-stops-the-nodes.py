@@ -1,4 +1,3 @@
-# fails: the catalog that the nodes had accepted has restarted with its disk\. They
 # takes: 31
 """Promise 5: no operator. This is forgotten-history-stops-the-nodes on a cluster that runs only this build, but has not had its `finish-upgrade`. The nodes accept
 a catalog that has forgotten two unacknowledged writes. Their stamps arrive late, and after a plain restart the nodes refuse that catalog for good.

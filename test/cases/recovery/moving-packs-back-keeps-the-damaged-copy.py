@@ -1,4 +1,3 @@
-# fails: after the move the table can't be read, and the pack stores have
 """docs/reference/stores.md: if one pack store "has damaged a pack", clients see "nothing", and there is nothing to do: "Readers and `verify` take another copy."
 Promise 1: an acknowledged write survives.
 

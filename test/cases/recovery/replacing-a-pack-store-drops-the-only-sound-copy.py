@@ -1,4 +1,3 @@
-# fails: the table can't be read
 """docs/reference/stores.md: if one pack store "has damaged a pack", there is nothing to do. `pack-stores replace` is refused unless "the two stores that stay
 ... have every needed pack between them", and then says to destroy the old store's data. Promise 1: an acknowledged write survives.
 

@@ -1,4 +1,3 @@
-# fails: after the commands that restore has printed, a table that never had a rule has lost its row
 """docs/recovery.md, after a restore: "Turn the retention rules on again ... It prints the `turntable retain` command for each."
 docs/guarantees.md: data that was confirmed as saved is never lost.
 

@@ -1,4 +1,3 @@
-# fails: rows from the sorted copy, but the restore kept
 # needs: readers
 """docs/recovery.md: --accept-loss "keeps every row that still has a copy and a known place". A table has a sort order, and the store loses its data file.
 An engine still reads every row, from the sorted copy, which also has their ids. The restore gives all of them up, and does not say that a copy has them.

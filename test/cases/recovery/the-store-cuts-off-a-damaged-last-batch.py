@@ -1,4 +1,3 @@
-# fails: one bit of one acknowledged object flipped\. The store answers 404 for
 """docs/reference/stores.md: in the bundled store "a damaged object is an error with the code ObjectDamaged". Data that was confirmed as saved is never lost.
 Sixteen objects are acknowledged at once. The store rests for two seconds and is killed, and one bit of the last but two flips. The store takes that for a torn write.
 It cuts that object and the sound ones behind it off its log, keeps no copy, and answers 404 for them. The control has one later object."""

@@ -1,4 +1,3 @@
-# fails: tables that have nothing in the damaged pack are stopped, such as
 """docs/recovery.md: "A damaged object fails the reads that need it [...] Other tables go on." Promise 5: a crash needs no operator.
 Sixteen tables get one acknowledged write each, in one request. The node is killed, and one bit of one of their packs flips. The catalog never stops, and loses nothing.
 The other 114 tables have nothing in that pack, so they must be read and written as before. With CONTROL=1 no bit flips."""
