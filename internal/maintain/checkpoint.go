@@ -7,10 +7,9 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -159,7 +158,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 // archiveTail uploads the files of the first taken records, side by side, and adds them to
 // next with the records' history and names.
 func (m *Maintainer) archiveTail(ctx context.Context, snap *table.Snapshot, extraLead table.Epoch, parts []part, taken int, next *archive.Manifest) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	group.SetLimit(m.Limits.atOnce(parts))
 	var files [len(table.Contents)][]table.DataFile
 	for _, content := range table.Contents {
@@ -213,7 +212,7 @@ func (m *Maintainer) trim(ctx context.Context, id table.ID, through uint64) {
 		trim()
 		return
 	}
-	m.jobs.Go(func() {
+	m.start(func() {
 		if sleep(ctx, delay) {
 			trim()
 		}

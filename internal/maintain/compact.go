@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -110,12 +111,12 @@ func (m *Maintainer) startCompactions(ctx context.Context, t *tableState, done *
 	now := time.Now()
 	if small != nil && !t.small.backoff.until.After(now) {
 		t.small.state = running
-		m.jobs.Go(func() { m.runLane(ctx, t, &t.small, &done.snap, small, m.smallCompactions) })
+		m.start(func() { m.runLane(ctx, t, &t.small, &done.snap, small, m.smallCompactions) })
 	}
 	if large != nil && !t.large.backoff.until.After(now) {
 		t.large.state, t.large.through = running, through
 		t.large.lead.allowFor(large[0].bytes(), m.EpochLength)
-		m.jobs.Go(func() { m.runLane(ctx, t, &t.large, &done.snap, large, slots) })
+		m.start(func() { m.runLane(ctx, t, &t.large, &done.snap, large, slots) })
 	}
 }
 
@@ -167,7 +168,7 @@ func (m *Maintainer) compactSome(ctx context.Context, snap *table.Snapshot, batc
 		c.extraLead = extraLead
 		uploads.Go(func() {
 			defer slots.Release(1)
-			all[i] = m.compact(ctx, new(snap.Of(c.content)), c)
+			all[i] = contain.Run(func() error { return m.compact(ctx, new(snap.Of(c.content)), c) })
 		})
 	}
 	return all, began

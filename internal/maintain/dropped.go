@@ -6,9 +6,8 @@ import (
 	"iter"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -65,9 +64,9 @@ func (c *collector) eraseDropped(ctx context.Context, snaps []table.Snapshot) {
 	if len(due) == 0 || !c.erasing.CompareAndSwap(false, true) {
 		return
 	}
-	c.jobs.Go(func() {
+	c.start(func() {
 		defer c.erasing.Store(false)
-		var group errgroup.Group
+		var group contain.Group
 		group.SetLimit(maxErasuresAtOnce)
 		for _, s := range due {
 			group.Go(func() error {

@@ -13,10 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -89,7 +88,7 @@ func (c *collector) step(ctx context.Context) (err error) {
 	if !c.listing.Load() {
 		if roots, ripe := c.roots.takeRipe(now); ripe {
 			c.listing.Store(true)
-			c.jobs.Go(func() {
+			c.start(func() {
 				defer c.listing.Store(false)
 				if !c.note("delete", 0, c.spareUnloggedTables(ctx, &roots)) {
 					c.note("delete", 0, c.delete(ctx, c.garbageOfTables(ctx, roots)))
@@ -132,7 +131,7 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 		c.note("trim", 0, c.trimQuiet(ctx, snaps))
 		c.eraseDropped(ctx, snaps)
 		if c.keeping.CompareAndSwap(false, true) {
-			c.jobs.Go(func() {
+			c.start(func() {
 				defer c.keeping.Store(false)
 				_ = c.keepResting(ctx, snaps) // It only saves time, and the next epoch tries again.
 			})
@@ -216,7 +215,7 @@ func (c *collector) trimQuiet(ctx context.Context, snaps []table.Snapshot) error
 func (c *collector) markPacks(ctx context.Context, p pendingMark, ended table.Epoch) error {
 	var mu sync.Mutex
 	reached, epoch := c.newReach(ctx, p.epoch), p.epoch
-	group, reading := errgroup.WithContext(ctx)
+	group, reading := contain.WithContext(ctx)
 	group.SetLimit(maxTailsAtOnce)
 	for id := range p.waiting {
 		group.Go(func() error {
@@ -324,7 +323,9 @@ func (c *collector) garbageOfTables(ctx context.Context, m mark[map[table.ID]mar
 		flush := func() (more bool) {
 			var reads sync.WaitGroup
 			for i := range tables {
-				reads.Go(func() { tables[i].keys = c.unreached(ctx, m, tables[i]) })
+				all := tables[i]
+				tables[i].keys = nil // If the search panics, nothing is garbage.
+				reads.Go(contain.Func(func() { tables[i].keys = c.unreached(ctx, m, all) }))
 			}
 			reads.Wait()
 			for _, t := range tables {
@@ -408,7 +409,7 @@ func (c *collector) unreached(ctx context.Context, m mark[map[table.ID]markedRoo
 
 // delete deletes keys in batches, at deleteRate, while the listing that yields them goes on.
 func (c *collector) delete(ctx context.Context, keys iter.Seq2[string, error]) error {
-	var group errgroup.Group
+	var group contain.Group
 	group.SetLimit(maxDeletesAtOnce)
 	var next time.Time
 	send := func(batch []string) {

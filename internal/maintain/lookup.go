@@ -129,7 +129,7 @@ func (m *Maintainer) startIndexing(ctx context.Context, t *tableState, done *out
 	purge := done.manifest.Removed.Erasing.Since != 0 && rewritten(done.manifest, &done.hidden[table.OfRows])
 	if batch := m.Limits.indexings(done.manifest, purge); batch != nil {
 		t.indexes.state = running
-		m.jobs.Go(func() { m.runLane(ctx, t, &t.indexes, &done.snap, batch, m.indexSlots) })
+		m.start(func() { m.runLane(ctx, t, &t.indexes, &done.snap, batch, m.indexSlots) })
 	}
 }
 

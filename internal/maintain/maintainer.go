@@ -27,6 +27,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -273,7 +274,7 @@ func (m *Maintainer) offset(task string) time.Duration {
 func (m *Maintainer) everyEpochFrom(ctx context.Context, task string, wait time.Duration, run func(context.Context) error) {
 	for sleep(ctx, wait) {
 		began := time.Now()
-		m.note(task, 0, run(ctx))
+		m.try(task, 0, func() error { return run(ctx) })
 		wait = m.EpochLength - time.Since(began)
 	}
 }
@@ -355,17 +356,21 @@ func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 		taken, extraLead, renews, sorts := t.backlog, t.lead.extra, !t.renewalAsked.IsZero(), t.sorting.asked
 		t.backlog, t.checkpointing, t.lead.began = backlog{}, true, epoch
 		m.checkpoints++
-		m.jobs.Go(func() {
-			done, err := m.checkpoint(ctx, t.id, results, extraLead)
-			if wanted := renews || sorts; wanted && done == nil && err == nil {
-				done, err = m.asItIs(ctx, t.id)
-			}
-			if renews && done != nil && err == nil {
-				m.findNarrower(ctx, done)
-			}
-			if done != nil && err == nil {
+		m.start(func() {
+			done, err := contain.Value(func() (*outcome, error) {
+				done, err := m.checkpoint(ctx, t.id, results, extraLead)
+				if wanted := renews || sorts; wanted && done == nil && err == nil {
+					done, err = m.asItIs(ctx, t.id)
+				}
+				if err != nil || done == nil {
+					return nil, err
+				}
+				if renews {
+					m.findNarrower(ctx, done)
+				}
 				m.planSorting(done)
-			}
+				return done, nil
+			})
 			m.note("checkpoint", t.id, err)
 			m.finish(ctx, t, taken, done, err)
 		})
@@ -402,6 +407,15 @@ func (m *Maintainer) finish(ctx context.Context, t *tableState, taken backlog, d
 		m.startCompactions(ctx, t, done)
 		m.startSettling(ctx, &done.snap)
 	}
+}
+
+// start runs a job in the background, where no panic can end the node. A job that must record its outcome, so that
+// it is tried again, also contains the work that comes before that.
+func (m *Maintainer) start(job func()) { m.jobs.Go(contain.Func(job)) }
+
+// try does a task, and notes its error or its panic. It reports whether there was either.
+func (m *Maintainer) try(task string, id table.ID, run func() error) (failed bool) {
+	return m.note(task, id, contain.Run(run))
 }
 
 // note reports whether err is an error, and if so counts and logs it.

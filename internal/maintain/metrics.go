@@ -25,7 +25,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	m.rejects = promauto.With(r).NewGauge(prometheus.GaugeOpts{
 		Name: "turntable_rejects_received", Help: "Rejects that all tables have ever received, when this node last collected garbage.",
 	})
-	for _, task := range []string{"checkpoint", "compaction", "delete", "expiry", "mark", "poll", "repair", "trim"} {
+	for _, task := range []string{"checkpoint", "compaction", "delete", "expiry", "mark", "poll", "repair", "settle", "trim"} {
 		m.failures.WithLabelValues(task) // An alert sees the first failure only if there was a 0 before.
 	}
 	return m

@@ -68,26 +68,7 @@ func (m *Maintainer) poll(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	var suspect []*table.Snapshot
-	limits := m.Limits.slowedBy(float64(m.slowdown()))
-	m.mu.Lock()
-	for i := range snaps {
-		m.tendRemovals(ctx, &snaps[i], owned[snaps[i].ID])
-		switch snap := &snaps[i]; {
-		case owned[snap.ID]:
-			m.observe(snap)
-		case limits.mayBeOverdue(snap):
-			suspect = append(suspect, snap)
-		}
-	}
-	for id, t := range m.tables {
-		if !owned[id] && t.backlog.since.IsZero() && !t.busy() {
-			delete(m.tables, id)
-			delete(m.stirred, id)
-		}
-	}
-	m.mu.Unlock()
-
+	suspect := m.takeIn(ctx, snaps, owned)
 	for i := range snaps {
 		if owned[snaps[i].ID] {
 			m.tendSorting(&snaps[i])
@@ -124,4 +105,27 @@ func (m *Maintainer) standBy(ctx context.Context, id table.ID) error {
 		m.table(id).backlog.hurry(id, time.Now())
 	}
 	return err
+}
+
+// takeIn notes what a poll has read, and returns the tables of other owners that may be overdue.
+func (m *Maintainer) takeIn(ctx context.Context, snaps []table.Snapshot, owned map[table.ID]bool) (suspect []*table.Snapshot) {
+	limits := m.Limits.slowedBy(float64(m.slowdown()))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i := range snaps {
+		m.tendRemovals(ctx, &snaps[i], owned[snaps[i].ID])
+		switch snap := &snaps[i]; {
+		case owned[snap.ID]:
+			m.observe(snap)
+		case limits.mayBeOverdue(snap):
+			suspect = append(suspect, snap)
+		}
+	}
+	for id, t := range m.tables {
+		if !owned[id] && t.backlog.since.IsZero() && !t.busy() {
+			delete(m.tables, id)
+			delete(m.stirred, id)
+		}
+	}
+	return suspect
 }

@@ -45,7 +45,7 @@ func placeAfterOwner(view *member.View, self, owner table.Incarnation) int {
 func (m *Maintainer) watchLongTails(ctx context.Context) {
 	tails := map[table.ID]*longTail{}
 	for sleep(ctx, reliefAfter/6) {
-		m.note("poll", 0, m.relieve(ctx, tails, time.Now()))
+		m.try("poll", 0, func() error { return m.relieve(ctx, tails, time.Now()) })
 	}
 }
 
@@ -100,7 +100,7 @@ const roomEvery, roomTables = 2 * time.Second, 2
 func (m *Maintainer) watchRoom(ctx context.Context) {
 	for sleep(ctx, roomEvery) {
 		if m.Crowded() {
-			m.note("poll", 0, m.makeRoom(ctx))
+			m.try("poll", 0, func() error { return m.makeRoom(ctx) })
 		}
 	}
 }

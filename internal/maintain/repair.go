@@ -29,27 +29,32 @@ func (m *Maintainer) startRepair(ctx context.Context, t *tableState, now time.Ti
 	if t.repairs.state == idle && !t.repairs.backoff.until.After(now) {
 		lost := t.lostIndexes
 		t.damaged, t.lostIndexes, t.repairs.state = false, nil, running
-		m.jobs.Go(func() { m.repair(ctx, t, lost) })
+		m.start(func() { m.repair(ctx, t, lost) })
 	}
 }
 
 func (m *Maintainer) repair(ctx context.Context, t *tableState, lostIndexes []string) {
-	var batch, lost []*compaction
-	var manifest *archive.Manifest
-	snap, err := m.Catalog.ReadID(ctx, t.id, catalog.NoTail)
-	if err == nil {
-		if manifest, err = m.Archive.Manifest(ctx, snap.Root); err == nil {
-			batch, lost = m.repairs(manifest), m.indexRepairs(manifest, lostIndexes)
-		}
-	}
+	var (
+		batch, work []*compaction
+		snap        table.Snapshot
+		manifest    *archive.Manifest
+	)
 	// After a failure the next read of the run asks again.
-	if !m.note("repair", t.id, err) && batch != nil {
-		m.Log.Warn("rebuilding runs of a table's dedup index from its history", "table", snap.Root.Name, "runs", len(batch))
-	}
-	work := slices.Concat(batch, lost)
-	if err == nil && len(work) == 0 { // Writes may be waiting for a repair.
-		work = m.signings(manifest, snap.Root.Manifest)
-	}
+	m.try("repair", t.id, func() (err error) {
+		if snap, err = m.Catalog.ReadID(ctx, t.id, catalog.NoTail); err != nil {
+			return err
+		}
+		if manifest, err = m.Archive.Manifest(ctx, snap.Root); err != nil {
+			return err
+		}
+		if batch = m.repairs(manifest); batch != nil {
+			m.Log.Warn("rebuilding runs of a table's dedup index from its history", "table", snap.Root.Name, "runs", len(batch))
+		}
+		if work = slices.Concat(batch, m.indexRepairs(manifest, lostIndexes)); len(work) == 0 { // Writes may be waiting for a repair.
+			work = m.signings(manifest, snap.Root.Manifest)
+		}
+		return nil
+	})
 	m.runLane(ctx, t, &t.repairs, &snap, work, m.repairSlots)
 	if batch != nil { // What has taken those runs may have taken others, which no write has needed yet.
 		m.probeRuns(ctx, t.id, manifest, func(string) bool { return true })

@@ -4,9 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -29,7 +28,7 @@ func (c *collector) keepResting(ctx context.Context, snaps []table.Snapshot) err
 	if err != nil {
 		return err
 	}
-	var saves errgroup.Group
+	var saves contain.Group
 	saves.SetLimit(maxTablesAtOnce)
 	left := maxKeptPerEpoch
 	for _, i := range rand.Perm(len(snaps)) {

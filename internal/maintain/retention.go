@@ -9,6 +9,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -62,7 +63,7 @@ func (m *Maintainer) tendRemovalsOnJoining(ctx context.Context) {
 		if joined.IsZero() {
 			joined, wait = time.Now(), max(wait, m.EpochLength/joiningPolls)
 		}
-		if !m.note("poll", 0, m.tendOwnRemovals(ctx, view, self)) {
+		if !m.try("poll", 0, func() error { return m.tendOwnRemovals(ctx, view, self) }) {
 			tended = view
 		}
 	}
@@ -128,7 +129,7 @@ func (m *Maintainer) tendRemovals(ctx context.Context, snap *table.Snapshot, own
 		return
 	}
 	t.expiry.running = true
-	m.jobs.Go(func() {
+	m.start(func() {
 		expired, err := m.expire(ctx, root.Name)
 		m.note("expiry", t.id, err)
 		m.mu.Lock()
@@ -149,7 +150,7 @@ func (m *Maintainer) expire(ctx context.Context, name string) (expired bool, err
 		return false, err
 	}
 	defer m.expiries.Release(1)
-	return m.Expire(ctx, name, time.Now())
+	return contain.Value(func() (bool, error) { return m.Expire(ctx, name, time.Now()) })
 }
 
 // wasted reports whether a compaction is better left undone, because its first file will have

@@ -7,9 +7,8 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -84,9 +83,9 @@ func (c *collector) salvage(ctx context.Context, byPack map[string][]table.File)
 	if len(byPack) == 0 || !c.salvaging.CompareAndSwap(false, true) {
 		return
 	}
-	c.jobs.Go(func() {
+	c.start(func() {
 		defer c.salvaging.Store(false)
-		var group errgroup.Group
+		var group contain.Group
 		group.SetLimit(maxSalvagesAtOnce)
 		for _, files := range byPack {
 			group.Go(func() (err error) {
@@ -135,9 +134,9 @@ func (c *collector) release(ctx context.Context, byPack map[string][]table.File)
 	if len(byPack) == 0 || !c.releasing.CompareAndSwap(false, true) {
 		return
 	}
-	c.jobs.Go(func() {
+	c.start(func() {
 		defer c.releasing.Store(false)
-		var group errgroup.Group
+		var group contain.Group
 		group.SetLimit(maxSalvagesAtOnce)
 		for pack, files := range byPack {
 			group.Go(func() error {

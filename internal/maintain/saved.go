@@ -116,7 +116,7 @@ func (c *collector) run(ctx context.Context) {
 	first := time.Now().Add(c.offset("mark"))
 	for time.Now().Before(first) && sleep(ctx, min(c.tick(), time.Until(first))) {
 		if c.savesMarks() && OwnsClusterJobs(c.Node) {
-			c.note("mark", 0, c.step(ctx))
+			c.try("mark", 0, func() error { return c.step(ctx) })
 			break
 		}
 	}

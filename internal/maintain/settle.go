@@ -3,7 +3,9 @@ package maintain
 import (
 	"context"
 	"errors"
+	"time"
 
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -16,6 +18,7 @@ const maxSettlingAtOnce = 8
 type settling struct {
 	through uint64 // no row up to this version is unsettled
 	running bool
+	backoff backoff
 }
 
 // startSettling must be called with mu held.
@@ -24,21 +27,25 @@ func (m *Maintainer) startSettling(ctx context.Context, snap *table.Snapshot) {
 		return
 	}
 	t, name, head := m.table(snap.ID), snap.Root.Name, snap.Head.Version
-	if t.settling.running || t.settling.through >= head {
+	if t.settling.running || t.settling.through >= head || t.settling.backoff.until.After(time.Now()) {
 		return
 	}
 	t.settling.running = true
-	m.jobs.Go(func() {
+	m.start(func() {
 		err := m.settlingSlots.Acquire(ctx, 1)
 		if err == nil {
-			err = m.Settle(limit.WithRequest(ctx, limit.Client{}, nil), t.id, name) // so that it yields
+			yielding := limit.WithRequest(ctx, limit.Client{}, nil)
+			err = contain.Run(func() error { return m.Settle(yielding, t.id, name) })
 			m.settlingSlots.Release(1)
 		}
-		if !errors.Is(err, table.ErrStale) && !errors.Is(err, table.ErrNotFound) { // It has just been altered.
-			m.note("settle", t.id, err)
+		failure := err
+		if errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrNotFound) { // It has just been altered.
+			failure = nil
 		}
+		m.note("settle", t.id, failure)
 		m.mu.Lock()
 		defer m.mu.Unlock()
+		t.settling.backoff.after(failure, m.EpochLength)
 		if t.settling.running = false; err == nil {
 			t.settling.through = head
 		}

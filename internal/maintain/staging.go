@@ -18,7 +18,7 @@ func (c *collector) sweepStaging(ctx context.Context, now table.Epoch) {
 		return
 	}
 	c.nextSweep = now + c.listingEpochs()
-	c.jobs.Go(func() {
+	c.start(func() {
 		defer c.sweeping.Store(false)
 		c.note("delete", 0, c.delete(ctx, func(yield func(string, error) bool) {
 			for o, err := range c.Store.List(ctx, table.StagingPrefix, "") {

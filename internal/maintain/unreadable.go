@@ -8,10 +8,9 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -64,7 +63,7 @@ func (c *collector) searchLog(ctx context.Context, id table.ID, versions []uint6
 		defer mu.Unlock()
 		return len(found) == len(versions)
 	}
-	reads, reading := errgroup.WithContext(ctx)
+	reads, reading := contain.WithContext(ctx)
 	reads.SetLimit(maxLogReadsAtOnce)
 	read := func(key string, offset, size int64) error {
 		log, err := archive.ReadLog(reading, c.Store, key, offset, size)

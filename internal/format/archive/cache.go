@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 )
 
@@ -38,7 +39,8 @@ func (c *cache[V]) load(ctx context.Context, key string, fetch func(context.Cont
 
 func shareLoad[V any](ctx context.Context, loads *singleflight.Group, key string, fetch func(context.Context) (V, error)) (v V, err error) {
 	done := loads.DoChan(key, func() (any, error) {
-		return fetch(context.WithoutCancel(ctx)) // Others may be waiting for it. The store's client bounds its time.
+		// Others may be waiting for it. The store's client bounds its time.
+		return contain.Value(func() (V, error) { return fetch(context.WithoutCancel(ctx)) })
 	})
 	select {
 	case r := <-done:

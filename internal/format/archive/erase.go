@@ -8,8 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -257,7 +256,7 @@ func (a *Archive) EndErasure(ctx context.Context, m *Manifest, c table.Content) 
 		}
 	}
 	bytes := make([][]byte, len(moving))
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	group.SetLimit(maxMovesAtOnce)
 	for i, p := range moving {
 		group.Go(func() (err error) {

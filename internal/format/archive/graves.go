@@ -4,15 +4,14 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // Graves returns the runs that m lists, oldest first.
 func (a *Archive) Graves(ctx context.Context, m *Manifest) ([]table.Graves, error) {
 	runs := make([]table.Graves, len(m.Removed.Graves))
-	var group errgroup.Group
+	var group contain.Group
 	for i := range runs {
 		group.Go(func() (err error) {
 			runs[i], err = a.gravesIn(ctx, &m.Removed.Graves[i])

@@ -6,8 +6,7 @@ import (
 	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -186,7 +185,7 @@ func (n *Names) candidates(ctx context.Context, q *query) ([]*part, error) {
 			parts = append(parts, p)
 		}
 	}
-	var group errgroup.Group
+	var group contain.Group
 	group.SetLimit(maxParallelBlocks)
 	for i, p := range parts {
 		s := q.asSpan()
@@ -266,7 +265,7 @@ func (p *part) lookupNewest(ctx context.Context, q *query) (landing table.Landin
 // Prefetch loads the summaries, newest first, so that new names need no request. It takes at
 // most three quarters of the cache, and leaves what it cannot load to the lookups.
 func (n *Names) Prefetch(ctx context.Context) {
-	var group errgroup.Group
+	var group contain.Group
 	group.SetLimit(maxParallelPrefetch)
 	budget := n.archive.summaries.limit / 4 * 3
 	for _, parts := range n.parts {

@@ -7,9 +7,8 @@ import (
 	"math"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -152,7 +151,7 @@ func (a *Archive) saveRowList(ctx context.Context, l *RowList, contents *rowList
 // those that no version shows.
 func (a *Archive) RemovedAt(ctx context.Context, m *Manifest, version uint64) (table.RowSets, error) {
 	var expired, erasing, deleted table.RowSets
-	var group errgroup.Group
+	var group contain.Group
 	group.Go(func() (err error) {
 		expired, err = a.allOf(ctx, &m.Removed.Expired)
 		return err
@@ -182,7 +181,7 @@ func (a *Archive) Deleted(ctx context.Context, m *Manifest) (table.RowSets, erro
 func (a *Archive) deletedThrough(ctx context.Context, lists []RowList, version uint64) (table.RowSets, error) {
 	sets := make([]table.RowSets, len(lists))
 	var (
-		group errgroup.Group
+		group contain.Group
 		full  []*RowList
 		keys  []string
 	)

@@ -5,8 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -21,7 +20,7 @@ func (a *Archive) LastSequence(ctx context.Context, snap table.Snapshot, produce
 	runs := m.Segments[Producers]
 	found := make([]uint64, len(runs), len(runs)+1)
 	end := spanOf(table.Name{Kind: table.ByProducer, Key: producer, Sequence: math.MaxUint64})
-	var group errgroup.Group
+	var group contain.Group
 	group.SetLimit(maxParallelBlocks)
 	for i := range runs {
 		if i+1 < len(runs) && runs[i+1].Chained {

@@ -5,8 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -42,7 +41,7 @@ func (n *Names) Sift(ctx context.Context, names []table.Name) []table.OlderNames
 	}
 	var mu sync.Mutex
 	candidates := make([][]int, len(names))
-	group, ctx := errgroup.WithContext(n.archive.forLookup(ctx, n.manifest))
+	group, ctx := contain.WithContext(n.archive.forLookup(ctx, n.manifest))
 	group.SetLimit(maxFiltersAtOnce)
 	for _, s := range []Series{Keys, Producers} {
 		for at := range n.parts[s] {

@@ -3,8 +3,8 @@ package archive
 import (
 	"context"
 	"fmt"
-	"sync"
 
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -27,15 +27,20 @@ func NewAddition(records []table.Record) Addition {
 	}
 	// A table has one checkpoint at a time, so this bounds its rate of writes.
 	var (
-		encoding sync.WaitGroup
+		encoding contain.Group
 		segments [len(AllSeries)]Segment
 		encoded  [len(AllSeries)][]byte
 	)
 	for _, s := range AllSeries {
 		segments[s] = whole
-		encoding.Go(func() { encoded[s] = encodeSeries(s, &segments[s], records) })
+		encoding.Go(func() error {
+			encoded[s] = encodeSeries(s, &segments[s], records)
+			return nil
+		})
 	}
-	encoding.Wait()
+	if err := encoding.Wait(); err != nil {
+		panic(err) // on the goroutine of the caller's job, which then fails
+	}
 	var a Addition
 	for _, s := range AllSeries {
 		if segments[s].Offset = int64(len(a.bytes)); encoded[s] != nil {

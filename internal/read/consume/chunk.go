@@ -2,14 +2,13 @@ package consume
 
 import (
 	"context"
-	"fmt"
-	"runtime/debug"
 	"slices"
 	"sort"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/read/peercache"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -153,12 +152,11 @@ func (l *log) build(client limit.Client, v *view, c *chunk, made chunk) {
 }
 
 // fill lets a panic fail the chunk, and not the node.
-func (all *Logs) fill(ctx context.Context, s *source, c *chunk) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("making records panicked: %v\n%s", cause, debug.Stack())
-		}
-	}()
+func (all *Logs) fill(ctx context.Context, s *source, c *chunk) error {
+	return contain.Run(func() error { return all.makeRecords(ctx, s, c) })
+}
+
+func (all *Logs) makeRecords(ctx context.Context, s *source, c *chunk) error {
 	p, err := s.plan(ctx, c.from, c.to, func(*table.Write) table.PartitionSet { return c.partitions })
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -108,7 +109,7 @@ func (l *log) update(work func(context.Context) error) {
 	go func() {
 		ctx, cancel := context.WithTimeout(l.ctx, catalogWait)
 		defer cancel()
-		err := work(ctx)
+		err := contain.Run(func() error { return work(ctx) })
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.updating = false; err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -53,10 +54,13 @@ func (l *log) read(ctx context.Context, work func(*source) error) error {
 	}
 	defer release()
 	for range tries {
-		var s *source
-		if s, err = l.look(ctx); err == nil {
-			err = work(s)
-		}
+		err = contain.Run(func() error {
+			s, err := l.look(ctx)
+			if err != nil {
+				return err
+			}
+			return work(s)
+		})
 		if !errors.Is(err, store.ErrNotFound) {
 			break
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -135,7 +136,7 @@ func (h *Hub) advanceTable(j *job) {
 	_ = h.advancing.Acquire(ctx, 1) // fails only if ctx ends
 	defer h.advancing.Release(1)
 	if err == nil {
-		in, err = j.locate(ctx)
+		in, err = contain.Value(func() (scan.Location, error) { return j.locate(ctx) })
 	}
 	for i := 0; err == nil && i < len(j.feeds); i++ {
 		h.advance(j.feeds[i], in)
@@ -163,10 +164,12 @@ func (h *Hub) advance(f *feed, in scan.Location) {
 		return
 	}
 	u := &update{feed: f, after: f.version, through: in.Head.Version}
-	err := f.query.CheckNoGap(f.ctx, in, u.after)
-	if err == nil {
-		err = h.fill(u, f.query.Read(in, u.after, u.through, true))
-	}
+	err := contain.Run(func() error {
+		if err := f.query.CheckNoGap(f.ctx, in, u.after); err != nil {
+			return err
+		}
+		return h.fill(u, f.query.Read(in, u.after, u.through, true))
+	})
 
 	h.mu.Lock()
 	if err == nil && f.ctx.Err() == nil {

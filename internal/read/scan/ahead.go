@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 )
 
@@ -50,7 +51,7 @@ func ahead[T any](ctx context.Context, spare *semaphore.Weighted, large *limit.L
 		go func() {
 			defer close(started)
 			a := allowance{spare: spare, large: large, window: semaphore.NewWeighted(window), own: semaphore.NewWeighted(ownBytes)}
-			listErr = list(ctx, func(j job[T]) error {
+			add := func(j job[T]) error {
 				release, err := a.take(ctx, j.bytes, min(max(j.bytes, j.requests*requestWeight), window))
 				if err != nil {
 					return err
@@ -59,10 +60,11 @@ func ahead[T any](ctx context.Context, spare *semaphore.Weighted, large *limit.L
 				started <- p
 				go func() {
 					defer close(p.done)
-					p.value, p.err = j.run(ctx)
+					p.value, p.err = contain.Value(func() (T, error) { return j.run(ctx) })
 				}()
 				return nil
-			})
+			}
+			listErr = contain.Run(func() error { return list(ctx, add) })
 		}()
 		defer func() {
 			cancel()

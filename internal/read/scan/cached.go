@@ -10,6 +10,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/rowcache"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -56,10 +57,10 @@ func (s *Scanner) beginLookup(ctx context.Context, snap *table.Snapshot, q *Quer
 	}
 	if tail := (&plan{tail: snap.Tail, after: q.After, through: snap.Head.Version}); len(s.rows.Missing(l.key, tail.tailRows())) > 0 {
 		l.filled = make(chan struct{})
-		go func() {
+		contain.Go(func() {
 			defer close(l.filled)
 			s.fillInTurn(ctx, l.key, tail)
-		}()
+		})
 	}
 	return l
 }
@@ -70,7 +71,7 @@ func (s *Scanner) fillInTurn(ctx context.Context, key rowcache.Key, p *plan) {
 		result := s.fills.DoChan(fmt.Sprint(key), func() (any, error) {
 			ctx, cancel := store.WithTimeout(context.WithoutCancel(ctx), s.fetcher.store, requestTimeout)
 			defer cancel()
-			return p, s.fill(ctx, key, p)
+			return p, contain.Run(func() error { return s.fill(ctx, key, p) })
 		})
 		select {
 		case <-ctx.Done():

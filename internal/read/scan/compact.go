@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
@@ -114,7 +114,7 @@ func (s *Scanner) startCompaction(ctx context.Context, id table.ID, root table.R
 func (s *Scanner) upload(ctx context.Context, root table.Root, key func() string, p plan, count int64) (f table.DataFile, uploaded func() error, err error) {
 	r, w := io.Pipe()
 	key = sync.OnceValue(key)
-	upload, ctx := errgroup.WithContext(ctx)
+	upload, ctx := contain.WithContext(ctx)
 	upload.Go(func() error {
 		body := bufio.NewReader(r)
 		_, err := body.Peek(1)
@@ -126,7 +126,7 @@ func (s *Scanner) upload(ctx context.Context, root table.Root, key func() string
 		}
 		return nil
 	})
-	f, err = s.write(ctx, root, p, count, w)
+	f, err = contain.Value(func() (table.DataFile, error) { return s.write(ctx, root, p, count, w) }) // The upload must end in any case.
 	if w.CloseWithError(err); err != nil {
 		return f, nil, cmp.Or(upload.Wait(), err)
 	}
@@ -184,7 +184,7 @@ func (s *Scanner) write(ctx context.Context, root table.Root, p plan, count int6
 			return err
 		}
 		began := time.Now()
-		err := compute()
+		err := contain.Run(compute)
 		s.compactionCores.Release(1)
 		// Data files can wait, and on a small machine a whole core is more than writes can spare.
 		if len(p.files) > 0 && tuning.Cores < 4 && tuning.Strained() {

@@ -8,10 +8,9 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/rowcache"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -207,7 +206,7 @@ func (s *share) findDead(ctx context.Context) error {
 		return s.play(ctx)
 	}
 	s.slots.reserve(0)
-	group, failed := errgroup.WithContext(ctx)
+	group, failed := contain.WithContext(ctx)
 	if group.SetLimit(min(tuning.Cores, maxSlicesAtOnce)); s.secret != nil {
 		group.SetLimit(1)
 	}

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -44,7 +44,7 @@ func (f *fetcher) fetch(ctx context.Context, object string, extents []table.Exte
 		}
 	}
 	slices.SortFunc(missing, func(a, b int) int { return cmp.Compare(extents[a].Offset, extents[b].Offset) })
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	group.SetLimit(maxObjectRequests)
 	for len(missing) > 0 {
 		r := request{object: object, data: data}
@@ -107,7 +107,9 @@ func (f *fetcher) get(ctx context.Context, r request) ([]byte, error) {
 	flight := f.flights.DoChan(fmt.Sprint(r.start, r.end, " ", r.object), func() (any, error) {
 		ctx, cancel := store.WithTimeout(context.WithoutCancel(ctx), f.store, requestTimeout)
 		defer cancel()
-		return f.store.Get(store.WithCheck(ctx, r.check), r.object, r.start, r.end-r.start)
+		return contain.Value(func() ([]byte, error) {
+			return f.store.Get(store.WithCheck(ctx, r.check), r.object, r.start, r.end-r.start)
+		})
 	})
 	select {
 	case <-ctx.Done():

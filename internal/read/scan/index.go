@@ -7,10 +7,9 @@ import (
 	"io"
 	"iter"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -39,7 +38,7 @@ func (s *Scanner) Index(ctx context.Context, id table.ID, key func() string, fil
 	r, w := io.Pipe()
 	written := make(chan error, 1)
 	go func() {
-		err := s.writeIndex(ctx, id, w, index, files, filters)
+		err := contain.Run(func() error { return s.writeIndex(ctx, id, w, index, files, filters) })
 		w.CloseWithError(err)
 		written <- err
 	}()
@@ -100,7 +99,7 @@ func (s *Scanner) slabs(ctx context.Context, id table.ID, inputs []archive.Index
 		for slab := range n {
 			err := add(job[[]rows.Stripes]{bytes: bytes, requests: int64(len(inputs)), run: func(ctx context.Context) ([]rows.Stripes, error) {
 				fetched := make([]rows.Stripes, len(inputs))
-				var group errgroup.Group
+				var group contain.Group
 				for i, x := range inputs {
 					group.Go(func() (err error) {
 						var extents []table.Extent

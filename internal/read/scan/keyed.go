@@ -306,11 +306,14 @@ func (s *Scanner) FindUnsettled(ctx context.Context, id table.ID, name string) (
 			return u, err
 		}
 		runs, err := r.graves(ctx)
+		if err != nil {
+			return u, err
+		}
 		secret := table.NewGraveSecret()
 		for _, run := range runs {
 			secret, u.Keys = run.Secret(), u.Keys+int64(run.Len())
 		}
-		if u.Found, c.secret = r.nothingFound(), &secret; err == nil && !c.isOver() {
+		if u.Found, c.secret = r.nothingFound(), &secret; !c.isOver() {
 			u.NextRow, err = src.Head.NextRow, c.decide(ctx)
 		}
 		u.Rows, u.Graves = c.dead.Finish(), secret.Run(c.dug)

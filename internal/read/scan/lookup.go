@@ -8,10 +8,9 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -58,7 +57,7 @@ func (s *Scanner) wantedFiles(ctx context.Context, p *plan) ([]wanted, error) {
 		return files, nil
 	}
 	s.openEarly(ctx, p, files)
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	group.SetLimit(indexesAtOnce(keys))
 	for object, positions := range byIndex {
 		group.Go(func() error {
@@ -103,7 +102,7 @@ func (s *Scanner) openEarly(ctx context.Context, p *plan, files []wanted) {
 		}
 		open := sync.OnceValues(func() (*opened, error) { return s.openFile(ctx, f, extents, p.cached) })
 		files[i].early = open
-		go func() { _, _ = open() }()
+		contain.Go(func() { _, _ = open() })
 	}
 }
 

@@ -5,8 +5,7 @@ import (
 	"context"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -24,7 +23,7 @@ type widthKey struct {
 func (s *Scanner) Narrower(ctx context.Context, root *table.Root, files []table.DataFile) (map[string]bool, error) {
 	var mu sync.Mutex
 	found := map[string]bool{}
-	g, ctx := errgroup.WithContext(ctx)
+	g, ctx := contain.WithContext(ctx)
 	g.SetLimit(footersAtOnce)
 	for i := range files {
 		f := cmp.Or(files[i].Live, &files[i])

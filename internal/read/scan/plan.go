@@ -7,10 +7,9 @@ import (
 	"iter"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/rowcache"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
@@ -313,7 +312,7 @@ func (s *Scanner) fetchWrites(ctx context.Context, id table.ID, writes []*table.
 			s.fetcher.cache.add(keyOf(&w.File), data[i])
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	group.SetLimit(requests)
 	for pack, positions := range byPack {
 		group.Go(func() error {

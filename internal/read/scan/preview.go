@@ -7,6 +7,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -36,7 +37,7 @@ func (s *Scanner) preview(ctx context.Context, where []string) (context.Context,
 			extents := selection.LookupStripes(index)
 			wait := sync.OnceValues(func() ([][]byte, error) { return s.fetcher.fetch(ctx, index.Object, extents, false) })
 			p.byObject.Store(index.Object, previewedStripes{extents, wait})
-			go func() { _, _ = wait() }()
+			contain.Go(func() { _, _ = wait() })
 		}
 	}), p
 }

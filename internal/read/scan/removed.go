@@ -10,11 +10,10 @@ import (
 	"slices"
 	"sort"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -200,7 +199,7 @@ func (s *Scanner) readIDs(ctx context.Context, object string, groups []rows.Grou
 // idsIn returns the ids of the rows in those files for which wanted is true.
 func (s *Scanner) idsIn(ctx context.Context, files []table.DataFile, wanted func(*table.DataFile) bool) (table.RowSet, error) {
 	each := make([]table.RowSet, len(files))
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := contain.WithContext(ctx)
 	group.SetLimit(maxObjectRequests)
 	for i := range files {
 		if wanted(&files[i]) {

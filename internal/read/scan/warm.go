@@ -8,6 +8,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/rowcache"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
@@ -83,10 +84,10 @@ func (s *Scanner) missed(l *lookup, object string, g *rows.Group) {
 		within = idle / warmerBy
 	}
 	if missing := s.rows.Missing(l.key, key.Range); len(missing) > 0 && s.warmer.begin(key, within) {
-		go func() {
+		contain.Go(func() {
 			defer s.warmer.end(key)
 			s.warm(l, object, g, missing)
-		}()
+		})
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/placement"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
@@ -159,7 +160,7 @@ func (tw *tableWatch) read(ctx context.Context, c *Config) ([]Table, error) {
 	slices.SortStableFunc(stale, func(a, b *watched) int { return a.tried.Compare(b.tried) })
 	var counting sync.WaitGroup
 	for _, w := range stale[:min(len(stale), manifestsAtOnce)] {
-		counting.Go(func() { w.count(ctx, c); w.measure(ctx, c) })
+		counting.Go(contain.Func(func() { w.count(ctx, c); w.measure(ctx, c) }))
 	}
 	counting.Wait()
 	for i := range tables {

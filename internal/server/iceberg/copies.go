@@ -4,8 +4,7 @@ import (
 	"context"
 	"sort"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -43,7 +42,7 @@ func (s *Server) copy(ctx context.Context, snap *table.Snapshot, c copies) (_ co
 	made := make([]table.DataFile, older+len(c.newer))
 	uploads = make([]func() error, len(made))
 	key := func() string { return newStem(snap) + dataSuffix }
-	g, failed := errgroup.WithContext(ctx) // the uploads outlive the group
+	g, failed := contain.WithContext(ctx) // the uploads outlive the group
 	g.SetLimit(maxCompactions)
 	for i := range made {
 		g.Go(func() (err error) {

@@ -13,11 +13,11 @@ import (
 
 	spec "github.com/apache/iceberg-go"
 	"github.com/parquet-go/parquet-go"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -148,7 +148,7 @@ func (d *draft) reuseDeletes(ctx context.Context, files []deleteFile) error {
 
 // makeDeletes encodes those of files that cannot be reused.
 func (d *draft) makeDeletes(ctx context.Context, files []deleteFile) error {
-	g, ctx := errgroup.WithContext(ctx)
+	g, ctx := contain.WithContext(ctx)
 	g.SetLimit(maxDeleteFilesAtOnce)
 	for i := range files {
 		f, until := &files[i], d.snap.Epoch
@@ -211,7 +211,7 @@ func (d *draft) addDeletes(ctx context.Context, s *snapshot, of []holed) error {
 // positionsOf returns where the removed rows are in each of files.
 func (s *Server) positionsOf(ctx context.Context, files []holed) ([]table.RowSet, error) {
 	all := make([]table.RowSet, len(files))
-	g, ctx := errgroup.WithContext(ctx)
+	g, ctx := contain.WithContext(ctx)
 	g.SetLimit(maxDeleteFilesAtOnce)
 	for i, f := range files {
 		g.Go(func() (err error) {

@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -259,7 +258,7 @@ func (d *draft) upload(ctx context.Context) (err error) {
 	if d.objects[stateKey(d.Stem)], err = json.Marshal(stored); err != nil {
 		return err
 	}
-	g, ctx := errgroup.WithContext(ctx)
+	g, ctx := contain.WithContext(ctx)
 	for _, uploaded := range d.uploads {
 		g.Go(uploaded)
 	}

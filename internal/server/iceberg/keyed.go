@@ -5,8 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -16,7 +15,7 @@ func (d *draft) findDead(ctx context.Context) (await func() error) {
 	if !d.snap.Root.Keyed {
 		return func() error { return nil }
 	}
-	var search errgroup.Group
+	var search contain.Group
 	search.Go(func() error {
 		manifest, err := d.server.cfg.Archive.Manifest(ctx, d.snap.Root)
 		if err == nil {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	spec "github.com/apache/iceberg-go"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/server/iceberg/rebase"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -144,7 +144,7 @@ func (d *draft) inTodaysColumns(ctx context.Context, files []table.DataFile) (_ 
 		return files, nil, nil
 	}
 	files = slices.Clone(files)
-	g, ctx := errgroup.WithContext(ctx)
+	g, ctx := contain.WithContext(ctx)
 	g.SetLimit(maxCompactions)
 	for _, i := range suspects {
 		g.Go(func() error {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -99,7 +100,7 @@ func (s *Schedule) consider(ctx context.Context, id table.ID) {
 	s.rounds.Go(func() {
 		defer t.running.Store(false)
 		s.places <- struct{}{}
-		err := s.Server.Publish(ctx, id)
+		err := contain.Run(func() error { return s.Server.Publish(ctx, id) })
 		if <-s.places; err != nil {
 			t.next = time.Now().Add(min(wait, 2*s.Server.cfg.EpochLength))
 		}

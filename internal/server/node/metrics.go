@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/metric"
 )
 
@@ -32,6 +33,7 @@ func newMetrics(n *Node) *metrics {
 	}
 
 	metric.Gauge(r, "turntable_writes_in_progress", "Writes admitted and not yet answered.", n.account.InProgress)
+	metric.Total(r, "turntable_contained_panics_total", "Panics in maintenance, or in the background of a read, that failed only that job. Each is a bug, and is logged.", contain.Panics)
 	m.peerMessages = metric.Counter(r, "turntable_peer_messages_sent_total", "Messages to peers, heartbeats included.")
 	m.catalogCalls = metric.Counter(r, "turntable_catalog_calls_total", "Transactions sent to the catalog.")
 	m.evictions = metric.Counter(r, "turntable_evictions_total", "Members that this node voted out.")

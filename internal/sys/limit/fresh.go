@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/sys/contain"
 )
 
 // Fresh lets equal questions share one answer. Unlike singleflight it never gives a caller an answer
@@ -54,7 +56,7 @@ func (f *Fresh[K, V]) Get(ctx context.Context, key K, read func() (V, error)) (v
 func (f *Fresh[K, V]) run(key K) {
 	for r := f.take(key); r != nil; r = f.take(key) {
 		began := time.Now()
-		r.value, r.err = r.read()
+		r.value, r.err = contain.Value(r.read)
 		close(r.done)
 		time.Sleep(f.Gap - time.Since(began))
 	}

@@ -16,6 +16,11 @@ func Counters(r prometheus.Registerer, name, help string, labels ...string) *pro
 	return promauto.With(r).NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
 }
 
+// Total registers a counter that is kept elsewhere, and read at each scrape.
+func Total(r prometheus.Registerer, name, help string, value func() int64) {
+	promauto.With(r).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+}
+
 // Gauge registers a value that is read at each scrape.
 func Gauge[N ~int | ~int64 | ~uint32 | ~uint64 | ~float64](r prometheus.Registerer, name, help string, value func() N) {
 	promauto.With(r).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })

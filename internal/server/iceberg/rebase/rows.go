@@ -9,11 +9,10 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/format/interchange"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -296,7 +295,7 @@ func (c *Change) batches(ctx context.Context, root *table.Root, deleted position
 func (c *Change) idsAt(ctx context.Context, at positions) (table.RowSet, error) {
 	keys := slices.Collect(maps.Keys(at))
 	each := make([]table.RowSet, len(keys))
-	g, failed := errgroup.WithContext(ctx)
+	g, failed := contain.WithContext(ctx)
 	g.SetLimit(filesAtOnce)
 	for i, key := range keys {
 		if at[key].IsEmpty() {
