@@ -72,6 +72,9 @@ func WriteArrow(w io.Writer, schema table.Schema, batches Batches) error {
 	writer := ipc.NewWriter(w, ipc.WithSchema(builder.Schema()))
 	size := 0
 	flush := func() error {
+		if size == 0 {
+			return nil
+		}
 		record := builder.NewRecordBatch()
 		defer record.Release()
 		size = 0
@@ -80,6 +83,15 @@ func WriteArrow(w io.Writer, schema table.Schema, batches Batches) error {
 	for batch, err := range batches {
 		if err != nil {
 			return err
+		}
+		if batch.Rows == 1 && batch.Values(0, 1) > largeRowValues {
+			if err := flush(); err != nil {
+				return err
+			}
+			if err := writer.Write(largeRecord(builder.Schema(), batch)); err != nil {
+				return err
+			}
+			continue
 		}
 		for c := range batch.Columns {
 			for i := range batch.Rows {
@@ -92,10 +104,8 @@ func WriteArrow(w io.Writer, schema table.Schema, batches Batches) error {
 			}
 		}
 	}
-	if size > 0 {
-		if err := flush(); err != nil {
-			return err
-		}
+	if err := flush(); err != nil {
+		return err
 	}
 	return writer.Close()
 }

@@ -58,8 +58,8 @@ func newVector(t table.Type) *Vector {
 // Len returns the number of rows.
 func (v *Vector) Len() int { return len(v.nulls) }
 
-// IsNull reports whether row i has no value.
-func (v *Vector) IsNull(i int) bool { return v.nulls[i] }
+// IsNull reports whether row i has no value. The field of a nested value has none beyond its end: see gained.go.
+func (v *Vector) IsNull(i int) bool { return i >= len(v.nulls) || v.nulls[i] }
 
 // Int returns a boolean as 0 or 1, an int, a long, a date in days since 1970, or a time
 // in microseconds since then.
@@ -128,6 +128,7 @@ func (v *Vector) addNull() {
 
 // truncate drops all but the first so many rows.
 func (v *Vector) truncate(rows int) {
+	rows = min(rows, v.Len())
 	v.nulls = v.nulls[:rows]
 	if hasBytes(v.Type) {
 		v.data, v.offsets = v.data[:v.offsets[rows]], v.offsets[:rows+1]
@@ -223,7 +224,7 @@ func (v *Vector) appendValued(rows []int32) []int32 {
 
 func (v *Vector) addFrom(src *Vector, i int) {
 	switch {
-	case src.nulls[i]:
+	case src.IsNull(i):
 		v.addNull()
 	case !hasOffsets(v.Type):
 		v.addInt(src.nums[i])

@@ -36,6 +36,7 @@ type Compactor struct {
 	*compactionSpace
 	pool       *spacePool
 	incoming   []int // the columns in which the rows about to be added have values
+	gained     int   // how much of size is nulls that take no memory: see addBlock
 	groupBytes int
 	expected   int64 // rows in all, or zero if that is not known
 	notes      []groupNotes
@@ -172,11 +173,8 @@ func (m *Compactor) AddFile(at Place, file []byte) error {
 		if err := m.fit(from.rows); err != nil {
 			return err
 		}
-		d.lost = false
-		if err := d.appendBlock(m.pending, from, nil); err != nil {
+		if err := m.addBlock(d, from); err != nil {
 			return err
-		} else if d.lost {
-			return errSchemaTooOld
 		}
 		m.pending.Columns[m.versions()].addSeries(int64(at.Version), 0, from.rows)
 		m.pending.Columns[m.ids()].addSeries(int64(at.FirstRow), 1, from.rows)
@@ -188,6 +186,9 @@ func (m *Compactor) AddFile(at Place, file []byte) error {
 // AddRows adds decoded rows, for a compaction that takes only part of a row group. The batch
 // must come from a Reader of [Everything] in the Compactor's columns.
 func (m *Compactor) AddRows(b *Batch) error {
+	if err := m.chargeGained(); err != nil {
+		return err
+	}
 	m.incoming = m.incoming[:0]
 	for c := range b.Columns {
 		if b.Columns[c].hasValue() {
@@ -210,7 +211,7 @@ func (m *Compactor) AddRows(b *Batch) error {
 
 // AddGroup adds a row group, given the bytes of g.Chunks and of its file's [Index].
 func (m *Compactor) AddGroup(g *Group, chunks, index [][]byte) error {
-	if err := m.placeGroup(g); err != nil {
+	if err := cmp.Or(m.chargeGained(), m.placeGroup(g)); err != nil {
 		return err
 	}
 	full := m.full(m.incomingWidth())
@@ -277,7 +278,7 @@ func (m *Compactor) placeGroup(g *Group) error {
 // flushIfFull shares the rows to come evenly among row groups, each at most a quarter over full.
 // A small last group would have the next compaction encode it again, and its neighbour too.
 func (m *Compactor) flushIfFull() error {
-	size, full := float64(m.size()), float64(m.full(m.width()))
+	size, full := float64(m.size()-m.gained), float64(m.full(m.width()))
 	if rows := m.expected - m.out.meta.NumRows; rows >= int64(m.pending.Rows) && size > full/2 {
 		rest := size * float64(rows) / float64(m.pending.Rows)
 		full = min(rest/math.Ceil(rest/full-0.25), full*1.25)
@@ -309,6 +310,7 @@ func (m *Compactor) flush() error {
 	m.filters = append(m.filters, filter)
 	m.notes = append(m.notes, groupNotes{Size: size, FilterSize: len(filter), Checksums: checksums})
 	m.pending.reset(m.pending.Schema)
+	m.gained = 0
 	full := groupSize(width)
 	if m.sorted {
 		full *= sortedGroupGrowth

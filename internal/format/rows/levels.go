@@ -97,6 +97,9 @@ func (p leafPath) addLevels(to *pageLevels, lo, hi int, repetition byte) {
 	for ; lo < hi; repetition = s.around.repetition {
 		end := lo + 1
 		switch {
+		case lo >= s.Len():
+			end = hi
+			to.addRepeated(hi-lo, repetition, s.around)
 		case s.nulls[lo]:
 			to.add(repetition, s.around.definition)
 		case s.Type.Repeats() && s.offsets[lo] == s.offsets[end]:
@@ -122,12 +125,17 @@ func (v *Vector) nextNull(lo, hi int) int {
 	return hi
 }
 
+// addRepeated adds the same levels n times, but for the first repetition level.
+func (l *pageLevels) addRepeated(n int, firstRepetition byte, each levels) {
+	l.repetitions = appendRepeated(grow(l.repetitions, n), each.repetition, n)
+	l.repetitions[len(l.repetitions)-n] = firstRepetition
+	l.definitions = appendRepeated(grow(l.definitions, n), each.definition, n)
+}
+
 // addRun adds rows of a leaf that are not null.
 func (l *pageLevels) addRun(lo, hi int, firstRepetition byte, valued levels) {
 	n := hi - lo
-	l.repetitions = appendRepeated(grow(l.repetitions, n), valued.repetition, n)
-	l.repetitions[len(l.repetitions)-n] = firstRepetition
-	l.definitions = appendRepeated(grow(l.definitions, n), valued.definition, n)
+	l.addRepeated(n, firstRepetition, valued)
 	l.rows = grow(l.rows, n)[:len(l.rows)+n]
 	for i, added := 0, l.rows[len(l.rows)-n:]; i < len(added); i++ {
 		added[i] = int32(lo + i)

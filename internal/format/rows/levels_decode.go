@@ -138,6 +138,11 @@ func (r nestedRead) appendRows(v *Vector, f *storedField) error {
 	return err
 }
 
+// decodes reports whether one of a nested field's own fields must be read. The first says how many entries there are.
+func (g *Group) decodes(of *storedField, position int) bool {
+	return position == 0 || g.hasValue(&of.fields[position])
+}
+
 // fill leaves it to the first leaf in to to fill the nested vectors that opens lists. A struct gains fields only at its
 // end, so the file has the first of the vector's fields, or the other way round.
 func (r nestedRead) fill(to filling, opens []filling) error {
@@ -150,19 +155,20 @@ func (r nestedRead) fill(to filling, opens []filling) error {
 		return malformed("a column of %s where %s belongs", to.stored.Type, to.Type)
 	}
 	opens = append(slices.Clip(opens), to)
-	for i := range to.inner.Columns {
-		v := &to.inner.Columns[i]
-		if i >= len(to.stored.fields) {
-			v.padTo(to.inner.Rows)
+	before := to.inner.Rows
+	for i := range min(len(to.inner.Columns), len(to.stored.fields)) {
+		v, f := &to.inner.Columns[i], &to.stored.fields[i]
+		if !r.group.decodes(to.stored, i) {
 			continue
 		}
-		f := &to.stored.fields[i]
+		v.padTo(before)
 		if err := r.fill(filling{v, f, f.around}, opens); err != nil {
 			return err
 		}
 		if opens = nil; f.ID != to.inner.Schema[i].ID || v.Len() != to.inner.Rows {
 			return malformed("the field %q does not fit the others of %q", f.Name, to.stored.Name)
 		}
+		v.shedNulls()
 	}
 	return nil
 }

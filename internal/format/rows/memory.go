@@ -70,7 +70,9 @@ func (g *Group) decodedSize(f *storedField, rows int) (size int64) {
 		return decodedSize(m, rows+int(m.NumValues)-g.Rows)
 	}
 	for i := range f.fields {
-		size += g.decodedSize(&f.fields[i], rows)
+		if g.decodes(f, i) {
+			size += g.decodedSize(&f.fields[i], rows)
+		}
 	}
 	if f.around.repetition > 0 {
 		rows += int(m.NumValues) - g.Rows

@@ -5,6 +5,7 @@ import "github.com/turntable-db/turntable/internal/table"
 // A nested Vector keeps the entries of all its values as the rows of a Batch, with a column for each of the type's
 // fields, and its offsets say which entries each value has. A null has none, and a struct that is not null has one.
 // So the fields are ordinary vectors, and are checked, encoded and spelt by the code for columns.
+// But a field that was read from the store may end early: see gained.go.
 
 // entries is that Batch.
 type entries struct {
@@ -41,7 +42,10 @@ func (v *Vector) addRange(src *Vector, lo, hi int) {
 		v.data = append(v.data, src.data[from:to]...)
 	} else if from < to {
 		for f := range v.inner.Columns {
-			v.inner.Columns[f].addRange(&src.inner.Columns[f], int(from), int(to))
+			if field := &src.inner.Columns[f]; int(from) < field.Len() {
+				v.inner.Columns[f].padTo(v.inner.Rows)
+				v.inner.Columns[f].addRange(field, int(from), min(int(to), field.Len()))
+			}
 		}
 		v.inner.Rows += int(to - from)
 	}
@@ -89,7 +93,7 @@ func pathTo(s table.Schema, id table.FieldID) []int {
 func (v *Vector) addField(of *Vector, path []int) {
 	for row := range of.Len() {
 		from := of
-		for i := 0; i < len(path) && !from.nulls[row]; i++ {
+		for i := 0; i < len(path) && !from.IsNull(row); i++ {
 			from, row = &from.inner.Columns[path[i]], int(from.offsets[row])
 		}
 		v.addFrom(from, row)

@@ -18,6 +18,11 @@ func (e *blockEncoder) appendEntries(dst []byte, v *Vector, rows []int32) []byte
 	if e.inner == nil {
 		e.inner = new(blockEncoder)
 	}
+	for f := range v.inner.Columns {
+		if field := &v.inner.Columns[f]; field.Len() > 0 {
+			field.padTo(v.inner.Rows)
+		}
+	}
 	return e.inner.appendBlock(dst, &v.inner.Batch)
 }
 
@@ -50,9 +55,6 @@ func (d *decoder) addEntries(v *Vector, in *input, n, most int) {
 	if from.readUpTo(in, most/valueSize) != nil || from.rows != int(v.end()-start) || from.size() > int64(most) ||
 		d.inner.appendBlock(&v.inner.Batch, from, nil) != nil {
 		in.fail()
-	}
-	for f := range v.inner.Columns {
-		v.inner.Columns[f].padTo(v.inner.Rows)
 	}
 	next := 0
 	for i := range from.columns {

@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -36,7 +37,9 @@ func (g *Group) Pieces(s table.Schema, chunks [][]byte, wanted table.RowSet, yie
 			for c := range s {
 				piece.Columns[c].addRange(&b.Columns[c], lo, hi)
 			}
-			piece.Rows = hi - lo
+			if piece.Rows = hi - lo; piece.size() > maxBlockData {
+				return errors.New("the rows have gained too many fields for a compact batch")
+			}
 			file = encoder.appendBlock(append(file[:0], compactFormat), piece)
 			pieces = append(pieces, Piece{Place{uint64(versions.Int(lo)), table.RowID(ids.Int(lo))}, int64(hi - lo), slices.Clone(file)})
 			yield()

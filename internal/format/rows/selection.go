@@ -461,6 +461,12 @@ func (r *Reader) FromFiles(places []Place, files [][]byte, each func(*Batch) err
 // whenever that is full.
 func (r *Reader) pickMatching(first table.RowID, pass func() error) error {
 	size, removed := r.out.size(), r.Removed.Within(first, first+table.RowID(r.in.Rows))
+	if size >= passBytes { // The last block's matches were larger than its average.
+		if err := pass(); err != nil {
+			return err
+		}
+		size = 0
+	}
 	rowSize, lo := r.rowSize(), 0 // The rows from lo on match, and are yet to be added.
 	for row := range r.in.Rows {
 		if slices.ContainsFunc(r.conditions, func(c condition) bool {

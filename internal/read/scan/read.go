@@ -14,7 +14,7 @@ import (
 )
 
 // batchRows is the most rows in a batch, which keeps the caller's own buffers small.
-// A wide table's batches have fewer, so that none has more than batchValues values.
+// Wide rows and long lists make it fewer, so that only a single row can have more than batchValues values.
 const batchRows, batchValues = 1024, 64 << 10
 
 // errEnough unwinds a read whose caller wants no more.
@@ -134,7 +134,7 @@ func (p *part) decode(reader *rows.Reader, each func(*rows.Batch) error) error {
 func (c *cursor) pass(ctx context.Context, b *rows.Batch) error {
 	limit.Yield(ctx) // even if no row has matched
 	for lo := 0; lo < b.Rows; limit.Yield(ctx) {
-		hi := min(lo+batchRows, lo+batchValues/len(b.Columns), b.Rows)
+		hi := b.Fit(lo, min(lo+batchRows, b.Rows), batchValues)
 		if c.left >= 0 {
 			hi = lo + int(min(int64(hi-lo), c.left))
 			c.left -= int64(hi - lo)

@@ -253,7 +253,7 @@ func (h *handler) wouldAdmit(c limit.Client, size int64) error {
 // parse makes a costly body wait its turn.
 func (h *handler) parse(ctx context.Context, c limit.Client, f form, root *table.Root, body []byte) (rows.File, error) {
 	// Arrow may claim any number of rows, and the product must not overflow.
-	done, err := h.Account.Parse(ctx, c, len(body), min(f.rows(body), math.MaxInt32)*int64(root.Schema.Width()), f.expands)
+	done, err := h.Account.Parse(ctx, c, len(body), rows.ValuesIn(root.Schema, body, min(f.rows(body), math.MaxInt32)), f.expands)
 	if err != nil {
 		return rows.File{}, err
 	}
