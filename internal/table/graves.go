@@ -71,16 +71,11 @@ func (run Graves) Secret() GraveSecret { return GraveSecret(run) }
 func (run Graves) at(i int) *Grave { return (*Grave)(run[secretSize+i*graveSize:]) }
 
 // Floor returns the greatest rank with which a key had been removed by a version, or 0.
-func Floor(runs []Graves, key []byte, version uint64) (floor Rank) {
-	var sought Grave
-	for n, run := range runs {
-		if n == 0 || run.Secret() != runs[n-1].Secret() {
-			sought = run.Secret().Grave(key, 0, 0)
-		}
-		for i := run.search(&sought); i < run.Len() && bytes.Equal(run.at(i).digest(), sought.digest()); i++ {
-			if run.at(i).version() <= version {
-				floor = max(floor, run.at(i).rank())
-			}
+// sought is the key's Grave under the run's secret, with a rank and a version of 0.
+func (run Graves) Floor(sought *Grave, version uint64) (floor Rank) {
+	for i := run.search(sought); i < run.Len() && bytes.Equal(run.at(i).digest(), sought.digest()); i++ {
+		if run.at(i).version() <= version {
+			floor = max(floor, run.at(i).rank())
 		}
 	}
 	return floor

@@ -25,7 +25,7 @@ func TestMergedGravesKeepTheFloorOfEveryVersionThatCanBeRead(t *testing.T) {
 	}
 	for key := range keys + 1 {
 		for version := uint64(oldest); version < versions; version++ {
-			if got, want := table.Floor([]table.Graves{merged}, fmt.Append(nil, key), version), table.Floor(runs, fmt.Append(nil, key), version); got != want || (want == 0) != (key == keys) {
+			if got, want := floorIn([]table.Graves{merged}, fmt.Append(nil, key), version), floorIn(runs, fmt.Append(nil, key), version); got != want || (want == 0) != (key == keys) {
 				t.Fatalf("key %d has the floor %d at version %d, want %d", key, got, version, want)
 			}
 		}
@@ -33,4 +33,11 @@ func TestMergedGravesKeepTheFloorOfEveryVersionThatCanBeRead(t *testing.T) {
 	if merged.Len() > keys+5*(versions-oldest) {
 		t.Errorf("%d graves are left", merged.Len())
 	}
+}
+
+func floorIn(runs []table.Graves, key []byte, version uint64) (floor table.Rank) {
+	for _, run := range runs {
+		floor = max(floor, run.Floor(new(run.Secret().Grave(key, 0, 0)), version))
+	}
+	return floor
 }

@@ -74,9 +74,11 @@ type Archive struct {
 	buckets   *cache[bucket]
 	rowLists  *cache[*rowList] // by object
 	graves    *cache[*rowList] // likewise
-	rowSets   *SharedSets      // what reads need of those
-	unions    *SharedSets      // of the full lists; apart, so that no small set pushes out one that is slow to make
-	damaged   *lru.Cache[place, struct{}]
+
+	fetchedGraves *semaphore.Weighted
+	rowSets       *SharedSets // what reads need of those
+	unions        *SharedSets // of the full lists; apart, so that no small set pushes out one that is slow to make
+	damaged       *lru.Cache[place, struct{}]
 
 	standIns     *cache[*standIn] // by the run's place
 	standInSlots *semaphore.Weighted
@@ -89,13 +91,15 @@ func New(s store.Store) *Archive {
 		manifests: newCache[*Manifest](tuning.Grown[int64](manifestCacheBytes)),
 		rowLists:  newCache[*rowList](rowListCacheBytes),
 		graves:    newCache[*rowList](graveCacheBytes),
-		rowSets:   NewSharedSets(),
-		unions:    NewSharedSets(),
-		buckets:   newCache[bucket](tuning.Grown[int64](bucketCacheBytes)),
-		chunks:    newCache[*Manifest](tuning.Grown[int64](chunkCacheBytes)),
-		summaries: summaryCache{limit: summaryCacheBytes(), runs: map[place]weak.Pointer[run]{}},
-		sifting:   semaphore.NewWeighted(maxFiltersAtOnce),
-		damaged:   lru.New[place, struct{}](lru.Config{Bytes: maxDamagedRuns}),
+
+		fetchedGraves: semaphore.NewWeighted(fetchedGraveBytes),
+		rowSets:       NewSharedSets(),
+		unions:        NewSharedSets(),
+		buckets:       newCache[bucket](tuning.Grown[int64](bucketCacheBytes)),
+		chunks:        newCache[*Manifest](tuning.Grown[int64](chunkCacheBytes)),
+		summaries:     summaryCache{limit: summaryCacheBytes(), runs: map[place]weak.Pointer[run]{}},
+		sifting:       semaphore.NewWeighted(maxFiltersAtOnce),
+		damaged:       lru.New[place, struct{}](lru.Config{Bytes: maxDamagedRuns}),
 
 		standIns:     newCache[*standIn](standInCacheBytes),
 		standInSlots: semaphore.NewWeighted(maxStandInsAtOnce),

@@ -3,22 +3,60 @@ package archive
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// Graves returns the runs that m lists, oldest first.
-func (a *Archive) Graves(ctx context.Context, m *Manifest) ([]table.Graves, error) {
-	runs := make([]table.Graves, len(m.Removed.Graves))
-	var group contain.Group
-	for i := range runs {
-		group.Go(func() (err error) {
-			runs[i], err = a.gravesIn(ctx, &m.Removed.Graves[i])
-			return err
+// fetchedGraveBytes bounds the runs that all of a node's reads hold beside those in the cache.
+const fetchedGraveBytes = 64 << 20
+
+// EachRunOfGraves shows visit each run that m lists, one at a time and in any order, with its position from the oldest on.
+// All together may be larger than the memory, so visit must not keep them. None is empty.
+func (a *Archive) EachRunOfGraves(ctx context.Context, m *Manifest, visit func(position int, run table.Graves)) error {
+	var (
+		missing []int
+		mu      sync.Mutex
+	)
+	show := func(position int, run table.Graves) {
+		mu.Lock()
+		defer mu.Unlock()
+		if run.Len() > 0 {
+			visit(position, run)
+		}
+	}
+	for i := range m.Removed.Graves { // The cached ones go first, or fetching the others would push them out.
+		if l := &m.Removed.Graves[i]; l.Object == "" {
+			show(i, l.parsed.graves)
+		} else if cached, ok := a.graves.Get(l.Object); ok {
+			show(i, cached.graves)
+		} else {
+			missing = append(missing, i)
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	group, ctx := contain.WithContext(ctx)
+	for _, i := range missing {
+		group.Go(func() error {
+			l := &m.Removed.Graves[i]
+			if weight := min(l.Size, fetchedGraveBytes); l.isFull() { // Small ones must not wait behind another table's.
+				if err := a.fetchedGraves.Acquire(ctx, weight); err != nil {
+					return err
+				}
+				defer a.fetchedGraves.Release(weight)
+			}
+			run, err := a.gravesIn(ctx, l)
+			if err != nil {
+				return err
+			}
+			show(i, run)
+			return nil
 		})
 	}
-	return runs, group.Wait()
+	return group.Wait()
 }
 
 func (a *Archive) gravesIn(ctx context.Context, l *RowList) (table.Graves, error) {

@@ -141,7 +141,9 @@ func (a *Archive) saveRowList(ctx context.Context, l *RowList, contents *rowList
 	if err := a.store.Put(ctx, l.Object, data); err != nil {
 		return err
 	}
-	if !l.isFull() || len(contents.sets) == 0 { // No checkpoint reads a full list of deleted rows again.
+	if len(contents.graves) > 0 {
+		a.graves.put(l.Object, contents)
+	} else if !l.isFull() || len(contents.sets) == 0 { // No checkpoint reads a full list of deleted rows again.
 		a.rowLists.put(l.Object, contents)
 	}
 	return nil

@@ -119,6 +119,7 @@ func (p leafPath) addLevels(to *pageLevels, lo, hi int, repetition byte) {
 
 // nextNull returns the first null row from lo on, or hi if there is none before that.
 func (v *Vector) nextNull(lo, hi int) int {
+	hi = min(hi, v.Len())
 	if i := slices.Index(v.nulls[lo:hi], true); i >= 0 {
 		return lo + i
 	}

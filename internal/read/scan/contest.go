@@ -17,11 +17,15 @@ import (
 
 // contest finds the dead rows of a keyed table at one version. It puts the keys of the unsettled rows into a set, streams
 // the settled rows' keys past that, and then plays the changes of each key in the set in the order of their landing.
-// So its memory goes by the unsettled rows, and its time by all keys. See journal/r5-keyed-tables.md.
+// If a few keys have too many changes to hold, it reads those again and plays them as they stream past.
+// So its memory goes by the unsettled keys, and its time by all keys. See journal/r5-keyed-tables.md.
 type contest struct {
 	*Result
 	table.Settlement
 	keys *rows.Selection
+	// It takes the rows up to the version last, whose ids are below end. Only a settlement stops short of its read's version.
+	last uint64
+	end  table.RowID
 	// takenBy has the rows of each of Removals, and taken those of all.
 	takenBy []table.RowSet
 	taken   table.RowSet
@@ -48,7 +52,10 @@ const never = table.RowID(math.MaxInt64)
 
 func (r *Result) newContest(ctx context.Context) (*contest, error) {
 	s, err := r.Settlement(ctx)
-	return &contest{Result: r, Settlement: s, keys: r.selection.Keys(false, len(s.Truncations) > 0)}, err
+	if err != nil {
+		return nil, err
+	}
+	return &contest{Result: r, Settlement: s, keys: r.selection.Keys(false, len(s.Truncations) > 0), last: r.Version, end: r.source.Head.NextRow}, nil
 }
 
 // isOver reports whether all rows are settled.
@@ -58,7 +65,7 @@ func (c *contest) decide(ctx context.Context) error {
 	if err := c.readRemovals(ctx); err != nil {
 		return err
 	}
-	return c.inShares(ctx, int64(c.source.Head.NextRow-c.Below), (*share).findDead)
+	return c.inShares(ctx, int64(c.end-c.Below), (*share).findDead)
 }
 
 func (c *contest) readRemovals(ctx context.Context) error {
@@ -106,6 +113,7 @@ type share struct {
 	room       int // how many bytes it may take
 	slots      keySet
 	changes    []change
+	streams    bool       // changes lacks those of the unsettled rows
 	standings  []standing // by slot, once it has been played
 	from       outcome    // zero unless it goes on from an earlier one
 }
@@ -150,8 +158,8 @@ func (c *contest) inShares(ctx context.Context, count int64, find func(*share, c
 	return divide(0, 1, uint64(1+count*usualRowBytes/int64(c.scanner.shareBytes)))
 }
 
-// enter puts the keys of a read's rows into s.slots, and notes their changes. One key can't be divided, so that never has too many.
-func (s *share) enter(ctx context.Context, r *Result) error {
+// enter puts the keys of a read's rows into s.slots, and shows their changes to note. One key can't be divided, so that is never too many.
+func (s *share) enter(ctx context.Context, r *Result, note func(change)) error {
 	var p probes
 	return r.eachKey(ctx, func(k *rows.KeyRows) bool {
 		s.slots.reserve(k.Rows)
@@ -162,11 +170,27 @@ func (s *share) enter(ctx context.Context, r *Result) error {
 			case k.Lacks(row) >= table.LacksKey:
 				s.dead.Add(k.ID(row))
 			default:
-				s.changes = append(s.changes, s.changeOf(k, row, s.slots.add(p.key(row), hash)))
+				note(s.changeOf(k, row, s.slots.add(p.key(row), hash)))
 			}
 		}
-		return s.slots.bytes()+s.slots.len()*standingBytes+len(s.changes)*changeBytes < s.room || s.slots.len() <= 1
+		return s.fits(s.slots.len()) || s.slots.len() <= 1
 	})
+}
+
+// fits reports whether s has room for its keys and so many changes.
+func (s *share) fits(changes int) bool {
+	return s.slots.bytes()+s.slots.len()*standingBytes+changes*changeBytes < s.room
+}
+
+// hold keeps the change of an unsettled row, unless there are too many.
+func (s *share) hold(c change) {
+	if s.streams {
+		return
+	} else if len(s.changes) == cap(s.changes) && !s.fits(len(s.changes)) {
+		s.changes, s.streams = nil, true
+		return
+	}
+	s.changes = append(s.changes, c)
 }
 
 // eachSlot calls f for each of a read's rows, with its key's number in s.slots, or -1.
@@ -192,10 +216,15 @@ func (s *share) changeOf(k *rows.KeyRows, row, slot int) change {
 	}
 }
 
+// unsettled narrows a read to the rows that have come since the settlement, or since the outcome that s goes on from.
+func (s *share) unsettled(r *Result) *Result {
+	r.after, r.Version = max(s.Through, s.from.version), s.last
+	return r
+}
+
 func (s *share) findDead(ctx context.Context) error {
-	for _, unsettled := range []*Result{s.reading(s.keys), s.takenRows()} {
-		unsettled.after = max(s.Through, s.from.version)
-		if err := s.enter(ctx, unsettled); err != nil {
+	for _, r := range []*Result{s.reading(s.keys), s.takenRows()} {
+		if err := s.enter(ctx, s.unsettled(r), s.hold); err != nil {
 			return err
 		}
 	}
@@ -296,25 +325,28 @@ func (k *standing) apply(next *change) {
 }
 
 func (s *share) play(ctx context.Context) error {
-	runs, err := s.graves(ctx)
-	if err != nil {
-		return err
-	}
 	keys := s.recalled()
-	if s.standings = keys; len(runs) > 0 {
-		for slot := range keys {
-			floor := table.Floor(runs, s.slots.key(slot), s.Version)
-			keys[slot] = standing{floor: max(floor, keys[slot].floor), dug: floor}
-		}
+	s.standings = keys
+	if err := s.findFloors(ctx); err != nil {
+		return err
 	}
 	slices.SortFunc(s.changes, func(a, b change) int { return cmp.Compare(a.id, b.id) })
 	for i := range s.changes {
 		keys[s.changes[i].slot].apply(&s.changes[i])
 	}
 	for i := range s.changes {
-		next := &s.changes[i]
-		if shown := keys[next.slot].row == next && next.goneAt == never; !shown && !s.taken.Has(next.id) {
-			s.dead.Add(next.id)
+		if next := &s.changes[i]; keys[next.slot].row != next {
+			s.bury(next)
+		}
+	}
+	if s.streams {
+		if err := s.playStream(ctx); err != nil {
+			return err
+		}
+	}
+	for slot := range keys {
+		if row := keys[slot].row; row != nil && row.goneAt != never {
+			s.bury(row)
 		}
 	}
 	if s.secret != nil {
@@ -327,14 +359,71 @@ func (s *share) play(ctx context.Context) error {
 	return nil
 }
 
+// bury notes a row that is not shown, unless a removal has taken it.
+func (s *share) bury(c *change) {
+	if !s.taken.Has(c.id) {
+		s.dead.Add(c.id)
+	}
+}
+
+// findFloors raises each standing to the graves of its key.
+func (s *share) findFloors(ctx context.Context) error {
+	var (
+		secret table.GraveSecret
+		sought []table.Grave // by slot
+	)
+	return s.eachRunOfGraves(ctx, func(_ int, run table.Graves) {
+		if sought == nil || run.Secret() != secret {
+			secret, sought = run.Secret(), slices.Grow(sought[:0], len(s.standings))
+			for slot := range s.standings {
+				sought = append(sought, secret.Grave(s.slots.key(slot), 0, 0))
+			}
+		}
+		for slot := range s.standings {
+			k, floor := &s.standings[slot], run.Floor(&sought[slot], s.Version)
+			k.floor, k.dug = max(k.floor, floor), max(k.dug, floor)
+		}
+	})
+}
+
+// playStream plays the unsettled rows in one read, which has the taken rows too, so that all come in the order of their landing.
+func (s *share) playStream(ctx context.Context) error {
+	r := s.reading(s.keys)
+	if !s.taken.IsEmpty() {
+		left := table.RowRange(s.Below, s.end).Without(s.removed.Within(s.Below, s.end))
+		r.only(left.Or(s.taken), s.Removals[0].Version-1)
+	}
+	var next change
+	winners := make([]change, len(s.standings))
+	return s.eachSlot(ctx, s.unsettled(r), func(k *rows.KeyRows, row, slot int) {
+		if slot < 0 || k.Lacks(row) >= table.LacksKey {
+			return
+		}
+		key := &s.standings[slot]
+		before := key.row
+		next = s.changeOf(k, row, slot)
+		if key.apply(&next); before != nil && key.row != before {
+			s.bury(before)
+		}
+		if key.row == &next {
+			winners[slot], key.row = next, &winners[slot]
+		} else {
+			s.bury(&next)
+		}
+	})
+}
+
 // findDeleted is for leaveOutDeleted. It keeps the removals, which say of a key only that it has gone.
 func (s *share) findDeleted(ctx context.Context) error {
-	if err := s.enter(ctx, s.takenRows()); err != nil || s.slots.len() == 0 {
+	var last []change // by slot
+	err := s.enter(ctx, s.takenRows(), func(c change) {
+		if int(c.slot) == len(last) {
+			last = append(last, c)
+		}
+		last[c.slot] = c
+	})
+	if err != nil || s.slots.len() == 0 {
 		return err
-	}
-	last := make([]*change, s.slots.len())
-	for i := range s.changes {
-		last[s.changes[i].slot] = &s.changes[i]
 	}
 	return s.eachSlot(ctx, s.reading(s.keys), func(k *rows.KeyRows, row, slot int) {
 		if slot < 0 || k.Removes(row) {

@@ -151,43 +151,13 @@ func (r *Result) removedAt(ctx context.Context, version uint64) (table.RowSet, e
 	s, src := r.scanner, &r.source
 	if version > src.Root.Through {
 		at := version - src.Tail[0].Version
-		removals, err := s.Removals(ctx, src.ID, src.Tail[at:at+1])
+		removals, err := s.removedRows(ctx, src.ID, src.Tail[at:at+1])
 		return archive.UnionOf(removals), err
 	}
 	return s.removals.Load(ctx, r.nameOf("removed", version), func(ctx context.Context) (table.RowSet, error) {
 		ids, err := s.archive.RemovedBy(ctx, src.manifest, version)
 		return ids, unavailable(err)
 	})
-}
-
-// graves returns all runs of them, oldest first.
-func (r *Result) graves(ctx context.Context) ([]table.Graves, error) {
-	runs, err := r.scanner.archive.Graves(ctx, r.source.manifest)
-	for i := 0; i < len(r.source.Tail) && err == nil; i++ {
-		var run table.Graves
-		if run, err = r.scanner.gravesOf(ctx, &r.source.Tail[i]); run != nil {
-			runs = append(runs, run)
-		}
-	}
-	return runs, unavailable(err)
-}
-
-// gravesOf returns those that a record of the tail brings, if any.
-func (s *Scanner) gravesOf(ctx context.Context, r *table.Record) (table.Graves, error) {
-	if !r.Settles() || r.Change.Removal.GravesSize == 0 {
-		return nil, nil
-	}
-	f := &r.Writes[0].File
-	if run, ok := s.graves.Get(keyOf(f)); ok {
-		return run, nil
-	}
-	data, err := s.fetcher.fetch(ctx, f.Object, []table.Extent{extentOf(f)}, false)
-	if err != nil {
-		return nil, err
-	}
-	run := data[0][max(f.Length-r.Change.Removal.GravesSize, 0):]
-	s.graves.Add(keyOf(f), run, f.Length)
-	return run, nil
 }
 
 // showChanges makes r show the superseded rows too. That fails if any has been erased.
@@ -279,47 +249,6 @@ func (r *Result) Rows(ctx context.Context) (int64, error) {
 	}
 	dead, err := r.scanner.Dead(ctx, &r.source.Snapshot, r.source.manifest)
 	return r.source.Head.Rows - dead.Len(), err
-}
-
-// Unsettled is what it takes to settle a keyed table.
-type Unsettled struct {
-	// Found has the dead rows. Its NextRow is 0 if there is nothing to settle.
-	Found
-	Graves table.Graves
-	// Keys counts the table's rows, and its graves.
-	Keys int64
-}
-
-// FindUnsettled works beside reads, and so takes only one core.
-func (s *Scanner) FindUnsettled(ctx context.Context, id table.ID, name string) (Unsettled, error) {
-	return again(func() (u Unsettled, _ error) {
-		src, err := s.relocate(ctx, id, name, 0)
-		if err != nil {
-			return u, err
-		}
-		r, err := s.atHead(ctx, src)
-		if err != nil {
-			return u, err
-		}
-		c, err := r.newContest(ctx)
-		if err != nil {
-			return u, err
-		}
-		runs, err := r.graves(ctx)
-		if err != nil {
-			return u, err
-		}
-		secret := table.NewGraveSecret()
-		for _, run := range runs {
-			secret, u.Keys = run.Secret(), u.Keys+int64(run.Len())
-		}
-		if u.Found, c.secret = r.nothingFound(), &secret; !c.isOver() {
-			u.NextRow, err = src.Head.NextRow, c.decide(ctx)
-		}
-		u.Rows, u.Graves = c.dead.Finish(), secret.Run(c.dug)
-		u.Keys += src.Head.Rows - u.Rows.Len() + int64(u.Graves.Len())
-		return u, err
-	})
 }
 
 // withoutDead returns those of the rows found that their version shows. Writers may be waiting, so it asks only about their keys if those are few.

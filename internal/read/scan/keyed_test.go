@@ -17,7 +17,9 @@ func (w *world) RemovedBy(context.Context, *archive.Manifest, uint64) (table.Row
 	return table.RowSet{}, nil
 }
 
-func (w *world) Graves(context.Context, *archive.Manifest) ([]table.Graves, error) { return nil, nil }
+func (w *world) EachRunOfGraves(context.Context, *archive.Manifest, func(int, table.Graves)) error {
+	return w.gravesErr
+}
 
 // keyedWorld is a table with the key k and the newest_by at, beside what it should show.
 type keyedWorld struct {
@@ -79,14 +81,18 @@ func TestALookupThatGoesOnFromTheLastSeesEveryChange(t *testing.T) {
 			found, err := w.FindUnsettled(t.Context(), scansID, "scans")
 			must(t, err)
 			w.change(t, 3, 2) // These land before the settlement does.
-			body := append(found.Rows.Bytes(), found.Graves...)
-			file := table.File{Object: w.newKey(), Length: int64(len(body)), Checksum: table.Checksum(body)}
-			must(t, w.Put(t.Context(), file.Object, body))
-			w.land(t, table.Record{Kind: table.Delete, Writes: []table.Write{{File: file}}, Change: table.Change{Kind: table.Delete, Removal: &table.Removal{
-				Large: true, Count: found.Rows.Len(), SettledBelow: found.NextRow, SettledThrough: found.Version, GravesSize: int64(len(found.Graves)),
-			}}})
+			w.settle(t, found)
 		}
 	}
+}
+
+func (w *keyedWorld) settle(t *testing.T, found scan.Unsettled) {
+	body := append(found.Rows.Bytes(), found.Graves...)
+	file := table.File{Object: w.newKey(), Length: int64(len(body)), Checksum: table.Checksum(body)}
+	must(t, w.Put(t.Context(), file.Object, body))
+	w.land(t, table.Record{Kind: table.Delete, Writes: []table.Write{{File: file}}, Change: table.Change{Kind: table.Delete, Removal: &table.Removal{
+		Large: true, Count: found.Rows.Len(), SettledBelow: found.Below, SettledThrough: found.Through, GravesSize: int64(len(found.Graves)),
+	}}})
 }
 
 // BenchmarkContest finds the dead rows among four million settled keys and 400,000 changes, on one core.

@@ -50,7 +50,7 @@ func (c *contest) lookUp(ctx context.Context, where []string) error {
 			}
 		}
 	}
-	if s.from.version > 0 || !known && len(s.changes) >= minRecalled {
+	if busy := s.streams || len(s.changes) >= minRecalled; s.from.version > 0 || !known && busy {
 		c.scanner.outcomes.Add(name, now, int64((1+len(now.keys))*(len(name)+entryOverhead)+now.beaten.Size()+now.slots.bytes()))
 	}
 	rows := shown.Finish()

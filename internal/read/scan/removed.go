@@ -19,8 +19,23 @@ import (
 
 // A removed row stays in its file until it is erased. Reads leave it out by its id.
 
-// Removals returns the rows that each of some records has removed, if it has removed any.
-func (s *Scanner) Removals(ctx context.Context, id table.ID, records []table.Record) (removals []archive.Removal, err error) {
+// Removals returns the rows that each of some records has removed, if it has removed any, and the graves that it has left.
+func (s *Scanner) Removals(ctx context.Context, id table.ID, records []table.Record) (removals []archive.Removal, _ error) {
+	for i := range records {
+		one, err := s.removedRows(ctx, id, records[i:i+1])
+		if err == nil && hasGraves(&records[i]) {
+			err = s.withGraves(ctx, &records[i], func(run table.Graves) { one[0].Graves = run })
+		}
+		if err != nil {
+			return nil, err
+		}
+		removals = append(removals, one...)
+	}
+	return removals, nil
+}
+
+// removedRows is Removals without the graves.
+func (s *Scanner) removedRows(ctx context.Context, id table.ID, records []table.Record) (removals []archive.Removal, err error) {
 	for i := range records {
 		r := &records[i]
 		if r.Removed() == 0 && !r.Settles() {
@@ -36,11 +51,7 @@ func (s *Scanner) Removals(ctx context.Context, id table.ID, records []table.Rec
 		if ids.Len() != d.Count {
 			return nil, fmt.Errorf("%w: version %d removed %d rows, but names %d", table.ErrMalformed, r.Version, d.Count, ids.Len())
 		}
-		graves, err := s.gravesOf(ctx, r)
-		if err != nil {
-			return nil, err
-		}
-		removals = append(removals, archive.Removal{Kind: r.Kind, Recoverable: d.Recoverable, Version: r.Version, Epoch: r.Epoch, Rows: ids, Graves: graves})
+		removals = append(removals, archive.Removal{Kind: r.Kind, Recoverable: d.Recoverable, Version: r.Version, Epoch: r.Epoch, Rows: ids})
 	}
 	return removals, nil
 }
@@ -78,14 +89,14 @@ func (s *Scanner) removedIn(ctx context.Context, id table.ID, records []table.Re
 		keys[i] = keyOfRemovals(batches[i])
 	}
 	sets, err := s.unions.Gather(ctx, keys, func(ctx context.Context, i int) (table.RowSet, error) {
-		removals, err := s.Removals(ctx, id, batches[i])
+		removals, err := s.removedRows(ctx, id, batches[i])
 		return archive.UnionOf(removals), err
 	})
 	if err != nil {
 		return nil, err
 	}
 	// A union is a copy, so the last batch's large sets, which all reads share, stay as they are.
-	removals, err := s.Removals(ctx, id, batches[len(keys)])
+	removals, err := s.removedRows(ctx, id, batches[len(keys)])
 	if err != nil {
 		return nil, err
 	}

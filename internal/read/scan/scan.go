@@ -42,7 +42,7 @@ type Archive interface {
 	Manifest(ctx context.Context, root table.Root) (*archive.Manifest, error)
 	RemovedAt(ctx context.Context, m *archive.Manifest, version uint64) (table.RowSets, error)
 	RemovedBy(ctx context.Context, m *archive.Manifest, version uint64) (table.RowSet, error)
-	Graves(ctx context.Context, m *archive.Manifest) ([]table.Graves, error)
+	EachRunOfGraves(ctx context.Context, m *archive.Manifest, visit func(position int, run table.Graves)) error
 	History(ctx context.Context, snap table.Snapshot, after uint64) iter.Seq2[table.Record, error]
 }
 
@@ -90,7 +90,7 @@ type Scanner struct {
 	graves   *lru.Cache[cacheKey, table.Graves] // those in tails
 	outcomes *lru.Cache[string, *outcome]
 	// See room.go.
-	fetched, decoded, compacted, footers, wide, contests, settling *limit.Limit
+	fetched, decoded, compacted, footers, wide, contests, settling, fetchedGraves *limit.Limit
 	// compactionCores is half of the cores, so that writes do not queue behind compactions.
 	compactionCores *semaphore.Weighted
 	groupBytes      int
@@ -116,6 +116,7 @@ func New(c Config) *Scanner {
 		spare:           semaphore.NewWeighted(spareBytes),
 		widths:          lru.New[widthKey, bool](lru.Config{Bytes: rememberedWidths}), // each counts as one
 		fetched:         newRoom(fetchedBytes),
+		fetchedGraves:   newRoom(fetchedBytes),
 		decoded:         newRoom(decodedBytes),
 		compacted:       newRoom(compactedBytes),
 		footers:         newRoom(footerBytes),

@@ -42,6 +42,8 @@ type world struct {
 	manifest *archive.Manifest
 	objects  int
 	options  []rows.Option // for its writes
+
+	gravesErr error // what a read of the archived graves meets
 }
 
 const scansID table.ID = 7
@@ -191,7 +193,16 @@ func column(name, spelled string, required bool) table.Column {
 	return table.Column{Name: name, Type: typ, Required: required}
 }
 
-// History is asked for only once rows have been removed.
-func (w *world) History(context.Context, table.Snapshot, uint64) iter.Seq2[table.Record, error] {
-	panic("this world keeps no history")
+// History has only the tail.
+func (w *world) History(_ context.Context, snap table.Snapshot, after uint64) iter.Seq2[table.Record, error] {
+	if after < snap.Root.Through {
+		panic("this world keeps no history")
+	}
+	return func(yield func(table.Record, error) bool) {
+		for _, r := range snap.Tail {
+			if r.Version > after && !yield(r, nil) {
+				return
+			}
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package remove
 
 import (
+	"cmp"
 	"context"
 	"maps"
 
@@ -9,17 +10,23 @@ import (
 )
 
 // Settle removes a keyed table's dead rows, which changes no read. See table.Settlement. It makes no version unless rows have
-// come since the last time. It returns how many keys the table has.
+// come since the last time, and several if very many have. It returns how many keys the table has.
 func (r *Remover) Settle(ctx context.Context, id table.ID, tableName string) (keys int64, _ error) {
-	found, err := r.Scanner.FindUnsettled(ctx, id, tableName)
-	if err != nil || found.NextRow == 0 {
-		return found.Keys, err
+	var goal table.RowID // It does not chase the rows that come meanwhile.
+	for {
+		step, err := r.Scanner.FindUnsettled(ctx, id, tableName)
+		if err != nil || step.Below == 0 {
+			return step.Keys, err
+		}
+		keys, goal = step.Keys, cmp.Or(goal, step.NextRow)
+		removal := table.Removal{SettledBelow: step.Below, SettledThrough: step.Through, Graves: string(step.Graves)}
+		_, err = r.commit(ctx, tableName, step.Found, nil, commit.Entry{
+			Write: table.Write{Digest: removalDigest}, Change: table.Change{Kind: table.Delete, Removal: &removal},
+		})
+		if err != nil || removal.SettledBelow >= goal {
+			return keys, err
+		}
 	}
-	removal := table.Removal{SettledBelow: found.NextRow, SettledThrough: found.Version, Graves: string(found.Graves)}
-	_, err = r.commit(ctx, tableName, found.Found, nil, commit.Entry{
-		Write: table.Write{Digest: removalDigest}, Change: table.Change{Kind: table.Delete, Removal: &removal},
-	})
-	return found.Keys, err
 }
 
 // MarkFull returns the change that makes table.Root.IsFull so, or the zero Change if it is so already.
