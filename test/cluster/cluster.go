@@ -118,7 +118,7 @@ func Start(t testing.TB, cfg up.Config) *Cluster {
 	return &Cluster{Cluster: c, t: t}
 }
 
-var crash = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )|http: panic serving`)
+var crash = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )|http: panic serving|a job panicked`)
 
 // CheckLogs fails the test if a process of the cluster in dir raced or crashed. If the test
 // has failed, it shows the end of each log.

@@ -37,12 +37,12 @@ type node struct {
 
 // start also starts another client, whose every write must be taken, and checks the node's
 // peak memory at the end of the test. With long epochs, writes stay in the tail.
-func start(t *testing.T, epoch time.Duration) node {
+func start(t *testing.T, epoch time.Duration, env ...string) node {
 	info, _ := debug.ReadBuildInfo()
 	if _, err := os.Stat("/proc/self/status"); err != nil || slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("peak memory is read from /proc, and the race detector multiplies it")
 	}
-	n := node{cluster.Start(t, up.Config{Nodes: 1, Env: []string{"TURNTABLE_EPOCH_LENGTH=" + epoch.String()}}), t}
+	n := node{cluster.Start(t, up.Config{Nodes: 1, Env: append(env, "TURNTABLE_EPOCH_LENGTH="+epoch.String())}), t}
 	n.create("other", 1)
 	done := make(chan struct{})
 	var other sync.WaitGroup
@@ -75,6 +75,21 @@ func start(t *testing.T, epoch time.Duration) node {
 }
 
 func (n node) peakMiB() int { return n.PeakMiB("node-1") }
+
+// enforceMemory kills the node once it takes too much, as its container would.
+func (n node) enforceMemory() {
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for ; n.t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+			if peak := n.peakMiB(); peak > mostMiB {
+				n.t.Errorf("the node was killed at %d MiB", peak)
+				n.Kill("node-1")
+				return
+			}
+		}
+	})
+	n.t.Cleanup(watching.Wait)
+}
 
 // send sends "METHOD /path" once. headers are pairs. The status is 0 if there was no whole answer.
 func (n node) send(request string, body []byte, headers ...string) (status int, answer []byte) {

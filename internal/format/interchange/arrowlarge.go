@@ -64,6 +64,8 @@ func (r *largeRow) array(t arrow.DataType, v *rows.Vector, listed []int32) arrow
 			}
 			bitutil.SetBit(valid, n)
 			nulls--
+		} else if !v.Type.Repeats() {
+			inner = append(inner, absent)
 		}
 		offsets = append(offsets, int32(len(inner)))
 	}
