@@ -33,7 +33,7 @@ var (
 	metricName = regexp.MustCompile(`^turntable_\w+$`)
 	// metricTypes has each function and each struct by which the code declares a metric.
 	metricTypes = map[string]string{
-		"metric.Counter": "counter", "metric.Counters": "counter", "prometheus.CounterOpts": "counter",
+		"metric.Counter": "counter", "metric.Counters": "counter", "metric.Total": "counter", "prometheus.CounterOpts": "counter",
 		"metric.Gauge": "gauge", "metric.Flag": "gauge", "prometheus.GaugeOpts": "gauge",
 		"prometheus.HistogramOpts": "histogram",
 	}

@@ -1,4 +1,3 @@
-# fails: the node has ended
 """docs/recovery.md: if the store is down, "bring it back, and writes resume". docs/guarantees.md: a node that has lost the store takes writes again unaided.
 
 The store gives no answers for 8 s, beginning as a keyed table's new owner asks for the digests of its removed keys. Nothing is lost or damaged.

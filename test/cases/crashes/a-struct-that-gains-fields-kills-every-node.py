@@ -1,4 +1,3 @@
-# fails: these nodes of 1 GiB passed 2 GiB and were killed, and all were started again once none was left
 """docs/guarantees.md: "No input crashes a node". `--memory` is "how much the node may use".
 One row has a list of 500,000 small structs, in a body of 4 MB. Before the next checkpoint the struct gains 900 fields. The checkpoint fills those with
 real nulls, and the table's owner runs out of memory. So does each node that takes over, and each that is started again, with no further request.

@@ -1,4 +1,3 @@
-# fails: one request took a node of
 # takes: 40
 """docs/guarantees.md: "No input crashes a node". docs/reference/limits.md: only two bodies that are mostly nulls are parsed at once.
 But a body's values are reckoned as its lines times the table's width, which leaves out the entries of lists. Each write here is one row of 3 KB, whose list

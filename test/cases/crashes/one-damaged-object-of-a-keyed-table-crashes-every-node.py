@@ -1,4 +1,3 @@
-# fails: of 3 nodes have ended
 """docs/recovery.md: "A damaged object fails the reads that need it ... Other tables go on." docs/reference/tables.md, of the digests
 of a keyed table's removed keys: "If the store loses those digests, reads may fail until a restore has given them up."
 

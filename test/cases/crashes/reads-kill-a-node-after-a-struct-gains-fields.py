@@ -1,4 +1,3 @@
-# fails: MiB of memory and was killed
 """docs/guarantees.md: "No input crashes a node". `--memory` is "how much the node may use".
 A table has 4,000 rows with 1,000 small structs each, and the struct gains 100 fields. A read reserves memory by what was stored, but fills the new fields
 with real nulls. Sixteen reads of one row each take a node of 1 GiB past 2 GiB. The control makes the same reads before the struct has gained them."""
