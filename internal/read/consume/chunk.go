@@ -35,10 +35,15 @@ type chunk struct {
 	from, to   int64
 	partitions table.PartitionSet
 	unread     int64 // its part of Logs.unread
+	// checked is the log's when the chunk was begun. meanwhile has the removals that have come since, until it is finished.
+	checked   time.Time
+	meanwhile []*table.Removal
 
 	// The rest is set when it is finished. to may then fall.
 	made time.Time
 	err  error
+	// outdated says that it may have rows that were removed meanwhile. It then serves only the fetches that came before checked.
+	outdated bool
 	contents
 }
 
@@ -51,9 +56,18 @@ type contents struct {
 
 func (c *chunk) finished() bool { return !c.made.IsZero() }
 
-// mayHave is false for a chunk that is being made, or else a stream of deletes could keep any from being finished.
 func (c *chunk) mayHave(r *table.Removal) bool {
-	return c.finished() && (r.Large || !r.Rows.Within(c.firstRow, c.endRow).IsEmpty())
+	return r.Large || !r.Rows.Within(c.firstRow, c.endRow).IsEmpty()
+}
+
+// onRemoval spares the chunks that are being made, or else a stream of deletes could keep any from being finished.
+func (l *log) onRemoval(r *table.Removal) {
+	l.drop(func(c *chunk) bool {
+		if !c.finished() {
+			c.meanwhile = append(c.meanwhile, r)
+		}
+		return c.finished() && c.mayHave(r)
+	})
 }
 
 func (all *Logs) chunkBytes() int64 { return min(all.config.Bytes/chunkShare, maxChunkBytes) }
@@ -63,10 +77,10 @@ func (l *log) later(position int64) []*chunk {
 	return l.chunks[sort.Search(len(l.chunks), func(i int) bool { return l.chunks[i].to > position }):]
 }
 
-// find returns the chunk that has a partition's position, or nil.
-func (l *log) find(partition int32, position int64) *chunk {
+// find returns the chunk that has a partition's position, for a fetch that came at a time, or nil.
+func (l *log) find(partition int32, position int64, came time.Time) *chunk {
 	for _, c := range l.later(position) {
-		if c.from > position || !c.partitions.Has(partition) {
+		if tooOld := c.outdated && c.checked.Before(came); tooOld || c.from > position || !c.partitions.Has(partition) {
 			continue
 		} else if c.err == nil || time.Since(c.made) < failureLife {
 			return c
@@ -80,7 +94,7 @@ func (l *log) find(partition int32, position int64) *chunk {
 // begin starts to make the chunk from a position on, which must be below the view's head.
 func (l *log) begin(client limit.Client, from int64) *chunk {
 	v, now := l.view, time.Now()
-	c := &chunk{log: l, from: from, to: min(from+l.span, v.Head.Position())}
+	c := &chunk{log: l, from: from, to: min(from+l.span, v.Head.Position()), checked: l.checked}
 	for partition, asked := range l.asked {
 		if now.Sub(asked) < askedFor {
 			c.partitions |= 1 << partition
@@ -101,13 +115,13 @@ func (l *log) insert(c *chunk) {
 }
 
 // use notes that a consumer has come to a chunk, and has the next ones made if it is behind.
-func (l *log) use(client limit.Client, partition int32, c *chunk) {
+func (l *log) use(client limit.Client, partition int32, c *chunk, came time.Time) {
 	l.unread, c.unread = l.unread-c.unread, 0
 	for range chunksAhead {
 		position := c.to
 		if position+l.span/2 >= min(l.view.tailFrom(), l.view.ends.Positions[partition]) {
 			return
-		} else if c = l.find(partition, position); c != nil {
+		} else if c = l.find(partition, position, came); c != nil {
 			continue
 		} else if l.unread > l.config.Bytes/2 {
 			return
@@ -147,6 +161,7 @@ func (l *log) build(client limit.Client, v *view, c *chunk, made chunk) {
 	}
 	l.unlist(c)
 	c.to, c.err, c.contents, c.made = made.to, made.err, made.contents, time.Now()
+	c.outdated, c.meanwhile = slices.ContainsFunc(c.meanwhile, c.mayHave), nil
 	l.insert(c)
 	l.kept, l.bytes = append(l.kept, c), l.bytes+c.bytes
 	l.evict(c.made)

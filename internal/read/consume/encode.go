@@ -32,11 +32,6 @@ func newBatch(h *kmsg.RecordBatch) Batch {
 	return b
 }
 
-// gapBefore returns a batch without records, which takes a consumer on to an offset. Kafka's compaction leaves such batches too.
-func gapBefore(offset int64) Batch {
-	return newBatch(&kmsg.RecordBatch{FirstOffset: offset - 1, FirstTimestamp: -1, MaxTimestamp: -1})
-}
-
 func (b Batch) first() int64 { return int64(binary.BigEndian.Uint64(b)) }
 
 func (b Batch) end() int64 { return b.first() + int64(binary.BigEndian.Uint32(b[lastDeltaAt:])) + 1 }

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// staleAfter is how old a view may be for an answer with records. Without any, it must be newer than the request.
-	staleAfter = 500 * time.Millisecond
 	// workWait is how much longer than it has asked a fetch waits, rather than get nothing, for work that it has started.
 	workWait = catalogWait + 500*time.Millisecond
 	// Unsent answers share half as much memory as the chunks have. Each gets a quarter of what is left of that, and leastAnswer at least.
@@ -33,7 +31,7 @@ type Fetch struct {
 	Tables             []*Table
 	MinBytes, MaxBytes int
 	Wait               time.Duration
-	// OnlyRecords is for a client that can't take a batch without any. Its position then stays short of the end after a reject or a deleted row.
+	// OnlyRecords is for a client that would take a control batch for a record. Its position then stays short of the end after a reject or a deleted row.
 	OnlyRecords bool
 
 	held int // of Logs.sending
@@ -85,13 +83,15 @@ type Answer struct {
 // attempt is one look at what the logs have for a fetch.
 type attempt struct {
 	*Fetch
-	came, checkedSince time.Time
-	bytes, room        int
+	came        time.Time
+	overdue     bool
+	bytes, room int
 	// failed: a partition has an error. working: one waits for more than new writes. full: a batch had no room.
 	failed, working, full bool
 }
 
 // Fetch fills in the answers, and may reorder each table's partitions. It waits for no table if another has enough.
+// Each answer comes from a view that is newer than the call, so it has every write and delete that was acknowledged before.
 // Sent must follow. It returns by how much the first batch is too large, which the caller must bound.
 func (all *Logs) Fetch(ctx context.Context, f *Fetch) (excess int) {
 	came, woken := time.Now(), make(chan struct{}, 1)
@@ -99,9 +99,8 @@ func (all *Logs) Fetch(ctx context.Context, f *Fetch) (excess int) {
 	timer := time.NewTimer(f.Wait)
 	defer timer.Stop()
 	for overdue := f.Wait <= 0; ; {
-		a := attempt{Fetch: f, came: came, checkedSince: came.Add(-staleAfter)}
+		a := attempt{Fetch: f, came: came, overdue: overdue}
 		if overdue {
-			a.checkedSince = came
 			timer.Reset(time.Until(came.Add(f.Wait + workWait)))
 		}
 		all.try(&a)
@@ -172,9 +171,9 @@ func (all *Logs) try(a *attempt) {
 				p.End = p.Offset
 			case l.err != nil && l.failed.After(a.came):
 				p.Err = l.err
-			case l.err != nil || l.checked.Before(a.checkedSince):
+			case l.err != nil || l.checked.Before(a.came):
 				a.working = true
-				l.update(l.refresh)
+				l.check(a, p)
 			default:
 				t.Generation, p.Err = scan.GenerationOf(&l.view.Snapshot), l.answer(a, p)
 			}
@@ -183,16 +182,20 @@ func (all *Logs) try(a *attempt) {
 	}
 }
 
+// check has the view brought up to date for a fetch. A poll does that for all tables in one call, and is hurried if records are waiting.
+func (l *log) check(a *attempt, p *Partition) {
+	if l.err != nil || a.overdue || a.came.Sub(l.checked) > lookAgainAfter {
+		l.update(l.refresh)
+	} else if l.awaited = true; p.Offset < l.view.end(p.Number) {
+		signal(l.hurry)
+	}
+}
+
 // answer never waits.
 func (l *log) answer(a *attempt, p *Partition) error {
 	v, jumps, client := l.view, l.view.Root.Jumps, limit.Client{Token: a.Token, Table: l.name}
 	if p.Offset > jumps.Offset(v.Head.Position()) {
-		if l.checked.After(a.came) {
-			return ErrOutOfRange
-		}
-		a.working = true // The consumer may have come from a node that is a poll ahead.
-		l.update(l.refresh)
-		return nil
+		return ErrOutOfRange
 	}
 	// librdkafka knows that it is at the end only if the two are equal.
 	p.End = max(v.end(p.Number), p.Offset)
@@ -209,9 +212,19 @@ func (l *log) answer(a *attempt, p *Partition) error {
 		}
 		position, more = v.next(p.Number, max(position, start.position))
 	}
-	reached := p.Offset // No record is missing below it.
+	if more {
+		return l.answerFrom(a, p, position)
+	}
+	a.passOn(p, p.End)
+	return nil
+}
+
+// answerFrom takes a position below the partition's end. No record lies between that and the offset that was asked for.
+func (l *log) answerFrom(a *attempt, p *Partition, from int64) error {
+	v, jumps, client := l.view, l.view.Root.Jumps, limit.Client{Token: a.Token, Table: l.name}
+	position, more := v.next(p.Number, l.gaps[p.Number].end(from))
 	for ; more; position, more = v.next(p.Number, position) {
-		c := l.find(p.Number, position)
+		c := l.find(p.Number, position, a.came)
 		if c == nil {
 			c = l.begin(client, position)
 		}
@@ -221,22 +234,29 @@ func (l *log) answer(a *attempt, p *Partition) error {
 			a.working = true
 			break
 		}
-		if l.use(client, p.Number, c); !a.take(p, c.batches[p.Number], jumps.Offset(position)) {
+		if l.use(client, p.Number, c, a.came); !a.take(p, c.batches[p.Number], jumps.Offset(position)) {
 			return nil
 		}
-		position, reached = c.to, jumps.Offset(c.to)
+		position = c.to
 	}
-	if !more {
-		reached = p.End
+	if len(p.Batches) > 0 || position == from {
+		return nil
 	}
-	switch {
-	case len(p.Batches) > 0 || reached == p.Offset:
-	case a.OnlyRecords:
-		p.End = p.Offset
-	default:
-		a.take(p, []Batch{gapBefore(reached)}, p.Offset)
+	if l.gaps[p.Number].note(span{from, position}); !more {
+		a.passOn(p, p.End)
+	} else if a.overdue {
+		a.passOn(p, jumps.Offset(position))
 	}
 	return nil
+}
+
+// passOn takes a consumer that gets no records to an offset below which it has missed none.
+func (a *attempt) passOn(p *Partition, offset int64) {
+	if a.OnlyRecords && offset == p.End {
+		p.End = p.Offset
+	} else if !a.OnlyRecords && offset > p.Offset {
+		a.take(p, []Batch{gapBefore(offset)}, p.Offset)
+	}
 }
 
 // take adds the batches that have records from an offset on, and reports whether all of them had room.

@@ -56,6 +56,7 @@ type Logs struct {
 	atHead, behind *limit.Limit
 	encoded        *prometheus.CounterVec
 	unframed       prometheus.Counter
+	hurry          chan struct{} // cuts the wait for the next poll short
 
 	// mu also guards every log and chunk.
 	mu     sync.Mutex
@@ -69,7 +70,8 @@ type Logs struct {
 // New returns Logs that work until ctx ends.
 func New(ctx context.Context, c Config) *Logs {
 	all := &Logs{
-		config: c, ctx: ctx, byName: map[string]*log{}, atHead: limit.New(maxAtHead, 0, nil), behind: limit.New(maxBehind, 0, nil),
+		config: c, ctx: ctx, byName: map[string]*log{}, hurry: make(chan struct{}, 1),
+		atHead: limit.New(maxAtHead, 0, nil), behind: limit.New(maxBehind, 0, nil),
 		encoded:  metric.Counters(c.Registerer, "turntable_kafka_encoded_bytes_total", "Records that were made once for all of a node's consumers, at the head or behind it.", "at"),
 		unframed: metric.Counter(c.Registerer, "turntable_kafka_unframed_records_total", "Records that could not be put back into their registry's frame, and went out as JSON."),
 	}
@@ -94,6 +96,8 @@ type log struct {
 	// updating says that work on the view is under way. Polls leave the table out meanwhile, so it holds up no other.
 	updating bool
 	moved    time.Time
+	// awaited says that a fetch waits for checked to rise.
+	awaited bool
 
 	used    time.Time
 	asked   [table.Partitions]time.Time
@@ -102,6 +106,7 @@ type log struct {
 	chunks []*chunk // in the order of their ends
 	span   int64    // of the next one
 	start  *start
+	gaps   [table.Partitions]gaps
 }
 
 func (all *Logs) logLocked(name string) *log {
@@ -121,11 +126,15 @@ func (all *Logs) logLocked(name string) *log {
 func (l *log) wake(partitions table.PartitionSet) {
 	for woken, wanted := range l.waiting {
 		if wanted&partitions != 0 {
-			select {
-			case woken <- struct{}{}:
-			default:
-			}
+			signal(woken)
 		}
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 
@@ -230,7 +239,7 @@ func (l *log) advance(id table.ID, root *table.Root, records []table.Record, beg
 	records = records[sort.Search(len(records), func(i int) bool { return records[i].Version > old.Head.Version }):]
 	for i := range records {
 		if r := &records[i]; r.Removed() > 0 && !root.Keyed {
-			l.drop(func(c *chunk) bool { return c.mayHave(r.Change.Removal) })
+			l.onRemoval(r.Change.Removal)
 		}
 	}
 	if len(records) > 0 {
@@ -244,7 +253,7 @@ func (l *log) advance(id table.ID, root *table.Root, records []table.Record, beg
 func (l *log) replace(v *view, began time.Time) {
 	old := l.view
 	if old == nil || old.ID == v.ID && old.Head.Version < v.Head.Version || old.ID != v.ID && began.After(l.checked) {
-		l.drop(func(c *chunk) bool { return c.finished() }) // Rows may have been removed in between.
+		l.onRemoval(&table.Removal{Large: true}) // Any rows may have been removed in between.
 		l.setView(v)
 	}
 	l.confirm(began)
@@ -256,6 +265,7 @@ func (l *log) setView(v *view) {
 	if old == nil || old.ID != v.ID || old.Root.Generation != v.Root.Generation || old.Root.LastField != v.Root.LastField {
 		l.drop(func(*chunk) bool { return true })
 		l.start = nil
+		clear(l.gaps[:])
 		l.wake(table.AllPartitions)
 		return
 	}
@@ -271,6 +281,10 @@ func (l *log) setView(v *view) {
 func (l *log) confirm(began time.Time) {
 	if began.After(l.checked) {
 		l.checked = began
+	}
+	if l.awaited {
+		l.awaited = false
+		l.wake(table.AllPartitions)
 	}
 	if began.After(l.failed) {
 		l.err = nil

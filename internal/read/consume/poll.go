@@ -15,6 +15,8 @@ const (
 	// pollEvery is most of what a record's way to its consumer takes after its swap.
 	// Each table makes the wait longer by pollPerTable at least, which bounds what one node costs the catalog.
 	pollEvery, pollPerTable = 10 * time.Millisecond, 500 * time.Microsecond
+	// hurriedPoll takes the place of pollEvery while a fetch has records, and waits only to learn where their partition ends.
+	hurriedPoll = 2 * time.Millisecond
 	// A table that has not moved for quietAfter is in only one of quietPolls.
 	quietAfter, quietPolls = 10 * time.Second, 5
 	// lookAgainAfter is less than it takes to drop and erase a table. An erased table never has any news.
@@ -48,7 +50,11 @@ func (all *Logs) poll() {
 			}
 		}
 		all.mu.Unlock()
-		time.Sleep(time.Until(began.Add(max(pollEvery, time.Duration(len(logs))*pollPerTable))))
+		time.Sleep(time.Until(began.Add(max(hurriedPoll, time.Duration(len(logs))*pollPerTable))))
+		select {
+		case <-all.hurry:
+		case <-time.After(time.Until(began.Add(pollEvery))):
+		}
 	}
 }
 
@@ -66,7 +72,7 @@ func (all *Logs) due(quietToo bool) (logs []*log, views []*view, more bool) {
 			l.drop(func(*chunk) bool { return true })
 			delete(all.byName, name)
 		case idle > polledFor, l.updating, l.view == nil, l.err != nil:
-		case quietToo || now.Sub(l.moved) < quietAfter:
+		case quietToo || l.awaited || now.Sub(l.moved) < quietAfter:
 			logs, views = append(logs, l), append(views, l.view)
 		}
 	}

@@ -3,6 +3,7 @@ package consume
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"sort"
@@ -39,6 +40,9 @@ func (l *log) look(ctx context.Context) (*source, error) {
 	defer l.mu.Unlock()
 	if !l.advance(snap.ID, &snap.Root, snap.Tail, began) {
 		l.replace(viewOf(&snap, m), began)
+	}
+	if l.view.ID != snap.ID {
+		return nil, fmt.Errorf("%w: the name %s has just passed to another table", table.ErrUnavailable, l.name)
 	}
 	return &source{&l.config, snap, m}, nil
 }

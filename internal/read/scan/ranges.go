@@ -15,9 +15,13 @@ type Range struct {
 // ReadRange starts a read for a caller that has looked at the catalog itself. The rows come in the order of their ids.
 // The manifest may be empty if the snapshot's tail has all of the range.
 func (s *Scanner) ReadRange(snap *table.Snapshot, m *archive.Manifest, selection *rows.Selection, r Range) *Result {
+	removedBy := snap.Head.Version
+	if snap.Root.Keyed {
+		removedBy = r.After // Its changes include the rows that later ones have superseded, which a live copy lacks.
+	}
 	return &Result{
 		Version: r.Through, Schema: selection.Schema(), Generation: GenerationOf(snap),
 		scanner: s, selection: selection, window: readWindow, source: source{Snapshot: *snap, manifest: m}, after: r.After, left: -1,
-		removed: r.Skip, removedBy: snap.Head.Version,
+		removed: r.Skip, removedBy: removedBy,
 	}
 }

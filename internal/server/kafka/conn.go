@@ -31,7 +31,7 @@ const (
 
 	// strangerBytes is all that a connection may send before its token.
 	strangerBytes = 16 << 10
-	// maxOtherRequest bounds any request but Produce, since kmsg's structs are far larger than their bytes.
+	// maxOtherRequest bounds a request that has no bound of its own, since kmsg's structs are far larger than their bytes.
 	maxOtherRequest = 128 << 10
 
 	// A connection may have so many requests and batches unanswered. Then it is no longer read.
@@ -80,6 +80,7 @@ type conn struct {
 	owedLeaders atomic.Bool
 
 	ordering sync.Mutex // see batch
+	commits  openCommits
 
 	mu        sync.Mutex
 	replies   []*reply // the first is being answered
@@ -152,7 +153,9 @@ func (c *conn) serve() {
 			err = c.next()
 		}
 	})
-	if !errors.Is(err, io.EOF) && c.ctx.Err() == nil {
+	if errors.Is(err, errLongRequest) { // Its client is told nothing, and tries for ever.
+		c.readWarnings.Do(func() { c.Log.Warn("closing a Kafka connection", "client", c.wire.RemoteAddr(), "reason", err) })
+	} else if !errors.Is(err, io.EOF) && c.ctx.Err() == nil {
 		c.Log.Debug("closing a Kafka connection", "client", c.wire.RemoteAddr(), "reason", err)
 	}
 	c.remembered.Add(-int64(len(c.streams)))

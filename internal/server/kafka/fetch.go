@@ -27,8 +27,8 @@ const (
 	maxFetchWait, searchWait = 20 * time.Second, 20 * time.Second
 	// firstFetchOfBatches is the oldest version of Fetch whose clients read record batches.
 	firstFetchOfBatches = 4
-	// kafkaGoFetch is the newest that kafka-go has. After an answer with only an empty batch, it goes back to the offset 1.
-	kafkaGoFetch = 10
+	// These are the newest that kafka-go and kafka-python 2.0 have. Both would hand a control record to their application.
+	kafkaGoFetch, oldKafkaPythonFetch = 10, 4
 	// What ListOffsets has in place of a time.
 	latest, earliest = -1, -2
 )
@@ -108,8 +108,9 @@ type fetchedTopic struct {
 func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
 	f := consume.Fetch{
 		Token: c.token, MinBytes: int(q.MinBytes), MaxBytes: min(int(q.MaxBytes), maxFetchBytes),
-		Wait: min(time.Duration(q.MaxWaitMillis)*time.Millisecond, maxFetchWait), OnlyRecords: q.Version == kafkaGoFetch,
+		Wait: min(time.Duration(q.MaxWaitMillis)*time.Millisecond, maxFetchWait), OnlyRecords: q.Version == kafkaGoFetch || q.Version == oldKafkaPythonFetch,
 	}
+	q.Topics = eachTopicOnce(q.Topics)
 	fetched := make([]fetchedTopic, len(q.Topics))
 	for i := range fetched {
 		t := &fetched[i]
@@ -132,6 +133,19 @@ func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
 		response.Topics = append(response.Topics, c.fetchedTopic(q.Topics[i].Topic, &fetched[i]))
 	}
 	return response, c.sendsElsewhere()
+}
+
+// eachTopicOnce joins the entries that have the same topic.
+func eachTopicOnce(asked []kmsg.FetchRequestTopic) (joined []kmsg.FetchRequestTopic) {
+	places := map[string]int{}
+	for _, t := range asked {
+		if i, met := places[t.Topic]; met {
+			joined[i].Partitions = append(joined[i].Partitions, t.Partitions...)
+		} else {
+			places[t.Topic], joined = len(joined), append(joined, t)
+		}
+	}
+	return joined
 }
 
 // sendsElsewhere returns an error, which closes the connection, if only a new one can lead the client to a node that serves it.

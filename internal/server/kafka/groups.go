@@ -58,6 +58,8 @@ func (c *conn) askGroups(correlation int32, clientID *string, request kmsg.Reque
 	weight := maxOpenBatches/2 + 1 // as for any answer that can be large
 	if key := kmsg.Key(request.Key()); key == kmsg.OffsetCommit || key == kmsg.Heartbeat {
 		weight = 0
+	} else {
+		c.commits.unanswered.Wait() // or it could overtake one that is challenged
 	}
 	r, err := c.reserve(correlation, weight)
 	if err != nil {
@@ -131,18 +133,11 @@ func (c *conn) commit(q coordinator.Request, asked *kmsg.OffsetCommitRequest) fu
 	if len(open) == 0 {
 		return func() kmsg.Response { return response }
 	}
-	q.Group, q.Body = asked.Group, &allowed
-	pending := c.Groups.Begin(q)
+	await := c.beginCommit(q, &allowed)
 	return func() kmsg.Response {
-		reply := pending.Await(c.ctx)
-		if pending.Overtaken(c.signedIn) {
-			c.close() // A client that still means it sends it again on a new connection.
-		} else if reply.Challenge != 0 && !c.wire.HungUp() && c.serving() == nil { // Package group says why, at commit.
-			q.Confirms = reply.Challenge
-			reply = c.Groups.Begin(q).Await(c.ctx)
-		}
-		for _, result := range open { // A group takes all or none.
-			*result = reply.Response.(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode
+		code := await()
+		for _, result := range open {
+			*result = code
 		}
 		return response
 	}

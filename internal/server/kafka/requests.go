@@ -46,8 +46,10 @@ func (c *conn) handle(frame []byte) error {
 		request := key.Request()
 		request.SetVersion(version)
 		return c.askGroups(correlation, clientID, request, header.Src)
-	case len(frame) > maxOtherRequest:
-		return errLongRequest
+	}
+	items, err := itemsOf(key, version, header.Src)
+	if err != nil {
+		return err
 	}
 	// These answers can be large, so a connection has only one at a time.
 	weight := maxOpenBatches/2 + 1
@@ -55,7 +57,7 @@ func (c *conn) handle(frame []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := c.hold(r, len(frame)/smallestItem); err != nil {
+	if err := c.hold(r, items); err != nil {
 		return err
 	}
 	if key == kmsg.ApiVersions {

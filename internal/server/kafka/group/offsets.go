@@ -65,7 +65,8 @@ func (g *Group) setOffset(topic string, partition int32, o *Offset) {
 // It is then taken, unless those partitions have had yet another commit.
 //
 // A hang-up may never arrive. So the challenge also says how long ago the member last committed on another connection.
-// Only on a connection that is younger than that was the request surely sent afterwards.
+// Only on a connection that is younger than that was the request surely sent afterwards. A commit that moves such an offset
+// forward is challenged too, since the member may have gone back after it sent that.
 func (g *Group) commit(now time.Duration, c *Call, q *kmsg.OffsetCommitRequest) *kerr.Error {
 	if fromOutside := q.Generation < 0 && q.MemberID == ""; !fromOutside || g.State != Empty {
 		if _, refusal := g.hear(now, q.MemberID, q.InstanceID, q.Generation); refusal != nil {
@@ -74,7 +75,7 @@ func (g *Group) commit(now time.Duration, c *Call, q *kmsg.OffsetCommitRequest) 
 			return kerr.RebalanceInProgress
 		}
 	}
-	growth, rewinds := 0, false
+	growth, doubtful := 0, false
 	for _, t := range q.Topics {
 		if g.Offsets[t.Topic] == nil {
 			growth += topicBytes + len(t.Topic)
@@ -83,8 +84,8 @@ func (g *Group) commit(now time.Duration, c *Call, q *kmsg.OffsetCommitRequest) 
 			old, o := g.Offsets[t.Topic][p.Partition], offsetOf(now, &p)
 			if len(o.Metadata) > maxMetadata {
 				return kerr.OffsetMetadataTooLarge
-			} else if old != nil && o.Offset < old.Offset {
-				rewinds = true
+			} else if old.mayBeNewerThan(c, q, o.Offset) {
+				doubtful = true
 			}
 			growth += max(o.size()-old.size(), 0)
 		}
@@ -92,7 +93,7 @@ func (g *Group) commit(now time.Duration, c *Call, q *kmsg.OffsetCommitRequest) 
 	if !g.fits(c, growth) {
 		return kerr.InvalidCommitOffsetSize
 	}
-	if rewinds && c.Confirms != g.challenge(q) {
+	if doubtful && c.Confirms != g.challenge(q) {
 		g.replies = append(g.replies, Reply{To: c, Response: Answer(q, kerr.CoordinatorLoadInProgress.Code), Challenge: g.challenge(q), RivalAge: g.rivalAge(now, c, q)})
 		return nil
 	}
@@ -109,6 +110,19 @@ func (g *Group) commit(now time.Duration, c *Call, q *kmsg.OffsetCommitRequest) 
 	}
 	g.reply(c, Answer(q, 0))
 	return nil
+}
+
+// mayBeNewerThan reports whether a commit of an offset must be challenged before it replaces o, which may be nil.
+func (o *Offset) mayBeNewerThan(c *Call, q *kmsg.OffsetCommitRequest, offset int64) bool {
+	if o == nil {
+		return false
+	}
+	return offset < o.Offset || o.cameAnotherWay(c, q)
+}
+
+// cameAnotherWay reports whether q's member committed o on another connection.
+func (o *Offset) cameAnotherWay(c *Call, q *kmsg.OffsetCommitRequest) bool {
+	return q.MemberID != "" && o.member == q.MemberID && o.connection != c.Connection
 }
 
 func offsetOf(now time.Duration, p *kmsg.OffsetCommitRequestTopicPartition) *Offset {
@@ -136,10 +150,10 @@ func (g *Group) rivalAge(now time.Duration, c *Call, q *kmsg.OffsetCommitRequest
 	for _, t := range q.Topics {
 		for _, p := range t.Partitions {
 			old := g.Offsets[t.Topic][p.Partition]
-			if q.MemberID == "" || old == nil || p.Offset >= old.Offset {
+			if q.MemberID == "" || !old.mayBeNewerThan(c, q, p.Offset) {
 				continue
 			}
-			if elsewhere := old.member == q.MemberID && old.connection != c.Connection; elsewhere || old.committed == 0 {
+			if old.cameAnotherWay(c, q) || old.committed == 0 {
 				own := max(now-cmp.Or(old.committed, g.resumed), 1)
 				age = min(cmp.Or(age, own), own)
 			}
