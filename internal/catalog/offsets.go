@@ -41,7 +41,7 @@ func (c *Client) FreeOffset(ctx context.Context, name string, id table.ID, now t
 			case err != nil || snap.Root.Erased:
 				free = max(free, table.OffsetAfter(now))
 			default:
-				free = max(free, snap.Root.Jumps.Offset(snap.Head.Position()))
+				free = max(free, snap.EndOffset())
 			}
 		}
 	}

@@ -83,7 +83,7 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 		free, err := c.FreeOffset(ctx, root.Name, 0, table.Epoch(numberAtEnd(valueOf(resp, 3))))
 		if err != nil {
 			return 0, err
-		} else if n := root.NumberedFrom(free); n != nil {
+		} else if n := (&table.Snapshot{Root: root}).NumberedFrom(free); n != nil {
 			root.Jumps = n.Jumps
 		}
 		unborn = append(unborn, notReleasedSince(root.Name, resp.Header.Revision))

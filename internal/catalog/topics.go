@@ -32,7 +32,37 @@ type Topic struct {
 	// Shift is added to its table's offsets, which takes them past those that it had in the former ones.
 	Shift int64 `json:"shift,omitempty"`
 
+	// The rest only refines what clients are told. Earlier releases drop it, and still give out no offset twice.
+
+	// FormerShifts has the shifts under which batches landed in the Former tables, oldest first.
+	FormerShifts []FormerShift `json:"former_shifts,omitempty"`
+	// Arrived is the offset, without Shift, at which its table ended when the topic came from another.
+	Arrived int64 `json:"arrived,omitempty"`
+	// Deleted lets a topic that is defined again go on as it was.
+	Deleted *Deletion `json:"deleted,omitempty"`
+	// Floor is at least the Shift of the deleted topic whose room it has taken.
+	Floor int64 `json:"floor,omitempty"`
+
 	revision int64 // 0 if it is not stored
+}
+
+// FormerShift is a topic's Shift for the versions of a table up to Through.
+type FormerShift struct {
+	Table   table.ID `json:"table"`
+	Through uint64   `json:"through"`
+	Shift   int64    `json:"shift,omitempty"`
+}
+
+// Deletion is a topic's Table and Shift from before it was deleted.
+type Deletion struct {
+	Table string `json:"table"`
+	Shift int64  `json:"shift,omitempty"`
+}
+
+// Has reports whether a table is among them.
+func (t Tenures) Has(id table.ID) bool {
+	_, has := t.Tables[id]
+	return has
 }
 
 // Topics is all of them at one moment.

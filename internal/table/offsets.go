@@ -171,12 +171,30 @@ func (j Jumps) Position(offset int64) int64 {
 	return position
 }
 
-// Last returns the position of the last jump, or 0.
+// Last returns the position of the last jump that passes over any offset, or 0.
 func (j Jumps) Last() int64 {
-	if len(j) == 0 {
+	if len(j) == 0 || j[len(j)-1].Offset == j.Arrived() {
 		return 0
 	}
 	return j[len(j)-1].Position
+}
+
+// Arrived returns the offset after the records that the table brought along when it took another's name, or 0.
+// A second jump, which passes over nothing, marks that place.
+func (j Jumps) Arrived() int64 {
+	if len(j) < 2 || j[:1].Offset(j[1].Position) != j[1].Offset {
+		return 0
+	}
+	return j[1].Offset
+}
+
+// HeldAt reports whether the record at a position has surely never had another offset by a rename.
+// Those just after Arrived may have landed while the rename was under way.
+func (j Jumps) HeldAt(position int64) bool {
+	if arrived := j.Arrived(); arrived > 0 {
+		return j.Offset(position) >= OffsetPast(arrived)
+	}
+	return j.Offset(0) == 0
 }
 
 // AfterLoss returns the jumps of a table that a restore in an epoch has brought back as far as a position, and that may have gone further before.
@@ -188,12 +206,20 @@ func (j Jumps) AfterLoss(position int64, e Epoch) Jumps {
 // Renumbering is the part of a Change that replaces the root's Jumps.
 type Renumbering struct{ Jumps, Former Jumps }
 
+// EndOffset returns the offset of the table's next write.
+func (s *Snapshot) EndOffset() int64 { return s.Root.Jumps.Offset(s.Head.Position()) }
+
 // NumberedFrom returns what makes all of the table's offsets at least first, or nil if they are.
-func (r *Root) NumberedFrom(first int64) *Renumbering {
-	if r.Jumps.Offset(0) >= first {
+// They also rise past all of its own, since it may come back to a name under which it gave those out.
+func (s *Snapshot) NumberedFrom(first int64) *Renumbering {
+	if s.Root.Jumps.Offset(0) >= first {
 		return nil
 	}
-	return &Renumbering{Jumps: Jumps{{0, OffsetPast(first)}}, Former: r.Jumps}
+	jumps := Jumps{{0, OffsetPast(max(first, s.EndOffset()))}}
+	if end := s.Head.Position(); end > 0 {
+		jumps = append(jumps, Jump{end, jumps.Offset(end)}) // for Arrived
+	}
+	return &Renumbering{Jumps: jumps, Former: s.Root.Jumps}
 }
 
 func (j Jumps) proto() (p []*pb.Jump) {

@@ -2,7 +2,6 @@ package consume
 
 import (
 	"context"
-	"errors"
 	"math"
 	"time"
 
@@ -262,26 +261,4 @@ func (c *lagCount) count(ctx context.Context, s *source) error {
 		}
 	}
 	return nil
-}
-
-// Read is the catalog's.
-func (all *Logs) Read(ctx context.Context, name string, after uint64) (table.Snapshot, error) {
-	return all.config.Catalog.Read(ctx, name, after)
-}
-
-// OffsetOf returns the first offset of the write that has a name in a version, to which the snapshot's tail must reach back.
-// It returns -1 if there is no such write, or the history no longer has the version.
-func (all *Logs) OffsetOf(ctx context.Context, snap *table.Snapshot, version uint64, name table.Name) (int64, error) {
-	for r, err := range all.config.Archive.History(ctx, *snap, version-1) {
-		for w := range r.Placed() {
-			if w.Name == name {
-				return snap.Root.Jumps.Offset(w.Position), nil
-			}
-		}
-		if errors.Is(err, table.ErrExpired) {
-			break
-		}
-		return -1, err
-	}
-	return -1, nil
 }

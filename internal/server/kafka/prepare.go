@@ -85,6 +85,7 @@ func (c *conn) prepare(topic string, partition int32, records *kmsg.RecordBatch,
 	if refusal := c.Account.Begin(c.ctx, charge); err != nil || refusal != nil {
 		return w, cmp.Or(err, refusal)
 	}
+	w.topic = topic
 	sender, err := c.Auth.Identify(c.token)
 	if err != nil {
 		return w, err

@@ -200,7 +200,7 @@ func (a Alterer) Name(ctx context.Context, name string, mayAdminister func(name 
 			return change, err
 		}
 		free, err := a.Catalog.FreeOffset(ctx, change.Name, s.ID, s.Epoch)
-		change.Renumbering = s.Root.NumberedFrom(free)
+		change.Renumbering = s.NumberedFrom(free)
 		return change, err
 	}
 }

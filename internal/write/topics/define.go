@@ -130,11 +130,20 @@ func (s *Service) store(ctx context.Context, all map[string]catalog.Topic, wante
 		if forget = oldestDeleted(all); forget == nil {
 			return false, table.Invalidf("a cluster may have %d topics", MaxTopics)
 		}
+		t.Floor = highestShift(all)
 	}
 	from := leadsTo(wanted.Name, &t)
 	t.Table, t.Evolve, t.Envelope, t.Changed = wanted.Table, wanted.Evolve, wanted.Envelope, time.Now().UTC()
-	if from != leadsTo(wanted.Name, &t) {
+	switch {
+	case from == leadsTo(wanted.Name, &t):
+		t.Deleted = nil
+	case from == "" && t.Deleted != nil:
+		t.Leaving = t.Deleted.Table
+	default:
 		t.Leaving = from
+	}
+	if !known && from != leadsTo(wanted.Name, &t) {
+		t.Shift = t.Floor // It may have had offsets before it was forgotten.
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
@@ -169,24 +178,15 @@ func (s *Service) finishMove(ctx context.Context, by, name string, t catalog.Top
 	if left.ID != 0 {
 		namesakes.Tables[left.ID] = s.config.Epoch()
 	}
-	used, err := s.usedOffsets(ctx, t.Leaving)
-	if err != nil {
+	t.Former = t.Former.With(namesakes).Newest(maxFormer)
+	if err := s.noteShifts(ctx, &t, namesakes); err != nil {
 		return err
-	} else if used > 0 {
-		t.Shift += table.OffsetPast(used)
+	} else if err := s.renumber(ctx, name, &t); err != nil {
+		return err
 	}
-	t.Leaving, t.Former = "", t.Former.With(namesakes).Newest(maxFormer)
+	t.Leaving = ""
 	_, err = s.config.Catalog.SwapTopic(ctx, name, t, nil)
 	return err
-}
-
-// usedOffsets returns an offset above all that have been given out under a table's name.
-func (s *Service) usedOffsets(ctx context.Context, name string) (int64, error) {
-	snap, err := s.config.Catalog.Read(ctx, name, catalog.NoTail)
-	if errors.Is(err, table.ErrNotFound) {
-		return s.config.Catalog.FreeOffset(ctx, name, 0, s.config.Epoch())
-	}
-	return snap.Root.Jumps.Offset(snap.Head.Position()), err
 }
 
 // finishIfAbandoned does not wait. A change that seems to lie in the future counts as old, so that a wrong clock holds up nothing.

@@ -46,6 +46,7 @@ type Catalog interface {
 	Tenures(ctx context.Context, name string) (catalog.Tenures, error)
 	FreeOffset(ctx context.Context, name string, id table.ID, now table.Epoch) (int64, error)
 	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)
+	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	CreateRoot(ctx context.Context, root table.Root) (table.ID, error)
 }
 
@@ -93,7 +94,9 @@ type Route struct {
 	Debezium bool
 	Moving   bool
 	Former   catalog.Tenures
-	Shift    int64 // see catalog.Topic
+	// See catalog.Topic for these.
+	Shift, Arrived int64
+	formerShifts   []catalog.FormerShift
 }
 
 var namePattern = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
@@ -138,7 +141,10 @@ func (s *Service) read(ctx context.Context) (*reading, error) {
 // Route goes by the node's copy, however old, and never waits. A caller that would refuse a batch because of the answer must Refresh, and ask again.
 func (s *Service) Route(name string) (Route, error) {
 	t := s.known.Load().ByName[name]
-	route := Route{Table: leadsTo(name, &t), Evolve: t.Evolve, Debezium: t.Envelope == Debezium, Moving: t.Leaving != "", Former: t.Former, Shift: t.Shift}
+	route := Route{
+		Table: leadsTo(name, &t), Evolve: t.Evolve, Debezium: t.Envelope == Debezium, Moving: t.Leaving != "",
+		Former: t.Former, Shift: t.Shift, Arrived: t.Arrived, formerShifts: t.FormerShifts,
+	}
 	switch {
 	case route.Moving:
 		s.finishIfAbandoned(name, t)
