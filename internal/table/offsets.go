@@ -33,6 +33,9 @@ type Placed struct {
 // EndPosition returns the position after that of the write's last record.
 func (p Placed) EndPosition() int64 { return p.Position + p.Rows + p.Rejects - p.ExtraLines }
 
+// EndRow returns the id after that of the write's last row.
+func (p Placed) EndRow() RowID { return p.FirstRow + RowID(p.Rows) }
+
 // Placed yields those of r's writes that have rows or rejects.
 func (r *Record) Placed() iter.Seq[Placed] {
 	return func(yield func(Placed) bool) {

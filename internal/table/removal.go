@@ -45,6 +45,8 @@ type Removal struct {
 	// Recoverable says that earlier versions show them until they are erased, since the rule or the clock may be wrong.
 	// Only the expiries of earlier releases lack it.
 	Recoverable bool
+	// Expired is nil before FormatExpired, and for rejects.
+	Expired *Expired
 
 	// SettledBelow and SettledThrough are zero unless it settles a keyed table. See Settlement.
 	SettledBelow   RowID
@@ -124,6 +126,7 @@ func (r *Removal) proto() *pb.Removal {
 		Rows: r.Rows.Bytes(), Except: r.Except.Bytes(), Large: r.Large, Count: r.Count, Seen: r.Seen,
 		Marker: r.Marker, Predicate: r.Predicate, Rule: r.Rule.proto(), Due: r.Due, OfRejects: r.Content == OfRejects,
 		Recoverable: r.Recoverable, Coarse: r.Coarse, SettledBelow: int64(r.SettledBelow), SettledThrough: r.SettledThrough, GravesSize: r.GravesSize,
+		Expired: r.Expired.Proto(),
 	}
 }
 
@@ -139,6 +142,9 @@ func removalFromProto(p *pb.Removal) (r *Removal, err error) {
 	}
 	if p.GetOfRejects() {
 		r.Content = OfRejects
+	}
+	if r.Expired, err = ExpiredFromProto(p.GetExpired()); err != nil {
+		return nil, err
 	}
 	if r.Rows, err = ParseRowSet(p.GetRows()); err != nil {
 		return nil, err

@@ -7,8 +7,8 @@ import (
 )
 
 // A manifest says where each Kafka partition ends, so that nobody has to search the history for a quiet partition's last record.
-// It says the same as of each segment of the history, and of the history that has been trimmed. By those a consumer that has
-// missed expired records is told from one whose partition has merely had none.
+// It says the same as of each segment of the history, and of the history that has been trimmed. By those a search
+// for a partition's records passes over the segments that have none.
 
 // KnownEnds returns those of the archived versions.
 func (m *Manifest) KnownEnds() table.Ends {
@@ -25,6 +25,7 @@ func (m *Manifest) extendEnds(records []table.Record, keyed bool) {
 	}
 	for i := range records {
 		m.ends.Add(&records[i], keyed)
+		m.LastExpiry = m.LastExpiry.After(&records[i])
 	}
 }
 

@@ -42,6 +42,8 @@ type Manifest struct {
 	Jumps             table.Jumps
 	ends, trimmedEnds table.Ends
 	expiredEnd        table.RowID
+	// LastExpiry is what the last archived expiry has stored, if anything.
+	LastExpiry *table.Expired
 
 	// rejects has the Head, Files and Removed of the table's rejects. It is nil until there has been one.
 	rejects *Manifest

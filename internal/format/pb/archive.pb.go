@@ -43,6 +43,7 @@ type Manifest struct {
 	Ends          *Ends              `protobuf:"bytes,90,opt,name=ends,proto3" json:"ends,omitempty"`
 	TrimmedEnds   *Ends              `protobuf:"bytes,91,opt,name=trimmed_ends,json=trimmedEnds,proto3" json:"trimmed_ends,omitempty"`
 	ExpiredEnd    int64              `protobuf:"varint,92,opt,name=expired_end,json=expiredEnd,proto3" json:"expired_end,omitempty"`
+	Expired       *Expired           `protobuf:"bytes,93,opt,name=expired,proto3" json:"expired,omitempty"`
 	LookupIndexes []*LookupIndex     `protobuf:"bytes,30,rep,name=lookup_indexes,json=lookupIndexes,proto3" json:"lookup_indexes,omitempty"` // of its own files and of its chunk's
 	Rejects       *Manifest          `protobuf:"bytes,31,opt,name=rejects,proto3" json:"rejects,omitempty"`                                  // with only files and removed rows
 	unknownFields protoimpl.UnknownFields
@@ -189,6 +190,13 @@ func (x *Manifest) GetExpiredEnd() int64 {
 		return x.ExpiredEnd
 	}
 	return 0
+}
+
+func (x *Manifest) GetExpired() *Expired {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
 }
 
 func (x *Manifest) GetLookupIndexes() []*LookupIndex {
@@ -1215,7 +1223,7 @@ var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
 	"\n" +
-	"\rarchive.proto\x12\tturntable\x1a\vtable.proto\"\xf8\a\n" +
+	"\rarchive.proto\x12\tturntable\x1a\vtable.proto\"\xa6\b\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12#\n" +
@@ -1234,7 +1242,8 @@ const file_archive_proto_rawDesc = "" +
 	"\x04ends\x18Z \x01(\v2\x0f.turntable.EndsR\x04ends\x122\n" +
 	"\ftrimmed_ends\x18[ \x01(\v2\x0f.turntable.EndsR\vtrimmedEnds\x12\x1f\n" +
 	"\vexpired_end\x18\\ \x01(\x03R\n" +
-	"expiredEnd\x12=\n" +
+	"expiredEnd\x12,\n" +
+	"\aexpired\x18] \x01(\v2\x12.turntable.ExpiredR\aexpired\x12=\n" +
 	"\x0elookup_indexes\x18\x1e \x03(\v2\x16.turntable.LookupIndexR\rlookupIndexes\x12-\n" +
 	"\arejects\x18\x1f \x01(\v2\x13.turntable.ManifestR\arejects\x1aI\n" +
 	"\x06Former\x12\x14\n" +
@@ -1363,10 +1372,11 @@ var file_archive_proto_goTypes = []any{
 	(*DataFile_ColumnStats)(nil), // 11: turntable.DataFile.ColumnStats
 	(*Root)(nil),                 // 12: turntable.Root
 	(*Ends)(nil),                 // 13: turntable.Ends
-	(*Record)(nil),               // 14: turntable.Record
-	(*Settlement)(nil),           // 15: turntable.Settlement
-	(*Column)(nil),               // 16: turntable.Column
-	(*Ticket)(nil),               // 17: turntable.Ticket
+	(*Expired)(nil),              // 14: turntable.Expired
+	(*Record)(nil),               // 15: turntable.Record
+	(*Settlement)(nil),           // 16: turntable.Settlement
+	(*Column)(nil),               // 17: turntable.Column
+	(*Ticket)(nil),               // 18: turntable.Ticket
 }
 var file_archive_proto_depIdxs = []int32{
 	12, // 0: turntable.Manifest.root:type_name -> turntable.Root
@@ -1379,25 +1389,26 @@ var file_archive_proto_depIdxs = []int32{
 	6,  // 7: turntable.Manifest.removed:type_name -> turntable.Removed
 	13, // 8: turntable.Manifest.ends:type_name -> turntable.Ends
 	13, // 9: turntable.Manifest.trimmed_ends:type_name -> turntable.Ends
-	2,  // 10: turntable.Manifest.lookup_indexes:type_name -> turntable.LookupIndex
-	0,  // 11: turntable.Manifest.rejects:type_name -> turntable.Manifest
-	11, // 12: turntable.DataFile.columns:type_name -> turntable.DataFile.ColumnStats
-	1,  // 13: turntable.DataFile.live:type_name -> turntable.DataFile
-	1,  // 14: turntable.DataFile.sorted:type_name -> turntable.DataFile
-	13, // 15: turntable.Segment.ends:type_name -> turntable.Ends
-	14, // 16: turntable.HistoryBlock.records:type_name -> turntable.Record
-	7,  // 17: turntable.Removed.deleted:type_name -> turntable.RowList
-	7,  // 18: turntable.Removed.expired:type_name -> turntable.RowList
-	7,  // 19: turntable.Removed.erasing:type_name -> turntable.RowList
-	15, // 20: turntable.Removed.settlement:type_name -> turntable.Settlement
-	7,  // 21: turntable.Removed.graves:type_name -> turntable.RowList
-	16, // 22: turntable.Manifest.Former.column:type_name -> turntable.Column
-	17, // 23: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	14, // 10: turntable.Manifest.expired:type_name -> turntable.Expired
+	2,  // 11: turntable.Manifest.lookup_indexes:type_name -> turntable.LookupIndex
+	0,  // 12: turntable.Manifest.rejects:type_name -> turntable.Manifest
+	11, // 13: turntable.DataFile.columns:type_name -> turntable.DataFile.ColumnStats
+	1,  // 14: turntable.DataFile.live:type_name -> turntable.DataFile
+	1,  // 15: turntable.DataFile.sorted:type_name -> turntable.DataFile
+	13, // 16: turntable.Segment.ends:type_name -> turntable.Ends
+	15, // 17: turntable.HistoryBlock.records:type_name -> turntable.Record
+	7,  // 18: turntable.Removed.deleted:type_name -> turntable.RowList
+	7,  // 19: turntable.Removed.expired:type_name -> turntable.RowList
+	7,  // 20: turntable.Removed.erasing:type_name -> turntable.RowList
+	16, // 21: turntable.Removed.settlement:type_name -> turntable.Settlement
+	7,  // 22: turntable.Removed.graves:type_name -> turntable.RowList
+	17, // 23: turntable.Manifest.Former.column:type_name -> turntable.Column
+	18, // 24: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }

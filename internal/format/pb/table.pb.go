@@ -488,6 +488,75 @@ func (x *Ends) GetPositions() []int64 {
 	return nil
 }
 
+// Expired says which records of each Kafka partition have expired.
+type Expired struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Starts        []int64                `protobuf:"varint,1,rep,packed,name=starts,proto3" json:"starts,omitempty"`
+	Ends          []int64                `protobuf:"varint,2,rep,packed,name=ends,proto3" json:"ends,omitempty"`
+	Below         int64                  `protobuf:"varint,3,opt,name=below,proto3" json:"below,omitempty"`
+	Ahead         []byte                 `protobuf:"bytes,4,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expired) Reset() {
+	*x = Expired{}
+	mi := &file_table_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expired) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expired) ProtoMessage() {}
+
+func (x *Expired) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expired.ProtoReflect.Descriptor instead.
+func (*Expired) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Expired) GetStarts() []int64 {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+func (x *Expired) GetEnds() []int64 {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+func (x *Expired) GetBelow() int64 {
+	if x != nil {
+		return x.Below
+	}
+	return 0
+}
+
+func (x *Expired) GetAhead() []byte {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
 type Intake struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rescue        int32                  `protobuf:"varint,1,opt,name=rescue,proto3" json:"rescue,omitempty"`
@@ -499,7 +568,7 @@ type Intake struct {
 
 func (x *Intake) Reset() {
 	*x = Intake{}
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +580,7 @@ func (x *Intake) String() string {
 func (*Intake) ProtoMessage() {}
 
 func (x *Intake) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[6]
+	mi := &file_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +593,7 @@ func (x *Intake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intake.ProtoReflect.Descriptor instead.
 func (*Intake) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{6}
+	return file_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Intake) GetRescue() int32 {
@@ -558,7 +627,7 @@ type Annotations struct {
 
 func (x *Annotations) Reset() {
 	*x = Annotations{}
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +639,7 @@ func (x *Annotations) String() string {
 func (*Annotations) ProtoMessage() {}
 
 func (x *Annotations) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[7]
+	mi := &file_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +652,7 @@ func (x *Annotations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Annotations.ProtoReflect.Descriptor instead.
 func (*Annotations) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{7}
+	return file_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Annotations) GetProperties() map[string]string {
@@ -612,7 +681,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +693,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[8]
+	mi := &file_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +706,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{8}
+	return file_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Retention) GetField() int32 {
@@ -686,13 +755,14 @@ type Removal struct {
 	SettledBelow   int64                  `protobuf:"varint,50,opt,name=settled_below,json=settledBelow,proto3" json:"settled_below,omitempty"`
 	SettledThrough uint64                 `protobuf:"varint,51,opt,name=settled_through,json=settledThrough,proto3" json:"settled_through,omitempty"`
 	GravesSize     int64                  `protobuf:"varint,52,opt,name=graves_size,json=gravesSize,proto3" json:"graves_size,omitempty"`
+	Expired        *Expired               `protobuf:"bytes,70,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +774,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[9]
+	mi := &file_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +787,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{9}
+	return file_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Removal) GetRows() []byte {
@@ -825,6 +895,13 @@ func (x *Removal) GetGravesSize() int64 {
 	return 0
 }
 
+func (x *Removal) GetExpired() *Expired {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
 type Settlement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Below         int64                  `protobuf:"varint,1,opt,name=below,proto3" json:"below,omitempty"`
@@ -838,7 +915,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +927,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[10]
+	mi := &file_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +940,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{10}
+	return file_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Settlement) GetBelow() int64 {
@@ -930,7 +1007,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1019,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1032,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{11}
+	return file_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Write) GetNameKind() uint32 {
@@ -1102,7 +1179,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1191,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1204,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{12}
+	return file_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -1425,7 +1502,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1514,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1527,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{13}
+	return file_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1591,7 +1668,7 @@ type WriteColumns struct {
 
 func (x *WriteColumns) Reset() {
 	*x = WriteColumns{}
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1680,7 @@ func (x *WriteColumns) String() string {
 func (*WriteColumns) ProtoMessage() {}
 
 func (x *WriteColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1693,7 @@ func (x *WriteColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteColumns.ProtoReflect.Descriptor instead.
 func (*WriteColumns) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{14}
+	return file_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteColumns) GetDigests() []uint64 {
@@ -1750,7 +1827,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1839,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1852,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{15}
+	return file_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cursor) GetRestoredIn() uint64 {
@@ -1815,7 +1892,7 @@ type Convoy struct {
 
 func (x *Convoy) Reset() {
 	*x = Convoy{}
-	mi := &file_table_proto_msgTypes[16]
+	mi := &file_table_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1904,7 @@ func (x *Convoy) String() string {
 func (*Convoy) ProtoMessage() {}
 
 func (x *Convoy) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[16]
+	mi := &file_table_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1917,7 @@ func (x *Convoy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convoy.ProtoReflect.Descriptor instead.
 func (*Convoy) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{16}
+	return file_table_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Convoy) GetTable() uint64 {
@@ -1909,7 +1986,7 @@ type PackIndex struct {
 
 func (x *PackIndex) Reset() {
 	*x = PackIndex{}
-	mi := &file_table_proto_msgTypes[17]
+	mi := &file_table_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +1998,7 @@ func (x *PackIndex) String() string {
 func (*PackIndex) ProtoMessage() {}
 
 func (x *PackIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[17]
+	mi := &file_table_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2011,7 @@ func (x *PackIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackIndex.ProtoReflect.Descriptor instead.
 func (*PackIndex) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{17}
+	return file_table_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PackIndex) GetConvoys() []*Convoy {
@@ -1956,7 +2033,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_table_proto_msgTypes[18]
+	mi := &file_table_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2045,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[18]
+	mi := &file_table_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2058,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{18}
+	return file_table_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *History) GetRestoredIn() uint64 {
@@ -2015,7 +2092,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_table_proto_msgTypes[19]
+	mi := &file_table_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2104,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[19]
+	mi := &file_table_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2117,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{19}
+	return file_table_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lineage) GetForks() []*Lineage_Fork {
@@ -2061,7 +2138,7 @@ type Settlement_Event struct {
 
 func (x *Settlement_Event) Reset() {
 	*x = Settlement_Event{}
-	mi := &file_table_proto_msgTypes[22]
+	mi := &file_table_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2150,7 @@ func (x *Settlement_Event) String() string {
 func (*Settlement_Event) ProtoMessage() {}
 
 func (x *Settlement_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[22]
+	mi := &file_table_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2163,7 @@ func (x *Settlement_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement_Event.ProtoReflect.Descriptor instead.
 func (*Settlement_Event) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{10, 0}
+	return file_table_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Settlement_Event) GetRow() int64 {
@@ -2124,7 +2201,7 @@ type Change_Alteration struct {
 
 func (x *Change_Alteration) Reset() {
 	*x = Change_Alteration{}
-	mi := &file_table_proto_msgTypes[23]
+	mi := &file_table_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2213,7 @@ func (x *Change_Alteration) String() string {
 func (*Change_Alteration) ProtoMessage() {}
 
 func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[23]
+	mi := &file_table_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2226,7 @@ func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Alteration.ProtoReflect.Descriptor instead.
 func (*Change_Alteration) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{12, 0}
+	return file_table_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Change_Alteration) GetColumn() *Column {
@@ -2206,7 +2283,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_table_proto_msgTypes[24]
+	mi := &file_table_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2295,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[24]
+	mi := &file_table_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2308,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{12, 1}
+	return file_table_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *Change_Edit) GetSteps() []*Change {
@@ -2274,7 +2351,7 @@ type Change_Checkpoint struct {
 
 func (x *Change_Checkpoint) Reset() {
 	*x = Change_Checkpoint{}
-	mi := &file_table_proto_msgTypes[25]
+	mi := &file_table_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2363,7 @@ func (x *Change_Checkpoint) String() string {
 func (*Change_Checkpoint) ProtoMessage() {}
 
 func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[25]
+	mi := &file_table_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2376,7 @@ func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Checkpoint.ProtoReflect.Descriptor instead.
 func (*Change_Checkpoint) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{12, 2}
+	return file_table_proto_rawDescGZIP(), []int{13, 2}
 }
 
 func (x *Change_Checkpoint) GetBase() string {
@@ -2340,7 +2417,7 @@ type Lineage_Fork struct {
 
 func (x *Lineage_Fork) Reset() {
 	*x = Lineage_Fork{}
-	mi := &file_table_proto_msgTypes[26]
+	mi := &file_table_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2429,7 @@ func (x *Lineage_Fork) String() string {
 func (*Lineage_Fork) ProtoMessage() {}
 
 func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[26]
+	mi := &file_table_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2442,7 @@ func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Fork.ProtoReflect.Descriptor instead.
 func (*Lineage_Fork) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{19, 0}
+	return file_table_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Lineage_Fork) GetHistory() *History {
@@ -2426,7 +2503,12 @@ const file_table_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\">\n" +
 	"\x04Ends\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\x03R\tpositions\"g\n" +
+	"\tpositions\x18\x02 \x03(\x03R\tpositions\"a\n" +
+	"\aExpired\x12\x16\n" +
+	"\x06starts\x18\x01 \x03(\x03R\x06starts\x12\x12\n" +
+	"\x04ends\x18\x02 \x03(\x03R\x04ends\x12\x14\n" +
+	"\x05below\x18\x03 \x01(\x03R\x05below\x12\x14\n" +
+	"\x05ahead\x18\x04 \x01(\fR\x05ahead\"g\n" +
 	"\x06Intake\x12\x16\n" +
 	"\x06rescue\x18\x01 \x01(\x05R\x06rescue\x12+\n" +
 	"\arenamed\x18\x02 \x03(\v2\x11.turntable.ColumnR\arenamed\x12\x18\n" +
@@ -2447,7 +2529,7 @@ const file_table_proto_rawDesc = "" +
 	"\x04keep\x18\x02 \x01(\x03R\x04keep\x12\x19\n" +
 	"\bnext_row\x18- \x01(\x03R\anextRow\x12\x1f\n" +
 	"\vnext_reject\x18. \x01(\x03R\n" +
-	"nextReject\"\xaf\x03\n" +
+	"nextReject\"\xdd\x03\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x16\n" +
 	"\x06except\x18\x02 \x01(\fR\x06except\x12\x14\n" +
@@ -2465,7 +2547,8 @@ const file_table_proto_rawDesc = "" +
 	"\rsettled_below\x182 \x01(\x03R\fsettledBelow\x12'\n" +
 	"\x0fsettled_through\x183 \x01(\x04R\x0esettledThrough\x12\x1f\n" +
 	"\vgraves_size\x184 \x01(\x03R\n" +
-	"gravesSize\"\x9d\x02\n" +
+	"gravesSize\x12,\n" +
+	"\aexpired\x18F \x01(\v2\x12.turntable.ExpiredR\aexpired\"\x9d\x02\n" +
 	"\n" +
 	"Settlement\x12\x14\n" +
 	"\x05below\x18\x01 \x01(\x03R\x05below\x12\x18\n" +
@@ -2635,7 +2718,7 @@ func file_table_proto_rawDescGZIP() []byte {
 	return file_table_proto_rawDescData
 }
 
-var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_table_proto_goTypes = []any{
 	(*Ticket)(nil),            // 0: turntable.Ticket
 	(*GroupHead)(nil),         // 1: turntable.GroupHead
@@ -2643,78 +2726,80 @@ var file_table_proto_goTypes = []any{
 	(*Root)(nil),              // 3: turntable.Root
 	(*Jump)(nil),              // 4: turntable.Jump
 	(*Ends)(nil),              // 5: turntable.Ends
-	(*Intake)(nil),            // 6: turntable.Intake
-	(*Annotations)(nil),       // 7: turntable.Annotations
-	(*Retention)(nil),         // 8: turntable.Retention
-	(*Removal)(nil),           // 9: turntable.Removal
-	(*Settlement)(nil),        // 10: turntable.Settlement
-	(*Write)(nil),             // 11: turntable.Write
-	(*Change)(nil),            // 12: turntable.Change
-	(*Record)(nil),            // 13: turntable.Record
-	(*WriteColumns)(nil),      // 14: turntable.WriteColumns
-	(*Cursor)(nil),            // 15: turntable.Cursor
-	(*Convoy)(nil),            // 16: turntable.Convoy
-	(*PackIndex)(nil),         // 17: turntable.PackIndex
-	(*History)(nil),           // 18: turntable.History
-	(*Lineage)(nil),           // 19: turntable.Lineage
-	nil,                       // 20: turntable.Annotations.PropertiesEntry
-	nil,                       // 21: turntable.Annotations.CommentsEntry
-	(*Settlement_Event)(nil),  // 22: turntable.Settlement.Event
-	(*Change_Alteration)(nil), // 23: turntable.Change.Alteration
-	(*Change_Edit)(nil),       // 24: turntable.Change.Edit
-	(*Change_Checkpoint)(nil), // 25: turntable.Change.Checkpoint
-	(*Lineage_Fork)(nil),      // 26: turntable.Lineage.Fork
+	(*Expired)(nil),           // 6: turntable.Expired
+	(*Intake)(nil),            // 7: turntable.Intake
+	(*Annotations)(nil),       // 8: turntable.Annotations
+	(*Retention)(nil),         // 9: turntable.Retention
+	(*Removal)(nil),           // 10: turntable.Removal
+	(*Settlement)(nil),        // 11: turntable.Settlement
+	(*Write)(nil),             // 12: turntable.Write
+	(*Change)(nil),            // 13: turntable.Change
+	(*Record)(nil),            // 14: turntable.Record
+	(*WriteColumns)(nil),      // 15: turntable.WriteColumns
+	(*Cursor)(nil),            // 16: turntable.Cursor
+	(*Convoy)(nil),            // 17: turntable.Convoy
+	(*PackIndex)(nil),         // 18: turntable.PackIndex
+	(*History)(nil),           // 19: turntable.History
+	(*Lineage)(nil),           // 20: turntable.Lineage
+	nil,                       // 21: turntable.Annotations.PropertiesEntry
+	nil,                       // 22: turntable.Annotations.CommentsEntry
+	(*Settlement_Event)(nil),  // 23: turntable.Settlement.Event
+	(*Change_Alteration)(nil), // 24: turntable.Change.Alteration
+	(*Change_Edit)(nil),       // 25: turntable.Change.Edit
+	(*Change_Checkpoint)(nil), // 26: turntable.Change.Checkpoint
+	(*Lineage_Fork)(nil),      // 27: turntable.Lineage.Fork
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
 	2,  // 1: turntable.Column.fields:type_name -> turntable.Column
 	2,  // 2: turntable.Root.columns:type_name -> turntable.Column
-	8,  // 3: turntable.Root.retention:type_name -> turntable.Retention
-	6,  // 4: turntable.Root.intake:type_name -> turntable.Intake
-	7,  // 5: turntable.Root.annotations:type_name -> turntable.Annotations
+	9,  // 3: turntable.Root.retention:type_name -> turntable.Retention
+	7,  // 4: turntable.Root.intake:type_name -> turntable.Intake
+	8,  // 5: turntable.Root.annotations:type_name -> turntable.Annotations
 	4,  // 6: turntable.Root.jumps:type_name -> turntable.Jump
 	2,  // 7: turntable.Intake.renamed:type_name -> turntable.Column
-	20, // 8: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
-	21, // 9: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
-	8,  // 10: turntable.Removal.rule:type_name -> turntable.Retention
-	22, // 11: turntable.Settlement.removals:type_name -> turntable.Settlement.Event
-	22, // 12: turntable.Settlement.truncations:type_name -> turntable.Settlement.Event
-	2,  // 13: turntable.Change.add_column:type_name -> turntable.Column
-	25, // 14: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
-	9,  // 15: turntable.Change.delete:type_name -> turntable.Removal
-	9,  // 16: turntable.Change.expire:type_name -> turntable.Removal
-	8,  // 17: turntable.Change.set_retention:type_name -> turntable.Retention
-	9,  // 18: turntable.Change.update:type_name -> turntable.Removal
-	23, // 19: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	23, // 20: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	23, // 21: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	23, // 22: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	23, // 23: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	23, // 24: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	23, // 25: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	23, // 26: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
-	24, // 27: turntable.Change.edit_table:type_name -> turntable.Change.Edit
-	4,  // 28: turntable.Change.jumps:type_name -> turntable.Jump
-	4,  // 29: turntable.Change.former_jumps:type_name -> turntable.Jump
-	0,  // 30: turntable.Record.ticket:type_name -> turntable.Ticket
-	11, // 31: turntable.Record.writes:type_name -> turntable.Write
-	12, // 32: turntable.Record.change:type_name -> turntable.Change
-	15, // 33: turntable.Record.cursor:type_name -> turntable.Cursor
-	14, // 34: turntable.Record.write_columns:type_name -> turntable.WriteColumns
-	15, // 35: turntable.Convoy.cursor:type_name -> turntable.Cursor
-	16, // 36: turntable.PackIndex.convoys:type_name -> turntable.Convoy
-	26, // 37: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
-	2,  // 38: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 39: turntable.Change.Alteration.was:type_name -> turntable.Column
-	12, // 40: turntable.Change.Edit.steps:type_name -> turntable.Change
-	7,  // 41: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
-	7,  // 42: turntable.Change.Edit.former:type_name -> turntable.Annotations
-	18, // 43: turntable.Lineage.Fork.history:type_name -> turntable.History
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	21, // 8: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	22, // 9: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	9,  // 10: turntable.Removal.rule:type_name -> turntable.Retention
+	6,  // 11: turntable.Removal.expired:type_name -> turntable.Expired
+	23, // 12: turntable.Settlement.removals:type_name -> turntable.Settlement.Event
+	23, // 13: turntable.Settlement.truncations:type_name -> turntable.Settlement.Event
+	2,  // 14: turntable.Change.add_column:type_name -> turntable.Column
+	26, // 15: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	10, // 16: turntable.Change.delete:type_name -> turntable.Removal
+	10, // 17: turntable.Change.expire:type_name -> turntable.Removal
+	9,  // 18: turntable.Change.set_retention:type_name -> turntable.Retention
+	10, // 19: turntable.Change.update:type_name -> turntable.Removal
+	24, // 20: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	24, // 21: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	24, // 22: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	24, // 23: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	24, // 24: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	24, // 25: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	24, // 26: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	24, // 27: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	25, // 28: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	4,  // 29: turntable.Change.jumps:type_name -> turntable.Jump
+	4,  // 30: turntable.Change.former_jumps:type_name -> turntable.Jump
+	0,  // 31: turntable.Record.ticket:type_name -> turntable.Ticket
+	12, // 32: turntable.Record.writes:type_name -> turntable.Write
+	13, // 33: turntable.Record.change:type_name -> turntable.Change
+	16, // 34: turntable.Record.cursor:type_name -> turntable.Cursor
+	15, // 35: turntable.Record.write_columns:type_name -> turntable.WriteColumns
+	16, // 36: turntable.Convoy.cursor:type_name -> turntable.Cursor
+	17, // 37: turntable.PackIndex.convoys:type_name -> turntable.Convoy
+	27, // 38: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
+	2,  // 39: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 40: turntable.Change.Alteration.was:type_name -> turntable.Column
+	13, // 41: turntable.Change.Edit.steps:type_name -> turntable.Change
+	8,  // 42: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	8,  // 43: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	19, // 44: turntable.Lineage.Fork.history:type_name -> turntable.History
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -2722,7 +2807,7 @@ func file_table_proto_init() {
 	if File_table_proto != nil {
 		return
 	}
-	file_table_proto_msgTypes[12].OneofWrappers = []any{
+	file_table_proto_msgTypes[13].OneofWrappers = []any{
 		(*Change_AddColumn)(nil),
 		(*Change_Checkpoint_)(nil),
 		(*Change_Delete)(nil),
@@ -2745,7 +2830,7 @@ func file_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_table_proto_rawDesc), len(file_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,7 +22,7 @@ const (
 	leastAnswer = 256 << 10
 )
 
-// ErrOutOfRange means that an offset is beyond all that the table has given out, or that records at it or later have expired.
+// ErrOutOfRange means that an offset is beyond all that the table has given out, or that the next records from it on have expired.
 var ErrOutOfRange = errors.New("the offset is before the start of the partition, or after the end of the table")
 
 // Fetch is one request. An answer has one batch at least, however large that is.
@@ -55,6 +55,8 @@ type Table struct {
 	Partitions []*Partition
 	// MayBeMissing has a table that is still to be made count as empty.
 	MayBeMissing bool
+	// Arrived is the offset at which the table ended when the consumer's topic came to it from another, or 0.
+	Arrived int64
 	// Generation is the one that has answered, if any has.
 	Generation scan.Generation
 
@@ -175,7 +177,7 @@ func (all *Logs) try(a *attempt) {
 				a.working = true
 				l.check(a, p)
 			default:
-				t.Generation, p.Err = scan.GenerationOf(&l.view.Snapshot), l.answer(a, p)
+				t.Generation, p.Err = scan.GenerationOf(&l.view.Snapshot), l.answer(a, p, t.Arrived)
 			}
 			a.failed = a.failed || p.Err != nil
 		}
@@ -192,9 +194,9 @@ func (l *log) check(a *attempt, p *Partition) {
 }
 
 // answer never waits.
-func (l *log) answer(a *attempt, p *Partition) error {
+func (l *log) answer(a *attempt, p *Partition, arrived int64) error {
 	v, jumps, client := l.view, l.view.Root.Jumps, limit.Client{Token: a.Token, Table: l.name}
-	if p.Offset > jumps.Offset(v.Head.Position()) {
+	if p.Offset > v.EndOffset() {
 		return ErrOutOfRange
 	}
 	// librdkafka knows that it is at the end only if the two are equal.
@@ -207,10 +209,12 @@ func (l *log) answer(a *attempt, p *Partition) error {
 		if start.made.IsZero() || start.err != nil {
 			a.working = true
 			return start.err
-		} else if p.Start = start.offset(jumps, p.Number); position < start.ends.Positions[p.Number] {
+		}
+		p.Start = start.offset(jumps, p.Number, arrived)
+		if fromFormerTable := p.Start == 0 && p.Offset <= jumps.Offset(0); position < start.positions[p.Number] && !fromFormerTable {
 			return ErrOutOfRange
 		}
-		position, more = v.next(p.Number, max(position, start.position))
+		position, more = v.next(p.Number, max(position, start.positions[p.Number], start.skipTo))
 	}
 	if more {
 		return l.answerFrom(a, p, position)

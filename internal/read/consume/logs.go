@@ -171,7 +171,7 @@ func (v view) with(root *table.Root, records []table.Record) *view {
 		r := &records[i]
 		v.addSpans(r)
 		v.ends.Add(r, v.Root.Keyed)
-		if v.Head = r.Head(); r.Kind == table.Expire && r.Removed() > 0 {
+		if v.Head = r.Head(); r.Expires() {
 			v.expiredAt, v.expiredBelow = r.Version, r.Position()
 		}
 	}

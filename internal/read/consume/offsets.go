@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -55,21 +56,17 @@ func (all *Logs) Ends(ctx context.Context, name string) (Offsets, error) {
 	return offsetsOf(&v.Snapshot, v.end), nil
 }
 
-// Starts returns the offsets from which no record has expired.
-func (all *Logs) Starts(ctx context.Context, name string) (starts Offsets, _ error) {
-	l := all.log(name)
-	if v, err := l.newestView(ctx); err != nil {
-		return starts, err
-	} else if v.expiredBelow == 0 {
-		return offsetsOf(&v.Snapshot, func(int32) int64 { return 0 }), nil
+// Starts returns the offsets below which a consumer has missed expired records. arrived is as in a Table.
+func (all *Logs) Starts(ctx context.Context, client limit.Client, arrived int64) (Offsets, error) {
+	l, s := all.log(client.Table), new(start)
+	v, err := l.newestView(ctx)
+	if err == nil && v.expiredBelow > 0 {
+		s, v, err = l.awaitStart(ctx, client, v)
 	}
-	err := l.read(ctx, func(s *source) error {
-		var found start
-		err := s.findStart(ctx, &found)
-		starts = offsetsOf(&s.Snapshot, func(partition int32) int64 { return found.offset(s.Root.Jumps, partition) })
-		return err
-	})
-	return starts, err
+	if err != nil {
+		return Offsets{}, err
+	}
+	return offsetsOf(&v.Snapshot, func(partition int32) int64 { return s.offset(v.Root.Jumps, partition, arrived) }), nil
 }
 
 // timeSearch finds, in some partitions, the first record whose timestamp is at least a given one.
@@ -124,9 +121,13 @@ func (t *timeSearch) amongRecords(ctx context.Context) error {
 	if open == 0 {
 		return nil
 	}
+	gone, err := t.undelivered(ctx, false)
+	if err != nil {
+		return err
+	}
 	where := []string{k[table.KafkaTimestamp].Name + ".ge." + time.UnixMilli(t.milliseconds).UTC().Format(time.RFC3339Nano)}
 	columns := []string{k[table.KafkaPartition].Name, k[table.KafkaTimestamp].Name, k[table.KafkaShift].Name}
-	for b, err := range t.scan(ctx, table.Schema{k[table.KafkaShift]}, where, columns, scan.Range{After: t.manifest.Trimmed, Through: t.Head.Version}) {
+	for b, err := range t.scan(ctx, table.Schema{k[table.KafkaShift]}, where, columns, scan.Range{After: t.manifest.Trimmed, Through: t.Head.Version, Skip: gone}) {
 		if err != nil {
 			return err
 		}
@@ -221,7 +222,7 @@ func (all *Logs) Lag(ctx context.Context, name string, offsets map[int32]int64) 
 		unread := max(v.ends.Positions[partition]-max(c.reached, c.positions[partition]), 0)
 		lags[partition] = int64(math.Ceil(c.lags[partition] + float64(unread)*c.rows[partition]/max(c.all, 1)))
 	}
-	return lags, v.Root.Jumps.Offset(v.Head.Position()), err
+	return lags, v.EndOffset(), err
 }
 
 // lagCount counts rows in the history between two positions, as far as reached.

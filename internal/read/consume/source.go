@@ -25,26 +25,32 @@ type source struct {
 	manifest *archive.Manifest
 }
 
-// look reads all of a table's tail and its manifest. The view is then at least as new.
-func (l *log) look(ctx context.Context) (*source, error) {
-	began := time.Now()
-	snap, err := l.config.Catalog.Read(catalog.Showing(ctx), l.name, 0)
+// source reads all of a table's tail and its manifest.
+func (all *Logs) source(ctx context.Context, name string) (*source, error) {
+	snap, err := all.config.Catalog.Read(ctx, name, 0)
 	if err != nil {
 		return nil, err
 	}
-	m, err := l.config.Archive.Manifest(ctx, snap.Root)
+	m, err := all.config.Archive.Manifest(ctx, snap.Root)
+	return &source{&all.config, snap, m}, err
+}
+
+// look is source for a log, whose view is then at least as new.
+func (l *log) look(ctx context.Context) (*source, error) {
+	began := time.Now()
+	s, err := l.source(catalog.Showing(ctx), l.name)
 	if err != nil {
 		return nil, err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.advance(snap.ID, &snap.Root, snap.Tail, began) {
-		l.replace(viewOf(&snap, m), began)
+	if !l.advance(s.ID, &s.Root, s.Tail, began) {
+		l.replace(viewOf(&s.Snapshot, s.manifest), began)
 	}
-	if l.view.ID != snap.ID {
+	if l.view.ID != s.ID {
 		return nil, fmt.Errorf("%w: the name %s has just passed to another table", table.ErrUnavailable, l.name)
 	}
-	return &source{&l.config, snap, m}, nil
+	return s, nil
 }
 
 // read gives work a new look at the table, in one of the places for reads behind the head.
@@ -166,6 +172,15 @@ type plan struct {
 	pieces         []piece
 	rows           table.RowSet
 	after, through uint64
+	// withRemoved asks also for the rows that have been removed, as far as they are not being erased.
+	withRemoved bool
+}
+
+func (p *plan) add(r *table.Record, w table.Placed, partitions table.PartitionSet) {
+	if len(p.pieces) == 0 {
+		p.after = r.Version - 1
+	}
+	p.pieces, p.through = append(p.pieces, piece{w.Position, r.Time / 1000, w.FirstRow, w.EndRow(), partitions}), r.Version
 }
 
 // plan may stop short of to.
@@ -183,13 +198,11 @@ func (s *source) plan(ctx context.Context, from, to int64, wanted func(*table.Wr
 			if w.Rows == 0 || w.EndPosition() <= from || w.Position >= p.to {
 				continue
 			}
-			partitions, first, end := w.Partitions(s.Root.Keyed), w.FirstRow, w.FirstRow+table.RowID(w.Rows)
+			partitions, first, end := w.Partitions(s.Root.Keyed), w.FirstRow, w.EndRow()
 			if partitions&wanted(w.Write) == 0 {
 				continue
-			} else if len(p.pieces) == 0 {
-				p.after = r.Version - 1
 			}
-			p.pieces, p.through = append(p.pieces, piece{w.Position, r.Time / 1000, first, end, partitions}), r.Version
+			p.add(&r, w, partitions)
 			if w.Rejects == 0 && w.ExtraLines == 0 { // Otherwise only the rows tell their positions.
 				first, end = max(first, first+table.RowID(from-w.Position)), min(end, first+table.RowID(p.to-w.Position))
 			}
@@ -224,8 +237,13 @@ func (s *source) rows(ctx context.Context, p *plan, columns table.Schema) iter.S
 			return
 		}
 		unwanted := table.RowRange(s.firstRowAfter(p.after), s.endRowAt(p.through)).Without(p.rows)
+		gone, err := s.undelivered(ctx, p.withRemoved)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
 		out, pieces := new(placedRows), p.pieces
-		for b, err := range s.scan(ctx, columns.WithKafka(), nil, nil, scan.Range{After: p.after, Through: p.through, Skip: table.RowSets{unwanted}}) {
+		for b, err := range s.scan(ctx, columns.WithKafka(), nil, nil, scan.Range{After: p.after, Through: p.through, Skip: append(gone, unwanted)}) {
 			if err != nil {
 				yield(nil, err)
 				return
@@ -258,36 +276,39 @@ func (s *source) endRowAt(version uint64) table.RowID {
 	return s.Head.NextRow
 }
 
-// scan leaves out the removed rows, and adds each row's id as the last column.
-// A keyed table's consumers get every change until it is erased, and table.DeletedColumn comes before the id.
+// undelivered returns the stored rows that consumers don't get, or with onlyHidden those that no version shows.
+// A keyed table's consumers get every change until it is erased.
+func (s *source) undelivered(ctx context.Context, onlyHidden bool) (table.RowSets, error) {
+	if onlyHidden || s.Root.Keyed {
+		return s.Scanner.Removed(ctx, &s.Snapshot, s.manifest, 0)
+	}
+	return s.Scanner.Removed(ctx, &s.Snapshot, s.manifest, s.Head.Version)
+}
+
+// scan adds each row's id as the last column. In a keyed table, table.DeletedColumn comes before that.
 func (s *source) scan(ctx context.Context, schema table.Schema, where, columns []string, r scan.Range) iter.Seq2[*rows.Batch, error] {
 	selection, err := rows.NewSelection(schema, where, columns)
-	var removed table.RowSets
-	if err == nil && s.Root.Keyed {
-		removed, err = s.Scanner.Removed(ctx, &s.Snapshot, s.manifest, 0)
-	} else if err == nil {
-		removed, err = s.Scanner.Removed(ctx, &s.Snapshot, s.manifest, s.Head.Version)
-	}
 	if err != nil {
 		return func(yield func(*rows.Batch, error) bool) { yield(nil, err) }
 	}
-	if r.Skip, selection = append(r.Skip, removed...), selection.WithRowID(); schema.IsKeyed() {
+	if selection = selection.WithRowID(); schema.IsKeyed() {
 		selection = selection.OfChanges()
 	}
 	return s.Scanner.ReadRange(&s.Snapshot, s.manifest, selection, r).Batches(ctx)
 }
 
+func (b *placedRows) id(row int) table.RowID { return table.RowID(b.kafka[len(b.kafka)-1].Int(row)) }
+
 // place fills in the places, and returns the pieces that may have later rows.
 func (b *placedRows) place(pieces []piece) []piece {
-	ids, shifts := &b.kafka[len(b.kafka)-1], &b.kafka[table.KafkaShift]
-	times, rawTimes := &b.kafka[table.KafkaTimestamp], &b.kafka[table.KafkaRawTimestamp]
+	shifts, times, rawTimes := &b.kafka[table.KafkaShift], &b.kafka[table.KafkaTimestamp], &b.kafka[table.KafkaRawTimestamp]
 	b.places, b.key = b.places[:0], rows.Batch{Schema: b.Schema.Key(), Rows: b.Rows}
 	for _, c := range b.key.Schema {
 		b.key.Columns = append(b.key.Columns, b.Columns[b.Schema.Field(c.ID)])
 	}
 	var text []byte
 	for i := range b.Rows {
-		id := table.RowID(ids.Int(i))
+		id := b.id(i)
 		for id >= pieces[0].endRow {
 			pieces = pieces[1:]
 		}

@@ -58,23 +58,25 @@ func TestAPartitionStartsAfterItsOwnLastRecordHoweverLongItWasQuiet(t *testing.T
 			t.Fatalf("%d versions were trimmed, not %d", s.manifest.Trimmed, trimmed)
 		}
 		for _, expired := range []uint64{trimmed, trimmed + 4, min(trimmed+12_000, versions), 69_980, 69_991, versions} {
-			got, err := s.endsBefore(t.Context(), &history[expired], new(endsOf(history)))
-			if want := endsOf(history[:expired]); err != nil || got.Positions != want.Positions {
-				t.Errorf("with %d versions trimmed and %d expired, the starts are %v, not %v: %v", trimmed, expired, got.Positions, want.Positions, err)
+			got := s.expiredByTrimming(&history[trimmed])
+			err := s.raiseEnds(t.Context(), &got, table.RowRange(table.RowID(trimmed), table.RowID(expired)))
+			if want := endsOf(history[:expired]); err != nil || got.Ends != want.Positions {
+				t.Errorf("with %d versions trimmed and %d expired, the starts are %v, not %v: %v", trimmed, expired, got.Ends, want.Positions, err)
 			}
 		}
 	}
 }
 
 // This is a known issue. Partition 1 has had no record, so it ought to start at 0.
-func TestExpiredRecordsFromBeforeAnUpgradeAreExpectedToCountForEveryPartition(t *testing.T) {
+func TestTrimmedRecordsFromBeforeAnUpgradeAreExpectedToCountForEveryPartition(t *testing.T) {
 	old := table.Record{Kind: table.Append, Change: table.Change{Kind: table.Append}, Writes: []table.Write{{Rows: 5, Name: table.Name{Kind: table.ByStream, Key: "kafka-7-0-a"}}}}
 	old.Follow(table.Head{})
 	next, m := table.Record{Kind: table.Checkpoint, MadeIn: 1}, &archive.Manifest{}
 	next.Follow(old.Head())
 	m.Extend(&table.Snapshot{ID: 1, Tail: []table.Record{old}}, 1, nil, archive.NewAddition([]table.Record{old}))
-	starts, err := (&source{manifest: m}).endsBefore(t.Context(), &next, new(m.KnownEnds()))
-	if err != nil || starts.Positions[0] != 5 || starts.Positions[1] != 5 {
-		t.Errorf("the starts are %v (%v). If the issue is fixed, take it out of the docs", starts.Positions, err)
+	m.Removed.ExpiredAt = next.Version
+	m.TrimHistory()
+	if starts := (&source{manifest: m}).expiredByTrimming(&next).Starts; starts[0] != 5 || starts[1] != 5 {
+		t.Errorf("the starts are %v. If the issue is fixed, take it out of the docs", starts)
 	}
 }

@@ -10,10 +10,12 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/read/consume"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/topics"
 )
@@ -29,12 +31,15 @@ const (
 	firstFetchOfBatches = 4
 	// These are the newest that kafka-go and kafka-python 2.0 have. Both would hand a control record to their application.
 	kafkaGoFetch, oldKafkaPythonFetch = 10, 4
+	// topicsAtOnce is how many of one ListOffsets are searched at a time.
+	topicsAtOnce = 8
 	// What ListOffsets has in place of a time.
 	latest, earliest = -1, -2
 )
 
 var (
 	errUpgrading = fmt.Errorf("%w: consumers need the cluster to be at format %d", table.ErrUnavailable, table.FormatConsumers)
+	errOddTime   = errors.New("an offset can be found only by a time, or at either end")
 	errOldFetch  = errors.New("consumers need record batches, which came with Kafka 0.11")
 )
 
@@ -66,7 +71,7 @@ func (c *conn) readCode(topic string, route *topics.Route, err error) int16 {
 	case errors.Is(err, consume.ErrOutOfRange):
 		c.outOfRange.Inc()
 		return kerr.OffsetOutOfRange.Code
-	case errors.Is(err, errOldFetch):
+	case errors.Is(err, errOldFetch), errors.Is(err, errOddTime):
 		return kerr.UnsupportedVersion.Code
 	case errors.Is(err, table.ErrInvalid) && route.Table == "":
 		return kerr.UnknownTopicOrPartition.Code
@@ -161,7 +166,8 @@ func (c *conn) readTopic(t *fetchedTopic, asked *kmsg.FetchRequestTopic, version
 	if t.route, err = c.readRoute(asked.Topic); version < firstFetchOfBatches {
 		err = errOldFetch
 	}
-	t.Name, t.MayBeMissing, t.partitions = t.route.Table, t.route.Evolve, make([]consume.Partition, len(asked.Partitions))
+	t.Name, t.MayBeMissing, t.Arrived = t.route.Table, t.route.Evolve, t.route.Arrived
+	t.partitions = make([]consume.Partition, len(asked.Partitions))
 	for i, from := range asked.Partitions {
 		p := &t.partitions[i]
 		// An offset from before the topic's move lies in a gap before the table's first record.
@@ -200,10 +206,16 @@ func (c *conn) fetchedTopic(name string, t *fetchedTopic) kmsg.FetchResponseTopi
 
 func (c *conn) listOffsets(q *kmsg.ListOffsetsRequest) (kmsg.Response, error) {
 	response, deadline := q.ResponseKind().(*kmsg.ListOffsetsResponse), time.Now().Add(searchWait)
+	response.Topics = make([]kmsg.ListOffsetsResponseTopic, len(q.Topics))
+	var searches errgroup.Group
+	searches.SetLimit(topicsAtOnce)
 	for i := range q.Topics {
-		response.Topics = append(response.Topics, c.listTopic(&q.Topics[i], deadline))
+		searches.Go(func() error {
+			c.contain(func() { response.Topics[i] = c.listTopic(&q.Topics[i], deadline) })
+			return nil
+		})
 	}
-	return response, c.sendsElsewhere()
+	return response, cmp.Or(searches.Wait(), c.sendsElsewhere())
 }
 
 // listTopic searches once for all the partitions that are asked about the same time.
@@ -225,9 +237,9 @@ func (c *conn) listTopic(asked *kmsg.ListOffsetsRequestTopic, deadline time.Time
 		for _, i := range some {
 			partitions |= 1 << asked.Partitions[i].Partition
 		}
-		found, err := c.findOffsets(ctx, route.Table, partitions, when)
+		found, err := c.findOffsets(ctx, &route, partitions, when)
 		if route.Evolve && errors.Is(err, table.ErrNotFound) { // Its first record will make it.
-			found, err = emptyOffsets(when), nil
+			found, err = c.emptyOffsets(ctx, &route, when)
 		}
 		err = cmp.Or(c.stillLeads(asked.Topic, &route, found.Generation), err)
 		for _, i := range some {
@@ -241,21 +253,28 @@ func (c *conn) listTopic(asked *kmsg.ListOffsetsRequestTopic, deadline time.Time
 	return topic
 }
 
-func emptyOffsets(when int64) (empty consume.Offsets) {
-	for partition := range empty.Found {
-		if empty.Found[partition].Timestamp = -1; when >= 0 {
-			empty.Found[partition].Offset = consume.Unknown
-		}
+// emptyOffsets is for a topic whose table is still to be made. If one has been dropped, the ends must not fall.
+func (c *conn) emptyOffsets(ctx context.Context, route *topics.Route, when int64) (empty consume.Offsets, err error) {
+	found := consume.Found{Timestamp: -1}
+	if when >= 0 {
+		found.Offset = consume.Unknown
+	} else if when == latest {
+		found.Offset, err = c.Topics.FreeOffset(ctx, route)
 	}
-	return empty
+	for partition := range empty.Found {
+		empty.Found[partition] = found
+	}
+	return empty, err
 }
 
-func (c *conn) findOffsets(ctx context.Context, name string, partitions table.PartitionSet, when int64) (consume.Offsets, error) {
-	switch when {
-	case latest:
-		return c.Logs.Ends(ctx, name)
-	case earliest:
-		return c.Logs.Starts(ctx, name)
+func (c *conn) findOffsets(ctx context.Context, route *topics.Route, partitions table.PartitionSet, when int64) (consume.Offsets, error) {
+	switch {
+	case when == latest:
+		return c.Logs.Ends(ctx, route.Table)
+	case when == earliest:
+		return c.Logs.Starts(ctx, limit.Client{Token: c.token, Table: route.Table}, route.Arrived)
+	case when < 0:
+		return consume.Offsets{}, errOddTime
 	}
-	return c.Logs.AtTime(ctx, name, partitions, max(when, 0))
+	return c.Logs.AtTime(ctx, route.Table, partitions, when)
 }

@@ -9,7 +9,9 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/maintain"
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -32,6 +34,17 @@ func (n *Node) expire(ctx context.Context, tableName string, now time.Time) (boo
 		return false, err
 	}
 	return n.remover.Expire(ctx, tableName, expiryTime(now, clusters, time.Time{}, voters))
+}
+
+// expiring returns what an expiry stores for Kafka's consumers. Damage must not stop retention, so it then stores nothing.
+func (n *Node) expiring(ctx context.Context, tableName string, found *scan.Found) (expired *table.Expired, err error) {
+	if n.writes.Status().View.Format.Allows(table.FormatExpired) {
+		expired, err = n.logs.Expiring(ctx, tableName, found)
+	}
+	if archive.IsDamage(err) {
+		expired, err = nil, nil
+	}
+	return expired, err
 }
 
 // checkNoJump fails while a table's expiry is held: see table.ExpiryClock. The clocks were read in an epoch, or after it.

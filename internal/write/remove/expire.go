@@ -37,6 +37,9 @@ func (r *Remover) expire(ctx context.Context, tableName string, content table.Co
 		if errors.Is(err, errNoRule) || err == nil && found.Rows.IsEmpty() {
 			return expired, nil
 		}
+		if err == nil && content == table.OfRows && r.Expiring != nil {
+			removal.Expired, err = r.Expiring(ctx, tableName, &found)
+		}
 		if err != nil {
 			return expired, err
 		}

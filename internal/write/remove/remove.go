@@ -71,6 +71,8 @@ type Config struct {
 	Share func([]table.Copy)
 	// LeaveSpare, if set, is that of *write.Service.
 	LeaveSpare func(context.Context, *table.Change, []table.Write) error
+	// Expiring, if set, returns the table.Removal.Expired of an expiry of some rows.
+	Expiring func(ctx context.Context, name string, found *scan.Found) (*table.Expired, error)
 }
 
 // Remover is safe for concurrent use. Its errors are those of package table.

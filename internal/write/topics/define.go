@@ -181,7 +181,7 @@ func (s *Service) finishMove(ctx context.Context, by, name string, t catalog.Top
 	t.Former = t.Former.With(namesakes).Newest(maxFormer)
 	if err := s.noteShifts(ctx, &t, namesakes); err != nil {
 		return err
-	} else if err := s.renumber(ctx, name, &t); err != nil {
+	} else if err := s.renumber(ctx, name, &t, namesakes); err != nil {
 		return err
 	}
 	t.Leaving = ""

@@ -15,25 +15,26 @@ import (
 // maxFormerShifts bounds catalog.Topic.FormerShifts. A topic may have left one table several times.
 const maxFormerShifts = 2 * maxFormer
 
-// renumber takes a topic whose batches can no longer land under the name that it is leaving.
-func (s *Service) renumber(ctx context.Context, name string, t *catalog.Topic) error {
+// renumber takes a topic whose batches can no longer land under the name that it is leaving, and the tables that have had that.
+func (s *Service) renumber(ctx context.Context, name string, t *catalog.Topic, left catalog.Tenures) error {
 	next, err := s.holderOf(ctx, leadsTo(name, t))
 	if err != nil {
 		return err
 	}
 	used, held, err := s.usedOffsets(ctx, t.Leaving, next.ID)
 	from := catalog.Deletion{Table: t.Leaving, Shift: t.Shift}
-	if unused := used == 0 && !held; err == nil && t.Deleted != nil && (unused || t.Deleted.Table == t.Leaving) {
+	if unused := used == 0 && len(left.Tables) == 0; err == nil && t.Deleted != nil && (unused || t.Deleted.Table == t.Leaving) {
 		from = *t.Deleted // It has given out no offset since then.
 		used, held, err = s.usedOffsets(ctx, from.Table, next.ID)
 	}
 	if t.Shift, t.Deleted = from.Shift, nil; t.Table == "" {
 		t.Deleted = &from
 	}
-	if used > 0 || held {
+	overlaps := used > next.Root.Jumps.Offset(0)
+	if isAnother := used > 0 && !t.Former.Has(next.ID); isAnother || held || overlaps {
 		t.Arrived = next.EndOffset()
 	}
-	if err == nil && used > next.Root.Jumps.Offset(0) {
+	if err == nil && overlaps {
 		used, _, err = s.usedOffsets(ctx, from.Table, 0)
 		t.Shift += table.OffsetPast(used)
 	}
