@@ -191,15 +191,6 @@ func (j Jumps) Arrived() int64 {
 	return j[1].Offset
 }
 
-// HeldAt reports whether the record at a position has surely never had another offset by a rename.
-// Those just after Arrived may have landed while the rename was under way.
-func (j Jumps) HeldAt(position int64) bool {
-	if arrived := j.Arrived(); arrived > 0 {
-		return j.Offset(position) >= OffsetPast(arrived)
-	}
-	return j.Offset(0) == 0
-}
-
 // AfterLoss returns the jumps of a table that a restore in an epoch has brought back as far as a position, and that may have gone further before.
 func (j Jumps) AfterLoss(position int64, e Epoch) Jumps {
 	next := Jump{position, position + OffsetPast(max(OffsetAfter(e), j.Offset(position)+offsetsPerEpoch))}

@@ -10,8 +10,9 @@ import (
 
 // This file finds the offset that a batch had when it landed, for a producer that repeats it.
 
-// maxWritesSince bounds how much of the history OffsetOf reads to learn that a table has kept its offsets.
-const maxWritesSince = 1_000_000
+// OffsetOf reads up to maxWritesToRename in search of a rename that has surely renumbered a write. Otherwise it reads only
+// nearbyWrites, for one that was under way when the write landed, or that an earlier release has made.
+const maxWritesToRename, nearbyWrites = 1_000_000, 10_000
 
 // Read is the catalog's.
 func (all *Logs) Read(ctx context.Context, name string, after uint64) (table.Snapshot, error) {
@@ -21,7 +22,7 @@ func (all *Logs) Read(ctx context.Context, name string, after uint64) (table.Sna
 // OffsetOf returns the first offset of the write that has a name in a version, under the name that its table had then.
 // The snapshot's tail must reach back to that version. It returns Unknown if there is no such write, or the history can no longer tell.
 func (all *Logs) OffsetOf(ctx context.Context, snap *table.Snapshot, version uint64, name table.Name) (int64, error) {
-	jumps, position, left := snap.Root.Jumps, int64(Unknown), maxWritesSince
+	jumps, position, read := snap.Root.Jumps, int64(Unknown), 0
 	for r, err := range all.config.Archive.History(ctx, *snap, version-1) {
 		if limit.Yield(ctx); errors.Is(err, table.ErrExpired) {
 			return Unknown, nil
@@ -31,14 +32,12 @@ func (all *Logs) OffsetOf(ctx context.Context, snap *table.Snapshot, version uin
 			position = positionIn(&r, name)
 		}
 		renamed := r.Kind == table.RenameTable || r.Kind == table.UndropTable
-		switch left -= len(r.Writes); {
-		case position == Unknown:
+		switch read += len(r.Writes); {
+		case position == Unknown || read > maxWritesToRename:
 			return Unknown, nil
 		case renamed && r.Change.Renumbering != nil:
 			return r.Change.Renumbering.Former.Offset(position), nil
-		case left < 0 && jumps.Offset(position) < jumps.Arrived():
-			return Unknown, nil
-		case left < 0 || jumps.HeldAt(position):
+		case jumps.Offset(0) == 0, read > nearbyWrites && jumps.Offset(position) >= jumps.Arrived():
 			return jumps.Offset(position), nil
 		}
 	}

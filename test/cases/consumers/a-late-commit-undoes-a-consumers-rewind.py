@@ -1,4 +1,3 @@
-# fails: the last acknowledged commit of three groups was 5, and they are at
 """docs/kafka.md: "A committed offset is as safe as a row". docs/guarantees.md: a cut "may cost time, but never a right answer".
 A member sends the commit 20 on a link that loses its packets for a second, gives up and hangs up. Through another node it commits 20, rewinds, and commits 5,
 which is acknowledged. TCP then delivers the old commit, so the group is at 20, and the records 5 to 19 are skipped after a rebalance.

@@ -1,4 +1,3 @@
-# fails: a consumer got the record at the offset
 # needs: kafka
 """docs/guarantees.md: "A consumer gets each record at the offset that its producer was told". docs/reference/kafka.md: the producer "is told that offset, also for a repeat, or -1".
 

@@ -1,4 +1,3 @@
-# fails: the consumer had read every record of its partition that expired, and still passed over the live record 3
 # takes: 34
 # needs: kafka
 """docs/reference/kafka.md: a partition "starts after the last of [the expired rows] that it had". docs/kafka.md gives OFFSET_OUT_OF_RANGE to a consumer "behind retention".

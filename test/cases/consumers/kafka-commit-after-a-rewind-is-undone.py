@@ -1,4 +1,3 @@
-# fails: all were answered, and the group's offset is
 # needs: kafka
 """After a consumer has gone back, its earlier commits land on top of its later ones. Nothing fails, and it has one connection.
 

@@ -1,4 +1,3 @@
-# fails: tables with one row each got
 # needs: kafka
 # takes: 70
 """A consumer that subscribes to 400 tables gets almost no records if it sees one broker, as it does behind the balancer.

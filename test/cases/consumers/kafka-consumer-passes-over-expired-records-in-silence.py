@@ -1,4 +1,3 @@
-# fails: a consumer passed over the 99 oldest records of its partition, which had expired, with no error and no metric
 # needs: kafka
 """One old row that does not expire keeps all consumers of its table from being told that they have fallen behind retention.
 

@@ -1,4 +1,3 @@
-# fails: after its topic moved, the consumer got
 # needs: kafka
 """A consumer that is up to date skips all the rows of the table that takes over its topic, if any row of that table has ever expired.
 

@@ -1,4 +1,3 @@
-# fails: of 20 tables, a read to the partitions' ends lacked the record that had been acknowledged before it began
 # takes: 75
 # needs: kafka
 """A consumer that begins after a record was acknowledged is told that the partition ends before that record.

@@ -1,4 +1,3 @@
-# fails: these had arrived 20 s after all the others
 # needs: kafka
 # takes: 60
 """kafka-go and kafkajs never get a record that follows a long stretch of other partitions' records.

@@ -1,4 +1,3 @@
-# fails: the group had missed nothing, and got
 # needs: kafka
 """A consumer of a keyed table, which has read all that has expired, gets OFFSET_OUT_OF_RANGE and by default skips its new records.
 

@@ -1,4 +1,3 @@
-# fails: the offset and time of the newest record are
 # needs: kafka
 """An admin client that asks for the record with the highest timestamp is told the partition's first record.
 

@@ -1,4 +1,3 @@
-# fails: the records at the offsets 10 to 13 were told
 # needs: kafka
 """docs/guarantees.md: "A consumer gets each record at the offset that its producer was told". docs/reference/kafka.md allows -1 only "if the first attempt has left the history".
 A batch of four lands at the offsets 10 to 13, and its node dies before it answers. The table is rotated: it is moved aside, a new one is created, and the old one

@@ -1,4 +1,3 @@
-# fails: with 50 records unread, a group got
 # needs: kafka
 """A table is renamed, and its topic is led to the new name. It is the same table, but all its records get other offsets.
 

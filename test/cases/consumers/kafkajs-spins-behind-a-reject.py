@@ -1,4 +1,3 @@
-# fails: with nothing to read, kafkajs fetched
 # needs: kafka
 """After a reject at the end of a partition, an idle kafkajs consumer fetches thousands of times a second, until that partition gets a record.
 

@@ -1,4 +1,3 @@
-# fails: 20 rejects gave the consumer
 # needs: kafka
 """From a partition's eleventh reject on, a librdkafka consumer gets the error MSG_SIZE_TOO_LARGE for each. Programs that raise a message's error stop there.
 

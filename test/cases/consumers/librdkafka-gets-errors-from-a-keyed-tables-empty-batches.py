@@ -1,4 +1,3 @@
-# fails: writes to a keyed table gave a consumer
 # needs: kafka
 """docs/kafka.md: "A consumer can read any table, whether its rows came from Kafka, over HTTP or from an engine".
 

@@ -1,4 +1,3 @@
-# fails: beside its 1,000 records, the consumer got
 # needs: kafka
 # takes: 60
 """A librdkafka consumer that starts at the beginning gets MSG_SIZE_TOO_LARGE hundreds of times, if another consumer has been reading at the head.

@@ -1,4 +1,3 @@
-# fails: and now the offset
 # needs: kafka
 # takes: 40
 """docs/reference/kafka.md: "offsets jump past all that were given out, so that a consumer never finds other records at its old position".
