@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/format/framed"
 )
 
 const (
@@ -121,7 +123,7 @@ func (r *resender) sendAll(ctx context.Context, spool io.Reader) error {
 
 func (r *resender) add(ctx context.Context, reject client.Reject, form recordForm) error {
 	line, ok := form.line(reject)
-	if !ok {
+	if !ok || r.isEvent(line) {
 		r.Unsent, r.whole = r.Unsent+1, false
 		return nil
 	}
@@ -138,6 +140,16 @@ func (r *resender) add(ctx context.Context, reject client.Reject, form recordFor
 	p := &r.piece
 	p.body, p.records, p.hasObject = append(append(p.body, line...), '\n'), p.records+1, p.hasObject || isObject(line)
 	return nil
+}
+
+// isEvent reports whether a record is one of Debezium's. It would not fit as a row, and to land it now would undo its key's later changes.
+// Its reject must stay as it is, since later events may take large values from it.
+func (r *resender) isEvent(record []byte) bool {
+	var fields map[string]json.RawMessage
+	if len(r.table.Key) == 0 || !framed.IsEvent(record) || json.Unmarshal(record, &fields) != nil {
+		return false
+	}
+	return slices.ContainsFunc(r.table.Key, func(name string) bool { return fields[name] == nil }) // A row that only looks like one has its key.
 }
 
 func (r *resender) flush(ctx context.Context) error {

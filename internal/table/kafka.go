@@ -29,7 +29,7 @@ const (
 	// KafkaRawTimestamp is the number that was sent as the timestamp, if that is no time which KafkaTimestamp can hold.
 	KafkaRawTimestamp
 	// KafkaNanoseconds is the digits that the row's Avro or Protobuf times have lost in columns of microseconds, unless they are all 0.
-	// For each such time in turn it has two varints: its field's id, and a number from 0 to 999.
+	// For each such time in turn it has two varints: its field's id, and a number from 0 to 999. Other notes have the same form: see rows.Notes.
 	KafkaNanoseconds
 )
 

@@ -135,10 +135,11 @@ func TestEventsWithoutSchemasGoByTheColumnsTypes(t *testing.T) {
 	s := startEvents(t, `{"key": ["day"], "columns": [{"name": "day", "type": "date", "required": true}, {"name": "price", "type": "decimal(9,2)"},
 		{"name": "any", "type": "decimal(9,3)"}, {"name": "at", "type": "timestamp"}, {"name": "ms", "type": "timestamptz", "unit": "ms"}, {"name": "doc", "type": "json"}]}`)
 	s.must(s.produce("events", 0,
-		"", event(1, "r", `"after":{"day":19000,"price":"z8c=","any":{"scale":1,"value":"Dw=="},"at":1700000000000001,"ms":1700000000001,"doc":"{\"a\": 1}"}`),
+		"", event(1, "r", `"after":{"day":19000,"price":-123.45,"any":{"scale":1,"value":"Dw=="},"at":1700000000000001,"ms":1700000000001,"doc":"{\"a\": 1}"}`),
+		"", event(3, "c", `"after":{"day":2,"price":"z8c="}`), // That may have any scale.
 		"", event(2, "c", `"after":{"day":1,"at":1700000000000}`))) // That may be milliseconds.
 	s.expect("", `{"day":"2022-01-08","price":"-123.45","any":"1.500","at":"2023-11-14T22:13:20.000001","ms":"2023-11-14T22:13:20.001000Z","doc":{"a":1}}`)
-	if rejects := s.call(http.MethodGet, "/rejects", ""); !strings.Contains(rejects, "give the column a unit") {
+	if rejects := s.call(http.MethodGet, "/rejects", ""); !strings.Contains(rejects, "give the column a unit") || !strings.Contains(rejects, "schemas.enable=true") {
 		t.Errorf("the rejects are %s", rejects)
 	}
 }

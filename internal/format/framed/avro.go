@@ -26,6 +26,7 @@ func (a *avroType) decodeRecord(t *tape, body []byte) error {
 		if err != nil {
 			return err
 		}
+		r.noteBranch(a, i)
 		a = a.inner[i]
 	}
 	err := r.value(a, nil)
@@ -68,13 +69,13 @@ func (r *avroReader) value(a *avroType, name []byte) error {
 		i, err := r.index(len(a.inner))
 		if err != nil {
 			return err
-		} else if a.tagged && a.inner[i].kind != null {
-			return r.nest(object, name, func() error { return r.value(a.inner[i], a.names[i]) })
 		}
-		return r.value(a.inner[i], name)
+		return r.branch(a, i, name)
 	case "record":
 		return r.nest(object, name, func() error {
+			r.values[len(r.values)-1].is = a.is
 			for i, field := range a.inner {
+				r.enterField(i)
 				if err := r.value(field, a.names[i]); err != nil {
 					return in(a.names[i], err)
 				}
@@ -91,6 +92,23 @@ func (r *avroReader) value(a *avroType, name []byte) error {
 		return r.add(value{kind: text, name: name, text: a.names[i]})
 	}
 	return r.scalar(a, name)
+}
+
+func (r *avroReader) noteBranch(union *avroType, i int64) {
+	if union.number != 0 && union.inner[i].kind != null {
+		r.branches = append(r.branches, branch{unionPlace: unionPlace{r.field, union.number}, index: int32(i)})
+	}
+}
+
+func (r *avroReader) branch(union *avroType, i int64, name []byte) error {
+	if r.noteBranch(union, i); !union.tagged || union.inner[i].kind == null {
+		return r.value(union.inner[i], name)
+	}
+	return r.nest(object, name, func() error {
+		tag, followsNull := &r.values[len(r.values)-1], i == 1 && union.inner[0].kind == null
+		tag.isTag, tag.isFirst, tag.n = true, i == 0 || followsNull, int64(len(r.branches)-1)
+		return r.value(union.inner[i], union.names[i])
+	})
 }
 
 func (r *avroReader) blocks(a *avroType) error {
@@ -116,7 +134,7 @@ func (r *avroReader) blocks(a *avroType) error {
 }
 
 func (r *avroReader) scalar(a *avroType, name []byte) error {
-	v := value{kind: a.kind, name: name, unit: a.unit}
+	v := value{kind: a.kind, name: name, unit: a.unit, is: a.is}
 	switch a.form {
 	case "boolean":
 		v.n = int64(r.littleEndian(1))

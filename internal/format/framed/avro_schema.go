@@ -2,9 +2,9 @@ package framed
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -27,6 +27,9 @@ type avroType struct {
 	names [][]byte
 	// tagged is set for a union of which two branches look alike in JSON. Its value is then {"BRANCH": value}, as in Avro's own JSON.
 	tagged bool
+	// number counts, from 1, the unions that have several types besides null. See branches.go.
+	number int32
+	is     connectType
 }
 
 var avroKinds = map[string]kind{
@@ -64,7 +67,7 @@ func compileAvro(text string, references []Reference) (*Schema, error) {
 	var root *avroType
 	named := avroNames{}
 	for _, r := range append(slices.Clip(references), Reference{Text: text}) {
-		parsed, err := cache.Parse(withoutDefaults(r.Text), avro.WithLaxNames(nil))
+		parsed, err := cache.Parse(bareAvro(r.Text), avro.WithLaxNames(nil))
 		if err == nil {
 			root, err = named.resolve(parsed.Root(), "")
 		}
@@ -72,6 +75,7 @@ func compileAvro(text string, references []Reference) (*Schema, error) {
 			return nil, err
 		}
 	}
+	root.numberUnions(map[*avroType]bool{}, new(int32))
 	records := []*avroType{root}
 	if root.form == "union" { // as for a topic with several kinds of event
 		records = root.inner
@@ -90,32 +94,6 @@ func compileAvro(text string, references []Reference) (*Schema, error) {
 	return r.schema(), nil
 }
 
-// withoutDefaults removes what only matters to a reader with another schema. Registries hold many schemas with defaults
-// that do not fit their types, which the library would refuse.
-func withoutDefaults(text string) string {
-	var remove func(any)
-	remove = func(part any) {
-		switch part := part.(type) {
-		case []any:
-			for _, inner := range part {
-				remove(inner)
-			}
-		case map[string]any:
-			delete(part, "default")
-			for _, inner := range part {
-				remove(inner)
-			}
-		}
-	}
-	var schema any
-	if json.Unmarshal([]byte(text), &schema) != nil {
-		return text
-	}
-	remove(schema)
-	cleaned, _ := json.Marshal(schema) // It has come from JSON.
-	return string(cleaned)
-}
-
 // avroNames has the named types by their full names.
 type avroNames map[string]*avroType
 
@@ -126,9 +104,20 @@ func fullName(namespace, name string) string {
 	return namespace + "." + name
 }
 
+// isReference reports whether n refers to a type that has been given the name of a form, such as a record called "error".
+func isReference(n *avro.SchemaNode) bool {
+	switch n.Type {
+	case "record", "error", "enum", "fixed":
+		return n.Name == ""
+	case "array", "map":
+		return n.Items == nil && n.Values == nil
+	}
+	return false
+}
+
 func (named avroNames) resolve(n *avro.SchemaNode, namespace string) (*avroType, error) {
 	k, isForm := avroKinds[n.Type]
-	if !isForm {
+	if !isForm || isReference(n) {
 		if known := cmp.Or(named[fullName(namespace, n.Type)], named[n.Type]); known != nil {
 			return known, nil
 		}
@@ -172,14 +161,30 @@ func (named avroNames) resolve(n *avro.SchemaNode, namespace string) (*avroType,
 	return a, nil
 }
 
+// applyLogicalType also takes a decimal that Avro calls invalid, since Kafka Connect writes those for scales below 0 or above the precision.
 func (a *avroType) applyLogicalType(n *avro.SchemaNode) {
-	switch t, isTime := avroTimes[[2]string{a.form, n.LogicalType}]; {
+	others, _ := n.Props[annotations].(map[string]any)
+	logical, _ := others["logicalType"].(string)
+	name, _ := others["connect.name"].(string)
+	parameters, _ := others["connect.parameters"].(map[string]any)
+	a.is = connectTypeOf(a.form, name)
+	switch t, isTime := avroTimes[[2]string{a.form, logical}]; {
 	case isTime:
 		a.kind, a.unit = t.kind, t.unit
-	case n.LogicalType == "decimal" && a.kind == blob:
-		a.kind, a.precision, a.scale = decimal, n.Precision, n.Scale
-	case n.LogicalType == "uuid" && a.form == "string", n.LogicalType == "uuid" && a.form == "fixed" && a.size == 16:
+	case logical == "decimal" && a.kind == blob:
+		a.makeDecimal(others["precision"], others["scale"])
+	case a.is == fixedDecimal && a.kind == blob && parameters["scale"] != nil:
+		a.makeDecimal(parameters["connect.decimal.precision"], parameters["scale"])
+	case logical == "uuid" && a.form == "string", logical == "uuid" && a.form == "fixed" && a.size == 16:
 		a.kind, a.uuid = text, true
+	}
+}
+
+// makeDecimal leaves a as bytes if its scale is no small whole number.
+func (a *avroType) makeDecimal(precision, scale any) {
+	if n, err := strconv.ParseInt(fmt.Sprint(scale), 10, 16); err == nil || scale == nil {
+		a.kind, a.scale = decimal, int(n)
+		a.precision, _ = strconv.Atoi(fmt.Sprint(precision)) // Without one, its column is a string.
 	}
 }
 
@@ -194,6 +199,24 @@ func (a *avroType) nameBranches() {
 		}
 	}
 	a.tagged = objects > 1 || quoted > 1
+}
+
+func (a *avroType) numberUnions(seen map[*avroType]bool, last *int32) {
+	if seen[a] {
+		return
+	}
+	if seen[a] = true; a.form == "union" && len(a.besideNull()) > 1 {
+		*last++
+		a.number = *last
+	}
+	for _, inner := range a.inner {
+		inner.numberUnions(seen, last)
+	}
+}
+
+// besideNull returns a union's other branches.
+func (a *avroType) besideNull() []*avroType {
+	return slices.DeleteFunc(slices.Clone(a.inner), func(b *avroType) bool { return b.kind == null })
 }
 
 func (a *avroType) fields(y *typer) (fields table.Schema) {
@@ -217,7 +240,7 @@ func (a *avroType) columnType(y *typer) table.Type {
 	case a.form == "map":
 		return y.nested(a, 2, func() table.Type { return table.MapOf(primitive(table.String), a.inner[0].columnType(y)) })
 	case a.form == "union":
-		if others := slices.DeleteFunc(slices.Clone(a.inner), func(b *avroType) bool { return b.kind == null }); len(others) == 1 {
+		if others := a.besideNull(); len(others) == 1 {
 			return others[0].columnType(y)
 		}
 		return jsonType

@@ -21,6 +21,11 @@ import (
 //
 // All are varints. A number that is odd is followed by the length and the text of the column's own name at the time,
 // under which the unknown fields of its structs were rescued.
+//
+// A column's unit may change too. So for each that has one there follows a 0, which is no column's id, and twice the sum of the unit and of units times the id.
+
+// units is more than any table.Unit.
+const units = 16
 
 // fieldNames is those at the top of one type of record. They are sorted, so that nothing stored depends on how a registry spells its schema.
 type fieldNames struct {
@@ -80,6 +85,9 @@ func (r *recordType) appendBinding(dst []byte, columns table.Schema, intake tabl
 		} else if number != 0 {
 			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.ID)), 2*number)
 		}
+		if c.Unit != 0 {
+			dst = binary.AppendUvarint(append(dst, 0), 2*(uint64(c.ID)*units+uint64(c.Unit)))
+		}
 	}
 	return dst
 }
@@ -136,8 +144,9 @@ type binding struct {
 	frameBytes int // that come before it
 	columns    []boundColumn
 	rescue     int // the position of the column that has the row's rescued fields, or -1
-	// nested has the name in the record of each column that may have had fields rescued, by the name under which they were.
-	nested map[string]string
+	// nested has the type, and the name in the record, of each column that may have had fields rescued, by the name under which they were.
+	nested map[string]table.Column
+	units  map[table.FieldID]table.Unit // as they were
 }
 
 type boundColumn struct {
@@ -161,12 +170,17 @@ func (r *recordType) parseBinding(stored []byte, columns table.Schema) (*binding
 	case then != now: // Another registry has given the id to another schema.
 		return nil, errMisfit
 	}
-	b := &binding{record: r, rescue: columns.Field(table.FieldID(next())), nested: map[string]string{}}
+	b := &binding{record: r, rescue: columns.Field(table.FieldID(next())), nested: map[string]table.Column{}, units: map[table.FieldID]table.Unit{}}
 	for _, c := range columns {
 		b.columns = append(b.columns, boundColumn{name: c.Name, isUsurper: names.number(c.Name) != 0})
 	}
 	for in.Len() > 0 && !broken {
-		c, tag, formerName := columns.Field(table.FieldID(next())), next(), ""
+		id, tag, formerName := table.FieldID(next()), next(), ""
+		if id == 0 {
+			b.units[table.FieldID(tag/2/units)] = table.Unit(tag / 2 % units)
+			continue
+		}
+		c := columns.Field(id)
 		if tag%2 == 1 {
 			formerName = string(in.Next(int(min(next(), uint64(len(stored))))))
 		}
@@ -176,7 +190,7 @@ func (r *recordType) parseBinding(stored []byte, columns table.Schema) (*binding
 			b.columns[c] = boundColumn{name: names.sorted[number-1], isBound: true}
 		}
 		if name := b.columns[c].name; columns[c].Type.IsNested() {
-			b.nested[cmp.Or(formerName, name)] = name
+			b.nested[cmp.Or(formerName, name)] = table.Column{Name: name, Type: columns[c].Type}
 		}
 	}
 	if broken {

@@ -1,7 +1,6 @@
 package framed
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
@@ -13,8 +12,8 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// Events is a batch of Debezium's change events on its way into a keyed table. Each is first spelt as the JSON row
-// that a depot would send. The values that Debezium has left out are then filled in (unavailable.go), and the rows are made.
+// Events is a batch of Debezium's change events on its way into a keyed table. Each value is first checked against its column,
+// and spelt as a depot would send it (debezium_types.go). The values that Debezium has left out are then filled in (unavailable.go), and the rows are made.
 type Events struct {
 	schemas Schemas
 	key     table.Schema
@@ -31,14 +30,19 @@ type Events struct {
 
 // event is one record. It has neither op nor bad if it is to be ignored.
 type event struct {
-	op     string
-	row    members // by the columns' present names
-	source []byte
-	bad    error
+	op  string
+	row members // by the columns' present names
+	// lacks has the fields that had a placeholder, and are not in row. Each has the schema by which its value would have been rescued.
+	lacks             map[string]*connectSchema
+	source, recordKey []byte
+	bad               error
 }
 
 // members is a JSON object.
 type members map[string]json.RawMessage
+
+// has reports whether a member is there, and not null.
+func (m members) has(name string) bool { return m[name] != nil && string(m[name]) != "null" }
 
 func (m members) text() []byte {
 	text := []byte{'{'}
@@ -49,17 +53,6 @@ func (m members) text() []byte {
 		text = append(append(rows.AppendString(text, []byte(name)), ':'), m[name]...)
 	}
 	return append(text, '}')
-}
-
-// envelope is an event. Kafka Connect's JSON may wrap one into another, together with its schema.
-type envelope struct {
-	Schema  json.RawMessage `json:"schema"`
-	Payload json.RawMessage `json:"payload"`
-
-	Op     string  `json:"op"`
-	Before members `json:"before"`
-	After  members `json:"after"`
-	Source members `json:"source"`
 }
 
 const opCreate, opDelete, opTruncate = "c", "d", "t"
@@ -80,7 +73,7 @@ func (all Schemas) Events(root *table.Root, records iter.Seq2[[]byte, []byte]) *
 	}
 	t := tape{batchLeft: maxBatchCost}
 	for key, value := range records {
-		var next event
+		next := event{recordKey: key}
 		if value != nil { // A tombstone only repeats the delete before it.
 			next.bad = e.read(&next, &t, key, value)
 		}
@@ -89,110 +82,81 @@ func (all Schemas) Events(root *table.Root, records iter.Seq2[[]byte, []byte]) *
 	return e
 }
 
-// asJSON returns a record of any format. The result is valid until t is used again.
-func (all Schemas) asJSON(t *tape, record []byte) ([]byte, error) {
-	id, framed := ID(record)
-	if !framed {
-		return record, nil
-	}
-	r, body, err := all.open(id, record[frameSize:])
-	if err != nil || r.decode == nil {
-		return body, err
-	}
-	t.reset()
-	if err := r.decode(t, body); err != nil {
-		return nil, table.Invalidf("%v", err)
-	}
-	return t.json(0), nil
-}
-
 func (e *Events) read(into *event, t *tape, key, value []byte) error {
-	text, err := e.schemas.asJSON(t, value)
+	record, err := e.schemas.whole(t, value)
 	if err != nil {
 		return err
 	}
-	var outer, inner envelope
-	var schema *connectSchema
-	if err = json.Unmarshal(text, &outer); outer.Payload == nil {
-		inner = outer
-	} else if string(outer.Payload) == "null" {
-		return nil
-	} else if err == nil {
-		schema, err = e.schemaOf(outer.Schema)
-		err = cmp.Or(err, json.Unmarshal(outer.Payload, &inner))
+	sent, err := e.envelopeOf(record)
+	if sent == nil {
+		return err
 	}
-	if err != nil {
-		return table.Invalidf("the record is none of Debezium's change events: %.200v", err)
-	}
-	switch into.op, into.source = inner.Op, sourceOf(inner.Source); inner.Op {
+	switch into.op, into.source = sent.op, sourceOf(sent.source); sent.op {
 	case opCreate, "r", "u":
-		into.row, err = e.spell(inner.After, schema.field("after"))
+		return e.spell(into, sent.after)
 	case opDelete:
-		into.row, err = e.keyOfDelete(inner.Before, schema.field("before"), func() ([]byte, error) { return e.schemas.asJSON(t, key) })
+		if sent.before == nil {
+			if sent.before, err = e.schemas.rowOfKey(t, key); err != nil {
+				return err
+			}
+		}
+		maps.DeleteFunc(sent.before, func(name string, _ sentValue) bool { return e.byName[name] == nil || e.byName[name].KeyPart == 0 })
+		return e.spell(into, sent.before)
 	case opTruncate:
-	default:
-		err = table.Invalidf(`the topic takes Debezium's change events, whose "op" is c, r, u, d or t, and not %.20q`, inner.Op)
+		return nil
 	}
-	return err
+	return table.Invalidf(`the topic takes Debezium's change events, whose "op" is c, r, u, d or t, and not %.20q`, sent.op)
 }
 
-func (e *Events) schemaOf(text json.RawMessage) (schema *connectSchema, err error) {
-	if text == nil {
-		return nil, nil
-	} else if bytes.Equal(text, e.schemaText) {
-		return e.schema, nil
-	}
-	if err = json.Unmarshal(text, &schema); err == nil {
-		e.schemaText, e.schema = text, schema
-	}
-	return schema, err
-}
-
-// keyOfDelete takes it from the row before, or from the record's key if the source has sent no such row.
-func (e *Events) keyOfDelete(before members, schema *connectSchema, recordKey func() ([]byte, error)) (members, error) {
-	if before == nil {
-		text, err := recordKey()
-		if err != nil {
-			return nil, err
+// spell gives an event its row. That has the other values even if one is bad, since later events may leave them out.
+func (e *Events) spell(into *event, sent sentRow) (bad error) {
+	into.row = make(members, len(sent))
+	var twice []string
+	for _, name := range slices.Sorted(maps.Keys(sent)) {
+		value, c := sent[name], e.byName[name]
+		if c != nil {
+			name = c.Name
 		}
-		var wrapped struct {
-			Schema  *connectSchema `json:"schema"`
-			Payload members        `json:"payload"`
-		}
-		if json.Unmarshal(text, &wrapped) == nil && wrapped.Payload != nil {
-			before, schema = wrapped.Payload, wrapped.Schema
-		} else if json.Unmarshal(text, &before) != nil {
-			return nil, table.Invalidf(`a delete needs "before", or a key that is an object`)
-		}
-	}
-	maps.DeleteFunc(before, func(name string, _ json.RawMessage) bool { return e.byName[name] == nil || e.byName[name].KeyPart == 0 })
-	return e.spell(before, schema)
-}
-
-// spell returns the other values even if one is bad, since later events may leave them out.
-func (e *Events) spell(sent members, schema *connectSchema) (row members, bad error) {
-	row = make(members, len(sent))
-	for name, value := range sent {
-		c := e.byName[name]
-		if c == nil {
-			row[name] = value
+		if _, lacks := into.lacks[name]; lacks || into.row.has(name) { // under another of its column's names
+			if string(value.asJSON().json) != "null" {
+				twice = append(twice, name)
+			}
 			continue
 		}
-		spelt, err := schema.field(name).spell(value, c.Type, c.Unit)
-		if err != nil {
-			bad = table.Invalidf("column %q (%s) can't take %.48s: %v", c.Name, c.Type, value, err)
-			continue
+		var err error
+		switch isStored := c != nil || e.rescues(name); {
+		case !isStored:
+			into.row[name] = json.RawMessage("null") // Its name alone decides whether it is discarded or refused.
+		case value.isPlaceholder():
+			if into.lacks == nil {
+				into.lacks = map[string]*connectSchema{}
+			}
+			into.lacks[name] = value.asJSON().schema
+		case c == nil:
+			into.row[name] = value.asJSON().json
+		default:
+			into.row[name], err = value.spell(c)
 		}
-		row[c.Name] = spelt
+		if err != nil {
+			bad = cmp.Or(bad, err)
+			delete(into.row, name)
+		}
 	}
-	return row, bad
+	for _, name := range twice {
+		bad = cmp.Or(bad, table.Invalidf("column %q is given twice", name))
+		delete(into.row, name)
+		delete(into.lacks, name)
+	}
+	return bad
 }
+
+const sourceTime, sourcePlace = "ts_ms", "lsn"
 
 // sourceOf returns an event's table.ChangeSource: the time of its commit, and then its place in Postgres's log.
 // The time comes first because a new server's log starts again from 0.
 func sourceOf(source members) []byte {
 	var millis, place uint64
-	if json.Unmarshal(source["ts_ms"], &millis) != nil || json.Unmarshal(source["lsn"], &place) != nil || place == 0 {
+	if json.Unmarshal(source[sourceTime], &millis) != nil || json.Unmarshal(source[sourcePlace], &place) != nil || place == 0 {
 		return nil
 	}
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, millis), place)

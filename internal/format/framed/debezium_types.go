@@ -1,158 +1,182 @@
 package framed
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/json"
 	"errors"
-	"slices"
-	"strconv"
+	"fmt"
+	"math"
 	"time"
+	"unicode/utf8"
 
+	"github.com/google/uuid"
+
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// connectSchema is how Kafka Connect's JSON describes a value. It is nil if the record has none, and the column's type then decides.
-type connectSchema struct {
-	Name       string            `json:"name"`
-	Field      string            `json:"field"`
-	Fields     []*connectSchema  `json:"fields"`
-	Items      *connectSchema    `json:"items"`
-	Values     *connectSchema    `json:"values"`
-	Parameters map[string]string `json:"parameters"`
+// An event's value is spelt as the JSON that gives its column just that value, so that it can stand beside those from earlier rows.
+// What a column takes is decided by the ways of store.go, as for any record. This file adds Debezium's own types to those.
 
-	byField map[string]*connectSchema
-}
+var (
+	errWhichUnit  = errors.New("the record has no schema that says what it counts, so give the column a unit")
+	errWhichBytes = errors.New("the text can stand for bytes in several ways: leave binary.handling.mode at its default, or use a string column")
+	errNoDecimal  = errors.New("it is none of Debezium's decimals")
+)
 
-func (s *connectSchema) field(name string) *connectSchema {
-	if s == nil {
-		return nil
+// spell appends the value at a position, for a type in a column with some unit.
+func (t *tape) spell(dst []byte, at int32, to table.Type, unit table.Unit) (_ []byte, err error) {
+	at = t.unwrapped(at, to)
+	v, brackets := &t.values[at], "{}"
+	switch {
+	case v.isScalar():
+		return v.spell(dst, to, unit)
+	case to.Primitive == table.JSON:
+		return t.appendJSON(dst, at), nil
+	case v.kind == object && !to.IsNested():
+		return (&connectSchema{is: v.is}).spell(dst, t.appendJSON(nil, at), to, unit) // It may be a decimal with its scale.
+	case (v.kind == list) != (to.Primitive == table.List):
+		return nil, v.errChanged()
+	case v.kind == list:
+		brackets = "[]"
 	}
-	if s.byField == nil {
-		s.byField = map[string]*connectSchema{}
-		for _, f := range slices.DeleteFunc(s.Fields, func(f *connectSchema) bool { return f == nil }) {
-			s.byField[f.Field] = f
+	dst = append(dst, brackets[0])
+	for i := at + 1; i < v.end && err == nil; i = t.values[i].end {
+		if i > at+1 {
+			dst = append(dst, ',')
 		}
+		if v.kind == object {
+			dst = append(rows.AppendString(dst, t.values[i].name), ':')
+		}
+		dst, err = t.spell(dst, i, memberType(to, t.values[i].name), unit)
 	}
-	return s.byField[name]
+	return append(dst, brackets[1]), err
 }
 
-var timeUnits = map[string]func(int64) time.Time{
-	"io.debezium.time.Timestamp":              time.UnixMilli,
-	"org.apache.kafka.connect.data.Timestamp": time.UnixMilli,
-	"io.debezium.time.MicroTimestamp":         time.UnixMicro,
-	"io.debezium.time.NanoTimestamp":          func(n int64) time.Time { return time.Unix(0, n) },
+// memberType returns that of an element, a map's value or a struct's field. A field that the struct lacks is rescued, as JSON.
+func memberType(of table.Type, name []byte) table.Type {
+	fields := of.Fields()
+	if of.Primitive != table.Struct {
+		return fields[len(fields)-1].Type
+	} else if i, found := of.FieldNamed(name); found {
+		return fields[i].Type
+	}
+	return jsonType
 }
 
-// spell returns a value of Debezium's default types as a row's JSON has it. It leaves alone what it does not recognize.
-func (s *connectSchema) spell(value json.RawMessage, to table.Type, unit table.Unit) (json.RawMessage, error) {
-	s = cmp.Or(s, &connectSchema{})
-	switch to.Primitive {
-	case table.Decimal, table.Double, table.Float:
-		return s.spellDecimal(value, to)
-	case table.Date, table.Timestamp, table.Timestamptz:
-		if n, err := strconv.ParseInt(string(value), 10, 64); err == nil {
-			return s.spellTime(n, to, unit)
+func (v *value) errChanged() error {
+	return fmt.Errorf("it can't hold this %s unchanged", kindNames[v.kind])
+}
+
+// spell is for a value that is no list or object.
+func (v *value) spell(dst []byte, to table.Type, unit table.Unit) ([]byte, error) {
+	p, count := to.Primitive, connectCounts[v.is]
+	switch isCount := v.kind == integer && count.unit != 0; {
+	case v.kind == text && p == table.JSON && v.holdsJSON():
+		return append(dst, v.text...), nil
+	case v.kind == null, v.kind == rawJSON, p == table.JSON, v.kind == text && isWhole(p):
+		return v.appendJSON(dst), nil
+	case isCount && p == table.String:
+		return v.spellCount(dst)
+	case isCount && to.IsTime():
+		at, err := v.counted()
+		if err != nil {
+			return nil, err
+		} else if at.kind == localTime { // Debezium counts it as if it were in UTC.
+			at.kind = instant
 		}
-	case table.JSON:
-		if text := ""; value[0] == '"' && json.Unmarshal(value, &text) == nil && json.Valid([]byte(text)) {
-			return json.RawMessage(text), nil
+		return at.spellExactly(dst, p)
+	case v.kind == integer && to.IsTime() && unit == 0:
+		return v.spellWithoutUnit(dst, to)
+	case v.kind == text && p == table.Binary && mayBeEncoded(v.text):
+		return nil, errWhichBytes
+	case v.kind == decimal && isFloat(p) && rows.FloatHolds(to, v.text):
+		return v.appendText(dst), nil
+	}
+	return v.spellExactly(dst, p)
+}
+
+func isWhole(p table.Primitive) bool { return p == table.Int || p == table.Long }
+
+func isFloat(p table.Primitive) bool { return p == table.Float || p == table.Double }
+
+// holdsJSON reports whether a string is the text of a JSON value. A plain string such as "12" or "null" is not.
+func (v *value) holdsJSON() bool {
+	return json.Valid(v.text) && (v.is != plainText || bytes.IndexAny(bytes.TrimSpace(v.text), "{[") == 0)
+}
+
+// spellExactly is store.go's switch, with JSON in place of a slot.
+func (v value) spellExactly(dst []byte, to table.Primitive) ([]byte, error) {
+	switch v.way(to) {
+	case noWay:
+		return nil, v.errChanged()
+	case asNumber:
+		v.kind = min(v.kind, integer) // A symbol gives its number.
+	case asCount:
+		v.kind, v.n = integer, v.count()
+	case asFloat:
+		if v.kind = double; math.IsNaN(v.float()) || math.IsInf(v.float(), 0) {
+			return nil, errors.New("it is no finite number")
 		}
-	case table.List:
-		if value[0] == '[' {
-			return s.spellList(value, to, unit)
+	case asBytes:
+		if id, err := uuid.FromBytes(v.text); to == table.UUID && err == nil {
+			v.text = []byte(id.String())
+		} else if isText := to == table.String && utf8.Valid(v.text); !isText && to != table.Binary {
+			return nil, v.errChanged()
 		}
-	case table.Struct, table.Map:
-		if value[0] == '{' {
-			return s.spellObject(value, to, unit)
+		if v.kind = text; to == table.Binary {
+			v.kind = blob
 		}
 	default:
-		if s.Name == connectDecimal || s.Name == variableDecimal {
-			number, err := s.spellDecimal(value, to)
-			if to.Primitive == table.String && string(number) != "null" {
-				number = strconv.AppendQuote(nil, string(number))
-			}
-			return number, err
+		if v.kind == decimal && to == table.String {
+			v.kind = text
 		}
 	}
-	return value, nil
+	return v.appendJSON(dst), nil
 }
 
-const connectDecimal, variableDecimal = "org.apache.kafka.connect.data.Decimal", "io.debezium.data.VariableScaleDecimal"
-
-// spellDecimal takes the unscaled number in base64, by itself or in an object with its scale.
-func (s *connectSchema) spellDecimal(value json.RawMessage, to table.Type) (json.RawMessage, error) {
-	decimal := struct {
-		Scale int    `json:"scale"`
-		Value []byte `json:"value"`
-	}{Scale: to.Scale}
-	var err error
-	switch {
-	case value[0] == '{':
-		err = json.Unmarshal(value, &decimal)
-	case value[0] == '"' && s.Name == connectDecimal:
-		decimal.Scale, err = strconv.Atoi(s.Parameters["scale"])
-		err = cmp.Or(err, json.Unmarshal(value, &decimal.Value))
-	case value[0] != '"' || s.Field != "" || to.Primitive != table.Decimal || json.Unmarshal(value, &decimal.Value) != nil:
-		return value, nil
+// counted returns the date or the timestamp that an integer of Connect's stands for.
+func (v *value) counted() (value, error) {
+	count := connectCounts[v.is]
+	at := value{kind: count.kind, unit: count.unit}
+	if isDate := count.kind == date && v.n == int64(int32(v.n)); !isDate && count.kind != localTime {
+		return at, errors.New("it is no date or timestamp")
 	}
-	if err != nil || len(decimal.Value) == 0 {
-		return nil, errors.New("it is none of Debezium's decimals")
-	}
-	t := tape{batchLeft: maxRecordCost, recordLeft: maxRecordCost}
-	err = t.addDecimal(nil, decimal.Value, decimal.Scale)
-	return t.bytes, err
+	at.setCount(v.n)
+	return at, nil
 }
 
-// Without a schema, a number is taken for microseconds only if it would be after the year 5000 as milliseconds, and before 1974 as nanoseconds.
-const leastMicros, mostMicros = 1e14, 1e17
+// spellCount spells such an integer for a string column.
+func (v *value) spellCount(dst []byte) ([]byte, error) {
+	count := connectCounts[v.is]
+	if count.kind == date || count.kind == localTime {
+		at, err := v.counted()
+		return at.appendJSON(dst), err
+	}
+	length, sign := value{unit: count.unit}, ""
+	if length.setCount(v.n); v.n < 0 {
+		length.n, length.nanos, sign = -length.n, -length.nanos, "-"
+	}
+	clock := time.Unix(length.n, int64(length.nanos)).UTC()
+	if count.kind == timeOfDay { // Postgres has 24:00:00, and MySQL -838:59:59.
+		return fmt.Appendf(dst, `"%s%02d%s"`, sign, length.n/(60*60), clock.Format(":04:05.999999999")), nil
+	}
+	return fmt.Appendf(dst, `"PT%s%d%sS"`, sign, length.n, clock.Format(".999999999")), nil
+}
 
-var errWhichUnit = errors.New("the record has no schema that says what it counts, so give the column a unit")
+// A number without a unit is taken for microseconds only if it is no valid time as milliseconds, and lies between 1900 and 2100.
+const (
+	lastMilli               = 253_402_300_800_000 // the end of the year 9999
+	leastMicros, mostMicros = -2_208_988_800_000_000, 4_102_444_800_000_000
+)
 
-func (s *connectSchema) spellTime(n int64, to table.Type, unit table.Unit) (json.RawMessage, error) {
-	const maxDays = 4_000_000
-	layout, at := `"2006-01-02T15:04:05.999999Z"`, timeUnits[s.Name]
-	switch size := max(n, -n); {
-	case at == nil && unit != 0:
-		return strconv.AppendInt(nil, n, 10), nil
-	case to.Primitive == table.Date && (at != nil || size < 0 || size > maxDays):
-		return nil, errors.New("it is no number of days")
-	case to.Primitive == table.Date:
-		return time.Unix(n*24*60*60, 0).UTC().AppendFormat(nil, `"2006-01-02"`), nil
-	case at == nil && n != 0 && (size < leastMicros || size > mostMicros):
+func (v value) spellWithoutUnit(dst []byte, to table.Type) ([]byte, error) {
+	const slack = 24 * 60 * 60 * 1000 // for a last day that a zone has shifted
+	mayBeMillis := max(v.n, -v.n) <= lastMilli+slack && v.n != 0
+	if v.is = microTimestamp; to.Primitive == table.Date {
+		v.is = days
+	} else if mayBeMillis || v.n < leastMicros || v.n > mostMicros {
 		return nil, errWhichUnit
-	case at == nil:
-		at = time.UnixMicro
 	}
-	if to.Primitive == table.Timestamp {
-		layout = `"2006-01-02T15:04:05.999999"`
-	}
-	return at(n).UTC().AppendFormat(nil, layout), nil
-}
-
-func (s *connectSchema) spellList(value json.RawMessage, to table.Type, unit table.Unit) (json.RawMessage, error) {
-	var items []json.RawMessage
-	err := json.Unmarshal(value, &items)
-	text := []byte{'['}
-	for i := 0; i < len(items) && err == nil; i++ {
-		if items[i], err = s.Items.spell(items[i], to.Fields()[0].Type, unit); i > 0 {
-			text = append(text, ',')
-		}
-		text = append(text, items[i]...)
-	}
-	return append(text, ']'), err
-}
-
-func (s *connectSchema) spellObject(value json.RawMessage, to table.Type, unit table.Unit) (json.RawMessage, error) {
-	var object members
-	err := json.Unmarshal(value, &object)
-	for name, member := range object {
-		if err != nil {
-			break
-		} else if to.Primitive == table.Map {
-			object[name], err = s.Values.spell(member, to.Fields()[1].Type, unit)
-		} else if i, found := to.FieldNamed([]byte(name)); found {
-			object[name], err = s.field(name).spell(member, to.Fields()[i].Type, unit)
-		}
-	}
-	return object.text(), err
+	return v.spell(dst, to, 0)
 }

@@ -3,14 +3,10 @@ package framed
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"maps"
 	"math"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -36,18 +32,19 @@ type Encoder struct {
 	bindings map[string]*binding // by table.KafkaFrame
 
 	// These are about one row.
-	binding     *binding
-	parsesJSON  bool
-	nanoseconds map[table.FieldID][]int32
-	rescued     map[string]map[string]json.RawMessage // by the place of their struct, which is empty for the row
-	place       []byte
+	binding    *binding
+	parsesJSON bool
+	notes      map[table.FieldID][]int32
+	branchesAt map[unionPlace][]branch
+	rescued    map[string][]rescuedField // by the place of their struct, which is empty for the row
+	place      []byte
 }
 
 // NewEncoder takes a table's present columns.
 func NewEncoder(columns table.Schema) *Encoder {
 	return &Encoder{
-		columns: columns, bindings: map[string]*binding{},
-		nanoseconds: map[table.FieldID][]int32{}, rescued: map[string]map[string]json.RawMessage{},
+		columns: columns, bindings: map[string]*binding{}, branchesAt: map[unionPlace][]branch{},
+		notes: map[table.FieldID][]int32{}, rescued: map[string][]rescuedField{},
 	}
 }
 
@@ -58,7 +55,7 @@ func (e *Encoder) bindingOf(s *Schema, stored []byte) (b *binding, err error) {
 	}
 	r, rest := plainJSON, stored[frameSize:]
 	if s != nil {
-		if r, rest, err = s.open(rest); err != nil {
+		if r, rest, err = s.reopen(rest); err != nil {
 			return nil, err
 		}
 	}
@@ -73,19 +70,18 @@ func (e *Encoder) bindingOf(s *Schema, stored []byte) (b *binding, err error) {
 
 // Append appends the record that a row was made of, given its table.KafkaFrame and table.KafkaNanoseconds. The schema is nil without a registry.
 // A field whose column has been dropped is null if it may be, and otherwise zero.
-func (e *Encoder) Append(dst []byte, s *Schema, frame []byte, b *rows.Batch, row int, nanoseconds []byte) (_ []byte, err error) {
+func (e *Encoder) Append(dst []byte, s *Schema, frame []byte, b *rows.Batch, row int, notes []byte) (_ []byte, err error) {
 	if e.binding, err = e.bindingOf(s, frame); err != nil {
 		return nil, err
 	}
 	r := e.binding.record
 	e.reset()
 	e.recordLeft, e.batchLeft, e.parsesJSON = math.MaxInt64, math.MaxInt64, r.encode != nil // The record was bounded when it came.
-	clear(e.nanoseconds)
-	for in := bytes.NewReader(nanoseconds); in.Len() > 0; {
-		field, _ := binary.ReadUvarint(in)
-		rest, _ := binary.ReadUvarint(in)
-		e.nanoseconds[table.FieldID(field)] = append(e.nanoseconds[table.FieldID(field)], int32(rest))
+	clear(e.notes)
+	for id, n := range rows.Notes(notes) {
+		e.notes[id] = append(e.notes[id], int32(n))
 	}
+	e.sortBranches(e.notes[rows.BranchNotes])
 	if err := e.addRow(b, row); err != nil {
 		return nil, err
 	} else if dst = append(dst, frame[:e.binding.frameBytes]...); r.encode == nil {
@@ -99,7 +95,7 @@ func (e *Encoder) addRow(b *rows.Batch, row int) error {
 	rescue := e.binding.rescue
 	rescues := rescue >= 0 && (b.Columns[rescue].IsNull(row) || !e.binding.columns[rescue].isBound)
 	if rescues && !b.Columns[rescue].IsNull(row) {
-		rescues = e.sortRescued(b.Columns[rescue].Bytes(row))
+		rescues = e.sortRescued(b.Columns[rescue].Bytes(row), e.notes[b.Schema[rescue].ID])
 	}
 	return e.nest(object, nil, func() (err error) {
 		for c := 0; c < len(b.Columns) && err == nil; c++ {
@@ -109,42 +105,11 @@ func (e *Encoder) addRow(b *rows.Batch, row int) error {
 				err = errMisfit
 			default:
 				e.place = append(e.place[:0], bound.name...)
-				err = e.addValue(e.keep(bound.name), column, column.Unit.Length(), &b.Columns[c], row)
+				err = e.addValue(e.keep(bound.name), column, cmp.Or(e.binding.units[column.ID], column.Unit).Length(), &b.Columns[c], row)
 			}
 		}
 		return cmp.Or(err, e.addRescued(nil))
 	})
-}
-
-// sortRescued takes the value of the rescue column, in which a struct's field is called like "items[2].colour". It is false if that is no object.
-func (e *Encoder) sortRescued(object []byte) bool {
-	var fields map[string]json.RawMessage
-	if json.Unmarshal(object, &fields) != nil {
-		return false
-	}
-	for name, text := range fields {
-		place := ""
-		if dot := strings.LastIndexByte(name, '.'); dot > 0 {
-			end := strings.IndexAny(name, ".[")
-			if column, isNested := e.binding.nested[name[:end]]; isNested {
-				place, name = column+name[end:dot], name[dot+1:]
-			}
-		}
-		if e.rescued[place] == nil {
-			e.rescued[place] = map[string]json.RawMessage{}
-		}
-		e.rescued[place][name] = text
-	}
-	return true
-}
-
-func (e *Encoder) addRescued(place []byte) (err error) {
-	if fields := e.rescued[string(place)]; fields != nil {
-		for _, name := range slices.Sorted(maps.Keys(fields)) {
-			err = cmp.Or(err, e.addJSON([]byte(name), fields[name]))
-		}
-	}
-	return err
 }
 
 func (e *Encoder) addValue(name []byte, column *table.Column, unit time.Duration, from *rows.Vector, row int) error {
@@ -178,8 +143,8 @@ func (e *Encoder) addValue(name []byte, column *table.Column, unit time.Duration
 		if v.kind, v.n, v.nanos = instant, t.Unix(), int32(t.Nanosecond()); p == table.Timestamp {
 			v.kind = localTime
 		}
-		if rest := e.nanoseconds[column.ID]; len(rest) > 0 {
-			v.nanos, e.nanoseconds[column.ID] = v.nanos+rest[0], rest[1:]
+		if rest := e.notes[column.ID]; len(rest) > 0 {
+			v.nanos, e.notes[column.ID] = v.nanos+rest[0], rest[1:]
 		}
 	default:
 		v.kind, v.text = blob, from.Bytes(row)

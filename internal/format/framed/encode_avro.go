@@ -11,6 +11,9 @@ func (a *avroType) encodeRecord(e *Encoder, dst []byte) (_ []byte, err error) {
 	if a.form != "union" {
 		return e.appendAvro(dst, a, 0)
 	}
+	if b, kept := e.nextBranch(a); kept {
+		return e.appendAvro(binary.AppendVarint(dst, int64(b.index)), a.inner[b.index], 0)
+	}
 	// The row has not kept its branch. It was the first that has all the row's values, and that needs the fewest others.
 	best, fewest := -1, math.MaxInt
 	for i, branch := range a.inner {
@@ -55,6 +58,7 @@ func (e *Encoder) appendAvro(dst []byte, a *avroType, at int32) (_ []byte, err e
 	defer func() { e.depth-- }()
 	if a.form == "record" {
 		for i, member := 0, int32(absent); i < len(a.inner) && err == nil; i++ {
+			e.enterField(i)
 			member = e.member(at, a.names[i], member)
 			dst, err = e.appendAvro(dst, a.inner[i], member)
 		}
@@ -91,6 +95,14 @@ var likelyKinds = map[kind][]kind{
 
 func (e *Encoder) appendBranch(dst []byte, union *avroType, at int32) ([]byte, error) {
 	v := e.at(at)
+	if v.kind != null && union.number != 0 {
+		if b, kept := e.nextBranch(union); kept {
+			if union.tagged && !b.isBare {
+				at = e.member(at, union.names[b.index], absent)
+			}
+			return e.appendAvro(binary.AppendVarint(dst, int64(b.index)), union.inner[b.index], at)
+		}
+	}
 	for i := 0; union.tagged && i < len(union.inner); i++ {
 		if member := e.member(at, union.names[i], absent); member != absent {
 			return e.appendAvro(binary.AppendVarint(dst, int64(i)), union.inner[i], member)

@@ -62,7 +62,11 @@ func (v *value) toUnscaled(scale int) (*big.Int, bool) {
 	if !ok {
 		return new(big.Int), false
 	}
-	r.Mul(r, new(big.Rat).SetInt(new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(scale)), nil)))
+	factor := new(big.Rat).SetInt(new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(max(scale, -scale))), nil))
+	if scale < 0 {
+		factor.Inv(factor)
+	}
+	r.Mul(r, factor)
 	return r.Num(), r.IsInt()
 }
 

@@ -41,6 +41,8 @@ type Schema struct {
 	Size int64
 	// open returns the type of a record without its frame, and the bytes of its value.
 	open func(body []byte) (*recordType, []byte, error)
+	// reopen does the same for a row's table.KafkaFrame, which has a binding in place of the value.
+	reopen func(stored []byte) (*recordType, []byte, error)
 }
 
 // recordType is a whole Avro or JSON schema, or one message of a Protobuf schema.
@@ -51,15 +53,19 @@ type recordType struct {
 	decode func(*tape, []byte) error
 	encode func(e *Encoder, dst []byte) ([]byte, error)
 	shape  jsonShape
+	// connect is what a JSON schema says of Debezium's values.
+	connect *connectSchema
 }
 
 func (r *recordType) schema() *Schema {
-	return &Schema{open: func(body []byte) (*recordType, []byte, error) { return r, body, nil }}
+	open := func(body []byte) (*recordType, []byte, error) { return r, body, nil }
+	return &Schema{open: open, reopen: open}
 }
 
 // Unusable returns a schema whose records are all rejects.
 func Unusable(why error) *Schema {
-	return &Schema{Size: leastSize + int64(len(why.Error())), open: func([]byte) (*recordType, []byte, error) { return nil, nil, why }}
+	open := func([]byte) (*recordType, []byte, error) { return nil, nil, why }
+	return &Schema{Size: leastSize + int64(len(why.Error())), open: open, reopen: open}
 }
 
 // A compiled schema is taken to need leastSize, and so many bytes for each one of its text.

@@ -31,7 +31,7 @@ func compileJSON(text string, references []Reference) *Schema {
 	columns := fitted(y.fields(properties))
 	shape := new(jsonTyper).shape(root, 0)
 	names := sortedOnce(func() []string { return slices.Collect(maps.Keys(properties)) })
-	return (&recordType{columns: func() table.Schema { return columns }, names: names, shape: shape}).schema()
+	return (&recordType{columns: func() table.Schema { return columns }, names: names, shape: shape, connect: connectSchemaOfJSON(text)}).schema()
 }
 
 var (

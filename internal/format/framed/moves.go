@@ -41,7 +41,7 @@ func (f *filling) findMoved(places map[string]bool) (map[string]members, error) 
 		err = f.each(Query{
 			Changes: true, After: head - min(head, recentVersions), Partial: true,
 			Where:   []string{table.DeletedColumn + ".eq.true", sourceColumn + ".in.[" + strings.Join(some, ",") + "]"},
-			Columns: append(slices.Clone(f.columns[:len(f.key)]), sourceColumn, table.VersionColumn),
+			Columns: append(slices.Clone(f.columns[:len(f.key)]), sourceColumn, recordKeyColumn, table.VersionColumn),
 		}, func(row members) {
 			if place := string(row[sourceColumn]); deletes[place] == nil { // Connect sends events again after a restart.
 				deletes[place] = row
@@ -82,9 +82,9 @@ func (f *filling) rowBefore(removal members) (before members, _ error) {
 	if errors.Is(err, table.ErrExpired) || errors.Is(err, table.ErrInvalid) { // That version has lost rows, or lacked a column.
 		err = nil
 	}
-	if !reached || err != nil {
+	if !reached || before == nil || err != nil {
 		return nil, err
 	}
 	f.size += before.size()
-	return before, f.addRejected([]members{before}, removal.bytes(sourceColumn))
+	return before, f.addRejected([]storedRow{{before, removal.bytes(recordKeyColumn)}}, removal.bytes(sourceColumn))
 }

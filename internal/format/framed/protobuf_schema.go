@@ -2,73 +2,41 @@ package framed
 
 import (
 	"context"
-	"encoding/base64"
-	"encoding/binary"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/bufbuild/protocompile"
-	"github.com/bufbuild/protocompile/walk"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/types/descriptorpb"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-var errNoMessage = table.Invalidf("the record names no message of its schema")
-
 func compileProtobuf(text string, references []Reference) (*Schema, error) {
 	const own = "(schema)"
-	texts := map[string]string{own: text}
+	texts := protobufTexts{own: text}
 	for _, r := range references {
 		texts[r.Name] = r.Text
 	}
-	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: protobufTexts(texts)}
+	implied := impliedEntries{}
+	var finding sync.Mutex // The library asks from goroutines of its own.
+	compiler := protocompile.Compiler{MaxParallelism: 1, Resolver: protocompile.ResolverFunc(func(path string) (protocompile.SearchResult, error) {
+		finding.Lock()
+		defer finding.Unlock()
+		return texts.find(path, implied)
+	})}
 	files, err := compiler.Compile(context.Background(), own)
 	if err != nil {
 		return nil, err
 	}
-	types := map[protoreflect.MessageDescriptor]*recordType{}
-	messageTypes{}.addRecords(types, files[0].Messages())
-	return &Schema{open: func(body []byte) (*recordType, []byte, error) {
-		message, body := chosenMessage(files[0], body)
-		if message == nil {
-			return nil, nil, errNoMessage
-		}
-		return types[message], body, nil
-	}}, nil
-}
-
-// protobufTexts has each file in Protobuf's language, or as a descriptor in base64, as some clients register it.
-type protobufTexts map[string]string
-
-func (texts protobufTexts) FindFileByPath(path string) (protocompile.SearchResult, error) {
-	// The built-in files come first, so that a well-known message always has the shape that is expected of it.
-	if found, err := builtInFiles.FindFileByPath(path); err == nil {
-		return found, nil
+	messages := files[0].Messages()
+	if imports := files[0].Imports(); messages.Len() == 0 && imports.Len() == 1 && imports.Get(0).IsPublic { // It only stands for that file.
+		messages = imports.Get(0).Messages()
 	}
-	text, ok := texts[path]
-	if !ok {
-		return protocompile.SearchResult{}, table.Invalidf("the schema has no reference for %q", path)
-	}
-	descriptor, err := base64.StdEncoding.DecodeString(text)
-	if err != nil {
-		return protocompile.SearchResult{Source: strings.NewReader(text)}, nil //nolint:nilerr // then it is no descriptor
-	}
-	file := new(descriptorpb.FileDescriptorProto)
-	err = proto.UnmarshalOptions{RecursionLimit: maxSchemaDepth}.Unmarshal(descriptor, file)
-	file.Name = &path
-	_ = walk.DescriptorProtos(file, func(_ protoreflect.FullName, part proto.Message) error {
-		if field, ok := part.(*descriptorpb.FieldDescriptorProto); ok && field.Extendee == nil {
-			field.JsonName = field.Name // Python's descriptors have none, and the library would take them all for the same.
-		}
-		return nil
-	})
-	return protocompile.SearchResult{Proto: file}, err
+	file := &choice{inner: messageTypes{}.choices(messages, implied)}
+	return &Schema{open: file.open, reopen: file.reopen}, nil
 }
 
 // messageType has what reading needs of a descriptor.
@@ -142,38 +110,14 @@ func (m *messageType) fieldNames() (names []string) {
 	return names
 }
 
-// addRecords makes a type for each of some messages, and of those that are defined in them.
-func (known messageTypes) addRecords(types map[protoreflect.MessageDescriptor]*recordType, messages protoreflect.MessageDescriptors) {
-	for i := range messages.Len() {
-		m := messages.Get(i)
-		types[m] = &recordType{
-			columns: sync.OnceValue(func() table.Schema { return fitted(protobufFields(&typer{inside: []any{m}}, m)) }),
-			names:   sortedOnce(known.of(m).fieldNames),
-			decode:  known.of(m).decodeRecord,
-			encode:  known.of(m).encodeRecord,
-		}
-		known.addRecords(types, m.Messages())
+// record returns the type of the records that are one such message.
+func (m *messageType) record() *recordType {
+	return &recordType{
+		columns: sync.OnceValue(func() table.Schema { return fitted(protobufFields(&typer{inside: []any{m.descriptor}}, m.descriptor)) }),
+		names:   sortedOnce(m.fieldNames),
+		decode:  m.decodeRecord,
+		encode:  m.encodeRecord,
 	}
-}
-
-// chosenMessage reads the positions that lead to a record's message in its file: their count, and then each. None means the first message.
-func chosenMessage(file protoreflect.FileDescriptor, body []byte) (message protoreflect.MessageDescriptor, rest []byte) {
-	count, size := binary.Varint(body)
-	messages := file.Messages()
-	if size <= 0 || messages.Len() == 0 {
-		return nil, nil
-	} else if body = body[size:]; count == 0 {
-		return messages.Get(0), body
-	}
-	for range count {
-		position, size := binary.Varint(body)
-		if size <= 0 || position < 0 || position >= int64(messages.Len()) {
-			return nil, nil
-		}
-		message, body = messages.Get(int(position)), body[size:]
-		messages = message.Messages()
-	}
-	return message, body
 }
 
 // wrapper is no kind of value. It stands for a message that only makes its one field optional.

@@ -30,7 +30,10 @@ func protobufFile(fields string) string {
 }
 
 func compiled(t testing.TB, text string) protoreflect.FileDescriptor {
-	files, err := (&protocompile.Compiler{Resolver: protobufTexts{"f": text}}).Compile(t.Context(), "f")
+	find := func(path string) (protocompile.SearchResult, error) {
+		return protobufTexts{"f": text}.find(path, impliedEntries{})
+	}
+	files, err := (&protocompile.Compiler{Resolver: protocompile.ResolverFunc(find)}).Compile(t.Context(), "f")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,54 +2,92 @@ package framed
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
-	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // The event that last changed a large value may have become a reject. The key's row then has an older value than a placeholder stands for.
-// Such rejects are found by their Kafka key, which the row has too.
+// Such rejects are found by their Kafka key.
 
 var recordKeyColumn, recordColumn = table.KafkaSchema[table.KafkaKey].Name, table.RejectSchema[table.RejectRecord].Name
 
+// storedRow is a key's row, and the Kafka key of the event that needs it. The row may have another, or none if it has come over HTTP.
+type storedRow struct {
+	members
+	recordKey []byte
+}
+
 // addRejected brings the lacking fields of some stored rows up to date with the events that were rejected after them.
 // Unless until is nil, it leaves out those from that place in the source's log on.
-func (f *filling) addRejected(stored []members, until []byte) error {
-	byKey, oldest := map[string]members{}, uint64(math.MaxUint64)
-	for _, row := range stored {
-		if key := string(row[recordKeyColumn]); key != "null" && key != "" {
-			byKey[key], oldest = row, min(oldest, row.version())
-		}
-	}
-	if len(byKey) == 0 {
+func (f *filling) addRejected(stored []storedRow, until []byte) error {
+	if len(stored) == 0 {
 		return nil
 	}
-	return f.each(Query{
-		Content: table.OfRejects, After: oldest - 1, Partial: true, Columns: []string{recordKeyColumn, recordColumn, table.VersionColumn},
-		Where: []string{recordKeyColumn + ".in.[" + strings.Join(slices.Sorted(maps.Keys(byKey)), ",") + "]"},
-	}, func(reject members) {
-		var rejected event
-		t, row := tape{batchLeft: maxBatchCost}, byKey[string(reject[recordKeyColumn])]
-		_ = f.read(&rejected, &t, reject.bytes(recordKeyColumn), reject.bytes(recordColumn)) // What can't be read is unknown.
-		later := reject.version() >= row.version()
-		if rejected.source != nil {
-			early := until == nil || bytes.Compare(rejected.source, until) < 0
-			later = later && early && bytes.Compare(rejected.source, row.bytes(sourceColumn)) > 0
+	byRecordKey, byKey, oldest := map[string][]members{}, map[string][]members{}, uint64(math.MaxUint64)
+	var recordKeys [][]byte
+	for _, row := range stored {
+		for _, key := range slices.CompactFunc([][]byte{row.recordKey, row.bytes(recordKeyColumn)}, bytes.Equal) {
+			if len(key) > 0 {
+				byRecordKey[string(key)], recordKeys = append(byRecordKey[string(key)], row.members), append(recordKeys, key)
+			}
 		}
-		for _, name := range f.lacking {
-			switch value := rejected.row[name]; {
-			case !later || row == nil:
-			case value == nil:
-				delete(row, name)
-			case !placeholders[string(value)] || rejected.op == opCreate:
-				row[name], f.size = value, f.size+int64(len(value)-len(row[name]))
+		byKey[string(f.pickKey(row.members).text())], oldest = []members{row.members}, min(oldest, row.version())
+	}
+	q := Query{Content: table.OfRejects, After: oldest - 1, Partial: true, Columns: []string{recordKeyColumn, recordColumn, table.VersionColumn}}
+	if allKeyed := !slices.ContainsFunc(stored, func(row storedRow) bool { return len(row.recordKey) == 0 }); allKeyed {
+		list, _ := json.Marshal(recordKeys)
+		q.Where = []string{recordKeyColumn + ".in." + string(list)}
+	}
+	var failure error
+	err := f.each(q, func(reject members) {
+		if failure != nil {
+			return
+		}
+		var rejected event
+		rejected, failure = f.readRejected(reject)
+		concerned := byRecordKey[string(rejected.recordKey)]
+		if key := f.keyOf(rejected.row); key != nil {
+			concerned = byKey[string(key.text())]
+		}
+		for _, row := range concerned {
+			if reject.version() >= row.version() && rejected.liesBetween(row.bytes(sourceColumn), until) {
+				f.applyRejected(row, &rejected)
 			}
 		}
 	})
+	return cmp.Or(err, failure)
+}
+
+// readRejected returns as much of a reject's event as can be read.
+func (f *filling) readRejected(reject members) (rejected event, err error) {
+	record, ofBatch := reject.bytes(recordColumn), f.schemas
+	defer func() { f.schemas = ofBatch }()
+	rejected.recordKey = reject.bytes(recordKeyColumn)
+	if f.schemas, err = f.from.Schemas(record); err == nil {
+		rejected.bad = f.read(&rejected, &tape{batchLeft: maxBatchCost}, rejected.recordKey, record)
+	}
+	return rejected, err
+}
+
+// liesBetween reports whether the event may have come after one place in its source's log, and before another unless that is nil.
+func (e *event) liesBetween(after, until []byte) bool {
+	early := until == nil || bytes.Compare(e.source, until) < 0
+	return e.source == nil || early && bytes.Compare(e.source, after) > 0
+}
+
+// applyRejected gives a row the values of a later event. What can't be read there is unknown.
+func (f *filling) applyRejected(row members, rejected *event) {
+	for _, name := range f.lacking {
+		if _, unchanged := rejected.lacks[name]; !unchanged || rejected.op == opCreate {
+			f.size += int64(len(rejected.row[name]) - len(row[name]))
+			row[name] = rejected.row[name]
+			delete(row, rescuedAs(name))
+		}
+	}
 }
 
 // version and bytes are for a row that a read has given.

@@ -27,11 +27,15 @@ func (t *tape) row(out *rows.Builder, r *recordType, body []byte) error {
 			return err
 		}
 	}
+	t.noteBranches(out)
 	return out.EndRow()
 }
 
 // store gives a slot the value at a position, unless the slot's type would change it. Only a time may be cut: see [rows.Slot.Time].
 func (t *tape) store(out *rows.Builder, s rows.Slot, at int32) error {
+	if t.values[at].isTag {
+		at = t.unwrap(out, at, s.Type())
+	}
 	v, to := &t.values[at], s.Type().Primitive
 	switch {
 	case v.kind == null:

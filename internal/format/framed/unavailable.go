@@ -15,29 +15,14 @@ import (
 // Postgres does not log a large value that an update has left alone, and Debezium sends a placeholder for it.
 // The value is then taken from the key's last row: in the same batch, or else in the table. If the key itself was updated, see moves.go.
 
-const unavailable = "__debezium_unavailable_value"
-
-// placeholders has the JSON of its forms: for text, bytes, hstore, and arrays of text, bytes, numbers and UUIDs.
-var placeholders = func() map[string]bool {
-	forms := map[string]bool{}
-	hstore := map[string]string{unavailable: unavailable}
-	hstoreText, _ := json.Marshal(hstore)
-	for _, form := range []any{
-		unavailable, []byte(unavailable), hstore, string(hstoreText),
-		[]string{unavailable}, [][]byte{[]byte(unavailable)}, []rune(unavailable), []string{"b68a35a7-17ad-35b3-af2a-ae46edb4545a"},
-	} {
-		text, _ := json.Marshal(form)
-		forms[string(text)] = true
-	}
-	return forms
-}()
-
 // Table is the one that events are for.
 type Table interface {
 	Read(Query) iter.Seq2[*rows.Batch, error]
 	Head() (version uint64, _ []table.Truncation, _ error)
 	// Await returns an error if the batch should be sent again, since the delete at this place in the source's log may yet land.
 	Await(place string) error
+	// Schemas returns those of a rejected record, which the batch may not have.
+	Schemas(record []byte) (Schemas, error)
 }
 
 // Query has the fields of scan.Query that events need.
@@ -56,10 +41,8 @@ const keysInRead = 128
 func (e *Events) Lacking() []string {
 	fields := map[string]bool{}
 	for i := range e.events {
-		for name, value := range e.events[i].row {
-			if placeholders[string(value)] && (e.byName[name] != nil || e.rescues(name)) {
-				fields[name] = true
-			}
+		for name := range e.events[i].lacks {
+			fields[name] = true
 		}
 	}
 	return slices.Sorted(maps.Keys(fields))
@@ -87,7 +70,7 @@ func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
 	keys, moves := make([]members, len(e.events)), map[string]bool{}
 	for i := range e.events {
 		next := &e.events[i]
-		if keys[i] = e.keyOf(next.row); next.op == opCreate && next.source != nil && f.firstLacking(next.row) != "" {
+		if keys[i] = e.keyOf(next.row); next.op == opCreate && next.source != nil && len(next.lacks) > 0 {
 			moves[next.place()] = true
 		}
 	}
@@ -104,9 +87,16 @@ func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
 		return err
 	}
 	f.size = 0
+	unread := map[string]bool{} // the Kafka keys whose last event has not even a key that can be read
 	for i := range e.events {
 		next, key := &e.events[i], string(keys[i].text())
 		before, place := last[key], next.place()
+		if unread[string(next.recordKey)] {
+			before = nil
+		}
+		if isIgnored := next.op == "" && next.bad == nil; !isIgnored && next.recordKey != nil {
+			unread[string(next.recordKey)] = keys[i] == nil
+		}
 		old, deleted := moved[place]
 		switch awaited := moves[place] && !deleted; {
 		case slices.ContainsFunc(truncations, func(t table.Truncation) bool { return t.Covers(t.Row, next.source) }):
@@ -129,33 +119,34 @@ func (f *filling) chooseColumns() {
 		f.columns = append(f.columns, c.Name)
 	}
 	f.columns = append(f.columns, sourceColumn, recordKeyColumn, table.VersionColumn)
-	for _, name := range f.lacking {
-		if f.rescues(name) {
-			name = f.rescue
-		}
-		if !slices.Contains(f.columns, name) {
+	for _, name := range append(slices.Clip(f.lacking), f.rescue) {
+		if f.byName[name] != nil && !slices.Contains(f.columns, name) {
 			f.columns = append(f.columns, name)
 		}
 	}
 }
 
-// firstLacking returns the name of a field in which row has a placeholder, if there is one.
-func (f *filling) firstLacking(row members) string {
-	if i := slices.IndexFunc(f.lacking, func(name string) bool { return placeholders[string(row[name])] }); i >= 0 {
-		return f.lacking[i]
-	}
-	return ""
-}
+// rescuedAs returns the name under which a stored row has the value that a field had before it got its column. No column can have it.
+func rescuedAs(name string) string { return "_turntable_rescued." + name }
 
+// fill takes no null for a large value. That only shows that the row before was stored without it.
 func (f *filling) fill(next *event, before members) {
-	for _, name := range f.lacking {
-		if value, known := before[name]; known && placeholders[string(next.row[name])] {
-			next.row[name], f.size = value, f.size+int64(len(value))
+	for _, name := range slices.Sorted(maps.Keys(next.lacks)) {
+		var err error
+		value := before[name]
+		switch {
+		case before.has(name):
+		case before.has(rescuedAs(name)) && f.byName[name] != nil:
+			value, err = sentValue{json: before[rescuedAs(name)], schema: next.lacks[name]}.spell(f.byName[name])
+		default:
+			err = table.Invalidf("the event leaves out the large value of %.100q, and no earlier row that has it was found. "+
+				"Give the source's table REPLICA IDENTITY FULL, and update the row again", name)
 		}
-	}
-	if name := f.firstLacking(next.row); name != "" && next.op != "" {
-		next.bad = table.Invalidf("the event leaves out the large value of %.100q, and no earlier row that has it was found. "+
-			"Give the source's table REPLICA IDENTITY FULL, and update the row again", name)
+		if err == nil {
+			next.row[name], f.size = value, f.size+int64(len(value))
+		} else if next.op != "" {
+			next.bad = cmp.Or(next.bad, err)
+		}
 	}
 }
 
@@ -163,20 +154,21 @@ func (f *filling) fill(next *event, before members) {
 func (f *filling) findLast(keys []members, moves map[string]bool) (map[string]members, error) {
 	last := map[string]members{}
 	var wanted []members
+	recordKeys := map[string][]byte{}
 	for i, key := range keys {
 		next, text := &f.events[i], string(key.text())
 		_, seen := last[text]
-		needs := f.firstLacking(next.row) != "" || moves[next.place()]
+		needs := len(next.lacks) > 0 || moves[next.place()]
 		if last[text] = nil; !seen && key != nil && needs {
-			wanted = append(wanted, key)
+			wanted, recordKeys[text] = append(wanted, key), next.recordKey
 		}
 	}
 	for some := range slices.Chunk(wanted, keysInRead) {
-		var stored []members
+		var stored []storedRow
 		err := f.each(Query{Where: f.where(some), Columns: f.columns}, func(row members) {
 			key := string(f.pickKey(row).text())
-			if _, needed := last[key]; needed {
-				last[key], stored, f.size = row, append(stored, row), f.size+row.size()
+			if recordKey, needed := recordKeys[key]; needed {
+				last[key], stored, f.size = row, append(stored, storedRow{row, recordKey}), f.size+row.size()
 			}
 		})
 		if err == nil {
@@ -189,20 +181,19 @@ func (f *filling) findLast(keys []members, moves map[string]bool) (map[string]me
 	return last, nil
 }
 
-// each gives take the rows of a read, with their rescued fields beside their columns.
+// each gives take the rows of a read, with the lacking fields that they have rescued beside their columns.
 func (f *filling) each(q Query, take func(members)) error {
 	for batch, err := range f.from.Read(q) {
 		if err != nil {
 			return err
 		}
 		for line := range bytes.Lines(batch.AppendNDJSON(nil)) {
-			var row, rescued members
+			var row members
 			if err := json.Unmarshal(line, &row); err != nil {
 				return err
 			}
-			if json.Unmarshal(row[f.rescue], &rescued) == nil {
-				maps.DeleteFunc(rescued, func(name string, _ json.RawMessage) bool { return row[name] != nil })
-				maps.Copy(row, rescued)
+			if q.Content == table.OfRows {
+				f.addRescued(row)
 			}
 			take(row)
 		}
@@ -211,6 +202,21 @@ func (f *filling) each(q Query, take func(members)) error {
 		}
 	}
 	return nil
+}
+
+func (f *filling) addRescued(row members) {
+	var rescued members
+	_ = json.Unmarshal(row[f.rescue], &rescued) // If it is no object, nothing was rescued.
+	for _, name := range slices.Sorted(maps.Keys(rescued)) {
+		if c := f.byName[name]; c != nil && slices.Contains(f.lacking, c.Name) {
+			row[rescuedAs(c.Name)] = rescued[name]
+		} else if slices.Contains(f.lacking, name) {
+			row[name] = rescued[name]
+		}
+	}
+	if !slices.Contains(f.lacking, f.rescue) {
+		delete(row, f.rescue)
+	}
 }
 
 func (m members) size() (size int64) {

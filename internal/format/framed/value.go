@@ -66,6 +66,9 @@ type value struct {
 	nanos      int32
 	end        int32 // the position of the next value that is not inside this one
 	kind       kind
+	is         connectType
+	// isTag marks the object around a value of a tagged union. n is then its position in tape.branches, and isFirst says that it is the union's first type.
+	isTag, isFirst bool
 }
 
 // tape is one record's values in the order of their beginnings, so the first is the record itself.
@@ -75,10 +78,20 @@ type tape struct {
 	bytes, spelt          []byte  // what the values point to outside the record; one value's text or JSON
 	recordLeft, batchLeft int64
 	depth                 int
+	branches              []branch // see branches.go
+	field                 int32    // the position of the record's own field that is being read or written
 }
 
 func (t *tape) reset() {
 	t.values, t.bytes, t.recordLeft, t.depth = t.values[:0], t.bytes[:0], maxRecordCost, 0
+	t.branches, t.field = t.branches[:0], 0
+}
+
+// enterField comes before each field of an Avro record, at any depth.
+func (t *tape) enterField(position int) {
+	if t.depth == 1 {
+		t.field = int32(position)
+	}
 }
 
 func (t *tape) charge(cost int) error {
@@ -193,18 +206,24 @@ func (t *tape) json(at int32) []byte {
 	return t.spelt
 }
 
-func (t *tape) appendJSON(dst []byte, at int32) []byte {
-	v, brackets := &t.values[at], "{}"
+// appendJSON is for a value that is no list or object.
+func (v *value) appendJSON(dst []byte) []byte {
 	switch v.kind {
 	case text, symbol:
 		return rows.AppendString(dst, v.text)
 	case blob, date, instant, localTime, timeOfDay:
 		return append(v.appendText(append(dst, '"')), '"')
-	case list:
-		brackets = "[]"
-	case object:
 	default:
 		return v.appendText(dst)
+	}
+}
+
+func (t *tape) appendJSON(dst []byte, at int32) []byte {
+	v, brackets := &t.values[at], "{}"
+	if v.isScalar() {
+		return v.appendJSON(dst)
+	} else if v.kind == list {
+		brackets = "[]"
 	}
 	dst = append(dst, brackets[0])
 	for i := at + 1; i < v.end; i = t.values[i].end {

@@ -40,6 +40,10 @@ type kafkaSource struct {
 	// nanoseconds is the row's table.KafkaNanoseconds, which is needed only if hasNanoseconds is set.
 	nanoseconds    []byte
 	hasNanoseconds bool
+	// These are for kafka_notes.go. placeLength is how much of the next rescued name is the place of its struct.
+	trustsNotes   bool
+	rescuedFields uint64
+	placeLength   int
 }
 
 // keepKafka gives b, which has no rows yet, the Kafka columns. EndRow fills them from source.

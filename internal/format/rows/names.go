@@ -109,6 +109,7 @@ func badField(name, value []byte) error {
 }
 
 func (b *Builder) startField(name []byte) []byte {
+	b.noteRescued(name)
 	separator := byte(',')
 	if len(b.rescued) == 0 {
 		separator = '{'

@@ -39,7 +39,8 @@ type parser struct {
 	rest      []byte // of the current unit
 	unit      string // "line", "record" or "body"
 	unescaped []byte
-	plain     int // so many of the first columns are known to have names that JSON need not escape
+	exact     bool // a whole number is refused rather than rounded
+	plain     int  // so many of the first columns are known to have names that JSON need not escape
 }
 
 func newParser(s table.Schema, unit string, options []Option) parser {
@@ -187,6 +188,9 @@ func (p *parser) value(s Slot) error {
 	if string(word) == "null" {
 		v.addNull()
 		return nil
+	}
+	if p.exact && roundsWhole(v.Type, word) {
+		return table.Invalidf("column %q (%s) would round the whole number %s", s.Name(), v.Type, excerpt(word))
 	}
 	// A decimal is taken from the digits as they were sent, and never passes through a float.
 	bare := !isQuoted(v.Type) || v.Type.Primitive == table.Decimal

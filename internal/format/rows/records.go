@@ -28,6 +28,7 @@ var errRepeated = table.Invalidf("each line of a record gets its key and headers
 // NewRecords is NewBuilder.
 func NewRecords(s table.Schema, options ...Option) *Records {
 	p := newParser(s, "record", options)
+	p.exact = true
 	return &Records{Builder: p.out, parser: p}
 }
 
@@ -41,7 +42,8 @@ func (r *Records) KeepKafka(partition table.Partition) {
 func (r *Records) Begin(record *KafkaRecord) {
 	s := &r.source
 	s.KafkaRecord, s.frame, s.nanoseconds, s.hasNanoseconds = *record, nil, s.nanoseconds[:0], false
-	s.position++
+	s.position, s.rescuedFields, s.placeLength = s.position+1, 0, 0
+	r.noteHeaderKeys(record.Headers)
 }
 
 // Key returns that of the record which has begun.

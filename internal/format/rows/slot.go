@@ -173,9 +173,13 @@ func (s Slot) Name() string {
 	return s.outer.of.Name() + "." + s.column.Name
 }
 
-// RescueName returns the name under which a field that the struct lacks is rescued, such as "items[2].colour".
+// RescueName returns the name under which a field that the struct lacks is rescued, such as "items[2].colour". Rescue must follow.
 func (s Slot) RescueName(field []byte) []byte {
-	return append(append(s.appendPlace(nil), '.'), field...)
+	place := append(s.appendPlace(nil), '.')
+	if s.b.kafka != nil {
+		s.b.kafka.placeLength = len(place)
+	}
+	return append(place, field...)
 }
 
 func (s Slot) appendPlace(dst []byte) []byte {

@@ -124,9 +124,18 @@ func (e *encoder) beginRecord(b *placedRows, row int) {
 	}
 	list, lo, hi := headers.Entries(row)
 	e.headers = binary.AppendVarint(e.headers[:0], int64(hi-lo))
+	var keys [][]byte
+	if notes := &b.kafka[table.KafkaNanoseconds]; !notes.IsNull(row) {
+		keys = rows.SentHeaderKeys(notes.Bytes(row), hi-lo)
+	}
 	for i := lo; i < hi; i++ {
 		header, at, _ := list.Columns[0].Entries(i)
-		e.headers = appendBytes(appendBytes(e.headers, &header.Columns[0], at), &header.Columns[1], at)
+		if keys != nil {
+			e.headers = append(binary.AppendVarint(e.headers, int64(len(keys[i-lo]))), keys[i-lo]...)
+		} else {
+			e.headers = appendBytes(e.headers, &header.Columns[0], at)
+		}
+		e.headers = appendBytes(e.headers, &header.Columns[1], at)
 	}
 }
 

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
 )
 
 // This file has what a batch for a keyed table needs before its rows can be made.
@@ -44,6 +46,7 @@ func (p *parsing) reader(root *table.Root, debezium bool) (func(*rows.Records, i
 	if !debezium {
 		return p.schemas.Read, nil
 	}
+	p.isAhead = false
 	events, err := p.events(root)
 	return events.Read, err
 }
@@ -75,12 +78,36 @@ func (p *parsing) events(root *table.Root) (*framed.Events, error) {
 	if err := p.awaitEarlier(); err != nil {
 		return nil, err
 	}
+	if p.isAhead, err = p.isAheadOf(root); err != nil {
+		return nil, errUnread(err)
+	}
 	return events, events.Fill(eventTable{p, root.Name}, func(bytes int64) error {
 		if bytes > maxFilled {
 			return errMuchToFill
 		}
 		return p.Account.Admit(p.charge, min(int64(len(p.list))+bytes, p.MaxBody))
 	})
+}
+
+// isAheadOf reports whether a table lacks earlier batches of the batch's stream. They may be on their way through another node,
+// or through this one after their answers have timed out. They would then land first, and change the values that the batch leaves out.
+func (p *parsing) isAheadOf(root *table.Root) (bool, error) {
+	if p.batch.ProducerID < 0 { // Its stream is this connection's own.
+		return false, nil
+	}
+	result, err := p.Reader.Open(p.on(root.Name), root.Name, scan.Query{})
+	if err != nil {
+		return false, err
+	}
+	end, found, err := p.Writes.StreamEnd(p.on(root.Name), &write.Write{Table: result.Generation.Table, Name: p.name}, nil)
+	if err != nil {
+		return false, err
+	}
+	first := p.name.Place()
+	if !found {
+		return first.Row() != 0, nil
+	}
+	return end.Before(first) && (first.Row() != 0 || first.Generation() == end.Generation()), nil
 }
 
 // awaitEarlier returns once the batches of the connection's earlier requests have landed. A request has one batch for each partition.
@@ -136,6 +163,10 @@ func (t eventTable) Head() (uint64, []table.Truncation, error) {
 	}
 	settlement, err := result.Settlement(t.on(t.name))
 	return result.Version, settlement.Truncations, err
+}
+
+func (t eventTable) Schemas(record []byte) (framed.Schemas, error) {
+	return t.Registry.Schemas(t.ctx, slices.Values([][]byte{record}))
 }
 
 func (t eventTable) Await(place string) error { return t.moves.await(move{t.name, place}, time.Now()) }

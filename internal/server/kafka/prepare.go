@@ -69,11 +69,13 @@ type parsing struct {
 	jumps     table.Jumps
 	shift     int64
 	charge    *admission.Write
+	name      table.Name
+	isAhead   bool // see prepared
 }
 
 // prepare sets the table and the digest even if the batch has more values than a write may.
-func (c *conn) prepare(topic string, partition int32, records *kmsg.RecordBatch, charge *admission.Write) (w prepared, err error) {
-	p := parsing{conn: c, topic: topic, partition: partition, batch: records, client: charge.Client, charge: charge}
+func (c *conn) prepare(topic string, partition int32, name table.Name, records *kmsg.RecordBatch, charge *admission.Write) (w prepared, err error) {
+	p := parsing{conn: c, topic: topic, partition: partition, name: name, batch: records, client: charge.Client, charge: charge}
 	body, err := c.expand(records, charge)
 	if err != nil {
 		return w, err
@@ -94,6 +96,7 @@ func (c *conn) prepare(topic string, partition int32, records *kmsg.RecordBatch,
 		w.Write, err = p.fit()
 	}
 	w.Digest, w.jumps, w.shift = c.digestOf(p.list, records), p.jumps, p.shift
+	w.isAhead = p.isAhead
 	return w, err
 }
 
@@ -121,7 +124,7 @@ func (p *parsing) fit() (write.Write, error) {
 	} else if err != nil && !lacks {
 		return w, err
 	}
-	if lacks || w.UnknownNames || w.Rejects > 0 && route.Debezium { // Only the catalog can say whether the topic evolves, or has an envelope.
+	if lacks || w.UnknownNames || w.Rejects > 0 { // Only the catalog can say whether the topic evolves, or has an envelope.
 		if err := p.Topics.Refresh(ctx); err != nil {
 			return w, err
 		}

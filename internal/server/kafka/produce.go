@@ -132,7 +132,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 			c.Account.Abandon(charge)
 		}
 	}()
-	w, err := c.prepare(topic, partition, &records, charge)
+	w, err := c.prepare(topic, partition, writeName, &records, charge)
 	if err != nil {
 		return err
 	}
@@ -147,6 +147,9 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		}
 		close(b.done)
 		return nil
+	}
+	if w.isAhead && !b.Resumes() {
+		return errBehind
 	}
 	// The token may have been revoked while the batch waited.
 	if err := c.Auth.Authorize(c.token, right, name); err != nil {

@@ -30,6 +30,9 @@ const (
 	failedFor = 250 * time.Millisecond
 	// missingFor is how long the word that a schema is missing waits for the retry of a batch that has given up on it.
 	missingFor = 10 * time.Second
+	// A registry's follower may not have a new schema yet. So one that is missing is asked for again
+	// every failedFor, until doubtFor after the first request. That is less than batchWait, so that a batch with acks=0 still leaves its rejects.
+	doubtFor, maxDoubted = 2 * time.Second, 4096
 )
 
 // ErrUnavailable means that a batch must be sent again, since nothing is known about one of its schemas yet.
@@ -42,6 +45,7 @@ type Client struct {
 	http    *http.Client
 	places  chan struct{}
 	known   *lru.Cache[uint32, *framed.Schema]
+	doubted *lru.Cache[uint32, time.Time] // when each that is missing was first asked for
 	results *prometheus.CounterVec
 
 	mu      sync.Mutex
@@ -71,6 +75,7 @@ func New(ctx context.Context, base *url.URL, r prometheus.Registerer) *Client {
 		ctx: ctx, base: base, places: make(chan struct{}, maxAtOnce), lookups: map[uint32]*lookup{},
 		http:    &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 		known:   lru.New[uint32, *framed.Schema](lru.Config{Bytes: cacheBytes}),
+		doubted: lru.New[uint32, time.Time](lru.Config{Bytes: maxDoubted, MaxIdle: lookupWait}),
 		results: metric.Counters(r, "turntable_schema_lookups_total", "Schemas that the registry was asked for, by whether they were found, missing, or it failed.", "result"),
 	}
 }
@@ -140,7 +145,7 @@ func (c *Client) lookUp(id uint32) *lookup {
 	c.lookups[id] = l
 	go func() {
 		result, kept := "found", time.Duration(0)
-		switch l.schema, l.err = c.fetch(id); {
+		switch l.schema, l.err = c.insist(id); {
 		case errors.Is(l.err, errMissing):
 			result, kept, l.schema, l.err = "missing", missingFor, framed.Unusable(l.err), nil
 		case l.err != nil:
@@ -153,6 +158,27 @@ func (c *Client) lookUp(id uint32) *lookup {
 		time.AfterFunc(kept, func() { c.forget(id, l) })
 	}()
 	return l
+}
+
+// insist is fetch, but is slow to believe that a schema is missing.
+func (c *Client) insist(id uint32) (*framed.Schema, error) {
+	for began := time.Now(); ; time.Sleep(failedFor) {
+		schema, err := c.fetch(id)
+		if !errors.Is(err, errMissing) {
+			return schema, err
+		}
+		since, known := c.doubted.Get(id)
+		if !known {
+			since = began
+			c.doubted.Add(id, since, 1)
+		}
+		c.mu.Lock()
+		isFlooded := len(c.lookups) > maxLookups/8 // as by records that only seem to have frames
+		c.mu.Unlock()
+		if isFlooded || time.Since(since) >= doubtFor {
+			return nil, err
+		}
+	}
 }
 
 func (c *Client) forget(id uint32, l *lookup) {
