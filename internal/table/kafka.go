@@ -33,6 +33,9 @@ const (
 	KafkaNanoseconds
 )
 
+// FormatNotes lets a row depend on the branches of Avro's unions that are noted in KafkaNanoseconds.
+const FormatNotes = FormatChecked
+
 // firstKafkaField is in the range that Iceberg reserves, where engines pass over a column that they don't know.
 const firstKafkaField FieldID = 2_147_483_460
 

@@ -32,6 +32,7 @@ from google.protobuf import (
     text_format,
     timestamp_pb2,
 )
+from random_records import Drawer
 
 AT, AT_TEXT = datetime.datetime(2027, 1, 5, 8, 15, tzinfo=datetime.timezone.utc), "2027-01-05T08:15:00.000000Z"
 BY_TOPIC = {"subject.name.strategy": topic_subject_name_strategy}
@@ -160,3 +161,22 @@ def test_json_schema(topic, registry):
 def test_a_schema_that_the_registry_lacks_makes_a_reject(topic):
     topic.send(lambda value, _: value, b"\0\0\1\0\0\2")
     assert [(base64.b64decode(r["record"]), "does not have" in r["error"]) for r in topic.get("/rejects")] == [(b"\0\0\1\0\0\2", True)]
+
+
+@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("form", ["avro_record", "protobuf", "json_object"])
+def test_random_records_are_read_and_consumed_as_they_were_sent(topic, registry, form, seed):
+    kind = getattr(Drawer(seed), form)()
+    sent, rows = zip(*(kind.draw() for _ in range(10)))
+    if form == "avro_record":  # Only its bytes show a union's branch.
+        serializer = AvroSerializer(registry, json.dumps(kind.schema), conf=BY_TOPIC)
+        expected, deserializer = [serializer(value, SerializationContext(topic.name, MessageField.VALUE)) for value in sent], lambda value, _: value
+    elif form == "protobuf":
+        sent = expected = [kind.schema(**value) for value in sent]
+        serializer, deserializer = ProtobufSerializer(kind.schema, registry, BY_TOPIC), ProtobufDeserializer(kind.schema, BY_TOPIC)
+    else:
+        serializer = JSONSerializer(json.dumps(kind.schema), registry, conf=BY_TOPIC)
+        expected, deserializer = list(sent), JSONDeserializer(None, schema_registry_client=registry, conf=BY_TOPIC)
+    topic.send(serializer, *sent)
+    assert [{name: value for name, value in row.items() if name != "_rescued"} for row in topic.rows()] == list(rows)
+    assert topic.consume(*[deserializer] * len(sent)) == expected

@@ -102,7 +102,8 @@ func startPostgres(t *testing.T) (port string, sql func(string) (string, error))
 	}
 }
 
-func (s *site) startConnect(port string) {
+// startConnect gives more settings to the worker and to the connector, of which each takes its own.
+func (s *site) startConnect(port string, more ...string) {
 	var brokers []string
 	for _, node := range s.Info().Role(up.RoleNode) {
 		brokers = append(brokers, node.Kafka)
@@ -124,7 +125,7 @@ func (s *site) startConnect(port string) {
 		},
 		"log4j": {"log4j.rootLogger=WARN,out", "log4j.appender.out=org.apache.log4j.ConsoleAppender", "log4j.appender.out.layout=org.apache.log4j.SimpleLayout"},
 	} {
-		s.must(os.WriteFile(filepath.Join(dir, name+".properties"), []byte(strings.Join(lines, "\n")), 0o600))
+		s.must(os.WriteFile(filepath.Join(dir, name+".properties"), []byte(strings.Join(append(lines, more...), "\n")), 0o600))
 	}
 	background(s.t, exec.CommandContext(s.t.Context(), "java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", dir+":"+*connectJars+"/*",
 		"org.apache.kafka.connect.cli.ConnectStandalone", dir+"/worker.properties", dir+"/source.properties"), os.Kill)

@@ -112,18 +112,25 @@ func removal(id string, at int) string {
 
 // produce sends one batch, of keys and values in turn. An empty one is a null.
 func (s *site) produce(topic string, partition int32, records ...string) error {
+	return s.produceIn(&producer.Batch{Topic: topic, Partition: partition, ID: -1}, records...)
+}
+
+// produceIn sends them in a batch, on a new connection. It gives the batch a new producer's id if it has none.
+func (s *site) produceIn(b *producer.Batch, records ...string) error {
 	raw, err := net.Dial("tcp", s.Part("node-1").Kafka)
 	s.must(err)
 	defer raw.Close()
 	conn := producer.New(raw)
 	s.must(conn.SignIn(s.Info().Token))
 	text := func(i int) []byte { return append([]byte(nil), records[i]...) }
-	b := producer.Batch{Topic: topic, Partition: partition, Time: time.Now(), Rest: func(i int, r *kmsg.Record) { r.Key = text(2 * i) }}
+	b.Time, b.Values, b.Rest = time.Now(), nil, func(i int, r *kmsg.Record) { r.Key = text(2 * i) }
 	for i := 1; i < len(records); i += 2 {
 		b.Values = append(b.Values, text(i))
 	}
-	b.ID, err = conn.NewID()
-	s.must(err)
+	if b.ID < 0 {
+		b.ID, err = conn.NewID()
+		s.must(err)
+	}
 	for {
 		answer, err := conn.Produce(b.Request(patience))
 		if s.must(err); answer.ErrorCode == 0 {

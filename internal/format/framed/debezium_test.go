@@ -147,7 +147,7 @@ func TestAnEventInAvroStoresWhatAPlainRecordDoes(t *testing.T) {
 
 func TestAnEventInProtobufKeepsItsTypes(t *testing.T) {
 	const file = `syntax = "proto3"; message R { message Value { int64 id = 1; string a = 2; } Value before = 1; Value after = 2; string op = 3; }`
-	of := func(a string) []byte { return inFrame(encoded(t, file, `{"op":"u","after":{"id":1,"a":"`+a+`"}}`)) }
+	of := func(a string) []byte { return inFrame(encoded(t, file, `op: "u" after { id: 1 a: "`+a+`" }`)) }
 	expect(t, "text", landed(t, Compile("PROTOBUF", file, nil), "decimal(9,0)", of("1200"), of(unavailable)), `"1200"`)
 }
 

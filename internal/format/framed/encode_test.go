@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/table"
@@ -37,10 +36,7 @@ func changed(t testing.TB, root table.Root, changes ...table.Change) table.Root 
 
 func backFrom(t testing.TB, s *Schema, root table.Root, body []byte, changes ...table.Change) []byte {
 	t.Helper()
-	out := rows.NewRecords(root.Schema, rows.Divert("t", time.Time{}), rows.WithIntake(root.Intake))
-	out.KeepKafka(table.PartitionNumbered(0))
-	out.Begin(&rows.KafkaRecord{})
-	file, err := Schemas{1: s}.Read(out, slices.Values([][]byte{inFrame(body)}))
+	file, err := Schemas{1: s}.Read(oneRecordFor(&root), slices.Values([][]byte{inFrame(body)}))
 	if err != nil || file.Rows == 0 {
 		return nil
 	}
@@ -102,4 +98,32 @@ func TestAJSONRecordComesBackAsItsSchemaAllows(t *testing.T) {
 	got := back(t, s, "n:long,left:string,other:long,price:decimal(5,2),sum:decimal(5,2),to:list<struct<zip:string>>,any:json,rest:json", []byte(record),
 		changeOf(table.RenameColumn, "sum", "total"))
 	expect(t, "the record", string(got), record)
+}
+
+func TestAColumnGoesOnWhenItsUnionGainsABranch(t *testing.T) {
+	const fields = `"type":"record","fields":[{"name":"n","type":"int"}]}`
+	s := avroField(`["null",{"name":"Card",` + fields + `,{"name":"Cash",` + fields + `,{"type":"map","values":"int"},"bytes","string"]`)
+	for _, test := range []struct {
+		body         []byte
+		column, want string
+	}{
+		{longs(1, 7), "struct<n:int>", `{"n":7}`},
+		{longs(2, 7), "struct<n:int>", `{"n":7}`},
+		{longs(2, 7), "struct<other:int>", `{"other":null},"rest":{"a.n":7}`},
+		{longs(2, 7), "struct<Cash:struct<n:int>>", `{"Cash":{"n":7}}`},
+		{longs(2, 7), "json", `{"Cash":{"n":7}}`},
+		{slices.Concat(longs(3, 1), sized("Card"), longs(7, 0)), "map<string,int>", `{"Card":7}`},
+		{append(longs(4), sized("x")...), "string", `"x"`},
+	} {
+		columns := "a:" + test.column + ",rest:json"
+		expect(t, test.column, stored(t, s, columns, test.body), `{"a":`+test.want)
+		if got := back(t, s, columns, test.body); !bytes.Equal(got, test.body) {
+			t.Errorf("in %s, %x came back as %x", test.column, test.body, got)
+		}
+	}
+}
+
+func TestRescuedNamesWithDotsGoBackToTheirPlaces(t *testing.T) {
+	const record = `{"s":{"in":{"x":1},"a.b":2,"in.x":3,"zone":4},"s.zone":5}`
+	expect(t, "the record", string(back(t, Compile("JSON", "{}", nil), "s:struct<in:struct<n:int>>,rest:json", []byte(record))), record)
 }

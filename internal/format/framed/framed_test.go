@@ -36,11 +36,19 @@ func rootOf(t testing.TB, columns string) table.Root {
 	return root
 }
 
+func oneRecordFor(root *table.Root) *rows.Records {
+	out := rows.NewRecords(root.Schema, rows.Divert("t", time.Time{}), rows.WithIntake(root.Intake))
+	out.KeepKafka(table.PartitionNumbered(0))
+	out.TrustNotes()
+	out.Begin(&rows.KafkaRecord{})
+	return out
+}
+
 // stored returns a record's row as a read gives it, or else its reject's error.
 func stored(t testing.TB, s *Schema, columns string, body []byte) string {
 	t.Helper()
 	root := rootOf(t, columns)
-	file, err := Schemas{1: s}.Read(rows.NewRecords(root.Schema, rows.Divert("t", time.Time{}), rows.WithIntake(root.Intake)), slices.Values([][]byte{inFrame(body)}))
+	file, err := Schemas{1: s}.Read(oneRecordFor(&root), slices.Values([][]byte{inFrame(body)}))
 	if err != nil || file.Rows+file.Rejects != 1 {
 		t.Fatalf("%d rows and %d rejects: %v", file.Rows, file.Rejects, err)
 	} else if file.Rejects == 1 {

@@ -78,8 +78,8 @@ func (p *parsing) events(root *table.Root) (*framed.Events, error) {
 	if err := p.awaitEarlier(); err != nil {
 		return nil, err
 	}
-	if p.isAhead, err = p.isAheadOf(root); err != nil {
-		return nil, errUnread(err)
+	if p.isAhead, err = p.isAheadOf(root.Name); err != nil {
+		return nil, err
 	}
 	return events, events.Fill(eventTable{p, root.Name}, func(bytes int64) error {
 		if bytes > maxFilled {
@@ -89,25 +89,44 @@ func (p *parsing) events(root *table.Root) (*framed.Events, error) {
 	})
 }
 
-// isAheadOf reports whether a table lacks earlier batches of the batch's stream. They may be on their way through another node,
+// lacksEarlier reports whether a table lacks earlier batches of a batch's stream. They may be on their way through another node,
 // or through this one after their answers have timed out. They would then land first, and change the values that the batch leaves out.
-func (p *parsing) isAheadOf(root *table.Root) (bool, error) {
-	if p.batch.ProducerID < 0 { // Its stream is this connection's own.
-		return false, nil
-	}
-	result, err := p.Reader.Open(p.on(root.Name), root.Name, scan.Query{})
+func (c *conn) lacksEarlier(id table.ID, batch table.Name) (bool, error) {
+	end, found, err := c.Writes.StreamEnd(c.on(""), &write.Write{Table: id, Name: batch}, nil)
 	if err != nil {
-		return false, err
+		return false, errUnread(err)
 	}
-	end, found, err := p.Writes.StreamEnd(p.on(root.Name), &write.Write{Table: result.Generation.Table, Name: p.name}, nil)
-	if err != nil {
-		return false, err
-	}
-	first := p.name.Place()
+	first := batch.Place()
 	if !found {
 		return first.Row() != 0, nil
 	}
-	return end.Before(first) && (first.Row() != 0 || first.Generation() == end.Generation()), nil
+	beginsAnew := first.Row() == 0 && first.Generation() != end.Generation()
+	return end.Before(first) && !beginsAnew, nil
+}
+
+// isAheadOf is lacksEarlier, before the batch takes values from the table.
+func (p *parsing) isAheadOf(name string) (bool, error) {
+	if p.batch.ProducerID < 0 { // Its stream is this connection's own.
+		return false, nil
+	}
+	result, err := p.Reader.Open(p.on(name), name, scan.Query{})
+	if err != nil {
+		return false, errUnread(err)
+	}
+	return p.lacksEarlier(result.Generation.Table, p.name)
+}
+
+// checkFilled refuses a batch that was filled too early. But one that resumes its stream past batches which the table still lacks has missed nothing.
+func (c *conn) checkFilled(b *batch, w *prepared) error {
+	if !w.isAhead {
+		return nil
+	} else if b.ResumesBefore == 0 {
+		return errBehind
+	}
+	if stillLacks, err := c.lacksEarlier(w.Table, w.Name); err != nil || stillLacks {
+		return err
+	}
+	return errBehind
 }
 
 // awaitEarlier returns once the batches of the connection's earlier requests have landed. A request has one batch for each partition.

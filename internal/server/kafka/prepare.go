@@ -170,6 +170,9 @@ func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error
 		out.KeepKafka(table.PartitionNumbered(p.partition))
 		values = p.list.valuesFor(out, p.batch.FirstTimestamp)
 	}
+	if format.Allows(table.FormatNotes) {
+		out.TrustNotes()
+	}
 	file, err := read(out, values)
 	if p.needs.Rescue = file.UnknownNames; evolves && p.needs.Rescue && !p.needs.MetBy(root) {
 		return rows.File{}, errOutgrown

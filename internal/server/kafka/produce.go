@@ -148,8 +148,8 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		close(b.done)
 		return nil
 	}
-	if w.isAhead && !b.Resumes() {
-		return errBehind
+	if err := c.checkFilled(b, &w); err != nil {
+		return err
 	}
 	// The token may have been revoked while the batch waited.
 	if err := c.Auth.Authorize(c.token, right, name); err != nil {

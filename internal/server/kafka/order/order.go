@@ -203,9 +203,6 @@ func (b *Batch) Resume(s Search) bool {
 	return b.state == underWay
 }
 
-// Resumes reports whether the batch may land wherever its table's stream ends, on the producer's word that no earlier one is still to come.
-func (b *Batch) Resumes() bool { return b.ResumesBefore != 0 && (b.leads || b.previous != nil) }
-
 // Begin says that the batch's write begins. Only now does a numbered batch become its stream's
 // last, so one that is refused leaves no gap.
 func (b *Batch) Begin() { b.stream.last = b }

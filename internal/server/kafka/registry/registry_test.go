@@ -137,3 +137,22 @@ func TestABatchAsksForOnlySoManySchemas(t *testing.T) {
 	c := clientOf(t, func(*http.Request) (int, string) { return 404, missing })
 	expect(t, send(t, c, ids...), "44 the records of one batch may have 256 schemas")
 }
+
+func TestARegistryThatLagsForAMomentMakesNoReject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		c := clientOf(t, func(r *http.Request) (int, string) {
+			if time.Since(began) < time.Second || strings.HasSuffix(r.URL.Path, "/2") {
+				return 404, missing
+			}
+			return 200, oneInt
+		})
+		expect(t, send(t, c, 1), "rejects:.")
+		for range 10 {
+			expect(t, send(t, c, 2), errMissing.Error())
+		}
+		if waited := time.Since(began); waited > time.Second+doubtFor {
+			t.Errorf("a schema that is really missing was doubted again and again, for %v", waited)
+		}
+	})
+}
