@@ -90,7 +90,7 @@ func TestOddRecordsKeepWhatTheyHad(t *testing.T) {
 	const row = `{"at":"1970-01-01T00:00:00.000001Z","key":%s,"headers":[%s],"timestamp":%s,"partition":7,"shift":null,"frame":%s,"raw_timestamp":%s,"nanoseconds":%s}`
 	expectStored(t, s, f, s.WithKafka(),
 		fmt.Sprintf(row, "null", "", "null", "null", "-1", "null"),
-		fmt.Sprintf(row, `""`, "{\"key\":\"a\uFFFD\",\"value\":null},"+`{"key":"","value":""}`, "null", `"AAAAAAk="`, "9223372036854775807", `"AQU="`),
+		fmt.Sprintf(row, `""`, "{\"key\":\"a\uFFFD\",\"value\":null},"+`{"key":"","value":""}`, "null", `"AAAAAAk="`, "9223372036854775807", `"xf7//weCwv0HAQU="`),
 		fmt.Sprintf(row, `"/w=="`, "", "null", "null", "1800000000000000", "null"),
 		fmt.Sprintf(row, "null", "", `"1969-12-31T23:59:59.998000Z"`, "null", "null", `"AQU="`))
 }

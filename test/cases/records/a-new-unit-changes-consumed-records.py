@@ -1,4 +1,3 @@
-# fails: the record was sent with at=
 # needs: kafka
 """docs/reference/kafka.md: a framed record is made again with the schema that it came with, and the same deserializer reads an equal value, also after its column was widened.
 An Avro long goes into a column of times whose unit is ms. The unit is then set to s, for newer producers. Consumers now get the old record, in its old schema, with another number."""

@@ -1,4 +1,3 @@
-# fails: keys have the value from before an acknowledged update, such as
 # needs: kafka
 # takes: 70
 """docs/reference/kafka.md: Debezium's placeholder "is never stored. The node replaces it with the key's last value".

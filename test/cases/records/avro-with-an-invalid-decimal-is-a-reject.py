@@ -1,4 +1,3 @@
-# fails: the records were acknowledged, and gave the rejects
 # needs: kafka
 """docs/kafka.md promises rows for Avro from a registry's serializers. Avro's specification, under "Logical Types", has a reader pass over
 a logical type that is invalid, and use the plain type. Its example is a decimal whose scale is above its precision.

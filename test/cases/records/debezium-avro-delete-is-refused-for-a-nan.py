@@ -1,4 +1,3 @@
-# fails: The last reject says
 # needs: kafka
 """docs/kafka.md: "Debezium can keep a keyed table equal to a table in another database." The reference advises REPLICA IDENTITY FULL, with which each event has the old row too.
 

@@ -1,4 +1,3 @@
-# fails: and the rejects
 # needs: kafka
 """docs/kafka.md: "A value is stored as it was sent, or its record becomes a reject." docs/reference/kafka.md: "a `double` fits a `float` only if that changes nothing",
 and a topic that evolves makes a `string` column for "longer decimals".

@@ -1,4 +1,3 @@
-# fails: the record was acknowledged, and a consumer gets the headers
 """docs/kafka.md: "A record from Kafka keeps its partition, key, headers and timestamp". Two headers have keys in Latin-1 that differ in one letter.
 The record is acknowledged, and a consumer gets both with the same other key. The control has the same keys in UTF-8."""
 import struct

@@ -1,4 +1,3 @@
-# fails: of 16 records that were sent after the topic evolved, these many became rejects in six tries
 # needs: kafka
 """For a second after a topic was set to evolve, other nodes make a reject of a record that needs a wider column. Its producer is not told.
 
