@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
 )
 
 // This file has what a batch for a keyed table needs before its rows can be made.
@@ -44,6 +46,7 @@ func (p *parsing) reader(root *table.Root, debezium bool) (func(*rows.Records, i
 	if !debezium {
 		return p.schemas.Read, nil
 	}
+	p.isAhead = false
 	events, err := p.events(root)
 	return events.Read, err
 }
@@ -75,12 +78,55 @@ func (p *parsing) events(root *table.Root) (*framed.Events, error) {
 	if err := p.awaitEarlier(); err != nil {
 		return nil, err
 	}
+	if p.isAhead, err = p.isAheadOf(root.Name); err != nil {
+		return nil, err
+	}
 	return events, events.Fill(eventTable{p, root.Name}, func(bytes int64) error {
 		if bytes > maxFilled {
 			return errMuchToFill
 		}
 		return p.Account.Admit(p.charge, min(int64(len(p.list))+bytes, p.MaxBody))
 	})
+}
+
+// lacksEarlier reports whether a table lacks earlier batches of a batch's stream. They may be on their way through another node,
+// or through this one after their answers have timed out. They would then land first, and change the values that the batch leaves out.
+func (c *conn) lacksEarlier(id table.ID, batch table.Name) (bool, error) {
+	end, found, err := c.Writes.StreamEnd(c.on(""), &write.Write{Table: id, Name: batch}, nil)
+	if err != nil {
+		return false, errUnread(err)
+	}
+	first := batch.Place()
+	if !found {
+		return first.Row() != 0, nil
+	}
+	beginsAnew := first.Row() == 0 && first.Generation() != end.Generation()
+	return end.Before(first) && !beginsAnew, nil
+}
+
+// isAheadOf is lacksEarlier, before the batch takes values from the table.
+func (p *parsing) isAheadOf(name string) (bool, error) {
+	if p.batch.ProducerID < 0 { // Its stream is this connection's own.
+		return false, nil
+	}
+	result, err := p.Reader.Open(p.on(name), name, scan.Query{})
+	if err != nil {
+		return false, errUnread(err)
+	}
+	return p.lacksEarlier(result.Generation.Table, p.name)
+}
+
+// checkFilled refuses a batch that was filled too early. But one that resumes its stream past batches which the table still lacks has missed nothing.
+func (c *conn) checkFilled(b *batch, w *prepared) error {
+	if !w.isAhead {
+		return nil
+	} else if b.ResumesBefore == 0 {
+		return errBehind
+	}
+	if stillLacks, err := c.lacksEarlier(w.Table, w.Name); err != nil || stillLacks {
+		return err
+	}
+	return errBehind
 }
 
 // awaitEarlier returns once the batches of the connection's earlier requests have landed. A request has one batch for each partition.
@@ -136,6 +182,10 @@ func (t eventTable) Head() (uint64, []table.Truncation, error) {
 	}
 	settlement, err := result.Settlement(t.on(t.name))
 	return result.Version, settlement.Truncations, err
+}
+
+func (t eventTable) Schemas(record []byte) (framed.Schemas, error) {
+	return t.Registry.Schemas(t.ctx, slices.Values([][]byte{record}))
 }
 
 func (t eventTable) Await(place string) error { return t.moves.await(move{t.name, place}, time.Now()) }
