@@ -174,7 +174,7 @@ func (all *Logs) fill(ctx context.Context, s *source, c *chunk) (err error) {
 			err = fmt.Errorf("making records panicked: %v\n%s", cause, debug.Stack())
 		}
 	}()
-	p, err := s.plan(ctx, c.from, c.to, func(*table.Write) table.PartitionSet { return c.partitions })
+	p, err := s.plan(ctx, c.from, c.to, func(table.Placed) table.PartitionSet { return c.partitions })
 	if err != nil {
 		return err
 	}

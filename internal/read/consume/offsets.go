@@ -2,7 +2,7 @@ package consume
 
 import (
 	"context"
-	"math"
+	"strconv"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -89,10 +89,13 @@ func (all *Logs) AtTime(ctx context.Context, name string, partitions table.Parti
 		for partition, end := range viewOf(&s.Snapshot, s.manifest).ends.Positions {
 			t.best[partition] = place{position: end, timestamp: -1}
 		}
-		if milliseconds < time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli() { // No column holds a later one.
-			if err = t.amongRecords(ctx); err == nil {
+		if milliseconds < time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli() { // Later ones are only raw.
+			if err = t.amongRecords(ctx, table.KafkaTimestamp, time.UnixMilli(milliseconds).UTC().Format(time.RFC3339Nano), 1000); err == nil {
 				err = t.amongOtherRows(ctx)
 			}
+		}
+		if err == nil {
+			err = t.amongRecords(ctx, table.KafkaRawTimestamp, strconv.FormatInt(milliseconds, 10), 1)
 		}
 		found.Generation = scan.GenerationOf(&s.Snapshot)
 		for partition, at := range t.best {
@@ -116,7 +119,8 @@ func (t *timeSearch) open(position int64) (open table.PartitionSet) {
 }
 
 // amongRecords searches the rows that came from Kafka. Their timestamps are in no order, but files and row groups have bounds on them.
-func (t *timeSearch) amongRecords(ctx context.Context) error {
+// It takes one of the two Kafka columns for timestamps, the least value that it must have, and how many of its units make a millisecond.
+func (t *timeSearch) amongRecords(ctx context.Context, column int, least string, units int64) error {
 	k, open := table.KafkaSchema, t.open(0)
 	if open == 0 {
 		return nil
@@ -125,14 +129,15 @@ func (t *timeSearch) amongRecords(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	where := []string{k[table.KafkaTimestamp].Name + ".ge." + time.UnixMilli(t.milliseconds).UTC().Format(time.RFC3339Nano)}
-	columns := []string{k[table.KafkaPartition].Name, k[table.KafkaTimestamp].Name, k[table.KafkaShift].Name}
-	for b, err := range t.scan(ctx, table.Schema{k[table.KafkaShift]}, where, columns, scan.Range{After: t.manifest.Trimmed, Through: t.Head.Version, Skip: gone}) {
+	where := []string{k[column].Name + ".ge." + least}
+	columns := []string{k[table.KafkaPartition].Name, k[column].Name, k[table.KafkaShift].Name}
+	unshown := table.Schema{k[table.KafkaShift], k[table.KafkaRawTimestamp]}
+	for b, err := range t.scan(ctx, unshown, where, columns, scan.Range{After: t.manifest.Trimmed, Through: t.Head.Version, Skip: gone}) {
 		if err != nil {
 			return err
 		}
 		for i := range b.Rows {
-			at, id := place{partition: int32(b.Columns[0].Int(i)), timestamp: b.Columns[1].Int(i) / 1000}, table.RowID(b.Columns[3].Int(i))
+			at, id := place{partition: int32(b.Columns[0].Int(i)), timestamp: b.Columns[1].Int(i) / units}, table.RowID(b.Columns[3].Int(i))
 			if !open.Has(at.partition) {
 				continue
 			}
@@ -141,7 +146,10 @@ func (t *timeSearch) amongRecords(ctx context.Context) error {
 			} else if shifts := &b.Columns[2]; !shifts.IsNull(i) {
 				at.position += shifts.Int(i)
 			}
-			if t.best[at.partition], open = at, open&^(1<<at.partition); open == 0 {
+			if at.position < t.best[at.partition].position {
+				t.best[at.partition] = at
+			}
+			if open &^= 1 << at.partition; open == 0 {
 				return nil
 			}
 		}
@@ -168,7 +176,7 @@ func (t *timeSearch) amongOtherRows(ctx context.Context) error {
 	r, err := first(t.fromTime(ctx, t.milliseconds*1000))
 	for p, span := (plan{to: r.Position()}), int64(1024); err == nil && t.open(p.to) != 0; span = min(8*span, maxSpan) {
 		open := t.open(p.to)
-		p, err = t.plan(ctx, p.to, p.to+span, func(w *table.Write) table.PartitionSet {
+		p, err = t.plan(ctx, p.to, p.to+span, func(w table.Placed) table.PartitionSet {
 			if w.Partition != 0 {
 				return 0
 			}
@@ -190,75 +198,6 @@ func (t *timeSearch) amongPlanned(ctx context.Context, p *plan) error {
 			if t.partitions.Has(at.partition) && at.position < t.best[at.partition].position {
 				t.best[at.partition] = at
 			}
-		}
-	}
-	return nil
-}
-
-// maxLagWrites bounds how much of the history Lag reads.
-const maxLagWrites = 100_000
-
-// Lag returns how many rows some partitions have received from their offsets on, and the offset after the table's last.
-// Beyond maxLagWrites it takes each partition's share to stay the same. Rows that get their partitions from their keys count evenly.
-func (all *Logs) Lag(ctx context.Context, name string, offsets map[int32]int64) (lags map[int32]int64, end int64, _ error) {
-	l := all.log(name)
-	v, err := l.newestView(ctx)
-	if err != nil {
-		return nil, 0, err
-	}
-	c := lagCount{from: math.MaxInt64}
-	lags = map[int32]int64{}
-	for partition, offset := range offsets {
-		lags[partition] = 0
-		if position := v.Root.Jumps.Position(max(offset, 0)); uint32(partition) < table.Partitions && position < v.ends.Positions[partition] {
-			c.behind, c.positions[partition] = c.behind|1<<partition, position
-			c.from, c.to = min(c.from, position), max(c.to, v.ends.Positions[partition])
-		}
-	}
-	if c.behind != 0 {
-		err = l.read(ctx, func(s *source) error { return c.count(ctx, s) })
-	}
-	for partition := range c.behind.All {
-		unread := max(v.ends.Positions[partition]-max(c.reached, c.positions[partition]), 0)
-		lags[partition] = int64(math.Ceil(c.lags[partition] + float64(unread)*c.rows[partition]/max(c.all, 1)))
-	}
-	return lags, v.EndOffset(), err
-}
-
-// lagCount counts rows in the history between two positions, as far as reached.
-type lagCount struct {
-	behind            table.PartitionSet
-	positions         [table.Partitions]int64
-	from, to, reached int64
-	// rows has each partition's, and lags those from its position on. all has those of all partitions.
-	rows, lags [table.Partitions]float64
-	all        float64
-}
-
-func (c *lagCount) count(ctx context.Context, s *source) error {
-	*c = lagCount{behind: c.behind, positions: c.positions, from: c.from, to: c.to}
-	left := maxLagWrites
-	for r, err := range s.fromPosition(ctx, c.from) {
-		if err != nil {
-			return err
-		}
-		for w := range r.Placed() {
-			partitions, share := w.Partitions(s.Root.Keyed), 1.0
-			if partitions == table.AllPartitions {
-				share /= table.Partitions
-			}
-			c.all += float64(w.Rows)
-			for partition := range (partitions & c.behind).All {
-				c.rows[partition] += share * float64(w.Rows)
-				if had := c.positions[partition] - w.Position; had <= 0 {
-					c.lags[partition] += share * float64(w.Rows)
-				} else {
-					c.lags[partition] += share * float64(max(w.EndPosition()-c.positions[partition]-w.Rejects, 0)) // It may end in its rejects.
-				}
-			}
-		}
-		if c.reached, left = r.Head().Position(), left-len(r.Writes); left < 0 || c.reached >= c.to {
-			break
 		}
 	}
 	return nil

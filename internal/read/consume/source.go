@@ -184,7 +184,7 @@ func (p *plan) add(r *table.Record, w table.Placed, partitions table.PartitionSe
 }
 
 // plan may stop short of to.
-func (s *source) plan(ctx context.Context, from, to int64, wanted func(*table.Write) table.PartitionSet) (plan, error) {
+func (s *source) plan(ctx context.Context, from, to int64, wanted func(table.Placed) table.PartitionSet) (plan, error) {
 	p := plan{from: from, to: min(to, s.Head.Position())}
 	var ids table.RowSetBuilder
 	for r, err := range s.fromPosition(ctx, from) {
@@ -199,7 +199,7 @@ func (s *source) plan(ctx context.Context, from, to int64, wanted func(*table.Wr
 				continue
 			}
 			partitions, first, end := w.Partitions(s.Root.Keyed), w.FirstRow, w.EndRow()
-			if partitions&wanted(w.Write) == 0 {
+			if partitions&wanted(w) == 0 {
 				continue
 			}
 			p.add(&r, w, partitions)

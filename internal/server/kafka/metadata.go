@@ -24,8 +24,8 @@ import (
 // batches of each in flight, so their number decides its rate.
 const Partitions = table.Partitions
 
-// maxTopics bounds one answer.
-const maxTopics = 4096
+// maxTopics bounds the topics that a request names, and maxListed a list of all, which has the tables too. No answer is cut short.
+const maxTopics, maxListed = 4096, 32 << 10
 
 // handOffWait is how long a node that refuses writes may look for a topic. It may have lost the catalog.
 const handOffWait = 200 * time.Millisecond
@@ -143,13 +143,13 @@ func (c *conn) topics(ctx context.Context, q *kmsg.MetadataRequest, refresh func
 		}
 		for _, name := range slices.Concat(c.Topics.Names(), tables) {
 			// A subscription by pattern must not be fed its own commits.
-			if _, err := c.allowedRoute(name, auth.Any); err == nil && name != table.ConsumerGroups && len(names) < maxTopics {
+			if _, err := c.allowedRoute(name, auth.Any); err == nil && name != table.ConsumerGroups {
 				names = append(names, name)
 			}
 		}
 	}
 	slices.Sort(names)
-	if names = slices.Compact(names); len(names) > maxTopics {
+	if names = slices.Compact(names); len(names) > maxListed || len(names) > maxTopics && !wantsAll {
 		return nil, errLongRequest
 	}
 	return names, nil

@@ -1,4 +1,3 @@
-# fails: of 12 consumers that started after their topic was set got
 # takes: 44
 # needs: kafka
 """For up to five seconds after a topic was set, a token that may read its table gets GROUP_AUTHORIZATION_FAILED. Clients take that as final.

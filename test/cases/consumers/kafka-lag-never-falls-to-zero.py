@@ -1,4 +1,3 @@
-# fails: with nothing left to read, the lag is
 # needs: kafka
 """A group that has read and committed every record is shown as behind, for as long as its partitions get nothing new.
 

@@ -1,4 +1,3 @@
-# fails: of 4,501 topics were listed, and kafka-go
 # needs: kafka
 """With over 4,096 topics, the list of all topics is cut short in silence, and differs each time. It then has no table at all.
 

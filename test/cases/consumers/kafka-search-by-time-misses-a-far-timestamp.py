@@ -1,4 +1,3 @@
-# fails: the record at the offset 0 has a later timestamp than was asked for, and the answer was
 # needs: kafka
 """A search by time passes over records whose timestamps are beyond the year 9999, as from a producer that gives microseconds.
 

@@ -1,4 +1,3 @@
-# fails: the stream ended
 # needs: readers kafka
 # takes: 60
 """While an evolving topic's table is dropped, its partitions' ends fall back to 0. That ends a stream of Spark's, which takes it for lost data.

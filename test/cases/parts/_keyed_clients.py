@@ -156,8 +156,11 @@ def consumer(client: Client, life: float) -> None:
         member, until, heard = new_consumer(client, "changes"), now() + life, now()
         member.subscribe(list(TABLES), on_assign=lambda _, partitions: client.note("assigned", partitions=len(partitions), end=now()))
         while now() < min(until, max(client.run.until, client.run.healed.value, heard) + 15):
+            messages = member.consume(5000, 0.2)
+            if errors := [str(one.error()) for one in messages if one.error()]:
+                client.note("consumer-error", end=now(), error=errors[0])
             if got := [[one.topic(), one.partition(), one.offset(), one.key() and json.loads(one.key()), one.value() and json.loads(one.value())]
-                       for one in member.consume(5000, 0.2) if not one.error()]:
+                       for one in messages if not one.error()]:
                 heard = client.note("consumed", end=now(), records=got)["end"]
         member.close()
 

@@ -213,6 +213,8 @@ class Judge:
         """A record's offset is its place among the changes and rejects, but for jumps by whole millions."""
         had: dict[tuple[str, int], tuple[int, int]] = {}
         partitions: dict[tuple[str, int], int] = {}
+        for event in self.events["consumer-error"]:
+            self.check("P147 consumer-got-an-error", event["error"], event)
         for event in self.events["consumed"]:
             for topic, partition, offset, key, value in event["records"]:
                 place, shown = offset % 10**6, f"{topic}/{partition}/{offset} has {key} {value}"

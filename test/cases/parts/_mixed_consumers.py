@@ -36,6 +36,8 @@ def consumer(client, names, lives=12):
                     positions[message.topic(), message.partition()], quiet, has_read = message.offset() + 1, now(), True
                 elif message.error().code() == KafkaError._PARTITION_EOF:
                     got.append([message.topic(), message.partition(), message.offset()])
+                else:
+                    client.note("consumer-error", begin=begin, end=now(), status=0, error=message.error().name(), name=message.topic())
             if got:
                 client.note("consumed", life=life, begin=begin, end=now(), status=200, records=got)
             if positions and client.chance(0.2):
@@ -93,6 +95,9 @@ class Offsets:
                     self.jumps[table, bisect.bisect(table.restores, version)].add(jump)
 
     def consumers(self):
+        for event in self.events["consumer-error"]:
+            may_be_gone = event["error"] in ("UNKNOWN_TOPIC_OR_PART", "_UNKNOWN_TOPIC", "_UNKNOWN_PARTITION") and event["name"] not in FIXED
+            self.check("P139", "consumer-got-an-error", may_be_gone, lambda: f"{event['error']}: {self.show(event)}")
         logs = collections.defaultdict(dict)  # by topic and partition: the row at each offset, by any client's word
         for ack in [event for event in self.events["append"] if event["status"] == 200 and (event["answer"].get("offset") or -1) >= 0]:
             if (write := self.writes[ack["w"]])["rows"] and not self.before_upgrade(ack):

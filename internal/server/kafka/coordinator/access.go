@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -25,14 +26,30 @@ type Access struct {
 }
 
 // check returns nil if a token may read some topics. One that leads to no table needs only the right to read something.
-// Like the tokens, the topics may be auth.MaxAge old.
-func (a *Access) check(ctx context.Context, token string, names []string) error {
-	if now, last := time.Now(), a.refreshed.Load(); last == nil || now.Sub(*last) > auth.MaxAge {
+// Like the tokens, the topics may be auth.MaxAge old. But clients take a refusal as final, so for that they must be newer than the request.
+func (a *Access) check(ctx context.Context, token string, names []string, came time.Time) error {
+	if err := a.refresh(ctx, time.Now().Add(-auth.MaxAge)); err != nil {
+		return err
+	} else if err := a.allows(token, names); !errors.Is(err, auth.ErrForbidden) {
+		return err
+	} else if err := a.refresh(ctx, came); err != nil {
+		return err
+	}
+	return a.allows(token, names)
+}
+
+// refresh reads the topics, unless it has done so since a time.
+func (a *Access) refresh(ctx context.Context, since time.Time) error {
+	if now, last := time.Now(), a.refreshed.Load(); last == nil || last.Before(since) {
 		if err := a.Topics.Refresh(ctx); err != nil {
 			return err
 		}
 		a.refreshed.Store(&now)
 	}
+	return nil
+}
+
+func (a *Access) allows(token string, names []string) error {
 	for _, name := range names {
 		route, _ := a.Topics.Route(name) // Even with an error, it names the table if there is one.
 		if name == group.AnyTopic {

@@ -121,6 +121,7 @@ type Request struct {
 type call struct {
 	group.Call
 	name, token string
+	came        time.Time
 	// done is called once, and does not block.
 	done func(group.Reply)
 }
@@ -131,7 +132,7 @@ func (c *call) refuse(why *kerr.Error) {
 
 // serve does not block. A group's requests are handled in the order of these calls.
 func (s *Service) serve(q Request, size int, done func(group.Reply)) {
-	c := &call{name: q.Group, token: q.Token, done: done}
+	c := &call{name: q.Group, token: q.Token, came: time.Now(), done: done}
 	c.Call = group.Call{Request: q.Body, ClientID: q.ClientID, Host: q.Host, Unique: rand.Text(), Confirms: q.Confirms, Connection: q.Connection, Caller: c}
 	weight := int64(requestBytes + size + len(q.ClientID))
 	if !s.room.TryAcquire(weight) {

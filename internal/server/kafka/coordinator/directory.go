@@ -34,12 +34,13 @@ type Named struct {
 
 // List returns the groups that belong to a token, in the order of their names.
 func (d *Directory) List(ctx context.Context, token string) (own []Named, _ error) {
+	came := time.Now()
 	all, err := d.reads.Get(ctx, struct{}{}, func() ([]Named, error) { return d.readAll(context.WithoutCancel(ctx)) })
 	if err != nil {
 		return nil, err
 	}
 	for _, g := range all {
-		if err := d.Access.check(ctx, token, g.Topics()); err == nil {
+		if err := d.Access.check(ctx, token, g.Topics(), came); err == nil {
 			own = append(own, g)
 		} else if !errors.Is(err, auth.ErrForbidden) {
 			return nil, err

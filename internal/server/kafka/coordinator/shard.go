@@ -157,7 +157,7 @@ func (s *shard) handle(ctx context.Context, c *call) {
 	if join, ok := c.Request.(*kmsg.JoinGroupRequest); ok {
 		topics = append(topics, group.Subscription(join)...)
 	}
-	if err := s.Access.check(ctx, c.token, topics); err != nil {
+	if err := s.Access.check(ctx, c.token, topics, c.came); err != nil {
 		c.refuse(CodeOf(err))
 		return
 	}

@@ -1,0 +1,119 @@
+package consume
+
+import (
+	"context"
+	"math"
+
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// These bound how much of the history Lag reads, and how many rows.
+const maxLagWrites, maxLagRows = 100_000, maxPieces
+
+// Lag returns how many rows some partitions have from their offsets on, and the offset after the table's last.
+// Beyond maxLagRows, removed rows count too, and rows that get their partitions from their keys count evenly.
+// Beyond maxLagWrites it takes each partition's share to stay the same.
+func (all *Logs) Lag(ctx context.Context, name string, offsets map[int32]int64) (lags map[int32]int64, end int64, _ error) {
+	l := all.log(name)
+	v, err := l.newestView(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	c := lagCount{from: math.MaxInt64}
+	lags = map[int32]int64{}
+	for partition, offset := range offsets {
+		lags[partition] = 0
+		if position := v.Root.Jumps.Position(max(offset, 0)); uint32(partition) < table.Partitions && position < v.ends.Positions[partition] {
+			c.behind, c.positions[partition] = c.behind|1<<partition, position
+			c.from, c.to = min(c.from, position), max(c.to, v.ends.Positions[partition])
+		}
+	}
+	if c.behind != 0 {
+		err = l.read(ctx, func(s *source) error { return c.count(ctx, s) })
+	}
+	for partition := range c.behind.All {
+		unread := max(v.ends.Positions[partition]-max(c.reached, c.positions[partition]), 0)
+		lags[partition] = int64(math.Ceil(c.lags[partition] + float64(unread)*c.rows[partition]/max(c.all, 1)))
+	}
+	return lags, v.EndOffset(), err
+}
+
+// lagCount counts rows in the history between two positions, as far as reached.
+type lagCount struct {
+	behind            table.PartitionSet
+	positions         [table.Partitions]int64
+	from, to, reached int64
+	// rows has each partition's, and lags those from its position on. all has those of all partitions.
+	rows, lags [table.Partitions]float64
+	all        float64
+	// candidates is the rows of the writes that count for any lag.
+	candidates int64
+}
+
+func (c *lagCount) count(ctx context.Context, s *source) error {
+	*c = lagCount{behind: c.behind, positions: c.positions, from: c.from, to: c.to}
+	left := maxLagWrites
+	for r, err := range s.fromPosition(ctx, c.from) {
+		if err != nil {
+			return err
+		}
+		for w := range r.Placed() {
+			partitions, share := w.Partitions(s.Root.Keyed), 1.0
+			if partitions == table.AllPartitions {
+				share /= table.Partitions
+			}
+			if c.all += float64(w.Rows); partitions&c.behindAt(w.EndPosition()-1) != 0 {
+				c.candidates += w.Rows
+			}
+			for partition := range (partitions & c.behind).All {
+				c.rows[partition] += share * float64(w.Rows)
+				if had := c.positions[partition] - w.Position; had <= 0 {
+					c.lags[partition] += share * float64(w.Rows)
+				} else {
+					c.lags[partition] += share * float64(max(w.EndPosition()-c.positions[partition]-w.Rejects, 0)) // It may end in its rejects.
+				}
+			}
+		}
+		if c.reached, left = r.Head().Position(), left-len(r.Writes); left < 0 || c.reached >= c.to {
+			break
+		}
+	}
+	if historyTells := !s.Root.Keyed && s.Head.Rows == int64(s.Head.NextRow); historyTells || c.reached < c.to || c.candidates > maxLagRows {
+		return nil
+	}
+	return c.countRows(ctx, s)
+}
+
+// behindAt returns the partitions whose consumers have yet to pass a position.
+func (c *lagCount) behindAt(position int64) (behind table.PartitionSet) {
+	for partition := range c.behind.All {
+		if c.positions[partition] <= position {
+			behind |= 1 << partition
+		}
+	}
+	return behind
+}
+
+// countRows replaces the lags by exact ones.
+func (c *lagCount) countRows(ctx context.Context, s *source) error {
+	p, err := s.plan(ctx, c.from, c.to, func(w table.Placed) table.PartitionSet { return c.behindAt(w.EndPosition() - 1) })
+	if err != nil {
+		return err
+	}
+	var lags [table.Partitions]float64
+	for b, err := range s.rows(ctx, &p, s.Root.Schema.Key()) {
+		if archive.IsDamage(err) {
+			return nil // One table's damage must not hide all groups.
+		} else if err != nil {
+			return err
+		}
+		for _, at := range b.places {
+			if at.position >= c.positions[at.partition] {
+				lags[at.partition]++
+			}
+		}
+	}
+	c.lags = lags
+	return nil
+}
