@@ -172,7 +172,7 @@ func (all *Logs) fill(ctx context.Context, s *source, c *chunk) error {
 }
 
 func (all *Logs) makeRecords(ctx context.Context, s *source, c *chunk) error {
-	p, err := s.plan(ctx, c.from, c.to, func(*table.Write) table.PartitionSet { return c.partitions })
+	p, err := s.plan(ctx, c.from, c.to, func(table.Placed) table.PartitionSet { return c.partitions })
 	if err != nil {
 		return err
 	}
