@@ -87,6 +87,7 @@ func (c *conn) prepare(topic string, partition int32, name table.Name, records *
 	if refusal := c.Account.Begin(c.ctx, charge); err != nil || refusal != nil {
 		return w, cmp.Or(err, refusal)
 	}
+	w.topic = topic
 	sender, err := c.Auth.Identify(c.token)
 	if err != nil {
 		return w, err
