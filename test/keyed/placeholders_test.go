@@ -67,3 +67,25 @@ func TestARescuedLargeValueIsConvertedForItsNewColumn(t *testing.T) {
 		t.Errorf("the rejects are %s", rejects)
 	}
 }
+
+func TestAValueThatOnlyADeletedRejectHadIsUnknown(t *testing.T) {
+	t.Parallel()
+	s := startEvents(t, orders, "TURNTABLE_EPOCH_LENGTH=1s")
+	s.must(s.produce("events", 0, "k1", update(1, 1, "old"), "k2", update(2, 2, "old"), "k3", update(3, 3, "kept"), "k4", update(4, 4, "old")))
+	rejected := []string{"k1", misfit(5, 1, "new"), "k2", misfit(6, 2, "new"), "k4", misfit(7, 4, "new")}
+	for i := range 500 { // so that the graves need an object of their own
+		rejected = append(rejected, fmt.Sprint("other", i), "[")
+	}
+	s.must(s.produce("events", 0, rejected...))
+	s.must(s.produce("events", 0, "k4", update(8, 4, "mended")))
+	s.call(http.MethodDelete, "/rejects?where=version.gt.0", "")
+	s.must(s.produce("events", 0, "k1", update(9, 1, unavailable), "k3", update(10, 3, unavailable)))
+	s.awaitSettled("checkpoint")
+	s.restore(func() {})
+	s.AwaitReady(patience, "node-1")
+	s.must(s.produce("events", 0, "k2", update(11, 2, unavailable), "k4", update(12, 4, unavailable)))
+	s.expect("", order(1, "old"), order(2, "old"), order(3, "kept"), order(4, "mended"))
+	if rejects := s.call(http.MethodGet, "/rejects", ""); strings.Count(rejects, "REPLICA IDENTITY FULL") != 2 {
+		t.Errorf("the rejects are %s", rejects)
+	}
+}

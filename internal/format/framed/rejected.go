@@ -59,7 +59,32 @@ func (f *filling) addRejected(stored []storedRow, until []byte) error {
 			}
 		}
 	})
-	return cmp.Or(err, failure)
+	if err = cmp.Or(err, failure); err != nil {
+		return err
+	}
+	return f.forgetOutdated(stored) // only now, so that a reject which is being deleted counts in one way or the other
+}
+
+// forgetOutdated makes the lacking fields of a row unknown, if a later event may have changed them whose reject has gone.
+func (f *filling) forgetOutdated(stored []storedRow) error {
+	var recordKeys [][]byte // two for each row
+	for _, row := range stored {
+		own := row.bytes(recordKeyColumn)
+		if own == nil {
+			own = row.recordKey
+		}
+		recordKeys = append(recordKeys, row.recordKey, own)
+	}
+	lost, err := f.from.LostRejects(recordKeys)
+	if err != nil {
+		return err
+	}
+	for i, row := range stored {
+		if max(lost[2*i], lost[2*i+1]) >= row.version() {
+			f.applyRejected(row.members, new(event))
+		}
+	}
+	return nil
 }
 
 // readRejected returns as much of a reject's event as can be read.

@@ -21,6 +21,8 @@ type Table interface {
 	Head() (version uint64, _ []table.Truncation, _ error)
 	// Await returns an error if the batch should be sent again, since the delete at this place in the source's log may yet land.
 	Await(place string) error
+	// LostRejects returns the newest version in which each Kafka key had a reject that has since gone, or 0.
+	LostRejects(recordKeys [][]byte) ([]uint64, error)
 	// Schemas returns those of a rejected record, which the batch may not have.
 	Schemas(record []byte) (Schemas, error)
 }

@@ -36,12 +36,8 @@ func (s *Scanner) FindUnsettled(ctx context.Context, id table.ID, name string) (
 		if err != nil {
 			return u, err
 		}
-		secret, newest := table.NewGraveSecret(), 0
-		err = r.eachRunOfGraves(ctx, func(position int, run table.Graves) {
-			if u.Keys += int64(run.Len()); position >= newest {
-				secret, newest = run.Secret(), position
-			}
-		})
+		var secret table.GraveSecret
+		secret, u.Keys, err = r.graveSecret(ctx)
 		if err != nil {
 			return Unsettled{}, err
 		}
@@ -87,6 +83,17 @@ func (c *contest) shorten(ctx context.Context) error {
 	return nil
 }
 
+// graveSecret returns that of the newest run, or a new one. It also counts the graves.
+func (r *Result) graveSecret(ctx context.Context) (secret table.GraveSecret, count int64, err error) {
+	secret, newest := table.NewGraveSecret(), 0
+	err = r.eachRunOfGraves(ctx, func(position int, run table.Graves) {
+		if count += int64(run.Len()); position >= newest {
+			secret, newest = run.Secret(), position
+		}
+	})
+	return secret, count, err
+}
+
 // eachRunOfGraves is archive.Archive.EachRunOfGraves for the tail too.
 func (r *Result) eachRunOfGraves(ctx context.Context, visit func(position int, run table.Graves)) error {
 	m := r.source.manifest
@@ -103,7 +110,9 @@ func (r *Result) eachRunOfGraves(ctx context.Context, visit func(position int, r
 	return nil
 }
 
-func hasGraves(r *table.Record) bool { return r.Settles() && r.Change.Removal.GravesSize > 0 }
+func hasGraves(r *table.Record) bool {
+	return r.Change.Removal != nil && r.Change.Removal.GravesSize > 0
+}
 
 // withGraves shows visit those that a record of the tail brings. If they must be fetched, they have room until it returns.
 func (s *Scanner) withGraves(ctx context.Context, r *table.Record, visit func(table.Graves)) error {

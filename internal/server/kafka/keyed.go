@@ -184,6 +184,18 @@ func (t eventTable) Head() (uint64, []table.Truncation, error) {
 	return result.Version, settlement.Truncations, err
 }
 
+func (t eventTable) LostRejects(recordKeys [][]byte) ([]uint64, error) {
+	result, err := t.Reader.Open(t.on(t.name), t.name, scan.Query{Content: table.OfRejects})
+	if err != nil {
+		return nil, errUnread(err)
+	}
+	lost, err := result.LostRejects(t.on(t.name), recordKeys)
+	if err != nil {
+		return nil, errUnread(err)
+	}
+	return lost, nil
+}
+
 func (t eventTable) Schemas(record []byte) (framed.Schemas, error) {
 	return t.Registry.Schemas(t.ctx, slices.Values([][]byte{record}))
 }

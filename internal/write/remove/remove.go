@@ -39,6 +39,7 @@ type Scanner interface {
 	FindWrites(ctx context.Context, name string, old scan.Found) (scan.Found, error)
 	FindUnsettled(ctx context.Context, id table.ID, name string) (scan.Unsettled, error)
 	Replaced(ctx context.Context, id table.ID, name string, gone table.RowSet) (bool, error)
+	GravesOfRejects(ctx context.Context, name string, found scan.Found) (table.Graves, error)
 }
 
 // Writes is what it needs of *write.Service.
@@ -265,7 +266,7 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 		if d := e.Change.Removal; d != nil {
 			e.Change.Generation, d.Content, d.Rows, d.Seen = found.Generation, found.Content, found.Rows, found.Version
 		}
-		receipt, err := r.Writes.Commit(e)
+		receipt, err := r.submit(ctx, tableName, found, e)
 		if attempt == 1 && !errors.Is(err, write.ErrOutdated) || err == nil || errors.Is(err, table.ErrNameReused) || errors.Is(err, table.ErrStale) {
 			return receipt, err
 		}
