@@ -2,7 +2,7 @@
 
 **Found by** the independent tests of outside formats, and of faults reported in other systems, the review of the design, and the test of the listed bugs.
 
-**How it showed.** The double 2.0 came back as a long. A count changed with its column's unit. A rescued `example.com/app` was missing. A header's key in Latin-1 had U+FFFD.
+**How it showed.** The double 2.0 came back as a long. A count changed with its column's unit. A rescued `example.com/app` was missing. A header's key in Latin-1 had U+FFFD. A `google.protobuf.Value` that held null was unset.
 
 **The cause.** A record is made again from its row, which lacked these facts. Each was guessed.
 
@@ -13,4 +13,4 @@ To tag unions of numbers, or to quote rescued names, would have changed what rea
 
 **The tests.** `test_random_records_are_read_and_consumed_as_they_were_sent`, `TestRescuedNamesWithDotsGoBackToTheirPlaces`, and the cases `consumer-gets-another-branch-of-an-avro-union`, `a-new-unit-changes-consumed-records`, `consumer-loses-a-rescued-field-with-a-dot` and `kafka-header-keys-that-are-not-utf8-are-changed`.
 
-**What stays.** A `google.protobuf.Value` that holds null comes back unset, and a Protobuf decimal's `precision` is its number of digits.
+**What stays.** A Protobuf decimal's `precision` comes back as its number of digits, which leaves its value equal.

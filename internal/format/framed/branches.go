@@ -68,13 +68,41 @@ func (e *Encoder) sortBranches(notes []int32) {
 	}
 }
 
-// nextBranch returns that of the union's next value, if the row has kept it.
-func (e *Encoder) nextBranch(union *avroType) (_ branch, kept bool) {
-	place := unionPlace{e.field, union.number}
+// takeBranch returns that of a union's next value, if the row has kept it.
+func (e *Encoder) takeBranch(union int32) (_ branch, kept bool) {
+	place := unionPlace{e.field, union}
 	all := e.branchesAt[place]
 	if len(all) == 0 {
 		return branch{}, false
 	}
 	e.branchesAt[place] = all[1:]
-	return all[0], all[0].index >= 0 && int(all[0].index) < len(union.inner)
+	return all[0], true
+}
+
+// nextBranch is takeBranch for Avro.
+func (e *Encoder) nextBranch(union *avroType) (branch, bool) {
+	b, kept := e.takeBranch(union.number)
+	return b, kept && b.index >= 0 && int(b.index) < len(union.inner)
+}
+
+// A google.protobuf.Value is null in a row if it is unset, and if it holds null. Those count as two branches, under its field's number.
+const unset, holdsNull = 0, 1
+
+// noteNull comes after such a field has been added.
+func (t *tape) noteNull(f *messageField) {
+	b, v := branch{unionPlace: unionPlace{t.field, int32(f.number)}, index: unset}, &t.values[len(t.values)-1]
+	if string(v.text) == "null" {
+		b.index = holdsNull
+	} else if v.kind != null {
+		return
+	}
+	t.branches = append(t.branches, b)
+}
+
+func (e *Encoder) appendNull(dst []byte, f *messageField) []byte {
+	const nullValue = "\x08\x00" // on the wire
+	if b, _ := e.takeBranch(int32(f.number)); b.index == holdsNull {
+		return enclose(append(dst, nullValue...), len(dst), f)
+	}
+	return dst
 }

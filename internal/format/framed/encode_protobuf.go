@@ -25,9 +25,14 @@ func (e *Encoder) appendFields(dst []byte, m *messageType, at int32) (_ []byte, 
 	}
 	for i, member := 0, int32(absent); i < len(m.fields) && err == nil; i++ {
 		f := &m.fields[i]
+		if at == 0 {
+			e.field = int32(i)
+		}
 		switch member = e.member(at, f.name, member); {
 		case member == absent && m.descriptor.Fields().Get(i).Cardinality() == protoreflect.Required && f.message == nil:
 			dst, err = f.appendScalar(dst, e.at(absent), true)
+		case member == absent && f.hasTwoNulls:
+			dst = e.appendNull(dst, f)
 		case member == absent:
 		case f.isList || f.isMap:
 			dst, err = e.appendRepeated(dst, f, member)

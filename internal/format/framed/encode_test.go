@@ -127,3 +127,11 @@ func TestRescuedNamesWithDotsGoBackToTheirPlaces(t *testing.T) {
 	const record = `{"s":{"in":{"x":1},"a.b":2,"in.x":3,"zone":4},"s.zone":5}`
 	expect(t, "the record", string(back(t, Compile("JSON", "{}", nil), "s:struct<in:struct<n:int>>,rest:json", []byte(record))), record)
 }
+
+func TestAProtobufValueThatHoldsNullIsNotUnset(t *testing.T) {
+	const file = `syntax = "proto3"; import "google/protobuf/struct.proto"; message R { google.protobuf.Value a = 1; repeated R more = 2; }`
+	body := encoded(t, file, "more { } more { a { null_value: NULL_VALUE } } more { a { bool_value: true } } more { }")
+	if got := back(t, Compile("PROTOBUF", file, nil), "a:json,more:json", body); !bytes.Equal(got, body) {
+		t.Errorf("%x came back as %x", body, got)
+	}
+}

@@ -140,7 +140,7 @@ func (y *jsonTyper) columnType(s *jsonschema.Schema) table.Type {
 		return primitive(cmp.Or(jsonFormats[s.Format.Name], table.String))
 	case name == "array" && items != nil && len(s.PrefixItems) == 0:
 		return y.nested(s, 1, func() table.Type { return table.ListOf(y.columnType(items)) })
-	case name == "object" && len(properties) == 0 && others != nil:
+	case name == "object" && len(properties)+len(s.PatternProperties) == 0 && others != nil:
 		return y.nested(s, 2, func() table.Type { return table.MapOf(primitive(table.String), y.columnType(others)) })
 	case name == "object" || name == "any":
 		return y.nested(s, len(properties), func() table.Type { return table.StructOf(y.fields(properties)...) })

@@ -67,3 +67,9 @@ func TestANestedMessageAfterAMapIsNeverTakenForAnother(t *testing.T) {
 		expectBack(t, s, columns, body)
 	}
 }
+
+func TestPatternPropertiesFitTheColumnThatTheirSchemaMakes(t *testing.T) {
+	s := Compile("JSON", `{"properties":{"a":{"type":"object","patternProperties":{"^s":{"type":"string"}},"additionalProperties":{"type":"integer"}}}}`, nil)
+	const record = `{"a":{"s":"x","n":1}}`
+	expect(t, "the record", stored(t, s, columnsFor(s, nil), []byte(record)), record)
+}

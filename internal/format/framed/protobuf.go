@@ -121,8 +121,11 @@ func (t *tape) addFields(name []byte, m *messageType, parts []piece) error {
 		for i := range m.fields {
 			var own []piece
 			own, pieces = cutField(pieces, i)
+			t.enterField(i)
 			if err := t.addField(m.fields[i].name, &m.fields[i], own); err != nil {
 				return in(m.fields[i].name, err)
+			} else if m.fields[i].hasTwoNulls {
+				t.noteNull(&m.fields[i])
 			}
 		}
 		t.pieces = t.pieces[:start]

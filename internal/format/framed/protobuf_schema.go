@@ -54,7 +54,8 @@ type messageField struct {
 	wire   protowire.Type
 	// packs says that several values can come in one piece.
 	isList, isMap, packs, nullable bool
-	oneof                          int // its position among the message's, from 1 on
+	hasTwoNulls                    bool // as one google.protobuf.Value has
+	oneof                          int  // its position among the message's, from 1 on
 	message                        *messageType
 	symbols                        protoreflect.EnumValueDescriptors
 }
@@ -95,6 +96,7 @@ func (known messageTypes) of(d protoreflect.MessageDescriptor) *messageType {
 		if oneof := from.ContainingOneof(); oneof != nil && oneof.Fields().Len() > 1 {
 			f.oneof, m.hasOneof = oneof.Index()+1, true
 		}
+		f.hasTwoNulls = f.nullable && f.message != nil && f.message.kind == rawJSON && from.Message().Name() == "Value"
 		if from.Enum() != nil {
 			f.symbols = from.Enum().Values()
 		}

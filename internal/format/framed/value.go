@@ -87,7 +87,7 @@ func (t *tape) reset() {
 	t.branches, t.field = t.branches[:0], 0
 }
 
-// enterField comes before each field of an Avro record, at any depth.
+// enterField comes before each field of a record or a message, at any depth.
 func (t *tape) enterField(position int) {
 	if t.depth == 1 {
 		t.field = int32(position)
