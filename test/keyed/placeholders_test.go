@@ -79,10 +79,10 @@ func TestAValueThatOnlyADeletedRejectHadIsUnknown(t *testing.T) {
 	s.must(s.produce("events", 0, rejected...))
 	s.must(s.produce("events", 0, "k4", update(8, 4, "mended")))
 	s.call(http.MethodDelete, "/rejects?where=version.gt.0", "")
-	s.must(s.produce("events", 0, "k1", update(9, 1, unavailable), "k3", update(10, 3, unavailable)))
-	s.awaitSettled("checkpoint")
 	s.restore(func() {})
 	s.AwaitReady(patience, "node-1")
+	s.must(s.produce("events", 0, "k1", update(9, 1, unavailable), "k3", update(10, 3, unavailable)))
+	s.awaitSettled("checkpoint")
 	s.must(s.produce("events", 0, "k2", update(11, 2, unavailable), "k4", update(12, 4, unavailable)))
 	s.expect("", order(1, "old"), order(2, "old"), order(3, "kept"), order(4, "mended"))
 	if rejects := s.call(http.MethodGet, "/rejects", ""); strings.Count(rejects, "REPLICA IDENTITY FULL") != 2 {

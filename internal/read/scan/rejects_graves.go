@@ -18,7 +18,7 @@ const maxRejectsGraves = 1 << 18
 // oneKey comes before the Kafka key in a grave, so that it is never table.AllKeys.
 const oneKey = "="
 
-// GravesOfRejects returns those that a removal of the rejects found must bring.
+// GravesOfRejects returns those that a removal of the rejects found must bring. There must be some.
 func (s *Scanner) GravesOfRejects(ctx context.Context, name string, found Found) (table.Graves, error) {
 	return again(func() (table.Graves, error) {
 		r, err := s.start(ctx, name, Query{
@@ -34,7 +34,8 @@ func (s *Scanner) GravesOfRejects(ctx context.Context, name string, found Found)
 		if err != nil && !archive.IsDamage(err) {
 			return nil, err
 		}
-		r.removed = append(r.removed, table.RowRange(0, r.source.Head.NextRow).Without(found.Rows))
+		first, _ := found.Rows.Bounds()
+		r.removed = append(r.removed, first.Earlier(), table.RowRange(first, r.source.Head.NextRow).Without(found.Rows))
 		newest, err := r.newestOfEachKey(ctx, maxRejectsGraves-int(count))
 		var graves []table.Grave
 		for key, version := range newest {
