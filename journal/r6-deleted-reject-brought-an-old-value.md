@@ -17,4 +17,4 @@ Graves are stored as those of removed keys already were, so this does not wait f
 
 **The cost.** 32 bytes for each such key, a read of the keys and a pack for each such removal, and one more read of the catalog for a batch with placeholders. A key is also doubted if its rejected event had left the value alone, or came just before its row in one version.
 
-**The test.** `TestAValueThatOnlyADeletedRejectHadIsUnknown`.
+**The tests.** `TestAValueThatOnlyADeletedRejectHadIsUnknown` and `TestNoValueIsKnownOnceTheGravesOfRejectsAreLost`. The first found two mistakes in the fix: a range of ids from 0, where those of rejects begin at 2^62, and a checkpoint that took these graves for the rows'.

@@ -163,6 +163,18 @@ func (s *site) restore(damage func(), flags ...string) {
 	s.Restart("node-1")
 }
 
+// restoreWithoutRemovals loses the lists of removed rows and the graves, and returns how many objects those were.
+func (s *site) restoreWithoutRemovals() (lost int) {
+	bucket := s.bucket()
+	s.restore(func() {
+		for o, err := range bucket.List(s.t.Context(), "tables/1/removed/", "") {
+			s.must(cmp.Or(err, bucket.Delete(s.t.Context(), []string{o.Key})))
+			lost++
+		}
+	}, "--accept-loss")
+	return lost
+}
+
 func TestWrongKeysAreRefused(t *testing.T) {
 	t.Parallel()
 	s := start(t, up.Config{Nodes: 1}, parcels)
@@ -265,13 +277,7 @@ func TestARestoreThatHasLostTheSettlementsStillShowsOneRowForEachKey(t *testing.
 	s.awaitSettled()
 	s.write(parcel("0", 2, "new")) // A checkpoint after its settlement has archived the first.
 	s.awaitSettled("checkpoint")
-	bucket, lost := s.bucket(), 0
-	s.restore(func() {
-		for o, err := range bucket.List(t.Context(), "tables/1/removed/", "") {
-			s.must(cmp.Or(err, bucket.Delete(t.Context(), []string{o.Key})))
-			lost++
-		}
-	}, "--accept-loss")
+	lost := s.restoreWithoutRemovals()
 	s.write(parcel("0", 3, "new"))
 	s.expect("?where=status.ne.new")
 	if rows := strings.Count(s.call(http.MethodGet, "/rows", ""), "\n"); rows != keys || lost < 2 {

@@ -68,8 +68,7 @@ func TestARescuedLargeValueIsConvertedForItsNewColumn(t *testing.T) {
 	}
 }
 
-func TestAValueThatOnlyADeletedRejectHadIsUnknown(t *testing.T) {
-	t.Parallel()
+func startWithDeletedRejects(t *testing.T) *site {
 	s := startEvents(t, orders, "TURNTABLE_EPOCH_LENGTH=1s")
 	s.must(s.produce("events", 0, "k1", update(1, 1, "old"), "k2", update(2, 2, "old"), "k3", update(3, 3, "kept"), "k4", update(4, 4, "old")))
 	rejected := []string{"k1", misfit(5, 1, "new"), "k2", misfit(6, 2, "new"), "k4", misfit(7, 4, "new")}
@@ -79,6 +78,12 @@ func TestAValueThatOnlyADeletedRejectHadIsUnknown(t *testing.T) {
 	s.must(s.produce("events", 0, rejected...))
 	s.must(s.produce("events", 0, "k4", update(8, 4, "mended")))
 	s.call(http.MethodDelete, "/rejects?where=version.gt.0", "")
+	return s
+}
+
+func TestAValueThatOnlyADeletedRejectHadIsUnknown(t *testing.T) {
+	t.Parallel()
+	s := startWithDeletedRejects(t)
 	s.restore(func() {})
 	s.AwaitReady(patience, "node-1")
 	s.must(s.produce("events", 0, "k1", update(9, 1, unavailable), "k3", update(10, 3, unavailable)))
@@ -87,5 +92,20 @@ func TestAValueThatOnlyADeletedRejectHadIsUnknown(t *testing.T) {
 	s.expect("", order(1, "old"), order(2, "old"), order(3, "kept"), order(4, "mended"))
 	if rejects := s.call(http.MethodGet, "/rejects", ""); strings.Count(rejects, "REPLICA IDENTITY FULL") != 2 {
 		t.Errorf("the rejects are %s", rejects)
+	}
+}
+
+func TestNoValueIsKnownOnceTheGravesOfRejectsAreLost(t *testing.T) {
+	t.Parallel()
+	s := startWithDeletedRejects(t)
+	s.must(s.produce("events", 0, "k5", update(9, 5, "later")))
+	s.awaitSettled("checkpoint")
+	if s.restoreWithoutRemovals() == 0 {
+		t.Fatal("the graves have no object of their own")
+	}
+	s.must(s.produce("events", 0, "k1", update(10, 1, unavailable), "k2", update(11, 2, "sent again")))
+	s.must(s.produce("events", 0, "k2", update(12, 2, unavailable)))
+	if rejects := s.call(http.MethodGet, "/rejects?where=version.gt.2", ""); strings.Count(rejects, "REPLICA IDENTITY FULL") != 1 {
+		t.Errorf("the rejects are %.2000s", rejects)
 	}
 }

@@ -111,7 +111,8 @@ func (r *Result) eachRunOfGraves(ctx context.Context, visit func(position int, r
 }
 
 func hasGraves(r *table.Record) bool {
-	return r.Change.Removal != nil && r.Change.Removal.GravesSize > 0
+	removes := r.Settles() || r.Removed() > 0 // A removal of rejects counts only in table.Record.Of those.
+	return removes && r.Change.Removal.GravesSize > 0
 }
 
 // withGraves shows visit those that a record of the tail brings. If they must be fetched, they have room until it returns.
