@@ -103,6 +103,7 @@ func TestNoValueIsKnownOnceTheGravesOfRejectsAreLost(t *testing.T) {
 	if s.restoreWithoutRemovals() == 0 {
 		t.Fatal("the graves have no object of their own")
 	}
+	s.AwaitReady(patience, "node-1")
 	s.must(s.produce("events", 0, "k1", update(10, 1, unavailable), "k2", update(11, 2, "sent again")))
 	s.must(s.produce("events", 0, "k2", update(12, 2, unavailable)))
 	if rejects := s.call(http.MethodGet, "/rejects?where=version.gt.2", ""); strings.Count(rejects, "REPLICA IDENTITY FULL") != 1 {
