@@ -40,15 +40,12 @@ func (s *Scanner) FindNewer(ctx context.Context, name string, old Found, where [
 }
 
 // Replaced reports whether an update has removed any of some rows, or may have. They must be rows that have
-// gone from the table since an engine's view of it. Others were removed by deletes and expiries.
+// gone from the table since an engine's view of it. Others were removed by deletes and expiries, or superseded, which a Watch finds.
 func (s *Scanner) Replaced(ctx context.Context, id table.ID, name string, gone table.RowSet) (bool, error) {
 	return again(func() (bool, error) {
 		src, err := s.relocate(ctx, id, name, 0)
 		if err != nil {
 			return false, err
-		}
-		if src.isKeyed() {
-			return true, nil // Any write may have.
 		}
 		var failed error
 		removedAt := func(version uint64) table.RowSet {

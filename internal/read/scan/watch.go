@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,18 +13,34 @@ import (
 // In a keyed table, a row that an engine's statement adds replaces whatever its key has by then. So a statement
 // must not land after a write to one of its keys that it has not read. See journal/r5-statements-on-keyed-tables.md.
 
-// Watch has the keys that one statement removes or adds, and how far the table has been searched for writes to them.
+// Watch has the changes after which one statement must not land, and how far the table has been searched for them.
 type Watch struct {
-	// Version is the last that has been searched. It starts as the one that the statement read.
+	// Keys says that those include the writes to the keys that the statement removes or adds.
+	// Version is the last that has been searched for them. It starts as the one that the statement read.
+	Keys    bool
 	Version uint64
-	// Written means that such a write has been found, or can't be ruled out. Any later search finds so too.
+	// Guards have the other changes.
+	Guards []Guard
+	// Written means that a write to one of the keys has been found, or can't be ruled out. Any later search finds so too.
 	Written bool
+	// Refusal is that of the guard whose change has been found, if any. That too never passes.
+	Refusal error
 
 	// digests are the same on all nodes, so that every try at a commit gets the same verdict. A collision only refuses a statement.
 	digests []uint64
 	sorted  int  // how many of them were there at the last sort
 	tooMany bool // so every key counts as one of them
 }
+
+// Guard refuses a statement if a version above After has a write that Conflicts. After rises as the history is searched.
+type Guard struct {
+	After     uint64
+	Conflicts func(*table.Record, *table.Write) bool
+	Refusal   error
+}
+
+// IsOver reports whether the statement must be refused. w may be nil.
+func (w *Watch) IsOver() bool { return w != nil && (w.Written || w.Refusal != nil) }
 
 // maxWatched keys take 32 MB, and up to twice that while they are gathered.
 const maxWatched = 4_000_000
@@ -106,6 +123,12 @@ func (s *Scanner) FindWrites(ctx context.Context, name string, old Found) (Found
 		return found, err
 	}
 	w := found.Watch
+	if found.NextRow = never; len(w.Guards) > 0 {
+		found.NextRow, err = s.CheckGuards(ctx, found.Table, name, w)
+	}
+	if err != nil || !w.Keys || w.IsOver() {
+		return found, err
+	}
 	w.sort()
 	return again(func() (Found, error) {
 		r, err := s.keysAfter(ctx, found.Table, name, w.Version)
@@ -119,10 +142,41 @@ func (s *Scanner) FindWrites(ctx context.Context, name string, old Found) (Found
 			w.Written, err = true, nil
 		}
 		if err == nil {
-			w.Version, found.NextRow = r.Version, r.source.Head.NextRow
+			w.Version, found.NextRow = r.Version, min(found.NextRow, r.source.Head.NextRow)
 		}
 		return found, err
 	})
+}
+
+// CheckGuards takes w's guards up to the newest version, and returns the id of the next row after that.
+func (s *Scanner) CheckGuards(ctx context.Context, id table.ID, name string, w *Watch) (table.RowID, error) {
+	return again(func() (table.RowID, error) {
+		src, err := s.relocate(ctx, id, name, slices.MinFunc(w.Guards, func(a, b Guard) int { return cmp.Compare(a.After, b.After) }).After)
+		for i := 0; i < len(w.Guards) && err == nil && w.Refusal == nil; i++ {
+			var found bool
+			if found, err = s.hasConflict(ctx, &src, &w.Guards[i]); found {
+				w.Refusal = w.Guards[i].Refusal
+			}
+		}
+		return src.Head.NextRow, err
+	})
+}
+
+// hasConflict reports whether src has a change that g refuses, or may have.
+func (s *Scanner) hasConflict(ctx context.Context, src *source, g *Guard) (found bool, _ error) {
+	if g.After >= src.Head.Version {
+		return false, nil
+	}
+	err := s.eachRecord(ctx, src, g.After, src.Head.Version, func(r *table.Record) (bool, error) {
+		found = slices.ContainsFunc(r.Writes, func(w table.Write) bool { return g.Conflicts(r, &w) })
+		return !found, nil
+	})
+	if errors.Is(err, table.ErrExpired) {
+		return true, nil
+	} else if err == nil {
+		g.After = src.Head.Version
+	}
+	return found, err
 }
 
 // keysAfter returns a read of the keys that have landed after a version, dead or not.

@@ -51,7 +51,7 @@ func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (tab
 		return table.Change{}, unsupported("adding a schema without making it the current one")
 	}
 	if wanted != nil {
-		if err := evolve(edit, &t.Root, wanted, c); err != nil {
+		if err := evolve(r, edit, &t.Root, wanted, c); err != nil {
 			return table.Change{}, err
 		}
 	}
@@ -65,10 +65,13 @@ func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (tab
 }
 
 // evolve adds to edit what takes root to the wanted schema.
-func evolve(edit *table.Edit, root *table.Root, wanted *schemaRequest, c *commitRequest) error {
+func evolve(r *http.Request, edit *table.Edit, root *table.Root, wanted *schemaRequest, c *commitRequest) error {
 	columns, comments, err := wanted.columns()
 	if err != nil {
 		return err
+	}
+	if fromPyIceberg(r) {
+		columns = tightened(columns, root.Schema, false)
 	}
 	edit.Annotations.Comments = commentsByID(columns, comments)
 	if maps.Equal(edit.Annotations.Comments, commentsOf(root)) {

@@ -65,7 +65,7 @@ type statement struct {
 	ontoNothing bool
 	// droppedPlaceholder says that it began by deleting from an empty table. See empty.go.
 	droppedPlaceholder bool
-	// retry is the name of the commit in whose place this statement lands, or zero. See isolation.go.
+	// retry is the name of the commit in whose place this statement lands, or zero. See retries.go.
 	retry commitName
 }
 

@@ -87,6 +87,7 @@ var reservedProperties = []string{"write.", "commit.", "history.", "gc.", "schem
 
 var (
 	errPublishProperty = unsupported("properties for publishing: use `turntable publish`")
+	errFullProperty    = unsupported("changing the property %s: nodes set it while the table has too many keys", table.FullProperty)
 	errSortOrder       = unsupported("sort orders that an engine sets: use `turntable sort`")
 )
 
@@ -99,11 +100,13 @@ func setProperties(kept, properties map[string]string) error {
 			return errPublishProperty
 		case key == table.SortProperty:
 			return errSortOrder
+		case key == table.FullProperty:
+			return errFullProperty
 		case choices[key] != nil:
 			if kept[key] = strings.ToLower(value); !slices.Contains(choices[key], kept[key]) {
 				return table.Invalidf("the property %s must be %s, not %.40q", key, strings.Join(choices[key], " or "), value)
 			}
-		case isHint(key), key == retriesProperty && value == "1": // PyIceberg is shown the latter, and may copy it to a new table.
+		case isHint(key), key == retriesProperty, key == retryWaitProperty: // Engines are shown the last two, and may copy them to a new table.
 		case fixed != "" && strings.EqualFold(value, fixed):
 		case fixed != "":
 			return unsupported("the property %s=%s: it is always %s", key, value, fixed)
@@ -123,6 +126,9 @@ func removeProperties(kept map[string]string, keys []string) error {
 		}
 		if key == table.SortProperty {
 			return errSortOrder
+		}
+		if key == table.FullProperty {
+			return errFullProperty
 		}
 		if fixed := cmp.Or(ownProperties[key], writersProperties[key]); fixed != "" {
 			return unsupported("removing the property %s: it is always %s", key, fixed)

@@ -102,16 +102,3 @@ func (st *statement) removePlaceholder() {
 func (v *snapshotMetadata) dropsPlaceholder() bool {
 	return v.Summary["operation"] == "delete" && v.count("deleted-data-files") == 1 && v.Summary["deleted-records"] == ""
 }
-
-// checkStillEmpty refuses an overwrite of a placeholder if another commit has landed since its view. See also statement.write.
-func (y *try) checkStillEmpty(ctx context.Context, t *table.Snapshot) error {
-	if !y.droppedPlaceholder || !y.fills() {
-		return nil
-	}
-	viewed, _ := versionOf(y.folder)
-	changed, err := y.changedBetween(ctx, t, viewed, t.Head.Version, isCommit)
-	if changed {
-		return errOverwrittenMeanwhile
-	}
-	return err
-}

@@ -2,33 +2,26 @@ package iceberg
 
 import (
 	"cmp"
-	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
-	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/server/iceberg/rebase"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // Under Iceberg's default isolation level, serializable, a statement fails if rows that it might have matched have arrived since
 // it read the table. Only the engine knows the statement's condition, so the engine must make that check.
 //
-// Java's library makes it before every commit. PyIceberg makes it only after a 409, and then sends a *retry*, which it has worked out
-// anew on the newest files. A retry may miss rows whose files have been compacted meanwhile. So a node keeps each statement for which
-// it gives PyIceberg a 409, beside the staged files. It takes the retry as word that the check has passed, and commits the kept statement.
+// Java's library makes it before every commit, and PyIceberg only after a 409 (retries.go). Either has then *checked* the table up to some
+// version, and its commit lands only if no row has arrived after that. The holder decides so together with the swap: see remove.Edit.
 
 const (
 	deleteIsolation, updateIsolation, mergeIsolation = "write.delete.isolation-level", "write.update.isolation-level", "write.merge.isolation-level"
 	serializableLevel, snapshotLevel                 = "serializable", "snapshot"
-	retriesProperty                                  = "commit.retry.num-retries"
-
-	// A statement is kept in so many copies, of so many bytes, at most.
-	maxKeptCopies, maxKeptBytes = 16, 1 << 20
 )
 
 var isolationProperties = []string{deleteIsolation, updateIsolation, mergeIsolation}
@@ -49,9 +42,10 @@ func cacheIsOff(r *http.Request) bool { return strings.EqualFold(r.Header.Get(ca
 
 // addIsolation adds to a table's properties those that depend on r's client. The table's own choice of a level comes first.
 func addIsolation(r *http.Request, properties map[string]string) {
-	if checksOnRetry(r, properties) {
-		properties[retriesProperty] = "1"
-	} else if cacheIsOff(r) {
+	if retries(r, properties) {
+		properties[retriesProperty], properties[retryWaitProperty] = strconv.Itoa(maxRetries), retryWait
+	}
+	if cacheIsOff(r) && !checksOnRetry(r, properties) {
 		for _, key := range isolationProperties {
 			properties[key] = cmp.Or(properties[key], snapshotLevel)
 		}
@@ -63,96 +57,49 @@ func demandsSerializable(properties map[string]string) bool {
 	return slices.ContainsFunc(isolationProperties, func(key string) bool { return properties[key] == serializableLevel })
 }
 
-// checkArrivals has PyIceberg look at the rows that have arrived since its view, unless it has just done so.
-// DuckDB never looks, since its transactions have snapshot isolation. If a table demands more, any new row fails its statement.
-func (y *try) checkArrivals(t *table.Snapshot, view *publication) error {
+// checksArrivals reports whether the statement is at the level serializable, and has read the table.
+// DuckDB's transactions have snapshot isolation, unless the table demands more. It never looks at new rows, so then any of them fails it.
+func (y *try) checksArrivals(t *table.Snapshot, change *rebase.Change, merges bool) bool {
 	properties := t.Root.Annotations.Properties
-	checked := checksOnRetry(y.request, properties) || demandsSerializable(properties) && !fromPyIceberg(y.request)
-	if y.isRetry() || !checked {
-		return nil
+	switch hasRead := change.Removes() || y.droppedPlaceholder || merges; {
+	case !hasRead || y.target != nil: // Java's overwrite spares all the rows that it has not seen.
+		return false
+	case fromPyIceberg(y.request):
+		return checksOnRetry(y.request, properties)
+	case !change.Refreshes:
+		return demandsSerializable(properties)
 	}
-	if view == nil && t.Head.Rows == 0 { // The view of an empty table has lapsed.
-		return nil
+	level := deleteIsolation
+	if merges || y.has((*snapshotMetadata).isMerge) {
+		level = mergeIsolation
+	} else if change.Adds() {
+		level = updateIsolation
 	}
-	if view == nil || view.nextRow() < t.Head.NextRow {
-		return errRowsArrived
-	}
-	return nil
+	return properties[level] == serializableLevel || properties[level] == "" && !cacheIsOff(y.request)
 }
 
-// checkOtherMerges refuses a statement that inserts the keys which its view lacks, if another engine has added rows since.
-// That may have been a MERGE of the same keys. A depot's append reads nothing, so it is as good as one that came afterwards.
-func (y *try) checkOtherMerges(ctx context.Context, t *table.Snapshot, view *publication) error {
-	properties := map[string]string{}
-	maps.Copy(properties, t.Root.Annotations.Properties)
-	if addIsolation(y.request, properties); !isSerializable(properties, mergeIsolation) {
-		return nil
+// guards returns the changes after which the statement must not land, besides those to its own rows and keys.
+func (y *try) guards(t *table.Snapshot, change *rebase.Change, removed table.RowSet, merges bool) (guards []scan.Guard) {
+	if t.Root.Dropped != 0 {
+		return nil // The table is being created, and no one else can write to it.
 	}
-	found, err := y.findWrite(ctx, t, view.Version, anyVersion, anyRow, func(_ table.Kind, w *table.Write, _ table.RowID) bool {
-		return w.Rows > 0 && isCommit(w.Name)
-	})
-	if found {
-		return errRowsArrived
+	// Two overwrites conflict over the rows that both remove, and these have none. See also statement.write.
+	if y.target != nil && removed.IsEmpty() {
+		guards = append(guards, scan.Guard{After: y.target.Version, Conflicts: isEnginesChange, Refusal: errOverwrittenMeanwhile})
+	} else if viewed, _ := versionOf(y.folder); y.droppedPlaceholder && y.fills() {
+		guards = append(guards, scan.Guard{After: viewed, Conflicts: isEnginesChange, Refusal: errOverwrittenMeanwhile})
 	}
-	return err
+	if y.checksArrivals(t, change, merges) {
+		addsRows := func(_ *table.Record, w *table.Write) bool { return w.Rows > 0 }
+		guards = append(guards, scan.Guard{After: y.checked, Conflicts: addsRows, Refusal: errRowsArrived})
+	}
+	return guards
 }
 
-// keptStatement is the stored form of a statement that PyIceberg may retry. Its token can write one, so it is foreign input.
-type keptStatement struct {
-	Snapshots          []snapshotMetadata `json:"snapshots"`
-	OntoNothing        bool               `json:"onto_nothing,omitempty"`
-	DroppedPlaceholder bool               `json:"dropped_placeholder,omitempty"`
+func isEnginesChange(r *table.Record, w *table.Write) bool {
+	return changesRows(r, w) && isCommit(w.Name)
 }
 
-// keptKeys returns a key for each of the statement's snapshots. A retry has the same ids, but leaves out a snapshot that no longer drops a file.
-func (y *try) keptKeys(ctx context.Context) (keys []string) {
-	if !fromPyIceberg(y.request) || y.list == "" {
-		return nil
-	}
-	for _, v := range y.Snapshots[:min(len(y.Snapshots), maxKeptCopies)] {
-		keys = append(keys, fmt.Sprintf("%srefused/%d.json", y.stagingPrefix(ctx, y.table), v.ID))
-		if v.Summary["operation"] != "delete" { // No retry lacks this one.
-			break
-		}
-	}
-	return keys
-}
-
-// keepForRetry stores the statement, which is about to get a 409.
-func (y *try) keepForRetry(ctx context.Context) error {
-	keys := y.keptKeys(ctx)
-	if len(keys) == maxKeptCopies { // Its retry might not be recognized, and PyIceberg sends none after a 400.
-		return table.Invalidf("the table has changed during a transaction of many deletes. Nothing has been changed: run it again, or join their conditions")
-	}
-	body, err := json.Marshal(keptStatement{y.Snapshots, y.ontoNothing, y.droppedPlaceholder})
-	for _, key := range keys {
-		if err == nil {
-			err = y.cfg.Store.Put(ctx, key, body)
-		}
-	}
-	return err
-}
-
-// resume puts the kept statement in the place of its retry, if the request is one. The commit keeps the retry's name and marks.
-func (y *try) resume(ctx context.Context) error {
-	for _, key := range y.keptKeys(ctx) {
-		body, err := y.cfg.Statements.Store.GetAtMost(ctx, key, maxKeptBytes)
-		if errors.Is(err, store.ErrNotFound) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		var kept keptStatement
-		if err := json.Unmarshal(body, &kept); err != nil || len(kept.Snapshots) == 0 {
-			return table.Invalidf("%s does not hold the statement that this commit retries", y.url(key))
-		}
-		first := statement{Snapshots: kept.Snapshots, ontoNothing: kept.OntoNothing, droppedPlaceholder: kept.DroppedPlaceholder}
-		if first.name() != y.name() { // Otherwise the refused request itself has been sent again.
-			y.folder = y.newTry(y.request, first).folder
-			first.retry = y.name()
-			y.statement = first
-		}
-		break
-	}
-	return nil
+func changesRows(r *table.Record, w *table.Write) bool {
+	return (w.Rows > 0 || r.Removed() > 0) && !r.Settles()
 }

@@ -23,9 +23,10 @@ import (
 // time that its token was told to run a statement again.
 // An UPDATE or a DELETE names each row that it changes, and needs none of this.
 //
-// The source may also be another engine's read, or one of any age. So an overwrite of all rows never takes a depot's, unless the table allows that.
+// The source may also be another engine's read, or one of any age. So an overwrite takes no depot's rows, unless the table allows that.
+// PyIceberg's upsert, and its transaction of a delete and an append, make the same requests. Those land if their rows show that none was missed.
 
-// allowOverwrite is the table property that lets an engine overwrite all rows, depots' too. Off because an overwrite from a stale read
+// allowOverwrite is the table property that lets an engine overwrite depots' rows. Off because an overwrite from a stale read
 // would remove acknowledged rows unseen. Set it on a table that is meant to be replaced whole (journal/r5-engines-right-or-refused.md).
 const allowOverwrite = "turntable.allow-overwrite"
 
@@ -66,42 +67,64 @@ var errOverwriteOfAll = table.Invalidf("this statement replaces every row of a t
 	"so it would lose those that have arrived since its source was read. Nothing has been changed. To allow it, set the table property %s=true. "+
 	"To empty the table, delete its rows over HTTP, or set Spark up as docs/engines.md says, since its TRUNCATE otherwise looks like an overwrite", allowOverwrite)
 
+var errOverwriteOfPart = table.Invalidf("this statement replaces rows that were written over HTTP or by Kafka producers, and would lose any that have arrived "+
+	"since its source was read. Nothing has been changed. Use UPDATE, MERGE or upsert, or delete and insert in two commits. "+
+	"To allow it, set the table property %s=true", allowOverwrite)
+
 func allowsOverwrite(t *table.Snapshot) bool {
 	return t.Root.Annotations.Properties[allowOverwrite] == "true"
 }
 
 func byDepot(_ table.Kind, name table.Name) bool { return !isCommit(name) }
 
-// mayOverwrite reports whether a commit that drops files may be an overwrite, and not a delete. With no rows,
-// PyIceberg's overwrite still has an append, but Spark's can be told from a delete only by its two settings.
-func (y *try) mayOverwrite(change *rebase.Change) bool {
-	if change.Adds() || y.has(func(v *snapshotMetadata) bool { return v.Summary["operation"] == "append" || v.Summary[writeKey] != "" }) {
-		return true
-	}
-	return y.last().isSparks() && !cacheIsOff(y.request)
+// bringsRows reports whether a commit that drops files is known to be an overwrite, and not a delete.
+// With no rows, PyIceberg's overwrite still has an append, and Spark's has writeKey if that is set.
+func (y *try) bringsRows(change *rebase.Change) bool {
+	return change.AddedRows() > 0 || y.has(func(v *snapshotMetadata) bool { return v.Summary["operation"] == "append" || v.Summary[writeKey] != "" })
 }
 
-// checkOverwriteOfAll refuses an overwrite that removes every row of its view, if one of them is a depot's and the table does not allow it.
-func (y *try) checkOverwriteOfAll(ctx context.Context, t *table.Snapshot, view *publication, change *rebase.Change, removed table.RowSet) error {
-	if !change.DropsFiles() || allowsOverwrite(t) || !y.mayOverwrite(change) || removed.Len() < int64(view.nextRow())-view.Removed {
+// checkOverwrite refuses an overwrite that may take a depot's row which its source lacked, unless the table allows it.
+func (y *try) checkOverwrite(ctx context.Context, t *table.Snapshot, view *publication, change *rebase.Change, removed table.RowSet) error {
+	if !change.DropsFiles() || removed.IsEmpty() || allowsOverwrite(t) {
 		return nil
 	}
+	// Without its two settings, Spark's overwrite that has no rows looks like a delete. For a part of a table, checkDrop judges both.
+	takesAll, mayBeSparks := removed.Len() >= int64(view.nextRow())-view.Removed, y.last().isSparks() && !cacheIsOff(y.request)
+	if mayOverwrite := y.bringsRows(change) || takesAll && mayBeSparks; !mayOverwrite {
+		return nil
+	}
+	depots, oneWrite, err := y.originOf(ctx, t, view, removed)
+	switch {
+	case err != nil || !depots:
+		return err
+	case takesAll:
+		return errOverwriteOfAll
+	case change.Refreshes:
+		return errOverwriteOfPart
+	case oneWrite && change.AddedRows() >= removed.Len():
+		return nil // A read has all of a write or none. So the new rows were made from all that they replace, or from something else.
+	}
+	if upserts, err := change.MayBeUpsert(ctx, &t.Root); err != nil || upserts {
+		return err
+	}
+	return errOverwriteOfPart
+}
+
+// originOf reports whether any of some rows may be a depot's, and whether they are all known to be from one write of a depot.
+func (y *try) originOf(ctx context.Context, t *table.Snapshot, view *publication, rows table.RowSet) (depots, oneWrite bool, _ error) {
 	manifest, err := y.cfg.Archive.Manifest(ctx, t.Root)
 	if err != nil {
-		return err
+		return false, false, err
 	}
 	// The history may no longer reach back to the oldest rows, so this counts those that are known to be engines'.
 	var engines int64
-	_, end := removed.Bounds()
+	_, end := rows.Bounds()
 	found, err := y.findWrite(ctx, t, manifest.Trimmed, view.Version, end, func(kind table.Kind, w *table.Write, first table.RowID) bool {
-		n := removed.Within(first, first+table.RowID(w.Rows)).Len()
-		engines += n
+		n := rows.Within(first, first+table.RowID(w.Rows)).Len()
+		engines, oneWrite = engines+n, n == rows.Len()
 		return n > 0 && byDepot(kind, w.Name)
 	})
-	if depots := found || engines < removed.Len(); depots && err == nil {
-		return errOverwriteOfAll
-	}
-	return err
+	return found || engines < rows.Len(), found && oneWrite, err
 }
 
 // checkSources refuses a commit from Java's client onto head that may have read other rows than its target has.
@@ -187,24 +210,9 @@ func (y *try) mayHaveReadEarlier(ctx context.Context, t *table.Snapshot, target 
 	return false, nil
 }
 
-// checkRemoval has the rules that go by the rows that a commit from Java's client would remove. It returns those that are to go.
-func (y *try) checkRemoval(ctx context.Context, t *table.Snapshot, head *publication, change *rebase.Change, removed table.RowSet) (table.RowSet, error) {
-	if y.target != nil && removed.IsEmpty() {
-		// Two overwrites conflict over the rows that both remove, and this one has none. See also statement.write.
-		changed, err := y.changedBetween(ctx, t, y.target.Version, t.Head.Version, isCommit)
-		if changed {
-			err = errOverwrittenMeanwhile
-		}
-		return removed, err
-	}
-	if y.target != nil && !allowsOverwrite(t) {
-		if found, err := y.hasUnscanned(ctx, t, removed, head.Version, byDepot); err != nil {
-			return removed, err
-		} else if found {
-			return removed, y.refuseForSource(ctx, t, head, adviceOnOverwrites)
-		}
-	}
-	if !change.DropsFiles() || change.Adds() {
+// checkDrop judges a commit from Java's client that only drops files. Of the rows that it would remove, it returns those that are to go.
+func (y *try) checkDrop(ctx context.Context, t *table.Snapshot, head *publication, change *rebase.Change, removed table.RowSet) (table.RowSet, error) {
+	if !change.DropsFiles() || change.Adds() || removed.IsEmpty() {
 		return removed, nil
 	}
 	// A TRUNCATE, or a DELETE of whole files, is worked out on the head. It must take the rows from before it began, which with Spark's cache
@@ -337,7 +345,7 @@ func (s *Server) findWrite(ctx context.Context, t *table.Snapshot, after, throug
 		first := r.FirstRow
 		for i := range r.Writes {
 			w := &r.Writes[i]
-			if (w.Rows > 0 || r.Removed() > 0) && !r.Settles() && wanted(r.Kind, w, first) {
+			if changesRows(&r, w) && wanted(r.Kind, w, first) {
 				return true, nil
 			}
 			first += table.RowID(w.Rows)

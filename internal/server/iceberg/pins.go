@@ -48,7 +48,9 @@ var writersProperties = map[string]string{
 	"write.delete.granularity":      "partition", // or Spark copies our position deletes into its own
 	"write.target-file-size-bytes":  "67108864",
 	"commit.manifest-merge.enabled": "false",
-	retriesProperty:                 "0", // A 409 means that the whole statement must be run again.
+	retriesProperty:                 "0", // A 409 means that the whole statement must be run again, but see retries.go.
+	// By its own statistics, a transaction's later delete would drop a file with its nulls: see dataFile. Nodes use none of them.
+	"write.metadata.metrics.default": "none",
 	// A page and a dictionary of every column must fit in memory at once. DuckDB has one page for each row group, and takes this size for its rows.
 	"write.parquet.page-size-bytes": "8192", "write.parquet.dict-size-bytes": "8192", "write.parquet.page-row-limit": "1024",
 }
@@ -138,8 +140,17 @@ func (s *Server) notePinsCommit(r *http.Request, t *table.Snapshot, commit commi
 	if err != nil || state.commit == commit {
 		return err
 	}
+	key := func(number int, c commitName) string {
+		return state.prefix + fmt.Sprintf(commitFormat, number, c.snapshot, c.digest) + released
+	}
 	s.puts.Reserve()
-	return s.cfg.Store.Put(r.Context(), state.prefix+fmt.Sprintf(commitFormat, state.number-numberStep, commit.snapshot, commit.digest)+released, nil)
+	if isRetry := state.commit.snapshot == commit.snapshot; !isRetry {
+		return s.cfg.Store.Put(r.Context(), key(state.number-numberStep, commit), nil)
+	}
+	if err := s.cfg.Store.Put(r.Context(), key(state.number, commit), nil); err != nil {
+		return err
+	}
+	return s.cfg.Store.Delete(r.Context(), []string{key(state.number, state.commit)})
 }
 
 // addAlias lists the current snapshot a second time, under the id that an engine gave to its own, and on no

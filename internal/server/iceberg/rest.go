@@ -228,6 +228,9 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 			addIsolation(r, result.Metadata.Properties)
 		}
 	}
+	if fromPyIceberg(r) {
+		result.Metadata.loosenStructs()
+	}
 	s.withholdOutdated(r, &result.Metadata, p)
 	result.Metadata.dropTimesAfter(s.latestTime(r))
 	if fromDuckDB(r) {

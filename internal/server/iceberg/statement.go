@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/iceberg/rebase"
 	"github.com/turntable-db/turntable/internal/table"
@@ -19,9 +21,11 @@ import (
 // Statements is what engines' commits of rows need.
 type Statements struct {
 	Store rebase.Store
-	// IDs, Edit, Recall and FormerTables are the methods of *scan.Scanner, *remove.Remover, *write.Service and *catalog.Client.
+	// IDs and Forecast are the methods of *scan.Scanner, Edit and Reserve of *remove.Remover, Recall of *write.Service, and FormerTables of *catalog.Client.
 	IDs          func(ctx context.Context, key string) (table.RowSet, error)
+	Forecast     func(ctx context.Context, id table.ID, name string, p scan.Proposal) (scan.Forecast, error)
 	Edit         func(context.Context, remove.Edit) (table.Receipt, error)
+	Reserve      func(write.Write, time.Duration)
 	Recall       func(write.Write) (version uint64, _ error)
 	FormerTables func(ctx context.Context, name string) (map[table.ID]table.Epoch, error)
 }
@@ -92,12 +96,12 @@ func (s *Server) commitStatement(r *http.Request, st statement, find func() (tab
 		return 0, err
 	}
 	defer release()
-	y := s.newTry(r, st)
+	y, began := s.newTry(r, st), time.Now()
 	if err := y.resume(r.Context()); err != nil {
 		return y.table, y.settle(err)
 	}
+	var t table.Snapshot
 	for range maxRebases {
-		var t table.Snapshot
 		if t, err = find(); err == nil {
 			err = s.notePinsCommit(r, &t, st.name())
 		}
@@ -109,8 +113,8 @@ func (s *Server) commitStatement(r *http.Request, st statement, find func() (tab
 		}
 	}
 	err = y.settle(err)
-	if refused := asRefusal(r, err); refused != nil && refused.Code == http.StatusConflict && !y.isRetry() {
-		err = cmp.Or(y.keepForRetry(r.Context()), err)
+	if refused := asRefusal(r, err); refused != nil && refused.Code == http.StatusConflict {
+		err = cmp.Or(y.prepareRetry(r.Context(), &t, err, time.Since(began)), err)
 	}
 	return y.table, err
 }
@@ -183,9 +187,6 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	if err := authorize(); err != nil {
 		return err
 	}
-	if err := y.checkStillEmpty(ctx, t); err != nil {
-		return err
-	}
 	if change.IsLarge() {
 		release, err := y.largeCommits.Await(ctx, 1)
 		if err != nil {
@@ -201,49 +202,31 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 		return err
 	}
 	merges := y.has((*snapshotMetadata).insertsUnmatched) || change.InsertsBeside(removed)
-	var read uint64
-	if hasRead := merges || !removed.IsEmpty(); hasRead && t.Root.Keyed && view != nil {
-		if read, err = y.versionRead(ctx, t, view, change); err != nil {
-			return err
-		}
-	}
-	_, err = y.cfg.Statements.Edit(ctx, remove.Edit{
+	edit := remove.Edit{
 		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest, Remove: removed, Add: added,
-		Key: t.Root.Schema.Key(), Read: read, Merges: merges,
+		Guards: y.guards(t, change, removed, merges),
 		Authorize: func() (string, error) {
-			if merges { // This comes last, since storing the rows may take long.
-				if err := y.checkOtherMerges(ctx, t, view); err != nil {
-					return "", err
-				}
-			}
 			if err := y.send(ctx, t.Epoch); err != nil {
 				return "", err
 			}
 			return caller.Name, authorize()
 		},
-	})
-	return err
-}
-
-// versionRead returns the version of the table that a statement has read. Java's client commits onto a later one.
-func (y *try) versionRead(ctx context.Context, t *table.Snapshot, view *publication, change *rebase.Change) (_ uint64, err error) {
-	if change.Refreshes {
-		if view, err = y.targetOf(ctx, t, view, change); err != nil {
-			return 0, err
+	}
+	if t.Root.Keyed {
+		if err := y.judgeKeys(ctx, t, change, &edit, merges); err != nil {
+			return err
 		}
 	}
-	return view.Version, nil
+	_, err = y.cfg.Statements.Edit(ctx, edit)
+	return err
 }
 
 // judge refuses a statement that may have been misled about the table's rows. Of the rows that it would remove, it returns those that are to go.
 func (y *try) judge(ctx context.Context, t *table.Snapshot, view *publication, change *rebase.Change, removed table.RowSet) (table.RowSet, error) {
-	if err := y.checkOverwriteOfAll(ctx, t, view, change, removed); err != nil {
+	if err := y.checkOverwrite(ctx, t, view, change, removed); err != nil {
 		return removed, err
 	}
 	if !change.Refreshes || view == nil {
-		if change.Removes() || y.droppedPlaceholder {
-			return removed, y.checkArrivals(t, view)
-		}
 		return removed, nil
 	}
 	spareFrom, err := y.checkSources(ctx, t, view, change)
@@ -253,7 +236,7 @@ func (y *try) judge(ctx context.Context, t *table.Snapshot, view *publication, c
 	if _, end := removed.Bounds(); end > spareFrom {
 		removed = removed.Within(0, spareFrom)
 	}
-	if removed, err = y.checkRemoval(ctx, t, view, change, removed); err != nil {
+	if removed, err = y.checkDrop(ctx, t, view, change, removed); err != nil {
 		return removed, err
 	}
 	return removed, y.noteSession(ctx, t, y.write(ctx, t).Name)
@@ -278,7 +261,7 @@ func epochOfView(name string) (table.Epoch, bool) {
 func (y *try) parentOf(ctx context.Context, t *table.Snapshot) (_ rebase.Commit, view *publication, _ error) {
 	c := rebase.Commit{
 		Store: y.cfg.Statements.Store, IDs: y.cfg.Statements.IDs, SortedIDs: y.cfg.SortedIDs, Bucket: y.url(""), Table: t.ID,
-		Staging: y.stagingPrefix(ctx, t.ID), List: y.last().ManifestList, Rewrites: y.rewrites(), Refreshes: y.last().isJavas(),
+		Staging: y.stagingPrefix(ctx, t.ID), List: y.last().ManifestList, Steps: y.steps(), Refreshes: y.last().isJavas(),
 		Sparks: y.has((*snapshotMetadata).isSparks),
 	}
 	name := y.folder
@@ -288,7 +271,10 @@ func (y *try) parentOf(ctx context.Context, t *table.Snapshot) (_ rebase.Commit,
 	appends := !y.has(func(v *snapshotMetadata) bool { return v.Summary["operation"] != "append" || v.insertsUnmatched() })
 	var p *publication
 	err := y.checkNotRestored(ctx, t, name)
-	if err == nil {
+	if err == nil && y.isRetry() {
+		err = y.checkNotRestored(ctx, t, folderOf(y.list))
+	}
+	if y.lostView = err != nil; err == nil {
 		p, err = y.view(ctx, t, name)
 	} else if errors.Is(err, errLapsed) && appends {
 		if err := y.checkColumnsKept(ctx, t, name); err != nil {
@@ -307,6 +293,9 @@ func (y *try) parentOf(ctx context.Context, t *table.Snapshot) (_ rebase.Commit,
 	case y.parent() == -1 && len(p.Snapshots) == 0:
 	case i >= 0 && (i == len(p.Snapshots)-1 || c.Refreshes):
 		c.Parent, c.Folder = p.Snapshots[i].list(true), c.Staging+name+"/"
+		if i < len(p.Snapshots)-1 {
+			y.checked = p.Snapshots[i].Version
+		}
 	case y.parent() == -1 && !y.ontoNothing:
 		return c, nil, unsupported("replacing a table: drop it and create it again, or overwrite its rows")
 	case appends:
@@ -317,15 +306,12 @@ func (y *try) parentOf(ctx context.Context, t *table.Snapshot) (_ rebase.Commit,
 	return c, p, nil
 }
 
-// rewrites returns the snapshots whose new files hold only rows that have survived a delete. Java's library writes position
-// deletes as it is told, so what it overwrites with is the statement's own. And after an append, so may the survivors be.
-func (st *statement) rewrites() map[int64]bool {
-	rewrites := map[int64]bool{}
-	for _, v := range st.Snapshots {
-		if v.Summary["operation"] == "append" {
-			break
-		}
-		rewrites[v.ID] = v.Summary["operation"] == "overwrite" && !v.isJavas()
+// steps describes the snapshots. Java's library writes position deletes as it is told, so what it overwrites with is the statement's own.
+func (st *statement) steps() []rebase.Step {
+	steps := make([]rebase.Step, len(st.Snapshots))
+	for i, v := range st.Snapshots {
+		operation := v.Summary["operation"]
+		steps[i] = rebase.Step{ID: v.ID, List: v.ManifestList, Appends: operation == "append", Rewrites: operation == "overwrite" && !v.isJavas()}
 	}
-	return rewrites
+	return steps
 }

@@ -32,7 +32,7 @@ func (v *snapshotMetadata) count(key string) int64 {
 // overwrites reports whether Java's library brings rows to take the place of whole files, however many there were.
 func (v *snapshotMetadata) overwrites() bool {
 	return v.isJavas() && v.Summary["operation"] == "overwrite" && v.count("added-records") > 0 &&
-		v.count("added-position-deletes") == 0 && v.Summary[mergeKey+"inserted"] == ""
+		v.count("added-position-deletes") == 0 && !v.isMerge()
 }
 
 // insertsUnmatched reports whether a MERGE from Java's library adds rows because its target lacked them.
@@ -40,6 +40,9 @@ func (v *snapshotMetadata) insertsUnmatched() bool {
 	deletes := v.count("added-position-deletes")
 	return v.isJavas() && (v.count(mergeKey+"inserted") != 0 || deletes > 0 && v.count("added-records") > deletes)
 }
+
+// isMerge reports whether Spark's MERGE made the snapshot.
+func (v *snapshotMetadata) isMerge() bool { return v.Summary[mergeKey+"inserted"] != "" }
 
 // changesUnmatched reports whether a MERGE changes rows because its source lacked them.
 func (v *snapshotMetadata) changesUnmatched() bool {

@@ -48,6 +48,10 @@ type try struct {
 	list    string   // the key of the manifest list, or empty if the caller cannot have staged it
 	folder  string   // the name of the view for which its statement was staged
 	mark    string   // the key of this try's own, once it may have been put
+	// checked is the last version whose rows the engine has seen, or has found not to match the statement. See isolation.go.
+	checked uint64
+	// lostView says that a restore may have lost the version for which the statement was staged.
+	lostView bool
 	// target is the view whose rows it overwrites, if it is an overwrite from Java's client.
 	target *publication
 }
@@ -58,6 +62,7 @@ func (s *Server) newTry(r *http.Request, st statement) *try {
 	if _, err := fmt.Sscanf(key, table.StagingPrefix+"%d/", &y.table); err == nil &&
 		strings.HasPrefix(key, s.stagingPrefix(r.Context(), y.table)) && rebase.IsPlainKey(key) && len(key) <= maxListKey {
 		y.list, y.folder = key, folderOf(key)
+		y.checked, _ = versionOf(y.folder)
 	}
 	return y
 }

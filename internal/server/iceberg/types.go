@@ -37,6 +37,43 @@ func typeOf(t table.Type) spec.Type {
 	}
 }
 
+// loosenStructs is for PyIceberg, which takes a required field to be never null, even where its struct is. Its filters would miss
+// those rows, and its deletes take them. So it is shown such fields as optional. A commit that has a null in one is still refused.
+func (m *tableMetadata) loosenStructs() {
+	for i, schema := range m.Schemas {
+		m.Schemas[i] = spec.NewSchema(schema.ID, loosened(schema.Fields(), false)...)
+	}
+}
+
+// loosened leaves lists and maps alone, since no filter reaches into them.
+func loosened(fields []spec.NestedField, inOptional bool) []spec.NestedField {
+	fields = slices.Clone(fields)
+	for i := range fields {
+		f := &fields[i]
+		f.Required = f.Required && !inOptional
+		if inner, ok := f.Type.(*spec.StructType); ok {
+			f.Type = &spec.StructType{FieldList: loosened(inner.FieldList, !f.Required)}
+		}
+	}
+	return fields
+}
+
+// tightened undoes loosened in the columns that PyIceberg has sent back for those that a table has.
+func tightened(sent, has table.Schema, inOptional bool) table.Schema {
+	sent = slices.Clone(sent)
+	for i := range sent {
+		f := &sent[i]
+		if at := slices.IndexFunc(has, func(c table.Column) bool { return c.ID == f.ID }); at >= 0 {
+			was := has[at]
+			f.Required = f.Required || inOptional && was.Required
+			if f.Type.Primitive == table.Struct {
+				f.Type = f.Type.WithFields(tightened(f.Type.Fields(), was.Type.Fields(), inOptional || !was.Required))
+			}
+		}
+	}
+	return sent
+}
+
 // fieldRequest is a column, or a struct's field, as an engine sends it.
 type fieldRequest struct {
 	ID             table.FieldID   `json:"id"`

@@ -385,7 +385,10 @@ func (n *Node) connect() (err error) {
 			t, err := n.catalog.Tenures(ctx, name)
 			return !t.Forgotten.At.IsZero(), err
 		},
-		Statements: iceberg.Statements{Store: bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
+		Statements: iceberg.Statements{
+			Store: bucket, IDs: scanner.PublishedIDs, Forecast: scanner.Forecast, Edit: n.remover.Edit, Reserve: n.remover.Reserve,
+			Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables,
+		},
 	})
 	n.schedule = n.newSchedule(exports)
 	n.monitor, n.quotas = n.newMonitor(), n.newMeter()

@@ -195,7 +195,7 @@ type Entry struct {
 	// version or a later one. So 0 never allows that, and 1 only for a stream that the table does not know.
 	ResumesBefore uint64
 	// ByConditions marks a removal whose origin has searched the rows below SearchedBelow: for those that a delete must take too,
-	// or for writes to the keys of an engine's statement. It lands only if the table has no other row.
+	// or for writes that an engine's statement conflicts with. It lands only if the table has no other row.
 	ByConditions  bool
 	SearchedBelow table.RowID
 	// Hold, unless it is 0, is how long a removal's origin may need to bring it up to date. See holds.go.

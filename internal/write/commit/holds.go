@@ -23,9 +23,15 @@ import (
 // MaxHold is the longest that a hold lasts. What waits for it outlasts that.
 const MaxHold = reservation
 
+// OnlyHolds is the SearchedBelow of a removal that never lands. Its origin wants the hold for an outside engine, which alone has
+// its statement's conditions. The engine comes back with a new request, so inquiries about that name do not end the hold.
+const OnlyHolds table.RowID = -1
+
 // hold keeps new rows out of one table.
 type hold struct {
 	names []table.Name // of the removals that have yet to return
+	// forEngines has those of the names that came with OnlyHolds.
+	forEngines []table.Name
 	// Its length counts from the draft after the one that began it, since none is sent back sooner. Till then, until is 0.
 	length, until time.Duration
 }
@@ -46,6 +52,9 @@ func (h holds) begin(removals []*waiting) {
 	one := new(hold)
 	for _, w := range removals {
 		one.names, one.length = append(one.names, w.Write.Name), max(one.length, min(w.Hold, MaxHold))
+		if w.SearchedBelow == OnlyHolds {
+			one.forEngines = append(one.forEngines, w.Write.Name)
+		}
 	}
 	h[removals[0].Table] = one
 }
@@ -63,6 +72,9 @@ func (h holds) keepsBack(w *waiting) bool {
 // release notes that an entry has landed, or never will.
 func (h holds) release(w *waiting) {
 	if one := h[w.Table]; one != nil {
+		if w.Inquiry && slices.Contains(one.forEngines, w.Write.Name) {
+			return
+		}
 		one.names = slices.DeleteFunc(one.names, func(name table.Name) bool { return name == w.Write.Name })
 		if len(one.names) == 0 {
 			delete(h, w.Table)

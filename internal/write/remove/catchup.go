@@ -58,7 +58,7 @@ func (r *Remover) catchUp(ctx context.Context, tableName string, old scan.Found,
 // row lives on under a new id, and only the engine knows whether its statement means that one too.
 func (r *Remover) conflicts(ctx context.Context, tableName string, kind table.Kind, asked table.RowSet, left scan.Found) (bool, error) {
 	switch {
-	case missesWrite(asked, left):
+	case left.Watch.IsOver():
 		return true, nil
 	case left.Rows.Len() == asked.Len():
 		return false, nil
@@ -66,12 +66,4 @@ func (r *Remover) conflicts(ctx context.Context, tableName string, kind table.Ki
 		return r.Scanner.Replaced(ctx, left.Table, tableName, asked.Without(left.Rows))
 	}
 	return kind == table.Update, nil
-}
-
-// missesWrite reports whether a statement on a keyed table would land after a change to one of its keys that it has not read.
-func missesWrite(asked table.RowSet, left scan.Found) bool {
-	if left.Watch == nil {
-		return false
-	}
-	return left.Watch.Written || left.Rows.Len() < asked.Len()
 }

@@ -1,10 +1,13 @@
 package remove
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -50,11 +53,13 @@ type Edit struct {
 	// next is asked for. An error from it fails the edit, and is returned as it is.
 	Add iter.Seq2[rows.File, error]
 
-	// Key is the table's table.Schema.Key. If it has one, Read is the version that the engine read,
-	// and Merges says that the edit adds rows because that version lacked their keys.
-	Key    table.Schema
-	Read   uint64
-	Merges bool
+	// Key is the table's table.Schema.Key, or empty if the edit may replace any row of its keys. Read is then the version that the engine read.
+	// ReadIsDoubtful says that it may have read an earlier one, so a row of Remove may have been superseded before Read.
+	Key            table.Schema
+	Read           uint64
+	ReadIsDoubtful bool
+	// Guards have the other changes after which it must not land.
+	Guards []scan.Guard
 
 	// Authorize is asked once the rows are durable, and returns the name of the token.
 	Authorize func() (by string, err error)
@@ -62,13 +67,13 @@ type Edit struct {
 
 // Edit lands an edit in one version, at most once under its name, and returns that version.
 //
-//   - One that only adds, or does nothing, is a write in a version of kind append. It never conflicts.
+//   - One that only adds, or does nothing, is a write in a version of kind append.
 //   - One that only removes is a version of kind delete, which leaves out rows that have been deleted or have expired.
 //     If any has been updated, it fails as an update does.
 //   - One that does both is a version of kind update. If any row that it removes is gone, it fails with
 //     table.ErrConflict, and no try at it has landed or ever will.
-//   - In a keyed table, one that removes or merges also fails so if any of its keys has been written since
-//     it was read. One that merges is of kind update there, even if it removes nothing.
+//   - With a Key, any edit also fails so if one of its keys has been written since it was read, and with Guards if one of those refuses it.
+//     The holder lands it only if the table has no row that was not searched for that. It is then of kind update if it adds rows, even if it removes none.
 //
 // A repeat gets the first landing, even while the first try is in flight, and without reading Add if
 // that one has landed. After table.ErrOutcomeUnknown, this try may yet land. After any other error it
@@ -89,8 +94,15 @@ func (r *Remover) Edit(ctx context.Context, edit Edit) (table.Receipt, error) {
 		return receipt, nil
 	}
 	var watch *scan.Watch
-	if hasRead := edit.Merges || !edit.Remove.IsEmpty(); hasRead && len(edit.Key) > 0 {
-		watch = &scan.Watch{Version: edit.Read}
+	if len(edit.Key)+len(edit.Guards) > 0 {
+		watch = &scan.Watch{Keys: len(edit.Key) > 0, Version: edit.Read, Guards: slices.Clone(edit.Guards)}
+	}
+	if len(edit.Guards) > 0 { // so that no rows are stored in vain
+		if _, err = r.Scanner.CheckGuards(ctx, edit.Table, edit.TableName, watch); errors.Is(err, table.ErrNotFound) {
+			return receipt, table.ErrStale
+		} else if err != nil || watch.IsOver() {
+			return receipt, cmp.Or(err, conflictOf(watch))
+		}
 	}
 	var size int64
 	if edit.Add != nil {
@@ -113,40 +125,72 @@ func (r *Remover) Edit(ctx context.Context, edit Edit) (table.Receipt, error) {
 
 func (r *Remover) commitEdit(ctx context.Context, edit *Edit, watch *scan.Watch, e commit.Entry) (table.Receipt, error) {
 	found := scan.Found{Table: edit.Table, Generation: edit.Generation, Rows: edit.Remove, Watch: watch}
-	if edit.Remove.IsEmpty() && watch == nil {
+	if addsBlindly := watch == nil || len(e.Parts) == 0; addsBlindly && edit.Remove.IsEmpty() {
 		if _, err := edit.Authorize(); err != nil {
 			return table.Receipt{}, err
 		}
-		e.Change.Kind = table.Append
+		e.Change.Kind, found.Watch = table.Append, nil
 		return r.commit(ctx, edit.TableName, found, nil, e)
-	}
-	// The ids are foreign input, and the holder relies on their being in the table at some recent version.
-	found, err := r.Scanner.Shown(ctx, edit.TableName, found)
-	if err != nil {
-		return table.Receipt{}, err
 	}
 	e.Change = table.Change{Kind: table.Delete, Removal: &table.Removal{}}
 	if len(e.Parts) > 0 {
 		e.Change.Kind = table.Update
+	}
+	found, err := r.locate(ctx, edit, found)
+	if err != nil {
+		return table.Receipt{}, err
 	}
 	conflict, err := r.conflicts(ctx, edit.TableName, e.Change.Kind, edit.Remove, found)
 	if err != nil {
 		return table.Receipt{}, err
 	}
 	if conflict {
-		return r.unlessLanded(&e, table.ErrConflict)
-	}
-	if watch != nil {
-		if err := r.Scanner.WatchRows(ctx, edit.TableName, found); err != nil {
-			return table.Receipt{}, err
-		}
+		return r.unlessLanded(&e, conflictOf(watch))
 	}
 	receipt, _, err := r.commitMarked(ctx, edit.TableName, found, nil, nil, edit.Authorize, e)
 	return receipt, err
 }
 
+// locate returns those of the rows asked for that the table still shows, and has the keys of all of them watched.
+// The ids are foreign input, and the holder relies on their being in the table at some recent version.
+func (r *Remover) locate(ctx context.Context, edit *Edit, asked scan.Found) (scan.Found, error) {
+	if asked.Rows.IsEmpty() {
+		return r.Scanner.Refresh(ctx, edit.TableName, asked)
+	}
+	found, err := r.Scanner.Shown(ctx, edit.TableName, asked)
+	if err != nil || len(edit.Key) == 0 {
+		return found, err
+	}
+	if asked.Version = found.Version; found.Rows.Len() < asked.Rows.Len() {
+		asked.Version, asked.Watch.Written = edit.Read, edit.ReadIsDoubtful
+	}
+	return found, r.Scanner.WatchRows(ctx, edit.TableName, asked)
+}
+
+// refusal is a table.ErrConflict in a guard's words.
+type refusal struct{ error }
+
+func (r refusal) Unwrap() []error { return []error{r.error, table.ErrConflict} }
+
+// conflictOf returns the error of an edit that conflicts. w may be nil.
+func conflictOf(w *scan.Watch) error {
+	if w != nil && w.Refusal != nil {
+		return refusal{w.Refusal}
+	}
+	return table.ErrConflict
+}
+
+// Reserve has the holder keep new rows out of a table until the edit with w's name lands, for so long at most. That is only for progress, and may fail unseen.
+func (r *Remover) Reserve(w write.Write, length time.Duration) {
+	_, _ = r.Writes.Commit(commit.Entry{
+		Table: w.Table, Generation: w.Generation, Write: table.Write{Name: w.Name, Digest: w.Digest},
+		Change:       table.Change{Kind: table.Update, Generation: w.Generation, Removal: &table.Removal{}},
+		ByConditions: true, SearchedBelow: commit.OnlyHolds, Hold: length,
+	})
+}
+
 // upload makes an edit's new rows durable, one batch at a time, and returns them as parts with their size.
-// They go to the main store and share no object, so no other write waits behind their bytes. Their keys are added to watch, unless that is nil.
+// They go to the main store and share no object, so no other write waits behind their bytes. Their keys are added to watch, if the edit has a Key.
 func (r *Remover) upload(ctx context.Context, edit *Edit, watch *scan.Watch, epoch table.Epoch) (parts []table.Write, size int64, _ error) {
 	for batch, err := range edit.Add {
 		if err != nil {
@@ -163,7 +207,7 @@ func (r *Remover) upload(ctx context.Context, edit *Edit, watch *scan.Watch, epo
 		if epoch.ClosedAt(r.Writes.Epoch()) {
 			return nil, 0, errTooSlow
 		}
-		if watch != nil {
+		if len(edit.Key) > 0 {
 			if err := watch.AddFile(edit.Key, batch.Bytes); err != nil {
 				return nil, 0, err
 			}

@@ -37,6 +37,7 @@ type Scanner interface {
 	Shown(ctx context.Context, name string, old scan.Found) (scan.Found, error)
 	WatchRows(ctx context.Context, name string, found scan.Found) error
 	FindWrites(ctx context.Context, name string, old scan.Found) (scan.Found, error)
+	CheckGuards(ctx context.Context, id table.ID, name string, w *scan.Watch) (table.RowID, error)
 	FindUnsettled(ctx context.Context, id table.ID, name string) (scan.Unsettled, error)
 	Replaced(ctx context.Context, id table.ID, name string, gone table.RowSet) (bool, error)
 }
@@ -223,7 +224,7 @@ func errNotStored(cause error) error {
 }
 
 // commit lands e, with a removal of those of the rows found that are still there. For an update, that must be all of them.
-// Unless where is nil, it also removes the rows that match it and have landed since. With found.Watch, it lands after no write to those keys.
+// Unless where is nil, it also removes the rows that match it and have landed since. With found.Watch, it lands after none of the changes that are watched.
 func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, where []string, e commit.Entry) (table.Receipt, error) {
 	if e.Write.Name == (table.Name{}) {
 		e.Write.Name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
@@ -250,8 +251,12 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 		if found, err = r.closeIn(ctx, tableName, found, where); err != nil {
 			return table.Receipt{}, err
 		}
-		if missesWrite(asked, found) {
-			return r.unlessLanded(&e, table.ErrConflict)
+		if found.Watch != nil {
+			if conflict, err := r.conflicts(ctx, tableName, e.Change.Kind, asked, found); err != nil {
+				return table.Receipt{}, err
+			} else if conflict {
+				return r.unlessLanded(&e, conflictOf(found.Watch))
+			}
 		}
 	}
 	for attempt := 1; ; attempt++ {
@@ -279,7 +284,7 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 			return table.Receipt{}, fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
 		}
 		if conflict {
-			return r.unlessLanded(&e, table.ErrConflict)
+			return r.unlessLanded(&e, conflictOf(found.Watch))
 		}
 	}
 }

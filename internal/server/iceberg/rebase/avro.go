@@ -53,11 +53,11 @@ type listEntry struct {
 	Snapshot int64  `avro:"added_snapshot_id"`
 }
 
-// readSnapshot returns the live entries of the engine's own manifests. keepsOurs is asked about each in its list.
-func (c *Change) readSnapshot(ctx context.Context, keepsOurs func(url string) bool) (live []entry, _ error) {
+// readSnapshot returns the live entries of the manifests in one of the engine's lists, but for those that it is told to skip.
+func (c *Change) readSnapshot(ctx context.Context, list string, skip func(listEntry) bool) (live []entry, _ error) {
 	var manifests []listEntry
-	err := readAvro(ctx, c, c.List, func(e listEntry) error {
-		if keepsOurs(e.URL) {
+	err := readAvro(ctx, c, list, func(e listEntry) error {
+		if skip(e) {
 			return nil
 		}
 		if len(manifests) == maxManifests {

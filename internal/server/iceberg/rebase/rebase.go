@@ -39,6 +39,8 @@ const Withheld = "files-from-before-an-alteration-are-being-rewritten-so-load-th
 // the difference between the two would not be the statement's doing alone.
 var ErrElsewhere = errors.New("the statement read an earlier snapshot than the one that its commit is based on")
 
+var errTooManyFiles = table.Invalidf("a commit may add %d files", maxFiles)
+
 // Store is what rebasing needs of *store.S3.
 type Store interface {
 	GetAtMost(ctx context.Context, key string, most int64) ([]byte, error)
@@ -60,8 +62,8 @@ type Commit struct {
 
 	Parent string // the key of our manifest list, or empty if the table has no snapshot
 	List   string // the URL of the engine's
-	// Rewrites has those of the engine's snapshots whose new files may hold rows that have only survived a delete.
-	Rewrites map[int64]bool
+	// Steps are the engine's snapshots, in order. The last has List.
+	Steps []Step
 
 	// Refreshes says that the engine loads the table again before it commits, so that its files may have been
 	// written for an earlier view than Parent. The caller must then judge the commit by Change.Folders.
@@ -72,11 +74,27 @@ type Commit struct {
 	OnlyAppends bool
 }
 
+// Step is one of a commit's snapshots.
+type Step struct {
+	ID   int64
+	List string
+	// Appends says that its new files hold only the engine's own rows, and Rewrites that they may hold rows that have only survived a delete.
+	Appends, Rewrites bool
+}
+
+// Through returns the commit that would have ended with one of c's Steps.
+func (c *Commit) Through(step int) Commit {
+	earlier := *c
+	earlier.Steps, earlier.List = c.Steps[:step+1], c.Steps[step].List
+	return earlier
+}
+
 // file is a data file or a file of position deletes.
 type file struct {
 	key        string
 	deletes    bool
-	rewrite    bool // it is from one of Commit.Rewrites
+	step       int  // which of Commit.Steps has added it
+	rewrite    bool // that one Rewrites
 	rows, size int64
 	// Our position deletes concern only the data files with URLs from first to last.
 	first, last string
@@ -86,9 +104,14 @@ type file struct {
 type Change struct {
 	Commit
 	added, addedDeletes []file
+	// withdrawn has the files that one of its steps appends and a later one drops, if rewritten files may have their rows.
+	withdrawn []file
 	// parent has our files by their keys, and dropped those of them that the snapshot lacks.
 	// They are not filled in for a plain append.
 	parent, dropped map[string]file
+
+	// Rows notes the positions of our rows that the commit removes, and of the rows in its own files that it deletes, or that have only survived.
+	removing, deleted, survived positions
 }
 
 // Compare reads the manifests of c.
@@ -99,7 +122,8 @@ func Compare(ctx context.Context, c Commit) (*Change, error) {
 		return nil, err
 	}
 	missing := slices.Clone(ours)
-	entries, err := change.readSnapshot(ctx, func(url string) bool {
+	entries, err := change.readSnapshot(ctx, c.List, func(listed listEntry) bool {
+		url := listed.URL
 		if c.OnlyAppends || path.Base(url) == Withheld {
 			return c.isOurs(url)
 		}
@@ -124,12 +148,19 @@ func Compare(ctx context.Context, c Commit) (*Change, error) {
 			}
 		}
 	}
-	return change, change.sort(entries)
+	if err := change.sort(entries); err != nil {
+		return nil, err
+	}
+	return change, change.findWithdrawn(ctx)
 }
 
 // sort takes each live entry of the engine's manifests for a file that it adds, or for one of ours that it keeps.
 func (c *Change) sort(entries []entry) error {
 	seen, rowsLeft := map[string]bool{}, int64(maxRows)
+	steps, rewrites := map[int64]int{}, map[int64]bool{}
+	for i, s := range c.Steps {
+		steps[s.ID], rewrites[s.ID] = i, s.Rewrites
+	}
 	for _, e := range entries {
 		url := e.File.URL
 		if seen[url] {
@@ -141,7 +172,7 @@ func (c *Change) sort(entries []entry) error {
 			continue
 		}
 		key, err := c.stagedKey(url, e.File.Content == positionsContent)
-		f := file{key: key, rows: e.File.Rows, size: e.File.Size, deletes: e.File.Content == positionsContent, rewrite: c.Rewrites[*e.Snapshot]}
+		f := file{key: key, rows: e.File.Rows, size: e.File.Size, deletes: e.File.Content == positionsContent, step: steps[*e.Snapshot], rewrite: rewrites[*e.Snapshot]}
 		switch {
 		case err != nil:
 			return err
@@ -152,7 +183,7 @@ func (c *Change) sort(entries []entry) error {
 		case f.size <= 0 || f.size > maxFileSize:
 			return table.Invalidf("%s has %d bytes, and a file may have %d MiB", url, f.size, maxFileSize>>20)
 		case len(c.added)+len(c.addedDeletes) == maxFiles:
-			return table.Invalidf("a commit may add %d files", maxFiles)
+			return errTooManyFiles
 		case f.rows < 0 || f.rows > rowsLeft:
 			return table.Invalidf("a commit's files may have %d rows", maxRows)
 		case f.deletes:
@@ -162,6 +193,8 @@ func (c *Change) sort(entries []entry) error {
 		}
 		rowsLeft -= f.rows
 	}
+	// Engines list the newest manifest first, and in a keyed table the last row to land wins.
+	slices.SortStableFunc(c.added, func(a, b file) int { return a.step - b.step })
 	if c.Removes() && c.isElsewhere() && !c.Refreshes {
 		return ErrElsewhere
 	}

@@ -143,7 +143,7 @@ func (s *site) rebase(ctx context.Context) (removed table.RowSet, added []int64,
 	change, err := Compare(ctx, Commit{
 		Store: s, IDs: func(_ context.Context, key string) (table.RowSet, error) { return s.ids[key], nil },
 		Bucket: bucket, Table: 7, Staging: staging, Folder: folder, Parent: ours + "list", List: bucket + folder + "list",
-		Rewrites: map[int64]bool{1: true},
+		Steps: []Step{{ID: 1, Rewrites: true}},
 	})
 	if err != nil {
 		return removed, nil, err

@@ -41,8 +41,9 @@ type positions map[string]table.RowSet
 
 // IsLarge reports whether Rows may need hundreds of megabytes.
 func (c *Change) IsLarge() bool {
-	read := slices.Concat(c.added, c.addedDeletes, c.rewritten())
-	return slices.ContainsFunc(read, func(f file) bool { return f.size > smallFile }) || countRows(c.rewritten()) > smallRewrite
+	compared := slices.Concat(c.rewritten(), c.withdrawn)
+	read := slices.Concat(c.added, c.addedDeletes, compared)
+	return slices.ContainsFunc(read, func(f file) bool { return f.size > smallFile }) || countRows(compared) > smallRewrite
 }
 
 func countRows(files []file) (n int64) {
@@ -64,9 +65,9 @@ func (c *Change) Rows(ctx context.Context, root *table.Root) (removed table.RowS
 	if err != nil {
 		return removed, nil, err
 	}
-	// If the engine read an earlier view, then what the parent has deleted beside it is a race, which the holder judges.
+	// If the engine may have read an earlier view, then what the parent has deleted beside it is a race, which the holder judges.
 	var gone positions
-	if len(c.dropped) > 0 || !c.isElsewhere() {
+	if len(c.dropped) > 0 || !c.Refreshes {
 		if gone, err = c.goneBefore(ctx, deleted); err != nil {
 			return removed, nil, err
 		}
@@ -84,8 +85,22 @@ func (c *Change) Rows(ctx context.Context, root *table.Root) (removed table.RowS
 	} else if added, err = c.withoutSurvivors(ctx, root, deleted, removing); err != nil {
 		return removed, nil, err
 	}
+	c.deleted, c.removing = deleted, removing
 	removed, err = c.idsAt(ctx, removing)
 	return removed, added, err
+}
+
+// AddedRows returns how many new rows Rows has found.
+func (c *Change) AddedRows() (n int64) {
+	for _, f := range c.added {
+		n += c.newIn(f).Len()
+	}
+	return n
+}
+
+// newIn returns their positions in an added file.
+func (c *Change) newIn(f file) table.RowSet {
+	return table.RowRange(0, table.RowID(f.rows)).Without(c.deleted[f.key]).Without(c.survived[f.key])
 }
 
 // readDeleted reads the engine's position deletes. In a transaction they may concern files that it has added itself.
@@ -254,7 +269,7 @@ func sizeOf(row []interchange.Value) int {
 var errEnough = errors.New("no more batches are wanted")
 
 // batches yields the rows of the added files, except those that are deleted, or for which survives is true.
-func (c *Change) batches(ctx context.Context, root *table.Root, deleted positions, survives func([]interchange.Value) bool,
+func (c *Change) batches(ctx context.Context, root *table.Root, deleted positions, survives func(added int, position table.RowID, row []interchange.Value) bool,
 ) iter.Seq2[rows.File, error] {
 	return func(yield func(rows.File, error) bool) {
 		b, size := rows.NewBuilder(root.Schema), 0
@@ -270,7 +285,7 @@ func (c *Change) batches(ctx context.Context, root *table.Root, deleted position
 		for i := 0; i < len(c.added) && err == nil; i++ {
 			skip := deleted[c.added[i].key]
 			err = c.read(ctx, c.added[i], root.Schema, root.LastField, func(position table.RowID, row []interchange.Value) error {
-				if skip.Has(position) || survives != nil && c.added[i].rewrite && survives(row) {
+				if skip.Has(position) || survives != nil && c.added[i].rewrite && survives(i, position, row) {
 					return nil
 				}
 				if err := interchange.AddRow(b, root.Schema, row); err != nil {

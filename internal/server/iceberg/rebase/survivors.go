@@ -71,13 +71,22 @@ func (c *Change) withoutSurvivors(ctx context.Context, root *table.Root, deleted
 		}
 	}
 
-	survivors := make([]table.RowSetBuilder, len(files))
-	survives := func(row []interchange.Value) bool {
+	supplied, err := c.suppliedAndRewritten(ctx, root, maxRewrite-n)
+	if err != nil {
+		return nil, err
+	}
+	survivors, copies := make([]table.RowSetBuilder, len(files)), make([]table.RowSetBuilder, len(c.added))
+	survives := func(added int, position table.RowID, row []interchange.Value) bool {
 		d := digests.of(row)
+		if supplied[d] > 0 { // A delete that came after it would have taken all equal rows, so this is the engine's own.
+			supplied[d]--
+			return false
+		}
 		i := firstEqual[d]
 		if i > 0 {
 			was := dropped[i-1]
 			firstEqual[d] = was.next
+			copies[added].Add(position)
 			survivors[was.file].Add(table.RowID(was.position))
 		}
 		return i > 0
@@ -96,10 +105,61 @@ func (c *Change) withoutSurvivors(ctx context.Context, root *table.Root, deleted
 	for i, f := range files {
 		removing[f.key] = removing[f.key].Without(survivors[i].Finish())
 	}
+	c.survived = positions{}
+	for i, f := range c.added {
+		c.survived[f.key] = copies[i].Finish()
+	}
 	return func(yield func(rows.File, error) bool) {
 		for i := 0; i < len(changed) && yield(changed[i], nil); i++ {
 		}
 	}, nil
+}
+
+// suppliedAndRewritten counts the rows of the files that a transaction has appended and then dropped again. They may have so many.
+func (c *Change) suppliedAndRewritten(ctx context.Context, root *table.Root, most int64) (map[digest]int32, error) {
+	if countRows(c.withdrawn) > most {
+		return nil, errRewriteTooLarge
+	}
+	var digests digester
+	supplied := map[digest]int32{}
+	for _, f := range c.withdrawn {
+		err := c.read(ctx, f, root.Schema, root.LastField, func(_ table.RowID, row []interchange.Value) error {
+			supplied[digests.of(row)]++
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return supplied, nil
+}
+
+// findWithdrawn notes the appended files that the last snapshot lacks.
+func (c *Change) findWithdrawn(ctx context.Context) error {
+	if len(c.rewritten()) == 0 {
+		return nil
+	}
+	kept, lastRewrite := map[string]bool{}, 0
+	for _, f := range c.added {
+		if kept[c.Bucket+f.key] = true; f.rewrite {
+			lastRewrite = f.step
+		}
+	}
+	gone := Change{Commit: c.Commit}
+	for _, step := range c.Steps[:lastRewrite] {
+		if !step.Appends {
+			continue
+		}
+		entries, err := c.readSnapshot(ctx, step.List, func(m listEntry) bool { return m.Snapshot != step.ID })
+		if err == nil {
+			err = gone.sort(slices.DeleteFunc(entries, func(e entry) bool { return kept[e.File.URL] || *e.Snapshot != step.ID }))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	c.withdrawn = gone.added
+	return nil
 }
 
 // digest stands for a row's values. Depots choose those, so it must be hard to make two collide.
@@ -108,6 +168,12 @@ type digest [20]byte
 type digester struct{ text []byte }
 
 func (d *digester) of(row []interchange.Value) digest {
+	sum := sha256.Sum256(d.textOf(row))
+	return digest(sum[:])
+}
+
+// textOf returns bytes that only equal rows share. They last until the next call.
+func (d *digester) textOf(row []interchange.Value) []byte {
 	d.text = d.text[:0]
 	for i, v := range row {
 		if v.Blurred != nil { // Or the rows that PyIceberg keeps would be taken for new ones, and lose those nulls.
@@ -119,6 +185,5 @@ func (d *digester) of(row []interchange.Value) digest {
 			d.text = append(binary.AppendUvarint(d.text, uint64(len(v.Bytes))), v.Bytes...)
 		}
 	}
-	sum := sha256.Sum256(d.text)
-	return digest(sum[:])
+	return d.text
 }
