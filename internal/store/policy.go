@@ -21,6 +21,8 @@ const arnPrefix = "arn:aws:s3:::"
 // Stray has patterns of whole keys that may be written and deleted outside those prefixes.
 type Access struct {
 	Read, Write, Stray []string
+	// Unlisted keeps the names under Read secret, so that an object there can be read or replaced only by one who has been told its name.
+	Unlisted bool
 	// Holder, if set, is the name by which the keys can be revoked. See Vendor.Revoke.
 	Holder string
 }
@@ -60,11 +62,13 @@ func (a Access) policyFor(bucketARN, root string) Policy {
 	}
 	readable, objects := slices.Concat(a.Read, a.Write), bucketARN+"/"
 	var listable listCondition
-	listable.StringLike.Prefix = patterns("", readable)
-	p := Policy{Version: "2012-10-17", Statement: []Statement{
-		{Allow, []string{ActionGet}, patterns(objects, readable), nil},
-		{Allow, []string{ActionList}, []string{bucketARN}, &listable},
-	}}
+	if listable.StringLike.Prefix = patterns("", readable); a.Unlisted {
+		listable.StringLike.Prefix = patterns("", a.Write)
+	}
+	p := Policy{Version: "2012-10-17", Statement: []Statement{{Allow, []string{ActionGet}, patterns(objects, readable), nil}}}
+	if len(listable.StringLike.Prefix) > 0 {
+		p.Statement = append(p.Statement, Statement{Allow, []string{ActionList}, []string{bucketARN}, &listable})
+	}
 	writable := patterns(objects, a.Write)
 	for _, pattern := range a.Stray {
 		writable = append(writable, objects+root+pattern)

@@ -115,7 +115,7 @@ func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statemen
 	find := func() (table.Snapshot, error) { return s.byUUID(r.Context(), uuid, name) }
 	t, err := find()
 	if err != nil {
-		return nil, err
+		return nil, s.unlessCreated(r.Context(), idIn(uuid), name, err)
 	}
 	if change, err := s.plan(r, &t, c); err != nil {
 		return nil, err
@@ -145,6 +145,15 @@ func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statemen
 		return nil, err
 	}
 	return s.changed(r, t.ID)
+}
+
+// unlessCreated returns the refusal of a staged create, unless its table has had the name, and so another try may have landed.
+func (s *Server) unlessCreated(ctx context.Context, id table.ID, name string, refusal error) error {
+	former, err := s.cfg.Statements.FormerTables(ctx, name)
+	if _, named := former[id]; named && id != 0 {
+		return fmt.Errorf("%w: the table with this UUID has been created as %s, and has since been renamed or dropped", table.ErrOutcomeUnknown, name)
+	}
+	return cmp.Or(err, refusal)
 }
 
 // byUUID returns the table with a UUID, provided that it has a canonical name or was staged for it.

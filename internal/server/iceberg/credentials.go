@@ -46,7 +46,8 @@ func (s *Server) keys(r *http.Request, id table.ID, name string) (map[string]str
 		return nil, nil
 	}
 	caller := callerOf(r.Context())
-	access := store.Access{Read: table.EnginePrefixes(id), Holder: caller.ID}
+	// Any admin's keys can write DuckDB's delete files, and may outlive their token. Only its random name keeps such a file from the others.
+	access := store.Access{Read: table.EnginePrefixes(id), Unlisted: true, Holder: caller.ID}
 	if forWriter(r) && caller.Authorize(auth.Write, name) == nil {
 		access.Write = []string{s.stagingPrefix(r.Context(), id)}
 	}

@@ -43,7 +43,7 @@ func TestKeysWriteOnlyForAWriterThatMay(t *testing.T) {
 	node.cfg.Vendor = spellingVendor{}
 	for _, base := range Bases {
 		for _, right := range []auth.Right{auth.Read, auth.Write, auth.Admin} {
-			want := store.Access{Read: table.EnginePrefixes(scans), Holder: "ann-1"}
+			want := store.Access{Read: table.EnginePrefixes(scans), Unlisted: true, Holder: "ann-1"}
 			if base == writersBase && right >= auth.Write {
 				want.Write = []string{table.StagingPrefixOf(scans, "ann-1")}
 			}

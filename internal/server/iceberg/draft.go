@@ -28,6 +28,7 @@ type draft struct {
 	dead      table.RowSet   // see keyed.go
 	awaitDead func() error   // Until it has returned, Removed and removing lack the dead rows.
 	after     uint64         // the version up to which its parent's snapshots reach
+	unerased  table.Epoch    // see the function of that name
 	drafting
 }
 
@@ -119,6 +120,7 @@ func (d *draft) extend(ctx context.Context, after uint64, id int64, several bool
 	if err != nil {
 		return err
 	}
+	d.unerased = unerased(d.snap, manifest)
 	c := planCopies(manifest.Files, d.snap.Tail, after, d.snap.Root.Schema.Width())
 	maySupersede := d.snap.Root.Keyed && len(c.rest)+len(c.whole)+len(c.newer) > 0
 	if !maySupersede && d.awaitDead() != nil {

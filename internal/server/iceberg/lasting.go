@@ -107,9 +107,9 @@ func removesValues(r *table.Record) bool {
 	return r.Removed() > 0 || slices.ContainsFunc(r.Change.Steps(), func(c table.Change) bool { return c.Kind == table.DropColumn })
 }
 
-// unerased returns the epoch of the oldest removal whose values a table's files or its tail may have, or 0.
-func unerased(snap *table.Snapshot) table.Epoch {
-	oldest := snap.Root.Unerased
+// unerased returns the epoch of the oldest removal whose values a table's files or its tail may have, or 0. No snapshot has its rejects.
+func unerased(snap *table.Snapshot, m *archive.Manifest) table.Epoch {
+	oldest := m.Removed.Since()
 	for i := range snap.Tail {
 		if r := &snap.Tail[i]; r.Kind != table.Append && removesValues(r) {
 			oldest = earliest(oldest, r.Epoch+1) // as the root will count it
@@ -121,19 +121,17 @@ func unerased(snap *table.Snapshot) table.Epoch {
 // outlivesErasure reports whether the newest base may have values that the table's own files no longer do.
 func (d *draft) outlivesErasure() bool {
 	held := d.sinceBase()[0].Base.Holds
-	return held != 0 && held < cmp.Or(unerased(d.snap), held+1)
+	return d.Lasting != nil && held != 0 && held < cmp.Or(d.unerased, held+1)
 }
 
 // noteLasting comes before s, a new base with these files, is listed. It notes what only the snapshots before it need, and when erasure ends each.
 func (d *draft) noteLasting(ctx context.Context, s *snapshot, files []table.DataFile) error {
-	if d.Lasting == nil {
-		return nil
-	}
-	if s.Base.Made, s.Base.Holds = time.Now().UnixMicro(), unerased(d.snap); s.Base.Deletes.Rows > 0 {
+	// The newest base begins to last if its table gets a rule.
+	if s.Base.Made, s.Base.Holds = time.Now().UnixMicro(), d.unerased; s.Base.Deletes.Rows > 0 {
 		s.Base.Holds = earliest(s.Base.Holds, d.snap.Epoch+1)
 	}
 	since := d.sinceBase()
-	if since == nil {
+	if since == nil || d.Lasting == nil {
 		return nil
 	}
 	if s.Base.Removes || d.dropsColumns() {

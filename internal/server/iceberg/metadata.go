@@ -107,7 +107,7 @@ func (s *Server) metadataFor(p *publication, writers bool) tableMetadata {
 	for i, v := range p.Snapshots {
 		addSchema(v.schemaID(), p.columnsAt(&v))
 		if from := p.gapBefore(i); from != 0 {
-			m.addGap(from, &v)
+			m.addGap(from, &v, from == beginningOfTime || p.isPublished())
 		}
 		var dropped count
 		if v.Base != nil {

@@ -138,7 +138,7 @@ type base struct {
 	Deletes            count `json:"deletes,omitzero"`
 	DeleteManifestSize int64 `json:"delete_manifest_size,omitempty"`
 
-	// Only a lasting one has the rest. Made is in Unix microseconds.
+	// Only a lasting one needs the rest. Made is in Unix microseconds.
 	Made int64 `json:"made,omitempty"`
 	// Unless they are 0, values were removed from the epoch Ends on that the snapshots before it show, and from Holds on that its own files have.
 	Ends  table.Epoch `json:"ends,omitempty"`

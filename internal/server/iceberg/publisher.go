@@ -278,27 +278,6 @@ func (s *Server) stopLasting(ctx context.Context, snap *table.Snapshot) error {
 	return err
 }
 
-// register takes the last step. With the name "" it only takes the table out of the outside catalog.
-func (s *Server) register(ctx context.Context, p *published, name string) error {
-	if s.cfg.Outside == nil {
-		return nil
-	}
-	if p.Outside != name {
-		if p.Outside != "" {
-			if err := s.cfg.Outside.Unregister(ctx, p.Outside, s.url(table.Prefix(p.id))); err != nil {
-				return err
-			}
-		}
-		if err := s.point(ctx, p, publishedPointer{p.Number, p.Stem, name}); err != nil {
-			return err
-		}
-	}
-	if name == "" {
-		return nil
-	}
-	return s.cfg.Outside.Register(ctx, name, s.url(metadataKey(p.id, p.Number)), s.url(table.TablesPrefix))
-}
-
 // loadPublished answers a load through publishedBase. It publishes nothing.
 func (s *Server) loadPublished(r *http.Request, t *table.Snapshot, name string) (loadResult, error) {
 	if ruleOf(&t.Root) == (table.Publishing{}) {
@@ -318,6 +297,11 @@ func (s *Server) loadPublished(r *http.Request, t *table.Snapshot, name string) 
 		return loadResult{}, err
 	}
 	result := loadResult{Location: s.url(metadataKey(t.ID, p.Number)), Metadata: s.publishedMetadata(p.publication), Config: map[string]string{}}
+	if fromJava(r) {
+		if err := s.guardStarts(r.Context(), &result.Metadata, p.publication, anyVersion); err != nil {
+			return loadResult{}, err
+		}
+	}
 	err = s.vend(r, t.ID, name, &result)
 	return result, err
 }

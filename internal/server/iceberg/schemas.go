@@ -37,6 +37,10 @@ func (p *publication) inherit(parent *publication, now table.Epoch) {
 		if snapshots = parent.listable(since, now); snapshots != nil && len(since) < len(parent.Snapshots) {
 			snapshots[0].GapFrom = beginningOfTime
 		}
+		if snapshots != nil && snapshots[0].Base.Made == 0 { // An earlier release has not noted which removed values it holds, so they may be of any age.
+			overdue := *snapshots[0].Base
+			overdue.Holds, snapshots[0].Base = 1, &overdue
+		}
 	}
 	for p.Snapshots = p.listable(snapshots, now); ; {
 		p.Earlier = map[uint64][]column{}

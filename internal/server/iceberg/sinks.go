@@ -1,6 +1,8 @@
 package iceberg
 
 import (
+	"fmt"
+	"net/http"
 	"regexp"
 	"strconv"
 
@@ -35,6 +37,17 @@ func (st *statement) microBatch() (table.Name, bool) {
 	name.Kind, name.Sequence = table.ByProducer, number
 	return name, true
 }
+
+// microBatchDigest has the number of rows. A true repeat has other files, and may have other values, such as those of uuid().
+func (st *statement) microBatchDigest(name table.Name) uint64 {
+	return table.Digest(fmt.Append(nil, name.String(), " ", st.last().count("added-records")))
+}
+
+// uncountedDigest is that of the micro-batches which earlier releases have landed.
+func uncountedDigest(name table.Name) uint64 { return table.Digest([]byte(name.String())) }
+
+var errOtherMicroBatch = refusal(http.StatusBadRequest, "this query has already landed a micro-batch with this number, which had other rows. "+
+	"Its checkpoint may have been put back from an older copy. Nothing has been changed. Start a query with a new checkpoint, from where the table's rows end")
 
 func (st *statement) checkSink() error {
 	if _, isMicroBatch := st.microBatch(); !isMicroBatch && st.has((*snapshotMetadata).isFromSink) {

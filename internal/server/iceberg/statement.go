@@ -69,7 +69,7 @@ func (st *statement) parent() int64 { return *cmp.Or(st.Snapshots[0].Parent, new
 func (st *statement) write(ctx context.Context, t *table.Snapshot) write.Write {
 	w := st.name().write(ctx, t)
 	if name, isMicroBatch := st.microBatch(); isMicroBatch {
-		w.Name, w.Digest = name, table.Digest([]byte(name.String())) // Its repeat has other files.
+		w.Name, w.Digest = name, st.microBatchDigest(name)
 	} else if st.fills() {
 		w.Name = table.ProducerKey("", fmt.Sprint(fillPrefix, st.parent()))
 	}
@@ -124,6 +124,9 @@ const runAgain = "%v. Nothing has been changed: run the statement again"
 // explain words the failure of a try for the user, who is told it only if it holds for all tries.
 func (y *try) explain(err error) error {
 	reused := errors.Is(err, table.ErrNameReused)
+	if _, isMicroBatch := y.microBatch(); reused && isMicroBatch {
+		return errors.Join(errOtherMicroBatch, err)
+	}
 	if reused && !y.fills() {
 		return errors.Join(refusal(http.StatusBadRequest, "another commit has had this snapshot's id"), err)
 	}

@@ -46,6 +46,10 @@ func (s *Server) guardStarts(ctx context.Context, m *tableMetadata, p *publicati
 		if v.SequenceNumber > loaded {
 			inside.ManifestList, checked = s.url(list), true
 		}
+		// Java's library searches from the newest snapshot, and stops at one whose time equals the start. That must be v's child, or the guard.
+		if i+1 < len(m.Snapshots) && m.Snapshots[i+1].Time == v.Time+1 {
+			m.Snapshots[i].Time++
+		}
 		m.Snapshots[i].Parent = &inside.ID
 		m.Snapshots = slices.Insert(m.Snapshots, i, before, inside)
 	}

@@ -48,8 +48,8 @@ func (p *publication) gapBefore(i int) int64 {
 	if i > 0 {
 		from = cmp.Or(s.Changed, p.Snapshots[i-1].Time)
 	}
-	// The published chain is like any Iceberg table: a time leads to the last snapshot before it.
-	if dropped := i == 0 && from == beginningOfTime; p.isPublished() && !dropped {
+	// The published chain is like any Iceberg table: a time leads to the last snapshot before it. But the table may have had rows for long before the first.
+	if hadRows := i == 0 && from != 0 && !p.startsOnTime((s.Time-from)/1000); p.isPublished() && !hadRows {
 		return 0
 	}
 	if from/1000 >= s.Time/1000 {
@@ -58,12 +58,12 @@ func (p *publication) gapBefore(i int) int64 {
 	return from
 }
 
-// addGap logs a gap from a time until s. Only the gap for dropped snapshots is listed. A busy table has one before
+// addGap logs a gap from a time until s. Only one before the oldest snapshot may be listed. A busy table has one before
 // each snapshot, and whatever opens all that are listed would fail on those.
-func (m *tableMetadata) addGap(from int64, s *snapshot) {
+func (m *tableMetadata) addGap(from int64, s *snapshot, listed bool) {
 	entry := snapshotLogEntry{ID: s.ID + drawnIDs, Time: from / 1000}
 	m.log(entry)
-	if from == beginningOfTime {
+	if listed {
 		m.Snapshots = append(m.Snapshots, snapshotMetadata{
 			snapshotLogEntry: entry, SequenceNumber: s.Version - 1, SchemaID: s.schemaID(),
 			ManifestList: m.Location + "/" + gapList,

@@ -188,6 +188,11 @@ func (y *try) hasLanded(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	version, err := y.cfg.Statements.Recall(y.write(ctx, &t))
+	w := y.write(ctx, &t)
+	version, err := y.cfg.Statements.Recall(w)
+	if _, isMicroBatch := y.microBatch(); isMicroBatch && err == nil && version == 0 {
+		w.Digest = uncountedDigest(w.Name)
+		version, err = y.cfg.Statements.Recall(w)
+	}
 	return version != 0, err
 }
