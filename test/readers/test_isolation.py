@@ -1,5 +1,7 @@
 """With no setting and no property, a statement that has missed rows is refused, and changes nothing."""
 
+import concurrent.futures
+
 import pytest
 import writers
 from pyiceberg.exceptions import CommitFailedException, ValidationException
@@ -105,9 +107,17 @@ def test_pyicebergs_delete_from_a_kept_table_leaves_no_row_from_before_it(site, 
 def test_pyiceberg_lands_beside_rows_that_cannot_match(site, proxy, statement, want):  # noqa: F811
     table, node = new_table(site)
     node.load(table)
-    proxy.rewrite = lambda _, answer: append(node, table, [(100, 1, 0)]) and answer
-    statement(writers.PyIceberg(site, proxy.url), table)
-    assert proxy.statuses == [409, 200]
+
+    def arrive(_, answer):
+        """A depot sends a row before each answer. From the second 409 on, that row has to wait for the engine."""
+        written = depots.submit(append, site.node(1), table, [(100, 1, 0)])
+        concurrent.futures.wait([written], 0.2 if len(proxy.statuses) else None)
+        return answer
+
+    with concurrent.futures.ThreadPoolExecutor() as depots:
+        proxy.rewrite = arrive
+        statement(writers.PyIceberg(site, proxy.url), table)
+    assert set(proxy.statuses[:-1]) == {409} and proxy.statuses[-1] == 200
     node.call("POST", *proxy.commits[-1])  # as after a lost reply
     assert rows_in(node, table, "n.lt.100") == want and len(commits_in(node, table)) == 1
 
@@ -115,7 +125,7 @@ def test_pyiceberg_lands_beside_rows_that_cannot_match(site, proxy, statement, w
 @pytest.mark.parametrize("where", ["n = 0", "n < 10", "n < 11"])
 @pytest.mark.parametrize("new", [None, [(0, 0, 5)]], ids=["delete", "overwrite"])
 def test_pyicebergs_retry_misses_no_row_whose_file_has_been_compacted(site, where, new):  # noqa: F811
-    table, node = new_table(site)
+    table, node = new_table(site, properties=OVERWRITABLE)
     engine = writers.PyIceberg(site, site.urls[0])
     node.load(table)
     append(node, table, [(10, 0, 10), (11, 0, 11)])

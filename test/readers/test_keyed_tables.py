@@ -112,7 +112,6 @@ def test_a_merge_that_would_replace_a_write_is_refused(cluster: local.Cluster, k
     assert merge_beside_a_write(cluster, kind, other_key, "WHEN MATCHED AND t.n = 5 THEN UPDATE SET v = s.v") == (True, [(5, 5, 0), (8, 1, 99)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its commit is that of an INSERT: journal/r5-statements-on-keyed-tables.md")
 @pytest.mark.parametrize("kind", [writers.DuckDB, writers.Spark])
 def test_a_merge_that_only_inserts_replaces_no_write(cluster: local.Cluster, kind: Any) -> None:
     assert merge_beside_a_write(cluster, kind, 7, "")[1] == [(5, 5, 0), (8, 1, 99)]

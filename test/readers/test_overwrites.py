@@ -111,14 +111,14 @@ def until_reported(proxy, read):
 
 @pytest.mark.parametrize("cached", [False, True])
 def test_an_overwrite_that_is_run_again_from_the_same_dataframe_loses_no_row(site, proxy, cached):
-    """It replaces only a part of the table, which needs no property."""
+    """It replaces only a part of the table."""
     table, node = new_table(site)
     spark = writers.Spark(site, proxy.url, cached=cached)
     kept = until_reported(proxy, spark.spark.table(spark.name(table)).selectExpr("n + 20 AS n", "lane", "v").localCheckpoint)
     append(node, table, [(10, 0, 10)])
     spark.run(f"REFRESH TABLE {spark.name(table)}")
     for _ in range(3):
-        with pytest.raises(Exception, match="first SELECT a row|some, but not all, rows match"):  # the latter after a checkpoint
+        with pytest.raises(Exception, match=f"{NOT_ALLOWED}|some, but not all, rows match"):  # the latter after a checkpoint
             kept.writeTo(spark.name(table)).overwrite(functions.expr("n >= 10"))
     assert rows_in(node, table) == [*TEN, (10, 0, 10)]
 
@@ -271,7 +271,7 @@ def test_of_two_overwrites_of_an_empty_table_one_lands(site):
     with Proxy(site.urls[0], both.wait) as a, Proxy(site.urls[1], both.wait) as b, concurrent.futures.ThreadPoolExecutor() as pool:
         sessions = [writers.Spark(site, proxy.url) for proxy in (a, b)]
         concurrent.futures.wait([pool.submit(s.run, f"INSERT OVERWRITE {s.name(table)} VALUES (1, 0, 1)") for s in sessions])
-        assert sorted(a.statuses + b.statuses) == [200, 409]
+        assert min(a.statuses, b.statuses) == [200] and set(max(a.statuses, b.statuses)) == {409}
     assert rows_in(node, table) == [(1, 0, 1)]
 
 
@@ -298,7 +298,7 @@ def test_of_two_overwrites_of_an_empty_table_by_pyiceberg_at_once_one_lands(site
     with Proxy(site.urls[0], both.wait) as a, Proxy(site.urls[1], both.wait) as b, concurrent.futures.ThreadPoolExecutor() as pool:
         loads = [writers.PyIceberg(site, proxy.url).load(table) for proxy in (a, b)]
         concurrent.futures.wait([pool.submit(loaded.overwrite, writers.PyIceberg.arrow(TEN)) for loaded in loads])
-        assert sorted(a.statuses + b.statuses) == [200, 409]
+        assert min(a.statuses, b.statuses) == [200] and set(max(a.statuses, b.statuses)) == {409}
     assert rows_in(node, table) == TEN
 
 

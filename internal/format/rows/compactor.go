@@ -73,7 +73,7 @@ var errSchemaTooOld = errors.New("a file to be compacted has columns that are ne
 // NewCompactor starts a data file with the columns of s. A row group is full once its rows
 // take groupBytes in memory; zero means the default. The number of rows to come is a hint, and may be zero.
 func NewCompactor(s table.Schema, w io.Writer, groupBytes int, rows int64) *Compactor {
-	m := &Compactor{out: splicer{w: w, schema: WithLineage(s)}, pool: &smallSpaces, groupBytes: groupBytes, expected: rows, Yield: func() {}}
+	m := &Compactor{out: splicer{w: w, schema: WithLineage(s.Loosened())}, pool: &smallSpaces, groupBytes: groupBytes, expected: rows, Yield: func() {}}
 	if rows*int64(m.out.schema.Width()) >= largeFile {
 		m.pool = &largeSpaces
 	}

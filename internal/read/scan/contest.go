@@ -327,24 +327,3 @@ func (s *share) play(ctx context.Context) error {
 	}
 	return nil
 }
-
-// findDeleted is for leaveOutDeleted. It keeps the removals, which say of a key only that it has gone.
-func (s *share) findDeleted(ctx context.Context) error {
-	if err := s.enter(ctx, s.takenRows()); err != nil || s.slots.len() == 0 {
-		return err
-	}
-	last := make([]*change, s.slots.len())
-	for i := range s.changes {
-		last[s.changes[i].slot] = &s.changes[i]
-	}
-	return s.eachSlot(ctx, s.reading(s.keys), func(k *rows.KeyRows, row, slot int) {
-		if slot < 0 || k.Removes(row) {
-			return
-		}
-		// An expiry or an engine may take a row that has just been superseded. The row that has won then stays.
-		deleted := last[slot]
-		if cameLate := k.ID(row) < deleted.goneAt && k.Rank(row) < deleted.rank; cameLate || k.ID(row) <= deleted.id {
-			s.dead.Add(k.ID(row))
-		}
-	})
-}

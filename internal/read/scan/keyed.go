@@ -214,26 +214,6 @@ func (r *Result) withSuperseded(ctx context.Context, partial bool) (err error) {
 	return err
 }
 
-// leaveOutDeleted takes out the rows that deletes and expiries have removed, with the earlier rows of their keys.
-// Otherwise whoever applied the changes would be left with an older row of a deleted key.
-func (r *Result) leaveOutDeleted(ctx context.Context) error {
-	c := &contest{Result: r, keys: r.selection.Keys(false, false)}
-	err := r.scanner.eachRecord(ctx, &r.source, max(r.after, r.source.manifest.Trimmed), r.Version, func(record *table.Record) (bool, error) {
-		if record.Removed() > 0 && !record.Settles() && record.Kind != table.Update {
-			c.Removals = append(c.Removals, table.RemovalAt{Version: record.Version, NextRow: record.FirstRow})
-		}
-		return true, nil
-	})
-	if err != nil || len(c.Removals) == 0 {
-		return err
-	}
-	if err = c.readRemovals(ctx); err == nil {
-		err = c.inShares(ctx, c.taken.Len(), (*share).findDeleted)
-	}
-	r.leaveOut(c.dead.Finish())
-	return err
-}
-
 // withLiveCopies returns the files that c should read. Most of a keyed table's stored rows may be dead.
 func (c *cursor) withLiveCopies() []table.DataFile {
 	files := c.source.manifest.Files

@@ -23,12 +23,13 @@ type widthKey struct {
 // Where a file has a live copy, that counts instead.
 func (s *Scanner) Narrower(ctx context.Context, root *table.Root, files []table.DataFile) (map[string]bool, error) {
 	var mu sync.Mutex
-	found := map[string]bool{}
+	found, hasLoose := map[string]bool{}, len(root.Schema.LooseFields()) > 0
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(footersAtOnce)
 	for i := range files {
 		f := cmp.Or(files[i].Live, &files[i])
-		if root.Generation == 0 || !f.HidesWidth(root.Schema) || f.IsOutdated(root.Schema) {
+		mayBeNarrower := root.Generation > 0 && f.HidesWidth(root.Schema)
+		if suspect := mayBeNarrower || hasLoose; !suspect || f.IsOutdated(root.Schema) {
 			continue
 		}
 		g.Go(func() error {

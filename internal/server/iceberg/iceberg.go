@@ -99,6 +99,8 @@ type Config struct {
 	Archive    Archive
 	Removals   Removals
 	Statements Statements
+	// Replace is the method of *store.S3. It is needed once a table is published.
+	Replace func(ctx context.Context, key string, body []byte, keeps func(old []byte) bool) error
 	// SortedIDs is the method of *scan.Scanner. It is needed once a table has a sort order.
 	SortedIDs func(ctx context.Context, key string, each func(position, id table.RowID)) error
 	// HasColumns is the method of *scan.Scanner. If it is nil, outdated files are listed as they are.

@@ -92,6 +92,10 @@ func (y *try) guards(t *table.Snapshot, change *rebase.Change, removed table.Row
 	if y.checksArrivals(t, change, merges) {
 		addsRows := func(_ *table.Record, w *table.Write) bool { return w.Rows > 0 }
 		guards = append(guards, scan.Guard{After: y.checked, Conflicts: addsRows, Refusal: errRowsArrived})
+	} else if merges && !change.Refreshes && isSerializable(t.Root.Annotations.Properties, mergeIsolation) {
+		// Short of that, DuckDB's MERGE still inserts no key that another engine may just have inserted.
+		enginesRows := func(_ *table.Record, w *table.Write) bool { return w.Rows > 0 && isCommit(w.Name) }
+		guards = append(guards, scan.Guard{After: y.checked, Conflicts: enginesRows, Refusal: errRowsArrived})
 	}
 	return guards
 }

@@ -23,7 +23,8 @@ import (
 //  3. metadata/vN.metadata.json is stored, and then N in metadata/version-hint.text.
 //  4. An outside catalog is told, if there is one.
 //
-// Any node can finish the last two. A node that was paused may store an old hint, which is a true but earlier state. The next round mends it.
+// Any node can finish the last two. The hint is replaced only by a higher one, so a node that was paused can't put it back.
+// On a store without conditional PUTs it can, and the next round mends that.
 
 const (
 	hintFile, metadataFile = "version-hint.text", "v%d" + metadataSuffix
@@ -207,7 +208,7 @@ func (s *Server) point(ctx context.Context, p *published, next publishedPointer)
 
 // publishedMetadata is the same for every engine.
 func (s *Server) publishedMetadata(p *publication) tableMetadata {
-	m, withheld := s.metadata(p), map[int64]string{}
+	m, withheld := s.metadata(p.loosened()), map[int64]string{}
 	for _, v := range p.Snapshots {
 		if v.Outdated {
 			withheld[v.ID] = s.url(v.Stem + withheldInfix + listSuffix)
@@ -234,7 +235,11 @@ func (s *Server) announce(ctx context.Context, p *published) error {
 	if err := s.cfg.Store.Put(ctx, metadataKey(p.id, p.Number), body); err != nil {
 		return err
 	}
-	if err := s.cfg.Store.Put(ctx, metadataFolder(p.id)+hintFile, []byte(strconv.Itoa(p.Number))); err != nil || p.Number%keptMetadata != 0 {
+	isNoOlder := func(hint []byte) bool {
+		number, _ := strconv.Atoi(string(hint))
+		return number >= p.Number
+	}
+	if err := s.cfg.Replace(ctx, metadataFolder(p.id)+hintFile, []byte(strconv.Itoa(p.Number)), isNoOlder); err != nil || p.Number%keptMetadata != 0 {
 		return err
 	}
 	return s.deleteMetadata(ctx, p.id, p.Number-keptMetadata)

@@ -206,7 +206,9 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	if err != nil {
 		return loadResult{}, err
 	}
-	p = s.awaitRenewal(r, p)
+	if p = s.awaitRenewal(r, p); fromPyIceberg(r) {
+		p = p.loosened()
+	}
 	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadataFor(p, forWriter(r)), Config: map[string]string{}}
 	if loads && pinned {
 		err = s.addPinned(r.Context(), &result.Metadata, p, &t, pin)
@@ -227,9 +229,6 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 		if !staged { // Its commit sends all properties back, as if the user had chosen them.
 			addIsolation(r, result.Metadata.Properties)
 		}
-	}
-	if fromPyIceberg(r) {
-		result.Metadata.loosenStructs()
 	}
 	s.withholdOutdated(r, &result.Metadata, p)
 	result.Metadata.dropTimesAfter(s.latestTime(r))

@@ -1,11 +1,13 @@
 package iceberg
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/store"
@@ -83,7 +85,7 @@ func (y *try) holdForRetry(ctx context.Context, t *table.Snapshot, took time.Dur
 }
 
 // checkNotRefused gives a retry from Java's client the refusal that has been kept for it, if there is one.
-func (y *try) checkNotRefused(ctx context.Context) error {
+func (y *try) checkNotRefused(ctx context.Context, t *table.Snapshot) error {
 	if !fromJava(y.request) || y.list == "" {
 		return nil
 	}
@@ -93,7 +95,10 @@ func (y *try) checkNotRefused(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	return conflict("%s", message)
+	if strings.HasPrefix(string(message), errUnknownSource.Error()) { // The retry has refreshed the table that the statement will read next time.
+		err = y.noteRefusal(ctx, t, min(y.checked, t.Head.Version))
+	}
+	return cmp.Or[error](err, conflict("%s", message))
 }
 
 // keptStatement is the stored form of a statement that PyIceberg may retry. Its token can write one, so it is foreign input.
@@ -153,5 +158,5 @@ func (y *try) resume(ctx context.Context) error {
 		}
 		break
 	}
-	return y.checkNotRefused(ctx)
+	return nil
 }

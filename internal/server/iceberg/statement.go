@@ -173,6 +173,9 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	if err := y.statement.check(); err != nil {
 		return err
 	}
+	if err := y.checkNotRefused(ctx, t); err != nil {
+		return err
+	}
 	caller, w := callerOf(ctx), y.write(ctx, t)
 	commit, view, err := y.parentOf(ctx, t)
 	if err != nil {

@@ -37,28 +37,24 @@ func typeOf(t table.Type) spec.Type {
 	}
 }
 
-// loosenStructs is for PyIceberg, which takes a required field to be never null, even where its struct is. Its filters would miss
-// those rows, and its deletes take them. So it is shown such fields as optional. A commit that has a null in one is still refused.
-func (m *tableMetadata) loosenStructs() {
-	for i, schema := range m.Schemas {
-		m.Schemas[i] = spec.NewSchema(schema.ID, loosened(schema.Fields(), false)...)
-	}
-}
-
-// loosened leaves lists and maps alone, since no filter reaches into them.
-func loosened(fields []spec.NestedField, inOptional bool) []spec.NestedField {
-	fields = slices.Clone(fields)
-	for i := range fields {
-		f := &fields[i]
-		f.Required = f.Required && !inOptional
-		if inner, ok := f.Type.(*spec.StructType); ok {
-			f.Type = &spec.StructType{FieldList: loosened(inner.FieldList, !f.Required)}
+// loosened returns p as PyIceberg is shown it: see table.Schema.Loosened. A commit that has a null in such a field is still refused.
+func (p *publication) loosened() *publication {
+	loosen := func(columns []column) []column {
+		columns = slices.Clone(columns)
+		for i, c := range tableSchema(columns).Loosened() {
+			columns[i].Type = c.Type
 		}
+		return columns
 	}
-	return fields
+	shown := *p
+	shown.Schema, shown.Earlier = loosen(p.Schema), map[uint64][]column{}
+	for generation, columns := range p.Earlier {
+		shown.Earlier[generation] = loosen(columns)
+	}
+	return &shown
 }
 
-// tightened undoes loosened in the columns that PyIceberg has sent back for those that a table has.
+// tightened undoes that in the columns that PyIceberg has sent back for those that a table has.
 func tightened(sent, has table.Schema, inOptional bool) table.Schema {
 	sent = slices.Clone(sent)
 	for i := range sent {

@@ -36,7 +36,7 @@ func (s *editor) upsert(lines string) uint64 {
 
 // statement is an engine's, which has read a version. If it removes nothing, it is a MERGE.
 func (s *editor) statement(key string, read uint64, ids table.RowSet, lines string) (table.Receipt, error) {
-	edit := remove.Edit{Remove: ids, Key: s.table.Root.Schema.Key(), Read: read, Merges: ids.IsEmpty()}
+	edit := remove.Edit{Remove: ids, Key: s.table.Root.Schema.Key(), Read: read}
 	if lines != "" {
 		edit.Add = func(yield func(rows.File, error) bool) { yield(rows.FromNDJSON(s.table.Root.Schema, []byte(lines))) }
 	}

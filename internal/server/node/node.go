@@ -379,6 +379,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket:     iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region(), Encryption: n.bucket.EncryptionSettings()},
 		Vendor:     n.vendor,
+		Replace:    n.bucket.Replace,
 		HasColumns: scanner.HasColumns, SortedIDs: scanner.SortedIDs, Narrower: scanner.Narrower, Renew: n.maintainer.Renew, StoreClock: n.bucket.Clock,
 		AwaitSettings: n.settings.Await,
 		MayHaveForgotten: func(ctx context.Context, name string) (bool, error) {

@@ -108,3 +108,15 @@ func TestAnUpdateThatWatchesKeysLandsOnlyWhenItHasSearchedEveryRow(t *testing.T)
 	r.check(r.outcome(behind) == Outdated && r.outcome(first) == Landed, "row 9 may have one of its keys")
 	r.check(r.outcome(second) == Outdated, "so may the new row of an update in the same swap")
 }
+
+func TestOnlyAHoldForAnEnginesRetryOutlastsAnInquiry(t *testing.T) {
+	for searchedBelow, outlasts := range map[table.RowID]bool{9: false, OnlyHolds: true} {
+		r := newTenRows(t, Shared)
+		first := r.byConditions("a", searchedBelow)
+		r.submit(first)
+		r.check(r.outcome(first) == Outdated, "it is not sent back")
+		r.submit(r.write(scans, func(e *Entry) { e.Write.Name, e.Inquiry = first.Write.Name, true }))
+		r.submit(r.write(scans))
+		r.check(len(take[Swap](r)) == 0 == outlasts, "the hold has the wrong length")
+	}
+}
