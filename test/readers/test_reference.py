@@ -138,3 +138,9 @@ def test_a_merge_from_a_kept_dataframe_brings_a_deleted_row_back(server):
     server.catalog.load_table(name).delete("n = 0")
     spark.run(SELF_MERGE.replace("(SELECT * FROM {0})", "kept").format(f"{spark.catalog}.{name}"))
     assert server.rows(name) == TEN
+
+
+def test_pyicebergs_delete_with_or_keeps_a_matching_row_that_has_a_null(server):
+    server.catalog.load_table(name := server.new_table()).append(arrow([(11, 0, None), (12, 0, 12)]))
+    server.catalog.load_table(name).delete("v = 99 OR n = 11")
+    assert server.rows(name, "n = 11") == [(11, 0, None)]

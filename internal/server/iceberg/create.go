@@ -147,13 +147,27 @@ func (s *Server) commitCreation(r *http.Request, c *commitRequest, rows statemen
 	return s.changed(r, t.ID)
 }
 
-// unlessCreated returns the refusal of a staged create, unless its table has had the name, and so another try may have landed.
+// unlessCreated returns the refusal of a staged create, unless another try may have landed. Its table has then had the name, and got it by an undrop.
 func (s *Server) unlessCreated(ctx context.Context, id table.ID, name string, refusal error) error {
 	former, err := s.cfg.Statements.FormerTables(ctx, name)
-	if _, named := former[id]; named && id != 0 {
-		return fmt.Errorf("%w: the table with this UUID has been created as %s, and has since been renamed or dropped", table.ErrOutcomeUnknown, name)
+	if _, named := former[id]; !named || id == 0 {
+		return cmp.Or(err, refusal)
 	}
-	return cmp.Or(err, refusal)
+	if t, err := s.cfg.Catalog.ReadID(ctx, id, 0); err == nil && !s.mayHaveBeenStaged(ctx, &t) {
+		return refusal
+	}
+	return fmt.Errorf("%w: the table with this UUID has been created as %s, and has since been renamed or dropped", table.ErrOutcomeUnknown, name)
+}
+
+func (s *Server) mayHaveBeenStaged(ctx context.Context, t *table.Snapshot) bool {
+	for r, err := range s.cfg.Archive.History(ctx, *t, 0) {
+		if err != nil || r.Kind == table.UndropTable {
+			return true
+		} else if mayPrecede := r.Version == 1 || r.Kind == table.Checkpoint; !mayPrecede {
+			break
+		}
+	}
+	return false
 }
 
 // byUUID returns the table with a UUID, provided that it has a canonical name or was staged for it.

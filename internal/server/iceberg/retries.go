@@ -65,7 +65,7 @@ func (y *try) prepareRetry(ctx context.Context, t *table.Snapshot, refusal error
 			return err
 		}
 	}
-	if mayPass && retries(y.request, t.Root.Annotations.Properties) {
+	if mayPass && retries(y.request, t.Root.Annotations.Properties) && mayAdminister(y.request)(TableName(y.request)) == nil {
 		y.holdForRetry(ctx, t, took)
 	}
 	return nil

@@ -1,4 +1,3 @@
-# fails: another's DELETE of the id 1
 # needs: readers
 """docs/security.md: "A revoked token stops working within 5 s"; of keys on other stores it says only that they live on and show rows. The nodes have a role, as on any store
 but the bundled one. An admin token gets keys and is revoked. Another's DuckDB then deletes the id 1, and the old keys replace its delete file before the commit.

@@ -1,4 +1,3 @@
-# fails: s after the delete, with --erase-within
 # takes: 75
 # needs: readers
 """docs/reference/iceberg.md: "`--erase-within` holds for published snapshots too." docs/reference/tables.md: by the deadline, the values are in no object.

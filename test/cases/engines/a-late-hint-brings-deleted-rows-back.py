@@ -1,4 +1,3 @@
-# fails: an engine had read the ids \[2\], and then read
 # needs: readers
 """docs/engines.md: the bucket shows "the last published snapshot". docs/guarantees.md: a pause "may cost time, but never a right answer".
 A table is published. The PUT of one version-hint.text is held up on its way, and its node is paused. A row is deleted, another node publishes that,

@@ -1,4 +1,3 @@
-# fails: a DELETE of id 1 succeeded after that row had been updated, and the table still has it
 # takes: 55
 # needs: readers
 """docs/reference/iceberg.md: a commit that only removes rows gets 409 if "one of them has been updated since the load".

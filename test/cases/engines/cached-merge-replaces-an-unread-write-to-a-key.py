@@ -1,4 +1,3 @@
-# fails: a depot wrote key 2 while the MERGE ran, and the MERGE landed over it
 # takes: 45
 # needs: readers
 """docs/reference/tables.md: a MERGE "gets 409 if any key that it removes or adds has been written since it read the table, at any isolation level".

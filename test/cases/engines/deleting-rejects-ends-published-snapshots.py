@@ -1,4 +1,3 @@
-# fails: keep is 30 days and no row was removed, but after a reject was deleted the first snapshot can't be read
 # takes: 100
 # needs: readers
 """docs/engines.md: each published snapshot "stays readable for `keep`, unless erasure needs its rows sooner".

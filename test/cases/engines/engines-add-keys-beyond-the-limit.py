@@ -1,4 +1,3 @@
-# fails: with --max-keys 100 the table refuses HTTP, but took an INSERT, and has
 # needs: readers
 """docs/tables.md: a keyed table "may have 50 million keys … Beyond that it takes only removals and deletes, unless you raise the nodes' `--max-keys`".
 A table is over the limit, and refuses writes over HTTP. An engine's INSERT of more keys must be refused too. It lands."""

@@ -1,4 +1,3 @@
-# fails: the repeat of a commit that had landed got
 # needs: readers
 """docs/reference/iceberg.md: "After a 400, 404 or 409, no attempt at that commit has landed or ever will."
 The commit of a CREATE TABLE AS SELECT lands, the table is renamed, and the commit is sent again, as a client does whose answer was lost.

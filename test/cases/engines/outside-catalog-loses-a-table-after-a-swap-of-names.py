@@ -1,4 +1,3 @@
-# fails: 15 epochs after the swap the outside catalog has
 """docs/reference/iceberg.md, of an outside catalog: "The entry follows each publication and rename", and "A failure is logged, tried again, and counted".
 A published table `live` is renamed away, and another takes its name. The first table's round looks `live` up in order to drop it, and that one
 answer is slow. The second table is registered under the name meanwhile, and the first round then drops that entry.

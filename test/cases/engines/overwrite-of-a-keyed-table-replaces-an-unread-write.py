@@ -1,4 +1,3 @@
-# fails: a depot wrote key 1 after the engine's load, and the overwrite landed over it
 # takes: 30
 # needs: readers
 """docs/reference/tables.md: an engine's "overwrite gets 409 if any key that it removes or adds has been written since it read the table, at any

@@ -1,4 +1,3 @@
-# fails: the ids 1, 2 and 3 were acknowledged, and the table has
 # needs: readers
 """docs/guarantees.md: "Rows leave only when a user asks", and an engine's commit at serializable fails if new rows may match it. A job reads one depot's rows with PyIceberg,
 corrects them, and overwrites that part. A row of that depot is acknowledged between the read and the overwrite. It is removed, though the job never saw it.

@@ -1,4 +1,3 @@
-# fails: five publications after a rename, the outside catalog has the old name too
 # takes: 45
 """docs/reference/iceberg.md, of an outside catalog: "The entry follows each publication and rename, and goes when the rule does."
 A node is paused while it registers a publication. The table is renamed, and another node moves its entry. The first node wakes, and registers

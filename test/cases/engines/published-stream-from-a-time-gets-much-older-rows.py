@@ -1,4 +1,3 @@
-# fails: every is 2 s, and row 1 landed 15 s before the stream's start, but the stream gave
 # takes: 60
 # needs: readers
 """docs/reference/iceberg.md, of the published history: "A stream from a time misses no row, and begins up to one `every` before that time."

@@ -1,4 +1,3 @@
-# fails: and a delete of weight\.grams < 100 left
 # needs: readers
 """docs/reference/iceberg.md: after PyIceberg's delete, "the rows that survive are untouched". docs/engines.md: a query "never gets a wrong answer".
 An optional struct has a required field. PyIceberg takes that field to be never null, even where the struct is. So a delete with a

@@ -1,4 +1,3 @@
-# fails: rows 3 and 4 have a null val, and match neither of
 # needs: readers
 """docs/reference/iceberg.md: PyIceberg's deletes leave the surviving rows untouched, and writers get statistics by which they can't take every row
 to match `DELETE … WHERE c != x` "and drop the nulls too". One transaction has two deletes. The first rewrites a file of depots' rows, and

@@ -1,4 +1,3 @@
-# fails: for one key\. They landed as
 # needs: readers
 """docs/tables.md, of keyed tables: "Each row replaces the whole row of its key", and "the last row to land wins".
 One PyIceberg transaction appends three states of one key, one after the other. The commit succeeds, but its appends land in

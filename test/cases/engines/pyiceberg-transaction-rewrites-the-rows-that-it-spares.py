@@ -1,4 +1,3 @@
-# fails: after an append and a delete in one transaction, the rows that had null lists are
 # needs: readers
 """docs/reference/iceberg.md: "PyIceberg deletes by rewriting whole files. Only the difference is committed, so the rows that survive are untouched."
 docs/engines.md: "The rows that its `delete` keeps don't lose their nulls here", and incremental reads "get each row once".

@@ -1,4 +1,3 @@
-# fails: rounds, two MERGEs at serializable both inserted the key
 # takes: 35
 # needs: readers
 """docs/reference/iceberg.md: "At `serializable`, a MERGE that inserts gets 409 if another engine has added rows since its load."

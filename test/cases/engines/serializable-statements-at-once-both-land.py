@@ -1,4 +1,3 @@
-# fails: at serializable, both statements landed and swapped the colours, in so many of
 # takes: 35
 # needs: readers
 """docs/engines.md: "At `serializable`, the statement fails if the new rows may match its condition."

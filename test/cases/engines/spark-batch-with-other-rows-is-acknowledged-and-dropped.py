@@ -1,4 +1,3 @@
-# fails: the stream reported success for the ids 1 to 4, and the table has
 # needs: readers
 """Promise 1, and docs/engines.md: "Each micro-batch lands once". A Spark stream copies files into a table. Its checkpoint folder is put back from a copy that lacks
 the last batch, and a further file arrives. Spark plans that batch anew, with both files. Its commit gets 200 and adds nothing, so the new file's row never lands.

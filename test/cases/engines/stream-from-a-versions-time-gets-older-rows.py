@@ -1,4 +1,3 @@
-# fails: without an error, though 1 and 2 are seconds older
 # takes: 30
 # needs: readers
 """docs/reference/iceberg.md: "With `stream-from-timestamp`, a stream gets just the rows from that time on. It fails if one snapshot has rows

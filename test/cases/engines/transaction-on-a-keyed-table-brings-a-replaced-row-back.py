@@ -1,4 +1,3 @@
-# fails: key 1 was replaced and then deleted in one transaction, which succeeded, and the table has
 # needs: readers
 """docs/reference/tables.md: engines' statements on a keyed table "go by the rows that a read shows, and no older row of the key comes back".
 In one DuckDB transaction an INSERT replaces a key's row, and a DELETE then removes the new row. The key must be gone, or the commit must fail.

@@ -1,4 +1,3 @@
-# fails: transactions that succeeded, the key has its old value and not the inserted one
 # needs: readers
 """docs/tables.md: "engines see one row for each key", and docs/reference/tables.md: in their statements "no older row of the key comes back".
 In one DuckDB transaction an INSERT replaces a key's row, and an UPDATE then sets another column of all rows. The UPDATE sees both the

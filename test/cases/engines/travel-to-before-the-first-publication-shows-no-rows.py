@@ -1,4 +1,3 @@
-# fails: every is 2 s, and row 1 had been there for 10 s, but travel through the catalog and the bucket gave
 # needs: readers
 """docs/reference/iceberg.md: in the published history a time "may lack the writes of up to one `every`". docs/engines.md: a query "never gets a wrong answer".
 A table has had a row for much longer than `every` when it is first published. DuckDB travels to a time just before that publication.

@@ -1,4 +1,3 @@
-# fails: a DELETE of a keyed table failed, though its rows had only been deleted
 # needs: readers
 """docs/reference/iceberg.md: "At either level, two DELETEs of one row do not conflict at the node", and docs/guarantees.md: a commit that only removes rows
 conflicts only if one of them has been updated. While a DELETE of two keyed rows runs, another client deletes one of them. No key is written. The DELETE gets 409."""

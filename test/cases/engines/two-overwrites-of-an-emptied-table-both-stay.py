@@ -1,4 +1,3 @@
-# fails: rounds, two overwrites of a whole table both succeeded and both stayed
 # takes: 34
 # needs: readers
 """docs/reference/iceberg.md: "if Spark or PyIceberg overwrites an empty table, even in part, it gets 409 if another engine's commit has landed meanwhile".

@@ -1,4 +1,3 @@
-# fails: an UPDATE of the row with key 2
 # needs: readers
 """docs/reference/tables.md: engines' statements on a keyed table "go by the rows that a read shows".
 An UPDATE corrects the `newest_by` of one row downwards. Its key was once removed, which no engine can see. The UPDATE reports one row,

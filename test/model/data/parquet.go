@@ -58,7 +58,7 @@ func FromParquet(columns []Column, ids []int, content []byte, checkStatistics bo
 				continue
 			}
 			field := &reader.Manifest.Fields[i]
-			stored := columns[c].storedAs(field.Field.Type)
+			stored := columns[c].storedAs(field.Field.Type).loosened()
 			err := readChunk(reader.RowGroup(g).Column(i), stored, c, group)
 			if err == nil && checkStatistics {
 				err = checkField(meta, g, field, stored, stored.RowsWithin(group, c))
@@ -89,6 +89,19 @@ func (c Column) storedAs(t arrow.DataType) Column {
 		c.Type = fmt.Sprintf("decimal(%d,%d)", min(precision, int(decimal.Precision)), scale)
 	}
 	return c
+}
+
+// loosened returns c as a data file has it: all the fields of an optional struct are optional.
+func (c Column) loosened() Column {
+	if c.Kind() != "struct" {
+		return c
+	}
+	fields := slices.Clone(c.Fields())
+	for i, f := range fields {
+		f.Required = f.Required && c.Required
+		fields[i] = f.loosened()
+	}
+	return c.WithFields(c.Kind(), fields...)
 }
 
 // fieldsIn returns those that a table's type would have.
