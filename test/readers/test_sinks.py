@@ -1,7 +1,9 @@
 """Spark's streaming sink appends each micro-batch once, although it can't find its earlier commits among the snapshots."""
 
+import contextlib
 import json
 import pathlib
+import shutil
 from collections.abc import Iterator
 from typing import Any
 
@@ -76,3 +78,18 @@ def test_a_sink_that_overwrites_is_refused(site: Any, tmp_path: pathlib.Path) ->
     with pytest.raises(pyspark.errors.StreamingQueryException, match="output mode append"):
         drain(sink.start("complete"))
     assert sink.rows() == [100]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the number of rows is compared: journal/r6-micro-batch-with-other-rows.md")
+def test_a_micro_batch_with_as_many_other_rows_is_not_dropped(site: Any, tmp_path: pathlib.Path) -> None:
+    sink = Sink(site, "replanned", tmp_path)
+    sink.feed(0)
+    drain(sink.start())
+    shutil.copytree(tmp_path / "checkpoint", tmp_path / "copy")
+    sink.feed(1)
+    drain(sink.start())
+    (tmp_path / "source" / "1.json").unlink()
+    sink.feed(2)
+    with contextlib.suppress(pyspark.errors.StreamingQueryException):
+        drain(sink.start(checkpoint="copy"))
+        assert sink.rows() == [0, 1, 2]

@@ -1,5 +1,6 @@
 """A commit means what its statements would have meant one after the other, or it is refused and changes nothing."""
 
+import contextlib
 import json
 import random
 import uuid
@@ -11,6 +12,7 @@ import pyarrow
 import pytest
 import writers
 from proxy import Proxy
+from pyiceberg.exceptions import BadRequestError
 from pyiceberg.types import LongType
 from test_overwrites import NOT_ALLOWED, REFUSED
 from test_statements import TEN, cluster_with, new_table
@@ -164,6 +166,16 @@ def test_an_overwrite_of_a_part_takes_no_depots_row_that_it_may_have_missed(site
         with pytest.raises(Exception, match=NOT_ALLOWED):
             loaded.overwrite(arrow(rows), "lane = 9")
     assert rows_in(node, table, "lane.eq.9") == (rows if lands else [(1, 9, 0), (3, 9, 0)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its commit is that of a delete and an append: journal/r6-overwrite-of-a-part.md")
+def test_an_overwrite_of_a_part_that_was_read_as_empty_loses_no_row(site: local.Cluster) -> None:
+    (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
+    read = engine.select(table, "lane = 9")
+    append(node, table, [(10, 9, 0)])
+    with contextlib.suppress(BadRequestError):
+        engine.load(table).overwrite(arrow([*read, (11, 9, 0)]), "lane = 9")
+    assert (10, 9, 0) in rows_in(node, table)
 
 
 def test_an_upsert_on_two_columns_replaces_depots_rows(site: local.Cluster) -> None:

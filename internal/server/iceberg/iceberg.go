@@ -115,6 +115,8 @@ type Config struct {
 	AwaitSettings func(context.Context) error
 	// StoreClock returns the time of the store's last answer by its own clock, or zero. It may be nil.
 	StoreClock func() time.Time
+	// Format returns the cluster's. It may be nil.
+	Format func() table.Format
 	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.
 	PutRate func() float64
 	// EraseEpochs is that of *maintain.Maintainer.

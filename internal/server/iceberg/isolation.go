@@ -41,8 +41,8 @@ func checksOnRetry(r *http.Request, properties map[string]string) bool {
 func cacheIsOff(r *http.Request) bool { return strings.EqualFold(r.Header.Get(cacheHeader), "false") }
 
 // addIsolation adds to a table's properties those that depend on r's client. The table's own choice of a level comes first.
-func addIsolation(r *http.Request, properties map[string]string) {
-	if retries(r, properties) {
+func (s *Server) addIsolation(r *http.Request, properties map[string]string) {
+	if s.retries(r, properties) {
 		properties[retriesProperty], properties[retryWaitProperty] = strconv.Itoa(maxRetries), retryWait
 	}
 	if cacheIsOff(r) && !checksOnRetry(r, properties) {

@@ -227,7 +227,7 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 		result.Metadata.keepOnlyCurrentSchema()
 		maps.Copy(result.Metadata.Properties, writersProperties)
 		if !staged { // Its commit sends all properties back, as if the user had chosen them.
-			addIsolation(r, result.Metadata.Properties)
+			s.addIsolation(r, result.Metadata.Properties)
 		}
 	}
 	s.withholdOutdated(r, &result.Metadata, p)

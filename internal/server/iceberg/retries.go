@@ -35,11 +35,17 @@ const (
 	maxKeptCopies, maxKeptBytes = 16, 1 << 20
 )
 
+// FormatRetries lets Java's client retry. A node of an earlier release keeps no refusal, and might land a retry that it had just refused.
+const FormatRetries = table.FormatChecked
+
 // retries reports whether r's client is told to retry its commits to a table with these properties.
-func retries(r *http.Request, properties map[string]string) bool {
-	if !fromJava(r) {
+func (s *Server) retries(r *http.Request, properties map[string]string) bool {
+	switch {
+	case !fromJava(r):
 		return checksOnRetry(r, properties)
-	} else if cacheIsOff(r) {
+	case s.cfg.Format == nil || !s.cfg.Format().Allows(FormatRetries):
+		return false
+	case cacheIsOff(r):
 		return demandsSerializable(properties)
 	}
 	return isSerializable(properties, isolationProperties...)
@@ -65,7 +71,7 @@ func (y *try) prepareRetry(ctx context.Context, t *table.Snapshot, refusal error
 			return err
 		}
 	}
-	if mayPass && retries(y.request, t.Root.Annotations.Properties) && mayAdminister(y.request)(TableName(y.request)) == nil {
+	if mayPass && y.retries(y.request, t.Root.Annotations.Properties) && mayAdminister(y.request)(TableName(y.request)) == nil {
 		y.holdForRetry(ctx, t, took)
 	}
 	return nil

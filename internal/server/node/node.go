@@ -382,6 +382,7 @@ func (n *Node) connect() (err error) {
 		Replace:    n.bucket.Replace,
 		HasColumns: scanner.HasColumns, SortedIDs: scanner.SortedIDs, Narrower: scanner.Narrower, Renew: n.maintainer.Renew, StoreClock: n.bucket.Clock,
 		AwaitSettings: n.settings.Await,
+		Format:        func() table.Format { return n.writes.Status().View.Format },
 		MayHaveForgotten: func(ctx context.Context, name string) (bool, error) {
 			t, err := n.catalog.Tenures(ctx, name)
 			return !t.Forgotten.At.IsZero(), err
