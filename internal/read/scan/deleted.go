@@ -1,9 +1,7 @@
 package scan
 
 import (
-	"cmp"
 	"context"
-	"slices"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/table"
@@ -49,21 +47,27 @@ func (r *Result) leaveOutDeleted(ctx context.Context) error {
 
 // findDeleted keeps the removals, which say of a key only that it has gone.
 func (s *share) findDeleted(ctx context.Context, updates *updates) error {
-	if err := s.enter(ctx, s.takenRows()); err != nil || s.slots.len() == 0 {
-		return err
-	}
-	succeeded, err := s.findSuccessors(ctx, updates)
-	if err != nil {
-		return err
-	}
-	last := make([]*change, s.slots.len())
-	for i := range s.changes {
-		if !succeeded[i] {
-			last[s.changes[i].slot] = &s.changes[i]
+	var last []change // by slot. It is zero if none of the key's rows counts as deleted.
+	err := s.enter(ctx, s.takenRows(), func(c change) {
+		if int(c.slot) == len(last) {
+			last = append(last, change{})
 		}
+		if !updates.took.Has(c.id) {
+			last[c.slot] = c
+		}
+	})
+	if err != nil || s.slots.len() == 0 {
+		return err
+	}
+	if err := s.eachWithoutSuccessor(ctx, updates, func(c change) {
+		if c.id >= last[c.slot].id {
+			last[c.slot] = c
+		}
+	}); err != nil {
+		return err
 	}
 	return s.eachSlot(ctx, s.reading(s.keys), func(k *rows.KeyRows, row, slot int) {
-		if slot < 0 || k.Removes(row) || last[slot] == nil {
+		if slot < 0 || k.Removes(row) || last[slot] == (change{}) {
 			return
 		}
 		// An expiry or an engine may take a row that has just been superseded. The row that has won then stays.
@@ -74,22 +78,32 @@ func (s *share) findDeleted(ctx context.Context, updates *updates) error {
 	})
 }
 
-// findSuccessors puts s.changes, which are removed rows, in the order of their keys and ids.
-// It tells for each whether an update has put a row in its place that would have superseded it.
-func (s *share) findSuccessors(ctx context.Context, updates *updates) ([]bool, error) {
-	succeeded := make([]bool, len(s.changes))
+// eachWithoutSuccessor calls f with each row that an update took without bringing one that would have superseded it.
+func (s *share) eachWithoutSuccessor(ctx context.Context, updates *updates, f func(change)) error {
 	if updates.took.IsEmpty() {
-		return succeeded, nil
+		return nil
 	}
-	byKey := func(a, b change) int { return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(a.id, b.id)) }
-	slices.SortFunc(s.changes, byKey)
-	return succeeded, s.eachSlot(ctx, s.reading(s.keys), func(k *rows.KeyRows, row, slot int) {
-		i, _ := slices.BinarySearchFunc(s.changes, change{slot: int32(slot), id: k.ID(row)}, byKey)
-		if i == 0 || int(s.changes[i-1].slot) != slot {
+	waiting := make([]change, s.slots.len()) // by slot, or zero
+	giveUp := func(old change) {
+		if old != (change{}) {
+			f(old)
+		}
+	}
+	err := s.eachSlot(ctx, s.reading(s.keys), func(k *rows.KeyRows, row, slot int) {
+		if slot < 0 {
 			return
 		}
-		if old := &s.changes[i-1]; updates.took.Has(old.id) && k.ID(row) >= old.goneAt && k.ID(row) < updates.ends[old.goneAt] && k.Rank(row) >= old.rank {
-			succeeded[i-1] = true
+		old, id := &waiting[slot], k.ID(row)
+		if id >= old.goneAt && id < updates.ends[old.goneAt] && k.Rank(row) >= old.rank {
+			*old = change{}
+		}
+		if updates.took.Has(id) {
+			giveUp(*old)
+			*old = s.changeOf(k, row, slot)
 		}
 	})
+	for _, old := range waiting {
+		giveUp(old)
+	}
+	return err
 }

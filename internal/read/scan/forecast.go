@@ -67,10 +67,6 @@ func (s *Scanner) Forecast(ctx context.Context, id table.ID, name string, p Prop
 
 // proposed returns p's new rows by their digests, and those of one key from the greatest rank down.
 func (r *Result) proposed(ctx context.Context, p *Proposal) (all []proposedRow, _ error) {
-	graves, err := r.graves(ctx)
-	if err != nil {
-		return nil, err
-	}
 	columns := slices.Clone(p.Schema.Key())
 	parts := len(columns)
 	if i := slices.IndexFunc(p.Schema, func(c table.Column) bool { return c.NewestBy }); i >= 0 {
@@ -87,13 +83,21 @@ func (r *Result) proposed(ctx context.Context, p *Proposal) (all []proposedRow, 
 		} else if len(all)+batch.Rows > maxWatched {
 			return nil, errTooManyToForecast
 		}
-		for row := range batch.Rows {
-			var rank table.Rank
-			if len(columns) > parts {
-				rank = batch.Columns[parts].Rank(row)
-			}
+		first, keyOf := len(all), func(row int) []byte {
 			key = rows.AppendKey(key[:0], batch.Columns[:parts], row)
-			all = append(all, proposedRow{digest: table.Digest(key), rank: rank, buried: rank < table.Floor(graves, key, r.Version)})
+			return key
+		}
+		for row := range batch.Rows {
+			all = append(all, proposedRow{digest: table.Digest(keyOf(row))})
+			if len(columns) > parts {
+				all[first+row].rank = batch.Columns[parts].Rank(row)
+			}
+		}
+		if err := r.eachFloor(ctx, batch.Rows, keyOf, func(row int, floor table.Rank) {
+			next := &all[first+row]
+			next.buried = next.buried || next.rank < floor
+		}); err != nil {
+			return nil, err
 		}
 	}
 	slices.SortFunc(all, func(a, b proposedRow) int {
