@@ -383,13 +383,18 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket:     iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region(), Encryption: n.bucket.EncryptionSettings()},
 		Vendor:     n.vendor,
+		Replace:    n.bucket.Replace,
 		HasColumns: scanner.HasColumns, SortedIDs: scanner.SortedIDs, Narrower: scanner.Narrower, Renew: n.maintainer.Renew, StoreClock: n.bucket.Clock,
 		AwaitSettings: n.settings.Await,
+		Format:        func() table.Format { return n.writes.Status().View.Format },
 		MayHaveForgotten: func(ctx context.Context, name string) (bool, error) {
 			t, err := n.catalog.Tenures(ctx, name)
 			return !t.Forgotten.At.IsZero(), err
 		},
-		Statements: iceberg.Statements{Store: bucket, IDs: scanner.PublishedIDs, Edit: n.remover.Edit, Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables},
+		Statements: iceberg.Statements{
+			Store: bucket, IDs: scanner.PublishedIDs, Forecast: scanner.Forecast, Edit: n.remover.Edit, Reserve: n.remover.Reserve,
+			Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables,
+		},
 	})
 	n.schedule = n.newSchedule(exports)
 	n.monitor, n.quotas = n.newMonitor(), n.newMeter()
