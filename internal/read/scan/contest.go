@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -368,19 +369,25 @@ func (s *share) bury(c *change) {
 
 // findFloors raises each standing to the graves of its key.
 func (s *share) findFloors(ctx context.Context) error {
+	type soughtKey struct {
+		grave table.Grave
+		slot  int32
+	}
 	var (
 		secret table.GraveSecret
-		sought []table.Grave // by slot
+		sought []soughtKey
 	)
 	return s.eachRunOfGraves(ctx, func(_ int, run table.Graves) {
 		if sought == nil || run.Secret() != secret {
 			secret, sought = run.Secret(), slices.Grow(sought[:0], len(s.standings))
 			for slot := range s.standings {
-				sought = append(sought, secret.Grave(s.slots.key(slot), 0, 0))
+				sought = append(sought, soughtKey{secret.Grave(s.slots.key(slot), 0, 0), int32(slot)})
 			}
+			// In order, the searches of a large run stay in the processor's cache.
+			slices.SortFunc(sought, func(a, b soughtKey) int { return bytes.Compare(a.grave[:], b.grave[:]) })
 		}
-		for slot := range s.standings {
-			k, floor := &s.standings[slot], run.Floor(&sought[slot], s.Version)
+		for i := range sought {
+			k, floor := &s.standings[sought[i].slot], run.Floor(&sought[i].grave, s.Version)
 			k.floor, k.dug = max(k.floor, floor), max(k.dug, floor)
 		}
 	})
