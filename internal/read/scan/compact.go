@@ -112,6 +112,11 @@ func (s *Scanner) startCompaction(ctx context.Context, id table.ID, root table.R
 
 // upload writes the count rows of p into a new object.
 func (s *Scanner) upload(ctx context.Context, root table.Root, key func() string, p plan, count int64) (f table.DataFile, uploaded func() error, err error) {
+	return s.uploadFrom(ctx, key, func(ctx context.Context, w io.Writer) (table.DataFile, error) { return s.write(ctx, root, p, count, w) })
+}
+
+func (s *Scanner) uploadFrom(ctx context.Context, key func() string, write func(context.Context, io.Writer) (table.DataFile, error),
+) (f table.DataFile, uploaded func() error, err error) {
 	r, w := io.Pipe()
 	key = sync.OnceValue(key)
 	upload, ctx := contain.WithContext(ctx)
@@ -126,7 +131,7 @@ func (s *Scanner) upload(ctx context.Context, root table.Root, key func() string
 		}
 		return nil
 	})
-	f, err = contain.Value(func() (table.DataFile, error) { return s.write(ctx, root, p, count, w) }) // The upload must end in any case.
+	f, err = contain.Value(func() (table.DataFile, error) { return write(ctx, w) }) // The upload must end in any case.
 	if w.CloseWithError(err); err != nil {
 		return f, nil, cmp.Or(upload.Wait(), err)
 	}
