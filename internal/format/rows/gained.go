@@ -91,19 +91,23 @@ func (m *Compactor) chargeGained() error {
 	return m.flushIfFull()
 }
 
-// AppendWithoutNulls appends a row as a JSON object, without the columns and the structs' fields that are null.
-func (b *Batch) AppendWithoutNulls(dst []byte, row int) []byte {
-	dst = append(dst, '{')
-	start := len(dst)
-	for c := range b.Columns {
-		v := &b.Columns[c]
-		if v.IsNull(row) {
+// WithoutEmptyFields returns b with narrower structs, which lack the fields that are null in all its rows.
+// The result shares b's memory, and is only for spelling the rows.
+func (b *Batch) WithoutEmptyFields() *Batch { return b.narrowed(0, b.Rows, false) }
+
+func (b *Batch) narrowed(lo, hi int, dropsEmpty bool) *Batch {
+	narrow := &Batch{Rows: b.Rows}
+	for c, v := range b.Columns {
+		column, from, to := b.Schema[c], min(lo, v.Len()), min(hi, v.Len())
+		if dropsEmpty && !slices.Contains(v.nulls[from:to], false) {
 			continue
 		}
-		if len(dst) > start {
-			dst = append(dst, ',')
+		if v.inner != nil {
+			v.inner = &entries{Batch: *v.inner.narrowed(int(v.offsets[from]), int(v.offsets[to]), !v.Type.Repeats())}
+			v.Type = v.Type.WithFields(v.inner.Schema)
+			column.Type = v.Type
 		}
-		dst = v.streamJSON(append(AppendString(dst, []byte(b.Schema[c].Name)), ':'), row, keepText, false)
+		narrow.Schema, narrow.Columns = append(narrow.Schema, column), append(narrow.Columns, v)
 	}
-	return append(dst, '}')
+	return narrow
 }

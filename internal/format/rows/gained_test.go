@@ -35,7 +35,7 @@ func (g *gainedTable) must(err error) {
 }
 
 func (g *gainedTable) write(s table.Schema, id, entries int, entry string) {
-	line := fmt.Sprintf(`{"id":%d,"v":[%s]}`, id, strings.Repeat(entry+",", entries-1)+entry)
+	line := fmt.Sprintf(`{"id":%d,"v":[%s]}`, id, strings.Repeat(entry+",", entries-1)+entry) + "\n"
 	g.files, g.lines = append(g.files, mustFile(g, s, line).Bytes), append(g.lines, line)
 }
 
@@ -87,7 +87,7 @@ func (g *gainedTable) expect(f oddFile, check func(string), order ...int) {
 		check("a read")
 		shown := rows.Batch{Schema: g.wide, Columns: b.Columns[:len(g.wide)]}
 		for row := range b.Rows {
-			if got := shown.AppendWithoutNulls(nil, row); len(order) == 0 || string(got) != g.lines[order[0]] {
+			if got := shown.Slice(row, row+1).WithoutEmptyFields().AppendNDJSON(nil); len(order) == 0 || string(got) != g.lines[order[0]] {
 				return fmt.Errorf("the row %.60s is not the first of %v", got, order)
 			}
 			order = order[1:]

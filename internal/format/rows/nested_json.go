@@ -90,17 +90,11 @@ func keepText(text []byte) []byte { return text }
 
 // StreamJSON appends row i as JSON, with spill as in [Batch.StreamNDJSON].
 func (v *Vector) StreamJSON(dst []byte, i int, spill func([]byte) []byte) []byte {
-	return v.streamJSON(dst, i, spill, true)
-}
-
-func (v *Vector) streamJSON(dst []byte, i int, spill func([]byte) []byte, nullFields bool) []byte {
 	switch {
 	case v.IsNull(i):
 		return append(dst, "null"...)
-	case !nullFields && v.Type.Primitive == table.Struct:
-		return v.inner.AppendWithoutNulls(dst, int(v.offsets[i]))
 	case v.inner != nil:
-		return v.streamNested(dst, i, spill, nullFields)
+		return v.streamNested(dst, i, spill)
 	case v.IsLong(i):
 		return appendLong(dst, v, i, spill)
 	case v.Type.Primitive == table.String:
@@ -111,7 +105,7 @@ func (v *Vector) streamJSON(dst []byte, i int, spill func([]byte) []byte, nullFi
 	return v.AppendText(dst, i)
 }
 
-func (v *Vector) streamNested(dst []byte, i int, spill func([]byte) []byte, nullFields bool) []byte {
+func (v *Vector) streamNested(dst []byte, i int, spill func([]byte) []byte) []byte {
 	opening, closing := brackets(v.Type)
 	dst = append(dst, opening)
 	e, lo, hi := v.Entries(i)
@@ -127,9 +121,9 @@ func (v *Vector) streamNested(dst []byte, i int, spill func([]byte) []byte, null
 		case table.Struct:
 			dst = e.Columns[m].StreamJSON(v.appendName(dst, e.Schema[m].Name), lo, spill)
 		case table.Map:
-			dst = e.Columns[1].streamJSON(e.Columns[0].streamKey(dst, lo+m, spill), lo+m, spill, nullFields)
+			dst = e.Columns[1].StreamJSON(e.Columns[0].streamKey(dst, lo+m, spill), lo+m, spill)
 		default:
-			dst = e.Columns[0].streamJSON(dst, lo+m, spill, nullFields)
+			dst = e.Columns[0].StreamJSON(dst, lo+m, spill)
 		}
 		if len(dst) > TextPiece {
 			dst = spill(dst)

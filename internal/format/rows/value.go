@@ -202,7 +202,7 @@ func (v *Vector) AppendText(dst []byte, i int) []byte {
 	case table.Binary:
 		return base64.StdEncoding.AppendEncode(dst, v.Bytes(i))
 	case table.Struct, table.List, table.Map:
-		return v.streamNested(dst, i, keepText, true)
+		return v.streamNested(dst, i, keepText)
 	default:
 		return append(dst, v.Bytes(i)...)
 	}
