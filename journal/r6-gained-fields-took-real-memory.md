@@ -6,7 +6,7 @@
 
 **The fix.** A field's vector may end before its entries do, and is null from there on. Decoders leave out the fields that have no value. A batch or a row group ends before a later value would make many such nulls real.
 Reads cut their batches by values, nulls included. Arrow's null fields of a large row share one buffer of zeros.
-A Kafka record can't be streamed, so that of a row which has outgrown the limit on a row's values leaves out its null fields.
+A Kafka record can't be streamed, so that of a row which has outgrown the limit on a row's values leaves out the fields that are null throughout it.
 
 **Options that were dropped, without being built.** Shared nulls, as columns have, can't be appended to, which a checkpoint does. Refusing the alteration would need the longest list of every file.
 Counting gained fields towards a full row group would give each block of a write a group of 900 chunks, so the footer would be the next thing to outgrow the memory.

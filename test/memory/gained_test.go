@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
 
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"
@@ -115,12 +117,32 @@ func (n node) readEveryWay(rows, structs int) {
 		}
 		return batches.Err()
 	})
+	n.consume(rows, structs)
 	var lookups sync.WaitGroup
 	for range 16 {
 		lookups.Go(func() { n.stream(path+"?where=id.eq.0", ndjsonType, expectMarks(1)) })
 	}
 	lookups.Wait()
 	n.awaitText("GET /iceberg/v1/namespaces/default/tables/t", `"snapshots"`) // Engines wait for the files to be renewed.
+}
+
+// consume reads the table t as a topic. A keyed table's topic keeps its deleted rows.
+func (n node) consume(rows, structs int) {
+	consumer, err := kgo.NewClient(kgo.SeedBrokers(n.Part("node-1").Kafka), kgo.ConsumeTopics("t"), kgo.SASL(plain.Auth{User: "any", Pass: n.Info().Token}.AsMechanism()))
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	defer consumer.Close()
+	ctx, cancel := context.WithTimeout(n.t.Context(), 2*time.Minute)
+	defer cancel()
+	for rows > 0 || structs > 0 {
+		if ctx.Err() != nil {
+			n.t.Fatalf("a consumer lacks %d rows and %d structs", rows, structs)
+		}
+		consumer.PollFetches(ctx).EachRecord(func(r *kgo.Record) {
+			rows, structs = rows-1, structs-bytes.Count(r.Value, []byte(mark))
+		})
+	}
 }
 
 func (n node) awaitText(request, text string) {
@@ -137,6 +159,7 @@ func TestRandomNestedTablesThatGainFields(t *testing.T) {
 	const structsInWrite = 30_000
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			// With small files, the few checkpoints are compacted and sorted.
 			r, n := data.NewRandom(seed), start(t, 2*time.Second, "TURNTABLE_FILE_BYTES=262144")
 			n.enforceMemory()

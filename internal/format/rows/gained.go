@@ -91,23 +91,32 @@ func (m *Compactor) chargeGained() error {
 	return m.flushIfFull()
 }
 
-// WithoutEmptyFields returns b with narrower structs, which lack the fields that are null in all its rows.
-// The result shares b's memory, and is only for spelling the rows.
-func (b *Batch) WithoutEmptyFields() *Batch { return b.narrowed(0, b.Rows, false) }
-
-func (b *Batch) narrowed(lo, hi int, dropsEmpty bool) *Batch {
-	narrow := &Batch{Rows: b.Rows}
-	for c, v := range b.Columns {
-		column, from, to := b.Schema[c], min(lo, v.Len()), min(hi, v.Len())
-		if dropsEmpty && !slices.Contains(v.nulls[from:to], false) {
-			continue
+// WithoutEmptyFields returns b with narrower structs, which lack the fields that are null in all its rows. Its Schema and
+// its hidden columns stay as they are. The result shares b's memory, and is only for spelling the rows.
+func (b *Batch) WithoutEmptyFields() *Batch {
+	narrow := b.Slice(0, b.Rows)
+	for c := range narrow.Columns {
+		if !b.Schema[c].ID.IsHidden() {
+			narrow.Columns[c].dropEmptyFields(0, b.Rows)
 		}
-		if v.inner != nil {
-			v.inner = &entries{Batch: *v.inner.narrowed(int(v.offsets[from]), int(v.offsets[to]), !v.Type.Repeats())}
-			v.Type = v.Type.WithFields(v.inner.Schema)
-			column.Type = v.Type
-		}
-		narrow.Schema, narrow.Columns = append(narrow.Schema, column), append(narrow.Columns, v)
 	}
 	return narrow
+}
+
+// dropEmptyFields goes by the rows from lo up to hi. It changes nothing that v shares with the vector of which it is a copy.
+func (v *Vector) dropEmptyFields(lo, hi int) {
+	if v.inner == nil {
+		return
+	}
+	kept := &entries{Batch: Batch{Rows: v.inner.Rows}}
+	for f, field := range v.inner.Columns {
+		from, to := min(int(v.offsets[lo]), field.Len()), min(int(v.offsets[hi]), field.Len())
+		if v.Type.Repeats() || slices.Contains(field.nulls[from:to], false) {
+			column := v.inner.Schema[f]
+			field.dropEmptyFields(from, to)
+			column.Type = field.Type
+			kept.Schema, kept.Columns = append(kept.Schema, column), append(kept.Columns, field)
+		}
+	}
+	v.Type, v.inner = v.Type.WithFields(kept.Schema), kept
 }

@@ -14,6 +14,8 @@ type Range struct {
 
 // ReadRange starts a read for a caller that has looked at the catalog itself. The rows come in the order of their ids.
 // The manifest may be empty if the snapshot's tail has all of the range.
+//
+// It is for Kafka's records, which can't be streamed. So a row that has outgrown the limit on its values comes without its empty fields.
 func (s *Scanner) ReadRange(snap *table.Snapshot, m *archive.Manifest, selection *rows.Selection, r Range) *Result {
 	removedBy := snap.Head.Version
 	if snap.Root.Keyed {
@@ -21,7 +23,7 @@ func (s *Scanner) ReadRange(snap *table.Snapshot, m *archive.Manifest, selection
 	}
 	return &Result{
 		Version: r.Through, Schema: selection.Schema(), Generation: GenerationOf(snap),
-		scanner: s, selection: selection, window: readWindow, source: source{Snapshot: *snap, manifest: m}, after: r.After, left: -1,
+		scanner: s, selection: selection, window: readWindow, source: source{Snapshot: *snap, manifest: m}, after: r.After, left: -1, narrows: true,
 		removed: r.Skip, removedBy: removedBy,
 	}
 }

@@ -141,6 +141,9 @@ func (c *cursor) pass(ctx context.Context, b *rows.Batch) error {
 		}
 		out := b.Slice(lo, hi)
 		out.Schema, out.Columns = c.Schema, out.Columns[:len(c.Schema)]
+		if c.narrows && out.Rows == 1 && out.HasOutgrown(0) {
+			out = out.WithoutEmptyFields()
+		}
 		if lo = hi; !c.yield(out, nil) || c.left == 0 {
 			return errEnough
 		}

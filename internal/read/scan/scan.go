@@ -164,6 +164,7 @@ type Result struct {
 	Generation Generation
 
 	altered   bool // it must fail with ErrAltered
+	narrows   bool // see ReadRange
 	scanner   *Scanner
 	selection *rows.Selection
 	lookup    *lookup // nil unless it is one
