@@ -29,9 +29,12 @@ const (
 	// KafkaRawTimestamp is the number that was sent as the timestamp, if that is no time which KafkaTimestamp can hold.
 	KafkaRawTimestamp
 	// KafkaNanoseconds is the digits that the row's Avro or Protobuf times have lost in columns of microseconds, unless they are all 0.
-	// For each such time in turn it has two varints: its field's id, and a number from 0 to 999.
+	// For each such time in turn it has two varints: its field's id, and a number from 0 to 999. Other notes have the same form: see rows.Notes.
 	KafkaNanoseconds
 )
+
+// FormatNotes lets a row depend on the branches of Avro's unions that are noted in KafkaNanoseconds.
+const FormatNotes = FormatChecked
 
 // firstKafkaField is in the range that Iceberg reserves, where engines pass over a column that they don't know.
 const firstKafkaField FieldID = 2_147_483_460
