@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -376,19 +377,25 @@ func (s *share) findFloors(ctx context.Context) error {
 
 // eachFloor calls f with the floor that each run of graves gives each of n keys.
 func (r *Result) eachFloor(ctx context.Context, n int, key func(i int) []byte, f func(i int, floor table.Rank)) error {
+	type soughtKey struct {
+		grave  table.Grave
+		number int32
+	}
 	var (
 		secret table.GraveSecret
-		sought []table.Grave
+		sought []soughtKey
 	)
 	return r.eachRunOfGraves(ctx, func(_ int, run table.Graves) {
 		if sought == nil || run.Secret() != secret {
 			secret, sought = run.Secret(), slices.Grow(sought[:0], n)
 			for i := range n {
-				sought = append(sought, secret.Grave(key(i), 0, 0))
+				sought = append(sought, soughtKey{secret.Grave(key(i), 0, 0), int32(i)})
 			}
+			// In order, the searches of a large run stay in the processor's cache.
+			slices.SortFunc(sought, func(a, b soughtKey) int { return bytes.Compare(a.grave[:], b.grave[:]) })
 		}
-		for i := range n {
-			f(i, run.Floor(&sought[i], r.Version))
+		for i := range sought {
+			f(int(sought[i].number), run.Floor(&sought[i].grave, r.Version))
 		}
 	})
 }
