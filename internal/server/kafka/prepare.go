@@ -154,7 +154,7 @@ func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error
 	if err != nil {
 		return rows.File{}, err
 	}
-	done, err := p.Account.Parse(p.ctx, p.client, len(p.list), int64(p.batch.NumRecords)*int64(root.Schema.Width()), p.schemas != nil)
+	done, err := p.Account.Parse(p.ctx, p.client, len(p.list), rows.ValuesIn(root.Schema, p.list, int64(p.batch.NumRecords)), p.schemas != nil)
 	if err != nil {
 		return rows.File{}, err
 	}
