@@ -91,41 +91,72 @@ func (a *Archive) readAll(ctx context.Context, m *Manifest, s Series, p *Segment
 // GiveUpRowLists empties those of one content's lists of removed rows that can't be read, and returns their objects. It lists
 // again the rows that the history names, which are all but those of large removals. It uploads nothing: ForgetRemoved must follow.
 func (a *Archive) GiveUpRowLists(ctx context.Context, m *Manifest, content table.Content) (objects []string, _ error) {
-	var (
-		lists          = m.Of(content).Removed.lists()
-		named, listed  table.RowSetBuilder
-		replacement    *RowList
-		replacementFor int
-	)
+	lists, lost := m.Of(content).Removed.lists(), map[int]*relisted{}
+	var listed table.RowSetBuilder
+	var last *relisted
 	for i, l := range lists {
 		switch contents, err := a.rowList(ctx, l); {
 		case IsDamage(err):
-			objects, replacement, replacementFor = append(objects, l.Object), l, i
-			*l = RowList{Since: l.Since, Last: l.Last}
+			objects, last = append(objects, l.Object), new(relisted)
+			lost[i] = last
 		case err != nil:
 			return nil, err
 		default:
 			listed.AddSet(contents.all)
 		}
 	}
-	if replacement == nil {
+	if last == nil {
 		return nil, nil
 	}
+	kept := listed.Finish()
 	err := a.archived(ctx, m, m.Trimmed, func(r table.Record) bool {
 		if d := r.Change.Removal; d != nil && d.Content == content {
-			named.AddSet(d.Rows)
+			own := hiddenLists + slices.IndexFunc(lists[hiddenLists:], func(l *RowList) bool { return l.Last >= r.Version })
+			cmp.Or(lost[own], last).add(r.Version, d.Rows.Without(kept))
 		}
 		return true
 	})
 	if err != nil && !IsDamage(err) {
 		return nil, err
 	}
-	contents := &rowList{all: named.Finish().Without(listed.Finish())}
-	if replacementFor >= hiddenLists {
-		contents.versions, contents.sets = []uint64{replacement.Last}, [][]byte{contents.all.Bytes()}
+	for i, again := range lost {
+		contents := &rowList{all: again.all.Finish()}
+		if i >= hiddenLists {
+			contents.versions, contents.sets = again.versions, again.sets
+		}
+		*lists[i] = RowList{Since: lists[i].Since, Last: lists[i].Last, Rows: contents.all.Len(), data: contents.marshal(), parsed: contents}
 	}
-	replacement.Rows, replacement.data, replacement.parsed = contents.all.Len(), contents.marshal(), contents
 	return objects, nil
+}
+
+// relisted is a lost list that is being made again.
+type relisted struct {
+	versions []uint64
+	sets     [][]byte
+	all      table.RowSetBuilder
+}
+
+func (l *relisted) add(version uint64, rows table.RowSet) {
+	if !rows.IsEmpty() {
+		l.versions, l.sets = append(l.versions, version), append(l.sets, rows.Bytes())
+		l.all.AddSet(rows)
+	}
+}
+
+// AdoptGraves adds an object under table.RemovedFolder to a stand-in, if it is a sound run of graves that m lacks.
+func (a *Archive) AdoptGraves(ctx context.Context, m *Manifest, object string, size int64) error {
+	if slices.ContainsFunc(m.Removed.Graves, func(l RowList) bool { return l.Object == object }) {
+		return nil
+	}
+	l := RowList{Object: object, Size: size}
+	run, err := a.gravesIn(ctx, &l)
+	if run.Len() > 0 {
+		m.Removed.Graves = append(slices.Clip(m.Removed.Graves), l)
+	}
+	if IsDamage(err) { // as for a list of rows
+		return nil
+	}
+	return err
 }
 
 // RowsInList returns the ids in a list of removed rows that has an object of its own, without the manifest that names it.

@@ -125,7 +125,7 @@ func (c *Config) setDefaults() (err error) {
 			}
 		}
 	}
-	c.Nodes, c.CatalogMembers = cmp.Or(c.Nodes, 3), cmp.Or(c.CatalogMembers, existing, 1)
+	c.Nodes, c.CatalogMembers = cmp.Or(c.Nodes, 3), cmp.Or(c.CatalogMembers, existing, notedMembers(c.Dir), 1)
 	packDirs, _ := fs.Glob(os.DirFS(c.Dir), RolePackStore+"-*") // the pattern is well formed
 	if packDirs != nil {
 		c.PackStores = cmp.Or(c.PackStores, packs.Zones)

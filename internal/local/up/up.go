@@ -71,7 +71,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context) error {
-	for _, step := range []func() error{c.writeFormat, c.prepareDir, c.loadSecret, c.claimPorts, c.cfg.issueCertificate, c.holdLeash} {
+	for _, step := range []func() error{c.writeFormat, c.noteMembers, c.prepareDir, c.loadSecret, c.claimPorts, c.cfg.issueCertificate, c.holdLeash} {
 		if err := step(); err != nil {
 			return err
 		}

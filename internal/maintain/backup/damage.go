@@ -23,6 +23,9 @@ import (
 // a data file that is named so far after a restore is sure not to be of the history which that restore abandoned.
 const leadEpochs = 8
 
+const withoutHistory = "and a repeat of a write up to there may land again. Kafka consumers no longer get the rows up to there, " +
+	"so read those over HTTP for any that is behind"
+
 // damage is what a table's state lacks.
 type damage struct {
 	// losses are what nothing can make up for, in words for the operator.
@@ -35,6 +38,8 @@ type damage struct {
 	lostWrites map[table.File]bool
 	// relisted says that a list of removed rows is lost, and has been made again as far as that can be done.
 	relisted bool
+	// deletes, if set, is to be the table.Settlement.Removals of a keyed table.
+	deletes []table.RemovalAt
 	// strays is the data files that a repair writes anew, each without some erased rows. A footer does not tell all that a manifest
 	// says of a file, and the inputs of a lost file were garbage, which a node that sleeps through the restore may yet delete.
 	strays map[string]table.RowSet
@@ -49,6 +54,9 @@ func (r *roller) findDamage(ctx context.Context, t *rolled, from *state) error {
 	t.manifest, t.strays = t.manifest.Clone(), map[string]table.RowSet{}
 	if from.rebuilt {
 		if err := r.adoptFiles(ctx, t, r.lastBefore(t.stock, from.saved)); err != nil {
+			return err
+		}
+		if err := r.adoptGraves(ctx, t); err != nil {
 			return err
 		}
 	}
@@ -119,6 +127,9 @@ func (r *roller) findLostHistory(ctx context.Context, t *rolled) error {
 		t.lose("%s said which keys had been removed. An older row that comes late now brings such a key back", strings.Join(graves, ", "))
 	}
 	if t.relisted { // The numbers of rows in the history are no longer true.
+		if err := r.recallDeletes(ctx, t); err != nil {
+			return err
+		}
 		m.Unchunk()
 		m.Trimmed, m.Segments[archive.History] = m.Through, nil
 		m.GiveUpHistory(isLost)
@@ -126,7 +137,7 @@ func (r *roller) findLostHistory(ctx context.Context, t *rolled) error {
 	if changed || t.relisted {
 		slices.Sort(lost)
 		t.needsRepair = true
-		t.lose("the store has lost %s, or it is damaged. Its history now starts after version %d, and a repeat of a write up to there may land again",
+		t.lose("the store has lost %s, or it is damaged. Its history now starts after version %d, "+withoutHistory,
 			strings.Join(slices.Compact(lost), ", "), m.Trimmed)
 	}
 	return nil
@@ -252,7 +263,7 @@ func (r *roller) lastBefore(s *stock, saved *table.Snapshot) *archive.Manifest {
 func (r *roller) adoptFiles(ctx context.Context, t *rolled, earlier *archive.Manifest) error {
 	t.needsRepair, t.rebuilt = true, true
 	t.lose("the store has lost %s, or it is damaged. The rows are taken from the data files, but its history now starts after version %d, "+
-		"and a repeat of a write up to there may land again", t.Root.Manifest, t.manifest.Through)
+		withoutHistory, t.Root.Manifest, t.manifest.Through)
 	found, err := r.unlisted(ctx, t, t.manifest)
 	if err != nil {
 		return err

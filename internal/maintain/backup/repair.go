@@ -51,11 +51,18 @@ func (r *roller) repair(ctx context.Context, t *rolled) error {
 
 	m.Extend(snap, len(snap.Tail), nil, archive.NewAddition(snap.Tail))
 	m.Intake = snap.Root.Intake
+	if snap.Root.Name == table.ConsumerGroups && len(t.losses) > 0 {
+		// Its keys are the numbers of its entries, and coordinators would have to pass over each lost one.
+		m.GiveUpHistory(func(string) bool { return true })
+	}
 	for _, content := range table.Contents {
 		of := m.Of(content)
 		if of.Files, of.Removed = trial.Of(content).Files, trial.Of(content).Removed; len(t.losses) > 0 {
 			of.Removed.Erased = snap.Head.Version
 		}
+	}
+	if t.deletes != nil {
+		m.Removed.Settlement.Removals = t.deletes
 	}
 	key, err := r.archive.Save(ctx, m, r.namer(t.id, "manifests", "manifest"))
 	if err != nil {

@@ -199,7 +199,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 			contents.Tables = append(contents.Tables, t.table.Snapshot)
 			// Engines know a snapshot by its version. This says that the ids up to the head's may be in use.
 			contents.Settings[table.PublicationSetting(t.id)] = []byte(table.NewIcebergKey(t.id, 0, t.Version))
-			if t.table.Root.Annotations.Publishing() != (table.Publishing{}) {
+			if t.table.Root.Annotations.Publishing() != (table.Publishing{}) || r.wasPublished[t.id] {
 				contents.Settings[table.PublishedSetting(t.id)] = []byte(table.NothingPublished)
 			}
 			if key := table.RenewalSetting(t.id); t.former != nil {
@@ -265,10 +265,10 @@ func unusedEpoch(ctx context.Context, s store.Store, seen table.Epoch) (table.Ep
 }
 
 // listTables returns the keys under each table's prefix, with their sizes. It leaves out what is published for
-// engines, which is made again, and in whose names engines have a say. Of that it only fills in r.published.
+// engines, which is made again, and in whose names engines have a say. Of that it only fills in r.published and r.wasPublished.
 func (r *roller) listTables(ctx context.Context) (map[table.ID]map[string]int64, error) {
 	objects := map[table.ID]map[string]int64{}
-	r.published = map[table.ID]publication{}
+	r.published, r.wasPublished = map[table.ID]publication{}, map[table.ID]bool{}
 	for o, err := range r.store.List(ctx, table.TablesPrefix, "") {
 		if err != nil {
 			return nil, err
@@ -281,6 +281,7 @@ func (r *roller) listTables(ctx context.Context) (map[table.ID]map[string]int64,
 		id := table.ID(n)
 		if strings.HasPrefix(o.Key, table.IcebergPrefix(id)) {
 			r.published[id] = r.published[id].newer(o.Key)
+			r.wasPublished[id] = r.wasPublished[id] || strings.HasPrefix(o.Key, table.PublishedFolder(id)+"/metadata/")
 			continue
 		}
 		if objects[id] == nil {

@@ -27,18 +27,19 @@ const (
 
 // roller brings tables as far forward as the store allows.
 type roller struct {
-	store       store.Store
-	archive     *archive.Archive
-	scanner     *scan.Scanner
-	epoch       table.Epoch
-	incarnation table.Incarnation
-	sources     *sources
-	drops       drops
-	created     map[table.ID][]store.Object // the notes of each table's creation
-	log         map[table.ID]logged
-	published   map[table.ID]publication // the last of each table
-	placed      table.Files              // where the restored writes are, once lostPacks has run
-	reading     *semaphore.Weighted      // of packBytesAtOnce
+	store        store.Store
+	archive      *archive.Archive
+	scanner      *scan.Scanner
+	epoch        table.Epoch
+	incarnation  table.Incarnation
+	sources      *sources
+	drops        drops
+	created      map[table.ID][]store.Object // the notes of each table's creation
+	log          map[table.ID]logged
+	published    map[table.ID]publication // the last of each table
+	wasPublished map[table.ID]bool        // by a rule, whose snapshots nodes have yet to delete if it is off
+	placed       table.Files              // where the restored writes are, once lostPacks has run
+	reading      *semaphore.Weighted      // of packBytesAtOnce
 
 	scanned scanned
 	hole    string // see describeHole

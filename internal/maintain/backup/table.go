@@ -108,6 +108,7 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 	if t == nil {
 		return nil
 	}
+	unconfirmed := t.unconfirmedRule()
 	if t.needsRepair {
 		if err := r.repair(ctx, t); err != nil {
 			return err
@@ -135,6 +136,7 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 	case unlogged && result.laterManifest && t.Root.Manifest != "":
 		r.skipVersion(&t.Snapshot)
 	}
+	result.Retention = cmp.Or(result.Retention, unconfirmed)
 	result.Version, result.Rows = t.Head.Version, t.Head.Rows
 	return nil
 }
@@ -201,6 +203,31 @@ func (r *roller) settleRetention(t *table.Snapshot, lost []table.Change) *Rule {
 		r.extend(t, table.Change{Kind: table.SetRetention, Generation: t.Root.Generation})
 	}
 	return &Rule{Column: t.Root.Schema[i].Name, Keep: rule.Keep.String(), On: on}
+}
+
+// unconfirmedRule returns the rule that an earlier restore has turned off, if the table has had no other version since.
+// That restore may have been cut short before it printed the rule.
+func (t *rolled) unconfirmedRule() *Rule {
+	rule, off := t.manifest.Retention, table.Retention{}
+	for _, record := range t.Tail {
+		byRestore := isRestore(record.Ticket.Incarnation)
+		if !byRestore {
+			off = table.Retention{}
+		}
+		for _, step := range record.Change.Steps() {
+			if step.Kind != table.SetRetention {
+				continue
+			}
+			if byRestore {
+				off = rule
+			}
+			rule = step.Retention
+		}
+	}
+	if i := t.Root.Schema.Field(off.Field); i >= 0 {
+		return &Rule{Column: t.Root.Schema[i].Name, Keep: off.Keep.String()}
+	}
+	return nil
 }
 
 // leaveOut says why a table can't be had, and finds its last name.

@@ -372,6 +372,13 @@ func (c *checker) checkObjects(ctx context.Context, m *archive.Manifest) {
 			}
 		}
 	}
+	check(func() error {
+		lost, err := c.archive.GiveUpGraves(ctx, m.Clone())
+		for _, object := range lost {
+			c.problemf("%s, which says which keys have been removed, is lost or damaged", object)
+		}
+		return err
+	})
 	for _, x := range slices.Backward(archive.LookupIndexes(m.Files)) {
 		check(func() error { return scanner.VerifyIndex(ctx, m.Files, x) })
 	}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -18,6 +19,14 @@ type deleteReceipt struct {
 	Rejects   int64  `json:"rejects"` // that the table holds afterwards
 	Duplicate bool   `json:"duplicate"`
 	Former    bool   `json:"former,omitempty"`
+}
+
+// givesUpVersion reports whether r deletes the rows of just one version, as for a lost pack.
+// An admin of all tables may do that even to a table that only the nodes change otherwise.
+func givesUpVersion(r *http.Request) bool {
+	where := r.URL.Query()["where"]
+	ofRows := r.Method == http.MethodDelete && strings.HasSuffix(r.Pattern, "{table}/rows")
+	return ofRows && len(where) == 1 && strings.HasPrefix(where[0], table.VersionColumn+".eq.")
 }
 
 func (h *handler) deleteRows(w http.ResponseWriter, r *http.Request) error {

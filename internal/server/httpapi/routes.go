@@ -230,6 +230,9 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 	} else if name != r.PathValue("table") {
 		r.SetPathValue("table", name)
 	}
+	if name == table.ConsumerGroups && givesUpVersion(r) {
+		name = auth.AllTables
+	}
 	if err := h.Auth.Authorize(bearer(r), rt.right, name); err != nil {
 		return err
 	}

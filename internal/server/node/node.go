@@ -238,6 +238,7 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 // start sets going all that acts on the catalog, which has been found to be the right one.
 func (n *Node) start() {
 	n.background.Go(n.loadProducerKey)
+	n.background.Go(n.finishMigration)
 	n.background.Go(n.liveness.run)
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.tendCatalog)

@@ -14,13 +14,17 @@ type producerKey struct {
 // loadProducerKey keeps trying until the catalog answers.
 // A node without a door for Kafka does it too, since the secret may have changed by the time that one has a door again.
 func (n *Node) loadProducerKey() {
-	k := &n.kafkaKey
-	for {
-		var err error
-		if k.key, err = n.catalog.ProducerKey(n.ctx, n.config.Trust.ProducerKey()); err == nil {
-			close(k.loaded)
-			return
+	n.persist(func() (err error) {
+		if n.kafkaKey.key, err = n.catalog.ProducerKey(n.ctx, n.config.Trust.ProducerKey()); err == nil {
+			close(n.kafkaKey.loaded)
 		}
+		return err
+	})
+}
+
+// persist calls try until it succeeds, or the node ends.
+func (n *Node) persist(try func() error) {
+	for try() != nil {
 		select {
 		case <-time.After(timingPause):
 		case <-n.ctx.Done():

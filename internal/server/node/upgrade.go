@@ -84,6 +84,18 @@ func (n *Node) migrate(ctx context.Context) error {
 	return n.noteRevocations(ctx) // A node that only seemed stopped may have revoked more.
 }
 
+// finishMigration makes up for a node that has crashed between raising the format and its second noteRevocations.
+// Nothing says whether one has, so each node does it at its start, until the settings log has taken over.
+func (n *Node) finishMigration() {
+	n.persist(func() error {
+		view, err := n.catalog.View(n.ctx)
+		if err != nil || view.Format != table.OldestFormat {
+			return err
+		}
+		return n.noteRevocations(n.ctx)
+	})
+}
+
 // noteRevocations keeps a restore from bringing back the tokens that were revoked at format 3, of which the store was not told.
 func (n *Node) noteRevocations(ctx context.Context) error {
 	if err := (backup.Notes{Catalog: n.catalog, Store: n.bucket}).EarlierRevocations(ctx); err != nil {

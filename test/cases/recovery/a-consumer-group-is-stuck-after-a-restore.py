@@ -1,4 +1,3 @@
-# fails: 120 epochs after the restore the group's offset is
 # takes: 70
 """docs/recovery.md: giving a lost object up with `restore --accept-loss` is how a table comes to work again. It "keeps every row that still has a copy".
 

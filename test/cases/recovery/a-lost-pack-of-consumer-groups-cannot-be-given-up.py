@@ -1,4 +1,3 @@
-# fails: and 80 epochs later the group's offset and error code are
 # takes: 40
 """docs/reference/restore.md: "To give up a lost pack while the nodes run, delete the version that `verify` names, with `where=_turntable_version.eq.V`."
 

@@ -1,4 +1,3 @@
-# fails: the deleted key had v=2, and is back as
 """docs/reference/tables.md: deletes "go by the rows that a read shows, and no older row of the key comes back".
 docs/reference/restore.md: if a list of removed rows is lost, "the rows of large deletes are back".
 
@@ -14,9 +13,9 @@ def case():
     path = f"/v1/tables/t/rows?where=id.eq.{replace_a_third(c, 't')[0]}"
     assert c.call("DELETE", path).ok().json()["rows"] == 1
     await_checkpoint(c, "t")
-    said = lose_lists_and_restore(c)
+    lose_lists_and_restore(c)
     back = c.call("GET", path).ok().lines()
-    expect(not back or "key" in said, f"the deleted key had v=2, and is back as {back}. The restore said nothing of keys")
+    expect(not back, f"the deleted key had v=2, and is back as {back}")
 
 
 main(case)

@@ -1,4 +1,3 @@
-# fails: the table's retention rule is off, and neither run of restore has named it
 """docs/reference/restore.md: "A restore that is cut short has given up nothing, and can be run again."
 docs/recovery.md: `restore` turns each retention rule off, and "prints the `turntable retain` command for each. `--keep-retention` confirms them all in advance."
 

@@ -1,4 +1,3 @@
-# fails: removed keys back, and the restore said only
 # takes: 60
 """docs/tables.md: a keyed table "remembers the removal, so an older row that arrives late does not bring the key back".
 docs/recovery.md: if the store has lost objects, `restore` "names each loss". docs/reference/restore.md lists what a lost manifest costs.
@@ -27,7 +26,7 @@ def case():
     assert len(c.rows("parcels")) == 500
     c.append("parcels", [{"id": n, "at": 2} for n in range(500)]).ok()
     back = len(c.rows("parcels")) - 500
-    expect(not back or re.search("keys? .*removed|removed keys?|removals", said), f"older rows have brought {back} removed keys back, and the restore said only: {said}")
+    expect(not back and re.search("keys? .*removed|removed keys?|removals", said), f"older rows have brought {back} removed keys back, and the restore said only: {said}")
 
 
 main(case)

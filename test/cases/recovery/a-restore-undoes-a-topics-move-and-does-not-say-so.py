@@ -1,4 +1,3 @@
-# fails: the record is in the topic's former table
 """docs/recovery.md: if the store has lost objects, `restore` "names each loss". docs/reference/kafka.md: topics "come back with a restore, even without a backup".
 
 A topic is moved to another table, and a token is made afterwards. The catalog is lost, and so are the settings log's parts with that move. `restore --accept-loss`

@@ -1,4 +1,3 @@
-# fails: a read gives the rows 0 to 19, but a consumer from the earliest offset gets only
 # needs: kafka
 # takes: 40
 """docs/kafka.md: "A consumer can read any table". docs/reference/restore.md, of a lost manifest or segment of the history: "The rows stay".

@@ -167,6 +167,24 @@ func TestTwoNodesThatBothCoordinateContradictNothing(t *testing.T) {
 	}
 }
 
+func TestALogGoesOnAfterItsLastEntriesHaveBeenGivenUp(t *testing.T) {
+	withTable(t, func(t *testing.T, m *memoryTable) {
+		a, b := m.start(t, "a", "a"), m.start(t, "b", "b")
+		for offset := range int64(3) {
+			a.expectCommit(offset+1, nil)
+		}
+		m.mu.Lock()
+		m.writes = m.writes[:1]
+		m.mu.Unlock()
+		b.expectOffset(1)
+		b.expectCommit(4, kerr.NotCoordinator)
+		b.expectCommit(4, kerr.NotCoordinator)
+		b.expectCommit(4, nil)
+		a.expectCommit(5, kerr.NotCoordinator)
+		a.expectOffset(4)
+	})
+}
+
 // pausing lets the table forget its keys between a node's last check and its write.
 type pausing struct{ *memoryTable }
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -76,6 +77,9 @@ type Logs struct {
 	Create func(context.Context, table.Root) error
 
 	created atomic.Bool
+	// taken has, for some shards, the last entry that was refused because its number was in use.
+	// If a later read lacks that entry it has been given up, and the log goes on after it.
+	taken sync.Map
 }
 
 // cursor is the end of one shard's log, as far as this node knows.
@@ -96,6 +100,7 @@ func (l *Logs) read(ctx context.Context, shard int) (map[string]*group.Group, cu
 	defer cancel()
 	groups, end := map[string]*group.Group{}, cursor{shard: shard, asOf: max(l.Writes.Epoch(), 1)}
 	ofShard := fmt.Sprint("shard.eq.", shard)
+	taken, _ := l.taken.LoadOrStore(shard, int64(0))
 
 	// Deleted entries stay in the table's files for days, so the start is found first, from the small columns alone.
 	q := scan.Query{Where: []string{ofShard}, Columns: []string{"entry", "snapshot", "group", "change"}}
@@ -133,6 +138,7 @@ func (l *Logs) read(ctx context.Context, shard int) (map[string]*group.Group, cu
 		}
 		return nil
 	})
+	end.entry = max(end.entry, taken.(int64))
 	return groups, end, err
 }
 
@@ -202,6 +208,7 @@ func (l *Logs) append(ctx context.Context, e entry) (cursor, error) {
 	w.Name, w.Digest = table.Name{Kind: table.ByKey, Key: fmt.Sprintf("shard-%d/%d", end.shard, end.entry)}, table.Digest([]byte(rand.Text()))
 	w.Began = e.after.asOf
 	if _, err = l.Writes.Append(w); errors.Is(err, table.ErrNameReused) {
+		l.taken.Store(end.shard, end.entry)
 		err = errDeposed
 	}
 	return end, err
