@@ -1,6 +1,7 @@
 package maintain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -227,6 +228,7 @@ func (c *collector) markPacks(ctx context.Context, p pendingMark, ended table.Ep
 			}
 			if errors.Is(err, catalog.ErrUnreadable) {
 				snap.Tail, err = c.tailOfUnreadable(reading, id)
+				err = cmp.Or(err, c.reachUnreplayed(reading, id, reached))
 			}
 			if err == nil {
 				err = c.saveTail(reading, id, &snap, p.epoch)

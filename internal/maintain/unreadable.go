@@ -6,6 +6,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -48,6 +49,31 @@ func (c *collector) tailOfUnreadable(ctx context.Context, id table.ID) ([]table.
 		records = append(records, *record.(*table.Record))
 	}
 	return records, nil
+}
+
+// reachUnreplayed keeps the packs that a replay has listed when it withheld a table. No record refers to them yet, but a restore needs them.
+// Like any damaged pack, they stay for two periods of erasure.
+func (c *collector) reachUnreplayed(ctx context.Context, id table.ID, r *reach) error {
+	for o, err := range c.Store.List(ctx, path.Dir(table.TailSpareKey(table.NewTailKey(id, 0, 0)))+"/", "") {
+		if err != nil {
+			return err
+		}
+		if _, isNote := table.TailSpareVersion(o.Key); !isNote || o.Size == 0 {
+			continue
+		}
+		list, err := c.Store.Get(ctx, o.Key, 0, -1)
+		if err != nil && !archive.IsDamage(err) {
+			return err
+		}
+		r.mu.Lock()
+		for pack := range strings.FieldsSeq(string(list)) {
+			if born, _ := table.EpochOf(pack); r.overdue == 0 || r.epoch < born+2*r.overdue {
+				r.keys[pack] = true
+			}
+		}
+		r.mu.Unlock()
+	}
+	return nil
 }
 
 // searchLog returns those of a table's versions that the log has. It reads the oldest parts first, until it has them all.

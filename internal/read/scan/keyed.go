@@ -220,7 +220,7 @@ func (c *cursor) withLiveCopies() []table.DataFile {
 }
 
 func (c *cursor) prefersLive(f table.DataFile) bool {
-	return f.Live != nil && (c.lookup == nil || f.Holes > 0 || 4*f.Live.Rows < f.Rows)
+	return f.Live != nil && !c.noCopies && (c.lookup == nil || f.Holes > 0 || 4*f.Live.Rows < f.Rows)
 }
 
 // atHead returns a read of all of a keyed table's newest version, from which the dead rows are not yet left out.

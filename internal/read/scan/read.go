@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -53,10 +54,22 @@ type cursor struct {
 	next    table.RowID   // and all with a lower id, but no other
 	skip    table.RowSets // the removed rows, and after a relocation those below next
 	stuck   int           // relocations since the last part
+	// noCopies says that a live copy may be lost or damaged, so that it reads the files themselves.
+	noCopies bool
 }
 
 func (c *cursor) run(ctx context.Context) error {
-	for c.skip = c.removed; ; c.stuck++ {
+	c.skip = c.removed
+	err := c.readAndRelocate(ctx)
+	if !archive.IsDamage(err) || !c.source.isKeyed() || !slices.ContainsFunc(c.source.manifest.Files, c.prefersLive) {
+		return err
+	}
+	c.noCopies, c.stuck, c.skip = true, 0, append(slices.Clip(c.removed), c.next.Earlier())
+	return c.readAndRelocate(ctx)
+}
+
+func (c *cursor) readAndRelocate(ctx context.Context) error {
+	for ; ; c.stuck++ {
 		err := c.read(ctx)
 		if !errors.Is(err, store.ErrNotFound) || c.stuck == maxRelocations {
 			return err

@@ -36,6 +36,8 @@ type drafting struct {
 	// keepFiles puts off a new base for a while. It is for the load with which Java's client works out
 	// a DELETE of whole files again, and gives up if those have been merged with others.
 	keepFiles bool
+	// mend asks for a new base, since the store has lost a part of the last snapshot.
+	mend bool
 }
 
 // draft continues parent, which may be nil and is at no later version, up to snap's head.
@@ -70,7 +72,7 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 			d.removing, d.after = d.Removed-parent.Removed, parent.Version
 		}
 	}
-	if snap.Head.Rows+d.Removed == 0 && len(d.Snapshots) == 0 || after.Version == d.Version && d.serves(d.Version, snap.Epoch) {
+	if snap.Head.Rows+d.Removed == 0 && len(d.Snapshots) == 0 || after.Version == d.Version && !d.mend && d.serves(d.Version, snap.Epoch) {
 		return d, d.awaitDead() // The table has never had a row, or only the old end of the list has aged.
 	}
 	listed := len(d.Snapshots)
@@ -171,7 +173,7 @@ func (d *draft) baseIsDue(c copies) bool {
 	if d.keepFiles {
 		compacted, slack = false, 2
 	}
-	return d.isAged(d.snap.Epoch) || d.outlivesErasure() || since[0].Generation != d.Generation || since[0].Columns != len(d.Schema) ||
+	return d.mend || d.isAged(d.snap.Epoch) || d.outlivesErasure() || since[0].Generation != d.Generation || since[0].Columns != len(d.Schema) ||
 		len(d.Appended)+len(c.rest)+len(c.whole)+len(c.newer) > slack*maxAppendedFiles || len(since) > slack*maxAppendedSnapshots ||
 		compacted || since[0].Base.Outdated && d.BaseManifest != d.snap.Root.Manifest
 }
@@ -245,13 +247,16 @@ func (d *draft) checkRows() error {
 // storedMetadata is a metadata file. Engines ignore the member that they do not know, and
 // keeping it here saves each load a PUT.
 type storedMetadata struct {
-	*tableMetadata              // which the published chain has elsewhere
-	Publication    *publication `json:"turntable"`
+	*tableMetadata // which the published chain has elsewhere
+	sealed
 }
 
 // upload writes the draft's objects, all at once: no one looks for them before the pointer moves.
 func (d *draft) upload(ctx context.Context) (err error) {
-	stored := storedMetadata{Publication: d.publication}
+	var stored storedMetadata
+	if stored.sealed, err = d.server.seal(d.publication); err != nil {
+		return err
+	}
 	if !d.published {
 		stored.tableMetadata = new(d.server.metadata(d.publication))
 	}

@@ -144,6 +144,7 @@ type Server struct {
 	puts       *rate.Limiter
 
 	seenPublished *lru.Cache[table.ID, *publication] // like seen, for the published chains
+	inspected     *lru.Cache[table.ID, table.Epoch]  // when each of those was last found readable
 
 	commits, largeCommits, pins *limit.Limit
 }
@@ -153,6 +154,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, publishing: limit.New(maxPublishing, 0, nil), puts: rate.NewLimiter(rate.Inf, savedPuts)}
 	s.seen = lru.New[table.ID, *publication](lru.Config{Bytes: cachedPublications}) // each counts as one
 	s.seenPublished = lru.New[table.ID, *publication](lru.Config{Bytes: cachedPublications})
+	s.inspected = lru.New[table.ID, table.Epoch](lru.Config{Bytes: rememberedInspections})
 	s.noted = lru.New[string, struct{}](lru.Config{Bytes: rememberedNotes})
 	s.commits, s.largeCommits = admission.Places("commits", maxCommits), limit.New(1, 0, nil)
 	s.pins = admission.Places("pinned loads", maxPinsAtOnce)

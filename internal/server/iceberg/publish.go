@@ -2,7 +2,6 @@ package iceberg
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"math"
 	"strings"
@@ -105,13 +104,7 @@ func (s *Server) fetch(ctx context.Context, id table.ID, stem string) (*publicat
 	} else if err != nil {
 		return nil, err
 	}
-	var stored struct {
-		Publication *publication `json:"turntable"` // as in storedMetadata
-	}
-	if json.Unmarshal(state, &stored) != nil {
-		stored.Publication = nil // It is damaged, on a store that has not noticed.
-	}
-	return stored.Publication, nil
+	return s.unseal(state), nil
 }
 
 // publish publishes the head as the child of parent, unless another node first publishes

@@ -157,7 +157,13 @@ func (s *Server) extendPublished(ctx context.Context, p *published, snap *table.
 			return err
 		}
 	}
-	if !p.adopted && parent.serves(snap.Head.Version, snap.Epoch) {
+	found, err := s.inspect(ctx, p, snap.Epoch)
+	if err != nil {
+		return err
+	} else if found == moved {
+		parent = nil
+	}
+	if !p.adopted && found == readable && parent.serves(snap.Head.Version, snap.Epoch) {
 		return nil
 	}
 	release, err := s.publishing.Await(ctx, 1)
@@ -166,7 +172,7 @@ func (s *Server) extendPublished(ctx context.Context, p *published, snap *table.
 	}
 	defer release()
 	// All its ids are drawn, since a reader's place in the other chain must not be found in this one.
-	d, err := s.draft(ctx, snap, parent, drawID(), drafting{published: true})
+	d, err := s.draft(ctx, snap, parent, drawID(), drafting{published: true, mend: found == incomplete})
 	if err != nil {
 		return err
 	}

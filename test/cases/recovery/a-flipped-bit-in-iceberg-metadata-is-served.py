@@ -1,4 +1,3 @@
-# fails: and an engine reads
 # needs: readers
 """docs/guarantees.md: "Checksums notice damaged bytes, which are never served". One bit flips in a table's metadata.json, on a store that keeps no checksums
 of its own. It is still JSON, and a node that lacks it in memory serves it. An engine then gets wrong rows, with no error. With CONTROL=1 no bit flips."""

@@ -1,4 +1,3 @@
-# fails: 60 times `every` after the move, the published table can't be read
 # needs: readers
 # takes: 50
 """docs/recovery.md: "To move to another bucket, stop every node, finish the copy only then, and start the nodes with the new `--store`."

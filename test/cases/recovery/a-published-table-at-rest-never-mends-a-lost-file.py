@@ -1,4 +1,3 @@
-# fails: and 60 times `every` after the restore the table can't be read
 # needs: readers
 # takes: 50
 """docs/reference/restore.md: "A lost ... copy for engines is no loss, and needs no flag." docs/engines.md, of published snapshots: "The newest always stays."

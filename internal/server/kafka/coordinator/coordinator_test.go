@@ -176,9 +176,9 @@ func TestALogGoesOnAfterItsLastEntriesHaveBeenGivenUp(t *testing.T) {
 		m.mu.Lock()
 		m.writes = m.writes[:1]
 		m.mu.Unlock()
+		b.expectCommit(4, kerr.NotCoordinator)
+		b.expectCommit(4, kerr.NotCoordinator)
 		b.expectOffset(1)
-		b.expectCommit(4, kerr.NotCoordinator)
-		b.expectCommit(4, kerr.NotCoordinator)
 		b.expectCommit(4, nil)
 		a.expectCommit(5, kerr.NotCoordinator)
 		a.expectOffset(4)
