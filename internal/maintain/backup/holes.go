@@ -79,5 +79,7 @@ func (s *sources) lastRestoreBy(epoch table.Epoch) (last table.Epoch) {
 }
 
 // reliesOnLog reports whether all that a client was told of is in the version log, or foreseen. Whatever else a request
-// has left in the store is then no loss. Before format 5 the log may have been off.
-func (r *roller) reliesOnLog() bool { return r.logWasOn && r.hole == "" }
+// has left in the store is then no loss. Before format 5 the log may have been off, and a store that has lost a whole folder may have lost more.
+func (r *roller) reliesOnLog() bool {
+	return r.logWasOn && r.hole == "" && !r.sources.lostSettingsLog
+}

@@ -54,8 +54,8 @@ func (s *sources) rollSettings(ctx context.Context, objects store.Store, all *ca
 	}
 	report.SettingsGap, report.UnsignedSettings = log.Gap, log.Unsigned
 	continued := log.BeganEarlier || log.Found && from.SettingsRevision != 0
-	vanished := !log.Found && (log.EndKnown || log.Gap != "")
-	report.NoSettingsLog = !log.Snapshot && !continued && !vanished
+	s.lostSettingsLog = !log.Found && (log.EndKnown || log.Gap != "")
+	report.NoSettingsLog = !log.Snapshot && !continued && !s.lostSettingsLog
 	for _, b := range s.all {
 		// Without the log, an earlier restore may have lost what only an older source has. All revocations then have notes.
 		if !log.Found && from.SettingsRevision == 0 && b.RestoredIn < from.RestoredIn {

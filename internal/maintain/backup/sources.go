@@ -43,6 +43,8 @@ type sources struct {
 	forks   []table.Fork // that the store has notes of, in order
 	// knownPackStores is the last table.PackStoresSetting that the cluster is known to have had.
 	knownPackStores string
+	// lostSettingsLog says that the cluster has had one, and that the store has none of it.
+	lostSettingsLog bool
 
 	restores    map[string]bool // the names of the notes of those that this store's history has had; see lineage.go
 	lastPack    table.Position  // the highest when the restore began to read, or lastMarker
