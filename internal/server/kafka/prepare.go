@@ -69,11 +69,13 @@ type parsing struct {
 	jumps     table.Jumps
 	shift     int64
 	charge    *admission.Write
+	name      table.Name
+	isAhead   bool // see prepared
 }
 
 // prepare sets the table and the digest even if the batch has more values than a write may.
-func (c *conn) prepare(topic string, partition int32, records *kmsg.RecordBatch, charge *admission.Write) (w prepared, err error) {
-	p := parsing{conn: c, topic: topic, partition: partition, batch: records, client: charge.Client, charge: charge}
+func (c *conn) prepare(topic string, partition int32, name table.Name, records *kmsg.RecordBatch, charge *admission.Write) (w prepared, err error) {
+	p := parsing{conn: c, topic: topic, partition: partition, name: name, batch: records, client: charge.Client, charge: charge}
 	body, err := c.expand(records, charge)
 	if err != nil {
 		return w, err
@@ -95,6 +97,7 @@ func (c *conn) prepare(topic string, partition int32, records *kmsg.RecordBatch,
 		w.Write, err = p.fit()
 	}
 	w.Digest, w.jumps, w.shift = c.digestOf(p.list, records), p.jumps, p.shift
+	w.isAhead = p.isAhead
 	return w, err
 }
 
@@ -122,7 +125,7 @@ func (p *parsing) fit() (write.Write, error) {
 	} else if err != nil && !lacks {
 		return w, err
 	}
-	if lacks || w.UnknownNames || w.Rejects > 0 && route.Debezium { // Only the catalog can say whether the topic evolves, or has an envelope.
+	if lacks || w.UnknownNames || w.Rejects > 0 { // Only the catalog can say whether the topic evolves, or has an envelope.
 		if err := p.Topics.Refresh(ctx); err != nil {
 			return w, err
 		}
@@ -167,6 +170,9 @@ func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error
 	if format.Allows(table.FormatKafkaColumns) {
 		out.KeepKafka(table.PartitionNumbered(p.partition))
 		values = p.list.valuesFor(out, p.batch.FirstTimestamp)
+	}
+	if format.Allows(table.FormatNotes) {
+		out.TrustNotes()
 	}
 	file, err := read(out, values)
 	if p.needs.Rescue = file.UnknownNames; evolves && p.needs.Rescue && !p.needs.MetBy(root) {
