@@ -146,7 +146,9 @@ func (b *bundle) take(r *request, answer io.Reader) (retryAfter time.Duration, _
 			b.conclude(p, lines[i].Receipt, nil)
 		case passing(refusal):
 			p.err, left, retryAfter = refusal, append(left, p), max(retryAfter, parseRetryAfter(lines[i].RetryAfter.String()))
-			b.unfinished = &Error{Status: refusal.Status, Code: refusal.Code, Outcome: "not_written"} // Each write has noted its own outcome.
+			if len(left) == 1 || refusal.Code == quotaExceeded { // A quota's wait must not pass for the node's.
+				b.unfinished = &Error{Status: refusal.Status, Code: refusal.Code, Outcome: "not_written"} // Each write has noted its own outcome.
+			}
 		default:
 			b.conclude(p, Receipt{}, refusal)
 		}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
+	"syscall"
 	"time"
 )
 
@@ -30,8 +32,9 @@ func (c *Client) isOutrun(ctx context.Context, n *node) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		c.isReady(ctx, n) // Any answer will do, even a refused connection: a node that drains still finishes its requests.
-		cancel()
+		if c.askIfReady(ctx, n).alive {
+			cancel()
+		}
 	}()
 	began, others, ready := time.Now(), rand.Perm(len(c.nodes)), make(chan time.Duration, len(c.nodes))
 	for ticks := time.Tick(questionGap); ; {
@@ -44,7 +47,7 @@ func (c *Client) isOutrun(ctx context.Context, n *node) bool {
 			}
 			if len(others) > 0 {
 				go func(other *node) {
-					if asked := time.Now(); c.isReady(ctx, other) {
+					if asked := time.Now(); c.askIfReady(ctx, other).status == http.StatusOK {
 						ready <- time.Since(asked)
 					}
 				}(c.nodes[others[0]])
@@ -64,32 +67,45 @@ func (c *Client) isOutrun(ctx context.Context, n *node) bool {
 	}
 }
 
-// isReady asks a node, and notes any answer.
-func (c *Client) isReady(ctx context.Context, n *node) bool {
-	status, _ := c.question(ctx, n.url+"/readyz", nil)
-	if status == 0 {
-		return false
+// askIfReady notes any answer.
+func (c *Client) askIfReady(ctx context.Context, n *node) reply {
+	got := c.question(ctx, n.url+"/readyz", nil)
+	if got.status != 0 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		n.heard = time.Now()
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	n.heard = time.Now()
-	return status == http.StatusOK
+	return got
 }
 
-// question returns the status and the headers of a GET that needs no token. The status is 0 if there is no answer.
-func (c *Client) question(ctx context.Context, url string, header http.Header) (int, http.Header) {
+// reply is how a question ended.
+type reply struct {
+	status int // 0 if there was no answer
+	header http.Header
+	alive  bool // something came from the node's machine
+}
+
+// question sends a GET that needs no token.
+func (c *Client) question(ctx context.Context, url string, header http.Header) reply {
 	question, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return 0, nil
+		return reply{}
 	}
 	question.Header = header
 	response, err := c.config.HTTPClient.Do(question)
 	if err != nil {
-		return 0, nil
+		return reply{alive: ctx.Err() == nil && isFromPeer(err)}
 	}
 	_, _ = io.CopyN(io.Discard, response.Body, 1<<10) // so that the connection can be used again
 	_ = response.Body.Close()
-	return response.StatusCode, response.Header
+	return reply{status: response.StatusCode, header: response.Header, alive: true}
+}
+
+// isFromPeer reports whether the other end refused or ended a connection. A node that drains does that, and still finishes
+// its requests. The network's other errors, such as an unreachable host or a name that is gone, are silence.
+func isFromPeer(err error) bool {
+	_, ofNetwork := errors.AsType[*net.OpError](err)
+	return !ofNetwork || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
 // doubts reports whether n has not been heard since the last silence of any node, and then has it asked. c.mu must be held.
@@ -102,7 +118,7 @@ func (c *Client) doubts(n *node, now time.Time) bool {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), silentRest)
 			defer cancel()
-			c.isReady(ctx, n)
+			c.askIfReady(ctx, n)
 		}()
 	}
 	return true

@@ -98,7 +98,7 @@ func (c *Client) beginFollowing(ctx context.Context, table string, p *progress) 
 	if p.Version != nil || !p.AsOf.IsZero() {
 		return errors.New("a read cannot both follow a table and be fixed at a version")
 	}
-	if p.After == 0 {
+	if p.After == 0 && !p.Changes && p.Generation == "" { // It has no place yet, and starts with the rows that are there.
 		return nil
 	}
 	values := p.values()

@@ -59,9 +59,13 @@ type request struct {
 func (c *Client) do(ctx context.Context, r *request) error {
 	start := time.Now()
 	var last error
+	var quotaWait time.Duration
 	limit := c.config.RetryFor
 	for {
 		n, wait := c.pick()
+		if wait = max(wait, quotaWait); last == nil {
+			wait = min(wait, limit/2) // What other calls were told must leave this one time to try.
+		}
 		// One silent node can use up all the time, and says nothing about the others.
 		untried := isSilence(last) && wait == 0 && r.silences+r.outrun < len(c.nodes) && elapsed(start) < MaxRetryFor
 		if last != nil && elapsed(start)+wait > limit && !untried {
@@ -87,15 +91,27 @@ func (c *Client) do(ctx context.Context, r *request) error {
 		if ctx.Err() != nil {
 			return errors.Join(ctx.Err(), last)
 		}
-		// The first such refusal is likely for an old epoch of ours, and its answer has brought the new one.
-		if last != nil || Code(err) != "too_late" {
-			c.setRest(n, retryAfter, err)
-		}
+		quotaWait = c.backOff(n, retryAfter, err, last == nil)
 		last = err
 		if r.long && errors.Is(err, errSilent) {
 			limit = min(limit+time.Since(began)+silentRest, MaxRetryFor)
 		}
 	}
+}
+
+const quotaExceeded = "quota_exceeded"
+
+// backOff rests a node after a passing failure. A quota is no fault of the node's, and limits only writes. So for that
+// it returns how long this call alone must wait.
+func (c *Client) backOff(n *node, retryAfter time.Duration, failure error, isFirst bool) time.Duration {
+	if Code(failure) == quotaExceeded {
+		return max(retryAfter, firstRest)
+	}
+	// The first such refusal is likely for an old epoch of ours, and its answer has brought the new one.
+	if !isFirst || Code(failure) != "too_late" {
+		c.setRest(n, retryAfter, failure)
+	}
+	return 0
 }
 
 // elapsed trusts whichever clock says more: the monotonic one stands still while a machine sleeps.

@@ -64,10 +64,17 @@ func (c *Client) answers(ctx context.Context, n *node, process string, quiet tim
 	if process != "" {
 		header.Set(processHeader, process)
 	}
-	_, answer := c.question(ctx, n.url+"/healthz", header)
-	evicted := answer.Get(evictedHeader) == "true"
-	// A refused connection is an answer too: a node that drains takes no new ones, but finishes its reads.
-	w := word{at: time.Now(), runs: ctx.Err() == nil && !evicted}
+	var got reply
+	for ctx.Err() == nil {
+		if got = c.question(ctx, n.url+"/healthz", header); got.alive {
+			break
+		}
+		select { // A node that is unreachable gets as long as a silent one.
+		case <-time.After(questionGap):
+		case <-ctx.Done():
+		}
+	}
+	w := word{at: time.Now(), runs: got.alive && got.header.Get(evictedHeader) != "true"}
 	if n.said == nil {
 		n.said = map[string]word{}
 	}

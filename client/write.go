@@ -201,11 +201,13 @@ func (c *Client) judge(out *outgoing, receipt *Receipt, err error, mayLand bool)
 		return false, nil
 	}
 	c.forgetGeneration(out.table)
-	if mayLand && Code(err) != "table_altered" {
+	// Without a generation, that code says that a former table of the name may have the write.
+	generationIsOver := Code(err) == "table_altered" && out.write.Generation != ""
+	if mayLand && !generationIsOver {
 		return false, &UnknownOutcomeError{Write: out.write, Err: err}
 	}
 	out.write.Generation = ""
-	return Code(err) == "table_altered" || Code(err) == "table_erased" && !out.repeat, err
+	return generationIsOver || Code(err) == "table_erased" && !out.repeat, err
 }
 
 func tableOf(generation string) string {

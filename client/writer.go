@@ -42,15 +42,34 @@ type Writer struct {
 	bytes   int           // of those
 	freed   chan struct{} // is closed when one of them ends; nil if no one waits for that
 	closed  bool
-	// These are since the last Flush.
-	failed       int
-	firstFailure error
+	// Flushes divide the writes into periods. A period is unreported until a Flush that covers it has returned its result.
+	period     *failures // nil until the first write after a Flush has begun
+	unreported []*failures
+	ever       failures
+}
+
+// failures counts the failed ones among some writes.
+type failures struct {
+	count int
+	first error
+}
+
+func (f *failures) add(more failures) {
+	f.count, f.first = f.count+more.count, cmp.Or(f.first, more.first)
+}
+
+func (f *failures) err() error {
+	if f.count == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of the writes failed, the first with: %w", f.count, f.first)
 }
 
 // Pending is a write that a Writer has taken. It is not durable until Wait has returned its receipt.
 type Pending struct {
 	outgoing
 	writer  *Writer
+	period  *failures
 	ended   chan struct{}
 	mayLand bool
 	receipt Receipt
@@ -86,6 +105,11 @@ func (w *Writer) Write(ctx context.Context, table string, write Write) (*Pending
 	if err := w.awaitRoom(ctx, p.cost()); err != nil {
 		return nil, err
 	}
+	if w.period == nil {
+		w.period = &failures{}
+		w.unreported = append(w.unreported, w.period)
+	}
+	p.period = w.period
 	w.open[p], w.bytes = struct{}{}, w.bytes+p.cost()
 	if alone {
 		go func() { p.end(w.client.send(context.WithoutCancel(ctx), out)) }()
@@ -148,11 +172,13 @@ func (w *Writer) dispatch() {
 }
 
 // Flush sends what has been gathered, and waits until every write so far has ended. It fails if ctx ends,
-// or if any write has failed since the last Flush. Only each Pending can say what became of its write.
+// or if any of those has failed, unless another Flush had reported that before this one began. So goroutines
+// that share a Writer learn what became of their own writes from each Pending.
 func (w *Writer) Flush(ctx context.Context) error {
 	w.mu.Lock()
 	w.dispatch()
-	open := slices.Collect(maps.Keys(w.open))
+	open, periods := slices.Collect(maps.Keys(w.open)), slices.Clone(w.unreported)
+	w.period = nil
 	w.mu.Unlock()
 	for _, p := range open {
 		select {
@@ -163,19 +189,25 @@ func (w *Writer) Flush(ctx context.Context) error {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	failed, first := w.failed, w.firstFailure
-	if w.failed, w.firstFailure = 0, nil; failed > 0 {
-		return fmt.Errorf("%d of the writes failed, the first with: %w", failed, first)
+	w.unreported = slices.DeleteFunc(w.unreported, func(period *failures) bool { return slices.Contains(periods, period) })
+	var all failures
+	for _, period := range periods {
+		all.add(*period)
 	}
-	return nil
+	return all.err()
 }
 
-// Close is Flush, and refuses further writes.
+// Close is Flush, and refuses further writes. It fails if any write has ever failed, even one that a Flush has reported.
 func (w *Writer) Close(ctx context.Context) error {
 	w.mu.Lock()
 	w.closed = true
 	w.mu.Unlock()
-	return w.Flush(ctx)
+	if err := w.Flush(ctx); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.ever.err()
 }
 
 // Wait returns what Client.Write would have. It may be called any number of times.
@@ -200,7 +232,8 @@ func (p *Pending) end(receipt Receipt, err error) {
 		w.freed = nil
 	}
 	if err != nil {
-		w.failed, w.firstFailure = w.failed+1, cmp.Or(w.firstFailure, err)
+		p.period.add(failures{1, err})
+		w.ever.add(failures{1, err})
 	}
 	p.receipt, p.err, p.write.Body = receipt, err, nil
 	close(p.ended)

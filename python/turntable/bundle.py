@@ -87,7 +87,7 @@ class Bundle:
         if write.may_land:
             cause, error = error, OutcomeUnknown(write.name, error)
             error.__cause__ = cause
-        if self._client._goes_anew(write.table, error, write.repeat):
+        if self._client._goes_anew(write.table, error, write.repeat, write.name.get("generation")):
             write.name.pop("generation", None)
             self._anew.append(write)
         else:
@@ -108,6 +108,7 @@ class Bundle:
             lines = [json.loads(line) for line in answer.splitlines()]
             answered = [(write, line, line["status"]) for write, line in zip(self._writes, lines, strict=True)]
         except (ValueError, KeyError, TypeError) as error:
+            self.doubt()
             raise _Passing(f"the answer does not have one line for each write: {error}", may_land=True) from error
         self._writes, passing = [], []
         for write, line, status in answered:
@@ -122,4 +123,5 @@ class Bundle:
                 self._writes.append(write)
                 passing.append(failure)
         if passing:  # Each write has noted its own outcome.
-            raise _Passing(str(passing[0]), may_land=False, rest=max(failure.rest for failure in passing), code=passing[0].code)
+            longest = max(passing, key=lambda failure: failure.rest)
+            raise _Passing(str(longest), may_land=False, rest=longest.rest, code=longest.code)

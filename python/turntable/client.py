@@ -303,16 +303,18 @@ class Client:
             try:
                 response = self._nodes.request("POST", _path(table) + "/rows" + query, headers, body, name)
             except TurntableError as error:
-                if self._goes_anew(table, error, repeat):
+                if self._goes_anew(table, error, repeat, generation):
                     continue
                 raise
             return receipt_of(response.json())
 
-    def _goes_anew(self, table: str, error: TurntableError, repeat: bool) -> bool:
+    def _goes_anew(self, table: str, error: TurntableError, repeat: bool, generation: str | None) -> bool:
         """Returns whether a write that has failed is to be sent to its table's present generation."""
         self._generations.pop(table, None)
         code = getattr(error.__cause__ if isinstance(error, OutcomeUnknown) else error, "code", None)
-        return code == "table_altered" or (code == "table_erased" and isinstance(error, Refused) and not repeat)
+        if code == "table_altered":  # Without a generation, it says that a former table of the name may have the write.
+            return bool(generation)
+        return code == "table_erased" and isinstance(error, Refused) and not repeat
 
     def _generation_to_write(self, table, made_up):
         """Returns a table's generation, or None if a proxy does not pass the question on.
@@ -370,7 +372,7 @@ class Client:
         With both after and generation it resumes, and so also yields rows that have been deleted since.
         """
         generation = _headers_of(_with_generation({}, generation)).get("Turntable-Generation")
-        return follow(self._nodes, _rows_path(table, {"where": where}, columns), int(after or 0), generation)
+        return follow(self._nodes, _rows_path(table, {"where": where}, columns), None if after is None else int(after), generation)
 
     def generation(self, table):
         """Returns a text that changes when the table is replaced or renamed, or a column is renamed, widened or dropped.

@@ -1,8 +1,10 @@
 """Follows a table from node to node, with no row missed or repeated."""
 
 import contextlib
+import decimal
 import json
-from collections.abc import Iterator
+import math
+from collections.abc import Generator, Iterator
 from typing import Any
 from urllib.parse import urlencode
 
@@ -16,16 +18,48 @@ _MARK = "_turntable_mark"
 _MAX_BREAKS = 8
 
 
-def follow(nodes: Nodes, path: str, after: int, generation: str | None) -> Iterator[dict[str, Any]]:
-    """path is that of a read, with its question mark, where and columns."""
-    if not (after and generation):
-        if after:  # A plain read would not mention rows that have expired since.
+def _integer(text: str) -> int | decimal.Decimal:
+    try:
+        return int(text)
+    except ValueError:  # Python limits an integer's digits.
+        return decimal.Decimal(text)
+
+
+def _fraction(text: str) -> float | decimal.Decimal:
+    """A number that is too large or too small for a float comes as a Decimal, if that can hold it."""
+    number = float(text)
+    if number == 0 or math.isinf(number):
+        with contextlib.suppress(decimal.InvalidOperation):
+            return decimal.Decimal(text) or number
+    return number
+
+
+_DECODER = json.JSONDecoder(parse_int=_integer, parse_float=_fraction)
+
+
+def _row_of(line: bytes) -> dict[str, Any]:
+    return _DECODER.decode(line.decode())
+
+
+def follow(nodes: Nodes, path: str, after: int | None, generation: str | None) -> Iterator[dict[str, Any]]:
+    """path is that of a read, with its question mark, where and columns. An after of 0 is a place like any other, and None is none."""
+    columns: set[str] = set()
+    with contextlib.closing(_rows(nodes, path, after, generation)) as rows:
+        for row in rows:
+            columns = columns or {*row, "_turntable_deleted"}  # Only a keyed table's changes have that one.
+            # A stream that is opened again has the columns that were added meanwhile.
+            yield row if row.keys() <= columns else {name: value for name, value in row.items() if name in columns}
+
+
+def _rows(nodes: Nodes, path: str, after: int | None, generation: str | None) -> Generator[dict[str, Any], None, None]:
+    if after is None or not generation:
+        if after is not None:  # A plain read would not mention rows that have expired since.
             checked = nodes.request("GET", f"{path}&follow=true&limit=0&after={after}")
             generation = checked.headers["Turntable-Generation"]
         # A stream's first rows could not be resumed, so they come by a plain read.
-        first = nodes.request("GET", f"{path}&after={after}" if after else path, {"Turntable-Generation": generation} if generation else {})
-        after, generation = max(after, int(first.headers["Turntable-Version"])), first.headers["Turntable-Generation"]
-        yield from map(json.loads, first.data.splitlines())
+        first = nodes.request("GET", path if after is None else f"{path}&after={after}", {"Turntable-Generation": generation} if generation else {})
+        after, generation = max(after or 0, int(first.headers["Turntable-Version"])), first.headers["Turntable-Generation"]
+        yield from map(_row_of, first.data.splitlines())
     yield from _appends(nodes, path, after, generation)
 
 
@@ -38,7 +72,7 @@ def _appends(nodes: Nodes, path: str, mark: int, generation: str) -> Iterator[di
         breaks += 1
         try:
             with contextlib.closing(stream):
-                for row in (json.loads(line) for line in stream if line.endswith(b"\n")):
+                for row in (_row_of(line) for line in stream if line.endswith(b"\n")):
                     if _MARK in row:
                         breaks = 0 if row[_MARK] > mark else breaks
                         mark, yielded, received = max(mark, row[_MARK]), max(yielded - received, 0), 0

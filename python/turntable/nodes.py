@@ -11,8 +11,9 @@ import time
 import urllib3
 
 from .errors import OutcomeUnknown, Refused, Unavailable
-from .quicker import FIRST_QUIET, Outrun, in_background, unless_outrun
+from .quicker import FIRST_QUIET, QUESTION_TIMEOUT, Outrun, in_background, unless_outrun
 from .sessions import resuming_context
+from .whole import POOLS
 
 # Well inside the 15 minutes for which a cluster remembers a key.
 MAX_RETRY_FOR = 600
@@ -40,6 +41,7 @@ class _Unshared:
     def __init__(self, urls, ca_file):
         tls = resuming_context(ca_file) if any(url.lower().startswith("https:") for url in urls) else None
         self.pool = urllib3.PoolManager(num_pools=len(urls), maxsize=16, retries=False, ca_certs=ca_file, ssl_context=tls)
+        self.pool.pool_classes_by_scheme = POOLS
         self.lock = threading.Lock()
 
 
@@ -95,9 +97,10 @@ class Nodes:
         headers = {**(headers or {}), "Authorization": f"Bearer {self._token}"}
         started = time.monotonic(), time.time()
         may_land, last, rest, timeout = False, None, _FIRST_REST, self._try_timeout
-        retry_for, quiet = self._retry_for, FIRST_QUIET
+        retry_for, quiet, quota_wait = self._retry_for, FIRST_QUIET, 0
         while True:
             url, wait = self._pick()
+            wait = max(wait, quota_wait) if last else min(wait, retry_for / 2)  # What other calls were told must leave this one time to try.
             if last and _elapsed(started) + wait > retry_for:
                 break
             time.sleep(wait * random.uniform(1, 1.25))  # callers refused together don't return together
@@ -105,15 +108,20 @@ class Nodes:
                 break
             try:
                 send = functools.partial(self._send, url, quiet, method, path, headers, timeout, streams)
-                return _send_bundle(bundle, send) if bundle else send(body)
+                if bundle:
+                    return _send_bundle(bundle, send)
+                return _with_receipt(send(body)) if name else send(body)
             except Refused as refusal:
                 refusal.may_land = may_land or refusal.may_land
                 if name and refusal.may_land:
                     raise OutcomeUnknown(name, refusal) from refusal
                 raise
             except _Passing as failure:
+                # A quota is no fault of the node's, and limits only writes. So this call alone waits for it.
+                quota_wait = max(rest, failure.rest) if failure.code == "quota_exceeded" else 0
                 # The first such refusal is likely for an old epoch of ours, and its answer has brought the new one.
-                if last or failure.code != "too_late":
+                old_epoch = not last and failure.code == "too_late"
+                if not (quota_wait or old_epoch):
                     self._rest(url, max(rest, failure.rest))
                 may_land, last = may_land or failure.may_land, failure
                 rest = min(2 * rest, _LAST_REST)
@@ -145,9 +153,9 @@ class Nodes:
 
     def _is_ready(self, url):
         try:
-            response = self._own().pool.request("GET", url + "/readyz", timeout=_SILENT_REST, redirect=False)
-        except urllib3.exceptions.HTTPError:
-            return False
+            response = self._own().pool.request("GET", url + "/readyz", timeout=QUESTION_TIMEOUT, redirect=False)
+        except urllib3.exceptions.HTTPError as error:
+            return False if _is_from_peer(error) else None
         self._heard_from[url] = time.monotonic()
         return response.status == 200
 
@@ -186,7 +194,7 @@ class Nodes:
         if response.status < 300:
             return response
         is_problem = response.headers.get("Content-Type") == "application/problem+json"
-        problem = json.loads(refusal) if is_problem else {}  # else a proxy answered
+        problem = _object_in(refusal) if is_problem else {}  # else a proxy answered
         failure = failure_of(response.status, {"detail": f"{url} answered {response.status}", **problem}, response.headers.get("Retry-After", ""))
         failure.may_land = failure.may_land or not is_problem  # A proxy may have passed the request on before it refused.
         raise failure
@@ -199,6 +207,24 @@ def failure_of(status: int, problem: dict, retry_after: str) -> _Passing | Refus
         rest = min(int(retry_after), MAX_RETRY_FOR) if retry_after.isdecimal() else 0
         return _Passing(detail, may_land=problem.get("outcome") != "not_written", rest=rest, code=code)
     return Refused(status, code, detail)
+
+
+def _is_from_peer(error: Exception) -> bool:
+    """Returns whether the other end refused or ended a connection, as a node does that drains. An unreachable host is silence."""
+    return isinstance(error, urllib3.exceptions.SSLError) or any(isinstance(cause, ConnectionError) for cause in (error.__cause__, *error.args))
+
+
+def _object_in(answer: bytes) -> dict:
+    try:
+        return {**json.loads(answer)}
+    except (ValueError, TypeError) as error:
+        raise _Passing(f"the answer cannot be read: {error}", may_land=True) from error
+
+
+def _with_receipt(response: urllib3.BaseHTTPResponse) -> urllib3.BaseHTTPResponse:
+    if not {"table", "version", "duplicate"} <= _object_in(response.data).keys():
+        raise _Passing("the answer is no receipt", may_land=True)
+    return response
 
 
 def _send_bundle(bundle, send):

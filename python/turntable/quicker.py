@@ -8,6 +8,7 @@ from typing import TypeVar
 
 # How long an attempt runs before a question, and how long a question gets before one more node is asked.
 FIRST_QUIET, _QUESTION_GAP = 0.75, 0.2
+QUESTION_TIMEOUT = 10.0
 
 T = TypeVar("T")
 
@@ -33,21 +34,32 @@ def in_background(work: Callable[..., T], *arguments: object) -> "Future[T]":
     return future
 
 
-def unless_outrun(attempt: Callable[[], T], quiet: float, url: str, others: list[str], is_ready: Callable[[str], bool]) -> T:
-    """Returns what the attempt at url returns, or raises Outrun and lets it run on."""
+def unless_outrun(attempt: Callable[[], T], quiet: float, url: str, others: list[str], is_ready: Callable[[str], bool | None]) -> T:
+    """Returns what the attempt at url returns, or raises Outrun and lets it run on. is_ready gives None if nothing came from a node's machine."""
     if not others:
         return attempt()
     running = in_background(attempt)
     while not wait([running], quiet).done:
-        if _is_outrun([running, in_background(is_ready, url)], others, is_ready):
+        if _is_outrun([running, _sign_of_life(url, is_ready)], others, is_ready):
             raise Outrun(f"{url} does not answer, although another node does")
     return running.result()
 
 
-def _is_outrun(own: list[Future], others: Iterable[str], is_ready: Callable[[str], bool]) -> bool:
+def _sign_of_life(url: str, is_ready: Callable[[str], bool | None]) -> Future:
+    """A question that the network ends at once, as for an unreachable host, stays open for as long as one to a silent node."""
+
+    def ask() -> None:
+        ends = time.monotonic() + QUESTION_TIMEOUT
+        if is_ready(url) is None:
+            time.sleep(max(ends - time.monotonic(), 0))
+
+    return in_background(ask)
+
+
+def _is_outrun(own: list[Future], others: Iterable[str], is_ready: Callable[[str], bool | None]) -> bool:
     """One of own must end within twice the time that it would take to find a ready node, if that were the first to be asked."""
     began, unasked = time.monotonic(), iter(others)
-    asked: dict[Future[bool], float] = {}
+    asked: dict[Future[bool | None], float] = {}
     while True:
         wait([*own, *asked], _QUESTION_GAP, FIRST_COMPLETED)
         if any(future.done() for future in own):

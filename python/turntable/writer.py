@@ -1,6 +1,7 @@
 """Sends many small writes in few requests."""
 
 import concurrent.futures
+import dataclasses
 import os
 import threading
 import uuid
@@ -19,6 +20,14 @@ _WRITE_COST, _BUNDLE_BYTES = 1 << 10, 512 << 10
 _REQUESTS_AT_ONCE = 16
 
 
+@dataclasses.dataclass
+class _Caller:
+    """What one thread has yet to be told. Another thread's flush does not take that away."""
+
+    failure: BaseException | None = None  # the first among its own writes since its last flush
+    told: int = 0  # how many writes of any thread had failed when its flush last raised
+
+
 class Writer:
     """Gathers writes for any tables. Each has its own name, retries and receipt, and they may land in any order.
 
@@ -34,6 +43,9 @@ class Writer:
         self._open: set[Pending] = set()
         self._filling_bytes = self._open_bytes = 0
         self._failure: BaseException | None = None  # the first since the last flush
+        self._last_failure: BaseException | None = None
+        self._failed = 0
+        self._of_thread = threading.local()
         self._closed = False
 
     def append(
@@ -52,7 +64,8 @@ class Writer:
         name: dict[str, Any] = {part: value for part, value in given.items() if value is not None}
         write = Pending(table, self._client._encode(table, rows), (name or {"key": uuid.uuid4().hex}) | ({"generation": generation} if generation else {}), made_up=not name)
         write.future.set_running_or_notify_cancel()  # It can't be taken back.
-        write.future.add_done_callback(lambda _: self._ended(write))
+        caller = self._caller()
+        write.future.add_done_callback(lambda _: self._ended(write, caller))
         cost = len(write.body) + _WRITE_COST
         with self._changed:
             while not self._closed and self._open and self._open_bytes + cost > self._max_bytes:
@@ -69,26 +82,39 @@ class Writer:
         return write.future
 
     def flush(self) -> None:
-        """Waits until every write so far has ended. If any has failed since the last flush, it raises the first such error."""
+        """Waits until every write so far has ended. If any has failed since the last flush, it raises such an error.
+
+        It also does if one of this thread's own has failed since this thread's last flush.
+        """
+        caller = self._caller()
         with self._changed:
             self._dispatch()
-            awaited = set(self._open)
+            awaited, before = set(self._open), self._failure
             self._changed.wait_for(lambda: awaited.isdisjoint(self._open))
-            failure, self._failure = self._failure, None
-        if failure:
-            raise failure
+            failures = [caller.failure, before, self._failure, *(write.future.exception() for write in awaited)]
+            caller.failure = self._failure = None
+            for failure in filter(None, failures):
+                caller.told = self._failed
+                raise failure
 
     def close(self) -> None:
-        """Is flush, and refuses further writes."""
+        """Is flush, and refuses further writes. It also raises a failure of which only other threads have been told."""
         with self._changed:
             self._closed = True
         self.flush()
+        if self._last_failure and self._caller().told < self._failed:
+            raise self._last_failure
 
     def __enter__(self) -> "Writer":  # noqa: PYI034 - Self needs Python 3.11
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _caller(self) -> _Caller:
+        if not hasattr(self._of_thread, "caller"):
+            self._of_thread.caller = _Caller()
+        return self._of_thread.caller
 
     def _gather(self, write: Pending, cost: int) -> None:
         if not self._filling:
@@ -118,9 +144,12 @@ class Writer:
         except Exception as error:  # noqa: BLE001 - a future raises it
             write.future.set_exception(error)
 
-    def _ended(self, write: Pending) -> None:
+    def _ended(self, write: Pending, caller: _Caller) -> None:
         with self._changed:
             self._open.remove(write)
             self._open_bytes -= len(write.body) + _WRITE_COST
-            self._failure, write.body = self._failure or write.future.exception(), b""
+            write.body = b""
+            if failure := write.future.exception():
+                self._failure, caller.failure = self._failure or failure, caller.failure or failure
+                self._last_failure, self._failed = failure, self._failed + 1
             self._changed.notify_all()

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"strings"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -12,7 +13,8 @@ import (
 // lastSequence tells a producer that has lost its state where to go on. The tail and the dedup index
 // are those of one snapshot, so together they have every write that was acknowledged before.
 func (h *handler) lastSequence(w http.ResponseWriter, r *http.Request) error {
-	name, producer := r.PathValue("table"), r.PathValue("producer")
+	// A write names its producer in a header, which has no outer spaces.
+	name, producer := r.PathValue("table"), strings.Trim(r.PathValue("producer"), " ")
 	holder, err := h.Auth.Identify(bearer(r))
 	if err == nil && holder.Producer != producer {
 		err = h.Auth.Authorize(bearer(r), auth.Read, name)
