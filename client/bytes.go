@@ -3,9 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding"
 	"fmt"
 	"reflect"
 	"regexp"
+	"strconv"
 	"strings"
 )
 
@@ -25,7 +27,7 @@ func noteBytes(paths map[string]bool, path []string, v reflect.Value, depth int)
 	case depth > maxWalk || !v.IsValid():
 	case v.Kind() == reflect.Map:
 		for key, value := range v.Seq2() {
-			within(key.String(), value)
+			within(keyName(key), value)
 		}
 	case v.Kind() == reflect.Struct:
 		for field, value := range v.Fields() {
@@ -45,6 +47,23 @@ func noteBytes(paths map[string]bool, path []string, v reflect.Value, depth int)
 	case v.Kind() == reflect.Slice && v.Len() > 0:
 		paths[strings.Join(path, pathSeparator)] = true
 	}
+}
+
+// keyName spells a map's key as encoding/json does.
+func keyName(key reflect.Value) string {
+	if key.Kind() != reflect.String && key.CanInterface() && reflect.Indirect(key).IsValid() {
+		if own, ok := reflect.TypeAssert[encoding.TextMarshaler](key); ok {
+			text, _ := own.MarshalText() // It has just worked for encoding/json.
+			return string(text)
+		}
+	}
+	switch {
+	case key.CanInt():
+		return strconv.FormatInt(key.Int(), 10)
+	case key.CanUint():
+		return strconv.FormatUint(key.Uint(), 10)
+	}
+	return key.String()
 }
 
 // held returns what is behind pointers and interfaces, or no value if that is nil, holds no others or spells itself.

@@ -8,7 +8,9 @@ import (
 	"math"
 	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 )
@@ -20,23 +22,19 @@ import (
 // token matches a string or a number of valid JSON.
 var token = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[0-9][-+.0-9eE]*`)
 
-// oldTime matches the start of a time from before 2000. No zone's offset has had seconds since 1972.
-var oldTime = regexp.MustCompile(`"[01]\d{3}-\d\d-\d\dT`)
-
 // keepExact refuses or corrects the line that body has from start on, which is row's.
 func keepExact(body *bytes.Buffer, start int, row any) error {
 	line := body.Bytes()[start:]
 	replaced := hasReplacement(line)
-	if !replaced && !mayBeFilledUp(line) && !oldTime.Match(line) {
-		return nil
-	}
 	found := findings{floats: map[string]*filledUp{}}
 	found.walk(reflect.ValueOf(row), 0)
 	if replaced && found.invalid != "" {
 		return fmt.Errorf("the string %.40q is not valid UTF-8", found.invalid)
 	}
-	if found.shifted != nil {
-		return fmt.Errorf("JSON would drop the seconds of the offset in %s: give the time in UTC", found.shifted.Format("2006-01-02T15:04:05Z07:00:00"))
+	for _, t := range found.shifted {
+		if bytes.Contains(line, []byte(t.Format("2006-01-02T15:04:05"))) { // A type that holds it may have spelt it in UTC.
+			return fmt.Errorf("JSON would drop the seconds of the offset in %s: give the time in UTC", t.Format("2006-01-02T15:04:05Z07:00:00"))
+		}
 	}
 	if len(found.floats) == 0 {
 		return nil
@@ -60,25 +58,10 @@ func keepExact(body *bytes.Buffer, start int, row any) error {
 
 func hasReplacement(line []byte) bool { return bytes.Contains(line, []byte(`\ufffd`)) }
 
-// mayBeFilledUp looks for a number that is above 2^24 and ends in a zero.
-func mayBeFilledUp(line []byte) bool {
-	digits := 0
-	for i, c := range line {
-		if '0' <= c && c <= '9' {
-			digits++
-		} else if digits >= len("16777216") && line[i-1] == '0' {
-			return true
-		} else {
-			digits = 0
-		}
-	}
-	return false
-}
-
-// findings are what a row holds. Numbers are without their signs.
+// findings are what a row holds. Numbers are without their signs, unless they are in quotes.
 type findings struct {
 	invalid string               // a string that is not UTF-8
-	shifted *time.Time           // a time whose offset has seconds
+	shifted []time.Time          // the times whose offsets have seconds
 	floats  map[string]*filledUp // by how JSON spells them
 }
 
@@ -98,24 +81,20 @@ func (f *findings) walk(v reflect.Value, depth int) {
 	switch kind := v.Kind(); {
 	case kind == reflect.Interface:
 		f.walk(v.Elem(), depth+1)
-	case v.CanInterface() && (v.Type() == reflect.TypeFor[time.Time]() || v.Type() == reflect.TypeFor[*time.Time]() && !v.IsNil()):
-		t, _ := reflect.TypeAssert[time.Time](reflect.Indirect(v))
-		if _, offset := t.Zone(); offset%60 != 0 {
-			f.shifted = &t
-		}
 	case spellsItself(v):
+		f.shifted = append(f.shifted, shiftedTimes(v, 0)...)
 		if text := ownText(v); !utf8.Valid(text) {
 			f.invalid = string(text)
 		}
 	case kind == reflect.String && !utf8.ValidString(v.String()):
 		f.invalid = v.String()
 	case v.CanFloat():
-		f.addFloat(math.Abs(v.Float()), v.Type().Bits())
+		f.addFloat(math.Abs(v.Float()), v.Type().Bits(), "")
 	case kind == reflect.Pointer:
 		f.walk(v.Elem(), depth+1)
 	case kind == reflect.Struct:
 		for _, i := range encodedFields(v.Type()) {
-			f.walk(v.Field(i), depth+1)
+			f.walkField(v.Field(i), v.Type().Field(i).Tag, depth+1)
 		}
 	case kind == reflect.Map:
 		for key, value := range v.Seq2() {
@@ -129,11 +108,51 @@ func (f *findings) walk(v reflect.Value, depth int) {
 	}
 }
 
-func (f *findings) addFloat(x float64, bits int) {
+func (f *findings) walkField(v reflect.Value, tag reflect.StructTag, depth int) {
+	number := reflect.Indirect(v)
+	if number.CanFloat() && !spellsItself(v) && slices.Contains(strings.Split(tag.Get("json"), ",")[1:], "string") {
+		f.addFloat(number.Float(), number.Type().Bits(), `"`)
+		return
+	}
+	f.walk(v, depth)
+}
+
+// maxWrapping is how deep a time is looked for within a type that spells itself.
+const maxWrapping = 8
+
+// shiftedTimes returns the times whose offsets have seconds, of a value that is a time or wraps some.
+func shiftedTimes(v reflect.Value, depth int) (shifted []time.Time) {
+	switch kind, timeType := v.Kind(), reflect.TypeFor[time.Time](); {
+	case depth > maxWrapping:
+	case kind == reflect.Pointer, kind == reflect.Interface:
+		return shiftedTimes(v.Elem(), depth+1)
+	case kind != reflect.Struct:
+	case v.CanInterface() && v.Type() == timeType:
+		t, _ := reflect.TypeAssert[time.Time](v)
+		if _, offset := t.Zone(); offset%60 != 0 {
+			return []time.Time{t}
+		}
+	case v.CanInterface() && v.CanConvert(timeType):
+		return shiftedTimes(v.Convert(timeType), depth)
+	default:
+		for _, i := range encodedFields(v.Type()) {
+			shifted = append(shifted, shiftedTimes(v.Field(i), depth+1)...)
+		}
+	}
+	return shifted
+}
+
+// firstWithExponent is the least large float that encoding/json spells with an exponent.
+const firstWithExponent = 1e21
+
+func (f *findings) addFloat(x float64, bits int, quote string) {
 	if x != math.Trunc(x) {
 		return
 	}
-	short, exact := strconv.FormatFloat(x, 'f', -1, bits), strconv.FormatFloat(x, 'f', 0, 64)
+	short, exact := quote+strconv.FormatFloat(x, 'f', -1, bits)+quote, quote+strconv.FormatFloat(x, 'f', 0, 64)+quote
+	if short != exact && math.Abs(x) >= firstWithExponent {
+		short = quote + strconv.FormatFloat(x, 'e', -1, bits) + quote
+	}
 	if known := f.floats[short]; known == nil && short != exact {
 		f.floats[short] = &filledUp{exact, 1}
 	} else if known != nil && known.exact == exact {

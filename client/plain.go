@@ -42,12 +42,8 @@ func isPlain(v reflect.Value, depth int) bool {
 }
 
 func isPlainStruct(v reflect.Value, depth int) bool {
-	if v.Type() == reflect.TypeFor[time.Time]() && v.CanInterface() {
-		t, _ := reflect.TypeAssert[time.Time](v)
-		_, offset := t.Zone()
-		return offset%60 == 0
-	} else if spellsItself(v) {
-		return true
+	if v.Type() == reflect.TypeFor[time.Time]() || spellsItself(v) {
+		return shiftedTimes(v, 0) == nil
 	}
 	for _, i := range encodedFields(v.Type()) {
 		if !isPlain(v.Field(i), depth) {
@@ -67,7 +63,11 @@ func isPlainMap(v reflect.Value, depth int) bool {
 		}
 		return true
 	}
+	hasTextKeys := v.Type().Key().Kind() == reflect.String
 	for entries := v.MapRange(); entries.Next(); {
+		if !hasTextKeys && !isPlain(entries.Key(), depth) {
+			return false
+		}
 		if !isPlain(entries.Value(), depth) {
 			return false
 		}

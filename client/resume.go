@@ -25,6 +25,7 @@ type progress struct {
 	begun   bool  // Version and Generation are those of the first answer
 	nextRow int64 // the id after the last row's; negative if that row came without one
 	full    bool  // the limit is reached
+	pinned  pinnedColumns
 }
 
 func (p *progress) count(rows int64) {
@@ -71,9 +72,11 @@ func cutRowID(line []byte) (row []byte, next int64) {
 // the end of ctx. If a node fails it carries on from another, with no row missed or repeated.
 // It ends with an error once the table is dropped or renamed, or a column is renamed, widened or dropped,
 // and with the code version_expired if rows have expired or been erased before it could yield them.
+// An After of 0 starts with the rows that are there, unless q.Generation or q.Changes is set. Then it is a saved place like any other.
 func (c *Client) Follow(ctx context.Context, table string, q Query) iter.Seq2[json.RawMessage, error] {
 	return func(yield func(json.RawMessage, error) bool) {
 		p := &progress{Query: q}
+		p.Changes = q.Changes || q.Generation != ""
 		if err := c.beginFollowing(ctx, table, p); Code(err) == "table_altered" && q.Generation != "" {
 			c.appends(ctx, table, p)(yield) // Another table has had the name, so a node takes After only from a follower that resumes.
 			return
@@ -82,6 +85,9 @@ func (c *Client) Follow(ctx context.Context, table string, q Query) iter.Seq2[js
 			return
 		}
 		for row, err := range c.rows(ctx, table, p) {
+			if err == nil {
+				row = p.pinned.keep(row)
+			}
 			if !yield(row, err) || err != nil {
 				return
 			}
@@ -98,7 +104,7 @@ func (c *Client) beginFollowing(ctx context.Context, table string, p *progress) 
 	if p.Version != nil || !p.AsOf.IsZero() {
 		return errors.New("a read cannot both follow a table and be fixed at a version")
 	}
-	if p.After == 0 && !p.Changes && p.Generation == "" { // It has no place yet, and starts with the rows that are there.
+	if p.After == 0 && !p.Changes { // It has no place yet, and starts with the rows that are there.
 		return nil
 	}
 	values := p.values()
@@ -127,7 +133,7 @@ func (c *Client) appends(ctx context.Context, table string, p *progress) iter.Se
 		values.Set("marks", "true")
 		header := accept(NDJSON)
 		header.Set("Turntable-Early-Marks", "true")
-		received = 0
+		received, p.pinned.agree = 0, false
 		return c.open(ctx, tablePath(table)+"/rows", values, header, &p.Generation)
 	}, func(line []byte) (row []byte, more bool) {
 		digits, isMark := bytes.CutPrefix(line, markPrefix)
@@ -140,7 +146,7 @@ func (c *Client) appends(ctx context.Context, table string, p *progress) iter.Se
 			return nil, true
 		}
 		yielded++
-		return line, yielded != p.Limit
+		return p.pinned.keep(line), yielded != p.Limit
 	})
 }
 

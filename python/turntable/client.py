@@ -2,7 +2,7 @@
 
 import base64
 import datetime
-import hashlib
+import functools
 import itertools
 import json
 import pathlib
@@ -11,8 +11,8 @@ from urllib.parse import quote, urlencode
 
 import pyarrow as pa
 
-from . import frames, nested
-from .encode import ARROW, NDJSON, as_json, as_ndjson
+from . import frames, nested, pieces
+from .encode import ARROW, NDJSON, as_json, as_ndjson, respelt
 from .errors import OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
 from .follow import follow
 from .nodes import Nodes
@@ -137,7 +137,7 @@ class Client:
     # journal/r4-32-a-frame-landed-in-two-forms.md).
     # divert lets the good rows land, a gain that was not measured. Off because success then no longer means that every row is in the
     # table. Pass it if you cannot correct a row and send it again (journal/r3-1-rejects.md).
-    def append(self, table, rows, *, key=None, producer=None, sequence=None, in_pieces=False, divert=False, generation=None):
+    def append(self, table, rows, *, key=None, producer=None, sequence=None, in_pieces=False, divert=False, generation=None, progress=None):
         """Writes rows, all or none, and returns a Receipt once they are durable.
 
         rows is dicts, or a frame of pandas, Polars or Arrow. Leave the name out unless the
@@ -153,18 +153,21 @@ class Client:
         in one write, and may have no nested values and nothing for a json column.
 
         generation is in an error's name, and says which table the write was sent to. A repeat is
-        looked for in that table first, even if another has taken its name.
+        looked for in that table first, even if another has taken its name. progress is in the name
+        of a frame's error, and says how its pieces were sent.
         """
         given = {"key": key, "producer": producer, "sequence": sequence}
         name = {part: value for part, value in given.items() if value is not None}
         made_up, name = not name, name or {"key": uuid.uuid4().hex}
-        frame = frames.as_table(rows)
+        frame = None if type(rows) in (list, dict) else frames.as_table(rows, functools.cache(lambda: self._types_to_write(table)))
         self._check_index(table, rows)
         # Whether a frame goes whole or in pieces depends only on its rows and on what has landed. The two
         # forms have different names, so two attempts that chose differently could both land.
-        begun = frame is not None and not made_up and self._has_landed(table, _piece_name(name, 1), generation)
+        begun, sent = (False, None) if frame is None else self._progress(table, name, generation, made_up, in_pieces, progress)
         if frame is None or divert:
-            if (in_pieces or begun) and frame is not None:
+            if frame is None and (in_pieces or progress):
+                raise ValueError("dicts go as one write, which would repeat the pieces that have landed: give a frame")
+            if in_pieces or begun:
                 raise ValueError("divert sends one write, which would repeat the pieces that have landed: leave it out")
             rows = self._as_dicts(table, frame) if frame is not None else [rows] if isinstance(rows, dict) else list(rows)
             body = self._encode(table, rows)
@@ -177,19 +180,46 @@ class Client:
             except Refused as refusal:
                 if not (in_pieces and refusal.status == 413):
                     raise
-        return self._write_pieces(table, frame, name, generation, made_up)
+        return self._write_pieces(table, frame, name, generation, made_up, sent)
 
     def writer(self, *, linger: float = 0.005, max_bytes: int = 32 << 20) -> Writer:
         """Returns a Writer, in which a write waits linger seconds for others to share its request."""
         return Writer(self, linger, max_bytes)
 
+    def _progress(self, table: str, own: dict, generation: str | None, made_up: bool, in_pieces: bool, text: str | None) -> tuple[bool | None, pieces.Progress]:
+        """Returns whether a frame's first piece has landed, or None if that can't be told, and what is known of its pieces."""
+        sent = pieces.Progress.read(text) if text else pieces.Progress()
+        if made_up:
+            return False, sent
+        begun = self._has_landed(table, pieces.name_of(own, 1, sent.of_producer), generation)
+        if sent.rows and begun is False and sent.table == pieces.table_of(self._generation_to_write(table, False)):
+            raise Refused(
+                422,
+                "key_reused",
+                f"the frame's first {sent.rows} rows have landed, but the table does not know their name under this token: use a token that is "
+                "bound as the first one was. Only if a restore has taken those rows away, leave progress out",
+            )
+        if "producer" in own and not (text or begun):
+            try:
+                begun = self._ask_if_landed(table, pieces.name_of(own, 1, True), generation)
+                # An error's name without progress is an earlier release's, whose first piece may yet land.
+                sent.of_producer = bool(begun) or not (in_pieces and generation)
+            except Refused as refusal:  # Nodes before format 6 take no such name, and a proxy may not pass the question on.
+                sent.of_producer = refusal.status == 404 and not in_pieces
+        return begun, sent
+
     def _has_landed(self, table, name, generation):
-        """Returns whether a write of that name has landed, or None if that can't be told."""
+        """Returns whether a write of that name has landed, or None if that can't be told. Raises if the token may not use the name."""
         try:
-            response = self._nodes.request("OPTIONS", _path(table) + "/rows", _headers_of(name))
-        except Refused:
-            return None  # If it is for a lack of the table or the right, the write will say so.
-        if generation and generation.partition(".")[0] != response.headers.get("Turntable-Generation", "").partition(".")[0]:
+            return self._ask_if_landed(table, name, generation)
+        except Refused as refusal:
+            if refusal.code and refusal.status in (401, 403):
+                raise
+            return None  # If it is for a lack of the table, the write will say so.
+
+    def _ask_if_landed(self, table: str, name: dict, generation: str | None) -> bool | None:
+        response = self._nodes.request("OPTIONS", _path(table) + "/rows", _headers_of(name))
+        if generation and pieces.table_of(generation) != pieces.table_of(response.headers.get("Turntable-Generation")):
             return None
         return response.json().get("landed")
 
@@ -208,30 +238,50 @@ class Client:
         return frame.to_pylist()
 
     def _encode(self, table: str, rows: list) -> bytes:
-        body, has_bytes = as_ndjson(rows)
-        if has_bytes:  # Searching the rows takes longer than encoding them.
-            self._check_bytes(table, rows)
+        body, may_be_respelt = as_ndjson(rows)
+        if may_be_respelt:  # Searching the rows takes longer than encoding them.
+            self._check_respelt(table, rows)
         return body
 
-    def _check_bytes(self, table, rows):
-        # JSON spells bytes in base64, which a string column would take for the text.
-        paths = {path for row in rows for path in nested.paths_of_bytes(row if isinstance(row, dict) else dict(row.items()))}
-        types = self._types_among(table, {path[0] for path in paths})
-        for path in paths:
-            if nested.type_at(types.get(path[0]) or "", path[1:]) == "string":
-                raise ValueError(f"column {'.'.join(path)!r} is a string, and was given bytes: decode them first")
+    def _check_respelt(self, table, rows):
+        found = {each for row in rows for each in respelt(row if isinstance(row, dict) else dict(row.items()))}
+        types = self._types_among(table, {path[0] for path, _ in found if path})
+        for path, kind in found:
+            target = nested.type_at(types.get(path[0]) or "", path[1:]) if path else ""
+            if kind == "bytes" and target in ("string", "json"):  # It would take their base64 for the text.
+                raise ValueError(f"column {'.'.join(path)!r} is a {target}, and was given bytes: decode them first")
+            if kind != "bytes" and not target.startswith(f"map<{kind}"):
+                raise ValueError(f"a {kind} key in {'.'.join(path) or 'a row'} would become text: convert it to a string first")
 
     def _check_index(self, table, rows):
         for name in self._types_among(table, frames.index_names(rows)):
             raise ValueError(f"the frame's index {name!r} would be left out, and that column null: use reset_index(), or reset_index(drop=True)")
 
     def _types_among(self, table, names):
-        try:
-            return {name: kind for name, kind in self._types(table).items() if name in names} if names else {}
-        except Refused:
-            return {}  # The write is refused too, unless it repeats one that has landed.
+        return {name: kind for name, kind in (self._types_to_write(table) or {}).items() if name in names} if names else {}
 
-    def _write_pieces(self, table, frame, own, generation, made_up):
+    def _types_to_write(self, table: str) -> dict[str, str] | None:
+        """Returns none of them if a proxy keeps the question back, and None if a node refuses it."""
+        try:
+            return self._types(table)
+        except Refused as refusal:  # A node refuses the write too, unless it repeats one that has landed.
+            return {} if refusal.status in (405, 501) else None
+
+    def _write_piece(self, table: str, rows: pa.Table, piece: dict, within: str | None, sent: pieces.Progress) -> Receipt:
+        """Is _write. If the name has landed with other bytes, it tries the same values in their earlier types."""
+        for form in itertools.chain([rows], sent.earlier_forms(rows)):
+            try:
+                piece["within"] = within
+                return self._write(table, ARROW, frames.piece(form, 0, form.num_rows), piece)
+            except pa.ArrowException as error:
+                raise Refused(400, "invalid_request", f"the rows can't be sent as Arrow: {error}") from error
+            except Refused as refusal:
+                if refusal.code != "key_reused":
+                    raise
+        raise Refused(422, "key_reused", "other rows have landed under this name. To finish that frame, give them as they were: a new name would add them again")
+
+    def _write_pieces(self, table, frame, own, generation, made_up, sent):
+        pieces.check_name(own)
         name, receipts, sent_to = {**own, "in_pieces": True}, [], []
         # Once its own name has landed, a write is complete, and no piece of it can be new.
         complete = not made_up and self._has_landed(table, own, generation)
@@ -242,14 +292,14 @@ class Client:
                 if or_own and self._has_landed(table, piece, generation) is False:
                     piece = dict(own)
                 piece = _with_generation(piece, generation)
-                if complete and "series" in piece and self._has_landed(table, _piece_name(own, piece["sequence"]), generation) is False:
+                if complete and "series" in piece and self._has_landed(table, pieces.name_of(own, piece["sequence"], sent.of_producer), generation) is False:
                     raise Refused(422, "key_reused", "a write of this name has landed with other rows, or in another form")
-                piece["within"] = sent_to[0] if sent_to else None
-                receipts.append(self._write(table, ARROW, frames.piece(frame, start, end), piece))
+                receipts.append(self._write_piece(table, frame.slice(start, end - start), piece, sent_to[0] if sent_to else None, sent))
                 sent_to.append(piece.get("generation"))
+                sent.note(sent_to[-1], end)
                 generation = generation and sent_to[-1]  # That one may be over, and the piece have gone on to the next.
             except (OutcomeUnknown, Unavailable, Refused) as error:
-                name.update(_with_generation(name, piece.get("generation") or generation))
+                name.update(_with_generation(name, piece.get("generation") or generation), progress=sent.spelt(frame.schema))
                 if not start and not isinstance(error, OutcomeUnknown):
                     raise
                 if isinstance(error, Refused):
@@ -264,7 +314,7 @@ class Client:
         spans = list(itertools.pairwise(frames.cuts(frame)))
         shortened = max((i for i, (start, end) in enumerate(spans) if end - start > 1 and end >= frame.num_rows - 1), default=None)
         for i, (start, end) in enumerate(spans):
-            piece = _piece_name(own, i + 1)
+            piece = pieces.name_of(own, i + 1, sent.of_producer)
             if i == shortened and "producer" in own and self._lands(send, start, end - 1, piece):
                 send(end - 1, frame.num_rows, dict(own))
                 break
@@ -498,12 +548,6 @@ _NAME_HEADERS = {
 
 def _headers_of(name):
     return {_NAME_HEADERS[part]: value.decode() if part == "generation" and isinstance(value, bytes) else str(value) for part, value in name.items()}
-
-
-def _piece_name(own, number):
-    # Pieces are numbered and not keyed, since a key might be forgotten before the last one is sent.
-    spelt = json.dumps({part: str(value) for part, value in own.items()}, sort_keys=True)
-    return {"series": "frame-" + hashlib.sha256(spelt.encode()).hexdigest()[:32], "sequence": number}
 
 
 def _with_generation(name, generation):

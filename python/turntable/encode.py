@@ -4,16 +4,21 @@ import base64
 import datetime
 import decimal
 import json
+import re
 import sys
 import uuid
+from collections.abc import Iterator
 from typing import Any
 
 NDJSON = "application/x-ndjson"
 ARROW = "application/vnd.apache.arrow.stream"
 
+# A key that JSON may have made of None, a boolean or a float.
+_MADE_KEY = re.compile(rb'"(?:null|true|false|NaN|-?Infinity|-?\d+[.e][-+e\d]+)": ')
+
 
 def as_ndjson(rows: list[Any]) -> tuple[bytes, bool]:
-    """Returns a body for some dicts, and whether it spells any bytes in base64. The same rows always give the same body."""
+    """Returns a body for some dicts, and whether respelt may find anything in them. The same rows always give the same body."""
     has_bytes = False
 
     def plain(v: object) -> object:
@@ -25,7 +30,29 @@ def as_ndjson(rows: list[Any]) -> tuple[bytes, bool]:
 
     encode = json.JSONEncoder(ensure_ascii=False, default=plain).encode
     lines = [_as_utf8(encode(row if type(row) is dict else dict(row.items()))) for row in rows]
-    return b"\n".join([*lines, b""]), has_bytes
+    body = b"\n".join([*lines, b""])
+    return body, has_bytes or bool(_MADE_KEY.search(body))
+
+
+def respelt(value: Any, path: tuple[str, ...] = ()) -> Iterator[tuple[tuple[str, ...], str]]:
+    """Yields the path and the kind of all within value that JSON turns into text, so that only a column of its own type gets it back."""
+    if isinstance(value, (bytes, bytearray, memoryview)):
+        yield path, "bytes"
+    elif isinstance(value, dict):
+        for key, inner in value.items():
+            if key is None or isinstance(key, (bool, float)):
+                yield path, "None" if key is None else "boolean" if isinstance(key, bool) else "decimal"
+            yield from respelt(inner, (*path, str.__str__(key) if isinstance(key, str) else str(key)))  # JSON has an enum's value
+    elif isinstance(value, (list, tuple)):
+        for inner in value:
+            yield from respelt(inner, (*path, "element"))
+    elif not isinstance(value, (str, int, float, type(None))):
+        yield from respelt(_plain(value), path)
+
+
+def imported(module: str, name: str) -> Any:
+    """Returns a library's class or value, or (), of which nothing is an instance, until some thread has imported it."""
+    return getattr(sys.modules.get(module), "__dict__", {}).get(name, ())
 
 
 def as_json(value):
@@ -39,11 +66,9 @@ def _as_utf8(text: str) -> bytes:
 
 def _plain(v):
     """Returns what stands for a value that JSON lacks. The encoder calls it again if need be."""
-    # A library that was never imported has made no values.
-    pandas, numpy = sys.modules.get("pandas"), sys.modules.get("numpy")
-    if pandas and (v is pandas.NA or v is pandas.NaT):
+    if v is imported("pandas", "NA") or v is imported("pandas", "NaT"):
         return None
-    if numpy and isinstance(v, (numpy.generic, numpy.ndarray)):
+    if isinstance(v, (imported("numpy", "generic"), imported("numpy", "ndarray"))):
         return _from_numpy(v)
     if isinstance(v, datetime.date):
         return v.isoformat()
@@ -63,6 +88,8 @@ def _from_numpy(v):
     if v.ndim:
         return list(v)
     if v.dtype.kind == "f":
+        if v.dtype.itemsize > 8 and sys.modules["numpy"].isfinite(v):
+            return _from_longdouble(v)
         # A float32's 0.1 is 0.1, and not 0.10000000149011612. But its 1073741952 is not 1073742000.
         return float(v) if float(v).is_integer() else float(str(v))
     if v.dtype.kind in "Mm" and isinstance(v.item(), int):
@@ -74,6 +101,14 @@ def _from_numpy(v):
             return str(v)  # A timestamp drops the nanoseconds, but a string or json keeps them.
         return rounded
     return v.item()
+
+
+def _from_longdouble(v: Any) -> int | float:
+    if v % 1 == 0 and abs(v) > 1 << 53:
+        return int(v)
+    if v != float(v) and decimal.Decimal(str(v)) != decimal.Decimal(repr(float(v))):
+        raise ValueError(f"{v!r} has more digits than a double: round it first, or give a Decimal")
+    return float(v)
 
 
 _ENCODER = json.JSONEncoder(ensure_ascii=False, default=_plain)

@@ -23,7 +23,7 @@ class OutcomeUnknown(TurntableError):
     """The write may have landed. Settle it with append(table, same_rows, **error.name), or likewise with delete."""
 
     def __init__(self, name, cause):
-        super().__init__(f"the write {name} may or may not have landed: {cause}")
+        super().__init__(f"the write {_shown(name)} may or may not have landed: {cause}")
         self.name = name
 
 
@@ -34,7 +34,11 @@ class PartlyWritten(TurntableError):
     """
 
     def __init__(self, name, rows, refusal):
-        super().__init__(f"the first {rows} rows of the write {name} have landed; counting from there, {refusal}")
+        super().__init__(f"the first {rows} rows of the write {_shown(name)} have landed; counting from there, {refusal}")
         self.name = name
         self.rows = rows
         self.code = refusal.code
+
+
+def _shown(name: dict) -> dict:
+    return {part: value for part, value in name.items() if part != "progress"}  # which is long, and says nothing to a reader

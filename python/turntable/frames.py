@@ -1,13 +1,15 @@
 """Frames of pandas, Polars and Arrow: their columns' types, and the writes that carry their rows."""
 
 import bisect
-import datetime
-import sys
+from collections.abc import Callable
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from . import nested
+from .encode import as_json, imported, respelt
+from .objects import Objects, are_nested
 
 # What a node takes in one write by default.
 MAX_BODY = 16 << 20
@@ -29,83 +31,59 @@ _TYPES = {
 _LARGE = {"string": pa.large_string(), "binary": pa.large_binary()}
 
 
-def as_table(rows):
-    """Returns a frame as a pyarrow.Table, or None if rows is no frame."""
-    pandas = sys.modules.get("pandas")  # if it was never imported, rows is no DataFrame
-    if pandas and isinstance(rows, pandas.DataFrame):
-        for name, values in rows.items():
-            _check_kinds(name, values.cat.categories if values.dtype == "category" else values)
-        frame, rows = rows, pa.Table.from_pandas(rows, preserve_index=False)
-        for i, (field, (_, values)) in enumerate(zip(rows.schema, frame.items())):
-            kind = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
-            if getattr(kind, "extension_name", None) == "pandas.period":  # A node would get a count of periods since 1970.
-                raise ValueError(f"column {field.name!r} holds periods: turn them into times or strings first")
-            objects = values.cat.categories if values.dtype == "category" else values
-            if objects.dtype != object:
-                continue
-            if pa.types.is_timestamp(kind) and (zoned := _time_type(field.with_type(kind), objects.dropna())) != kind:
-                rows = rows.set_column(i, field.name, rows[i].cast(kind).cast(zoned))
-            if pa.types.is_integer(kind) and any(v % 1 for v in objects.dropna()):  # as beside NumPy's float16 or longdouble
-                raise ValueError(f"column {field.name!r} would lose its fractions: convert it to one type first")
-    polars = sys.modules.get("polars")
-    if polars and isinstance(rows, polars.DataFrame):
+def as_table(rows, types=None):
+    """Returns a frame as a pyarrow.Table, or None if rows is no frame. types returns those of the table that it is for, or None."""
+    if isinstance(rows, imported("pandas", "DataFrame")):
+        rows = _from_pandas(rows, types or (lambda: None))
+    if isinstance(rows, imported("polars", "DataFrame")):
         for name, kind in rows.schema.items():
-            if kind == polars.Object:  # Arrow would get their addresses in memory
+            if kind == imported("polars", "Object"):  # Arrow would get their addresses in memory
                 raise ValueError(f"column {name!r} holds Python objects: turn them into strings or numbers first")
-    return pa.table(rows).replace_schema_metadata() if hasattr(rows, "__arrow_c_stream__") else None
+    if not hasattr(rows, "__arrow_c_stream__"):
+        return None
+    table = pa.table(rows).replace_schema_metadata()
+    for field in filter(_has_periods, table.schema):  # A node would get a count of periods since 1970.
+        raise ValueError(f"column {field.name!r} holds periods: turn them into times or strings first")
+    return table
+
+
+def _from_pandas(frame: Any, types: Callable[[], dict[str, str] | None]) -> pa.Table:
+    frame, checks = frame.copy(deep=False), {}
+    for i, (name, values) in enumerate(list(frame.items())):
+        objects = values.cat.categories if values.dtype == "category" else values
+        if objects.dtype != object:
+            continue
+        known = types() if are_nested(objects) else None
+        if known and known.get(str(name)) == "json":
+            frame.isetitem(i, values.astype(object).map(_document, na_action="ignore").astype(object))
+            continue
+        checks[i] = Objects(str(name), objects)
+        if known is not None:
+            checks[i].check_for(known.get(str(name)) or "")
+    table = pa.Table.from_pandas(frame, preserve_index=False)
+    for i, check in checks.items():
+        table = table.set_column(i, table.field(i).name, check.checked(frame.iloc[:, i], table[i]))
+    return table
+
+
+def _document(value: object) -> str:
+    """Returns the text that a json column would get if the value were in a dict."""
+    for _, kind in respelt(value):
+        raise ValueError(f"a json value can't hold {kind if kind == 'bytes' else f'a {kind} key'}: convert that to a string first")
+    return as_json(value).decode()
+
+
+def _has_periods(field: pa.Field) -> bool:
+    t = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
+    name = getattr(t, "extension_name", None) or (field.metadata or {}).get(b"ARROW:extension:name", b"").decode()
+    return name == "pandas.period" or any(_has_periods(t.field(i)) for i in range(t.num_fields))
 
 
 def index_names(rows):
     """Returns the names of a DataFrame's index that are no column of it."""
-    pandas = sys.modules.get("pandas")
-    if pandas and isinstance(rows, pandas.DataFrame):
+    if isinstance(rows, imported("pandas", "DataFrame")):
         return [name for name in rows.index.names if name is not None and name not in rows.columns]
     return []
-
-
-def _check_kinds(name, values):
-    """Arrow turns a column's other objects into the kind of its first: a time into a date, or a number into a time."""
-    if values.dtype == object:
-        kinds = {_kind_of(t) for t in set(map(type, values.dropna()))}
-        if len(kinds) > 1 and kinds not in ({"int", "float"}, {"int", "Decimal"}):
-            raise ValueError(f"column {name!r} mixes values of the kinds {', '.join(sorted(kinds))}: convert them to one first")
-        if kinds & {"dict", "list", "tuple"}:
-            _check_inner_kinds(name, values.dropna())
-
-
-def _check_inner_kinds(name, values):
-    inner = {}
-    for value in values:
-        for field, item in value.items() if isinstance(value, dict) else (("element", item) for item in value):
-            inner.setdefault(f"{name}.{field}", []).append(item)
-    for path, items in inner.items():
-        items = sys.modules["pandas"].Series(items, dtype=object).dropna()
-        _check_kinds(path, items)
-        if len({time.utcoffset() is None for time in items if isinstance(time, datetime.datetime)}) > 1:
-            raise ValueError(f"column {path!r} has times with a zone and times without one")
-
-
-def _kind_of(t):
-    numpy = sys.modules["numpy"]  # pandas has imported it
-    kinds = {
-        "bool": (bool, numpy.bool_),
-        "timedelta": (datetime.timedelta, numpy.timedelta64),
-        "int": (int, numpy.integer),
-        "float": (float, numpy.floating),
-        "datetime": (datetime.datetime, numpy.datetime64),
-        "str": str,
-        "bytes": (bytes, bytearray, memoryview),
-    }
-    return next((kind for kind, types in kinds.items() if issubclass(t, types)), t.__name__)
-
-
-def _time_type(field, times):
-    """Arrow gives Python's own times the zone of the first, or its lack of one. That must not hide the others' from a node."""
-    by_offset = {time.utcoffset(): time for time in times if isinstance(time, datetime.datetime)}
-    if None in by_offset and len(by_offset) > 1:
-        raise ValueError(f"column {field.name!r} has times with a zone and times without one")
-    zoned = [time for offset, time in by_offset.items() if offset]
-    return pa.timestamp(field.type.unit, pa.scalar(zoned[0]).type.tz) if zoned and len(by_offset) > 1 else field.type
 
 
 def columns_of(source):

@@ -2,14 +2,11 @@
 
 import functools
 import re
-from collections.abc import Iterator
 
 import pyarrow as pa
 
 _TOKEN = re.compile(r"(?:`[^`]*`)+|decimal\(\d+,\d+\)|[^`<>,:]+|.")
 _PLAIN = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
-_BYTES = (bytes, bytearray, memoryview)
-_MAY_HOLD_BYTES = (dict, list, tuple, *_BYTES)
 
 
 def spelt(name: str) -> str:
@@ -34,20 +31,12 @@ def _members(kind: str) -> dict[str, str]:
 
 
 def type_at(kind: str, path: tuple[str, ...]) -> str:
-    """Returns the type that a path leads to within another, or ""."""
+    """Returns the type that a path leads to within another, or "". All that is within json is json."""
     for name in path:
+        if kind == "json":
+            break
         kind = _members(kind).get(spelt(name) if kind.startswith("struct") else "", "")
     return kind
-
-
-def paths_of_bytes(value: object, path: tuple[str, ...] = ()) -> Iterator[tuple[str, ...]]:
-    """Yields the names that lead to each value within value that JSON would spell in base64."""
-    if isinstance(value, _BYTES):
-        yield path
-    elif isinstance(value, (dict, list, tuple)):
-        for name, inner in value.items() if isinstance(value, dict) else (("element", item) for item in value):
-            if isinstance(inner, _MAY_HOLD_BYTES):
-                yield from paths_of_bytes(inner, (*path, str(name)))
 
 
 def is_list(t: pa.DataType) -> bool:

@@ -256,7 +256,7 @@ paths:
           schema: *name
         - name: Turntable-Series
           in: header
-          description: In place of Turntable-Producer. A token that is bound to a producer may name any series, which is then that producer's own.
+          description: In place of Turntable-Producer. A token that is bound to a producer may name any series, which is then that producer's own. Together with Turntable-Producer, it is that producer's own for any token.
           schema: *name
         - name: Turntable-Sequence
           in: header

@@ -278,6 +278,9 @@ func (h *handler) scopedName(r *http.Request) (table.Name, error) {
 }
 
 func (h *handler) scope(token string, given givenName) (table.Name, error) {
+	if given.producer != nil && given.series != nil {
+		return h.scopeProducerSeries(token, given)
+	}
 	name, err := given.parse()
 	if err != nil {
 		return name, err

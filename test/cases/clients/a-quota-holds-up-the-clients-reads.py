@@ -1,4 +1,3 @@
-# fails: after a write was refused for its quota, a read with a RetryFor of 5 s had not ended after 40 s in
 # needs: python
 # takes: 60
 """docs/reference/clients.md: "A call keeps trying for a minute", or for RetryFor. docs/security.md: a quota "limits what a token writes".

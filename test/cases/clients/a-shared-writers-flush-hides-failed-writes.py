@@ -1,4 +1,3 @@
-# fails: workers' flushes these succeeded
 # needs: python
 """docs/reference/clients.md: "Flush and Close wait for every write so far, and fail if any has failed since the last flush", and threads may share a writer.
 Eight workers share one. Each appends a row and calls flush, while the only node is down, so all eight writes fail while all eight flushes wait for them.

@@ -1,4 +1,3 @@
-# fails: each depot's longest wait for one write, in seconds
 # needs: python
 # takes: 100
 """docs/reference/clients.md: "a silent zone delays one write by 3 s at most". docs/guarantees.md: a dead or cut-off peer delays other writers

@@ -1,4 +1,3 @@
-# fails: these were stored as other values
 """docs/reference/clients.md: Append refuses "a []byte for a string column, and a time whose zone's offset has seconds. It sends a whole float with all its digits."
 Its checks miss a time that a type embeds, a float with the tag `string` or from 1e21 up, and the names of a map whose keys are no strings.
 Each of those is acknowledged, and stored as another value. Each control has the same value in a plainer place."""

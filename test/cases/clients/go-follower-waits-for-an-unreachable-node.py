@@ -1,4 +1,3 @@
-# fails: the follower has not had an acknowledged row
 # takes: 60
 """docs/reference/clients.md: the Go client "leaves a frozen node after 10 s". A follower's node is lost, and the network says so with ICMP "host unreachable".
 TCP passes over that on the open stream. The client's question to /healthz fails at once, and it takes any end of that question but a timeout for a sign of life.

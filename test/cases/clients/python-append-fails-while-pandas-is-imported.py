@@ -1,4 +1,3 @@
-# fails: an append of dicts raised
 # needs: python
 """python/turntable/client.py: "Threads may share one". One thread appends dicts, while another appends its first Arrow table, for which pyarrow
 imports pandas. The client finds the half-made module in sys.modules, and the appends of dicts raise AttributeError until the import has ended.

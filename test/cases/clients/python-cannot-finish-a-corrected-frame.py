@@ -1,4 +1,3 @@
-# fails: the corrected frame was sent under the error's name, and the table has
 # needs: python
 """docs/writing.md: after PartlyWritten, "Correct the frame if you need to, and call db.append(table, frame, **error.name) with all of it. That adds exactly what is missing".
 A large CSV file lacks one value of a required column, so pandas reads that column as float64. The first pieces land. The file is corrected and read again,

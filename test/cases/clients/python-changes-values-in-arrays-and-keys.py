@@ -1,4 +1,3 @@
-# fails: these were stored as other values
 # needs: python
 """docs/reference/clients.md: "What would be changed on the way raises ValueError", as do bytes for a string, and a pandas column that mixes kinds.
 docs/reference/values.md: a map's keys are never null, a timestamptz needs an offset, and a timestamp takes no other than zero.

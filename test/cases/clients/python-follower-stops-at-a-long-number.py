@@ -1,4 +1,3 @@
-# fails: the follower got
 # needs: python
 """docs/reference/values.md: a json column takes any JSON value, and a read gives every digit. docs/reading.md: a follower gets every appended row.
 One row has an integer of 5,000 digits in a json column. Python's json module refuses over 4,300, so follow raises ValueError there, again at each new start,

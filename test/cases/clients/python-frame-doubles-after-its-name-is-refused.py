@@ -1,4 +1,3 @@
-# fails: so many rows have landed twice
 # needs: python
 """docs/writing.md: a frame's pieces "land in order and once each", and sent again with error.name it "adds exactly what is missing". Two corrections double its rows.
 A frame with a number that no node takes, such as 0, is refused only at its last row, since only that goes under the number. No repeat can finish it, and under

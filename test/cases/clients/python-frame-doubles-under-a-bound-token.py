@@ -1,4 +1,3 @@
-# fails: rows was sent twice as depot-9's number 41, and the table has
 # needs: python
 """docs/writing.md: a frame that failed part-way, sent again with error.name, "adds exactly what is missing", and a producer's numbers are the same for
 every token. A frame goes in pieces as depot-9's number 41. Its token is revoked after the first pieces, and is replaced by one that is bound to depot-9,

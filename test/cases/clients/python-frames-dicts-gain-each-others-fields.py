@@ -1,4 +1,3 @@
-# fails: and the table has
 # needs: python
 """docs/reference/values.md: a json value is read back as written. docs/reference/clients.md: "What would be changed on the way raises ValueError".
 A pandas frame has a column of dicts, for a json column. Arrow makes one struct of them all, and the node spells that as JSON. So each document gains the

@@ -1,4 +1,3 @@
-# fails: JSONDecodeError|rejects returned none|follow passed over
 # needs: python
 """docs/reading.md: a read never ends early as if whole, and a follower misses no row. docs/writing.md: a write ends in a Receipt, in OutcomeUnknown,
 or in an error that means that it added nothing. One connection ends within the headers of a 200, just before the one that says where the body ends.

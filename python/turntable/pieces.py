@@ -1,0 +1,73 @@
+"""The names of a large frame's pieces, and what an error remembers of those that have landed."""
+
+import base64
+import contextlib
+import dataclasses
+import hashlib
+import json
+import re
+import zlib
+from collections.abc import Iterator
+from typing import Any
+
+import pyarrow as pa
+
+
+def check_name(own: dict[str, Any]) -> None:
+    """A node sees a frame's own name only with its last rows, or never. By then no other name could finish the frame."""
+    text = own.get("key", own.get("producer"))
+    if set(own) not in ({"key"}, {"producer", "sequence"}) or not re.fullmatch("[ -~]{1,128}", str(text).strip(" ")):
+        raise ValueError("name a write with a key, or else with a producer and a sequence. A key or a producer is 1 to 128 printable ASCII characters")
+    sequence = str(own.get("sequence", 1))
+    if not (re.fullmatch("[0-9]+", sequence) and 0 < int(sequence) < 1 << 63):
+        raise ValueError(f"a sequence is a whole number from 1 to {(1 << 63) - 1}")
+
+
+def name_of(own: dict[str, Any], number: int, of_producer: bool) -> dict[str, Any]:
+    """Pieces are numbered and not keyed, since a key might be forgotten before the last one is sent.
+
+    A series that is of_producer is the same for every token that may write as the producer. Another depends on the token's binding.
+    """
+    spelt = json.dumps({part: str(value) for part, value in own.items()}, sort_keys=True)
+    name = {"series": "frame-" + hashlib.sha256(spelt.encode()).hexdigest()[:32], "sequence": number}
+    return name | {"producer": own["producer"]} if of_producer else name
+
+
+@dataclasses.dataclass
+class Progress:
+    """How far the calls for one frame have come. An error's name has it as text."""
+
+    of_producer: bool = False  # see name_of
+    table: str | None = None  # the id of the table that has the rows
+    rows: int = 0
+    schemas: list[str] = dataclasses.field(default_factory=list)  # with which pieces have been sent
+
+    @staticmethod
+    def read(text: str) -> "Progress":
+        try:
+            return Progress(**json.loads(zlib.decompress(base64.b64decode(text))))
+        except (ValueError, TypeError, zlib.error) as error:
+            raise ValueError("progress must be as an error's name had it") from error
+
+    def spelt(self, schema: pa.Schema) -> str:
+        """Returns the text for read, after a call that has sent pieces with that schema."""
+        schemas = sorted({*self.schemas, schema.serialize().to_pybytes().hex()})
+        return base64.b64encode(zlib.compress(json.dumps(dataclasses.asdict(self) | {"schemas": schemas}).encode())).decode()
+
+    def note(self, generation: str | None, rows: int) -> None:
+        """Notes that so many rows have landed in that generation's table."""
+        table = table_of(generation)
+        self.table, self.rows = table, max(rows, self.rows) if table == self.table else rows
+
+    def earlier_forms(self, rows: pa.Table) -> Iterator[pa.Table]:
+        """Yields the same values in the types of earlier calls. A node knows a piece by its bytes, and a correction may change a type."""
+        for spelt in self.schemas:
+            schema = pa.ipc.read_schema(pa.py_buffer(bytes.fromhex(spelt)))
+            with contextlib.suppress(pa.ArrowException, ValueError):
+                if schema != rows.schema and (earlier := rows.cast(schema)).cast(rows.schema).equals(rows):
+                    yield earlier
+
+
+def table_of(generation: str | bytes | None) -> str | None:
+    text = generation.decode() if isinstance(generation, bytes) else generation
+    return text.partition(".")[0] if text else None
