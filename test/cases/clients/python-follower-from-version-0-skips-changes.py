@@ -1,4 +1,3 @@
-# fails: from version 0, .* gave the ids
 # needs: python
 """Y6 and R12. `after=V`, "even if V is 0", gives every change of a keyed table (docs/reference/tables.md), and a follower that resumes with its
 generation gets every row appended since, or 410 (docs/reference/clients.md). Python's follow takes after=0 for no after at all.
