@@ -81,9 +81,9 @@ func TestOnlyThePeersOwnErrorsAreSignsOfLife(t *testing.T) {
 	}
 }
 
-func TestAFollowerFromVersionZeroHasANodeCheckForExpiredRows(t *testing.T) {
-	c, s := play(t, 1, Config{}, stream("3", "", true), stream("3", "1 ", true))
-	expectResumed(t, s, c.Follow(t.Context(), "t", Query{Generation: "1.0", Limit: 1}), "1", "after=0&follow=true&limit=0", "after=0&from_row=0&limit=1&version=3")
+func TestAFollowerResumesFromVersionZero(t *testing.T) {
+	c, s := play(t, 1, Config{}, stream("3", "1 ", true))
+	expectResumed(t, s, c.Follow(t.Context(), "t", Query{Generation: "1.0", Limit: 1}), "1", "after=0&follow=true&limit=1&marks=true")
 }
 
 func TestAFollowerGainsNoColumnWhenItChangesNodes(t *testing.T) {

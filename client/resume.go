@@ -72,13 +72,14 @@ func cutRowID(line []byte) (row []byte, next int64) {
 // the end of ctx. If a node fails it carries on from another, with no row missed or repeated.
 // It ends with an error once the table is dropped or renamed, or a column is renamed, widened or dropped,
 // and with the code version_expired if rows have expired or been erased before it could yield them.
-// An After of 0 starts with the rows that are there, unless q.Generation or q.Changes is set. Then it is a saved place like any other.
+// An After of 0 starts with the rows that are there, unless q.Generation is set. Then it yields every row that was ever appended.
 func (c *Client) Follow(ctx context.Context, table string, q Query) iter.Seq2[json.RawMessage, error] {
 	return func(yield func(json.RawMessage, error) bool) {
 		p := &progress{Query: q}
-		p.Changes = q.Changes || q.Generation != ""
-		if err := c.beginFollowing(ctx, table, p); Code(err) == "table_altered" && q.Generation != "" {
-			c.appends(ctx, table, p)(yield) // Another table has had the name, so a node takes After only from a follower that resumes.
+		// A node takes After only from a follower that resumes if it is 0, or if another table has had the name.
+		err := c.beginFollowing(ctx, table, p)
+		if fromZero := err == nil && q.After == 0; q.Generation != "" && (fromZero || Code(err) == "table_altered") {
+			c.appends(ctx, table, p)(yield)
 			return
 		} else if err != nil {
 			yield(nil, err)
@@ -104,7 +105,7 @@ func (c *Client) beginFollowing(ctx context.Context, table string, p *progress) 
 	if p.Version != nil || !p.AsOf.IsZero() {
 		return errors.New("a read cannot both follow a table and be fixed at a version")
 	}
-	if p.After == 0 && !p.Changes { // It has no place yet, and starts with the rows that are there.
+	if p.After == 0 {
 		return nil
 	}
 	values := p.values()

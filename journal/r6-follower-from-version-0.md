@@ -2,10 +2,12 @@
 
 **Who found it.** The independent test of the clients. It got one of a keyed table's four changes, and missed expired rows.
 
-**The cause.** Both clients and the node took an `after` of 0 for none.
+**The cause.** Both clients took an `after` of 0 for none.
 
-**The fix.** Version 0 is a place like any other. In Go, where 0 is also the default, `Query.Generation` or `Query.Changes` says so.
+**The fix.** With a generation, version 0 is a place like any other, and the follower gets every row since, or 410. Without one, Python now passes `after=0` on, and so gets a keyed table's changes.
 
-**The tests** are `python-follower-from-version-0-skips-changes` and `TestAFollowerFromVersionZeroHasANodeCheckForExpiredRows`.
+Having the node refuse `follow=true&after=0` without a generation once rows have expired was tried, and undone. That is how a new follower starts, as `TestAFollowerThatComesBackGetsEveryRowOrIsRefused` demands.
 
-**What it costs.** `follow=true&after=0` without a generation gets 410 once rows have expired. Leave `after` out to start with what is there.
+**The tests** are `python-follower-from-version-0-skips-changes` and `TestAFollowerResumesFromVersionZero`.
+
+**What it costs.** A Go follower that gives a generation and no `After` now resumes, and so also gets rows that have been deleted.

@@ -109,14 +109,13 @@ func (f *follower) start(ctx context.Context, r Request) error {
 	f.hub.mu.Lock()
 	recent := f.version < f.first && (r.Resumes || !result.Omits()) && (f.version == f.feed.version || f.feed.find(f.version) != nil)
 	f.hub.mu.Unlock()
-	hasPlace := f.version > 0 || r.Query.Changes // Even after=0 is a place, from which no row may be skipped.
 	var divided bool
 	switch {
 	case recent:
 	case r.Resumes && (result.Omits() || r.EarlyMarks && f.version < f.first):
 		divided = r.Marks && r.EarlyMarks
 		result, err = f.appended(ctx, f.first, divided)
-	case result.Omits() && hasPlace:
+	case result.Omits() && f.version > 0:
 		err = result.CheckNoneExpired(ctx)
 	}
 	if err != nil {
