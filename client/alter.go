@@ -11,7 +11,8 @@ import (
 // The calls in this file take a Table as Client.Table described it, and apply to that table and
 // no other. So a retry can't drop a table, or a column, that has taken the name in the meantime.
 // If the table has been altered since, even by an earlier attempt whose answer was lost, the
-// error's Code is table_altered or table_not_found.
+// error's Code is table_altered or table_not_found. Once a call has had a node's answer, no earlier attempt
+// at an alteration of that table lands. An error that leaves this open is an ErrChangeUnknown.
 
 const generationHeader = "Turntable-Generation"
 
@@ -28,7 +29,20 @@ func (c *Client) alter(ctx context.Context, t Table, method, path string, in any
 	if err != nil {
 		return Table{}, err
 	}
-	return callWith[Table](ctx, c, method, tablePath(t.Name)+path, http.Header{generationHeader: {generation}}, in)
+	out, _, err := c.alterGeneration(ctx, generation, method, tablePath(t.Name)+path, in)
+	return out, err
+}
+
+// alterGeneration starts anew if another request about the table has overtaken it. The generation keeps it from landing twice.
+func (c *Client) alterGeneration(ctx context.Context, generation, method, path string, in any) (out Table, mayHaveLanded bool, err error) {
+	for range c.restarts {
+		r := &request{method: method, path: path, header: http.Header{generationHeader: {generation}}, into: &out, mayLand: mayHaveLanded}
+		err = c.doFromNow(ctx, r, in)
+		if mayHaveLanded = r.mayLand; Code(err) != "overtaken" {
+			return out, mayHaveLanded, err
+		}
+	}
+	return out, mayHaveLanded, changeOutcome(errKeptChanging, mayHaveLanded)
 }
 
 // alterAsItIs is alter for a change that suits the table whatever else has been done to it. It starts
@@ -41,8 +55,8 @@ func (c *Client) alterAsItIs(ctx context.Context, table, method, path string, in
 		if first = cmp.Or(first, id); lookupErr != nil || id != first {
 			return Table{}, cmp.Or(lookupErr, err)
 		}
-		r := &request{method: method, path: tablePath(table) + path, header: http.Header{generationHeader: {t.Generation}}, into: &out}
-		if err = c.doJSON(ctx, r, in); Code(err) != "table_altered" || r.mayLand {
+		var mayHaveLanded bool
+		if out, mayHaveLanded, err = c.alterGeneration(ctx, t.Generation, method, tablePath(table)+path, in); Code(err) != "table_altered" || mayHaveLanded {
 			return out, err
 		}
 	}

@@ -230,11 +230,7 @@ func tablePath(name string) string { return "/v1/tables/" + url.PathEscape(name)
 
 // call sends JSON, unless in is nil, and returns the JSON answer.
 func call[Out any](ctx context.Context, c *Client, method, path string, in any) (out Out, err error) {
-	return callWith[Out](ctx, c, method, path, http.Header{}, in)
-}
-
-func callWith[Out any](ctx context.Context, c *Client, method, path string, header http.Header, in any) (out Out, err error) {
-	err = c.doJSON(ctx, &request{method: method, path: path, header: header, into: &out}, in)
+	err = c.doJSON(ctx, &request{method: method, path: path, header: http.Header{}, into: &out}, in)
 	return out, err
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"time"
@@ -14,6 +15,7 @@ import (
 //   - Each carries the newest epoch that the client has heard of, which bounds how late it can land.
 //   - One that is about a table carries that table's generation.
 //   - One that is about a name, which may have no table or token yet, carries the catalog's revision.
+//     So does an alteration, since a later request may be answered without ending the generation.
 
 const epochHeader, revisionHeader = "Turntable-Epoch", "Turntable-Revision"
 
@@ -105,17 +107,39 @@ func unsupported(err error) bool {
 // that may have landed, the error's Code is overtaken.
 func callOnName[Out any](ctx context.Context, c *Client, method, path string, in any) (out Out, err error) {
 	for range c.restarts {
-		now := &request{method: http.MethodGet, path: "/v1/cluster", header: http.Header{}, into: new(struct{})}
-		if err := c.do(ctx, now); err != nil {
-			return out, err
-		}
 		r := &request{method: method, path: path, header: http.Header{}, into: &out}
-		if revision := now.answered.Get(revisionHeader); revision != "" {
-			r.header.Set(revisionHeader, revision)
-		}
-		if err = c.doJSON(ctx, r, in); Code(err) != "overtaken" || r.mayLand {
+		if err = c.doFromNow(ctx, r, in); Code(err) != "overtaken" || r.mayLand {
 			return out, err
 		}
 	}
 	return out, errKeptChanging
+}
+
+// doFromNow sends a change with the catalog's present revision.
+func (c *Client) doFromNow(ctx context.Context, r *request, in any) error {
+	now := &request{method: http.MethodGet, path: "/v1/cluster", header: http.Header{}, into: new(struct{})}
+	err := c.do(ctx, now)
+	if err == nil {
+		if revision := now.answered.Get(revisionHeader); revision != "" {
+			r.header.Set(revisionHeader, revision)
+		}
+		err = c.doJSON(ctx, r, in)
+	}
+	return changeOutcome(err, r.mayLand)
+}
+
+// ErrChangeUnknown is in the error of a change to a table, a topic or a token that the client gave up on, and that may yet land.
+// To settle it, make the call again, or one that asks for what you want instead.
+var ErrChangeUnknown = errors.New("the outcome is unknown, and the change may still land")
+
+// changeOutcome marks a failure as unknown if an attempt may land, and no node has judged the change since.
+func changeOutcome(err error, mayLand bool) error {
+	if err == nil || !mayLand {
+		return err
+	}
+	refusal, _ := errors.AsType[*Error](err)
+	if Code(err) == "" || passing(err) || refusal.Status == http.StatusUnauthorized || refusal.Status == http.StatusForbidden {
+		return fmt.Errorf("%w: %w", ErrChangeUnknown, err)
+	}
+	return err
 }

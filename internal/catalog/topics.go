@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -107,12 +108,12 @@ func (c *Client) SwapTopic(ctx context.Context, name string, topic Topic, forget
 	} else if c.beganBeforeRestore(ctx) {
 		return false, table.ErrOvertaken
 	}
-	key, format := topicPrefix+name, formatReachedKey(table.FormatHistories)
+	key, subject, format := topicPrefix+name, string(AboutTopic(name)), formatReachedKey(table.FormatHistories)
 	reached := &pb.Compare{Key: []byte(format), Target: pb.Compare_VERSION, Result: pb.Compare_GREATER, TargetUnion: &pb.Compare_Version{}}
 	req := &pb.TxnRequest{
-		Compare: append(append(notWrittenSinceStart(ctx, key), notTooLate(ctx)...), writtenAt(key, topic.revision), reached),
+		Compare: append(slices.Concat(notWrittenSinceStart(ctx, key), notWrittenSinceStart(ctx, subject), notTooLate(ctx)), writtenAt(key, topic.revision), reached),
 		Success: []*pb.RequestOp{put(key, stored), put(topicsChangedKey, nil)},
-		Failure: []*pb.RequestOp{get(format), get(epochKey), get(key)},
+		Failure: []*pb.RequestOp{get(format), get(epochKey), get(key), get(subject)},
 	}
 	for other, was := range forget {
 		req.Compare, req.Success = append(req.Compare, writtenAt(topicPrefix+other, was.revision)), append(req.Success, remove(topicPrefix+other, ""))
@@ -127,7 +128,7 @@ func (c *Client) SwapTopic(ctx context.Context, name string, topic Topic, forget
 		return false, table.Invalidf("topics need the cluster to be at format %d: upgrade every node, and run turntable finish-upgrade", table.FormatHistories)
 	case tooLate(ctx, resp, 1):
 		return false, table.ErrTooLate
-	case writtenSinceStart(ctx, resp, 2):
+	case writtenSinceStart(ctx, resp, 2), writtenSinceStart(ctx, resp, 3):
 		return false, table.ErrOvertaken
 	}
 	return false, nil

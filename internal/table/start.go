@@ -24,8 +24,8 @@ var (
 	ErrTooLate = fmt.Errorf("%w for this request: it may have been under way for too long, as in a node that was paused", ErrUnavailable)
 	// ErrForgotten is ErrTooLate for a request with a key, whose earlier attempts the table may have forgotten.
 	ErrForgotten = fmt.Errorf("%w: the request took so long that the table may have forgotten its key", ErrOutcomeUnknown)
-	// ErrOvertaken means that the name in a request may have changed hands since Start.Revision.
-	ErrOvertaken = errors.New("the name may have been given up or taken since this request began")
+	// ErrOvertaken means that the name in a request may have changed hands since Start.Revision, or that a later request was about it.
+	ErrOvertaken = errors.New("the name may have been given up, taken or used by another change since this request began")
 )
 
 // Start says when a request began, and what it was meant for. A part that is not known is 0.
@@ -37,6 +37,7 @@ type Start struct {
 	Generation uint64
 	// Revision is one of the catalog's. A client sends it with a request that is about a name, such
 	// as one that creates a table or revokes a token, since there is no generation to tie that to.
+	// It sends it with an alteration too, which then can't land after a later request has been answered.
 	Revision int64
 }
 

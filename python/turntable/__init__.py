@@ -5,8 +5,8 @@ whenever it is unsure, and the rows still land once.
 """
 
 from .client import Client
-from .errors import OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
+from .errors import ChangeUnknown, OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
 from .receipt import Receipt
 from .writer import Writer
 
-__all__ = ["Client", "OutcomeUnknown", "PartlyWritten", "Receipt", "Refused", "TurntableError", "Unavailable", "Writer"]
+__all__ = ["ChangeUnknown", "Client", "OutcomeUnknown", "PartlyWritten", "Receipt", "Refused", "TurntableError", "Unavailable", "Writer"]

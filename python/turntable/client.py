@@ -12,6 +12,7 @@ from urllib.parse import quote, urlencode
 import pyarrow as pa
 
 from . import frames, nested
+from .changes import send_change
 from .encode import ARROW, NDJSON, as_json, as_ndjson
 from .errors import OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
 from .follow import follow
@@ -381,8 +382,8 @@ class Client:
 
     def _alter(self, method, table, path, value=None, generation=None):
         # With the generation, a retry can't hit a table or a column that has taken the name since.
-        headers = {"Content-Type": "application/json", "Turntable-Generation": generation or self.generation(table)}
-        return self._nodes.request(method, _path(table) + path, headers, None if value is None else as_json(value))
+        headers = {"Turntable-Generation": generation or self.generation(table)}
+        return send_change(self._nodes, method, _path(table) + path, headers, value)
 
     def _alter_as_it_is(self, method, table, path, value):
         # It starts anew if another change has come first, unless an attempt may have landed or the table has been replaced.
@@ -471,18 +472,11 @@ class Client:
         return self._alter_as_it_is("PATCH", table, "", {"retention": column and {"column": column, "keep": keep}}).json()
 
     def _on_name(self, method, path, value=None):
-        # With the catalog's revision, a late attempt can't bring back a name that has been given up since, or hit its next owner.
-        for _ in self._nodes.restarts():
-            revision = self._nodes.request("GET", "/v1/cluster").headers.get("Turntable-Revision")
-            try:
-                return self._json(method, path, value, {"Turntable-Revision": revision} if revision else {})
-            except Refused as refusal:
-                if refusal.code != "overtaken" or refusal.may_land:
-                    raise
+        return send_change(self._nodes, method, path, {}, value).json()
 
-    def _json(self, method, path, value=None, headers=None):
+    def _json(self, method, path, value=None):
         body = None if value is None else as_json(value)
-        return self._nodes.request(method, path, {"Content-Type": "application/json", **(headers or {})}, body).json()
+        return self._nodes.request(method, path, {"Content-Type": "application/json"}, body).json()
 
 
 _NAME_HEADERS = {

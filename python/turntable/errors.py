@@ -18,6 +18,10 @@ class Refused(TurntableError):
 class Unavailable(TurntableError):
     """No node could serve the call in time; try again later."""
 
+    def __init__(self, detail: str, may_land: bool = False) -> None:
+        super().__init__(detail)
+        self.may_land = may_land  # True if an attempt at the call got no answer from a node
+
 
 class OutcomeUnknown(TurntableError):
     """The write may have landed. Settle it with append(table, same_rows, **error.name), or likewise with delete."""
@@ -25,6 +29,14 @@ class OutcomeUnknown(TurntableError):
     def __init__(self, name, cause):
         super().__init__(f"the write {name} may or may not have landed: {cause}")
         self.name = name
+
+
+class ChangeUnknown(OutcomeUnknown):
+    """A change to a table, a topic or a token may have landed, or may yet. Settle it with the same call, or one for what you want instead."""
+
+    def __init__(self, cause: Exception) -> None:
+        TurntableError.__init__(self, f"the outcome is unknown, and the change may still land: {cause}")
+        self.name: dict[str, object] = {}
 
 
 class PartlyWritten(TurntableError):

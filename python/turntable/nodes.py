@@ -125,7 +125,7 @@ class Nodes:
                     timeout *= 2  # the work may just be long
         if name and may_land:
             raise OutcomeUnknown(name, last) from last
-        raise Unavailable(f"gave up after {_elapsed(started):.1f} s: {last}") from last
+        raise Unavailable(f"gave up after {_elapsed(started):.1f} s: {last}", may_land) from last
 
     def _pick(self):
         """Returns the next node that is neither resting nor doubted, or else the one that is likely to answer first."""

@@ -342,6 +342,12 @@ func (f *fake) FreeOffset(context.Context, string, table.ID, table.Epoch) (int64
 	return 0, nil
 }
 
+func (*fake) Supersede(context.Context, catalog.Subject) (bool, error) { return true, nil }
+func (*fake) IsLatest(context.Context, catalog.Subject) (bool, error)  { return true, nil }
+func (*fake) Intend(context.Context, *table.Snapshot) (bool, error)    { return true, nil }
+func (*fake) WithdrawIntent(context.Context, *table.Snapshot) error    { return nil }
+func (*fake) HasIntent(context.Context, *table.Snapshot) (bool, error) { return false, nil }
+
 func (f *fake) FreeAt(context.Context, string) (int64, error) { return 1, nil }
 
 func (*fake) AwaitStamp(context.Context) error { return nil }

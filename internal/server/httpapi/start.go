@@ -1,10 +1,15 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -51,4 +56,28 @@ func numberIn(r *http.Request, header string) (int64, error) {
 		return 0, table.Invalidf("%s must be a number that an answer has given in that header", header)
 	}
 	return n, nil
+}
+
+// revokeInOrder covers the late requests that a token's own record can't turn away, because there is none. A creation must not follow
+// the answer that there is no such token, and a revocation of all that a token has made must not follow one that has spared those.
+func (h *handler) revokeInOrder(r *http.Request, name string, all bool) (made []string, err error) {
+	if all {
+		if latest, err := h.alterer.Catalog.IsLatest(r.Context(), catalog.AboutTokensMadeBy(name)); !latest {
+			return nil, cmp.Or(err, table.ErrOvertaken)
+		}
+	}
+	made, err = h.Tokens.RevokeAndTrace(r.Context(), bearer(r), name, all)
+	var subject catalog.Subject
+	switch {
+	case errors.Is(err, auth.ErrNoSuchToken):
+		subject = catalog.AboutNewToken(name)
+	case err == nil && !all && len(made) > 0:
+		subject = catalog.AboutTokensMadeBy(name)
+	default:
+		return made, err
+	}
+	if _, failure := h.alterer.Catalog.Supersede(r.Context(), subject); failure != nil {
+		return nil, fmt.Errorf("%w: the token is gone, but an earlier request may still land: %v", table.ErrOutcomeUnknown, failure) //nolint:errorlint // it must not decide the status
+	}
+	return made, err
 }

@@ -134,6 +134,9 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 		root.MarkInferred()
 	}
 	created, err := h.Catalog.Ensure(h.scoped(ctx, bearer(r)), root)
+	if taken := errors.Is(err, table.ErrExists) || err == nil && !created; taken && table.StartOf(ctx).Revision != 0 {
+		err = h.confirmTable(r, root.Schema)
+	}
 	switch {
 	case errors.Is(err, table.ErrExists):
 		return fmt.Errorf("table %s %w", name, table.ErrExists)
@@ -150,18 +153,33 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// confirmTable is for a creation that has found its table there. No earlier request, such as a drop, may land after its answer.
+func (h *handler) confirmTable(r *http.Request, columns table.Schema) error {
+	_, err := h.alter(r, h.byName, func(s *table.Snapshot) (table.Change, error) {
+		if !slices.EqualFunc(s.Root.Schema, columns, table.Column.Same) {
+			return table.Change{}, table.ErrExists
+		}
+		return table.Change{}, nil
+	})
+	if errors.Is(err, table.ErrNotFound) {
+		return table.ErrStale // The next attempt creates it.
+	}
+	return err
+}
+
 // addColumn is safe to repeat: like createTable, it succeeds if its work is done already.
 func (h *handler) addColumn(w http.ResponseWriter, r *http.Request) error {
 	var column table.Column
 	if err := h.receiveJSON(w, r, &column, `{"name": "note", "type": "string"}`); err != nil {
 		return err
 	}
-	status := http.StatusCreated
+	var status int
 	snap, err := h.alter(r, h.byName, func(s *table.Snapshot) (table.Change, error) {
 		if slices.ContainsFunc(s.Root.Schema, column.Same) {
 			status = http.StatusOK
 			return table.Change{}, nil
 		}
+		status = http.StatusCreated
 		return table.Change{Kind: table.AddColumn, Column: column}, nil
 	})
 	if err == nil {

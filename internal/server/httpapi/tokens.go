@@ -198,7 +198,7 @@ func (h *handler) revokeToken(w http.ResponseWriter, r *http.Request) error {
 	if p.err != nil {
 		return p.err
 	}
-	made, err := h.Tokens.RevokeAndTrace(r.Context(), bearer(r), name, all)
+	made, err := h.revokeInOrder(r, name, all)
 	// Revoking many tokens takes as long as it needs. This fails only on a closed connection.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerWait))
 	if errors.Is(err, auth.ErrNoSuchToken) {

@@ -32,6 +32,7 @@ type Writes interface {
 
 // Catalog is what it needs of *catalog.Client.
 type Catalog interface {
+	Order
 	FreeAt(ctx context.Context, name string) (revision int64, err error)
 	FreeOffset(ctx context.Context, name string, id table.ID, now table.Epoch) (int64, error)
 	CheckRoom(ctx context.Context) error
@@ -58,8 +59,10 @@ type Plan func(*table.Snapshot) (table.Change, error)
 
 // Alter commits the change that plan makes for the table that find returns, in the name of the token by.
 // It returns that table with the root and the version that the change gave it.
-func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapshot, error), plan Plan) (table.Snapshot, error) {
+func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapshot, error), plan Plan) (_ table.Snapshot, outcome error) {
 	var first table.ID
+	var at place
+	defer func() { a.leave(ctx, at, outcome) }()
 	for range maxAttempts {
 		snap, err := find()
 		if errors.Is(err, table.ErrNotFound) {
@@ -70,43 +73,68 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 		if first = cmp.Or(first, snap.ID); snap.ID != first {
 			return snap, a.AlreadyGone(ctx, first, fmt.Errorf("%w: %s has just been dropped or renamed, and is now another table", table.ErrNotFound, snap.Root.Name))
 		}
-		change, err := plan(&snap)
-		if err != nil {
-			return snap, err
-		} else if change.Kind == 0 {
+		change, root, refusal := a.prepare(ctx, by, &snap.Root, at.asMeant(snap), plan)
+		if !at.entered && table.StartOf(ctx).Revision != 0 && !errors.Is(refusal, table.ErrUnavailable) {
+			alters := refusal == nil && change.Kind.Alters()
+			if at, err = a.enter(ctx, by, snap, alters); err != nil {
+				return snap, err
+			} else if !alters {
+				continue // An earlier request may have landed since find.
+			}
+		}
+		switch {
+		case refusal != nil:
+			return snap, refusal
+		case change.Kind == 0:
 			return snap, a.AlreadyMade(ctx, snap.ID)
+		case at.superseded:
+			return snap, table.ErrOvertaken
 		}
-		change.By, change.Generation = by, snap.Root.Generation
-		// With OldName, the nodes are told of a change before it is acknowledged. That spares a Kafka
-		// producer the error for a batch in which an added column's values had been rescued.
-		if change.Kind.Alters() || change.Kind == table.AddColumn && !snap.Root.Intake.IsZero() {
-			change.OldName = snap.Root.Name
-		}
-		root, err := a.try(ctx, &snap.Root, change)
-		if err != nil {
-			return snap, err
-		}
-		var oldest table.Epoch
-		if change.Kind == table.DropTable {
-			oldest = change.Epoch // so that it lands in about the epoch that it records, or not at all
-		}
-		withdraw, err := a.Notes.Changing(ctx, &snap, change)
-		if err != nil {
-			return snap, err
-		}
-		version, err := a.Writes.Change(ctx, snap.ID, change, oldest)
-		if err != nil && !errors.Is(table.AfterSubmitting(err), table.ErrOutcomeUnknown) {
-			withdraw()
-		}
+		version, err := a.commit(ctx, &snap, change)
 		if errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrExists) {
 			continue
 		} else if err != nil {
-			return snap, table.AfterSubmitting(err)
+			return snap, err
 		}
 		snap.Root, snap.Head.Version = root, version
 		return snap, nil
 	}
 	return table.Snapshot{}, table.ErrStale
+}
+
+// prepare returns the change that plan makes of seen, and the root that it would give.
+func (a Alterer) prepare(ctx context.Context, by string, before *table.Root, seen *table.Snapshot, plan Plan) (table.Change, table.Root, error) {
+	change, err := plan(seen)
+	if err != nil || change.Kind == 0 {
+		return change, table.Root{}, err
+	}
+	change.By, change.Generation = by, before.Generation
+	// With OldName, the nodes are told of a change before it is acknowledged. That spares a Kafka
+	// producer the error for a batch in which an added column's values had been rescued.
+	if change.Kind.Alters() || change.Kind == table.AddColumn && !before.Intake.IsZero() {
+		change.OldName = before.Name
+	}
+	root, err := a.try(ctx, before, change)
+	return change, root, err
+}
+
+func (a Alterer) commit(ctx context.Context, t *table.Snapshot, change table.Change) (uint64, error) {
+	var oldest table.Epoch
+	if change.Kind == table.DropTable {
+		oldest = change.Epoch // so that it lands in about the epoch that it records, or not at all
+	}
+	withdraw, err := a.Notes.Changing(ctx, t, change)
+	if err != nil {
+		return 0, err
+	}
+	version, err := a.Writes.Change(ctx, t.ID, change, oldest)
+	if err == nil {
+		return version, nil
+	}
+	if err = table.AfterSubmitting(err); !errors.Is(err, table.ErrOutcomeUnknown) {
+		withdraw()
+	}
+	return 0, err
 }
 
 // AlreadyMade must succeed before a change is acknowledged that a table is found to have. It may be the work of an earlier try.
@@ -174,6 +202,11 @@ func (a Alterer) try(ctx context.Context, before *table.Root, change table.Chang
 		err = a.Catalog.PadLog(ctx, &root)
 	}
 	return root, err
+}
+
+// Edit returns a change of a table's columns. Without steps it only ends the generation.
+func Edit(root *table.Root, steps []table.Change) table.Change {
+	return table.Change{Kind: table.EditTable, Edit: &table.Edit{Steps: steps, Annotations: root.Annotations, Former: root.Annotations}}
 }
 
 // Drop is the Plan that drops a table.

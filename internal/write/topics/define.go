@@ -11,6 +11,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/alter"
 )
 
 const (
@@ -66,20 +67,37 @@ func (s *Service) Get(ctx context.Context, name string) (Topic, error) {
 
 // Set defines a topic, whose Table must be canonical, in the name of the token by. It is safe to repeat.
 func (s *Service) Set(ctx context.Context, by string, t Topic) (existed bool, _ error) {
+	if refusal := s.check(ctx, t); errors.Is(refusal, table.ErrUnavailable) {
+		return false, refusal
+	} else if refusal != nil {
+		return false, cmp.Or(s.supersede(ctx, t.Name), refusal)
+	}
+	return s.change(ctx, by, t)
+}
+
+// supersede must succeed before a request is answered that has stored nothing, or an earlier one could land afterwards.
+func (s *Service) supersede(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	_, err := s.config.Catalog.Supersede(ctx, catalog.AboutTopic(name))
+	return err
+}
+
+func (s *Service) check(ctx context.Context, t Topic) error {
 	if err := table.CheckName(t.Table); err != nil {
-		return false, err
+		return err
 	}
 	if t.Envelope != "" && t.Envelope != Debezium {
-		return false, table.Invalidf("the only envelope is %q, not %.40q", Debezium, t.Envelope)
+		return table.Invalidf("the only envelope is %q, not %.40q", Debezium, t.Envelope)
 	}
 	if !t.Evolve || t.Envelope != "" { // A misspelt name would otherwise show only as producers that wait.
 		if snap, err := s.readTable(ctx, t.Table); err != nil {
-			return false, err
+			return err
 		} else if t.Envelope != "" && !snap.Root.Keyed {
-			return false, table.Invalidf("Debezium's events need a table with a key, and %s has none", t.Table)
+			return table.Invalidf("Debezium's events need a table with a key, and %s has none", t.Table)
 		}
 	}
-	return s.change(ctx, by, t)
+	return nil
 }
 
 // Delete leaves the table as it is.
@@ -95,7 +113,7 @@ func (s *Service) change(ctx context.Context, by string, wanted Topic) (existed 
 	if err := checkName(wanted.Name); err != nil {
 		return false, err
 	}
-	stored := false
+	stored, superseded := false, false
 	for attempt := 0; err == nil; attempt++ {
 		var all *reading
 		if all, err = s.read(ctx); err != nil {
@@ -110,6 +128,8 @@ func (s *Service) change(ctx context.Context, by string, wanted Topic) (existed 
 			err = fmt.Errorf("%w: topic %s is being changed by too many at once", table.ErrBusy, wanted.Name)
 		case t.Leaving != "":
 			err = s.finishMove(ctx, by, wanted.Name, t)
+		case asWanted && !stored && !superseded:
+			superseded, err = true, s.supersede(ctx, wanted.Name)
 		case stored || asWanted:
 			return existed, s.config.AwaitSettings(ctx)
 		default:
@@ -163,7 +183,7 @@ func oldestDeleted(all map[string]catalog.Topic) (one map[string]catalog.Topic) 
 // finishMove takes the second and the third step. If another node is quicker with the third, that is as good.
 func (s *Service) finishMove(ctx context.Context, by, name string, t catalog.Topic) error {
 	ctx = table.WithStart(ctx, table.Start{}) // These steps are right whenever they come.
-	left, err := s.alter(ctx, by, t.Leaving, func(snap *table.Snapshot) (table.Change, error) { return edit(&snap.Root, nil), nil })
+	left, err := s.alter(ctx, by, t.Leaving, func(snap *table.Snapshot) (table.Change, error) { return alter.Edit(&snap.Root, nil), nil })
 	if errors.Is(err, table.ErrNotFound) {
 		left.ID = 0 // A drop or a rename has raised the generation too.
 	} else if err != nil {

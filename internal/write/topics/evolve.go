@@ -66,7 +66,7 @@ func (n *Needs) next(root *table.Root) table.Change {
 	// An added column by itself leaves the generation as it is, so it disturbs no write that is under way.
 	const fewColumns = 8
 	if len(steps) > fewColumns {
-		return edit(root, steps)
+		return alter.Edit(root, steps)
 	} else if len(steps) > 0 {
 		return steps[0]
 	}
@@ -155,11 +155,6 @@ func widened(has, wanted table.Type) table.Type {
 		return has
 	}
 	return has.WithFields(fields)
-}
-
-// edit returns one change that takes all the steps. Even with none, it raises the generation.
-func edit(root *table.Root, steps []table.Change) table.Change {
-	return table.Change{Kind: table.EditTable, Edit: &table.Edit{Steps: steps, Annotations: root.Annotations, Former: root.Annotations}}
 }
 
 func (s *Service) readTable(ctx context.Context, name string) (table.Snapshot, error) {

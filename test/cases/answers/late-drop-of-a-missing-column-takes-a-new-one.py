@@ -1,4 +1,3 @@
-# fails: 100 acknowledged values are gone, since a drop from before their column was added has landed
 # needs: python
 """docs/writing.md: the clients always say what a request was meant for, so that one which arrives late cannot undo a later one. client/alter.go: "a retry can't
 drop a table, or a column, that has taken the name in the meantime". A migration drops a column if it exists, and then adds it. The link to one node is cut under the

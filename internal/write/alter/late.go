@@ -1,0 +1,92 @@
+package alter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// Once a request that carries a revision has been answered, no alteration that began before it may land. A change that
+// ends the generation sees to that by itself. Any other request supersedes the earlier ones (see catalog.Subject).
+// One of those may have passed that check already. The request then waits for it, and failing that ends the generation.
+
+const (
+	// intentWait spares a table's followers the end of its generation where an alteration is merely under way.
+	intentWait = 2 * time.Second
+	intentPoll = 25 * time.Millisecond
+)
+
+// Order is the part of Catalog that keeps requests in order.
+type Order interface {
+	Supersede(ctx context.Context, subject catalog.Subject) (latest bool, _ error)
+	IsLatest(ctx context.Context, subject catalog.Subject) (bool, error)
+	Intend(ctx context.Context, t *table.Snapshot) (latest bool, _ error)
+	WithdrawIntent(ctx context.Context, t *table.Snapshot) error
+	HasIntent(ctx context.Context, t *table.Snapshot) (bool, error)
+}
+
+// place is where one request stands among those about its table. The zero value is that of a request which has not entered.
+type place struct {
+	entered, superseded bool
+	intent              *table.Snapshot // the table for which it has left one
+	ended               *table.Snapshot // the table before the request ended its generation
+}
+
+// enter supersedes the earlier requests. alters says that this one is about to submit an alteration.
+func (a Alterer) enter(ctx context.Context, by string, t table.Snapshot, alters bool) (place, error) {
+	inCatalog, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	if alters {
+		latest, err := a.Catalog.Intend(inCatalog, &t)
+		if !latest {
+			return place{entered: true, superseded: true}, err
+		}
+		return place{entered: true, intent: &t}, nil
+	}
+	latest, err := a.Catalog.Supersede(inCatalog, catalog.AboutTable(t.Root.Name))
+	p := place{entered: true, superseded: !latest}
+	if err != nil || t.Root.Dropped != 0 { // A dropped table takes no version but the one that brings it back.
+		return p, err
+	}
+	if stuck, err := a.awaitIntents(inCatalog, &t); err != nil || !stuck {
+		return p, err
+	}
+	end := Edit(&t.Root, nil)
+	end.By, end.Generation, end.OldName = by, t.Root.Generation, t.Root.Name
+	if _, err := a.commit(ctx, &t, end); err == nil {
+		p.ended = &t
+	} else if !errors.Is(err, table.ErrStale) {
+		return p, fmt.Errorf("%w: an earlier change of the table may still land: %v", table.ErrUnavailable, err) //nolint:errorlint // it must not decide the status
+	}
+	return p, nil
+}
+
+func (a Alterer) awaitIntents(ctx context.Context, t *table.Snapshot) (stuck bool, err error) {
+	for deadline := time.Now().Add(intentWait); ; time.Sleep(intentPoll) {
+		if stuck, err = a.Catalog.HasIntent(ctx, t); !stuck || time.Now().After(deadline) {
+			return stuck, err
+		}
+	}
+}
+
+// leave is told how the request has ended.
+func (a Alterer) leave(ctx context.Context, p place, outcome error) {
+	if p.intent == nil || errors.Is(outcome, table.ErrOutcomeUnknown) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), intentWait/2)
+	defer cancel()
+	_ = a.Catalog.WithdrawIntent(ctx, p.intent) // One that stays costs a later request a wait and a version.
+}
+
+// asMeant returns a table as the request's conditions are to see it. A generation that it has ended itself still counts as the present one.
+func (p place) asMeant(t table.Snapshot) *table.Snapshot {
+	if p.ended != nil && t.Root.Generation == p.ended.Root.Generation+1 {
+		t.Root.Generation--
+	}
+	return &t
+}

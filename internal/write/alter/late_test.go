@@ -1,0 +1,56 @@
+package alter_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/alter"
+)
+
+// intended is a table for whose first generation another node has left an intent.
+type intended struct {
+	alter.Catalog
+	alter.Notes
+	root  table.Root
+	until time.Time
+}
+
+func (*intended) Supersede(context.Context, catalog.Subject) (bool, error) { return true, nil }
+func (*intended) AwaitStamp(context.Context) error                         { return nil }
+func (*intended) AwaitLog(table.ID) error                                  { return nil }
+
+func (*intended) Changing(context.Context, *table.Snapshot, table.Change) (func(), error) {
+	return func() {}, nil
+}
+
+func (i *intended) HasIntent(context.Context, *table.Snapshot) (bool, error) {
+	return time.Now().Before(i.until), nil
+}
+
+func (i *intended) Change(_ context.Context, _ table.ID, c table.Change, _ table.Epoch) (_ uint64, err error) {
+	i.root, err = i.root.Apply(c)
+	return 1, err
+}
+
+func TestOnlyAnAlterationThatIsStuckCostsAGeneration(t *testing.T) {
+	for takes, want := range map[time.Duration]uint64{time.Second: 0, time.Hour: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			i := &intended{root: table.Root{Name: "t"}, until: time.Now().Add(takes)}
+			find := func() (table.Snapshot, error) { return table.Snapshot{ID: 1, Root: i.root}, nil }
+			ctx := table.WithStart(t.Context(), table.Start{Revision: 1})
+			_, err := alter.Alterer{Writes: i, Catalog: i, Notes: i}.Alter(ctx, "", find, func(s *table.Snapshot) (table.Change, error) {
+				if s.Root.Generation != 0 {
+					t.Error("the request would be refused for the generation that it has ended itself")
+				}
+				return table.Change{}, nil
+			})
+			if err != nil || i.root.Generation != want {
+				t.Errorf("beside an alteration that takes %v, the generation is %d (%v)", takes, i.root.Generation, err)
+			}
+		})
+	}
+}
