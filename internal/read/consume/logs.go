@@ -262,7 +262,7 @@ func (l *log) replace(v *view, began time.Time) {
 func (l *log) setView(v *view) {
 	old := l.view
 	l.view, l.moved = v, time.Now()
-	if old == nil || old.ID != v.ID || old.Root.Generation != v.Root.Generation || old.Root.LastField != v.Root.LastField {
+	if old == nil || old.Shape() != v.Shape() {
 		l.drop(func(*chunk) bool { return true })
 		l.start = nil
 		clear(l.gaps[:])

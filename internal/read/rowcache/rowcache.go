@@ -27,11 +27,8 @@ const (
 	sweepEvery = IdleLife / 8
 )
 
-// Key names a table from one alteration to the next.
-type Key struct {
-	Table      table.ID
-	Generation uint64
-}
+// Key is the shape that rows were cut into pieces for.
+type Key = table.Shape
 
 // Range is the rows with the ids from First to End-1.
 type Range struct{ First, End table.RowID }

@@ -51,7 +51,7 @@ func (s *Scanner) beginLookup(ctx context.Context, snap *table.Snapshot, q *Quer
 	if err != nil {
 		return nil
 	}
-	l := &lookup{key: rowcache.Key{Table: snap.ID, Generation: snap.Root.Generation}, schema: snap.Root.Schema.Stored(), sought: selection.Sought()}
+	l := &lookup{key: snap.Shape(), schema: snap.Root.Schema.Stored(), sought: selection.Sought()}
 	if len(l.sought) == 0 {
 		return nil
 	}

@@ -1,4 +1,3 @@
-# fails: the acknowledged row is \{id: 99000, van: V7\}, but lookups gave
 # takes: 40
 # seconds: 700
 """A lookup is never stale, and no cache changes an answer (docs/reading.md). A read returns every acknowledged write (docs/guarantees.md).
