@@ -24,6 +24,7 @@ var (
 	anyName   = regexp.MustCompile(`(?s)^(.+?)` + comparison)
 	quoted    = regexp.MustCompile(`^` + inQuotes + `$`)
 	bare      = regexp.MustCompile(`^[\pL\pN_+./-][\pL\pM\pN_+./:@=<>-]*$`)
+	sqlValue  = regexp.MustCompile(`(?i)^(current_(date|time|timestamp|user)|localtime(stamp)?|session_user)$`)
 	listItem  = regexp.MustCompile(`^\s*(` + inQuotes + `|[^',]*?)\s*(,|$)`)
 
 	operators = map[string]string{
@@ -90,10 +91,33 @@ func literal(columns []client.Column, text string) (string, error) {
 		return "", fmt.Errorf("the value must be one word, or be in single quotes, as in %s. Give each condition its own --where", `"name='O''Neil & Co'"`)
 	case strings.EqualFold(text, "null"):
 		return "", fmt.Errorf("no comparison holds for null: use IS NULL. For the text, write %s", quote(text))
-	case slices.ContainsFunc(columns, func(c client.Column) bool { return strings.EqualFold(c.Name, text) }):
+	case sqlValue.MatchString(text):
+		return "", fmt.Errorf("SQL's %s is not supported: give the value itself. For the text, write %s", strings.ToUpper(text), quote(text))
+	case namesColumn(columns, text):
 		return "", fmt.Errorf("two columns can't be compared. For the text, write %s", quote(text))
 	}
 	return text, nil
+}
+
+// namesColumn reports whether SQL would take a word for a column, a hidden one too, or for a field of one.
+func namesColumn(columns []client.Column, word string) bool {
+	word = strings.ToLower(word)
+	return strings.HasPrefix(word, "_turntable_") || slices.ContainsFunc(columns, func(c client.Column) bool {
+		rest, named := strings.CutPrefix(word, strings.ToLower(c.Name))
+		isField := strings.HasPrefix(rest, ".") && (c.Type == "json" || strings.Contains(c.Type, "<"))
+		return named && (rest == "" || isField)
+	})
+}
+
+// withEarlierNames adds the names that a table's columns may have in its earlier versions.
+func withEarlierNames(t *client.Table) []client.Column {
+	columns := slices.Clone(t.Columns)
+	for earlier, present := range t.EarlierNames {
+		if i := slices.IndexFunc(t.Columns, func(c client.Column) bool { return c.Name == present }); i >= 0 {
+			columns = append(columns, client.Column{Name: earlier, Type: t.Columns[i].Type})
+		}
+	}
+	return columns
 }
 
 // list turns ('a', b) into ["a","b"]. A node takes a string for a value of any type.

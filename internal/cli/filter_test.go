@@ -64,3 +64,18 @@ func TestAFilterIsReadAsSQLWouldOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAWordThatSQLWouldNotTakeForTextIsRefused(t *testing.T) {
+	columns := withEarlierNames(&client.Table{
+		Columns:      []client.Column{{Name: "file", Type: "string"}, {Name: "Home", Type: "struct<zip:string>"}},
+		EarlierNames: map[string]string{"address": "Home"},
+	})
+	for filter, refused := range map[string]bool{
+		"file!=home.zip": true, "file IN (a, HOME.zip)": true, "file!=address.zip": true, "file!=_turntable_key": true, "file<current_date": true,
+		"file!='home.zip'": false, "file=file.zip": false, "file=homes.zip": false,
+	} {
+		if got, err := apiFilter(columns, filter); (err != nil) != refused {
+			t.Errorf("%s became %s (%v)", filter, got, err)
+		}
+	}
+}

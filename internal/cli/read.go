@@ -28,6 +28,9 @@ func (s *Session) Read(ctx context.Context, name string, o ReadOptions) error {
 		if err != nil {
 			return err
 		}
+		if q.Version != nil || !q.AsOf.IsZero() {
+			t.Columns = withEarlierNames(&t)
+		}
 		q.Where, err = apiFilters(t.Columns, q.Where)
 		if err != nil {
 			return err
@@ -152,7 +155,7 @@ func (s *Session) copyRaw(ctx context.Context, name string, q client.Query, form
 	}
 	defer stream.Close()
 	if _, err := io.Copy(s.Out, stream); err != nil {
-		return fmt.Errorf("the output is incomplete: %w. Read the same rows again with --version %d", err, stream.Version)
+		return fmt.Errorf("the output is incomplete: %w. Read the same rows again with --version %d --generation %s", err, stream.Version, stream.Generation)
 	}
 	return nil
 }

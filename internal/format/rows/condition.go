@@ -120,6 +120,12 @@ func (c *condition) setValues(column table.Column, literals [][]byte) error {
 		if !given.acceptText(literal) {
 			return badValue(column, excerpt(literal))
 		}
+		if off := excess(t, literal); off != 0 {
+			if c.op == equal || c.op == less|greater {
+				return table.Invalidf("column %q can't hold %s exactly: a write would have stored it as %s", column.Name, excerpt(literal), given.AppendText(nil, i))
+			}
+			c.op = c.op.forRounded(off)
+		}
 		order[i] = i
 		if c.op == equal && isKey(t) && column.Name != table.VersionColumn {
 			c.keys = append(c.keys, given.key(column.ID, i))
