@@ -27,7 +27,7 @@ type section struct{ heading, rows []byte }
 
 // split cuts a bundle at its headings. It looks no further into one than isHeading does, so a faulty heading spoils only its own write.
 func split(bundle []byte) (sections []section, _ error) {
-	bundle = bytes.TrimLeft(bytes.TrimPrefix(bundle, []byte("\ufeff")), " \t\r\n")
+	bundle = bytes.TrimLeft(withoutMark(bundle), " \t\r\n")
 	if !isHeading(bundle) {
 		return nil, table.Invalidf("the body must begin with a line such as %s", headingExample)
 	}
@@ -35,6 +35,9 @@ func split(bundle []byte) (sections []section, _ error) {
 	for line := range bytes.Lines(bundle) {
 		switch end += len(line); {
 		case !isHeading(line):
+			if hidesHeading(line) {
+				return nil, table.Invalidf("a row of write %d has the field %s, which must begin a line and have no escapes", len(sections), headingField)
+			}
 			sections[len(sections)-1].rows = slices.Clip(bundle[start:end])
 		case len(sections) == maxBundled:
 			return nil, fmt.Errorf("%w: a request may have %d writes, so send fewer in each", errTooLarge, maxBundled)
@@ -46,7 +49,37 @@ func split(bundle []byte) (sections []section, _ error) {
 }
 
 // isHeading reports whether a line begins an object whose first field is _turntable_write. No column can have that name.
-func isHeading(line cursor) bool { return line.take("{") && line.take(headingField) }
+func isHeading(line cursor) bool {
+	line = withoutMark(line)
+	return line.take("{") && line.take(headingField)
+}
+
+// withoutMark cuts off a byte order mark. Where files were joined, one may begin any line.
+func withoutMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\ufeff")) }
+
+// hidesHeading reports whether a line that isHeading has turned down may be meant as one. The rows after it would then be for another table.
+func hidesHeading(line []byte) bool {
+	named := bytes.Contains(line, []byte(headingField[1:])) // The search is quicker from a byte that is rarer than a quote.
+	if !named && !hasEscapedLetter(line) {
+		return false
+	}
+	var row struct {
+		Heading json.RawMessage `json:"_turntable_write"`
+	}
+	if json.Unmarshal(withoutMark(line), &row) != nil {
+		return named
+	}
+	return row.Heading != nil
+}
+
+// hasEscapedLetter looks for \u0050 to \u007f, which include all that headingField has.
+func hasEscapedLetter(line []byte) (found bool) {
+	for {
+		if _, line, found = bytes.Cut(line, []byte(`\u00`)); !found || bytes.ContainsAny(line[:min(len(line), 1)], "567") {
+			return found
+		}
+	}
+}
 
 // cursor is the rest of a line. Its methods pass over blanks first.
 type cursor []byte
@@ -107,7 +140,7 @@ func parseHeading(line []byte) (heading, error) {
 	if plain, ok := plainHeading(line); ok {
 		return plain, nil
 	}
-	return decodeHeading(line)
+	return decodeHeading(withoutMark(line))
 }
 
 // decodeHeading refuses a field that it does not know: with a misspelt key, a repeat would land twice.

@@ -149,3 +149,17 @@ func TestTheRepeatsOfABundleShareTheirReadsOfTheCatalog(t *testing.T) {
 		}
 	}
 }
+
+func TestNoHeadingIsTakenForARow(t *testing.T) {
+	for line, want := range map[string]int{
+		"\ufeff" + `{"_turntable_write": {"table": "vans"}}`: 2,
+		`{"\u005fturntable_write": {"table": "vans"}}`:       0,
+		`{"id": 1, "_turntable_write": {"table": "vans"}}`:   0,
+		`{"id": 1}{"_turntable_write": {"table": "vans"}}`:   0,
+		`{"note": {"_turntable_write": "\u0061"}}`:           1,
+	} {
+		if sections, err := split([]byte(toScans + oneRow + line + "\n" + oneRow)); len(sections) != want || (err != nil) != (want == 0) {
+			t.Errorf("with %s there are %d writes (%v)", line, len(sections), err)
+		}
+	}
+}
