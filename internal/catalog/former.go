@@ -45,17 +45,32 @@ func (c *Client) NoteFormerTable(ctx context.Context, name string, id table.ID, 
 		return err
 	}
 	for _, kv := range found(resp, 1) {
-		name, _, _ := strings.Cut(string(kv.Key[len(formerPrefix):]), "/")
-		operations := []*pb.RequestOp{remove(string(kv.Key), "")}
-		if name != everyName {
-			mark := forgottenKey(name, Forgotten{table.Epoch(numberAtEnd(kv.Key)), time.Now()})
-			operations = append(operations, remove(forgottenGroup(name), mark), put(mark, nil))
-		}
-		if _, err := c.do(ctx, operations...); err != nil {
+		if err := c.forget(ctx, kv.Key); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// forget replaces a note with a mark. If another node changes that mark meanwhile, the note stays for a later call.
+func (c *Client) forget(ctx context.Context, note []byte) error {
+	name, _, _ := strings.Cut(string(note[len(formerPrefix):]), "/")
+	req := &pb.TxnRequest{Success: []*pb.RequestOp{remove(string(note), "")}}
+	if name != everyName {
+		group, names := forgottenGroup(name), setOf(name)
+		resp, err := c.do(ctx, getAll(group))
+		if err != nil {
+			return err
+		}
+		for _, kv := range found(resp, 0) {
+			names = names.with(kv.Value)
+		}
+		mark := forgottenKey(name, Forgotten{table.Epoch(numberAtEnd(note)), time.Now()})
+		req.Compare = []*pb.Compare{unchangedSince(resp.Header.Revision, group, endOf(group))}
+		req.Success = append(req.Success, remove(group, mark), put(mark, names))
+	}
+	_, err := c.retry(ctx, req)
+	return err
 }
 
 // Forgotten stands for the notes that have made room, of one name and of those that share its hash. It is zero if there are none.
@@ -88,11 +103,13 @@ func forgottenKey(name string, f Forgotten) string {
 type Tenures struct {
 	Tables    map[table.ID]table.Epoch `json:"tables,omitempty"` // see FormerTables
 	Forgotten Forgotten                `json:"forgotten,omitzero"`
+	// Evicted says that Forgotten is for notes of this name, and not only a restore's mark for all names.
+	Evicted bool `json:"-"`
 }
 
 // With returns what t and u know together, in a map of its own.
 func (t Tenures) With(u Tenures) Tenures {
-	both := Tenures{map[table.ID]table.Epoch{}, t.Forgotten.with(u.Forgotten)}
+	both := Tenures{map[table.ID]table.Epoch{}, t.Forgotten.with(u.Forgotten), t.Evicted || u.Evicted}
 	maps.Copy(both.Tables, t.Tables)
 	for id, epoch := range u.Tables {
 		both.Tables[id] = max(both.Tables[id], epoch)
@@ -139,6 +156,10 @@ func (c *Client) TenuresOf(ctx context.Context, names []string) ([]Tenures, erro
 	for i := range all {
 		t := &all[i]
 		for _, kv := range slices.Concat(found(resp, 3+2*i), found(resp, 1)) {
+			if !nameSet(kv.Value).mayHave(names[i]) {
+				continue
+			}
+			t.Evicted = t.Evicted || strings.HasPrefix(string(kv.Key), forgottenGroup(names[i]))
 			t.Forgotten = t.Forgotten.with(Forgotten{table.Epoch(numberAtEnd(kv.Key[:len(kv.Key)-8])), time.UnixMilli(int64(numberAtEnd(kv.Key)))})
 		}
 		t.Tables = map[table.ID]table.Epoch{}

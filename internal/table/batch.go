@@ -17,6 +17,30 @@ func StampedDigest(values uint64, stamp int64, firm bool) uint64 {
 	return digest
 }
 
+// FormatKeyDigests lets a stream's digest cover keys and headers.
+const FormatKeyDigests = FormatChecked
+
+// Such a digest has keyedTag in place of stampedTag. Its first 16 bits are still those of the values alone,
+// by which it can be compared with a try from before that format.
+const keyedTag, keysMask = 0x9c64_0000, 0xffff << 32
+
+// WithKeys adds the Digest of a batch's keys and headers to its StampedDigest.
+func WithKeys(stamped, keys uint64) uint64 { return (stamped^keys&keysMask)&^tagMask | keyedTag }
+
+// comparableDigests returns two digests as stamped ones, without the bits that have keys in only one of them.
+func comparableDigests(a, b uint64) (uint64, uint64) {
+	asStamped := func(d uint64) uint64 {
+		if d&tagMask == keyedTag {
+			return d&^tagMask | stampedTag
+		}
+		return d
+	}
+	if (a&tagMask == keyedTag) != (b&tagMask == keyedTag) {
+		a, b = a&^keysMask, b&^keysMask
+	}
+	return asStamped(a), asStamped(b)
+}
+
 // Repeats reports whether w is the write that has landed under its name. end is the end of its stream, if it has one.
 //
 // Unless both stamps are firm, the time counts only where the generations may have gone round, which is outside the newest two:
@@ -25,9 +49,9 @@ func (w *Write) Repeats(landed Landing, end Place) bool {
 	if w.Name.Kind != ByStream || w.Digest == landed.Digest {
 		return w.Digest == landed.Digest
 	}
-	ours, theirs := w.Digest&tagMask == stampedTag, landed.Digest&tagMask == stampedTag
+	a, b := comparableDigests(w.Digest, landed.Digest)
+	ours, theirs := a&tagMask == stampedTag, b&tagMask == stampedTag
 	recent := uint32(end.Generation()-w.Name.Place().Generation())%generations <= 1
-	either := w.Digest | landed.Digest
-	mayDiffer := recent && either&restamps != 0 || w.Digest^landed.Digest == restamps
-	return w.Digest>>32 == landed.Digest>>32 && (ours != theirs || ours && mayDiffer)
+	mayDiffer := recent && (a|b)&restamps != 0 || (a^b)&^restamps == 0
+	return a>>32 == b>>32 && (ours != theirs || ours && mayDiffer)
 }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,39 +21,127 @@ import (
 // ErrWhichTable is that refusal.
 var ErrWhichTable = errors.New("another table has had this name, and the request may be meant for that one")
 
-// maxAsked bounds the former tables that one request asks at once. It is also how many are asked about
-// a producer's sequence although they gave the name up longer ago than a key is remembered.
+// maxAsked bounds the former tables that one request asks at once.
 const maxAsked = 8
 
 // InFormerTables looks for a named write in the tables that had its table's name before. It returns the landings with
-// the same digest, from when those tables had the name. Unless the write is bare, it returns only the Certain ones.
-// After an error there may be more of them.
+// the same digest, from when those tables had the name. Unless the write is bare, it returns only keys in renamed tables.
+// After an error there may be more of them. A bare write that may be in a table which can't be asked is ErrWhichTable.
 func (s *Service) InFormerTables(ctx context.Context, w Write, bare bool) ([]Earlier, error) {
 	mayRepeat := w.Name.Kind == table.ByKey || bare && w.Name.Kind == table.ByProducer
 	if !mayRepeat {
 		return nil, nil
 	}
 	all, err := s.tenures(ctx, &w)
-	if err != nil || len(all.Tables) == 0 {
+	if neverPassedOn := len(all.Tables) == 0 && all.Forgotten.At.IsZero(); err != nil || neverPassedOn {
 		return nil, err
 	}
-	keysSince := max(w.Began, table.KeyEpochs) - table.KeyEpochs
-	former := newestFirst(all, w.Table)
-	found := make([]Earlier, len(former))
+	var since table.Epoch // Sequences are remembered for ever.
+	if w.Name.Kind == table.ByKey {
+		since = max(w.Began, table.KeyEpochs) - table.KeyEpochs
+	}
+	former := slices.DeleteFunc(newestFirst(all, w.Table), func(id table.ID) bool { return all.Tables[id].ClosedAt(since) })
+	found, erased := make([]Earlier, len(former)), make([]bool, len(former))
 	var group errgroup.Group
 	group.SetLimit(maxAsked)
 	for i, id := range former {
-		if forever := w.Name.Kind == table.ByProducer && i < maxAsked; !forever && all.Tables[id].ClosedAt(keysSince) {
-			break
-		}
 		w := w // Only this copy goes to the heap, and most writes do not get here.
 		group.Go(func() (err error) {
 			found[i], err = s.askFormer(ctx, w, id, bare)
+			if erased[i] = errors.Is(err, ErrErased); erased[i] {
+				return nil
+			}
 			return err
 		})
 	}
 	err = group.Wait()
-	return slices.DeleteFunc(found, func(e Earlier) bool { return e.Version == 0 }), err
+	if found = slices.DeleteFunc(found, func(e Earlier) bool { return e.Version == 0 }); len(found) > 0 || err != nil || !bare {
+		return found, err
+	}
+	if i := slices.Index(erased, true); i >= 0 && mayBeInErased(&w, all.Tables[former[i]]) {
+		return nil, s.checkGoneOn(ctx, w, former[:i])
+	}
+	if f := all.Forgotten; !f.At.IsZero() && !f.Epoch.ClosedAt(since) {
+		return nil, s.checkGoneOn(ctx, w, former)
+	}
+	return nil, nil
+}
+
+// mayBeInErased is false for a key that was first seen after its table's keys had run out, which they have by its erasure.
+func mayBeInErased(w *Write, released table.Epoch) bool {
+	return w.Name.Kind == table.ByProducer || w.Began < released+table.NameEpochs
+}
+
+// producerIn is a producer that writes to one table.
+type producerIn struct {
+	tenure
+	producer string
+}
+
+// checkGoneOn is for a bare write that a lost table may have. later are the former tables that had the name after that one.
+// It passes a write that the present table knows, and one whose producer has used a lower number since the loss.
+func (s *Service) checkGoneOn(ctx context.Context, w Write, later []table.ID) error {
+	key, numbered := producerIn{tenure{w.Table, w.Generation}, w.Name.Key}, w.Name.Kind == table.ByProducer
+	if lowest, ok := s.goneOn.Get(key); ok && numbered && lowest <= w.Name.Sequence {
+		return nil
+	}
+	if numbered {
+		for _, id := range append([]table.ID{w.Table}, later[:min(len(later), maxAsked)]...) {
+			if lower, err := s.lowerSequence(ctx, id, w.Name); err != nil {
+				return fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // whatever it was, it is no fault of the write
+			} else if lower != 0 {
+				key.producer = strings.Clone(key.producer)
+				s.goneOn.Add(key, lower, int64(2*formerBytes+len(key.producer)))
+				return nil
+			}
+		}
+	}
+	if taken, err := s.Taken(&table.Snapshot{ID: w.Table, Root: table.Root{Generation: w.Generation}}, w.Name); taken || err != nil {
+		return err
+	}
+	return ErrWhichTable
+}
+
+// lowerSequence returns a number below name's that its producer has used in a table, or 0. It tries the highest, and the one before name's.
+func (s *Service) lowerSequence(ctx context.Context, id table.ID, name table.Name) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	snap, err := s.tails.Get(ctx, id, func() (table.Snapshot, error) { return s.readID(s.ctx, id, 0) })
+	if err != nil {
+		return 0, err
+	}
+	last, err := s.config.Archive.LastSequence(ctx, snap, name.Key)
+	if err != nil || last < name.Sequence {
+		return last, err
+	}
+	if name.Sequence--; name.Sequence == 0 {
+		return 0, nil
+	}
+	if taken, err := s.Taken(&snap, name); !taken {
+		return 0, err
+	}
+	return name.Sequence, nil
+}
+
+// Refusal is the answer to a request of which InFormerTables has found e. That may be its first attempt, or another request with the
+// same bytes: producers start again from 1 in a new table, and a job loads the same rows under the same key. So neither success would be true.
+func (e Earlier) Refusal(bare bool) error {
+	reason := table.ErrNameReused
+	if bare {
+		reason = ErrWhichTable
+	}
+	return formerLanding{reason, e}
+}
+
+type formerLanding struct {
+	reason error
+	Earlier
+}
+
+func (f formerLanding) Unwrap() error { return f.reason }
+
+func (f formerLanding) Error() string {
+	return fmt.Sprintf("the same request has landed in version %d of a table that had this name before, so a repeat has nothing left to do", f.Version)
 }
 
 // newestFirst returns the tables other than present that are known to have had a name.
@@ -63,15 +153,15 @@ func newestFirst(all catalog.Tenures, present table.ID) []table.ID {
 }
 
 func (s *Service) askFormer(ctx context.Context, w Write, id table.ID, bare bool) (Earlier, error) {
-	if w.Name.Kind == table.ByProducer && s.surelyLacks(ctx, &w, id) {
-		return Earlier{}, nil
+	if w.Name.Kind == table.ByProducer {
+		if lacks, err := s.surelyLacks(ctx, &w, id); lacks || err != nil {
+			return Earlier{}, err
+		}
 	}
 	snap, err := s.readID(ctx, id, catalog.NoTail)
-	if errors.Is(err, ErrErased) {
-		return Earlier{}, nil
-	}
-	certain := w.Name.Kind == table.ByKey && snap.Root.Dropped == 0
-	if err != nil || !(certain || bare) {
+	// A client that has started again asks for the present generation, and may then repeat a key with it.
+	renamedKey := w.Name.Kind == table.ByKey && snap.Root.Dropped == 0
+	if err != nil || !(renamedKey || bare) {
 		return Earlier{}, err
 	}
 	earlier, err := s.ask(w, &snap)
@@ -79,13 +169,12 @@ func (s *Service) askFormer(ctx context.Context, w Write, id table.ID, bare bool
 		return Earlier{}, err
 	}
 	name, err := s.nameAt(ctx, id, earlier.Version)
-	if errors.Is(err, table.ErrNameReused) && !certain {
+	if errors.Is(err, table.ErrNameReused) {
 		return earlier, nil // It may have had the name, which is enough for a refusal.
 	}
 	if err != nil || name != w.TableName {
 		return Earlier{}, err
 	}
-	earlier.Certain = certain
 	return earlier, nil
 }
 
@@ -128,42 +217,32 @@ func (s *Service) past(ctx context.Context, key succession) (*pastTable, error) 
 }
 
 // surelyLacks spares the catalog and the holder most questions about sequences, which go on for as long as the former table exists.
-func (s *Service) surelyLacks(ctx context.Context, w *Write, id table.ID) bool {
+func (s *Service) surelyLacks(ctx context.Context, w *Write, id table.ID) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
 	key := succession{id, tenure{w.Table, w.Generation}}
 	past, err := s.past(ctx, key)
 	if err != nil || past.erased {
-		return err == nil
+		return false, cmp.Or(err, ErrErased)
 	}
 	if digest, has := past.tail[w.Name]; has {
-		return digest != w.Digest
+		return digest != w.Digest, nil
 	}
 	if names, err := s.config.Archive.Names(ctx, past.root); err == nil {
 		if landing, has, err := names.Lookup(ctx, w.Name); err == nil {
-			return !has || landing.Digest != w.Digest
+			return !has || landing.Digest != w.Digest, nil
 		}
 	}
 	s.pasts.Remove(key) // Its files may have been replaced and collected.
-	return false
+	return false, nil
 }
 
-// CheckOnlyTable returns ErrWhichTable if a table other than this one has had a canonical name, and is not yet erased.
+// CheckOnlyTable returns ErrWhichTable if a table other than this one has had a canonical name.
 // A version's number in a bare request could then be that table's.
 func (s *Service) CheckOnlyTable(ctx context.Context, name string, id table.ID, generation uint64) error {
 	all, err := s.tenures(ctx, &Write{Table: id, TableName: name, Generation: generation})
-	if err != nil {
-		return err
+	if all.Evicted || len(newestFirst(all, id)) > 0 {
+		return ErrWhichTable
 	}
-	for _, former := range newestFirst(all, id) {
-		key := succession{former, tenure{id, generation}}
-		if past, ok := s.pasts.Get(key); ok && past.erased {
-			continue
-		}
-		if _, err := s.readID(ctx, former, catalog.NoTail); !errors.Is(err, ErrErased) {
-			return cmp.Or(err, ErrWhichTable)
-		}
-		s.pasts.Add(key, &pastTable{erased: true}, pastTableBytes)
-	}
-	return nil
+	return err
 }

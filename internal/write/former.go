@@ -100,7 +100,7 @@ var errLost = table.Invalidf("the batch may have landed in an earlier table of t
 // no longer be asked. That takes a stream from before that table gave the name up, and a write that was made before then.
 //
 // made is the sender's word for that. Going by it keeps a producer that has merely been idle from losing new records,
-// and a clock that is wrong matters only if it is wrong by the days that an erasure takes, or the time of 4,096 renames.
+// and a clock that is wrong matters only if it is ahead by about as much as the repeat is late.
 func (s *Service) CheckNotLost(ctx context.Context, w *Write, since table.Epoch, made time.Time, epochLength time.Duration) error {
 	all, err := s.tenures(ctx, w)
 	if err != nil {

@@ -28,9 +28,6 @@ type Earlier struct {
 	Table     table.ID
 	TableName string // the one that the table has now, or had when it was dropped
 	Version   uint64
-	// Certain is set by InFormerTables for a key in a table that was renamed. Any other landing may be that of another
-	// request with the same bytes: producers start again from 1 in a new table, and a dropped table's rows are loaded again.
-	Certain bool
 }
 
 // Settle looks for w in the table that it was meant for, after Prepare has failed with ErrOtherGeneration.

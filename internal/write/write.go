@@ -76,6 +76,8 @@ type Service struct {
 	formers    *lru.Cache[tenure, catalog.Tenures]
 	formerRush limit.Rush[namedTenure]
 	pasts      *lru.Cache[succession, *pastTable]
+	goneOn     *lru.Cache[producerIn, uint64] // see checkGoneOn
+	tails      limit.Fresh[table.ID, table.Snapshot]
 
 	log     *versionlog.Log
 	machine *machine.Machine // only Run touches it
@@ -108,6 +110,7 @@ func New(ctx context.Context, c Config) *Service {
 		schemas: NewSchemas(ctx, c.Catalog),
 		formers: lru.New[tenure, catalog.Tenures](lru.Config{Bytes: tuning.Grown[int64](formerCacheBytes)}),
 		pasts:   lru.New[succession, *pastTable](lru.Config{Bytes: pastCacheBytes}),
+		goneOn:  lru.New[producerIn, uint64](lru.Config{Bytes: tuning.Grown[int64](2 * formerCacheBytes)}),
 	}
 	s.formerRush.Fill = s.fillTenures
 	s.schemas.rush.Fill = func(names []string) {

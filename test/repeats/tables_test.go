@@ -23,19 +23,21 @@ func (s *site) post(name, body string, headers []string) answer {
 func TestABareRepeatIsFoundInTheTableThatWasRenamed(t *testing.T) {
 	s := start(t)
 	s.create("t")
-	first := s.post("t", row, keyed)
+	s.post("t", row, keyed)
 	remove := func(where string) answer {
 		return s.bare(http.MethodDelete, "/v1/tables/t/rows?where="+where, "", "Idempotency-Key", "d")
 	}
 	remove("id.eq.1")
 	s.rotate("t")
 	s.rename("t_old", "archive")
-	want := client.Receipt{Table: "archive", Version: first.Version, Rows: 1, Duplicate: true, Former: true}
-	if got := s.post("t", row, keyed); got.Receipt != want || s.rows("t") != 0 {
+	if _, err := s.admin.Write(t.Context(), "t", client.Write{Body: []byte(row), Key: keyed[1]}); client.Code(err) != "key_reused" {
+		t.Errorf("with the present generation, the write got %v", err)
+	}
+	if got := s.post("t", row, keyed); got.Code != "table_altered" || s.rows("t") != 0 {
 		t.Errorf("the write's repeat got %+v", got)
 	}
 	s.post("t", row, nil)
-	if got := remove("id.eq.1"); !got.Duplicate || got.Table != "archive" || got.Rows != 1 || s.rows("t") != 1 {
+	if got := remove("id.eq.1"); got.Code != "table_altered" || s.rows("t") != 1 {
 		t.Errorf("the delete's repeat got %+v", got)
 	}
 	if got := remove("id.ge.0"); got.Duplicate || s.rows("t") != 0 {

@@ -383,7 +383,7 @@ paths:
         - &after
           name: after
           in: query
-          description: Only versions above this one. A keyed table then gives every change. Above 0 it needs Turntable-Generation while a former table of this name is not yet erased.
+          description: Only versions above this one. A keyed table then gives every change. Above 0 it needs Turntable-Generation once another table has had this name.
           schema: *count
         - name: where
           in: query

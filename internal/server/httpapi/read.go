@@ -83,7 +83,11 @@ func (h *handler) sendRows(ctx context.Context, w http.ResponseWriter, s *stream
 	if err != nil {
 		return err
 	}
-	if err := h.checkAfter(ctx, s.r, q.After, result.Generation); err != nil {
+	named := q.After
+	if q.Version != nil {
+		named = max(named, *q.Version)
+	}
+	if err := h.checkAfter(ctx, s.r, named, result.Generation); err != nil {
 		return err
 	}
 	if i := result.Schema.Index(table.VersionColumn); q.Content == table.OfRejects && i >= 0 {

@@ -26,7 +26,7 @@ func (h *handler) meantFor(in *incoming) (context.Context, error) {
 	return table.WithStart(in.ctx, start), err
 }
 
-// checkAfter refuses a request for what follows a version, if that may be a version of another table than the one found.
+// checkAfter refuses a request for a version or for what follows it, if that may be a version of another table than the one found.
 func (h *handler) checkAfter(ctx context.Context, r *http.Request, after uint64, found scan.Generation) error {
 	if after == 0 || r.Header.Get(generationHeader) != "" {
 		return nil

@@ -166,10 +166,8 @@ func (h *handler) submit(in *incoming) (err error) {
 			return err
 		}
 		switch earlier, askErr := h.Writes.InFormerTables(in.meant, in.prepared, in.generation == ""); {
-		case len(earlier) > 0 && !earlier[0].Certain:
-			return write.ErrWhichTable
 		case len(earlier) > 0:
-			return h.countRepeat(in, earlier[0])
+			return earlier[0].Refusal(in.generation == "")
 		case askErr != nil:
 			return askErr
 		case err != nil:

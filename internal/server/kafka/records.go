@@ -219,21 +219,33 @@ func (l recordList) valuesFor(out *rows.Records, firstTimestamp int64) iter.Seq[
 	}
 }
 
-// digest covers the values, each after its length. It leaves out keys and headers, so that a repeat is still
-// known if its first try landed under a release that did not keep them.
+// digest covers the values, each after its length.
 func (l recordList) digest() uint64 {
 	return table.DigestOfPieces(func(yield func([]byte) bool) {
 		length := make([]byte, 0, binary.MaxVarintLen32)
 		for value := range l.values {
-			n := int32(len(value))
-			if value == nil {
-				n = -1
-			}
-			if !yield(kbin.AppendVarint(length, n)) || !yield(value) {
+			if !yield(appendLength(length, value)) || !yield(value) {
 				return
 			}
 		}
 	})
+}
+
+// keysDigest covers the keys, each after its length, and the headers.
+func (l recordList) keysDigest() uint64 {
+	return table.DigestOfPieces(func(yield func([]byte) bool) {
+		length := make([]byte, 0, binary.MaxVarintLen32)
+		l.all(func(r *record) bool {
+			return yield(appendLength(length, r.key)) && yield(r.key) && yield(r.headers.Src)
+		})
+	})
+}
+
+func appendLength(dst, nullable []byte) []byte {
+	if nullable == nil {
+		return kbin.AppendVarint(dst, -1)
+	}
+	return kbin.AppendVarint(dst, int32(len(nullable)))
 }
 
 // allKeyed reports whether each of the records has a key.

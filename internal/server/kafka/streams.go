@@ -138,12 +138,17 @@ func (c *conn) route(b *batch, records *kmsg.RecordBatch, p *prepared) bool {
 	return b.Resume(found)
 }
 
-// madeAt returns when a batch was first made, or the zero time if it may be of any age: kafkajs stamps each try anew.
+// maxBatchAge is three times as long as librdkafka keeps trying by default.
+const maxBatchAge = 15 * time.Minute
+
+// madeAt returns when a batch was first made, or the zero time if it may be of any age. kafkajs stamps each try anew.
+// A stamp that is far from now may be an old one from a clock that runs ahead.
 func (c *conn) madeAt(records *kmsg.RecordBatch) time.Time {
-	if c.mayBeKafkajs() {
+	made := time.UnixMilli(records.FirstTimestamp)
+	if age := time.Since(made); c.mayBeKafkajs() || age < -table.OpenEpochs*c.EpochLength || age > maxBatchAge {
 		return time.Time{}
 	}
-	return time.UnixMilli(records.FirstTimestamp)
+	return made
 }
 
 func (b *batch) locked(do func()) {

@@ -23,14 +23,10 @@ func (r *Remover) repeatInFormer(ctx context.Context, q Request, found scan.Foun
 		if err == nil {
 			err = r.checkRepeat(ctx, landed.Change.Removal, q.Where, found)
 		}
-		if mayRepeat := err == nil || errors.Is(err, errTooOldToCompare); mayRepeat && !earlier.Certain {
-			return Result{}, write.ErrWhichTable
+		if err == nil || errors.Is(err, errTooOldToCompare) {
+			return Result{}, earlier.Refusal(q.Generation == "")
 		}
-		if err == nil {
-			receipt := table.Receipt{Version: earlier.Version, Duplicate: true}
-			return Result{Receipt: receipt, Rows: landed.Change.Removal.Count, Rejects: landed.Rejects.Held, Former: earlier.TableName}, nil
-		}
-		if !errors.Is(err, table.ErrNameReused) || errors.Is(err, errTooOldToCompare) {
+		if !errors.Is(err, table.ErrNameReused) {
 			return Result{}, err
 		}
 	}

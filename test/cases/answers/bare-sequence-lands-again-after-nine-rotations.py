@@ -1,4 +1,3 @@
-# fails: the write is in scans_0, and its repeat landed in scans too
 # takes: 52
 """docs/guarantees.md: a producer's sequence numbers are remembered "for ever", and a repeat without its generation "is refused, or recognized by its key in a renamed table".
 A numbered write lands, and its table is rotated nine times: renamed, and created anew. The repeat then lands in the newest table too, while the first

@@ -1,4 +1,3 @@
-# fails: the record had landed in a table that was dropped and erased, and its repeat landed in the new one
 # needs: kafka
 """docs/reference/kafka.md: a batch that may be in an erased table "fails with INVALID_RECORD". docs/guarantees.md: safety "assumes nothing about clocks".
 A record of idempotent librdkafka lands, and its answer is lost. Its table is dropped, created anew and erased, and the node restarts. If the record's

@@ -1,4 +1,3 @@
-# fails: the tombstones of the keys 1 and 2 were both acknowledged, but the table has
 """docs/reference/kafka.md: a batch gets INVALID_RECORD if "its sequence numbers were used for other records". Promise 1.
 A batch's digest leaves out keys and headers, and a tombstone is nothing but its key. So a tombstone for another key, under numbers that were used,
 is acknowledged and dropped, and the key stays in the table. The control is a batch with another value, which is refused."""

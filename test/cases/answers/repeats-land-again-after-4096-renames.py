@@ -1,4 +1,3 @@
-# fails: landed in both tables|of the old table gave
 """Promise 1: "A repeat lands in only one table, even if the table's name has passed to another ... Otherwise it is refused, or recognized by
 its key in a renamed table" (docs/guarantees.md). "A node insists on the generation while a former table of that name has not been erased" (docs/reading.md).
 
