@@ -1,5 +1,6 @@
 """Once a former table is erased, a request without a generation is refused if it may have been meant for that table.
 A producer that has used a lower number in the present table is past that, and so is a repeat which the present table knows."""
+from _removal_common import restart
 from harness import Cluster, expect, main, wait_until
 
 
@@ -15,6 +16,7 @@ def case():
     c.create("t")
     assert send("busy", 2) == 200
     assert wait_until(lambda: not c.call("GET", "/v1/tables?dropped=true").ok().json()["tables"], 60)
+    restart(c, 0)  # A node that still has its copy of the former table's index can answer exactly.
     meant = {"Turntable-Generation": c.call("GET", "/v1/tables/t").headers["Turntable-Generation"]}
     got = [send("busy", 2), send("busy", 5), send("busy", 3), send("busy", 1), send("idle", 2), send("idle", 2, **meant), send("idle", 3), send("idle", 1)]
     expect(got == [200, 200, 200, 409, 409, 200, 200, 409], f"the writes got {got}")
