@@ -76,7 +76,8 @@ func TestANodeSleepsThroughADropAndItsErasure(t *testing.T) {
 	}
 	s.Resume("node-3")
 
-	if r := receipt(s.insist(s.nodes[2], "POST", "a/rows", `{"id":"x"}`, "Turntable-Producer", "p", "Turntable-Sequence", "1")); r.Duplicate {
+	meant := must(s.client.Table(ctx, "a")).Generation
+	if r := receipt(s.insist(s.nodes[2], "POST", "a/rows", `{"id":"x"}`, "Turntable-Producer", "p", "Turntable-Sequence", "1", "Turntable-Generation", meant)); r.Duplicate {
 		t.Errorf("the new table took its first write as %+v", r)
 	}
 	s.rowsAre("a/rows", `{"id":"x","n":null,"note":null}`+"\n")

@@ -216,7 +216,7 @@ func (r *run) readWithCommand() {
 			}
 		}
 	}
-	if q.after != nil && r.hasNamesake {
+	if namesVersion := q.after != nil || q.version != nil; namesVersion && r.hasNamesake {
 		args = append(args, "--generation="+r.forThisTable(request{node: r.nodes[0]}).header["Turntable-Generation"])
 	}
 	for _, c := range q.columns { // the flag's value is CSV
