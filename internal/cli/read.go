@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // ReadOptions is the flags of `turntable read`.
@@ -85,14 +87,17 @@ func printLines(out io.Writer, rows rowLines, live bool) error {
 func (s *Session) printAligned(
 	ctx context.Context, name string, q client.Query, rows func(context.Context, string, client.Query) rowLines, live bool,
 ) error {
-	names := q.Columns
-	if len(names) == 0 {
+	names, hasRemovals := q.Columns, q.After > 0 || q.Changes || live
+	if len(names) == 0 || hasRemovals {
 		t, err := s.Client.Table(ctx, name)
 		if err != nil {
 			return err
 		}
-		for _, c := range t.Columns {
-			names = append(names, c.Name)
+		hasRemovals = hasRemovals && len(t.Key) > 0
+		if len(names) == 0 {
+			for _, c := range t.Columns {
+				names = append(names, c.Name)
+			}
 		}
 	}
 	g := newGrid(s.Out, names...)
@@ -101,6 +106,9 @@ func (s *Session) printAligned(
 		if err == nil && first {
 			// An earlier version has the columns that the table had then.
 			names, first = fieldNames(row), false
+			if hasRemovals && !slices.Contains(names, table.DeletedColumn) { // Only removals have that field.
+				names = append(names, table.DeletedColumn)
+			}
 			g = newGrid(s.Out, names...)
 		}
 		if err == nil {
