@@ -67,7 +67,9 @@ func (m *Maintainer) dropIsDue(ctx context.Context, head *table.Snapshot) (bool,
 		return m.timeOfLast(ctx, &snap, last-min(last, maxVersionsSinceDrop), last, func(r *table.Record) bool { return r.Kind == table.DropTable })
 	}
 	byEpochs := func(past table.Calendar) bool { return m.keptLongEnoughBy(past, head.Root.Dropped, head.Epoch) }
-	return m.timeIsUp(ctx, time.Duration(m.keptEpochs(m.EpochLength))*m.EpochLength, recorded, byEpochs), nil
+	// keptEpochs allows for epochs that last as long as they can, so those alone may end before the time that is promised.
+	kept := max(time.Duration(m.keptEpochs(m.EpochLength))*m.EpochLength, m.EraseWithin/4*3)
+	return m.timeIsUp(ctx, kept, recorded, byEpochs), nil
 }
 
 // timeOfLast returns the time of the last wanted record among the versions above after, up to through.

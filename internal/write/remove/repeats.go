@@ -11,7 +11,7 @@ import (
 	"github.com/turntable-db/turntable/internal/write"
 )
 
-// repeatInFormer returns the first answer to a delete that landed in a table which had the name then.
+// repeatInFormer refuses a delete that may repeat one which landed in a table that had the name then.
 // Otherwise it returns the zero Result: with other conditions, the key is free to be used in the new table.
 func (r *Remover) repeatInFormer(ctx context.Context, q Request, found scan.Found) (Result, error) {
 	all, err := r.Writes.InFormerTables(ctx, write.Write{

@@ -1,4 +1,3 @@
-# fails: the table could not be brought back
 # takes: 45
 """"You can bring the table back for three quarters of the nodes' `--erase-within`" (docs/tables.md). "Nothing is erased early" (docs/reference/tables.md).
 
