@@ -91,19 +91,32 @@ func (m *Compactor) chargeGained() error {
 	return m.flushIfFull()
 }
 
-// AppendWithoutNulls appends a row as a JSON object, without the columns and the structs' fields that are null.
-func (b *Batch) AppendWithoutNulls(dst []byte, row int) []byte {
-	dst = append(dst, '{')
-	start := len(dst)
-	for c := range b.Columns {
-		v := &b.Columns[c]
-		if v.IsNull(row) {
-			continue
+// WithoutEmptyFields returns b with narrower structs, which lack the fields that are null in all its rows. Its Schema and
+// its hidden columns stay as they are. The result shares b's memory, and is only for spelling the rows.
+func (b *Batch) WithoutEmptyFields() *Batch {
+	narrow := b.Slice(0, b.Rows)
+	for c := range narrow.Columns {
+		if !b.Schema[c].ID.IsHidden() {
+			narrow.Columns[c].dropEmptyFields(0, b.Rows)
 		}
-		if len(dst) > start {
-			dst = append(dst, ',')
-		}
-		dst = v.streamJSON(append(AppendString(dst, []byte(b.Schema[c].Name)), ':'), row, keepText, false)
 	}
-	return append(dst, '}')
+	return narrow
+}
+
+// dropEmptyFields goes by the rows from lo up to hi. It changes nothing that v shares with the vector of which it is a copy.
+func (v *Vector) dropEmptyFields(lo, hi int) {
+	if v.inner == nil {
+		return
+	}
+	kept := &entries{Batch: Batch{Rows: v.inner.Rows}}
+	for f, field := range v.inner.Columns {
+		from, to := min(int(v.offsets[lo]), field.Len()), min(int(v.offsets[hi]), field.Len())
+		if v.Type.Repeats() || slices.Contains(field.nulls[from:to], false) {
+			column := v.inner.Schema[f]
+			field.dropEmptyFields(from, to)
+			column.Type = field.Type
+			kept.Schema, kept.Columns = append(kept.Schema, column), append(kept.Columns, field)
+		}
+	}
+	v.Type, v.inner = v.Type.WithFields(kept.Schema), kept
 }

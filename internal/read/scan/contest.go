@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -368,20 +369,33 @@ func (s *share) bury(c *change) {
 
 // findFloors raises each standing to the graves of its key.
 func (s *share) findFloors(ctx context.Context) error {
+	return s.eachFloor(ctx, len(s.standings), s.slots.key, func(slot int, floor table.Rank) {
+		k := &s.standings[slot]
+		k.floor, k.dug = max(k.floor, floor), max(k.dug, floor)
+	})
+}
+
+// eachFloor calls f with the floor that each run of graves gives each of n keys.
+func (r *Result) eachFloor(ctx context.Context, n int, key func(i int) []byte, f func(i int, floor table.Rank)) error {
+	type soughtKey struct {
+		grave  table.Grave
+		number int32
+	}
 	var (
 		secret table.GraveSecret
-		sought []table.Grave // by slot
+		sought []soughtKey
 	)
-	return s.eachRunOfGraves(ctx, func(_ int, run table.Graves) {
+	return r.eachRunOfGraves(ctx, func(_ int, run table.Graves) {
 		if sought == nil || run.Secret() != secret {
-			secret, sought = run.Secret(), slices.Grow(sought[:0], len(s.standings))
-			for slot := range s.standings {
-				sought = append(sought, secret.Grave(s.slots.key(slot), 0, 0))
+			secret, sought = run.Secret(), slices.Grow(sought[:0], n)
+			for i := range n {
+				sought = append(sought, soughtKey{secret.Grave(key(i), 0, 0), int32(i)})
 			}
+			// In order, the searches of a large run stay in the processor's cache.
+			slices.SortFunc(sought, func(a, b soughtKey) int { return bytes.Compare(a.grave[:], b.grave[:]) })
 		}
-		for slot := range s.standings {
-			k, floor := &s.standings[slot], run.Floor(&sought[slot], s.Version)
-			k.floor, k.dug = max(k.floor, floor), max(k.dug, floor)
+		for i := range sought {
+			f(int(sought[i].number), run.Floor(&sought[i].grave, r.Version))
 		}
 	})
 }
@@ -409,30 +423,6 @@ func (s *share) playStream(ctx context.Context) error {
 			winners[slot], key.row = next, &winners[slot]
 		} else {
 			s.bury(&next)
-		}
-	})
-}
-
-// findDeleted is for leaveOutDeleted. It keeps the removals, which say of a key only that it has gone.
-func (s *share) findDeleted(ctx context.Context) error {
-	var last []change // by slot
-	err := s.enter(ctx, s.takenRows(), func(c change) {
-		if int(c.slot) == len(last) {
-			last = append(last, c)
-		}
-		last[c.slot] = c
-	})
-	if err != nil || s.slots.len() == 0 {
-		return err
-	}
-	return s.eachSlot(ctx, s.reading(s.keys), func(k *rows.KeyRows, row, slot int) {
-		if slot < 0 || k.Removes(row) {
-			return
-		}
-		// An expiry or an engine may take a row that has just been superseded. The row that has won then stays.
-		deleted := last[slot]
-		if cameLate := k.ID(row) < deleted.goneAt && k.Rank(row) < deleted.rank; cameLate || k.ID(row) <= deleted.id {
-			s.dead.Add(k.ID(row))
 		}
 	})
 }

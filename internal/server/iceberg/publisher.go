@@ -23,7 +23,8 @@ import (
 //  3. metadata/vN.metadata.json is stored, and then N in metadata/version-hint.text.
 //  4. An outside catalog is told, if there is one.
 //
-// Any node can finish the last two. A node that was paused may store an old hint, which is a true but earlier state. The next round mends it.
+// Any node can finish the last two. The hint is replaced only by a higher one, so a node that was paused can't put it back.
+// On a store without conditional PUTs it can, and the next round mends that.
 
 const (
 	hintFile, metadataFile = "version-hint.text", "v%d" + metadataSuffix
@@ -207,7 +208,7 @@ func (s *Server) point(ctx context.Context, p *published, next publishedPointer)
 
 // publishedMetadata is the same for every engine.
 func (s *Server) publishedMetadata(p *publication) tableMetadata {
-	m, withheld := s.metadata(p), map[int64]string{}
+	m, withheld := s.metadata(p.loosened()), map[int64]string{}
 	for _, v := range p.Snapshots {
 		if v.Outdated {
 			withheld[v.ID] = s.url(v.Stem + withheldInfix + listSuffix)
@@ -234,7 +235,11 @@ func (s *Server) announce(ctx context.Context, p *published) error {
 	if err := s.cfg.Store.Put(ctx, metadataKey(p.id, p.Number), body); err != nil {
 		return err
 	}
-	if err := s.cfg.Store.Put(ctx, metadataFolder(p.id)+hintFile, []byte(strconv.Itoa(p.Number))); err != nil || p.Number%keptMetadata != 0 {
+	isNoOlder := func(hint []byte) bool {
+		number, _ := strconv.Atoi(string(hint))
+		return number >= p.Number
+	}
+	if err := s.cfg.Replace(ctx, metadataFolder(p.id)+hintFile, []byte(strconv.Itoa(p.Number)), isNoOlder); err != nil || p.Number%keptMetadata != 0 {
 		return err
 	}
 	return s.deleteMetadata(ctx, p.id, p.Number-keptMetadata)
@@ -278,27 +283,6 @@ func (s *Server) stopLasting(ctx context.Context, snap *table.Snapshot) error {
 	return err
 }
 
-// register takes the last step. With the name "" it only takes the table out of the outside catalog.
-func (s *Server) register(ctx context.Context, p *published, name string) error {
-	if s.cfg.Outside == nil {
-		return nil
-	}
-	if p.Outside != name {
-		if p.Outside != "" {
-			if err := s.cfg.Outside.Unregister(ctx, p.Outside, s.url(table.Prefix(p.id))); err != nil {
-				return err
-			}
-		}
-		if err := s.point(ctx, p, publishedPointer{p.Number, p.Stem, name}); err != nil {
-			return err
-		}
-	}
-	if name == "" {
-		return nil
-	}
-	return s.cfg.Outside.Register(ctx, name, s.url(metadataKey(p.id, p.Number)), s.url(table.TablesPrefix))
-}
-
 // loadPublished answers a load through publishedBase. It publishes nothing.
 func (s *Server) loadPublished(r *http.Request, t *table.Snapshot, name string) (loadResult, error) {
 	if ruleOf(&t.Root) == (table.Publishing{}) {
@@ -318,6 +302,11 @@ func (s *Server) loadPublished(r *http.Request, t *table.Snapshot, name string) 
 		return loadResult{}, err
 	}
 	result := loadResult{Location: s.url(metadataKey(t.ID, p.Number)), Metadata: s.publishedMetadata(p.publication), Config: map[string]string{}}
+	if fromJava(r) {
+		if err := s.guardStarts(r.Context(), &result.Metadata, p.publication, anyVersion); err != nil {
+			return loadResult{}, err
+		}
+	}
 	err = s.vend(r, t.ID, name, &result)
 	return result, err
 }
