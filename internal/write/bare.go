@@ -61,7 +61,9 @@ func (s *Service) InFormerTables(ctx context.Context, w Write, bare bool) ([]Ear
 	if i := slices.Index(erased, true); i >= 0 && mayBeInErased(&w, all.Tables[former[i]]) {
 		return nil, s.checkGoneOn(ctx, w, former[:i])
 	}
-	if f := all.Forgotten; !f.At.IsZero() && !f.Epoch.ClosedAt(since) {
+	// A restore marks all names where it could not search a history to its start. It searches past the keys' life, so that mark concerns sequences.
+	marked := all.Evicted || w.Name.Kind == table.ByProducer && !all.Forgotten.At.IsZero()
+	if marked && !all.Forgotten.Epoch.ClosedAt(since) {
 		return nil, s.checkGoneOn(ctx, w, former)
 	}
 	return nil, nil

@@ -174,8 +174,8 @@ func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
 var removalDigest = table.Digest([]byte("a removal"))
 
 func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) (Result, error) {
-	if result, err := r.repeatInFormer(ctx, q, found); err != nil || result.Duplicate {
-		return result, err
+	if err := r.checkNotInFormer(ctx, q, found); err != nil {
+		return Result{}, err
 	}
 	key := []byte(rand.Text())
 	receipt, landed, err := r.commitMarked(ctx, q.Table, found, q.Where, key, q.Authorize, commit.Entry{

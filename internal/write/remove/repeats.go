@@ -11,9 +11,9 @@ import (
 	"github.com/turntable-db/turntable/internal/write"
 )
 
-// repeatInFormer refuses a delete that may repeat one which landed in a table that had the name then.
-// Otherwise it returns the zero Result: with other conditions, the key is free to be used in the new table.
-func (r *Remover) repeatInFormer(ctx context.Context, q Request, found scan.Found) (Result, error) {
+// checkNotInFormer refuses a delete that may repeat one which landed in a table that had the name then.
+// With other conditions, the key is free to be used in the new table.
+func (r *Remover) checkNotInFormer(ctx context.Context, q Request, found scan.Found) error {
 	all, err := r.Writes.InFormerTables(ctx, write.Write{
 		Table: found.Table, TableName: q.Table, Generation: found.Generation,
 		Name: q.Name, Digest: removalDigest, Began: table.StartOf(ctx).Epoch,
@@ -24,20 +24,20 @@ func (r *Remover) repeatInFormer(ctx context.Context, q Request, found scan.Foun
 			err = r.checkRepeat(ctx, landed.Change.Removal, q.Where, found)
 		}
 		if err == nil || errors.Is(err, errTooOldToCompare) {
-			return Result{}, earlier.Refusal(q.Generation == "")
+			return earlier.Refusal(q.Generation == "")
 		}
 		if !errors.Is(err, table.ErrNameReused) {
-			return Result{}, err
+			return err
 		}
 	}
-	return Result{}, err
+	return err
 }
 
 // repeatOfMisfit answers a named delete whose conditions do not fit the table. They may have fitted when it was first sent.
 func (r *Remover) repeatOfMisfit(ctx context.Context, q Request, found scan.Found, misfit error) (Result, error) {
 	found.Rows = table.RowRange(0, 1) // Nothing shows that no row matches them.
-	if result, err := r.repeatInFormer(ctx, q, found); err != nil || result.Duplicate {
-		return result, err
+	if err := r.checkNotInFormer(ctx, q, found); err != nil {
+		return Result{}, err
 	}
 	version, err := r.Writes.Recall(write.Write{
 		Table: found.Table, Generation: found.Generation, Name: q.Name, Digest: removalDigest, Began: table.StartOf(ctx).Epoch,

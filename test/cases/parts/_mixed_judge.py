@@ -368,9 +368,9 @@ class Judge(Offsets):
                 table = self.tables.get(described(event["described"])) if "described" in event else None
                 since = range(event["described"]["version"] + 1, table.ceiling(event["end"]) + 1) if table and status == 409 else []
                 why = "-across-a-restore" * any(table.history[v].get("node") == "restore" for v in since)
-                # A repeat without a generation is refused if it has landed in a table that was then dropped (P50).
+                # A repeat without a generation is refused if it has landed in a table that then gave up the name (P50).
                 repeat = status == 409 and write.get("key") and any(
-                    shape.name is None for home in self.tables.values() if event["w"] in home.landed for shape in during(home))
+                    shape.name != name for home in self.tables.values() if event["w"] in home.landed for shape in during(home))
                 self.check("P7", f"conflict{why}", status != 409 or repeat or table and table.next_alteration(event["described"]["version"]) <= table.ceiling(event["end"]), shown)
                 if status == 422:
                     self.check("P17", "own-name-called-reused", write.get("rival"), shown)
