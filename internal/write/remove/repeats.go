@@ -11,9 +11,9 @@ import (
 	"github.com/turntable-db/turntable/internal/write"
 )
 
-// repeatInFormer returns the first answer to a delete that landed in a table which had the name then.
-// Otherwise it returns the zero Result: with other conditions, the key is free to be used in the new table.
-func (r *Remover) repeatInFormer(ctx context.Context, q Request, found scan.Found) (Result, error) {
+// checkNotInFormer refuses a delete that may repeat one which landed in a table that had the name then.
+// With other conditions, the key is free to be used in the new table.
+func (r *Remover) checkNotInFormer(ctx context.Context, q Request, found scan.Found) error {
 	all, err := r.Writes.InFormerTables(ctx, write.Write{
 		Table: found.Table, TableName: q.Table, Generation: found.Generation,
 		Name: q.Name, Digest: removalDigest, Began: table.StartOf(ctx).Epoch,
@@ -23,25 +23,21 @@ func (r *Remover) repeatInFormer(ctx context.Context, q Request, found scan.Foun
 		if err == nil {
 			err = r.checkRepeat(ctx, landed.Change.Removal, q.Where, found)
 		}
-		if mayRepeat := err == nil || errors.Is(err, errTooOldToCompare); mayRepeat && !earlier.Certain {
-			return Result{}, write.ErrWhichTable
+		if err == nil || errors.Is(err, errTooOldToCompare) {
+			return earlier.Refusal(q.Generation == "")
 		}
-		if err == nil {
-			receipt := table.Receipt{Version: earlier.Version, Duplicate: true}
-			return Result{Receipt: receipt, Rows: landed.Change.Removal.Count, Rejects: landed.Rejects.Held, Former: earlier.TableName}, nil
-		}
-		if !errors.Is(err, table.ErrNameReused) || errors.Is(err, errTooOldToCompare) {
-			return Result{}, err
+		if !errors.Is(err, table.ErrNameReused) {
+			return err
 		}
 	}
-	return Result{}, err
+	return err
 }
 
 // repeatOfMisfit answers a named delete whose conditions do not fit the table. They may have fitted when it was first sent.
 func (r *Remover) repeatOfMisfit(ctx context.Context, q Request, found scan.Found, misfit error) (Result, error) {
 	found.Rows = table.RowRange(0, 1) // Nothing shows that no row matches them.
-	if result, err := r.repeatInFormer(ctx, q, found); err != nil || result.Duplicate {
-		return result, err
+	if err := r.checkNotInFormer(ctx, q, found); err != nil {
+		return Result{}, err
 	}
 	version, err := r.Writes.Recall(write.Write{
 		Table: found.Table, Generation: found.Generation, Name: q.Name, Digest: removalDigest, Began: table.StartOf(ctx).Epoch,
