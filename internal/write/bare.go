@@ -24,6 +24,9 @@ var ErrWhichTable = errors.New("another table has had this name, and the request
 // maxAsked bounds the former tables that one request asks at once.
 const maxAsked = 8
 
+// maxGap is how many numbers before a write that comes out of order are looked for.
+const maxGap = 64
+
 // InFormerTables looks for a named write in the tables that had its table's name before. It returns the landings with
 // the same digest, from when those tables had the name. Unless the write is bare, it returns only keys in renamed tables.
 // After an error there may be more of them. A bare write that may be in a table which can't be asked is ErrWhichTable.
@@ -104,7 +107,7 @@ func (s *Service) checkGoneOn(ctx context.Context, w Write, later []table.ID) er
 	return ErrWhichTable
 }
 
-// lowerSequence returns a number below name's that its producer has used in a table, or 0. It tries the highest, and the one before name's.
+// lowerSequence returns a number below name's that its producer has used in a table, or 0. It tries the highest, and those just before name's.
 func (s *Service) lowerSequence(ctx context.Context, id table.ID, name table.Name) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
@@ -116,13 +119,22 @@ func (s *Service) lowerSequence(ctx context.Context, id table.ID, name table.Nam
 	if err != nil || last < name.Sequence {
 		return last, err
 	}
-	if name.Sequence--; name.Sequence == 0 {
-		return 0, nil
+	for _, record := range snap.Tail {
+		for _, w := range record.Writes {
+			if w.Name.Kind == name.Kind && w.Name.Key == name.Key && w.Name.Sequence < name.Sequence {
+				return w.Name.Sequence, nil
+			}
+		}
 	}
-	if taken, err := s.Taken(&snap, name); !taken {
-		return 0, err
+	names, err := s.config.Archive.Names(ctx, snap.Root)
+	for tried := 0; err == nil && tried < maxGap && name.Sequence > 1; tried++ {
+		var has bool
+		name.Sequence--
+		if _, has, err = names.Lookup(ctx, name); has {
+			return name.Sequence, err
+		}
 	}
-	return name.Sequence, nil
+	return 0, err
 }
 
 // Refusal is the answer to a request of which InFormerTables has found e. That may be its first attempt, or another request with the

@@ -18,7 +18,7 @@ def case():
     assert wait_until(lambda: not c.call("GET", "/v1/tables?dropped=true").ok().json()["tables"], 60)
     restart(c, 0)  # A node that still has its copy of the former table's index can answer exactly.
     meant = {"Turntable-Generation": c.call("GET", "/v1/tables/t").headers["Turntable-Generation"]}
-    got = [send("busy", 2), send("busy", 5), send("busy", 3), send("busy", 1), send("idle", 2), send("idle", 2, **meant), send("idle", 3), send("idle", 1)]
+    got = [send("busy", 2), send("busy", 9, **meant), send("busy", 5), send("busy", 1), send("idle", 2), send("idle", 2, **meant), send("idle", 3), send("idle", 1)]
     expect(got == [200, 200, 200, 409, 409, 200, 200, 409], f"the writes got {got}")
     got = [c.call("GET", f"/v1/tables/t/rows?{query}", headers=headers).status for query in ("after=1", "version=1") for headers in ({}, meant)]
     expect(got == [409, 200] * 2, f"the reads got {got}")
