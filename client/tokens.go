@@ -86,10 +86,23 @@ type Revocation struct {
 
 // Revoke is RevokeToken, and returns the names of the tokens that the token has made, and of theirs.
 func (c *Client) Revoke(ctx context.Context, r Revocation) (made []string, _ error) {
+	answer, err := c.RevokeAndReport(ctx, r)
+	return answer.Made, err
+}
+
+// Revoked names the tokens that a revocation concerns.
+type Revoked struct {
+	// Made has the tokens that the revoked one has made, and theirs.
+	Made []string
+	// Spared, if the others were ended too, has those of earlier tokens with the same name. To end them, revoke the name again.
+	Spared []string
+}
+
+// RevokeAndReport is Revoke for a stolen token whose name may have passed to a new one.
+func (c *Client) RevokeAndReport(ctx context.Context, r Revocation) (Revoked, error) {
 	path := "/v1/tokens/" + url.PathEscape(r.Name)
 	if r.Made {
 		path += "?made=revoke"
 	}
-	answer, err := callOnName[struct{ Made []string }](ctx, c, http.MethodDelete, path, nil)
-	return answer.Made, err
+	return callOnName[Revoked](ctx, c, http.MethodDelete, path, nil)
 }

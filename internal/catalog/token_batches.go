@@ -75,7 +75,7 @@ func (c *Client) RevokeInBatch(ctx context.Context, asker, token TokenID, names 
 	}
 	return c.changeTokens(ctx, asker, tokenChange{
 		nameFits: token.exists(), watched: tokenBatchPrefix + token.Batch,
-		apply: func(page uint64) []*pb.RequestOp { return append(fileRevocation(page, token.Hash), operations...) },
+		apply: func(page uint64) []*pb.RequestOp { return append(fileRevocation(page, token), operations...) },
 	})
 }
 

@@ -11,6 +11,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // Every node keeps a copy of all tokens, so it must be able to read only what has changed. Each
@@ -27,7 +29,7 @@ const (
 	tokenRecordPrefix = tokenPrefix + "record/"
 	// A name leads to the token's hash, followed by the end of its record's key.
 	tokenNamePrefix = tokenPrefix + "name/"
-	// A revocation's key ends in its page and the token's hash.
+	// A revocation's key ends in its page and the token's hash. Its value is the token's name, or nothing for a whole batch.
 	revocationPrefix = tokenPrefix + "revoked/"
 
 	pageDigits    = 10
@@ -228,13 +230,35 @@ func (c *Client) RevokeToken(ctx context.Context, asker TokenID, name string, on
 	return c.changeTokens(ctx, asker, tokenChange{
 		nameFits: []*pb.Compare{is(tokenNamePrefix+name, entry)}, watched: tokenNamePrefix + name,
 		apply: func(page uint64) []*pb.RequestOp {
-			return append(fileRevocation(page, hash), remove(tokenRecordPrefix+place, ""), remove(tokenNamePrefix+name, ""), put(tokenReleasedKey(name), nil))
+			return append(fileRevocation(page, TokenID{Name: name, Hash: hash}), remove(tokenRecordPrefix+place, ""), remove(tokenNamePrefix+name, ""), put(tokenReleasedKey(name), nil))
 		},
 	})
 }
 
-func fileRevocation(page uint64, hash string) []*pb.RequestOp {
-	return []*pb.RequestOp{remove(revocationPrefix, revocationPrefix+pageName(page-min(page, revocationPages))), put(revocationPrefix+pageName(page)+hash, nil)}
+func fileRevocation(page uint64, token TokenID) []*pb.RequestOp {
+	return []*pb.RequestOp{remove(revocationPrefix, revocationPrefix+pageName(page-min(page, revocationPages))), put(revocationPrefix+pageName(page)+token.Hash, []byte(token.Name))}
+}
+
+// RevokedSinceStart returns the hash of the first token of a name that was revoked after the request began, or nothing.
+func (c *Client) RevokedSinceStart(ctx context.Context, name string) (hash string, _ error) {
+	if revisionAtStart(ctx) == 0 {
+		return "", nil
+	} else if c.beganBeforeRestore(ctx) {
+		return "", table.ErrOvertaken
+	}
+	since := getRange(revocationPrefix, endOf(revocationPrefix))
+	asked := since.GetRequestRange()
+	asked.MinModRevision, asked.SortTarget, asked.SortOrder = revisionAtStart(ctx)+1, pb.RangeRequest_MOD, pb.RangeRequest_ASCEND
+	resp, err := c.do(ctx, since)
+	if err != nil {
+		return "", err
+	}
+	for _, kv := range found(resp, 0) {
+		if string(kv.Value) == name {
+			return string(kv.Key[len(revocationPrefix)+pageDigits:]), nil
+		}
+	}
+	return "", nil
 }
 
 // tokenChange is a change with its conditions.

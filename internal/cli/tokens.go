@@ -79,18 +79,23 @@ func (s *Session) Tokens(ctx context.Context, after string, limit int) (err erro
 
 // RevokeToken revokes one, and names those that it has made.
 func (s *Session) RevokeToken(ctx context.Context, r client.Revocation) error {
-	made, err := s.Client.Revoke(ctx, r)
+	revoked, err := s.Client.RevokeAndReport(ctx, r)
 	if err != nil {
 		return err
 	}
 	answer, text := map[string]any{"revoked": r.Name}, fmt.Sprintf("Revoked %s. Within five seconds no node accepts it.\n", r.Name)
-	if len(made) > 0 {
+	if made := revoked.Made; len(made) > 0 {
 		fate := "They go on working. To end them, run this again with --made revoke."
 		if r.Made {
 			fate = "They are revoked too."
 		}
 		answer["made"] = made
 		text += fmt.Sprintf("These tokens were made with it, or with those: %s\n%s\n", strings.Join(made, ", "), fate)
+	}
+	if len(revoked.Spared) > 0 {
+		answer["spared"] = revoked.Spared
+		text += fmt.Sprintf("These tokens descend from an earlier token called %s, and GO ON WORKING: %s\n"+
+			"If that is the one that was stolen, run this again before you reuse the name.\n", r.Name, strings.Join(revoked.Spared, ", "))
 	}
 	return s.show(answer, func() error {
 		_, err := fmt.Fprint(s.Out, text)

@@ -7,6 +7,7 @@ import itertools
 import json
 import pathlib
 import uuid
+import warnings
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
@@ -424,9 +425,12 @@ class Client:
     def revoke_token(self, name, *, made=False):
         """Ends a token on every node within five seconds. Returns the names of the tokens that it has made, and of theirs.
 
-        With made, those end too, even if this one has gone already.
+        With made, those end too, even if this one has gone already. A warning names those of earlier tokens with this name.
         """
-        return self._on_name("DELETE", "/v1/tokens/" + quote(name, safe="") + ("?made=revoke" if made else "")).get("made", [])
+        answer = self._on_name("DELETE", "/v1/tokens/" + quote(name, safe="") + ("?made=revoke" if made else ""))
+        if spared := answer.get("spared"):
+            warnings.warn(f"{', '.join(spared)} descend from an earlier token called {name}, and go on working: call this again to end them", stacklevel=2)
+        return answer.get("made", [])
 
     # evolve spares making the table and its columns by hand. Off because any token that may append can then change the table.
     # Pass it if the producers' schemas are to decide the columns (journal/r5-topics.md).

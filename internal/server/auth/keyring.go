@@ -33,6 +33,7 @@ type Catalog interface {
 	RevokeToken(ctx context.Context, asker catalog.TokenID, name string, only func(hash string) bool) (catalog.TokenOutcome, error)
 	PutTokenBatch(ctx context.Context, asker catalog.TokenID, checked catalog.TokenCursor, id string, record []byte) (catalog.TokenOutcome, error)
 	RevokeInBatch(ctx context.Context, asker, token catalog.TokenID, names []string) (catalog.TokenOutcome, error)
+	RevokedSinceStart(ctx context.Context, name string) (hash string, _ error)
 	RequireFormat(ctx context.Context, needed table.Format, things string) error
 	CheckRoom(ctx context.Context) error
 }
@@ -43,7 +44,7 @@ type Keyring struct {
 	// SlowestClock decides whether an expired token may be deleted, so that one clock that runs ahead
 	// destroys none. It starts as this node's own clock, and may be replaced before the Keyring is used.
 	SlowestClock func(context.Context) time.Time
-	// OnRevoked is told the IDOf each token that could read, once it has left the copy. It must not
+	// OnRevoked is told the IDOf each token that could read, once it has left the copy or has expired in a batch. It must not
 	// block, and may be set before the Keyring is used.
 	OnRevoked func(id string)
 	// NoteRevocation, if it is set before the Keyring is used, is given the hash of each token that a user has or may have revoked through this node.

@@ -26,6 +26,7 @@ type fakeCatalog struct {
 	mu       sync.Mutex
 	records  map[string][]byte // by name
 	revision int64
+	revoked  map[int64]record // by revision
 	reads    int
 }
 
@@ -64,25 +65,39 @@ func (s *fakeCatalog) RevokeToken(_ context.Context, asker catalog.TokenID, name
 	s.mu.Lock()
 	r, _ := decode(s.records[name])
 	s.mu.Unlock()
-	if !only(r.SHA256) {
+	if r.SHA256 == "" || !only(r.SHA256) {
 		return catalog.TokenNameRefused, nil
 	}
 	return s.set(asker, name, nil), nil
 }
 
-func (s *fakeCatalog) set(asker catalog.TokenID, name string, record []byte) catalog.TokenOutcome {
+func (s *fakeCatalog) RevokedSinceStart(ctx context.Context, name string) (string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for at := table.StartOf(ctx).Revision; at != 0 && at < s.revision; at++ {
+		if r := s.revoked[at+1]; r.Name == name {
+			return r.SHA256, nil
+		}
+	}
+	return "", nil
+}
+
+func (s *fakeCatalog) set(asker catalog.TokenID, name string, value []byte) catalog.TokenOutcome {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
 	case !bytes.Contains(s.records[asker.Name], []byte(asker.Hash)):
 		return catalog.TokenAskerRevoked
-	case (s.records[name] == nil) == (record == nil):
+	case (s.records[name] == nil) == (value == nil):
 		return catalog.TokenNameRefused
 	case s.records == nil:
-		s.records = map[string][]byte{}
+		s.records, s.revoked = map[string][]byte{}, map[int64]record{}
 	}
-	if s.records[name] = record; record == nil {
+	if value == nil {
+		s.revoked[s.revision+1], _ = decode(s.records[name])
 		delete(s.records, name)
+	} else {
+		s.records[name] = value
 	}
 	s.revision++
 	return catalog.TokenChanged

@@ -19,8 +19,14 @@ import (
 // Each token has the whole list, so a thief who makes one token with another and revokes that one hides nothing.
 type makers string
 
-// maxMakers bounds that list. Tokens that have ended make room, so a token may make its own successor for ever.
-const maxMakers = 32
+const (
+	// maxMakers bounds the living tokens in that list.
+	maxMakers = 32
+	// A maker that has ended stays in the list, since it may be the stolen one, but with only endedDigits of its hash.
+	endedDigits = 12
+	// maxMakersBytes has room for over a thousand tokens with short names, of which each has made the next.
+	maxMakersBytes = 32 << 10
+)
 
 // makersOfNew returns the makers of a token that the secret by is about to make.
 func (k *Keyring) makersOfNew(by string, holder Identity) (makers, error) {
@@ -31,27 +37,32 @@ func (k *Keyring) makersOfNew(by string, holder Identity) (makers, error) {
 	if !known { // It has just been revoked.
 		return "", ErrUnauthenticated
 	}
-	list := strings.Fields(string(g.shared.Value().makers))
-	if len(list) >= maxMakers {
-		ended := len(list) - 1 // The newest goes, or a thief could push the stolen token out with a long chain.
-		for ; ended >= 0; ended-- {
-			_, digits, _ := strings.Cut(list[ended], "=")
-			if _, exists, _ := k.lookUp(digestOf(digits)); !exists {
-				break
-			}
+	list, living := strings.Fields(string(g.shared.Value().makers)), 0
+	for i, entry := range list {
+		name, digits, _ := strings.Cut(entry, "=")
+		if _, exists, _ := k.lookUp(digestOf(digits)); exists {
+			living++
+		} else {
+			list[i] = shortEntry(name, digits)
 		}
-		if ended < 0 {
-			return "", table.Invalidf("token %s descends from %d others, which is the limit: make the new one with one of those", holder.Name, maxMakers)
-		}
-		list = slices.Delete(list, ended, ended+1)
 	}
-	return makers(strings.Join(append(list, holder.Name+"="+hexOf(hash(by)), ""), " ")), nil
+	if living >= maxMakers {
+		return "", table.Invalidf("token %s descends from %d others, which is the limit: make the new one with one of those", holder.Name, maxMakers)
+	}
+	all := strings.Join(append(list, holder.Name+"="+hexOf(hash(by)), ""), " ")
+	if len(all) > maxMakersBytes {
+		return "", table.Invalidf("token %s descends from too many others (%d): make the new one with the first admin token", holder.Name, len(list))
+	}
+	return makers(all), nil
 }
+
+// shortEntry returns how a maker's entry begins, whether or not the maker has ended.
+func shortEntry(name, hash string) string { return name + "=" + hash[:min(len(hash), endedDigits)] }
 
 // descendants returns what in the copy descends from maker: the names of single tokens by hash, and batches.
 // Without its hash, any token of its name counts.
 func (k *Keyring) descendants(maker catalog.TokenID) (singles map[string]string, batches []*batch) {
-	singles, entry := map[string]string{}, maker.Name+"="+maker.Hash
+	singles, entry := map[string]string{}, shortEntry(maker.Name, maker.Hash)
 	later := " " + entry
 	descends := func(g grant) bool {
 		list := string(g.shared.Value().makers)
@@ -81,21 +92,37 @@ func namesOf(singles map[string]string, batches []*batch) []string {
 	return names
 }
 
+// MadeBy returns the names of the tokens that descend from any token that has had a name, by this node's copy.
+func (k *Keyring) MadeBy(name string) []string {
+	return namesOf(k.descendants(catalog.TokenID{Name: name}))
+}
+
 // RevokeAndTrace is Revoke, and returns the names of the tokens that this one has made, and of theirs.
 // With all, it revokes those too, even if this one has gone already.
 func (k *Keyring) RevokeAndTrace(ctx context.Context, by, name string, all bool) (made []string, _ error) {
 	if all {
 		_ = k.load(ctx, time.Now()) // The token is revoked even if this fails, and revokeDescendants loads again.
 	}
-	maker, mayHaveMade := catalog.TokenID{Name: name}, true
+	maker, mayHaveMade, held := catalog.TokenID{Name: name}, true, false
 	err := k.revoke(ctx, by, name, func(hash string) bool {
 		g, known, _ := k.lookUp(digestOf(hash))
-		maker.Hash, mayHaveMade = hash, !known || g.right == Admin
+		maker.Hash, mayHaveMade, held = hash, !known || g.right == Admin, true
 		if known && strings.Contains(" "+string(g.shared.Value().makers), " "+name+"=") { // A thief may have given the stolen token's name to a decoy.
 			maker.Hash, mayHaveMade = "", true
 		}
 		return true
 	})
+	if all && !held && errors.Is(err, ErrNoSuchToken) {
+		// An earlier attempt may have freed the name. The request then still means that token, and not all its namesakes.
+		if maker.Hash, err = k.catalog.RevokedSinceStart(ctx, name); errors.Is(err, table.ErrOvertaken) {
+			return nil, err
+		} else if err != nil {
+			return nil, errSomeMayBeLeft(err)
+		}
+		if err = ErrNoSuchToken; maker.Hash != "" {
+			err = k.secure(ctx, maker.Hash, false, nil)
+		}
+	}
 	if all && (err == nil || errors.Is(err, ErrNoSuchToken) || errors.Is(err, ErrNotNoted)) {
 		made, failure := k.revokeDescendants(ctx, maker)
 		if failure != nil || len(made) > 0 && errors.Is(err, ErrNoSuchToken) {

@@ -95,3 +95,37 @@ func TestAThiefHidesNoTokenAtTheEndOfALongChain(t *testing.T) {
 	}
 	f.end("first", "stolen", true, []string{last}, nil)
 }
+
+func TestEveryTokenOfALongSuccessionIsTracedOrNotMade(t *testing.T) {
+	f, last := newFamily(t), "t0"
+	f.chain("first", last)
+	for i := 1; ; i++ {
+		next := fmt.Sprint("t", i)
+		if err := f.make(last, next); errors.Is(err, table.ErrInvalid) && i > 1000 {
+			break
+		} else if err != nil || i > maxMakersBytes/endedDigits {
+			t.Fatalf("token %d got %v", i, err)
+		}
+		f.end("first", last, false, []string{next}, []string{next})
+		if earlier := fmt.Sprint("t", i/2); !slices.Equal(f.MadeBy(earlier), []string{next}) {
+			t.Fatalf("%s does not descend from %s", next, earlier)
+		}
+		last = next
+	}
+	f.end("first", "t500", true, []string{last}, nil)
+}
+
+func TestARepeatedRevocationMeansTheSameToken(t *testing.T) {
+	f := newFamily(t)
+	f.chain("first", "ops", "depot")
+	f.end("first", "ops", false, []string{"depot"}, []string{"depot"})
+	f.chain("first", "ops", "thief")
+	ctx := table.WithStart(t.Context(), table.Start{Revision: f.catalog.(*fakeCatalog).revision})
+	f.end("first", "ops", false, []string{"thief"}, []string{"depot", "thief"}) // as far as a first attempt has got
+	for _, want := range [][]string{{"thief"}, nil} {
+		made, err := f.RevokeAndTrace(ctx, "root", "ops", true)
+		if spared := f.MadeBy("ops"); err != nil || !slices.Equal(made, want) || !slices.Equal(spared, []string{"depot"}) {
+			t.Fatalf("it gave %v and %v, and spared %v", made, err, spared)
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
 )
 
 func TestEveryNodeTellsOfARevokedTokenThatCouldHaveKeys(t *testing.T) {
@@ -29,5 +31,24 @@ func TestEveryNodeTellsOfARevokedTokenThatCouldHaveKeys(t *testing.T) {
 	ok(there.load(t.Context(), time.Now()))
 	if want := []string{IDOf(secrets["etl"])}; !slices.Equal(told, want) {
 		t.Errorf("told of %v, want %v", told, want)
+	}
+}
+
+func TestEachExpiryInABatchIsToldOnce(t *testing.T) {
+	k, now, told := NewKeyring("admin", nil, nil), time.Now(), 0
+	k.OnRevoked = func(string) { told++ }
+	tokens := []*Token{{Name: "a", Right: Read, Expires: now.Add(time.Minute)}, {Name: "b", Right: Read}, {Name: "c", Right: Write, Expires: now.Add(3 * time.Minute)}}
+	b, err := decodeBatch(catalog.TokenBatch{Record: encodeBatch(tokens, make([]string, len(tokens)))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	k.batches[b.id()] = b
+	for minutes, want := range []int{0, 1, 1, 2, 2} {
+		if at := now.Add(time.Duration(minutes) * time.Minute); k.sweepDue(at) {
+			k.tellOfExpiries(at)
+		}
+		if told != want {
+			t.Fatalf("after %d minutes it has told of %d, not %d", minutes, told, want)
+		}
 	}
 }

@@ -233,7 +233,7 @@ func (k *Keyring) expiredBy(now time.Time) func(hash string) bool {
 }
 
 // Sweep takes expired tokens out of the catalog until ctx ends, whenever that is this node's job.
-// It only frees their room: every node refuses them by its own clock.
+// That frees their room, and ends their keys for the store. Every node refuses the tokens themselves by its own clock.
 func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
 	for ticks := time.Tick(sweepEvery); ; {
 		select {
@@ -241,10 +241,11 @@ func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
 			return
 		case <-ticks:
 		}
-		if !isMyJob() || len(k.expiredNames(time.Now()))+len(k.endedBatches(time.Now())) == 0 {
+		if !isMyJob() || !k.sweepDue(time.Now()) {
 			continue
 		}
 		now := k.SlowestClock(ctx)
+		k.tellOfExpiries(now)
 		for _, name := range k.expiredNames(now) {
 			if _, err := k.catalog.RevokeToken(ctx, catalog.TokenID{}, name, k.expiredBy(now)); err != nil {
 				break // until the next sweep

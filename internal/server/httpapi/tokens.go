@@ -22,6 +22,7 @@ type Tokens interface {
 	List(ctx context.Context) iter.Seq2[auth.Token, error]
 	ListAfter(ctx context.Context, after string, step int) iter.Seq2[auth.Token, error]
 	RevokeAndTrace(ctx context.Context, by, name string, all bool) (made []string, err error)
+	MadeBy(name string) []string
 }
 
 // unlimited keeps a token that is limited to some tables from a route that concerns them all.
@@ -206,10 +207,15 @@ func (h *handler) revokeToken(w http.ResponseWriter, r *http.Request) error {
 	} else if err != nil {
 		return err
 	}
-	h.Log.Info("revoked a token", "name", name, "made", len(made), "those_too", all)
+	var spared []string
+	if all {
+		spared = h.Tokens.MadeBy(name)
+	}
+	h.Log.Info("revoked a token", "name", name, "made", len(made), "those_too", all, "spared", len(spared))
 	sendJSON(w, http.StatusOK, jsonType, struct {
 		Revoked string   `json:"revoked"`
 		Made    []string `json:"made,omitempty"`
-	}{name, made})
+		Spared  []string `json:"spared,omitempty"`
+	}{name, made, spared})
 	return nil
 }

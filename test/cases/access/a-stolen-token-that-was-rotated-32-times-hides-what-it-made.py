@@ -1,4 +1,3 @@
-# fails: 6 s after `--made revoke` succeeded, the thief's
 """docs/security.md: "If a token was stolen, run `token revoke NAME --made revoke`, which ends all its descendants too. That also works after the token has gone".
 An admin token is rotated: each makes its successor and is revoked. The 33rd is stolen. The thief makes a token with it, and once the owner has rotated
 again, makes another with that one. Revoking the stolen token with all that it made then leaves the thief's second token working.
