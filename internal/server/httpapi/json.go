@@ -42,5 +42,8 @@ func (h *handler) chargeJSON(r *http.Request, body []byte) error {
 	if !ok {
 		return table.Invalidf("a %s takes no body", r.Method)
 	}
-	return h.json.Resize(hold, int64(jsonByteCost*len(body)+jsonValueCost*(commas+nested)))
+	if err := h.json.Resize(hold, int64(jsonByteCost*len(body)+jsonValueCost*(commas+nested))); err != nil {
+		return err
+	}
+	return h.payForJSON(r, body)
 }

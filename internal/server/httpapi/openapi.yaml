@@ -73,6 +73,7 @@ paths:
         "403": *refused
         "409": *refused
         "413": *refused
+        "429": *later
         "503": *later
     get:
       operationId: describeTable
@@ -662,6 +663,7 @@ paths:
         "400": *refused
         "401": *refused
         "403": *refused
+        "429": *later
         "503": *later
         "504": *later
 
@@ -749,6 +751,7 @@ paths:
                 properties:
                   revoked: {type: string}
                   made: {type: array, items: {type: string}, description: "The tokens that it has made, and theirs. They go on working, unless made=revoke was given."}
+                  spared: {type: array, items: {type: string}, description: "With made=revoke, the descendants of earlier tokens of this name. They go on working, until a new request finds the name free."}
         "400": *refused
         "401": *refused
         "403": *refused

@@ -52,7 +52,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	client := clientOf(r)
-	if err := h.screen(client, h.Account.Screen); err != nil {
+	if err := h.screen(client, h.screenAlone); err != nil {
 		return err
 	}
 	in := &incoming{ctx: r.Context(), name: name, generation: r.Header.Get(generationHeader), form: &form}
@@ -66,7 +66,11 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	if err := h.receive(w, r, &in.body, h.MaxBody, func(size int64) error { return h.wouldAdmit(client, size) }); err != nil {
 		return err
 	}
+	sent := len(in.body.bytes)
 	if err := h.admit(in); err != nil {
+		return err
+	}
+	if err := h.pay(client.Token, sent, sent); err != nil {
 		return err
 	}
 	if err := h.submit(in); err != nil {
@@ -92,28 +96,26 @@ func (h *handler) screen(c limit.Client, byLoad func(limit.Client) error) error 
 	if err := h.Writes.Ready(); err != nil {
 		return err
 	}
+	return byLoad(c)
+}
+
+// screenAlone is for a write that has a request to itself, and so pays for it.
+func (h *handler) screenAlone(c limit.Client) error {
 	if err := h.takeQuota(c.Token, 0); err != nil {
 		return err
 	}
-	return byLoad(c)
+	return h.Account.Screen(c)
 }
 
 // admit makes a body that has arrived a write in progress. release must follow, even if it fails.
 func (h *handler) admit(in *incoming) error {
-	token, sent := in.charge.Client.Token, len(in.body.bytes)
 	if err := h.charge(in.ctx, &in.charge, &in.body, in.form.inflate); err != nil {
 		return err
 	}
 	if err := h.Account.Begin(in.ctx, &in.charge); err != nil {
 		return err
 	}
-	if err := h.Writes.Ready(); err != nil {
-		return err
-	}
-	if err := h.takeQuota(token, sent); err != nil {
-		return err
-	}
-	return h.Quotas.TakeRoom(token, sent)
+	return h.Writes.Ready()
 }
 
 // charge accounts for a body, and replaces a compressed one by what it stands for.

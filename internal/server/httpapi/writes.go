@@ -51,7 +51,8 @@ type tableQueue struct {
 	mu      sync.Mutex
 	until   time.Time
 	screen  func(limit.Client) error
-	refusal error // is for all that follow, since each would otherwise wait as long again to be told the same
+	pay     func() error // for the whole bundle, once
+	refusal error        // is for all that follow, since each would otherwise wait as long again to be told the same
 }
 
 func (h *handler) writeBundle(w http.ResponseWriter, r *http.Request) error {
@@ -68,7 +69,8 @@ func (h *handler) writeBundle(w http.ResponseWriter, r *http.Request) error {
 	}
 	var b body
 	defer b.drop()
-	if err := h.receiveBundle(w, r, &b, form.inflate); err != nil {
+	sent, err := h.receiveBundle(w, r, &b, form.inflate)
+	if err != nil {
 		return err
 	}
 	form.inflate = nil
@@ -82,10 +84,13 @@ func (h *handler) writeBundle(w http.ResponseWriter, r *http.Request) error {
 		time.Sleep(refusalWait)
 		return err
 	}
+	// The quota takes all of the writes or none. No one can tell each write's part of a compressed body.
+	inflated := len(b.bytes)
+	pay := sync.OnceValue(func() error { return h.pay(hold.Client.Token, sent, inflated) })
 	answer := func() []byte {
 		defer func() { _ = h.bundles.Resize(hold, 0) }() // which cannot fail
 		defer b.drop()
-		return h.answerBundle(r, h.landBundle(r, &form, sections))
+		return h.answerBundle(r, h.landBundle(r, &form, sections, pay))
 	}()
 	w.Header().Set("Content-Type", ndjsonType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(answer)))
@@ -93,27 +98,28 @@ func (h *handler) writeBundle(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// receiveBundle fills b with whole lines.
-func (h *handler) receiveBundle(w http.ResponseWriter, r *http.Request, b *body, compression inflater) error {
+// receiveBundle fills b with whole lines, and returns how many bytes were sent.
+func (h *handler) receiveBundle(w http.ResponseWriter, r *http.Request, b *body, compression inflater) (sent int, _ error) {
 	if err := h.Writes.Ready(); err != nil {
-		return err
+		return 0, err
 	}
 	whole := &admission.Write{Hold: limit.Hold{Client: clientOf(r)}}
 	defer h.Account.Release(whole, false)
 	if err := h.receive(w, r, b, h.MaxBody, func(size int64) error { return h.wouldAdmit(whole.Client, size) }); err != nil {
-		return err
+		return 0, err
 	}
+	sent = len(b.bytes)
 	if err := h.charge(r.Context(), whole, b, compression); err != nil {
-		return err
+		return 0, err
 	}
 	if !bytes.HasSuffix(b.bytes, []byte("\n")) {
 		b.bytes = append(b.bytes, '\n')
 	}
-	return nil
+	return sent, nil
 }
 
 // landBundle returns once each write has a receipt or an error.
-func (h *handler) landBundle(r *http.Request, form *form, sections []section) []bundled {
+func (h *handler) landBundle(r *http.Request, form *form, sections []section, pay func() error) []bundled {
 	type nameInTable struct {
 		table string
 		name  table.Name
@@ -122,6 +128,7 @@ func (h *handler) landBundle(r *http.Request, form *form, sections []section) []
 	// Of two writes with one name, the first is to land, and the second to be the repeat.
 	var firsts, repeats []*bundled
 	queues, until, screen := map[string]*tableQueue{}, time.Now().Add(queueWait), h.Account.Screener()
+	overQuota := h.takeQuota(token, 0)
 	for i, s := range sections {
 		limit.Yield(r.Context()) // A few compressed bytes can bring thousands, and none has been screened yet.
 		in := &all[i]
@@ -130,7 +137,7 @@ func (h *handler) landBundle(r *http.Request, form *form, sections []section) []
 			continue
 		}
 		if in.queue = queues[in.charge.Client.Table]; in.queue == nil {
-			in.queue = &tableQueue{until: until, screen: screen}
+			in.queue = &tableQueue{until: until, screen: screen, pay: pay, refusal: overQuota}
 			queues[in.charge.Client.Table] = in.queue
 		}
 		in.ctx = limit.WithRequest(r.Context(), in.charge.Client, nil)
@@ -186,6 +193,9 @@ func (h *handler) admitInTurn(in *bundled) error {
 	err := h.screen(in.charge.Client, q.screen)
 	if err == nil {
 		err = h.admit(&in.incoming)
+	}
+	if err == nil {
+		err = q.pay()
 	}
 	if err != nil && time.Since(began) > slowSubmit {
 		q.refusal = err

@@ -84,7 +84,7 @@ func (c *conn) askGroups(correlation int32, clientID *string, request kmsg.Reque
 func (c *conn) begin(q coordinator.Request) func() kmsg.Response {
 	switch body := q.Body.(type) {
 	case *kmsg.OffsetCommitRequest:
-		return c.commit(q, body)
+		return c.throttleCommit(c.commit(q, body))
 	case *kmsg.DescribeGroupsRequest:
 		return func() kmsg.Response { return c.describeGroups(q, body) }
 	case *kmsg.DeleteGroupsRequest:

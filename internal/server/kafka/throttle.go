@@ -1,6 +1,10 @@
 package kafka
 
-import "time"
+import (
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
 
 // maxThrottle is half of the time that producers wait for an answer by default.
 const maxThrottle = 15 * time.Second
@@ -23,5 +27,19 @@ func (c *conn) throttle(bytes int, timeout time.Duration) (pause time.Duration, 
 		case <-c.ctx.Done():
 			return 0, c.ctx.Err()
 		}
+	}
+}
+
+// maxCommitThrottle is well within the shortest session, since a heartbeat's answer waits behind a commit's.
+const maxCommitThrottle = 2 * time.Second
+
+// throttleCommit delays the answer to a consumer that commits faster than its quota allows, so that the coordinator need not refuse it.
+// The delay counts from now, so those of commits that are sent without waiting do not add up.
+func (c *conn) throttleCommit(await func() kmsg.Response) func() kmsg.Response {
+	until := time.Now().Add(min(c.Quotas.GroupsWait(c.token), maxCommitThrottle))
+	return func() kmsg.Response {
+		response := await()
+		time.Sleep(time.Until(until))
+		return response
 	}
 }

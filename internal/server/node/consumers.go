@@ -37,7 +37,7 @@ func (n *Node) newDirectory(scanner *scan.Scanner, alterer alter.Alterer) *coord
 // coordinate starts this node's part in Kafka's consumer groups.
 func (n *Node) coordinate() *coordinator.Service {
 	service := coordinator.New(coordinator.Config{
-		Logs: n.consumers.Logs, Access: n.consumers.Access, Candidates: n.coordinators, Registerer: n.metrics.registry, Log: n.log,
+		Logs: n.consumers.Logs, Access: n.consumers.Access, Quotas: n.quotas, Candidates: n.coordinators, Registerer: n.metrics.registry, Log: n.log,
 		Address: n.me.Address, Send: func(address string, m *pb.GroupMessage) { n.mesh.Send(address, mesh.Consumers, m) },
 	})
 	mesh.Handle(n.mesh, mesh.Consumers, service.Receive)

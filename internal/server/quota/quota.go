@@ -106,7 +106,11 @@ func (m *Meter) take(token string, bytes int, anyway bool) time.Duration {
 	if rate == 0 {
 		return 0
 	}
-	id, now, nodes := idOf(token), time.Now(), time.Duration(max(m.config.Nodes(), 1))
+	return m.takeFrom(idOf(token), rate, bytes, anyway)
+}
+
+func (m *Meter) takeFrom(id uint64, rate int64, bytes int, anyway bool) time.Duration {
+	now, nodes := time.Now(), time.Duration(max(m.config.Nodes(), 1))
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	b := m.buckets[id]

@@ -94,6 +94,8 @@ type Route struct {
 	Debezium bool
 	Moving   bool
 	Former   catalog.Tenures
+	// BeforeDeletion is the table that a deleted topic led to.
+	BeforeDeletion string
 	// See catalog.Topic for these.
 	Shift, Arrived int64
 	formerShifts   []catalog.FormerShift
@@ -144,6 +146,9 @@ func (s *Service) Route(name string) (Route, error) {
 	route := Route{
 		Table: leadsTo(name, &t), Evolve: t.Evolve, Debezium: t.Envelope == Debezium, Moving: t.Leaving != "",
 		Former: t.Former, Shift: t.Shift, Arrived: t.Arrived, formerShifts: t.FormerShifts,
+	}
+	if t.Deleted != nil {
+		route.BeforeDeletion = t.Deleted.Table
 	}
 	switch {
 	case route.Moving:

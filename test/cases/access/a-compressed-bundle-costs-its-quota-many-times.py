@@ -1,4 +1,3 @@
-# fails: bytes a second could send only
 """docs/security.md: a quota holds "to within a factor of two", and "bodies of writes count as they are sent". At /v1/writes each write is charged
 after the request has been decompressed. So a gateway that sends gzip there is refused far below its quota. The control sends the same bytes to …/rows."""
 import gzip

@@ -1,4 +1,3 @@
-# fails: a read token for scans sees
 # needs: kafka
 """docs/kafka.md: "A group belongs to the tokens that may read all of its topics. Other tokens can't see it or join it." docs/security.md: --tables hides every other table.
 A group reads a hidden table through a topic. While that topic is deleted, its name leads to no table, and the check of a right on no table passes for every token.

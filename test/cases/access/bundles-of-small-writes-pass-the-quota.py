@@ -1,4 +1,3 @@
-# fails: s a token with a quota of
 """docs/security.md: a quota holds "to within a factor of two", and "bodies of writes count as they are sent". At /v1/writes only the rows are charged, and not the
 line that names each write, although that name is stored. So a token that bundles small writes, as the clients' writers do, sends many times its quota.
 

@@ -1,4 +1,3 @@
-# fails: bytes as notes \(the first reads back with
 """docs/security.md: a quota "limits what a token writes to the whole cluster", and holds "to within a factor of two". Only the files that engines
 put into the store are excepted. But the notes of `load`, which any append token may PUT under names of its own choice, are not counted.
 Each is an object of up to 16 KiB in the store, and stays for as long as the table."""

@@ -1,4 +1,3 @@
-# fails: s and were revoked\. The first commits of an admin's 16 new groups get the codes
 """docs/security.md: `read` allows reading, and `--tables` confines a token. Two read tokens for one table commit offsets for made-up groups, with the longest
 metadata, and are revoked. Their groups never expire, and fill the room of the whole cluster. Nobody can begin a group on any table, not even an admin,
 until someone finds and deletes them. The control begins groups beforehand."""

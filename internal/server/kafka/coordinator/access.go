@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -25,17 +26,17 @@ type Access struct {
 	refreshed atomic.Pointer[time.Time]
 }
 
-// check returns nil if a token may read some topics. One that leads to no table needs only the right to read something.
+// check returns nil if a token may read some topics of a group that has these offsets.
 // Like the tokens, the topics may be auth.MaxAge old. But clients take a refusal as final, so for that they must be newer than the request.
-func (a *Access) check(ctx context.Context, token string, names []string, came time.Time) error {
+func (a *Access) check(ctx context.Context, token string, names []string, offsets group.Offsets, came time.Time) error {
 	if err := a.refresh(ctx, time.Now().Add(-auth.MaxAge)); err != nil {
 		return err
-	} else if err := a.allows(token, names); !errors.Is(err, auth.ErrForbidden) {
+	} else if err := a.allows(token, names, offsets); !errors.Is(err, auth.ErrForbidden) {
 		return err
 	} else if err := a.refresh(ctx, came); err != nil {
 		return err
 	}
-	return a.allows(token, names)
+	return a.allows(token, names, offsets)
 }
 
 // refresh reads the topics, unless it has done so since a time.
@@ -49,15 +50,22 @@ func (a *Access) refresh(ctx context.Context, since time.Time) error {
 	return nil
 }
 
-func (a *Access) allows(token string, names []string) error {
+func (a *Access) allows(token string, names []string, offsets group.Offsets) error {
 	for _, name := range names {
-		route, _ := a.Topics.Route(name) // Even with an error, it names the table if there is one.
-		if name == group.AnyTopic {
-			route.Table = auth.AllTables
-		}
-		if err := a.Auth.Authorize(token, auth.Read, route.Table); err != nil {
+		if err := a.Auth.Authorize(token, auth.Read, a.tableOf(name, offsets[name] != nil)); err != nil {
 			return err
 		}
 	}
 	return a.Auth.Authorize(token, auth.Read, "")
+}
+
+// tableOf returns the table on which a topic needs the right. That is none for a topic that has yet to be defined.
+func (a *Access) tableOf(topic string, hasOffsets bool) string {
+	route, _ := a.Topics.Route(topic) // Even with an error, it names the table if there is one.
+	name := cmp.Or(route.Table, route.BeforeDeletion)
+	// Offsets are only taken for a topic with a table. If that has been forgotten, it may have been any.
+	if forgotten := name == "" && hasOffsets; forgotten || topic == group.AnyTopic {
+		return auth.AllTables
+	}
+	return name
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/kafka/group"
+	"github.com/turntable-db/turntable/internal/server/quota"
 	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -44,6 +45,7 @@ const (
 type Config struct {
 	Logs   *Logs
 	Access *Access
+	Quotas *quota.Meter // optional
 	// Candidates returns the members that may be coordinators, or none while this node refuses writes.
 	Candidates func() []member.Member
 	// Address is where peers dial this node. Send takes a message to another's Receive, or loses it.

@@ -22,6 +22,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/server/quota"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/remove"
@@ -36,6 +37,8 @@ type memoryTable struct {
 	landed map[table.Name]table.Epoch
 	// fault, if set, is the next write's error. It lands all the same if that is table.ErrOutcomeUnknown.
 	fault atomic.Pointer[error]
+	// quotas, if set, is that of the nodes that start from now on.
+	quotas *quota.Meter
 }
 
 var root = table.NewRoot(table.ConsumerGroups, columns)
@@ -105,6 +108,7 @@ func (m *memoryTable) start(t *testing.T, address, coordinator string) node {
 	s := New(Config{
 		Logs:   &Logs{Writes: m, Create: exists, Open: m.open, Delete: func(context.Context, remove.Request) (remove.Result, error) { return remove.Result{}, nil }},
 		Access: &Access{Auth: anything{}, Topics: anything{}}, Address: address, Send: func(string, *pb.GroupMessage) {}, Log: slog.Default(),
+		Quotas:     m.quotas,
 		Candidates: func() []member.Member { return []member.Member{{Incarnation: 1, Address: coordinator}} },
 	})
 	go s.Run(t.Context())

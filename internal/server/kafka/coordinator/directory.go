@@ -40,7 +40,7 @@ func (d *Directory) List(ctx context.Context, token string) (own []Named, _ erro
 		return nil, err
 	}
 	for _, g := range all {
-		if err := d.Access.check(ctx, token, g.Topics(), came); err == nil {
+		if err := d.Access.check(ctx, token, g.Topics(), g.Offsets, came); err == nil {
 			own = append(own, g)
 		} else if !errors.Is(err, auth.ErrForbidden) {
 			return nil, err

@@ -16,8 +16,6 @@ import (
 
 const (
 	inboxLength = 4096
-	// maxShardBytes bounds the sizes of a shard's groups together, and maxPayerBytes of those that one token has begun.
-	maxShardBytes, maxPayerBytes = 4 << 20, 3 << 20
 	// entryGap is the least time between the starts of a shard's entries. However many groups there are, and however
 	// often they commit, the cluster thus makes at most 800 writes a second for them.
 	entryGap = 20 * time.Millisecond
@@ -157,19 +155,26 @@ func (s *shard) handle(ctx context.Context, c *call) {
 	if join, ok := c.Request.(*kmsg.JoinGroupRequest); ok {
 		topics = append(topics, group.Subscription(join)...)
 	}
-	if err := s.Access.check(ctx, c.token, topics, c.came); err != nil {
+	if err := s.Access.check(ctx, c.token, topics, g.Offsets, c.came); err != nil {
 		c.refuse(CodeOf(err))
+		return
+	}
+	if asksToStore(c.Request) && !s.Quotas.GroupsMayStore(c.token) {
+		c.refuse(kerr.CoordinatorLoadInProgress) // which clients try again
 		return
 	}
 	if !known {
 		t.groups[c.name] = g
 		t.charge(g, g.Size())
 	}
-	c.Room = min(maxShardBytes-t.bytes, maxPayerBytes-t.paid[g.Payer])
-	if !g.Exists() { // The groups that there are must still be able to rebalance.
-		c.Room -= group.MaxBytes / 2
-	}
-	t.step(c.name, g, func() { g.Handle(s.now, &c.Call) })
+	c.Room = t.roomFor(g)
+	t.step(c.name, g, func() {
+		before := g.ChangeSize()
+		g.Handle(s.now, &c.Call)
+		if added := g.ChangeSize() - before; added > 0 {
+			s.Quotas.GroupsStored(c.token, len(c.name)+added)
+		}
+	})
 }
 
 // step takes what one event has done to a group.

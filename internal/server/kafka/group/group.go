@@ -153,6 +153,23 @@ func (g *Group) Changed() bool {
 	return g.change.Reset || g.change.Membership != nil || g.change.Offsets != nil
 }
 
+// ChangeSize is about how many bytes it takes to store what TakeChange would return.
+func (g *Group) ChangeSize() (size int) {
+	const storedOffsetBytes = 16
+	if g.change.Membership != nil {
+		size = g.Size() - g.sizeOfOffsets
+	}
+	for topic, partitions := range g.change.Offsets {
+		size += len(topic) + len(partitions)*storedOffsetBytes
+		for _, o := range partitions {
+			if o != nil {
+				size += len(o.Metadata)
+			}
+		}
+	}
+	return size
+}
+
 // TakeChange returns all that has changed since the last time. It is valid until the next call or tick.
 func (g *Group) TakeChange() (c Change) {
 	c, g.change = g.change, Change{}
