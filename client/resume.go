@@ -25,6 +25,7 @@ type progress struct {
 	begun   bool  // Version and Generation are those of the first answer
 	nextRow int64 // the id after the last row's; negative if that row came without one
 	full    bool  // the limit is reached
+	pinned  pinnedColumns
 }
 
 func (p *progress) count(rows int64) {
@@ -71,17 +72,23 @@ func cutRowID(line []byte) (row []byte, next int64) {
 // the end of ctx. If a node fails it carries on from another, with no row missed or repeated.
 // It ends with an error once the table is dropped or renamed, or a column is renamed, widened or dropped,
 // and with the code version_expired if rows have expired or been erased before it could yield them.
+// An After of 0 starts with the rows that are there, unless q.Generation is set. Then it yields every row that was ever appended.
 func (c *Client) Follow(ctx context.Context, table string, q Query) iter.Seq2[json.RawMessage, error] {
 	return func(yield func(json.RawMessage, error) bool) {
 		p := &progress{Query: q}
-		if err := c.beginFollowing(ctx, table, p); Code(err) == "table_altered" && q.Generation != "" {
-			c.appends(ctx, table, p)(yield) // Another table has had the name, so a node takes After only from a follower that resumes.
+		// A node takes After only from a follower that resumes if it is 0, or if another table has had the name.
+		err := c.beginFollowing(ctx, table, p)
+		if fromZero := err == nil && q.After == 0; q.Generation != "" && (fromZero || Code(err) == "table_altered") {
+			c.appends(ctx, table, p)(yield)
 			return
 		} else if err != nil {
 			yield(nil, err)
 			return
 		}
 		for row, err := range c.rows(ctx, table, p) {
+			if err == nil {
+				row = p.pinned.keep(row)
+			}
 			if !yield(row, err) || err != nil {
 				return
 			}
@@ -127,7 +134,7 @@ func (c *Client) appends(ctx context.Context, table string, p *progress) iter.Se
 		values.Set("marks", "true")
 		header := accept(NDJSON)
 		header.Set("Turntable-Early-Marks", "true")
-		received = 0
+		received, p.pinned.agree = 0, false
 		return c.open(ctx, tablePath(table)+"/rows", values, header, &p.Generation)
 	}, func(line []byte) (row []byte, more bool) {
 		digits, isMark := bytes.CutPrefix(line, markPrefix)
@@ -140,7 +147,7 @@ func (c *Client) appends(ctx context.Context, table string, p *progress) iter.Se
 			return nil, true
 		}
 		yielded++
-		return line, yielded != p.Limit
+		return p.pinned.keep(line), yielded != p.Limit
 	})
 }
 

@@ -257,7 +257,7 @@ paths:
           schema: *name
         - name: Turntable-Series
           in: header
-          description: In place of Turntable-Producer. A token that is bound to a producer may name any series, which is then that producer's own.
+          description: In place of Turntable-Producer. A token that is bound to a producer may name any series, which is then that producer's own. Together with Turntable-Producer, it is that producer's own for any token.
           schema: *name
         - name: Turntable-Sequence
           in: header
@@ -384,7 +384,7 @@ paths:
         - &after
           name: after
           in: query
-          description: Only versions above this one. A keyed table then gives every change. Above 0 it needs Turntable-Generation while a former table of this name is not yet erased.
+          description: Only versions above this one. A keyed table then gives every change. Above 0 it needs Turntable-Generation once another table has had this name.
           schema: *count
         - name: where
           in: query

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"strings"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -12,7 +13,8 @@ import (
 // lastSequence tells a producer that has lost its state where to go on. The tail and the dedup index
 // are those of one snapshot, so together they have every write that was acknowledged before.
 func (h *handler) lastSequence(w http.ResponseWriter, r *http.Request) error {
-	name, producer := r.PathValue("table"), r.PathValue("producer")
+	// A write names its producer in a header, which has no outer spaces.
+	name, producer := r.PathValue("table"), strings.Trim(r.PathValue("producer"), " ")
 	holder, err := h.Auth.Identify(bearer(r))
 	if err == nil && holder.Producer != producer {
 		err = h.Auth.Authorize(bearer(r), auth.Read, name)
@@ -68,6 +70,11 @@ func (h *handler) landed(r *http.Request, snap *table.Snapshot) (*bool, error) {
 	name, err := h.scopedName(r)
 	if err != nil || name == (table.Name{}) {
 		return nil, err
+	}
+	if r.Header["Turntable-Producer"] != nil && r.Header[seriesHeader] != nil { // The answer tells a client that it may use such a name.
+		if err := h.needFormat(r.Context(), "a series with a producer", formatProducerSeries); err != nil {
+			return nil, err
+		}
 	}
 	var taken bool
 	err = h.asWrite(r, maxNameSize, func() (err error) {

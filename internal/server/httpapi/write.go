@@ -168,10 +168,8 @@ func (h *handler) submit(in *incoming) (err error) {
 			return err
 		}
 		switch earlier, askErr := h.Writes.InFormerTables(in.meant, in.prepared, in.generation == ""); {
-		case len(earlier) > 0 && !earlier[0].Certain:
-			return write.ErrWhichTable
 		case len(earlier) > 0:
-			return h.countRepeat(in, earlier[0])
+			return earlier[0].Refusal(in.generation == "")
 		case askErr != nil:
 			return askErr
 		case err != nil:
@@ -280,6 +278,9 @@ func (h *handler) scopedName(r *http.Request) (table.Name, error) {
 }
 
 func (h *handler) scope(token string, given givenName) (table.Name, error) {
+	if given.producer != nil && given.series != nil {
+		return h.scopeProducerSeries(token, given)
+	}
 	name, err := given.parse()
 	if err != nil {
 		return name, err
