@@ -45,7 +45,7 @@ func loadCommand() *cobra.Command {
 		cmd.Flags().BoolVar(b, nameB, false, usageB)
 		cmd.MarkFlagsMutuallyExclusive(nameA, nameB)
 	}
-	either(&options.SameFile, "same-file", "the file is one that was loaded before, moved, corrected or grown: load only its further rows",
+	either(&options.SameFile, "same-file", "the file is one that was loaded before, moved, corrected or grown at its end: load only its further rows",
 		&options.New, "new", "all the file's rows are new, although its path or its like was loaded before")
 	// Each pair settles a file that can be read in two ways, which is no gain to measure. Off because the wrong one changes values or rows.
 	// Give one when `load` asks for it (journal/r5-load-asks.md).

@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 
 	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/cli/load"
 	"github.com/turntable-db/turntable/internal/format/framed"
 )
 
@@ -27,6 +29,8 @@ const (
 type resender struct {
 	client *client.Client
 	table  client.Table
+
+	doubts map[uint64]error // about the versions that are not sent, since a value could change
 
 	version   uint64            // that is being sent
 	whole     bool              // all of its rejects so far have been sent, or are in the piece
@@ -51,7 +55,7 @@ type piece struct {
 
 // Resend tries a table's rejects again. Only those that have landed again are deleted.
 func (s *Session) Resend(ctx context.Context, name string, q client.Query) (err error) {
-	r := resender{client: s.Client}
+	r := resender{client: s.Client, doubts: map[uint64]error{}}
 	if r.table, err = s.Client.Table(ctx, name); err != nil {
 		return err
 	}
@@ -75,16 +79,55 @@ func (s *Session) Resend(ctx context.Context, name string, q client.Query) (err 
 	} else if err != nil {
 		return fmt.Errorf("%w\nRun the same command again to carry on: no record is lost, and none will land twice", err)
 	}
-	return s.show(r, func() error {
+	err = s.show(r, func() error {
 		_, err := fmt.Fprintf(s.Out, "Loaded %s into %s. %s still did not fit, and %s could not be sent. Deleted %s that had landed again.\n",
 			count(r.Rows, "row"), name, count(r.Rejected, "record"), thousands(r.Unsent), count(r.Deleted, "reject"))
 		return err
 	})
+	return errors.Join(err, r.explainDoubts())
+}
+
+func (r *resender) explainDoubts() error {
+	if len(r.doubts) == 0 {
+		return nil
+	}
+	first := slices.Min(slices.Collect(maps.Keys(r.doubts)))
+	return fmt.Errorf("the rejects of %s were left as they are. In version %d, %w. Save them with `turntable rejects %s --records`, "+
+		"check their numbers, load that file, and then delete them", count(int64(len(r.doubts)), "version"), first, r.doubts[first], r.table.Name)
+}
+
+// screen finds the versions whose CSV could be stored with other values than were meant. It takes the rejects in their order.
+type screen struct {
+	*resender
+	of      uint64
+	form    recordForm
+	records *load.RejectedCSV // of that version and form; nil unless it is CSV
+}
+
+func (s *screen) take(reject client.Reject) {
+	if form := s.form.next(reject); form != s.form || reject.Version != s.of {
+		s.judge()
+		if s.of, s.form, s.records = reject.Version, form, nil; form.isCSV {
+			s.records = load.NewRejectedCSV(s.table, form.header)
+		}
+	}
+	if s.records != nil {
+		s.records.Add(reject.Record)
+	}
+}
+
+func (s *screen) judge() {
+	if s.records == nil {
+		return
+	}
+	if doubt := s.records.Doubt(); doubt != nil {
+		s.doubts[s.of] = doubt
+	}
 }
 
 func (r *resender) save(ctx context.Context, after uint64, spool *os.File) error {
 	out := bufio.NewWriter(spool)
-	encoder := json.NewEncoder(out)
+	encoder, csv := json.NewEncoder(out), screen{resender: r}
 	for reject, err := range r.client.Rejects(ctx, r.table.Name, client.Query{After: after, Generation: r.table.Generation}) {
 		if err == nil {
 			err = encoder.Encode(reject)
@@ -92,7 +135,9 @@ func (r *resender) save(ctx context.Context, after uint64, spool *os.File) error
 		if err != nil {
 			return err
 		}
+		csv.take(reject)
 	}
+	csv.judge()
 	err := out.Flush()
 	_, seekErr := spool.Seek(0, io.SeekStart)
 	return errors.Join(err, seekErr)
@@ -123,7 +168,7 @@ func (r *resender) sendAll(ctx context.Context, spool io.Reader) error {
 
 func (r *resender) add(ctx context.Context, reject client.Reject, form recordForm) error {
 	line, ok := form.line(reject)
-	if !ok || r.isEvent(line) {
+	if !ok || r.doubts[reject.Version] != nil || r.isEvent(line) {
 		r.Unsent, r.whole = r.Unsent+1, false
 		return nil
 	}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,8 +85,8 @@ func testLoadOfAPathWithOtherContents(t *testing.T, s site) {
 			flag, says string
 		}{
 			{[]int64{1, 2, 3}, "--same-file", "loaded 1 row"},
-			{[]int64{10, 20, 30}, "--same-file", "passed over the first 3 rows"},
-			{[]int64{10, 20, 30, 4}, "--same-file", "loaded 1 row"},
+			{[]int64{10, 20, 3}, "--same-file", "passed over the first 3 rows"},
+			{[]int64{10, 20, 3, 4}, "--same-file", "loaded 1 row"},
 			{[]int64{1, 5}, "--new", "loaded 2 rows"},
 			{[]int64{6}, "--new", "loaded 1 row"},
 			{[]int64{1, 5}, "--new", "loaded 2 rows"},
@@ -96,6 +97,11 @@ func testLoadOfAPathWithOtherContents(t *testing.T, s site) {
 			for _, again := range []string{"", " --new", " --same-file"} {
 				sh.prints(load+" --json"+again, `"rows":0`)
 			}
+		}
+		// Nothing shows that these begin with the rows 1 and 5.
+		for _, rows := range [][]int64{{10, 50}, {10, 50, 6}, {0, 1, 5}, {1, 3, 5}, {5, 6}, {1}} {
+			sh.write(name+"."+suffix, file(rows...))
+			sh.fails(load+" --same-file", "the 2 rows that it had before have landed")
 		}
 		sh.prints("read "+name+" --columns n --format csv", "n\n1\n2\n3\n4\n1\n5\n6\n1\n5\n")
 		sh.prints("describe "+name, ": 9 rows")
@@ -110,6 +116,70 @@ func testLoadOfAPathWithOtherContents(t *testing.T, s site) {
 	sh.write("nightly.csv", rows+"25,x\n")
 	sh.prints("load --new nightly.csv", "already loaded the rest")
 	sh.prints("describe nightly", ": 51 rows")
+}
+
+func testLoadOfAFileThatWasMoved(t *testing.T, s site) {
+	sh := s.shell()
+	move := func(from, to string) {
+		writeBelow(t, sh, to, "")
+		if err := os.Rename(filepath.Join(sh.dir, from), filepath.Join(sh.dir, to)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	sh.write("daily.csv", "n\n1\n2\n")
+	sh.prints("load --new daily.csv", "loaded 2 rows")
+	move("daily.csv", "monday/daily.csv")
+	sh.write("daily.csv", "n\n1\n3\n")
+	sh.prints("load --new daily.csv", "loaded 2 rows")
+	sh.prints("load --new monday/daily.csv", "loaded nothing")
+	move("daily.csv", "tuesday/daily.csv")
+	sh.prints("load --new tuesday/daily.csv", "loaded nothing")
+
+	move("tuesday/daily.csv", "grown/daily.csv")
+	writeBelow(t, sh, "grown/daily.csv", "n\n1\n3\n4")
+	sh.prints("load --same-file grown/daily.csv", "loaded 1 row")
+	writeBelow(t, sh, "grown/daily.csv", "n\n1\n3\n400\n")
+	sh.fails("load --same-file grown/daily.csv", "the last of them has changed")
+
+	move("monday/daily.csv", "daily.csv")
+	sh.prints("load --new daily.csv", "loaded nothing")
+	sh.prints("read daily --format csv", "n\n1\n2\n1\n3\n4\n")
+	sh.prints("describe daily", ": 5 rows")
+
+	// A job's --new does not let a stopped file begin again elsewhere, in another spelling.
+	rest := strings.Join(paddedRows(1, 25), "")
+	sh.prints("create halted n:long s:string", "halted")
+	sh.write("halted.csv", "n,s\n0.0,x\n"+rest+"bad,x\n")
+	sh.fails("load --new halted.csv", "line 27")
+	writeBelow(t, sh, "mended/halted.csv", "n,s\n0,x\n"+rest+"25,x\n")
+	sh.fails("load --new mended/halted.csv", "stopped part-way")
+}
+
+func testALateInfinityLeavesNoTable(t *testing.T, s site) {
+	type row struct {
+		X float64 `parquet:"x"`
+	}
+	var file strings.Builder
+	if err := parquet.Write(&file, append(make([]row, 70_000), row{math.Inf(1)})); err != nil {
+		t.Fatal(err)
+	}
+	sh := s.shell()
+	sh.write("infinite.parquet", file.String())
+	sh.fails("load infinite.parquet", "row 70001")
+	sh.fails("describe infinite", "no such table")
+}
+
+func testResendChangesNoNumber(_ *testing.T, s site) {
+	sh := s.shell()
+	sh.prints("create routes parcel:string", "routes")
+	sh.write("routes.csv", "parcel;metres\nP1;1.200\n")
+	sh.fails("load --decimal-comma --bad-rows divert routes.csv", "Add the column first")
+	sh.write("routes.csv", "parcel,zip\nP1,10001\nP2,01234\n")
+	sh.prints("load --bad-rows divert routes.csv", "loaded 0 rows")
+	sh.prints("add-column routes zip:long", "routes")
+	sh.fails("rejects routes --resend", "01234")
+	sh.prints("describe routes", ": 0 rows")
+	sh.prints("rejects routes --records", "parcel,zip\nP1,10001\nP2,01234\n")
 }
 
 func eachAs(format string, ns []int64) (text string) {

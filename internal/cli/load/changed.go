@@ -1,13 +1,13 @@
 package load
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"os"
 	"slices"
@@ -17,7 +17,7 @@ import (
 // Nothing in the file can tell which, so the user says it, with --new or --same-file.
 
 const whichAdvice = "Nothing was loaded now, since rows could land twice. If all its rows are new, give --new. " +
-	"If it is the same file, corrected or grown, give --same-file"
+	"If it is the same file, corrected or grown at its end, give --same-file"
 
 // digestOf hashes a file's bytes.
 func digestOf(path string) (string, error) {
@@ -25,10 +25,12 @@ func digestOf(path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	hash := sha256.New()
-	_, err = io.Copy(hash, f)
-	return fmt.Sprintf("%.16x", hash.Sum(nil)), errors.Join(err, f.Close())
+	sum := sha256.New()
+	_, err = io.Copy(sum, f)
+	return digestText(sum), errors.Join(err, f.Close())
 }
+
+func digestText(sum hash.Hash) string { return fmt.Sprintf("%.16x", sum.Sum(nil)) }
 
 // look is the name that the file's own name and first row give it.
 func (v visit) look() string { return cmp.Or(v.Look, v.Producer) }
@@ -47,38 +49,88 @@ func (w *watch) lastOfPath() visit {
 	return w.here.visit
 }
 
-// chooseSeries settles the name of the input's writes. taken says that rows have landed under its look.
-// known is true if it carries on or repeats the last load of its path.
-func (w *watch) chooseSeries(ctx context.Context, taken bool) (known bool, _ error) {
+// lastOfFile returns the last load that this file is known, or said, to have had. It has no Producer if there is none.
+func (w *watch) lastOfFile() visit {
 	last := w.lastOfPath()
 	if !w.concerns(last) {
 		last = visit{}
 	}
+	if w.in.location == "" || last.Digest == w.now.Digest {
+		return last
+	}
+	// It may have been moved, or put back, since a load that --new or --same-file gave a series of its own.
+	for _, v := range []visit{w.contents.visit, w.start.visit} {
+		moved := v.Modified == w.now.Modified && w.isFrom(v)
+		if v.Look == w.now.Look && v.Digest == w.now.Digest && (moved || w.SameFile) {
+			return v
+		}
+	}
+	if last.Producer == "" && w.SameFile && w.start.Look == w.now.Look {
+		return w.start.visit
+	}
+	return last
+}
+
+// chooseSeries settles the name of the input's writes. taken says that rows have landed under its look.
+// known is true if it carries on or repeats the file's last load.
+func (w *watch) chooseSeries(ctx context.Context, taken bool) (known bool, _ error) {
+	last := w.lastOfFile()
 	sameLook := withoutPlace(last.look()) == withoutPlace(w.now.Look)
 	// The cluster compares each piece with the one that has landed, so carrying on is safe whatever has changed.
 	carriesOn := sameLook && (!last.Finished || last.Digest == "")
 	unchanged := last.Digest != "" && last.Digest == w.now.Digest && last.As == w.As
-	// Even with --new, a file may have been moved since its load, or be a copy that is to finish it.
-	owner := w.origin.visit
-	isOwners := last.Producer == "" && owner.Producer != "" && (!owner.Finished || owner.Digest == w.now.Digest && w.isFrom(owner))
 	switch {
 	case carriesOn || unchanged:
 		w.carryOn(last)
-		return true, nil
-	case w.New && taken && !isOwners:
-		w.now.Producer = "load-" + hashed(fmt.Sprintf("%s %s %q %s", w.now.Look, last.Producer, w.here.key, w.now.Digest))
+	case w.New:
+		return false, w.beginAnew(ctx, last, taken)
+	case w.SameFile && taken && !sameLook:
 		return false, nil
-	case w.New, last.Producer == "", w.SameFile && taken && !sameLook:
-		return false, nil
+	case last.Producer == "":
+		return false, w.checkIsUnknown()
 	case w.SameFile && last.Finished && last.End != nil:
-		return true, w.goOnAfter(ctx, last)
+		if err := w.goOnAfter(ctx, last); err != nil {
+			return false, err
+		}
 	case w.SameFile:
 		w.carryOn(last)
-		return true, nil
 	case !last.Finished:
-		return false, errors.New("an earlier load of this file stopped part-way, and it started differently then. " + asAdvice)
+		return false, errStoppedOtherwise
+	default:
+		return false, errors.New("it was loaded before, and has other contents now. " + whichAdvice + ". With --as NAME all its rows land, even those that have landed before")
 	}
-	return false, errors.New("it was loaded before, and has other contents now. " + whichAdvice + ". To load it again under a name of its own, give --as NAME")
+	return true, w.checkSkipped(ctx, last)
+}
+
+var errStoppedOtherwise = errors.New("an earlier load of this file stopped part-way, and it started differently then. " + stoppedAdvice)
+
+// beginAnew is for --new. A job gives that flag every time, so it does not show that a file whose load has stopped is another one now.
+func (w *watch) beginAnew(ctx context.Context, last visit, taken bool) error {
+	if last.Producer != "" && !last.Finished {
+		if begun, err := w.Client.SeriesHasBegun(ctx, w.Table, last.Producer); begun || err != nil {
+			return cmp.Or(err, errStoppedOtherwise)
+		}
+	}
+	// A file may also have been moved since its load, or be a copy that is to finish it.
+	owner := w.origin.visit
+	isOwners := last.Producer == "" && owner.Producer != "" && (!owner.Finished || owner.Digest == w.now.Digest && w.isFrom(owner))
+	if taken && !isOwners && w.in.location != "" {
+		w.now.Producer = "load-" + hashed(fmt.Sprintf("%s %s %q %s", w.now.Look, last.Producer, w.here.key, w.now.Digest))
+	}
+	return nil
+}
+
+// checkIsUnknown is for an input of which no load has been found, and all of whose rows are about to be sent.
+func (w *watch) checkIsUnknown() error {
+	if w.SameFile && w.table.Version > 0 {
+		return errors.New("--same-file was given, but no load of this path, or of this name and first row, is known. Nothing was loaded now, " +
+			"since rows could land twice. Load it from the path that it had, with the same --as if it had one. If none of its rows has landed, leave out --same-file")
+	}
+	// The cluster can't compare it with a load that had its look and went under another series.
+	if w.start.Look == w.now.Look && w.start.Producer != w.now.Look && w.origin.stored == nil {
+		return w.mistakenFor(w.start.visit)
+	}
+	return nil
 }
 
 func (w *watch) carryOn(last visit) {
@@ -99,20 +151,11 @@ func (in *input) dropRows(b batch, n int64) (_ batch, dropped int64, _ error) {
 	if in.parquet != nil {
 		return dropArrowRows(b, n)
 	}
-	rest, blankIsRow := b.body[len(in.header):], in.blankIsRow()
-	for r := bufio.NewReader(bytes.NewReader(rest)); len(rest) > 0; {
-		record, err := appendLines(nil, r, '\n', in.csv != nil)
-		if err != nil {
-			return b, dropped, err
-		}
-		if blankIsRow || len(bytes.TrimSpace(record)) > 0 {
-			if dropped == n {
-				b.body = slices.Concat(in.header, rest)
-				return b, dropped, nil
-			}
-			dropped++
-		}
-		rest, b.linesBefore = rest[min(len(record), len(rest)):], b.linesBefore+bytes.Count(record, []byte("\n"))
+	rows, err := in.textRows(b.body)
+	if err != nil || int64(len(rows)) <= n {
+		return batch{}, int64(len(rows)), err
 	}
-	return batch{}, dropped, nil
+	b.linesBefore += bytes.Count(b.body[len(in.header):rows[n].start], []byte("\n"))
+	b.body = slices.Concat(in.header, b.body[rows[n].start:])
+	return b, n, nil
 }

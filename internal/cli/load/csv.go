@@ -24,8 +24,11 @@ type csvFile struct {
 	// These count what was passed over.
 	titles, emptyRows, totalRows int64
 
-	marks []markEvidence // see doubts.go
-	sums  []columnSum    // see totals.go
+	marks  []markEvidence // see doubts.go
+	sums   []columnSum    // see totals.go
+	strays strays
+
+	withEmptyRows uint64 // how many more batches keep them: see form
 }
 
 // readCSV reads up to the first row, and makes in's records those of r.
@@ -50,7 +53,9 @@ func (in *input) readCSV(r *bufio.Reader, head []byte, d Dialect) error {
 	}
 	f.marks, f.sums = make([]markEvidence, len(f.names)), make([]columnSum, len(f.names))
 	for i, name := range f.names {
-		f.marks[i].isNumeric = isNumeric(typeIn(f.table, name))
+		kind := typeIn(f.table, name)
+		f.marks[i].isNumeric = isNumeric(kind)
+		f.marks[i].awaitsColumn = kind == "" && len(f.table.Columns) > 0 && f.diverts && f.table.Rescue == ""
 	}
 	in.csv = f
 	in.readRecords(func(dst []byte) ([]byte, error) { return f.appendRecord(dst, r) })
@@ -67,7 +72,10 @@ func (f *csvFile) readHeader(in *input, r *bufio.Reader, l layout) error {
 		for width > max(1, len(f.table.Columns)) && l.column(width-1, 0) == nil {
 			width, f.spare = width-1, f.spare+1
 		}
-		f.names = f.namesFor(max(width, 1))
+		var err error
+		if f.names, err = f.namesFor(l, max(width, 1)); err != nil {
+			return err
+		}
 		for _, name := range f.names {
 			in.header = append(interchange.AppendCSVField(in.header, []byte(name)), ',')
 		}
@@ -120,7 +128,7 @@ func (f *csvFile) standardizing(read func([]byte) ([]byte, error)) func([]byte) 
 		text := trimLineEnd(record)
 		lineEnd := record[len(text):]
 		switch {
-		case !blankIsNull && f.isEmpty(record):
+		case !blankIsNull && f.withEmptyRows == 0 && f.isEmpty(record):
 			if bytes.IndexByte(text, f.delimiter) >= 0 {
 				f.emptyRows++
 			}
@@ -147,6 +155,9 @@ func (f *csvFile) standardizing(read func([]byte) ([]byte, error)) func([]byte) 
 func (f *csvFile) review(body []byte) ([]byte, error) {
 	body, err := editRows(body, func(line int, fields [][]byte, last bool) (bool, error) {
 		own := fields[:min(len(fields), len(f.names))]
+		if len(fields) == 1 && len(fields[0]) == 0 {
+			f.strays.belowGap = true
+		}
 		if len(own) < len(f.names) && !f.SkipTotals {
 			return false, nil
 		}
@@ -156,11 +167,17 @@ func (f *csvFile) review(body []byte) ([]byte, error) {
 					"Give --skip-totals to leave such rows out, or --keep-totals to load them", bytes.Join(own, []byte(",")))
 			}
 			f.totalRows++
+			for i := range f.sums {
+				f.sums[i].group = tally{}
+			}
 			clear(fields)
 			return true, nil
 		}
 		if len(own) < len(f.names) {
 			return false, nil
+		}
+		if err := f.checkIsRow(own, last); err != nil {
+			return false, err
 		}
 		for i, field := range own {
 			value := bytes.TrimSpace(withinQuotes(field))

@@ -30,6 +30,9 @@ type Dialect struct {
 	likely  byte         // the delimiter that the file's extension suggests
 	table   client.Table // that the file is for; it has no columns if it is yet to be created
 	diverts bool         // A bad row will be a reject, and so does not stop the load.
+
+	takesPartitions bool
+	partitions      []partition // of the file, if they are taken
 }
 
 const encodingAdvice = "If the file has another encoding, name it, as in --encoding windows-1252"

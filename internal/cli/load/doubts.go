@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -58,10 +59,20 @@ func (d *Dialect) flagsFor(kind string, value []byte) (flags readings) {
 	return flags
 }
 
-var withDayFirst, withMonthFirst = Dialect{DayFirst: true}, Dialect{MonthFirst: true}
+var withNoFlag, withDayFirst, withMonthFirst = Dialect{}, Dialect{DayFirst: true}, Dialect{MonthFirst: true}
+
+func (d *Dialect) readings() (given readings) {
+	for i, isSet := range [...]bool{d.DecimalComma, d.DecimalPoint, d.DayFirst, d.MonthFirst} {
+		if isSet {
+			given |= 1 << i
+		}
+	}
+	return given
+}
 
 // otherReadings follows which flags would make numbers or dates of all of a new column's values.
 type otherReadings struct {
+	given    readings // by the user, who may have taken the wrong one of a pair
 	ruledOut readings
 	example  string // the first value that needs one
 }
@@ -74,11 +85,12 @@ func (o *otherReadings) add(d *Dialect, value []byte) {
 	if o.left() == 0 {
 		return
 	}
-	flags := d.flagsFor("double", value)
+	o.given = d.readings()
+	flags := withNoFlag.flagsFor("double", value)
 	// 1.2.10 is more likely a release than a day.
 	isRelease := len(value) < len("01.02.10") && bytes.Count(value, []byte(".")) == 2
 	if o.left()&(dayFirst|monthFirst) != 0 && !isRelease {
-		flags |= d.flagsFor("date", d.date(value))
+		flags |= withNoFlag.flagsFor("date", withNoFlag.date(value))
 	}
 	if flags != 0 && o.example == "" {
 		o.example = string(value)
@@ -103,6 +115,7 @@ func isDecorated(value []byte) bool {
 // markEvidence is what a column's numbers say about the file's decimal mark.
 type markEvidence struct {
 	isNumeric, isText bool   // by the table's type, and by a value
+	awaitsColumn      bool   // The table lacks it, so its rows become rejects. Those keep no flags for when they are sent again.
 	point, comma      string // a number that can only have that decimal mark
 	either            string // one such as 1.200
 	line              int    // of point or either, in its batch
@@ -122,10 +135,10 @@ func (e *markEvidence) add(value []byte, line int) {
 	_, comma := plainNumber(value, ',')
 	switch {
 	case !point && !comma:
-		e.isText = !e.isNumeric && !slices.Contains(usualMarkers, string(value))
+		e.isText = !e.isNumeric && !e.awaitsColumn && !slices.Contains(usualMarkers, string(value))
 	case point && comma && bytes.Contains(value, []byte(".")):
-		if e.endsInZero = e.endsInZero || value[len(value)-1] == '0'; e.either == "" && e.point == "" {
-			e.either, e.line = string(value), line
+		if e.endsInZero = e.endsInZero || value[len(value)-1] == '0'; e.either == "" {
+			e.either, e.line = string(value), cmp.Or(e.line, line)
 		}
 	case !comma && e.point == "":
 		e.point, e.line = string(value), line
@@ -134,25 +147,33 @@ func (e *markEvidence) add(value []byte, line int) {
 	}
 }
 
+func (e *markEvidence) looksWhole() bool { return e.endsInZero && e.hasSmall && !e.hasLarge }
+
+func errEitherPoint(column, value string) error {
+	return fmt.Errorf("column %q has %s, whose point may be decimal or stand between thousands", column, value)
+}
+
 // checkMarks stops at 1.200 unless the file shows that it is 1.2. Commas between the fields show that, if nothing speaks against it.
 func (f *csvFile) checkMarks() error {
 	hasPoint := slices.ContainsFunc(f.marks, func(e markEvidence) bool { return !e.isText && e.point != "" })
 	hasComma := slices.ContainsFunc(f.marks, func(e markEvidence) bool { return !e.isText && e.comma != "" })
 	for i, e := range f.marks {
 		kind := typeIn(f.table, f.names[i])
-		if mayBeNumeric := len(f.table.Columns) == 0 && !e.isText; !mayBeNumeric && !isNumeric(kind) {
+		if mayBeNumeric := len(f.table.Columns) == 0 && !e.isText; !mayBeNumeric && !e.awaitsColumn && !isNumeric(kind) {
 			continue
 		}
-		if f.DecimalComma && e.point != "" {
+		if e.awaitsColumn && f.DecimalComma && e.either != "" {
+			return fmt.Errorf("line %d: the table has no column %q, and as a reject its %s would later be read with a decimal point. "+
+				"Add the column first, with `turntable add-column`", e.line, f.names[i], e.either)
+		}
+		if f.DecimalComma && e.point != "" && !e.awaitsColumn {
 			return fmt.Errorf("line %d: column %q has %.40s, which is no number with --decimal-comma", e.line, f.names[i], e.point)
 		}
 		if f.DecimalComma || f.DecimalPoint || e.either == "" || e.point != "" {
 			continue
 		}
-		looksWhole := kind == "int" || kind == "long" || e.endsInZero && e.hasSmall && !e.hasLarge
-		if unsure := !hasPoint && (looksWhole || f.delimiter != ','); unsure || hasComma {
-			return fmt.Errorf("line %d: column %q has %s, whose point may be decimal or stand between thousands. %s",
-				e.line, f.names[i], e.either, (decimalComma | decimalPoint).advice())
+		if unsure := !hasPoint && (e.looksWhole() || f.delimiter != ','); unsure || hasComma || isInteger(kind) {
+			return fmt.Errorf("line %d: %w. %s", e.line, errEitherPoint(f.names[i], e.either), (decimalComma | decimalPoint).advice())
 		}
 	}
 	return nil

@@ -68,6 +68,17 @@ func changes(kind string, text []byte) string {
 	return ""
 }
 
+// lacksDigits reports whether a type that keeps every digit would get zeros for those that a spreadsheet has cut off.
+// Excel saves a number of 12 digits or more as in 3.50123E+17, or 1E+17.
+func lacksDigits(kind string, text []byte) bool {
+	const shortestCut = 12
+	if kind != "long" && !strings.HasPrefix(kind, "decimal") || bytes.IndexByte(text, 'E') < 0 && bytes.IndexByte(text, 'e') < 0 {
+		return false
+	}
+	n := parseNumber(text)
+	return isQuantity(text) && bytes.ContainsAny(text, ".+") && n.point >= shortestCut && len(n.digits) < n.point && n.scale < 0
+}
+
 // isCode reports whether a number begins as 007 and +44 do.
 func isCode(text []byte) bool {
 	text = bytes.TrimPrefix(text, []byte("-"))

@@ -16,6 +16,12 @@ var foreignStarts = []struct{ start, advice string }{
 	{"```", "in a Markdown code fence: remove its first and last lines"},
 	{"\xd0\xcf\x11\xe0", "a spreadsheet: save it as CSV"},
 	{"ARROW1\x00", "an Arrow file: save it as Parquet"},
+	{"\xff\xff\xff\xff", "an Arrow stream: save it as Parquet, CSV or NDJSON"},
+	{"Obj\x01", "an Avro file: save it as Parquet"},
+	{"7z\xbc\xaf\x27\x1c", "a 7z archive: unpack it"},
+	{"Rar!\x1a\x07", "a RAR archive: unpack it"},
+	{"\x04\x22\x4d\x18", "compressed with LZ4: use `lz4cat FILE | turntable load --table NAME`"},
+	{"SQLite format 3\x00", "an SQLite database: export its table as CSV"},
 }
 
 var commentAboveJSON = regexp.MustCompile(`^(?:(?://|#).*\n\s*)+(?:\[\s*)?\{\s*"`)
@@ -26,6 +32,10 @@ func checkNotForeign(start []byte) error {
 		if bytes.HasPrefix(start, []byte(f.start)) {
 			return errors.New("it is " + f.advice)
 		}
+	}
+	const tarMagicAt = 257
+	if magic := start[min(len(start), tarMagicAt):]; bytes.HasPrefix(magic, []byte("ustar\x00")) || bytes.HasPrefix(magic, []byte("ustar  \x00")) {
+		return errors.New("it is a tar archive: unpack it with `tar -xf FILE`, and load its files")
 	}
 	if commentAboveJSON.Match(start) {
 		return errors.New("it is JSON below a comment, which JSON can't have: remove the comment")

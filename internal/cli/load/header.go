@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/turntable-db/turntable/client"
 )
 
 var (
@@ -34,8 +36,7 @@ func (d *Dialect) checkIsHeader(l layout) error {
 		return nil
 	}
 	if slices.ContainsFunc(l.rows[min(1, len(l.rows)):], func(r headRow) bool { return len(r) > 1 && slices.Equal(r, l.header()) }) {
-		return fmt.Errorf("the line that begins with %.40q comes again further down, as if files had been joined. "+
-			"Load them one by one, or give --header or --no-header to take the later one for a row", l.header()[0])
+		return errJoined(l.header()[0])
 	}
 	for at, name := range l.header() {
 		below, shape := l.column(at, 1), shapeOf(name)
@@ -63,14 +64,50 @@ func (d *Dialect) checkIsHeader(l layout) error {
 	return nil
 }
 
+func errJoined(firstName string) error {
+	return fmt.Errorf("the header, which begins with %.40q, comes again further down, as if files had been joined. "+
+		"Load them one by one, or give --header or --no-header to take the later one for a row", firstName)
+}
+
+// checkNamesAColumn refuses a header that would fill no column, unless the table has only its rescue column.
+func (f *csvFile) checkNamesAColumn(t client.Table) error {
+	d := Dialect{table: t}
+	if onlyRescues := len(t.Columns) == 1 && t.Rescue != ""; onlyRescues || len(f.names) == 0 || d.namesColumns(f.names) {
+		return nil
+	}
+	return fmt.Errorf("its header, which begins with %.40q, names no column of %s. Correct the names, or give --no-header if this line is a row", f.names[0], t.Name)
+}
+
 // namesFor names the columns of a file without a header: as the table's, in their order, or else by their places.
-func (d *Dialect) namesFor(width int) (names []string) {
-	for i := range width {
-		if i < len(d.table.Columns) {
-			names = append(names, d.table.Columns[i].Name)
-		} else {
-			names = append(names, fmt.Sprint("column", i+1))
+// Spark and Hive leave out the columns that the directories give.
+func (d *Dialect) namesFor(l layout, width int) ([]string, error) {
+	var names []string
+	for _, c := range d.table.Columns {
+		names = append(names, c.Name)
+	}
+	own := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return d.partitionOf(name) >= 0 })
+	if len(own) == width {
+		return own, nil
+	}
+	hasAll := width >= len(names) && l.column(width-1, 0) != nil
+	for len(names) < width {
+		names = append(names, fmt.Sprint("column", len(names)+1))
+	}
+	for i, name := range names[:width] {
+		at := d.partitionOf(name)
+		if at < 0 || hasAll {
+			continue
+		}
+		given, values := d.partitions[at].value, l.column(i, 0)
+		if isLost := len(values) == 0 && given != hiveNull; isLost || !every(values, func(v string) bool { return v == given }) {
+			return nil, fmt.Errorf("without a header, field %d would go to the column %q, to which its directory gives another value. "+
+				"Add a header, or give --partition-columns=false if the field is that column", i+1, name)
 		}
 	}
-	return names
+	return names[:width], nil
+}
+
+// partitionOf returns the place of the partition that fills a column, or -1.
+func (d *Dialect) partitionOf(column string) int {
+	return slices.IndexFunc(d.partitions, func(p partition) bool { return p.column == column || d.table.EarlierNames[p.column] == column })
 }

@@ -119,14 +119,17 @@ func (g *inference) settle() error {
 	return nil
 }
 
-// usualMarkers are how R, pandas, Postgres and spreadsheets spell null.
-var usualMarkers = []string{"NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null", "None", `\N`, "#DIV/0!", "#VALUE!", "#REF!", "#NAME?", "#NUM!", "#NULL!"}
+// usualMarkers are how R, pandas, SAS, databases and spreadsheets spell null.
+var usualMarkers = []string{
+	"NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null", "None", `\N`, "#DIV/0!", "#VALUE!", "#REF!", "#NAME?", "#NUM!", "#NULL!",
+	"-", "--", "–", "—", "?", ".", "NaT", "<NA>", "N.A.", "n.a.", "Null", "(null)", "0000-00-00", "0000-00-00 00:00:00",
+}
 
 // checkMarkers refuses to guess about a column that is a string only because of such a marker, or for want of a flag.
 // As strings its numbers would compare wrongly, and nothing would show it.
 func (g *inference) checkMarkers() error {
 	for _, c := range g.columns {
-		if flags := c.others.left(); flags != 0 && c.others.example != "" {
+		if flags := c.others.left(); flags != 0 && flags&c.others.given == 0 && c.others.example != "" {
 			return fmt.Errorf("column %q would be a string, because of values such as %.40q. %s. If they are text, create the table first",
 				c.name, c.others.example, flags.advice())
 		}
@@ -287,7 +290,7 @@ func (g *inference) addCSV(body []byte, d *Dialect) error {
 				if columns = append(columns, g.column(string(field.Value))); !field.Null && slices.Contains(columns[:i], columns[i]) {
 					return fmt.Errorf("line 1: column %q is given twice", field.Value)
 				}
-			} else if i < len(columns) && slices.Contains(usualMarkers, string(field.Value)) {
+			} else if i < len(columns) && slices.Contains(usualMarkers, string(bytes.TrimSpace(field.Value))) {
 				columns[i].marker = string(field.Value)
 			} else if i < len(columns) && len(field.Value) > 0 && !columns[i].narrowCSV(field.Value, d) {
 				return columns[i].misfit(reader.Line, field.Value)

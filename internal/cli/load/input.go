@@ -64,11 +64,14 @@ type input struct {
 // batch is the body of one write.
 type batch struct {
 	body        []byte
-	linesBefore int   // added to a line of the body, gives the line of the input
-	nans        int64 // that have become nulls
+	linesBefore int    // added to a line of the body, gives the line of the input
+	nans        int64  // that have become nulls
+	asRead      []byte // the body before prepare
+	dropped     int64  // first rows of that, which are passed over
 	// These are for Parquet, whose body is no text.
-	spelt   [][]field // its first rows
-	inexact error     // about the first value that an inferred type would change
+	landmarks []landmark
+	spelt     [][]field // its first rows
+	inexact   error     // about the first value that an inferred type would change
 }
 
 // next returns a batch with at least one row, or io.EOF.
@@ -102,6 +105,7 @@ func (in *input) next() (b batch, err error) {
 	}
 	in.lastSize = min(len(b.body), batchSize)
 	if in.csv != nil {
+		in.csv.withEmptyRows -= min(in.csv.withEmptyRows, 1)
 		if b.body, err = in.csv.review(b.body); err != nil {
 			return b, in.stopAt(err, b)
 		}
@@ -120,9 +124,9 @@ func (in *input) blankIsRow() bool {
 
 // prepare returns a batch as it is sent, or stops at a value that would not be stored as it is meant.
 func (in *input) prepare(b batch, exact exactTypes) (_ batch, err error) {
-	switch {
+	switch b.asRead = b.body; {
 	case in.csv != nil:
-		b.body, err = in.csv.respell(b.body, exact)
+		b.body, err = in.csv.respell(b.body, exact, true)
 	case in.parquet != nil:
 		err = b.inexact
 	case len(exact) > 0:
@@ -132,6 +136,19 @@ func (in *input) prepare(b batch, exact exactTypes) (_ batch, err error) {
 		return b, in.stopAt(err, b)
 	}
 	return b, nil
+}
+
+// asSpeltBefore returns a body of CSV as 143dcc3b sent it, or nil if that could not have.
+func (in *input) asSpeltBefore(b batch) []byte {
+	body, err := in.csv.respell(b.asRead, nil, false)
+	if err == nil && b.dropped > 0 {
+		b, _, err = in.dropRows(batch{body: body}, b.dropped)
+		body = b.body
+	}
+	if err != nil {
+		return nil
+	}
+	return body
 }
 
 // readRecords sets appendRecord, and notes the first row before any flag can change it.
@@ -191,11 +208,14 @@ func openFile(path string, d Dialect) (*input, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
+	if d.takesPartitions {
+		d.partitions = partitionsOf(location)
+	}
 	in, err := openOpened(f, info, d.forFile(path))
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), f.Close())
 	}
-	in.name, in.location, in.info, in.close = path, location, info, f.Close
+	in.name, in.location, in.info, in.partitions, in.close = path, location, info, d.partitions, f.Close
 	return in, nil
 }
 
@@ -248,7 +268,7 @@ func openText(r *bufio.Reader, d Dialect) (*input, error) {
 		r = bufio.NewReader(unzipped)
 	}
 	decoder := cmp.Or(d.Encoding, encoding.Nop).NewDecoder()
-	text := &pipe{source: transform.NewReader(r, unicode.BOMOverride(decoder))}
+	text := &pipe{source: transform.NewReader(r, &strictDecoder{Transformer: unicode.BOMOverride(decoder)})}
 	r = bufio.NewReaderSize(text, headSize)
 	text.buffered = r
 	in := &input{

@@ -101,7 +101,8 @@ func (d *Dialect) layoutWith(s syntax, head []byte) layout {
 		}
 		records = append(records, record)
 	}
-	l := layout{syntax: s, titles: d.countTitles(s.rowsOf(records))}
+	all := s.rowsOf(records)
+	l := layout{syntax: s, titles: d.bestHeader(all, d.countTitles(all))}
 	records = slices.DeleteFunc(records[l.titles:], s.isEmpty)
 	if len(records) > 0 && s.delimiter != ' ' && !d.hasSpacedName() {
 		l.spaceAfter = s.allHave(records, bytes.HasPrefix, 1)
@@ -167,9 +168,31 @@ func (d *Dialect) countTitles(all []headRow) int {
 	return first
 }
 
-func (d *Dialect) namesColumns(r headRow) bool {
-	return slices.ContainsFunc(r, func(name string) bool { return typeIn(d.table, name) != "" })
+// bestHeader prefers a later, wider row that names more columns, since a title such as "depot,Leeds" names one too.
+func (d *Dialect) bestHeader(all []headRow, at int) int {
+	for i := at + 1; i < min(len(all), maxTitles) && !d.NoHeader; i++ {
+		if all[i].filled() < all[at].filled() {
+			continue
+		}
+		if named := d.countNamed(all[at]); named == 0 || named == all[at].filled() && named > 1 {
+			break
+		} else if isApart := all[i].filled() > all[at].filled() || all[i-1].isEmpty(); isApart && d.countNamed(all[i]) > named {
+			at = i
+		}
+	}
+	return at
 }
+
+func (d *Dialect) countNamed(r headRow) (n int) {
+	for _, name := range r {
+		if typeIn(d.table, name) != "" {
+			n++
+		}
+	}
+	return n
+}
+
+func (d *Dialect) namesColumns(r headRow) bool { return d.countNamed(r) > 0 }
 
 // hasSpacedName reports whether the table has kept the space after a delimiter as part of a name.
 func (d *Dialect) hasSpacedName() bool {

@@ -73,7 +73,7 @@ func (l *Loader) Load(ctx context.Context, paths []string) error {
 		}
 	}
 	l.Dialect.table = t
-	r := run{Loader: l, table: t, notes: &notes{client: l.Client, table: l.Table}, exact: l.exactIn(t), newest: t.Version}
+	r := run{Loader: l, open: open, table: t, notes: &notes{client: l.Client, table: l.Table}, exact: l.exactIn(t), newest: t.Version}
 	if err == nil && t.Rescue == "" && slices.Contains(t.Columns, rescueColumn) {
 		err = l.startRescuing(ctx)
 	}
@@ -87,7 +87,7 @@ func (l *Loader) Load(ctx context.Context, paths []string) error {
 			return err
 		}
 		if err = cmp.Or(l.checkFits(in, t), in.fillPartitions(t)); err == nil {
-			err = r.send(ctx, in)
+			err = r.send(ctx, in, nil)
 		}
 		if err := errors.Join(err, in.close()); err != nil {
 			return fmt.Errorf("%s: %w", in.name, err)
@@ -101,6 +101,12 @@ func (l *Loader) checkFits(in *input, t client.Table) error {
 	if in.parquet != nil && l.Divert {
 		return errors.New("--bad-rows divert is for CSV and NDJSON: a row of Parquet has no bytes of its own to keep")
 	}
+	// Otherwise a node refuses the header, and names the column.
+	if takesAnyName := l.Divert || t.Rescue != ""; takesAnyName && in.csv != nil {
+		if err := in.csv.checkNamesAColumn(t); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(in.checkTypes(t), l.exactIn(t).checkPartitions(in))
 }
 
@@ -108,13 +114,10 @@ func (l *Loader) checkFits(in *input, t client.Table) error {
 // for both inferring and sending.
 func (l *Loader) opener(ctx context.Context) func(path string) (*input, error) {
 	var stdin *input
-	l.Dialect.table, l.Dialect.diverts = client.Table{}, l.Divert
+	l.Dialect.table, l.Dialect.diverts, l.Dialect.takesPartitions = client.Table{}, l.Divert, l.PartitionColumns
 	return func(path string) (in *input, err error) {
 		if path != Stdin {
-			if in, err = openFile(path, l.Dialect); err == nil && l.PartitionColumns {
-				in.partitions = partitionsOf(in.location)
-			}
-			return in, err
+			return openFile(path, l.Dialect)
 		}
 		if stdin == nil {
 			stdin, err = l.openStdin(ctx)

@@ -34,6 +34,7 @@ type visit struct {
 	First    sample  `json:"first,omitempty"`
 	Finished bool    `json:"finished,omitempty"`
 	End      *ending `json:"end,omitempty"`
+	Form     form    `json:"form,omitzero"`
 	// Damaged is all that a node gives of a note that it cannot read.
 	Damaged bool `json:"damaged,omitempty"`
 }
@@ -43,19 +44,25 @@ type ending struct {
 	Rows     int64  `json:"rows"`
 	Series   string `json:"series"`
 	Sequence uint64 `json:"sequence"`
+	// Landmarks are in the file's order. Notes of 143dcc3b lack them.
+	Landmarks []landmark `json:"landmarks,omitempty"`
+	// Open says that the last row was empty or had no line end, so the file may have grown within it.
+	Open bool `json:"open,omitempty"`
 }
 
-// watch follows one input's load in the notes. It files its visit under five keys, by which later loads find it.
+// watch follows one input's load in the notes. It files its visit under six keys, by which later loads find it.
 type watch struct {
 	*run
 	in  *input
 	now visit
 	// uncounted says that the receipts do not add up to the input's rows.
 	uncounted bool
+	// first and last are of the input's batches so far.
+	first, last batch
 
 	// These have the last load from this path on any host, and on this one; the last unfinished one of this name; the one
-	// whose first row had the same values; and the one that owns the producer. A pipe has only name and start.
-	path, here, name, start, origin filed
+	// whose first row had the same values; the one with the same look and bytes; and the one that owns the producer. A pipe has only name and start.
+	path, here, name, start, contents, origin filed
 }
 
 // filed is a note as it was before this load.
@@ -65,8 +72,13 @@ type filed struct {
 	visit
 }
 
-const asAdvice = "Nothing was loaded now, since rows could land twice. To carry on with an earlier load, leave the part that " +
-	"has landed exactly as it was, and give the same files and flags. If this is new data, load all of it with --new or --as NAME"
+const carryOnAdvice = "Nothing was loaded now, since rows could land twice. To carry on with an earlier load, leave the part that " +
+	"has landed exactly as it was, and give the same files and flags. "
+
+const (
+	asAdvice      = carryOnAdvice + "If this is new data, load all of it with --new or --as NAME"
+	stoppedAdvice = carryOnAdvice + "Only if none of its rows is in the table, load all of it with --as NAME"
+)
 
 // startWatch comes before an input's first write, which b is.
 func (r *run) startWatch(ctx context.Context, in *input, b batch) (*watch, error) {
@@ -84,16 +96,19 @@ func (r *run) startWatch(ctx context.Context, in *input, b batch) (*watch, error
 	if in.location != "" {
 		w.path.key, w.now.Modified = "path "+in.location, in.info.ModTime().UnixNano()
 		w.here.key, w.origin.key = fmt.Sprintf("here %q %s", w.now.Host, in.location), originKey(w.now.Look)
-		// This comes before the notes, so that they show the load that took the name, even if it runs beside this one.
-		if w.now.Digest, err = digestOf(in.location); err == nil && (r.New || r.SameFile) {
-			taken, err = r.Client.SeriesHasBegun(ctx, r.Table, w.now.Look)
+		if w.now.Digest, err = digestOf(in.location); err != nil {
+			return nil, err
 		}
-		if err != nil {
+		w.contents.key = fmt.Sprintf("contents %s %s", w.now.Look, w.now.Digest)
+	}
+	// This comes before the notes, so that they show the load that took the name, even if it runs beside this one.
+	if r.New || r.SameFile {
+		if taken, err = r.Client.SeriesHasBegun(ctx, r.Table, w.now.Look); err != nil {
 			return nil, err
 		}
 	}
 	read := func(f *filed) { f.stored = r.notes.get(ctx, f.key, &f.visit) }
-	atOnce([]*filed{&w.path, &w.here, &w.name, &w.start, &w.origin}, read)
+	atOnce([]*filed{&w.path, &w.here, &w.name, &w.start, &w.contents, &w.origin}, read)
 	if err := w.identify(ctx, taken); err != nil {
 		return nil, cmp.Or(r.notes.err, err)
 	}
@@ -103,6 +118,9 @@ func (r *run) startWatch(ctx context.Context, in *input, b batch) (*watch, error
 		w.origin = filed{key: originKey(w.now.Producer)}
 		read(&w.origin)
 	}
+	if err := w.settleForm(ctx); err != nil {
+		return nil, err
+	}
 	atOnce(w.replaced(), func(f *filed) { r.notes.put(ctx, f.key, w.now) })
 	return w, r.notes.err
 }
@@ -111,12 +129,12 @@ func originKey(producer string) string { return "origin " + producer }
 
 // replaced returns the notes that are written before the first write. The producer's owner is known only after it.
 func (w *watch) replaced() []*filed {
-	return slices.DeleteFunc([]*filed{&w.path, &w.here, &w.name, &w.start}, func(f *filed) bool { return f.Producer == w.now.Producer })
+	return slices.DeleteFunc([]*filed{&w.path, &w.here, &w.name, &w.start, &w.contents}, func(f *filed) bool { return f.Producer == w.now.Producer })
 }
 
 // identify names the input's writes, or refuses it if it may be a changed form of one that has landed wholly or partly.
 func (w *watch) identify(ctx context.Context, taken bool) error {
-	damaged := w.path.Damaged || w.here.Damaged || w.name.Damaged || w.start.Damaged
+	damaged := w.path.Damaged || w.here.Damaged || w.name.Damaged || w.start.Damaged || w.contents.Damaged
 	if damaged && w.As == "" && !w.SameFile && !w.New {
 		return errors.New("a note of an earlier load like it is damaged, so it is not known whether its rows have landed. Nothing was loaded now. " +
 			"If it is new data, load it with --new or --as NAME. If it is the same file, with the same first row, say so with --same-file")
@@ -126,8 +144,9 @@ func (w *watch) identify(ctx context.Context, taken bool) error {
 	}
 	// A pipe, or a file in another place, has no path to go by.
 	mayRepeat := func(f filed) bool { return !w.New && w.concerns(f.visit) && f.look() != w.now.Look }
-	if mayRepeat(w.name) && 2*w.now.First.shared(w.name.First) > len(w.name.First) {
-		return errors.New("an earlier load stopped part-way in an input of this name, which started differently but had mostly the same rows. " + asAdvice)
+	leavesStopped := w.New && w.concerns(w.name.visit) && w.name.Producer != w.now.Producer
+	if (mayRepeat(w.name) || leavesStopped) && 2*w.now.First.shared(w.name.First) > len(w.name.First) {
+		return errors.New("an earlier load stopped part-way in an input of this name, which started differently or was elsewhere, but had mostly the same rows. " + stoppedAdvice)
 	}
 	// Whoever names two files in one command means both.
 	if mayRepeat(w.start) && withoutPlace(w.start.look()) != withoutPlace(w.now.Look) && !w.names.has(w.start.Location, w.in) {
@@ -187,7 +206,8 @@ func (w *watch) isFrom(v visit) bool {
 	if v.Host != w.now.Host || errors.Is(err, fs.ErrNotExist) {
 		return w.now.Modified == v.Modified
 	}
-	return v.Location == w.now.Location || err == nil && os.SameFile(there, w.in.info)
+	madeWay := err == nil && there.ModTime().UnixNano() != v.Modified && w.now.Modified == v.Modified
+	return v.Location == w.now.Location || madeWay || err == nil && os.SameFile(there, w.in.info)
 }
 
 // takesOver reports whether the input may finish a long load that has stopped elsewhere, as in a container that is gone.
@@ -206,14 +226,22 @@ func (in *input) isAll(first batch) bool {
 }
 
 // finish comes after the input's last write.
-func (w *watch) finish(ctx context.Context, p Progress, writes uint64) error {
+func (w *watch) finish(ctx context.Context, p Progress, writes uint64) (err error) {
 	end := ending{Rows: p.Skipped + p.Repeated + p.Rows + p.Rejected, Series: w.now.Producer, Sequence: writes}
 	if writes > 0 && !w.uncounted {
 		w.now.End = &end
 	} else if writes > 0 && w.now.End != nil && w.now.End.Series != end.Series {
 		w.now.End = nil
 	}
-	changed := []*filed{&w.path, &w.here, &w.name}
+	changed := []*filed{&w.name}
+	if w.in.location != "" {
+		changed = append(changed, &w.path, &w.here, &w.start, &w.contents)
+		if w.now.End != nil {
+			if w.now.End, err = w.in.withLandmarks(*w.now.End, w.first, w.last); err != nil {
+				return err
+			}
+		}
+	}
 	if !w.now.Finished {
 		w.now.Finished, changed = true, append(changed, &w.origin)
 	}

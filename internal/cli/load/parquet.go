@@ -67,11 +67,12 @@ type parquetFile struct {
 	constants []*string
 	builder   *array.RecordBuilder
 
-	at, run  int   // the first row of the present run that is in no batch yet, and that run's length
-	rows     int   // in the batches made so far
-	total    int64 // as the footer says
-	exact    exactTypes
-	firstRow []byte
+	at, run    int   // the first row of the present run that is in no batch yet, and that run's length
+	rows       int   // in the batches made so far
+	total      int64 // as the footer says
+	exact      exactTypes
+	firstRow   []byte
+	isLandmark func(row int64) bool
 	// ahead brings the next batch, which is made while the one before it is being written.
 	ahead chan madeBatch
 }
@@ -89,6 +90,7 @@ func openParquet(r io.ReaderAt, size int64) (_ *input, err error) {
 		return nil, err
 	}
 	f := &parquetFile{size: size, total: foot.bare.NumRows}
+	f.isLandmark = func(row int64) bool { return isNearAnEnd(row, f.total) }
 	if f.reader, err = newRunReader(r, size, foot); err != nil {
 		return nil, err
 	}
@@ -221,6 +223,9 @@ func (f *parquetFile) makeBatch() (b madeBatch) {
 		}
 		if b.rows < sampledRows {
 			b.spelt = append(b.spelt, f.fieldsOfRow())
+		}
+		if row := int64(f.rows); f.isLandmark(row) {
+			b.landmarks = append(b.landmarks, landmark{row, hashOfValues(f.fieldsOfRow())})
 		}
 		if f.rows == 0 {
 			for _, field := range b.spelt[0] {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
@@ -25,6 +26,7 @@ type parquetColumn struct {
 	// These depend on the table.
 	target string     // the type of its column, if it has one
 	exact  *exactType // nil unless that type may not keep all of the values, and must
+	asText *bool      // nil until aimAt or setForm has decided
 	size   int        // what each value counts for
 	to     array.Builder
 	add    func(value)
@@ -58,7 +60,10 @@ func (c *parquetColumn) aimAt(target string, exact *exactType) arrow.DataType {
 	if isConverted := c.kind != target || c.hasNanos != nil; isConverted {
 		c.exact = exact
 	}
-	if c.goesAsText(target) {
+	if c.asText == nil {
+		c.asText = new(c.goesAsText(target))
+	}
+	if *c.asText {
 		return arrow.BinaryTypes.String
 	}
 	return c.native
@@ -71,11 +76,14 @@ func (c *parquetColumn) attach(to array.Builder) {
 		return
 	}
 	spell := c.sentText
+	if isNumeric(c.kind) && isInteger(c.target) { // A node refuses the text 25.000, which may be 25000.
+		spell = func(v value) string { return strings.TrimSuffix(c.sentText(v), ".000") }
+	}
 	if c.hasNanos != nil && c.target == "string" {
 		spell = c.exactText
 	}
 	c.to, spell = to, c.guardInfinity(c.target, spell)
-	if text, ok := to.(*array.StringBuilder); ok && c.goesAsText(c.target) {
+	if text, ok := to.(*array.StringBuilder); ok && *c.asText {
 		c.add, c.size = func(v value) { text.Append(spell(v)) }, textSize
 	} else if c.add = appender(to); to.Type().ID() == arrow.DECIMAL128 {
 		c.size = arrow.Decimal128SizeBytes

@@ -74,6 +74,11 @@ func (f *footer) strip(meta *metadata.FileMetaData) error {
 		if e.LogicalType != nil && e.LogicalType.CountSetFieldsLogicalType() == 0 {
 			e.LogicalType = nil // Parquet says to read a type that is too new as it is stored.
 		}
+		isList := e.LogicalType != nil && e.LogicalType.IsSetLIST() || schema.ConvertedType(e.GetConvertedType()) == schema.ConvertedTypes.List
+		if isList && parquet.Repetition(e.GetRepetitionType()) == parquet.Repetitions.Repeated { // The library would take it for a struct.
+			return errors.New("it has lists of lists in Parquet's older form, which cannot be read here. " +
+				"Write the file again, as with pyarrow, or with parquet.avro.write-old-list-structure=false")
+		}
 		if i == 0 || e.Type == nil || e.GetNumChildren() > 0 {
 			continue
 		}

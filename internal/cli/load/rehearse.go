@@ -32,7 +32,7 @@ func (l *Loader) rehearse(ctx context.Context, t client.Table, paths []string, o
 	return nil
 }
 
-// rehearseParquet makes every batch, with a reader of its own, and judges the first as a node would.
+// rehearseParquet makes every batch, with a reader of its own, and judges each as a node would.
 func (l *Loader) rehearseParquet(ctx context.Context, original *input, t client.Table) error {
 	in, err := openParquet(original.parquet.reader.source.file, original.parquet.size)
 	if err != nil {
@@ -52,8 +52,10 @@ func (l *Loader) rehearseParquet(ctx context.Context, original *input, t client.
 		var b batch
 		if b, err = in.next(); errors.Is(err, io.EOF) {
 			return nil
-		} else if err == nil && b.linesBefore == 0 {
-			_, err = interchange.FromArrow(schema, b.body, maxRecord)
+		} else if err == nil {
+			if _, err = interchange.FromArrow(schema, b.body, maxRecord); err != nil {
+				return in.locate(err, b)
+			}
 		}
 		err = errors.Join(err, ctx.Err())
 		if err == nil {

@@ -96,6 +96,18 @@ func TestTextAsPeopleSaveIt(t *testing.T) {
 		{none, "to,n\nAl,5\nBo,7\nCy,8\n,20\n", "--skip-totals"},
 		{Dialect{SkipTotals: true}, "id,n\n1,5\n2,7\nSumme,12\n", "long long id,n\n1,5\n2,7\n\n$"},
 		{Dialect{KeepTotals: true}, "to,n\nAl,5\nBo,7\nTotal,12\n", "Total,12\n$"},
+		{none, "to,by,n\nAl,x,5\nBo,y,7\nall,Total,12\n", "--skip-totals"},
+		{none, "to,fee\nAl,$5.10\nBo,$7.00\nTotal,$12.10\n", "--skip-totals"},
+		{Dialect{SkipTotals: true}, "to,by,n\nAl,x,5\nTotal Logistics,,7\n", "Total Logistics,,7\n$"},
+
+		{none, "to,n\nAl,5\nBo,7\nEnd of report,\n", "line 4"},
+		{none, "to,n\nAl,5\nBo,7\n\ndepot,vans\nYork,2\n", "another table"},
+		{none, "to,n\nAl,5\n\nBo,\nNew York,\n", "New York,\n$"},
+		{none, "\"a\";\"b\"\nx;1\n\ufeff\"a\";\"b\"\nz;2\n", "joined"},
+		{none, "at\n2027-01-05 8:15 PM +0100\n2027-01-05 08:15:00 UTC\n", "timestamptz at\n2027-01-05T20:15:00+0100\n2027-01-05T08:15:00Z\n$"},
+		{none, "\xff\xfea\x00\n\x00\xfd\xff\n\x00", "a\n\ufffd\n$"},
+		{Dialect{Encoding: charmap.Windows1252}, "a\nx\n\x81\n", "line 3 has bytes"},
+		{Dialect{DecimalComma: true}, "to;kg\nAl;2,500\n", "Al,2.5000\n$"},
 
 		{none, "{\"n\":1}\r{\"n\":2}\r", "long {\"n\":1}\n{\"n\":2}\n$"},
 		{none, `[{"n":1}] [] [{"n":2}]`, "long {\"n\":1}\n{\"n\":2}\n$"},

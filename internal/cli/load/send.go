@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 // run is what the inputs of one command share.
 type run struct {
 	*Loader
+	open   func(path string) (*input, error)
 	table  client.Table
 	names  producers
 	notes  *notes
@@ -23,8 +25,8 @@ type run struct {
 }
 
 // send writes one batch at a time, so the rows land in the input's order, and all that
-// follows a bad row is unsent when the row is corrected.
-func (r *run) send(ctx context.Context, in *input) error {
+// follows a bad row is unsent when the row is corrected. w is nil unless the input has been opened again.
+func (r *run) send(ctx context.Context, in *input, w *watch) error {
 	if in.parquet != nil {
 		in.parquet.exact = r.exact
 		in.parquet.start(r.table, in.partitions)
@@ -34,7 +36,6 @@ func (r *run) send(ctx context.Context, in *input) error {
 		in.csv.table = r.table // Standard input was opened before a new table was there.
 	}
 	progress := Progress{File: in.name}
-	var w *watch
 	source := &batches{in: in, prepare: func(b batch) (batch, error) { return in.prepare(b, r.exact) }}
 	defer source.stop()
 	for sequence := uint64(0); ; {
@@ -47,7 +48,12 @@ func (r *run) send(ctx context.Context, in *input) error {
 		if w == nil {
 			if w, err = r.startWatch(ctx, in, b); err != nil {
 				return err
+			} else if w.now.Form != in.form() {
+				return r.sendInNotedForm(ctx, w)
 			}
+		}
+		if w.last = b; w.first.body == nil {
+			w.first = b
 		}
 		if left := w.now.Skipped - progress.Skipped; left > 0 {
 			var dropped int64
@@ -57,6 +63,7 @@ func (r *run) send(ctx context.Context, in *input) error {
 			if progress.Skipped += dropped; b.body == nil {
 				continue
 			}
+			b.dropped = dropped
 		}
 		sequence++
 		receipt, landedBefore, err := r.write(ctx, in, b, w, sequence)
@@ -82,11 +89,26 @@ func (r *run) send(ctx context.Context, in *input) error {
 	}
 }
 
+func (r *run) sendInNotedForm(ctx context.Context, w *watch) (err error) {
+	if w.in, err = r.reopen(w.in); err != nil {
+		return err
+	}
+	w.in.setForm(w.now.Form)
+	return errors.Join(r.send(ctx, w.in, w), w.in.close())
+}
+
 // write also reports whether the batch had landed before this call.
 func (r *run) write(ctx context.Context, in *input, b batch, w *watch, sequence uint64) (_ client.Receipt, landedBefore bool, _ error) {
-	receipt, err := r.Client.Write(ctx, r.Table, client.Write{
+	piece := client.Write{
 		Body: b.body, Format: in.format, Series: w.now.Producer, Sequence: sequence, Divert: r.Divert, Within: r.table.Generation,
-	})
+	}
+	receipt, err := r.Client.Write(ctx, r.Table, piece)
+	if client.Code(err) == "key_reused" && in.csv != nil {
+		// The name is taken, so this can add nothing. It only asks whether 143dcc3b has sent the same rows.
+		if piece.Body = in.asSpeltBefore(b); piece.Body != nil && !bytes.Equal(piece.Body, b.body) {
+			receipt, err = r.Client.Write(ctx, r.Table, piece)
+		}
+	}
 	if err != nil {
 		if _, mayLand := errors.AsType[*client.UnknownOutcomeError](err); sequence == 1 && !mayLand {
 			w.undo(ctx)
@@ -135,8 +157,12 @@ func explain(err error, in *input, b batch) error {
 		if in.parquet != nil {
 			orTable = ", or a column's type has changed since"
 		}
+		advice := "Only if none of its rows is in the table, load all of it with --as NAME"
+		if in.landed {
+			advice = "The rows before that are in the table. To carry on, undo the change. With --as NAME they would land again"
+		}
 		return fmt.Errorf("it starts like an input of this name that was loaded before, but differs somewhere from %s %d on%s. "+
-			"Nothing from there on was loaded now. If it is new data, load all of it with --as NAME", in.unit, b.linesBefore+1, orTable)
+			"Nothing from there on was loaded now. %s", in.unit, b.linesBefore+1, orTable, advice)
 	case "table_altered":
 		return fmt.Errorf("%w\nWhat was loaded before %s %d is in the table that had the name until now. "+
 			"The same command again loads everything into the present one", err, in.unit, b.linesBefore+in.headerLines+1)

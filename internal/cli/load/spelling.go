@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,8 +17,10 @@ import (
 // of such a type, so text that merely looks like one is stored as it is.
 
 func isNumeric(kind string) bool {
-	return kind == "int" || kind == "long" || kind == "float" || kind == "double" || strings.HasPrefix(kind, "decimal")
+	return isInteger(kind) || kind == "float" || kind == "double" || strings.HasPrefix(kind, "decimal")
 }
+
+func isInteger(kind string) bool { return kind == "int" || kind == "long" }
 
 func isTemporal(kind string) bool { return kind == "date" || strings.HasPrefix(kind, "timestamp") }
 
@@ -98,12 +101,25 @@ func (d *Dialect) number(value []byte) []byte {
 
 // datePattern has three parts of a date, and perhaps hours, minutes, seconds, AM or PM, and a zone.
 var datePattern = regexp.MustCompile(`^(\d{1,4}|[A-Za-z]{3,9})([-/.]|\.? )(\d{1,2}|[A-Za-z]{3,9})([-/.]|[.,]? )(\d{1,4})` +
-	`(?:(?:T|,? )(\d{1,2})(:\d\d)(:\d\d(?:\.\d+)?)?(?: ?([AaPp])[Mm])?(Z|[-+]\d\d(?::?\d\d)?)?)?$`)
+	`(?:(?:T|,? )(\d{1,2})(:\d\d)(:\d\d(?:\.\d+)?)?(?: ?([AaPp])[Mm])?(?: ?(Z|UTC|GMT|[-+]\d\d(?::?\d\d)?))?)?$`)
+
+// isAsNodesTake is false for 2027-01-05 8:15, and for a time with a space or a word after it.
+func isAsNodesTake(value []byte) bool {
+	if len(value) < len(time.DateOnly) || value[4] != '-' || value[7] != '-' {
+		return false
+	}
+	clock := value[min(len(value), len(time.DateOnly)+1):]
+	if len(clock) < len("8:15") {
+		return true
+	}
+	last := clock[len(clock)-1]
+	return len(clock) >= len(time.TimeOnly) && clock[5] == ':' && bytes.IndexByte(clock, ' ') < 0 && (isDigit(last) || last == 'Z')
+}
 
 // date is like number, for a date or a time. One whose year comes first, or whose month is a word, needs no flag.
 func (d *Dialect) date(value []byte) []byte {
-	const shortest, longest = len("1/1/27"), len("September 30, 2027, 10:00:00.123456789 PM+01:00")
-	if isISO := len(value) >= len(time.DateOnly) && value[4] == '-' && value[7] == '-'; isISO || len(value) < shortest || len(value) > longest {
+	const shortest, longest = len("1/1/27"), len("September 30, 2027, 10:00:00.123456789 PM +01:00")
+	if isAsNodesTake(value) || len(value) < shortest || len(value) > longest {
 		return value
 	}
 	m := datePattern.FindStringSubmatch(string(value))
@@ -120,7 +136,7 @@ func (d *Dialect) date(value []byte) []byte {
 	case !isDigit(m[3][0]):
 		order = "2 " + monthLayout(m[3]) + " " + year
 	case m[2] != m[4] || m[2] == " ":
-	case len(m[1]) == 4 && m[2] == "/": // 2027.1.4 is as likely a release.
+	case len(m[1]) == 4 && m[2] == "/", len(m[1]) == 4 && m[6] != "": // Without a time, 2027.1.4 is as likely a release.
 		order = "2006 1 2"
 	case d.DayFirst:
 		order = "2 1 " + year
@@ -145,6 +161,9 @@ func (d *Dialect) date(value []byte) []byte {
 	if m[8] == "" {
 		m[8] = ":00"
 	}
+	if m[10] == "UTC" || m[10] == "GMT" {
+		m[10] = "Z"
+	}
 	return fmt.Appendf(plain, "T%02d%s%s%s", hour, m[7], m[8], m[10])
 }
 
@@ -168,8 +187,20 @@ func (d *Dialect) plain(kind string, value []byte) []byte {
 	return value
 }
 
+// unmistakable returns the field for a number that load has understood, but that a node or a later reader might not. Otherwise it returns nil.
+// A node refuses 25.000 and a quoted 007 for whole numbers. And 2,500 must not become a reject as 2.500, which --decimal-comma reads as 2500.
+func (d *Dialect) unmistakable(kind string, plain []byte) []byte {
+	switch {
+	case interchange.MayGroupThousands(plain) && (isInteger(kind) || d.DecimalComma && isNumeric(kind)):
+		return append(slices.Clip(plain), '0')
+	case isInteger(kind) && isCode(plain):
+		return interchange.AppendCSVField(nil, plain)
+	}
+	return nil
+}
+
 // respell returns a batch's body as it is sent to the table, or stops at a value that needs a flag.
-func (f *csvFile) respell(body []byte, exact exactTypes) ([]byte, error) {
+func (f *csvFile) respell(body []byte, exact exactTypes, clarify bool) ([]byte, error) {
 	kinds, mustKeep := make([]string, len(f.names)), make([]*exactType, len(f.names))
 	for i, name := range f.names {
 		kinds[i], mustKeep[i] = typeIn(f.table, name), exact[name]
@@ -186,6 +217,12 @@ func (f *csvFile) respell(body []byte, exact exactTypes) ([]byte, error) {
 			plain := f.plain(kind, value)
 			if !bytes.Equal(plain, value) {
 				fields[i], changed = interchange.AppendCSVField(nil, plain), true
+			}
+			if field := f.unmistakable(kind, plain); field != nil && clarify && !bytes.Equal(field, fields[i]) {
+				fields[i], changed = field, true
+			}
+			if mustKeep[i] != nil && lacksDigits(kind, plain) {
+				return false, mustKeep[i].refusal("make up the last digits of", value)
 			}
 			if flags := f.flagsFor(kind, plain); flags != 0 && !f.diverts {
 				return false, fmt.Errorf("column %q is a %s, and has %.40q. %s", f.names[i], kind, value, flags.advice())

@@ -16,8 +16,9 @@ import (
 
 // CSVField is one field of a record. As in PostgreSQL, nothing at all is null and "" is the empty string.
 type CSVField struct {
-	Value []byte
-	Null  bool
+	Value  []byte
+	Null   bool
+	quoted bool
 }
 
 // CSVReader splits RFC 4180 text into records. encoding/csv would change the data: it can't
@@ -92,7 +93,7 @@ func (r *CSVReader) field() (f CSVField, closed bool) {
 		if end += next; bytes.HasPrefix(r.rest[end:], []byte(`""`)) {
 			continue
 		}
-		f.Value, r.rest = r.rest[:end], r.rest[end+1:]
+		f.Value, f.quoted, r.rest = r.rest[:end], true, r.rest[end+1:]
 		r.newlines += bytes.Count(f.Value, []byte("\n"))
 		if next != end {
 			f.Value = bytes.ReplaceAll(f.Value, []byte(`""`), []byte(`"`))
@@ -173,6 +174,11 @@ func targetsOf(b *rows.Builder, schema table.Schema, names []string) ([]target, 
 		}
 		targets[i] = target{name, column}
 	}
+	// Such a line is more likely a row, or has another separator. Its rows would have only nulls.
+	onlyRescues := len(schema) == 1 && targets[0].column == rows.Rescued
+	if !onlyRescues && !slices.ContainsFunc(targets, func(t target) bool { return t.column >= 0 }) {
+		return nil, table.Invalidf("the header, which begins with %.60q, names none of the table's columns. It must name them, with commas between", names[0])
+	}
 	return targets, nil
 }
 
@@ -184,6 +190,8 @@ func addRecord(b *rows.Builder, schema table.Schema, targets []target, record []
 		var err error
 		switch column := targets[i].column; {
 		case field.Null:
+		case column >= 0 && field.quoted && isInteger(schema[column].Type) && hasLeadingZero(field.Value):
+			err = table.Invalidf("column %q (%s) would drop the start of the string %.40q", schema[column].Name, schema[column].Type, field.Value)
 		case column >= 0:
 			// Some tools quote every field, so "" is null too where it can't be a value.
 			if kind := schema[column].Type.Primitive; len(field.Value) > 0 || kind == table.String || kind == table.Binary {
@@ -204,7 +212,28 @@ func AddText(to rows.Slot, text []byte) error {
 	if to.Type().Primitive == table.Boolean {
 		text = bytes.ToLower(text)
 	}
+	if MayGroupThousands(text) && isInteger(to.Type()) {
+		return table.Invalidf("column %q (%s) cannot take %q, whose point may be decimal or stand between thousands", to.Name(), to.Type(), text)
+	}
 	return to.Text(text)
+}
+
+func isInteger(t table.Type) bool { return t.Primitive == table.Int || t.Primitive == table.Long }
+
+func hasLeadingZero(text []byte) bool {
+	text = bytes.TrimPrefix(text, []byte("-"))
+	return len(text) > 1 && text[0] == '0' && '0' <= text[1] && text[1] <= '9'
+}
+
+// MayGroupThousands reports whether a number is spelt like 25.000, which is 25000 in much of Europe.
+func MayGroupThousands(text []byte) bool {
+	point := len(text) - len(".000")
+	if point < 1 || text[point] != '.' {
+		return false
+	}
+	const digits = "0123456789"
+	lead := bytes.TrimLeft(text[:point], "+-")
+	return len(lead) >= 1 && len(lead) <= 3 && lead[0] != '0' && len(bytes.Trim(lead, digits))+len(bytes.Trim(text[point+1:], digits)) == 0
 }
 
 // AppendCSVField appends one field that is not null.

@@ -21,9 +21,13 @@ func TestCSVIsRescuedAsStrings(t *testing.T) {
 		"json,x\n1,2\n":                      `line 2: column "json" is given, but`,
 		"json\nword\n":                       `line 2: column "json" (json) needs`,
 		"old,int\n1,\n":                      `line 1: column "int" is given twice`,
-		"x\n\xff\n":                          `line 2: the field "x" needs valid UTF-8`,
+		"x,y\n1,2\n":                         "names none of the table's columns",
+		"int\n25.000\n":                      "between thousands",
+		"int\n\"007\"\n":                     "drop the start",
+		"int\n1200.000\n25.0\n":              `{"json":null,"int":1200}` + "\n" + `{"json":null,"int":25}`,
+		"int,x\n,\xff\n":                     `line 2: the field "x" needs valid UTF-8`,
 		// A megabyte must not stand for a hundred gigabytes.
-		strings.Repeat("x", 1<<19) + strings.Repeat("\n1", 1<<18): "split it",
+		"int," + strings.Repeat("x", 1<<19) + strings.Repeat("\n,1", 1<<18): "split it",
 	} {
 		f, err := FromCSV(s, []byte(body), rescuing)
 		expect(t, s, body[:min(len(body), 80)], f, err, want)

@@ -1,0 +1,54 @@
+package load
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/turntable-db/turntable/client"
+)
+
+// RejectedCSV looks at rejects that share a header, before they are sent again. A column may have got
+// its type since they were diverted, so no load has asked what its values mean.
+type RejectedCSV struct {
+	file csvFile
+	code error
+}
+
+// NewRejectedCSV takes the header as the rejects have kept it.
+func NewRejectedCSV(t client.Table, header string) *RejectedCSV {
+	r := &RejectedCSV{file: csvFile{Dialect: Dialect{table: t}, syntax: standard}}
+	fields, _ := standard.split(nil, []byte(header)) // A node has read it.
+	for _, field := range fields {
+		name := string(valueOf(field))
+		kind := typeIn(t, name)
+		// In a column of whole numbers, a node refuses 1.200 by itself.
+		evidence := markEvidence{isNumeric: isNumeric(kind), isText: isInteger(kind) || !isNumeric(kind)}
+		r.file.names, r.file.marks = append(r.file.names, name), append(r.file.marks, evidence)
+	}
+	return r
+}
+
+// Add takes a reject's record.
+func (r *RejectedCSV) Add(record []byte) {
+	fields, err := standard.split(nil, record)
+	if err != nil || len(fields) != len(r.file.names) {
+		return // It will be a reject again.
+	}
+	for i, field := range fields {
+		value, evidence := bytes.TrimSpace(withinQuotes(field)), &r.file.marks[i]
+		if evidence.add(value, 0); evidence.isNumeric && r.code == nil && changes("long", value) != "" {
+			r.code = fmt.Errorf("column %q has numbers, and would drop the start of %.40s", r.file.names[i], value)
+		}
+	}
+}
+
+// Doubt names a value that may be stored as another than was meant, or returns nil.
+// Only its own column can show what 1.200 is, since load may have respelt the others.
+func (r *RejectedCSV) Doubt() error {
+	for i, e := range r.file.marks {
+		if e.either != "" && e.point == "" && (e.looksWhole() || e.comma != "") {
+			return errEitherPoint(r.file.names[i], e.either)
+		}
+	}
+	return r.code
+}
