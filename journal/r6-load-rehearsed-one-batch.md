@@ -6,6 +6,6 @@
 
 **The fix.** Every batch is.
 
-**The tests.** `testALateInfinityLeavesNoTable`.
+**The tests.** `testLoadOfParquetWithABadRow`.
 
 **What it costs, and what is left.** A load that creates its table converts every batch once more. In an existing table, a bad row stops the load part-way, as in any file.

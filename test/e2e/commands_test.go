@@ -77,7 +77,6 @@ func TestCommands(t *testing.T) {
 	s.run("a path with other contents", testLoadOfAPathWithOtherContents)
 	s.run("a copy of a file", testLoadOfACopy)
 	s.run("a file that was moved", testLoadOfAFileThatWasMoved)
-	s.run("a late infinity", testALateInfinityLeavesNoTable)
 	s.run("numbers in rejects", testResendChangesNoNumber)
 	s.run("a file whose first row has changed", testLoadOfAFileWithAnotherFirstRow)
 	s.run("types that were inferred", testAnInferredTypeChangesNoValue)

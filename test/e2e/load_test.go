@@ -169,6 +169,9 @@ func testLoadOfParquetWithABadRow(t *testing.T, s site) {
 	}
 	write(math.Inf(1))
 	sh.fails("load readings.parquet", `row 140001: column "v"`)
+	sh.fails("describe readings", "no such table")
+	sh.prints("create readings v:double", "readings")
+	sh.fails("load readings.parquet", `row 140001: column "v"`)
 	sh.prints("describe readings", "readings: 131,072 rows")
 	write(math.NaN())
 	sh.prints("load readings.parquet", "loaded 1 NaN as null")

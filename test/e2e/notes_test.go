@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -153,20 +152,6 @@ func testLoadOfAFileThatWasMoved(t *testing.T, s site) {
 	sh.fails("load --new halted.csv", "line 27")
 	writeBelow(t, sh, "mended/halted.csv", "n,s\n0,x\n"+rest+"25,x\n")
 	sh.fails("load --new mended/halted.csv", "stopped part-way")
-}
-
-func testALateInfinityLeavesNoTable(t *testing.T, s site) {
-	type row struct {
-		X float64 `parquet:"x"`
-	}
-	var file strings.Builder
-	if err := parquet.Write(&file, append(make([]row, 70_000), row{math.Inf(1)})); err != nil {
-		t.Fatal(err)
-	}
-	sh := s.shell()
-	sh.write("infinite.parquet", file.String())
-	sh.fails("load infinite.parquet", "row 70001")
-	sh.fails("describe infinite", "no such table")
 }
 
 func testResendChangesNoNumber(_ *testing.T, s site) {
