@@ -50,10 +50,22 @@ type recordForm struct {
 	header string
 }
 
-// next returns the form of the reject that follows one of form f.
-func (f recordForm) next(r client.Reject) recordForm {
-	header, isCSV := interchange.HeaderOfReject(r.Error, f.header)
-	return recordForm{isCSV, header}
+// writeOf is the same for all the rejects of one write.
+func writeOf(r client.Reject) string {
+	return fmt.Sprintf("%d %q %d", r.Version, r.Token, r.ReceivedAt.UnixMicro())
+}
+
+// recordForms gives the forms of rejects that come in their order.
+type recordForms struct{ write, header string }
+
+// next gives CSV no header if the reject that had it was deleted, since another write's would put values in the wrong columns.
+func (f *recordForms) next(r client.Reject) (form recordForm) {
+	if write := writeOf(r); write != f.write {
+		*f = recordForms{write: write}
+	}
+	form.header, form.isCSV = interchange.HeaderOfReject(r.Error, f.header)
+	f.header = form.header
+	return form
 }
 
 // line returns r's record as it would be in a body of form f, without a line end. ok is false if no body can hold it.
@@ -75,6 +87,7 @@ func isObject(record []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(recor
 // printRecords prints every record, and then fails if load would not read the output as those records.
 // Whoever goes on to load it and delete the rejects would otherwise lose some.
 func (s *Session) printRecords(ctx context.Context, name string, q client.Query) error {
+	var forms recordForms
 	var form recordForm
 	var flaw string
 	begun := false
@@ -83,7 +96,7 @@ func (s *Session) printRecords(ctx context.Context, name string, q client.Query)
 			return err
 		}
 		before := form
-		form = form.next(r)
+		form = forms.next(r)
 		line, ok := form.line(r)
 		switch {
 		case !form.isCSV && len(bytes.TrimSpace(line)) == 0:
@@ -93,7 +106,7 @@ func (s *Session) printRecords(ctx context.Context, name string, q client.Query)
 			}
 		case flaw != "":
 		case !ok:
-			flaw = fmt.Sprintf("one of version %d is not one row", r.Version)
+			flaw = fmt.Sprintf("one of version %d is not one row, or has lost its CSV header", r.Version)
 		case begun && form != before:
 			flaw = fmt.Sprintf("in version %d the format or the CSV header changes", r.Version)
 		case !begun && (form.isCSV && isObject([]byte(form.header)) || !form.isCSV && !isObject(line)):

@@ -99,13 +99,14 @@ func (r *resender) explainDoubts() error {
 // screen finds the versions whose CSV could be stored with other values than were meant. It takes the rejects in their order.
 type screen struct {
 	*resender
+	forms   recordForms
 	of      uint64
 	form    recordForm
 	records *load.RejectedCSV // of that version and form; nil unless it is CSV
 }
 
 func (s *screen) take(reject client.Reject) {
-	if form := s.form.next(reject); form != s.form || reject.Version != s.of {
+	if form := s.forms.next(reject); form != s.form || reject.Version != s.of {
 		s.judge()
 		if s.of, s.form, s.records = reject.Version, form, nil; form.isCSV {
 			s.records = load.NewRejectedCSV(s.table, form.header)
@@ -144,7 +145,7 @@ func (r *resender) save(ctx context.Context, after uint64, spool *os.File) error
 }
 
 func (r *resender) sendAll(ctx context.Context, spool io.Reader) error {
-	var form recordForm
+	var forms recordForms
 	for decoder := json.NewDecoder(spool); ; {
 		// Only the real end may count: a version that was read in part would be deleted whole.
 		var reject client.Reject
@@ -157,10 +158,9 @@ func (r *resender) sendAll(ctx context.Context, spool io.Reader) error {
 			if err := r.endVersion(ctx, versionsPerDelete); err != nil {
 				return err
 			}
-			r.version, r.whole, r.sequences, form = reject.Version, true, map[string]uint64{}, recordForm{}
+			r.version, r.whole, r.sequences = reject.Version, true, map[string]uint64{}
 		}
-		form = form.next(reject)
-		if err := r.add(ctx, reject, form); err != nil {
+		if err := r.add(ctx, reject, forms.next(reject)); err != nil {
 			return err
 		}
 	}
@@ -172,7 +172,7 @@ func (r *resender) add(ctx context.Context, reject client.Reject, form recordFor
 		r.Unsent, r.whole = r.Unsent+1, false
 		return nil
 	}
-	sum := sha256.Sum256(fmt.Appendf(nil, "%d %q %d", reject.Version, reject.Token, reject.ReceivedAt.UnixMicro()))
+	sum := sha256.Sum256([]byte(writeOf(reject)))
 	series := fmt.Sprintf("rejects-%x", sum[:16])
 	if p := &r.piece; p.series != series || p.form != form || len(p.body)+len(line) > resendSize {
 		if err := r.flush(ctx); err != nil {

@@ -9,6 +9,7 @@ const batchesAhead = 4
 type batches struct {
 	in      *input
 	prepare func(batch) (batch, error)
+	rest    batch // of the last one, if only its start has been sent
 
 	queue   chan func() (batch, error) // nil until readAhead
 	stopped chan struct{}
@@ -16,6 +17,10 @@ type batches struct {
 }
 
 func (s *batches) next() (batch, error) {
+	if b := s.rest; b.body != nil {
+		s.rest = batch{}
+		return b, nil
+	}
 	if s.queue != nil {
 		return (<-s.queue)()
 	}

@@ -48,6 +48,7 @@ func (in *input) readCSV(r *bufio.Reader, head []byte, d Dialect) error {
 			f.titles++
 		}
 	}
+	f.joinsCRs = len(l.header()) == 1 // Only there is a blank line a row.
 	if err := cmp.Or(d.checkIsHeader(l), f.readHeader(in, r, l)); err != nil {
 		return fmt.Errorf("line %d: %w", in.lines+1, err)
 	}

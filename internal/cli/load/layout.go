@@ -83,10 +83,24 @@ func (d *Dialect) findLayout(head []byte) (layout, error) {
 			rival = delimiter
 		}
 	}
+	if d.DecimalComma && best.mayBeOneColumn() {
+		rival = ';'
+	}
 	if rival != 0 {
 		return best, fmt.Errorf("its fields can be separated in two ways: give --delimiter %q or --delimiter %q", best.delimiter, rival)
 	}
 	return best, nil
+}
+
+// mayBeOneColumn reports whether every line is a number, if its comma is decimal.
+func (l layout) mayBeOneColumn() (hasComma bool) {
+	for _, r := range l.rows {
+		if _, ok := plainNumber([]byte(strings.Join(r, string(l.delimiter))), ','); !ok {
+			return false
+		}
+		hasComma = hasComma || len(r) > 1
+	}
+	return hasComma
 }
 
 func (d *Dialect) layoutWith(s syntax, head []byte) layout {

@@ -233,6 +233,9 @@ func (w *watch) finish(ctx context.Context, p Progress, writes uint64) (err erro
 	} else if writes > 0 && w.now.End != nil && w.now.End.Series != end.Series {
 		w.now.End = nil
 	}
+	if w.in.isTextPipe() {
+		w.notes.put(ctx, w.shortPieceKey(writes), shortPiece{len(w.last.body)})
+	}
 	changed := []*filed{&w.name}
 	if w.in.location != "" {
 		changed = append(changed, &w.path, &w.here, &w.start, &w.contents)

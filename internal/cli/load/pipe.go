@@ -6,8 +6,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"slices"
 )
 
 // The rows before it in its batch are held back too. The batch would otherwise be
@@ -58,6 +60,33 @@ func (p *pipe) endsIn(in *input, record []byte) bool {
 		return p.last != in.csv.lineEnd
 	}
 	return len(bytes.TrimSpace(record)) > 0 && !json.Valid(record)
+}
+
+// If a pipe's writer dies at a line end, the load ends with a short piece. The whole input has more rows under that
+// piece's name. So its size is noted, and a later load cuts there too. The cluster confirms that the bytes are the same.
+
+// shortPiece is the note of a pipe's last write.
+type shortPiece struct {
+	Size int `json:"size"`
+}
+
+func (w *watch) shortPieceKey(sequence uint64) string {
+	return fmt.Sprint("short piece ", w.now.Producer, " ", sequence)
+}
+
+func (in *input) isTextPipe() bool { return in.location == "" && in.text != nil }
+
+// cutAsBefore splits a batch whose name is taken, where an earlier pipe ended. rest has no body if none ended within it.
+func (w *watch) cutAsBefore(ctx context.Context, b batch, sequence uint64) (landed []byte, rest batch) {
+	var short shortPiece
+	header := len(w.in.header)
+	if w.notes.get(ctx, w.shortPieceKey(sequence), &short); short.Size <= header || short.Size >= len(b.body) || b.body[short.Size-1] != '\n' {
+		return nil, batch{}
+	}
+	landed = b.body[:short.Size]
+	return landed, batch{
+		body: slices.Concat(w.in.header, b.body[short.Size:]), linesBefore: b.linesBefore + bytes.Count(landed[header:], []byte("\n")),
+	}
 }
 
 func isFile(r io.Reader) bool {

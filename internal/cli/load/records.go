@@ -16,6 +16,8 @@ type syntax struct {
 	delimiter, lineEnd byte
 	// spaceAfter and spaceBefore say that the spaces on that side of a delimiter are no part of a value.
 	spaceAfter, spaceBefore bool
+	// joinsCRs takes CR CR LF, as Python's csv writes on Windows, for one line end, and not for a blank line too.
+	joinsCRs bool
 }
 
 // standard is the syntax that the nodes take.
@@ -33,6 +35,8 @@ func (s syntax) appendRecord(dst []byte, r *bufio.Reader) (_ []byte, err error) 
 		dst[len(dst)-1] = '\n'
 		if startsWith(r, "\n") {
 			_, _ = r.Discard(1) // It is in the buffer.
+		} else if s.joinsCRs && startsWith(r, "\r\n") {
+			_, _ = r.Discard(2)
 		}
 	}
 	return dst, err

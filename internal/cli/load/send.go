@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,7 +67,7 @@ func (r *run) send(ctx context.Context, in *input, w *watch) error {
 			b.dropped = dropped
 		}
 		sequence++
-		receipt, landedBefore, err := r.write(ctx, in, b, w, sequence)
+		receipt, landedBefore, err := r.write(ctx, source, b, w, sequence)
 		if err != nil {
 			return err
 		}
@@ -97,23 +98,39 @@ func (r *run) sendInNotedForm(ctx context.Context, w *watch) (err error) {
 	return errors.Join(r.send(ctx, w.in, w), w.in.close())
 }
 
-// write also reports whether the batch had landed before this call.
-func (r *run) write(ctx context.Context, in *input, b batch, w *watch, sequence uint64) (_ client.Receipt, landedBefore bool, _ error) {
-	piece := client.Write{
-		Body: b.body, Format: in.format, Series: w.now.Producer, Sequence: sequence, Divert: r.Divert, Within: r.table.Generation,
+// post sends a batch. If its name is taken, it tries the other bodies in which the same rows may have landed, which can add nothing.
+func (r *run) post(ctx context.Context, source *batches, b batch, w *watch, sequence uint64) (client.Receipt, error) {
+	in := source.in
+	send := func(body []byte) (client.Receipt, error) {
+		return r.Client.Write(ctx, r.Table, client.Write{
+			Body: body, Format: in.format, Series: w.now.Producer, Sequence: sequence, Divert: r.Divert, Within: r.table.Generation,
+		})
 	}
-	receipt, err := r.Client.Write(ctx, r.Table, piece)
+	receipt, err := send(b.body)
 	if client.Code(err) == "key_reused" && in.csv != nil {
-		// The name is taken, so this can add nothing. It only asks whether 143dcc3b has sent the same rows.
-		if piece.Body = in.asSpeltBefore(b); piece.Body != nil && !bytes.Equal(piece.Body, b.body) {
-			receipt, err = r.Client.Write(ctx, r.Table, piece)
+		if older := in.asSpeltBefore(b); older != nil && !bytes.Equal(older, b.body) {
+			receipt, err = send(older)
 		}
 	}
+	// Two short inputs may begin alike by chance.
+	if isSame := in.landed || r.SameFile; client.Code(err) == "key_reused" && in.isTextPipe() && isSame {
+		var landed []byte
+		if landed, source.rest = w.cutAsBefore(ctx, b, sequence); landed != nil {
+			return send(landed)
+		}
+		err = cmp.Or(r.notes.err, err)
+	}
+	return receipt, err
+}
+
+// write also reports whether the batch had landed before this call.
+func (r *run) write(ctx context.Context, source *batches, b batch, w *watch, sequence uint64) (_ client.Receipt, landedBefore bool, _ error) {
+	receipt, err := r.post(ctx, source, b, w, sequence)
 	if err != nil {
 		if _, mayLand := errors.AsType[*client.UnknownOutcomeError](err); sequence == 1 && !mayLand {
 			w.undo(ctx)
 		}
-		return receipt, false, explain(err, in, b)
+		return receipt, false, explain(err, source.in, b)
 	}
 	// A duplicate of this call's own attempt, whose answer was lost, is in a version that is new to it.
 	landedBefore = receipt.Duplicate && (!receipt.Retried || receipt.Version <= r.newest)
@@ -160,6 +177,8 @@ func explain(err error, in *input, b batch) error {
 		advice := "Only if none of its rows is in the table, load all of it with --as NAME"
 		if in.landed {
 			advice = "The rows before that are in the table. To carry on, undo the change. With --as NAME they would land again"
+		} else if in.isTextPipe() {
+			advice = "If it is that input with further rows, give --same-file. " + advice
 		}
 		return fmt.Errorf("it starts like an input of this name that was loaded before, but differs somewhere from %s %d on%s. "+
 			"Nothing from there on was loaded now. %s", in.unit, b.linesBefore+1, orTable, advice)

@@ -1,4 +1,3 @@
-# fails: records were printed under another write's header
 """"Save them with `turntable rejects T --records`. If they would not load as one file, the command prints them all and then fails"
 (docs/reference/tables.md). "Every accepted value is read back as written" (docs/reference/values.md).
 

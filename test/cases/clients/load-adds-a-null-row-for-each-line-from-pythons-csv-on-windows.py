@@ -1,5 +1,4 @@
 # takes: 3
-# fails: load invented \d+ rows of null
 """docs/reference/load.md: "CSV loads as people save it", and `load` "accepts any line ends".
 
 On Windows, Python's csv.writer on a file that was opened without newline="" ends its lines with CR CR LF. If the file has one column,

@@ -1,5 +1,4 @@
 # takes: 10
-# fails: the same command can't finish the load of a pipe
 """docs/writing.md: "If a load stops, run the same command again. Whether it was killed, lost the cluster, or met a bad row …, every row lands once".
 
 In `feeder | turntable load`, the feeder writes whole lines and is killed half-way. `load` takes that for the end, and lands a short last piece.

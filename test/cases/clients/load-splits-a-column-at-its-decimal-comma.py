@@ -1,5 +1,4 @@
 # takes: 3
-# fails: were split at their decimal commas
 """docs/writing.md: "`load` does not guess. If a file can be read in two ways …, it stops and names the flag that settles the question."
 
 A list of weights such as 1,5 is loaded with --no-header --decimal-comma. Although it was told what the comma means, `load` takes it for

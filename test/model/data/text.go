@@ -58,6 +58,17 @@ func (r Random) spell(c Column, v Value) string {
 	return text
 }
 
+var likeThousands = regexp.MustCompile(`^-?[1-9]\d{0,2}\.000$`)
+
+// spellInCSV is spell, but for whole numbers such as 25.000, which are refused since they may be thousands.
+func (r Random) spellInCSV(c Column, v Value) string {
+	text := r.spell(c, v)
+	if isWhole := c.Kind() == "int" || c.Kind() == "long"; isWhole && likeThousands.MatchString(text) {
+		return text + "0"
+	}
+	return text
+}
+
 func quote(s string) []byte {
 	quoted, _ := json.Marshal(s) // a string cannot fail
 	return quoted
@@ -207,7 +218,7 @@ func (r Random) CSV(columns []Column, rows []Row) (body []byte) {
 			if row[c] == nil {
 				body = append(body, ',')
 			} else {
-				field(r.spell(columns[c], row[c]))
+				field(r.spellInCSV(columns[c], row[c]))
 			}
 		}
 	}
