@@ -19,7 +19,7 @@ func (s *Scanner) Unsort(ctx context.Context, root table.Root, key func() string
 	}
 	f, uploaded, err := s.uploadFrom(ctx, key, func(ctx context.Context, w io.Writer) (table.DataFile, error) {
 		out := bufio.NewWriter(w)
-		compactor := rows.NewCompactor(everything(root.Schema, nil, nil).selection.Schema(), out, s.groupBytes, sorted.Rows)
+		compactor := rows.NewCompactor(everything(root.Schema, []table.DataFile{sorted}, nil).selection.Schema(), out, s.groupBytes, sorted.Rows)
 		compactor.LastField = max(compactor.LastField, root.LastField)
 		f, err := rows.Unsort(compactor, groups, sortMemory(), func(chunks []table.Extent) ([][]byte, error) {
 			return s.fetcher.fetch(ctx, sorted.Object, chunks, false)
