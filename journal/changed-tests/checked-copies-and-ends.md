@@ -9,3 +9,5 @@
 **Checked by someone who did not write the change:** the changes are justified, and all but one test are as strict or stricter. The old torn-tail test was wrong, since it demanded that one flipped bit drop an acknowledged object. The two cases about keys now demand more, and format 6 is only a new number.
 The calendar test was not wrong, but its setup now means a known gap: with the note left in, I saw it count 10 minutes for 500, which is the safe side. Its demands are unchanged, and it does not assert that new outcome.
 The test of `replay.Secure` was not wrong either, and is now a little weaker. It saw a real PUT, and now sees only a call to a mock. `Secure` does nothing for a store that is not `Replicated`, and no compile-time assertion or unit test says that `routed` and `Strays` are. By reading, both callers pass such a store today.
+
+`internal/store/packs/replicated_test.go` now asserts that both real stores are `Replicated`.
