@@ -1,4 +1,3 @@
-# fails: with the store back, the nodes took writes after
 """Promise 4: a node that has lost the store "takes writes again within 15 s of the fault's end" (docs/guarantees.md).
 
 The catalog hangs for 2.5 s, so uploaded writes queue up. The store is killed just then, and is back 4 s later. By then the load has ended.
