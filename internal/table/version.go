@@ -18,6 +18,9 @@ const IncarnationsPerEpoch = 1_000_000
 // RestoredIn returns the epoch of the last restore before i was given out, or 0 if there was none.
 func (i Incarnation) RestoredIn() Epoch { return Epoch(i / IncarnationsPerEpoch) }
 
+// IsRestore reports whether i is a restore's own, and no node's.
+func (i Incarnation) IsRestore() bool { return i != 0 && i%IncarnationsPerEpoch == 0 }
+
 // Ticket is a place in the line for a group's turn.
 type Ticket struct {
 	Counter     uint64

@@ -45,7 +45,11 @@ func (r *roller) describeHole(parts []extent) string {
 // Garbage collection may have taken those that are closed at the epoch collected.
 func (s *sources) findHole(parts []extent, collected table.Epoch) int64 {
 	for _, m := range s.markers {
-		if restored := s.lastRestoreBy(m.Epoch); m.Logged.Revision != 0 && !s.forgot(restored, m.History, m.Logged.Revision) {
+		restored := m.History.RestoredIn
+		if m.History == (table.History{}) { // which does not say
+			restored = s.lastRestoreBy(m.Epoch)
+		}
+		if m.Logged.Revision != 0 && !s.forgot(restored, m.History, m.Logged.Revision) {
 			parts = append(parts, extent{restoredIn: restored, after: m.Logged})
 		}
 	}

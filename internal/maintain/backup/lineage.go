@@ -37,7 +37,10 @@ const (
 	restoresSetting = "restores"
 )
 
-func (b *Backup) restores() []string { return strings.Fields(string(b.Settings[restoresSetting])) }
+// restores returns the names in restoresSetting. An earlier release puts every note's name there, even one that ends in begunSuffix.
+func (b *Backup) restores() []string {
+	return slices.DeleteFunc(strings.Fields(string(b.Settings[restoresSetting])), func(name string) bool { return strings.HasSuffix(name, begunSuffix) })
+}
 
 // parseRestore takes a note's name apart.
 func parseRestore(name string) (epoch table.Epoch, seen, marker table.Position) {
@@ -52,17 +55,18 @@ func parseRestore(name string) (epoch table.Epoch, seen, marker table.Position) 
 	return began.Epoch, seen, marker
 }
 
-// listRestores fills in s.restores and s.lastOwnPack. The store must not lead to the pack stores yet.
+// listRestores fills in s.restores, s.begun and s.lastOwnPack. The store must not lead to the pack stores yet.
 func (s *sources) listRestores(ctx context.Context, objects store.Store, state catalog.State) (err error) {
-	if s.lastOwnPack, err = lastPack(ctx, objects, s.lastMarker(), math.MaxUint32); err != nil {
-		return err
-	}
-	s.restores = map[string]bool{}
+	s.restores, s.begun = map[string]bool{}, map[string]bool{}
 	for o, err := range objects.List(ctx, restoresPrefix, "") {
 		if err != nil {
 			return err
 		}
-		s.restores[strings.TrimSuffix(strings.TrimPrefix(o.Key, restoresPrefix), spareSuffix)] = true
+		if name, begun := strings.CutSuffix(strings.TrimSuffix(strings.TrimPrefix(o.Key, restoresPrefix), spareSuffix), begunSuffix); begun {
+			s.begun[name] = true
+		} else {
+			s.restores[name] = true
+		}
 	}
 	// The store in which the catalog's nodes have left their last marker is the catalog's own, even if it has lost notes.
 	recorded := slices.ContainsFunc(s.markers, func(m rollback.Marker) bool { return m.Count > 0 && m.Key() == state.Marker })
@@ -71,7 +75,8 @@ func (s *sources) listRestores(ctx context.Context, objects store.Store, state c
 			s.restores[name] = true
 		}
 	}
-	return nil
+	s.lastOwnPack, err = lastPack(ctx, objects, s.lastMarkerThatCounts(), math.MaxUint32)
+	return err
 }
 
 // forgot reports whether nodes have gone on from a snapshot that lacked what a history did at a revision. No client was told of that.
@@ -100,28 +105,36 @@ func (s *sources) lastLossyRestore() (last table.Epoch) {
 	return last
 }
 
-// elsewhere returns those of b's restores that were made on another copy of the store.
+// elsewhere returns those of b's restores that were made on another copy of the store, or have not finished.
 func (s *sources) elsewhere(b *Backup) []string {
 	return slices.DeleteFunc(b.restores(), func(name string) bool { return s.restores[name] })
 }
 
 func (s *sources) isForeign(b *Backup) bool {
-	return b != nil && slices.ContainsFunc(s.elsewhere(b), func(name string) bool {
-		_, seen, marker := parseRestore(name)
-		return marker.Less(s.lastMarker()) || seen.Less(s.lastOwnPack)
-	})
+	if name, unfinished := s.unfinishedRestore(b); unfinished && s.hasOutrun(name) {
+		return true
+	}
+	return b != nil && slices.ContainsFunc(s.elsewhere(b), s.hasOutrun)
 }
 
 // usedElsewhere reports whether a restore on another copy of the store has given up some of b's history, or nodes have added to it since.
 func (s *sources) usedElsewhere(b *Backup) bool {
+	if _, unfinished := s.unfinishedRestore(b); unfinished { // That restore has asked already.
+		return false
+	}
 	return slices.ContainsFunc(s.elsewhere(b), func(name string) bool {
 		epoch, _, _ := parseRestore(name)
-		// A later restore has hidden whose the last versions were, and an erased table has left none.
-		hidden := epoch < b.RestoredIn || epoch < b.Position.Epoch
-		return hidden || strings.HasSuffix(name, lossySuffix) || slices.ContainsFunc(b.Tables, func(t table.Snapshot) bool {
-			by := t.Head.Ticket.Incarnation
-			return !isRestore(by) && restoredIn(by) >= epoch
-		})
+		return strings.HasSuffix(name, lossySuffix) || b.changedSince(epoch)
+	})
+}
+
+// changedSince reports whether nodes may have added to b's tables since the restore of an epoch.
+func (b *Backup) changedSince(restore table.Epoch) bool {
+	// A later restore has hidden whose the last versions were, and an erased table has left none.
+	hidden := restore < b.RestoredIn || restore < b.Position.Epoch
+	return hidden || slices.ContainsFunc(b.Tables, func(t table.Snapshot) bool {
+		by := t.Head.Ticket.Incarnation
+		return !isRestore(by) && restoredIn(by) >= restore
 	})
 }
 
@@ -148,6 +161,9 @@ func (s *sources) passOverForeign(cluster string, unused bool) *Backup {
 		if b == s.present {
 			foreign = Foreign{Source: "the catalog", Used: !unused || len(s.elsewhere(b)) > 1}
 		}
+		if _, foreign.Unfinished = s.unfinishedRestore(b); foreign.Unfinished {
+			foreign.Used = false
+		}
 		if !foreign.Used { // So its tokens are from this store's history, and it may be all that is left of them.
 			catalog.AddOlderSettings(rest.Settings, b.Settings)
 			rest.Groups = b.Groups
@@ -168,7 +184,7 @@ func (s *sources) checkNoneIsForeign(ctx context.Context, objects store.Store) e
 			if last, err := lastPack(ctx, objects, seen, epoch); err != nil {
 				return err
 			} else if last != seen {
-				return fmt.Errorf("nothing has been changed: the catalog or the backup comes from a restore on another copy of the store, "+
+				return fmt.Errorf("nothing has been changed: the catalog or the backup comes from a restore on another copy of the store, or one that was cut short, "+
 					"in epoch %d, and this store has writes which that restore never saw. Check --store. If it is right, "+
 					"restore into an empty catalog, from a backup that was taken with this store or from none", epoch)
 			}
@@ -192,10 +208,9 @@ func lastPack(ctx context.Context, s store.Store, from table.Position, before ta
 	return from, nil
 }
 
-// noteRestore leaves this restore's note, and returns the restoresSetting, which ends in it. The store also gets
-// the notes that only the sources have, since their history is now its own.
+// noteBegun tells the store that this restore has begun, and returns the names for restoresSetting, which end in its own.
 // lossless says that this restore keeps all that the sources have. Otherwise a better copy of the store may have more of it.
-func (s *sources) noteRestore(ctx context.Context, objects store.Store, epoch table.Epoch, lossless bool) ([]byte, error) {
+func (s *sources) noteBegun(ctx context.Context, objects store.Store, epoch table.Epoch, lossless bool) ([]string, error) {
 	seen, marker, newest := s.lastPack, s.lastMarker(), s.newest().position()
 	if lossless && seen.Less(newest) {
 		seen = newest
@@ -212,14 +227,22 @@ func (s *sources) noteRestore(ctx context.Context, objects store.Store, epoch ta
 	if !lossless {
 		names[len(names)-1] += lossySuffix
 	}
+	if err := objects.Put(ctx, restoresPrefix+names[len(names)-1]+begunSuffix, nil); err != nil {
+		return nil, fmt.Errorf("noting the restore in the store: %w", err)
+	}
+	return names, nil
+}
+
+// noteFinished leaves this restore's note. The store also gets the notes that only the sources have, since their history is now its own.
+func noteFinished(ctx context.Context, objects store.Store, names []string) error {
 	for _, name := range names {
 		for _, suffix := range []string{"", spareSuffix} {
 			if err := objects.Put(ctx, restoresPrefix+name+suffix, nil); err != nil {
-				return nil, fmt.Errorf("noting the restore in the store: %w", err)
+				return err
 			}
 		}
 	}
-	return []byte(strings.Join(names, " ")), nil
+	return nil
 }
 
 // findFork notes a loss if a backup, a manifest or the log has a version that t has differently, with no restore

@@ -89,9 +89,14 @@ type Foreign struct {
 	Source string `json:"source"`
 	// Used says that clients may have used it since, so that passing it over is among the Losses.
 	Used bool `json:"used"`
+	// Unfinished says that it comes from a restore on this store instead, which was cut short.
+	Unfinished bool `json:"unfinished,omitempty"`
 }
 
 func (f Foreign) String() string {
+	if f.Unfinished {
+		return f.Source + " is passed over. It comes from a restore that was cut short, and this store has gone on since."
+	}
 	return f.Source + " is passed over. It comes from a restore on another copy of the store, as in a rehearsal, and this store has gone on since."
 }
 

@@ -249,7 +249,7 @@ func (r *Report) describe(all []restored) {
 func restoredIn(i table.Incarnation) table.Epoch { return i.RestoredIn() }
 
 // isRestore reports whether an incarnation is a restore's own, and no node's.
-func isRestore(i table.Incarnation) bool { return i != 0 && i%incarnationsPerEpoch == 0 }
+func isRestore(i table.Incarnation) bool { return i.IsRestore() }
 
 // unusedEpoch returns an epoch in which everything uploaded so far is closed. It is no higher
 // than that, because the names of writes are forgotten by epochs.

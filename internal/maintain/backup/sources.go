@@ -45,8 +45,11 @@ type sources struct {
 	knownPackStores string
 	// lostSettingsLog says that the cluster has had one, and that the store has none of it.
 	lostSettingsLog bool
+	// presentUnfinished says that the restore which filled the present catalog was cut short. See unfinished.go.
+	presentUnfinished bool
 
-	restores    map[string]bool // the names of the notes of those that this store's history has had; see lineage.go
+	begun       map[string]bool // the names of the restores that have been begun on this store, and may not have finished
+	restores    map[string]bool // the names of the notes of the restores that this store's history has had; see lineage.go
 	lastPack    table.Position  // the highest when the restore began to read, or lastMarker
 	lastOwnPack table.Position  // the same, but in the main store alone
 	behind      bool            // the present catalog is empty or not the latest, so nodes may have another
@@ -88,6 +91,9 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 			return nil, fmt.Errorf("reading the catalog that is to be overwritten: %w", err)
 		}
 		from.all = append(from.all, from.present)
+	}
+	if from.presentUnfinished, err = rollback.Unfinished(ctx, c, state); err != nil {
+		return nil, err
 	}
 	if err := from.listRestores(ctx, s, state); err != nil {
 		return nil, err
@@ -287,16 +293,14 @@ func (s *sources) checkNoNodeWoke(ctx context.Context, objects store.Store, all 
 	markers, unlisted := rollback.List(ctx, objects)
 	pack, err := lastPack(ctx, objects, s.lastPack, all.Epoch)
 	if err = cmp.Or(ctx.Err(), unlisted, err); err != nil {
-		return fmt.Errorf("the catalog is restored, but nodes may have used the store with another meanwhile; if any ran, stop them and restore into an empty catalog: %w", err)
+		return fmt.Errorf("the catalog is restored, but nodes may have used the store with another meanwhile; stop any that run, and run this again with --overwrite: %w", err)
 	}
 	if pack == s.lastPack && !slices.ContainsFunc(markers, func(m rollback.Marker) bool { return m.Epoch < all.Epoch && s.lastMarker().Less(m.Position) }) {
 		return nil
 	}
-	// This restore has not seen all of the store's history. Without its note, the next passes its catalog over.
-	names := strings.Fields(string(all.Settings[restoresSetting]))
-	note := restoresPrefix + names[len(names)-1]
-	return errors.Join(errors.New("nodes have used the store with another catalog meanwhile, and the restored catalog may lack their writes. "+
-		"Start no node on it: stop them all, and restore again into an empty catalog"), objects.Delete(ctx, []string{note, note + spareSuffix}))
+	// This restore has not seen all of the store's history. It stays unfinished, so the next passes its catalog over.
+	return errors.New("nodes have used the store with another catalog meanwhile, and the restored catalog may lack their writes. " +
+		"Start no node on it: stop them all, and restore again into an empty catalog")
 }
 
 // replace fills the catalog, unless a node has started since the sources were gathered.
@@ -308,9 +312,11 @@ func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.
 	if n := len(markers); n > 0 && s.lastMarker().Less(markers[n-1].Position) {
 		return errors.New("a node has used the store meanwhile: stop them all, and run this again")
 	}
-	if all.Settings[restoresSetting], err = s.noteRestore(ctx, objects, all.Epoch, lossless); err != nil {
+	restores, err := s.noteBegun(ctx, objects, all.Epoch, lossless)
+	if err != nil {
 		return err
 	}
+	all.Settings[restoresSetting] = []byte(strings.Join(restores, " "))
 	if s.present != nil {
 		key := overwrittenPrefix + s.present.Position.String()
 		if err := objects.Put(ctx, key, s.present.Marshal()); err != nil {
@@ -330,16 +336,20 @@ func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.
 	if err := rollback.LeaveWithSpare(ctx, objects, marker); err != nil {
 		return fmt.Errorf("the catalog is restored, but the store has not been told; run this again with --overwrite: %w", err)
 	}
-	// And so does every copy of the store that was made before now. A node that has started meanwhile has recorded its own.
-	if _, err := c.RecordMarker(ctx, "", marker.Key()); err != nil {
-		return fmt.Errorf("the catalog is restored, but does not name the store's marker; run this again with --overwrite: %w", err)
-	}
 	if err := s.checkNoNodeWoke(ctx, objects, all); err != nil {
 		return err
+	}
+	if err := noteFinished(ctx, objects, restores); err != nil {
+		return fmt.Errorf("the catalog is restored, but the store has no note of that; run this again with --overwrite: %w", err)
+	}
+	// From here on nodes accept the catalog, and refuse every copy of the store that was made before the marker.
+	if _, err := c.RecordMarker(ctx, "", marker.Key()); err != nil {
+		return fmt.Errorf("the catalog is restored, but does not name the store's marker; run this again with --overwrite: %w", err)
 	}
 	if err := (Notes{Catalog: c, Store: objects}).EarlierRevocations(ctx); err != nil {
 		return fmt.Errorf("the catalog is restored, but the store lacks notes of its revoked tokens; run this again with --overwrite: %w", err)
 	}
-	_ = objects.Delete(ctx, s.kept) // If they stay, the next restore has one more old backup.
+	begun := restoresPrefix + restores[len(restores)-1] + begunSuffix
+	_ = objects.Delete(ctx, append(s.kept, begun)) // If they stay, the next restore has one more old backup.
 	return nil
 }

@@ -1,4 +1,3 @@
-# fails: the restore over an abandoned catalog named no loss, and left
 # takes: 90
 """docs/reference/restore.md: "A restore that is cut short has given up nothing, and can be run again."
 docs/recovery.md: `restore` brings back "every acknowledged write", or else "names each loss, changes nothing, and exits with 1".

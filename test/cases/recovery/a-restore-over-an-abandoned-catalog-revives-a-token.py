@@ -1,4 +1,3 @@
-# fails: the restore over an abandoned catalog exits with 0 and undoes
 # takes: 90
 """docs/reference/restore.md: "A restore that is cut short has given up nothing, and can be run again", and "Revoked tokens stay revoked."
 

@@ -1,4 +1,3 @@
-# fails: the second restore into that catalog exits with 0 and undoes
 # takes: 40
 """docs/reference/restore.md: "A restore that is cut short has given up nothing, and can be run again".
 docs/recovery.md: it brings back "the tokens, namespaces and settings".

@@ -1,4 +1,3 @@
-# fails: after a restore that was cut short, a later one with a sound store
 # takes: 40
 """docs/reference/restore.md: "A restore that is cut short has given up nothing", and "A plain crash needs no `--accept-loss`."
 

@@ -1,4 +1,3 @@
-# fails: nodes accept the catalog of an abandoned restore
 """docs/reference/restore.md: "A catalog that lacks a stamped swap is refused."
 
 A move to another catalog is cut short at its last step, so the nodes go on with the old one, and take writes. Then they are started with the new one,
