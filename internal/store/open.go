@@ -79,8 +79,8 @@ type S3 struct {
 	fallenBack     atomic.Bool
 	required       atomic.Pointer[requirement]
 	restarts       restarts
-	date           atomic.Pointer[string] // see Clock
-	room           atomic.Pointer[int64]  // see Room
+	date           atomic.Pointer[toldTime] // see Clock
+	room           atomic.Pointer[int64]    // see Room
 	signer         *v4.Signer
 	transport      *http.Transport
 	onRequest      func(method string, bodyBytes int)

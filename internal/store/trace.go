@@ -19,13 +19,29 @@ type Trace struct {
 	Unbroken bool
 }
 
-// LastTrace looks for the youngest object under a prefix.
+// copiedAfter is how long after its own date a store must have taken an object, for that to count as a copy.
+const copiedAfter = 3 * time.Second
+
+// Now returns the time by a store's clock, or by this machine's if the store has none.
+func Now(s Store) time.Time {
+	if clock, has := s.(interface{ Now() time.Time }); has {
+		return clock.Now()
+	}
+	return time.Now()
+}
+
+// Dated returns a body that says when it was put into s. Whoever copies a bucket object by object renews the ages, but not the bodies.
+func Dated(s Store) []byte { return []byte(Now(s).UTC().Format("2006-01-02T15:04:05.000Z")) }
+
+// LastTrace looks for the youngest object under a prefix. If the last in order of keys is Dated, and has been copied since, its date counts instead.
 func (s *S3) LastTrace(ctx context.Context, prefix string) (trace Trace, _ error) {
-	var youngest Object
+	var youngest, last Object
+	var lastTaken time.Time
 	for o, err := range s.List(ctx, prefix, "") {
 		if err != nil {
 			return Trace{}, err
 		}
+		last, lastTaken = o, s.Now().Add(-o.Age)
 		if youngest.Key == "" || o.Age <= youngest.Age {
 			youngest, trace.Time = o, time.Now().Add(-o.Age)
 		}
@@ -33,8 +49,15 @@ func (s *S3) LastTrace(ctx context.Context, prefix string) (trace Trace, _ error
 	if youngest.Key == "" {
 		return Trace{}, nil
 	}
+	body, err := s.Get(ctx, last.Key, 0, -1)
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return Trace{}, err
+	}
+	if date, undated := time.Parse(time.RFC3339, string(body)); undated == nil && lastTaken.Sub(date) > copiedAfter {
+		return Trace{Time: time.Now().Add(date.Sub(s.Now()))}, nil
+	}
 	question := http.Header{SinceStartHeader: {"true"}}
-	_, err := s.do(ctx, request{method: http.MethodGet, key: s.prefix + youngest.Key, header: question, check: func(header http.Header, _ []byte) error {
+	_, err = s.do(ctx, request{method: http.MethodGet, key: s.prefix + youngest.Key, header: question, check: func(header http.Header, _ []byte) error {
 		trace.Unbroken = header.Get(SinceStartHeader) != ""
 		return nil
 	}})

@@ -19,7 +19,7 @@ import (
 // A marker that has been left is then recorded in the catalog, in place of the one before. It is put only into a
 // store that has that one, and recorded only if the catalog still names that one. So the recorded markers form one
 // chain, and only a store that has taken part in all of it has the last. Every upload and delete requires that marker.
-// Each has a spare, since the loss of one empty object would otherwise make the right store look old, and stop the cluster.
+// Each has a spare, since the loss of one object would otherwise make the right store look old, and stop the cluster.
 
 // answerPatience is how long a starting node waits for the members to record a marker, before it takes them for dead.
 const answerPatience, answerPoll = 2 * time.Second, 20 * time.Millisecond
@@ -69,7 +69,7 @@ func findRecorded(ctx context.Context, c StateReader, s store.Store) (Marker, er
 		if m == missing {
 			return m, replaceLost(ctx, s, m)
 		}
-		if _, err := s.Get(ctx, m.Key(), 0, -1); !errors.Is(err, store.ErrNotFound) {
+		if err := findMarker(ctx, s, m.Key()); !errors.Is(err, store.ErrNotFound) {
 			return m, err
 		}
 		missing = m
@@ -78,7 +78,7 @@ func findRecorded(ctx context.Context, c StateReader, s store.Store) (Marker, er
 
 // replaceLost puts the recorded marker again if its spare shows that the store has merely lost it.
 func replaceLost(ctx context.Context, s store.Store, m Marker) error {
-	_, err := s.Get(ctx, m.spareKey(), 0, -1)
+	err := findMarker(ctx, s, m.spareKey())
 	if errors.Is(err, store.ErrNotFound) {
 		return fmt.Errorf("%w: the store lacks %s, so it is empty, old, a copy or another cluster's; %s", ErrMismatch, m.Key(), storeRemedy)
 	} else if err != nil {

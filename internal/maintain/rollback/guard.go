@@ -219,7 +219,7 @@ func (g *Guard) Look(ctx context.Context) error {
 	ctx, cancel := store.WithTimeout(ctx, g.Store, timeout)
 	defer cancel()
 	required, _ := g.requirement()
-	_, err := g.Store.Get(ctx, required.Key(), 0, -1)
+	err := findMarker(ctx, g.Store, required.Key())
 	if errors.Is(err, store.ErrNotFound) { // which it may be because this node has slept
 		err = g.checkAge(ctx)
 	}

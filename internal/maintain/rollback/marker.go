@@ -1,7 +1,7 @@
 // Package rollback notices a catalog that is older than the store has seen it, or that is
 // not this store's at all, before a node acts on it.
 //
-// A rollback marker is an empty object whose name holds a position that the catalog has reached,
+// A rollback marker is an object whose name holds a position that the catalog has reached,
 // and the cluster's id. The name of every pack starts with a position too, so each write leaves
 // evidence at no cost. Markers cover what packs don't: packs are deleted within minutes, and
 // a table's creation is followed by none. The very last swaps are shown by stamps (stamps.go).
@@ -14,6 +14,7 @@ package rollback
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -92,8 +93,24 @@ func parseMarker(key string) (Marker, bool) {
 	return Marker{position, table.ID(last), fields[2], count, table.ParseHistory(history), logged}, ok && err == nil && badCount == nil
 }
 
-// Leave stores m.
-func Leave(ctx context.Context, s store.Store, m Marker) error { return s.Put(ctx, m.Key(), nil) }
+// Leave stores m. Its body is for LastTrace.
+func Leave(ctx context.Context, s store.Store, m Marker) error {
+	if m.Position != (table.Position{}) { // An id object is no trace of use.
+		// A full bundled store still takes empty objects, and needs markers in order to be emptied.
+		if err := s.Put(ctx, m.Key(), store.Dated(s)); !errors.Is(err, store.ErrFull) {
+			return err
+		}
+	}
+	return s.Put(ctx, m.Key(), nil)
+}
+
+// findMarker fails with store.ErrNotFound if s lacks a marker. Only its name matters to nodes, so a damaged body must not stop them.
+func findMarker(ctx context.Context, s store.Store, key string) error {
+	if _, err := s.Get(ctx, key, 0, -1); !errors.Is(err, store.ErrDamaged) {
+		return err
+	}
+	return nil
+}
 
 // LeaveWithSpare stores a marker that the catalog is about to record.
 func LeaveWithSpare(ctx context.Context, s store.Store, m Marker) error {

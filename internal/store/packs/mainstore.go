@@ -21,6 +21,9 @@ const noteEvery = 2 * time.Second
 // mainPrefix holds those notes. Each is named after the pack store's own address, so that it says nothing in a copy of that store.
 const mainPrefix = "main-store/"
 
+// dateKey says when the last of them was written. It comes after them in a listing, as store.S3.LastTrace needs.
+const dateKey = mainPrefix + "~date"
+
 func addressOf(s *store.S3) string { return s.Endpoint() + " " + s.Location() }
 
 func (z *zone) mainKey() string { return mainPrefix + nameFrom(addressOf(z.S3)) }
@@ -48,7 +51,10 @@ func (s *Stores) NoteMain(ctx context.Context, main *store.S3) {
 func (z *zone) noteMain(ctx context.Context, main *store.S3) error {
 	ctx, cancel := store.WithTimeout(ctx, z, lookTimeout)
 	defer cancel()
-	return z.Put(ctx, z.mainKey(), []byte(addressOf(main)))
+	if err := z.Put(ctx, z.mainKey(), []byte(addressOf(main))); err != nil {
+		return err
+	}
+	return z.Put(ctx, dateKey, store.Dated(z.S3))
 }
 
 // keepNoteFresh writes one store's note again and again while this node has the cluster's jobs, until ctx ends.

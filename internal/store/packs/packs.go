@@ -87,6 +87,9 @@ type routed struct {
 	packs *Stores
 }
 
+// Now is by the main store's clock.
+func (r *routed) Now() time.Time { return store.Now(r.Store) }
+
 // Slowness leaves out the slowest pack store, which nothing waits for.
 func (r *routed) Slowness() float64 {
 	var zones [Zones]float64

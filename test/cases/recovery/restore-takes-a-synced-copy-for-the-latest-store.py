@@ -1,4 +1,3 @@
-# fails: with the right --failed-at, restore named no loss on a copy of the bucket
 # takes: 60
 """docs/reference/restore.md: "A main store whose evidence ends over ten seconds before `--failed-at` counts as a loss."
 docs/recovery.md: `restore` "names each loss, changes nothing, and exits with 1", and of a copy of the store, "It names what the copy lacks".
