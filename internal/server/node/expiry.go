@@ -84,13 +84,45 @@ func (n *Node) checkNoJump(ctx context.Context, tableName string, epoch table.Ep
 }
 
 // clockOfRule returns the reading by which to judge the first look under a rule. That is the one in the rule's own
-// record, since the clocks may have jumped even before that look. If a checkpoint has taken the record, it is the present one.
+// record, since the clocks may have jumped even before that look.
 func (n *Node) clockOfRule(ctx context.Context, id table.ID, reading table.ExpiryClock) (table.ExpiryClock, error) {
 	snap, err := n.catalog.ReadID(ctx, id, 0)
-	for i := range snap.Tail {
-		if r := &snap.Tail[i]; r.Kind == table.SetRetention && r.Node != table.Restorer {
-			reading.Epoch, reading.Time = r.Epoch, r.Time
+	if err != nil {
+		return reading, err
+	}
+	return readingAtRule(ctx, n.archive, &snap, reading)
+}
+
+// ruleVersions is how far back a history is searched for a rule's record.
+const ruleVersions = 1 << 20
+
+// readingAtRule sets a reading back to the record that set a table's rule. If that is out of reach, the oldest that was read stands in for it.
+func readingAtRule(ctx context.Context, a *archive.Archive, snap *table.Snapshot, reading table.ExpiryClock) (table.ExpiryClock, error) {
+	search := func(after, through uint64) (found bool, _ error) {
+		for r, err := range a.History(ctx, *snap, after) {
+			if err != nil || r.Version > through {
+				return found, err
+			}
+			isRule := r.Kind == table.SetRetention && r.Node != table.Restorer
+			if found = found || isRule; isRule || r.Version == after+1 {
+				reading.Epoch, reading.Time = r.Epoch, r.Time
+			}
 		}
+		return found, nil
+	}
+	end := snap.Root.Through
+	found, err := search(end, snap.Head.Version)
+	if found || err != nil {
+		return reading, err
+	}
+	m, err := a.Manifest(ctx, snap.Root)
+	for count := uint64(64); err == nil && !found && end > m.Trimmed && count < ruleVersions; count *= 2 {
+		after := max(end-min(end, count), m.Trimmed)
+		found, err = search(after, end)
+		end = after
+	}
+	if archive.IsDamage(err) { // which must not stop retention
+		err = nil
 	}
 	return reading, err
 }

@@ -1,4 +1,3 @@
-# fails: the rule that a checkpoint had taken was not held
 # seconds: 1400
 # takes: 1100
 """"If the clocks suddenly gain more than a tenth of `keep`, and more than 15 minutes, the table's rows stop expiring. Stopping the whole
