@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -17,6 +18,9 @@ func (c *Client) FreeOffset(ctx context.Context, name string, id table.ID, now t
 		return 0, err
 	}
 	if resp, err := c.do(ctx, get(formatReachedKey(table.FormatConsumers))); err != nil || len(found(resp, 0)) == 0 {
+		return 0, err
+	}
+	if err := c.passOverWholeRestores(ctx, all.Tables); err != nil {
 		return 0, err
 	}
 	// Each table began above those that had the name before it, so only the last ones matter.
@@ -46,6 +50,31 @@ func (c *Client) FreeOffset(ctx context.Context, name string, id table.ID, now t
 		}
 	}
 	return free, nil
+}
+
+// lastLossSetting has two epochs: that of the last restore, and that of the last one which may have lost anything, or 0.
+// A restore by an earlier release carries it over as it is, and the first epoch then shows it to be out of date.
+const lastLossSetting = "last-loss"
+
+// SetLastLoss records the epoch of the last restore that may have lost anything, which may be this one, or else 0. It needs all.Epoch.
+func (all *Contents) SetLastLoss(restore table.Epoch) {
+	all.Settings[lastLossSetting] = append(number(uint64(all.Epoch)), number(uint64(restore))...)
+}
+
+// passOverWholeRestores dates the former table 0 by the last restore that may have lost anything. One that lost nothing has hidden no offsets.
+func (c *Client) passOverWholeRestores(ctx context.Context, former map[table.ID]table.Epoch) error {
+	restored, ok := former[0]
+	if !ok {
+		return nil
+	}
+	noted, err := c.Setting(ctx, lastLossSetting)
+	if err != nil || !bytes.HasPrefix(noted, number(uint64(restored))) {
+		return err
+	}
+	if former[0] = table.Epoch(numberAtEnd(noted)); former[0] == 0 {
+		delete(former, 0)
+	}
+	return nil
 }
 
 // notReleasedSince returns the condition that no table has begun to give up a name after a revision.

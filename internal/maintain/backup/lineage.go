@@ -33,6 +33,8 @@ const (
 	spareSuffix    = ".spare"
 	// lossySuffix ends the name if that restore has given something up, which another copy of the store may still have.
 	lossySuffix = "-lossy"
+	// wholeSuffix ends it if that restore has named no loss at all, not even a doubt about the age of the stores.
+	wholeSuffix = "-whole"
 	// restoresSetting has those names, with spaces between them. A restore by an earlier release adds none.
 	restoresSetting = "restores"
 )
@@ -103,6 +105,21 @@ func (s *sources) lastLossyRestore() (last table.Epoch) {
 		}
 	}
 	return last
+}
+
+// lastLoss returns the epoch of the last restore that is not known to have lost nothing, or 0. names are those of all restores.
+func (s *sources) lastLoss(names []string) (last table.Epoch) {
+	unnamed := s.newest().RestoredIn // if it was by a release without notes
+	for _, name := range names {
+		epoch, _, _ := parseRestore(name)
+		if !strings.HasSuffix(name, wholeSuffix) {
+			last = max(last, epoch)
+		}
+		if epoch == unnamed {
+			unnamed = 0
+		}
+	}
+	return max(last, unnamed)
 }
 
 // elsewhere returns those of b's restores that were made on another copy of the store, or have not finished.
@@ -209,8 +226,10 @@ func lastPack(ctx context.Context, s store.Store, from table.Position, before ta
 }
 
 // noteBegun tells the store that this restore has begun, and returns the names for restoresSetting, which end in its own.
-// lossless says that this restore keeps all that the sources have. Otherwise a better copy of the store may have more of it.
-func (s *sources) noteBegun(ctx context.Context, objects store.Store, epoch table.Epoch, lossless bool) ([]string, error) {
+func (s *sources) noteBegun(ctx context.Context, objects store.Store, epoch table.Epoch, report *Report) ([]string, error) {
+	losses := len(report.Losses())
+	// Unless this restore keeps all that the sources have, a better copy of the store may have more of it.
+	lossless := losses == len(report.doubts())
 	seen, marker, newest := s.lastPack, s.lastMarker(), s.newest().position()
 	if lossless && seen.Less(newest) {
 		seen = newest
@@ -226,6 +245,8 @@ func (s *sources) noteBegun(ctx context.Context, objects store.Store, epoch tabl
 	names = append(slices.Compact(names), fmt.Sprintf("%s-%s-%s-%s", table.Position{Epoch: epoch}, seen, marker, rand.Text()[:12]))
 	if !lossless {
 		names[len(names)-1] += lossySuffix
+	} else if losses == 0 {
+		names[len(names)-1] += wholeSuffix
 	}
 	if err := objects.Put(ctx, restoresPrefix+names[len(names)-1]+begunSuffix, nil); err != nil {
 		return nil, fmt.Errorf("noting the restore in the store: %w", err)

@@ -210,8 +210,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		}
 	}
 	contents.AddReleases(releases)
-	keepsAllItHas := len(losses) == len(report.doubts())
-	if err := from.replace(ctx, c, s, contents, keepsAllItHas); err != nil {
+	if err := from.replace(ctx, c, s, contents, report); err != nil {
 		return nil, err
 	}
 	// This restore may have the same epoch as theirs, so the next could no longer tell that they never counted.

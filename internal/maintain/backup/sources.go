@@ -304,7 +304,7 @@ func (s *sources) checkNoNodeWoke(ctx context.Context, objects store.Store, all 
 }
 
 // replace fills the catalog, unless a node has started since the sources were gathered.
-func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.Store, all catalog.Contents, lossless bool) error {
+func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.Store, all catalog.Contents, report *Report) error {
 	markers, err := rollback.List(ctx, objects)
 	if err != nil {
 		return err
@@ -312,11 +312,12 @@ func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.
 	if n := len(markers); n > 0 && s.lastMarker().Less(markers[n-1].Position) {
 		return errors.New("a node has used the store meanwhile: stop them all, and run this again")
 	}
-	restores, err := s.noteBegun(ctx, objects, all.Epoch, lossless)
+	restores, err := s.noteBegun(ctx, objects, all.Epoch, report)
 	if err != nil {
 		return err
 	}
 	all.Settings[restoresSetting] = []byte(strings.Join(restores, " "))
+	all.SetLastLoss(s.lastLoss(restores))
 	if s.present != nil {
 		key := overwrittenPrefix + s.present.Position.String()
 		if err := objects.Put(ctx, key, s.present.Marshal()); err != nil {

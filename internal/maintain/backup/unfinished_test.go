@@ -69,7 +69,8 @@ func TestABackupOfAnAbandonedCatalogIsPassedOverToo(t *testing.T) {
 	r.append(0)
 	r.mark()
 	r.crash()
-	if report := r.restore(b, false); len(report.Foreign) != 1 {
+	// The flag is for the ids before the table's, of which nothing is known without that backup.
+	if report := r.restore(b, true); len(report.Foreign) != 1 || report.Foreign[0].Used {
 		t.Errorf("passed over: %+v", report.Foreign)
 	}
 	r.hasAllBut()

@@ -23,7 +23,8 @@ func (s *Service) renumber(ctx context.Context, name string, t *catalog.Topic, l
 	}
 	used, held, err := s.usedOffsets(ctx, t.Leaving, next.ID)
 	from := catalog.Deletion{Table: t.Leaving, Shift: t.Shift}
-	if unused := used == 0 && len(left.Tables) == 0; err == nil && t.Deleted != nil && (unused || t.Deleted.Table == t.Leaving) {
+	hadTable := slices.ContainsFunc(slices.Collect(maps.Keys(left.Tables)), func(id table.ID) bool { return id != 0 }) // What a restore has lost is in used.
+	if unused := used == 0 && !hadTable; err == nil && t.Deleted != nil && (unused || t.Deleted.Table == t.Leaving) {
 		from = *t.Deleted // It has given out no offset since then.
 		used, held, err = s.usedOffsets(ctx, from.Table, next.ID)
 	}

@@ -1,6 +1,5 @@
 # needs: kafka
 # takes: 15
-# fails: after a restore that lost nothing, the group gets its records again
 """docs/reference/kafka.md: "Checkpoints, compaction, deletes, alterations and a restore that lost nothing change no offset."
 
 A group has consumed two tables, and committed. One is dropped. The catalog is restored, and nothing is lost. The dropped table is brought back
