@@ -108,7 +108,7 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 	if t == nil {
 		return nil
 	}
-	unconfirmed := t.unconfirmedRule()
+	unconfirmed := t.unconfirmedRule(r.sources)
 	if t.needsRepair {
 		if err := r.repair(ctx, t); err != nil {
 			return err
@@ -205,9 +205,9 @@ func (r *roller) settleRetention(t *table.Snapshot, lost []table.Change) *Rule {
 	return &Rule{Column: t.Root.Schema[i].Name, Keep: rule.Keep.String(), On: on}
 }
 
-// unconfirmedRule returns the rule that an earlier restore has turned off, if the table has had no other version since.
+// unconfirmedRule returns the rule that an earlier restore has turned off, if no node has run since.
 // That restore may have been cut short before it printed the rule.
-func (t *rolled) unconfirmedRule() *Rule {
+func (t *rolled) unconfirmedRule(from *sources) *Rule {
 	rule, off := t.manifest.Retention, table.Retention{}
 	for _, record := range t.Tail {
 		byRestore := isRestore(record.Ticket.Incarnation)
@@ -218,7 +218,7 @@ func (t *rolled) unconfirmedRule() *Rule {
 			if step.Kind != table.SetRetention {
 				continue
 			}
-			if byRestore {
+			if byRestore && !from.nodesRanSince(record.Epoch) {
 				off = rule
 			}
 			rule = step.Retention

@@ -68,3 +68,8 @@ func (s *sources) isOfUnfinished(m rollback.Marker) bool {
 	}
 	return slices.ContainsFunc(slices.Collect(maps.Keys(s.begun)), left)
 }
+
+// nodesRanSince reports whether a node has left a marker since the restore of an epoch. A restore's own has no revision.
+func (s *sources) nodesRanSince(restore table.Epoch) bool {
+	return slices.ContainsFunc(s.markers, func(m rollback.Marker) bool { return m.Epoch >= restore && m.Revision != 0 })
+}
