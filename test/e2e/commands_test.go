@@ -76,6 +76,8 @@ func TestCommands(t *testing.T) {
 	s.run("a file that has lost a column", testLoadOfAFileThatHasLostAColumn)
 	s.run("a path with other contents", testLoadOfAPathWithOtherContents)
 	s.run("a copy of a file", testLoadOfACopy)
+	s.run("a file that was moved", testLoadOfAFileThatWasMoved)
+	s.run("numbers in rejects", testResendChangesNoNumber)
 	s.run("a file whose first row has changed", testLoadOfAFileWithAnotherFirstRow)
 	s.run("types that were inferred", testAnInferredTypeChangesNoValue)
 	s.run("a pipe that is cut off", testLoadOfAPipeThatIsCutOff)

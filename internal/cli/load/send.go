@@ -1,6 +1,8 @@
 package load
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +17,7 @@ import (
 // run is what the inputs of one command share.
 type run struct {
 	*Loader
+	open   func(path string) (*input, error)
 	table  client.Table
 	names  producers
 	notes  *notes
@@ -23,8 +26,8 @@ type run struct {
 }
 
 // send writes one batch at a time, so the rows land in the input's order, and all that
-// follows a bad row is unsent when the row is corrected.
-func (r *run) send(ctx context.Context, in *input) error {
+// follows a bad row is unsent when the row is corrected. w is nil unless the input has been opened again.
+func (r *run) send(ctx context.Context, in *input, w *watch) error {
 	if in.parquet != nil {
 		in.parquet.exact = r.exact
 		in.parquet.start(r.table, in.partitions)
@@ -34,7 +37,6 @@ func (r *run) send(ctx context.Context, in *input) error {
 		in.csv.table = r.table // Standard input was opened before a new table was there.
 	}
 	progress := Progress{File: in.name}
-	var w *watch
 	source := &batches{in: in, prepare: func(b batch) (batch, error) { return in.prepare(b, r.exact) }}
 	defer source.stop()
 	for sequence := uint64(0); ; {
@@ -47,7 +49,12 @@ func (r *run) send(ctx context.Context, in *input) error {
 		if w == nil {
 			if w, err = r.startWatch(ctx, in, b); err != nil {
 				return err
+			} else if w.now.Form != in.form() {
+				return r.sendInNotedForm(ctx, w)
 			}
+		}
+		if w.last = b; w.first.body == nil {
+			w.first = b
 		}
 		if left := w.now.Skipped - progress.Skipped; left > 0 {
 			var dropped int64
@@ -57,9 +64,10 @@ func (r *run) send(ctx context.Context, in *input) error {
 			if progress.Skipped += dropped; b.body == nil {
 				continue
 			}
+			b.dropped = dropped
 		}
 		sequence++
-		receipt, landedBefore, err := r.write(ctx, in, b, w, sequence)
+		receipt, landedBefore, err := r.write(ctx, source, b, w, sequence)
 		if err != nil {
 			return err
 		}
@@ -82,16 +90,47 @@ func (r *run) send(ctx context.Context, in *input) error {
 	}
 }
 
+func (r *run) sendInNotedForm(ctx context.Context, w *watch) (err error) {
+	if w.in, err = r.reopen(w.in); err != nil {
+		return err
+	}
+	w.in.setForm(w.now.Form)
+	return errors.Join(r.send(ctx, w.in, w), w.in.close())
+}
+
+// post sends a batch. If its name is taken, it tries the other bodies in which the same rows may have landed, which can add nothing.
+func (r *run) post(ctx context.Context, source *batches, b batch, w *watch, sequence uint64) (client.Receipt, error) {
+	in := source.in
+	send := func(body []byte) (client.Receipt, error) {
+		return r.Client.Write(ctx, r.Table, client.Write{
+			Body: body, Format: in.format, Series: w.now.Producer, Sequence: sequence, Divert: r.Divert, Within: r.table.Generation,
+		})
+	}
+	receipt, err := send(b.body)
+	if client.Code(err) == "key_reused" && in.csv != nil {
+		if older := in.asSpeltBefore(b); older != nil && !bytes.Equal(older, b.body) {
+			receipt, err = send(older)
+		}
+	}
+	// Two short inputs may begin alike by chance.
+	if isSame := in.landed || r.SameFile; client.Code(err) == "key_reused" && in.isTextPipe() && isSame {
+		var landed []byte
+		if landed, source.rest = w.cutAsBefore(ctx, b, sequence); landed != nil {
+			return send(landed)
+		}
+		err = cmp.Or(r.notes.err, err)
+	}
+	return receipt, err
+}
+
 // write also reports whether the batch had landed before this call.
-func (r *run) write(ctx context.Context, in *input, b batch, w *watch, sequence uint64) (_ client.Receipt, landedBefore bool, _ error) {
-	receipt, err := r.Client.Write(ctx, r.Table, client.Write{
-		Body: b.body, Format: in.format, Series: w.now.Producer, Sequence: sequence, Divert: r.Divert, Within: r.table.Generation,
-	})
+func (r *run) write(ctx context.Context, source *batches, b batch, w *watch, sequence uint64) (_ client.Receipt, landedBefore bool, _ error) {
+	receipt, err := r.post(ctx, source, b, w, sequence)
 	if err != nil {
 		if _, mayLand := errors.AsType[*client.UnknownOutcomeError](err); sequence == 1 && !mayLand {
 			w.undo(ctx)
 		}
-		return receipt, false, explain(err, in, b)
+		return receipt, false, explain(err, source.in, b)
 	}
 	// A duplicate of this call's own attempt, whose answer was lost, is in a version that is new to it.
 	landedBefore = receipt.Duplicate && (!receipt.Retried || receipt.Version <= r.newest)
@@ -135,8 +174,14 @@ func explain(err error, in *input, b batch) error {
 		if in.parquet != nil {
 			orTable = ", or a column's type has changed since"
 		}
+		advice := "Only if none of its rows is in the table, load all of it with --as NAME"
+		if in.landed {
+			advice = "The rows before that are in the table. To carry on, undo the change. With --as NAME they would land again"
+		} else if in.isTextPipe() {
+			advice = "If it is that input with further rows, give --same-file. " + advice
+		}
 		return fmt.Errorf("it starts like an input of this name that was loaded before, but differs somewhere from %s %d on%s. "+
-			"Nothing from there on was loaded now. If it is new data, load all of it with --as NAME", in.unit, b.linesBefore+1, orTable)
+			"Nothing from there on was loaded now. %s", in.unit, b.linesBefore+1, orTable, advice)
 	case "table_altered":
 		return fmt.Errorf("%w\nWhat was loaded before %s %d is in the table that had the name until now. "+
 			"The same command again loads everything into the present one", err, in.unit, b.linesBefore+in.headerLines+1)

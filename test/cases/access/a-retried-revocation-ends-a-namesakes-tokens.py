@@ -1,4 +1,3 @@
-# fails: after one lost answer, .* that an earlier token of that name had made
 """docs/reference/clients.md: with `Turntable-Revision`, which the command sends, a token is revoked "only if its name has not changed hands since".
 docs/security.md: `--made revoke` covers every token that has had the name only "after the token has gone".
 

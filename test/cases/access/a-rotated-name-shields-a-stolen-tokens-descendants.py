@@ -1,4 +1,3 @@
-# fails: the stolen token's name has been rotated, and --made revoke
 """docs/security.md: "If a token was stolen, run `token revoke NAME --made revoke`, which ends all its descendants too.
 That also works after the token has gone, and then covers every token that has had its name."
 

@@ -1,9 +1,8 @@
-# fails: after it expired, the keys of a token from an array still
 # takes: 60
 """docs/security.md: "The bundled store stops taking those keys a second or two after their token is revoked, or about ten after it expires."
 
 Three read tokens expire at the same moment. One was made singly, and one in an array of its own: those are the controls.
-The third was made in an array beside a token that lives on. Its keys go on reading the table, rows from after its expiry too."""
+The third was made in an array beside a token that lives on. Its keys must be refused too."""
 import datetime
 import re
 import time
@@ -26,19 +25,16 @@ def case():
                first_of({"name": "contractor", **brief}, {"name": "analyst", "right": "read"})]
     single, alone, contractor = (Engine(c, secret, "scans", base="/iceberg") for secret in secrets)
 
-    def files(engine):
-        status, body = engine.s3("GET", "s3://turntable", query="list-type=2&prefix=tables%2F1%2Fdata%2F")
-        return set(re.findall("<Key>(.*?)</Key>", body.decode())) if status == 200 else None
+    def reads(engine):
+        return engine.s3("GET", engine.loaded["metadata"]["snapshots"][-1]["manifest-list"])[0] == 200
 
-    assert None not in map(files, (single, alone, contractor))
-    assert wait_until(lambda: files(single) is None and files(alone) is None, 40)
+    assert all(map(reads, (single, alone, contractor)))
+    assert wait_until(lambda: not reads(single) and not reads(alone), 40)
     assert c.call("GET", "/v1/tables/scans/rows", token=contractor.token).status == 401
-    earlier = files(contractor)
-    c.append("scans", [{"id": 2, "val": "after-expiry"}]).ok()
-    wait_until(lambda: files(contractor) is None, end.timestamp() + 45 - time.time(), 1)
-    now = files(contractor)
-    late = now and any(b"after-expiry" in contractor.s3("GET", f"s3://turntable/{key}")[1] for key in now - earlier)
-    expect(now is None, f"45 s after it expired, the keys of a token from an array still open the table's files. They read a row from after the expiry: {late}")
+    url = contractor.loaded["metadata"]["snapshots"][-1]["manifest-list"]
+    refused = wait_until(lambda: contractor.s3("GET", url)[0] in (400, 403), end.timestamp() + 45 - time.time(), 1)
+    expect(refused, "45 s after it expired, the keys of a token from an array still open the table's files")
+    assert Engine(c, c.token, "scans", base="/iceberg").s3("GET", url)[0] == 200
 
 
 main(case)
