@@ -210,8 +210,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		}
 	}
 	contents.AddReleases(releases)
-	keepsAllItHas := len(losses) == len(report.doubts())
-	if err := from.replace(ctx, c, s, contents, keepsAllItHas); err != nil {
+	if err := from.replace(ctx, c, s, contents, report); err != nil {
 		return nil, err
 	}
 	// This restore may have the same epoch as theirs, so the next could no longer tell that they never counted.
@@ -249,7 +248,7 @@ func (r *Report) describe(all []restored) {
 func restoredIn(i table.Incarnation) table.Epoch { return i.RestoredIn() }
 
 // isRestore reports whether an incarnation is a restore's own, and no node's.
-func isRestore(i table.Incarnation) bool { return i != 0 && i%incarnationsPerEpoch == 0 }
+func isRestore(i table.Incarnation) bool { return i.IsRestore() }
 
 // unusedEpoch returns an epoch in which everything uploaded so far is closed. It is no higher
 // than that, because the names of writes are forgotten by epochs.
