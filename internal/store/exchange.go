@@ -41,6 +41,8 @@ type exchange struct {
 	hangUp  context.CancelFunc
 	lingers bool
 
+	awaitsTurn atomic.Bool // to dial, so it has nothing to linger for
+
 	done   chan struct{} // is closed once the fields below are set
 	header http.Header   // nil if the store did not answer
 	body   []byte
@@ -62,7 +64,7 @@ func (a *attempts) next(ctx context.Context, fallenBack bool) ([]byte, error) {
 	}
 	sent := a.send(ctx, fallenBack)
 	answered, err := a.await(ctx, sent)
-	if answered != sent && !errors.Is(err, context.Canceled) {
+	if answered != sent && !errors.Is(err, context.Canceled) && !sent.awaitsTurn.Load() {
 		a.linger(sent)
 	}
 	if sent.loan != nil {
@@ -153,7 +155,7 @@ func (a *attempts) roundTrip(ctx context.Context, e *exchange, body io.ReadClose
 	if req.Body = body; a.onRequest != nil {
 		a.onRequest(a.countedAs(), len(a.body))
 	}
-	resp, err := a.transport.RoundTrip(req)
+	resp, err := a.transmit(e, req)
 	if err != nil {
 		return nil, err
 	}

@@ -83,6 +83,7 @@ type S3 struct {
 	room           atomic.Pointer[int64]    // see Room
 	signer         *v4.Signer
 	transport      *http.Transport
+	silence        silence
 	onRequest      func(method string, bodyBytes int)
 	onThrottled    func()
 	waitingOut     chan struct{}       // held by the patient request that is being repeated
@@ -117,13 +118,13 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		sendsCRC:    chain.RequestChecksumCalculation != aws.RequestChecksumCalculationWhenRequired,
 		asksForCRC:  chain.ResponseChecksumValidation != aws.ResponseChecksumValidationWhenRequired,
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
-		transport:   newTransport(c.LocalIP),
 		lastWait:    c.LastWait,
 		onRequest:   c.OnRequest,
 		onThrottled: c.OnThrottled,
 		waitingOut:  make(chan struct{}, 1),
 		reads:       semaphore.NewWeighted(maxReads),
 	}
+	s.transport = newTransport(c.LocalIP, &s.silence)
 	s.open, s.close = context.WithCancel(context.Background())
 	// The SDK has put the authorities of AWS_CA_BUNDLE into a client of its own.
 	if sdk, ok := chain.HTTPClient.(*awshttp.BuildableClient); ok && sdk.GetTransport().TLSClientConfig.RootCAs != nil {

@@ -1,4 +1,3 @@
-# fails: still refuse writes\. The proxy has accepted
 # takes: 110
 """Promise 4: a node that has lost the store "takes writes again within 15 s of the fault's end".
 The store's proxy accepts 30 connections a second, and three nodes need about ten in all. It hangs for 70 s, and then works as before.
