@@ -5,3 +5,6 @@ Both relied on a request without a generation being taken for the name's present
 - `TestANodeSleepsThroughADropAndItsErasure` sent a numbered write again after its table was erased, and demanded that it land in the new one. It now sends the new table's generation, and demands the same.
   `bare-sequence-lands-again-after-erasure` demands the refusal without it.
 - The model-based test read `version=` of a table whose name another had had. It now sends the generation after a 409, as it did for `after=`, and checks the same rows.
+
+**Checked by someone who did not write the change: as strict, and both old tests were wrong.** The first demanded that one bare numbered write land in two tables. It still checks the receipt and the rows.
+It no longer makes the woken node find the new table by name alone for that write; an unnamed write would keep that. The model test excuses a 409 only if the table has a namesake, and then compares the same rows.
