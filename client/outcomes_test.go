@@ -83,7 +83,12 @@ func TestOnlyThePeersOwnErrorsAreSignsOfLife(t *testing.T) {
 
 func TestAFollowerResumesFromVersionZero(t *testing.T) {
 	c, s := play(t, 1, Config{}, stream("3", "1 ", true))
-	expectResumed(t, s, c.Follow(t.Context(), "t", Query{Generation: "1.0", Limit: 1}), "1", "after=0&follow=true&limit=1&marks=true")
+	expectResumed(t, s, c.Follow(t.Context(), "t", Query{Generation: "1.0", Changes: true, Limit: 1}), "1", "after=0&follow=true&limit=1&marks=true")
+}
+
+func TestAGenerationAloneResumesNoFollower(t *testing.T) {
+	c, s := play(t, 1, Config{}, stream("3", withID(10), true))
+	expectResumed(t, s, c.Follow(t.Context(), "t", Query{Generation: "1.0", Limit: 1}), `{"a":1}`, "limit=1")
 }
 
 func TestAFollowerGainsNoColumnWhenItChangesNodes(t *testing.T) {

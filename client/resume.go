@@ -72,13 +72,14 @@ func cutRowID(line []byte) (row []byte, next int64) {
 // the end of ctx. If a node fails it carries on from another, with no row missed or repeated.
 // It ends with an error once the table is dropped or renamed, or a column is renamed, widened or dropped,
 // and with the code version_expired if rows have expired or been erased before it could yield them.
-// An After of 0 starts with the rows that are there, unless q.Generation is set. Then it yields every row that was ever appended.
+// An After of 0 starts with the rows that are there, unless both q.Changes and q.Generation are set.
+// Then it yields every row that was ever appended.
 func (c *Client) Follow(ctx context.Context, table string, q Query) iter.Seq2[json.RawMessage, error] {
 	return func(yield func(json.RawMessage, error) bool) {
 		p := &progress{Query: q}
 		// A node takes After only from a follower that resumes if it is 0, or if another table has had the name.
 		err := c.beginFollowing(ctx, table, p)
-		if fromZero := err == nil && q.After == 0; q.Generation != "" && (fromZero || Code(err) == "table_altered") {
+		if fromZero := err == nil && q.After == 0 && q.Changes; q.Generation != "" && (fromZero || Code(err) == "table_altered") {
 			c.appends(ctx, table, p)(yield)
 			return
 		} else if err != nil {

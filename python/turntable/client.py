@@ -2,12 +2,12 @@
 
 import base64
 import datetime
-import functools
 import itertools
 import json
 import pathlib
 import uuid
 import warnings
+from collections.abc import Iterator
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
@@ -17,6 +17,7 @@ from .changes import send_change
 from .encode import ARROW, NDJSON, as_json, as_ndjson, respelt
 from .errors import OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
 from .follow import follow
+from .forms import Forms
 from .nodes import Nodes
 from .receipt import Receipt, receipt_of
 from .writer import Writer
@@ -161,28 +162,37 @@ class Client:
         given = {"key": key, "producer": producer, "sequence": sequence}
         name = {part: value for part, value in given.items() if value is not None}
         made_up, name = not name, name or {"key": uuid.uuid4().hex}
-        frame = None if type(rows) in (list, dict) else frames.as_table(rows, functools.cache(lambda: self._types_to_write(table)))
+        forms = None if type(rows) in (list, dict) else Forms(rows, lambda: self._types_to_write(table))
         self._check_index(table, rows)
         # Whether a frame goes whole or in pieces depends only on its rows and on what has landed. The two
         # forms have different names, so two attempts that chose differently could both land.
-        begun, sent = (False, None) if frame is None else self._progress(table, name, generation, made_up, in_pieces, progress)
+        frame, begun, sent = None, False, None
+        if forms and forms.is_frame:
+            begun, sent = self._progress(table, name, generation, made_up, in_pieces, progress)
+            frame = self._form_to_repeat(table, forms, name, generation, sent) if forms.nested and not made_up else forms.fitting()
+            if forms.texts not in sent.texts:
+                sent.texts.append(forms.texts)
         if frame is None or divert:
             if frame is None and (in_pieces or progress):
                 raise ValueError("dicts go as one write, which would repeat the pieces that have landed: give a frame")
             if in_pieces or begun:
                 raise ValueError("divert sends one write, which would repeat the pieces that have landed: leave it out")
             rows = self._as_dicts(table, frame) if frame is not None else [rows] if isinstance(rows, dict) else list(rows)
-            body = self._encode(table, rows)
+            body = self._encode(table, rows, {} if made_up else name, generation)
             return self._write(table, NDJSON, body, _with_generation(name, generation), "?bad_rows=divert" if divert else "", made_up)
         # With a generation, the name is that of an error, and its first piece may yet land.
         begun = begun or in_pieces and (begun is None or generation)
         if not (begun and frame.num_rows) and (body := frames.as_one_body(frame)):
             try:
                 return self._write(table, ARROW, body, dict(_with_generation(name, generation)), made_up=made_up)
+            except OutcomeUnknown as error:
+                if forms.nested:
+                    error.name["progress"] = sent.spelt(frame.schema)
+                raise
             except Refused as refusal:
                 if not (in_pieces and refusal.status == 413):
                     raise
-        return self._write_pieces(table, frame, name, generation, made_up, sent)
+        return self._write_pieces(table, frame, forms, name, generation, made_up, sent)
 
     def writer(self, *, linger: float = 0.005, max_bytes: int = 32 << 20) -> Writer:
         """Returns a Writer, in which a write waits linger seconds for others to share its request."""
@@ -209,6 +219,40 @@ class Client:
             except Refused as refusal:  # Nodes before format 6 take no such name, and a proxy may not pass the question on.
                 sent.of_producer = refusal.status == 404 and not in_pieces
         return begun, sent
+
+    def _form_to_repeat(self, table: str, forms: Forms, own: dict, generation: str | None, sent: pieces.Progress) -> pa.Table:
+        """Returns the form in which a frame or its first piece has landed, or else the one that fits the table."""
+        first = pieces.name_of(own, 1, sent.of_producer)
+        if self._is_closed(table, first, generation):
+            for form in forms.likely(sent.texts):
+                if any(self._is_repeat(table, ARROW, body, first, generation) for body in _first_pieces(form, sent)):
+                    return form
+        if self._is_closed(table, own, generation):
+            for form in forms.likely(sent.texts):
+                if (body := frames.as_one_body(form)) and self._is_repeat(table, ARROW, body, own, generation):
+                    return form
+        return forms.fitting()
+
+    def _is_closed(self, table: str, name: dict, generation: str | None) -> bool:
+        """Returns whether nothing new can land under a name, since it is taken, or its generation's table has been renamed or dropped."""
+        try:
+            landed = self._ask_if_landed(table, name, generation)
+        except Refused as refusal:
+            return bool(generation) and refusal.code == "table_not_found"
+        return bool(generation) if landed is None else landed
+
+    def _is_repeat(self, table: str, content_type: str, body: bytes, name: dict, generation: str | None) -> bool:
+        """Returns whether this is the body that has landed under a name that _is_closed."""
+        sent = _with_generation(name, generation or self._generation_to_write(table, False))
+        try:
+            self._nodes.request("POST", _path(table) + "/rows", {"Content-Type": content_type, **_headers_of(sent)}, body, sent)
+        except OutcomeUnknown as error:  # Its name would lack the frame's progress, and this request adds nothing.
+            raise Unavailable(f"no node said whether the write has landed before, so repeat the call as it is: {error.__cause__}") from error
+        except Refused as refusal:
+            if refusal.status in (401, 403):
+                raise
+            return False
+        return True
 
     def _has_landed(self, table, name, generation):
         """Returns whether a write of that name has landed, or None if that can't be told. Raises if the token may not use the name."""
@@ -239,10 +283,14 @@ class Client:
                 raise ValueError(f"divert cannot keep the values of the frame's column {field.name!r} as they are: give dicts")
         return frame.to_pylist()
 
-    def _encode(self, table: str, rows: list) -> bytes:
+    def _encode(self, table: str, rows: list, name: dict, generation: str | None) -> bytes:
         body, may_be_respelt = as_ndjson(rows)
         if may_be_respelt:  # Searching the rows takes longer than encoding them.
-            self._check_respelt(table, rows)
+            try:
+                self._check_respelt(table, rows)
+            except ValueError:  # They may have fitted when they were first sent.
+                if not (name and self._is_closed(table, name, generation) and self._is_repeat(table, NDJSON, body, name, generation)):
+                    raise
         return body
 
     def _check_respelt(self, table, rows):
@@ -269,9 +317,9 @@ class Client:
         except Refused as refusal:  # A node refuses the write too, unless it repeats one that has landed.
             return {} if refusal.status in (405, 501) else None
 
-    def _write_piece(self, table: str, rows: pa.Table, piece: dict, within: str | None, sent: pieces.Progress) -> Receipt:
-        """Is _write. If the name has landed with other bytes, it tries the same values in their earlier types."""
-        for form in itertools.chain([rows], sent.earlier_forms(rows)):
+    def _write_piece(self, table: str, choices: Iterator[pa.Table], piece: dict, within: str | None, sent: pieces.Progress) -> Receipt:
+        """Is _write. If the name has landed with other bytes, it tries the same values in their earlier types, and then the next choice."""
+        for form in (form for rows in choices for form in itertools.chain([rows], sent.earlier_forms(rows))):
             try:
                 piece["within"] = within
                 return self._write(table, ARROW, frames.piece(form, 0, form.num_rows), piece)
@@ -282,11 +330,16 @@ class Client:
                     raise
         raise Refused(422, "key_reused", "other rows have landed under this name. To finish that frame, give them as they were: a new name would add them again")
 
-    def _write_pieces(self, table, frame, own, generation, made_up, sent):
+    def _write_pieces(self, table, frame, forms, own, generation, made_up, sent):
         pieces.check_name(own)
         name, receipts, sent_to = {**own, "in_pieces": True}, [], []
         # Once its own name has landed, a write is complete, and no piece of it can be new.
         complete = not made_up and self._has_landed(table, own, generation)
+
+        def choices(start: int, end: int, piece: dict) -> Iterator[pa.Table]:
+            if not forms.fits(frame) and self._is_closed(table, piece, generation):
+                yield frame.slice(start, end - start)
+            yield forms.fitting().slice(start, end - start)
 
         def send(start, end, piece, or_own=False):
             nonlocal generation
@@ -296,7 +349,7 @@ class Client:
                 piece = _with_generation(piece, generation)
                 if complete and "series" in piece and self._has_landed(table, pieces.name_of(own, piece["sequence"], sent.of_producer), generation) is False:
                     raise Refused(422, "key_reused", "a write of this name has landed with other rows, or in another form")
-                receipts.append(self._write_piece(table, frame.slice(start, end - start), piece, sent_to[0] if sent_to else None, sent))
+                receipts.append(self._write_piece(table, choices(start, end, dict(piece)), piece, sent_to[0] if sent_to else None, sent))
                 sent_to.append(piece.get("generation"))
                 sent.note(sent_to[-1], end)
                 generation = generation and sent_to[-1]  # That one may be over, and the piece have gone on to the next.
@@ -546,6 +599,16 @@ _NAME_HEADERS = {
 
 def _headers_of(name):
     return {_NAME_HEADERS[part]: value.decode() if part == "generation" and isinstance(value, bytes) else str(value) for part, value in name.items()}
+
+
+def _first_pieces(frame: pa.Table, sent: pieces.Progress) -> Iterator[bytes]:
+    """Yields the bodies that a frame's first piece may have had. If it is also the last, it may have spared a row for the producer's number."""
+    for end in frames.cuts(frame.slice(0, frames.PIECE_ROWS))[1:2]:
+        rows = frame.slice(0, end)
+        for form in itertools.chain([rows], sent.earlier_forms(rows)):
+            yield frames.piece(form, 0, end)
+            if end > 1 and end >= frame.num_rows - 1:
+                yield frames.piece(form, 0, end - 1)
 
 
 def _with_generation(name, generation):

@@ -10,7 +10,7 @@ from urllib.parse import urlencode
 
 import urllib3
 
-from .errors import Unavailable
+from .errors import Refused, Unavailable
 from .nodes import Nodes
 
 _MARK = "_turntable_mark"
@@ -42,7 +42,7 @@ def _row_of(line: bytes) -> dict[str, Any]:
 
 
 def follow(nodes: Nodes, path: str, after: int | None, generation: str | None) -> Iterator[dict[str, Any]]:
-    """path is that of a read, with its question mark, where and columns. An after of 0 is a place like any other, and None is none."""
+    """path is that of a read, with its question mark, where and columns. With a generation, an after of 0 is a place like any other."""
     columns: set[str] = set()
     with contextlib.closing(_rows(nodes, path, after, generation)) as rows:
         for row in rows:
@@ -53,14 +53,23 @@ def follow(nodes: Nodes, path: str, after: int | None, generation: str | None) -
 
 def _rows(nodes: Nodes, path: str, after: int | None, generation: str | None) -> Generator[dict[str, Any], None, None]:
     if after is None or not generation:
-        if after is not None:  # A plain read would not mention rows that have expired since.
-            checked = nodes.request("GET", f"{path}&follow=true&limit=0&after={after}")
-            generation = checked.headers["Turntable-Generation"]
-        # A stream's first rows could not be resumed, so they come by a plain read.
-        first = nodes.request("GET", path if after is None else f"{path}&after={after}", {"Turntable-Generation": generation} if generation else {})
+        try:
+            first = _first_rows(nodes, path, after, generation)
+        except Refused as refusal:
+            if after != 0 or refusal.code != "version_expired":
+                raise
+            first = _first_rows(nodes, path, None, None)  # A new follower is owed no changes that were erased before it began.
         after, generation = max(after or 0, int(first.headers["Turntable-Version"])), first.headers["Turntable-Generation"]
         yield from map(_row_of, first.data.splitlines())
     yield from _appends(nodes, path, after, generation)
+
+
+def _first_rows(nodes: Nodes, path: str, after: int | None, generation: str | None) -> Any:
+    """A stream's first rows could not be resumed, so they come by a plain read."""
+    if after is not None:  # A plain read would not mention rows that have expired since.
+        checked = nodes.request("GET", f"{path}&follow=true&limit=0&after={after}")
+        generation = checked.headers["Turntable-Generation"]
+    return nodes.request("GET", path if after is None else f"{path}&after={after}", {"Turntable-Generation": generation} if generation else {})
 
 
 def _appends(nodes: Nodes, path: str, mark: int, generation: str) -> Iterator[dict[str, Any]]:

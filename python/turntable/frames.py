@@ -1,7 +1,10 @@
 """Frames of pandas, Polars and Arrow: their columns' types, and the writes that carry their rows."""
 
 import bisect
-from collections.abc import Callable
+import decimal
+import math
+import sys
+from collections.abc import Collection, Mapping, ValuesView
 from typing import Any
 
 import pyarrow as pa
@@ -31,10 +34,13 @@ _TYPES = {
 _LARGE = {"string": pa.large_string(), "binary": pa.large_binary()}
 
 
-def as_table(rows, types=None):
-    """Returns a frame as a pyarrow.Table, or None if rows is no frame. types returns those of the table that it is for, or None."""
+def as_table(rows, texts=(), types=None):
+    """Returns a frame as a pyarrow.Table, or None if rows is no frame.
+
+    Those of its nested_columns that are in texts become JSON. The others are checked against a table's types, if those are given.
+    """
     if isinstance(rows, imported("pandas", "DataFrame")):
-        rows = _from_pandas(rows, types or (lambda: None))
+        rows = _from_pandas(rows, texts, types)
     if isinstance(rows, imported("polars", "DataFrame")):
         for name, kind in rows.schema.items():
             if kind == imported("polars", "Object"):  # Arrow would get their addresses in memory
@@ -47,19 +53,28 @@ def as_table(rows, types=None):
     return table
 
 
-def _from_pandas(frame: Any, types: Callable[[], dict[str, str] | None]) -> pa.Table:
+def nested_columns(rows: Any) -> list[str]:
+    """Returns the names of a pandas frame's columns of dicts or lists."""
+    columns = rows.items() if isinstance(rows, imported("pandas", "DataFrame")) else ()
+    return [str(name) for name, values in columns if (objects := _objects(values)) is not None and are_nested(objects)]
+
+
+def _objects(values: Any) -> Any:
+    objects = values.cat.categories if values.dtype == "category" else values
+    return objects if objects.dtype == object else None
+
+
+def _from_pandas(frame: Any, texts: Collection[str], types: dict[str, str] | None) -> pa.Table:
     frame, checks = frame.copy(deep=False), {}
     for i, (name, values) in enumerate(list(frame.items())):
-        objects = values.cat.categories if values.dtype == "category" else values
-        if objects.dtype != object:
+        if (objects := _objects(values)) is None:
             continue
-        known = types() if are_nested(objects) else None
-        if known and known.get(str(name)) == "json":
+        if str(name) in texts:
             frame.isetitem(i, values.astype(object).map(_document, na_action="ignore").astype(object))
             continue
         checks[i] = Objects(str(name), objects)
-        if known is not None:
-            checks[i].check_for(known.get(str(name)) or "")
+        if types is not None and are_nested(objects):
+            checks[i].check_for(types.get(str(name)) or "")
     table = pa.Table.from_pandas(frame, preserve_index=False)
     for i, check in checks.items():
         table = table.set_column(i, table.field(i).name, check.checked(frame.iloc[:, i], table[i]))
@@ -68,9 +83,24 @@ def _from_pandas(frame: Any, types: Callable[[], dict[str, str] | None]) -> pa.T
 
 def _document(value: object) -> str:
     """Returns the text that a json column would get if the value were in a dict."""
+    value = _as_arrow_reads(value)
     for _, kind in respelt(value):
         raise ValueError(f"a json value can't hold {kind if kind == 'bytes' else f'a {kind} key'}: convert that to a string first")
     return as_json(value).decode()
+
+
+def _as_arrow_reads(value: Any) -> Any:
+    """In a pandas frame a NaN is null at any depth, and a set is a list."""
+    numpy = sys.modules["numpy"]  # pandas has imported it
+    if isinstance(value, (str, int)):
+        return value
+    if isinstance(value, (float, numpy.floating, decimal.Decimal)):
+        return None if math.isnan(value) else value
+    if isinstance(value, Mapping):
+        return {key: _as_arrow_reads(inner) for key, inner in value.items()}
+    if isinstance(value, (list, tuple, set, frozenset, ValuesView)) or isinstance(value, numpy.ndarray) and value.ndim:
+        return list(map(_as_arrow_reads, value))
+    return value
 
 
 def _has_periods(field: pa.Field) -> bool:

@@ -41,6 +41,7 @@ class Progress:
     table: str | None = None  # the id of the table that has the rows
     rows: int = 0
     schemas: list[str] = dataclasses.field(default_factory=list)  # with which pieces have been sent
+    texts: list[list[str]] = dataclasses.field(default_factory=list)  # the Forms.texts of the calls
 
     @staticmethod
     def read(text: str) -> "Progress":

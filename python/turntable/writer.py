@@ -62,7 +62,7 @@ class Writer:
         rows = [rows] if isinstance(rows, dict) else list(rows)
         given = {"key": key, "producer": producer, "sequence": sequence}
         name: dict[str, Any] = {part: value for part, value in given.items() if value is not None}
-        write = Pending(table, self._client._encode(table, rows), (name or {"key": uuid.uuid4().hex}) | ({"generation": generation} if generation else {}), made_up=not name)
+        write = Pending(table, self._client._encode(table, rows, name, generation), (name or {"key": uuid.uuid4().hex}) | ({"generation": generation} if generation else {}), made_up=not name)
         write.future.set_running_or_notify_cancel()  # It can't be taken back.
         caller = self._caller()
         write.future.add_done_callback(lambda _: self._ended(write, caller))

@@ -1,5 +1,4 @@
 # needs: python
-# fails: followers that have yet to begin can never begin
 """docs/reading.md: a follower "gets the rows that a plain read would return". docs/reference/clients.md: without the generation, an `after` of 0 is "a new start".
 A follower that only says which table it means (Go's Query.Generation, or `read --follow --generation` without --after) is now resumed from version 0.
 So it gets rows that were deleted before it began, and once any row is erased it fails for ever. So does Python's follow(after=0) of a keyed table,

@@ -1,5 +1,4 @@
 # needs: python
-# fails: the upgraded client cannot finish the frame
 """docs/writing.md: a frame that failed part-way, sent again under its name, "adds exactly what is missing". The client of 143dcc3b sent a pandas column of dicts
 as a struct, and this one sends text. A node knows a piece by its bytes. So after an upgrade of the client the same rows get key_reused, and the frame stays unfinished.
 

@@ -1,5 +1,4 @@
 # needs: python
-# fails: a frame with a NaN in a dict was refused
 """docs/reference/clients.md: "`pd.NA`, `NaT` and a NaN in a pandas frame are null." A frame's spare columns are folded into dicts for a json column,
 and one has a gap. 143dcc3b stored a null. Now the client spells it NaN, which is no JSON, and the whole frame is refused.
 

@@ -1,5 +1,4 @@
 # needs: python
-# fails: the repeat of a landed frame with dicts was not recognized
 """docs/guarantees.md: "A repeat lands in only one table, even if the table's name has passed to another", and append(table, same_rows, **error.name)
 settles an unknown outcome. The client spells a pandas column of dicts as text if the name's present table has a json column for it, and else as a struct.
 A node knows a repeat by its bytes. So after an alteration, a frame that has landed is refused as if it had not, or lands again in the name's next table.
