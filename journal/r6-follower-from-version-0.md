@@ -10,4 +10,4 @@ Having the node refuse `follow=true&after=0` without a generation once rows have
 
 **The tests** are `python-follower-from-version-0-skips-changes` and `TestAFollowerResumesFromVersionZero`.
 
-**What it costs.** A Go follower that gives a generation and no `After` now resumes, and so also gets rows that have been deleted.
+**What it costs.** A Go follower that gives a generation and `Changes`, but no `After`, now resumes, and so also gets rows that have been deleted.

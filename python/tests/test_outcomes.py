@@ -5,6 +5,8 @@ import json
 import pathlib
 import uuid
 
+import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
 import turntable
@@ -78,3 +80,42 @@ def test_a_correction_may_change_a_type_but_no_landed_value(db, t):
         db.append(t, pa.table({"n": range(1, 7)}), **name)
     assert [db.append(t, GOOD, **name).duplicate for _ in range(2)] == [False, True]
     assert db.read(t).to_pydict() == GOOD.to_pydict()
+
+
+def test_another_token_cannot_change_the_first_piece(db, bound, t):
+    with pytest.raises(turntable.PartlyWritten):
+        db.append(t, pa.table({"n": [0, 1, 2**40, 3, 4, 5]}), producer="p", sequence=1)
+    with pytest.raises(turntable.PartlyWritten, match="other rows have landed"):
+        bound.append(t, pa.table({"n": [9, 1, 2, 3, 4, 5]}), producer="p", sequence=1)
+    bound.append(t, GOOD, producer="p", sequence=1)
+    assert db.read(t).to_pydict() == GOOD.to_pydict()
+
+
+@pytest.mark.parametrize("name", [{"key": "k"}, {"producer": "p", "sequence": 1}])
+def test_a_frame_that_was_begun_with_structs_is_finished_with_documents(db, t, name):
+    db.add_column(t, "v", "json")
+    documents = [{"a": 1, "b": 2}] * 4 + [{"a": 1}, {"b": 2}]
+    with pytest.raises(turntable.PartlyWritten):
+        db.append(t, BAD.append_column("v", pa.array(documents)), **name)
+    assert [db.append(t, GOOD.to_pandas().assign(v=documents), **name).duplicate for _ in range(2)] == [False, True]
+    assert list(map(json.loads, db.read(t)["v"].to_pylist())) == documents
+
+
+@pytest.mark.parametrize(("kind", "rows"), [("json", pd.DataFrame({"v": [{"a": 1}, {"b": 2}] * n})) for n in (1, 3)] + [("map<boolean,long>", [{"v": {True: 1}}])])
+def test_rows_that_no_longer_fit_are_still_a_repeat(db, t, kind, rows):
+    db.add_column(t, "v", kind)
+    name = {"producer": "p", "sequence": 1, "generation": db.generation(t)}
+    db.append(t, rows, **name)
+    db.drop_column(t, "v")
+    assert db.append(t, rows, **name).duplicate
+    db.rename_table(t, t + "_old")
+    assert db.append(t, rows, **name).duplicate
+    db.create_table(t, {"v": "struct<a:long,b:long>"})
+    assert db.append(t, rows, **name).duplicate
+    assert db.describe(t)["rows"] == 0
+
+
+def test_a_frames_gaps_are_null_within_json(db, t):
+    db.add_column(t, "v", "json")
+    db.append(t, pd.DataFrame({"v": [{"a": [float("nan"), pd.NA]}, np.array([1.5, np.nan], dtype="f4"), {7}]}))
+    assert list(map(json.loads, db.read(t)["v"].to_pylist())) == [{"a": [None, None]}, [1.5, None], [7]]

@@ -1,13 +1,14 @@
 """The calls."""
 
 import base64
+import contextlib
 import datetime
 import itertools
 import json
 import pathlib
 import uuid
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
@@ -203,7 +204,11 @@ class Client:
         sent = pieces.Progress.read(text) if text else pieces.Progress()
         if made_up:
             return False, sent
-        begun = self._has_landed(table, pieces.name_of(own, 1, sent.of_producer), generation)
+        begun = self._has_landed(table, pieces.name_of(own, 1, False), generation)
+        if "producer" in own:
+            with contextlib.suppress(Refused):  # Nodes before format 6 take no such name, and a proxy may not pass the question on.
+                begun = self._ask_if_landed(table, pieces.name_of(own, 1, True), generation) or begun
+                sent.of_producer = True
         if sent.rows and begun is False and sent.table == pieces.table_of(self._generation_to_write(table, False)):
             raise Refused(
                 422,
@@ -211,25 +216,16 @@ class Client:
                 f"the frame's first {sent.rows} rows have landed, but the table does not know their name under this token: use a token that is "
                 "bound as the first one was. Only if a restore has taken those rows away, leave progress out",
             )
-        if "producer" in own and not (text or begun):
-            try:
-                begun = self._ask_if_landed(table, pieces.name_of(own, 1, True), generation)
-                # An error's name without progress is an earlier release's, whose first piece may yet land.
-                sent.of_producer = bool(begun) or not (in_pieces and generation)
-            except Refused as refusal:  # Nodes before format 6 take no such name, and a proxy may not pass the question on.
-                sent.of_producer = refusal.status == 404 and not in_pieces
         return begun, sent
 
     def _form_to_repeat(self, table: str, forms: Forms, own: dict, generation: str | None, sent: pieces.Progress) -> pa.Table:
         """Returns the form in which a frame or its first piece has landed, or else the one that fits the table."""
-        first = pieces.name_of(own, 1, sent.of_producer)
-        if self._is_closed(table, first, generation):
-            for form in forms.likely(sent.texts):
-                if any(self._is_repeat(table, ARROW, body, first, generation) for body in _first_pieces(form, sent)):
-                    return form
-        if self._is_closed(table, own, generation):
-            for form in forms.likely(sent.texts):
-                if (body := frames.as_one_body(form)) and self._is_repeat(table, ARROW, body, own, generation):
+        firsts = [(pieces.name_of(own, 1, False), lambda form: _first_bodies(form, sent, frames.piece, frames.but_last_row)), (own, lambda form: [frames.as_one_body(form)])]
+        if sent.of_producer:
+            firsts.insert(0, (pieces.name_of(own, 1, True), lambda form: _first_bodies(form, sent, frames.last_row)))
+        for name, bodies in firsts:
+            for form in forms.likely(sent.texts) if self._is_closed(table, name, generation) else ():
+                if any(body and self._is_repeat(table, ARROW, body, name, generation) for body in bodies(form)):
                     return form
         return forms.fitting()
 
@@ -317,12 +313,12 @@ class Client:
         except Refused as refusal:  # A node refuses the write too, unless it repeats one that has landed.
             return {} if refusal.status in (405, 501) else None
 
-    def _write_piece(self, table: str, choices: Iterator[pa.Table], piece: dict, within: str | None, sent: pieces.Progress) -> Receipt:
+    def _write_piece(self, table: str, choices: Iterator[pa.Table], piece: dict, within: str | None, sent: pieces.Progress, spell: Callable[[pa.Table], bytes]) -> Receipt:
         """Is _write. If the name has landed with other bytes, it tries the same values in their earlier types, and then the next choice."""
         for form in (form for rows in choices for form in itertools.chain([rows], sent.earlier_forms(rows))):
             try:
                 piece["within"] = within
-                return self._write(table, ARROW, frames.piece(form, 0, form.num_rows), piece)
+                return self._write(table, ARROW, spell(form), piece)
             except pa.ArrowException as error:
                 raise Refused(400, "invalid_request", f"the rows can't be sent as Arrow: {error}") from error
             except Refused as refusal:
@@ -341,15 +337,16 @@ class Client:
                 yield frame.slice(start, end - start)
             yield forms.fitting().slice(start, end - start)
 
-        def send(start, end, piece, or_own=False):
+        def send(start, end, piece, or_own=False, vouches=False):
             nonlocal generation
             try:
                 if or_own and self._has_landed(table, piece, generation) is False:
                     piece = dict(own)
-                piece = _with_generation(piece, generation)
-                if complete and "series" in piece and self._has_landed(table, pieces.name_of(own, piece["sequence"], sent.of_producer), generation) is False:
+                bare, piece = dict(piece), _with_generation(piece, generation)
+                if complete and "series" in piece and self._has_landed(table, bare, generation) is False:
                     raise Refused(422, "key_reused", "a write of this name has landed with other rows, or in another form")
-                receipts.append(self._write_piece(table, choices(start, end, dict(piece)), piece, sent_to[0] if sent_to else None, sent))
+                first, spell = (0, frames.last_row) if vouches else (start, frames.piece)
+                receipts.append(self._write_piece(table, choices(first, end, bare), piece, sent_to[0] if sent_to else None, sent, spell))
                 sent_to.append(piece.get("generation"))
                 sent.note(sent_to[-1], end)
                 generation = generation and sent_to[-1]  # That one may be over, and the piece have gone on to the next.
@@ -364,12 +361,22 @@ class Client:
                 raise OutcomeUnknown(name, f"its first {start} rows have landed, and then: {error}") from error
             name.update(_with_generation(name, generation or piece.get("generation")))
 
+        def hands_over(end: int) -> bool:
+            """Sends the first piece as pieces.name_of describes, unless it has landed whole."""
+            of_token, of_producer = pieces.name_of(own, 1, False), pieces.name_of(own, 1, True)
+            by_another_token = self._has_landed(table, of_producer, generation) and self._has_landed(table, of_token, generation) is False
+            if not (by_another_token or self._lands(send, 0, end - 1, of_token)):
+                return False
+            send(end - 1, end, of_producer, vouches=True)
+            return True
+
         # A producer's last rows go under its own number, so that last_sequence counts the frame once all of it has landed.
         # They are taken from the end of a piece that is sent first, and so is refused if they have landed as part of it.
         spans = list(itertools.pairwise(frames.cuts(frame)))
         shortened = max((i for i, (start, end) in enumerate(spans) if end - start > 1 and end >= frame.num_rows - 1), default=None)
-        for i, (start, end) in enumerate(spans):
-            piece = pieces.name_of(own, i + 1, sent.of_producer)
+        handed_over = sent.of_producer and shortened != 0 and spans[0][1] > 1 and hands_over(spans[0][1])
+        for i, (start, end) in itertools.islice(enumerate(spans), int(handed_over), None):
+            piece = pieces.name_of(own, i + 1, handed_over)
             if i == shortened and "producer" in own and self._lands(send, start, end - 1, piece):
                 send(end - 1, frame.num_rows, dict(own))
                 break
@@ -601,14 +608,12 @@ def _headers_of(name):
     return {_NAME_HEADERS[part]: value.decode() if part == "generation" and isinstance(value, bytes) else str(value) for part, value in name.items()}
 
 
-def _first_pieces(frame: pa.Table, sent: pieces.Progress) -> Iterator[bytes]:
-    """Yields the bodies that a frame's first piece may have had. If it is also the last, it may have spared a row for the producer's number."""
+def _first_bodies(frame: pa.Table, sent: pieces.Progress, *spellings: Callable[[pa.Table], bytes]) -> Iterator[bytes]:
+    """Yields a frame's first piece in each of the types that it has been sent in."""
     for end in frames.cuts(frame.slice(0, frames.PIECE_ROWS))[1:2]:
         rows = frame.slice(0, end)
         for form in itertools.chain([rows], sent.earlier_forms(rows)):
-            yield frames.piece(form, 0, end)
-            if end > 1 and end >= frame.num_rows - 1:
-                yield frames.piece(form, 0, end - 1)
+            yield from (spell(form) for spell in spellings)
 
 
 def _with_generation(name, generation):

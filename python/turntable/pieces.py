@@ -27,9 +27,11 @@ def name_of(own: dict[str, Any], number: int, of_producer: bool) -> dict[str, An
     """Pieces are numbered and not keyed, since a key might be forgotten before the last one is sent.
 
     A series that is of_producer is the same for every token that may write as the producer. Another depends on the token's binding.
+    Every frame begins in the latter, which is where all releases look for it. A producer's frame then hands over: the last row of its first piece,
+    and all later pieces, go in the former. A client that knows nothing of that finds a first piece with other rows, and is refused.
     """
     spelt = json.dumps({part: str(value) for part, value in own.items()}, sort_keys=True)
-    name = {"series": "frame-" + hashlib.sha256(spelt.encode()).hexdigest()[:32], "sequence": number}
+    name = {"series": ("rest-" if of_producer else "frame-") + hashlib.sha256(spelt.encode()).hexdigest()[:32], "sequence": number}
     return name | {"producer": own["producer"]} if of_producer else name
 
 
@@ -37,7 +39,7 @@ def name_of(own: dict[str, Any], number: int, of_producer: bool) -> dict[str, An
 class Progress:
     """How far the calls for one frame have come. An error's name has it as text."""
 
-    of_producer: bool = False  # see name_of
+    of_producer: bool = False  # whether the nodes take such a series; see name_of
     table: str | None = None  # the id of the table that has the rows
     rows: int = 0
     schemas: list[str] = dataclasses.field(default_factory=list)  # with which pieces have been sent

@@ -1,5 +1,4 @@
 # needs: python
-# fails: a frame that both releases' clients sent under one number
 """docs/writing.md: a frame that failed part-way, sent again under its name, "adds exactly what is missing". This release's client names a producer's pieces P:S/N,
 and that of 143dcc3b names them S/N and knows no other. So if a job is retried on a worker that has yet to be upgraded, or after a rollback, its first pieces land again.
 
