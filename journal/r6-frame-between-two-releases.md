@@ -9,7 +9,7 @@ An empty write can't hold the old name, since nodes refuse it. Going back to the
 
 **The tests** are `python-frame-doubles-between-two-releases` and `test_another_token_cannot_change_the_first_piece`.
 
-**What it costs.** One more small write and `OPTIONS` for a producer's large frame.
+**What it costs.** One more small write and two more `OPTIONS` for a producer's large frame.
 
 **What is left.** A token with another binding that repeats a frame without the error's name still doubles what has landed, if the frame stopped between those two writes or could not hand over.
 It can't if its first piece is a single row, or has all rows or all but one.

@@ -364,7 +364,14 @@ class Client:
         def hands_over(end: int) -> bool:
             """Sends the first piece as pieces.name_of describes, unless it has landed whole."""
             of_token, of_producer = pieces.name_of(own, 1, False), pieces.name_of(own, 1, True)
-            by_another_token = self._has_landed(table, of_producer, generation) and self._has_landed(table, of_token, generation) is False
+            landed = self._has_landed(table, of_token, generation)
+            if landed is None and self._is_closed(table, of_token, generation):  # With other bytes it would land in the name's next table.
+                for spell in frames.piece, frames.but_last_row:
+                    if any(self._is_repeat(table, ARROW, body, of_token, generation) for body in _first_bodies(frame, sent, spell)):
+                        sent.of_producer = spell is frames.but_last_row
+            if not sent.of_producer:
+                return False
+            by_another_token = landed is False and self._has_landed(table, of_producer, generation)
             if not (by_another_token or self._lands(send, 0, end - 1, of_token)):
                 return False
             send(end - 1, end, of_producer, vouches=True)
@@ -374,7 +381,7 @@ class Client:
         # They are taken from the end of a piece that is sent first, and so is refused if they have landed as part of it.
         spans = list(itertools.pairwise(frames.cuts(frame)))
         shortened = max((i for i, (start, end) in enumerate(spans) if end - start > 1 and end >= frame.num_rows - 1), default=None)
-        handed_over = sent.of_producer and shortened != 0 and spans[0][1] > 1 and hands_over(spans[0][1])
+        handed_over = "producer" in own and shortened != 0 and spans[0][1] > 1 and hands_over(spans[0][1])
         for i, (start, end) in itertools.islice(enumerate(spans), int(handed_over), None):
             piece = pieces.name_of(own, i + 1, handed_over)
             if i == shortened and "producer" in own and self._lands(send, start, end - 1, piece):
