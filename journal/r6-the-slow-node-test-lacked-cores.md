@@ -22,6 +22,9 @@ So it fails once its own load overloads the clusters. A delay of 40 ms is then f
 On real processes it changed no verdict by more than 0.1 s while cores were enough, and the runs in the table's second row failed with it. It was taken out again.
 Giving the test's session a larger share of a saturated machine did not help either.
 
-**What was changed.** Only its weight in the queue, to 14 cores. [The test is the same.](changed-tests/the-slow-node-test-gets-its-cores.md)
+We also raised its weight in the queue to 14 cores. Someone who had not written that change found that it made the test's conditions easier, and that the old test had not been shown to be wrong:
+the evidence was one run at each size, none at 8, and the failure is a real one. So the weight is 8 again.
+
+**What was changed.** Nothing. The test can still fail on a crowded machine.
 
 **Still open.** A slow node keeps its roles for over 5 s while all nodes are short of CPU. That is in the known issues.

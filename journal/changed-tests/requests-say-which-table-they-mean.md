@@ -8,3 +8,6 @@ Both relied on a request without a generation being taken for the name's present
 
 **Checked by someone who did not write the change: as strict, and both old tests were wrong.** The first demanded that one bare numbered write land in two tables. It still checks the receipt and the rows.
 It no longer makes the woken node find the new table by name alone for that write; an unnamed write would keep that. The model test excuses a 409 only if the table has a namesake, and then compares the same rows.
+
+The model-based test's producer also sent no generation, and got 409 once a namesake had been erased. It now sends the generation after that 409, and checks the same rows and receipts.
+A 409 is excused only until one of its numbered writes has landed since the table got its name. Nobody else has checked this last change yet.

@@ -107,7 +107,7 @@ func (r *run) renameTable() {
 	for _, name := range []string{r.table + "_moved", r.table} {
 		r.call("PATCH", r.path(""), map[string]string{"name": name}, new(any))
 		r.expectNoTable()
-		r.table = name
+		r.table, r.producerHasGoneOn = name, false
 		r.changed("rename_table")
 		data.Pick(r.random, r.write, r.read, r.checkIceberg)()
 	}
@@ -122,7 +122,7 @@ func (r *run) dropAndUndrop() {
 	r.expectNoTable()
 
 	other := &run{T: r.T, site: r.site, random: r.random, table: r.table, reached: r.reached, valueRoom: 1000}
-	r.hasNamesake, other.hasNamesake = true, true
+	r.hasNamesake, other.hasNamesake, r.producerHasGoneOn = true, true, false
 	other.create()
 	other.write()
 	other.readInEveryWay()

@@ -154,7 +154,8 @@ type run struct {
 	keyed  bool
 	keying *keying // once a keyed table has been made
 
-	hasNamesake bool // another table has had its name
+	hasNamesake       bool // another table has had its name
+	producerHasGoneOn bool // a numbered write has landed since it got its name
 
 	firstColumns, lastID int // how many columns it began with, and has ever had
 	oldNames             []oldName

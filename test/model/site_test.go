@@ -81,7 +81,8 @@ func (r *run) open(q request) (*http.Response, error) {
 		problem, _ := io.ReadAll(resp.Body)
 		resp.Body.Close()
 		namesVersion := req.URL.Query().Has("after") || req.URL.Query().Has("version")
-		if r.hasNamesake && resp.StatusCode == http.StatusConflict && namesVersion && q.header["Turntable-Generation"] == "" {
+		mayMeanFormer := namesVersion || q.header["Turntable-Producer"] != "" && !r.producerHasGoneOn
+		if r.hasNamesake && resp.StatusCode == http.StatusConflict && mayMeanFormer && q.header["Turntable-Generation"] == "" {
 			return r.open(r.forThisTable(q))
 		}
 		if s := resp.StatusCode; s != 429 && s != 503 && s != 504 || time.Now().After(deadline) {
@@ -91,7 +92,7 @@ func (r *run) open(q request) (*http.Response, error) {
 	}
 }
 
-// forThisTable makes a request with after= or version= say which table it means. A follower that did so would be taken to resume, and get deleted rows too.
+// forThisTable makes a numbered write, or a request with after= or version=, say which table it means. A follower that did so would be taken to resume, and get deleted rows too.
 func (r *run) forThisTable(q request) request {
 	r.reached.add("refusals of a bare after", 1)
 	described, err := r.open(request{node: q.node, method: "GET", path: r.path("")})

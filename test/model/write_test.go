@@ -189,6 +189,7 @@ func (r *run) appended(writes ...*write) {
 	}
 	var rows []row
 	for _, w := range writes {
+		r.producerHasGoneOn = r.producerHasGoneOn || w.header["Turntable-Producer"] != ""
 		c.history.Writes = append(c.history.Writes, historyWrite{w.key, len(w.rows), len(w.rejects)})
 		for _, record := range w.rejects {
 			r.rejects = append(r.rejects, reject{c.version, record})
