@@ -7,3 +7,5 @@
 - `test_a_merge_that_only_inserts_replaces_no_write` is no longer expected to fail.
 - `data.FromParquet` demanded that a file call each required field required. It now demands that those in an optional struct be optional.
 - The test of engines' keys demands that they can't list the table's folders.
+
+**Checked by someone who did not write the change: the new tests are as strict about rows, and looser about the number of tries.** I read `git diff 143dcc3b -- test/readers`, which does not cover the last two items. The old `[409, 200]` was really wrong, since it let a commit land after a row that the engine had not checked. Its replacement keeps the checks of rows and of one commit, and `test_a_row_that_arrives_just_before_any_try_is_checked` counts the 409s exactly. But it no longer looks at the results of its depot's writes, so one that failed during a hold would go unseen. The two tests of overwrites of an empty table were not wrong, only tied to engines that did not retry; they still demand one landing and the same rows. The reworded refusal and the removed `xfail` lose nothing. The test of compacted files was not wrong either: it needs the property because overwrites that used to land are now refused, and its deletes get the property too, needlessly.
