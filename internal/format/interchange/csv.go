@@ -124,7 +124,7 @@ func FromCSV(schema table.Schema, body []byte, options ...rows.Option) (rows.Fil
 		names[i] = string(header[i].Value)
 	}
 	b := rows.NewBuilder(schema, options...)
-	targets, badHeader := targetsOf(b, schema, names)
+	targets, badHeader := targetsOfHeader(b, schema, names)
 	if badHeader != nil && !b.Diverts() {
 		return rows.File{}, fmt.Errorf("line 1: %w", badHeader)
 	}
@@ -174,7 +174,16 @@ func targetsOf(b *rows.Builder, schema table.Schema, names []string) ([]target, 
 		}
 		targets[i] = target{name, column}
 	}
-	// Such a line is more likely a row, or has another separator. Its rows would have only nulls.
+	return targets, nil
+}
+
+// targetsOfHeader is targetsOf for the first line of CSV, which must name some column.
+func targetsOfHeader(b *rows.Builder, schema table.Schema, names []string) ([]target, error) {
+	targets, err := targetsOf(b, schema, names)
+	if err != nil {
+		return nil, err
+	}
+	// A line that names none is more likely a row, or has another separator. Its rows would have only nulls.
 	onlyRescues := len(schema) == 1 && targets[0].column == rows.Rescued
 	if !onlyRescues && !slices.ContainsFunc(targets, func(t target) bool { return t.column >= 0 }) {
 		return nil, table.Invalidf("the header, which begins with %.60q, names none of the table's columns. It must name them, with commas between", names[0])
