@@ -135,6 +135,9 @@ func (r *avroReader) blocks(a *avroType) error {
 
 func (r *avroReader) scalar(a *avroType, name []byte) error {
 	v := value{kind: a.kind, name: name, unit: a.unit, is: a.is}
+	if a.is == decimalBytes {
+		v.n = int64(a.scale)
+	}
 	switch a.form {
 	case "boolean":
 		v.n = int64(r.littleEndian(1))

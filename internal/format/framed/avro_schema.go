@@ -173,8 +173,10 @@ func (a *avroType) applyLogicalType(n *avro.SchemaNode) {
 		a.kind, a.unit = t.kind, t.unit
 	case logical == "decimal" && a.kind == blob:
 		a.makeDecimal(others["precision"], others["scale"])
-	case a.is == fixedDecimal && a.kind == blob && parameters["scale"] != nil:
-		a.makeDecimal(parameters["connect.decimal.precision"], parameters["scale"])
+	case a.is == fixedDecimal && a.kind == blob: // To Avro these are bytes. Only Debezium's events go by Connect's name.
+		if scale, err := strconv.ParseInt(fmt.Sprint(parameters["scale"]), 10, 16); err == nil {
+			a.is, a.scale = decimalBytes, int(scale)
+		}
 	case logical == "uuid" && a.form == "string", logical == "uuid" && a.form == "fixed" && a.size == 16:
 		a.kind, a.uuid = text, true
 	}

@@ -26,6 +26,8 @@ const (
 	nanoDuration
 	fixedDecimal
 	variableDecimal
+	// decimalBytes is a fixedDecimal that its format takes for plain bytes. The value's n is the scale.
+	decimalBytes
 	jsonText
 	// plainText is a string without a name, in a format that would have kept one.
 	plainText

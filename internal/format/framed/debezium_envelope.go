@@ -20,15 +20,26 @@ type sentValue struct {
 }
 
 func (v sentValue) spell(c *table.Column) (spelt json.RawMessage, err error) {
+	to := c.Type
+	if c.KeyPart != 0 && to.Primitive == table.String && v.isBytes() {
+		to = primitive(table.Binary) // Stored keys have bytes in base64. With another spelling, an event would miss its row.
+	}
 	if v.tape != nil {
-		spelt, err = v.tape.spell(nil, v.at, c.Type, c.Unit)
+		spelt, err = v.tape.spell(nil, v.at, to, c.Unit)
 	} else {
-		spelt, err = v.schema.spell(nil, v.json, c.Type, c.Unit)
+		spelt, err = v.schema.spell(nil, v.json, to, c.Unit)
 	}
 	if err != nil {
 		return nil, table.Invalidf("column %q (%s) can't take %.48s: %v", c.Name, c.Type, v.asJSON().json, err)
 	}
 	return spelt, nil
+}
+
+func (v sentValue) isBytes() bool {
+	if v.tape != nil {
+		return v.tape.values[v.at].kind == blob
+	}
+	return v.schema != nil && v.schema.Type == "bytes" && connectTypes[v.schema.Name] != fixedDecimal
 }
 
 func (v sentValue) isPlaceholder() bool {

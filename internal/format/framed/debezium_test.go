@@ -115,6 +115,7 @@ func TestAnEventsJSONIsReadByItsSchemaAndNeverGuessed(t *testing.T) {
 		{`"type":"string"`, `"null"`, "json", `"a":"null"}`},
 		{`"type":"string","name":"io.debezium.data.Json"`, `"12"`, "json", `"a":12}`},
 		{`"type":"string"`, `"00ff"`, "binary", "binary.handling.mode"},
+		{"", `"00ff"`, "binary", `"a":"00ff"}`},
 		{`"type":"bytes"`, `"00ff"`, "binary", `"a":"00ff"}`},
 		{`"type":"bytes"`, `"TGVlZHM="`, "string", `"Leeds"`},
 		{`"type":"double"`, `0.123456789012`, "float", "rejected"},
@@ -143,6 +144,26 @@ func TestAnEventInAvroStoresWhatAPlainRecordDoes(t *testing.T) {
 			expect(t, test.kind+" as "+column, landed(t, avroEvents(test.kind), column, avroEvent(test.body)), want)
 		}
 	}
+}
+
+func TestBytesInAKeyOfTextStayInBase64(t *testing.T) {
+	root := rootOf(t, "id:long,a:string")
+	root.Schema[1].Required, root.Schema[1].KeyPart = true, 1
+	for want, record := range map[string][]byte{
+		`"TGVlZHM="`: inConnectJSON(`"type":"bytes"`, `"TGVlZHM="`), `"12.50"`: inConnectJSON(cents, `"BOI="`),
+		`"YWJj"`: avroEvent(sized("abc")), `"/w=="`: avroEvent(sized("\xff")),
+	} {
+		e := Schemas{1: avroEvents(`"bytes"`)}.Events(&root, func(yield func(_, _ []byte) bool) { yield(nil, record) })
+		expect(t, "the key", string(e.events[0].row["a"]), want)
+	}
+}
+
+func TestConnectsDecimalWithoutALogicalTypeIsBytesToAvro(t *testing.T) {
+	const kind = `{"type":"bytes","connect.name":"org.apache.kafka.connect.data.Decimal","connect.parameters":{"scale":"2"}}`
+	body := sized("\x04\xe2")
+	expect(t, "a plain record", stored(t, avroField(kind), "a:binary", body), `"a":"BOI="}`)
+	expect(t, "an event's bytes", landed(t, avroEvents(kind), "binary", avroEvent(body)), `"a":"BOI="}`)
+	expect(t, "an event's decimal", landed(t, avroEvents(kind), "decimal(9,3)", avroEvent(body)), `"a":"12.500"}`)
 }
 
 func TestAnEventInProtobufKeepsItsTypes(t *testing.T) {

@@ -29,6 +29,12 @@ func (t *tape) spell(dst []byte, at int32, to table.Type, unit table.Unit) (_ []
 	at = t.unwrapped(at, to)
 	v, brackets := &t.values[at], "{}"
 	switch {
+	case v.is == decimalBytes && to.Primitive != table.Binary && to.Primitive != table.JSON:
+		number, err := decimalOf(v.text, int(v.n))
+		if err != nil {
+			return nil, err
+		}
+		return number.spell(dst, to, unit)
 	case v.isScalar():
 		return v.spell(dst, to, unit)
 	case to.Primitive == table.JSON:

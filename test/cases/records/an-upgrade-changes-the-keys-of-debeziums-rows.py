@@ -1,5 +1,4 @@
 # needs: kafka
-# fails: after the upgrade, the same key of bytes is spelt differently
 """A table that Debezium kept equal to its source stops following it after an upgrade, if a `string` column holds the source's bytes.
 
 docs/kafka.md: "Debezium can keep a keyed table equal to a table in another database". 143dcc3b stored such bytes in base64. This build stores

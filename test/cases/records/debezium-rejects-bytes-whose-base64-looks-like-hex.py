@@ -1,5 +1,4 @@
 # needs: kafka
-# fails: bytes in Debezium's default encoding became rejects
 """Without schemas, an event with bytes becomes a reject if their base64 happens to have only the characters 0-9 and a-f.
 
 docs/reference/kafka.md: "Events may be JSON, with or without schemas", and "Leave binary.handling.mode at its default for binary columns".
