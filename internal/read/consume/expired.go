@@ -60,10 +60,11 @@ func (s *source) expired(ctx context.Context, more table.RowSet) (e table.Expire
 	e.Below = max(e.Below, oldest.FirstRow)
 	more = more.Within(oldest.FirstRow, s.Head.NextRow)
 	e.Ahead = e.Ahead.Within(e.Below, s.Head.NextRow).Or(more)
+	earlierEnds := e.Ends
 	if err := s.raiseEnds(ctx, &e, more); err != nil {
 		return e, err
 	}
-	err = s.raiseStarts(ctx, &e)
+	err = s.raiseStarts(ctx, &e, &earlierEnds)
 	return e, err
 }
 
@@ -82,8 +83,8 @@ func (s *source) raiseEnds(ctx context.Context, e *table.Expired, expired table.
 	return err
 }
 
-// raiseStarts also raises e.Below.
-func (s *source) raiseStarts(ctx context.Context, e *table.Expired) error {
+// raiseStarts also raises e.Below. A start may have been given out at one of the earlier ends, whose row e.Ahead need not have.
+func (s *source) raiseStarts(ctx context.Context, e *table.Expired, earlierEnds *[table.Partitions]int64) error {
 	left, err := s.firstLeft(ctx, e)
 	if err != nil {
 		return err
@@ -91,7 +92,9 @@ func (s *source) raiseStarts(ctx context.Context, e *table.Expired) error {
 	var held []int32 // the partitions in which a record is left before one that has expired
 	for partition := range table.AllPartitions.All {
 		if left.found.Has(partition) && left.first[partition].position < e.Ends[partition] {
-			held = append(held, partition)
+			if held = append(held, partition); left.first[partition].position >= earlierEnds[partition] {
+				e.Starts[partition] = max(e.Starts[partition], earlierEnds[partition])
+			}
 		} else {
 			e.Starts[partition] = e.Ends[partition]
 		}

@@ -56,6 +56,15 @@ func (all *Logs) Ends(ctx context.Context, name string) (Offsets, error) {
 	return offsetsOf(&v.Snapshot, v.end), nil
 }
 
+// EndsOf is Ends for a table that need have no name. The snapshot must have all of its tail.
+func (all *Logs) EndsOf(ctx context.Context, snap *table.Snapshot) ([table.Partitions]Found, error) {
+	m, err := all.config.Archive.Manifest(ctx, snap.Root)
+	if err != nil {
+		return [table.Partitions]Found{}, err
+	}
+	return offsetsOf(snap, viewOf(snap, m).end).Found, nil
+}
+
 // Starts returns the offsets below which a consumer has missed expired records. arrived is as in a Table.
 func (all *Logs) Starts(ctx context.Context, client limit.Client, arrived int64) (Offsets, error) {
 	l, s := all.log(client.Table), new(start)
@@ -76,6 +85,8 @@ type timeSearch struct {
 	partitions   table.PartitionSet
 	// best starts at each partition's end, with no timestamp.
 	best [table.Partitions]place
+	// lost is set for a keyed table, whose expired rows are read until they are erased.
+	lost table.Expired
 }
 
 // AtTime returns, for some partitions, the first record whose timestamp is at least so many milliseconds since 1970.
@@ -86,6 +97,11 @@ func (all *Logs) AtTime(ctx context.Context, name string, partitions table.Parti
 	}
 	err := l.read(ctx, func(s *source) (err error) {
 		t := timeSearch{source: s, milliseconds: milliseconds, partitions: partitions}
+		if s.Root.Keyed {
+			if t.lost, err = s.expired(ctx, table.RowSet{}); err != nil {
+				return err
+			}
+		}
 		for partition, end := range viewOf(&s.Snapshot, s.manifest).ends.Positions {
 			t.best[partition] = place{position: end, timestamp: -1}
 		}
@@ -129,6 +145,7 @@ func (t *timeSearch) amongRecords(ctx context.Context, column int, least string,
 	if err != nil {
 		return err
 	}
+	gone = append(gone, t.lost.Below.Earlier())
 	where := []string{k[column].Name + ".ge." + least}
 	columns := []string{k[table.KafkaPartition].Name, k[column].Name, k[table.KafkaShift].Name}
 	unshown := table.Schema{k[table.KafkaShift], k[table.KafkaRawTimestamp]}
@@ -138,7 +155,7 @@ func (t *timeSearch) amongRecords(ctx context.Context, column int, least string,
 		}
 		for i := range b.Rows {
 			at, id := place{partition: int32(b.Columns[0].Int(i)), timestamp: b.Columns[1].Int(i) / units}, table.RowID(b.Columns[3].Int(i))
-			if !open.Has(at.partition) {
+			if highest := int64(id) + t.Head.Rejects.Received; !open.Has(at.partition) || highest < t.lost.Starts[at.partition] {
 				continue
 			}
 			if at.position, err = t.positionOf(ctx, id); err != nil {
@@ -146,7 +163,9 @@ func (t *timeSearch) amongRecords(ctx context.Context, column int, least string,
 			} else if shifts := &b.Columns[2]; !shifts.IsNull(i) {
 				at.position += shifts.Int(i)
 			}
-			if at.position < t.best[at.partition].position {
+			if at.position < t.lost.Starts[at.partition] {
+				continue
+			} else if at.position < t.best[at.partition].position {
 				t.best[at.partition] = at
 			}
 			if open &^= 1 << at.partition; open == 0 {
@@ -174,7 +193,7 @@ func (t *timeSearch) amongOtherRows(ctx context.Context) error {
 		return nil
 	}
 	r, err := first(t.fromTime(ctx, t.milliseconds*1000))
-	for p, span := (plan{to: r.Position()}), int64(1024); err == nil && t.open(p.to) != 0; span = min(8*span, maxSpan) {
+	for p, span := (plan{to: max(r.Position(), int64(t.lost.Below))}), int64(1024); err == nil && t.open(p.to) != 0; span = min(8*span, maxSpan) {
 		open := t.open(p.to)
 		p, err = t.plan(ctx, p.to, p.to+span, func(w table.Placed) table.PartitionSet {
 			if w.Partition != 0 {
@@ -195,7 +214,7 @@ func (t *timeSearch) amongPlanned(ctx context.Context, p *plan) error {
 			return err
 		}
 		for _, at := range b.places {
-			if t.partitions.Has(at.partition) && at.position < t.best[at.partition].position {
+			if t.partitions.Has(at.partition) && at.position >= t.lost.Starts[at.partition] && at.position < t.best[at.partition].position {
 				t.best[at.partition] = at
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/read/consume"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -264,7 +266,26 @@ func (c *conn) emptyOffsets(ctx context.Context, route *topics.Route, when int64
 	for partition := range empty.Found {
 		empty.Found[partition] = found
 	}
+	if err == nil && found.Offset > 0 {
+		err = c.keepFormerEnds(ctx, route.Table, found.Offset, &empty)
+	}
 	return empty, err
+}
+
+// keepFormerEnds lowers the ends from a name's free offset to those of its last table, since that may come back without a jump.
+func (c *conn) keepFormerEnds(ctx context.Context, name string, free int64, ends *consume.Offsets) error {
+	released, err := c.Catalog.LastReleased(ctx, name)
+	if delete(released, 0); err != nil || len(released) == 0 { // 0 stands for what a restore has lost.
+		return err
+	}
+	last := slices.MaxFunc(slices.Sorted(maps.Keys(released)), func(a, b table.ID) int { return cmp.Compare(released[a], released[b]) })
+	snap, err := c.Catalog.ReadID(catalog.NotShowing(ctx), last, 0)
+	if errors.Is(err, table.ErrNotFound) {
+		return nil
+	} else if err == nil && !snap.Root.Erased && snap.EndOffset() >= free {
+		ends.Found, err = c.Logs.EndsOf(ctx, &snap)
+	}
+	return err
 }
 
 func (c *conn) findOffsets(ctx context.Context, route *topics.Route, partitions table.PartitionSet, when int64) (consume.Offsets, error) {

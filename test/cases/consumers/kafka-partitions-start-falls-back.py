@@ -1,6 +1,5 @@
 # needs: kafka
 # takes: 50
-# fails: the partition's start fell back
 """A partition's start falls back to 0 at its next expiry, if another partition's rows have expired out of order.
 
 docs/reference/kafka.md: "A partition starts after the last of its own expired records that came before all those that it has left.

@@ -1,5 +1,4 @@
 # needs: kafka
-# fails: an offset by time lies before the partition's start
 """A consumer that seeks by time in a keyed table with retention is put before the partition's start, and skips all the rows that are left.
 
 docs/reference/kafka.md: "An offset by time is that of the first record with that timestamp or a later one". The search also finds a keyed

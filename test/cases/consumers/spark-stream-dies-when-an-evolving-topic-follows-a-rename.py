@@ -1,6 +1,5 @@
 # needs: readers kafka
 # takes: 60
-# fails: a quiet partition's end fell when its topic followed the rename
 """An evolving topic's ends rise when its table is renamed, and fall back when the topic follows it. Spark's stream stalls, and dies after two minutes.
 
 docs/reference/kafka.md: "leading a topic to its table's new name" changes no offset, and "A partition ends after its own last record".
