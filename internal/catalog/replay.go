@@ -20,7 +20,7 @@ const (
 	replayKey = Prefix + "replay"
 	// replayAckPrefix has a key for each member that has acknowledged that claim.
 	replayAckPrefix = replayKey + "/"
-	plannedKey      = Prefix + "planned" // see FirstToPlan
+	plannedKey      = Prefix + "planned" // see Planner
 	// unreplayedSuffix ends the last of a root's keys, if the table is withheld. The value says why.
 	unreplayedSuffix = "/unreplayed"
 )
@@ -87,18 +87,44 @@ func (c *Client) Recovery(ctx context.Context, since Standing) (r Recovery, _ er
 	return r, nil
 }
 
-// FirstToPlan reports whether no other node has asked this since the catalog last moved. It only saves work, and is true after an error.
-func (c *Client) FirstToPlan(ctx context.Context, s Standing, node string) bool {
+// Planner is the node that reads the packs for a replay, so that the others need not. It only saves work: any number may plan safely.
+type Planner struct {
+	Exists bool // false if no node has begun since the catalog last moved
+	Node   string
+	// Renewed is the revision of its last sign of progress.
+	Renewed int64
+}
+
+// plannedBy is the value of plannedKey while a node plans from s.
+func (s Standing) plannedBy(node string) []byte {
+	return slices.Concat(number(uint64(s.next.Last().Revision)), number(uint64(s.next.Current().Number)), []byte(node))
+}
+
+// Planner reads it, even while other calls are barred.
+func (c *Client) Planner(ctx context.Context, s Standing) (Planner, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{get(plannedKey)}})
 	if err != nil {
-		return true
+		return Planner{}, err
 	}
-	at, was := slices.Concat(number(uint64(s.next.Last().Revision)), number(uint64(s.next.Current().Number))), valueOf(resp, 0)
-	if first, asked := bytes.CutPrefix(was, at); asked {
-		return string(first) == node
+	p := Planner{Renewed: lastChange(resp, 0)}
+	if node, ok := bytes.CutPrefix(valueOf(resp, 0), s.plannedBy("")); ok {
+		p.Exists, p.Node = true, string(node)
 	}
-	resp, err = c.send(ctx, callTimeout, swapOf(plannedKey, was, append(at, node...)))
-	return err != nil || resp.Succeeded
+	return p, nil
+}
+
+// ReplacePlanner reports whether node has become the planner. It has not if last has been renewed or replaced meanwhile.
+func (c *Client) ReplacePlanner(ctx context.Context, s Standing, last Planner, node string) (bool, error) {
+	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{
+		Compare: []*pb.Compare{unchangedSince(last.Renewed, plannedKey, "")}, Success: []*pb.RequestOp{put(plannedKey, s.plannedBy(node))},
+	})
+	return err == nil && resp.Succeeded, err
+}
+
+// RenewPlanner shows the others that node makes progress, if it is still the planner.
+func (c *Client) RenewPlanner(ctx context.Context, s Standing, node string) error {
+	_, err := c.send(ctx, callTimeout, swapOf(plannedKey, s.plannedBy(node), s.plannedBy(node)))
+	return err
 }
 
 // ClaimReplay is BeginHistory for a node that has something to replay. The claim's incarnation is the next that the view gives out.

@@ -36,7 +36,7 @@ func CheckAndReplay(ctx context.Context, c *catalog.Client, s store.Store, log *
 		return err
 	}
 	g := &Guard{Catalog: c, Store: s, Address: table.Replayer, Log: log}
-	p := g.plan(ctx, standing)
+	p := g.plan(ctx, standing, &watchedStore{Store: g.Store})
 	needed := len(p.withheld) > 0
 	for _, versions := range p.versions {
 		needed = needed || p.doubts.mayBeTold(versions[len(versions)-1].Record.Cursor, table.Cursor{})

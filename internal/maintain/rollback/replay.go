@@ -67,19 +67,17 @@ func (g *Guard) recover(ctx context.Context, before catalog.Standing) error {
 	ctx, cancel := context.WithCancel(catalog.EvenIfHeld(ctx))
 	defer cancel()
 	var planned chan plan
-	for planAt := (time.Time{}); ; {
+	turn := planningTurn{catalog: g.Catalog, standing: before, node: g.Address, reads: &watchedStore{Store: g.Store}}
+	for {
 		// On a busy cluster this returns at once, and when all nodes start together only the first has to read the packs.
 		if done, err := g.awaitOthers(ctx, before); done || err != nil {
 			return err
 		}
-		if planAt.IsZero() {
-			if planAt = time.Now(); !g.Catalog.FirstToPlan(ctx, before, g.Address) {
-				planAt = planAt.Add(replayPatience)
-			}
-		}
-		if planned == nil && !time.Now().Before(planAt) {
+		if planned != nil {
+			turn.renew(ctx)
+		} else if turn.take(ctx) {
 			planned = make(chan plan, 1)
-			go func() { planned <- g.plan(ctx, before) }()
+			go func() { planned <- g.plan(ctx, before, turn.reads) }()
 		}
 		select {
 		case <-time.After(replayPoll):
@@ -146,7 +144,7 @@ func (g *Guard) self() table.Incarnation {
 }
 
 // plan reads the catalog in many calls. They count only if it then still stands where it did before them.
-func (g *Guard) plan(ctx context.Context, before catalog.Standing) (p plan) {
+func (g *Guard) plan(ctx context.Context, before catalog.Standing, reads *watchedStore) (p plan) {
 	p = plan{began: time.Now(), restarts: g.Catalog.StoreRestart().Count, versions: map[table.ID][]table.Version{}, withheld: map[table.ID]unreplayed{}}
 	last, err := g.Catalog.LastSwap(ctx)
 	if p.groups, p.err = g.Catalog.Groups(ctx); err != nil || p.err != nil || last.Revision == 0 {
@@ -160,28 +158,29 @@ func (g *Guard) plan(ctx context.Context, before catalog.Standing) (p plan) {
 	if p.from = max(before.LastSwap-table.ReplayReach(p.groups), 0); before.Claim.By != 0 {
 		p.from = before.Claim.From
 	}
-	found, err := replay.Find(ctx, g.Store, table.Position{Epoch: p.epoch, Revision: p.from})
+	found, err := replay.Find(ctx, reads, table.Position{Epoch: p.epoch, Revision: p.from})
 	if err == nil {
 		p.doubts, err = g.doubtsAbout(ctx, found.Damaged, before, last)
 	}
 	if err == nil {
-		err = g.planTables(ctx, found.Convoys, last.Epoch, &p)
+		err = g.planTables(ctx, reads, found.Convoys, last.Epoch, &p)
 	}
 	for group := range table.Group(p.groups) {
 		if err == nil && !p.isEmpty() {
 			var loaded table.GroupSnapshot
 			loaded, err = g.Catalog.Load(ctx, group, nil, false)
 			p.heads[group] = loaded.Head
+			reads.note(err)
 		}
 	}
 	if err == nil && last.PackStores {
-		err = replay.Secure(ctx, g.Store, table.RecordsOf(slices.Concat(slices.Collect(maps.Values(p.versions))...)))
+		err = replay.Secure(ctx, reads, table.RecordsOf(slices.Concat(slices.Collect(maps.Values(p.versions))...)))
 	}
 	p.err = err
 	return p
 }
 
-func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Convoy, epoch table.Epoch, p *plan) error {
+func (g *Guard) planTables(ctx context.Context, reads *watchedStore, convoys map[table.ID][]table.Convoy, epoch table.Epoch, p *plan) error {
 	heads, err := g.Catalog.HeadRecords(ctx, slices.AppendSeq(slices.Collect(maps.Keys(convoys)), maps.Keys(p.doubts.damaged)))
 	if err != nil {
 		return err
@@ -195,8 +194,9 @@ func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Con
 			next, err := replay.Next(ctx, archived, &head, epoch, convoys[id])
 			var versions []table.Version
 			if err == nil {
-				versions, err = g.planTable(ctx, archived, id, &head, next)
+				versions, err = g.planTable(ctx, reads, archived, id, &head, next)
 			}
+			reads.note(err)
 			mu.Lock()
 			defer mu.Unlock()
 			if len(versions) > 0 {
@@ -214,7 +214,7 @@ func (g *Guard) planTables(ctx context.Context, convoys map[table.ID][]table.Con
 	return tables.Wait()
 }
 
-func (g *Guard) planTable(ctx context.Context, a *archive.Archive, id table.ID, head *table.Record, next []table.Convoy) ([]table.Version, error) {
+func (g *Guard) planTable(ctx context.Context, reads *watchedStore, a *archive.Archive, id table.ID, head *table.Record, next []table.Convoy) ([]table.Version, error) {
 	mayBeDamaged := head.Kind == 0
 	if len(next) == 0 && !mayBeDamaged {
 		return nil, nil
@@ -226,7 +226,7 @@ func (g *Guard) planTable(ctx context.Context, a *archive.Archive, id table.ID, 
 	if mayBeDamaged && t.Head.Version > 0 {
 		return nil, fmt.Errorf("the catalog has given two different heads of table %d", id)
 	}
-	return replay.Versions(ctx, g.Store, a, commit.Replay{Table: &t, Convoys: next})
+	return replay.Versions(ctx, reads, a, commit.Replay{Table: &t, Convoys: next})
 }
 
 // carryOut does nothing if the catalog has moved.

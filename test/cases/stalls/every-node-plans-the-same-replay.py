@@ -1,4 +1,3 @@
-# fails: with the catalog back, all nodes took writes after
 """Promise 4: a node "takes writes again within 15 s of the fault's end" (docs/guarantees.md).
 
 The catalog is killed under load, and started again at once. The load ends. One node then reads the last packs, to plan a replay.
