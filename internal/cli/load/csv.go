@@ -162,14 +162,15 @@ func (f *csvFile) review(body []byte) ([]byte, error) {
 		if len(own) < len(f.names) && !f.SkipTotals {
 			return false, nil
 		}
-		if !f.KeepTotals && f.isTotal(own, last) {
+		signs := f.signsOfTotal(own)
+		if signs.suffice(last) || signs.isNamed && signs.hasGap && f.sumsGroups(own) {
 			if !f.SkipTotals {
 				return false, fmt.Errorf("%.60q looks like a total of the rows above it. "+
 					"Give --skip-totals to leave such rows out, or --keep-totals to load them", bytes.Join(own, []byte(",")))
 			}
 			f.totalRows++
 			for i := range f.sums {
-				f.sums[i].group = tally{}
+				f.sums[i].endGroup()
 			}
 			clear(fields)
 			return true, nil
@@ -177,7 +178,7 @@ func (f *csvFile) review(body []byte) ([]byte, error) {
 		if len(own) < len(f.names) {
 			return false, nil
 		}
-		if err := f.checkIsRow(own, last); err != nil {
+		if err := cmp.Or(f.checkIsNoTotal(own, signs), f.checkIsRow(own, last)); err != nil {
 			return false, err
 		}
 		for i, field := range own {

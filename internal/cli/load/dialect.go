@@ -31,6 +31,8 @@ type Dialect struct {
 	table   client.Table // that the file is for; it has no columns if it is yet to be created
 	diverts bool         // A bad row will be a reject, and so does not stop the load.
 
+	spellsAsBefore bool // see asSpeltBefore
+
 	takesPartitions bool
 	partitions      []partition // of the file, if they are taken
 }

@@ -87,7 +87,7 @@ func (d *Dialect) namesFor(l layout, width int) ([]string, error) {
 	}
 	own := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return d.partitionOf(name) >= 0 })
 	if len(own) == width {
-		return own, nil
+		return own, d.checkLacksPartitions(l, names[:width])
 	}
 	hasAll := width >= len(names) && l.column(width-1, 0) != nil
 	for len(names) < width {
@@ -105,6 +105,23 @@ func (d *Dialect) namesFor(l layout, width int) ([]string, error) {
 		}
 	}
 	return names[:width], nil
+}
+
+// checkLacksPartitions refuses a file that may have a directory's column, and lack the table's last ones instead.
+func (d *Dialect) checkLacksPartitions(l layout, names []string) error {
+	for i, name := range names {
+		at := d.partitionOf(name)
+		if at < 0 {
+			continue
+		}
+		given, values := d.partitions[at].value, l.column(i, 0)
+		isGiven := func(v string) bool { return strings.TrimLeft(v, "0") == strings.TrimLeft(given, "0") } // as for month=01
+		if (len(values) > 0 || given == hiveNull) && every(values, isGiven) {
+			return fmt.Errorf("without a header, field %d may be the column %q, whose directory has the same value, or a later column. "+
+				"Add a header, or give --partition-columns=false if the field is that column", i+1, name)
+		}
+	}
+	return nil
 }
 
 // partitionOf returns the place of the partition that fills a column, or -1.

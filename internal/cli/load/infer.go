@@ -57,6 +57,7 @@ type guess struct {
 	whole, scale int
 	decorated    string // a number such as (5) or $5, which the candidates have not been shown either
 	others       otherReadings
+	span         string // a value that may be a span of time
 }
 
 type candidate struct {
@@ -129,6 +130,10 @@ var usualMarkers = []string{
 // As strings its numbers would compare wrongly, and nothing would show it.
 func (g *inference) checkMarkers() error {
 	for _, c := range g.columns {
+		if c.span != "" && c.declared == "" && c.best().Primitive == table.Timestamptz {
+			return fmt.Errorf("column %q has %.40q, which may end with a second time or with a zone. "+
+				"Create the table first, with a string or a timestamptz for it", c.name, c.span)
+		}
 		if flags := c.others.left(); flags != 0 && flags&c.others.given == 0 && c.others.example != "" {
 			return fmt.Errorf("column %q would be a string, because of values such as %.40q. %s. If they are text, create the table first",
 				c.name, c.others.example, flags.advice())
@@ -361,6 +366,9 @@ func (c *guess) narrowCSV(text []byte, d *Dialect) bool {
 	if mayBeNumeric := c.candidates[0].kind != table.String; mayBeNumeric && isDecorated(bare) {
 		c.decorated = string(bare)
 		return true
+	}
+	if c.span == "" && mayBeSpan(bare) {
+		c.span = string(bare)
 	}
 	c.others.add(d, bare)
 	return c.narrowAs(text, anyText, d.plain)

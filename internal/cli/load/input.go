@@ -126,7 +126,7 @@ func (in *input) blankIsRow() bool {
 func (in *input) prepare(b batch, exact exactTypes) (_ batch, err error) {
 	switch b.asRead = b.body; {
 	case in.csv != nil:
-		b.body, err = in.csv.respell(b.body, exact, true)
+		b.body, err = in.csv.respell(b.body, exact)
 	case in.parquet != nil:
 		err = b.inexact
 	case len(exact) > 0:
@@ -140,7 +140,9 @@ func (in *input) prepare(b batch, exact exactTypes) (_ batch, err error) {
 
 // asSpeltBefore returns a body of CSV as 143dcc3b sent it, or nil if that could not have.
 func (in *input) asSpeltBefore(b batch) []byte {
-	body, err := in.csv.respell(b.asRead, nil, false)
+	older := csvFile{Dialect: in.csv.Dialect, names: in.csv.names}
+	older.spellsAsBefore = true
+	body, err := older.respell(b.asRead, nil)
 	if err == nil && b.dropped > 0 {
 		b, _, err = in.dropRows(batch{body: body}, b.dropped)
 		body = b.body

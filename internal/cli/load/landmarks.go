@@ -102,6 +102,10 @@ func (w *watch) survey(ctx context.Context, wanted func(row int64) bool, see fun
 		in.parquet.start(w.table, in.partitions)
 		defer in.parquet.stop()
 	}
+	return in.survey(ctx, wanted, see)
+}
+
+func (in *input) survey(ctx context.Context, wanted func(row int64) bool, see func(landmark)) (rows int64, _ error) {
 	for ctx.Err() == nil {
 		b, err := in.next()
 		if errors.Is(err, io.EOF) {
@@ -159,10 +163,7 @@ func (w *watch) doubtAbout(ctx context.Context, end *ending, digest string) (str
 	case rows < end.Rows:
 		return fmt.Sprintf("it has only %d now", rows), nil
 	case len(end.Landmarks) == 0:
-		if grown, err := beginsWithDigest(w.in.location, digest); grown || err != nil {
-			return "", err
-		}
-		return "the note of that load can't show that they are still its first rows", nil
+		return w.in.doubtAboutStart(ctx, end.Rows, digest)
 	case len(missing) == 0:
 		return "", nil
 	case len(missing) == len(end.Landmarks), mayHaveGrown && missing[len(missing)-1].Row == end.Rows-1:
@@ -179,26 +180,46 @@ func (w *watch) doubtAbout(ctx context.Context, end *ending, digest string) (str
 	return doubt, err
 }
 
-// beginsWithDigest reports whether a file's first lines are the file that had that digest.
-func beginsWithDigest(path, digest string) (_ bool, err error) {
-	f, err := os.Open(path)
+// doubtAboutStart is doubtAbout for a note without landmarks. Its release had other rules for which lines of CSV are rows.
+func (in *input) doubtAboutStart(ctx context.Context, noted int64, digest string) (_ string, err error) {
+	f, err := os.Open(in.location)
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
+	size, err := sizeWithDigest(f, digest)
+	if size == 0 {
+		return "the note of that load can't show that they are still its first rows", err
+	} else if in.csv == nil {
+		return "", nil
+	}
+	start, err := openText(bufio.NewReader(io.NewSectionReader(f, 0, size)), in.csv.Dialect)
+	if err != nil {
+		return "", err
+	}
+	rows, err := start.survey(ctx, func(int64) bool { return false }, nil)
+	if err != nil || rows == noted {
+		return "", err
+	}
+	return fmt.Sprintf("an earlier release counted them, and the same lines are %d rows now", rows), nil
+}
+
+// sizeWithDigest returns the size of those first lines which are the file that had a digest, or 0.
+func sizeWithDigest(f io.Reader, digest string) (size int64, _ error) {
 	hash := sha256.New()
 	for r := bufio.NewReader(f); ; {
 		line, err := r.ReadSlice('\n')
 		text := trimLineEnd(line)
 		for _, part := range [][]byte{text, line[len(text):]} {
+			size += int64(len(part))
 			if hash.Write(part); digestText(hash) == digest {
-				return true, nil
+				return size, nil
 			}
 		}
 		if errors.Is(err, io.EOF) {
-			return false, nil
+			return 0, nil
 		} else if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
-			return false, err
+			return 0, err
 		}
 	}
 }

@@ -10,8 +10,9 @@ import (
 // RejectedCSV looks at rejects that share a header, before they are sent again. A column may have got
 // its type since they were diverted, so no load has asked what its values mean.
 type RejectedCSV struct {
-	file csvFile
-	code error
+	file  csvFile
+	kinds []string
+	code  error
 }
 
 // NewRejectedCSV takes the header as the rejects have kept it.
@@ -21,6 +22,7 @@ func NewRejectedCSV(t client.Table, header string) *RejectedCSV {
 	for _, field := range fields {
 		name := string(valueOf(field))
 		kind := typeIn(t, name)
+		r.kinds = append(r.kinds, kind)
 		// In a column of whole numbers, a node refuses 1.200 by itself.
 		evidence := markEvidence{isNumeric: isNumeric(kind), isText: isInteger(kind) || !isNumeric(kind)}
 		r.file.names, r.file.marks = append(r.file.names, name), append(r.file.marks, evidence)
@@ -38,6 +40,9 @@ func (r *RejectedCSV) Add(record []byte) {
 		value, evidence := bytes.TrimSpace(withinQuotes(field)), &r.file.marks[i]
 		if evidence.add(value, 0); evidence.isNumeric && r.code == nil && changes("long", value) != "" {
 			r.code = fmt.Errorf("column %q has numbers, and would drop the start of %.40s", r.file.names[i], value)
+		}
+		if r.code == nil && lacksDigits(r.kinds[i], value) {
+			r.code = fmt.Errorf("column %q has numbers, and would make up the last digits of %.40s", r.file.names[i], value)
 		}
 	}
 }

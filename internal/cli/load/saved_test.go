@@ -99,6 +99,16 @@ func TestTextAsPeopleSaveIt(t *testing.T) {
 		{none, "to,by,n\nAl,x,5\nBo,y,7\nall,Total,12\n", "--skip-totals"},
 		{none, "to,fee\nAl,$5.10\nBo,$7.00\nTotal,$12.10\n", "--skip-totals"},
 		{Dialect{SkipTotals: true}, "to,by,n\nAl,x,5\nTotal Logistics,,7\n", "Total Logistics,,7\n$"},
+		{none, "to,by,n\nAl,x,5\nBo,y,7\nTotal weight,,13\n", "is no sum"},
+		{Dialect{SkipTotals: true}, "to,by,n\nAl,x,520\nBo,y,713\nTotal weight,,1234\n", "Bo,y,713\n\n$"},
+		{Dialect{SkipTotals: true}, "to,by,n\nAl,,5\nTotal A,,5\nBo,y,7\nTotal B,,7\nCy,z,2\nTotal C,,2\nTotal B and C,,9\n", "Cy,z,2\n\n\n$"},
+		{Dialect{SkipTotals: true}, "to,by,n\nAl,x,5\nTotal A,,5\nBo,y,7\nTotal B,,70\n", "is no sum"},
+		{Dialect{SkipTotals: true}, "bay,to,by\nA1,Hull,x\n7,York,y\n9,Ely,z\n3,Bath,\n", "3,Bath,\n$"},
+
+		{none, "at\n2027-01-05 9:00-11:30\n", "string at\n2027-01-05 9:00-11:30\n$"},
+		{none, "at\n2027-01-05 13:00-17:00\n", "a second time"},
+		{none, "at\n2027/01/05 9:00-11:30\n", "a second time"},
+		{none, "at\n2027-01-05T08:00-05:00\n2027-01-05 08:00:00-05\n", "timestamptz at"},
 
 		{none, "to,n\nAl,5\nBo,7\nEnd of report,\n", "line 4"},
 		{none, "to,n\nAl,5\nBo,7\n\ndepot,vans\nYork,2\n", "another table"},

@@ -103,6 +103,20 @@ func (d *Dialect) number(value []byte) []byte {
 var datePattern = regexp.MustCompile(`^(\d{1,4}|[A-Za-z]{3,9})([-/.]|\.? )(\d{1,2}|[A-Za-z]{3,9})([-/.]|[.,]? )(\d{1,4})` +
 	`(?:(?:T|,? )(\d{1,2})(:\d\d)(:\d\d(?:\.\d+)?)?(?: ?([AaPp])[Mm])?(?: ?(Z|UTC|GMT|[-+]\d\d(?::?\d\d)?))?)?$`)
 
+// spanPattern has the end of 2027-01-05 08:00-12:00, where 12:00 may be a second time or a zone.
+var spanPattern = regexp.MustCompile(` \d{1,2}:\d\d(?: ?[AaPp][Mm])? ?-\d\d(?::\d\d)?$`)
+
+func mayBeSpan(value []byte) bool {
+	hasHyphen := bytes.IndexByte(value[max(0, len(value)-len("-12:00")):], '-') >= 0
+	return hasHyphen && bytes.IndexByte(value, ' ') >= 0 && bytes.Count(value, []byte(":")) <= 2 && spanPattern.Match(value)
+}
+
+// wasSentAsItIs reports whether 143dcc3b did not respell a match of datePattern.
+func wasSentAsItIs(m []string) bool {
+	yearFirst := len(m[1]) == 4 && isDigit(m[1][0]) && isDigit(m[3][0])
+	return yearFirst && m[2] != "/" || m[10] == "UTC" || m[10] == "GMT" || strings.HasSuffix(m[0], " "+m[10])
+}
+
 // isAsNodesTake is false for 2027-01-05 8:15, and for a time with a space or a word after it.
 func isAsNodesTake(value []byte) bool {
 	if len(value) < len(time.DateOnly) || value[4] != '-' || value[7] != '-' {
@@ -123,7 +137,7 @@ func (d *Dialect) date(value []byte) []byte {
 		return value
 	}
 	m := datePattern.FindStringSubmatch(string(value))
-	if m == nil {
+	if m == nil || wasSentAsItIs(m) && (d.spellsAsBefore || mayBeSpan(value)) {
 		return value
 	}
 	year, order := "2006", ""
@@ -200,7 +214,7 @@ func (d *Dialect) unmistakable(kind string, plain []byte) []byte {
 }
 
 // respell returns a batch's body as it is sent to the table, or stops at a value that needs a flag.
-func (f *csvFile) respell(body []byte, exact exactTypes, clarify bool) ([]byte, error) {
+func (f *csvFile) respell(body []byte, exact exactTypes) ([]byte, error) {
 	kinds, mustKeep := make([]string, len(f.names)), make([]*exactType, len(f.names))
 	for i, name := range f.names {
 		kinds[i], mustKeep[i] = typeIn(f.table, name), exact[name]
@@ -218,13 +232,13 @@ func (f *csvFile) respell(body []byte, exact exactTypes, clarify bool) ([]byte, 
 			if !bytes.Equal(plain, value) {
 				fields[i], changed = interchange.AppendCSVField(nil, plain), true
 			}
-			if field := f.unmistakable(kind, plain); field != nil && clarify && !bytes.Equal(field, fields[i]) {
+			if field := f.unmistakable(kind, plain); field != nil && !f.spellsAsBefore && !bytes.Equal(field, fields[i]) {
 				fields[i], changed = field, true
 			}
 			if mustKeep[i] != nil && lacksDigits(kind, plain) {
 				return false, mustKeep[i].refusal("make up the last digits of", value)
 			}
-			if flags := f.flagsFor(kind, plain); flags != 0 && !f.diverts {
+			if flags := f.flagsFor(kind, plain); flags != 0 && !f.diverts && !f.spellsAsBefore {
 				return false, fmt.Errorf("column %q is a %s, and has %.40q. %s", f.names[i], kind, value, flags.advice())
 			}
 			// A nested value that is no JSON is for a node to refuse or divert.

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"regexp"
 	"slices"
@@ -38,7 +39,8 @@ func (t tally) matches(n, step float64) int {
 
 // columnSum is what a column's rows so far add up to.
 type columnSum struct {
-	all, group       tally // since the first row, and since the last total
+	all, group       tally   // since the first row, and since the last total
+	ends             []tally // what all was at the latest totals
 	values           int
 	hasText, hasGaps bool
 	hasPhrase        bool // some value has a space in it
@@ -66,11 +68,40 @@ func (c *columnSum) totals(n float64, value []byte) int {
 	if c.hasText {
 		return tally{float64(c.values), c.values}.matches(n, 0)
 	}
-	step := 0.0
-	if mark := max(bytes.LastIndexByte(value, '.'), bytes.LastIndexByte(value, ',')); mark >= 0 {
-		step = math.Pow10(-countDigits(value[mark+1:]))
-	}
+	step := stepOf(value, 0)
 	return max(c.all.matches(n, step), c.group.matches(n, step))
+}
+
+// stepOf returns the worth of a number's last decimal, or whole if it has none.
+func stepOf(value []byte, whole float64) float64 {
+	if mark := max(bytes.LastIndexByte(value, '.'), bytes.LastIndexByte(value, ',')); mark >= 0 {
+		return math.Pow10(-countDigits(value[mark+1:]))
+	}
+	return whole
+}
+
+func (c *columnSum) endGroup() {
+	const maxGroups = 1000
+	c.group, c.ends = tally{}, append(c.ends[max(0, len(c.ends)-maxGroups):], c.all)
+}
+
+// sumsGroups reports whether a row has a number that is the sum, perhaps rounded, of all rows or of those since any total.
+// That is too likely by chance to count in a row that has no name and no gap.
+func (f *csvFile) sumsGroups(fields [][]byte) bool {
+	for i, field := range fields {
+		value, c := bytes.TrimSpace(withinQuotes(field)), &f.sums[i]
+		if len(value) == 0 || c.hasText {
+			continue
+		}
+		n, ok := f.amountOf(value)
+		since := func(end tally) bool {
+			return tally{c.all.sum - end.sum, c.all.addends - end.addends}.matches(n, stepOf(value, 1)) > 0
+		}
+		if ok && (since(tally{}) || slices.ContainsFunc(c.ends, since)) {
+			return true
+		}
+	}
+	return false
 }
 
 // amountOf reads a number, which may have a currency's sign.
@@ -88,33 +119,75 @@ func (d *Dialect) amountOf(value []byte) (float64, bool) {
 	return n, err == nil
 }
 
-// isTotal reports whether a row has numbers, little else, and two signs of being a total. The signs are
-// a label such as "Total", numbers that are their columns' sums, and a break in a column: its first gap, or its first text.
-// A customer who is called Total shows only one.
-func (f *csvFile) isTotal(fields [][]byte, last bool) bool {
+// totalSigns is what speaks for a row's being a total: a label such as "Total", numbers that are their columns' sums,
+// and a break in a column, which is its first gap or its first text. A row without numbers, or with much else, has none.
+type totalSigns struct {
+	texts int
+	// sums is of the numbers in columns of numbers, and counts of those in columns of text.
+	sums, counts     matched
+	isLabel, isNamed bool // Some text is a totalLabel; the only text is that or a totalPhrase.
+	hasGap, breaks   bool
+}
+
+// matched counts a row's numbers, those that match their columns, and the most values that one stands for.
+type matched struct{ numbers, matches, addends int }
+
+func (m *matched) add(addends int) {
+	*m = matched{m.numbers + 1, m.matches + min(addends, 1), max(m.addends, addends)}
+}
+
+func (m *matched) allMatch() bool { return m.matches == m.numbers }
+
+func (f *csvFile) signsOfTotal(fields [][]byte) (s totalSigns) {
+	if f.KeepTotals {
+		return s
+	}
 	texts := make([][]byte, 0, 2)
-	amounts, sums, breaks, addends := 0, 0, false, 0
 	for i, field := range fields {
 		value, c := bytes.TrimSpace(withinQuotes(field)), &f.sums[i]
 		if len(value) == 0 {
-			breaks = breaks || !c.hasGaps && (c.hasText || c.all.addends > 0)
-		} else if n, ok := f.amountOf(value); ok {
-			of := c.totals(n, value)
-			amounts, sums, addends = amounts+1, sums+min(of, 1), max(addends, of)
-		} else if len(texts) == cap(texts) {
-			return false
-		} else {
-			texts, breaks = append(texts, value), breaks || !c.hasText && c.all.addends > 0
+			s.hasGap, s.breaks = true, s.breaks || !c.hasGaps && (c.hasText || c.all.addends > 0)
+			continue
+		}
+		switch n, ok := f.amountOf(value); {
+		case ok && c.hasText:
+			s.counts.add(c.totals(n, value))
+		case ok:
+			s.sums.add(c.totals(n, value))
+		case len(texts) == cap(texts):
+			return totalSigns{}
+		default:
+			texts, s.breaks = append(texts, value), s.breaks || !c.hasText && c.all.addends > 0
 		}
 	}
+	if s.sums.numbers+s.counts.numbers == 0 || !s.breaks && !s.hasGap && s.sums.matches+s.counts.matches == 0 {
+		return totalSigns{}
+	}
+	s.texts, s.isLabel = len(texts), slices.ContainsFunc(texts, totalLabel.Match)
+	s.isNamed = len(texts) == 1 && (s.isLabel || totalPhrase.Match(texts[0]))
+	return s
+}
+
+// suffice needs two signs. A customer who is called Total shows only one. A count is a sign only beside a label.
+func (s totalSigns) suffice(last bool) bool {
 	const beyondChance = 3 // 1, 2 and 3 are no sum.
 	switch {
-	case amounts == 0, !breaks && sums == 0:
-		return false
-	case len(texts) > 1:
-		return sums == amounts && addends > 1 && slices.ContainsFunc(texts, totalLabel.Match)
-	case last && breaks && sums == amounts && addends >= beyondChance, slices.ContainsFunc(texts, totalLabel.Match):
-		return true
+	case s.texts > 1:
+		return s.isLabel && s.sums.allMatch() && s.counts.allMatch() && max(s.sums.addends, s.counts.addends) > 1
+	case s.isLabel:
+		return s.breaks || s.sums.matches+s.counts.matches > 0
+	case s.isNamed:
+		return s.sums.matches > 0
 	}
-	return sums > 0 && slices.ContainsFunc(texts, totalPhrase.Match)
+	hasLittleElse := s.counts.allMatch() || s.texts+s.counts.numbers == 1
+	return last && s.breaks && hasLittleElse && s.sums.allMatch() && s.sums.addends >= beyondChance
+}
+
+// checkIsNoTotal stops at a row with a total's name and a break, but no sum. With --skip-totals it is a row, unless totals have come before it.
+func (f *csvFile) checkIsNoTotal(fields [][]byte, s totalSigns) error {
+	if !s.isNamed || !s.breaks || s.sums.numbers == 0 || f.SkipTotals && f.totalRows == 0 {
+		return nil
+	}
+	return fmt.Errorf("%.60q looks like a total, but is no sum of the rows above it. "+
+		"Remove it if it is one. If it is a row, remove any totals and give --keep-totals", bytes.Join(fields, []byte(",")))
 }

@@ -1,4 +1,3 @@
-# fails: with times without seconds, the table has
 """docs/reference/load.md: the same file again adds nothing "at any time", and load says so. A load that has stopped goes on when it is run again.
 
 The last release's command sent `2027-01-05 08:15` as it was, and nodes take that. This one adds the seconds, so its pieces have other bytes.

@@ -1,4 +1,3 @@
-# fails: after the last release's load, --same-file has
 """docs/reference/load.md: with --same-file, "as many rows as it had are passed over, and any further ones land".
 
 The last release's command loads a file, the file grows at its end, and this release's command loads it with the same flags and --same-file.

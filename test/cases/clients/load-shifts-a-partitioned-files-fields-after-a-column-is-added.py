@@ -1,4 +1,3 @@
-# fails: the file's fields have landed one column too far
 """docs/reference/load.md: "Without a header, the columns are the table's in their order", and a directory gives its value "unless the row has that column itself".
 
 Files without a header, in depot=Leeds/, have the depot as their first field. Then the table gains a column, which they lack. They are now one narrower

@@ -1,4 +1,3 @@
-# fails: load stored the delivery windows as
 """docs/reference/load.md: a new column gets the first type "that holds all its values with every digit". docs/writing.md: load "does not guess".
 
 A column has delivery windows, such as `2027-01-05 08:00-12:00`. load takes each window's end for a zone, even -17:00 or -21:00, which no place has,

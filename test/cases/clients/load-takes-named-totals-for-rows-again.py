@@ -1,4 +1,3 @@
-# fails: named totals have landed as rows
 """docs/reference/load.md: "If rows look like totals, it asks for --skip-totals or --keep-totals", and the first leaves them out.
 
 A label such as "Total for South" now counts only if its number is the sum of all rows, or of those since the last total. A second region's is neither.

@@ -1,4 +1,3 @@
-# fails: resend has made up the last digits
 """docs/reference/load.md: load stops where a column's type would "fill CSV's `3.50123E+17` with zeros, unless you give --allow-rounding".
 
 A load diverts such a row because the table lacks its column. The column is added, and `rejects --resend` stores 350123000000000000 and deletes the reject.
