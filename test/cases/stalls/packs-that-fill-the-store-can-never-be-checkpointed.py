@@ -1,4 +1,3 @@
-# fails: 120 epochs after the load the store still holds
 # takes: 80
 """docs/reference/stores.md: a full store still "takes what deletes and checkpoints write". docs/reference/storage.md: packs go some minutes after their upload.
 A backlog for 200 tables arrives, whose rows need at most four fifths of the bundled store's room. So once the load has stopped,

@@ -16,7 +16,7 @@ import (
 const (
 	// An object of up to maxSmall bytes goes in the log. A larger one would hold up its batch.
 	maxSmall = 1 << 20
-	// reserve is the space that puts leave on the file system, so that deleting can still work.
+	// reserve is the least space that puts leave on the file system, so that deleting can still work.
 	reserve = 256 << 20
 	// Maintenance may use the reserve down to maintenanceReserve, since removing rows means writing files first.
 	maintenanceReserve = 96 << 20
@@ -39,7 +39,7 @@ var buffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
 // Put stores size bytes from body under key, and returns once they are durable.
 // It stores nothing unless body then ends with io.EOF, so body can refuse at the last moment.
 func (d *Disk) Put(key string, body io.Reader, size int64, condition Condition) (Info, error) {
-	return d.put(key, body, size, condition, reserve)
+	return d.put(key, body, size, condition, d.reserveWith(packBytes(key, size)))
 }
 
 // PutForMaintenance is Put for an object without which no space can be freed. It may use some of the reserve.
@@ -82,7 +82,7 @@ func (d *Disk) put(key string, body io.Reader, size int64, condition Condition, 
 }
 
 // Room returns about how many more bytes Put takes.
-func (d *Disk) Room() int64 { return max(d.free.Load()-reserve, 0) }
+func (d *Disk) Room() int64 { return max(d.free.Load()-d.reserveWith(0), 0) }
 
 func fits(size, free, spare int64) bool {
 	return free-size >= spare || size == 0 && free >= lastReserve

@@ -71,7 +71,7 @@ func (d *Disk) oldestSegment() (oldest *segment, live int64, worthIt bool) {
 		garbage, allLive = garbage+s.size-s.live, allLive+s.live
 	}
 	oldest = d.segments[0]
-	tight := garbage > max(d.free.Load()-reserve-maxSmall, d.segmentSize)
+	tight := garbage > max(d.Room()-maxSmall, d.segmentSize)
 	return oldest, oldest.live, oldest.live*2 < oldest.size || garbage > allLive || tight
 }
 
