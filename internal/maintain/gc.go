@@ -50,6 +50,8 @@ type collector struct {
 	// pending become packs, which holds the packs of closed epochs that some tail still referred to.
 	pending []pendingMark
 	packs   marks[map[string]bool]
+	// covered is the newest mark of packs since which the version log has been seen whole. See unlogged.go.
+	covered mark[map[string]bool]
 	// listing is set while the tables' objects are being listed, which packs must not wait for.
 	listing               atomic.Bool
 	erasing               atomic.Bool // likewise, while dropped tables are being erased
@@ -107,6 +109,8 @@ func (c *collector) step(ctx context.Context) (err error) {
 			c.nextCopies = now + c.listingEpochs()
 			c.note("delete", 0, c.delete(ctx, c.garbageCopies(ctx, packs)))
 		}
+	} else if !ripe {
+		c.coverMarks(ctx)
 	}
 	return err
 }

@@ -16,6 +16,10 @@ import (
 // A foreseen write is acknowledged before the version log has it. Until then a restore needs its table's last logged record, and all packs
 // from there on, of which some may be garbage. So garbage collection first waits for the log. But a full store may take no log until
 // garbage has gone. There it spares what those writes need, and deletes the rest.
+//
+// Under steady writes some checkpoint is usually ahead of the log, and the catalog no longer says which packs its table needs. But a mark
+// is covered if the log was whole at any moment after it: a restore then starts from the checkpoints that the mark saw, or later ones.
+// So its garbage may go whatever the log lacks now, and the packs that wait out their grace are the room in which the log catches up.
 
 // unlogged is what the foreseen writes need that the log lacks.
 type unlogged struct {
@@ -30,13 +34,37 @@ func (c *collector) spareUnloggedPacks(ctx context.Context, now table.Epoch, m *
 	if c.AwaitLog == nil {
 		return nil
 	}
-	err := c.AwaitLog(ctx)
+	err := c.awaitLogAfter(ctx, *m)
 	if err == nil || !errors.Is(c.Store.Put(ctx, table.PackPrefix+table.Position{Epoch: now}.String()+"-room", []byte{0}), store.ErrFull) {
 		return err
 	}
+	if m.ripe < c.covered.ripe { // It is the older of the two, and so is covered too.
+		return nil
+	}
 	needs, err := c.findUnlogged(ctx)
-	m.epoch = min(m.epoch, needs.open)
+	if m.epoch = min(m.epoch, needs.open); m.epoch < c.covered.epoch {
+		*m = c.covered
+	}
 	return err
+}
+
+// awaitLogAfter waits for the log, which then covers m and all the marks of packs that are not ripe yet.
+func (c *collector) awaitLogAfter(ctx context.Context, m mark[map[string]bool]) error {
+	if n := len(c.packs); n > 0 {
+		m = c.packs[n-1]
+	}
+	err := c.AwaitLog(ctx)
+	if err == nil {
+		c.covered = m
+	}
+	return err
+}
+
+// coverMarks is for an epoch in which no mark of packs is ripe.
+func (c *collector) coverMarks(ctx context.Context) {
+	if n := len(c.packs); c.AwaitLog != nil && n > 0 && c.packs[n-1].epoch > c.covered.epoch {
+		_ = c.awaitLogAfter(ctx, c.packs[n-1]) // It is tried again once the mark is ripe.
+	}
 }
 
 // spareUnloggedTables comes before a mark's objects of tables are deleted, and may take tables out of it.

@@ -63,3 +63,40 @@ func TestAFullStoreKeepsWhatAnUnloggedWriteNeeds(t *testing.T) {
 		})
 	}
 }
+
+func TestAFullStoreGivesUpThePacksThatWereGarbageWhenTheLogWasWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newInstant(1)
+		gc := newCollector(w.maintainer())
+		gc.AwaitLog = func(context.Context) error { return nil }
+		garbage, needed := table.PackPrefixOf(1)+"a", table.PackPrefixOf(gc.Node.Epoch())+"rows"
+		for _, key := range []string{garbage, needed} {
+			_ = w.Memory.Put(t.Context(), key, nil)
+		}
+		if err := gc.step(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+
+		// Within that mark's grace, a checkpoint gets ahead of the log and the store fills.
+		w.write(1, "first", needed)
+		manifest := &archive.Manifest{Through: 1, Head: w.tables[0].Head}
+		key, err := gc.Archive.Save(t.Context(), manifest, func() string { return table.NewObjectKey(1, "manifests", 2, "manifest") })
+		if _, refused := w.Change(t.Context(), 1, table.Change{Kind: table.Checkpoint, Manifest: key, Through: 1}, 0); err != nil || refused != nil {
+			t.Fatal(err, refused)
+		}
+		w.write(1, "second", needed+"-more")
+		w.tables[0].Tail[1].Anchor = 1
+		gc.Store, gc.AwaitLog = full{w}, func(context.Context) error { return table.ErrOutcomeUnknown }
+		gc.FirstUnlogged = func(context.Context, table.ID) (uint64, error) { return 2, nil }
+		for range DefaultLimits.GraceEpochs {
+			time.Sleep(table.EpochLength)
+			_ = gc.step(t.Context())
+		}
+		gc.jobs.Wait()
+		for key, kept := range map[string]bool{garbage: false, needed: true} {
+			if _, err := w.Get(t.Context(), key, 0, -1); (err == nil) != kept {
+				t.Errorf("reading %s gives %v", key, err)
+			}
+		}
+	})
+}

@@ -1,4 +1,3 @@
-# fails: 48 epochs after the load \(four times a pack's life\), packs of the epochs
 # takes: 70
 """docs/reference/storage.md: a pack goes "about 6 minutes after the upload, once checkpointed". Another store than the bundled one reaches its quota
 under steady writes. It then takes only empty objects until something is deleted. Most of it is packs, whose rows are mostly checkpointed.
