@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 )
 
 // The calls in this file take a Table as Client.Table described it, and apply to that table and
@@ -35,9 +36,10 @@ func (c *Client) alter(ctx context.Context, t Table, method, path string, in any
 
 // alterGeneration starts anew if another request about the table has overtaken it. The generation keeps it from landing twice.
 func (c *Client) alterGeneration(ctx context.Context, generation, method, path string, in any) (out Table, mayHaveLanded bool, err error) {
+	began := time.Now()
 	for range c.restarts {
 		r := &request{method: method, path: path, header: http.Header{generationHeader: {generation}}, into: &out, mayLand: mayHaveLanded}
-		err = c.doFromNow(ctx, r, in)
+		err = c.startChange(ctx, began, r, in)
 		if mayHaveLanded = r.mayLand; Code(err) != "overtaken" {
 			return out, mayHaveLanded, err
 		}

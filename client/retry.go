@@ -50,6 +50,7 @@ type request struct {
 	stream       *streamBody // receives that stream, which the caller closes
 	answered     http.Header // that of the last answer
 	mayLand      bool        // some attempt ended without a promise that it will never land
+	setback      error       // why the last attempt that was repeated had failed
 	silences     int         // attempts that timed out; each doubles the next one's time, as the work may just be long
 	outrun       int         // attempts that were left for a quicker node
 	long         bool        // the work may take longer than RetryFor, so silences do not count toward that
@@ -92,7 +93,7 @@ func (c *Client) do(ctx context.Context, r *request) error {
 			return errors.Join(ctx.Err(), last)
 		}
 		quotaWait = c.backOff(n, retryAfter, err, last == nil)
-		last = err
+		last, r.setback = err, err
 		if r.long && errors.Is(err, errSilent) {
 			limit = min(limit+time.Since(began)+silentRest, MaxRetryFor)
 		}

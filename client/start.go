@@ -106,13 +106,24 @@ func unsupported(err error) bool {
 // callOnName is call for a request that is about a name. If the name has changed hands after an attempt
 // that may have landed, the error's Code is overtaken.
 func callOnName[Out any](ctx context.Context, c *Client, method, path string, in any) (out Out, err error) {
+	began := time.Now()
 	for range c.restarts {
 		r := &request{method: method, path: path, header: http.Header{}, into: &out}
-		if err = c.doFromNow(ctx, r, in); Code(err) != "overtaken" || r.mayLand {
+		if err = c.startChange(ctx, began, r, in); Code(err) != "overtaken" || r.mayLand {
 			return out, err
 		}
 	}
 	return out, errKeptChanging
+}
+
+// startChange is doFromNow for a call that starts anew when it is overtaken. An attempt that fails can overtake the next,
+// so once the call's time is up it ends with that failure.
+func (c *Client) startChange(ctx context.Context, began time.Time, r *request, in any) error {
+	err := c.doFromNow(ctx, r, in)
+	if took := elapsed(began); Code(err) == "overtaken" && r.setback != nil && took > c.config.RetryFor {
+		return changeOutcome(fmt.Errorf("gave up after %v: %w", took.Round(time.Millisecond), r.setback), r.mayLand)
+	}
+	return err
 }
 
 // doFromNow sends a change with the catalog's present revision.

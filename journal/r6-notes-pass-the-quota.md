@@ -8,4 +8,4 @@
 
 **The tests** are `load-notes-pass-the-quota` and `TestEveryRouteThatStoresABodyAsksTheQuotaAndTheRoom`.
 
-**What it costs.** A token that is over its quota also waits to create or alter tables. It can still delete, drop and revoke.
+**What it costs.** A token whose bodies without rows exceed its quota also waits to create or alter tables. It can still delete, drop and revoke.

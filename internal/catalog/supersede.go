@@ -87,3 +87,23 @@ func (c *Client) HasIntent(ctx context.Context, t *table.Snapshot) (bool, error)
 	resp, err := c.do(ctx, getRange(intentsOf(t.ID, t.Root.Generation), intentsOf(t.ID, t.Root.Generation+1)))
 	return err == nil && len(found(resp, 0)) > 0, err
 }
+
+func (s Subject) claim() string { return string(s) + "/claim" }
+
+// Claim asks for the next turn for a change that has been overtaken, since its client is likely to send it anew.
+func (c *Client) Claim(ctx context.Context, subject Subject) error {
+	_, err := c.do(ctx, put(subject.claim(), nil))
+	return err
+}
+
+// IsClaimed reports whether there is such a claim.
+func (c *Client) IsClaimed(ctx context.Context, subject Subject) (bool, error) {
+	resp, err := c.do(ctx, get(subject.claim()))
+	return err == nil && len(found(resp, 0)) > 0, err
+}
+
+// DropClaim is for a claim whose change has had its turn, or has not come back.
+func (c *Client) DropClaim(ctx context.Context, subject Subject) error {
+	_, err := c.do(ctx, remove(subject.claim(), ""))
+	return err
+}

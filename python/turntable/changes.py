@@ -10,11 +10,11 @@ from .nodes import Nodes
 def send_change(nodes: Nodes, method: str, path: str, conditions: dict[str, str], value: object) -> urllib3.BaseHTTPResponse:
     """Each attempt carries the catalog's revision, and so can't land once a later request about the same name has been answered."""
     body, may_land = None if value is None else as_json(value), False
-    restarts = nodes.restarts()
+    restarts, setback = nodes.restarts(), None
     while True:
         sent = False
         try:
-            next(restarts)
+            restarts.send(setback)
             revision = nodes.request("GET", "/v1/cluster").headers.get("Turntable-Revision")
             headers = {"Content-Type": "application/json", **conditions, **({"Turntable-Revision": revision} if revision else {})}
             sent = True
@@ -31,3 +31,4 @@ def send_change(nodes: Nodes, method: str, path: str, conditions: dict[str, str]
             # Only a generation keeps a new start from hitting the name's next owner.
             if refusal.code != "overtaken" or (may_land and "Turntable-Generation" not in conditions):
                 raise
+            setback = refusal._earlier_failure  # An attempt that fails can overtake the next.

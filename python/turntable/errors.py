@@ -13,6 +13,7 @@ class Refused(TurntableError):
         self.status = status
         self.code = code
         self.may_land = False  # True if an attempt at the call got no answer from a node
+        self._earlier_failure: str | None = None  # why the attempt before this one had to be repeated
 
 
 class Unavailable(TurntableError):

@@ -80,10 +80,15 @@ class Nodes:
         return _elapsed(self._heard) if self._heard else float("inf")
 
     def restarts(self):
-        """Counts the starts of a call that begins anew when what it was meant for has changed. Raises once retry_for has passed."""
+        """Counts the starts of a call that begins anew when what it was meant for has changed. Raises once retry_for has passed.
+
+        Send it the failure, if any, for which the last start had to repeat an attempt.
+        """
         started = time.monotonic(), time.time()
         for count in itertools.count():
-            yield count
+            failure = yield count
+            if failure and _elapsed(started) > self._retry_for:
+                raise Unavailable(f"gave up after {_elapsed(started):.1f} s: {failure}")
             if count >= _QUICK_RESTARTS:
                 if _elapsed(started) > self._retry_for:
                     raise Unavailable("other changes came first at every attempt, and this one was not made")
@@ -113,6 +118,7 @@ class Nodes:
                 return _with_receipt(send(body)) if name else send(body)
             except Refused as refusal:
                 refusal.may_land = may_land or refusal.may_land
+                refusal._earlier_failure = last and str(last)
                 if name and refusal.may_land:
                     raise OutcomeUnknown(name, refusal) from refusal
                 raise

@@ -346,6 +346,9 @@ func (*fake) Supersede(context.Context, catalog.Subject) (bool, error) { return 
 func (*fake) IsLatest(context.Context, catalog.Subject) (bool, error)  { return true, nil }
 func (*fake) Intend(context.Context, *table.Snapshot) (bool, error)    { return true, nil }
 func (*fake) WithdrawIntent(context.Context, *table.Snapshot) error    { return nil }
+func (*fake) Claim(context.Context, catalog.Subject) error             { return nil }
+func (*fake) DropClaim(context.Context, catalog.Subject) error         { return nil }
+func (*fake) IsClaimed(context.Context, catalog.Subject) (bool, error) { return false, nil }
 func (*fake) HasIntent(context.Context, *table.Snapshot) (bool, error) { return false, nil }
 
 func (f *fake) FreeAt(context.Context, string) (int64, error) { return 1, nil }

@@ -17,7 +17,10 @@ const refusalPause = 50 * time.Millisecond
 
 // takeQuota counts a body as it was sent, or refuses it. With no bytes it only asks.
 func (h *handler) takeQuota(token string, bytes int) error {
-	wait := h.Quotas.Take(token, bytes)
+	return refuseFor(h.Quotas.Take(token, bytes))
+}
+
+func refuseFor(wait time.Duration) error {
 	if wait == 0 {
 		return nil
 	}
@@ -49,5 +52,8 @@ func (h *handler) payForJSON(r *http.Request, body []byte) error {
 		return nil
 	}
 	sent := len(r.URL.Path) + len(body)
-	return h.pay(bearer(r), sent, max(sent, smallestObject))
+	if err := refuseFor(h.Quotas.TakeAside(bearer(r), sent)); err != nil {
+		return err
+	}
+	return h.Quotas.TakeRoom(bearer(r), max(sent, smallestObject))
 }

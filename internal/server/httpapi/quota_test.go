@@ -33,7 +33,7 @@ func serveMetered(t *testing.T, rate, room int64) *fake {
 func TestEveryRouteThatStoresABodyAsksTheQuotaAndTheRoom(t *testing.T) {
 	t.Parallel()
 	overQuota, heavy := serveMetered(t, 1, 1<<40), serveMetered(t, 0, 1<<20)
-	overQuota.handler.Quotas.Overdraw(testToken, 1<<20)
+	overQuota.handler.Quotas.TakeAside(testToken, 1<<20)
 	if err := heavy.handler.Quotas.TakeRoom(testToken, 1<<20); err != nil {
 		t.Fatal(err)
 	}
@@ -60,4 +60,12 @@ func TestABundlePaysForAllThatWasSent(t *testing.T) {
 	f, write := serveMetered(t, 20, 1<<40), headingExample+"\n"+oneRow
 	f.send(t, "POST "+writesPath, write+`{"_turntable_write": {"table": "?"}}`+"\n"+strings.Repeat(oneRow, 400)).expect(t, http.StatusOK, `"version"`)
 	f.send(t, "POST "+writesPath, write).expect(t, http.StatusOK, "quota_exceeded")
+}
+
+func TestOnlyRowsWaitForALargeWrite(t *testing.T) {
+	t.Parallel()
+	f := serveMetered(t, 1000, 1<<40)
+	f.handler.Quotas.Overdraw(testToken, 1<<20)
+	f.send(t, "PUT /v1/tables/other", `{"columns": [{"name": "id", "type": "long"}]}`).expect(t, http.StatusCreated)
+	f.send(t, "POST "+writesPath, headingExample+"\n"+oneRow).expect(t, http.StatusOK, "quota_exceeded")
 }

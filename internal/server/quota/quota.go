@@ -98,6 +98,20 @@ func (m *Meter) holder(token string) (holder auth.Identity) {
 // With no bytes it only asks.
 func (m *Meter) Take(token string, bytes int) time.Duration { return m.take(token, bytes, false) }
 
+// TakeAside is Take for a request that has no rows. It counts against the token's writes, but waits only for others of its kind.
+// So a job can note a write, however long the next one has to wait.
+func (m *Meter) TakeAside(token string, bytes int) time.Duration {
+	rate := m.holder(token).BytesPerSecond
+	if rate == 0 {
+		return 0
+	}
+	wait := m.takeFrom(idOf("aside "+token), rate, bytes, false)
+	if wait == 0 {
+		m.takeFrom(idOf(token), rate, bytes, true)
+	}
+	return wait
+}
+
 // Overdraw counts a write that could wait no longer.
 func (m *Meter) Overdraw(token string, bytes int) { m.take(token, bytes, true) }
 

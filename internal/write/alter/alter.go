@@ -62,6 +62,7 @@ type Plan func(*table.Snapshot) (table.Change, error)
 func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapshot, error), plan Plan) (_ table.Snapshot, outcome error) {
 	var first table.ID
 	var at place
+	var gaveWay bool
 	defer func() { a.leave(ctx, at, outcome) }()
 	for range maxAttempts {
 		snap, err := find()
@@ -75,6 +76,10 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 		}
 		change, root, refusal := a.prepare(ctx, by, &snap.Root, at.asMeant(snap), plan)
 		if !at.entered && table.StartOf(ctx).Revision != 0 && !errors.Is(refusal, table.ErrUnavailable) {
+			if changesNothing := refusal != nil || change.Kind == 0; changesNothing && !gaveWay && a.giveWay(ctx, snap.Root.Name) {
+				gaveWay = true
+				continue
+			}
 			alters := refusal == nil && change.Kind.Alters()
 			if at, err = a.enter(ctx, by, snap, alters); err != nil {
 				return snap, err
@@ -87,7 +92,8 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 			return snap, refusal
 		case change.Kind == 0:
 			return snap, a.AlreadyMade(ctx, snap.ID)
-		case at.superseded:
+		}
+		if at.changing = snap.Root.Name; at.superseded {
 			return snap, table.ErrOvertaken
 		}
 		version, err := a.commit(ctx, &snap, change)

@@ -18,6 +18,8 @@ const (
 	// intentWait spares a table's followers the end of its generation where an alteration is merely under way.
 	intentWait = 2 * time.Second
 	intentPoll = 25 * time.Millisecond
+	// turnWait has room for the two round trips in which a far client sends an overtaken alteration anew.
+	turnWait = 800 * time.Millisecond
 )
 
 // Order is the part of Catalog that keeps requests in order.
@@ -27,6 +29,9 @@ type Order interface {
 	Intend(ctx context.Context, t *table.Snapshot) (latest bool, _ error)
 	WithdrawIntent(ctx context.Context, t *table.Snapshot) error
 	HasIntent(ctx context.Context, t *table.Snapshot) (bool, error)
+	Claim(ctx context.Context, subject catalog.Subject) error
+	IsClaimed(ctx context.Context, subject catalog.Subject) (bool, error)
+	DropClaim(ctx context.Context, subject catalog.Subject) error
 }
 
 // place is where one request stands among those about its table. The zero value is that of a request which has not entered.
@@ -34,6 +39,23 @@ type place struct {
 	entered, superseded bool
 	intent              *table.Snapshot // the table for which it has left one
 	ended               *table.Snapshot // the table before the request ended its generation
+	changing            string          // the name of the table, once the request has a change for it
+}
+
+// giveWay is for a request that changes nothing. A stream of those would overtake a far client's alteration every time, so they wait
+// for one that has claimed its turn. Only fairness depends on that, so a failure of the catalog is left for enter to find.
+func (a Alterer) giveWay(ctx context.Context, name string) (waited bool) {
+	subject := catalog.AboutTable(name)
+	ctx, cancel := context.WithTimeout(ctx, turnWait+turnWait/4)
+	defer cancel()
+	for deadline := time.Now().Add(turnWait); time.Now().Before(deadline); time.Sleep(intentPoll) {
+		if claimed, _ := a.Catalog.IsClaimed(ctx, subject); !claimed {
+			return waited
+		}
+		waited = true
+	}
+	_ = a.Catalog.DropClaim(ctx, subject) // One that stays costs the next request a wait.
+	return true
 }
 
 // enter supersedes the earlier requests. alters says that this one is about to submit an alteration.
@@ -75,12 +97,21 @@ func (a Alterer) awaitIntents(ctx context.Context, t *table.Snapshot) (stuck boo
 
 // leave is told how the request has ended.
 func (a Alterer) leave(ctx context.Context, p place, outcome error) {
-	if p.intent == nil || errors.Is(outcome, table.ErrOutcomeUnknown) {
+	if !p.entered || errors.Is(outcome, table.ErrOutcomeUnknown) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), intentWait/2)
 	defer cancel()
-	_ = a.Catalog.WithdrawIntent(ctx, p.intent) // One that stays costs a later request a wait and a version.
+	if p.intent != nil {
+		_ = a.Catalog.WithdrawIntent(ctx, p.intent) // One that stays costs a later request a wait and a version.
+	}
+	switch subject := catalog.AboutTable(p.changing); { // See giveWay.
+	case p.changing == "":
+	case p.superseded:
+		_ = a.Catalog.Claim(ctx, subject)
+	case outcome == nil:
+		_ = a.Catalog.DropClaim(ctx, subject)
+	}
 }
 
 // asMeant returns a table as the request's conditions are to see it. A generation that it has ended itself still counts as the present one.

@@ -2,6 +2,7 @@ package alter_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,11 +18,21 @@ type intended struct {
 	alter.Notes
 	root  table.Root
 	until time.Time
+
+	overtaken, claimed bool
 }
 
-func (*intended) Supersede(context.Context, catalog.Subject) (bool, error) { return true, nil }
-func (*intended) AwaitStamp(context.Context) error                         { return nil }
-func (*intended) AwaitLog(table.ID) error                                  { return nil }
+func (i *intended) Claim(context.Context, catalog.Subject) error     { i.claimed = true; return nil }
+func (i *intended) DropClaim(context.Context, catalog.Subject) error { i.claimed = false; return nil }
+
+func (i *intended) IsClaimed(context.Context, catalog.Subject) (bool, error) { return i.claimed, nil }
+
+func (i *intended) Supersede(context.Context, catalog.Subject) (bool, error) {
+	return !i.overtaken, nil
+}
+
+func (*intended) AwaitStamp(context.Context) error { return nil }
+func (*intended) AwaitLog(table.ID) error          { return nil }
 
 func (*intended) Changing(context.Context, *table.Snapshot, table.Change) (func(), error) {
 	return func() {}, nil
@@ -53,4 +64,26 @@ func TestOnlyAnAlterationThatIsStuckCostsAGeneration(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (*intended) Intend(context.Context, *table.Snapshot) (bool, error) { return false, nil }
+
+func TestRequestsThatChangeNothingWaitOnceForAnOvertakenChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		i := &intended{root: table.Root{Name: "t"}, overtaken: true}
+		request := func(plan alter.Plan) (time.Duration, error) {
+			began := time.Now()
+			_, err := alter.Alterer{Writes: i, Catalog: i, Notes: i}.Alter(table.WithStart(t.Context(), table.Start{Revision: 1}), "",
+				func() (table.Snapshot, error) { return table.Snapshot{ID: 1, Root: i.root, Epoch: 1}, nil }, plan)
+			return time.Since(began), err
+		}
+		if _, err := request(alter.Drop); !errors.Is(err, table.ErrOvertaken) {
+			t.Fatal(err)
+		}
+		for n, waits := range []bool{true, false} {
+			if took, err := request(func(*table.Snapshot) (table.Change, error) { return table.Change{}, nil }); err != nil || (took > 0) != waits {
+				t.Errorf("request %d took %v (%v)", n, took, err)
+			}
+		}
+	})
 }

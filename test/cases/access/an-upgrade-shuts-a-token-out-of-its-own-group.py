@@ -1,5 +1,4 @@
 # needs: kafka
-# fails: after the upgrade the token is shut out of its own group
 """docs/kafka.md: "A group belongs to the tokens that may read all of its topics … A deleted topic that leads nowhere counts as the table that it led to."
 
 Under the last release, a token for scans reads that table through the topic scan-events, and then under the table's own name. The topic is deleted,

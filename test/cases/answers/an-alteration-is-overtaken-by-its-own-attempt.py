@@ -1,6 +1,5 @@
 # needs: python
 # takes: 70
-# fails: the only alteration of a table blamed other changes
 """docs/reference/clients.md: a call keeps trying for retry_for. While the store is down, an alteration's first attempt supersedes earlier requests and then gets 503.
 Its retry has the same revision, so it gets 409 overtaken from itself, and the client starts anew with a new allowance of time.
 The call takes many times its retry_for, and then blames "other changes", of which there were none. The store is never mentioned."""

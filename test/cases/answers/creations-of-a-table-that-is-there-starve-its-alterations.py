@@ -1,5 +1,4 @@
 # needs: python
-# fails: requests that changed nothing kept an alteration out
 """The brief: "Clients never see a commit conflict". Workers call create_table, which is safe to repeat, before they write: here 100 times a second in all.
 Each such call changes nothing, but now supersedes every alteration of the table that is on its way. An operator who is 150 ms away can then never add a column,
 or drop one, since some worker always comes between the client's question for the revision and its request.

@@ -1,4 +1,3 @@
-# fails: under a quota, load failed each time
 # takes: 70
 """docs/security.md: "A token may be 5 s ahead of its quota. Until then a write of any size passes". docs/writing.md: "If a load stops, run the same command again".
 

@@ -51,8 +51,13 @@ func (a *Access) refresh(ctx context.Context, since time.Time) error {
 }
 
 func (a *Access) allows(token string, names []string, offsets group.Offsets) error {
+	// Offsets of a known table say whose the group is. Those of a forgotten one, which never expire, must not shut that owner out.
+	owned := false
+	for name := range offsets {
+		owned = owned || a.tableOf(name, false) != ""
+	}
 	for _, name := range names {
-		if err := a.Auth.Authorize(token, auth.Read, a.tableOf(name, offsets[name] != nil)); err != nil {
+		if err := a.Auth.Authorize(token, auth.Read, a.tableOf(name, offsets[name] != nil && !owned)); err != nil {
 			return err
 		}
 	}
