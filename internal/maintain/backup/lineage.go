@@ -136,7 +136,7 @@ func (s *sources) isForeign(b *Backup) bool {
 
 // usedElsewhere reports whether a restore on another copy of the store has given up some of b's history, or nodes have added to it since.
 func (s *sources) usedElsewhere(b *Backup) bool {
-	if _, unfinished := s.unfinishedRestore(b); unfinished { // That restore has asked already.
+	if name, unfinished := s.unfinishedRestore(b); unfinished && s.begun[name] { // That restore has asked already, and about this store.
 		return false
 	}
 	return slices.ContainsFunc(s.elsewhere(b), func(name string) bool {

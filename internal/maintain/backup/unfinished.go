@@ -20,7 +20,8 @@ import (
 
 const begunSuffix = ".begun"
 
-// unfinishedRestore returns the name of the restore that has made b, if that was begun on this store and has not finished. b may be nil.
+// unfinishedRestore returns the name of the restore that has made b, if that has not finished. b may be nil.
+// The present catalog says so itself, whichever store the restore was begun on. Of a backup, only that store can tell.
 func (s *sources) unfinishedRestore(b *Backup) (name string, unfinished bool) {
 	if b == nil || len(b.restores()) == 0 {
 		return "", false
