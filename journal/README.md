@@ -513,3 +513,161 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Each token lists all its makers](r5-who-made-a-token.md)
 - [An earlier version is whole or refused](r5-whole-versions.md)
 - [Roles are spread over zones](r5-zones.md)
+- [The changes of one key were held without a bound](r6-a-busy-key-had-no-bound.md)
+- [A rule whose record a checkpoint had taken was not held](r6-a-checkpointed-rule-was-not-held.md)
+- [The mixed history's consumer committed its old positions](r6-a-consumer-committed-its-old-positions.md)
+- [A damaged pack stopped tables that had nothing in it](r6-a-damaged-pack-stopped-other-tables.md)
+- [A deleted key came back with an older row after a restore](r6-a-deleted-key-came-back-older.md)
+- [A dropped keyed table doubled its keys in a restore](r6-a-dropped-keyed-table-doubled-its-keys.md)
+- [A dropped table was erased before its time](r6-a-dropped-table-went-early.md)
+- [A restore advised a dropped table's retention rule for its successor](r6-a-dropped-tables-retention-rule.md)
+- [A batch from a fast clock landed again after an erasure](r6-a-fast-clock-doubled-a-batch.md)
+- [A bundle's rows landed in another table](r6-a-heading-was-taken-for-a-row.md)
+- [A lookup gave null for a value in an added column](r6-a-lookup-blanked-an-added-column.md)
+- [A restore revived revoked tokens if the settings log had lost its end](r6-a-lost-end-of-the-settings-log.md)
+- [A lost live copy stopped a keyed table](r6-a-lost-live-copy-stopped-a-keyed-table.md)
+- [A migration that was cut short could revive a token](r6-a-migration-cut-short-revived-a-token.md)
+- [A new secret failed every idempotent Kafka producer](r6-a-new-secret-failed-kafka-producers.md)
+- [A new write was taken for a repeat](r6-a-new-write-was-taken-for-a-repeat.md)
+- [A partition's start fell back at the next expiry](r6-a-partitions-start-fell-back.md)
+- [The command printed a removal as a row](r6-a-removal-printed-as-a-row.md)
+- [A restore that was cut short dropped the retention rules](r6-a-restore-cut-short-dropped-rules.md)
+- [A restore followed an interrupted one on another copy of the store](r6-a-restore-follows-an-interrupted-one-on-another-copy.md)
+- [A restore forgot removed keys, and verify missed their loss](r6-a-restore-forgot-removed-keys.md)
+- [A restore gave up rows that a sorted copy had](r6-a-restore-ignored-sorted-copies.md)
+- [A restore left a local cluster one catalog member](r6-a-restore-left-one-catalog-member.md)
+- [A restore named a rule that was long off](r6-a-restore-named-a-rule-that-was-long-off.md)
+- [After a restore that lost nothing, an undrop renumbered every offset](r6-a-restore-without-loss-renumbered-offsets.md)
+- [A bucket that was copied object by object passed for the latest](r6-a-synced-copy-passed-for-the-latest-store.md)
+- [Nodes deleted the packs that a withheld table needed](r6-a-withheld-tables-packs-were-deleted.md)
+- [An abandoned restore made the next see a lost log](r6-an-abandoned-restore-looked-like-a-lost-log.md)
+- [An abandoned restore outranked later writes](r6-an-abandoned-restore-outranked-later-writes.md)
+- [An offset by time lay before a keyed partition's start](r6-an-offset-by-time-lay-before-the-start.md)
+- [An upgrade changed the keys of Debezium's rows](r6-an-upgrade-respelt-keys-of-bytes.md)
+- [An upgrade turned Avro's bytes into decimals](r6-avro-bytes-became-a-decimal.md)
+- [Bytes whose base64 looked like hex were rejects](r6-base64-that-looked-like-hex.md)
+- [Batches without records broke real consumers](r6-batches-without-records.md)
+- [Bundles were charged wrongly, both ways](r6-bundles-and-quotas.md)
+- [A keyed table's changes kept a key that a statement had deleted](r6-changes-kept-an-updated-away-key.md)
+- [Confirmed commits of offsets were undone](r6-commits-in-order.md)
+- [A read token filled the store with commits](r6-commits-pass-the-quota.md)
+- [Consumers got other branches, units, names and headers than were sent](r6-consumers-got-other-values.md)
+- [A restore did not say that consumers lose the rows without history](r6-consumers-skip-rows-without-history.md)
+- [What is still wrong for Kafka's consumers](r6-consumers-still-open.md)
+- [A corrected frame could not be finished](r6-corrected-frame.md)
+- [A CSV header that named no column gave rows of nulls](r6-csv-header-without-a-column.md)
+- [CSV stored `25.000` as 25](r6-csv-thousands-in-whole-numbers.md)
+- [Python took cut-off headers for an empty answer](r6-cut-off-headers.md)
+- [A flipped bit in Iceberg metadata was served](r6-damaged-iceberg-metadata-was-served.md)
+- [Without a schema, 12.50 became 0.1250 and the year 9999 became 1978](r6-debezium-without-a-schema-was-guessed.md)
+- [Debezium's events lost their types](r6-debeziums-types-were-forgotten.md)
+- [Deleting a reject brought an old large value back](r6-deleted-reject-brought-an-old-value.md)
+- [A deleted topic's groups belonged to every token](r6-deleted-topics-groups.md)
+- [Lists of empty structs were all parsed at once](r6-empty-structs-took-no-turn.md)
+- [An evolving topic's ends fell when its table came back](r6-ends-fell-when-a-table-came-back.md)
+- [Engines added keys beyond `--max-keys`](r6-engines-passed-max-keys.md)
+- [Every node planned the same replay](r6-every-node-planned-the-same-replay.md)
+- [An expired token of an array kept its store keys](r6-expired-token-of-an-array.md)
+- [A consumer of 400 tables got almost nothing](r6-fetch-of-many-tables.md)
+- [A filter matched rows that it did not mean](r6-filters-meant-something-else.md)
+- [A long number stopped Python's followers](r6-follower-and-long-numbers.md)
+- [A follower from version 0 skipped changes](r6-follower-from-version-0.md)
+- [A follower gained columns when it asked again](r6-follower-gains-columns.md)
+- [A frame doubled when an older client sent it again](r6-frame-between-two-releases.md)
+- [A frame landed twice under another token](r6-frame-under-another-token.md)
+- [A frame landed twice after its name was refused](r6-frame-with-a-refused-name.md)
+- [The repeat of a frame with dicts had other bytes](r6-frame-with-dicts-had-other-bytes.md)
+- [A frame's NaN within a document got it refused](r6-frames-nan-within-json.md)
+- [A struct that gained fields took every node over its memory](r6-gained-fields-took-real-memory.md)
+- [Go's Append changed values that it did not look at](r6-go-wrapped-values.md)
+- [Settling many removals took the owner over its memory](r6-graves-were-all-held-at-once.md)
+- [An upgrade shut a token out of its own group](r6-group-with-a-forgotten-topic.md)
+- [Consumer groups were stuck after a loss in their table](r6-groups-stuck-after-a-loss.md)
+- [An append failed while pandas was being imported](r6-half-imported-pandas.md)
+- [An upgraded cluster had no histories until finish-upgrade](r6-histories-before-finish-upgrade.md)
+- [A whole number in a JSON record was rounded](r6-json-record-was-rounded.md)
+- [A keyed table's consumers skipped superseded rows and removals](r6-keyed-consumers-read-live-copies.md)
+- [A landed write was called not made behind a proxy without OPTIONS](r6-landed-write-called-not-made.md)
+- [A late alteration landed after a later request had been answered](r6-late-alterations.md)
+- [A paused node put the published hint back](r6-late-hint.md)
+- [Slow nodes undid changes in an outside catalog](r6-late-outside-entries.md)
+- [A stopped load could not be finished after a widening or an upgrade](r6-load-could-not-be-finished.md)
+- [A corrected file landed again once it was moved](r6-load-doubled-a-moved-file.md)
+- [`load` made up the digits that Excel had cut off](r6-load-invented-digits.md)
+- [`load` made strings of times, and of columns with one marker](r6-load-made-strings.md)
+- [`--same-file` miscounted the rows of the last release](r6-load-miscounted-older-notes.md)
+- [Load took named totals for rows, and a row for a total](r6-load-misjudged-named-totals.md)
+- [Files of one column gained rows or a column](r6-load-misread-one-column.md)
+- [`--new` doubled a stopped file that was saved again](r6-load-new-doubled-a-stopped-file.md)
+- [Parquet's older lists of lists became lists of structs](r6-load-old-parquet-lists.md)
+- [A pipe whose writer died at a line end could not be finished](r6-load-pipe-ended-at-a-line-end.md)
+- [A late infinity left a new table half loaded](r6-load-rehearsed-one-batch.md)
+- [`load` replaced bytes that it could not decode](r6-load-replaced-bytes.md)
+- [Resending rejects made up digits](r6-load-resend-invented-digits.md)
+- [A load of times without seconds could not be finished after an upgrade](r6-load-respelt-times-after-an-upgrade.md)
+- [`--same-file` passed over rows by their count alone](r6-load-same-file-skipped-by-count.md)
+- [`--same-file` was ignored if no earlier load was found](r6-load-same-file-without-an-earlier-load.md)
+- [Load shifted a partitioned file's fields](r6-load-shifted-partitioned-fields.md)
+- [Load took the end of a span for a zone](r6-load-took-a-span-for-a-zone.md)
+- [Totals, footers, titles and repeated headers were misread](r6-load-took-other-lines-for-rows.md)
+- [A load under a quota never succeeded](r6-load-under-a-quota.md)
+- [A file without a header filled its partition's column](r6-load-without-a-header-and-partitions.md)
+- [A stolen token dropped out of its descendants' lists](r6-long-successions-of-tokens.md)
+- [A micro-batch with other rows was acknowledged and dropped](r6-micro-batch-with-other-rows.md)
+- [A nested Protobuf message after a map was read as another](r6-nested-protobuf-message-mistaken.md)
+- [A new follower was taken for one that resumes](r6-new-follower-was-resumed.md)
+- [Nodes accepted the catalog of an unfinished restore](r6-nodes-accepted-an-unfinished-restore.md)
+- [The nodes' own dialling kept a slow listener's queue full](r6-nodes-keep-a-slow-listeners-queue-full.md)
+- [Load notes passed the quota](r6-notes-pass-the-quota.md)
+- [PyIceberg took a null struct's required field for a value](r6-null-structs.md)
+- [Offsets changed, or were used again, around renames and moves](r6-offsets-across-renames.md)
+- [A restarted store drowned in the nodes' checks](r6-one-check-for-each-restart.md)
+- [An alteration was overtaken by its own attempt](r6-overtaken-by-itself.md)
+- [An overwrite of a part removed a depot's row that it had not read](r6-overwrite-of-a-part.md)
+- [A store at its quota kept all its old packs](r6-packs-on-a-store-at-its-quota.md)
+- [A padded producer's last number was 0](r6-padded-producer.md)
+- [A partition's start was wrong in six ways](r6-partition-starts.md)
+- [A new column made a rescued large value null](r6-placeholder-became-null.md)
+- [A rolling restart gave a placeholder an old value](r6-placeholder-filled-too-early.md)
+- [Debezium's placeholder was stored as 28 days of 1970](r6-placeholder-stored-as-dates.md)
+- [A restore kept a table published after --off](r6-published-after-off.md)
+- [A published table stayed broken after a lost file or a move of the store](r6-published-tables-were-not-mended.md)
+- [Publishing just after an erasure kept the erased value](r6-publishing-kept-an-erased-value.md)
+- [Python changed nested values on the way](r6-python-nested-values.md)
+- [A quota on writes held up a client's reads](r6-quota-holds-up-reads.md)
+- [Reads by time got older rows, or none](r6-reads-from-before-a-snapshot.md)
+- [Ordinary schemas made only rejects](r6-registries-schemas-were-refused.md)
+- [Deleting a reject ended the published snapshots](r6-rejects-ended-published-snapshots.md)
+- [Deleting one CSV reject gave the rest another write's header](r6-rejects-got-another-header.md)
+- [Numbers in rejects were read with the other decimal mark](r6-rejects-lost-their-decimal-mark.md)
+- [Good records became rejects on stale word](r6-rejects-on-stale-word.md)
+- [The repeat of a landed CREATE TABLE AS SELECT got 400](r6-repeated-create-after-a-rename.md)
+- [A repeat landed again if its table could not be asked](r6-repeats-in-tables-that-cannot-be-asked.md)
+- [`rejects --resend` brought an old large value back](r6-resend-lost-an-events-key.md)
+- [A retried revocation ended a namesake's tokens](r6-retried-revocation.md)
+- [A revoked admin's keys chose what another's DELETE removed](r6-revoked-keys-replaced-deletes.md)
+- [Packs took the room that their own checkpoints needed](r6-room-for-checkpoints.md)
+- [Two tokens took all room for consumer groups](r6-room-for-groups.md)
+- [A rotated name shielded a stolen token's descendants](r6-rotated-name-shields-a-thief.md)
+- [A transaction's second delete removed rows with nulls](r6-second-delete-took-nulls.md)
+- [Two statements at `serializable` both landed](r6-serializable.md)
+- [A shared writer's flush hid failed writes](r6-shared-flush.md)
+- [Five smaller wrong answers to Kafka's clients](r6-small-answers-to-consumers.md)
+- [Staged files went before their 42 epochs had passed](r6-staged-files-went-before-their-epochs.md)
+- [A partition's end lacked an acknowledged record](r6-stale-partition-ends.md)
+- [Requests that changed nothing kept an alteration out](r6-starved-alterations.md)
+- [Statements replaced writes to their keys that they had not read](r6-statements-replaced-unread-writes.md)
+- [Our own commands destroyed the only sound copy of a pack](r6-the-only-sound-copy-of-a-pack.md)
+- [The test of slow nodes lacked cores](r6-the-slow-node-test-lacked-cores.md)
+- [The bundled store cut off its last batch for one flipped bit](r6-the-store-cut-off-a-damaged-batch.md)
+- [A transaction's appends landed in reverse](r6-transactions-landed-in-reverse.md)
+- [A transaction rewrote the rows that its delete spared](r6-transactions-rewrote-survivors.md)
+- [A transaction on a keyed table lost its INSERT](r6-transactions-saw-a-key-twice.md)
+- [Two deletes of one keyed row conflicted](r6-two-deletes-of-a-keyed-row.md)
+- [A column went null once its Avro union gained a record](r6-union-column-went-null.md)
+- [Clients waited for an unreachable zone](r6-unreachable-zone.md)
+- [One unreadable object of a keyed table ended every node](r6-unreadable-graves-ended-every-owner.md)
+- [up went back to the former secret](r6-up-went-back-to-the-former-secret.md)
+- [An UPDATE of a keyed row deleted it](r6-update-lost-to-a-removal.md)
+- [What the first fixes of this round cost](r6-what-the-first-fixes-cost.md)
+- [A frame whose columns were all to be rescued was refused](r6-wholly-rescued-frame.md)
