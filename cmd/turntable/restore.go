@@ -139,8 +139,8 @@ func parseFailedAt(value string, now time.Time) (time.Time, error) {
 	return at, nil
 }
 
-func (at *backends) lastTraces(ctx context.Context, packStores string) (traces backup.Traces, err error) {
-	if traces.Main, err = rollback.LastTrace(ctx, at.main); err == nil {
+func (at *backends) lastTraces(ctx context.Context, packStores string, except []string) (traces backup.Traces, err error) {
+	if traces.Main, err = rollback.LastTrace(ctx, at.main, except); err == nil {
 		traces.PackStores, err = at.packs.LastTrace(ctx, packStores)
 	}
 	return traces, err

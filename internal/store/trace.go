@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -33,13 +34,17 @@ func Now(s Store) time.Time {
 // Dated returns a body that says when it was put into s. Whoever copies a bucket object by object renews the ages, but not the bodies.
 func Dated(s Store) []byte { return []byte(Now(s).UTC().Format("2006-01-02T15:04:05.000Z")) }
 
-// LastTrace looks for the youngest object under a prefix. If the last in order of keys is Dated, and has been copied since, its date counts instead.
-func (s *S3) LastTrace(ctx context.Context, prefix string) (trace Trace, _ error) {
+// LastTrace looks for the youngest object under a prefix, except for some keys.
+// If the last in order of keys is Dated, and has been copied since, its date counts instead.
+func (s *S3) LastTrace(ctx context.Context, prefix string, except ...string) (trace Trace, _ error) {
 	var youngest, last Object
 	var lastTaken time.Time
 	for o, err := range s.List(ctx, prefix, "") {
 		if err != nil {
 			return Trace{}, err
+		}
+		if slices.Contains(except, o.Key) {
+			continue
 		}
 		last, lastTaken = o, s.Now().Add(-o.Age)
 		if youngest.Key == "" || o.Age <= youngest.Age {

@@ -10,4 +10,8 @@ Both relied on a request without a generation being taken for the name's present
 It no longer makes the woken node find the new table by name alone for that write; an unnamed write would keep that. The model test excuses a 409 only if the table has a namesake, and then compares the same rows.
 
 The model-based test's producer also sent no generation, and got 409 once a namesake had been erased. It now sends the generation after that 409, and checks the same rows and receipts.
-A 409 is excused only until one of its numbered writes has landed since the table got its name. Nobody else has checked this last change yet.
+A 409 is excused only until one of its numbered writes has landed since the table got its name.
+
+**That last change was checked by someone who did not write it: as strict about rows and receipts, and the old test was wrong.** It demanded that a bare numbered write land where it may be a repeat of one to an erased namesake.
+The write is sent again only once, with the generation, and a second 409 fails. The excuse is a little wider than its reason: it asks neither whether the namesake has been erased, nor for the 409's code.
+So this test would no longer notice a needless refusal of a producer's first write while the namesake can still be asked.

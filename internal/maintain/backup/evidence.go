@@ -47,7 +47,13 @@ func (s *sources) weighEvidence(ctx context.Context, o Options) ([]Evidence, err
 	if o.Traces == nil {
 		return nil, nil
 	}
-	traces, err := o.Traces(ctx, s.knownPackStores)
+	var unfinished []string // A restore that was cut short has accepted nothing, not even the store's age.
+	for _, m := range s.markers {
+		if s.isOfUnfinished(m) {
+			unfinished = append(unfinished, m.Key())
+		}
+	}
+	traces, err := o.Traces(ctx, s.knownPackStores, unfinished)
 	if err != nil {
 		return nil, fmt.Errorf("finding out how new the stores are: %w", err)
 	}

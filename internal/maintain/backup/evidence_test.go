@@ -31,7 +31,7 @@ func TestStoresMustReachTheTimeOfTheFailure(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, c)
 			s.write(1)
-			test.options.Traces = func(context.Context, string) (Traces, error) { return test.traces, nil }
+			test.options.Traces = func(context.Context, string, []string) (Traces, error) { return test.traces, nil }
 			report, err := Restore(t.Context(), c, s.store, s.backup(), test.options)
 			if test.refusal != "" {
 				if !errors.As(err, new(*LossError)) || !strings.Contains(err.Error(), test.refusal) {

@@ -55,8 +55,8 @@ type Options struct {
 	EmptyPackStores func(ctx context.Context, cluster, known string) (int, error)
 	// FindStrays, if set, follows PackStores. It makes the store show the packs that are left in the main store, and returns Report.StrayPacks.
 	FindStrays func(ctx context.Context) (int, error)
-	// Traces, if set, follows PackStores too, and is given the same setting. See evidence.go.
-	Traces func(ctx context.Context, known string) (Traces, error)
+	// Traces, if set, follows PackStores too, and is given the same setting, and the keys of markers that are no trace. See evidence.go.
+	Traces func(ctx context.Context, known string, except []string) (Traces, error)
 	// CopyStrays, if set, brings those packs to the pack stores. A restore that is refused does not call it.
 	CopyStrays func(ctx context.Context, needed table.Files) error
 	// Remains, if set, returns all that the stores have left of a pack with some writes, the best copy first. A plain read may give a damaged one.

@@ -200,9 +200,9 @@ func Youngest(ctx context.Context, s store.Store) (highest string, age time.Dura
 	return highest, age, nil
 }
 
-// LastTrace tells when the store took its last marker.
-func LastTrace(ctx context.Context, s *store.S3) (store.Trace, error) {
-	return s.LastTrace(ctx, prefix)
+// LastTrace tells when the store took its last marker, except for those with some keys.
+func LastTrace(ctx context.Context, s *store.S3, except []string) (store.Trace, error) {
+	return s.LastTrace(ctx, prefix, except...)
 }
 
 // Behind reports whether markers, which were listed before state was read, show that its catalog is empty or has been further.

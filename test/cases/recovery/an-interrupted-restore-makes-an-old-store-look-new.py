@@ -1,5 +1,4 @@
 # takes: 50
-# fails: the marker of an interrupted restore makes an old store look new
 """docs/reference/restore.md: "A main store whose evidence ends over ten seconds before `--failed-at` counts as a loss", and
 "A restore that is cut short has given up nothing, and can be run again."
 
