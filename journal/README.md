@@ -542,6 +542,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Nodes deleted the packs that a withheld table needed](r6-a-withheld-tables-packs-were-deleted.md)
 - [An abandoned restore made the next see a lost log](r6-an-abandoned-restore-looked-like-a-lost-log.md)
 - [An abandoned restore outranked later writes](r6-an-abandoned-restore-outranked-later-writes.md)
+- [An interrupted restore made an old store look new](r6-an-interrupted-restore-makes-an-old-store-look-new.md)
 - [An offset by time lay before a keyed partition's start](r6-an-offset-by-time-lay-before-the-start.md)
 - [An upgrade changed the keys of Debezium's rows](r6-an-upgrade-respelt-keys-of-bytes.md)
 - [An upgrade turned Avro's bytes into decimals](r6-avro-bytes-became-a-decimal.md)
