@@ -90,6 +90,8 @@ type State struct {
 	MarkerRequest int64
 	History       table.History
 	Logged        table.Position // see NoteLogged
+	// JustRestored says that a restore has filled the catalog, and that no node has joined since.
+	JustRestored bool
 }
 
 // State reads the catalog's state, even while other calls are barred. It fails with
@@ -128,6 +130,7 @@ func (c *Client) State(ctx context.Context) (State, error) {
 		Position:  table.Position{Epoch: table.Epoch(numberAtEnd(valueOf(resp, 4))), Revision: resp.Header.Revision},
 		Joined:    valueOf(resp, 5) != nil,
 		LastTable: lastID(resp), PackStores: string(valueOf(resp, 7)), Logged: decodeLogged(valueOf(resp, 12)),
+		JustRestored: view.Issued.IsRestore(),
 	}, nil
 }
 

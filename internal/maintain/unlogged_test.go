@@ -76,6 +76,7 @@ func TestAFullStoreGivesUpThePacksThatWereGarbageWhenTheLogWasWhole(t *testing.T
 		if err := gc.step(t.Context()); err != nil {
 			t.Fatal(err)
 		}
+		gc.jobs.Wait()
 
 		// Within that mark's grace, a checkpoint gets ahead of the log and the store fills.
 		w.write(1, "first", needed)

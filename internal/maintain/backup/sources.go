@@ -92,9 +92,7 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 		}
 		from.all = append(from.all, from.present)
 	}
-	if from.presentUnfinished, err = rollback.Unfinished(ctx, c, state); err != nil {
-		return nil, err
-	}
+	from.presentUnfinished = rollback.Unfinished(state)
 	if err := from.listRestores(ctx, s, state); err != nil {
 		return nil, err
 	}

@@ -271,7 +271,7 @@ func (g *Guard) compare(ctx context.Context, seen table.Position) ([]Marker, cat
 		return nil, state, fmt.Errorf("%w: it is at epoch %d, revision %d, but the store has seen epoch %d, revision %d; %s",
 			catalog.ErrRewound, state.Epoch, state.Revision, seen.Epoch, seen.Revision, remedy)
 	}
-	return markers, state, checkFinished(ctx, g.Catalog, state)
+	return markers, state, checkFinished(state)
 }
 
 // Run follows Admit. It leaves markers until ctx ends or the catalog is found rewound,
