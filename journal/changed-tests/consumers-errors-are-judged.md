@@ -4,3 +4,7 @@ The mixed history and the keyed one dropped every error that librdkafka reported
 Each is now a finding, but for an unknown topic whose name passes between tables. Their loads, timing and seeds are the same.
 
 **Checked by someone who did not write the change:** stricter, by reading. Both histories only gain a check, and the old ones did drop every error. The one excuse is for three codes of an unknown topic or partition, on names that are not fixed. An error of those codes that names no topic is excused too.
+
+That check was too wide. In CI, `mixed-history-classic-turns` failed on two `NOT_COORDINATOR` errors, one while the store was dead, and one just after a node's cut from the catalog.
+Kafka's protocol gives that code whenever a group's coordinator moves, and no promise says that a consumer never sees it. So errors of a missing or unreachable coordinator are now excused, if they name no topic.
+Errors about records are still findings, as are skipped records. The histories remain stricter than those of `143dcc3b`.

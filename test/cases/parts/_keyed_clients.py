@@ -157,8 +157,8 @@ def consumer(client: Client, life: float) -> None:
         member.subscribe(list(TABLES), on_assign=lambda _, partitions: client.note("assigned", partitions=len(partitions), end=now()))
         while now() < min(until, max(client.run.until, client.run.healed.value, heard) + 15):
             messages = member.consume(5000, 0.2)
-            if errors := [str(one.error()) for one in messages if one.error()]:
-                client.note("consumer-error", end=now(), error=errors[0])
+            for topic, error in {(one.topic(), one.error().name()) for one in messages if one.error()}:
+                client.note("consumer-error", end=now(), error=error, name=topic)
             if got := [[one.topic(), one.partition(), one.offset(), one.key() and json.loads(one.key()), one.value() and json.loads(one.value())]
                        for one in messages if not one.error()]:
                 heard = client.note("consumed", end=now(), records=got)["end"]
