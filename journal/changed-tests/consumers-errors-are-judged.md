@@ -8,3 +8,6 @@ Each is now a finding, but for an unknown topic whose name passes between tables
 That check was too wide. In CI, `mixed-history-classic-turns` failed on two `NOT_COORDINATOR` errors, one while the store was dead, and one just after a node's cut from the catalog.
 Kafka's protocol gives that code whenever a group's coordinator moves, and no promise says that a consumer never sees it. So errors of a missing or unreachable coordinator are now excused, if they name no topic.
 Errors about records are still findings, as are skipped records. The histories remain stricter than those of `143dcc3b`.
+
+**Checked by someone who did not write this change, by reading:** the wider check was wrong, since P139 and P147 promise order and that nothing is missed. The new one is as strict as those promises, and stricter than `143dcc3b`.
+It excuses any transport error or timeout that names no topic, at any time. So the mixed history would still not notice a group that never finds its coordinator again. Excusing them only near a fault would close that gap.
