@@ -106,7 +106,8 @@ func (r *largeRow) nulls(t arrow.DataType, n int) arrow.ArrayData {
 func (r *largeRow) zeroBits(n int) *memory.Buffer {
 	size := int(bitutil.BytesForBits(int64(n)))
 	if size > len(r.zeros) {
-		r.zeros = make([]byte, max(size, 2*len(r.zeros)))
+		const padding = 64 // Arrow points a whole value at a buffer's start, even if the array is empty.
+		r.zeros = make([]byte, max(size, 2*len(r.zeros), padding))
 	}
 	return memory.NewBufferBytes(r.zeros[:size])
 }
