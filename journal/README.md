@@ -529,6 +529,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A migration that was cut short could revive a token](r6-a-migration-cut-short-revived-a-token.md)
 - [A new secret failed every idempotent Kafka producer](r6-a-new-secret-failed-kafka-producers.md)
 - [A new write was taken for a repeat](r6-a-new-write-was-taken-for-a-repeat.md)
+- [A paced bundle is refused in part](r6-a-paced-bundle-is-refused-in-part.md)
 - [A partition's start fell back at the next expiry](r6-a-partitions-start-fell-back.md)
 - [The command printed a removal as a row](r6-a-removal-printed-as-a-row.md)
 - [A restore that was cut short dropped the retention rules](r6-a-restore-cut-short-dropped-rules.md)
