@@ -661,6 +661,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Requests that changed nothing kept an alteration out](r6-starved-alterations.md)
 - [Statements replaced writes to their keys that they had not read](r6-statements-replaced-unread-writes.md)
 - [Our own commands destroyed the only sound copy of a pack](r6-the-only-sound-copy-of-a-pack.md)
+- [The simulator ended CI alone](r6-the-simulator-ended-ci-alone.md)
 - [The test of slow nodes lacked cores](r6-the-slow-node-test-lacked-cores.md)
 - [The bundled store cut off its last batch for one flipped bit](r6-the-store-cut-off-a-damaged-batch.md)
 - [A transaction's appends landed in reverse](r6-transactions-landed-in-reverse.md)

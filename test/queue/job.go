@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -24,6 +25,8 @@ type job struct {
 	args []string
 	dir  string
 	env  []string
+
+	session atomic.Int64 // of its processes, once it has started
 }
 
 // cost is how long a job takes, and how many cores it keeps busy meanwhile.
@@ -65,7 +68,11 @@ func (j *job) run(ctx context.Context, on placement, logs string) result {
 		cmd.Env = append(cmd.Env, fmt.Sprintf("GOFLAGS=%s '-toolexec=%s'", goFlags(), compiler))
 	}
 	began := time.Now()
-	r := result{job: j, err: cmd.Run()}
+	r := result{job: j, err: cmd.Start()}
+	if r.err == nil {
+		j.session.Store(int64(cmd.Process.Pid))
+		r.err = cmd.Wait()
+	}
 	r.wall = time.Since(began)
 	if state := cmd.ProcessState; state != nil {
 		r.cpu = state.UserTime() + state.SystemTime()

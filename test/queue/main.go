@@ -74,7 +74,7 @@ func run(ctx context.Context, p plan, base, logs string, onlyList bool) (err err
 		return nil
 	}
 	r.expect(jobs)
-	q := queue{cores: p.cores, read: readTicks, done: r.add, run: func(j *job, on placement) result { return j.run(ctx, on, logs) }}
+	q := queue{cores: p.cores, read: readTicks, move: (*job).move, done: r.add, run: func(j *job, on placement) result { return j.run(ctx, on, logs) }}
 	q.drain(ctx, jobs)
 	if err := r.close(); err != nil {
 		return err

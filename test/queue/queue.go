@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 )
@@ -32,6 +31,7 @@ type queue struct {
 	cores []int
 	read  func() map[int]ticks
 	run   func(*job, placement) result
+	move  func(*job, []int) // gives a running job other cores
 	done  func(result)
 }
 
@@ -53,13 +53,6 @@ type booking struct {
 }
 
 func (l *lane) empty() bool { return len(l.waiting)+len(l.running) == 0 }
-
-func (l *lane) work() (sum float64) {
-	for _, j := range l.waiting {
-		sum += j.work()
-	}
-	return sum
-}
 
 // hasRoomFor reports whether a job of this weight may start beside those that run.
 func (l *lane) hasRoomFor(weight float64) bool {
@@ -112,15 +105,15 @@ func (l *lane) observe(before, after map[int]ticks) {
 	}
 }
 
-// compilerCores is the least that the busy lane keeps, for the compilers that tests start.
-func (q queue) compilerCores() int {
+// busyCores is what the busy lane has while the other one runs. It keeps them when it is empty, for the compilers that tests start.
+func (q queue) busyCores() int {
 	if len(q.cores) < leastToSplit {
 		return 0
 	}
 	return min(len(q.cores)/4, 4)
 }
 
-// lanes divides the jobs, and the cores in proportion to their work, so that both lanes end at about the same time.
+// lanes divides the jobs and the cores.
 func (q queue) lanes(jobs []*job) (timed, busy *lane) {
 	timed, busy = &lane{running: map[*job]*booking{}}, &lane{running: map[*job]*booking{}, busy: true}
 	longestFirst := func(a, b *job) int {
@@ -133,11 +126,7 @@ func (q queue) lanes(jobs []*job) (timed, busy *lane) {
 			timed.waiting = append(timed.waiting, j)
 		}
 	}
-	border := len(q.cores)
-	if n := len(q.cores); n >= leastToSplit && !busy.empty() {
-		share := busy.work() / (busy.work() + timed.work()/timedFill)
-		border -= min(max(int(math.Ceil(share*float64(n))), q.compilerCores()), n/2)
-	}
+	border := len(q.cores) - q.busyCores()
 	timed.cores, busy.cores = q.cores[:border], q.cores[border:]
 	return timed, busy
 }
@@ -155,9 +144,6 @@ func (q queue) drain(ctx context.Context, jobs []*job) {
 			return
 		case timed.empty():
 			timed.cores, busy.cores = nil, q.cores
-		case busy.empty():
-			border := len(q.cores) - q.compilerCores()
-			timed.cores, busy.cores = q.cores[:border], q.cores[border:]
 		}
 		for _, l := range []*lane{timed, busy} {
 			on := placement{cores: l.cores, compilers: busy.cores}
@@ -180,6 +166,11 @@ func (q queue) drain(ctx context.Context, jobs []*job) {
 			after := q.read()
 			timed.observe(before, after)
 			before = after
+			if timed.empty() {
+				for j := range busy.running { // each second, since a thread that was just starting may have been missed
+					q.move(j, q.cores)
+				}
+			}
 		}
 	}
 }

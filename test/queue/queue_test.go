@@ -27,7 +27,7 @@ func names(jobs []*job) (list []string) {
 }
 
 // play drains jobs in virtual time on cores that spend each second so. It calls started at each
-// job's start, with all that run then. Every job fails, and must run exactly once all the same.
+// job's start or move, with all that run then. Every job fails, and must run exactly once all the same.
 func play(t *testing.T, cores int, second ticks, jobs []*job, started func(at time.Duration, running map[*job]placement)) (took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
@@ -53,6 +53,14 @@ func play(t *testing.T, cores int, second ticks, jobs []*job, started func(at ti
 			defer mu.Unlock()
 			delete(running, j)
 			return result{job: j, err: errFailed}
+		}
+		q.move = func(j *job, cores []int) {
+			mu.Lock()
+			defer mu.Unlock()
+			if _, runs := running[j]; runs {
+				running[j] = placement{cores: cores}
+				started(time.Since(began), running)
+			}
 		}
 		q.drain(t.Context(), jobs)
 		for _, j := range jobs {
@@ -85,6 +93,19 @@ func TestBusyJobsShareNoCoreWithOthers(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestARunningBusyJobGetsTheCoresThatTheOthersLeave(t *testing.T) {
+	jobs := slices.Concat(someJobs(1, "busy", cost{100, 8}, true), someJobs(1, "timed", cost{10, 1}, false))
+	var cores []int
+	play(t, 32, quiet, jobs, func(at time.Duration, running map[*job]placement) {
+		if on, runs := running[jobs[0]]; runs && at < 12*time.Second {
+			cores = append(cores, len(on.cores))
+		}
+	})
+	if cores = slices.Compact(cores); !slices.Equal(cores, []int{4, 32}) {
+		t.Errorf("it had %v cores", cores)
 	}
 }
 

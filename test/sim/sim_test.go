@@ -47,25 +47,40 @@ func options(seed uint64) Options {
 	return o
 }
 
-// cores bounds the runs of all tests together. Parallel tests that each had a run on every core took over 50 GB.
-var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+// The runs of all tests together are bounded by the cores. Parallel tests that each had a run on every core took over 50 GB.
+var (
+	runsUnderWay int
+	runEnded     = sync.NewCond(new(sync.Mutex))
+)
+
+// takeCore asks for the number of cores each time, since the test queue adds some once its other jobs have ended.
+func takeCore() (release func()) {
+	runEnded.L.Lock()
+	defer runEnded.L.Unlock()
+	for runsUnderWay >= runtime.GOMAXPROCS(0) {
+		runEnded.Wait()
+	}
+	runsUnderWay++
+	return func() {
+		runEnded.L.Lock()
+		defer runEnded.L.Unlock()
+		runsUnderWay--
+		runEnded.Broadcast()
+	}
+}
 
 // onEveryCore calls f with each number below count.
 func onEveryCore(count uint64, f func(n uint64)) {
-	var next atomic.Uint64
-	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for n := next.Add(1) - 1; n < count; n = next.Add(1) - 1 {
-				cores <- struct{}{}
-				func() {
-					defer func() { <-cores }()
-					f(n)
-				}()
-			}
+	runtime.SetDefaultGOMAXPROCS() // The package testing has fixed the number, which then does not follow the cores.
+	var runs sync.WaitGroup
+	for n := range count {
+		release := takeCore()
+		runs.Go(func() {
+			defer release()
+			f(n)
 		})
 	}
-	workers.Wait()
+	runs.Wait()
 }
 
 // sweep runs the script that draw gives for each seed.

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package main
+
+// move has nothing to do where jobs are not pinned.
+func (*job) move([]int) {}
