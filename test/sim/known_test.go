@@ -3,20 +3,33 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"testing"
 )
 
 // The tests in this file show open bugs, and are skipped for as long as they do.
 
-// skipIfBroken skips a test whose run broke the given rule, and fails it for any other error.
-func skipIfBroken(t *testing.T, rule Rule, seed uint64, script string) {
+// firstBreach plays every seed from first to last, and returns the first breach of the given rule. Any other error fails the test.
+func firstBreach(t *testing.T, rule Rule, first, last uint64, script string) (breach error) {
 	t.Helper()
-	_, err := Run(script, options(seed))
-	if v, ok := errors.AsType[*Violation](err); ok && v.Rule == rule {
-		t.Skipf("seed %d: %v", seed, err)
-	} else if err != nil {
-		t.Fatalf("seed %d: %v", seed, err)
+	for seed := first; seed <= last; seed++ {
+		_, err := Run(script, options(seed))
+		if v, ok := errors.AsType[*Violation](err); ok && v.Rule == rule {
+			breach = cmp.Or(breach, fmt.Errorf("seed %d: %w", seed, err))
+		} else if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+	return breach
+}
+
+// skipIfBroken skips a test if one of its runs broke the given rule.
+func skipIfBroken(t *testing.T, rule Rule, seeds uint64, script string) {
+	t.Helper()
+	if breach := firstBreach(t, rule, 1, seeds, script); breach != nil {
+		t.Skip(breach)
 	}
 }
 
@@ -26,15 +39,11 @@ func TestTwoSlowNodesOfThreeAreExpectedToKeepTheirRoles(t *testing.T) {
 		"with slow links to peers": "load 200; wait 3s; move victims 100ms peers",
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(10) {
-				skipIfBroken(t, Expected, seed+1, cloud+"nodes 3; let victims n1..n2; "+fault+"; wait 5s; expect victims relieved")
-			}
+			skipIfBroken(t, Expected, 10, cloud+"nodes 3; let victims n1..n2; "+fault+"; wait 5s; expect victims relieved")
 		})
 	}
 }
 
 func TestVeryStarvedNodesAreExpectedToEvictEachOther(t *testing.T) {
-	for seed := range uint64(20) {
-		skipIfBroken(t, Expected, seed+1, cloud+"nodes 3; load 200; wait 3s; starve all 1s; wait 10s; expect evictions = 0")
-	}
+	skipIfBroken(t, Expected, 20, cloud+"nodes 3; load 200; wait 3s; starve all 1s; wait 10s; expect evictions = 0")
 }

@@ -3,9 +3,9 @@
 package sim
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -34,17 +34,24 @@ func TestAFlappingNodeLocksNoMajorityOut(t *testing.T) { sweepSome(t, 50, DrawFl
 
 // The scripts in testdata/open show stalls that have not been fixed. Move one up a folder once it passes.
 func TestKnownStallsAreExpectedToFail(t *testing.T) {
+	stalls := map[string]Rule{
+		"a-member-with-a-flapping-link-keeps-a-node-out":            MajorityWrites,
+		"a-very-starved-node-is-late-to-refuse":                     Refuses,
+		"many-nodes-lose-only-their-full-swaps":                     BoundedStall,
+		"six-nodes-take-over-and-join-one-by-one-on-a-slow-catalog": MajorityWrites,
+		"the-only-node-with-the-store-has-a-flapping-link":          MajorityWrites,
+	}
 	paths, _ := filepath.Glob("testdata/open/*.script")
 	for _, path := range paths {
 		script, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)
 		}
-		for seed := uint64(3); seed < 23 && err == nil; seed++ { // Some fail only under most seeds.
-			_, err = Run(string(script), options(seed))
-		}
-		if v, ok := errors.AsType[*Violation](err); !ok || v.Rule != MajorityWrites && v.Rule != BoundedStall && v.Rule != Refuses {
-			t.Errorf("%s no longer stalls: %v", path, err)
+		rule, ok := stalls[strings.TrimSuffix(filepath.Base(path), ".script")]
+		if !ok {
+			t.Errorf("%s has no rule", path)
+		} else if firstBreach(t, rule, 3, 22, string(script)) == nil { // Some fail only under most seeds.
+			t.Errorf("%s no longer stalls", path)
 		}
 	}
 }
