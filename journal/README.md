@@ -516,16 +516,21 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The changes of one key were held without a bound](r6-a-busy-key-had-no-bound.md)
 - [A rule whose record a checkpoint had taken was not held](r6-a-checkpointed-rule-was-not-held.md)
 - [The mixed history's consumer committed its old positions](r6-a-consumer-committed-its-old-positions.md)
+- [A customer was skipped as a total, and the total landed](r6-a-customer-was-taken-for-a-total.md)
 - [A damaged pack stopped tables that had nothing in it](r6-a-damaged-pack-stopped-other-tables.md)
 - [A deleted key came back with an older row after a restore](r6-a-deleted-key-came-back-older.md)
 - [A dropped keyed table doubled its keys in a restore](r6-a-dropped-keyed-table-doubled-its-keys.md)
 - [A dropped table was erased before its time](r6-a-dropped-table-went-early.md)
 - [A restore advised a dropped table's retention rule for its successor](r6-a-dropped-tables-retention-rule.md)
 - [A batch from a fast clock landed again after an erasure](r6-a-fast-clock-doubled-a-batch.md)
+- [A whole float gained zeros in a decimal](r6-a-float-gained-zeros-in-a-decimal.md)
+- [A frame's strings were parsed for a nested `json` field](r6-a-frames-strings-were-parsed.md)
 - [A bundle's rows landed in another table](r6-a-heading-was-taken-for-a-row.md)
+- [One load with `--as` hid that a file had changed](r6-a-load-with-as-hid-a-changed-file.md)
 - [A lookup gave null for a value in an added column](r6-a-lookup-blanked-an-added-column.md)
 - [A restore revived revoked tokens if the settings log had lost its end](r6-a-lost-end-of-the-settings-log.md)
 - [A lost live copy stopped a keyed table](r6-a-lost-live-copy-stopped-a-keyed-table.md)
+- [The values under a NumPy mask landed](r6-a-masks-values-landed.md)
 - [A migration that was cut short could revive a token](r6-a-migration-cut-short-revived-a-token.md)
 - [A new secret failed every idempotent Kafka producer](r6-a-new-secret-failed-kafka-producers.md)
 - [A new write was taken for a repeat](r6-a-new-write-was-taken-for-a-repeat.md)
@@ -539,7 +544,10 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore left a local cluster one catalog member](r6-a-restore-left-one-catalog-member.md)
 - [A restore named a rule that was long off](r6-a-restore-named-a-rule-that-was-long-off.md)
 - [After a restore that lost nothing, an undrop renumbered every offset](r6-a-restore-without-loss-renumbered-offsets.md)
+- [A string came back as a number](r6-a-string-came-back-as-a-number.md)
 - [A bucket that was copied object by object passed for the latest](r6-a-synced-copy-passed-for-the-latest-store.md)
+- [A consumer lost the fraction of a time](r6-a-times-fraction-was-not-consumed.md)
+- [A delivery window in JSON became a time with a zone](r6-a-window-in-json-became-a-time.md)
 - [Nodes deleted the packs that a withheld table needed](r6-a-withheld-tables-packs-were-deleted.md)
 - [A young cluster never trusted its catalog again](r6-a-young-cluster-never-trusted-its-catalog-again.md)
 - [An abandoned restore made the next see a lost log](r6-an-abandoned-restore-looked-like-a-lost-log.md)
@@ -647,11 +655,13 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The repeat of a landed CREATE TABLE AS SELECT got 400](r6-repeated-create-after-a-rename.md)
 - [A repeat landed again if its table could not be asked](r6-repeats-in-tables-that-cannot-be-asked.md)
 - [`rejects --resend` brought an old large value back](r6-resend-lost-an-events-key.md)
+- [`rejects --resend` rounded whole numbers](r6-resend-rounded-whole-numbers.md)
 - [A retried revocation ended a namesake's tokens](r6-retried-revocation.md)
 - [A revoked admin's keys chose what another's DELETE removed](r6-revoked-keys-replaced-deletes.md)
 - [Packs took the room that their own checkpoints needed](r6-room-for-checkpoints.md)
 - [Two tokens took all room for consumer groups](r6-room-for-groups.md)
 - [A rotated name shielded a stolen token's descendants](r6-rotated-name-shields-a-thief.md)
+- [Rows above an empty one were taken for titles](r6-rows-were-taken-for-titles.md)
 - [A transaction's second delete removed rows with nulls](r6-second-delete-took-nulls.md)
 - [Two statements at `serializable` both landed](r6-serializable.md)
 - [A shared writer's flush hid failed writes](r6-shared-flush.md)

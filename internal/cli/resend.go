@@ -96,24 +96,31 @@ func (r *resender) explainDoubts() error {
 		"check their numbers, load that file, and then delete them", count(int64(len(r.doubts)), "version"), first, r.doubts[first], r.table.Name)
 }
 
-// screen finds the versions whose CSV could be stored with other values than were meant. It takes the rejects in their order.
+// screen finds the versions whose records could be stored with other values than were meant. It takes the rejects in their order.
 type screen struct {
 	*resender
 	forms   recordForms
 	of      uint64
 	form    recordForm
-	records *load.RejectedCSV // of that version and form; nil unless it is CSV
+	records interface { // of that version and form
+		Add(record []byte)
+		Doubt() error
+	}
 }
 
 func (s *screen) take(reject client.Reject) {
 	if form := s.forms.next(reject); form != s.form || reject.Version != s.of {
 		s.judge()
-		if s.of, s.form, s.records = reject.Version, form, nil; form.isCSV {
+		if s.of, s.form = reject.Version, form; form.isCSV {
 			s.records = load.NewRejectedCSV(s.table, form.header)
+		} else {
+			s.records = load.NewRejectedJSON(s.table)
 		}
 	}
-	if s.records != nil {
+	if s.form.isCSV {
 		s.records.Add(reject.Record)
+	} else if line, ok := s.form.line(reject); ok {
+		s.records.Add(line)
 	}
 }
 
@@ -128,7 +135,7 @@ func (s *screen) judge() {
 
 func (r *resender) save(ctx context.Context, after uint64, spool *os.File) error {
 	out := bufio.NewWriter(spool)
-	encoder, csv := json.NewEncoder(out), screen{resender: r}
+	encoder, screened := json.NewEncoder(out), screen{resender: r}
 	for reject, err := range r.client.Rejects(ctx, r.table.Name, client.Query{After: after, Generation: r.table.Generation}) {
 		if err == nil {
 			err = encoder.Encode(reject)
@@ -136,9 +143,9 @@ func (r *resender) save(ctx context.Context, after uint64, spool *os.File) error
 		if err != nil {
 			return err
 		}
-		csv.take(reject)
+		screened.take(reject)
 	}
-	csv.judge()
+	screened.judge()
 	err := out.Flush()
 	_, seekErr := spool.Seek(0, io.SeekStart)
 	return errors.Join(err, seekErr)

@@ -37,6 +37,8 @@ class Objects:
         self._mixes_types = self._mixes_types or len(types) > 1
         inner: dict[Any, list[Any]] = {}
         if kinds == {"list"}:
+            if any(map(sys.modules["numpy"].ma.is_masked, values)):
+                raise ValueError(f"column {'.'.join(path)!r} would get the values under an array's mask: convert it with tolist() first")
             inner["element"] = [item for value in values for item in _samples(value)]
         elif kinds == {"dict"}:
             for value in values:
@@ -53,6 +55,9 @@ class Objects:
             target = nested.type_at(column_type, path[1:])
             if kinds == {"dict"} and not target.startswith("struct") and len(set(map(tuple, values))) > 1:
                 raise ValueError(f"the dicts in column {'.'.join(path)!r} would get each other's keys, in one order: give the rows as dicts")
+            if kinds == {"str"} and target == "json" and nested.type_at(column_type, path[1:-1]) != "json":
+                raise ValueError(f"the strings in column {'.'.join(path)!r} would be read as JSON text: "
+                                 "give the rows as dicts, or as a pyarrow.Table if that is meant")
             keeps_spelling = target in ("json", "") and kinds <= {"int", "float", "Decimal"}
             if keeps_spelling and len({v.as_tuple().exponent if isinstance(v, decimal.Decimal) else _kind_of(type(v)) for v in values}) > 1:
                 raise ValueError(f"the numbers in column {'.'.join(path)!r} would get each other's digits: give the rows as dicts")

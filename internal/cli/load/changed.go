@@ -86,6 +86,8 @@ func (w *watch) chooseSeries(ctx context.Context, taken bool) (known bool, _ err
 		return false, w.beginAnew(ctx, last, taken)
 	case w.SameFile && taken && !sameLook:
 		return false, nil
+	case last.Producer == "" && w.hasChangedSinceAs():
+		return false, errOtherContents
 	case last.Producer == "":
 		return false, w.checkIsUnknown()
 	case w.SameFile && last.Finished && last.End != nil:
@@ -97,10 +99,17 @@ func (w *watch) chooseSeries(ctx context.Context, taken bool) (known bool, _ err
 	case !last.Finished:
 		return false, errStoppedOtherwise
 	default:
-		return false, errors.New("it was loaded before, and has other contents now. " + whichAdvice + ". With --as NAME all its rows land, even those that have landed before")
+		return false, errOtherContents
 	}
 	return true, w.checkSkipped(ctx, last)
 }
+
+// hasChangedSinceAs is for a plain load of a path whose last load had --as, and so has replaced the note of any plain one.
+func (w *watch) hasChangedSinceAs() bool {
+	return w.As == "" && !w.SameFile && w.path.As != "" && w.path.Digest != w.now.Digest && w.contents.Producer == ""
+}
+
+var errOtherContents = errors.New("it was loaded before, and has other contents now. " + whichAdvice + ". With --as NAME all its rows land, even those that have landed before")
 
 var errStoppedOtherwise = errors.New("an earlier load of this file stopped part-way, and it started differently then. " + stoppedAdvice)
 

@@ -43,7 +43,7 @@ func (l *Loader) exactIn(t client.Table) exactTypes {
 
 func mayRound(kind string) bool { return isNumeric(kind) || strings.HasPrefix(kind, "timestamp") }
 
-const dropsNanos = "drop the nanoseconds of"
+const dropsNanos, rounds = "drop the nanoseconds of", "round"
 
 // changes says how a column of a type would change a value, or nothing if it would keep or refuse it.
 func changes(kind string, text []byte) string {
@@ -63,7 +63,7 @@ func changes(kind string, text []byte) string {
 		return "drop the start of"
 	case kind == "double" && !keepsDigits(text),
 		kind == "float" && float64(float32(f)) != f && !sameNumber(text, strconv.AppendFloat(nil, f, 'e', -1, 32)):
-		return "round"
+		return rounds
 	}
 	return ""
 }

@@ -61,16 +61,24 @@ func (e *exactType) refusal(how string, text []byte) error {
 }
 
 // check stops at a value that would be changed, or has one within it. It takes the value as CSV has it.
-func (e *exactType) check(text []byte) error {
+func (e *exactType) check(text []byte) error { return e.each(text, (*exactType).checkOne) }
+
+func (e *exactType) checkOne(text []byte) error {
+	if rows.DropsNanos(text, e.unit) {
+		return e.refusal(dropsNanos, text)
+	}
+	return e.refusal(changes(e.kind, text), text)
+}
+
+// each calls check with the value, or with those within it, until that fails.
+func (e *exactType) each(text []byte, check func(*exactType, []byte) error) error {
 	if e == nil {
 		return nil
-	} else if rows.DropsNanos(text, e.unit) {
-		return e.refusal(dropsNanos, text)
 	} else if !e.nested {
-		return e.refusal(changes(e.kind, text), text)
+		return check(e, text)
 	}
 	for name, value := range rows.Members(text) {
-		if err := cmp.Or(e.key.check(name), cmp.Or(e.element, e.fields[string(name)]).checkJSON(value)); err != nil {
+		if err := cmp.Or(e.key.each(name, check), cmp.Or(e.element, e.fields[string(name)]).each(rows.Unquote(value), check)); err != nil {
 			return err
 		}
 	}

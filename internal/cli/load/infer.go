@@ -367,9 +367,6 @@ func (c *guess) narrowCSV(text []byte, d *Dialect) bool {
 		c.decorated = string(bare)
 		return true
 	}
-	if c.span == "" && mayBeSpan(bare) {
-		c.span = string(bare)
-	}
 	c.others.add(d, bare)
 	return c.narrowAs(text, anyText, d.plain)
 }
@@ -377,6 +374,9 @@ func (c *guess) narrowCSV(text []byte, d *Dialect) bool {
 // narrowAs is narrow for text that is respelt for its column's type.
 func (c *guess) narrowAs(text []byte, allowed []table.Primitive, plain func(kind string, text []byte) []byte) bool {
 	c.hasCode, c.hasNanos = c.hasCode || isCode(text) && changes("long", text) != "", c.hasNanos || finerThanMicros(text)
+	if bare := bytes.TrimSpace(text); c.span == "" && mayBeSpan(bare) {
+		c.span = string(bare)
+	}
 	kept := c.candidates[:0]
 	for i := range c.candidates {
 		if t := &c.candidates[i]; slices.Contains(allowed, t.kind) && c.holds(t, plain(t.name, text)) {

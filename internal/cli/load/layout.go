@@ -175,11 +175,23 @@ func (d *Dialect) countTitles(all []headRow) int {
 			continue
 		}
 		overValues := widest == 1 && !slices.ContainsFunc(all[i], isValue) && l.valueColumns(1) != nil
-		if setApart := above.isEmpty() || widest == 1 && strings.HasPrefix(above[0], "#") || overValues; d.namesColumns(all[i]) || setApart && len(l.rows) > 1 && l.fit() > 0.5 {
+		goesOn := widest > 1 && !l.outgrows(widest)
+		if setApart := above.isEmpty() && !goesOn || widest == 1 && strings.HasPrefix(above[0], "#") || overValues; d.namesColumns(all[i]) || setApart && len(l.rows) > 1 && l.fit() > 0.5 {
 			return i
 		}
 	}
 	return first
+}
+
+// outgrows is false if the rows may just go on from ones of that width, with a remark beside the first.
+func (l layout) outgrows(width int) bool {
+	wider := 0
+	for _, r := range l.rows[1:] {
+		if r.filled() > width {
+			wider++
+		}
+	}
+	return 2*wider >= len(l.rows) || !slices.ContainsFunc(l.header(), isValue) && l.valueColumns(1) != nil
 }
 
 // bestHeader prefers a later, wider row that names more columns, since a title such as "depot,Leeds" names one too.

@@ -2,9 +2,11 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/format/rows"
 )
 
 // RejectedCSV looks at rejects that share a header, before they are sent again. A column may have got
@@ -12,12 +14,13 @@ import (
 type RejectedCSV struct {
 	file  csvFile
 	kinds []string
+	exact exactTypes
 	code  error
 }
 
 // NewRejectedCSV takes the header as the rejects have kept it.
 func NewRejectedCSV(t client.Table, header string) *RejectedCSV {
-	r := &RejectedCSV{file: csvFile{Dialect: Dialect{table: t}, syntax: standard}}
+	r := &RejectedCSV{file: csvFile{Dialect: Dialect{table: t}, syntax: standard}, exact: new(Loader).exactIn(t)}
 	fields, _ := standard.split(nil, []byte(header)) // A node has read it.
 	for _, field := range fields {
 		name := string(valueOf(field))
@@ -44,6 +47,7 @@ func (r *RejectedCSV) Add(record []byte) {
 		if r.code == nil && lacksDigits(r.kinds[i], value) {
 			r.code = fmt.Errorf("column %q has numbers, and would make up the last digits of %.40s", r.file.names[i], value)
 		}
+		r.code = cmp.Or(r.code, r.exact[r.file.names[i]].each(bytes.TrimSpace(valueOf(field)), keepsWholeNumber))
 	}
 }
 
@@ -56,4 +60,33 @@ func (r *RejectedCSV) Doubt() error {
 		}
 	}
 	return r.code
+}
+
+// RejectedJSON is like RejectedCSV, for records of JSON.
+type RejectedJSON struct {
+	exact exactTypes
+	doubt error
+}
+
+// NewRejectedJSON takes the table that the records are to be sent to.
+func NewRejectedJSON(t client.Table) *RejectedJSON {
+	return &RejectedJSON{exact: new(Loader).exactIn(t)}
+}
+
+// Add takes a reject's record.
+func (r *RejectedJSON) Add(record []byte) {
+	for name, value := range rows.Members(rows.TrimByteOrderMark(bytes.TrimSpace(record))) {
+		r.doubt = cmp.Or(r.doubt, r.exact[string(name)].each(rows.Unquote(value), keepsWholeNumber))
+	}
+}
+
+// Doubt names a value that would be stored as another, or returns nil.
+func (r *RejectedJSON) Doubt() error { return r.doubt }
+
+// keepsWholeNumber refuses what both load and Kafka's door refuse, and a plain write would round.
+func keepsWholeNumber(e *exactType, text []byte) error {
+	if len(text) > 0 && isWhole(text) && changes(e.kind, text) == rounds {
+		return fmt.Errorf("column %q is a %s, which would round %.40s", e.name, e.kind, text)
+	}
+	return nil
 }

@@ -160,7 +160,7 @@ func (f *csvFile) signsOfTotal(fields [][]byte) (s totalSigns) {
 			texts, s.breaks = append(texts, value), s.breaks || !c.hasText && c.all.addends > 0
 		}
 	}
-	if s.sums.numbers+s.counts.numbers == 0 || !s.breaks && !s.hasGap && s.sums.matches+s.counts.matches == 0 {
+	if s.sums.numbers+s.counts.numbers == 0 || f.totalRows == 0 && !s.breaks && !s.hasGap && s.sums.matches+s.counts.matches == 0 {
 		return totalSigns{}
 	}
 	s.texts, s.isLabel = len(texts), slices.ContainsFunc(texts, totalLabel.Match)
@@ -184,8 +184,9 @@ func (s totalSigns) suffice(last bool) bool {
 }
 
 // checkIsNoTotal stops at a row with a total's name and a break, but no sum. With --skip-totals it is a row, unless totals have come before it.
+// After those a label is enough, since it may show that a row has been taken for a total.
 func (f *csvFile) checkIsNoTotal(fields [][]byte, s totalSigns) error {
-	if !s.isNamed || !s.breaks || s.sums.numbers == 0 || f.SkipTotals && f.totalRows == 0 {
+	if !s.isNamed || !s.breaks && (!s.isLabel || f.totalRows == 0) || s.sums.numbers == 0 || f.SkipTotals && f.totalRows == 0 {
 		return nil
 	}
 	return fmt.Errorf("%.60q looks like a total, but is no sum of the rows above it. "+

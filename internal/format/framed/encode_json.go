@@ -3,7 +3,6 @@ package framed
 import (
 	"cmp"
 	"slices"
-	"strconv"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 
@@ -52,8 +51,10 @@ func (e *Encoder) appendShaped(dst []byte, shape jsonShape, at int32) []byte {
 	switch {
 	case v.kind == decimal && shape.isString:
 		return rows.AppendString(dst, v.text)
+	case (v.kind == integer || v.kind == single || v.kind == double) && shape.isString && !shape.isNumber:
+		return append(v.appendText(append(dst, '"')), '"')
 	case v.isTime() && v.unit != 0 && shape.isNumber:
-		return strconv.AppendInt(dst, v.count(), 10)
+		return v.appendCount(dst)
 	case v.isScalar():
 		return e.appendJSON(dst, at)
 	case v.kind == list:

@@ -63,6 +63,9 @@ func (t *tape) store(out *rows.Builder, s rows.Slot, at int32) error {
 		return s.Float(v.float())
 	case asBytes:
 		return s.Bytes(v.text)
+	case asDigits:
+		t.spelt = v.appendDigits(t.spelt[:0])
+		return s.Text(t.spelt)
 	case asText:
 		t.spelt = v.appendText(t.spelt[:0])
 		return s.Text(t.spelt)
@@ -110,6 +113,7 @@ const (
 	asMicroseconds
 	asFloat
 	asBytes
+	asDigits
 	asText // as if it had come in JSON
 )
 
@@ -120,8 +124,8 @@ var ways = [object + 1][table.Map + 1]way{
 		table.Int: asNumber, table.Long: asNumber, table.Float: asText, table.Double: asText, table.Decimal: asText,
 		table.Date: asText, table.Timestamp: asText, table.Timestamptz: asText, // if the column has a unit
 	},
-	single:  {table.Float: asFloat, table.Double: asFloat, table.Decimal: asText},
-	double:  {table.Float: asFloat, table.Double: asFloat, table.Decimal: asText},
+	single:  {table.Float: asFloat, table.Double: asFloat, table.Decimal: asDigits},
+	double:  {table.Float: asFloat, table.Double: asFloat, table.Decimal: asDigits},
 	decimal: {table.Decimal: asText, table.Int: asText, table.Long: asText, table.String: asText},
 	text: {
 		table.String: asBytes, table.Binary: asBytes, table.UUID: asText, table.Decimal: asText,

@@ -178,6 +178,25 @@ func (v *value) count() int64 {
 	return v.n*int64(time.Second/v.unit) + int64(v.nanos)/int64(v.unit)
 }
 
+// appendCount spells count with its fraction, which only JSON can have sent.
+func (v *value) appendCount(dst []byte) []byte {
+	rest := int64(v.nanos) % int64(v.unit)
+	if rest == 0 || v.unit > time.Second {
+		return strconv.AppendInt(dst, v.count(), 10)
+	}
+	count := big.NewRat(rest, int64(v.unit))
+	decimals, _ := count.Add(count, big.NewRat(v.count(), 1)).FloatPrec() // It is exact, since the unit is a power of ten.
+	return append(dst, count.FloatString(decimals)...)
+}
+
+// appendDigits spells a float for a decimal. A whole one has all its digits, since its shortest text would be filled up with zeros.
+func (v *value) appendDigits(dst []byte) []byte {
+	if f := v.float(); f == math.Trunc(f) {
+		return strconv.AppendFloat(dst, f, 'f', 0, 64)
+	}
+	return v.appendText(dst)
+}
+
 // appendText spells a value that is no list or object as JSON does, but without quotes or escapes.
 func (v *value) appendText(dst []byte) []byte {
 	switch v.kind {

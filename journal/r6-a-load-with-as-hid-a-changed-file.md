@@ -1,0 +1,11 @@
+# One load with `--as` hid that a file had changed
+
+**Who found it.** The second independent test of the clients and connectors. The path's next plain load doubled a corrected file.
+
+**The cause.** The load with `--as` replaced the path's note, and plain loads passed over such notes.
+
+**The fix.** A plain load asks if the path's last load had `--as` and other contents, unless it has loaded these very contents before.
+
+**The test** is `load-doubles-a-corrected-file-after-one-load-with-as`.
+
+**What it costs.** Such a load of new data needs `--new`.

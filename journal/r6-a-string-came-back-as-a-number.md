@@ -1,0 +1,11 @@
+# A string came back as a number
+
+**Who found it.** The second independent test of the clients and connectors. "9007199254740993" in a `long` column was consumed without its quotes, which its own JSON Schema refuses.
+
+**The cause.** The encoder followed the schema's `string` only for decimals.
+
+**The fix.** It does so for every number, unless the schema allows numbers too.
+
+**The test** is `consumer-gets-a-number-where-its-json-schema-has-a-string`.
+
+**What it costs.** A number that was sent against such a schema comes back as a string.
