@@ -4,7 +4,7 @@
 
 **The cause.** The load with `--as` replaced the path's note, and plain loads passed over such notes.
 
-**The fix.** A plain load asks if the path's last load had `--as` and other contents, unless it has loaded these very contents before.
+**The fix.** That note now says that it has replaced a plain one. A plain load then asks about other contents, unless it has loaded those before. To ask after every load with `--as` failed `a-damaged-note-stops-loads-for-good`.
 
 **The test** is `load-doubles-a-corrected-file-after-one-load-with-as`.
 

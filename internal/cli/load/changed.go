@@ -104,9 +104,9 @@ func (w *watch) chooseSeries(ctx context.Context, taken bool) (known bool, _ err
 	return true, w.checkSkipped(ctx, last)
 }
 
-// hasChangedSinceAs is for a plain load of a path whose last load had --as, and so has replaced the note of any plain one.
+// hasChangedSinceAs is for a plain load of a path whose last load had --as, and has replaced the note of a plain one.
 func (w *watch) hasChangedSinceAs() bool {
-	return w.As == "" && !w.SameFile && w.path.As != "" && w.path.Digest != w.now.Digest && w.contents.Producer == ""
+	return w.As == "" && !w.SameFile && w.path.AfterPlain && w.path.Digest != w.now.Digest && w.contents.Producer == ""
 }
 
 var errOtherContents = errors.New("it was loaded before, and has other contents now. " + whichAdvice + ". With --as NAME all its rows land, even those that have landed before")

@@ -35,6 +35,8 @@ type visit struct {
 	Finished bool    `json:"finished,omitempty"`
 	End      *ending `json:"end,omitempty"`
 	Form     form    `json:"form,omitzero"`
+	// AfterPlain says of a load with --as that its path has had one without.
+	AfterPlain bool `json:"after_plain,omitempty"`
 	// Damaged is all that a node gives of a note that it cannot read.
 	Damaged bool `json:"damaged,omitempty"`
 }
@@ -109,6 +111,7 @@ func (r *run) startWatch(ctx context.Context, in *input, b batch) (*watch, error
 	}
 	read := func(f *filed) { f.stored = r.notes.get(ctx, f.key, &f.visit) }
 	atOnce([]*filed{&w.path, &w.here, &w.name, &w.start, &w.contents, &w.origin}, read)
+	w.now.AfterPlain = r.As != "" && (w.path.AfterPlain || w.path.Producer != "" && w.path.As == "")
 	if err := w.identify(ctx, taken); err != nil {
 		return nil, cmp.Or(r.notes.err, err)
 	}
