@@ -473,3 +473,26 @@ func TestMembersIgnoreAnotherCatalogAndKeepItsDisk(t *testing.T) {
 		t.Error("the other catalog's only disk is gone")
 	}
 }
+
+func TestAReplacedMemberLeavesItsSuccessorAlone(t *testing.T) {
+	t.Parallel()
+	old := catalog(t, 3)[2]
+	old.stop()
+	successor := &member{t: t, Config: old.Config}
+	successor.Dir, successor.Listen, successor.Replace = t.TempDir(), etcdtest.Addresses(t, 1)[0], true
+	successor.Members = []string{old.Members[0], old.Members[1], successor.Listen}
+	successor.start()
+	t.Cleanup(successor.stop)
+	successor.await()
+
+	must(t, os.Chmod(old.Dir, 0o750)) // as good as a reboot
+	for _, dir := range []string{old.Dir, t.TempDir()} {
+		old.Dir = dir
+		old.start()
+		eventually(t, "one of the two ends", func() bool { return old.hasEnded() || successor.hasEnded() })
+		if old.stop(); old.err == nil || !strings.Contains(old.err.Error(), "has been replaced") {
+			t.Fatalf("the old member ended with %v", old.err)
+		}
+		successor.expect("account", "debit")
+	}
+}

@@ -257,6 +257,8 @@ func (m *Member) join(ctx context.Context) error {
 			if peers, obstacle = m.prepareReturn(ctx, all); obstacle == nil && peers == nil {
 				m.cfg.Log.Info("this member's disk may have been old, but the others have begun a new term without it: resuming")
 				return m.resume()
+			} else if errors.Is(obstacle, errReplaced) {
+				return obstacle
 			} else if obstacle == nil {
 				m.cfg.Log.Info("this member's disk was empty or cannot be used: copying from the others before it votes")
 				m.held = holdings{sums: &sums{}}

@@ -48,7 +48,18 @@ func (m *Member) prepareReturn(ctx context.Context, all []*standing) (peers map[
 	if m.fits(list.Members) {
 		return nil, m.awaitNewTerm(ctx, client, list.Members, all)
 	}
+	if i := slices.IndexFunc(list.Members, m.isSuccessor); i >= 0 && !m.cfg.Replace {
+		return nil, fmt.Errorf("%w by the one whose peer port is %s, so leave it stopped. To take that one's place, start it once with --replace",
+			errReplaced, list.Members[i].PeerURLs[0])
+	}
 	return m.becomeLearner(ctx, client, list)
+}
+
+var errReplaced = errors.New("this member has been replaced")
+
+// isSuccessor reports whether another member has this one's place, with a disk and an address of its own.
+func (m *Member) isSuccessor(other *etcdserverpb.Member) bool {
+	return other.Name == memberName(m.self) && other.ID != m.held.member && other.PeerURLs[0] != peerURL(m.cfg.Advertise).String()
 }
 
 // fits reports whether the disk is usable, and knows the same members as the catalog has now.

@@ -1,4 +1,3 @@
-# fails: the replaced member came back and put its successor out
 # takes: 60
 """docs/recovery.md: "To replace a member whose disk is damaged or whose machine is gone, start it once with `--replace`."
 Losing one of three members, and no more, stalls writes only for a moment.
