@@ -1,21 +1,36 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // ProducerKeySetting holds the key that signs Kafka producers' ids and names their streams. It first comes from the cluster's
 // secret, but must outlive a change of that. The settings log's snapshots have it, and a change of the secret brings a new snapshot.
 const ProducerKeySetting = "kafka-producer-key"
 
-// ProducerKey returns that key. If the cluster has none yet, it gets first.
+// ProducerKey returns that key. If the cluster has none yet, it gets first, which comes from the present secret.
+//
+// So does a cluster whose members are all of earlier releases. They go by the secret alone, which may have changed since a key was stored.
 func (c *Client) ProducerKey(ctx context.Context, first []byte) ([]byte, error) {
-	if key, err := c.Setting(ctx, ProducerKeySetting); key != nil || err != nil {
+	key, err := c.Setting(ctx, ProducerKeySetting)
+	if err != nil || bytes.Equal(key, first) {
 		return key, err
 	}
-	req := swapOf(settingPrefix+ProducerKeySetting, nil, first)
+	if key != nil {
+		view, err := c.View(ctx)
+		usesKey := func(m member.Member) bool { return m.NewestFormat >= table.FormatChecked }
+		if err != nil || len(view.Members) == 0 || slices.ContainsFunc(view.Members, usesKey) {
+			return key, err
+		}
+	}
+	req := swapOf(settingPrefix+ProducerKeySetting, key, first)
 	req.Failure = []*pb.RequestOp{get(settingPrefix + ProducerKeySetting)}
 	resp, err := c.txn(ctx, callTimeout, req)
 	if IsFull(err) { // Consumers go on all the same, and the next node to start stores it.

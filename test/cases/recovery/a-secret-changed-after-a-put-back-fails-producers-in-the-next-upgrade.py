@@ -1,4 +1,3 @@
-# fails: the repeat of a landed batch got the code 49
 """docs/operating.md: an upgrade goes "node by node while the cluster takes writes", and until finish-upgrade "you can go back in the same way".
 docs/reference/kafka.md: "a producer can come back after any time".
 
