@@ -89,6 +89,7 @@ type Client struct {
 	calendar     atomic.Pointer[table.Calendar]
 	// tokenPage is a guess at the value of tokenPageKey.
 	tokenPage atomic.Uint64
+	yielding  yielding
 	// ids remembers which id each name led to. It is only a guess, which every read checks.
 	ids    *lru.Cache[string, table.ID]
 	room   room

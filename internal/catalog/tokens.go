@@ -131,7 +131,10 @@ func (c *Client) TokenChanges(ctx context.Context, known TokenCursor) (TokenChan
 	anyBatch.GetRequestRange().KeysOnly = true
 	resp, err := c.retry(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{{Key: []byte(tokenPageKey), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: known.Revision}}},
-		Failure: []*pb.RequestOp{get(tokenPageKey), getRange(revocationPrefix+from, endOf(revocationPrefix)), someOf(tokenRecordPrefix, from, tokensPerRead), anyBatch},
+		Failure: []*pb.RequestOp{
+			get(tokenPageKey), getRange(revocationPrefix+from, endOf(revocationPrefix)), someOf(tokenRecordPrefix, from, tokensPerRead), anyBatch,
+			getRange(shrunkPrefix+from, endOf(shrunkPrefix)),
+		},
 	})
 	if err != nil || resp.Succeeded {
 		return TokenChanges{Cursor: known}, err
@@ -158,6 +161,9 @@ func (c *Client) TokenChanges(ctx context.Context, known TokenCursor) (TokenChan
 	}
 	if len(found(resp, 3)) > 0 {
 		err = c.readBatches(ctx, from, &changes)
+	}
+	if err == nil && !changes.Whole {
+		err = c.readShrunk(ctx, found(resp, 4), &changes)
 	}
 	return changes, err
 }
@@ -204,10 +210,9 @@ func (c *Client) PutToken(ctx context.Context, asker, token TokenID, record []by
 	if err := c.CheckRoom(ctx); err != nil {
 		return 0, err
 	}
-	noLaterBatch := is(tokenBatchPrefix+pageName(token.FreeUntil), nil)
-	noLaterBatch.RangeEnd = []byte(endOf(tokenBatchPrefix))
 	return c.changeTokens(ctx, asker, tokenChange{
-		nameFits: []*pb.Compare{is(tokenNamePrefix+token.Name, nil)}, copyIsNew: []*pb.Compare{noLaterBatch}, watched: tokenReleasedKey(token.Name),
+		nameFits: []*pb.Compare{is(tokenNamePrefix+token.Name, nil)}, copyIsNew: []*pb.Compare{noBatchFrom(token.FreeUntil)}, watched: tokenReleasedKey(token.Name),
+		yields: true,
 		apply: func(page uint64) []*pb.RequestOp {
 			place := fmt.Sprintf("%s/%016d/%s", pageName(page), time.Now().UnixMicro(), token.Name)
 			return []*pb.RequestOp{put(tokenRecordPrefix+place, record), put(tokenNamePrefix+token.Name, []byte(token.Hash+place))}
@@ -235,8 +240,12 @@ func (c *Client) RevokeToken(ctx context.Context, asker TokenID, name string, on
 	})
 }
 
+func removeOldPages(prefix string, page uint64) *pb.RequestOp {
+	return remove(prefix, prefix+pageName(page-min(page, revocationPages)))
+}
+
 func fileRevocation(page uint64, token TokenID) []*pb.RequestOp {
-	return []*pb.RequestOp{remove(revocationPrefix, revocationPrefix+pageName(page-min(page, revocationPages))), put(revocationPrefix+pageName(page)+token.Hash, []byte(token.Name))}
+	return []*pb.RequestOp{removeOldPages(revocationPrefix, page), put(revocationPrefix+pageName(page)+token.Hash, []byte(token.Name))}
 }
 
 // RevokedSinceStart returns the hash of the first token of a name that was revoked after the request began, or nothing.
@@ -268,7 +277,9 @@ type tokenChange struct {
 	watched, watchedTo string
 	// endsPage is for a large change, which nodes would otherwise read again with each later one of its page.
 	endsPage bool
-	apply    func(page uint64) []*pb.RequestOp
+	// yields makes the change pause for a batch that waits. See token_yield.go.
+	yields bool
+	apply  func(page uint64) []*pb.RequestOp
 }
 
 // whether asks if some conditions hold.
@@ -284,6 +295,10 @@ func (c *Client) changeTokens(ctx context.Context, asker TokenID, change tokenCh
 		condition.RangeEnd = []byte(change.watchedTo)
 	}
 	for range maxPageTurns {
+		var noBatchWaits []*pb.Compare
+		if change.yields {
+			noBatchWaits = append(noBatchWaits, c.yielding.await(ctx))
+		}
 		page := c.tokenPage.Load()
 		filed, next := page, page
 		if change.endsPage {
@@ -292,9 +307,11 @@ func (c *Client) changeTokens(ctx context.Context, asker TokenID, change tokenCh
 			filed, next = page+1, page+1
 		}
 		request := &pb.TxnRequest{
-			Compare: slices.Concat([]*pb.Compare{is(tokenPageKey, pageValue(page))}, sameHands, notTooLate(ctx), asker.exists(), change.nameFits, change.copyIsNew),
+			Compare: slices.Concat([]*pb.Compare{is(tokenPageKey, pageValue(page))}, sameHands, notTooLate(ctx), asker.exists(), change.nameFits, change.copyIsNew, noBatchWaits),
 			Success: andLog(append(change.apply(filed), put(tokenPageKey, pageValue(next)))...),
-			Failure: []*pb.RequestOp{get(tokenPageKey), get(epochKey), whether(asker.exists()), whether(change.nameFits), whether(sameHands), whether(change.copyIsNew)},
+			Failure: []*pb.RequestOp{
+				get(tokenPageKey), get(epochKey), whether(asker.exists()), whether(change.nameFits), whether(sameHands), whether(change.copyIsNew), get(batchWaitsKey),
+			},
 		}
 		if c.beganBeforeRestore(ctx) { // which keeps no record of when a token's name has changed hands
 			request.Compare = append(request.Compare, is(clusterKey, nil)) // which is false
@@ -308,6 +325,7 @@ func (c *Client) changeTokens(ctx context.Context, asker TokenID, change tokenCh
 			return TokenChanged, nil
 		}
 		c.tokenPage.CompareAndSwap(page, pageOf(resp, 0))
+		c.yielding.learn(found(resp, 6))
 		switch holds := func(i int) bool { return resp.Responses[i].GetResponseTxn().GetSucceeded() }; {
 		case !holds(2):
 			return TokenAskerRevoked, nil

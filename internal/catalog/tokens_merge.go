@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -100,16 +101,31 @@ func EndedTokens(earlier, later map[string][]byte) (names []string) {
 	}
 	for id, place := range batchPlaces(earlier) {
 		key := asSetting(tokenBatchPrefix) + place
-		lines, _ := table.Unmarshal(earlier[key], func(p *forms.TokenBatch) (string, error) { return p.Lines, nil }) // A damaged one has no names.
-		for i, line := range strings.Split(lines, "\n") {
+		kept := namesInBatch(later[key])
+		for i, name := range namesInBatch(earlier[key]) {
 			tombstone := fmt.Sprintf("%s%s%0*x", asSetting(tombstonePrefix), id, indexDigits, i)
 			_, before := earlier[tombstone]
 			_, revoked := later[tombstone]
-			ended := revoked || later[key] == nil
-			if name, _, _ := strings.Cut(line, "\t"); name != "" && ended && !before {
+			ended := revoked || kept[i] == ""
+			if ended && !before {
 				names = append(names, name)
 			}
 		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// namesInBatch returns them by the tokens' indexes. A damaged record has none.
+func namesInBatch(record []byte) map[uint32]string {
+	names := map[uint32]string{}
+	batch, _ := table.Unmarshal(record, func(p *forms.TokenBatch) (*forms.TokenBatch, error) { return p, nil })
+	for i, line := range slices.Collect(strings.Lines(batch.GetLines())) {
+		index := uint32(i)
+		if i < len(batch.Indexes) {
+			index = batch.Indexes[i]
+		}
+		names[index], _, _ = strings.Cut(strings.TrimSuffix(line, "\n"), "\t")
 	}
 	return names
 }

@@ -337,7 +337,9 @@ type TokenBatch struct {
 	// Each token's index in kinds. Empty if there is only one.
 	KindOf []uint32 `protobuf:"varint,4,rep,packed,name=kind_of,json=kindOf,proto3" json:"kind_of,omitempty"`
 	// In Unix microseconds, or 0 for never. Empty if none expires.
-	Expires       []int64 `protobuf:"varint,5,rep,packed,name=expires,proto3" json:"expires,omitempty"`
+	Expires []int64 `protobuf:"varint,5,rep,packed,name=expires,proto3" json:"expires,omitempty"`
+	// Each token's index in the batch as it was made. Empty unless ended tokens have been taken out, which came with format 6.
+	Indexes       []uint32 `protobuf:"varint,6,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +405,13 @@ func (x *TokenBatch) GetKindOf() []uint32 {
 func (x *TokenBatch) GetExpires() []int64 {
 	if x != nil {
 		return x.Expires
+	}
+	return nil
+}
+
+func (x *TokenBatch) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
 	}
 	return nil
 }
@@ -750,14 +759,15 @@ const file_backup_proto_rawDesc = "" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aremoved\x18\x03 \x01(\bR\aremoved\"\x83\x01\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\"\x9d\x01\n" +
 	"\n" +
 	"TokenBatch\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x14\n" +
 	"\x05lines\x18\x02 \x01(\tR\x05lines\x12\x14\n" +
 	"\x05kinds\x18\x03 \x03(\fR\x05kinds\x12\x17\n" +
 	"\akind_of\x18\x04 \x03(\rR\x06kindOf\x12\x18\n" +
-	"\aexpires\x18\x05 \x03(\x03R\aexpiresB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
+	"\aexpires\x18\x05 \x03(\x03R\aexpires\x12\x18\n" +
+	"\aindexes\x18\x06 \x03(\rR\aindexesB6Z4github.com/turntable-db/turntable/internal/format/pbb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once

@@ -53,14 +53,23 @@ func encodeBatch(tokens []*Token, secrets []string) []byte {
 		}
 		lines.WriteString(strings.TrimRight(t.Name+"\t"+producer+"\t"+tables, "\t") + "\n")
 		value, _ := json.Marshal(record{Token: kind, Makers: t.makers}) // only strings, numbers and the present time
-		if _, known := kinds[string(value)]; !known {
-			kinds[string(value)], stored.Kinds = uint32(len(stored.Kinds)), append(stored.Kinds, value)
-		}
 		key := hash(secrets[i])
-		stored.Hashes = append(stored.Hashes, key[addressSize:]...)
-		stored.KindOf, stored.Expires = append(stored.KindOf, kinds[string(value)]), append(stored.Expires, t.expiry())
+		addToken(stored, kinds, value, key[addressSize:], t.expiry())
 	}
-	if stored.Lines = lines.String(); len(kinds) == 1 {
+	return finishBatch(stored, lines.String())
+}
+
+// addToken adds all but a token's line. kinds has the index of each of stored.Kinds.
+func addToken(stored *pb.TokenBatch, kinds map[string]uint32, kind, proof []byte, expires int64) {
+	if _, known := kinds[string(kind)]; !known {
+		kinds[string(kind)], stored.Kinds = uint32(len(stored.Kinds)), append(stored.Kinds, kind)
+	}
+	stored.Hashes = append(stored.Hashes, proof...)
+	stored.KindOf, stored.Expires = append(stored.KindOf, kinds[string(kind)]), append(stored.Expires, expires)
+}
+
+func finishBatch(stored *pb.TokenBatch, lines string) []byte {
+	if stored.Lines = lines; len(stored.Kinds) == 1 {
 		stored.KindOf = nil
 	}
 	if slices.Max(stored.Expires) == 0 {
@@ -80,7 +89,10 @@ func decodeBatch(from catalog.TokenBatch) (*batch, error) {
 		slices.ContainsFunc(stored.KindOf, func(kind uint32) bool { return int(kind) >= len(stored.Kinds) }) {
 		return nil, errDamaged
 	}
-	b := &batch{place: from.Place, stored: stored, starts: make([]uint32, n+1), size: 512 + len(from.Record) + 4*(n+len(stored.KindOf))}
+	if !noneOrAll(len(stored.Indexes)) || !slices.IsSorted(stored.Indexes) {
+		return nil, errDamaged
+	}
+	b := &batch{place: from.Place, stored: stored, starts: make([]uint32, n+1), size: 512 + len(from.Record) + 4*(n+len(stored.KindOf)+len(stored.Indexes))}
 	for i := range n {
 		b.starts[i+1] = b.starts[i] + uint32(strings.IndexByte(stored.Lines[b.starts[i]:], '\n')) + 1
 	}
@@ -104,11 +116,15 @@ func (b *batch) name(i int) string {
 	return name
 }
 
-func (b *batch) grant(i int) grant {
-	g := b.kinds[0]
+func (b *batch) kindOf(i int) uint32 {
 	if len(b.stored.KindOf) > 0 {
-		g = b.kinds[b.stored.KindOf[i]]
+		return b.stored.KindOf[i]
 	}
+	return 0
+}
+
+func (b *batch) grant(i int) grant {
+	g := b.kinds[b.kindOf(i)]
 	if len(b.stored.Expires) > 0 {
 		g.expires = b.stored.Expires[i]
 	}
@@ -138,17 +154,34 @@ func (b *batch) id() batchID {
 
 func (b *batch) proof(i int) []byte { return b.stored.Hashes[i*proofSize:][:proofSize] }
 
+// index returns what the secret and the hash of the i-th token call it. That is i until the batch has shrunk.
+func (b *batch) index(i int) uint32 {
+	if len(b.stored.Indexes) > 0 {
+		return b.stored.Indexes[i]
+	}
+	return uint32(i)
+}
+
+// find returns which of the tokens has a hash's index.
+func (b *batch) find(key digest) (i int, has bool) {
+	_, index := addressOf(key)
+	if len(b.stored.Indexes) > 0 {
+		return slices.BinarySearch(b.stored.Indexes, uint32(index))
+	}
+	return index, index < b.len()
+}
+
 func (b *batch) hash(i int) digest {
 	key := b.key()
-	binary.BigEndian.PutUint16(key[len(batchID{}):], uint16(i))
+	binary.BigEndian.PutUint16(key[len(batchID{}):], uint16(b.index(i)))
 	copy(key[addressSize:], b.proof(i))
 	return key
 }
 
-// accepts reports whether key is the hash of a token here that has not been revoked.
-func (b *batch) accepts(key digest) bool {
-	_, i := addressOf(key)
-	return i < b.len() && b.live(i) && subtle.ConstantTimeCompare(b.proof(i), key[addressSize:]) == 1
+// accepts reports whether key is the hash of a token here that has not been revoked, and of which.
+func (b *batch) accepts(key digest) (int, bool) {
+	i, has := b.find(key)
+	return i, has && b.live(i) && subtle.ConstantTimeCompare(b.proof(i), key[addressSize:]) == 1
 }
 
 func (b *batch) live(i int) bool { return b.revoked[i/64].Load()&(1<<(i%64)) == 0 }
@@ -165,20 +198,20 @@ func (b *batch) liveNames() (names []string) {
 }
 
 // ended reports whether every token has been revoked or has expired.
-func (b *batch) ended(now time.Time) bool {
-	if len(b.stored.Expires) == 0 {
-		revoked := 0
-		for i := range b.revoked {
-			revoked += bits.OnesCount64(b.revoked[i].Load())
-		}
-		return revoked == b.len()
+func (b *batch) ended(now time.Time) bool { return b.lasting(now) == 0 }
+
+// lasting counts the other tokens.
+func (b *batch) lasting(now time.Time) int {
+	n := b.len()
+	for i := range b.revoked {
+		n -= bits.OnesCount64(b.revoked[i].Load())
 	}
 	for i, expires := range b.stored.Expires {
-		if b.live(i) && !(grant{expires: expires}).expired(now) {
-			return false
+		if b.live(i) && (grant{expires: expires}).expired(now) {
+			n--
 		}
 	}
-	return true
+	return n
 }
 
 // from returns the index of the first token whose name does not sort before this one.

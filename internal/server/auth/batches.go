@@ -54,12 +54,17 @@ func (k *Keyring) CreateAll(ctx context.Context, by string, tokens []*Token) (se
 	err := k.change(ctx, by, taken, func(asker catalog.TokenID) (catalog.TokenOutcome, error) {
 		k.batching.Lock() // Of several at once, only one could succeed.
 		defer k.batching.Unlock()
-		_ = k.load(ctx, time.Now()) // The catalog refuses a copy that is too old.
+		began := time.Now()
+		_ = k.load(ctx, began) // The catalog refuses a copy that is too old.
 		checked, outcome, err := k.freeNames(ctx, asker, names, true, taken)
 		if err != nil || outcome != catalog.TokenChanged {
 			return outcome, err
 		}
-		return k.catalog.PutTokenBatch(ctx, asker, checked, hex.EncodeToString(id[:]), value)
+		outcome, err = k.catalog.PutTokenBatch(ctx, asker, checked, hex.EncodeToString(id[:]), value)
+		if outcome == catalog.TokenCopyOld { // The next attempt loads twice, and needs slack. If this fails, it asks again.
+			_ = k.catalog.YieldToBatch(ctx, 3*(time.Since(began)+contendedPause))
+		}
+		return outcome, err
 	})
 	if err = k.acknowledge(ctx, err); err != nil {
 		return nil, err
@@ -189,29 +194,37 @@ func (k *Keyring) updateBatches(made map[batchID]*batch, changes *catalog.TokenC
 	}
 	for _, digits := range changes.Tombstones {
 		key := digestOf(digits)
-		if id, i := addressOf(key); !k.endInBatch(key) && made[id] != nil && i < made[id].len() {
-			made[id].revoke(i)
+		k.endInBatch(key)
+		if id, _ := addressOf(key); made[id] != nil {
+			if i, has := made[id].find(key); has {
+				made[id].revoke(i)
+			}
 		}
 	}
 	for id, b := range made {
-		if k.batches[id] == nil {
+		if old := k.batches[id]; old == nil {
 			k.batches[id] = b
+		} else if b.len() < old.len() {
+			k.replaceBatch(old, b)
 		}
 	}
 }
 
 // endInBatch takes a token or a whole batch out of the copy, and reports whether the copy has that batch. It needs k.mu.
 func (k *Keyring) endInBatch(key digest) bool {
-	id, from := addressOf(key)
-	b, to := k.batches[id], from+1
+	id, _ := addressOf(key)
+	b := k.batches[id]
 	if b == nil {
 		return false
 	}
-	if from >= b.len() && key == b.key() {
-		from, to = 0, b.len()
+	var from, to int
+	if i, has := b.find(key); has {
+		from, to = i, i+1
+	} else if key == b.key() {
+		to = b.len()
 		delete(k.batches, id)
 	}
-	for i := from; i < min(to, b.len()); i++ {
+	for i := from; i < to; i++ {
 		if b.live(i) {
 			b.revoke(i)
 			k.noteRevoked(b.hash(i), b.grant(i))

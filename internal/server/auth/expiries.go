@@ -5,14 +5,16 @@ import (
 	"time"
 )
 
-// An expired token stays in the catalog for as long as another of its batch lives. The store must refuse its keys all the same.
+// An expired token stays in the catalog until most of its batch has ended. The store must refuse its keys all the same.
 
 // keysOutlived is longer than any keys for the store last. It keeps a restarted node from telling of every old expiry again.
 const keysOutlived = time.Hour
 
 func (k *Keyring) sweepDue(now time.Time) bool {
 	all, _ := k.allBatches()
-	return len(k.expiredNames(now)) > 0 || slices.ContainsFunc(all, func(b *batch) bool { return b.ended(now) || len(b.newlyExpired(now)) > 0 })
+	return len(k.expiredNames(now)) > 0 || slices.ContainsFunc(all, func(b *batch) bool {
+		return b.ended(now) || b.worthShrinking(now) || len(b.newlyExpired(now)) > 0
+	})
 }
 
 // tellOfExpiries is for Sweep's goroutine alone.

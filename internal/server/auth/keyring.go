@@ -33,6 +33,8 @@ type Catalog interface {
 	RevokeToken(ctx context.Context, asker catalog.TokenID, name string, only func(hash string) bool) (catalog.TokenOutcome, error)
 	PutTokenBatch(ctx context.Context, asker catalog.TokenID, checked catalog.TokenCursor, id string, record []byte) (catalog.TokenOutcome, error)
 	RevokeInBatch(ctx context.Context, asker, token catalog.TokenID, names []string) (catalog.TokenOutcome, error)
+	YieldToBatch(ctx context.Context, pause time.Duration) error
+	ShrinkTokenBatch(ctx context.Context, place string, shrink func(record []byte) (smaller []byte, freed []string)) error
 	RevokedSinceStart(ctx context.Context, name string) (hash string, _ error)
 	RequireFormat(ctx context.Context, needed table.Format, things string) error
 	CheckRoom(ctx context.Context) error
@@ -160,8 +162,10 @@ func (k *Keyring) find(secret string) (grant, error) {
 func (k *Keyring) lookUp(key digest) (g grant, known bool, asked time.Time) {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
-	if id, i := addressOf(key); k.batches[id] != nil && k.batches[id].accepts(key) {
-		return k.batches[id].grant(i), true, k.asked
+	if id, _ := addressOf(key); k.batches[id] != nil {
+		if i, accepted := k.batches[id].accepts(key); accepted {
+			return k.batches[id].grant(i), true, k.asked
+		}
 	}
 	g, known = k.grants[key]
 	return g, known, k.asked

@@ -256,6 +256,7 @@ func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
 				break
 			}
 		}
+		k.shrinkBatches(ctx, now)
 	}
 }
 

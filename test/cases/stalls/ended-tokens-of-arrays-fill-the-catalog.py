@@ -1,4 +1,3 @@
-# fails: are listed\. After 90 s there is no room for 10,000 more, and a new table gets
 # takes: 100
 """docs/security.md: an expired token "is deleted". Arrays of 1,000 tokens are made until the catalog has no room. One token of each lasts, and the others expire.
 With only a few dozen tokens left, there must be room for a new table and a new token again. The small quota and short epochs only save time.

@@ -1,4 +1,3 @@
-# fails: were made, and the array still gets
 # takes: 40
 """A request that gets 429 must succeed some time. Single tokens are made at a steady rate, as when depots enrol, on a catalog that is 50 ms away.
 An array of two tokens is sent again and again for 30 s, and must be made. With CONTROL=1 the steady requests only list tokens."""
