@@ -47,7 +47,7 @@ func (c *checker) openLedger(ctx context.Context, whole *archive.Manifest, conte
 		f := &m.Files[i]
 		ids, err := scanner.RowIDs(ctx, f)
 		if err != nil {
-			c.problemf("%v", err)
+			c.unreadable(err)
 			return l
 		}
 		if f.FirstRow < end {
@@ -63,7 +63,7 @@ func (c *checker) openLedger(ctx context.Context, whole *archive.Manifest, conte
 	if err != nil {
 		// checkTail has told a lost pack from one that was archived and deleted meanwhile.
 		if _, archived := c.archive.RemovedAt(ctx, m, whole.Through); archived != nil || !errors.Is(err, store.ErrNotFound) {
-			c.problemf("%v", err)
+			c.unreadable(err)
 		}
 		return l
 	}
@@ -89,7 +89,7 @@ func (c *checker) openLedger(ctx context.Context, whole *archive.Manifest, conte
 func (c *checker) checkLiveCopy(ctx context.Context, scanner *scan.Scanner, l *rowLedger, f *table.DataFile) {
 	ids, err := scanner.RowIDs(ctx, f.Live)
 	if err != nil {
-		c.problemf("%v", err)
+		c.unreadable(err)
 	} else if !l.live.Within(f.FirstRow, f.EndRow()).Without(ids).Or(ids.Without(l.stored.Within(f.FirstRow, f.EndRow()))).IsEmpty() {
 		c.problemf("%s: does not have the live rows of %s", f.Live.Object, f.Object)
 	}

@@ -53,7 +53,7 @@ var ErrDropped = errors.New("not checked, since it has been dropped meanwhile")
 
 type checker struct {
 	catalog Catalog
-	store   store.Store
+	store   *replacements
 	archive *archive.Archive
 	snap    table.Snapshot
 	names   *archive.Names
@@ -161,22 +161,23 @@ func Table(ctx context.Context, catalog Catalog, s store.Store, name string) (Re
 func check(ctx context.Context, catalog Catalog, s store.Store, name string, snap table.Snapshot) (Report, error) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	s = watched{s, giveUp}
-	c := &checker{catalog: catalog, store: s, archive: archive.New(s), snap: snap}
+	objects := newReplacements(watched{s, giveUp}, catalog, snap.ID)
+	c := &checker{catalog: catalog, store: objects, archive: archive.New(objects), snap: snap}
 	c.report = Report{Table: name, Versions: snap.Head.Version, Rows: snap.Head.Rows, Problems: []string{}}
-	// The tail comes first, since its packs are the first to be deleted.
+	m, err := c.archive.Manifest(ctx, snap.Root)
+	// The tail comes next, and then the history, since their objects are the first to be deleted.
 	if err := c.checkTail(ctx); err != nil {
 		return Report{}, cmp.Or(context.Cause(ctx), err)
 	}
-	m, err := c.archive.Manifest(ctx, snap.Root)
 	if err == nil {
+		objects.listed = objectsOf(snap.Root, m)
 		c.names, err = c.archive.Names(ctx, snap.Root)
 	}
 	if err != nil {
-		c.problemf("%v", err)
+		c.unreadable(err)
 	} else {
-		c.checkObjects(ctx, m)
 		c.checkChain(ctx, m)
+		c.checkObjects(ctx, m)
 	}
 	slices.Sort(c.report.Problems)
 	return c.report, context.Cause(ctx)
@@ -187,6 +188,13 @@ func (c *checker) problemf(format string, args ...any) {
 	defer c.mu.Unlock()
 	if p := fmt.Sprintf(format, args...); len(c.report.Problems) < maxProblems && !slices.Contains(c.report.Problems, p) {
 		c.report.Problems = append(c.report.Problems, p)
+	}
+}
+
+// unreadable reports an object that could not be read, unless the table no longer needs it.
+func (c *checker) unreadable(err error) {
+	if !errors.Is(err, errReplaced) {
+		c.problemf("%s", err)
 	}
 }
 
@@ -263,9 +271,9 @@ func (c *checker) checkChain(ctx context.Context, m *archive.Manifest) {
 	for _, content := range table.Contents {
 		ledgers[content] = c.openLedger(ctx, m, content)
 	}
-	for r, err := range c.archive.History(ctx, c.snap, m.Trimmed) {
+	for r, err := range c.history(ctx, m.Trimmed) {
 		if err != nil {
-			c.problemf("%v", err)
+			c.unreadable(err)
 			return
 		}
 		for _, content := range table.Contents {
@@ -338,7 +346,7 @@ func (c *checker) checkRemembered(ctx context.Context, r *table.Record) {
 		}
 		if listed, err := c.names.Lists(ctx, w.Name); err != nil {
 			c.indexUnread = true
-			c.problemf("%v", err)
+			c.unreadable(err)
 		} else if !listed {
 			c.problemf("version %d: the name %q is forgotten, so a repeat would land again", r.Version, w.Name)
 		}
@@ -352,7 +360,7 @@ func (c *checker) checkObjects(ctx context.Context, m *archive.Manifest) {
 	check := func(f func() error) {
 		group.Go(func() error {
 			if err := f(); err != nil {
-				c.problemf("%v", err)
+				c.unreadable(err)
 			}
 			return nil
 		})
@@ -375,7 +383,9 @@ func (c *checker) checkObjects(ctx context.Context, m *archive.Manifest) {
 	check(func() error {
 		lost, err := c.archive.GiveUpGraves(ctx, m.Clone())
 		for _, object := range lost {
-			c.problemf("%s, which says which keys have been removed, is lost or damaged", object)
+			if !c.store.isReplaced(ctx, object) {
+				c.problemf("%s, which says which keys have been removed, is lost or damaged", object)
+			}
 		}
 		return err
 	})

@@ -1,4 +1,3 @@
-# fails: a slow verify calls a sound table damaged
 # takes: 160
 """docs/recovery.md: `verify` "is safe beside writers. It names each version or object that is wrong, and then exits with 1."
 
