@@ -134,6 +134,8 @@ func (in *input) survey(ctx context.Context, wanted func(row int64) bool, see fu
 	return 0, ctx.Err()
 }
 
+const noteCannotShow = "the note of that load can't show that they are still its first rows"
+
 // checkSkipped refuses a changed file unless the rows that are to be passed over are those that the last load had.
 func (w *watch) checkSkipped(ctx context.Context, last visit) error {
 	if w.now.Skipped == 0 || last.Digest == w.now.Digest {
@@ -141,6 +143,11 @@ func (w *watch) checkSkipped(ctx context.Context, last visit) error {
 	}
 	end := cmp.Or(last.End, &ending{Rows: w.now.Skipped})
 	doubt, err := w.doubtAbout(ctx, end, last.Digest)
+	if doubt == noteCannotShow && err == nil {
+		if same, err := w.beginsAsLanded(ctx, last); same || err != nil {
+			return err
+		}
+	}
 	if doubt == "" || err != nil {
 		return err
 	}
@@ -189,7 +196,7 @@ func (in *input) doubtAboutStart(ctx context.Context, noted int64, digest string
 	defer func() { err = errors.Join(err, f.Close()) }()
 	size, err := sizeWithDigest(f, digest)
 	if size == 0 {
-		return "the note of that load can't show that they are still its first rows", err
+		return noteCannotShow, err
 	} else if in.csv == nil {
 		return "", nil
 	}

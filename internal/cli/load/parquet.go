@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -252,22 +253,34 @@ func (f *parquetFile) makeBatch() (b madeBatch) {
 
 // dropArrowRows is dropRows for Parquet.
 func dropArrowRows(b batch, n int64) (_ batch, dropped int64, _ error) {
-	r, err := ipc.NewReader(bytes.NewReader(b.body))
+	body, rows, err := sliceArrow(b.body, n, math.MaxInt64)
+	if body == nil || err != nil {
+		return batch{}, rows, err
+	}
+	b.body, b.linesBefore = body, b.linesBefore+int(n)
+	return b, n, nil
+}
+
+// sliceArrow returns a body's rows from one up to another, or nil if there are none, and how many rows the whole has.
+func sliceArrow(whole []byte, from, to int64) (_ []byte, rows int64, _ error) {
+	r, err := ipc.NewReader(bytes.NewReader(whole))
 	if err != nil {
-		return b, 0, err
+		return nil, 0, err
 	}
 	defer r.Release()
 	record, err := r.Read()
 	if err != nil {
-		return b, 0, err
-	} else if record.NumRows() <= n {
-		return batch{}, record.NumRows(), nil
+		return nil, 0, err
+	}
+	if rows = record.NumRows(); rows <= from {
+		return nil, rows, nil
+	} else if from == 0 && rows <= to {
+		return whole, rows, nil
 	}
 	var body bytes.Buffer
 	w := ipc.NewWriter(&body, ipc.WithSchema(record.Schema()))
-	err = errors.Join(w.Write(record.NewSlice(n, record.NumRows())), w.Close())
-	b.body, b.linesBefore = body.Bytes(), b.linesBefore+int(n)
-	return b, n, err
+	err = errors.Join(w.Write(record.NewSlice(from, min(to, rows))), w.Close())
+	return body.Bytes(), rows, err
 }
 
 // reserveLike spares the next batch from growing its buffers step by step.

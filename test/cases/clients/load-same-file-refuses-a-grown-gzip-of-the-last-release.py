@@ -1,4 +1,3 @@
-# fails: --same-file refuses files that have only grown
 """docs/reference/load.md, in both releases: with --same-file, "as many rows as it had are passed over, and any further ones land".
 
 The last release's command loads a gzipped CSV and a JSON array. Each is saved again with one more row. The old notes have only a hash of the bytes,
