@@ -279,6 +279,9 @@ func (s *Stores) move(ctx context.Context, c *catalog.Client, from store.Store, 
 	if err := s.copyPacks(ctx, c, target.view.Load(), keys); err != nil {
 		return err
 	}
+	if err := target.noteMainInAll(ctx); err != nil {
+		return err
+	}
 	moved, err := c.MovePacks(ctx, v.Revision, setting, v.Epoch+staleEpochs+table.OpenEpochs)
 	if !moved {
 		return cmp.Or(err, errors.New("a node has used the catalog meanwhile: stop them all, and run this again"))

@@ -57,6 +57,16 @@ func (z *zone) noteMain(ctx context.Context, main *store.S3) error {
 	return z.Put(ctx, dateKey, store.Dated(z.S3))
 }
 
+// noteMainInAll is for a move, which has just given these stores every pack. A restore may follow before any node has run.
+func (s *Stores) noteMainInAll(ctx context.Context) (err error) {
+	if main, hasAddress := s.config.Main.(*store.S3); hasAddress {
+		for _, z := range s.view.Load().zones {
+			err = errors.Join(err, z.noteMain(ctx, main))
+		}
+	}
+	return err
+}
+
 // keepNoteFresh writes one store's note again and again while this node has the cluster's jobs, until ctx ends.
 func (s *Stores) keepNoteFresh(ctx context.Context, i int, n Node) {
 	main, hasAddress := s.config.Main.(*store.S3)

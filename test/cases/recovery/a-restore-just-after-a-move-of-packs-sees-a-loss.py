@@ -1,4 +1,3 @@
-# fails: after a move of the packs, a restore with sound stores
 """docs/reference/restore.md: with sound stores, a restore needs no `--accept-loss`.
 
 While the nodes are stopped, the operator moves the packs to pack stores, takes a backup, and moves to another catalog.
