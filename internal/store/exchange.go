@@ -137,7 +137,7 @@ func (a *attempts) send(ctx context.Context, fallenBack bool) *exchange {
 	go func() {
 		defer close(e.done)
 		if e.body, e.err = a.roundTrip(ctx, e, body, fallenBack); e.isConclusive() {
-			e.pace.learn(time.Duration(e.work.Load()), time.Since(e.began))
+			a.learn(e, time.Since(e.began))
 		}
 	}()
 	return e

@@ -32,6 +32,9 @@ func timeToMove(size int64) time.Duration { return time.Duration(size) * (time.S
 type pace struct {
 	mu      sync.Mutex
 	classes [workClasses]delay
+	// guess stands in until a light request has been answered. It is the delay of the store's last answer of any kind.
+	// Without it, the first request of each kind would fail on a slow store, and with it all the work that it is part of.
+	guess delay
 }
 
 // delay is how much longer than their work the last answers took.
@@ -40,8 +43,10 @@ type delay struct {
 	learned time.Time
 }
 
+func (d delay) isKnown() bool { return time.Since(d.learned) <= paceLasts }
+
 func (d delay) current() time.Duration {
-	if time.Since(d.learned) > paceLasts {
+	if !d.isKnown() {
 		return 0
 	}
 	return d.recent
@@ -57,11 +62,25 @@ func (p *pace) learn(work, took time.Duration) {
 	*d = delay{max(extra, (d.current()+extra)/2), time.Now()}
 }
 
+// learn is told how long the store has taken to answer an exchange.
+func (s *S3) learn(e *exchange, took time.Duration) {
+	work := time.Duration(e.work.Load())
+	e.pace.learn(work, took)
+	for _, p := range []*pace{&s.readPace, &s.changePace} {
+		p.mu.Lock()
+		p.guess = delay{max(took-work, 0), time.Now()}
+		p.mu.Unlock()
+	}
+}
+
 // allowance returns how long an attempt may take before it is late.
 func (p *pace) allowance(work time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	usual := max(p.classes[0].current(), p.classes[classOf(work)].current())
+	if !p.classes[0].isKnown() {
+		usual = max(usual, p.guess.current())
+	}
 	return work + min(max(attemptTimeout, 2*usual), longestWait)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -21,6 +22,7 @@ type Trace struct {
 }
 
 // copiedAfter is how long after its own date a store must have taken an object, for that to count as a copy.
+// A slow store gets more time: see Dated.
 const copiedAfter = 3 * time.Second
 
 // Now returns the time by a store's clock, or by this machine's if the store has none.
@@ -32,7 +34,22 @@ func Now(s Store) time.Time {
 }
 
 // Dated returns a body that says when it was put into s. Whoever copies a bucket object by object renews the ages, but not the bodies.
-func Dated(s Store) []byte { return []byte(Now(s).UTC().Format("2006-01-02T15:04:05.000Z")) }
+// If s is slow, the body also says how much longer than usual the upload may take.
+func Dated(s Store) []byte {
+	body := Now(s).UTC().Format("2006-01-02T15:04:05.000Z")
+	if longer := time.Duration((s.Slowness() - 1) * float64(attemptTimeout)); longer > 0 {
+		body += " " + longer.Round(time.Millisecond).String()
+	}
+	return []byte(body)
+}
+
+// dateOfCopy returns the date in a Dated body, and whether a store that took it at some time must have got it as a copy.
+func dateOfCopy(body []byte, taken time.Time) (date time.Time, copied bool) {
+	text, rest, _ := strings.Cut(string(body), " ")
+	longer, _ := time.ParseDuration(rest) // 0 if the store was quick
+	date, err := time.Parse(time.RFC3339, text)
+	return date, err == nil && taken.Sub(date) > copiedAfter+longer
+}
 
 // LastTrace looks for the youngest object under a prefix, except for some keys.
 // If the last in order of keys is Dated, and has been copied since, its date counts instead.
@@ -58,7 +75,7 @@ func (s *S3) LastTrace(ctx context.Context, prefix string, except ...string) (tr
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		return Trace{}, err
 	}
-	if date, undated := time.Parse(time.RFC3339, string(body)); undated == nil && lastTaken.Sub(date) > copiedAfter {
+	if date, copied := dateOfCopy(body, lastTaken); copied {
 		return Trace{Time: time.Now().Add(date.Sub(s.Now()))}, nil
 	}
 	question := http.Header{SinceStartHeader: {"true"}}

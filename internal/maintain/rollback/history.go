@@ -35,7 +35,7 @@ func (g *Guard) NoteHistory(ctx context.Context, lineage table.Lineage) error {
 	if noted := g.noted.Load(); len(lineage) == 0 || noted != nil && *noted == lineage.Current() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := store.WithTimeout(ctx, g.Store, timeout)
 	defer cancel()
 	key := lineage.Last().Key()
 	if has, err := exists(ctx, g.Store, key); err != nil {

@@ -1,5 +1,4 @@
 # takes: 70
-# fails: restore takes a slow store for a copy
 """docs/reference/restore.md: --failed-at is optional if "the stores are bundled ones, nodes have used them within the last hour, and they have not restarted since".
 docs/reference/stores.md: with a slow store, "writes, reads and maintenance go on as slowly as the store".
 

@@ -1,4 +1,3 @@
-# fails: 180 s after the restart a write still gets
 # takes: 220
 """docs/reference/stores.md: "writes, reads and maintenance go on as slowly as the store". Each request to the store takes 6 s, and a write about 12.
 Both nodes are killed and started at once. A write must land within 180 s, which is 30 requests in a row. With CONTROL=1 no node is killed."""
