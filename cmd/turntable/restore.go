@@ -264,6 +264,9 @@ func printRestored(w io.Writer, report *backup.Report) error {
 		if e.Doubt == "" {
 			fmt.Fprintf(columns, "\nNote: %s\n", e)
 		}
+		if !e.ResendFrom.IsZero() {
+			fmt.Fprintf(columns, "Nothing would show if the very last uploads were missing, so have clients send their writes since %s again, under the same names.\n", e.ResendFrom.Format(time.RFC3339))
+		}
 	}
 	for _, loss := range report.Losses() {
 		fmt.Fprintf(columns, "\nWARNING: %s\n", loss)

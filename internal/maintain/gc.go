@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
@@ -392,7 +393,7 @@ func (c *collector) unreached(ctx context.Context, m mark[map[table.ID]markedRoo
 		c.Repair(t.id) // An earlier one may have failed, and lookups that have what they need do not ask again.
 	}
 	reached := objectSet(manifest)
-	reached[root.Manifest] = true
+	reached[root.Manifest], reached[archive.RemovedCopyKey(root.Manifest)] = true, true
 	for _, key := range t.keys {
 		for _, versionOf := range []func(string) (uint64, bool){table.TailVersion, table.TailSpareVersion} {
 			if version, ok := versionOf(key); ok && version > manifest.Through {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"math/bits"
 	"sync"
 	"time"
@@ -94,3 +95,6 @@ func (s *S3) Slowness() float64 {
 func WithTimeout(ctx context.Context, s Store, limit time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, time.Duration(float64(limit)*s.Slowness()))
 }
+
+// IsTimeout reports whether a request has failed only for want of an answer. If that comes late, the next request gets more time.
+func IsTimeout(err error) bool { return errors.Is(err, errTimeout) }

@@ -252,7 +252,11 @@ func (a *Archive) manifest(ctx context.Context, key string, mayHaveChunk bool) (
 // Save uploads m, after the segments that Extend gave it, as one object. It takes m over, and
 // returns the object's key, which it makes from the one that newKey supplies.
 func (a *Archive) Save(ctx context.Context, m *Manifest, newKey func() string) (string, error) {
-	return a.save(ctx, m, newKey, a.manifests)
+	key, err := a.save(ctx, m, newKey, a.manifests)
+	if err != nil {
+		return "", err
+	}
+	return key, a.saveRemovedCopy(ctx, m, key)
 }
 
 func (a *Archive) save(ctx context.Context, m *Manifest, newKey func() string, kept *cache[*Manifest]) (string, error) {

@@ -5,10 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// With the manifest gone, a restore knows how many rows were deleted, but not which. Those that come back must not hide those that are lost.
+// With the manifest and its copy of the ids gone, a restore knows how many rows were deleted, but not which. Those that come back must not hide those that are lost.
 func TestDeletedRowsThatAreBackDoNotHideLostOnes(t *testing.T) {
 	c := openCatalog(t)
 	for _, deleted := range []table.RowID{2, 3} {
@@ -20,7 +21,7 @@ func TestDeletedRowsThatAreBackDoNotHideLostOnes(t *testing.T) {
 			s.delete(row)
 		}
 		file := s.checkpoint(0)
-		s.lose(file, s.snap.Root.Manifest)
+		s.lose(file, s.snap.Root.Manifest, archive.RemovedCopyKey(s.snap.Root.Manifest))
 
 		s.refuses(s.backup(), "2 rows are in no data file")
 		losses := strings.Join(s.restore(s.backup(), true).Losses(), "\n")

@@ -27,6 +27,8 @@ type Evidence struct {
 	Until time.Time `json:"until,omitzero"`
 	// Doubt, unless it is empty, says why later writes may be missing.
 	Doubt string `json:"doubt,omitempty"`
+	// ResendFrom, unless it is zero, is from when the store can have lost writes without a trace, since no catalog names them.
+	ResendFrom time.Time `json:"resend_from,omitzero"`
 }
 
 func (e Evidence) String() string {
@@ -58,10 +60,14 @@ func (s *sources) weighEvidence(ctx context.Context, o Options) ([]Evidence, err
 		return nil, fmt.Errorf("finding out how new the stores are: %w", err)
 	}
 	// A catalog that is up to date names whatever the stores lack.
-	vouched := o.OwnStores || s.newest() == s.present && s.settled
+	upToDate := s.newest() == s.present && s.settled
+	vouched := o.OwnStores || upToDate
 	all := []Evidence{weigh("the main store", traces.Main, o.FailedAt, vouched)}
 	if traces.PackStores != nil {
 		all = append(all, weigh("the pack stores", *traces.PackStores, o.FailedAt, vouched))
+	}
+	if main := &all[0]; !upToDate && !main.Until.IsZero() { // Its markers name the version log's parts.
+		main.ResendFrom = main.Until.Add(-evidenceSlack)
 	}
 	return all, nil
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/maintain/settingslog"
 	"github.com/turntable-db/turntable/internal/table"
@@ -138,7 +139,7 @@ func TestALostLastPackThatNothingNamesIsExpectedToGoUnnoticed(t *testing.T) {
 
 func TestALostManifestUndoesNoDeleteThatAnythingElseNames(t *testing.T) {
 	c := openCatalog(t)
-	for _, left := range []string{"the log and the packs", "the log", "an older backup", "nothing"} {
+	for _, left := range []string{"the log and the packs", "the log", "an older backup", "the copy", "nothing"} {
 		t.Run(left, func(t *testing.T) {
 			r := newWithLanes(t, c)
 			r.checkpoint(0)
@@ -157,6 +158,9 @@ func TestALostManifestUndoesNoDeleteThatAnythingElseNames(t *testing.T) {
 			for epoch := range table.Epoch(2 * table.OpenEpochs) { // after which a restore from the catalog needs none of the log
 				must(t, c.AdvanceEpoch(t.Context(), epoch+1))
 			}
+			if left != "the copy" {
+				r.lose(archive.RemovedCopyKey(r.snap.Root.Manifest))
+			}
 			if r.lose(r.snap.Root.Manifest); left == "the log" {
 				r.lose(pack)
 			} else if left != "the log and the packs" {
@@ -166,7 +170,7 @@ func TestALostManifestUndoesNoDeleteThatAnythingElseNames(t *testing.T) {
 				r.refuses(older, r.snap.Root.Manifest)
 			}
 			losses := strings.Join(r.restore(older, left != "the log and the packs").Losses(), "\n")
-			if left == "nothing" { // This is the known issue: no object has their ids.
+			if left == "nothing" { // No object has their ids.
 				if !strings.Contains(losses, "2 rows that had been deleted are back") || len(r.read()) != 4 {
 					t.Errorf("the table has %d rows, and the losses are: %s", len(r.read()), losses)
 				}

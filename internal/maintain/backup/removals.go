@@ -8,8 +8,8 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// A lost manifest is not always the only object with the ids of the rows that its versions removed. The version log has them until garbage
-// collection takes its packs, so does an older backup that was taken in between, and a long list of them is an object of its own.
+// A lost manifest is not the only object with the ids of the rows that its versions removed. The version log has them until garbage
+// collection takes its packs, so does an older backup that was taken in between, a long list of them is an object of its own, and the short ones have a copy.
 
 // removedSince returns all that those tell of the rows which were live after an earlier manifest, and which t's stand-in must not have.
 // The result may also have rows that were gone before.
@@ -27,6 +27,13 @@ func (r *roller) removedSince(ctx context.Context, t *rolled, earlier *archive.M
 			continue
 		}
 		ids, err := r.archive.RowsInList(ctx, key, size)
+		if err != nil && !archive.IsDamage(err) {
+			return table.RowSet{}, err
+		}
+		all.AddSet(ids)
+	}
+	if size, has := t.objects[archive.RemovedCopyKey(t.Root.Manifest)]; has {
+		ids, err := r.archive.RemovedCopy(ctx, t.Root, size)
 		if err != nil && !archive.IsDamage(err) {
 			return table.RowSet{}, err
 		}

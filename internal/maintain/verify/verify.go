@@ -26,6 +26,7 @@ const (
 	maxTablesAtOnce = 16 // a small table takes a second of waiting for a cloud store
 	maxWritesAtOnce = 32
 	maxLargeAtOnce  = 4 // data files and runs of the dedup index
+	maxTries        = 3 // of a read that times out, as the first large one on a narrow link may
 )
 
 // Report is what was checked of one table, and what was found.
@@ -72,6 +73,9 @@ type watched struct {
 
 func (w watched) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	b, err := w.Store.Get(ctx, key, offset, length)
+	for tries := 1; store.IsTimeout(err) && tries < maxTries; tries++ {
+		b, err = w.Store.Get(ctx, key, offset, length)
+	}
 	if err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrDamaged) {
 		w.giveUp(err)
 	}
