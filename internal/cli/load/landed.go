@@ -13,8 +13,11 @@ import (
 
 // beginsAsLanded reports whether the file's first rows make up the very writes of a finished load.
 func (w *watch) beginsAsLanded(ctx context.Context, last visit) (_ bool, err error) {
-	if last.End == nil || last.End.Series != last.Producer {
+	if last.End == nil {
 		return false, nil
+	}
+	if last.Producer != last.End.Series { // That load added nothing. If the one before it passed over rows, its writes will differ.
+		last.Producer, last.Skipped = last.End.Series, 0
 	}
 	if landed, err := w.Client.HasLanded(ctx, w.Table, last.Producer, last.End.Sequence); !landed || err != nil {
 		return false, err

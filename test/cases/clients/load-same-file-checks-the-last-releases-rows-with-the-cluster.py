@@ -15,7 +15,7 @@ def case():
 
     def load(command, table, ids, *flags):
         path = c.directory / f"{table}.csv.gz"
-        path.write_bytes(gzip.compress(("id,val\n" + "".join(f"{n},{'x' * 1000}\n" for n in ids)).encode()))
+        path.write_bytes(gzip.compress(("id,val\n" + "".join(f"{n},{'x' * 1000}\n" for n in ids)).encode(), mtime=len(flags)))
         return subprocess.run([command, "load", path, "--dir", c.directory, *flags], check=False).returncode == 0
 
     for table, had in ("once", rows), ("twice", [*rows, 6001]):
