@@ -82,12 +82,23 @@ func (p *pace) allowance(work time.Duration) time.Duration {
 	if !p.classes[0].isKnown() {
 		usual = max(usual, p.guess.current())
 	}
-	return work + min(max(attemptTimeout, 2*usual), longestWait)
+	return work + allowanceFor(usual)
+}
+
+func allowanceFor(usual time.Duration) time.Duration {
+	return min(max(attemptTimeout, 2*usual), longestWait)
+}
+
+// ofLight leaves the guess out.
+func (p *pace) ofLight() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.classes[0].current()
 }
 
 // Slowness implements Store.
 func (s *S3) Slowness() float64 {
-	return float64(max(s.readPace.allowance(0), s.changePace.allowance(0))) / float64(attemptTimeout)
+	return float64(allowanceFor(max(s.readPace.ofLight(), s.changePace.ofLight()))) / float64(attemptTimeout)
 }
 
 // WithTimeout is context.WithTimeout for work that waits for a store. The limit
