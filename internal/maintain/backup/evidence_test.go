@@ -51,3 +51,17 @@ func TestStoresMustReachTheTimeOfTheFailure(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyARestoreWithoutTheCatalogAsksForTheLastWritesAgain(t *testing.T) {
+	s, last := newLogging(t, openCatalog(t)), time.Now().Truncate(time.Second)
+	options := Options{Overwrite: true, AcceptLoss: true, Traces: func(context.Context, string, []string) (Traces, error) {
+		return Traces{Main: store.Trace{Time: last, Unbroken: true}}, nil
+	}}
+	s.loseCatalog()
+	for _, want := range []time.Time{last.Add(-evidenceSlack), {}} {
+		report, err := Restore(t.Context(), s.catalog, s.store, nil, options)
+		if must(t, err); !report.Evidence[0].ResendFrom.Equal(want) {
+			t.Errorf("got %+v, want %v", report.Evidence[0], want)
+		}
+	}
+}
