@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -15,6 +16,7 @@ import (
 type SharedSets struct {
 	recent *cache[weighedSet]
 	inUse  *lru.Cache[string, loadedSet]
+	loads  limit.Shared[string, table.RowSet]
 }
 
 // loadedSet is what is remembered of a set, which may have left memory since.
@@ -35,23 +37,25 @@ func (s weighedSet) weight() int { return setEntryBytes + s.Size() }
 
 // NewSharedSets returns a SharedSets that is safe for concurrent use.
 func NewSharedSets() *SharedSets {
-	return &SharedSets{newCache[weighedSet](recentSetBytes), lru.New[string, loadedSet](lru.Config{Bytes: inUseBytes})}
+	return &SharedSets{recent: newCache[weighedSet](recentSetBytes), inUse: lru.New[string, loadedSet](lru.Config{Bytes: inUseBytes})}
 }
 
 // Load calls fetch only if the set is nowhere in memory. A key must always name the same set.
 func (s *SharedSets) Load(ctx context.Context, key string, fetch func(context.Context) (table.RowSet, error)) (table.RowSet, error) {
-	set, err := s.recent.load(ctx, key, func(ctx context.Context) (weighedSet, error) {
-		if set := s.held(key); !set.IsEmpty() {
-			return weighedSet{set}, nil
-		}
-		set, err := fetch(ctx)
-		if err == nil {
+	if set, ok := s.recent.Get(key); ok {
+		return set.RowSet, nil
+	}
+	return s.loads.Do(ctx, key, func(ctx context.Context) (set table.RowSet, err error) {
+		if set = s.held(key); set.IsEmpty() {
+			if set, err = fetch(ctx); err != nil {
+				return table.RowSet{}, err
+			}
 			first, end := set.Bounds()
 			s.inUse.Add(key, loadedSet{set.Weak(), first, end}, setEntryBytes)
 		}
-		return weighedSet{set}, err
+		s.recent.put(key, weighedSet{set})
+		return set, nil
 	})
-	return set.RowSet, err
 }
 
 // held returns a set if it is in memory, and otherwise the empty one.

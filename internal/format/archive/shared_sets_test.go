@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
@@ -132,4 +134,26 @@ func TestOnlySetsThatOverlapAreMerged(t *testing.T) {
 			t.Errorf("%s gave %d sets with %d rows after %d fetches: %v", c.keys, len(sets), sets.CountWithin(0, 100), fetched, err)
 		}
 	}
+}
+
+func TestAbandonedLoadsOfSetsDoNotPileUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var running atomic.Int64
+		sets := archive.NewSharedSets()
+		for version := range 20 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err := sets.Load(ctx, fmt.Sprint(version), func(ctx context.Context) (table.RowSet, error) {
+				running.Add(1)
+				defer running.Add(-1)
+				select {
+				case <-ctx.Done():
+				case <-t.Context().Done():
+				}
+				return table.RowSet{}, context.Canceled
+			})
+			if cancel(); err == nil || running.Load() > 1 {
+				t.Fatalf("%d loads run without a reader (%v)", running.Load(), err)
+			}
+		}
+	})
 }

@@ -1,4 +1,3 @@
-# fails: after its readers had hung up
 # takes: 120
 """A node of 1 GiB runs 32 reads at once, and "each read holds a few MiB" (docs/reference/limits.md). "No input crashes a node" (docs/guarantees.md).
 

@@ -1,4 +1,3 @@
-# fails: after the descriptions had all been answered
 # takes: 170
 """A description counts the keys of a table with up to a million rows. "If the node is busy or can't count them within 2 s, it sets
 `rows_at_most`" (docs/reference/tables.md). "No input crashes a node" (docs/guarantees.md).
