@@ -15,7 +15,7 @@ import (
 
 const (
 	supersededPrefix = Prefix + "superseded/"
-	// A key under intentPrefix has a table's id, a generation, and the revision of the request that is about to end it.
+	// A key under intentPrefix has a table's id, a generation, and the revision of the request that is about to change the table in it.
 	intentPrefix = Prefix + "intent/"
 	// subjectKeys is how many keys the subjects share.
 	subjectKeys = 4096
@@ -40,25 +40,37 @@ func AboutNewToken(name string) Subject { return Subject(tokenReleasedKey(name))
 // AboutTokensMadeBy is that of a revocation of a token's descendants.
 func AboutTokensMadeBy(name string) Subject { return subjectOf("made", name) }
 
-// Supersede reports whether the request is the latest about its subject. If it is not, the earlier ones have been superseded already.
-func (c *Client) Supersede(ctx context.Context, subject Subject) (latest bool, _ error) {
-	return c.ifLatest(ctx, subject, put(string(subject), nil))
+// Precedence says whether a request is the latest about its subject.
+type Precedence struct {
+	Latest bool
+	// revision is that at which it was so. The request's own writes of the subject's key are no newer.
+	revision int64
 }
 
-// IsLatest reports that without superseding any.
+// Supersede turns the earlier requests away. If this one is not the latest, they have been superseded already.
+func (c *Client) Supersede(ctx context.Context, subject Subject) (Precedence, error) {
+	return c.ifLatest(ctx, subject, Precedence{}, put(string(subject), nil))
+}
+
+// IsLatest supersedes none.
 func (c *Client) IsLatest(ctx context.Context, subject Subject) (bool, error) {
-	return c.ifLatest(ctx, subject)
+	precedence, err := c.ifLatest(ctx, subject, Precedence{})
+	return precedence.Latest, err
 }
 
-func (c *Client) ifLatest(ctx context.Context, subject Subject, operations ...*pb.RequestOp) (bool, error) {
+func (c *Client) ifLatest(ctx context.Context, subject Subject, before Precedence, operations ...*pb.RequestOp) (Precedence, error) {
 	if revisionAtStart(ctx) == 0 {
-		return true, nil
+		return Precedence{Latest: true}, nil
 	}
 	if c.beganBeforeRestore(ctx) {
-		return false, nil
+		return Precedence{}, nil
 	}
-	resp, err := c.retry(ctx, &pb.TxnRequest{Compare: notWrittenSinceStart(ctx, string(subject)), Success: operations})
-	return resp.GetSucceeded(), err
+	unchanged := unchangedSince(max(revisionAtStart(ctx), before.revision), string(subject), "")
+	resp, err := c.retry(ctx, &pb.TxnRequest{Compare: []*pb.Compare{unchanged}, Success: operations})
+	if err != nil || !resp.Succeeded {
+		return Precedence{}, err
+	}
+	return Precedence{Latest: true, revision: resp.Header.Revision}, nil
 }
 
 func intentsOf(id table.ID, generation uint64) string {
@@ -69,23 +81,32 @@ func intentKey(ctx context.Context, t *table.Snapshot) string {
 	return intentsOf(t.ID, t.Root.Generation) + string(number(uint64(revisionAtStart(ctx))))
 }
 
-// Intend is Supersede for a request that is about to submit an alteration of t. The swap does not compare the subject's key,
+// Intend is Supersede for a request that is about to submit a change of t. The swap does not compare the subject's key,
 // and the node may pause before it. So the latest request also leaves an intent, which later ones see until it is withdrawn.
-func (c *Client) Intend(ctx context.Context, t *table.Snapshot) (latest bool, _ error) {
+// before is the result of the request's last call of either, if any.
+func (c *Client) Intend(ctx context.Context, t *table.Snapshot, before Precedence) (Precedence, error) {
 	subject := AboutTable(t.Root.Name)
-	return c.ifLatest(ctx, subject, put(string(subject), nil), put(intentKey(ctx, t), nil), remove(intentsOf(t.ID, 0), intentsOf(t.ID, t.Root.Generation)))
+	return c.ifLatest(ctx, subject, before, put(string(subject), nil), put(intentKey(ctx, t), nil), remove(intentsOf(t.ID, 0), intentsOf(t.ID, t.Root.Generation)))
 }
 
-// WithdrawIntent is for a request whose alteration has landed, or never will.
+// WithdrawIntent is for a request whose change has landed, or never will.
 func (c *Client) WithdrawIntent(ctx context.Context, t *table.Snapshot) error {
 	_, err := c.do(ctx, remove(intentKey(ctx, t), ""))
 	return err
 }
 
-// HasIntent reports whether an alteration of t's generation may be on its way to a swap.
-func (c *Client) HasIntent(ctx context.Context, t *table.Snapshot) (bool, error) {
-	resp, err := c.do(ctx, getRange(intentsOf(t.ID, t.Root.Generation), intentsOf(t.ID, t.Root.Generation+1)))
-	return err == nil && len(found(resp, 0)) > 0, err
+// EarlierIntents counts the changes of t's generation that began no later than the request, and may be on their way to a swap.
+// The latest request shares its revision with no other that has left an intent, so its own is not counted.
+func (c *Client) EarlierIntents(ctx context.Context, t *table.Snapshot, precedence Precedence) (int, error) {
+	end := intentKey(ctx, t)
+	if !precedence.Latest {
+		end += "\x00"
+	}
+	resp, err := c.do(ctx, getRange(intentsOf(t.ID, t.Root.Generation), end))
+	if err != nil {
+		return 0, err
+	}
+	return len(found(resp, 0)), nil
 }
 
 func (s Subject) claim() string { return string(s) + "/claim" }

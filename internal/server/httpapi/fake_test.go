@@ -342,14 +342,23 @@ func (f *fake) FreeOffset(context.Context, string, table.ID, table.Epoch) (int64
 	return 0, nil
 }
 
-func (*fake) Supersede(context.Context, catalog.Subject) (bool, error) { return true, nil }
+func (*fake) Supersede(context.Context, catalog.Subject) (catalog.Precedence, error) {
+	return catalog.Precedence{Latest: true}, nil
+}
+
+func (*fake) Intend(context.Context, *table.Snapshot, catalog.Precedence) (catalog.Precedence, error) {
+	return catalog.Precedence{Latest: true}, nil
+}
+
+func (*fake) EarlierIntents(context.Context, *table.Snapshot, catalog.Precedence) (int, error) {
+	return 0, nil
+}
+
 func (*fake) IsLatest(context.Context, catalog.Subject) (bool, error)  { return true, nil }
-func (*fake) Intend(context.Context, *table.Snapshot) (bool, error)    { return true, nil }
 func (*fake) WithdrawIntent(context.Context, *table.Snapshot) error    { return nil }
 func (*fake) Claim(context.Context, catalog.Subject) error             { return nil }
 func (*fake) DropClaim(context.Context, catalog.Subject) error         { return nil }
 func (*fake) IsClaimed(context.Context, catalog.Subject) (bool, error) { return false, nil }
-func (*fake) HasIntent(context.Context, *table.Snapshot) (bool, error) { return false, nil }
 
 func (f *fake) FreeAt(context.Context, string) (int64, error) { return 1, nil }
 

@@ -80,10 +80,12 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 				gaveWay = true
 				continue
 			}
-			alters := refusal == nil && change.Kind.Alters()
-			if at, err = a.enter(ctx, by, snap, alters); err != nil {
+			if refusal != nil {
+				change = table.Change{}
+			}
+			if err := a.enter(ctx, &at, by, snap, change.Kind); err != nil {
 				return snap, err
-			} else if !alters {
+			} else if !change.Kind.Alters() {
 				continue // An earlier request may have landed since find.
 			}
 		}
@@ -93,8 +95,8 @@ func (a Alterer) Alter(ctx context.Context, by string, find func() (table.Snapsh
 		case change.Kind == 0:
 			return snap, a.AlreadyMade(ctx, snap.ID)
 		}
-		if at.changing = snap.Root.Name; at.superseded {
-			return snap, table.ErrOvertaken
+		if err := a.checkTurn(ctx, &at, snap); err != nil {
+			return snap, err
 		}
 		version, err := a.commit(ctx, &snap, change)
 		if errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrExists) {

@@ -4,18 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// Once a request that carries a revision has been answered, no alteration that began before it may land. A change that
+// Once a request that carries a revision has been answered, no change that began before it may land. A change that
 // ends the generation sees to that by itself. Any other request supersedes the earlier ones (see catalog.Subject).
 // One of those may have passed that check already. The request then waits for it, and failing that ends the generation.
 
 const (
-	// intentWait spares a table's followers the end of its generation where an alteration is merely under way.
+	// intentWait spares a table's followers the end of its generation where a change is merely under way.
 	intentWait = 2 * time.Second
 	intentPoll = 25 * time.Millisecond
 	// turnWait has room for the two round trips in which a far client sends an overtaken alteration anew.
@@ -24,11 +25,11 @@ const (
 
 // Order is the part of Catalog that keeps requests in order.
 type Order interface {
-	Supersede(ctx context.Context, subject catalog.Subject) (latest bool, _ error)
+	Supersede(ctx context.Context, subject catalog.Subject) (catalog.Precedence, error)
 	IsLatest(ctx context.Context, subject catalog.Subject) (bool, error)
-	Intend(ctx context.Context, t *table.Snapshot) (latest bool, _ error)
+	Intend(ctx context.Context, t *table.Snapshot, before catalog.Precedence) (catalog.Precedence, error)
 	WithdrawIntent(ctx context.Context, t *table.Snapshot) error
-	HasIntent(ctx context.Context, t *table.Snapshot) (bool, error)
+	EarlierIntents(ctx context.Context, t *table.Snapshot, precedence catalog.Precedence) (int, error)
 	Claim(ctx context.Context, subject catalog.Subject) error
 	IsClaimed(ctx context.Context, subject catalog.Subject) (bool, error)
 	DropClaim(ctx context.Context, subject catalog.Subject) error
@@ -36,10 +37,11 @@ type Order interface {
 
 // place is where one request stands among those about its table. The zero value is that of a request which has not entered.
 type place struct {
-	entered, superseded bool
-	intent              *table.Snapshot // the table for which it has left one
-	ended               *table.Snapshot // the table before the request ended its generation
-	changing            string          // the name of the table, once the request has a change for it
+	catalog.Precedence
+	entered  bool
+	intent   *table.Snapshot // the table for which it has left one
+	ended    *table.Snapshot // the table before the request ended its generation
+	changing string          // the name of the table, once the request has a change for it
 }
 
 // giveWay is for a request that changes nothing. A stream of those would overtake a far client's alteration every time, so they wait
@@ -58,39 +60,69 @@ func (a Alterer) giveWay(ctx context.Context, name string) (waited bool) {
 	return true
 }
 
-// enter supersedes the earlier requests. alters says that this one is about to submit an alteration.
-func (a Alterer) enter(ctx context.Context, by string, t table.Snapshot, alters bool) (place, error) {
-	inCatalog, cancel := context.WithTimeout(ctx, catalogWait)
-	defer cancel()
-	if alters {
-		latest, err := a.Catalog.Intend(inCatalog, &t)
-		if !latest {
-			return place{entered: true, superseded: true}, err
-		}
-		return place{entered: true, intent: &t}, nil
+// enter supersedes the earlier requests. change is the kind that this one is about to submit, or 0.
+func (a Alterer) enter(ctx context.Context, p *place, by string, t table.Snapshot, change table.Kind) (err error) {
+	if p.entered = true; change != 0 {
+		err = a.intend(ctx, p, t)
+	} else {
+		inCatalog, cancel := context.WithTimeout(ctx, catalogWait)
+		defer cancel()
+		p.Precedence, err = a.Catalog.Supersede(inCatalog, catalog.AboutTable(t.Root.Name))
 	}
-	latest, err := a.Catalog.Supersede(inCatalog, catalog.AboutTable(t.Root.Name))
-	p := place{entered: true, superseded: !latest}
-	if err != nil || t.Root.Dropped != 0 { // A dropped table takes no version but the one that brings it back.
-		return p, err
+	if err != nil || change.Alters() || t.Root.Dropped != 0 { // A dropped table takes no version but the one that brings it back.
+		return err
 	}
-	if stuck, err := a.awaitIntents(inCatalog, &t); err != nil || !stuck {
-		return p, err
+	if stuck, err := a.awaitIntents(ctx, &t, p.Precedence); err != nil || !stuck {
+		return err
 	}
 	end := Edit(&t.Root, nil)
 	end.By, end.Generation, end.OldName = by, t.Root.Generation, t.Root.Name
 	if _, err := a.commit(ctx, &t, end); err == nil {
 		p.ended = &t
 	} else if !errors.Is(err, table.ErrStale) {
-		return p, fmt.Errorf("%w: an earlier change of the table may still land: %v", table.ErrUnavailable, err) //nolint:errorlint // it must not decide the status
+		return fmt.Errorf("%w: an earlier change of the table may still land: %v", table.ErrUnavailable, err) //nolint:errorlint // it must not decide the status
 	}
-	return p, nil
+	return nil
 }
 
-func (a Alterer) awaitIntents(ctx context.Context, t *table.Snapshot) (stuck bool, err error) {
-	for deadline := time.Now().Add(intentWait); ; time.Sleep(intentPoll) {
-		if stuck, err = a.Catalog.HasIntent(ctx, t); !stuck || time.Now().After(deadline) {
-			return stuck, err
+// intend leaves an intent for t's generation, unless the request has one, or is no longer the latest.
+func (a Alterer) intend(ctx context.Context, p *place, t table.Snapshot) (err error) {
+	if p.intent != nil && p.intent.Root.Generation == t.Root.Generation {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	if p.Precedence, err = a.Catalog.Intend(ctx, &t, p.Precedence); p.Latest {
+		p.intent = &t
+	}
+	return err
+}
+
+// checkTurn must succeed before each attempt at a change. An intent holds only for the generation in which it was left.
+func (a Alterer) checkTurn(ctx context.Context, p *place, t table.Snapshot) error {
+	if p.changing = t.Root.Name; p.Latest {
+		if err := a.intend(ctx, p, t); err != nil {
+			return err
+		}
+	}
+	if p.entered && !p.Latest {
+		return table.ErrOvertaken
+	}
+	return nil
+}
+
+// awaitIntents waits for as long as the earlier changes keep ending.
+func (a Alterer) awaitIntents(ctx context.Context, t *table.Snapshot, precedence catalog.Precedence) (stuck bool, _ error) {
+	var deadline time.Time
+	for fewest := math.MaxInt; ; time.Sleep(intentPoll) {
+		inCatalog, cancel := context.WithTimeout(ctx, catalogWait)
+		left, err := a.Catalog.EarlierIntents(inCatalog, t, precedence)
+		cancel()
+		if left < fewest {
+			fewest, deadline = left, time.Now().Add(intentWait)
+		}
+		if err != nil || left == 0 || time.Now().After(deadline) {
+			return left > 0, err
 		}
 	}
 }
@@ -107,7 +139,7 @@ func (a Alterer) leave(ctx context.Context, p place, outcome error) {
 	}
 	switch subject := catalog.AboutTable(p.changing); { // See giveWay.
 	case p.changing == "":
-	case p.superseded:
+	case !p.Latest:
 		_ = a.Catalog.Claim(ctx, subject)
 	case outcome == nil:
 		_ = a.Catalog.DropClaim(ctx, subject)

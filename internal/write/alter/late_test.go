@@ -27,8 +27,8 @@ func (i *intended) DropClaim(context.Context, catalog.Subject) error { i.claimed
 
 func (i *intended) IsClaimed(context.Context, catalog.Subject) (bool, error) { return i.claimed, nil }
 
-func (i *intended) Supersede(context.Context, catalog.Subject) (bool, error) {
-	return !i.overtaken, nil
+func (i *intended) Supersede(context.Context, catalog.Subject) (catalog.Precedence, error) {
+	return catalog.Precedence{Latest: !i.overtaken}, nil
 }
 
 func (*intended) AwaitStamp(context.Context) error { return nil }
@@ -38,8 +38,11 @@ func (*intended) Changing(context.Context, *table.Snapshot, table.Change) (func(
 	return func() {}, nil
 }
 
-func (i *intended) HasIntent(context.Context, *table.Snapshot) (bool, error) {
-	return time.Now().Before(i.until), nil
+func (i *intended) EarlierIntents(context.Context, *table.Snapshot, catalog.Precedence) (int, error) {
+	if time.Now().Before(i.until) {
+		return 1, nil
+	}
+	return 0, nil
 }
 
 func (i *intended) Change(_ context.Context, _ table.ID, c table.Change, _ table.Epoch) (_ uint64, err error) {
@@ -66,7 +69,9 @@ func TestOnlyAnAlterationThatIsStuckCostsAGeneration(t *testing.T) {
 	}
 }
 
-func (*intended) Intend(context.Context, *table.Snapshot) (bool, error) { return false, nil }
+func (*intended) Intend(context.Context, *table.Snapshot, catalog.Precedence) (catalog.Precedence, error) {
+	return catalog.Precedence{}, nil
+}
 
 func TestRequestsThatChangeNothingWaitOnceForAnOvertakenChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

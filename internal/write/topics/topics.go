@@ -43,7 +43,7 @@ var ErrNotFound = errors.New("there is no such topic")
 type Catalog interface {
 	Topics(ctx context.Context, known *catalog.Topics) (*catalog.Topics, error)
 	SwapTopic(ctx context.Context, name string, topic catalog.Topic, forget map[string]catalog.Topic) (bool, error)
-	Supersede(ctx context.Context, subject catalog.Subject) (latest bool, _ error)
+	Supersede(ctx context.Context, subject catalog.Subject) (catalog.Precedence, error)
 	Tenures(ctx context.Context, name string) (catalog.Tenures, error)
 	FreeOffset(ctx context.Context, name string, id table.ID, now table.Epoch) (int64, error)
 	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)

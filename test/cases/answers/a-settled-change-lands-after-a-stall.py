@@ -1,5 +1,4 @@
 # needs: python
-# fails: a change landed after a later request had settled it
 """docs/reference/clients.md: settle a ChangeUnknown with a call "that asks for what you want instead". Once that is answered, an earlier request "gets 409 overtaken,
 even if the later one was refused or changed nothing". But an added column is checked only before its node writes to the store.
 If the store stalls for a second, it lands after the drop that has said that there is no such column.
