@@ -49,6 +49,7 @@ type Writes interface {
 	Epoch() table.Epoch
 	Commit(commit.Entry) (table.Receipt, error)
 	Recall(write.Write) (version uint64, _ error)
+	Settle(ctx context.Context, w write.Write, meant table.ID) (write.Earlier, error)
 	InFormerTables(_ context.Context, _ write.Write, bare bool) ([]write.Earlier, error)
 }
 
@@ -144,6 +145,8 @@ func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
 		switch {
 		case errors.Is(err, scan.ErrAltered) && q.Generation == "":
 			continue
+		case isOver(err) && q.Generation != "" && q.Name != table.Name{}:
+			return r.repeatInPastGeneration(ctx, q, err)
 		case errors.Is(err, table.ErrInvalid) && found.Table != 0 && q.Name != table.Name{}:
 			return r.repeatOfMisfit(ctx, q, found, err)
 		case err != nil:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
@@ -45,6 +46,42 @@ func (r *Remover) repeatOfMisfit(ctx context.Context, q Request, found scan.Foun
 	if err != nil || version == 0 {
 		return Result{}, cmp.Or(err, misfit)
 	}
+	return r.firstAnswer(ctx, q, found, version)
+}
+
+// isOver reports whether a search has failed because the name no longer leads to the generation that it was for.
+func isOver(err error) bool {
+	return errors.Is(err, scan.ErrAltered) || errors.Is(err, table.ErrNotFound)
+}
+
+// repeatInPastGeneration answers a named delete whose generation is over. It cannot land, but may have.
+func (r *Remover) repeatInPastGeneration(ctx context.Context, q Request, over error) (Result, error) {
+	meant, err := scan.ParseGeneration(q.Generation)
+	if err != nil {
+		return Result{}, over
+	}
+	w := write.Write{TableName: q.Table, Name: q.Name, Digest: removalDigest, Began: table.StartOf(ctx).Epoch}
+	inCatalog, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	if snap, err := r.Catalog.ReadID(inCatalog, meant.Table, catalog.NoTail); err != nil && !errors.Is(err, table.ErrNotFound) {
+		return Result{}, err
+	} else if snap.Root.Name == q.Table && snap.Root.Dropped == 0 {
+		w.Table = snap.ID
+	}
+	earlier, err := r.Writes.Settle(ctx, w, meant.Table)
+	if err != nil || earlier.Version == 0 {
+		return Result{}, cmp.Or(err, over)
+	}
+	unsearched := scan.Found{Table: earlier.Table, Content: q.Content, Epoch: r.Writes.Epoch(), Rows: table.RowRange(0, 1)}
+	result, err := r.firstAnswer(ctx, q, unsearched, earlier.Version)
+	if earlier.Table != w.Table {
+		result.Former = earlier.TableName
+	}
+	return result, err
+}
+
+// firstAnswer answers a delete whose name has landed in a version of found's table.
+func (r *Remover) firstAnswer(ctx context.Context, q Request, found scan.Found, version uint64) (Result, error) {
 	landed, err := r.landed(ctx, found.Table, version)
 	if err == nil {
 		err = r.checkRepeat(ctx, landed.Change.Removal, q.Where, found)

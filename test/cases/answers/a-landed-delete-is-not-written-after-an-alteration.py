@@ -1,4 +1,3 @@
-# fails: the delete had landed, but its repeat got .*409 table_altered not_written
 """"A repeat under the same Idempotency-Key gets the first answer" (docs/reference/api.md). Send the generation "with any delete that you
 may repeat" (docs/reference/tables.md). After 409 `table_altered`, "no attempt with that generation has landed or ever will, so you can send
 it again with the present one" (docs/reference/clients.md, of named writes; a delete is "acknowledged on the same terms as a write").
