@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -61,13 +62,18 @@ func (s *Service) InFormerTables(ctx context.Context, w Write, bare bool) ([]Ear
 	if found = slices.DeleteFunc(found, func(e Earlier) bool { return e.Version == 0 }); len(found) > 0 || err != nil || !bare {
 		return found, err
 	}
+	_, returned := all.Tables[w.Table]
 	if i := slices.Index(erased, true); i >= 0 && mayBeInErased(&w, all.Tables[former[i]]) {
-		return nil, s.checkGoneOn(ctx, w, former[:i])
+		return nil, s.checkGoneOn(ctx, w, loss{all.Tables[former[i]], returned}, former[:i])
 	}
 	// A restore marks all names where it could not search a history to its start. It searches past the keys' life, so that mark concerns sequences.
 	marked := all.Evicted || w.Name.Kind == table.ByProducer && !all.Forgotten.At.IsZero()
 	if marked && !all.Forgotten.Epoch.ClosedAt(since) {
-		return nil, s.checkGoneOn(ctx, w, former)
+		var lost loss // A restore's mark has the restore's epoch, and every number that was used before that must still count.
+		if all.Evicted || returned {
+			lost = loss{all.Forgotten.Epoch, true}
+		}
+		return nil, s.checkGoneOn(ctx, w, lost, former)
 	}
 	return nil, nil
 }
@@ -83,16 +89,22 @@ type producerIn struct {
 	producer string
 }
 
+// loss is what is known of a former table that can't be asked.
+type loss struct {
+	released table.Epoch // in which it gave the name up
+	returned bool        // the present table may have had the name before it, too
+}
+
 // checkGoneOn is for a bare write that a lost table may have. later are the former tables that had the name after that one.
 // It passes a write that the present table knows, and one whose producer has used a lower number since the loss.
-func (s *Service) checkGoneOn(ctx context.Context, w Write, later []table.ID) error {
+func (s *Service) checkGoneOn(ctx context.Context, w Write, lost loss, later []table.ID) error {
 	key, numbered := producerIn{tenure{w.Table, w.Generation}, w.Name.Key}, w.Name.Kind == table.ByProducer
 	if lowest, ok := s.goneOn.Get(key); ok && numbered && lowest <= w.Name.Sequence {
 		return nil
 	}
 	if numbered {
 		for _, id := range append([]table.ID{w.Table}, later[:min(len(later), maxAsked)]...) {
-			if lower, err := s.lowerSequence(ctx, id, w.Name); err != nil {
+			if lower, err := s.lowerSequence(ctx, id, &w, lost); err != nil {
 				return fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // whatever it was, it is no fault of the write
 			} else if lower != 0 {
 				key.producer = strings.Clone(key.producer)
@@ -107,34 +119,73 @@ func (s *Service) checkGoneOn(ctx context.Context, w Write, later []table.ID) er
 	return ErrWhichTable
 }
 
-// lowerSequence returns a number below name's that its producer has used in a table, or 0. It tries the highest, and those just before name's.
-func (s *Service) lowerSequence(ctx context.Context, id table.ID, name table.Name) (uint64, error) {
+// lowerSequence returns a number below w's that its producer has used in a table since the loss, or 0.
+func (s *Service) lowerSequence(ctx context.Context, id table.ID, w *Write, lost loss) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
 	snap, err := s.tails.Get(ctx, id, func() (table.Snapshot, error) { return s.readID(s.ctx, id, 0) })
 	if err != nil {
 		return 0, err
 	}
-	last, err := s.config.Archive.LastSequence(ctx, snap, name.Key)
-	if err != nil || last < name.Sequence {
-		return last, err
+	lower, version, err := s.landingBefore(ctx, &snap, w.Name)
+	if err != nil || version == 0 {
+		return 0, err
 	}
-	for _, record := range snap.Tail {
+	if since, err := s.isSinceLoss(ctx, &snap, version, w.TableName, lost); err != nil || !since {
+		return 0, err
+	}
+	return lower, nil
+}
+
+// landingBefore returns the nearest number below name's that its producer has used in a table, and its version, or zeros.
+// It tries the highest, those in the tail, and those just before name's.
+func (s *Service) landingBefore(ctx context.Context, snap *table.Snapshot, name table.Name) (sequence, version uint64, _ error) {
+	for _, record := range slices.Backward(snap.Tail) {
 		for _, w := range record.Writes {
 			if w.Name.Kind == name.Kind && w.Name.Key == name.Key && w.Name.Sequence < name.Sequence {
-				return w.Name.Sequence, nil
+				return w.Name.Sequence, record.Version, nil
 			}
 		}
 	}
+	last, err := s.config.Archive.LastSequence(ctx, *snap, name.Key)
+	if err != nil {
+		return 0, 0, err
+	}
 	names, err := s.config.Archive.Names(ctx, snap.Root)
-	for tried := 0; err == nil && tried < maxGap && name.Sequence > 1; tried++ {
-		var has bool
-		name.Sequence--
-		if _, has, err = names.Lookup(ctx, name); has {
-			return name.Sequence, err
+	if err != nil {
+		return 0, 0, err
+	}
+	name.Sequence = min(last, name.Sequence-1)
+	for tried := 0; tried < maxGap && name.Sequence > 0; tried, name.Sequence = tried+1, name.Sequence-1 {
+		if landing, has, err := names.Lookup(ctx, name); err != nil || has {
+			return name.Sequence, landing.Version, err
 		}
 	}
-	return 0, err
+	return 0, 0, nil
+}
+
+// maxVersionsSearched bounds a search of a table's history for the version that gave it its name.
+const maxVersionsSearched = 1 << 14
+
+// isSinceLoss reports whether one of a table's versions came after a lost table had given a name up. One from before the table
+// last got that name may not have, as when a rotation was undone. The epochs tell, unless the two are close.
+func (s *Service) isSinceLoss(ctx context.Context, snap *table.Snapshot, version uint64, name string, lost loss) (bool, error) {
+	if neverRenamed := snap.Root.Generation == 0; neverRenamed || lost == (loss{}) {
+		return true, nil
+	}
+	for record, err := range s.config.Archive.History(ctx, *snap, version-1) {
+		switch getsName := record.Kind == table.RenameTable || record.Kind == table.UndropTable; {
+		case errors.Is(err, table.ErrExpired), archive.IsDamage(err), record.Version > version+maxVersionsSearched:
+			return !lost.returned, nil
+		case err != nil:
+			return false, err
+		case record.Version == version && lost.released.ClosedAt(record.Epoch):
+			return true, nil
+		case getsName && record.Change.Name == name:
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // Refusal is the answer to a request of which InFormerTables has found e. That may be its first attempt, or another request with the

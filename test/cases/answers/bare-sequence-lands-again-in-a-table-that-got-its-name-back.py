@@ -1,4 +1,3 @@
-# fails: a repeat landed again in the table that had got its name back
 """docs/reference/clients.md: a request without a generation that an erased table may have had gets 409, "until its producer has used a lower number in a later table".
 A table is renamed, another takes the name and a producer's number 2, and the rotation is undone. The node takes number 1, which the first table
 got before all that, as proof that the producer has gone on. So the repeat of number 2 lands a second time once the other table is erased.
