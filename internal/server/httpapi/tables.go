@@ -127,16 +127,11 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	if request.Columns, err = request.Columns.WithKey(request.Key, request.NewestBy); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
-	defer cancel()
 	root := table.NewRoot(name, request.Columns)
 	if request.Inferred {
 		root.MarkInferred()
 	}
-	created, err := h.Catalog.Ensure(h.scoped(ctx, bearer(r)), root)
-	if taken := errors.Is(err, table.ErrExists) || err == nil && !created; taken && table.StartOf(ctx).Revision != 0 {
-		err = h.confirmTable(r, root.Schema)
-	}
+	found, err := h.ensureTable(r, root)
 	switch {
 	case errors.Is(err, table.ErrExists):
 		return fmt.Errorf("table %s %w", name, table.ErrExists)
@@ -145,26 +140,51 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	}
 	if err := h.alterer.Created(r.Context(), name); err != nil {
 		return err
-	} else if !created {
-		return h.describeTable(w, r)
+	} else if found.ID != 0 {
+		return h.sendWholeDescription(w, r, found)
 	}
 	w.Header().Set("Location", r.URL.Path)
 	sendJSON(w, http.StatusCreated, jsonType, description{shape: shape{Name: name, Columns: request.Columns, Key: request.Key, NewestBy: request.NewestBy}})
 	return nil
 }
 
-// confirmTable is for a creation that has found its table there. No earlier request, such as a drop, may land after its answer.
-func (h *handler) confirmTable(r *http.Request, columns table.Schema) error {
-	_, err := h.alter(r, h.byName, func(s *table.Snapshot) (table.Change, error) {
-		if !slices.EqualFunc(s.Root.Schema, columns, table.Column.Same) {
-			return table.Change{}, table.ErrExists
+// ensureTable returns the table that was there already, or the zero Snapshot if it has created one.
+// It begins again if the table that it has found gives up the name before it is read.
+func (h *handler) ensureTable(r *http.Request, root table.Root) (found table.Snapshot, _ error) {
+	const attempts = 4
+	for range attempts {
+		ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
+		created, err := h.Catalog.Ensure(h.scoped(ctx, bearer(r)), root)
+		cancel()
+		if errors.Is(err, table.ErrStale) {
+			continue
+		} else if taken := errors.Is(err, table.ErrExists) || err == nil && !created; !taken {
+			return table.Snapshot{}, err
 		}
-		return table.Change{}, nil
-	})
-	if errors.Is(err, table.ErrNotFound) {
-		return table.ErrStale // The next attempt creates it.
+		if table.StartOf(ctx).Revision != 0 {
+			found, err = h.confirmTable(r, root.Schema)
+		} else if err == nil {
+			if found, err = h.byName(r); err == nil {
+				err = checkColumns(&found, root.Schema)
+			}
+		}
+		if !errors.Is(err, table.ErrNotFound) {
+			return found, err
+		}
 	}
-	return err
+	return table.Snapshot{}, table.ErrStale
+}
+
+func checkColumns(s *table.Snapshot, columns table.Schema) error {
+	if !slices.EqualFunc(s.Root.Schema, columns, table.Column.Same) {
+		return table.ErrExists
+	}
+	return nil
+}
+
+// confirmTable is for a creation that has found its table there. No earlier request, such as a drop, may land after its answer.
+func (h *handler) confirmTable(r *http.Request, columns table.Schema) (table.Snapshot, error) {
+	return h.alter(r, h.byName, func(s *table.Snapshot) (table.Change, error) { return table.Change{}, checkColumns(s, columns) })
 }
 
 // addColumn is safe to repeat: like createTable, it succeeds if its work is done already.
@@ -193,6 +213,11 @@ func (h *handler) describeTable(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	return h.sendWholeDescription(w, r, snap)
+}
+
+// sendWholeDescription adds what takes more than the catalog's snapshot.
+func (h *handler) sendWholeDescription(w http.ResponseWriter, r *http.Request, snap table.Snapshot) (err error) {
 	d := h.describe(snap)
 	h.countKeys(r.Context(), &snap, &d)
 	h.countUnsorted(r.Context(), &snap, &d)

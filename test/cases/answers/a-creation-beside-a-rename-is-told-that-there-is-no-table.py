@@ -1,5 +1,4 @@
 # needs: python
-# fails: creations were refused for the lack of their table
 """docs/reference/api.md: creating a table gets 201, 200 if it is there already, or 409. If the table is there, and is renamed away just afterwards,
 the node looks it up again for its answer and says 404. A worker that makes sure of its table beside a rotation so fails with table_not_found.
 
