@@ -125,22 +125,22 @@ func (s *state) upsert(k *keying, changes []row) {
 
 // forget takes the keys of some deleted rows out of the changes.
 func (s *state) forget(k *keying, gone map[rowKey]bool) {
-	keys := map[string]uint64{}
+	keys := map[string]bool{}
 	for _, r := range s.rows {
 		if gone[r.key()] {
-			keys[k.of(r)] = r.version
+			keys[k.of(r)] = true
 		}
 	}
 	for i, r := range s.changes {
-		if version, ok := keys[k.of(r)]; ok && !r.removes {
-			s.changes[i].hiddenWith = max(r.hiddenWith, version)
+		if keys[k.of(r)] && !r.removes {
+			s.changes[i].hidden = true
 		}
 	}
 }
 
 // asChanges returns what a read with after is answered from, and the read with the columns that it gets.
 func (s state) asChanges(q query) (state, query) {
-	s.rows = slices.DeleteFunc(slices.Clone(s.changes), func(r row) bool { return r.hiddenWith > *q.after })
+	s.rows = slices.DeleteFunc(slices.Clone(s.changes), func(r row) bool { return r.hidden })
 	return s, s.withDeleted(q)
 }
 

@@ -44,8 +44,8 @@ type row struct {
 	version uint64
 	values  data.Row // by column id, less 1; columns that came later are missing
 	removes bool     // its key
-	// hiddenWith is the version of a deleted row of its key. A read of changes that reaches back to that lacks this one too.
-	hiddenWith uint64
+	// hidden says that its key has been deleted since. A read of changes then lacks this row too.
+	hidden bool
 }
 
 // rowKey tells a row from others with the same values.

@@ -2,7 +2,9 @@ package scan
 
 import (
 	"context"
+	"fmt"
 
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -11,16 +13,24 @@ import (
 type updates struct {
 	took table.RowSet
 	ends map[table.RowID]table.RowID
+	// first is the id at which the read's versions begin.
+	first table.RowID
 }
 
 // leaveOutDeleted takes out of a keyed table's changes the rows that deletes and expiries have removed, with the earlier rows of their keys.
 // Otherwise whoever applied the changes would be left with an older row of a deleted key.
 // A row that an update has removed counts as deleted too, unless that version brings a row which wins over it.
-func (r *Result) leaveOutDeleted(ctx context.Context) error {
+func (r *Result) leaveOutDeleted(ctx context.Context, partial bool) error {
 	c := &contest{Result: r, keys: r.selection.Keys(false, false)}
 	all, isUpdate := updates{ends: map[table.RowID]table.RowID{}}, map[uint64]bool{}
+	var settlements []table.RemovalAt // each with the id below which it has settled the rows
 	err := r.scanner.eachRecord(ctx, &r.source, max(r.after, r.source.manifest.Trimmed), r.Version, func(record *table.Record) (bool, error) {
-		if record.Removed() > 0 && !record.Settles() {
+		if record.Version == r.after+1 {
+			all.first = record.FirstRow
+		}
+		if record.Settles() {
+			settlements = append(settlements, table.RemovalAt{Version: record.Version, NextRow: record.Change.Removal.SettledBelow})
+		} else if record.Removed() > 0 {
 			c.Removals = append(c.Removals, table.RemovalAt{Version: record.Version, NextRow: record.FirstRow})
 			if record.Kind == table.Update {
 				all.ends[record.FirstRow], isUpdate[record.Version] = record.Head().NextRow, true
@@ -30,6 +40,11 @@ func (r *Result) leaveOutDeleted(ctx context.Context) error {
 	})
 	if err != nil || len(c.Removals) == 0 {
 		return err
+	}
+	if !partial {
+		if err := c.checkLosersAreKnown(ctx, all.first, settlements); err != nil {
+			return err
+		}
 	}
 	if err = c.readRemovals(ctx); err == nil {
 		var took table.RowSetBuilder
@@ -45,21 +60,51 @@ func (r *Result) leaveOutDeleted(ctx context.Context) error {
 	return err
 }
 
+// checkLosersAreKnown fails if a deleted row has been erased before a late row from first on that it may have beaten.
+// Such a row goes with the first settlement that covers it.
+func (c *contest) checkLosersAreKnown(ctx context.Context, first table.RowID, settlements []table.RemovalAt) error {
+	end := first // of the rows that had landed by the last removal which is erased
+	for _, at := range c.Removals {
+		if at.Version <= c.source.manifest.Removed.Erased && c.source.hasNewestBy() {
+			end = at.NextRow
+		}
+	}
+	for i := 0; i < len(settlements) && first < end; i++ {
+		dead, err := c.removedAt(ctx, settlements[i].Version)
+		if err != nil {
+			return err
+		} else if !dead.Within(first, end).IsEmpty() {
+			break
+		}
+		first = max(first, settlements[i].NextRow)
+	}
+	if first < end {
+		return fmt.Errorf("%w: rows that may have superseded those after version %d have been erased. Read the table without after", table.ErrExpired, c.after)
+	}
+	return nil
+}
+
 // findDeleted keeps the removals, which say of a key only that it has gone.
 func (s *share) findDeleted(ctx context.Context, updates *updates) error {
-	var last []change // by slot. It is zero if none of the key's rows counts as deleted.
-	err := s.enter(ctx, s.takenRows(), func(c change) {
+	var last []change    // by slot. It is zero if none of the key's rows counts as deleted.
+	var waiting []change // by slot, or zero: a row from before the read's versions that an update has taken
+	note := func(c change) {
 		if int(c.slot) == len(last) {
-			last = append(last, change{})
+			last, waiting = append(last, change{}), append(waiting, change{})
 		}
 		if !updates.took.Has(c.id) {
 			last[c.slot] = c
+		} else if c.id < updates.first {
+			waiting[c.slot] = c
 		}
-	})
-	if err != nil || s.slots.len() == 0 {
+	}
+	if err := s.enterEarlier(ctx, updates.first, note); err != nil {
 		return err
 	}
-	if err := s.eachWithoutSuccessor(ctx, updates, func(c change) {
+	if err := s.enter(ctx, s.takenRows(), note); err != nil || s.slots.len() == 0 {
+		return err
+	}
+	if err := s.eachWithoutSuccessor(ctx, updates, waiting, func(c change) {
 		if c.id >= last[c.slot].id {
 			last[c.slot] = c
 		}
@@ -78,12 +123,39 @@ func (s *share) findDeleted(ctx context.Context, updates *updates) error {
 	})
 }
 
+// enterEarlier enters the taken rows with ids below first, which the read itself passes over. One of them
+// matters only if it has beaten a late row, which must have landed between first and its removal.
+func (s *share) enterEarlier(ctx context.Context, first table.RowID, note func(change)) error {
+	var winners table.RowSetBuilder
+	for i, at := range s.Removals {
+		if at.NextRow > first && s.source.hasNewestBy() {
+			winners.AddSet(s.takenBy[i].Within(0, first))
+		}
+	}
+	ids := winners.Finish()
+	if ids.IsEmpty() {
+		return nil
+	}
+	whole, err := s.scanner.relocate(ctx, s.source.ID, s.source.Root.Name, 0)
+	if err != nil {
+		return err
+	} else if GenerationOf(&whole.Snapshot) != GenerationOf(&s.source.Snapshot) {
+		return table.ErrStale
+	}
+	r := s.reading(s.keys)
+	r.source, r.after, r.lookup = whole, 0, nil
+	err = s.enter(ctx, r.only(ids, s.Removals[0].Version-1), note)
+	if archive.IsDamage(err) { // A version is deleted because its pack is lost, and the changes after it must stay readable.
+		return nil
+	}
+	return err
+}
+
 // eachWithoutSuccessor calls f with each row that an update took without bringing one that would have superseded it.
-func (s *share) eachWithoutSuccessor(ctx context.Context, updates *updates, f func(change)) error {
+func (s *share) eachWithoutSuccessor(ctx context.Context, updates *updates, waiting []change, f func(change)) error {
 	if updates.took.IsEmpty() {
 		return nil
 	}
-	waiting := make([]change, s.slots.len()) // by slot, or zero
 	giveUp := func(old change) {
 		if old != (change{}) {
 			f(old)

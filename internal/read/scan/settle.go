@@ -56,13 +56,16 @@ func (s *Scanner) FindUnsettled(ctx context.Context, id table.ID, name string) (
 	})
 }
 
+func (src *source) hasNewestBy() bool {
+	return slices.ContainsFunc(src.Root.Schema, func(column table.Column) bool { return column.NewestBy })
+}
+
 // shorten ends the contest at an earlier version if it has more rows than one share. Any of them may leave a grave,
 // and a settlement's graves are always in memory together. The outcome is that of a settlement which
 // began at that version and has been slow to land.
 func (c *contest) shorten(ctx context.Context) error {
 	most := table.RowID(c.scanner.shareBytes / usualRowBytes)
-	leavesGraves := slices.ContainsFunc(c.source.Root.Schema, func(column table.Column) bool { return column.NewestBy })
-	if c.end-c.Below <= most || !leavesGraves {
+	if c.end-c.Below <= most || !c.source.hasNewestBy() {
 		return nil
 	}
 	last, end := c.Through, c.Below
