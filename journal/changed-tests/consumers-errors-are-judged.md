@@ -11,3 +11,11 @@ Errors about records are still findings, as are skipped records. The histories r
 
 **Checked by someone who did not write this change, by reading:** the wider check was wrong, since P139 and P147 promise order and that nothing is missed. The new one is as strict as those promises, and stricter than `143dcc3b`.
 It excuses any transport error or timeout that names no topic, at any time. So the mixed history would still not notice a group that never finds its coordinator again. Excusing them only near a fault would close that gap.
+
+That excuse hid [a bug](../r6-librdkafka-idled-after-an-outage.md), and is gone. The mixed, keyed and combined histories and that of passing names now share one rule, in `parts/_consumer_errors.py`, which is stricter than each was. It excuses two things:
+
+- An unknown topic or partition, if the error names a topic that passes between tables.
+- A lost connection, a timeout or `COORDINATOR_LOAD_IN_PROGRESS`, if it ended a fetch of committed offsets during a fault or within 30 s of one.
+
+`mixed-history-checker-judges-consumers-errors` tests the rule. The combined history still only counts kafka-python's errors. No load, timing or seed has changed.
+The Go tests in `test/kafka` repeat an OffsetFetch after its new code, as they did after the old one.

@@ -34,7 +34,7 @@ func TestPipelinedCommitsThatGoBackAndForthTakeEffectInOrder(t *testing.T) {
 			r, err := c.conn.Receive(fetch)
 			s.must(err)
 			got = r.(*kmsg.OffsetFetchResponse)
-			return max(code, got.ErrorCode)
+			return max(code, fetchCode(got))
 		}))
 		for _, p := range got.Topics[0].Partitions {
 			if s.must(kerr.ErrorForCode(p.ErrorCode)); p.Offset != want[p.Partition] {

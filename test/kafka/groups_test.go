@@ -51,6 +51,14 @@ func (s site) settled(request func() int16) (err error) {
 	return err
 }
 
+// fetchCode gives settled the code of an OffsetFetch, which is told to retry in other words if it finds no coordinator.
+func fetchCode(r *kmsg.OffsetFetchResponse) int16 {
+	if r.ErrorCode == kerr.CoordinatorLoadInProgress.Code {
+		return kerr.NotCoordinator.Code
+	}
+	return r.ErrorCode
+}
+
 func (s site) expectError(got, want error) {
 	s.Helper()
 	if !errors.Is(got, want) {
@@ -114,7 +122,7 @@ func (c client) committed(group string) (offset int64, _ error) {
 		if r.ErrorCode == 0 {
 			offset = r.Topics[0].Partitions[0].Offset
 		}
-		return r.ErrorCode
+		return fetchCode(r)
 	})
 	return offset, err
 }

@@ -18,6 +18,7 @@ import types
 
 import _record_clients as clients
 import harness
+from _consumer_errors import described, is_excused
 from _late_puts import Relay
 from _mixed_clients import Client, now
 from _mixed_disks import small_disk
@@ -106,7 +107,7 @@ def consumer(client):
         if got := [[one.topic(), one.partition(), one.offset(), json.loads(one.value())["id"]] for one in messages if not one.error()]:
             client.note("consumed", records=got, end=now())
         for one in [one for one in messages if one.error()]:
-            client.note("consumer-error", error=str(one.error()), topic=one.topic(), partition=one.partition(), end=now())
+            client.note("consumer-error", partition=one.partition(), end=now(), **described(one))
 
 
 def case():
@@ -173,13 +174,13 @@ def case():
             missed = [one for one in tables[leads[topic]] if (topic, one) not in had]
             check("C8 consumer-missed-rows-of-the-last-table", not missed, (client, topic, len(missed), len(tables[leads[topic]]), missed[:3]))
     for event in events["consumer-error"]:
-        check("C9 out-of-range", "out of range" not in event["error"].lower(), event)
+        check("C9 consumer-got-an-error", is_excused(event, events["fault"], TOPICS), event)
     for event in events["verdict"]:
         check(f"O19 {event['kind']}", event["holds"], event["detail"])
     print(f"seed {seed}: {flags}, epochs of {epoch} s, faults={faults}, {len(tables)} tables")
     print("faults:", ", ".join(f"{fault['begin'] - origin:.0f}-{fault['end'] - origin:.0f} {fault['kind']}" for fault in events["fault"]))
     print("requests:", json.dumps({op: len(some) for op, some in events.items()}), "\nchecks:", json.dumps(counts))
-    print("consumers' errors:", collections.Counter(event["error"][:120] for event in events["consumer-error"]).most_common(3))
+    print("consumers' errors:", collections.Counter(event["text"][:120] for event in events["consumer-error"]).most_common(3))
     print(*[f"BROKEN {kind} ({len(found)}): {str(detail)[:700]}" for kind, found in broken.items() for detail in found[:3]], sep="\n")
     expect(not broken and not events["exit"], f"seed {seed} broke {sorted(broken)} {events['exit']}")
     assert not events["client-failed"], events["client-failed"][0]["error"]

@@ -7,6 +7,7 @@ import time
 import urllib.parse
 from typing import Any
 
+from _consumer_errors import described
 from _mixed_clients import UNSURE, Client, in_background, now
 from _mixed_foreign import PATIENCE_MS, brokers, load, new_librdkafka, prepare_engine
 
@@ -157,8 +158,8 @@ def consumer(client: Client, life: float) -> None:
         member.subscribe(list(TABLES), on_assign=lambda _, partitions: client.note("assigned", partitions=len(partitions), end=now()))
         while now() < min(until, max(client.run.until, client.run.healed.value, heard) + 15):
             messages = member.consume(5000, 0.2)
-            for topic, error in {(one.topic(), one.error().name()) for one in messages if one.error()}:
-                client.note("consumer-error", end=now(), error=error, name=topic)
+            for error in [described(one) for one in messages if one.error()]:
+                client.note("consumer-error", end=now(), **error)
             if got := [[one.topic(), one.partition(), one.offset(), one.key() and json.loads(one.key()), one.value() and json.loads(one.value())]
                        for one in messages if not one.error()]:
                 heard = client.note("consumed", end=now(), records=got)["end"]

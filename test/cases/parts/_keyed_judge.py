@@ -10,9 +10,9 @@ import pathlib
 import sys
 from typing import Any
 
+from _consumer_errors import is_excused
 from _keyed_clients import COLUMNS, DATED, PLACEHOLDER, REMOVED, Row
 from _mixed_clients import UNSURE, stamp
-from _mixed_consumers import lacks_coordinator
 
 
 def plain(row: Row) -> Row:
@@ -215,7 +215,7 @@ class Judge:
         had: dict[tuple[str, int], tuple[int, int]] = {}
         partitions: dict[tuple[str, int], int] = {}
         for event in self.events["consumer-error"]:
-            self.check("P147 consumer-got-an-error", not lacks_coordinator(event) and event["error"], event)
+            self.check("P147 consumer-got-an-error", not is_excused(event, self.events["fault"]) and event["error"], event)
         for event in self.events["consumed"]:
             for topic, partition, offset, key, value in event["records"]:
                 place, shown = offset % 10**6, f"{topic}/{partition}/{offset} has {key} {value}"

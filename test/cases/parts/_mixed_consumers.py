@@ -5,18 +5,12 @@ import collections
 import json
 import math
 
-from _mixed_clients import EXPIRING, FIXED, TRIMMED, now
+from _consumer_errors import described, is_excused
+from _mixed_clients import EXPIRING, FIXED, MOVING, TRIMMED, now
 
 ROUND = 10**6  # offsets jump by multiples of this
 OLD_BITS = 24  # 52f489f5 told a record its version, shifted by so many bits
 PATIENCE = 30  # seconds for which a consumer may read on after the run
-# What librdkafka reports if a group's request meets a coordinator that moves, loads or can't be reached. Kafka's own brokers cause these too.
-NO_COORDINATOR = ("NOT_COORDINATOR", "COORDINATOR_NOT_AVAILABLE", "COORDINATOR_LOAD_IN_PROGRESS", "_WAIT_COORD", "_TRANSPORT", "_TIMED_OUT", "_TIMED_OUT_QUEUE")
-
-
-def lacks_coordinator(event: dict) -> bool:
-    """An error that names a topic is about its records, and is not excused."""
-    return event["name"] is None and event["error"] in NO_COORDINATOR
 
 
 def consumer(client, names, lives=12):
@@ -44,7 +38,7 @@ def consumer(client, names, lives=12):
                 elif message.error().code() == KafkaError._PARTITION_EOF:
                     got.append([message.topic(), message.partition(), message.offset()])
                 else:
-                    client.note("consumer-error", begin=begin, end=now(), status=0, error=message.error().name(), name=message.topic())
+                    client.note("consumer-error", begin=begin, end=now(), status=0, **described(message))
             if got:
                 client.note("consumed", life=life, begin=begin, end=now(), status=200, records=got)
             if positions and client.chance(0.2):
@@ -103,8 +97,7 @@ class Offsets:
 
     def consumers(self):
         for event in self.events["consumer-error"]:
-            may_be_gone = event["error"] in ("UNKNOWN_TOPIC_OR_PART", "_UNKNOWN_TOPIC", "_UNKNOWN_PARTITION") and event["name"] not in FIXED
-            self.check("P139", "consumer-got-an-error", may_be_gone or lacks_coordinator(event), lambda: f"{event['error']}: {self.show(event)}")
+            self.check("P139", "consumer-got-an-error", is_excused(event, self.events["fault"], MOVING), lambda: f"{event['error']}, {event['text']}: {self.show(event)}")
         logs = collections.defaultdict(dict)  # by topic and partition: the row at each offset, by any client's word
         for ack in [event for event in self.events["append"] if event["status"] == 200 and (event["answer"].get("offset") or -1) >= 0]:
             if (write := self.writes[ack["w"]])["rows"] and not self.before_upgrade(ack):

@@ -14,6 +14,7 @@ import sys
 import time
 import urllib.parse
 
+from _consumer_errors import described
 from _mixed_clients import in_background, now, parsed, stamp
 from _record_rows import *
 
@@ -359,8 +360,8 @@ def member(client, life):
             messages = consumer.consume(5000, 0.3)
             if got := [heard_by_librdkafka(client, one) for one in messages if not one.error()]:
                 client.note("consumed", end=now(), records=got)
-            if errors := [one.error().name() for one in messages if one.error()]:
-                client.note("member-errors", end=now(), errors=errors)
+            for error in [described(one) for one in messages if one.error()]:
+                client.note("member-error", end=now(), **error)
         consumer.close()
 
 

@@ -8,6 +8,7 @@ import re
 import sys
 
 import numpy as np
+from _consumer_errors import is_excused
 from _record_rows import *
 
 NEVER, ROUND, UNSURE = 1 << 40, 10**6, (0, 500, 502, 504)
@@ -370,7 +371,9 @@ class Judge:
         for op, promise in ("wrong-value", "F1"), ("exit", "B9"), ("undrained", "A9"):
             for event in self.events[op]:
                 self.check(promise, op, False, lambda: f"{event}")
-        self.remarks.update(f"consumer's error {error}" for event in self.events["member-errors"] for error in event["errors"])
+        for event in self.events["member-error"]:
+            self.check("P139", "consumer-got-an-error", is_excused(event, self.events["fault"]), lambda: f"{event}")
+        self.remarks.update(f"kafka-python's error {event['error']}" for event in self.events["consumer-error"])
         for event in self.events["verdict"]:
             self.check("O19", event["kind"], event["holds"], lambda: event["detail"])
         for event in self.events["end"]:
