@@ -44,6 +44,7 @@ type heartbeats struct {
 	usual      time.Duration // the quicker of the last two, since one may span a pause
 	unanswered time.Duration // when the first one after that was sent, or never
 	flowing    time.Duration // since when none has failed
+	returned   time.Duration // when it last answered after noCatalogAfter or more, or never
 	prompt     time.Duration // since when each has also taken at most slowHeartbeat
 	overran    time.Duration // when one last took heartbeatTimeout or more, or never
 	slowBeats  int           // how many answers in a row have taken slowCatalogTakes
@@ -76,6 +77,10 @@ func (m *Machine) catalogSilence() time.Duration {
 func (m *Machine) catalogIsWell() bool {
 	return m.age(m.catalog.prompt) >= recoveryTakes && m.catalogSilence() <= slowHeartbeat
 }
+
+// storeIsWell matters for verdicts about the catalog. A peer that has been out of touch with that sends it no
+// heartbeat until it has compared it with the store, so an outage of the store keeps that peer stuck.
+func (m *Machine) storeIsWell() bool { return m.age(m.hasStore) >= recoveryTakes }
 
 // heartbeatIfDue sends one early if its fate would tell whether a node has lost the catalog:
 // this node, or one that it waits for.
@@ -173,13 +178,16 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 	}
 	for _, p := range m.peers {
 		t := &p.trouble
-		if t.stuck != never {
+		if t.stuck != never && !m.tick.NoStore {
 			t.stuckAlone += min(m.now-max(c.answered, t.stuck), counts)
 		}
 		if t.reported != never {
 			t.ownSilence = max(t.ownSilence, m.now-c.answered)
 		}
 		m.mark(&t.overtaken, t.reported != never && c.sent >= t.reported)
+	}
+	if m.age(c.answered) >= noCatalogAfter {
+		c.returned = m.now
 	}
 	c.answered, c.unanswered = m.now, never
 	c.usual = min(m.now-c.sent, cmp.Or(c.took, m.now-c.sent))

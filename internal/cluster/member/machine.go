@@ -9,6 +9,7 @@
 // (heartbeat.go). verdict.go draws the conclusions, and join.go gets a node in.
 // outside.go and sides.go give the view to a larger side that is locked out of it.
 // crowding.go and sponsor.go keep a large cluster from being swamped by its own probes and joins.
+// jitter.go puts the quick verdicts off on a machine that is crowded by other work.
 // slow.go tells a node that it is alive, but should leave the work to others.
 package member
 
@@ -99,6 +100,7 @@ type Machine struct {
 	applicants applicants
 	crowding   crowding
 	pace       Pace
+	jitter     jitter
 	behindFor  time.Duration // rises at each tick at which it is slower than its peers, and falls at every other
 	starvedFor time.Duration // see judgeLag
 	usualLag   time.Duration // like pace.Lag, but over several seconds
@@ -109,10 +111,10 @@ type Machine struct {
 func New(me Member, now time.Duration) *Machine {
 	return &Machine{
 		me: me, now: now, woke: never, paused: never, isolated: never, hasStore: never, census: newCensus(),
-		catalog:   heartbeats{sent: never, answered: never, unanswered: never, overran: never, slowUntil: never, crawlUntil: never, flowing: now, prompt: now},
+		catalog:   heartbeats{sent: never, answered: never, unanswered: never, overran: never, returned: never, slowUntil: never, crawlUntil: never, flowing: now, prompt: now},
 		join:      admission{reachable: never, mostly: never, lapsed: never, fenced: never},
 		candidacy: candidacy{applied: never},
-		slowUntil: never,
+		slowUntil: never, jitter: noJitter,
 	}
 }
 

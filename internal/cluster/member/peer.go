@@ -39,7 +39,8 @@ type peer struct {
 	accused    time.Duration       // when another's indirect probe last asked about it
 	unheard    []table.Incarnation // its testimony, as of heard
 
-	pace Pace // as it last said
+	pace   Pace // as it last said
+	jitter jitter
 
 	trouble trouble
 	record  seenRecord
@@ -49,7 +50,7 @@ type peer struct {
 // everyone has is the catalog's, and no reason to evict anyone.
 type trouble struct {
 	stuck time.Duration // since when it has said so in every pong, or never
-	// stuckAlone is for how much of that time our own heartbeats were getting through.
+	// stuckAlone is for how much of that time our own heartbeats were getting through, and we had the store.
 	stuckAlone time.Duration
 
 	silence  time.Duration // for how long its heartbeats had gone unanswered, as of heard
@@ -79,7 +80,7 @@ func (m *Machine) newPeer(member Member) *peer {
 	return &peer{
 		Member: member, known: m.now, replaced: member.Address == m.me.Address,
 		pinged: never, unanswered: never, heard: never, refused: never, accused: never, missed: never,
-		took: freshFor, trouble: noTrouble, record: noRecord,
+		took: freshFor, trouble: noTrouble, record: noRecord, jitter: noJitter,
 	}
 }
 
@@ -161,7 +162,7 @@ func (m *Machine) onPong(p *peer, pong Probe) {
 }
 
 // mayHaveLostCatalog reports whether writes wait for a peer that gets no answer from the
-// catalog, while we have had no trouble with it ourselves.
+// catalog, while we have had no trouble with it or with the store ourselves.
 func (m *Machine) mayHaveLostCatalog(p *peer) bool {
-	return p.awaited && p.trouble.reported != never && m.catalogIsWell()
+	return p.awaited && p.trouble.reported != never && m.catalogIsWell() && m.storeIsWell()
 }

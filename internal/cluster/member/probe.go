@@ -146,6 +146,7 @@ func (m *Machine) onProbe(address string, probe Probe) {
 	p := m.byAddr[address]
 	if p != nil {
 		p.pace = probe.Pace.bounded()
+		p.jitter.note(m.now, p.pace.Lag)
 	}
 	if probe.Application != nil {
 		m.onApplication(address, probe)

@@ -42,6 +42,7 @@ func (m *Machine) isSlow() bool { return m.now < m.slowUntil }
 func (m *Machine) measure(late time.Duration) {
 	// An average, because one pause says little about the next moment.
 	m.pace.Lag += (min(late, longGap) - m.pace.Lag) / 4
+	m.jitter.note(m.now, m.pace.Lag)
 	m.usualLag += (min(late, TickInterval) - m.usualLag) / 64
 	var nearest time.Duration
 	for _, p := range m.peers {

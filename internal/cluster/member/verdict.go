@@ -124,6 +124,7 @@ func (m *Machine) convictions() verdicts {
 		case !m.probing():
 		case p.refused != never:
 			reason, guilty = PortClosed, m.halfCannotHear(p)
+		case m.mayBeHeldUp(p):
 		case m.probe.state == urgent && m.overdue(p) > 0, m.age(p.unanswered) >= convictAfter && m.probeAge() >= probeTakes:
 			reason, guilty = Silent, m.halfCannotHear(p)
 		}
@@ -149,7 +150,7 @@ func (m *Machine) convictions() verdicts {
 // A lack of CPU can, so a starved peer is left to cannotCommit.
 func (m *Machine) lostCatalog(p *peer) bool {
 	t := &p.trouble
-	return m.mayHaveLostCatalog(p) && m.starvation(p) == 0 && t.silence > m.catalogAllowance(p) &&
+	return m.mayHaveLostCatalog(p) && m.starvation(p) == 0 && !m.jittery(p) && t.silence > m.catalogAllowance(p) &&
 		t.overtaken != never && p.heard-t.overtaken >= overtakenFor
 }
 
@@ -158,7 +159,7 @@ func (m *Machine) lostCatalog(p *peer) bool {
 func (m *Machine) leftBehind(p *peer) bool {
 	t := &p.trouble
 	limit := leftBehindFactor * max(t.ownSilence, m.now-m.catalog.answered, heartbeatTimeout)
-	return m.now < m.catalog.crawlUntil && p.awaited && m.hears(p) && min(t.silence, m.age(t.reported)) >= limit
+	return m.now < m.catalog.crawlUntil && !m.tick.NoStore && p.awaited && m.hears(p) && min(t.silence, m.age(t.reported)) >= limit
 }
 
 // cannotCommit asks only that our own heartbeats get through, however slowly and with whatever
@@ -166,11 +167,13 @@ func (m *Machine) leftBehind(p *peer) bool {
 // The better they do, the sooner writes stop waiting.
 func (m *Machine) cannotCommit(p *peer) bool {
 	switch t := &p.trouble; {
-	case !m.answeredWithin(p, freshFor) || m.stuck():
+	case !m.answeredWithin(p, freshFor) || m.stuck() || m.mayBeRecovering(p):
 		return false
-	case p.awaited && m.catalogIsWell():
+	case !p.awaited || !m.storeIsWell():
+		return t.stuckAlone >= recoveryTakes
+	case m.catalogIsWell():
 		return m.age(t.stuck) >= stuckFor+m.starvation(p)
-	case p.awaited && m.age(m.catalog.flowing) >= recoveryTakes:
+	case m.age(m.catalog.flowing) >= recoveryTakes:
 		return t.stuckAlone >= sluggishStuckFor
 	default:
 		return t.stuckAlone >= recoveryTakes
@@ -268,7 +271,7 @@ func (m *Machine) resolveCut() verdicts {
 // onlyOurLink is the quick verdict on a link that writes wait for. It comes a tick after the
 // verdict on a silent peer would have, and only once everyone else has answered the probe.
 func (m *Machine) onlyOurLink(silent *peer) bool {
-	return silent.awaited && silent.refused == never && m.overdue(silent) > TickInterval/2 &&
+	return silent.awaited && silent.refused == never && m.overdue(silent) > TickInterval/2 && !m.mayBeHeldUp(silent) &&
 		!m.anyPeer(func(p *peer) bool { return p != silent && (!m.hears(p) || p.heard-m.probe.began < doubtAfter) })
 }
 

@@ -1,0 +1,77 @@
+package member
+
+import "testing"
+
+func TestJitter(t *testing.T) {
+	ownWait := func(r *rig) {
+		r.tick.Late = 150 * ms
+		r.run(TickInterval)
+		r.tick.Late = 0
+		r.run(5 * sec)
+	}
+	peersWait := func(r *rig, node int) {
+		r.nodes[node].pong.Pace.Lag = 40 * ms
+		r.run(pingEvery)
+		r.nodes[node].pong.Pace.Lag = 0
+		r.run(5 * sec)
+	}
+	holderFallsSilent := func(r *rig) {
+		r.await(2)
+		r.silence(2)
+		r.testify(2, 3)
+	}
+	goesLate := func(r *rig) {
+		holderFallsSilent(r)
+		r.proposesNothing(1400 * ms)
+		r.evicts(2, Silent, 500*ms)
+	}
+	goesSoon := func(r *rig) {
+		holderFallsSilent(r)
+		r.evicts(2, Silent, 800*ms)
+	}
+	rules{
+		"own-waits":           func(r *rig) { ownWait(r); ownWait(r); goesLate(r) },
+		"the-peers-waits":     func(r *rig) { peersWait(r, 2); peersWait(r, 2); goesLate(r) },
+		"another-peers-waits": func(r *rig) { peersWait(r, 3); peersWait(r, 3); goesSoon(r) },
+		"one-wait":            func(r *rig) { ownWait(r); goesSoon(r) },
+		"old-waits":           func(r *rig) { ownWait(r); ownWait(r); r.run(jitterKept); goesSoon(r) },
+		"a-silent-link": func(r *rig) {
+			ownWait(r)
+			ownWait(r)
+			r.await(2)
+			r.silence(2)
+			r.proposesNothing(1400 * ms)
+			r.evicts(2, BrokenLink, 500*ms)
+		},
+		"after-an-outage": func(r *rig) {
+			ownWait(r)
+			ownWait(r)
+			r.nodes[2].pong.Stuck, r.catalog = true, 0
+			r.run(5 * sec)
+			r.catalog = 5 * ms
+			r.proposesNothing(8 * sec)
+			r.evicts(2, CannotCommit, 3*sec)
+		},
+		"a-late-heartbeat": func(r *rig) {
+			ownWait(r)
+			ownWait(r)
+			r.await(2)
+			r.nodes[2].lost = r.now
+			r.proposesNothing(stuckAfter)
+			r.nodes[2].pong.Stuck = true
+			r.evicts(2, CannotCommit, 1400*ms)
+		},
+	}.run(t, 3)
+}
+
+// The peer has been out of touch with the catalog, and needs the store before it may use that again.
+func TestAPeerThatAnOutageOfTheStoreKeepsStuckStays(t *testing.T) {
+	outage := func(r *rig) {
+		r.tick.NoStore, r.nodes[2].pong.Stuck, r.nodes[2].lost = true, true, r.now
+		r.proposesNothing(20 * sec)
+		r.tick.NoStore = false
+		r.proposesNothing(3 * sec)
+		r.proposes(2 * sec)
+	}
+	rules{"idle": outage, "awaited": func(r *rig) { r.await(2); outage(r) }}.run(t, 3)
+}
