@@ -7,4 +7,12 @@
 **The cause, by reading.** A write by another token or to another table just before makes the bundle's client a dominant one, which is paced, although nobody else is writing any more.
 If one write then runs out of patience at the door, all that follow it for that table are refused.
 
-**Still open.** No fix has been tried, and the test is unchanged.
+**The fix.** A paced write is refused only if another client has written while it waited. Otherwise it waits on, until it has its turn or the others have been gone for 3 s, which ends the pacing. That holds for every door.
+We did not let it in as soon as its patience ends, since a flood would then run free between the writes of a quiet neighbour.
+
+**The test.** `TestAPacedClientIsRefusedOnlyWhileOthersWrite`. The test of bundles is unchanged.
+
+**What it costs.** Such a write can wait for 3 s where it was refused after 0.4 s.
+
+**Still open.** A node takes on only as many of a bundle's writes as it can in 5 s, and can take on more than it can finish. With the race detector, on two cores beside four spinning processes,
+all seven runs failed, four without the fix and three with it. Two of the four got this bug's refusal, and the other five a 504 or "could not take on so many writes in time".

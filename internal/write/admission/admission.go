@@ -8,6 +8,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -130,18 +131,24 @@ func (a *Account) Admit(w *Write, bytes int64) (err error) {
 }
 
 // Begin is called once, when w has its full size. If its client dominates the node, it waits for its turn.
+// It is refused only if another client has written during that wait. Otherwise it waits on, until it has its turn or is alone.
 func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
 	now := time.Now()
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	if patience := a.gate.Patience(now, w); patience > 0 {
+	for patience := a.gate.Patience(now, w); patience > 0; patience = min(patience, a.gate.pace.aloneFrom().Sub(now)) {
+		aloneFrom := a.gate.pace.aloneFrom()
 		a.mu.Unlock()
 		w.endTurn, err = a.paced.of(w.bytes).TakeWithin(ctx, &limit.Hold{Client: w.Client}, w.bytes, patience)
-		now, err = time.Now(), a.withRest(err, w.Client)
+		now = time.Now()
 		a.mu.Lock()
+		if othersWrote := a.gate.pace.aloneFrom().After(aloneFrom); othersWrote || !errors.Is(err, table.ErrBusy) {
+			break
+		}
+		err = nil
 	}
 	a.gate.Begin(now, w)
-	return err
+	a.mu.Unlock()
+	return a.withRest(err, w.Client)
 }
 
 // Release ends a write, which has landed or not. It may be repeated. A paced write that fails takes as long as a

@@ -49,6 +49,14 @@ func (p *pace) dominates(now time.Time, l *limit.Ledger, c limit.Client) bool {
 		l.Large(c, 0)
 }
 
+// aloneFrom is when the last client will have the node to itself, unless another writes first.
+func (p *pace) aloneFrom() time.Time {
+	if p.otherTable.After(p.otherToken) {
+		return p.otherTable.Add(placeWait)
+	}
+	return p.otherToken.Add(placeWait)
+}
+
 func (p *pace) allowed() int64 { return max(p.allowance, p.least, p.floor) }
 
 func (p *pace) add(bytes int64) {
@@ -73,7 +81,7 @@ func (p *pace) advance(now time.Time, unread time.Duration) {
 
 // learn lets quiet rise only while no client can be the cause. One that is alone fills the queue unpaced.
 func (p *pace) learn(now time.Time) {
-	alone := now.Sub(p.otherToken) >= placeWait && now.Sub(p.otherTable) >= placeWait
+	alone := !now.Before(p.aloneFrom())
 	switch {
 	case p.quiet == 0:
 		p.quiet = p.wait

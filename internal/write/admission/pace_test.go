@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"sync"
@@ -215,4 +216,26 @@ func TestALargeNodeDoesNotRefuseItsHotTableWhenAllWritesSlowDown(t *testing.T) {
 			t.Errorf("%d of the hot table's writes were refused", refused.Load())
 		}
 	})
+}
+
+// The writes of a bundle begin one after another. Here none of them lands, as during a stall.
+func TestAPacedClientIsRefusedOnlyWhileOthersWrite(t *testing.T) {
+	for _, othersGoOn := range []bool{false, true} {
+		inTown(t, func(ctx context.Context, w *town) {
+			if w.depots(3 * sec); othersGoOn {
+				w.latency *= 4 // or the allowance would grow
+				w.Go(func() { w.depots(5 * sec) })
+			}
+			began, screen := time.Now(), w.Screener()
+			var refusal error
+			for i := 0; i < 2000 && refusal == nil; i++ {
+				write := writeOf("gateway/scans")
+				refusal = errors.Join(screen(write.Client), w.Admit(write, 100), w.Begin(ctx, write))
+				w.Go(func() { <-ctx.Done(); w.Release(write, false) })
+			}
+			if took := time.Since(began); (refusal != nil) != othersGoOn || took > placeWait {
+				w.t.Errorf("others go on: %t. The bundle got %v after %v", othersGoOn, refusal, took)
+			}
+		})
+	}
 }
