@@ -15,7 +15,7 @@ CI's run was probably the first. Its steps took only 2.4 s more than their least
 **A wrong guess.** We suspected the new pauses between dials to a silent store, the shared check of a restarted store, and the replay's planner. None was on the stack of a node that lagged.
 The rules of eviction were those of `143dcc3b`. We did not compare rates with that build.
 
-**Why lateness is remembered.** Of 100 pongs that took over 400 ms, most followed two ticks of the same node that had been over 100 ms late within 30 s. One pause does not count, since it says little about the next.
+**Why lateness is remembered.** Of 83 pongs that took over 400 ms, most followed two ticks of the same node that had been over 100 ms late within 30 s. One pause does not count, since it says little about the next.
 
 **The tests.** `TestJitter` and `TestAPeerThatAnOutageOfTheStoreKeepsStuckStays`.
 
