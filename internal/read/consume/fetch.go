@@ -33,6 +33,9 @@ type Fetch struct {
 	Wait               time.Duration
 	// OnlyRecords is for a client that would take a control batch for a record. Its position then stays short of the end after a reject or a deleted row.
 	OnlyRecords bool
+	// Unserved is zero unless the connection's last fetches have given up waiting for their records. It is then when the first of those came.
+	// They count as one long fetch, or a stream of deletes could outdate each slow chunk before it is served. Logs.Fetch sets it for the next.
+	Unserved time.Time
 
 	held int // of Logs.sending
 }
@@ -85,7 +88,7 @@ type Answer struct {
 // attempt is one look at what the logs have for a fetch.
 type attempt struct {
 	*Fetch
-	came        time.Time
+	came, asked time.Time // asked is earlier if Fetch.Unserved was set
 	overdue     bool
 	bytes, room int
 	// failed: a partition has an error. working: one waits for more than new writes. full: a batch had no room.
@@ -100,8 +103,10 @@ func (all *Logs) Fetch(ctx context.Context, f *Fetch) (excess int) {
 	defer all.enter(f, woken)()
 	timer := time.NewTimer(f.Wait)
 	defer timer.Stop()
+	asked := cmp.Or(f.Unserved, came)
+	f.Unserved = time.Time{}
 	for overdue := f.Wait <= 0; ; {
-		a := attempt{Fetch: f, came: came, overdue: overdue}
+		a := attempt{Fetch: f, came: came, asked: asked, overdue: overdue}
 		if overdue {
 			timer.Reset(time.Until(came.Add(f.Wait + workWait)))
 		}
@@ -116,6 +121,7 @@ func (all *Logs) Fetch(ctx context.Context, f *Fetch) (excess int) {
 			return excess
 		case <-timer.C:
 			if overdue {
+				f.Unserved = asked
 				return excess
 			}
 			overdue = true
@@ -228,7 +234,7 @@ func (l *log) answerFrom(a *attempt, p *Partition, from int64) error {
 	v, jumps, client := l.view, l.view.Root.Jumps, limit.Client{Token: a.Token, Table: l.name}
 	position, more := v.next(p.Number, l.gaps[p.Number].end(from))
 	for ; more; position, more = v.next(p.Number, position) {
-		c := l.find(p.Number, position, a.came)
+		c := l.find(p.Number, position, a.asked)
 		if c == nil {
 			c = l.begin(client, position)
 		}
@@ -238,7 +244,7 @@ func (l *log) answerFrom(a *attempt, p *Partition, from int64) error {
 			a.working = true
 			break
 		}
-		if l.use(client, p.Number, c, a.came); !a.take(p, c.batches[p.Number], jumps.Offset(position)) {
+		if l.use(client, p.Number, c, a.asked); !a.take(p, c.batches[p.Number], jumps.Offset(position)) {
 			return nil
 		}
 		position = c.to

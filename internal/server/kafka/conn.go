@@ -66,6 +66,8 @@ type conn struct {
 	sasl        saslState
 	anonymous   int64 // bytes that it has sent without a token
 	owner       owner
+	parted      time.Time // see parting.go
+	unserved    time.Time // see consume.Fetch
 	streams     map[streamKey]*stream
 	keptStreams int              // the last time that some were forgotten
 	share       *limit.Hold      // see memory.go
@@ -75,6 +77,7 @@ type conn struct {
 	// See joins.go. Only the reading goroutine uses asksVersions and follows.
 	habits
 	asksVersions, follows bool
+	kafkaPython           bool // see parting.go
 	dismissed             atomic.Bool
 	// owedLeaders says that a batch with an id was told that this node does not lead, since the last Metadata request.
 	owedLeaders atomic.Bool

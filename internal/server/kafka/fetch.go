@@ -114,7 +114,7 @@ type fetchedTopic struct {
 // fetch has no sessions, so each request names all its partitions. There are no transactions, so every record is committed.
 func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
 	f := consume.Fetch{
-		Token: c.token, MinBytes: int(q.MinBytes), MaxBytes: min(int(q.MaxBytes), maxFetchBytes),
+		Token: c.token, Unserved: c.unserved, MinBytes: int(q.MinBytes), MaxBytes: min(int(q.MaxBytes), maxFetchBytes),
 		Wait: min(time.Duration(q.MaxWaitMillis)*time.Millisecond, maxFetchWait), OnlyRecords: q.Version == kafkaGoFetch || q.Version == oldKafkaPythonFetch,
 	}
 	q.Topics = eachTopicOnce(q.Topics)
@@ -133,7 +133,7 @@ func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
 			c.Logs.Sent(&f)
 			return nil, err
 		}
-		r.fetch = &f
+		r.fetch, c.unserved = &f, f.Unserved
 	}
 	response := q.ResponseKind().(*kmsg.FetchResponse)
 	for i := range fetched {

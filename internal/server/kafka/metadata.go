@@ -66,9 +66,39 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 	if len(view.Members) == 0 {
 		return nil, errNoBrokers
 	}
+	response := listingBrokers(q, slices.Concat(view.Members, c.Stopped.beside(len(brokers.since))))
+
+	known := kept.known(&view)
+	if refusal != nil {
+		known = &member.View{Members: slices.DeleteFunc(slices.Clone(view.Members), func(m member.Member) bool { return m.Address == c.Address })}
+		if behindOneBalancer := c.Proxied && len(response.Brokers) == 1; behindOneBalancer || len(known.Members) == 0 {
+			return nil, refusal
+		}
+	}
+	for _, name := range names {
+		topic := kmsg.NewMetadataResponseTopic()
+		topic.Topic, topic.ErrorCode = &name, c.checkTopic(ctx, q.Version, name, refresh)
+		if refusal != nil && topic.ErrorCode != 0 { // The producer would forget the leaders that it has.
+			return nil, refusal
+		}
+		for i := int32(0); i < Partitions && topic.ErrorCode == 0; i++ {
+			picked := placement.Pick(kept.among(&view, known, name, i, q.Version <= kafkajsMetadata), c.dealtBy(q.Version, name, i))
+			partition := ledBy(i, picked)
+			if c.withholds(brokers, picked) {
+				partition.Leader, partition.ErrorCode = -1, kerr.LeaderNotAvailable.Code
+			}
+			topic.Partitions = append(topic.Partitions, partition)
+		}
+		response.Topics = append(response.Topics, topic)
+	}
+	return response, nil
+}
+
+// listingBrokers returns a response that has no topics yet.
+func listingBrokers(q *kmsg.MetadataRequest, members []member.Member) *kmsg.MetadataResponse {
 	response := q.ResponseKind().(*kmsg.MetadataResponse)
 	listed := map[string]bool{} // The nodes behind one load balancer are one broker.
-	for _, m := range slices.Concat(view.Members, c.Stopped.beside(len(brokers.since))) {
+	for _, m := range members {
 		if listed[m.Kafka] {
 			continue
 		}
@@ -80,34 +110,14 @@ func (c *conn) metadata(q *kmsg.MetadataRequest) (kmsg.Response, error) {
 		response.Brokers = append(response.Brokers, broker)
 	}
 	response.ClusterID, response.ControllerID = new("turntable"), response.Brokers[0].NodeID
+	return response
+}
 
-	known := kept.known(&view)
-	if refusal != nil {
-		known = &member.View{Members: slices.DeleteFunc(slices.Clone(view.Members), func(m member.Member) bool { return m.Address == c.Address })}
-		if behindOneBalancer := c.Proxied && len(listed) == 1; behindOneBalancer || len(known.Members) == 0 {
-			return nil, refusal
-		}
-	}
-	for _, name := range names {
-		topic := kmsg.NewMetadataResponseTopic()
-		topic.Topic, topic.ErrorCode = &name, c.checkTopic(ctx, q.Version, name, refresh)
-		if refusal != nil && topic.ErrorCode != 0 { // The producer would forget the leaders that it has.
-			return nil, refusal
-		}
-		for i := int32(0); i < Partitions && topic.ErrorCode == 0; i++ {
-			partition := kmsg.NewMetadataResponseTopicPartition()
-			picked := placement.Pick(kept.among(&view, known, name, i, q.Version <= kafkajsMetadata), c.dealtBy(q.Version, name, i))
-			leader := []int32{brokerID(picked)}
-			partition.Partition, partition.Leader, partition.LeaderEpoch = i, leader[0], -1
-			partition.Replicas, partition.ISR = leader, leader
-			if c.withholds(brokers, picked) {
-				partition.Leader, partition.ErrorCode = -1, kerr.LeaderNotAvailable.Code
-			}
-			topic.Partitions = append(topic.Partitions, partition)
-		}
-		response.Topics = append(response.Topics, topic)
-	}
-	return response, nil
+func ledBy(number int32, m member.Member) kmsg.MetadataResponseTopicPartition {
+	partition, leader := kmsg.NewMetadataResponseTopicPartition(), []int32{brokerID(m)}
+	partition.Partition, partition.Leader, partition.LeaderEpoch = number, leader[0], -1
+	partition.Replicas, partition.ISR = leader, leader
+	return partition
 }
 
 // kafkajsMetadata is the newest version of a Metadata request that kafkajs has, and so the one that it uses.

@@ -1,4 +1,3 @@
-# fails: these consumers did not go on after the pause
 # needs: kafka
 """A pause of the catalog or the store for ten seconds ends kafka-python's consumers. Their sessions have not even lapsed.
 

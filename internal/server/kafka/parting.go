@@ -1,0 +1,93 @@
+package kafka
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// A node that refuses writes hangs up, so that its client asks another. But kafka-python's consumer ends if it loses a Metadata request
+// while it looks for its coordinator. So its requests wait while no other node serves, as they would on a paused broker.
+// If another does, Metadata is still answered for a moment. To answer and hang up would not do, since the client drops what came with the end.
+
+const (
+	// outageWait is longer than kafka-python waits by default.
+	outageWait, outagePoll = 40 * time.Second, 100 * time.Millisecond
+	// recoveryWait is how much later than its peers a node may get over an outage.
+	recoveryWait = 10 * time.Second
+	partingTime  = 2 * time.Second
+)
+
+// isKafkaPythonsConsumer takes the body of an ApiVersions request. A producer with an id of its user's choice passes too.
+func isKafkaPythonsConsumer(software []byte, clientID *string) bool {
+	isProducer := clientID != nil && strings.HasPrefix(*clientID, "kafka-python-producer")
+	return bytes.Contains(software, []byte("kafka-python")) && !bytes.Contains(software, []byte("confluent")) && !isProducer
+}
+
+// respondPatiently is respond, but for that client's sake.
+func (c *conn) respondPatiently(request kmsg.Request, r *reply) (kmsg.Response, error) {
+	var noneServed time.Time
+	for began := time.Now(); ; {
+		response, err := c.respond(request, r)
+		if !c.kafkaPython || !errors.Is(err, table.ErrUnavailable) {
+			return response, err
+		} else if response != nil { // Its error codes make the client ask for Metadata, which may be the next request already.
+			return response, nil
+		}
+		if len(c.others(c.Brokers())) == 0 {
+			noneServed = time.Now()
+		}
+		if time.Since(noneServed) > recoveryWait || time.Since(began) > outageWait {
+			return c.parting(request, err)
+		}
+		select {
+		case <-time.After(outagePoll):
+		case <-c.ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+func (c *conn) others(all []member.Member) []member.Member {
+	return slices.DeleteFunc(slices.Clone(all), func(m member.Member) bool { return m.Address == c.Address })
+}
+
+// parting returns the refusal, unless it answers Metadata. It has no catalog to ask, so it takes each topic to exist. The leaders will tell if one does not.
+func (c *conn) parting(request kmsg.Request, refusal error) (kmsg.Response, error) {
+	members := slices.DeleteFunc(slices.Clone(c.Members()), func(m member.Member) bool { return m.Kafka == "" })
+	q, isMetadata := request.(*kmsg.MetadataRequest)
+	if !isMetadata || len(members) == 0 || q.Topics == nil || len(q.Topics) > maxTopics {
+		return nil, refusal
+	}
+	if c.parted = cmp.Or(c.parted, time.Now()); time.Since(c.parted) > partingTime {
+		return nil, refusal
+	}
+	leaders := member.View{Members: members}
+	for _, better := range [][]member.Member{c.others(members), c.others(c.Brokers())} {
+		if len(better) > 0 {
+			leaders.Members = better
+		}
+	}
+	response := listingBrokers(q, members)
+	for _, asked := range q.Topics {
+		if asked.Topic == nil {
+			continue
+		}
+		topic := kmsg.NewMetadataResponseTopic()
+		topic.Topic = asked.Topic
+		for i := range int32(Partitions) {
+			topic.Partitions = append(topic.Partitions, ledBy(i, placement.Pick(&leaders, c.dealtBy(q.Version, *asked.Topic, i))))
+		}
+		response.Topics = append(response.Topics, topic)
+	}
+	return response, nil
+}

@@ -1,0 +1,57 @@
+package kafka
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// outage refuses writes so many times.
+type outage struct {
+	*fake
+	refusals atomic.Int64
+}
+
+func (o *outage) Ready() error {
+	if o.refusals.Add(-1) >= 0 {
+		return table.ErrUnavailable
+	}
+	return nil
+}
+
+func TestKafkaPythonsConsumerLosesNoMetadataRequestInAnOutage(t *testing.T) {
+	writes := &outage{fake: new(fake)}
+	s := newServer(writes.fake)
+	defer s.Close()
+	all := []member.Member{{Incarnation: 1, Address: "a", Kafka: "a:1"}, {Incarnation: 2, Address: "b", Kafka: "b:1"}}
+	s.Writes, s.Address, s.Members = writes, "a", func() []member.Member { return all }
+	synctest.Test(t, func(t *testing.T) {
+		ask := func(c *conn, serving []member.Member, topics ...kmsg.MetadataRequestTopic) (kmsg.Response, error) {
+			writes.refusals.Store(100)
+			s.Brokers = func() []member.Member { return serving }
+			return c.respondPatiently(&kmsg.MetadataRequest{Version: 8, Topics: append([]kmsg.MetadataRequestTopic{}, topics...)}, new(reply))
+		}
+		c := &conn{Server: s, ctx: t.Context(), token: "token"}
+		if _, err := ask(c, all[:1]); err == nil {
+			t.Error("another client keeps its connection")
+		}
+		c.kafkaPython = true
+		if _, err := ask(c, all[:1]); err != nil || writes.refusals.Load() >= 0 {
+			t.Errorf("it has not waited for the end of the outage: %v", err)
+		}
+		response, err := ask(c, all, kmsg.MetadataRequestTopic{Topic: new("t")})
+		if err != nil || response.(*kmsg.MetadataResponse).Topics[0].Partitions[0].Leader != brokerID(all[1]) {
+			t.Errorf("it is not sent to the node that serves: %v, %v", response, err)
+		}
+		time.Sleep(2 * partingTime)
+		if _, err := ask(c, all); err == nil {
+			t.Error("it may stay on a node that is cut off")
+		}
+	})
+}
