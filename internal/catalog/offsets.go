@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -39,17 +40,55 @@ func (c *Client) FreeOffset(ctx context.Context, name string, id table.ID, now t
 		case former == 0:
 			free = max(free, table.OffsetAfter(now))
 		case former != id:
-			switch snap, err := c.ReadID(NotShowing(ctx), former, NoTail); {
-			case errors.Is(err, table.ErrUnavailable), errors.Is(err, table.ErrBusy):
+			end, known, err := c.endOffset(ctx, former)
+			if err != nil {
 				return 0, err
-			case err != nil || snap.Root.Erased:
-				free = max(free, table.OffsetAfter(now))
-			default:
-				free = max(free, snap.EndOffset())
+			} else if !known {
+				end = table.OffsetAfter(now)
 			}
+			free = max(free, end)
 		}
 	}
 	return free, nil
+}
+
+// endOffset returns the offset after a table's last record. That is known even of most tables that have been erased.
+// Otherwise the next table of its name must jump by billions, which a stream with a rate limit never gets across.
+func (c *Client) endOffset(ctx context.Context, id table.ID) (end int64, known bool, _ error) {
+	snap, err := c.ReadID(NotShowing(ctx), id, NoTail)
+	if errors.Is(err, table.ErrUnavailable) || errors.Is(err, table.ErrBusy) {
+		return 0, false, err
+	} else if err == nil && !snap.Root.Erased {
+		return snap.EndOffset(), true, nil
+	}
+	hasItsHead := err == nil
+	resp, err := c.do(ctx, get(formatReachedKey(formatErasedEnds)), get(erasedEndKey(id)))
+	if err != nil || len(found(resp, 0)) == 0 {
+		return 0, false, err
+	} else if noted := valueOf(resp, 1); bytes.HasPrefix(noted, number(uint64(id))) {
+		return int64(numberAtEnd(noted)), true, nil
+	}
+	return snap.EndOffset(), hasItsHead, nil
+}
+
+// formatErasedEnds is the format from which all nodes go by erased tables' ends.
+const formatErasedEnds = table.FormatChecked
+
+// erasedEndKey has the id and the end of an erased table. A later one may take its place, so there are few.
+func erasedEndKey(id table.ID) string {
+	return fmt.Sprint(settingPrefix, "erased-end/", uint64(id%maxFormer))
+}
+
+// noteEnd comes before an erased table is forgotten.
+func (c *Client) noteEnd(ctx context.Context, id table.ID) error {
+	end, known, err := c.endOffset(ctx, id)
+	if known {
+		_, err = c.do(ctx, put(erasedEndKey(id), append(number(uint64(id)), number(uint64(end))...)))
+	}
+	if IsFull(err) { // To forget the table makes room.
+		return nil
+	}
+	return err
 }
 
 // lastLossSetting has two epochs: that of the last restore, and that of the last one which may have lost anything, or 0.

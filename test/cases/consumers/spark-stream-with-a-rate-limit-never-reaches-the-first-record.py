@@ -1,4 +1,3 @@
-# fails: of the table's 100 rows in 40 s
 # needs: readers kafka
 # takes: 90
 """A new stream of Spark's with maxOffsetsPerTrigger gets no record from a table whose name an erased table has had.

@@ -1,0 +1,28 @@
+package catalog_test
+
+import (
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+func TestAnErasedTablesNameGoesOnFromItsEnd(t *testing.T) {
+	const now = 1000
+	for format, want := range map[table.Format]int64{table.FormatHistories: table.OffsetAfter(now), table.FormatChecked: 7} {
+		c, ctx := open(t), t.Context()
+		last := table.Record{Kind: table.Append, Change: table.Change{Kind: table.Append}, Writes: []table.Write{{Rows: 7}}}
+		last.Follow(table.Head{})
+		erased := table.Snapshot{ID: 1, Root: table.NewRoot("t", schema), Head: last.Head(), Tail: []table.Record{last}}
+		erased.Root.Dropped, erased.Root.Erased = 1, true
+		must(t, c.Overwrite(ctx, catalog.Contents{Cluster: "c", Epoch: now, View: member.View{Format: format}, Tables: []table.Snapshot{erased}, LastTable: 1}))
+		must(t, c.NoteFormerTable(ctx, "t", 1, 2*now))
+		for range 3 {
+			if free, err := c.FreeOffset(ctx, "t", 0, now); free != want || err != nil {
+				t.Errorf("at format %d the name goes on from %d: %v", format, free, err)
+			}
+			must(t, c.Forget(ctx, 1))
+		}
+	}
+}
