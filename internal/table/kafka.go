@@ -81,8 +81,21 @@ func (f *DataFile) HasKafka() bool {
 	return len(f.Columns) > 0 && f.Columns[len(f.Columns)-1].Field.IsKafka()
 }
 
-// Partition is the Kafka partition of a write that has the Kafka columns. It is zero for any other write.
+// Partition is the Kafka partition of a write that has the Kafka columns. It is zero for any other write, unless that has a PartitionBeside.
 type Partition uint32
+
+// FormatBeside lets a write have a PartitionBeside.
+const FormatBeside = FormatChecked
+
+// PartitionBeside returns what puts a write without the Kafka columns into the partition of a producer's writes, whatever its own name is.
+func PartitionBeside(producer string) Partition {
+	return Partition(Partitions + 1 + partitionOfProducer(producer))
+}
+
+func partitionOfProducer(producer string) uint32 { return Checksum([]byte(producer)) % Partitions }
+
+// FromKafka reports whether p's write has the Kafka columns.
+func (p Partition) FromKafka() bool { return p != 0 && p <= Partitions }
 
 // PartitionNumbered returns the one to which Kafka's clients give this number.
 func PartitionNumbered(n int32) Partition { return Partition(n + 1) }

@@ -73,7 +73,7 @@ func (s PartitionSet) All(yield func(int32) bool) {
 // Partitions returns those that may have records of w. That is exactly one, unless the table is keyed and w did not come from Kafka.
 // Consumers have stored offsets that rely on this rule, so it can never change.
 func (w *Write) Partitions(keyed bool) PartitionSet {
-	if w.Partition != 0 {
+	if w.Partition.FromKafka() {
 		return 1 << w.Partition.Number()
 	}
 	if w.Name.Kind == ByStream { // Before FormatKafkaColumns only the name, kafka-ID-PARTITION-HASH, said it.
@@ -84,9 +84,11 @@ func (w *Write) Partitions(keyed bool) PartitionSet {
 	}
 	if keyed {
 		return AllPartitions
+	} else if w.Partition != 0 {
+		return 1 << (w.Partition.Number() % Partitions)
 	}
 	producer, _, _ := strings.Cut(w.Name.Key, producerKeySeparator)
-	return 1 << (Checksum([]byte(producer)) % Partitions)
+	return 1 << partitionOfProducer(producer)
 }
 
 // Ends has, for each partition, a position that is above those of all its records in the versions up to Through.

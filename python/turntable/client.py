@@ -343,6 +343,8 @@ class Client:
                 if or_own and self._has_landed(table, piece, generation) is False:
                     piece = dict(own)
                 bare, piece = dict(piece), _with_generation(piece, generation)
+                if "producer" in own and "producer" not in piece:  # Kafka's consumers must get it in order with the producer's other writes.
+                    piece = piece | {"beside": own["producer"]}
                 if complete and "series" in piece and self._has_landed(table, bare, generation) is False:
                     raise Refused(422, "key_reused", "a write of this name has landed with other rows, or in another form")
                 first, spell = (0, frames.last_row) if vouches else (start, frames.piece)
@@ -606,6 +608,7 @@ _NAME_HEADERS = {
     "key": "Idempotency-Key",
     "producer": "Turntable-Producer",
     "series": "Turntable-Series",
+    "beside": "Turntable-Beside",
     "sequence": "Turntable-Sequence",
     "generation": "Turntable-Generation",
 }

@@ -196,7 +196,7 @@ func (t *timeSearch) amongOtherRows(ctx context.Context) error {
 	for p, span := (plan{to: max(r.Position(), int64(t.lost.Below))}), int64(1024); err == nil && t.open(p.to) != 0; span = min(8*span, maxSpan) {
 		open := t.open(p.to)
 		p, err = t.plan(ctx, p.to, p.to+span, func(w table.Placed) table.PartitionSet {
-			if w.Partition != 0 {
+			if w.Partition.FromKafka() {
 				return 0
 			}
 			return open

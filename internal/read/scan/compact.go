@@ -32,7 +32,7 @@ func everything(schema table.Schema, files []table.DataFile, tail []table.Record
 
 func (p *plan) hasKafka() bool {
 	for _, w := range p.writes {
-		if w.Partition != 0 {
+		if w.Partition.FromKafka() {
 			return true
 		}
 	}

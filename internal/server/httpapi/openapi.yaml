@@ -259,6 +259,10 @@ paths:
           in: header
           description: In place of Turntable-Producer. A token that is bound to a producer may name any series, which is then that producer's own. Together with Turntable-Producer, it is that producer's own for any token.
           schema: *name
+        - name: Turntable-Beside
+          in: header
+          description: A producer in whose partition Kafka's consumers get this write, whatever its own name is. It has no effect on a keyed table, or before format 6.
+          schema: *name
         - name: Turntable-Sequence
           in: header
           description: Counts from 1 for each producer and table. Sequences may arrive in any order.

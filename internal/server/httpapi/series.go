@@ -1,6 +1,9 @@
 package httpapi
 
 import (
+	"context"
+	"net/http"
+
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -21,4 +24,23 @@ func (h *handler) scopeProducerSeries(token string, given givenName) (table.Name
 	}
 	name.Key = auth.Identity{Producer: producer.Key}.Series(name.Key)
 	return name, nil
+}
+
+const besideHeader = "Turntable-Beside"
+
+// partitionBeside returns what keeps a request's write in order with a producer's for Kafka's consumers, or 0.
+// A write of a series needs that, since its name lacks the producer.
+func (h *handler) partitionBeside(r *http.Request) (table.Partition, error) {
+	producer := r.Header[besideHeader]
+	if producer == nil {
+		return 0, nil
+	} else if err := checkPrintable(besideHeader, producer[0]); err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
+	defer cancel()
+	if view, err := h.View(ctx); err != nil || !view.Format.Allows(table.FormatBeside) {
+		return 0, err
+	}
+	return table.PartitionBeside(producer[0]), nil
 }

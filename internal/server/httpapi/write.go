@@ -24,6 +24,7 @@ type incoming struct {
 	ctx        context.Context
 	name       table.Name
 	generation string // as the client spelt it, if it named one
+	partition  table.Partition
 	form       *form
 	body       body
 	// charge says whose write it is, and for which table. It goes on standing for the file that is made from the body.
@@ -57,6 +58,9 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	}
 	in := &incoming{ctx: r.Context(), name: name, generation: r.Header.Get(generationHeader), form: &form}
 	in.charge.Client = client
+	if in.partition, err = h.partitionBeside(r); err != nil {
+		return err
+	}
 	submitted := false
 	defer func() {
 		if !submitted {
@@ -151,7 +155,7 @@ func (h *handler) submit(in *incoming) (err error) {
 			return h.parse(in.ctx, in.charge.Client, *in.form, &root, in.body.bytes)
 		})
 		found := in.prepared.Table
-		in.prepared.Name, in.prepared.Digest = in.name, in.digest.wait()
+		in.prepared.Name, in.prepared.Digest, in.prepared.Partition = in.name, in.digest.wait(), in.partition
 		switch {
 		case errors.Is(err, write.ErrOtherGeneration):
 			tried := table.StartOf(in.meant)

@@ -1,4 +1,3 @@
-# fails: one producer's rows are in several partitions
 # needs: python
 """A producer's large frame reaches Kafka's consumers in two partitions, so out of order with itself and with the producer's other writes.
 
