@@ -56,6 +56,7 @@ func restoreCommand() *cobra.Command {
 					return fmt.Errorf("--previous-secret-file: %w", err)
 				}
 				options.SettingsKeys, options.ProducerKey = append(options.SettingsKeys, keys.SettingsKey()), keys.ProducerKey()
+				options.GraveKeys = append(options.GraveKeys, keys.GraveKey())
 			}
 			var saved *backup.Backup
 			for _, path := range args {
@@ -83,6 +84,7 @@ func restoreCommand() *cobra.Command {
 			defer at.close()
 			options.PackStores, options.EmptyPackStores = at.enlistPackStores, at.countEmptyPackStores
 			options.SettingsKeys = append(options.SettingsKeys, at.trust.SettingsKey())
+			options.GraveKeys = append(options.GraveKeys, at.trust.GraveKey())
 			options.Traces, options.OwnStores = at.lastTraces, isLocal
 			if !isLocal { // A local cluster's stores are all in its directory, and have other ports each time.
 				options.PackStores = func(ctx context.Context, cluster, setting string) ([]byte, error) {

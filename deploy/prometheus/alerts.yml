@@ -59,6 +59,13 @@ groups:
           summary: Checkpoints, compaction, expiry or garbage collection keep failing.
           description: The nodes' logs name the table. Unless they say what to do, run `turntable verify` on it.
 
+      - alert: TurntableErasureOverdue
+        expr: max by (job) (max_over_time(turntable_erasure_overdue_tables[5m])) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: Removed values or a dropped table have outlived --erase-within.
+          description: The nodes' logs name the tables, and say why their maintenance fails.
+
       - alert: TurntableNoCheckpoints
         expr: sum by (job) (increase(turntable_checkpoints_total[30m])) == 0 and sum by (job) (increase(turntable_writes_total[30m] offset 30m)) > 0 and sum by (job) (increase(turntable_writes_total[30m])) > 0
         labels: {severity: page}

@@ -44,11 +44,16 @@ func (m *Maintainer) keptLongEnough(dropped, now table.Epoch) bool {
 	return m.keptLongEnoughBy(m.Calendar().Guessed(m.EpochLength), dropped, now)
 }
 
-// keptLongEnoughBy goes by a calendar. Each epoch since the drop has used up the share of the time which one of its length does.
+// keptLongEnoughBy goes by a calendar.
 func (m *Maintainer) keptLongEnoughBy(past table.Calendar, dropped, now table.Epoch) bool {
+	return m.usedUp(past, dropped, now, m.keptEpochs)
+}
+
+// usedUp reports whether a time has passed that takes so many epochs of each length. Each epoch uses up the share which one of its length does.
+func (m *Maintainer) usedUp(past table.Calendar, since, now table.Epoch, epochs func(length time.Duration) table.Epoch) bool {
 	var used float64
-	for n, length := range past.Between(dropped, now, m.EpochLength) {
-		used += float64(n) / float64(m.keptEpochs(length))
+	for n, length := range past.Between(since, now, m.EpochLength) {
+		used += float64(n) / float64(epochs(length))
 	}
 	return used >= 1
 }

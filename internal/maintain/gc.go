@@ -79,6 +79,8 @@ func (c *collector) step(ctx context.Context) (err error) {
 	owner := OwnsClusterJobs(c.Node)
 	if owner {
 		c.note("mark", 0, c.takeOver(ctx))
+	} else {
+		c.metrics.overdue.Set(0)
 	}
 	if !owner && len(c.pending) == 0 {
 		c.heads = nil
@@ -137,6 +139,7 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 	if owner {
 		c.note("trim", 0, c.trimQuiet(ctx, snaps))
 		c.eraseDropped(ctx, snaps)
+		c.reportOverdue(snaps)
 		if c.keeping.CompareAndSwap(false, true) {
 			c.start(func() {
 				defer c.keeping.Store(false)

@@ -9,7 +9,7 @@ import (
 
 type metrics struct {
 	checkpoints, superseded, compactedBytes, deleted prometheus.Counter
-	rejects                                          prometheus.Gauge
+	rejects, overdue                                 prometheus.Gauge
 	failures                                         *prometheus.CounterVec
 }
 
@@ -24,6 +24,9 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	// A node's counter of rejects misses those of a write whose answer it never got. The tables' heads miss none.
 	m.rejects = promauto.With(r).NewGauge(prometheus.GaugeOpts{
 		Name: "turntable_rejects_received", Help: "Rejects that all tables have ever received, when this node last collected garbage.",
+	})
+	m.overdue = promauto.With(r).NewGauge(prometheus.GaugeOpts{
+		Name: "turntable_erasure_overdue_tables", Help: "Tables whose erasure has missed its deadline. It is 0 on a node that does not collect garbage now.",
 	})
 	for _, task := range []string{"checkpoint", "compaction", "delete", "expiry", "mark", "poll", "repair", "settle", "trim"} {
 		m.failures.WithLabelValues(task) // An alert sees the first failure only if there was a 0 before.

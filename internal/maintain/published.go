@@ -3,6 +3,7 @@ package maintain
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -20,4 +21,13 @@ func (c *collector) unpublished(ctx context.Context, id table.ID, garbage []stri
 }
 
 // EraseEpochs is for how long after a removal its values may still be in use, if garbage collection is to keep the deadline.
-func (m *Maintainer) EraseEpochs() table.Epoch { return m.epochsToErase(m.EpochLength) - afterRound }
+func (m *Maintainer) EraseEpochs() table.Epoch { return m.epochsInUse(m.EpochLength) }
+
+func (m *Maintainer) epochsInUse(length time.Duration) table.Epoch {
+	return m.epochsToErase(length) - afterRound
+}
+
+// MustErase reports whether that time is up for the values that were removed in an epoch, whatever the settings have been since.
+func (m *Maintainer) MustErase(removed, now table.Epoch) bool {
+	return m.usedUp(m.Calendar().Guessed(m.EpochLength), removed, now, m.epochsInUse)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
@@ -23,12 +24,15 @@ type settling struct {
 
 // startSettling must be called with mu held.
 func (m *Maintainer) startSettling(ctx context.Context, snap *table.Snapshot) {
-	if !snap.Root.Keyed || snap.Root.Dropped != 0 || m.Settle == nil {
+	if !snap.Root.Keyed || snap.Root.Erased || m.Settle == nil {
 		return
 	}
 	t, name, head := m.table(snap.ID), snap.Root.Name, snap.Head.Version
 	if t.settling.running || t.settling.through >= head || t.settling.backoff.until.After(time.Now()) {
 		return
+	}
+	if snap.Root.Dropped != 0 { // It may be brought back, and the time of a dead row's erasure starts only when that is settled.
+		name = scan.NoName
 	}
 	t.settling.running = true
 	m.start(func() {

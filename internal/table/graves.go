@@ -18,7 +18,7 @@ const AllKeys = "*"
 // Rank is a value of newest_by, as a number that sorts in the same order.
 type Rank uint64
 
-// Graves is a run of graves in its stored form: the secret of their digests, and then the graves in ascending order.
+// Graves is a run of graves in its stored form: the secret of their digests or its salt (graves_key.go), and then the graves in ascending order.
 // Each is a digest, a Rank, and a version by which the key had been removed.
 type Graves []byte
 
@@ -82,6 +82,14 @@ func (run Graves) Floor(sought *Grave, version uint64) (floor Rank) {
 		}
 	}
 	return floor
+}
+
+// Highest returns the greatest rank of any grave.
+func (run Graves) Highest() (highest Rank) {
+	for i := range run.Len() {
+		highest = max(highest, run.at(i).rank())
+	}
+	return highest
 }
 
 // search returns the position of the first grave that is not below g.

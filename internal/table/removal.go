@@ -99,6 +99,9 @@ func (r Retention) check(s Schema) error {
 // Removed returns how many rows r takes out of its table.
 func (r *Record) Removed() int64 { return r.RemovedOf(OfRows) }
 
+// Deletes reports whether r is a user's delete or an update that takes any rows.
+func (r *Record) Deletes() bool { return r.Removed() > 0 && !r.Settles() && r.Kind != Expire }
+
 // RemovedOf is Removed for any content.
 func (r *Record) RemovedOf(c Content) int64 {
 	if r.Change.Removal == nil || r.Change.Removal.Content != c {

@@ -183,6 +183,9 @@ func (t *Trust) AdminToken() string { return "tt_" + hex.EncodeToString(t.derive
 // ProducerKey returns the key that ties Kafka producers' ids to their tokens.
 func (t *Trust) ProducerKey() []byte { return t.derive("kafka producers", 32) }
 
+// GraveKey returns the first key of the digests by which tables remember removed keys. After a change of the secret, it seals that one.
+func (t *Trust) GraveKey() []byte { return t.derive("graves", 32) }
+
 // SessionKey returns the key that seals clients' TLS sessions, so that any node can resume them.
 func (t *Trust) SessionKey() []byte { return t.derive("tls sessions", 32) }
 

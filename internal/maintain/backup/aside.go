@@ -82,7 +82,7 @@ func (r *roller) setAside(ctx context.Context, all []restored, packs []pack, o O
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(copiesAtOnce)
 	if present := r.sources.present; present != nil {
-		group.Go(func() error { return r.store.Put(ctx, folder+"catalog.backup", present.Marshal()) })
+		group.Go(func() error { return r.store.Put(ctx, folder+"catalog.backup", present.forTheStore()) })
 	}
 	writes := knownWrites(all)
 	for key, size := range sizes {

@@ -40,6 +40,8 @@ type Report struct {
 	// SettingsGap and UnsignedSettings name objects. See settingslog.State.
 	SettingsGap      string `json:"settings_gap,omitempty"`
 	UnsignedSettings string `json:"unsigned_settings,omitempty"`
+	// LostGraveKey says that there are tables with newest_by, and that the table.GraveKey could not be found.
+	LostGraveKey bool `json:"forgets_removed_keys,omitempty"`
 }
 
 // Outcome tells what became of one table.
@@ -128,6 +130,10 @@ func (r *Report) Losses() (losses []string) {
 		losses = append(losses, "the settings log is damaged or has a gap at "+r.SettingsGap+". Any earlier token may have been revoked there, "+
 			"so all of those are left out. Namespaces, the number of groups, the settings and Kafka topics may be out of date, so a topic may lead to a former table: "+
 			"check `turntable topics` before producers come back. A later backup has what is missing.")
+	}
+	if r.LostGraveKey {
+		losses = append(losses, "if the secret is not the cluster's first, tables with newest_by forget which keys have been removed, so an older row that comes late brings its key back. "+
+			"To keep them, give a backup, or the secret with which nodes last ran as --previous-secret-file.")
 	}
 	if r.StrayPacks > 0 {
 		losses = append(losses, fmt.Sprintf("the main store has %d packs that the pack stores lack, so it may be a copy from before the packs were moved. "+

@@ -48,6 +48,8 @@ type Options struct {
 	SettingsKeys []settingslog.Key
 	// ProducerKey, if set, is that of the secret with which nodes last ran. It is for a cluster that has stored no catalog.ProducerKeySetting.
 	ProducerKey []byte
+	// GraveKeys come from the same secrets as SettingsKeys, the earliest first.
+	GraveKeys []table.GraveKey
 	// PackStores, if set, makes the store lead to the cluster's packs. It is given the last known
 	// table.PackStoresSetting, and returns the one that the catalog is to have.
 	PackStores func(ctx context.Context, cluster, known string) ([]byte, error)
@@ -152,6 +154,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		return nil, err
 	}
 	report.LostPacks = len(packs)
+	report.LostGraveKey = report.LostGraveKey && report.Format.Allows(table.FormatGraveKey) && slices.ContainsFunc(all, leavesGraves)
 	report.describe(all)
 	// A hole is harmless if nothing is left over. But a replay may have passed a lost anchor by.
 	if len(report.Losses()) > 0 || slices.ContainsFunc(all, func(t restored) bool { return t.table != nil && t.table.replayed != nil }) {

@@ -52,6 +52,8 @@ func (s *sources) rollSettings(ctx context.Context, objects store.Store, all *ca
 			all.Settings[catalog.ProducerKeySetting] = key
 		}
 	}
+	mayHaveHadKey := all.Settings[catalog.SealedGraveKeySetting] != nil || log.Gap != "" || log.Unsigned != ""
+	report.LostGraveKey = !findGraveKey(all.Settings, from, o.GraveKeys) && mayHaveHadKey
 	report.SettingsGap, report.UnsignedSettings = log.Gap, log.Unsigned
 	continued := log.BeganEarlier || log.Found && from.SettingsRevision != 0
 	s.lostSettingsLog = !log.Found && (log.EndKnown || log.Gap != "")

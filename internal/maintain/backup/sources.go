@@ -318,7 +318,7 @@ func (s *sources) replace(ctx context.Context, c *catalog.Client, objects store.
 	all.SetLastLoss(s.lastLoss(restores))
 	if s.present != nil {
 		key := overwrittenPrefix + s.present.Position.String()
-		if err := objects.Put(ctx, key, s.present.Marshal()); err != nil {
+		if err := objects.Put(ctx, key, s.present.forTheStore()); err != nil {
 			return fmt.Errorf("saving the catalog before it is overwritten: %w", err)
 		}
 		s.kept = append(s.kept, key)

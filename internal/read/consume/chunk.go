@@ -20,6 +20,8 @@ const (
 	chunkShare, maxChunkBytes = 16, 16 << 20
 	// chunksAhead is how many are made before a consumer that is behind has come to them.
 	chunksAhead = 4
+	// A delete in a keyed table drops all its chunks. So none is made ahead for steadyDeletes after one, in case more follow.
+	steadyDeletes = time.Second
 	// A chunk is kept for chunkLife. One that has failed answers for failureLife, so that retries do not flood the store.
 	chunkLife, failureLife = 10 * time.Second, 500 * time.Millisecond
 	// A new chunk has the partitions that were fetched within askedFor, which are usually those that this node leads.
@@ -116,6 +118,9 @@ func (l *log) insert(c *chunk) {
 // use notes that a consumer has come to a chunk, and has the next ones made if it is behind.
 func (l *log) use(client limit.Client, partition int32, c *chunk, came time.Time) {
 	l.unread, c.unread = l.unread-c.unread, 0
+	if time.Since(l.keysDeleted) < steadyDeletes {
+		return
+	}
 	for range chunksAhead {
 		position := c.to
 		if position+l.span/2 >= min(l.view.tailFrom(), l.view.ends.Positions[partition]) {
@@ -136,7 +141,7 @@ func (l *log) build(client limit.Client, v *view, c *chunk, made chunk) {
 	ctx, cancel := context.WithTimeout(l.ctx, buildWait)
 	defer cancel()
 	charged, intended, at := limit.WithRequest(ctx, client, nil), made.to, "behind"
-	if made.from < v.tailFrom() {
+	if made.from < v.tailFrom() || v.deletesKeysAfter(made.from) {
 		made.err = l.read(charged, func(s *source) error { return l.fill(charged, s, &made) }) // Charged work gives way to writes.
 	} else if release, err := l.atHead.Await(charged, 1); err != nil {
 		made.err = err
@@ -176,6 +181,7 @@ func (all *Logs) makeRecords(ctx context.Context, s *source, c *chunk) error {
 	if err != nil {
 		return err
 	}
+	p.asDelivered = true
 	e := all.newEncoder(&s.Root, &p, c.partitions)
 	for b, err := range s.rows(ctx, &p, s.Root.Schema) {
 		if err == nil {

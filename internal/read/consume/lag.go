@@ -101,6 +101,7 @@ func (c *lagCount) countRows(ctx context.Context, s *source) error {
 	if err != nil {
 		return err
 	}
+	p.asDelivered = s.Head.Position()-c.from <= maxLagWrites
 	var lags [table.Partitions]float64
 	for b, err := range s.rows(ctx, &p, s.Root.Schema.Key()) {
 		if archive.IsDamage(err) {

@@ -95,7 +95,8 @@ type log struct {
 	err             error
 	// updating says that work on the view is under way. Polls leave the table out meanwhile, so it holds up no other.
 	updating bool
-	moved    time.Time
+	// moved is when the view last changed, and keysDeleted when that was for a delete in a keyed table.
+	moved, keysDeleted time.Time
 	// awaited says that a fetch waits for checked to rise.
 	awaited bool
 
@@ -202,6 +203,11 @@ func (v *view) tailFrom() int64 {
 	return v.Tail[0].Position()
 }
 
+// deletesKeysAfter reports whether a recent delete in a keyed table may take records from a position on. To tell which takes the table's files.
+func (v *view) deletesKeysAfter(position int64) bool {
+	return v.Root.Keyed && slices.ContainsFunc(v.Tail, func(r table.Record) bool { return r.Deletes() && r.Position() > position })
+}
+
 // next passes over the positions that are known to have no record of a partition. It reports false if none follows.
 func (v *view) next(partition int32, position int64) (int64, bool) {
 	if position >= v.ends.Positions[partition] {
@@ -240,6 +246,9 @@ func (l *log) advance(id table.ID, root *table.Root, records []table.Record, beg
 	for i := range records {
 		if r := &records[i]; r.Removed() > 0 && !root.Keyed {
 			l.onRemoval(r.Change.Removal)
+		} else if r.Deletes() {
+			l.keysDeleted = time.Now()
+			l.onRemoval(&table.Removal{Large: true}) // The earlier rows of its keys may be anywhere.
 		}
 	}
 	if len(records) > 0 {

@@ -178,6 +178,8 @@ type plan struct {
 	after, through uint64
 	// withRemoved asks also for the rows that have been removed, as far as they are not being erased.
 	withRemoved bool
+	// asDelivered leaves out a keyed table's deleted rows too, which takes a look at all later versions.
+	asDelivered bool
 }
 
 func (p *plan) add(r *table.Record, w table.Placed, partitions table.PartitionSet) {
@@ -242,6 +244,11 @@ func (s *source) rows(ctx context.Context, p *plan, columns table.Schema) iter.S
 		}
 		unwanted := table.RowRange(s.firstRowAfter(p.after), s.endRowAt(p.through)).Without(p.rows)
 		gone, err := s.undelivered(ctx, p.withRemoved)
+		if err == nil && p.asDelivered && s.Root.Keyed {
+			var deleted table.RowSets
+			deleted, err = s.Scanner.Deleted(ctx, &s.Snapshot, s.manifest, p.after, p.rows)
+			gone = append(gone, deleted...)
+		}
 		if err != nil {
 			yield(nil, err)
 			return
@@ -281,7 +288,7 @@ func (s *source) endRowAt(version uint64) table.RowID {
 }
 
 // undelivered returns the stored rows that consumers don't get, or with onlyHidden those that no version shows.
-// A keyed table's consumers get every change until it is erased.
+// A keyed table's consumers get every change until it is erased, but see plan.asDelivered.
 func (s *source) undelivered(ctx context.Context, onlyHidden bool) (table.RowSets, error) {
 	if onlyHidden || s.Root.Keyed {
 		return s.Scanner.Removed(ctx, &s.Snapshot, s.manifest, 0)

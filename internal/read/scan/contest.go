@@ -382,12 +382,15 @@ func (r *Result) eachFloor(ctx context.Context, n int, key func(i int) []byte, f
 		number int32
 	}
 	var (
-		secret table.GraveSecret
+		stored table.GraveSecret
 		sought []soughtKey
+		failed error
 	)
-	return r.eachRunOfGraves(ctx, func(_ int, run table.Graves) {
-		if sought == nil || run.Secret() != secret {
-			secret, sought = run.Secret(), slices.Grow(sought[:0], n)
+	err := r.eachRunOfGraves(ctx, func(_ int, run table.Graves) {
+		if sought == nil || run.Secret() != stored {
+			secret, _, err := r.scanner.secretOf(ctx, run.Secret())
+			failed = cmp.Or(failed, err)
+			stored, sought = run.Secret(), slices.Grow(sought[:0], n)
 			for i := range n {
 				sought = append(sought, soughtKey{secret.Grave(key(i), 0, 0), int32(i)})
 			}
@@ -398,6 +401,7 @@ func (r *Result) eachFloor(ctx context.Context, n int, key func(i int) []byte, f
 			f(int(sought[i].number), run.Floor(&sought[i].grave, r.Version))
 		}
 	})
+	return cmp.Or(err, failed)
 }
 
 // playStream plays the unsettled rows in one read, which has the taken rows too, so that all come in the order of their landing.

@@ -137,8 +137,8 @@ func (r *Result) archivedSettlement(ctx context.Context) (s table.Settlement, _ 
 			break
 		}
 	}
-	if len(s.Removals) > 0 && s.Removals[0].Version <= m.Removed.Erased {
-		return s, fmt.Errorf("%w: rows that had superseded others by version %d have been erased. Read a later version", table.ErrExpired, r.Version)
+	if r.lacksRemoval(&s) && !r.lenient {
+		return s, r.errWinnersErased()
 	}
 	last, err := r.scanner.recordAfter(ctx, &r.source, r.Version-1)
 	s.Truncations = append(s.Truncations, m.Removed.Settlement.Truncations...)

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -30,8 +31,12 @@ func (s *Scanner) GravesOfRejects(ctx context.Context, name string, found Found)
 		} else if err != nil || !r.source.Root.Keyed {
 			return nil, err
 		}
-		secret, count, err := r.graveSecret(ctx)
+		stored, count, err := r.graveSecret(ctx)
 		if err != nil && !archive.IsDamage(err) {
+			return nil, err
+		}
+		stored, secret, err := s.nextSecret(ctx, stored)
+		if err != nil {
 			return nil, err
 		}
 		first, _ := found.Rows.Bounds()
@@ -41,7 +46,7 @@ func (s *Scanner) GravesOfRejects(ctx context.Context, name string, found Found)
 		for key, version := range newest {
 			graves = append(graves, secret.Grave([]byte(key), table.Rank(version), 0))
 		}
-		return secret.Run(graves), err
+		return stored.Run(graves), err
 	})
 }
 
@@ -73,11 +78,17 @@ func (r *Result) newestOfEachKey(ctx context.Context, most int) (map[string]uint
 // LostRejects returns the newest version in which each Kafka key may have had a reject that has gone, or 0. r must be a read of rejects.
 func (r *Result) LostRejects(ctx context.Context, recordKeys [][]byte) ([]uint64, error) {
 	versions := make([]uint64, len(recordKeys))
+	var failed error
 	err := r.eachRunOfGraves(ctx, func(_ int, run table.Graves) {
+		secret, known, err := r.scanner.secretOf(ctx, run.Secret())
+		failed = cmp.Or(failed, err)
 		floor := func(key string) uint64 {
-			return uint64(run.Floor(new(run.Secret().Grave([]byte(key), 0, 0)), r.Version))
+			return uint64(run.Floor(new(secret.Grave([]byte(key), 0, 0)), r.Version))
 		}
 		ofAll := floor(table.AllKeys)
+		if !known {
+			ofAll = uint64(run.Highest())
+		}
 		for i, key := range recordKeys {
 			versions[i] = max(versions[i], ofAll, floor(oneKey+string(key)))
 		}
@@ -85,5 +96,5 @@ func (r *Result) LostRejects(ctx context.Context, recordKeys [][]byte) ([]uint64
 	if archive.IsDamage(err) {
 		return slices.Repeat([]uint64{r.Version}, len(recordKeys)), nil
 	}
-	return versions, err
+	return versions, cmp.Or(err, failed)
 }

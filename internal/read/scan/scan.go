@@ -58,6 +58,10 @@ type Config struct {
 	Store   store.Store
 	Archive Archive
 	Peers   PeerCache // optional
+	// ReadID is the method of *catalog.Client. Only a search of a table that has NoName needs it.
+	ReadID func(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
+	// GraveKey, if set, returns the cluster's, and whether its format lets new graves depend on that.
+	GraveKey func(context.Context) (_ table.GraveKey, allowed bool, _ error)
 	// CacheBytes bounds the caches of rows, footers, indexes and small files together. Zero turns them off.
 	CacheBytes int64
 	// Memory, if set, returns how much the smallest node has, which bounds the ids of removed rows.
@@ -76,6 +80,8 @@ type Scanner struct {
 
 	memory   func() int
 	catalog  Catalog
+	readID   func(context.Context, table.ID, uint64) (table.Snapshot, error)
+	graveKey func(context.Context) (table.GraveKey, bool, error)
 	archive  Archive
 	fetcher  *fetcher
 	peers    PeerCache
@@ -89,6 +95,7 @@ type Scanner struct {
 	widths   *lru.Cache[widthKey, bool]         // whether a file has today's columns
 	graves   *lru.Cache[cacheKey, table.Graves] // those in tails
 	outcomes *lru.Cache[string, *outcome]
+	surveys  *surveys
 	// See room.go.
 	fetched, decoded, compacted, footers, wide, contests, settling, fetchedGraves *limit.Limit
 	// compactionCores is half of the cores, so that writes do not queue behind compactions.
@@ -105,6 +112,8 @@ func New(c Config) *Scanner {
 	return &Scanner{
 		memory:          c.Memory,
 		catalog:         c.Catalog,
+		readID:          c.ReadID,
+		graveKey:        c.GraveKey,
 		archive:         c.Archive,
 		fetcher:         &fetcher{store: c.Store, cache: newCache(c.CacheBytes / cacheShares * extentShares)},
 		parsed:          lru.New[cacheKey, *rows.Footer](lru.Config{Bytes: c.CacheBytes / cacheShares * footerShares, MaxIdle: idleLife, Sweeps: true}),
@@ -125,6 +134,7 @@ func New(c Config) *Scanner {
 		groupBytes:      c.GroupBytes,
 		shareBytes:      cmp.Or(c.ShareBytes, tuning.Grown(shareBytes)),
 		outcomes:        lru.New[string, *outcome](lru.Config{Bytes: outcomeBytes, MaxIdle: idleLife, Sweeps: true}),
+		surveys:         newSurveys(),
 		contests:        newRoom(2 * tuning.Grown[int64](shareBytes)),
 		settling:        newRoom(tuning.Grown[int64](shareBytes)),
 		graves:          lru.New[cacheKey, table.Graves](lru.Config{Bytes: fetchedBytes, MaxIdle: idleLife, Sweeps: true, KeepNewest: true}),
@@ -165,6 +175,7 @@ type Result struct {
 
 	altered   bool // it must fail with ErrAltered
 	narrows   bool // see ReadRange
+	lenient   bool // its contest may do without erased rows; see unbeaten.go
 	scanner   *Scanner
 	selection *rows.Selection
 	lookup    *lookup // nil unless it is one
@@ -192,9 +203,13 @@ type source struct {
 const maxRelocations = 5
 
 // locate finds the rows of the versions above after. It shows each snapshot to seen before it waits for the manifest.
-func (s *Scanner) locate(ctx context.Context, name string, after uint64, seen func(*table.Snapshot)) (src source, err error) {
+func (s *Scanner) locate(ctx context.Context, name string, after uint64, seen func(*table.Snapshot)) (source, error) {
+	return s.locateBy(ctx, func() (table.Snapshot, error) { return s.catalog.Read(ctx, name, after) }, after, seen)
+}
+
+func (s *Scanner) locateBy(ctx context.Context, read func() (table.Snapshot, error), after uint64, seen func(*table.Snapshot)) (src source, err error) {
 	for range maxRelocations {
-		if src.Snapshot, err = s.catalog.Read(ctx, name, after); err != nil {
+		if src.Snapshot, err = read(); err != nil {
 			return src, err
 		}
 		seen(&src.Snapshot)
@@ -215,9 +230,15 @@ func (src source) of(c table.Content) source {
 	return src
 }
 
+// NoName stands for the name of a dropped table, which can still be settled.
+const NoName = ""
+
 // relocate is locate for a table that a read has already found. Its name may have passed to
 // another table since.
 func (s *Scanner) relocate(ctx context.Context, id table.ID, name string, after uint64) (source, error) {
+	if name == NoName {
+		return s.locateBy(ctx, func() (table.Snapshot, error) { return s.readID(ctx, id, after) }, after, func(*table.Snapshot) {})
+	}
 	src, err := s.locate(ctx, name, after, func(*table.Snapshot) {})
 	if err == nil && src.ID != id {
 		err = fmt.Errorf("%w: %s is no longer the table that was being read", table.ErrNotFound, name)
@@ -366,7 +387,7 @@ func (s *Scanner) start(ctx context.Context, name string, q Query) (*Result, err
 		}
 	}
 	if src.isKeyed() && !q.searching {
-		if err := r.chooseRows(ctx, &q); err != nil {
+		if err := r.chooseRowsLeft(ctx, &q); err != nil {
 			return nil, err
 		}
 	}

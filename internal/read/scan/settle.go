@@ -36,8 +36,10 @@ func (s *Scanner) FindUnsettled(ctx context.Context, id table.ID, name string) (
 		if err != nil {
 			return u, err
 		}
-		var secret table.GraveSecret
-		secret, u.Keys, err = r.graveSecret(ctx)
+		var stored, secret table.GraveSecret
+		if stored, u.Keys, err = r.graveSecret(ctx); err == nil {
+			stored, secret, err = s.nextSecret(ctx, stored)
+		}
 		if err != nil {
 			return Unsettled{}, err
 		}
@@ -50,7 +52,7 @@ func (s *Scanner) FindUnsettled(ctx context.Context, id table.ID, name string) (
 			}
 			u.NextRow, u.Below, u.Through = src.Head.NextRow, c.end, c.last
 		}
-		u.Rows, u.Graves = c.dead.Finish(), secret.Run(c.dug)
+		u.Rows, u.Graves = c.dead.Finish(), stored.Run(c.dug)
 		u.Keys += src.Head.Rows - int64(src.Head.NextRow-c.end) - u.Rows.Len() + int64(u.Graves.Len())
 		return u, nil
 	})

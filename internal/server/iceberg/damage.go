@@ -33,6 +33,9 @@ func (s *Server) unseal(file []byte) (p *publication) {
 	if stored.Checksum != nil && (*stored.Checksum != table.Checksum(stored.Publication) || stored.Store != s.url("")) {
 		return nil
 	}
+	if p != nil && p.Lasting != nil {
+		p.Lasting.timeIsUp = s.cfg.MustErase
+	}
 	return p
 }
 

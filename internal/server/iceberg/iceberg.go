@@ -119,7 +119,8 @@ type Config struct {
 	Format func() table.Format
 	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.
 	PutRate func() float64
-	// EraseEpochs is that of *maintain.Maintainer.
+	// MustErase and EraseEpochs are those of *maintain.Maintainer.
+	MustErase   func(removed, now table.Epoch) bool
 	EraseEpochs table.Epoch
 	EpochLength time.Duration
 	Outside     *outside.Catalog // may be nil

@@ -37,9 +37,11 @@ type lasting struct {
 	Keep  time.Duration `json:"keep"`
 	// KeepEpochs is Keep again. Both must have passed, so that neither a wrong clock nor shorter epochs end a snapshot early.
 	KeepEpochs table.Epoch `json:"keep_epochs"`
-	// EraseEpochs is for how long a removed value may stay in a listed snapshot.
+	// EraseEpochs is for how long a removed value may stay in a listed snapshot. Only earlier releases go by it, since the settings may change.
 	EraseEpochs table.Epoch `json:"erase_epochs"`
 	Published   bool        `json:"published,omitempty"`
+
+	timeIsUp func(removed, now table.Epoch) bool // Config.MustErase
 }
 
 // ruleOf returns the zero rule for a dropped table.
@@ -56,7 +58,7 @@ func (d *draft) followRule() {
 	if rule == (table.Publishing{}) {
 		return
 	}
-	d.Lasting = &lasting{rule.Every, rule.Keep, table.Epoch(rule.Keep/cfg.EpochLength) + 1, cfg.EraseEpochs, d.published}
+	d.Lasting = &lasting{rule.Every, rule.Keep, table.Epoch(rule.Keep/cfg.EpochLength) + 1, cfg.EraseEpochs, d.published, cfg.MustErase}
 	if d.published {
 		d.Stem += publishedMark
 	} else {
@@ -82,7 +84,7 @@ func (l *lasting) most() int {
 }
 
 func (l *lasting) mustErase(removed, now table.Epoch) bool {
-	return removed != 0 && now >= removed+l.EraseEpochs
+	return removed != 0 && l.timeIsUp(removed, now)
 }
 
 // oldestNeeded returns the position of the last base before which all snapshots have had their time.

@@ -31,6 +31,7 @@ type publishing struct {
 func (w publishing) node() *Server {
 	s := w.world.node()
 	s.cfg.EpochLength = time.Nanosecond
+	s.cfg.MustErase = func(removed, now table.Epoch) bool { return now >= removed }
 	return s
 }
 

@@ -111,7 +111,8 @@ type Node struct {
 
 	catalog    *catalog.Client
 	keyring    *auth.Keyring
-	kafkaKey   producerKey
+	kafkaKey   lastingKey
+	gravesKey  lastingKey
 	quotas     *quota.Meter
 	settings   *settingslog.Log
 	topics     *topics.Service
@@ -185,7 +186,7 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	*n = Node{config: c, me: me, log: slog.With("node", me.Name), started: time.Now(), ctx: life}
-	n.kafkaKey.loaded = make(chan struct{})
+	n.kafkaKey.loaded, n.gravesKey.loaded = make(chan struct{}), make(chan struct{})
 	if err := n.connect(); err != nil {
 		return err
 	}
@@ -238,6 +239,7 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 // start sets going all that acts on the catalog, which has been found to be the right one.
 func (n *Node) start() {
 	n.background.Go(n.loadProducerKey)
+	n.background.Go(n.loadGraveKey)
 	n.background.Go(n.finishMigration)
 	n.background.Go(n.liveness.run)
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
@@ -345,7 +347,10 @@ func (n *Node) connect() (err error) {
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
 	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
-	scanner := scan.New(scan.Config{Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: n.leastMemory})
+	scanner := scan.New(scan.Config{
+		Catalog: tails, ReadID: n.catalog.ReadID, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: n.leastMemory,
+		GraveKey: n.graveKey,
+	})
 	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
@@ -380,7 +385,7 @@ func (n *Node) connect() (err error) {
 	n.topics = topics.New(n.ctx, topics.Config{Catalog: n.catalog, Alterer: alterer, Epoch: n.writes.Epoch, AwaitSettings: n.settings.Await})
 	n.consumers = n.newDirectory(scanner, alterer)
 	exports = iceberg.New(iceberg.Config{
-		Alterer: alterer, EpochLength: c.EpochLength, EraseEpochs: n.maintainer.EraseEpochs(), Outside: c.PublishCatalog,
+		Alterer: alterer, EpochLength: c.EpochLength, EraseEpochs: n.maintainer.EraseEpochs(), MustErase: n.maintainer.MustErase, Outside: c.PublishCatalog,
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket:     iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region(), Encryption: n.bucket.EncryptionSettings()},
 		Vendor:     n.vendor,

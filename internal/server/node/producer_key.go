@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// producerKey is the node's copy of catalog.ProducerKeySetting.
-type producerKey struct {
+// lastingKey is the node's copy of a key that the catalog keeps, so that it outlives a change of the secret.
+type lastingKey struct {
 	key    []byte
 	loaded chan struct{}
 }
@@ -33,7 +33,7 @@ func (n *Node) persist(try func() error) {
 	}
 }
 
-func (k *producerKey) await(ctx context.Context) ([]byte, error) {
+func (k *lastingKey) await(ctx context.Context) ([]byte, error) {
 	select {
 	case <-k.loaded:
 		return k.key, nil

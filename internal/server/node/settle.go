@@ -19,7 +19,7 @@ func (n *Node) settler(alterer alter.Alterer, maxKeys int64) func(context.Contex
 		}
 		full := keys > cmp.Or(maxKeys, table.MaxKeys)
 		find := func() (table.Snapshot, error) { return n.catalog.ReadID(ctx, id, catalog.NoTail) }
-		if snap, err := find(); err != nil || snap.Root.IsFull() == full {
+		if snap, err := find(); err != nil || snap.Root.IsFull() == full || snap.Root.Dropped != 0 {
 			return err
 		}
 		n.log.Warn("a keyed table has crossed the most keys that it may have", "table", name, "keys", keys, "takes_only_removals", full)

@@ -1,4 +1,3 @@
-# fails: after a change of the epochs' length, a published table's deleted value
 # takes: 170
 """docs/reference/iceberg.md: "`--erase-within` holds for published snapshots too."
 docs/reference/tables.md: after a change of settings, "past epochs count at the length that they had, and rows that were removed before it are due one period after it."

@@ -1,4 +1,3 @@
-# fails: twice the deadline after the removal of
 """docs/tables.md: erasure takes removed rows' values "out of every object". A keyed table has phone numbers as keys, and three are removed.
 After the deadline, whoever can read the bucket gets those numbers back, and the time of each removal, because the digests' secret is stored beside them.
 This tries 100,000 numbers, without the cluster's secret. With CONTROL=1 the rows are deleted by a filter. Short epochs only compress time."""

@@ -1,4 +1,3 @@
-# fails: all 9 rows of version 2 are still in the table, but partial=true got
 # takes: 40
 """R6. "Add partial=true to get the rows that are left" (docs/reading.md). In a keyed table, the versions from a delete up to the next settling
 get 410 with partial=true too, once the deleted row is erased. Here version 2 has not even lost a row: it never showed the erased one."""

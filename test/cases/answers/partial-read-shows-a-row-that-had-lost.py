@@ -1,4 +1,3 @@
-# fails: and now gives the row that lost
 # takes: 45
 """R6, R10 and Y7. partial=true gives "the rows that are left" of a version (docs/reading.md), and after a delete "no older row of the key comes back"
 (docs/reference/tables.md). A late row loses to its key's row, which is then deleted. If a period of erasure ends before the next settling, the winner is

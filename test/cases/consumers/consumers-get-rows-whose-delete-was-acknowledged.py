@@ -1,4 +1,3 @@
-# fails: the delete of the id 1 was acknowledged, and consumers that began afterwards got
 # needs: kafka
 """docs/kafka.md: "Deleted and expired rows are left out, as in a compacted topic". Promise 3, and "A delete is acknowledged on the same terms as a write".
 A row is deleted by a filter, and that is acknowledged. A new consumer that begins afterwards still gets it: from a plain table for some seconds if another consumer

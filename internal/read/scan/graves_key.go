@@ -1,0 +1,40 @@
+package scan
+
+import (
+	"context"
+	"errors"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+var errNoGraveKey = errors.New("only a node can tell which keys a table has removed")
+
+// secretOf returns the secret of the graves in a run that stores this one. It reports false if a restore has lost their table.GraveKey.
+// The secret then matches none of them, so their keys are forgotten.
+func (s *Scanner) secretOf(ctx context.Context, stored table.GraveSecret) (_ table.GraveSecret, known bool, _ error) {
+	if !stored.IsSalt() {
+		return stored, true, nil
+	} else if s.graveKey == nil {
+		return stored, false, errNoGraveKey
+	}
+	key, _, err := s.graveKey(ctx)
+	if err != nil {
+		return stored, false, err
+	}
+	secret, known := key.Secret(stored)
+	return secret, known, nil
+}
+
+// nextSecret returns what a new run stores, and the secret of its graves. It keeps to the last run's if it may, so that the two can be merged.
+func (s *Scanner) nextSecret(ctx context.Context, last table.GraveSecret) (stored, secret table.GraveSecret, _ error) {
+	if stored = last; s.graveKey != nil {
+		key, allowed, err := s.graveKey(ctx)
+		if err != nil {
+			return stored, secret, err
+		} else if _, fits := key.Secret(last); !fits && (allowed || last.IsSalt()) {
+			stored = key.NewSalt()
+		}
+	}
+	secret, _, err := s.secretOf(ctx, stored)
+	return stored, secret, err
+}

@@ -1,0 +1,31 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// loadGraveKey keeps trying until the catalog has the key. Reads go on meanwhile, since a full catalog would not take it.
+func (n *Node) loadGraveKey() {
+	own, k := n.config.Trust.GraveKey(), &n.gravesKey
+	n.persist(func() (err error) {
+		if k.key == nil {
+			if k.key, err = n.catalog.GraveKey(n.ctx, own); err != nil {
+				return err
+			}
+			close(k.loaded)
+		}
+		return n.catalog.KeepGraveKey(n.ctx, k.key, own)
+	})
+}
+
+// graveKey is scan.Config.GraveKey.
+func (n *Node) graveKey(ctx context.Context) (_ table.GraveKey, allowed bool, _ error) {
+	key, err := n.gravesKey.await(ctx)
+	if err != nil {
+		return nil, false, fmt.Errorf("%w: %w", table.ErrUnavailable, err)
+	}
+	return key, n.writes.Status().View.Format.Allows(table.FormatGraveKey), nil
+}
