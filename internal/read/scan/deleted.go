@@ -21,56 +21,80 @@ type updates struct {
 // Otherwise whoever applied the changes would be left with an older row of a deleted key.
 // A row that an update has removed counts as deleted too, unless that version brings a row which wins over it.
 func (r *Result) leaveOutDeleted(ctx context.Context, partial bool) error {
-	c := &contest{Result: r, keys: r.selection.Keys(false, false)}
-	all, isUpdate := updates{ends: map[table.RowID]table.RowID{}}, map[uint64]bool{}
+	var first table.RowID
+	var removals []usersRemoval
 	var settlements []table.RemovalAt // each with the id below which it has settled the rows
 	err := r.scanner.eachRecord(ctx, &r.source, max(r.after, r.source.manifest.Trimmed), r.Version, func(record *table.Record) (bool, error) {
 		if record.Version == r.after+1 {
-			all.first = record.FirstRow
+			first = record.FirstRow
 		}
 		if record.Settles() {
 			settlements = append(settlements, table.RemovalAt{Version: record.Version, NextRow: record.Change.Removal.SettledBelow})
 		} else if record.Removed() > 0 {
-			c.Removals = append(c.Removals, table.RemovalAt{Version: record.Version, NextRow: record.FirstRow})
-			if record.Kind == table.Update {
-				all.ends[record.FirstRow], isUpdate[record.Version] = record.Head().NextRow, true
-			}
+			removals = append(removals, usersRemovalOf(record))
 		}
 		return true, nil
 	})
-	if err != nil || len(c.Removals) == 0 {
+	if err != nil || len(removals) == 0 {
 		return err
 	}
 	if !partial {
-		if err := c.checkLosersAreKnown(ctx, all.first, settlements); err != nil {
+		if err := r.checkLosersAreKnown(ctx, first, removals, settlements); err != nil {
 			return err
 		}
 	}
-	if err = c.readRemovals(ctx); err == nil {
-		var took table.RowSetBuilder
-		for i, at := range c.Removals {
-			if isUpdate[at.Version] {
-				took.AddSet(c.takenBy[i])
-			}
-		}
-		all.took = took.Finish()
-		err = c.inShares(ctx, c.taken.Len(), func(s *share, ctx context.Context) error { return s.findDeleted(ctx, &all) })
-	}
-	r.leaveOut(c.dead.Finish())
+	deleted, err := r.takenWithEarlier(ctx, removals, first, r.source.Head.NextRow.Earlier())
+	r.leaveOut(deleted)
 	return err
+}
+
+// usersRemoval is a removal other than a settlement.
+type usersRemoval struct {
+	table.RemovalAt
+	// An update's new rows end at end.
+	isUpdate bool
+	end      table.RowID
+}
+
+func usersRemovalOf(r *table.Record) usersRemoval {
+	return usersRemoval{table.RemovalAt{Version: r.Version, NextRow: r.FirstRow}, r.Kind == table.Update, r.Head().NextRow}
+}
+
+// takenWithEarlier returns the rows that some removals keep out of r's changes, which begin at the id first. It looks for them only among some rows.
+func (r *Result) takenWithEarlier(ctx context.Context, removals []usersRemoval, first table.RowID, among table.RowSet) (table.RowSet, error) {
+	c := &contest{Result: new(*r), keys: r.selection.Keys(false, false)}
+	for _, d := range removals {
+		c.Removals = append(c.Removals, d.RemovalAt)
+	}
+	if err := c.readRemovals(ctx); err != nil {
+		return table.RowSet{}, err
+	}
+	all := updates{ends: map[table.RowID]table.RowID{}, first: first}
+	var took, brought table.RowSetBuilder
+	for i, d := range removals {
+		if d.isUpdate {
+			all.ends[d.NextRow] = d.end
+			took.AddSet(c.takenBy[i])
+			brought.AddRange(d.NextRow, d.end)
+		}
+	}
+	all.took = took.Finish()
+	c.leaveOut(r.source.Head.NextRow.Earlier().Without(among.Or(all.took).Or(brought.Finish())))
+	err := c.inShares(ctx, c.taken.Len(), func(s *share, ctx context.Context) error { return s.findDeleted(ctx, &all) })
+	return c.dead.Finish(), err
 }
 
 // checkLosersAreKnown fails if a deleted row has been erased before a late row from first on that it may have beaten.
 // Such a row goes with the first settlement that covers it.
-func (c *contest) checkLosersAreKnown(ctx context.Context, first table.RowID, settlements []table.RemovalAt) error {
+func (r *Result) checkLosersAreKnown(ctx context.Context, first table.RowID, removals []usersRemoval, settlements []table.RemovalAt) error {
 	end := first // of the rows that had landed by the last removal which is erased
-	for _, at := range c.Removals {
-		if at.Version <= c.source.manifest.Removed.Erased && c.source.hasNewestBy() {
+	for _, at := range removals {
+		if at.Version <= r.source.manifest.Removed.Erased && r.source.hasNewestBy() {
 			end = at.NextRow
 		}
 	}
 	for i := 0; i < len(settlements) && first < end; i++ {
-		dead, err := c.removedAt(ctx, settlements[i].Version)
+		dead, err := r.removedAt(ctx, settlements[i].Version)
 		if err != nil {
 			return err
 		} else if !dead.Within(first, end).IsEmpty() {
@@ -79,7 +103,7 @@ func (c *contest) checkLosersAreKnown(ctx context.Context, first table.RowID, se
 		first = max(first, settlements[i].NextRow)
 	}
 	if first < end {
-		return fmt.Errorf("%w: rows that may have superseded those after version %d have been erased. Read the table without after", table.ErrExpired, c.after)
+		return fmt.Errorf("%w: rows that may have superseded those after version %d have been erased. Read the table without after", table.ErrExpired, r.after)
 	}
 	return nil
 }

@@ -171,6 +171,10 @@ func (s *Scanner) deletedBy(ctx context.Context, src *source, deletes []usersRem
 	if err != nil {
 		return table.RowSet{}, err
 	}
+	next, err := s.recordAfter(ctx, src, after)
+	if err != nil {
+		return table.RowSet{}, err
+	}
 	r.Version = deletes[len(deletes)-1].Version
-	return r.takenWithEarlier(ctx, deletes, among)
+	return r.takenWithEarlier(ctx, deletes, next.FirstRow, among)
 }
