@@ -4,9 +4,9 @@
 
 **The cause.** A node that refuses writes hangs up, so that clients ask another. kafka-python raises if a search for its coordinator and the next Metadata request both lose their connections.
 
-**The fix.** A node knows that client by the name of its software. While no peer takes writes either, the node keeps its requests waiting, the sign-in too. If a peer does, the node answers Metadata for 2 s more, with the peers as leaders.
+**The fix.** A node knows that client by the name of its software. While no peer takes writes either, the node keeps its requests waiting, the sign-in too. If a peer does, the node answers Metadata for 5 s more, with the peers as leaders.
 
-**What else was tried.** To answer FindCoordinator or Metadata and then hang up. The consumers still ended: their logs show no answer before the end of the connection.
+**What else was tried.** To answer FindCoordinator or Metadata and then hang up. The consumers still ended: their logs show no answer before the end of the connection. To hang up on FindCoordinator at once while a peer served still ended one now and then.
 
 **The tests** are `a-short-outage-ends-kafka-pythons-consumers` and `TestKafkaPythonsConsumerLosesNoMetadataRequestInAnOutage`.
 

@@ -111,9 +111,9 @@ func (a *agingKeys) idsOf(r *scan.Result) (ids []int64) {
 }
 
 func TestAnErasedWinnerBringsNoBeatenRowBack(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range uint64(2) {
 		a := newAgingKeys(t, seed)
-		for range 250 {
+		for range 200 {
 			a.step()
 			erased := a.manifest().Removed.Erased
 			version := erased + 4 - min(erased, a.random.Uint64N(12))

@@ -71,7 +71,7 @@ func (s *Scanner) Deleted(ctx context.Context, snap *table.Snapshot, m *archive.
 
 // surveyOf returns one that reaches from a version to the source's head at least.
 func (s *Scanner) surveyOf(ctx context.Context, src *source, after uint64) (*survey, error) {
-	key := fmt.Sprintln(GenerationOf(&src.Snapshot), src.Head.Ticket.Incarnation.RestoredIn())
+	key := fmt.Sprintln(GenerationOf(&src.Snapshot), src.Head.Ticket.Incarnation.RestoredIn(), src.manifest.Removed.Erased)
 	update := func() (*survey, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), surveyWait)
 		defer cancel()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net"
 	"slices"
@@ -30,7 +31,7 @@ const maxTopics, maxListed = 4096, 32 << 10
 // handOffWait is how long a node that refuses writes may look for a topic. It may have lost the catalog.
 const handOffWait = 200 * time.Millisecond
 
-var errNoBrokers = errors.New("no node takes produce requests")
+var errNoBrokers = fmt.Errorf("%w: no node takes produce requests", table.ErrUnavailable)
 
 // metadata deals the partitions out among the live nodes. Any node takes any partition's batches,
 // so a client's idea of the leaders may be old. joins.go and kept.go have the exceptions.

@@ -24,7 +24,8 @@ const (
 	outageWait, outagePoll = 40 * time.Second, 100 * time.Millisecond
 	// recoveryWait is how much later than its peers a node may get over an outage.
 	recoveryWait = 10 * time.Second
-	partingTime  = 2 * time.Second
+	// partingTime is how much sooner than they it may notice one.
+	partingTime = 5 * time.Second
 )
 
 // isKafkaPythonsConsumer takes the body of an ApiVersions request. A producer with an id of its user's choice passes too.
@@ -39,15 +40,24 @@ func (c *conn) respondPatiently(request kmsg.Request, r *reply) (kmsg.Response, 
 	for began := time.Now(); ; {
 		response, err := c.respond(request, r)
 		if !c.kafkaPython || !errors.Is(err, table.ErrUnavailable) {
+			if _, isMetadata := request.(*kmsg.MetadataRequest); isMetadata {
+				c.parted = time.Time{}
+			}
 			return response, err
 		} else if response != nil { // Its error codes make the client ask for Metadata, which may be the next request already.
 			return response, nil
 		}
 		if len(c.others(c.Brokers())) == 0 {
-			noneServed = time.Now()
+			noneServed, c.parted = time.Now(), time.Time{}
 		}
-		if time.Since(noneServed) > recoveryWait || time.Since(began) > outageWait {
-			return c.parting(request, err)
+		if time.Since(noneServed) > recoveryWait {
+			if c.parted = cmp.Or(c.parted, time.Now()); time.Since(c.parted) > partingTime {
+				return nil, err
+			} else if response := c.parting(request); response != nil {
+				return response, nil
+			}
+		} else if time.Since(began) > outageWait {
+			return nil, err
 		}
 		select {
 		case <-time.After(outagePoll):
@@ -61,15 +71,12 @@ func (c *conn) others(all []member.Member) []member.Member {
 	return slices.DeleteFunc(slices.Clone(all), func(m member.Member) bool { return m.Address == c.Address })
 }
 
-// parting returns the refusal, unless it answers Metadata. It has no catalog to ask, so it takes each topic to exist. The leaders will tell if one does not.
-func (c *conn) parting(request kmsg.Request, refusal error) (kmsg.Response, error) {
+// parting answers Metadata, or returns nil. It has no catalog to ask, so it takes each topic to exist. The leaders will tell if one does not.
+func (c *conn) parting(request kmsg.Request) kmsg.Response {
 	members := slices.DeleteFunc(slices.Clone(c.Members()), func(m member.Member) bool { return m.Kafka == "" })
 	q, isMetadata := request.(*kmsg.MetadataRequest)
 	if !isMetadata || len(members) == 0 || q.Topics == nil || len(q.Topics) > maxTopics {
-		return nil, refusal
-	}
-	if c.parted = cmp.Or(c.parted, time.Now()); time.Since(c.parted) > partingTime {
-		return nil, refusal
+		return nil
 	}
 	leaders := member.View{Members: members}
 	for _, better := range [][]member.Member{c.others(members), c.others(c.Brokers())} {
@@ -89,5 +96,5 @@ func (c *conn) parting(request kmsg.Request, refusal error) (kmsg.Response, erro
 		}
 		response.Topics = append(response.Topics, topic)
 	}
-	return response, nil
+	return response
 }
