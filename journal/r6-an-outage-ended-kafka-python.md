@@ -6,7 +6,7 @@
 
 **The fix.** A node knows that client by the name of its software. While no peer takes writes either, the node keeps its requests waiting, the sign-in too. If a peer does, the node answers Metadata for 5 s more, with the peers as leaders.
 
-**What else was tried.** To answer FindCoordinator or Metadata and then hang up. The consumers still ended: their logs show no answer before the end of the connection. To hang up on FindCoordinator at once while a peer served still ended one now and then.
+**What else was tried.** To answer FindCoordinator or Metadata and then hang up. The consumers still ended: their logs show no answer before the end of the connection. With the waiting alone, one still ended now and then: the end of an outage looks like a join, at which nodes dismiss their clients. That now spares these.
 
 **The tests** are `a-short-outage-ends-kafka-pythons-consumers` and `TestKafkaPythonsConsumerLosesNoMetadataRequestInAnOutage`.
 

@@ -77,7 +77,6 @@ type conn struct {
 	// See joins.go. Only the reading goroutine uses asksVersions and follows.
 	habits
 	asksVersions, follows bool
-	kafkaPython           bool // see parting.go
 	dismissed             atomic.Bool
 	// owedLeaders says that a batch with an id was told that this node does not lead, since the last Metadata request.
 	owedLeaders atomic.Bool

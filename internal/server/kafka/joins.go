@@ -89,6 +89,8 @@ type habits struct {
 	dated atomic.Bool
 	// librdkafka: it has said so, in its ApiVersions request.
 	librdkafka atomic.Bool
+	// kafkaPython: it may be that library's consumer. See parting.go.
+	kafkaPython atomic.Bool
 }
 
 // brokers brings the roster up to date, and acts on a join.
@@ -121,7 +123,7 @@ func (s *Server) brokers() *roster {
 // dismissHarmed reports whether librdkafka without an id is among the producers that it has dismissed.
 func (s *Server) dismissHarmed(r *roster) (requeues bool) {
 	for c, known := range s.joins.conns {
-		if !c.unanswered.Load() && !c.dated.Load() && r.outgrows(known) {
+		if !c.unanswered.Load() && !c.dated.Load() && !c.isRecovering() && r.outgrows(known) {
 			c.dismiss()
 			requeues = requeues || c.plain.Load() && c.librdkafka.Load()
 		}

@@ -39,7 +39,7 @@ func (c *conn) respondPatiently(request kmsg.Request, r *reply) (kmsg.Response, 
 	var noneServed time.Time
 	for began := time.Now(); ; {
 		response, err := c.respond(request, r)
-		if !c.kafkaPython || !errors.Is(err, table.ErrUnavailable) {
+		if !c.kafkaPython.Load() || !errors.Is(err, table.ErrUnavailable) {
 			if _, isMetadata := request.(*kmsg.MetadataRequest); isMetadata {
 				c.parted = time.Time{}
 			}
@@ -65,6 +65,12 @@ func (c *conn) respondPatiently(request kmsg.Request, r *reply) (kmsg.Response, 
 			return nil, err
 		}
 	}
+}
+
+// isRecovering reports whether such a consumer may just have met an outage. Its end looks like a join, but must not dismiss it.
+func (c *conn) isRecovering() bool {
+	produces := c.plain.Load() || c.idempotent.Load()
+	return c.kafkaPython.Load() && !produces && time.Since(*c.joins.absentAt.Load()) < recoveryWait
 }
 
 func (c *conn) others(all []member.Member) []member.Member {

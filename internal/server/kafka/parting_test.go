@@ -41,9 +41,14 @@ func TestKafkaPythonsConsumerLosesNoMetadataRequestInAnOutage(t *testing.T) {
 		if _, err := ask(c, all[:1]); err == nil {
 			t.Error("another client keeps its connection")
 		}
-		c.kafkaPython = true
+		c.kafkaPython.Store(true)
 		if _, err := ask(c, all[:1]); err != nil || writes.refusals.Load() >= 0 {
 			t.Errorf("it has not waited for the end of the outage: %v", err)
+		}
+		s.joins.absentAt.Store(new(time.Now()))
+		s.joins.conns[c] = new(roster)
+		if s.dismissHarmed(s.brokers()); c.dismissed.Load() {
+			t.Error("the end of the outage has dismissed it")
 		}
 		response, err := ask(c, all, kmsg.MetadataRequestTopic{Topic: new("t")})
 		if err != nil || response.(*kmsg.MetadataResponse).Topics[0].Partitions[0].Leader != brokerID(all[1]) {

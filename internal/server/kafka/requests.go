@@ -65,7 +65,7 @@ func (c *conn) handle(frame []byte) error {
 		c.asksVersions = true
 		// The rest is the name and version of its software. Bindings give their own, and Confluent's do not always add "rdkafka".
 		c.librdkafka.CompareAndSwap(false, bytes.Contains(header.Src, []byte("rdkafka")) || bytes.Contains(header.Src, []byte("confluent-kafka-")))
-		c.kafkaPython = isKafkaPythonsConsumer(header.Src, clientID)
+		c.kafkaPython.CompareAndSwap(false, isKafkaPythonsConsumer(header.Src, clientID))
 	} else {
 		request := key.Request()
 		if request.SetVersion(version); request.ReadFrom(header.Src) != nil {
