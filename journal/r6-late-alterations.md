@@ -21,5 +21,6 @@ While an attempt may still land, the clients give `ErrChangeUnknown` or `ChangeU
 
 **What it costs.** An alteration takes one more round trip, and up to two more writes to the catalog. A node that dies in the middle of one can cost the next request 2 s and a generation.
 
-**What is left.** A read or an append supersedes nothing, and nor does a request without a revision. A node that pauses after the check can still add a column, set a retention rule, bring a table back or revoke a token's descendants.
+**What is left.** A read or an append supersedes nothing, and nor does a request without a revision. A node that pauses after the check can still bring a table back or revoke a token's descendants.
 `late-bare-change-undoes-a-later-one` still fails. Its late request has the same bytes as one that it needs to be taken, so demanding the generation fails it too, and would refuse every drop and rename from `curl`.
+The age of the connection was weighed as evidence too, but not built. It says nothing on a connection that is kept open, or behind a proxy. And HTTP pools open connections ahead of need, so it would refuse requests that are not late.
