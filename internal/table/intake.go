@@ -18,8 +18,8 @@ type Intake struct {
 	Rescue FieldID
 	// Renamed has the names that columns have had, and that no column has taken since.
 	Renamed []EarlierName
-	// Dropped has such names of dropped columns, oldest first. Their fields are not rescued, or a
-	// drop would not keep a column's values out of the table.
+	// Dropped has such names of dropped columns, oldest first. An evolving topic does not add them again.
+	// To a write they are unknown like any other name.
 	Dropped []string
 }
 
@@ -32,7 +32,7 @@ type EarlierName struct {
 const (
 	// maxNameBytes bounds each of the two lists, at some thousands of ordinary names. A rename beyond it
 	// is refused, since a write with unknown=ignore would lose the values under a forgotten name. A drop
-	// must not be refused, so the oldest of Dropped is forgotten, and its values are then rescued.
+	// must not be refused, so the oldest of Dropped is forgotten, and a topic may then add it again.
 	maxNameBytes = 64 << 10
 	// bytesPerName is what a stored name takes at most, besides its text.
 	bytesPerName = 16

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/turntable-db/turntable/test/model/data"
 )
@@ -43,7 +44,7 @@ func (r *run) setRescue() {
 }
 
 // asAnotherFirmware returns drawRows's results as a depot of another age might send them in a format: under earlier
-// names, and if the table has a rescue column, with a field that it does not know and one that it has dropped.
+// names, and if the table has a rescue column, with a field that it does not know or has dropped.
 // ignores says that the write will have unknown=ignore, under which nothing is rescued.
 func (r *run) asAnotherFirmware(format string, ignores bool, columns []data.Column, rows, byID []data.Row) ([]data.Column, []data.Row, []data.Row) {
 	rescue, rescues := r.present(r.rescue)
@@ -54,14 +55,9 @@ func (r *run) asAnotherFirmware(format string, ignores bool, columns []data.Colu
 	for _, old := range r.oldNames {
 		now, present := r.present(old.id)
 		at := slices.Index(columns, now.Column)
-		switch {
-		case r.random.OneIn(2):
-		case present && at >= 0:
+		if r.random.OneIn(2) && present && at >= 0 {
 			columns[at].Name = old.name
 			r.reached.add("earlier names", 1)
-		case !present && rescues:
-			columns, rows = r.withColumn(old.name, columns, rows)
-			r.reached.add("discarded fields", 1)
 		}
 	}
 	return columns, rows, byID
@@ -70,6 +66,13 @@ func (r *run) asAnotherFirmware(format string, ignores bool, columns []data.Colu
 func (r *run) withRescuedField(rescue column, format string, columns []data.Column, rows, byID []data.Row) ([]data.Column, []data.Row, []data.Row) {
 	// A date is the same string in every format. A null is rescued only from JSON, and only if it is spelt out.
 	field := data.Column{Name: "novel", Type: "date"}
+	for _, old := range r.oldNames {
+		if _, present := r.present(old.id); !present && r.random.OneIn(2) {
+			field.Name = old.name
+			r.reached.add("rescued fields of dropped columns", 1)
+		}
+	}
+	name := strconv.Quote(field.Name)
 	if format == ndjsonType || format == jsonType {
 		field.Type, field.Required = "json", true
 	}
@@ -83,9 +86,9 @@ func (r *run) withRescuedField(rescue column, format string, columns []data.Colu
 		rows[i], byID[i] = slices.Concat(rows[i][:at], value, rows[i][min(at+1, len(columns)):]), slices.Clone(byID[i])
 		var object data.Value
 		if field.Type == "json" {
-			object = `{"novel":` + field.Text(value[0]) + `}`
+			object = "{" + name + ":" + field.Text(value[0]) + `}`
 		} else if value[0] != nil {
-			object = `{"novel":"` + field.Text(value[0]) + `"}`
+			object = "{" + name + `:"` + field.Text(value[0]) + `"}`
 		}
 		byID[i][rescue.id-1] = object
 	}

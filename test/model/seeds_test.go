@@ -106,7 +106,7 @@ func TestEveryReadAgreesWithTheModel(t *testing.T) {
 	}
 	// The test must not go on passing once it no longer gets as far as these.
 	for _, event := range []string{"await a checkpoint", "data files", "writes that shared a version", "reads with rows", "Kafka batches", "bounds", "widened columns",
-		"deletes with rows", "position deletes", "erasures", "expiries", "deleted rejects", "earlier names", "rescued fields", "discarded fields",
+		"deletes with rows", "position deletes", "erasures", "expiries", "deleted rejects", "earlier names", "rescued fields", "rescued fields of dropped columns",
 		"reads with nested values", "bounds of fields", "removals of keys", "tombstones", "settled rows", "position deletes in sorted files"} {
 		if reached.counts[event] == 0 {
 			t.Errorf("no seed reached %q", event)

@@ -19,9 +19,9 @@ type Events struct {
 	key     table.Schema
 	byName  map[string]*table.Column // also by their earlier names
 	events  []event
-	// rescue names the table's rescue column, if it has one. That takes no field of a dropped column.
+	// rescue names the table's rescue column, if it has one.
 	rescue  string
-	dropped []string
+	dropped []string // the names of its dropped columns
 
 	// Nearly all events of a batch carry the same schema.
 	schemaText json.RawMessage

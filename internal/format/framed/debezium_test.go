@@ -28,7 +28,11 @@ func (emptyTable) Head() (uint64, []table.Truncation, error) { return 0, nil, ni
 // landed returns the last row that a batch of events for one key makes in a column "a", or else its first reject's error.
 func landed(t *testing.T, s *Schema, column string, records ...[]byte) string {
 	t.Helper()
-	root := rootOf(t, "id:long,a:"+column)
+	return landedIn(t, s, rootOf(t, "id:long,a:"+column), records...)
+}
+
+func landedIn(t *testing.T, s *Schema, root table.Root, records ...[]byte) string {
+	t.Helper()
 	root.Schema[0].Required, root.Schema[0].KeyPart = true, 1
 	events := Schemas{1: s}.Events(&root, func(yield func(_, _ []byte) bool) {
 		for _, record := range records {
@@ -36,7 +40,7 @@ func landed(t *testing.T, s *Schema, column string, records ...[]byte) string {
 		}
 	})
 	unfilled := events.Fill(emptyTable{}, func(int64) error { return nil })
-	file, err := events.Read(rows.NewRecords(root.Schema, rows.Divert("t", time.Time{})), slices.Values(records))
+	file, err := events.Read(rows.NewRecords(root.Schema, rows.WithIntake(root.Intake), rows.Divert("t", time.Time{})), slices.Values(records))
 	if err = cmp.Or(unfilled, err); err != nil {
 		t.Fatal(err)
 	} else if file.Rejects > 0 {
@@ -206,6 +210,13 @@ func TestAPlaceholderIsKnownInEachForm(t *testing.T) {
 		s := avroEvents(`{"type":"array","items":` + items + `}`)
 		expect(t, items, landed(t, s, "list<date>", avroEvent(longs(1, 1, 0)), avroEvent(append(placeholder, 0))), `["1970-01-02"]`)
 	}
+}
+
+func TestADroppedColumnsFieldIsRescuedAndItsPlaceholderRejectsNothing(t *testing.T) {
+	root := changed(t, rootOf(t, "id:long,a:string,rest:json"), changesOf("-a")...)
+	value, placeholder := inConnectJSON("", `"large"`), inConnectJSON("", `"`+unavailable+`"`)
+	expect(t, "after a value", landedIn(t, nil, root, value, placeholder), `"rest":{"a":"large"}`)
+	expect(t, "alone", landedIn(t, nil, root, placeholder), `"rest":null`)
 }
 
 func TestAPlaceholderGetsNoNullAndNothingFromBeforeAnUnreadableEvent(t *testing.T) {

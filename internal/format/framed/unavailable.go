@@ -51,7 +51,7 @@ func (e *Events) Lacking() []string {
 }
 
 func (e *Events) rescues(name string) bool {
-	return e.rescue != "" && e.byName[name] == nil && !slices.Contains(e.dropped, name)
+	return e.rescue != "" && e.byName[name] == nil
 }
 
 // filling is the state of one Fill.
@@ -140,6 +140,8 @@ func (f *filling) fill(next *event, before members) {
 		case before.has(name):
 		case before.has(rescuedAs(name)) && f.byName[name] != nil:
 			value, err = sentValue{json: before[rescuedAs(name)], schema: next.lacks[name]}.spell(f.byName[name])
+		case slices.Contains(f.dropped, name): // Its value has gone with its column.
+			continue
 		default:
 			err = table.Invalidf("the event leaves out the large value of %.100q, and no earlier row that has it was found. "+
 				"Give the source's table REPLICA IDENTITY FULL, and update the row again", name)

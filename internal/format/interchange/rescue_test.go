@@ -16,7 +16,7 @@ var rescuing = rows.WithIntake(table.Intake{Rescue: 1, Renamed: []table.EarlierN
 func TestCSVIsRescuedAsStrings(t *testing.T) {
 	s := schemaOf("json int")
 	for body, want := range map[string]string{
-		"x,old,gone,y\n007,1,2,\"\"\n,2,,\n": `{"json":{"x":"007","y":""},"int":1}` + "\n" + `{"json":null,"int":2}`,
+		"x,old,gone,y\n007,1,2,\"\"\n,2,,\n": `{"json":{"x":"007","gone":"2","y":""},"int":1}` + "\n" + `{"json":null,"int":2}`,
 		"json,x\n,\"a\"\"\n\"\n[ 1 ],\n":     `{"json":{"x":"a\"\n"},"int":null}` + "\n" + `{"json":[1],"int":null}`,
 		"json,x\n1,2\n":                      `line 2: column "json" is given, but`,
 		"json\nword\n":                       `line 2: column "json" (json) needs`,

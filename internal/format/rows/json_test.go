@@ -131,8 +131,8 @@ func TestRescueAndEarlierNames(t *testing.T) {
 	}{
 		{body: `{"x": [1.50, {}], "a":1, "\u00e9\n":null,"A":""}`, want: `{"a":1,"j":null,"extra":{"x":[1.50,{}],"é\n":null,"A":""}}`},
 		{body: `[{"x":1},{"a":2}]`, want: `{"a":null,"j":null,"extra":{"x":1}}` + "\n" + `{"a":2,"j":null,"extra":null}`},
-		{body: `{"old":1,"gone":2}`, want: `{"a":1,"j":null,"extra":null}`},
-		{body: `{"gone":2,"extra":7}`, want: `{"a":null,"j":null,"extra":7}`},
+		{body: `{"old":1,"gone":2}`, want: `{"a":1,"j":null,"extra":{"gone":2}}`},
+		{body: `{"gone":2,"extra":7}`, want: `{"a":null,"j":null,"extra":7}`, ignore: true},
 		{body: `{"extra":null,"x":1}`, want: `{"a":null,"j":null,"extra":{"x":1}}`},
 		{body: `{"old":1,"x":2,"extra":3}`, want: `{"a":1,"j":null,"extra":3}`, ignore: true},
 		{body: `{"x":1,"extra":{}}`, want: `column "extra" is given, but`},
@@ -177,7 +177,6 @@ func intakeRow(line []byte) (row map[string]any, sure bool) {
 		var value any
 		_ = d.Decode(&value)
 		switch name {
-		case "gone":
 		case "old":
 			name = "a"
 			fallthrough

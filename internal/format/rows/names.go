@@ -79,11 +79,6 @@ func (b *Builder) addOtherNames() {
 			b.positions[earlier.Name] = column
 		}
 	}
-	if b.rescue >= 0 {
-		for _, name := range in.Dropped {
-			b.positions[name] = Discarded
-		}
-	}
 }
 
 // Rescue adds a field to the row's rescued object. value is JSON text.

@@ -74,7 +74,7 @@ def dropped_fields(client):
             alter(client, "rescued", "DELETE", f"/columns/c{n}")
         client.append("rescued", [{"id": n, f"c{n}": 1, "other": 2}])
         rows = client.rows("rescued", f"?where=id.eq.{n}")
-        client.verdict("P25", "dropped-field-rescued", [row["extra"] for row in rows] == [{"other": 2}], rows)
+        client.verdict("P25", "dropped-field-discarded", [row["extra"] for row in rows] == [{f"c{n}": 1, "other": 2}], rows)
 
 
 def late_undrops(client):

@@ -293,9 +293,8 @@ class Judge(Offsets):
             self.check("P26" if any(then.earlier.get(field) == id for field in fields) else "P23" if id in cells else "P51",
                        "wrong-value-in-added-column", row[name] == cells.get(id) or raced and row[name] is None, shown)
         if table.id == RESCUING:
-            unknown = {field: value for field, value in fields.items() if not then.column(field) and field not in then.dropped}
-            kept = (row["extra"] or {}).items()
-            self.check("P25", "wrongly-rescued", {item for item in unknown.items() if item[0] not in then.dropped_earlier} <= kept <= unknown.items(), shown)
+            unknown = {field: value for field, value in fields.items() if not then.column(field)}
+            self.check("P25", "wrongly-rescued", (row["extra"] or {}) == unknown, shown)
 
     def followers(self):
         for event in [event for event in self.events["follow"] if event["status"] == 200 and event["name"] in self.tables]:
