@@ -103,6 +103,7 @@ func (m *Maintainer) advanceErasure(ctx context.Context, snap *table.Snapshot, a
 			if err := m.Archive.BeginErasure(ctx, next, &h, lists); err != nil {
 				return h, err
 			}
+			m.pruneGraves(ctx, next, newKey)
 		}
 	}
 	dropFiles(next, &h)

@@ -36,7 +36,7 @@ func (s *Scanner) GravesOfRejects(ctx context.Context, name string, found Found)
 		}
 		first, _ := found.Rows.Bounds()
 		r.removed = append(r.removed, first.Earlier(), table.RowRange(first, r.source.Head.NextRow).Without(found.Rows))
-		newest, err := r.newestOfEachKey(ctx, maxRejectsGraves-int(count))
+		newest, err := r.newestOfEachKey(ctx, maxRejectsGraves-int(count.Graves()))
 		var graves []table.Grave
 		for key, version := range newest {
 			graves = append(graves, secret.Grave([]byte(key), table.Rank(version), 0))

@@ -17,7 +17,7 @@ type Unsettled struct {
 	Below   table.RowID
 	Through uint64
 	Graves  table.Graves
-	// Keys counts the rows that are then settled, and the table's graves.
+	// Keys counts the rows that are then settled, and the keys that have graves.
 	Keys int64
 }
 
@@ -36,8 +36,7 @@ func (s *Scanner) FindUnsettled(ctx context.Context, id table.ID, name string) (
 		if err != nil {
 			return u, err
 		}
-		var secret table.GraveSecret
-		secret, u.Keys, err = r.graveSecret(ctx)
+		secret, removed, err := r.graveSecret(ctx)
 		if err != nil {
 			return Unsettled{}, err
 		}
@@ -51,7 +50,8 @@ func (s *Scanner) FindUnsettled(ctx context.Context, id table.ID, name string) (
 			u.NextRow, u.Below, u.Through = src.Head.NextRow, c.end, c.last
 		}
 		u.Rows, u.Graves = c.dead.Finish(), secret.Run(c.dug)
-		u.Keys += src.Head.Rows - int64(src.Head.NextRow-c.end) - u.Rows.Len() + int64(u.Graves.Len())
+		removed.Add(u.Graves)
+		u.Keys = src.Head.Rows - int64(src.Head.NextRow-c.end) - u.Rows.Len() + removed.Keys()
 		return u, nil
 	})
 }
@@ -86,15 +86,15 @@ func (c *contest) shorten(ctx context.Context) error {
 	return nil
 }
 
-// graveSecret returns that of the newest run, or a new one. It also counts the graves.
-func (r *Result) graveSecret(ctx context.Context) (secret table.GraveSecret, count int64, err error) {
+// graveSecret returns that of the newest run, or a new one. It also counts the removed keys.
+func (r *Result) graveSecret(ctx context.Context) (secret table.GraveSecret, census table.GraveCensus, err error) {
 	secret, newest := table.NewGraveSecret(), 0
 	err = r.eachRunOfGraves(ctx, func(position int, run table.Graves) {
-		if count += int64(run.Len()); position >= newest {
+		if census.Add(run); position >= newest {
 			secret, newest = run.Secret(), position
 		}
 	})
-	return secret, count, err
+	return secret, census, err
 }
 
 // eachRunOfGraves is archive.Archive.EachRunOfGraves for the tail too.

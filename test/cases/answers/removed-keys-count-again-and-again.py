@@ -1,4 +1,3 @@
-# fails: a table that has only ever had
 # takes: 60
 """Y13. "A table may have 50 million keys, counting the removals that it remembers" (docs/tables.md). Only a key's highest removal matters,
 but each settling that meets a removal of a key leaves one more grave, and all are counted. So a table whose few keys come and go is marked
