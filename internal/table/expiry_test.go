@@ -46,3 +46,28 @@ func TestTheStoredFormOfAnExpiryClock(t *testing.T) {
 		t.Error("it holds a later rule back")
 	}
 }
+
+func TestAJumpIsNoticedHoweverOldTheTrustedReadingIs(t *testing.T) {
+	for _, keep := range []time.Duration{time.Minute, 90 * 24 * time.Hour} {
+		jump := Retention{Keep: keep}.ClockJump()
+		for ran := time.Duration(0); ran <= jump; ran += jump / 10 {
+			for gain, held := range map[time.Duration]bool{jump - time.Second: false, jump + time.Second: true} {
+				if got := (ExpiryClock{}).Then(ExpiryClock{Time: (ran + gain).Microseconds()}, ran, ran*13/10, jump); got.Held != held {
+					t.Errorf("with keep of %v, a gain of %v after %v gives %+v", keep, gain, ran, got)
+				}
+			}
+		}
+	}
+}
+
+func TestAStepThatANodeHasSeenIsHeldHoweverLongRowsAreKept(t *testing.T) {
+	const day = 24 * time.Hour
+	trusted, jump := ExpiryClock{Stepped: true}, Retention{Keep: 90 * day}.ClockJump()
+	for i, ahead := range []time.Duration{day, day, 0} {
+		ran := time.Duration(5+i) * day
+		trusted = trusted.Then(ExpiryClock{Time: (ran + ahead).Microseconds()}, ran, ran*13/10, jump)
+		if held := ahead > 0; trusted.Held != held || trusted.Stepped != held {
+			t.Errorf("with the clocks %v ahead, the reading is %+v", ahead, trusted)
+		}
+	}
+}

@@ -60,6 +60,8 @@ func summaryCacheBytes() int64 { return tuning.Memory() / 4 }
 // Archive reads and writes the archives of all tables in one store. It is safe for
 // concurrent use.
 type Archive struct {
+	// IDRoom, if set before the first use, bounds the fetches of lists of removed rows.
+	IDRoom *IDRoom
 	// OnDamage, if set before the first use, is told of a table with a run that needs Rebuild.
 	// It must not block.
 	OnDamage func(table.ID)

@@ -121,6 +121,13 @@ func (a *Archive) rowList(ctx context.Context, l *RowList) (*rowList, error) {
 }
 
 func (a *Archive) fetchRowList(ctx context.Context, l *RowList) (*rowList, error) {
+	if l.Rows > 0 { // Graves have room of their own.
+		release, err := a.IDRoom.Take(ctx, l.Size)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
 	block, err := a.readLast(ctx, l.Object, 0, l.Size)
 	if err != nil {
 		return nil, err

@@ -59,6 +59,11 @@ func (s *Scanner) removedRows(ctx context.Context, id table.ID, records []table.
 func (s *Scanner) largeRemoval(ctx context.Context, id table.ID, r *table.Record) (table.RowSet, error) {
 	w, except := &r.Writes[0], r.Change.Removal.Except
 	return s.removals.Load(ctx, fmt.Sprint(keyOf(&w.File), sha256.Sum256(except.Bytes())), func(ctx context.Context) (table.RowSet, error) {
+		release, err := s.idRoom.Take(ctx, w.File.Length-r.Change.Removal.GravesSize)
+		if err != nil {
+			return table.RowSet{}, err
+		}
+		defer release()
 		data, err := s.fetchWrites(ctx, id, []*table.Write{w}, false, 1)
 		if err != nil {
 			return table.RowSet{}, err

@@ -62,6 +62,8 @@ type Config struct {
 	CacheBytes int64
 	// Memory, if set, returns how much the smallest node has, which bounds the ids of removed rows.
 	Memory func() int
+	// IDRoom, if set, is the one that Archive has.
+	IDRoom *archive.IDRoom
 	// GroupBytes is for tests and measurements: see rows.NewCompactor.
 	GroupBytes int
 	// ShareBytes is for tests: see contest.go.
@@ -75,6 +77,7 @@ type Scanner struct {
 	OnLostIndex func(id table.ID, object string)
 
 	memory   func() int
+	idRoom   *archive.IDRoom
 	catalog  Catalog
 	archive  Archive
 	fetcher  *fetcher
@@ -104,6 +107,7 @@ func New(c Config) *Scanner {
 	}
 	return &Scanner{
 		memory:          c.Memory,
+		idRoom:          c.IDRoom,
 		catalog:         c.Catalog,
 		archive:         c.Archive,
 		fetcher:         &fetcher{store: c.Store, cache: newCache(c.CacheBytes / cacheShares * extentShares)},

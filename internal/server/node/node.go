@@ -104,6 +104,7 @@ type Node struct {
 	log     *slog.Logger
 	metrics *metrics
 	started time.Time
+	steps   clockSteps
 
 	// ctx outlives the drain, which still needs the catalog, the store and the peers.
 	ctx        context.Context
@@ -317,7 +318,9 @@ func (n *Node) connect() (err error) {
 	})
 	bucket := store.Confirmed{S3: n.bucket}
 	objects, reader := n.packs.Over(bucket), n.packs.Over(store.Hedge(bucket))
+	n.steps.look(time.Now(), uptime(), 0)
 	n.archive = archive.New(reader)
+	n.archive.IDRoom = archive.NewIDRoom(tuning.Memory())
 	n.guard = &rollback.Guard{
 		Catalog: n.catalog, Store: n.packs.Over(n.bucket), Packs: n.packs, Keeps: n.ownsClusterJobs, Log: n.log,
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
@@ -345,7 +348,9 @@ func (n *Node) connect() (err error) {
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
 	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
-	scanner := scan.New(scan.Config{Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: n.leastMemory})
+	scanner := scan.New(scan.Config{
+		Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: n.leastMemory, IDRoom: n.archive.IDRoom,
+	})
 	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
