@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"math/bits"
 	"sync"
 	"time"
@@ -32,6 +33,9 @@ func timeToMove(size int64) time.Duration { return time.Duration(size) * (time.S
 type pace struct {
 	mu      sync.Mutex
 	classes [workClasses]delay
+	// guess stands in until a light request has been answered. It is the delay of the store's last answer of any kind.
+	// Without it, the first request of each kind would fail on a slow store, and with it all the work that it is part of.
+	guess delay
 }
 
 // delay is how much longer than their work the last answers took.
@@ -40,8 +44,10 @@ type delay struct {
 	learned time.Time
 }
 
+func (d delay) isKnown() bool { return time.Since(d.learned) <= paceLasts }
+
 func (d delay) current() time.Duration {
-	if time.Since(d.learned) > paceLasts {
+	if !d.isKnown() {
 		return 0
 	}
 	return d.recent
@@ -57,17 +63,42 @@ func (p *pace) learn(work, took time.Duration) {
 	*d = delay{max(extra, (d.current()+extra)/2), time.Now()}
 }
 
+// learn is told how long the store has taken to answer an exchange.
+func (s *S3) learn(e *exchange, took time.Duration) {
+	work := time.Duration(e.work.Load())
+	e.pace.learn(work, took)
+	for _, p := range []*pace{&s.readPace, &s.changePace} {
+		p.mu.Lock()
+		p.guess = delay{max(took-work, 0), time.Now()}
+		p.mu.Unlock()
+	}
+}
+
 // allowance returns how long an attempt may take before it is late.
 func (p *pace) allowance(work time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	usual := max(p.classes[0].current(), p.classes[classOf(work)].current())
-	return work + min(max(attemptTimeout, 2*usual), longestWait)
+	if !p.classes[0].isKnown() {
+		usual = max(usual, p.guess.current())
+	}
+	return work + allowanceFor(usual)
+}
+
+func allowanceFor(usual time.Duration) time.Duration {
+	return min(max(attemptTimeout, 2*usual), longestWait)
+}
+
+// ofLight leaves the guess out.
+func (p *pace) ofLight() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.classes[0].current()
 }
 
 // Slowness implements Store.
 func (s *S3) Slowness() float64 {
-	return float64(max(s.readPace.allowance(0), s.changePace.allowance(0))) / float64(attemptTimeout)
+	return float64(allowanceFor(max(s.readPace.ofLight(), s.changePace.ofLight()))) / float64(attemptTimeout)
 }
 
 // WithTimeout is context.WithTimeout for work that waits for a store. The limit
@@ -75,3 +106,6 @@ func (s *S3) Slowness() float64 {
 func WithTimeout(ctx context.Context, s Store, limit time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, time.Duration(float64(limit)*s.Slowness()))
 }
+
+// IsTimeout reports whether a request has failed only for want of an answer. If that comes late, the next request gets more time.
+func IsTimeout(err error) bool { return errors.Is(err, errTimeout) }
