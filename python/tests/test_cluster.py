@@ -189,10 +189,8 @@ def test_a_retry_spares_the_table_that_took_the_name(db, monkeypatch, call):
 
     monkeypatch.setattr(db._nodes, "_try", lose_the_answer)
     if call == "delete":
-        with pytest.raises(turntable.OutcomeUnknown) as unknown:
-            db.delete(call, "n.ge.0")
-        with pytest.raises(turntable.Refused):
-            db.delete(call, "n.ge.0", **unknown.value.name)
+        receipt = db.delete(call, "n.ge.0")
+        assert (receipt.table, receipt.rows, receipt.duplicate) == ("delete_old", 1, True)
     else:
         with pytest.raises(turntable.Refused):
             db.set_retention(call, "at", "1h")

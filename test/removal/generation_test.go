@@ -2,7 +2,6 @@ package removal
 
 import (
 	"bufio"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -56,13 +55,9 @@ func (s *site) replacingClient() *client.Client {
 func TestARepeatedDeleteSparesTheTableThatTookTheName(t *testing.T) {
 	s := start(t, up.Config{Nodes: 1}, table.EpochLength, 0)
 	s.append(scan{N: 1})
-	_, err := s.replacingClient().Delete(t.Context(), scans, client.Delete{Where: []string{"n.ge.0"}})
-	unknown, ok := errors.AsType[*client.UnknownDeleteError](err)
-	if !ok {
-		t.Fatalf("the delete ended with %v", err)
-	}
-	if _, err := s.client.Delete(t.Context(), scans, unknown.Delete); client.Code(err) != "table_altered" {
-		t.Errorf("its repeat ended with %v", err)
+	got, err := s.replacingClient().Delete(t.Context(), scans, client.Delete{Where: []string{"n.ge.0"}})
+	if err != nil || got.Table != "old" || got.Rows != 1 || !got.Duplicate || !got.Former {
+		t.Errorf("the delete ended with %+v and %v", got, err)
 	}
 	s.checkUntouched()
 }
