@@ -66,6 +66,8 @@ type Config struct {
 	CacheBytes int64
 	// Memory, if set, returns how much the smallest node has, which bounds the ids of removed rows.
 	Memory func() int
+	// IDRoom, if set, is the one that Archive has.
+	IDRoom *archive.IDRoom
 	// GroupBytes is for tests and measurements: see rows.NewCompactor.
 	GroupBytes int
 	// ShareBytes is for tests: see contest.go.
@@ -79,6 +81,7 @@ type Scanner struct {
 	OnLostIndex func(id table.ID, object string)
 
 	memory   func() int
+	idRoom   *archive.IDRoom
 	catalog  Catalog
 	readID   func(context.Context, table.ID, uint64) (table.Snapshot, error)
 	graveKey func(context.Context) (table.GraveKey, bool, error)
@@ -111,6 +114,7 @@ func New(c Config) *Scanner {
 	}
 	return &Scanner{
 		memory:          c.Memory,
+		idRoom:          c.IDRoom,
 		catalog:         c.Catalog,
 		readID:          c.ReadID,
 		graveKey:        c.GraveKey,
