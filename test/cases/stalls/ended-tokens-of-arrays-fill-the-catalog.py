@@ -12,12 +12,14 @@ from harness import Cluster, expect, main, wait_until
 def case():
     c = Cluster(f"--nodes 1 --catalog-quota {16 << 20}", epoch_length="1s")
     c.create("t")
+    statuses = []
 
     def make(n):
         tokens = [{"name": f"depot-{n}-{os.urandom(8).hex()}", "right": "append", "expires_at": ending} for _ in range(1000)]
         if not os.environ.get("CONTROL"):
             del tokens[0]["expires_at"]
-        return c.call("POST", "/v1/tokens", json.dumps(tokens)).status == 201
+        statuses.append(c.call("POST", "/v1/tokens", json.dumps(tokens)).status)
+        return statuses[-1] == 201
     end = time.time() + 45
     ending, arrays = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(end)), 0
     while time.time() < end - 3:  # A refusal may pass once etcd has compacted its history.
@@ -25,7 +27,9 @@ def case():
             arrays += 1
         else:
             time.sleep(1)
-    assert not make(arrays), "the catalog did not fill"
+    while make(arrays):
+        arrays += 1
+    assert 403 in statuses, "the catalog did not fill"
     time.sleep(4)
 
     def has_room():
