@@ -516,27 +516,38 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The changes of one key were held without a bound](r6-a-busy-key-had-no-bound.md)
 - [A rule whose record a checkpoint had taken was not held](r6-a-checkpointed-rule-was-not-held.md)
 - [The mixed history's consumer committed its old positions](r6-a-consumer-committed-its-old-positions.md)
+- [A creation beside a rename was told that there is no table](r6-a-creation-was-told-404.md)
 - [A customer was skipped as a total, and the total landed](r6-a-customer-was-taken-for-a-total.md)
 - [A damaged pack stopped tables that had nothing in it](r6-a-damaged-pack-stopped-other-tables.md)
 - [A deleted key came back with an older row after a restore](r6-a-deleted-key-came-back-older.md)
+- [A drop put off the erasure of a deleted key](r6-a-drop-put-off-erasure.md)
 - [A dropped keyed table doubled its keys in a restore](r6-a-dropped-keyed-table-doubled-its-keys.md)
+- [A field with a dropped column's name was discarded without a word](r6-a-dropped-name-discarded-a-field.md)
 - [A dropped table was erased before its time](r6-a-dropped-table-went-early.md)
 - [A restore advised a dropped table's retention rule for its successor](r6-a-dropped-tables-retention-rule.md)
 - [A batch from a fast clock landed again after an erasure](r6-a-fast-clock-doubled-a-batch.md)
 - [A whole float gained zeros in a decimal](r6-a-float-gained-zeros-in-a-decimal.md)
 - [A frame's strings were parsed for a nested `json` field](r6-a-frames-strings-were-parsed.md)
 - [A bundle's rows landed in another table](r6-a-heading-was-taken-for-a-row.md)
+- [The repeat of a landed delete was told `not_written`](r6-a-landed-delete-was-called-not-written.md)
+- [A producer's large frame was in another partition](r6-a-large-frame-left-its-partition.md)
 - [One load with `--as` hid that a file had changed](r6-a-load-with-as-hid-a-changed-file.md)
 - [A lookup gave null for a value in an added column](r6-a-lookup-blanked-an-added-column.md)
 - [A restore revived revoked tokens if the settings log had lost its end](r6-a-lost-end-of-the-settings-log.md)
 - [A lost live copy stopped a keyed table](r6-a-lost-live-copy-stopped-a-keyed-table.md)
+- [A lost manifest undid small deletes](r6-a-lost-manifest-undid-deletes.md)
 - [The values under a NumPy mask landed](r6-a-masks-values-landed.md)
 - [A migration that was cut short could revive a token](r6-a-migration-cut-short-revived-a-token.md)
+- [A missed deadline of erasure was silent](r6-a-missed-deadline-was-silent.md)
+- [A restore just after a move of the packs saw a loss](r6-a-move-of-packs-left-no-trace.md)
+- [A numbered write landed again in a table that had got its name back](r6-a-name-came-back-and-a-repeat-landed.md)
+- [Longer epochs kept deleted values in a published table](r6-a-new-epoch-length-kept-published-values.md)
 - [A new secret failed every idempotent Kafka producer](r6-a-new-secret-failed-kafka-producers.md)
 - [A new write was taken for a repeat](r6-a-new-write-was-taken-for-a-repeat.md)
 - [A paced bundle is refused in part](r6-a-paced-bundle-is-refused-in-part.md)
 - [A partition's start fell back at the next expiry](r6-a-partitions-start-fell-back.md)
 - [The command printed a removal as a row](r6-a-removal-printed-as-a-row.md)
+- [A replaced catalog member put its successor out](r6-a-replaced-member-evicted-its-successor.md)
 - [A restore that was cut short dropped the retention rules](r6-a-restore-cut-short-dropped-rules.md)
 - [A restore followed an interrupted one on another copy of the store](r6-a-restore-follows-an-interrupted-one-on-another-copy.md)
 - [A restore forgot removed keys, and verify missed their loss](r6-a-restore-forgot-removed-keys.md)
@@ -544,27 +555,38 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore left a local cluster one catalog member](r6-a-restore-left-one-catalog-member.md)
 - [A restore named a rule that was long off](r6-a-restore-named-a-rule-that-was-long-off.md)
 - [After a restore that lost nothing, an undrop renumbered every offset](r6-a-restore-without-loss-renumbered-offsets.md)
+- [An added column landed after a later request had settled it](r6-a-settled-change-landed.md)
+- [Nodes needed minutes to start on a slow store](r6-a-slow-store-kept-nodes-from-starting.md)
+- [A restore took a slow store for a copy](r6-a-slow-store-passed-for-a-copy.md)
+- [A slow verify called a sound table damaged](r6-a-slow-verify-saw-damage.md)
+- [A first try of this release left a stale key for Kafka's producers](r6-a-stale-producers-key.md)
+- [A store that the cluster has just left still vouches for itself](r6-a-store-that-was-left-vouches-for-itself.md)
 - [A string came back as a number](r6-a-string-came-back-as-a-number.md)
 - [A bucket that was copied object by object passed for the latest](r6-a-synced-copy-passed-for-the-latest-store.md)
 - [A consumer lost the fraction of a time](r6-a-times-fraction-was-not-consumed.md)
 - [A delivery window in JSON became a time with a zone](r6-a-window-in-json-became-a-time.md)
 - [Nodes deleted the packs that a withheld table needed](r6-a-withheld-tables-packs-were-deleted.md)
 - [A young cluster never trusted its catalog again](r6-a-young-cluster-never-trusted-its-catalog-again.md)
+- [Abandoned reads of a keyed table took a node over its memory](r6-abandoned-contests-piled-up.md)
 - [An abandoned restore made the next see a lost log](r6-an-abandoned-restore-looked-like-a-lost-log.md)
 - [An abandoned restore outranked later writes](r6-an-abandoned-restore-outranked-later-writes.md)
+- [An erased table's name made offsets jump by billions](r6-an-erased-tables-name-jumped-by-billions.md)
+- [An erased row brought back the row that it had beaten](r6-an-erased-winner-brought-its-loser-back.md)
 - [An interrupted restore made an old store look new](r6-an-interrupted-restore-makes-an-old-store-look-new.md)
 - [An offset by time lay before a keyed partition's start](r6-an-offset-by-time-lay-before-the-start.md)
+- [A short outage ended kafka-python's consumers](r6-an-outage-ended-kafka-python.md)
 - [An upgrade changed the keys of Debezium's rows](r6-an-upgrade-respelt-keys-of-bytes.md)
 - [An upgrade turned Avro's bytes into decimals](r6-avro-bytes-became-a-decimal.md)
 - [Bytes whose base64 looked like hex were rejects](r6-base64-that-looked-like-hex.md)
 - [Batches without records broke real consumers](r6-batches-without-records.md)
 - [Bundles were charged wrongly, both ways](r6-bundles-and-quotas.md)
+- [A read with `after` showed a late row of a deleted key](r6-changes-kept-a-deleted-keys-late-row.md)
 - [A keyed table's changes kept a key that a statement had deleted](r6-changes-kept-an-updated-away-key.md)
 - [Confirmed commits of offsets were undone](r6-commits-in-order.md)
 - [A read token filled the store with commits](r6-commits-pass-the-quota.md)
 - [Consumers got other branches, units, names and headers than were sent](r6-consumers-got-other-values.md)
 - [A restore did not say that consumers lose the rows without history](r6-consumers-skip-rows-without-history.md)
-- [What is still wrong for Kafka's consumers](r6-consumers-still-open.md)
+- [What the first fixes left open for Kafka's consumers](r6-consumers-still-open.md)
 - [A corrected frame could not be finished](r6-corrected-frame.md)
 - [A CSV header that named no column gave rows of nulls](r6-csv-header-without-a-column.md)
 - [CSV stored `25.000` as 25](r6-csv-thousands-in-whole-numbers.md)
@@ -575,6 +597,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Deleting a reject brought an old large value back](r6-deleted-reject-brought-an-old-value.md)
 - [A deleted topic's groups belonged to every token](r6-deleted-topics-groups.md)
 - [Lists of empty structs were all parsed at once](r6-empty-structs-took-no-turn.md)
+- [One lasting token held its whole array's room](r6-ended-tokens-kept-their-room.md)
 - [An evolving topic's ends fell when its table came back](r6-ends-fell-when-a-table-came-back.md)
 - [Engines added keys beyond `--max-keys`](r6-engines-passed-max-keys.md)
 - [Every node planned the same replay](r6-every-node-planned-the-same-replay.md)
@@ -597,11 +620,14 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An append failed while pandas was being imported](r6-half-imported-pandas.md)
 - [An upgraded cluster had no histories until finish-upgrade](r6-histories-before-finish-upgrade.md)
 - [A whole number in a JSON record was rounded](r6-json-record-was-rounded.md)
+- [A keyed table's consumers got deleted rows](r6-keyed-consumers-got-deleted-rows.md)
 - [A keyed table's consumers skipped superseded rows and removals](r6-keyed-consumers-read-live-copies.md)
 - [A landed write was called not made behind a proxy without OPTIONS](r6-landed-write-called-not-made.md)
+- [The ids of very large deletes took nodes over their memory](r6-large-deletes-and-memory.md)
 - [A late alteration landed after a later request had been answered](r6-late-alterations.md)
 - [A paused node put the published hint back](r6-late-hint.md)
 - [Slow nodes undid changes in an outside catalog](r6-late-outside-entries.md)
+- [librdkafka read nothing more after an outage](r6-librdkafka-idled-after-an-outage.md)
 - [A stopped load could not be finished after a widening or an upgrade](r6-load-could-not-be-finished.md)
 - [A corrected file landed again once it was moved](r6-load-doubled-a-moved-file.md)
 - [`load` made up the digits that Excel had cut off](r6-load-invented-digits.md)
@@ -612,6 +638,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [`--new` doubled a stopped file that was saved again](r6-load-new-doubled-a-stopped-file.md)
 - [Parquet's older lists of lists became lists of structs](r6-load-old-parquet-lists.md)
 - [A pipe whose writer died at a line end could not be finished](r6-load-pipe-ended-at-a-line-end.md)
+- [`--same-file` refused a gzipped file that had only grown](r6-load-refused-a-grown-gzip.md)
 - [A late infinity left a new table half loaded](r6-load-rehearsed-one-batch.md)
 - [`load` replaced bytes that it could not decode](r6-load-replaced-bytes.md)
 - [Resending rejects made up digits](r6-load-resend-invented-digits.md)
@@ -633,6 +660,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [PyIceberg took a null struct's required field for a value](r6-null-structs.md)
 - [Offsets changed, or were used again, around renames and moves](r6-offsets-across-renames.md)
 - [A restarted store drowned in the nodes' checks](r6-one-check-for-each-restart.md)
+- [Outages got healthy nodes evicted on a crowded machine](r6-outages-got-nodes-evicted.md)
 - [An alteration was overtaken by its own attempt](r6-overtaken-by-itself.md)
 - [An overwrite of a part removed a depot's row that it had not read](r6-overwrite-of-a-part.md)
 - [A store at its quota kept all its old packs](r6-packs-on-a-store-at-its-quota.md)
@@ -652,6 +680,8 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Deleting one CSV reject gave the rest another write's header](r6-rejects-got-another-header.md)
 - [Numbers in rejects were read with the other decimal mark](r6-rejects-lost-their-decimal-mark.md)
 - [Good records became rejects on stale word](r6-rejects-on-stale-word.md)
+- [Removed keys could be listed from the bucket](r6-removed-keys-could-be-guessed.md)
+- [A key counted once more for each time that it was removed](r6-removed-keys-counted-again.md)
 - [The repeat of a landed CREATE TABLE AS SELECT got 400](r6-repeated-create-after-a-rename.md)
 - [A repeat landed again if its table could not be asked](r6-repeats-in-tables-that-cannot-be-asked.md)
 - [`rejects --resend` brought an old large value back](r6-resend-lost-an-events-key.md)
@@ -665,11 +695,14 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A transaction's second delete removed rows with nulls](r6-second-delete-took-nulls.md)
 - [Two statements at `serializable` both landed](r6-serializable.md)
 - [A shared writer's flush hid failed writes](r6-shared-flush.md)
+- [Single tokens starved an array](r6-single-tokens-starved-an-array.md)
 - [Five smaller wrong answers to Kafka's clients](r6-small-answers-to-consumers.md)
+- [Some jumps of the clocks did not hold a retention rule](r6-small-jumps-expired-rows-early.md)
 - [Staged files went before their 42 epochs had passed](r6-staged-files-went-before-their-epochs.md)
 - [A partition's end lacked an acknowledged record](r6-stale-partition-ends.md)
 - [Requests that changed nothing kept an alteration out](r6-starved-alterations.md)
 - [Statements replaced writes to their keys that they had not read](r6-statements-replaced-unread-writes.md)
+- [Steady writes still keep new tables and tokens out](r6-tails-take-the-room-for-definitions.md)
 - [Our own commands destroyed the only sound copy of a pack](r6-the-only-sound-copy-of-a-pack.md)
 - [The simulator ended CI alone](r6-the-simulator-ended-ci-alone.md)
 - [The test of slow nodes lacked cores](r6-the-slow-node-test-lacked-cores.md)
@@ -679,9 +712,11 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A transaction on a keyed table lost its INSERT](r6-transactions-saw-a-key-twice.md)
 - [Two deletes of one keyed row conflicted](r6-two-deletes-of-a-keyed-row.md)
 - [A column went null once its Avro union gained a record](r6-union-column-went-null.md)
+- [Writes get 504 at the start of an outage of the store](r6-unknown-answers-without-the-store.md)
 - [Clients waited for an unreachable zone](r6-unreachable-zone.md)
 - [One unreadable object of a keyed table ended every node](r6-unreadable-graves-ended-every-owner.md)
 - [up went back to the former secret](r6-up-went-back-to-the-former-secret.md)
 - [An UPDATE of a keyed row deleted it](r6-update-lost-to-a-removal.md)
+- [Values still outlive erasure in rejects and rescued fields](r6-values-in-rejects-and-rescued-fields.md)
 - [What the first fixes of this round cost](r6-what-the-first-fixes-cost.md)
 - [A frame whose columns were all to be rescued was refused](r6-wholly-rescued-frame.md)
