@@ -152,8 +152,12 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 	}
 	// PyIceberg's delete has found no file if it saw an empty table, or if the files were compacted before its retry.
 	foundNoFile := rows.droppedPlaceholder || len(c.Updates) == 0
-	if foundNoFile && t.Head.Rows > 0 && checksOnRetry(r, t.Root.Annotations.Properties) {
-		return nil, conflict(runAgain, errRowsArrived)
+	if foundNoFile && checksOnRetry(r, t.Root.Annotations.Properties) {
+		if shows, err := s.showsRows(r.Context(), &t); err != nil {
+			return nil, err
+		} else if shows {
+			return nil, conflict(runAgain, errRowsArrived)
+		}
 	}
 	change, err := s.plan(r, &t, c)
 	if err == nil && change.Kind == 0 {

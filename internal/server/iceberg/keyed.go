@@ -35,6 +35,18 @@ func (d *draft) findDead(ctx context.Context) (await func() error) {
 // rows returns how many the table shows.
 func (d *draft) rows() int64 { return d.snap.Head.Rows - d.dead.Len() }
 
+// showsRows reports whether a read of t, or of a later version, finds any. Its head counts the dead ones too.
+func (s *Server) showsRows(ctx context.Context, t *table.Snapshot) (bool, error) {
+	if !t.Root.Keyed || t.Head.Rows == 0 {
+		return t.Head.Rows > 0, nil
+	}
+	p, err := s.load(ctx, *t, false)
+	if err != nil {
+		return false, err
+	}
+	return int64(p.nextRow()) > p.Removed, nil
+}
+
 // hasRemovals ends the name that the user finds in the engine's error.
 const hasRemovals = ".incremental-reads-cannot-show-that-keys-were-removed.parquet"
 

@@ -1,5 +1,4 @@
 # needs: readers
-# fails: nobody writes, and 3 of 3 deletes from new loads were refused: .*rows have arrived
 """docs/guarantees.md, promise 5, and docs/engines.md: a delete gets 409 only for a change since its load. Removals have taken a keyed table's
 last key. Nobody writes, yet PyIceberg's delete is told that rows have arrived, each time that it is run. In the control, one key is left."""
 from _engines_common import attempt, pyiceberg
