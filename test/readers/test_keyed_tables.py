@@ -1,6 +1,7 @@
 """Every engine sees one row for each key as soon as a write is acknowledged, and no statement brings an older row back."""
 
 import json
+import re
 import uuid
 from collections.abc import Iterator
 from typing import Any
@@ -81,6 +82,43 @@ def test_an_update_of_a_row_that_has_been_superseded_is_refused(cluster: local.C
     with pytest.raises(Exception, match="changed or deleted"):
         writer.run("COMMIT")
     assert writers.rows_in(node, table, "n.eq.5") == [(5, 5, 50)]
+
+
+@pytest.mark.parametrize(("statement", "want"), [("UPDATE {} SET v = 1", [(5, 5, 1)]), ("UPDATE {} SET lane = 1", [(5, 1, 0)]), ("DELETE FROM {}", [])])
+def test_a_write_that_lost_to_a_statements_row_does_not_refuse_it(cluster: local.Cluster, statement: str, want: list[Any]) -> None:
+    writer, node = writers.DuckDB(cluster, cluster.urls[1]), cluster.node(0)
+    table = changed_table(node)
+    writer.run("BEGIN")
+    writer.run(statement.format(writer.name(table)) + " WHERE n = 5")
+    writers.append(node, table, [(5, 4, 99)])
+    writer.run("COMMIT")
+    assert writers.rows_in(node, table, "n.eq.5") == writer.select(table, "n = 5") == want
+
+
+def test_an_older_removal_refuses_an_update_whose_row_would_lose_to_it(cluster: local.Cluster) -> None:
+    writer, node = writers.DuckDB(cluster, cluster.urls[1]), cluster.node(0)
+    table = changed_table(node)
+    writer.run("BEGIN")
+    writer.run(f"UPDATE {writer.name(table)} SET lane = 1 WHERE n = 5")
+    node.append(table, '{"n": 5, "lane": 4, "_turntable_deleted": true}')
+    with pytest.raises(Exception, match="changed or deleted"):
+        writer.run("COMMIT")
+    assert writers.rows_in(node, table, "n.eq.5") == [(5, 5, 0)]
+
+
+@pytest.mark.filterwarnings("ignore:Merge on read", "ignore:Delete operation did not match")
+@pytest.mark.parametrize("kind", writers.ALL)
+def test_an_insert_makes_the_same_commit_as_a_statement_that_found_no_row(cluster: local.Cluster, kind: Any) -> None:
+    """That is why an insert can conflict. Once an engine's two commits differ, its inserts must land."""
+    with Proxy(cluster.urls[1]) as proxy:
+        writer, first, second = kind(cluster, proxy.url), changed_table(cluster.node(0)), changed_table(cluster.node(0))
+        writer.insert(first, [(8, 1, 80)])
+        if kind is writers.PyIceberg:
+            writer.load(second).overwrite(writer.arrow([(8, 1, 80)]), "n = 8")
+        else:
+            writer.run(f"MERGE INTO {writer.name(second)} t USING (SELECT 8 AS n) s ON t.n = s.n WHEN NOT MATCHED THEN INSERT (n, lane, v) VALUES (s.n, 1, 80)")
+    inserted, merged = (re.sub(rb's3://[^"]*|[0-9a-f-]{32,}|\d+', b"", body) for _, body, _ in proxy.commits)
+    assert inserted == merged
 
 
 def merge_beside_a_write(cluster: local.Cluster, kind: Any, other_key: int, matched: str) -> tuple[bool, list[tuple[int, ...]]]:

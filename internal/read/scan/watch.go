@@ -30,6 +30,12 @@ type Watch struct {
 	digests []uint64
 	sorted  int  // how many of them were there at the last sort
 	tooMany bool // so every key counts as one of them
+
+	// ranks has the newest_by of the rows that the statement removes, by their keys. While all of those are there,
+	// a new row with a lower one loses, and so leaves the table as the statement has read it.
+	ranks     map[string]table.Rank
+	rankBytes int
+	removing  int64
 }
 
 // Guard refuses a statement if a version above After has a write that Conflicts. After rises as the history is searched.
@@ -44,6 +50,9 @@ func (w *Watch) IsOver() bool { return w != nil && (w.Written || w.Refusal != ni
 
 // maxWatched keys take 32 MB, and up to twice that while they are gathered.
 const maxWatched = 4_000_000
+
+// Each of Watch.ranks takes about rankBytes besides its key. The keys beyond maxRankBytes get none, so any write to them counts.
+const rankBytes, maxRankBytes = 64, 16 << 20
 
 // AddFile adds the keys of some new rows. key is the table's table.Schema.Key.
 func (w *Watch) AddFile(key table.Schema, file []byte) error {
@@ -65,6 +74,15 @@ func (w *Watch) add(k *rows.KeyRows) (more bool) {
 	return !w.tooMany
 }
 
+func (w *Watch) addRanks(k *rows.KeyRows) {
+	for row := 0; row < k.Rows && w.rankBytes < maxRankBytes; row++ {
+		if rank := k.Rank(row); rank != 0 {
+			key := rows.AppendKey(nil, k.Key, row)
+			w.ranks[string(key)], w.rankBytes = rank, w.rankBytes+len(key)+rankBytes
+		}
+	}
+}
+
 func (w *Watch) sort() {
 	if w.sorted == len(w.digests) {
 		return
@@ -84,6 +102,9 @@ func (w *Watch) missesAll(k *rows.KeyRows) bool {
 			continue
 		}
 		key = rows.AppendKey(key[:0], k.Key, row)
+		if !k.Removes(row) && k.Rank(row) < w.ranks[string(key)] {
+			continue
+		}
 		_, watched := slices.BinarySearch(w.digests, table.Digest(key))
 		if truncates := k.Lacks(row) == table.LacksKey; watched || truncates || w.tooMany {
 			return false
@@ -102,8 +123,10 @@ func (s *Scanner) WatchRows(ctx context.Context, name string, found Found) error
 		if err != nil {
 			return 0, err
 		}
+		found.Watch.ranks, found.Watch.rankBytes, found.Watch.removing = map[string]table.Rank{}, 0, found.Rows.Len()
 		err = r.only(found.Rows, found.Version).eachKey(ctx, func(k *rows.KeyRows) bool {
 			seen += int64(k.Rows)
+			found.Watch.addRanks(k)
 			return found.Watch.add(k)
 		})
 		return seen, err
@@ -129,7 +152,9 @@ func (s *Scanner) FindWrites(ctx context.Context, name string, old Found) (Found
 	if err != nil || !w.Keys || w.IsOver() {
 		return found, err
 	}
-	w.sort()
+	if w.sort(); found.Rows.Len() < w.removing {
+		w.ranks = nil
+	}
 	return again(func() (Found, error) {
 		r, err := s.keysAfter(ctx, found.Table, name, w.Version)
 		if err != nil {
