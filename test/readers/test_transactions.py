@@ -3,6 +3,7 @@
 import contextlib
 import json
 import random
+import time
 import uuid
 from collections.abc import Iterator
 from typing import Any
@@ -12,7 +13,7 @@ import pyarrow
 import pytest
 import writers
 from proxy import Proxy
-from pyiceberg.exceptions import BadRequestError
+from pyiceberg.exceptions import BadRequestError, CommitFailedException
 from pyiceberg.types import LongType
 from test_overwrites import NOT_ALLOWED, REFUSED
 from test_statements import TEN, cluster_with, new_table
@@ -176,6 +177,28 @@ def test_an_overwrite_of_a_part_that_was_read_as_empty_loses_no_row(site: local.
     with contextlib.suppress(BadRequestError):
         engine.load(table).overwrite(arrow([*read, (11, 9, 0)]), "lane = 9")
     assert (10, 9, 0) in rows_in(node, table)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another job's append: journal/r6-late-commit-after-its-rerun.md")
+def test_a_late_commit_gives_way_to_a_rerun_with_other_values(site: local.Cluster) -> None:
+    (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
+    late = engine.load(table).transaction()
+    late.append(arrow([(10, 0, 1)]))
+    time.sleep(5)
+    engine.insert(table, [(10, 0, 2)])
+    with contextlib.suppress(CommitFailedException):
+        late.commit_transaction()
+    assert rows_in(node, table, "n.eq.10") == [(10, 0, 2)]
+
+
+def test_a_client_that_still_waits_lands_the_same_rows_by_its_retry(site: local.Cluster) -> None:
+    (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
+    slow = engine.load(table).transaction()
+    slow.append(arrow([(10, 0, 1)]))
+    time.sleep(5)
+    engine.insert(table, [(10, 0, 1)])
+    slow.commit_transaction()
+    assert rows_in(node, table, "n.eq.10") == [(10, 0, 1)] * 2
 
 
 def test_an_upsert_on_two_columns_replaces_depots_rows(site: local.Cluster) -> None:

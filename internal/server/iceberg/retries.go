@@ -64,6 +64,8 @@ func (y *try) prepareRetry(ctx context.Context, t *table.Snapshot, refusal error
 	switch {
 	case y.list == "":
 		return nil
+	case fromJava(y.request) && errors.Is(refusal, errRunAgainSince):
+		return nil // A retry shows that the client is still waiting.
 	case fromJava(y.request) && !mayPass:
 		return y.cfg.Store.Put(ctx, y.refusedKey(ctx, y.last().ID)+finalSuffix, []byte(asRefusal(y.request, refusal).Message))
 	case !y.isRetry():

@@ -1,12 +1,15 @@
 package iceberg
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
 	"strconv"
 
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
 )
 
 // After a restart, a streaming sink looks for its last commit in the snapshots' summaries. Those are not kept, so it makes that commit again.
@@ -45,6 +48,25 @@ func (st *statement) microBatchDigest(name table.Name) uint64 {
 
 // uncountedDigest is that of the micro-batches which earlier releases have landed.
 func uncountedDigest(name table.Name) uint64 { return table.Digest([]byte(name.String())) }
+
+// isInFormerTable reports whether the statement is a micro-batch that landed in another table while that had t's name.
+// An erased table counts as lacking it. Its rows are gone, and a refusal would stop every new stream into that name.
+func (y *try) isInFormerTable(ctx context.Context, t *table.Snapshot) (bool, error) {
+	if _, isMicroBatch := y.microBatch(); !isMicroBatch {
+		return false, nil
+	}
+	w := y.write(ctx, t)
+	w.TableName = t.Root.Name
+	for _, w.Digest = range []uint64{w.Digest, uncountedDigest(w.Name)} {
+		switch found, err := y.cfg.Statements.InFormerTables(ctx, w, true); {
+		case len(found) > 0:
+			return true, nil
+		case err != nil && !errors.Is(err, write.ErrWhichTable):
+			return false, err
+		}
+	}
+	return false, nil
+}
 
 var errOtherMicroBatch = refusal(http.StatusBadRequest, "this query has already landed a micro-batch with this number, which had other rows. "+
 	"Its checkpoint may have been put back from an older copy. Nothing has been changed. Start a query with a new checkpoint, from where the table's rows end")

@@ -21,13 +21,14 @@ import (
 // Statements is what engines' commits of rows need.
 type Statements struct {
 	Store rebase.Store
-	// IDs and Forecast are the methods of *scan.Scanner, Edit and Reserve of *remove.Remover, Recall of *write.Service, and FormerTables of *catalog.Client.
-	IDs          func(ctx context.Context, key string) (table.RowSet, error)
-	Forecast     func(ctx context.Context, id table.ID, name string, p scan.Proposal) (scan.Forecast, error)
-	Edit         func(context.Context, remove.Edit) (table.Receipt, error)
-	Reserve      func(write.Write, time.Duration)
-	Recall       func(write.Write) (version uint64, _ error)
-	FormerTables func(ctx context.Context, name string) (map[table.ID]table.Epoch, error)
+	// IDs and Forecast are the methods of *scan.Scanner, Edit and Reserve of *remove.Remover, Recall and InFormerTables of *write.Service, and FormerTables of *catalog.Client.
+	IDs            func(ctx context.Context, key string) (table.RowSet, error)
+	Forecast       func(ctx context.Context, id table.ID, name string, p scan.Proposal) (scan.Forecast, error)
+	Edit           func(context.Context, remove.Edit) (table.Receipt, error)
+	Reserve        func(write.Write, time.Duration)
+	Recall         func(write.Write) (version uint64, _ error)
+	InFormerTables func(_ context.Context, _ write.Write, bare bool) ([]write.Earlier, error)
+	FormerTables   func(ctx context.Context, name string) (map[table.ID]table.Epoch, error)
 }
 
 // A node works on maxCommits at once, of which one may be large. The token that has fewest goes next.
@@ -136,7 +137,7 @@ func (y *try) explain(err error) error {
 	}
 	for _, reason := range []error{
 		table.ErrConflict, table.ErrStale, rebase.ErrElsewhere, errLapsed, errRefusedBefore, errUnknownSource, errTooManyLoads,
-		errOverwrittenMeanwhile, errUpdatedMeanwhile, errRowsArrived,
+		errOverwrittenMeanwhile, errUpdatedMeanwhile, errRowsArrived, errRunAgainSince,
 	} {
 		if errors.Is(why, reason) {
 			return errors.Join(conflict(runAgain, why), err)
@@ -176,6 +177,9 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	if err := y.checkNotRefused(ctx, t); err != nil {
 		return err
 	}
+	if landed, err := y.isInFormerTable(ctx, t); landed || err != nil {
+		return err
+	}
 	caller, w := callerOf(ctx), y.write(ctx, t)
 	commit, view, err := y.parentOf(ctx, t)
 	if err != nil {
@@ -209,7 +213,7 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	}
 	merges := y.has((*snapshotMetadata).insertsUnmatched) || change.InsertsBeside(removed)
 	edit := remove.Edit{
-		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest, Remove: removed, Add: added,
+		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest, Remove: removed, Add: y.digesting(added),
 		Guards: y.guards(t, change, removed, merges),
 		Authorize: func() (string, error) {
 			if err := y.send(ctx, t.Epoch); err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/server/iceberg/rebase"
 	"github.com/turntable-db/turntable/internal/table"
@@ -54,6 +55,8 @@ type try struct {
 	lostView bool
 	// target is the view whose rows it overwrites, if it is an overwrite from Java's client.
 	target *publication
+	// rowsDigest is of the rows that it adds, once they have been read, or 0. See reruns.go.
+	rowsDigest uint64
 }
 
 func (s *Server) newTry(r *http.Request, st statement) *try {
@@ -71,7 +74,8 @@ func (y *try) stem() string { return fmt.Sprintf("%s~%d", y.list, y.name().snaps
 
 // marks is what a listing shows of a commit.
 type marks struct {
-	staged  bool // Its manifest list is there. Without that, no try is sent.
+	staged  bool          // Its manifest list is there. Without that, no try is sent.
+	age     time.Duration // of that list
 	refused bool
 	sent    bool        // by another try
 	oldest  table.Epoch // when the first of those began
@@ -89,7 +93,9 @@ func (y *try) look(ctx context.Context) (m marks, _ error) {
 			return m, fmt.Errorf("%w: this commit has been tried too often", table.ErrOutcomeUnknown)
 		}
 		suffix := strings.TrimPrefix(o.Key, y.stem())
-		m.staged, m.refused = m.staged || o.Key == y.list, m.refused || suffix == refusedMark
+		if m.refused = m.refused || suffix == refusedMark; o.Key == y.list {
+			m.staged, m.age = true, o.Age
+		}
 		var began table.Epoch
 		if _, err := fmt.Sscanf(suffix, sentMark+"%d~", &began); err == nil && o.Key != y.mark && (!m.sent || began < m.oldest) {
 			m.sent, m.oldest = true, began
@@ -106,7 +112,8 @@ func (y *try) send(ctx context.Context, began table.Epoch) error {
 	if err := y.cfg.Store.Put(ctx, y.mark, nil); err != nil {
 		return err
 	}
-	switch m, err := y.look(ctx); {
+	m, err := y.look(ctx)
+	switch {
 	case err != nil:
 		return err
 	case m.refused:
@@ -114,9 +121,11 @@ func (y *try) send(ctx context.Context, began table.Epoch) error {
 	case !m.staged:
 		return table.Invalidf("%s does not exist", y.url(y.list))
 	case m.sent:
-		return y.checkRemembered(ctx, m.oldest)
+		if err := y.checkRemembered(ctx, m.oldest); err != nil {
+			return err
+		}
 	}
-	return nil
+	return y.checkNotRerun(ctx, m.age)
 }
 
 // checkRemembered fails unless the dedup index, when it was last asked, knew of every try that began in an epoch or later.

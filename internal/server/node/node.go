@@ -394,7 +394,7 @@ func (n *Node) connect() (err error) {
 		},
 		Statements: iceberg.Statements{
 			Store: bucket, IDs: scanner.PublishedIDs, Forecast: scanner.Forecast, Edit: n.remover.Edit, Reserve: n.remover.Reserve,
-			Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables,
+			Recall: n.writes.Recall, InFormerTables: n.writes.InFormerTables, FormerTables: n.catalog.FormerTables,
 		},
 	})
 	n.schedule = n.newSchedule(exports)

@@ -1,6 +1,5 @@
 # needs: readers
 # takes: 40
-# fails: the micro-batch landed in both tables
 """docs/engines.md: "Each micro-batch lands once, even if Spark repeats it after a restart."
 
 A micro-batch lands, but its answer is lost, and the stream stops. The table is rotated: renamed, and a new one takes its name.

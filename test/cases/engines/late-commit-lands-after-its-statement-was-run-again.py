@@ -1,4 +1,3 @@
-# fails: the job checked after a 504 and appended again, and the first request landed after that
 # needs: readers
 """docs/engines.md: "After a 504 (`CommitStateUnknownException`) or a lost answer, it has landed whole or not at all. Check which before you run the statement again."
 A gateway gives up on an append with 504, but its request is still on its way. The job checks, finds no row, and appends again, as it is told to.

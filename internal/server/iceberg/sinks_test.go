@@ -1,0 +1,39 @@
+package iceberg
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write"
+)
+
+func TestAMicroBatchIsLookedForInTheTablesThatHadItsTablesName(t *testing.T) {
+	e := newEngine(t)
+	y := e.staged()()
+	y.last().Summary = map[string]string{"operation": "append", "added-records": "2", sparkBatchKey: "0", sparkQueryKey: strings.Repeat("a", 36)}
+	name, _ := y.microBatch()
+	for what, c := range map[string]struct {
+		landed           uint64 // the digest that a former table has
+		failure, wantErr error
+		want             bool
+	}{
+		"a repeat":                    {landed: y.microBatchDigest(name), want: true},
+		"one of an earlier release's": {landed: uncountedDigest(name), want: true},
+		"a new batch":                 {},
+		"an erased table":             {failure: write.ErrWhichTable},
+		"a table that does not reply": {failure: table.ErrUnavailable, wantErr: table.ErrUnavailable},
+	} {
+		y.cfg.Statements.InFormerTables = func(_ context.Context, w write.Write, _ bool) ([]write.Earlier, error) {
+			if w.Name == name && w.Digest == c.landed && w.TableName == "scans" {
+				return []write.Earlier{{Version: 1}}, nil
+			}
+			return nil, c.failure
+		}
+		if got, err := y.isInFormerTable(y.request.Context(), &e.snap); got != c.want || !errors.Is(err, c.wantErr) {
+			t.Errorf("%s: got %v, %v", what, got, err)
+		}
+	}
+}
