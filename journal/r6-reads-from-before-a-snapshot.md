@@ -8,6 +8,6 @@
 
 **The fix.** The published chain lists that gap if it is longer than `every`, and `/iceberg/published` guards it. A guarded snapshot is shown with the time of its child.
 
-**What is left.** The bucket's metadata has no guards, since other engines might travel to one. A chain that began earlier has not noted its gap. Spark's changelog passes over every guard that a running stream does, so its timestamps are still not exact.
+**What is left.** A chain that began earlier has not noted its gap. [The bucket's metadata](r6-stream-from-the-bucket.md) and [Spark's changelog](r6-changelog-by-time.md) have fixes of their own.
 
 **The tests.** The cases `published-stream-from-a-time-gets-much-older-rows`, `travel-to-before-the-first-publication-shows-no-rows` and `stream-from-a-versions-time-gets-older-rows`.

@@ -117,6 +117,19 @@ def inflated(avro):
     return plain
 
 
+def register_in_spark(table, directory):
+    """Returns a session and the name of a catalog in which default.t is the bucket's newest metadata file."""
+    session, catalog = engines.Spark(table.cluster, table.cluster.urls[0]).spark, f"bucket{next(serial)}"
+    session.conf.set(f"spark.sql.catalog.{catalog}", "org.apache.iceberg.spark.SparkCatalog")
+    settings = {"type": "jdbc", "uri": f"jdbc:sqlite:{directory}/{catalog}.db", "warehouse": "s3://unused",
+                "io-impl": "org.apache.iceberg.aws.s3.S3FileIO", **s3_properties(table.cluster.store)}
+    for key, value in settings.items():
+        session.conf.set(f"spark.sql.catalog.{catalog}.{key}", value)
+    session.sql(f"CREATE NAMESPACE {catalog}.default")
+    session.sql(f"CALL {catalog}.system.register_table('default.t', '{table.static().metadata_location}')")
+    return session, catalog
+
+
 def readers_of_the_bucket(table, directory):
     """Returns, for each engine, a function that reads the newest snapshot, or one by its id or by a time."""
     db = local.connect_duckdb(table.cluster.store, "avro", "iceberg")
@@ -129,14 +142,7 @@ def readers_of_the_bucket(table, directory):
         static = table.static()
         return static.scan(snapshot_id=static.snapshot_as_of_timestamp(int(at.timestamp() * 1000)).snapshot_id if at else snapshot).to_arrow()
 
-    session, catalog = engines.Spark(table.cluster, table.cluster.urls[0]).spark, f"bucket{next(serial)}"
-    session.conf.set(f"spark.sql.catalog.{catalog}", "org.apache.iceberg.spark.SparkCatalog")
-    settings = {"type": "jdbc", "uri": f"jdbc:sqlite:{directory}/{catalog}.db", "warehouse": "s3://unused",
-                "io-impl": "org.apache.iceberg.aws.s3.S3FileIO", **s3_properties(table.cluster.store)}
-    for key, value in settings.items():
-        session.conf.set(f"spark.sql.catalog.{catalog}.{key}", value)
-    session.sql(f"CREATE NAMESPACE {catalog}.default")
-    session.sql(f"CALL {catalog}.system.register_table('default.t', '{table.static().metadata_location}')")
+    session, catalog = register_in_spark(table, directory)
 
     def spark(snapshot=None, at=None):
         which = f"VERSION AS OF {snapshot}" if snapshot else f"TIMESTAMP AS OF '{at}'" if at else ""

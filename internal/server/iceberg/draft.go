@@ -37,7 +37,7 @@ type drafting struct {
 	// keepFiles puts off a new base for a while. It is for the load with which Java's client works out
 	// a DELETE of whole files again, and gives up if those have been merged with others.
 	keepFiles bool
-	// mend asks for a new base, since the store has lost a part of the last snapshot.
+	// mend asks for a new base, as when the store has lost a part of the last snapshot.
 	mend bool
 }
 
@@ -54,15 +54,19 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 	if snap.Root.Generation >= table.RestoredGenerations {
 		id = drawID() // Engines may know its version as that of a lost snapshot.
 	}
+	var detaches bool
 	if known, possible, err := s.hasInheritedName(ctx, snap); err != nil {
 		return nil, err
 	} else if possible {
 		// A reader's place in the table that had this name must not be found in this one.
 		// If that is a mere possibility, the listed ids stand unless the table may have been renamed since they were given.
 		id = drawID()
-		if parent != nil && (known || parent.Generation != d.Generation) &&
-			slices.ContainsFunc(parent.Snapshots, func(v snapshot) bool { return v.ID < firstDrawnID }) {
-			parent = nil
+		if parent != nil && (known || parent.Generation != d.Generation) && slices.ContainsFunc(parent.Snapshots, snapshot.hasVersionAsID) {
+			if detaches = d.mayDetach(); detaches {
+				d.mend = true
+			} else {
+				parent = nil
+			}
 		}
 	}
 	var after table.Head // as far as the listed snapshots reach
@@ -94,25 +98,10 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 		first.GapFrom = changed
 	}
 	first.GapFrom = d.gapBefore(listed)
-	d.Snapshots = d.listable(d.Snapshots, snap.Epoch)
+	if d.Snapshots = d.listable(d.Snapshots, snap.Epoch); detaches {
+		d.detach()
+	}
 	return d, nil
-}
-
-// hasInheritedName reports whether another table is known to have had snap's name, and whether one may have.
-func (s *Server) hasInheritedName(ctx context.Context, snap *table.Snapshot) (known, possible bool, err error) {
-	if s.cfg.Statements.FormerTables == nil {
-		return false, false, nil
-	}
-	former, err := s.cfg.Statements.FormerTables(ctx, snap.Root.Name)
-	for id := range former {
-		if id != 0 && id != snap.ID { // 0 stands for a restore.
-			return true, true, nil
-		}
-	}
-	if err == nil && s.cfg.MayHaveForgotten != nil {
-		possible, err = s.cfg.MayHaveForgotten(ctx, snap.Root.Name)
-	}
-	return false, possible, err
 }
 
 // extend adds the snapshots that lead from version after to the head. several says that more than one of those versions changes the table.

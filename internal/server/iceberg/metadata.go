@@ -104,6 +104,7 @@ func (s *Server) metadataFor(p *publication, writers bool) tableMetadata {
 	}
 	var total, deletes count
 	var stamp int64
+	deadEnd := m.addDeadEnd(p)
 	for i, v := range p.Snapshots {
 		addSchema(v.schemaID(), p.columnsAt(&v))
 		if from := p.gapBefore(i); from != 0 {
@@ -114,13 +115,19 @@ func (s *Server) metadataFor(p *publication, writers bool) tableMetadata {
 			total, dropped, deletes = count{}, total, v.Base.Deletes
 		}
 		total = total.plus(v.Added)
+		parent := m.CurrentSnapshotID
+		if v.Detached {
+			parent = deadEnd
+		} else if p.followsDetached(i) {
+			parent, dropped = nil, count{}
+		}
 		landed := time.UnixMicro(v.Time).UnixMilli()
 		m.log(snapshotLogEntry{ID: v.ID, Time: landed})
 		// A stream that starts from a timestamp would pass over all but the last of equal ones.
 		stamp = max(landed, stamp+1)
 		next := snapshotMetadata{
-			snapshotLogEntry: snapshotLogEntry{ID: v.ID, Time: stamp}, Parent: m.CurrentSnapshotID, SequenceNumber: v.Version,
-			ManifestList: s.url(v.list(writers)), Summary: summary(&v, m.CurrentSnapshotID == nil, total, dropped, deletes), SchemaID: v.schemaID(),
+			snapshotLogEntry: snapshotLogEntry{ID: v.ID, Time: stamp}, Parent: parent, SequenceNumber: v.Version,
+			ManifestList: s.url(v.list(writers)), Summary: summary(&v, parent == nil, total, dropped, deletes), SchemaID: v.schemaID(),
 		}
 		if next.Parent == nil && deletes.Files > 0 {
 			next.Parent = m.addBarrier(next)
@@ -132,13 +139,15 @@ func (s *Server) metadataFor(p *publication, writers bool) tableMetadata {
 	return m
 }
 
+// barrier has the operations of the snapshots that addBarrier adds.
+var barrier = []string{"overwrite", "overwrite", "append"}
+
 // addBarrier adds ancestors for an oldest snapshot that has position deletes, and returns the id of its parent. That snapshot
 // is no append, so whoever reads appends from the start would pass over all its rows. They fail instead at an append that
 // cannot be read. The overwrites before it make a Spark stream stop with a better message. It looks at the second one first.
 func (m *tableMetadata) addBarrier(oldest snapshotMetadata) (parent *int64) {
-	operations := []string{"overwrite", "overwrite", "append"}
-	for i, operation := range operations {
-		s, before := oldest, int64(len(operations)-i)
+	for i, operation := range barrier {
+		s, before := oldest, int64(len(barrier)-i)
 		s.ID, s.Time, s.Parent = oldest.ID+drawnIDs>>before, oldest.Time-before, parent
 		s.Summary = map[string]string{"operation": operation, gapKey: "true"}
 		if operation == "append" {

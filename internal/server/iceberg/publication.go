@@ -109,6 +109,8 @@ type snapshot struct {
 	ForWriters bool `json:"for_writers,omitempty"`
 	// Changed is until when the table was exactly as the snapshot before shows it, or zero if that is not known.
 	Changed int64 `json:"changed,omitempty"`
+	// Detached says that it is from before the table took another's name, and serves only time travel. See names.go.
+	Detached bool `json:"detached,omitempty"`
 	// Files is for a lasting snapshot before the newest base. It has the files that it added, by their keys within
 	// the table's prefix. A base leaves out those that the next base has too.
 	Files []string `json:"files,omitempty"`
@@ -299,7 +301,7 @@ func summary(s *snapshot, oldest bool, total, dropped, deletes count) map[string
 		say(deletes, "added-delete-files added-position-deletes")
 	}
 	switch {
-	case oldest && deletes.Files > 0:
+	case s.Detached, oldest && deletes.Files > 0:
 		words["operation"] = "overwrite"
 	case !oldest && s.Base != nil && s.Base.Removes:
 		words["operation"] = "delete"

@@ -214,6 +214,14 @@ func (s *Server) point(ctx context.Context, p *published, next publishedPointer)
 
 // publishedMetadata is the same for every engine.
 func (s *Server) publishedMetadata(p *publication) tableMetadata {
+	m := s.unguardedMetadata(p)
+	m.countOnlyAppendedFiles()
+	m.guardOldest(p)
+	return m
+}
+
+// unguardedMetadata shows a publication of the published chain, without what streams.go adds.
+func (s *Server) unguardedMetadata(p *publication) tableMetadata {
 	m, withheld := s.metadata(p.loosened()), map[int64]string{}
 	for _, v := range p.Snapshots {
 		if v.Outdated {
@@ -307,11 +315,15 @@ func (s *Server) loadPublished(r *http.Request, t *table.Snapshot, name string) 
 	if err != nil {
 		return loadResult{}, err
 	}
-	result := loadResult{Location: s.url(metadataKey(t.ID, p.Number)), Metadata: s.publishedMetadata(p.publication), Config: map[string]string{}}
+	result := loadResult{Location: s.url(metadataKey(t.ID, p.Number)), Config: map[string]string{}}
 	if fromJava(r) {
-		if err := s.guardStarts(r.Context(), &result.Metadata, p.publication, anyVersion); err != nil {
-			return loadResult{}, err
-		}
+		result.Metadata = s.unguardedMetadata(p.publication)
+		err = s.guardTimes(r.Context(), &result.Metadata, p.publication, t.Epoch, anyVersion)
+	} else if result.Metadata = s.publishedMetadata(p.publication); fromPyIceberg(r) {
+		err = s.withholdPassedNames(r.Context(), &result.Metadata, p.publication, t.Epoch)
+	}
+	if err != nil {
+		return loadResult{}, err
 	}
 	err = s.vend(r, t.ID, name, &result)
 	return result, err

@@ -235,9 +235,11 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	if fromDuckDB(r) {
 		result.Metadata.logForDuckDB(p, pastUntil(r))
 	} else if fromJava(r) && !pinned {
-		err = s.guardStarts(r.Context(), &result.Metadata, p, anyVersion)
+		err = s.guardTimes(r.Context(), &result.Metadata, p, now, anyVersion)
 	} else if first, _ := versionOf(pin.view); fromJava(r) {
-		err = s.guardStarts(r.Context(), &result.Metadata, p, first)
+		err = s.guardTimes(r.Context(), &result.Metadata, p, now, first)
+	} else if fromPyIceberg(r) && !forWriter(r) {
+		err = s.withholdPassedNames(r.Context(), &result.Metadata, p, now)
 	}
 	if err != nil {
 		return loadResult{}, err

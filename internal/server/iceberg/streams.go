@@ -1,9 +1,9 @@
 package iceberg
 
 import (
-	"bytes"
 	"context"
 	"slices"
+	"sync"
 
 	spec "github.com/apache/iceberg-go"
 
@@ -20,58 +20,86 @@ import (
 // A writer's checks open the list of every `replace` after its first load. So there the second has a list, and what does not exist is the
 // manifest in it. That is said to hold only files of earlier snapshots, which makes the checks skip it. A stream still opens it.
 
-const (
-	// noStartFile is the name that the user finds in the engine's error.
-	noStartFile = "no-stream-can-start-exactly-at-this-time.avro"
-	// startsInfix marks the list that all such snapshots of a publication share.
-	startsInfix = ".starts"
-)
+// noStartFile is the name that the user finds in the engine's error.
+const noStartFile = "no-stream-can-start-exactly-at-this-time.avro"
 
-// guardStarts adds those snapshots to m, which shows p. The client may commit onto the version loaded, or a later one.
-func (s *Server) guardStarts(ctx context.Context, m *tableMetadata, p *publication, loaded uint64) error {
-	gaps := map[int64]int64{}
-	for i, v := range p.Snapshots {
-		gaps[v.ID] = p.gapBefore(i) / 1000
+func beforeID(snapshot int64) int64 { return snapshot + drawnIDs/4 }
+func insideID(snapshot int64) int64 { return snapshot + drawnIDs/2 }
+
+// guardTimes makes m, which shows p, safe for Java's streams and changelogs. The client may commit onto the version loaded, or a later one.
+func (s *Server) guardTimes(ctx context.Context, m *tableMetadata, p *publication, now table.Epoch, loaded uint64) error {
+	m.countOnlyAppendedFiles()
+	if err := s.guardStarts(ctx, m, p, now, loaded); err != nil {
+		return err
 	}
-	list, checked := p.Stem+startsInfix+listSuffix, false
+	return s.bracketGaps(ctx, m, p, now)
+}
+
+// countOnlyAppendedFiles is for Spark's asynchronous planner. From the snapshot at which a stream starts, that takes as many files
+// as the summary says were added, whatever the operation. A base adds all the table's files anew.
+func (m *tableMetadata) countOnlyAppendedFiles() {
+	for _, v := range m.Snapshots {
+		if v.Summary["operation"] != "append" {
+			v.Summary["added-data-files"] = "0"
+		}
+	}
+}
+
+func (v *snapshotMetadata) addsRows() bool {
+	return v.Summary["operation"] == "append" && v.count("added-records") > 0
+}
+
+// guardStarts adds the two snapshots for each gap.
+func (s *Server) guardStarts(ctx context.Context, m *tableMetadata, p *publication, now table.Epoch, loaded uint64) (err error) {
+	gaps := p.gaps()
+	writersList := sync.OnceValues(func() (string, error) { return s.putStarts(ctx, p, now) })
 	for i, v := range slices.Backward(slices.Clone(m.Snapshots)) {
-		if gaps[v.ID] == 0 || v.Summary["operation"] != "append" || v.count("added-records") == 0 || p.startsOnTime(v.Time-gaps[v.ID]) {
+		if gaps[v.ID] == 0 || !v.addsRows() || p.startsOnTime(v.Time-gaps[v.ID]) {
 			continue
 		}
-		before := v
-		before.ID, before.Time = v.ID+drawnIDs/4, gaps[v.ID]
-		before.Summary = map[string]string{"operation": "replace", gapKey: "true"}
-		inside := before
-		inside.ID, inside.Time, inside.Parent, inside.ManifestList = insideID(v.ID), v.Time, &before.ID, m.Location+"/iceberg/"+noStartFile
+		list := m.noStartList()
 		if v.SequenceNumber > loaded {
-			inside.ManifestList, checked = s.url(list), true
+			if list, err = writersList(); err != nil {
+				return err
+			}
 		}
 		// Java's library searches from the newest snapshot, and stops at one whose time equals the start. That must be v's child, or the guard.
 		if i+1 < len(m.Snapshots) && m.Snapshots[i+1].Time == v.Time+1 {
 			m.Snapshots[i].Time++
 		}
-		m.Snapshots[i].Parent = &inside.ID
-		m.Snapshots = slices.Insert(m.Snapshots, i, before, inside)
+		m.insertParent(i, insideID(v.ID), v.Time, "replace", list)
+		m.insertParent(i, beforeID(v.ID), gaps[v.ID], "replace", v.ManifestList)
 	}
-	if !checked {
-		return nil
-	}
-	return s.putStarts(ctx, list, p)
+	return nil
 }
 
-func insideID(snapshot int64) int64 { return snapshot + drawnIDs/2 }
+// guardOldest is guardStarts for the published chain's metadata file, whose only gap is before its oldest snapshot. Any engine may read
+// that file, and one might travel by the snapshots' times in place of the log's. So these guards share no time with another snapshot.
+func (m *tableMetadata) guardOldest(p *publication) {
+	gaps := p.gaps()
+	if i := slices.IndexFunc(m.Snapshots, func(v snapshotMetadata) bool { return gaps[v.ID] != 0 && v.addsRows() }); i >= 0 {
+		v := m.Snapshots[i]
+		m.insertParent(i, insideID(v.ID), v.Time-1, "replace", m.noStartList())
+		m.insertParent(i, beforeID(v.ID), gaps[v.ID]-1, "replace", v.ManifestList)
+	}
+}
 
-// putStarts stores that list. It is the same whatever a client has loaded, since each snapshot takes only its own manifest from it.
-func (s *Server) putStarts(ctx context.Context, key string, p *publication) error {
+func (m *tableMetadata) noStartList() string { return m.Location + "/iceberg/" + noStartFile }
+
+// insertParent puts a snapshot that adds no file between the i-th and its parent.
+func (m *tableMetadata) insertParent(i int, id, time int64, operation, list string) {
+	parent := m.Snapshots[i]
+	parent.ID, parent.Time, parent.ManifestList = id, time, list
+	parent.Summary = map[string]string{"operation": operation, "added-data-files": "0", gapKey: "true"}
+	m.Snapshots[i].Parent = &id
+	m.Snapshots = slices.Insert(m.Snapshots, i, parent)
+}
+
+// putStarts stores the list that a writer's second guards share. It is the same whatever a client has loaded, since each takes only its own manifest from it.
+func (s *Server) putStarts(ctx context.Context, p *publication, now table.Epoch) (url string, _ error) {
 	var manifests []spec.ManifestFile
 	for _, v := range p.Snapshots {
-		sequence := int64(v.Version)
-		manifests = append(manifests, spec.NewManifestFile(formatVersion, s.url(table.IcebergPrefix(p.Table)+noStartFile), 1, 0, insideID(v.ID)).
-			SequenceNum(sequence, sequence).ExistingFiles(1).ExistingRows(1).Build())
+		manifests = append(manifests, s.missingManifest(p.Table, noStartFile, insideID(v.ID), v.Version).ExistingFiles(1).ExistingRows(1).Build())
 	}
-	var list bytes.Buffer
-	if err := spec.WriteManifestList(formatVersion, &list, 0, nil, new(int64(p.Version)), 0, manifests); err != nil {
-		return err
-	}
-	return s.putOnce(ctx, key, list.Bytes())
+	return s.putList(ctx, p.Table, now, manifests)
 }

@@ -58,6 +58,20 @@ func (p *publication) gapBefore(i int) int64 {
 	return from
 }
 
+// gaps returns gapBefore in milliseconds, by the ids of the newest snapshot and its ancestors.
+func (p *publication) gaps() map[int64]int64 {
+	gaps := map[int64]int64{}
+	for i, v := range p.Snapshots {
+		if !v.Detached {
+			gaps[v.ID] = p.gapBefore(i) / 1000
+		}
+		if p.followsDetached(i) {
+			gaps[v.ID] = beginningOfTime / 1000
+		}
+	}
+	return gaps
+}
+
 // addGap logs a gap from a time until s. Only one before the oldest snapshot may be listed. A busy table has one before
 // each snapshot, and whatever opens all that are listed would fail on those.
 func (m *tableMetadata) addGap(from int64, s *snapshot, listed bool) {

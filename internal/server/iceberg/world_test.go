@@ -328,6 +328,16 @@ func (r loadResult) chain() []snapshotMetadata {
 	return slices.DeleteFunc(slices.Clone(r.Metadata.Snapshots), func(s snapshotMetadata) bool { return s.Summary["turntable.gap"] != "" })
 }
 
+// pastGuards returns the oldest of the guards that lead up to s, which streams pass over, or else s.
+func (r loadResult) pastGuards(s snapshotMetadata) snapshotMetadata {
+	for _, v := range slices.Backward(r.Metadata.Snapshots) {
+		if s.Parent != nil && v.ID == *s.Parent && v.Summary["turntable.gap"] != "" && v.Summary["operation"] == "replace" {
+			s = v
+		}
+	}
+	return s
+}
+
 // rows returns all rows of a snapshot, and those that an incremental reader takes from it.
 func (w *world) rows(t *testing.T, s snapshotMetadata) (all, added []uint64) {
 	t.Helper()
@@ -339,7 +349,8 @@ func (w *world) rows(t *testing.T, s snapshotMetadata) (all, added []uint64) {
 			added, files = append(added, versions...), files+1
 		}
 	}
-	if s.Summary["added-data-files"] != fmt.Sprint(files) {
+	uncounted := s.Summary["operation"] != "append" && s.Summary["added-data-files"] == "0" && s.Summary["total-data-files"] == fmt.Sprint(files)
+	if s.Summary["added-data-files"] != fmt.Sprint(files) && !uncounted {
 		t.Fatalf("snapshot %d adds %d files, but says %v", s.ID, files, s.Summary)
 	}
 	if s.Summary["operation"] != "append" {
@@ -368,6 +379,9 @@ func (w *world) check(t *testing.T, loaded loadResult) {
 		}
 		if streamed = append(streamed, added...); !slices.Equal(streamed, rows) {
 			t.Fatalf("up to snapshot %d (%v) a stream gets %v, want %v", s.ID, s.Summary, streamed, rows)
+		}
+		if i == 0 {
+			s = loaded.pastGuards(s)
 		}
 		if (i == 0) != (s.Parent == nil) || i > 0 && *s.Parent != chain[i-1].ID {
 			t.Fatalf("snapshot %d does not follow from the one before", s.ID)

@@ -1,7 +1,6 @@
 # needs: readers
 # takes: 25
 # seconds: 90
-# fails: the stream with asynchronous planning got rows from before its time
 """docs/reference/iceberg.md: "With `stream-from-timestamp`, a stream gets just the rows from that time on."
 
 The first snapshot after the stream's time is a `delete`, which adds every file of the table anew. With a rate limit and Iceberg's option

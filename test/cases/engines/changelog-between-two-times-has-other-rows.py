@@ -1,4 +1,3 @@
-# fails: 0, 1 and 2 landed before the time, and 3 after it\. The changelogs up to it and from it have
 # takes: 30
 # needs: readers
 """docs/engines.md: "Time travel by timestamp is exact, or fails", and a query "never gets a wrong answer".

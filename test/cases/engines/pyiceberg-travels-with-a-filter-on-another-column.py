@@ -1,6 +1,5 @@
 # needs: readers
 # takes: 6
-# fails: PyIceberg's filters on the earlier snapshot
 """docs/engines.md: a query "never gets a wrong answer". docs/reference/iceberg.md: "Each snapshot keeps the schema that it had".
 
 A column gets another type in the usual way: it is renamed, and a new one is added under its name. PyIceberg shows an earlier snapshot with

@@ -1,4 +1,3 @@
-# fails: keep is 30 days, but after the rename, travel to a moment ago gives
 # needs: readers
 """docs/engines.md: a published table's snapshots stay for `keep`, on /iceberg too, up to the last 2,048.
 A published table is renamed to a name that a dropped table once had, as when a new table takes an old one's place.

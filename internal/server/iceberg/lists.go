@@ -1,0 +1,35 @@
+package iceberg
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	spec "github.com/apache/iceberg-go"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// putList stores a manifest list that only one kind of engine is shown, and returns its URL. It is named after its manifests,
+// so that loads share it, and after an epoch that is still to come, so that it outlasts the queries of a load in epoch now.
+func (s *Server) putList(ctx context.Context, id table.ID, now table.Epoch, manifests []spec.ManifestFile) (string, error) {
+	var names []byte
+	var sequence int64
+	for _, m := range manifests {
+		names, sequence = fmt.Appendln(names, m.FilePath(), m.SnapshotID(), m.SequenceNum()), max(sequence, m.SequenceNum())
+	}
+	key := fmt.Sprintf("%s%d-shown-%x%s", table.IcebergPrefix(id), now-now%notePeriod+notePeriod, table.Digest(names), listSuffix)
+	if _, put := s.noted.Get(key); put {
+		return s.url(key), nil
+	}
+	var list bytes.Buffer
+	if err := spec.WriteManifestList(formatVersion, &list, 0, nil, &sequence, 0, manifests); err != nil {
+		return "", err
+	}
+	return s.url(key), s.putOnce(ctx, key, list.Bytes())
+}
+
+// missingManifest begins to describe a manifest that does not exist, as if a snapshot of that version had added it. The user finds its name in the engine's error.
+func (s *Server) missingManifest(id table.ID, name string, snapshot int64, version uint64) *spec.ManifestBuilder {
+	return spec.NewManifestFile(formatVersion, s.url(table.IcebergPrefix(id)+name), 1, 0, snapshot).SequenceNum(int64(version), int64(version))
+}

@@ -1,0 +1,163 @@
+"""Changelogs, streams and travel get just the rows within their bounds, by the columns and the table that they mean, or fail."""
+
+import datetime
+import json
+import pathlib
+import time
+from collections.abc import Iterator
+from typing import Any
+
+import engines
+import local
+import pytest
+from test_published import Published, numbers, register_in_spark, running
+from test_statements import cluster_with, new_table
+from writers import append
+
+pytestmark = pytest.mark.xdist_group("sinks")
+MISSING = "no-changelog-can-start-or-end|no-stream-can-start|no-snapshot-is-kept|NoSuchKeyException|Status Code: 404"
+DELETES = "Delete files are currently not supported"
+PLANS_AHEAD = {"async-micro-batch-planning-enabled": True, "streaming-max-rows-per-micro-batch": 1000}
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[local.Cluster]:
+    yield from cluster_with(tmp_path_factory.mktemp("bounds"), "30s")
+
+
+def moment() -> int:
+    """Returns a time in milliseconds that no version or snapshot has."""
+    time.sleep(0.02)
+    now = int(time.time() * 1000)
+    time.sleep(0.02)
+    return now
+
+
+def write(node: local.Node, table: str, *ns: int) -> list[int]:
+    """Makes a version of each row, and returns a time just before each."""
+    times = []
+    for n in ns:
+        times.append(moment())
+        append(node, table, [(n, 0, n)])
+    return times
+
+
+def load(node: local.Node, table: str) -> int:
+    return int(node.load(table)["metadata"]["current-snapshot-id"])
+
+
+def changes(spark: engines.Spark, table: str, **bounds: int) -> list[int]:
+    reader = spark.spark.read.options(**{key.replace("_", "-"): value for key, value in bounds.items()})
+    return sorted(row.n for row in reader.table(f"{spark.catalog}.default.{table}.changes").collect())
+
+
+def streamed(spark: engines.Spark, table: str, directory: pathlib.Path, options: dict[str, Any]) -> Any:
+    stream = spark.stream(table, directory, **options)
+    try:
+        stream.processAllAvailable()
+    finally:
+        stream.stop()
+    return spark.streamed(directory)
+
+
+def test_a_changelog_fails_just_if_a_bound_lies_within_a_snapshots_writes(site: local.Cluster) -> None:
+    (table, node), spark = new_table(site, None), engines.Spark(site.token_only(), site.urls[0])
+    before, ids = [], []
+    for n in range(0, 8, 2):
+        before += write(node, table, n, n + 1)
+        ids.append(load(node, table))
+    assert changes(spark, table) == list(range(8))
+    assert changes(spark, table, start_snapshot_id=ids[0], end_snapshot_id=ids[2]) == [2, 3, 4, 5]
+    assert changes(spark, table, start_timestamp=before[2], end_timestamp=before[6]) == [2, 3, 4, 5]
+    assert changes(spark, table, end_timestamp=before[0]) == []
+    for start, end in (1, 4), (3, 6), (2, 5), (0, 1):
+        with pytest.raises(Exception, match=MISSING):
+            changes(spark, table, start_timestamp=before[start], end_timestamp=before[end])
+
+
+@pytest.mark.parametrize("loaded", [False, True])
+def test_a_changelog_up_to_a_time_between_two_deletes_fails(site: local.Cluster, loaded: bool) -> None:
+    (table, node), spark = new_table(site), engines.Spark(site.token_only(), site.urls[0])
+    if loaded:
+        load(node, table)
+    for n in 1, 2:
+        between = moment()
+        node.call("DELETE", f"/v1/tables/{table}/rows?where=n.eq.{n}")
+    with pytest.raises(Exception, match=f"{MISSING}|{DELETES}"):
+        changes(spark, table, end_timestamp=between)
+
+
+def test_a_stream_that_plans_ahead_takes_no_row_from_a_replace(site: local.Cluster, tmp_path: pathlib.Path) -> None:
+    (table, node), spark = new_table(site), engines.Spark(site.token_only(), site.urls[0])
+    loaded = engines.PyIceberg(site.token_only("admin"), site.urls[0], "iceberg/rw").catalog.load_table(f"default.{table}")
+    start = moment()
+    loaded.update_schema().rename_column("v", "w").commit()
+    node.append(table, '{"n": 50}')
+    assert streamed(spark, table, tmp_path, {"stream-from-timestamp": start, **PLANS_AHEAD}) == [50]
+
+
+def test_a_stream_from_before_the_oldest_snapshot_in_the_bucket_fails(tmp_path: pathlib.Path) -> None:
+    with running(tmp_path) as cluster:
+        table, node = new_table(cluster, None)
+        before = write(node, table, 0, 1)
+        time.sleep(1)  # longer than `every`
+        write(node, table, 2)
+        published = Published(cluster)
+        published.name = table
+        published.location = published.patch(publish={"every": "500ms", "keep": "1h"})["publish"]["location"]
+        published.await_published()
+        spark = engines.Spark(published.cluster, cluster.urls[0])
+        _, spark.catalog = register_in_spark(published, tmp_path)
+        with pytest.raises(Exception, match=MISSING):
+            streamed(spark, "t", tmp_path / "within", {"stream-from-timestamp": before[1]})
+        assert streamed(spark, "t", tmp_path / "before", {"stream-from-timestamp": before[0]}) == [0, 1, 2]
+        assert streamed(spark, "t", tmp_path / "new", {}) == numbers(published.static().incremental_append_scan().to_arrow()) == [0, 1, 2]
+
+
+def test_pyiceberg_scans_no_snapshot_in_which_a_name_meant_another_column(site: local.Cluster) -> None:
+    table, node = new_table(site, [(0, 0, 0)])
+    reader, writer = (engines.PyIceberg(site.token_only("admin"), site.urls[0], base) for base in ("iceberg", "iceberg/rw"))
+    ids = [load(node, table)]
+    for n in 1, 2:
+        write(node, table, n)
+        ids.append(load(node, table))
+    loaded = writer.catalog.load_table(f"default.{table}")
+    loaded.update_schema().rename_column("v", "w").commit()
+    assert numbers(reader.read(table, version=ids[1])) == [0, 1]
+    loaded.update_schema().rename_column("lane", "v").commit()
+    with pytest.raises(OSError, match="now-means-another-column"):
+        reader.read(table, "v = 1", ids[1])
+    assert numbers(reader.read(table, "w = 1")) == numbers(writer.read(table, "w = 1", ids[1])) == [1]
+    assert numbers(reader.read_between(table, ids[0], load(node, table))) == [1, 2]
+    assert numbers(reader.read_between(table, ids[1], ids[2])) == [2]
+
+
+def test_kept_snapshots_serve_only_travel_after_a_rename_to_a_used_name(site: local.Cluster, tmp_path: pathlib.Path) -> None:
+    (used, node), (table, _) = new_table(site, None), new_table(site, None)
+    spark = engines.Spark(site.token_only(), site.urls[0])
+    node.call("PATCH", f"/v1/tables/{table}", json.dumps({"publish": {"every": "1m", "keep": "1d"}}))
+    write(node, used, 50, 51)
+    assert streamed(spark, used, tmp_path / "old", {}) == [50, 51]
+    write(node, table, 0)
+    place, then = load(node, table), datetime.datetime.fromtimestamp(moment() / 1000, datetime.UTC)
+    write(node, table, 1)
+    node.call("DELETE", f"/v1/tables/{used}")
+    node.call("PATCH", f"/v1/tables/{table}", json.dumps({"name": used}))
+    write(node, used, 2)
+
+    for kind in engines.ALL:
+        engine = kind(site.token_only(), site.urls[0])
+        assert numbers(engine.read(used)) == [0, 1, 2]
+        if kind is not engines.DuckDB:  # which travels only to times over 20 s ago
+            assert numbers(engine.read_at(used, then)) == [0]
+    reader = engines.PyIceberg(site.token_only(), site.urls[0])
+    kept = reader.catalog.load_table(f"default.{used}").snapshot_as_of_timestamp(int(then.timestamp() * 1000)).snapshot_id
+    assert numbers(engines.DuckDB(site.token_only(), site.urls[0]).read(used, version=kept)) == [0]
+    for after, through in (place, None), (kept, None), (None, kept):
+        with pytest.raises(Exception, match=f"ancestor|{MISSING}"):
+            reader.read_between(used, after, through)
+    assert numbers(reader.read_between(used, None, None)) == streamed(spark, used, tmp_path / "new", {}) == [0, 1, 2]
+    with pytest.raises(Exception, match="expired or removed"):
+        streamed(spark, used, tmp_path / "old", {})
+    with pytest.raises(Exception, match=MISSING):
+        streamed(spark, used, tmp_path / "timed", {"stream-from-timestamp": int(then.timestamp() * 1000)})
