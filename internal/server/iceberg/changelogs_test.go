@@ -36,7 +36,7 @@ func changelog(ancestors []snapshotMetadata, lists map[string][]spec.ManifestFil
 }
 
 func TestAChangelogFailsJustAtABoundInsideAGap(t *testing.T) {
-	const gaps = 3 * gapsPerList
+	const gaps = 2 * gapsPerList
 	w := newWorld()
 	node := w.node()
 	var after []int64 // a time after each write

@@ -15,17 +15,22 @@ def case():
     cluster = Cluster("--nodes 1", epoch_length="1500ms")
     session = spark(cluster, "iceberg")
 
-    def run(table):
+    def run(table, seconds=20):
         folder = cluster.directory / table
         options = {"async-micro-batch-planning-enabled": table == "scans", "streaming-max-rows-per-micro-batch": 1000}
         rows = session.readStream.options(**options).table(f"tt.default.{table}")
         query = rows.writeStream.option("checkpointLocation", f"{folder}/checkpoint").trigger(availableNow=True).start(f"{folder}/rows")
-        error = attempt(lambda: query.awaitTermination(20))
+        error = attempt(lambda: query.awaitTermination(seconds))
         query.stop()
         return error, sorted(row.id for row in session.read.parquet(f"{folder}/rows").collect())
 
     def snapshots():
         return {(table, one["snapshot-id"]) for table in tables for one in load(cluster, table)["metadata"]["snapshots"]}
+
+    # On a busy machine, a session's very first batch takes longer than a run may.
+    cluster.create("warm")
+    cluster.append("warm", [{"id": 0}]).ok()
+    attempt(lambda: run("warm", 60))
 
     tables = "control", "scans"
     for table in tables:
