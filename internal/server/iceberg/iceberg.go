@@ -167,3 +167,6 @@ func New(cfg Config) *Server {
 }
 
 func (s *Server) url(key string) string { return s.cfg.Bucket.Location + "/" + key }
+
+// allows reports whether the cluster has reached a format.
+func (s *Server) allows(f table.Format) bool { return s.cfg.Format != nil && s.cfg.Format().Allows(f) }

@@ -35,10 +35,7 @@ func (s *Server) hasInheritedName(ctx context.Context, snap *table.Snapshot) (kn
 
 func (s snapshot) hasVersionAsID() bool { return s.ID < firstDrawnID }
 
-func (d *draft) mayDetach() bool {
-	format := d.server.cfg.Format
-	return d.Lasting != nil && format != nil && format().Allows(FormatDetached)
-}
+func (d *draft) mayDetach() bool { return d.Lasting != nil && d.server.allows(FormatDetached) }
 
 // detach detaches the snapshots before the newest base.
 func (p *publication) detach() {

@@ -43,7 +43,7 @@ func (s *Server) retries(r *http.Request, properties map[string]string) bool {
 	switch {
 	case !fromJava(r):
 		return checksOnRetry(r, properties)
-	case s.cfg.Format == nil || !s.cfg.Format().Allows(FormatRetries):
+	case !s.allows(FormatRetries):
 		return false
 	case cacheIsOff(r):
 		return demandsSerializable(properties)

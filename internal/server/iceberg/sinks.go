@@ -41,12 +41,23 @@ func (st *statement) microBatch() (table.Name, bool) {
 	return name, true
 }
 
+// FormatCountedBatches lets a micro-batch land with its microBatchDigest. An earlier release would take its repeat for another write.
+const FormatCountedBatches = table.FormatChecked
+
+// digests returns those with which the statement may have landed.
+func (st *statement) digests() []uint64 {
+	if name, isMicroBatch := st.microBatch(); isMicroBatch {
+		return []uint64{st.microBatchDigest(name), uncountedDigest(name)}
+	}
+	return []uint64{st.name().digest}
+}
+
 // microBatchDigest has the number of rows. A true repeat has other files, and may have other values, such as those of uuid().
 func (st *statement) microBatchDigest(name table.Name) uint64 {
 	return table.Digest(fmt.Append(nil, name.String(), " ", st.last().count("added-records")))
 }
 
-// uncountedDigest is that of the micro-batches which earlier releases have landed.
+// uncountedDigest is that of the micro-batches which have landed before FormatCountedBatches.
 func uncountedDigest(name table.Name) uint64 { return table.Digest([]byte(name.String())) }
 
 // isInFormerTable reports whether the statement is a micro-batch that landed in another table while that had t's name.
@@ -57,7 +68,7 @@ func (y *try) isInFormerTable(ctx context.Context, t *table.Snapshot) (bool, err
 	}
 	w := y.write(ctx, t)
 	w.TableName = t.Root.Name
-	for _, w.Digest = range []uint64{w.Digest, uncountedDigest(w.Name)} {
+	for _, w.Digest = range y.digests() {
 		switch found, err := y.cfg.Statements.InFormerTables(ctx, w, true); {
 		case len(found) > 0:
 			return true, nil

@@ -10,11 +10,16 @@ import (
 	"github.com/turntable-db/turntable/internal/write"
 )
 
-func TestAMicroBatchIsLookedForInTheTablesThatHadItsTablesName(t *testing.T) {
-	e := newEngine(t)
+func (e *engine) microBatch() (*try, table.Name) {
 	y := e.staged()()
 	y.last().Summary = map[string]string{"operation": "append", "added-records": "2", sparkBatchKey: "0", sparkQueryKey: strings.Repeat("a", 36)}
 	name, _ := y.microBatch()
+	return y, name
+}
+
+func TestAMicroBatchIsLookedForInTheTablesThatHadItsTablesName(t *testing.T) {
+	e := newEngine(t)
+	y, name := e.microBatch()
 	for what, c := range map[string]struct {
 		landed           uint64 // the digest that a former table has
 		failure, wantErr error
@@ -34,6 +39,17 @@ func TestAMicroBatchIsLookedForInTheTablesThatHadItsTablesName(t *testing.T) {
 		}
 		if got, err := y.isInFormerTable(y.request.Context(), &e.snap); got != c.want || !errors.Is(err, c.wantErr) {
 			t.Errorf("%s: got %v, %v", what, got, err)
+		}
+	}
+}
+
+func TestAMicroBatchKeepsItsOldDigestUntilTheUpgradeIsFinished(t *testing.T) {
+	e := newEngine(t)
+	y, name := e.microBatch()
+	for format, want := range map[table.Format]uint64{FormatCountedBatches - 1: uncountedDigest(name), FormatCountedBatches: y.microBatchDigest(name)} {
+		y.cfg.Format = func() table.Format { return format }
+		if got := y.write(y.request.Context(), &e.snap).Digest; got != want {
+			t.Errorf("format %d: the digest is %x, want %x", format, got, want)
 		}
 	}
 }

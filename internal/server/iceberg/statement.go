@@ -67,12 +67,14 @@ func (st *statement) parent() int64 { return *cmp.Or(st.Snapshots[0].Parent, new
 
 // write names the commit among a table's writes. Overwrites of one empty snapshot remove no row over which
 // they could conflict, so they all get the same name, and the holder lets only one of them land.
-func (st *statement) write(ctx context.Context, t *table.Snapshot) write.Write {
-	w := st.name().write(ctx, t)
-	if name, isMicroBatch := st.microBatch(); isMicroBatch {
-		w.Name, w.Digest = name, st.microBatchDigest(name)
-	} else if st.fills() {
-		w.Name = table.ProducerKey("", fmt.Sprint(fillPrefix, st.parent()))
+func (y *try) write(ctx context.Context, t *table.Snapshot) write.Write {
+	w := y.name().write(ctx, t)
+	if name, isMicroBatch := y.microBatch(); isMicroBatch {
+		if w.Name, w.Digest = name, uncountedDigest(name); y.allows(FormatCountedBatches) {
+			w.Digest = y.microBatchDigest(name)
+		}
+	} else if y.fills() {
+		w.Name = table.ProducerKey("", fmt.Sprint(fillPrefix, y.parent()))
 	}
 	return w
 }

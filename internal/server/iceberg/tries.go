@@ -198,10 +198,10 @@ func (y *try) hasLanded(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	w := y.write(ctx, &t)
-	version, err := y.cfg.Statements.Recall(w)
-	if _, isMicroBatch := y.microBatch(); isMicroBatch && err == nil && version == 0 {
-		w.Digest = uncountedDigest(w.Name)
-		version, err = y.cfg.Statements.Recall(w)
+	for _, w.Digest = range y.digests() {
+		if version, err := y.cfg.Statements.Recall(w); version != 0 || err != nil {
+			return version != 0, err
+		}
 	}
-	return version != 0, err
+	return false, nil
 }
