@@ -6,8 +6,8 @@
 
 **The cause.** [The digest with the number of rows](r6-micro-batch-with-other-rows.md) was stored at any format.
 
-**The fix.** It is stored from format 6 on. A repeat is looked for under both digests.
+**The fix.** It is stored from format 6 on. A repeat is looked for under both digests, and its number of rows is compared with that in the history.
 
-**What it costs.** A batch that has landed before `finish-upgrade` takes any other of its number for a repeat, as in the last release.
+**What it costs.** A batch that has landed before `finish-upgrade` takes any other of its number for a repeat once its version has left the history.
 
 **The tests.** The case `a-put-back-refuses-the-repeat-of-a-micro-batch`, and `TestAMicroBatchKeepsItsOldDigestUntilTheUpgradeIsFinished`.

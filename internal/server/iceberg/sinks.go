@@ -60,6 +60,23 @@ func (st *statement) microBatchDigest(name table.Name) uint64 {
 // uncountedDigest is that of the micro-batches which have landed before FormatCountedBatches.
 func uncountedDigest(name table.Name) uint64 { return table.Digest([]byte(name.String())) }
 
+// hasOtherRows reports whether the statement is a micro-batch whose name has landed in a version with another number of rows.
+// An uncountedDigest does not show that, but the history does, while it has that version.
+func (y *try) hasOtherRows(ctx context.Context, t *table.Snapshot, version uint64) (bool, error) {
+	name, isMicroBatch := y.microBatch()
+	if !isMicroBatch {
+		return false, nil
+	}
+	var landed int64
+	_, err := y.findWrite(ctx, t, version-1, version, anyRow, func(_ table.Kind, w *table.Write, _ table.RowID) bool {
+		if w.Name == name.Part(int(w.Name.Sequence)) {
+			landed += w.Rows
+		}
+		return false
+	})
+	return err == nil && landed != 0 && landed != y.last().count("added-records"), err
+}
+
 // isInFormerTable reports whether the statement is a micro-batch that landed in another table while that had t's name.
 // An erased table counts as lacking it. Its rows are gone, and a refusal would stop every new stream into that name.
 func (y *try) isInFormerTable(ctx context.Context, t *table.Snapshot) (bool, error) {

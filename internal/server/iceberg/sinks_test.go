@@ -53,3 +53,14 @@ func TestAMicroBatchKeepsItsOldDigestUntilTheUpgradeIsFinished(t *testing.T) {
 		}
 	}
 }
+
+func TestAMicroBatchWithAnOldDigestIsARepeatOnlyWithAsManyRows(t *testing.T) {
+	for rows, want := range map[int64]bool{2: true, 3: false} {
+		e := newEngine(t)
+		y, name := e.microBatch()
+		e.landed = e.land(table.Append, table.Write{Name: name.Part(0), Rows: rows})
+		if got, err := y.hasLanded(y.request.Context()); got != want || err != nil {
+			t.Errorf("after a batch of %d rows, one of 2 has landed: %v, %v", rows, got, err)
+		}
+	}
+}

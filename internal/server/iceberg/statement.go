@@ -229,8 +229,14 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 			return err
 		}
 	}
-	_, err = y.cfg.Statements.Edit(ctx, edit)
-	return err
+	receipt, err := y.cfg.Statements.Edit(ctx, edit)
+	if err != nil || !receipt.Duplicate {
+		return err
+	}
+	if other, err := y.hasOtherRows(ctx, t, receipt.Version); !other {
+		return err
+	}
+	return table.ErrNameReused
 }
 
 // judge refuses a statement that may have been misled about the table's rows. Of the rows that it would remove, it returns those that are to go.

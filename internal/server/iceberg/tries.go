@@ -199,8 +199,11 @@ func (y *try) hasLanded(ctx context.Context) (bool, error) {
 	}
 	w := y.write(ctx, &t)
 	for _, w.Digest = range y.digests() {
-		if version, err := y.cfg.Statements.Recall(w); version != 0 || err != nil {
-			return version != 0, err
+		if version, err := y.cfg.Statements.Recall(w); err != nil {
+			return false, err
+		} else if version != 0 {
+			other, err := y.hasOtherRows(ctx, &t, version)
+			return !other, err
 		}
 	}
 	return false, nil
