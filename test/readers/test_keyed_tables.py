@@ -13,6 +13,7 @@ import pytest
 import writers
 from proxy import Proxy
 from test_statements import cluster_with
+from test_transactions import keyed_table
 
 pytestmark = pytest.mark.xdist_group("keyed_tables")
 
@@ -110,8 +111,9 @@ def test_an_older_removal_refuses_an_update_whose_row_would_lose_to_it(cluster: 
 @pytest.mark.parametrize("kind", writers.ALL)
 def test_an_insert_makes_the_same_commit_as_a_statement_that_found_no_row(cluster: local.Cluster, kind: Any) -> None:
     """That is why an insert can conflict. Once an engine's two commits differ, its inserts must land."""
+    first, second = (keyed_table(cluster, [(1, 1, 1)])[0] for _ in range(2))
     with Proxy(cluster.urls[1]) as proxy:
-        writer, first, second = kind(cluster, proxy.url), changed_table(cluster.node(0)), changed_table(cluster.node(0))
+        writer = kind(cluster, proxy.url)
         writer.insert(first, [(8, 1, 80)])
         if kind is writers.PyIceberg:
             writer.load(second).overwrite(writer.arrow([(8, 1, 80)]), "n = 8")
