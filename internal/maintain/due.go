@@ -64,12 +64,18 @@ func (m *Maintainer) dropIsDue(ctx context.Context, head *table.Snapshot) (bool,
 	}
 	recorded := func() int64 {
 		last := snap.Head.Version
-		return m.timeOfLast(ctx, &snap, last-min(last, maxVersionsSinceDrop), last, func(r *table.Record) bool { return r.Kind == table.DropTable })
+		return m.timeOfLast(ctx, &snap, last-min(last, maxVersionsSinceDrop), last, startsTimeOfDrop)
 	}
 	byEpochs := func(past table.Calendar) bool { return m.keptLongEnoughBy(past, head.Root.Dropped, head.Epoch) }
 	// keptEpochs allows for epochs that last as long as they can, so those alone may end before the time that is promised.
 	kept := max(time.Duration(m.keptEpochs(m.EpochLength))*m.EpochLength, m.EraseWithin/4*3)
 	return m.timeIsUp(ctx, kept, recorded, byEpochs), nil
+}
+
+// startsTimeOfDrop is false for the drop by which a restore only repeats an earlier one.
+func startsTimeOfDrop(r *table.Record) bool {
+	repeats := r.Node == table.Restorer && r.Change.Epoch < r.Epoch
+	return r.Kind == table.DropTable && !repeats
 }
 
 // timeOfLast returns the time of the last wanted record among the versions above after, up to through.
