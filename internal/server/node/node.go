@@ -253,6 +253,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.quotas.Run(n.ctx) })
 	n.background.Go(func() { n.settings.Run(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.vendor.Run(n.ctx) })
+	n.background.Go(func() { n.vendor.KeepUntold(n.ctx, n.catalog) })
 	n.background.Go(func() { n.keyring.Sweep(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
 	n.background.Go(func() { n.peerCache.Run(n.ctx) })
