@@ -7,7 +7,16 @@ With CONTROL=1 the restore loses nothing."""
 import os
 import time
 
-from _durability_parts import await_checkpoint, keys, lose, must, restore_anyway, start, stop, write
+from _durability_parts import (
+    await_checkpoint,
+    keys,
+    lose,
+    must,
+    restore_anyway,
+    start,
+    stop,
+    write,
+)
 from harness import Cluster, expect, main, wait_until
 
 WITHIN = 60
