@@ -548,12 +548,14 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A partition's start fell back at the next expiry](r6-a-partitions-start-fell-back.md)
 - [The command printed a removal as a row](r6-a-removal-printed-as-a-row.md)
 - [A replaced catalog member put its successor out](r6-a-replaced-member-evicted-its-successor.md)
+- [A restart forgot to end a revoked token's store keys](r6-a-restart-forgot-a-revocation.md)
 - [A restore that was cut short dropped the retention rules](r6-a-restore-cut-short-dropped-rules.md)
 - [A restore followed an interrupted one on another copy of the store](r6-a-restore-follows-an-interrupted-one-on-another-copy.md)
 - [A restore forgot removed keys, and verify missed their loss](r6-a-restore-forgot-removed-keys.md)
 - [A restore gave up rows that a sorted copy had](r6-a-restore-ignored-sorted-copies.md)
 - [A restore left a local cluster one catalog member](r6-a-restore-left-one-catalog-member.md)
 - [A restore named a rule that was long off](r6-a-restore-named-a-rule-that-was-long-off.md)
+- [A restore put off a dropped table's erasure](r6-a-restore-put-off-a-drops-erasure.md)
 - [After a restore that lost nothing, an undrop renumbered every offset](r6-a-restore-without-loss-renumbered-offsets.md)
 - [An added column landed after a later request had settled it](r6-a-settled-change-landed.md)
 - [Nodes needed minutes to start on a slow store](r6-a-slow-store-kept-nodes-from-starting.md)
@@ -580,6 +582,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Bytes whose base64 looked like hex were rejects](r6-base64-that-looked-like-hex.md)
 - [Batches without records broke real consumers](r6-batches-without-records.md)
 - [Bundles were charged wrongly, both ways](r6-bundles-and-quotas.md)
+- [A changelog by timestamps had other rows](r6-changelog-by-time.md)
 - [A read with `after` showed a late row of a deleted key](r6-changes-kept-a-deleted-keys-late-row.md)
 - [A keyed table's changes kept a key that a statement had deleted](r6-changes-kept-an-updated-away-key.md)
 - [Confirmed commits of offsets were undone](r6-commits-in-order.md)
@@ -594,12 +597,14 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A flipped bit in Iceberg metadata was served](r6-damaged-iceberg-metadata-was-served.md)
 - [Without a schema, 12.50 became 0.1250 and the year 9999 became 1978](r6-debezium-without-a-schema-was-guessed.md)
 - [Debezium's events lost their types](r6-debeziums-types-were-forgotten.md)
+- [PyIceberg's delete conflicted on an emptied keyed table](r6-delete-of-an-emptied-keyed-table.md)
 - [Deleting a reject brought an old large value back](r6-deleted-reject-brought-an-old-value.md)
 - [A deleted topic's groups belonged to every token](r6-deleted-topics-groups.md)
 - [Lists of empty structs were all parsed at once](r6-empty-structs-took-no-turn.md)
 - [One lasting token held its whole array's room](r6-ended-tokens-kept-their-room.md)
 - [An evolving topic's ends fell when its table came back](r6-ends-fell-when-a-table-came-back.md)
 - [Engines added keys beyond `--max-keys`](r6-engines-passed-max-keys.md)
+- [Engines' faults that no request shows](r6-engines-still-open.md)
 - [Every node planned the same replay](r6-every-node-planned-the-same-replay.md)
 - [An expired token of an array kept its store keys](r6-expired-token-of-an-array.md)
 - [A consumer of 400 tables got almost nothing](r6-fetch-of-many-tables.md)
@@ -622,9 +627,11 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A whole number in a JSON record was rounded](r6-json-record-was-rounded.md)
 - [A keyed table's consumers got deleted rows](r6-keyed-consumers-got-deleted-rows.md)
 - [A keyed table's consumers skipped superseded rows and removals](r6-keyed-consumers-read-live-copies.md)
+- [An INSERT into a keyed table can get a conflict](r6-keyed-inserts-conflict.md)
 - [A landed write was called not made behind a proxy without OPTIONS](r6-landed-write-called-not-made.md)
 - [The ids of very large deletes took nodes over their memory](r6-large-deletes-and-memory.md)
 - [A late alteration landed after a later request had been answered](r6-late-alterations.md)
+- [A late commit landed after its statement had been run again](r6-late-commit-after-its-rerun.md)
 - [A paused node put the published hint back](r6-late-hint.md)
 - [Slow nodes undid changes in an outside catalog](r6-late-outside-entries.md)
 - [librdkafka read nothing more after an outage](r6-librdkafka-idled-after-an-outage.md)
@@ -651,6 +658,8 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A load under a quota never succeeded](r6-load-under-a-quota.md)
 - [A file without a header filled its partition's column](r6-load-without-a-header-and-partitions.md)
 - [A stolen token dropped out of its descendants' lists](r6-long-successions-of-tokens.md)
+- [A write that had lost by `newest_by` refused a statement](r6-lost-writes-refused-statements.md)
+- [A repeated micro-batch landed in two tables](r6-micro-batch-in-two-tables.md)
 - [A micro-batch with other rows was acknowledged and dropped](r6-micro-batch-with-other-rows.md)
 - [A nested Protobuf message after a map was read as another](r6-nested-protobuf-message-mistaken.md)
 - [A new follower was taken for one that resumes](r6-new-follower-was-resumed.md)
@@ -660,6 +669,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [PyIceberg took a null struct's required field for a value](r6-null-structs.md)
 - [Offsets changed, or were used again, around renames and moves](r6-offsets-across-renames.md)
 - [A restarted store drowned in the nodes' checks](r6-one-check-for-each-restart.md)
+- [PyIceberg is told that a required field became optional](r6-optional-field-stays-required.md)
 - [Outages got healthy nodes evicted on a crowded machine](r6-outages-got-nodes-evicted.md)
 - [An alteration was overtaken by its own attempt](r6-overtaken-by-itself.md)
 - [An overwrite of a part removed a depot's row that it had not read](r6-overwrite-of-a-part.md)
@@ -672,6 +682,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore kept a table published after --off](r6-published-after-off.md)
 - [A published table stayed broken after a lost file or a move of the store](r6-published-tables-were-not-mended.md)
 - [Publishing just after an erasure kept the erased value](r6-publishing-kept-an-erased-value.md)
+- [The last release refused the repeat of a micro-batch](r6-put-back-refused-a-micro-batch.md)
 - [Python changed nested values on the way](r6-python-nested-values.md)
 - [A quota on writes held up a client's reads](r6-quota-holds-up-reads.md)
 - [Reads by time got older rows, or none](r6-reads-from-before-a-snapshot.md)
@@ -682,6 +693,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Good records became rejects on stale word](r6-rejects-on-stale-word.md)
 - [Removed keys could be listed from the bucket](r6-removed-keys-could-be-guessed.md)
 - [A key counted once more for each time that it was removed](r6-removed-keys-counted-again.md)
+- [A rename to a used name ended the kept snapshots](r6-rename-ended-kept-snapshots.md)
 - [The repeat of a landed CREATE TABLE AS SELECT got 400](r6-repeated-create-after-a-rename.md)
 - [A repeat landed again if its table could not be asked](r6-repeats-in-tables-that-cannot-be-asked.md)
 - [`rejects --resend` brought an old large value back](r6-resend-lost-an-events-key.md)
@@ -702,6 +714,8 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A partition's end lacked an acknowledged record](r6-stale-partition-ends.md)
 - [Requests that changed nothing kept an alteration out](r6-starved-alterations.md)
 - [Statements replaced writes to their keys that they had not read](r6-statements-replaced-unread-writes.md)
+- [A stream from the bucket got rows from before its time](r6-stream-from-the-bucket.md)
+- [Spark's asynchronous planner delivered old rows](r6-streams-that-plan-ahead.md)
 - [Steady writes still keep new tables and tokens out](r6-tails-take-the-room-for-definitions.md)
 - [Our own commands destroyed the only sound copy of a pack](r6-the-only-sound-copy-of-a-pack.md)
 - [The simulator ended CI alone](r6-the-simulator-ended-ci-alone.md)
@@ -710,6 +724,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A transaction's appends landed in reverse](r6-transactions-landed-in-reverse.md)
 - [A transaction rewrote the rows that its delete spared](r6-transactions-rewrote-survivors.md)
 - [A transaction on a keyed table lost its INSERT](r6-transactions-saw-a-key-twice.md)
+- [PyIceberg filtered an earlier snapshot by another column](r6-travel-by-another-column.md)
 - [Two deletes of one keyed row conflicted](r6-two-deletes-of-a-keyed-row.md)
 - [A column went null once its Avro union gained a record](r6-union-column-went-null.md)
 - [Writes get 504 at the start of an outage of the store](r6-unknown-answers-without-the-store.md)
