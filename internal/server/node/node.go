@@ -253,6 +253,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.quotas.Run(n.ctx) })
 	n.background.Go(func() { n.settings.Run(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.vendor.Run(n.ctx) })
+	n.background.Go(func() { n.vendor.KeepUntold(n.ctx, n.catalog) })
 	n.background.Go(func() { n.keyring.Sweep(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
 	n.background.Go(func() { n.peerCache.Run(n.ctx) })
@@ -402,7 +403,7 @@ func (n *Node) connect() (err error) {
 		},
 		Statements: iceberg.Statements{
 			Store: bucket, IDs: scanner.PublishedIDs, Forecast: scanner.Forecast, Edit: n.remover.Edit, Reserve: n.remover.Reserve,
-			Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables,
+			Recall: n.writes.Recall, InFormerTables: n.writes.InFormerTables, FormerTables: n.catalog.FormerTables,
 		},
 	})
 	n.schedule = n.newSchedule(exports)
