@@ -17,9 +17,11 @@ APT_INSTALL := flock Makefile sh -c 'apt-get update -qq && apt-get install -qq -
 FAULT_JOBS := go/test/faults go/test/storefaults go/test/upgrade
 MEMORY_JOBS := go/test/memory go/test/neighbours
 QUICK_JOBS := go $(addprefix -,$(FAULT_JOBS) $(MEMORY_JOBS))
-CASE_JOBS := cases -cases/long/mixed-history-* -cases/long/errands* -cases/long/joiners-* -cases/long/holds-*history* -cases/long/real-debezium-*
+CASE_JOBS := cases -cases/long/mixed-history-* -cases/long/errands* -cases/long/joiners-* -cases/long/holds-*history*
 # These write billions of rows, or wait for over a quarter of an hour.
 CASE_JOBS += -cases/long/a-small-node-that-joins-after-* -cases/long/large-deletes-in-several-* -cases/long/*-after-a-long-stop
+# These depend on timing, or wait for minutes. Quick tests cover their fixes.
+CASE_JOBS += -cases/long/real-debezium-* -cases/long/a-full-disk-*
 # The fault suites are among the jobs of race. Memory cannot be measured under the detector.
 ALL_JOBS := $(QUICK_JOBS) $(MEMORY_JOBS) race $(CASE_JOBS) make
 # These assert no deadline and use every core that they get, so they are kept off the cores of the others.
