@@ -1,5 +1,6 @@
 """Changelogs, streams and travel get just the rows within their bounds, by the columns and the table that they mean, or fail."""
 
+import contextlib
 import datetime
 import json
 import pathlib
@@ -10,6 +11,7 @@ from typing import Any
 import engines
 import local
 import pytest
+from py4j.protocol import Py4JJavaError
 from test_published import Published, numbers, register_in_spark, running
 from test_statements import cluster_with, new_table
 from writers import append
@@ -17,6 +19,7 @@ from writers import append
 pytestmark = pytest.mark.xdist_group("sinks")
 MISSING = "no-changelog-can-start-or-end|no-stream-can-start|no-snapshot-is-kept|NoSuchKeyException|Status Code: 404"
 DELETES = "Delete files are currently not supported"
+same_for_all = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bucket's metadata is the same for every engine")
 PLANS_AHEAD = {"async-micro-batch-planning-enabled": True, "streaming-max-rows-per-micro-batch": 1000}
 
 
@@ -96,7 +99,9 @@ def test_a_stream_that_plans_ahead_takes_no_row_from_a_replace(site: local.Clust
     assert streamed(spark, table, tmp_path, {"stream-from-timestamp": start, **PLANS_AHEAD}) == [50]
 
 
-def test_a_stream_from_before_the_oldest_snapshot_in_the_bucket_fails(tmp_path: pathlib.Path) -> None:
+@pytest.fixture
+def late(tmp_path: pathlib.Path) -> Iterator[tuple[Published, list[int]]]:
+    """A table that was first published with the rows 0 to 2, and a time before each of the first two."""
     with running(tmp_path) as cluster:
         table, node = new_table(cluster, None)
         before = write(node, table, 0, 1)
@@ -106,12 +111,41 @@ def test_a_stream_from_before_the_oldest_snapshot_in_the_bucket_fails(tmp_path: 
         published.name = table
         published.location = published.patch(publish={"every": "500ms", "keep": "1h"})["publish"]["location"]
         published.await_published()
-        spark = engines.Spark(published.cluster, cluster.urls[0])
-        _, spark.catalog = register_in_spark(published, tmp_path)
-        with pytest.raises(Exception, match=MISSING):
-            streamed(spark, "t", tmp_path / "within", {"stream-from-timestamp": before[1]})
-        assert streamed(spark, "t", tmp_path / "before", {"stream-from-timestamp": before[0]}) == [0, 1, 2]
-        assert streamed(spark, "t", tmp_path / "new", {}) == numbers(published.static().incremental_append_scan().to_arrow()) == [0, 1, 2]
+        yield published, before
+
+
+def spark_in_bucket(published: Published, directory: pathlib.Path) -> engines.Spark:
+    spark = engines.Spark(published.cluster, published.cluster.urls[0])
+    _, spark.catalog = register_in_spark(published, directory)
+    return spark
+
+
+def test_a_stream_from_before_the_oldest_snapshot_in_the_bucket_fails(late: tuple[Published, list[int]], tmp_path: pathlib.Path) -> None:
+    published, before = late
+    spark = spark_in_bucket(published, tmp_path)
+    with pytest.raises(Exception, match=MISSING):
+        streamed(spark, "t", tmp_path / "within", {"stream-from-timestamp": before[1]})
+    assert streamed(spark, "t", tmp_path / "before", {"stream-from-timestamp": before[0]}) == [0, 1, 2]
+    assert streamed(spark, "t", tmp_path / "new", {}) == numbers(published.static().incremental_append_scan().to_arrow()) == [0, 1, 2]
+
+
+@same_for_all
+def test_a_changelog_from_before_the_oldest_snapshot_in_the_bucket_is_exact_or_fails(late: tuple[Published, list[int]], tmp_path: pathlib.Path) -> None:
+    published, before = late
+    with contextlib.suppress(Py4JJavaError):
+        assert changes(spark_in_bucket(published, tmp_path), "t", start_timestamp=before[1]) == [1, 2]
+
+
+@same_for_all
+def test_pyiceberg_filters_no_snapshot_in_the_bucket_by_another_column(late: tuple[Published, list[int]]) -> None:
+    published, _ = late
+    earlier = published.await_published().snapshot_id
+    loaded = engines.PyIceberg(published.cluster.token_only("admin"), published.node.url, "iceberg/rw").catalog.load_table(f"default.{published.name}")
+    loaded.update_schema().rename_column("v", "w").commit()
+    loaded.update_schema().rename_column("lane", "v").commit()
+    published.await_published()
+    with contextlib.suppress(OSError):
+        assert numbers(published.static().scan("v = 1", snapshot_id=earlier).to_arrow()) == [1]
 
 
 def test_pyiceberg_scans_no_snapshot_in_which_a_name_meant_another_column(site: local.Cluster) -> None:
