@@ -66,6 +66,8 @@ type conn struct {
 	sasl        saslState
 	anonymous   int64 // bytes that it has sent without a token
 	owner       owner
+	parted      time.Time // see parting.go
+	unserved    time.Time // see consume.Fetch
 	streams     map[streamKey]*stream
 	keptStreams int              // the last time that some were forgotten
 	share       *limit.Hold      // see memory.go
