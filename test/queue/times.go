@@ -40,12 +40,13 @@ const alone = 60
 
 // leastWeights are for the jobs whose bursts are far above their averages.
 var leastWeights = map[string]float64{
-	"*":                       0.4,
-	"make/test-cuts":          alone, // its 28 clusters need about a core each
-	"make/test-independent-*": 6,     // four clusters and their clients
-	"go/test/memory":          2,
-	"cases/*/mixed-history-*": 3, // each begins with twelve Pythons and a JVM
-	"go/test/neighbours":      4, // a flood must find the four cores that each node is given
+	"*":                              0.4,
+	"make/test-cuts":                 alone, // its 28 clusters need about a core each
+	"make/test-independent-*":        6,     // four clusters and their clients
+	"cases/*/holds-every-consumer-*": 4,     // Spark and four other consumers start at once
+	"go/test/memory":                 2,
+	"cases/*/mixed-history-*":        3, // each begins with twelve Pythons and a JVM
+	"go/test/neighbours":             4, // a flood must find the four cores that each node is given
 }
 
 func (t times) estimate(j *job) cost {
