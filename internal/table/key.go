@@ -25,7 +25,7 @@ const (
 	ChangeDeleted = iota
 	// ChangeLacks is null, or one of the values below.
 	ChangeLacks
-	// ChangeSource is null, or the row's place in its source's log. See Truncation.
+	// ChangeSource is null, or the row's Source.
 	ChangeSource
 )
 

@@ -19,7 +19,7 @@ type Settlement struct {
 	// Removals has the users' removals that have landed after an unsettled row. What they took may have superseded
 	// other rows, which must not come back. So readers still go by those rows, and erasure waits.
 	Removals []RemovalAt
-	// Truncations has the last maxTruncations, settled or not.
+	// Truncations has the last maxTruncations, settled or not, and all unsettled ones that have an origin.
 	Truncations []Truncation
 	// restored is the epoch of the last restore that has found a loss. Superseded rows may be back after that, so none is settled.
 	restored Epoch
@@ -33,26 +33,55 @@ type RemovalAt struct {
 
 const maxTruncations = 64
 
-// Truncation is a row that removes all keys. Its source may have sent other rows by other partitions, which
-// overtake it or fall behind. So where both have a place in the source's log, that decides which came first.
+// Truncation is a row that removes all keys, but for those that are known to come from another table than it.
+// Its source may have sent other rows by other partitions, which overtake it or fall behind.
+// So where both have a place in the source's log, that decides which came first.
 type Truncation struct {
 	Row    RowID
-	Source string // as in the column ChangeSource; it sorts as bytes
+	Source Source
 }
 
 // Covers reports whether t removes a row.
-func (t *Truncation) Covers(row RowID, source []byte) bool {
-	if len(source) == 0 || t.Source == "" || string(source) == t.Source {
+func (t *Truncation) Covers(row RowID, source Source) bool {
+	switch place, own := source.Place(), t.Source.Place(); {
+	case !source.mayShareOrigin(t.Source):
+		return false
+	case place == "" || own == "" || place == own:
 		return row < t.Row
+	default:
+		return place < own
 	}
-	return string(source) < t.Source
 }
 
 const truncationRowSize = 4
 
-// InWrite returns t as a Write has it. Its Row must count from that write's first.
-func (t *Truncation) InWrite() string {
-	return string(binary.BigEndian.AppendUint32(nil, uint32(t.Row))) + t.Source
+// InWrite adds t to the truncations of a Write, in place of those that it makes needless. Its Row must count from that write's first.
+func (t *Truncation) InWrite(earlier string) (string, error) {
+	others := slices.DeleteFunc(truncationsIn(earlier, 0), func(e Truncation) bool { return e.Source.mayShareOrigin(t.Source) })
+	if len(others) == maxTruncations {
+		return earlier, Invalidf("a batch may truncate %d of the source's tables: lower the producer's batch.size", maxTruncations)
+	}
+	var all []byte
+	for _, each := range append(others, *t) {
+		all = append(binary.BigEndian.AppendUint32(all, uint32(each.Row)), each.Source...)
+	}
+	return string(all), nil
+}
+
+// truncationsIn returns those of a Write. If there are several, all have whole sources.
+func truncationsIn(text string, first RowID) (all []Truncation) {
+	for len(text) >= truncationRowSize {
+		end := min(len(text), truncationRowSize+sourceSize)
+		all = append(all, Truncation{first + RowID(binary.BigEndian.Uint32([]byte(text))), Source(text[truncationRowSize:end])})
+		text = text[end:]
+	}
+	return all
+}
+
+func (s *Settlement) addTruncation(t Truncation) {
+	old := max(len(s.Truncations)+1-maxTruncations, 0)
+	needed := slices.DeleteFunc(slices.Clone(s.Truncations[:old]), func(e Truncation) bool { return e.Row < s.Below || !e.Source.IsWhole() })
+	s.Truncations = slices.Concat(needed, s.Truncations[old:], []Truncation{t})
 }
 
 // Settles reports whether r is the Delete by which an owner has settled its table.
@@ -72,9 +101,8 @@ func (s *Settlement) Advance(r *Record) {
 	}
 	first := r.FirstRow
 	for i := range r.Writes {
-		if t := r.Writes[i].Truncation; len(t) >= truncationRowSize {
-			kept := slices.Clip(s.Truncations[max(len(s.Truncations)+1-maxTruncations, 0):])
-			s.Truncations = slices.Concat(kept, []Truncation{{first + RowID(binary.BigEndian.Uint32([]byte(t))), t[truncationRowSize:]}})
+		for _, t := range truncationsIn(r.Writes[i].Truncation, first) {
+			s.addTruncation(t)
 		}
 		first += RowID(r.Writes[i].Rows)
 	}
@@ -102,7 +130,7 @@ func SettlementFromProto(p *pb.Settlement) (Settlement, error) {
 		s.Removals = append(s.Removals, RemovalAt{e.GetVersion(), RowID(e.GetRow())})
 	}
 	for _, e := range p.GetTruncations() {
-		s.Truncations = append(s.Truncations, Truncation{RowID(e.GetRow()), string(e.GetSource())})
+		s.Truncations = append(s.Truncations, Truncation{RowID(e.GetRow()), Source(e.GetSource())})
 	}
 	return s, CheckKnown(p)
 }

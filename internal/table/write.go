@@ -100,7 +100,7 @@ type Write struct {
 	File       File
 	// DataSize is the total length of its strings, or zero if that is too small to matter to Weight.
 	DataSize int64
-	// Truncation, unless it is empty, is the last among its rows. See Truncation.InWrite.
+	// Truncation, unless it is empty, has the last of each origin among its rows. See Truncation.InWrite.
 	Truncation string
 }
 

@@ -2,8 +2,8 @@ package framed
 
 import (
 	"cmp"
-	"encoding/binary"
 	"encoding/json"
+	"hash/fnv"
 	"iter"
 	"maps"
 	"slices"
@@ -26,6 +26,9 @@ type Events struct {
 	// Nearly all events of a batch carry the same schema.
 	schemaText json.RawMessage
 	schema     *connectSchema
+
+	// OnlyPlaces stores no more of each source, as is needed before table.FormatSources.
+	OnlyPlaces bool
 }
 
 // event is one record. It has neither op nor bad if it is to be ignored.
@@ -33,9 +36,10 @@ type event struct {
 	op  string
 	row members // by the columns' present names
 	// lacks has the fields that had a placeholder, and are not in row. Each has the schema by which its value would have been rescued.
-	lacks             map[string]*connectSchema
-	source, recordKey []byte
-	bad               error
+	lacks     map[string]*connectSchema
+	source    table.Source
+	recordKey []byte
+	bad       error
 }
 
 // members is a JSON object.
@@ -91,7 +95,7 @@ func (e *Events) read(into *event, t *tape, key, value []byte) error {
 	if sent == nil {
 		return err
 	}
-	switch into.op, into.source = sent.op, sourceOf(sent.source); sent.op {
+	switch into.op, into.source = sent.op, sourceOf(sent); sent.op {
 	case opCreate, "r", "u":
 		return e.spell(into, sent.after)
 	case opDelete:
@@ -150,22 +154,38 @@ func (e *Events) spell(into *event, sent sentRow) (bad error) {
 	return bad
 }
 
-const sourceTime, sourcePlace = "ts_ms", "lsn"
+const sourceTime, sourcePlace, sourceTransaction = "ts_ms", "lsn", "txId"
 
-// sourceOf returns an event's table.ChangeSource: the time of its commit, and then its place in Postgres's log.
-// The time comes first because a new server's log starts again from 0.
-func sourceOf(source members) []byte {
-	var millis, place uint64
-	if json.Unmarshal(source[sourceTime], &millis) != nil || json.Unmarshal(source[sourcePlace], &place) != nil || place == 0 {
-		return nil
+// originFields name the connector and its table. Each partition of a Postgres table counts as a table.
+var originFields = []string{"name", "db", "schema", "table"}
+
+var sourceFields = append([]string{sourceTime, sourcePlace, sourceTransaction}, originFields...)
+
+func sourceOf(sent *envelope) table.Source {
+	if sent.op == "" {
+		return ""
 	}
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, millis), place)
+	var millis, position, transaction uint64
+	if json.Unmarshal(sent.source[sourceTime], &millis) != nil || json.Unmarshal(sent.source[sourcePlace], &position) != nil {
+		millis, position = 0, 0
+	}
+	_ = json.Unmarshal(sent.source[sourceTransaction], &transaction) // Only Postgres's is needed, which is a number.
+	origin := fnv.New64a()
+	for _, field := range originFields {
+		var name string
+		_ = json.Unmarshal(sent.source[field], &name) // Some databases have no schemas.
+		_, _ = origin.Write(append([]byte(name), 0))
+	}
+	return table.NewSource(millis, position, origin.Sum64(), uint32(transaction), sent.op[0])
 }
 
 // Read gives out a row or a reject for each event. records must be the same values again.
 func (e *Events) Read(out *rows.Records, records iter.Seq[[]byte]) (rows.File, error) {
 	rest := e.events
 	for record := range records {
+		if e.OnlyPlaces {
+			rest[0].source = rest[0].source.Place()
+		}
 		if err := rest[0].addTo(out, record); err != nil {
 			return rows.File{}, err
 		}

@@ -140,7 +140,7 @@ func (e *Events) envelopeOf(record sentValue) (*envelope, error) {
 		sent := &envelope{before: parts["before"].fields(), after: parts["after"].fields(), source: members{}}
 		_ = json.Unmarshal(parts["op"].asJSON().json, &sent.op) // An event without one is refused.
 		source := parts["source"].fields()
-		for _, name := range []string{sourceTime, sourcePlace} {
+		for _, name := range sourceFields {
 			sent.source[name] = source[name].asJSON().json
 		}
 		return sent, nil

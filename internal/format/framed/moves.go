@@ -1,12 +1,10 @@
 package framed
 
 import (
-	"bytes"
-	"encoding/json"
+	"encoding/base64"
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -17,46 +15,54 @@ import (
 // The two keys may be in different partitions. Until the delete has landed, an earlier change of the old key may still be on its
 // way, so that key's newest row proves nothing. See journal/r5-debezium-key-updates.md.
 
-// recentVersions is how far back a move's delete is looked for.
-const recentVersions = 20_000
-
 var sourceColumn = table.ChangeSchema[table.ChangeSource].Name
 
-// place returns the event's source as a read spells it.
-func (e *event) place() string {
-	text, _ := json.Marshal(e.source)
-	return string(text)
+const isRemoval = table.DeletedColumn + ".eq.true"
+
+// sourceIs returns a condition of a Query.
+func sourceIs(op string, source table.Source) string {
+	return sourceColumn + "." + op + "." + base64.StdEncoding.EncodeToString([]byte(source))
 }
 
 // findMoved looks in the table for the deletes of the moves at some places. For each that has landed
 // it returns the old key's row, which is nil if there was none or it can't be read any more.
-func (f *filling) findMoved(places map[string]bool) (map[string]members, error) {
-	moved := map[string]members{}
-	for some := range slices.Chunk(slices.Sorted(maps.Keys(places)), keysInRead) {
-		head, _, err := f.from.Head()
-		if err != nil {
-			return nil, err
-		}
-		deletes := map[string]members{}
-		err = f.each(Query{
-			Changes: true, After: head - min(head, recentVersions), Partial: true,
-			Where:   []string{table.DeletedColumn + ".eq.true", sourceColumn + ".in.[" + strings.Join(some, ",") + "]"},
-			Columns: append(slices.Clone(f.columns[:len(f.key)]), sourceColumn, recordKeyColumn, table.VersionColumn),
-		}, func(row members) {
-			if place := string(row[sourceColumn]); deletes[place] == nil { // Connect sends events again after a restart.
-				deletes[place] = row
-			}
-		})
-		for place, removal := range deletes {
-			if err == nil {
-				moved[place], err = f.rowBefore(removal)
-			}
-		}
-		if err != nil {
-			return nil, err
+func (f *filling) findMoved(places map[table.Source]bool) (map[table.Source]members, error) {
+	moved, err := f.findMovedAfter(f.recent, places)
+	if err != nil || f.recent == 0 {
+		return moved, err
+	}
+	repeats := map[table.Source]bool{} // A delete that has taken no row may repeat an older one.
+	for place, row := range moved {
+		if row == nil {
+			repeats[place] = true
 		}
 	}
-	return moved, nil
+	older, err := f.findMovedAfter(0, repeats)
+	maps.Copy(moved, older)
+	return moved, err
+}
+
+func (f *filling) findMovedAfter(version uint64, places map[table.Source]bool) (map[table.Source]members, error) {
+	moved, sorted := map[table.Source]members{}, slices.Sorted(maps.Keys(places))
+	if len(sorted) == 0 {
+		return moved, nil
+	}
+	deletes := map[table.Source]members{}
+	err := f.each(Query{
+		Changes: true, After: version, Partial: true,
+		Where:   []string{isRemoval, sourceIs("ge", sorted[0]), sourceIs("le", sorted[len(sorted)-1].LastAtPlace())},
+		Columns: append(slices.Clone(f.columns[:len(f.key)]), sourceColumn, recordKeyColumn, table.VersionColumn),
+	}, func(row members) {
+		if place := row.source().Place(); places[place] && deletes[place] == nil { // Connect sends events again after a restart.
+			deletes[place] = row
+		}
+	})
+	for place, removal := range deletes {
+		if err == nil {
+			moved[place], err = f.rowBefore(removal)
+		}
+	}
+	return moved, err
 }
 
 // rowBefore returns the row that a removal has taken. It may have come in the same version.
@@ -70,9 +76,10 @@ func (f *filling) rowBefore(removal members) (before members, _ error) {
 			removes := string(row[table.DeletedColumn]) == "true"
 			switch {
 			case reached:
+			case row.source().Precedes(before.source()): // It has lost. If it is the removal, the key has another row by now.
 			case !removes:
 				before = row
-			case bytes.Equal(row[sourceColumn], removal[sourceColumn]):
+			case row.source() == removal.source():
 				reached = true
 			default:
 				before = nil
@@ -86,5 +93,5 @@ func (f *filling) rowBefore(removal members) (before members, _ error) {
 		return nil, err
 	}
 	f.size += before.size()
-	return before, f.addRejected([]storedRow{{before, removal.bytes(recordKeyColumn)}}, removal.bytes(sourceColumn))
+	return before, f.addRejected([]storedRow{{before, removal.bytes(recordKeyColumn)}}, removal.source().Place())
 }

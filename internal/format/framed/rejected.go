@@ -22,8 +22,8 @@ type storedRow struct {
 }
 
 // addRejected brings the lacking fields of some stored rows up to date with the events that were rejected after them.
-// Unless until is nil, it leaves out those from that place in the source's log on.
-func (f *filling) addRejected(stored []storedRow, until []byte) error {
+// Unless until is empty, it leaves out those from that place in the source's log on.
+func (f *filling) addRejected(stored []storedRow, until table.Source) error {
 	if len(stored) == 0 {
 		return nil
 	}
@@ -54,7 +54,7 @@ func (f *filling) addRejected(stored []storedRow, until []byte) error {
 			concerned = byKey[string(key.text())]
 		}
 		for _, row := range concerned {
-			if reject.version() >= row.version() && rejected.liesBetween(row.bytes(sourceColumn), until) {
+			if reject.version() >= row.version() && rejected.liesBetween(row.source().Place(), until) {
 				f.applyRejected(row, &rejected)
 			}
 		}
@@ -98,10 +98,11 @@ func (f *filling) readRejected(reject members) (rejected event, err error) {
 	return rejected, err
 }
 
-// liesBetween reports whether the event may have come after one place in its source's log, and before another unless that is nil.
-func (e *event) liesBetween(after, until []byte) bool {
-	early := until == nil || bytes.Compare(e.source, until) < 0
-	return e.source == nil || early && bytes.Compare(e.source, after) > 0
+// liesBetween reports whether the event may have come after one place in its source's log, and before another unless that is empty.
+func (e *event) liesBetween(after, until table.Source) bool {
+	place := e.source.Place()
+	early := until == "" || place < until
+	return place == "" || early && place > after
 }
 
 // applyRejected gives a row the values of a later event. What can't be read there is unknown.
@@ -115,11 +116,13 @@ func (f *filling) applyRejected(row members, rejected *event) {
 	}
 }
 
-// version and bytes are for a row that a read has given.
+// version, source and bytes are for a row that a read has given.
 func (m members) version() (version uint64) {
 	_ = json.Unmarshal(m[table.VersionColumn], &version)
 	return version
 }
+
+func (m members) source() table.Source { return table.Source(m.bytes(sourceColumn)) }
 
 func (m members) bytes(column string) (value []byte) {
 	_ = json.Unmarshal(m[column], &value)

@@ -62,21 +62,30 @@ type filling struct {
 	columns []string // the key's, then those that tell where a row came from, and those that have the lacking fields
 	admit   func(bytes int64) error
 	size    int64
+	recent  uint64 // the version before the last table.RecentVersions
 }
 
 // Fill replaces the placeholders. An event for which a value can't be had becomes a reject.
 // admit is told how many bytes have been read or added so far, and may refuse them.
 func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
-	f := &filling{Events: e, from: from, lacking: e.Lacking(), admit: admit}
+	head, _, err := from.Head()
+	if err != nil {
+		return err
+	}
+	f := &filling{Events: e, from: from, lacking: e.Lacking(), admit: admit, recent: head - min(head, table.RecentVersions)}
 	f.chooseColumns()
-	keys, moves := make([]members, len(e.events)), map[string]bool{}
+	keys, moves := make([]members, len(e.events)), map[table.Source]bool{}
 	for i := range e.events {
 		next := &e.events[i]
-		if keys[i] = e.keyOf(next.row); next.op == opCreate && next.source != nil && len(next.lacks) > 0 {
-			moves[next.place()] = true
+		if keys[i] = e.keyOf(next.row); next.op == opCreate && next.source.Place() != "" && len(next.lacks) > 0 {
+			moves[next.source.Place()] = true
 		}
 	}
 	last, err := f.findLast(keys, moves)
+	if err != nil {
+		return err
+	}
+	newest, err := f.findNewest(keys, last)
 	if err != nil {
 		return err
 	}
@@ -92,7 +101,7 @@ func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
 	unread := map[string]bool{} // the Kafka keys whose last event has not even a key that can be read
 	for i := range e.events {
 		next, key := &e.events[i], string(keys[i].text())
-		before, place := last[key], next.place()
+		before, place := last[key], next.source.Place()
 		if unread[string(next.recordKey)] {
 			before = nil
 		}
@@ -100,20 +109,37 @@ func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
 			unread[string(next.recordKey)] = keys[i] == nil
 		}
 		old, deleted := moved[place]
+		if next.source.Precedes(newest[key]) {
+			if next.op == opDelete && moves[place] && !deleted {
+				moved[place] = nil
+			}
+			if len(next.lacks) > 0 { // It would lose, and the key's values are no longer those that it stands for.
+				next.op = ""
+			}
+			continue
+		}
 		switch awaited := moves[place] && !deleted; {
 		case slices.ContainsFunc(truncations, func(t table.Truncation) bool { return t.Covers(t.Row, next.source) }):
 			next.op = "" // It has been overtaken, so its values have gone, and it would change nothing.
 		case next.op == opDelete && awaited:
 			moved[place] = before
+		case next.repeats(newest[key]): // That row has its values, even after a move.
 		case next.op == opCreate:
 			if before = old; awaited {
-				err = cmp.Or(err, from.Await(place))
+				err = cmp.Or(err, from.Await(string(place)))
 			}
 		}
 		f.fill(next, before)
-		last[key] = next.row
+		last[key], newest[key] = next.row, next.source
 	}
 	return cmp.Or(err, admit(f.size))
+}
+
+// repeats reports whether a row with this source, which may be only a place, was made of the same event.
+func (e *event) repeats(row table.Source) bool {
+	place := e.source.Place()
+	isSame := row == e.source || row == place
+	return isSame && place != ""
 }
 
 func (f *filling) chooseColumns() {
@@ -152,16 +178,16 @@ func (f *filling) fill(next *event, before members) {
 	}
 }
 
-// findLast returns the table's rows of those keys whose first event in the batch may need one, by the keys' texts.
-func (f *filling) findLast(keys []members, moves map[string]bool) (map[string]members, error) {
+// findLast returns the table's rows of those keys whose events may need one, by the keys' texts.
+func (f *filling) findLast(keys []members, moves map[table.Source]bool) (map[string]members, error) {
 	last := map[string]members{}
 	var wanted []members
 	recordKeys := map[string][]byte{}
 	for i, key := range keys {
 		next, text := &f.events[i], string(key.text())
-		_, seen := last[text]
-		needs := len(next.lacks) > 0 || moves[next.place()]
-		if last[text] = nil; !seen && key != nil && needs {
+		_, seen := recordKeys[text]
+		needs := len(next.lacks) > 0 || moves[next.source.Place()]
+		if !seen && key != nil && needs { // An earlier event of the batch won't do if it is late.
 			wanted, recordKeys[text] = append(wanted, key), next.recordKey
 		}
 	}
@@ -174,13 +200,40 @@ func (f *filling) findLast(keys []members, moves map[string]bool) (map[string]me
 			}
 		})
 		if err == nil {
-			err = f.addRejected(stored, nil)
+			err = f.addRejected(stored, "")
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	return last, nil
+}
+
+// findNewest returns the source of each row in last. For the other keys whose events have placeholders, it returns that of a later removal, if there is one.
+func (f *filling) findNewest(keys []members, last map[string]members) (map[string]table.Source, error) {
+	newest, wanted := map[string]table.Source{}, map[string]members{}
+	var places []table.Source
+	for i, key := range keys {
+		if next, text := &f.events[i], string(key.text()); last[text] != nil {
+			newest[text] = last[text].source()
+		} else if key != nil && len(next.lacks) > 0 && next.source.IsOrdered() {
+			wanted[text], places = key, append(places, next.source.Place())
+		}
+	}
+	for some := range slices.Chunk(slices.Collect(maps.Values(wanted)), keysInRead) {
+		err := f.each(Query{
+			Changes: true, After: f.recent, Partial: true,
+			Where: append(f.where(some), isRemoval, sourceIs("gt", slices.Min(places))), Columns: f.columns[:len(f.key)+1],
+		}, func(row members) {
+			if key := string(f.pickKey(row).text()); wanted[key] != nil && !row.source().Precedes(newest[key]) {
+				newest[key] = row.source()
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return newest, nil
 }
 
 // each gives take the rows of a read, with the lacking fields that they have rescued beside their columns.

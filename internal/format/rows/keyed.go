@@ -37,10 +37,10 @@ func (b *Builder) Remove(lacks int64) {
 	}
 }
 
-// SetSource gives the next row its place in its source's log, unless that is empty.
-func (b *Builder) SetSource(place []byte) {
-	if len(place) > 0 {
-		b.change(table.ChangeSource).addBytes(place)
+// SetSource gives the next row its source, unless that is empty.
+func (b *Builder) SetSource(source table.Source) {
+	if source != "" {
+		b.change(table.ChangeSource).addBytes([]byte(source))
 	}
 }
 
@@ -65,7 +65,11 @@ func (b *Builder) endChange() error {
 	lacks.padTo(row + 1)
 	source.padTo(row + 1)
 	if lacks.Int(row) == table.LacksKey {
-		b.keyed.truncation = (&table.Truncation{Row: table.RowID(b.rows), Source: string(source.Bytes(row))}).InWrite()
+		all, err := (&table.Truncation{Row: table.RowID(b.rows), Source: table.Source(source.Bytes(row))}).InWrite(b.keyed.truncation)
+		if err != nil {
+			return err
+		}
+		b.keyed.truncation = all
 	}
 	for i := range b.keyed.first {
 		if s := b.Slot(i); !removalHas(s.column, lacks.Int(row)) {
@@ -240,6 +244,15 @@ func (s *Selection) Keys(filtered, withSource bool) *Selection {
 	return keys.complete(s.versions())
 }
 
+// RemovalsFrom narrows a Selection of Keys, made withSource, to the removals of keys whose sources do not sort before this one.
+func (s *Selection) RemovalsFrom(source table.Source) *Selection {
+	deleted := s.source.Index(table.DeletedColumn)
+	from := condition{column: deleted + table.ChangeSource, op: greater | equal, values: newVector(table.ChangeSchema[table.ChangeSource].Type)}
+	from.values.addBytes([]byte(source))
+	conditions := append(slices.Clip(s.conditions), condition{column: deleted, op: present}, lacksLessThan(table.LacksKey, deleted), from)
+	return (&Selection{source: s.source, fields: s.fields, conditions: conditions}).Keys(true, true)
+}
+
 // IsFiltered reports whether s has conditions.
 func (s *Selection) IsFiltered() bool { return len(s.conditions) > 0 }
 
@@ -288,8 +301,13 @@ func (k *KeyRows) Removes(row int) bool { return !k.change[table.ChangeDeleted].
 // Lacks returns a row's table.ChangeLacks, or 0.
 func (k *KeyRows) Lacks(row int) int64 { return k.change[table.ChangeLacks].Int(row) }
 
-// Source needs a Selection that was made withSource.
-func (k *KeyRows) Source(row int) []byte { return k.change[table.ChangeSource].Bytes(row) }
+// Source is empty unless the Selection was made withSource.
+func (k *KeyRows) Source(row int) table.Source {
+	if len(k.change) <= table.ChangeSource || k.change[table.ChangeSource].Type.Primitive != table.Binary {
+		return ""
+	}
+	return table.Source(k.change[table.ChangeSource].Bytes(row))
+}
 
 // FewKeys gathers the keys of some rows, for as long as a lookup could seek them all.
 type FewKeys struct{ key []Vector }

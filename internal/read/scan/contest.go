@@ -42,7 +42,7 @@ const (
 	// A contest holds about shareBytes at most, or more on a larger node. If the keys need more, it divides them into shares and reads the table for each.
 	shareBytes = 128 << 20
 	// standingBytes is for each key, with the change of its settled row. usualRowBytes also has a short key in a keySet.
-	changeBytes, standingBytes = 32, 56
+	changeBytes, standingBytes = 40, 72
 	usualRowBytes              = changeBytes + standingBytes + 48
 	// The settled rows are read in slices of about sliceRows, of which a read takes so many at once.
 	sliceRows, maxSlicesAtOnce = 1 << 20, 8
@@ -56,7 +56,7 @@ func (r *Result) newContest(ctx context.Context) (*contest, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &contest{Result: r, Settlement: s, keys: r.selection.Keys(false, len(s.Truncations) > 0), last: r.Version, end: r.source.Head.NextRow}, nil
+	return &contest{Result: r, Settlement: s, keys: r.selection.Keys(false, true), last: r.Version, end: r.source.Head.NextRow}, nil
 }
 
 // isOver reports whether all rows are settled.
@@ -99,8 +99,9 @@ func (c *contest) goneAt(k *rows.KeyRows, row int) table.RowID {
 	if c.taken.Has(id) {
 		at = c.Removals[slices.IndexFunc(c.takenBy, func(ids table.RowSet) bool { return ids.Has(id) })].NextRow
 	}
+	source := k.Source(row)
 	for i := range c.Truncations {
-		if t := &c.Truncations[i]; t.Covers(id, k.Source(row)) {
+		if t := &c.Truncations[i]; t.Covers(id, source) {
 			at = min(at, t.Row)
 		}
 	}
@@ -114,15 +115,17 @@ type share struct {
 	room       int // how many bytes it may take
 	slots      keySet
 	changes    []change
-	streams    bool       // changes lacks those of the unsettled rows
-	standings  []standing // by slot, once it has been played
-	from       outcome    // zero unless it goes on from an earlier one
+	streams    bool         // changes lacks those of the unsettled rows
+	standings  []standing   // by slot, once it has been played
+	from       outcome      // zero unless it goes on from an earlier one
+	earliest   table.Source // the earliest time among the sources of its unsettled rows, if any has one
 }
 
 // change is a row, as far as a contest cares.
 type change struct {
 	id, goneAt        table.RowID
 	rank              table.Rank
+	source            *table.Source // see orderedSource
 	slot              int32
 	removes, unranked bool
 }
@@ -180,11 +183,18 @@ func (s *share) enter(ctx context.Context, r *Result, note func(change)) error {
 
 // fits reports whether s has room for its keys and so many changes.
 func (s *share) fits(changes int) bool {
-	return s.slots.bytes()+s.slots.len()*standingBytes+changes*changeBytes < s.room
+	size := s.slots.bytes() + s.slots.len()*standingBytes + changes*changeBytes
+	if s.earliest != "" {
+		size += (s.slots.len() + changes) * sourceBytes
+	}
+	return size < s.room
 }
 
 // hold keeps the change of an unsettled row, unless there are too many.
 func (s *share) hold(c change) {
+	if c.source != nil {
+		s.noteEvent(*c.source)
+	}
 	if s.streams {
 		return
 	} else if len(s.changes) == cap(s.changes) && !s.fits(len(s.changes)) {
@@ -212,7 +222,7 @@ func (s *share) eachSlot(ctx context.Context, r *Result, f func(k *rows.KeyRows,
 
 func (s *share) changeOf(k *rows.KeyRows, row, slot int) change {
 	return change{
-		id: k.ID(row), goneAt: s.goneAt(k, row), rank: k.Rank(row), slot: int32(slot),
+		id: k.ID(row), goneAt: s.goneAt(k, row), rank: k.Rank(row), source: orderedSource(k, row), slot: int32(slot),
 		removes: k.Removes(row), unranked: k.Lacks(row) == table.LacksNewestBy,
 	}
 }
@@ -297,15 +307,16 @@ func (s *share) meet(ctx context.Context, settled *Result, truncated bool) (met 
 
 // standing is what the changes so far have made of a key.
 type standing struct {
-	row   *change    // nil if it has none
-	floor table.Rank // that of its highest removal
-	dug   table.Rank // the floor that has a grave
+	row   *change       // nil if it has none
+	floor table.Rank    // that of its highest removal
+	dug   table.Rank    // the floor that has a grave
+	last  *table.Source // that of its row, or of the removal that took it
 }
 
 // apply is the rule of keyed tables.
 func (k *standing) apply(next *change) {
 	if k.row != nil && k.row.goneAt <= next.id {
-		k.row = nil
+		k.row, k.last = nil, nil
 	}
 	highest := k.floor
 	if k.row != nil {
@@ -316,12 +327,13 @@ func (k *standing) apply(next *change) {
 	}
 	switch {
 	case next.goneAt <= next.id: // A truncation has overtaken it.
+	case next.rank == highest && k.isLate(next.source):
 	case next.removes && next.rank >= highest:
-		k.row, k.floor = nil, next.rank
+		k.row, k.floor, k.last = nil, next.rank, next.source
 	case next.removes:
 		k.floor = max(k.floor, next.rank)
 	case next.rank >= highest:
-		k.row = next
+		k.row, k.last = next, next.source
 	}
 }
 
@@ -329,6 +341,9 @@ func (s *share) play(ctx context.Context) error {
 	keys := s.recalled()
 	s.standings = keys
 	if err := s.findFloors(ctx); err != nil {
+		return err
+	}
+	if err := s.findSettledRemovals(ctx); err != nil {
 		return err
 	}
 	slices.SortFunc(s.changes, func(a, b change) int { return cmp.Compare(a.id, b.id) })

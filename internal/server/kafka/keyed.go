@@ -72,6 +72,7 @@ func (p *parsing) events(root *table.Root) (*framed.Events, error) {
 		return nil, err
 	}
 	events := p.schemas.Events(root, p.list.keysAndValues)
+	events.OnlyPlaces = !p.Writes.Status().View.Format.Allows(table.FormatSources)
 	if done(); len(events.Lacking()) == 0 {
 		return events, nil
 	}

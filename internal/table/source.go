@@ -1,0 +1,88 @@
+package table
+
+import (
+	"encoding/binary"
+	"strings"
+)
+
+// FormatSources lets a Source have more than its place.
+const FormatSources = FormatChecked
+
+// Source is a value of the column ChangeSource. It says where in another database a change event came from:
+//
+//	8 bytes  the time of its commit, in milliseconds
+//	8        its position in Postgres's log, or 0 if it has none
+//	8        its origin, which is a digest of the name of the source's table
+//	4        the id of its transaction, or 0
+//	1        Debezium's "op"
+//
+// The first two are its place. The time comes first because a new server's log starts again from 0.
+// Before FormatSources a Source ends after its place, and is empty if it has none.
+type Source string
+
+const (
+	positionAt, originAt, transactionAt, opAt = 8, 16, 24, 28
+	sourceSize                                = opAt + 1
+)
+
+// NewSource returns a whole one.
+func NewSource(millis, position, origin uint64, transaction uint32, op byte) Source {
+	order := binary.BigEndian
+	place := order.AppendUint64(order.AppendUint64(make([]byte, 0, sourceSize), millis), position)
+	return Source(append(order.AppendUint32(order.AppendUint64(place, origin), transaction), op))
+}
+
+// IsWhole reports whether s has more than a place.
+func (s Source) IsWhole() bool { return len(s) == sourceSize }
+
+// Place is empty if s has none. Places sort as bytes.
+func (s Source) Place() Source {
+	if len(s) < originAt {
+		return s
+	} else if s.position() == 0 {
+		return ""
+	}
+	return s[:originAt]
+}
+
+// LastAtPlace returns a bound that no Source with the place of s exceeds.
+func (s Source) LastAtPlace() Source {
+	return s.Place() + Source(strings.Repeat("\xff", sourceSize-originAt))
+}
+
+// Time is for a whole Source. It sorts before every Source of that time or a later one.
+func (s Source) Time() Source { return s[:positionAt] }
+
+func (s Source) position() uint64    { return binary.BigEndian.Uint64([]byte(s[positionAt:])) }
+func (s Source) origin() Source      { return s[originAt:transactionAt] }
+func (s Source) transaction() uint32 { return binary.BigEndian.Uint32([]byte(s[transactionAt:])) }
+
+// mayShareOrigin is false if the two are known to be from different tables.
+func (s Source) mayShareOrigin(other Source) bool {
+	return !s.IsWhole() || !other.IsWhole() || s.origin() == other.origin()
+}
+
+// IsOrdered reports whether s can precede or follow another.
+func (s Source) IsOrdered() bool { return s.IsWhole() && s.position() != 0 }
+
+// SharesTransaction is false if that is not known.
+func (s Source) SharesTransaction(other Source) bool {
+	return s.IsOrdered() && other.IsOrdered() && s.Time() == other.Time() && s.transaction() == other.transaction() && s.transaction() != 0
+}
+
+// Precedes reports whether an event certainly came before another of the same key. Time and position must agree,
+// since a clock may be set back and a server may be replaced. See journal/r6-late-events-undid-later-ones.md.
+func (s Source) Precedes(later Source) bool {
+	switch {
+	case !s.IsOrdered() || !later.IsOrdered() || s.position() >= later.position():
+		return false
+	case later[opAt] == 'r': // A snapshot has Connect's time, and lacks the transactions that were open at its position.
+		return false
+	case s.Time() == later.Time(): // An insert is logged before it waits for the transaction that holds its key.
+		return s[opAt] != 'c' || s.SharesTransaction(later)
+	}
+	return s.Time() < later.Time()
+}
+
+// RecentVersions is how far back a key's removal is looked for, once it has been settled.
+const RecentVersions = 20_000

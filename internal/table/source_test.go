@@ -1,0 +1,53 @@
+package table_test
+
+import (
+	"testing"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+func TestAnEventPrecedesAnotherOnlyIfThatIsCertain(t *testing.T) {
+	at := func(millis, position uint64, transaction uint32, op byte) table.Source {
+		return table.NewSource(millis, position, 0, transaction, op)
+	}
+	for name, test := range map[string]struct {
+		next, last table.Source
+		want       bool
+	}{
+		"an earlier commit":                  {at(1, 10, 1, 'c'), at(2, 20, 2, 'd'), true},
+		"an update in the same millisecond":  {at(2, 10, 1, 'u'), at(2, 20, 2, 'd'), true},
+		"an insert in the same transaction":  {at(2, 10, 2, 'c'), at(2, 20, 2, 'd'), true},
+		"a late row of a snapshot":           {at(1, 10, 1, 'r'), at(2, 20, 2, 'u'), true},
+		"an insert that waited for a delete": {at(2, 10, 1, 'c'), at(2, 20, 2, 'd'), false},
+		"a repeat":                           {at(2, 20, 2, 'u'), at(2, 20, 2, 'u'), false},
+		"a new server":                       {at(3, 10, 1, 'u'), at(2, 20, 2, 'u'), false},
+		"a clock that was set back":          {at(1, 30, 3, 'u'), at(2, 20, 2, 'u'), false},
+		"a change that a snapshot missed":    {at(1, 10, 1, 'u'), at(2, 20, 2, 'r'), false},
+		"an event without a position":        {at(1, 0, 1, 'u'), at(2, 20, 2, 'u'), false},
+		"a row of an earlier format":         {at(1, 10, 1, 'u'), at(2, 20, 2, 'r').Place(), false},
+	} {
+		if got := test.next.Precedes(test.last); got != test.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestAWriteHasTheLastTruncationOfEachOfAFewOrigins(t *testing.T) {
+	var all string
+	for origin := range uint64(65) {
+		for position := range uint64(2) {
+			var err error
+			all, err = (&table.Truncation{Source: table.NewSource(1, position+1, origin, 0, 't')}).InWrite(all)
+			if (err != nil) != (origin == 64) {
+				t.Fatalf("origin %d gets %v", origin, err)
+			}
+		}
+	}
+}
+
+func TestATruncationCoversTheRowsOfEarlierFormatsByTheirPlaces(t *testing.T) {
+	truncation := table.Truncation{Row: 5, Source: table.NewSource(1, 20, 7, 0, 't')}
+	if !truncation.Covers(6, table.NewSource(1, 10, 0, 0, 'u').Place()) || truncation.Covers(4, table.NewSource(1, 30, 0, 0, 'u').Place()) {
+		t.Error("it has gone by the order of landing")
+	}
+}
