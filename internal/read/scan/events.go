@@ -2,7 +2,6 @@ package scan
 
 import (
 	"context"
-	"errors"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -64,7 +63,7 @@ func (s *share) findSettledRemovals(ctx context.Context) error {
 			key.last = source
 		}
 	})
-	if errors.Is(err, table.ErrExpired) || archive.IsDamage(err) { // Removed rows that are erased or lost must not make the others unreadable.
+	if archive.IsDamage(err) { // Removed rows that are lost must not make the others unreadable.
 		return nil
 	}
 	return err
