@@ -71,7 +71,7 @@ func TestALateEventUndoesNoLaterOne(t *testing.T) {
 				s.awaitSettled("checkpoint")
 			}
 			check()
-			s.send(1, update(1, 1, "late"), update(2, 2, "late"), leaves(3, 3))
+			s.send(1, update(1, 1, "late"), update(2, 2, "late"), update(2, 3, "late"), leaves(3, 3))
 			s.send(1, update(4, 1, unavailable), update(5, 2, unavailable))
 			check()
 		}
@@ -80,6 +80,7 @@ func TestALateEventUndoesNoLaterOne(t *testing.T) {
 		// Other writers have no place in the log, and a deleted row is not remembered.
 		s.write(order(2, "by hand"))
 		s.call(http.MethodDelete, "/rows?where=id.eq.3", "")
+		s.expect("?after=0&where=id.eq.3&where=note.eq.late")
 		s.send(1, update(6, 3, "copied again"))
 		s.expect("", order(1, "new"), order(2, "by hand"), order(3, "copied again"))
 	}

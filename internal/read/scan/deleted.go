@@ -21,7 +21,7 @@ type updates struct {
 // Otherwise whoever applied the changes would be left with an older row of a deleted key.
 // A row that an update has removed counts as deleted too, unless that version brings a row which wins over it.
 func (r *Result) leaveOutDeleted(ctx context.Context, partial bool) error {
-	c := &contest{Result: r, keys: r.selection.Keys(false, false)}
+	c := &contest{Result: r, keys: r.selection.Keys(false, true)}
 	all, isUpdate := updates{ends: map[table.RowID]table.RowID{}}, map[uint64]bool{}
 	var settlements []table.RemovalAt // each with the id below which it has settled the rows
 	err := r.scanner.eachRecord(ctx, &r.source, max(r.after, r.source.manifest.Trimmed), r.Version, func(record *table.Record) (bool, error) {
@@ -117,7 +117,9 @@ func (s *share) findDeleted(ctx context.Context, updates *updates) error {
 		}
 		// An expiry or an engine may take a row that has just been superseded. The row that has won then stays.
 		deleted := last[slot]
-		if cameLate := k.ID(row) < deleted.goneAt && k.Rank(row) < deleted.rank; cameLate || k.ID(row) <= deleted.id {
+		precedes := deleted.source != nil && k.Rank(row) == deleted.rank && k.Source(row).Precedes(*deleted.source)
+		hasLost := precedes || k.Rank(row) < deleted.rank
+		if cameLate := k.ID(row) < deleted.goneAt && hasLost; cameLate || k.ID(row) <= deleted.id {
 			s.dead.Add(k.ID(row))
 		}
 	})
