@@ -19,6 +19,6 @@ A delete that has been settled is [read again](../internal/read/scan/events.go) 
 **The cost.** Each contest reads the column of sources, and takes 24 more bytes for each unsettled key, or about 120 with events. It makes one more read if an unsettled event's key has no settled row. It needs format 6.
 
 **What is left.** Other databases' events go by landing alone. So does an event that is later than 20,000 versions behind its key's delete.
-An event with a placeholder that overtakes a change of that large value still gets the older value, since nothing shows that an event is missing. One partition for the table avoids that.
+An event with a placeholder that overtakes a change of that large value still gets the older value, since nothing shows that an event is missing. One partition for the table avoids that. The case `debezium-placeholder-overtakes-its-value` is expected to fail.
 
 **The tests.** `TestALateEventUndoesNoLaterOne`, `TestAnEventPrecedesAnotherOnlyIfThatIsCertain`, and the cases `real-debezium-keeps-old-rows-once-the-key-is-widened` and `real-debezium-late-batch-of-a-dead-connect-undoes-later-events`.

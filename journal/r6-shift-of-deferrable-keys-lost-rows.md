@@ -11,7 +11,7 @@ It is stored as a copy of the row that stays, so that a replay knows it.
 
 **The cost.** A batch that updates a primary key waits for its connection's earlier ones, and looks up its old keys, as one with a placeholder does. It needs format 6.
 
-**What is left.** A transaction with deferred checks can still lose a row, if it deletes one of two rows that share a key, updates the older, or moves the newer on. To see that, every event would need a read.
+**What is left.** A transaction with deferred checks can still lose a row, if it deletes one of two rows that share a key, updates the older, or moves the newer on. To see that, every event would need a read. The case `real-debezium-deferred-replacement-loses-its-row` is expected to fail.
 
 **Ruled out, not built.** A `before` that differs from the row proves nothing, since without `REPLICA IDENTITY FULL` it lacks the old values. Nor does a creation over a row, since Debezium skips truncates by default.
 

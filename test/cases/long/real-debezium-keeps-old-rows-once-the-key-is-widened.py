@@ -1,4 +1,3 @@
-# fails: after the key was widened, \d+ of 200 rows are stale and \d+ deleted rows are back, with 0 rejects
 """docs/kafka.md: Debezium keeps a keyed table equal to its source, with the converter's schemas on. A node's restart may cost time, but never a right answer.
 Kafka Connect puts the key's schema into the record's key. So once the source's id has gone from int to bigint, each key's events go to another partition.
 After a backlog they overtake that key's earlier events, and the last to land wins, although each has its place in Postgres's log.

@@ -1,5 +1,4 @@
 # takes: 70
-# fails: once it had caught up, the table went back to \[\{'id': 1, 'state': 'paid'\}\]
 """docs/guarantees.md: a network cut may cost time, but never a right answer. docs/kafka.md: Debezium keeps a keyed table equal to its source.
 Kafka Connect is cut off, and is killed and started again meanwhile. Once the cut has healed, the new process sends an update again, and then the row's delete.
 The kernel then retransmits the dead process's batch with that update. It has another producer id, so it lands, and the deleted row is back for good,

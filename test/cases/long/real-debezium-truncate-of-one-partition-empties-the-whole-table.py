@@ -1,4 +1,3 @@
-# fails: the truncate of one partition left \[\] of the rows \[3, 4\]
 """docs/reference/kafka.md: a truncate from Postgres "removes exactly the rows that came before it there". docs/kafka.md: several topics can lead to one table.
 Debezium gives each partition of a Postgres table a topic of its own, so all of them are led to one keyed table. A truncate of one partition, as for an old
 year, then removes the rows of all. The control removes an old partition's row with a delete. This needs Debian's postgresql and .venv-connect."""
