@@ -572,11 +572,13 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Abandoned reads of a keyed table took a node over its memory](r6-abandoned-contests-piled-up.md)
 - [An abandoned restore made the next see a lost log](r6-an-abandoned-restore-looked-like-a-lost-log.md)
 - [An abandoned restore outranked later writes](r6-an-abandoned-restore-outranked-later-writes.md)
+- [An abandoned attempt could get its own retry refused](r6-an-attempt-refused-its-own-retry.md)
 - [An erased table's name made offsets jump by billions](r6-an-erased-tables-name-jumped-by-billions.md)
 - [An erased row brought back the row that it had beaten](r6-an-erased-winner-brought-its-loser-back.md)
 - [An interrupted restore made an old store look new](r6-an-interrupted-restore-makes-an-old-store-look-new.md)
 - [An offset by time lay before a keyed partition's start](r6-an-offset-by-time-lay-before-the-start.md)
 - [A short outage ended kafka-python's consumers](r6-an-outage-ended-kafka-python.md)
+- [An outage makes rejects of updates of primary keys (open)](r6-an-outage-makes-rejects-of-moves.md)
 - [An upgrade changed the keys of Debezium's rows](r6-an-upgrade-respelt-keys-of-bytes.md)
 - [An upgrade turned Avro's bytes into decimals](r6-avro-bytes-became-a-decimal.md)
 - [Bytes whose base64 looked like hex were rejects](r6-base64-that-looked-like-hex.md)
@@ -632,6 +634,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The ids of very large deletes took nodes over their memory](r6-large-deletes-and-memory.md)
 - [A late alteration landed after a later request had been answered](r6-late-alterations.md)
 - [A late commit landed after its statement had been run again](r6-late-commit-after-its-rerun.md)
+- [Debezium's late events undid later ones](r6-late-events-undid-later-ones.md)
 - [A paused node put the published hint back](r6-late-hint.md)
 - [Slow nodes undid changes in an outside catalog](r6-late-outside-entries.md)
 - [librdkafka read nothing more after an outage](r6-librdkafka-idled-after-an-outage.md)
@@ -696,6 +699,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A rename to a used name ended the kept snapshots](r6-rename-ended-kept-snapshots.md)
 - [The repeat of a landed CREATE TABLE AS SELECT got 400](r6-repeated-create-after-a-rename.md)
 - [A repeat landed again if its table could not be asked](r6-repeats-in-tables-that-cannot-be-asked.md)
+- [A replayed update of a key took another row's large value](r6-replayed-move-took-another-rows-value.md)
 - [`rejects --resend` brought an old large value back](r6-resend-lost-an-events-key.md)
 - [`rejects --resend` rounded whole numbers](r6-resend-rounded-whole-numbers.md)
 - [A retried revocation ended a namesake's tokens](r6-retried-revocation.md)
@@ -707,6 +711,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A transaction's second delete removed rows with nulls](r6-second-delete-took-nulls.md)
 - [Two statements at `serializable` both landed](r6-serializable.md)
 - [A shared writer's flush hid failed writes](r6-shared-flush.md)
+- [A shift of deferrable keys lost rows](r6-shift-of-deferrable-keys-lost-rows.md)
 - [Single tokens starved an array](r6-single-tokens-starved-an-array.md)
 - [Five smaller wrong answers to Kafka's clients](r6-small-answers-to-consumers.md)
 - [Some jumps of the clocks did not hold a retention rule](r6-small-jumps-expired-rows-early.md)
@@ -725,6 +730,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A transaction rewrote the rows that its delete spared](r6-transactions-rewrote-survivors.md)
 - [A transaction on a keyed table lost its INSERT](r6-transactions-saw-a-key-twice.md)
 - [PyIceberg filtered an earlier snapshot by another column](r6-travel-by-another-column.md)
+- [A truncate of one partition emptied the whole table](r6-truncate-of-a-partition-emptied-the-table.md)
 - [Two deletes of one keyed row conflicted](r6-two-deletes-of-a-keyed-row.md)
 - [A column went null once its Avro union gained a record](r6-union-column-went-null.md)
 - [Writes get 504 at the start of an outage of the store](r6-unknown-answers-without-the-store.md)

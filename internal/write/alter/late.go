@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -40,7 +41,7 @@ type place struct {
 	catalog.Precedence
 	entered  bool
 	intent   *table.Snapshot // the table for which it has left one
-	ended    *table.Snapshot // the table before the request ended its generation
+	waited   *table.Snapshot // the table before the request waited for earlier changes
 	changing string          // the name of the table, once the request has a change for it
 }
 
@@ -72,14 +73,12 @@ func (a Alterer) enter(ctx context.Context, p *place, by string, t table.Snapsho
 	if err != nil || change.Alters() || t.Root.Dropped != 0 { // A dropped table takes no version but the one that brings it back.
 		return err
 	}
-	if stuck, err := a.awaitIntents(ctx, &t, p.Precedence); err != nil || !stuck {
+	if stuck, err := a.awaitIntents(ctx, p, &t); err != nil || !stuck {
 		return err
 	}
 	end := Edit(&t.Root, nil)
 	end.By, end.Generation, end.OldName = by, t.Root.Generation, t.Root.Name
-	if _, err := a.commit(ctx, &t, end); err == nil {
-		p.ended = &t
-	} else if !errors.Is(err, table.ErrStale) {
+	if _, err := a.commit(ctx, &t, end); err != nil && !errors.Is(err, table.ErrStale) {
 		return fmt.Errorf("%w: an earlier change of the table may still land: %v", table.ErrUnavailable, err) //nolint:errorlint // it must not decide the status
 	}
 	return nil
@@ -112,12 +111,15 @@ func (a Alterer) checkTurn(ctx context.Context, p *place, t table.Snapshot) erro
 }
 
 // awaitIntents waits for as long as the earlier changes keep ending.
-func (a Alterer) awaitIntents(ctx context.Context, t *table.Snapshot, precedence catalog.Precedence) (stuck bool, _ error) {
+func (a Alterer) awaitIntents(ctx context.Context, p *place, t *table.Snapshot) (stuck bool, _ error) {
 	var deadline time.Time
 	for fewest := math.MaxInt; ; time.Sleep(intentPoll) {
 		inCatalog, cancel := context.WithTimeout(ctx, catalogWait)
-		left, err := a.Catalog.EarlierIntents(inCatalog, t, precedence)
+		left, err := a.Catalog.EarlierIntents(inCatalog, t, p.Precedence)
 		cancel()
+		if left > 0 {
+			p.waited = t
+		}
 		if left < fewest {
 			fewest, deadline = left, time.Now().Add(intentWait)
 		}
@@ -146,10 +148,16 @@ func (a Alterer) leave(ctx context.Context, p place, outcome error) {
 	}
 }
 
-// asMeant returns a table as the request's conditions are to see it. A generation that it has ended itself still counts as the present one.
+// asMeant returns a table as the request's conditions are to see it. A generation that has been ended during its wait, with nothing
+// else changed, still counts as the present one. This request may have ended it, or an earlier attempt that was waiting too.
 func (p place) asMeant(t table.Snapshot) *table.Snapshot {
-	if p.ended != nil && t.Root.Generation == p.ended.Root.Generation+1 {
+	if p.waited != nil && t.Root.Generation == p.waited.Root.Generation+1 && sameDefinition(&t.Root, &p.waited.Root) {
 		t.Root.Generation--
 	}
 	return &t
+}
+
+func sameDefinition(a, b *table.Root) bool {
+	return a.Name == b.Name && a.Dropped == b.Dropped && a.LastField == b.LastField && a.Rules == b.Rules &&
+		a.Annotations.Equal(b.Annotations) && reflect.DeepEqual(a.Schema, b.Schema) && reflect.DeepEqual(a.Intake, b.Intake)
 }

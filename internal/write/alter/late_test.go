@@ -92,3 +92,26 @@ func TestRequestsThatChangeNothingWaitOnceForAnOvertakenChange(t *testing.T) {
 		}
 	})
 }
+
+func TestAGenerationThatAnotherAttemptEndsDuringTheWaitStillCounts(t *testing.T) {
+	for name, want := range map[string]uint64{"t": 0, "renamed": 1} {
+		synctest.Test(t, func(t *testing.T) {
+			i := &intended{until: time.Now().Add(time.Second)}
+			find := func() (table.Snapshot, error) {
+				if time.Now().Before(i.until) {
+					return table.Snapshot{ID: 1, Root: table.Root{Name: "t"}}, nil
+				}
+				return table.Snapshot{ID: 1, Root: table.Root{Name: name, Generation: 1}}, nil
+			}
+			var seen uint64
+			_, err := alter.Alterer{Writes: i, Catalog: i, Notes: i}.Alter(table.WithStart(t.Context(), table.Start{Revision: 1}), "", find,
+				func(s *table.Snapshot) (table.Change, error) {
+					seen = s.Root.Generation
+					return table.Change{}, nil
+				})
+			if err != nil || seen != want {
+				t.Errorf("with the name %s, the request saw generation %d (%v)", name, seen, err)
+			}
+		})
+	}
+}
