@@ -1,4 +1,3 @@
-# fails: MiB for a read of one row
 # needs: readers
 # takes: 700
 # seconds: 1500
