@@ -1,4 +1,3 @@
-# fails: the older rule was not held
 # seconds: 1800
 # takes: 1550
 """"If the clocks suddenly gain more than a tenth of `keep`, and more than 15 minutes, the table's rows stop expiring. Stopping the whole
