@@ -36,7 +36,11 @@ func (s *Scanner) FindUnsettled(ctx context.Context, id table.ID, name string) (
 		if err != nil {
 			return u, err
 		}
-		secret, removed, err := r.graveSecret(ctx)
+		stored, removed, err := r.graveSecret(ctx)
+		if err != nil {
+			return Unsettled{}, err
+		}
+		stored, secret, err := s.nextSecret(ctx, stored)
 		if err != nil {
 			return Unsettled{}, err
 		}
@@ -49,7 +53,7 @@ func (s *Scanner) FindUnsettled(ctx context.Context, id table.ID, name string) (
 			}
 			u.NextRow, u.Below, u.Through = src.Head.NextRow, c.end, c.last
 		}
-		u.Rows, u.Graves = c.dead.Finish(), secret.Run(c.dug)
+		u.Rows, u.Graves = c.dead.Finish(), stored.Run(c.dug)
 		removed.Add(u.Graves)
 		u.Keys = src.Head.Rows - int64(src.Head.NextRow-c.end) - u.Rows.Len() + removed.Keys()
 		return u, nil

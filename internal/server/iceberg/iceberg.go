@@ -119,7 +119,8 @@ type Config struct {
 	Format func() table.Format
 	// PutRate is how many PUTs a second this node's loads may make. If it is nil, there is no bound.
 	PutRate func() float64
-	// EraseEpochs is that of *maintain.Maintainer.
+	// MustErase and EraseEpochs are those of *maintain.Maintainer.
+	MustErase   func(removed, now table.Epoch) bool
 	EraseEpochs table.Epoch
 	EpochLength time.Duration
 	Outside     *outside.Catalog // may be nil
@@ -167,3 +168,6 @@ func New(cfg Config) *Server {
 }
 
 func (s *Server) url(key string) string { return s.cfg.Bucket.Location + "/" + key }
+
+// allows reports whether the cluster has reached a format.
+func (s *Server) allows(f table.Format) bool { return s.cfg.Format != nil && s.cfg.Format().Allows(f) }

@@ -43,7 +43,7 @@ func (s *Server) retries(r *http.Request, properties map[string]string) bool {
 	switch {
 	case !fromJava(r):
 		return checksOnRetry(r, properties)
-	case s.cfg.Format == nil || !s.cfg.Format().Allows(FormatRetries):
+	case !s.allows(FormatRetries):
 		return false
 	case cacheIsOff(r):
 		return demandsSerializable(properties)
@@ -64,6 +64,8 @@ func (y *try) prepareRetry(ctx context.Context, t *table.Snapshot, refusal error
 	switch {
 	case y.list == "":
 		return nil
+	case fromJava(y.request) && errors.Is(refusal, errRunAgainSince):
+		return nil // A retry shows that the client is still waiting.
 	case fromJava(y.request) && !mayPass:
 		return y.cfg.Store.Put(ctx, y.refusedKey(ctx, y.last().ID)+finalSuffix, []byte(asRefusal(y.request, refusal).Message))
 	case !y.isRetry():

@@ -112,7 +112,8 @@ type Node struct {
 
 	catalog    *catalog.Client
 	keyring    *auth.Keyring
-	kafkaKey   producerKey
+	kafkaKey   lastingKey
+	gravesKey  lastingKey
 	quotas     *quota.Meter
 	settings   *settingslog.Log
 	topics     *topics.Service
@@ -186,7 +187,7 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	*n = Node{config: c, me: me, log: slog.With("node", me.Name), started: time.Now(), ctx: life}
-	n.kafkaKey.loaded = make(chan struct{})
+	n.kafkaKey.loaded, n.gravesKey.loaded = make(chan struct{}), make(chan struct{})
 	if err := n.connect(); err != nil {
 		return err
 	}
@@ -239,6 +240,7 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 // start sets going all that acts on the catalog, which has been found to be the right one.
 func (n *Node) start() {
 	n.background.Go(n.loadProducerKey)
+	n.background.Go(n.loadGraveKey)
 	n.background.Go(n.finishMigration)
 	n.background.Go(n.liveness.run)
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
@@ -251,6 +253,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.quotas.Run(n.ctx) })
 	n.background.Go(func() { n.settings.Run(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.vendor.Run(n.ctx) })
+	n.background.Go(func() { n.vendor.KeepUntold(n.ctx, n.catalog) })
 	n.background.Go(func() { n.keyring.Sweep(n.ctx, n.ownsClusterJobs) })
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
 	n.background.Go(func() { n.peerCache.Run(n.ctx) })
@@ -350,6 +353,7 @@ func (n *Node) connect() (err error) {
 	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
 	scanner := scan.New(scan.Config{
 		Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: n.leastMemory, IDRoom: n.archive.IDRoom,
+		ReadID: n.catalog.ReadID, GraveKey: n.graveKey,
 	})
 	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
 	n.openLogs(tails, scanner)
@@ -385,7 +389,7 @@ func (n *Node) connect() (err error) {
 	n.topics = topics.New(n.ctx, topics.Config{Catalog: n.catalog, Alterer: alterer, Epoch: n.writes.Epoch, AwaitSettings: n.settings.Await})
 	n.consumers = n.newDirectory(scanner, alterer)
 	exports = iceberg.New(iceberg.Config{
-		Alterer: alterer, EpochLength: c.EpochLength, EraseEpochs: n.maintainer.EraseEpochs(), Outside: c.PublishCatalog,
+		Alterer: alterer, EpochLength: c.EpochLength, EraseEpochs: n.maintainer.EraseEpochs(), MustErase: n.maintainer.MustErase, Outside: c.PublishCatalog,
 		Catalog: n.catalog, Store: reader, Archive: n.archive, Compactor: scanner, Removals: scanner, PutRate: n.readersPuts(), Log: n.log,
 		Bucket:     iceberg.Bucket{Location: n.bucket.Location(), Endpoint: n.bucket.Endpoint(), Region: n.bucket.Region(), Encryption: n.bucket.EncryptionSettings()},
 		Vendor:     n.vendor,
@@ -399,7 +403,7 @@ func (n *Node) connect() (err error) {
 		},
 		Statements: iceberg.Statements{
 			Store: bucket, IDs: scanner.PublishedIDs, Forecast: scanner.Forecast, Edit: n.remover.Edit, Reserve: n.remover.Reserve,
-			Recall: n.writes.Recall, FormerTables: n.catalog.FormerTables,
+			Recall: n.writes.Recall, InFormerTables: n.writes.InFormerTables, FormerTables: n.catalog.FormerTables,
 		},
 	})
 	n.schedule = n.newSchedule(exports)
