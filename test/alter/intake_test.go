@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,7 +33,7 @@ func TestTheRescueColumnOnEveryNode(t *testing.T) {
 	if out := must(s.command("", "describe", "a")); !strings.Contains(out, "rescued into rest") || !strings.Contains(out, "say extra for rest") {
 		t.Error(out)
 	}
-	s.rowsAre("a/rows", thrice(`{"n":2,"rest":{"x":[2]}}`)+thrice(`{"n":3,"rest":{"x":3}}`)+`{"n":4,"rest":null}`+"\n")
+	s.rowsAre("a/rows", thrice(`{"n":2,"rest":{"x":[2],"note":"dropped"}}`)+thrice(`{"n":3,"rest":{"x":3}}`)+`{"n":4,"rest":null}`+"\n")
 
 	must(s.command("", "rescue", "a", "--off"))
 	s.everywhere(400, "a", `{"x":5}`)
@@ -128,7 +129,11 @@ func TestARestoreKeepsTheRescueColumnAndEarlierNames(t *testing.T) {
 	}
 	s = startIn(t, s.dir)
 	s.insist(s.any, "POST", "a/rows", `{"id":"x","n":1,"note":"dropped","new":2}`+"\n"+`{"id":"y","extra":3}`)
-	s.rowsAre("a/rows", `{"id":"x","m":1,"rest":{"new":2}}`+"\n"+`{"id":"y","m":null,"rest":3}`+"\n")
+	s.rowsAre("a/rows", `{"id":"x","m":1,"rest":{"note":"dropped","new":2}}`+"\n"+`{"id":"y","m":null,"rest":3}`+"\n")
+	c, _ = s.backends()
+	if dropped := must(c.Read(t.Context(), "a", 0)).Root.Intake.Dropped; !slices.Equal(dropped, []string{"note"}) {
+		t.Errorf("the names that a topic must not add again are %q", dropped)
+	}
 }
 
 func TestALoadCanDivert(t *testing.T) {
