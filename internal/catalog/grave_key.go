@@ -30,3 +30,15 @@ func (c *Client) KeepGraveKey(ctx context.Context, key, own table.GraveKey) erro
 	_, err = c.txn(ctx, callTimeout, req) // If its condition fails, another node has done the same.
 	return err
 }
+
+// LogGraveKey puts the sealed copy into the settings log again.
+func (c *Client) LogGraveKey(ctx context.Context) error {
+	sealed, err := c.Setting(ctx, SealedGraveKeySetting)
+	if err != nil || sealed == nil {
+		return err
+	}
+	req := swapOf(settingPrefix+SealedGraveKeySetting, sealed, sealed)
+	req.Success = andLog(req.Success...)
+	_, err = c.txn(ctx, callTimeout, req) // If its condition fails, another node has logged a newer copy.
+	return err
+}
