@@ -135,6 +135,7 @@ func TestRescueAndEarlierNames(t *testing.T) {
 		{body: `{"gone":2,"extra":7}`, want: `{"a":null,"j":null,"extra":7}`, ignore: true},
 		{body: `{"extra":null,"x":1}`, want: `{"a":null,"j":null,"extra":{"x":1}}`},
 		{body: `{"old":1,"x":2,"extra":3}`, want: `{"a":1,"j":null,"extra":3}`, ignore: true},
+		{body: `{"gone":2,"extra":7}`, want: `column "extra" is given, but`},
 		{body: `{"x":1,"extra":{}}`, want: `column "extra" is given, but`},
 		{body: `{"old":1,"a":null}`, want: `column "a" is given twice`},
 		{body: `{"old":"one"}`, want: `column "a" (int) needs`},

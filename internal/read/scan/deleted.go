@@ -54,10 +54,11 @@ type usersRemoval struct {
 	// An update's new rows end at end.
 	isUpdate bool
 	end      table.RowID
+	rows     int64 // that it has removed
 }
 
 func usersRemovalOf(r *table.Record) usersRemoval {
-	return usersRemoval{table.RemovalAt{Version: r.Version, NextRow: r.FirstRow}, r.Kind == table.Update, r.Head().NextRow}
+	return usersRemoval{table.RemovalAt{Version: r.Version, NextRow: r.FirstRow}, r.Kind == table.Update, r.Head().NextRow, r.Removed()}
 }
 
 // takenWithEarlier returns the rows that some removals keep out of r's changes, which begin at the id first. It looks for them only among some rows.

@@ -21,8 +21,8 @@ import (
 // So a node surveys a table's backlog once, and judges each stretch only by the few deletes that have come since.
 
 const (
-	// maxLaterDeletes is how many deletes may follow a survey before it reads all keys again.
-	maxLaterDeletes = 256
+	// So many deletes, of so many rows together, may follow a survey before it reads all keys again. Each stretch reads those rows' keys.
+	maxLaterDeletes, maxLaterRows = 256, 1 << 15
 	// A survey outlasts the read that has asked for it, or a large one would never end.
 	surveyWait, surveyLife = time.Hour, 5 * time.Minute
 	surveyBytes            = 32 << 20
@@ -120,7 +120,11 @@ func (s *Scanner) survey(ctx context.Context, src *source, old *survey, after ui
 func (s *Scanner) extend(ctx context.Context, src *source, v survey, after uint64) (*survey, error) {
 	more, err := s.deletesAfter(ctx, src, max(v.through, src.manifest.Trimmed))
 	v.through, v.asked, v.later = max(v.through, src.Head.Version), min(v.asked, after), slices.Concat(v.later, more)
-	if err != nil || len(v.later) <= maxLaterDeletes {
+	var laterRows int64
+	for _, d := range v.later {
+		laterRows += d.rows
+	}
+	if few := len(v.later) <= maxLaterDeletes && laterRows <= maxLaterRows; err != nil || few {
 		return &v, err
 	}
 	deleted, err := s.deletedBy(ctx, src, v.later, v.asked, src.Head.NextRow.Earlier())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -69,10 +70,31 @@ func (r *Result) doubtfulChanges(ctx context.Context) (doubtful table.RowSet, _ 
 		return doubtful, nil
 	}
 	s, err := at.Settlement(ctx)
-	if err == nil && r.lacksRemoval(&s) {
-		doubtful, err = r.settledAfter(ctx, at.Version)
+	if err != nil || !r.lacksRemoval(&s) {
+		return doubtful, err
 	}
-	return doubtful, err
+	if doubtful, err = r.settledAfter(ctx, at.Version); err != nil || doubtful.IsEmpty() {
+		return doubtful, err
+	}
+	return r.withoutRemovals(ctx, doubtful)
+}
+
+// withoutRemovals returns those of some changes that do not remove their keys. A removal can bring no deleted key back, and a copy that missed it would keep its key.
+func (r *Result) withoutRemovals(ctx context.Context, changes table.RowSet) (table.RowSet, error) {
+	all, err := rows.NewSelection(r.source.Root.Schema, nil, nil)
+	if err != nil {
+		return changes, err
+	}
+	var removals table.RowSetBuilder
+	err = r.reading(all.Keys(false, false)).only(changes, r.source.manifest.Removed.Erased).eachKey(ctx, func(k *rows.KeyRows) bool {
+		for row := range k.Rows {
+			if k.Removes(row) {
+				removals.Add(k.ID(row))
+			}
+		}
+		return true
+	})
+	return changes.Without(removals.Finish()), err
 }
 
 // settledAfter returns those of a version's rows that the next settlements have removed, up to the one that has settled them all.
