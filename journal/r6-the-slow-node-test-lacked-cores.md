@@ -25,6 +25,9 @@ Giving the test's session a larger share of a saturated machine did not help eit
 We also raised its weight in the queue to 14 cores. Someone who had not written that change found that it made the test's conditions easier, and that the old test had not been shown to be wrong:
 the evidence was one run at each size, none at 8, and the failure is a real one. So the weight is 8 again.
 
+We then looked for CPU to save. Under the detector one cluster takes two cores, and no process stands out: 0.4 for each node, and 0.2 to 0.3 each for the store, the catalog and the test.
+On six cores that other work shared, all nine subtests of three runs failed, and so did one subtest alone at a load average of over 300. Without the detector, one run on five shared cores passed, in 2.5 to 2.8 s.
+
 **What was changed.** Nothing. The test can still fail on a crowded machine.
 
 **Still open.** A slow node keeps its roles for over 5 s while all nodes are short of CPU. That is in the known issues.

@@ -157,9 +157,15 @@ func TestNewsIsGaplessOrSaysThatItIsNot(t *testing.T) {
 	for after := range uint64(head + 1) {
 		asked = append(asked, table.TailAfter{Table: 4, Version: after})
 	}
+	atOnce := 8 // Until the trim, all would bring 70,000 records, which a busy machine cannot within a call's time limit.
 	for _, oldest := range []uint64{head - 256, head - archived} {
-		news, err := c.News(ctx, asked)
-		must(t, err)
+		var news []table.News
+		for some := range slices.Chunk(asked, atOnce) {
+			more, err := c.News(ctx, some)
+			must(t, err)
+			news = append(news, more...)
+		}
+		atOnce = len(asked)
 		for after, n := range news {
 			whole := !n.Incomplete && len(n.Records) == head-after && (after == head || n.Records[0].Version == uint64(after+1))
 			if uint64(after) >= oldest && !whole || uint64(after) < oldest && !n.Incomplete {

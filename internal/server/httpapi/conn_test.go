@@ -21,6 +21,8 @@ func TestStrangersWithLargeHeadersPushOutOnlyEachOther(t *testing.T) {
 	large := "A: " + strings.Repeat("a", 59_000) + "\r\n"
 	certified := httptest.NewTLSServer(nil)
 	certified.Close()
+	// Thousands of full handshakes would use up the time that the server gives the slow clients.
+	cheap := &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.CurveP256}, ClientSessionCache: tls.NewLRUClientSessionCache(1)}
 	for name, config := range map[string]*tls.Config{"plain": nil, "TLS": certified.TLS} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -36,7 +38,7 @@ func TestStrangersWithLargeHeadersPushOutOnlyEachOther(t *testing.T) {
 				}
 				t.Cleanup(func() { conn.Close() })
 				if config != nil {
-					conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
+					conn = tls.Client(conn, cheap)
 				}
 				io.WriteString(conn, text)
 				return conn
