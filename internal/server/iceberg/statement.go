@@ -21,13 +21,14 @@ import (
 // Statements is what engines' commits of rows need.
 type Statements struct {
 	Store rebase.Store
-	// IDs and Forecast are the methods of *scan.Scanner, Edit and Reserve of *remove.Remover, Recall of *write.Service, and FormerTables of *catalog.Client.
-	IDs          func(ctx context.Context, key string) (table.RowSet, error)
-	Forecast     func(ctx context.Context, id table.ID, name string, p scan.Proposal) (scan.Forecast, error)
-	Edit         func(context.Context, remove.Edit) (table.Receipt, error)
-	Reserve      func(write.Write, time.Duration)
-	Recall       func(write.Write) (version uint64, _ error)
-	FormerTables func(ctx context.Context, name string) (map[table.ID]table.Epoch, error)
+	// IDs and Forecast are the methods of *scan.Scanner, Edit and Reserve of *remove.Remover, Recall and InFormerTables of *write.Service, and FormerTables of *catalog.Client.
+	IDs            func(ctx context.Context, key string) (table.RowSet, error)
+	Forecast       func(ctx context.Context, id table.ID, name string, p scan.Proposal) (scan.Forecast, error)
+	Edit           func(context.Context, remove.Edit) (table.Receipt, error)
+	Reserve        func(write.Write, time.Duration)
+	Recall         func(write.Write) (version uint64, _ error)
+	InFormerTables func(_ context.Context, _ write.Write, bare bool) ([]write.Earlier, error)
+	FormerTables   func(ctx context.Context, name string) (map[table.ID]table.Epoch, error)
 }
 
 // A node works on maxCommits at once, of which one may be large. The token that has fewest goes next.
@@ -66,12 +67,14 @@ func (st *statement) parent() int64 { return *cmp.Or(st.Snapshots[0].Parent, new
 
 // write names the commit among a table's writes. Overwrites of one empty snapshot remove no row over which
 // they could conflict, so they all get the same name, and the holder lets only one of them land.
-func (st *statement) write(ctx context.Context, t *table.Snapshot) write.Write {
-	w := st.name().write(ctx, t)
-	if name, isMicroBatch := st.microBatch(); isMicroBatch {
-		w.Name, w.Digest = name, st.microBatchDigest(name)
-	} else if st.fills() {
-		w.Name = table.ProducerKey("", fmt.Sprint(fillPrefix, st.parent()))
+func (y *try) write(ctx context.Context, t *table.Snapshot) write.Write {
+	w := y.name().write(ctx, t)
+	if name, isMicroBatch := y.microBatch(); isMicroBatch {
+		if w.Name, w.Digest = name, uncountedDigest(name); y.allows(FormatCountedBatches) {
+			w.Digest = y.microBatchDigest(name)
+		}
+	} else if y.fills() {
+		w.Name = table.ProducerKey("", fmt.Sprint(fillPrefix, y.parent()))
 	}
 	return w
 }
@@ -136,7 +139,7 @@ func (y *try) explain(err error) error {
 	}
 	for _, reason := range []error{
 		table.ErrConflict, table.ErrStale, rebase.ErrElsewhere, errLapsed, errRefusedBefore, errUnknownSource, errTooManyLoads,
-		errOverwrittenMeanwhile, errUpdatedMeanwhile, errRowsArrived,
+		errOverwrittenMeanwhile, errUpdatedMeanwhile, errRowsArrived, errRunAgainSince,
 	} {
 		if errors.Is(why, reason) {
 			return errors.Join(conflict(runAgain, why), err)
@@ -176,6 +179,9 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	if err := y.checkNotRefused(ctx, t); err != nil {
 		return err
 	}
+	if landed, err := y.isInFormerTable(ctx, t); landed || err != nil {
+		return err
+	}
 	caller, w := callerOf(ctx), y.write(ctx, t)
 	commit, view, err := y.parentOf(ctx, t)
 	if err != nil {
@@ -209,7 +215,7 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	}
 	merges := y.has((*snapshotMetadata).insertsUnmatched) || change.InsertsBeside(removed)
 	edit := remove.Edit{
-		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest, Remove: removed, Add: added,
+		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest, Remove: removed, Add: y.digesting(added),
 		Guards: y.guards(t, change, removed, merges),
 		Authorize: func() (string, error) {
 			if err := y.send(ctx, t.Epoch); err != nil {
@@ -223,8 +229,14 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 			return err
 		}
 	}
-	_, err = y.cfg.Statements.Edit(ctx, edit)
-	return err
+	receipt, err := y.cfg.Statements.Edit(ctx, edit)
+	if err != nil || !receipt.Duplicate {
+		return err
+	}
+	if other, err := y.hasOtherRows(ctx, t, receipt.Version); !other {
+		return err
+	}
+	return table.ErrNameReused
 }
 
 // judge refuses a statement that may have been misled about the table's rows. Of the rows that it would remove, it returns those that are to go.
