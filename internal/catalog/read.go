@@ -302,7 +302,7 @@ func (c *Client) heads(ctx context.Context, ids []table.ID, atOnce int, withColu
 			for i, id := range chunk {
 				s, err := decodeSnapshot(id, valueOf(resp, 0), found(resp, 1+2*i), found(resp, 2+2*i), NoTail)
 				if !withColumns(&s.Root) {
-					s.Root.Schema, s.Root.Annotations = nil, table.Annotations{}
+					s.Root.ShedColumns()
 				}
 				s.Changed = anchorOf(resp, 1+2*i)
 				all[first+i], failures[first+i] = s, err

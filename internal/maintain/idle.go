@@ -49,7 +49,7 @@ func (m *Maintainer) headsToTend(ctx context.Context, ids []table.ID, last table
 	}
 	snaps, err := m.Catalog.Heads(ctx, ids)
 	for i := range snaps {
-		if s := &snaps[i]; settled(s) && s.Root.Retention.IsZero() && s.Root.SortOrder() == nil && s.Root.Unerased == 0 && !m.mayBeUnsettled(s) {
+		if s := &snaps[i]; settled(s) && s.Root.Retention.IsZero() && s.Root.SortedBy() == "" && s.Root.Unerased == 0 && !m.mayBeUnsettled(s) {
 			m.idleAt[s.ID] = s.Head.Version
 		}
 	}

@@ -189,7 +189,22 @@ func (t *tableState) lanes() []*lane { return []*lane{&t.small, &t.large, &t.rep
 
 // busy reports whether any work on the table has begun and not ended.
 func (t *tableState) busy() bool {
-	return t.checkpointing || t.damaged || t.expiry.running || t.settling.running || slices.ContainsFunc(t.lanes(), func(l *lane) bool { return l.state != idle })
+	return t.changesFiles() || t.damaged || t.expiry.running || t.settling.running
+}
+
+// changesFiles reports whether a checkpoint is running, or compactions are on their way to one.
+func (t *tableState) changesFiles() bool {
+	return t.checkpointing || slices.ContainsFunc(t.lanes(), func(l *lane) bool { return l.state != idle })
+}
+
+// dropStranded gives up the results for which no checkpoint will come. Their lane would take no more work, and
+// nothing would wake an idle table for its sorting or erasure. The small lane's get a checkpoint when they expire.
+func (t *tableState) dropStranded() {
+	for _, l := range t.lanes() {
+		if l.state == waiting && l != &t.small && t.backlog.since.IsZero() {
+			l.reset()
+		}
+	}
 }
 
 // backoff spaces out the attempts at something that keeps failing, as it does while a file is damaged.
@@ -398,6 +413,7 @@ func (m *Maintainer) finish(ctx context.Context, t *tableState, taken backlog, d
 		if !active || owns(view, self, t.id, hot...) || t.repairs.state == waiting || !t.renewalAsked.IsZero() && errors.Is(err, table.ErrSuperseded) {
 			t.backlog.add(taken)
 		}
+		t.dropStranded()
 	case done != nil:
 		t.through = done.manifest.Through
 		t.sorting.note(done)

@@ -23,14 +23,14 @@ type sorting struct {
 
 // sortOrder returns the order by which this node may sort a table's files, or none.
 func (m *Maintainer) sortOrder(root *table.Root) string {
-	order := root.SortOrder()
-	if order == nil || m.Sort == nil || root.Dropped != 0 {
+	order := root.SortedBy()
+	if order == "" || m.Sort == nil || root.Dropped != 0 {
 		return ""
 	}
 	if view, _, _ := m.Node.Standing(); view == nil || !view.Format.Allows(table.FormatSorting) {
 		return ""
 	}
-	return order.String()
+	return order
 }
 
 // tendSorting has the owner begin as soon as the order has changed, and go on after a failure or a restart although the table is idle.
@@ -42,7 +42,7 @@ func (m *Maintainer) tendSorting(snap *table.Snapshot) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	t := m.table(snap.ID)
-	stalled := settled(snap) && !t.busy() && t.sorting.through != snap.Root.Through
+	stalled := settled(snap) && !t.changesFiles() && t.sorting.through != snap.Root.Through
 	if stalled || t.sorting.order != order {
 		t.sorting.asked = true
 		t.backlog.hurry(t.id, time.Now())
@@ -89,7 +89,7 @@ func (m *compaction) applySorted(next *archive.Manifest) (ok bool) {
 
 // dropOtherOrders drops the sorted copies that are not in the table's order.
 func dropOtherOrders(next *archive.Manifest, root *table.Root) {
-	order := root.SortOrder().String()
+	order := root.SortedBy()
 	for i := range next.Files {
 		if f := next.Files[i].LiveOrSelf(); f.Sorted != nil && !f.IsSortedBy(order) {
 			setSorted(next, i, nil)

@@ -60,6 +60,13 @@ func (s *sortable) sortSome() {
 	s.results = done.copies
 }
 
+// polled returns the table as Catalog.Heads does.
+func (s *sortable) polled() *table.Snapshot {
+	head := s.snap
+	head.Root.ShedColumns()
+	return &head
+}
+
 func (s *sortable) expectCopies(want int) {
 	s.t.Helper()
 	m := s.manifest()
@@ -118,8 +125,34 @@ func TestAnIdleTableIsWokenJustWhileItLacksSortedCopies(t *testing.T) {
 		s.sortSome() // No lane has these copies, as after a failure.
 		state := s.m.table(s.snap.ID)
 		state.backlog = backlog{}
-		if s.m.tendSorting(&s.snap); state.backlog.urgent != want {
+		if s.m.tendSorting(s.polled()); state.backlog.urgent != want {
 			t.Fatalf("woken: %t", !want)
 		}
+	}
+}
+
+// With a short retention, each poll starts an expiry just before it looks at the sorted copies.
+func TestAnExpiryDoesNotKeepAnIdleTableUnsorted(t *testing.T) {
+	s := newSortable(t, table.FormatSorting)
+	s.sortSome() // No lane has these copies, as after a failure.
+	state := s.m.table(s.snap.ID)
+	state.expiry.running = true
+	if s.m.tendSorting(s.polled()); !state.backlog.urgent {
+		t.Error("the table is not woken")
+	}
+}
+
+func TestSortingGoesOnAtANewOwnerWhoseLastCheckpointWasSuperseded(t *testing.T) {
+	s := newSortable(t, table.FormatSorting)
+	s.sortSome()
+	state := s.m.table(s.snap.ID) // which another node owns so far
+	state.large = lane{state: offered, compactions: s.results, attempts: 1}
+	state.indexes = lane{state: offered, compactions: []*compaction{{index: new(indexing)}}, attempts: 1}
+	s.m.finish(t.Context(), state, backlog{since: time.Now(), urgent: true}, nil, table.ErrSuperseded)
+	if state.backlog.urgent {
+		t.Fatal("a node tries again that does not own the table")
+	}
+	if s.m.tendSorting(s.polled()); !state.backlog.urgent {
+		t.Error("the table is not woken")
 	}
 }

@@ -127,6 +127,20 @@ func (r *Root) SortOrder() (order SortOrder) {
 	return order
 }
 
+// SortedBy is the String of the table's SortOrder. Unlike that, it also works on a root without its columns.
+func (r *Root) SortedBy() string {
+	if r.Schema == nil {
+		return r.ShedOrder
+	}
+	return r.SortOrder().String()
+}
+
+// ShedColumns lets go of the parts of a root that can be large.
+func (r *Root) ShedColumns() {
+	r.ShedOrder = r.SortedBy()
+	r.Schema, r.Annotations = nil, Annotations{}
+}
+
 // WithSortOrder returns a copy with another order.
 func (a Annotations) WithSortOrder(order SortOrder) Annotations {
 	properties := map[string]string{}

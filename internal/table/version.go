@@ -227,6 +227,8 @@ type Root struct {
 	Intake Intake
 	// Keyed is Schema.IsKeyed, for those who have the root without its columns.
 	Keyed bool
+	// ShedOrder is set only by ShedColumns, and is never stored. See SortedBy.
+	ShedOrder string
 	// LastField is the highest field id that the table has ever used.
 	LastField FieldID
 	// Generation counts the table's alterations.
