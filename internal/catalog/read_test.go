@@ -75,6 +75,21 @@ func TestAllTablesCanBeSeenWithoutAllTheirColumns(t *testing.T) {
 	}
 }
 
+// Maintenance polls the heads to find the idle tables that it has yet to sort.
+func TestAHeadTellsItsSortOrderWithoutItsColumns(t *testing.T) {
+	ctx, c := t.Context(), open(t)
+	sorted := table.Snapshot{ID: 1, Root: table.NewRoot("sorted", schema)}
+	sorted.Root.Annotations = sorted.Root.Annotations.WithSortOrder(table.SortOrder{{Field: 1}})
+	must(t, c.Overwrite(ctx, catalog.Contents{Tables: []table.Snapshot{sorted, {ID: 2, Root: table.NewRoot("plain", schema)}}}))
+	heads, err := c.Heads(ctx, []table.ID{1, 2})
+	must(t, err)
+	for i, want := range []string{"1", ""} {
+		if root := heads[i].Root; root.SortedBy() != want || root.Schema != nil {
+			t.Errorf("%+v is sorted by %q, want %q", root, root.SortedBy(), want)
+		}
+	}
+}
+
 // A long tail is read whole, in pages, and does not hold up the load of a short one.
 func TestALongTailIsLoadedApart(t *testing.T) {
 	const long, archived = 5000, 100
