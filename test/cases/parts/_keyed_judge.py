@@ -214,6 +214,7 @@ class Judge:
         """A record's offset is its place among the changes and rejects, but for jumps by whole millions."""
         had: dict[tuple[str, int], tuple[int, int]] = {}
         partitions: dict[tuple[str, int], int] = {}
+        arrived: dict[tuple[str, int], tuple[int, float]] = {}  # by topic and place: in which partition, and when first
         for event in self.events["consumer-error"]:
             self.check("P147 consumer-got-an-error", not is_excused(event, self.events["fault"]) and event["error"], event)
         for event in self.events["consumed"]:
@@ -223,9 +224,30 @@ class Judge:
                 self.check("P147 consumed-another-change", not same_change(value or {**key, REMOVED: True}, row) and f"{shown} for {row}", event)
                 home = row["id"] % 4 if told >= 0 else partitions.setdefault((topic, row["id"]), partition)
                 self.check("P147 change-moved", had.setdefault((topic, place), (home, offset)) != (partition, offset) and shown, event)
+                arrived.setdefault((topic, place), (partition, event["end"]))
         for table in self.tables.values() if not self.events["start"][0]["erases"] else ():
-            missed = [(place, change) for place, change in enumerate(table.places) if change and (table.name, place) not in had]
+            missed = self.missed(table, arrived, partitions)
             self.check("P147 group-missed-changes", missed and f"{len(missed)} of {len(table.changes)} in {table.name}, such as {missed[:3]}", {})
+
+    def missed(self, table: Table, arrived: dict[tuple[str, int], tuple[int, float]], partitions: dict[tuple[str, int], int]) -> list[Any]:
+        """A group may lack a row only if a later delete took its key, and was sent before the group had passed that row. It may lack no removal."""
+        sent: dict[int, float] = collections.defaultdict(lambda: math.inf)  # by version
+        for attempt in self.events["delete"]:
+            if attempt["name"] == table.name and (version := self.landed.get(attempt["w"])):
+                sent[version] = min(sent[version], attempt["begin"])
+        passed = {partition: math.inf for partition, _ in arrived.values()}  # when the group first got a later record
+        missed = []
+        for place, change in reversed(list(enumerate(table.places))):
+            if (table.name, place) in arrived:
+                partition, when = arrived[table.name, place]
+                passed[partition] = min(passed[partition], when)
+            elif change:
+                version, offset, row = change
+                home = row["id"] % 4 if offset >= 0 else partitions.get((table.name, row["id"]), -1)  # Only a consumed row shows its key's partition.
+                by = passed.get(home, max(passed.values(), default=math.inf))
+                if not table.is_deleted(version, row, max((delete for delete, when in sent.items() if when < by), default=0)):
+                    missed.append((place, change))
+        return missed[::-1]
 
     def commits(self) -> None:
         confirmed: dict[str, Any] = collections.defaultdict(lambda: -math.inf)
