@@ -53,9 +53,6 @@ func (s Source) LastAtPlace() Source {
 // Time is for a whole Source. It sorts before every Source of that time or a later one.
 func (s Source) Time() Source { return s[:positionAt] }
 
-// Op is empty unless s is whole.
-func (s Source) Op() string { return string(s[min(len(s), opAt):]) }
-
 func (s Source) position() uint64    { return binary.BigEndian.Uint64([]byte(s[positionAt:])) }
 func (s Source) origin() Source      { return s[originAt:transactionAt] }
 func (s Source) transaction() uint32 { return binary.BigEndian.Uint32([]byte(s[transactionAt:])) }
@@ -79,10 +76,10 @@ func (s Source) Precedes(later Source) bool {
 	switch {
 	case !s.IsOrdered() || !later.IsOrdered() || s.position() >= later.position():
 		return false
-	case later.Op() == "r": // A snapshot has Connect's time, and lacks the transactions that were open at its position.
+	case later[opAt] == 'r': // A snapshot has Connect's time, and lacks the transactions that were open at its position.
 		return false
 	case s.Time() == later.Time(): // An insert is logged before it waits for the transaction that holds its key.
-		return s.Op() != "c" || s.SharesTransaction(later)
+		return s[opAt] != 'c' || s.SharesTransaction(later)
 	}
 	return s.Time() < later.Time()
 }

@@ -36,10 +36,9 @@ const (
 // site is a cluster with one table, t.
 type site struct {
 	*cluster.Cluster
-	t       *testing.T
-	caller  *cluster.Caller
-	writes  int
-	headers []kmsg.Header // for each record that it produces
+	t      *testing.T
+	caller *cluster.Caller
+	writes int
 }
 
 func start(t *testing.T, config up.Config, definition string) *site {
@@ -124,7 +123,7 @@ func (s *site) produceIn(b *producer.Batch, records ...string) error {
 	conn := producer.New(raw)
 	s.must(conn.SignIn(s.Info().Token))
 	text := func(i int) []byte { return append([]byte(nil), records[i]...) }
-	b.Time, b.Values, b.Rest = time.Now(), nil, func(i int, r *kmsg.Record) { r.Key, r.Headers = text(2*i), s.headers }
+	b.Time, b.Values, b.Rest = time.Now(), nil, func(i int, r *kmsg.Record) { r.Key = text(2 * i) }
 	for i := 1; i < len(records); i += 2 {
 		b.Values = append(b.Values, text(i))
 	}

@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-
-	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
 // send produces events without Kafka keys, in one batch.
@@ -117,35 +115,4 @@ func TestAMoveTakesNoValueFromALaterRowOfItsOldKey(t *testing.T) {
 	if rejects := s.call(http.MethodGet, "/rejects", ""); strings.Count(rejects, "REPLICA IDENTITY FULL") != 2 {
 		t.Errorf("the rejects are %s", rejects)
 	}
-}
-
-func TestAShiftOfDeferrableKeysKeepsEveryRow(t *testing.T) {
-	t.Parallel()
-	s := startEvents(t, orders)
-	s.headers = []kmsg.Header{{Key: "__debezium.newkey"}}
-	place := 10
-	shift := func(transaction, first, by int) (log []string) {
-		for i, note := range []string{"Leeds", "York", "York"} {
-			place++
-			log = append(log, inTransaction(transaction, event(place, "d", `"before":`+order(first+i, note))),
-				inTransaction(transaction, event(place, "c", `"after":`+order(first+i+by, note))))
-		}
-		return log
-	}
-	expectFrom := func(id int) { s.expect("", order(id, "Leeds"), order(id+1, "York"), order(id+2, "York")) }
-	s.send(0, update(1, 1, "Leeds"), update(2, 2, "York"), update(3, 3, "York"))
-	log := shift(1, 1, 1)
-	for range 2 {
-		s.send(0, log...)
-		expectFrom(2)
-	}
-	for _, e := range append(shift(2, 2, 1), shift(2, 3, 10)...) {
-		s.send(0, e)
-	}
-	expectFrom(13)
-
-	// After a truncate that Debezium has skipped, a creation displaces a row that the source no longer has.
-	s.send(0, inTransaction(3, event(30, "c", `"after":`+order(13, "new"))), inTransaction(3, event(31, "d", `"before":{"id":13,"note":null}`)))
-	s.expect("?where=id.eq.13")
-	s.expectNoRejects()
 }

@@ -59,7 +59,7 @@ func (m members) text() []byte {
 	return append(text, '}')
 }
 
-const opCreate, opUpdate, opDelete, opTruncate = "c", "u", "d", "t"
+const opCreate, opDelete, opTruncate = "c", "d", "t"
 
 // Events reads the records of a batch, given as keys and values.
 func (all Schemas) Events(root *table.Root, records iter.Seq2[[]byte, []byte]) *Events {
@@ -96,7 +96,7 @@ func (e *Events) read(into *event, t *tape, key, value []byte) error {
 		return err
 	}
 	switch into.op, into.source = sent.op, sourceOf(sent); sent.op {
-	case opCreate, "r", opUpdate:
+	case opCreate, "r", "u":
 		return e.spell(into, sent.after)
 	case opDelete:
 		if sent.before == nil {

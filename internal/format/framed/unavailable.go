@@ -119,7 +119,7 @@ func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
 			continue
 		}
 		switch awaited := moves[place] && !deleted; {
-		case isOvertaken(next.source, truncations):
+		case slices.ContainsFunc(truncations, func(t table.Truncation) bool { return t.Covers(t.Row, next.source) }):
 			next.op = "" // It has been overtaken, so its values have gone, and it would change nothing.
 		case next.op == opDelete && awaited:
 			moved[place] = before
@@ -133,11 +133,6 @@ func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
 		last[key], newest[key] = next.row, next.source
 	}
 	return cmp.Or(err, admit(f.size))
-}
-
-// isOvertaken reports whether a truncation has a later place than an event of its table.
-func isOvertaken(source table.Source, truncations []table.Truncation) bool {
-	return slices.ContainsFunc(truncations, func(t table.Truncation) bool { return t.Covers(t.Row, source) })
 }
 
 // repeats reports whether a row with this source, which may be only a place, was made of the same event.
@@ -227,32 +222,20 @@ func (f *filling) findNewest(keys []members, last map[string]members) (map[strin
 			wanted[text], places = key, append(places, next.source.Place())
 		}
 	}
-	if len(wanted) == 0 {
-		return newest, nil
-	}
-	q := Query{Changes: true, After: f.recent, Partial: true, Where: []string{isRemoval, sourceIs("gt", slices.Min(places))}, Columns: f.columns[:len(f.key)+1]}
-	return newest, f.eachOfKeys(wanted, q, func(key string, row members) {
-		if !row.source().Precedes(newest[key]) {
-			newest[key] = row.source()
-		}
-	})
-}
-
-// eachOfKeys narrows a read to some keys, which are given by their texts.
-func (f *filling) eachOfKeys(keys map[string]members, q Query, take func(key string, row members)) error {
-	others := q.Where
-	for some := range slices.Chunk(slices.Collect(maps.Values(keys)), keysInRead) {
-		q.Where = append(f.where(some), others...)
-		err := f.each(q, func(row members) {
-			if key := string(f.pickKey(row).text()); keys[key] != nil {
-				take(key, row)
+	for some := range slices.Chunk(slices.Collect(maps.Values(wanted)), keysInRead) {
+		err := f.each(Query{
+			Changes: true, After: f.recent, Partial: true,
+			Where: append(f.where(some), isRemoval, sourceIs("gt", slices.Min(places))), Columns: f.columns[:len(f.key)+1],
+		}, func(row members) {
+			if key := string(f.pickKey(row).text()); wanted[key] != nil && !row.source().Precedes(newest[key]) {
+				newest[key] = row.source()
 			}
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return newest, nil
 }
 
 // each gives take the rows of a read, with the lacking fields that they have rescued beside their columns.
@@ -311,18 +294,15 @@ func (e *Events) pickKey(row members) members {
 }
 
 // keyOf returns a row's key as a read spells it, or nil if it has no valid one.
-func (e *Events) keyOf(row members) members { return asRead(e.key, e.pickKey(row)) }
-
-// asRead returns a row of some columns as a read spells it, or nil if it is not valid.
-func asRead(columns table.Schema, row members) (read members) {
-	file, err := rows.FromNDJSON(columns, row.text())
+func (e *Events) keyOf(row members) (key members) {
+	file, err := rows.FromNDJSON(e.key, e.pickKey(row).text())
 	if err != nil {
 		return nil
 	}
-	if batch, err := rows.Decode(columns, file.Bytes); err != nil || json.Unmarshal(batch.AppendNDJSON(nil), &read) != nil {
+	if batch, err := rows.Decode(e.key, file.Bytes); err != nil || json.Unmarshal(batch.AppendNDJSON(nil), &key) != nil {
 		return nil
 	}
-	return read
+	return key
 }
 
 func (e *Events) where(keys []members) (where []string) {

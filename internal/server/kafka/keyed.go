@@ -36,21 +36,6 @@ func (l recordList) keysAndValues(yield func(key, value []byte) bool) {
 	l.all(func(r *record) bool { return yield(r.key, r.value) })
 }
 
-// withHeader returns the values of the records that have a header, by their positions.
-func (l recordList) withHeader(key string) map[int][]byte {
-	values, position := map[int][]byte{}, 0
-	var headers []rows.Header
-	l.all(func(r *record) bool {
-		headers, _ = r.appendHeaders(headers[:0])
-		if slices.ContainsFunc(headers, func(h rows.Header) bool { return string(h.Key) == key }) {
-			values[position] = r.value
-		}
-		position++
-		return true
-	})
-	return values
-}
-
 // reader returns what makes rows of the batch's values.
 func (p *parsing) reader(root *table.Root, debezium bool) (func(*rows.Records, iter.Seq[[]byte]) (rows.File, error), error) {
 	if root.Keyed {
@@ -88,8 +73,7 @@ func (p *parsing) events(root *table.Root) (*framed.Events, error) {
 	}
 	events := p.schemas.Events(root, p.list.keysAndValues)
 	events.OnlyPlaces = !p.Writes.Status().View.Format.Allows(table.FormatSources)
-	lacks, deletes := len(events.Lacking()) > 0, p.list.withHeader(framed.NewKeyHeader)
-	if done(); !lacks && len(deletes) == 0 {
+	if done(); len(events.Lacking()) == 0 {
 		return events, nil
 	}
 	if err := p.awaitEarlier(); err != nil {
@@ -98,22 +82,12 @@ func (p *parsing) events(root *table.Root) (*framed.Events, error) {
 	if p.isAhead, err = p.isAheadOf(root.Name); err != nil {
 		return nil, err
 	}
-	admit := func(bytes int64) error {
+	return events, events.Fill(eventTable{p, root.Name}, func(bytes int64) error {
 		if bytes > maxFilled {
 			return errMuchToFill
 		}
 		return p.Account.Admit(p.charge, min(int64(len(p.list))+bytes, p.MaxBody))
-	}
-	from := eventTable{p, root.Name}
-	if lacks {
-		if err := events.Fill(from, admit); err != nil {
-			return nil, err
-		}
-	}
-	if len(deletes) == 0 {
-		return events, nil
-	}
-	return events, events.SpareSuccessors(deletes, from, admit)
+	})
 }
 
 // lacksEarlier reports whether a table lacks earlier batches of a batch's stream. They may be on their way through another node,

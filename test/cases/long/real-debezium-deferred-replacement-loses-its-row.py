@@ -1,6 +1,6 @@
 # fails: after the replacement the table has \[\]
 """docs/kafka.md: Debezium keeps a keyed table equal to its source. With its check deferred, a transaction inserts a second row of a key, and then deletes the first.
-That delete is no move's, so it goes by the key alone. The control deletes first. This needs Debian's postgresql and .venv-connect."""
+That delete goes by the key alone. The control deletes first. This needs Debian's postgresql and .venv-connect."""
 from _specs_debezium import Postgres, connect, mirror
 from harness import Cluster, expect, main, wait_until
 

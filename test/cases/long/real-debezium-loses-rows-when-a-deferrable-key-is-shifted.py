@@ -1,3 +1,4 @@
+# fails: after the shift the table has the keys \[4\] of \[2, 3, 4\], and 0 rejects
 """docs/kafka.md: Debezium keeps a keyed table equal to its source. With a deferrable primary key, one statement can give a row the key that the next still has.
 Debezium sends a delete and a creation for each row, so each delete removes the row that has just taken that key, although its "before" is another row.
 The control shifts the keys to unused ones. This needs Debian's postgresql and .venv-connect."""
