@@ -1,7 +1,6 @@
 package table
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/format/pb"
@@ -19,7 +18,7 @@ type Settlement struct {
 	// Removals has the users' removals that have landed after an unsettled row. What they took may have superseded
 	// other rows, which must not come back. So readers still go by those rows, and erasure waits.
 	Removals []RemovalAt
-	// Truncations has the last maxTruncations, settled or not, and all unsettled ones that have an origin.
+	// Truncations has the unsettled ones, and some settled ones, which keep late rows out. See addTruncations.
 	Truncations []Truncation
 	// restored is the epoch of the last restore that has found a loss. Superseded rows may be back after that, so none is settled.
 	restored Epoch
@@ -29,59 +28,6 @@ type Settlement struct {
 type RemovalAt struct {
 	Version uint64
 	NextRow RowID
-}
-
-const maxTruncations = 64
-
-// Truncation is a row that removes all keys, but for those that are known to come from another table than it.
-// Its source may have sent other rows by other partitions, which overtake it or fall behind.
-// So where both have a place in the source's log, that decides which came first.
-type Truncation struct {
-	Row    RowID
-	Source Source
-}
-
-// Covers reports whether t removes a row.
-func (t *Truncation) Covers(row RowID, source Source) bool {
-	switch place, own := source.Place(), t.Source.Place(); {
-	case !source.mayShareOrigin(t.Source):
-		return false
-	case place == "" || own == "" || place == own:
-		return row < t.Row
-	default:
-		return place < own
-	}
-}
-
-const truncationRowSize = 4
-
-// InWrite adds t to the truncations of a Write, in place of those that it makes needless. Its Row must count from that write's first.
-func (t *Truncation) InWrite(earlier string) (string, error) {
-	others := slices.DeleteFunc(truncationsIn(earlier, 0), func(e Truncation) bool { return e.Source.mayShareOrigin(t.Source) })
-	if len(others) == maxTruncations {
-		return earlier, Invalidf("a batch may truncate %d of the source's tables: lower the producer's batch.size", maxTruncations)
-	}
-	var all []byte
-	for _, each := range append(others, *t) {
-		all = append(binary.BigEndian.AppendUint32(all, uint32(each.Row)), each.Source...)
-	}
-	return string(all), nil
-}
-
-// truncationsIn returns those of a Write. If there are several, all have whole sources.
-func truncationsIn(text string, first RowID) (all []Truncation) {
-	for len(text) >= truncationRowSize {
-		end := min(len(text), truncationRowSize+sourceSize)
-		all = append(all, Truncation{first + RowID(binary.BigEndian.Uint32([]byte(text))), Source(text[truncationRowSize:end])})
-		text = text[end:]
-	}
-	return all
-}
-
-func (s *Settlement) addTruncation(t Truncation) {
-	old := max(len(s.Truncations)+1-maxTruncations, 0)
-	needed := slices.DeleteFunc(slices.Clone(s.Truncations[:old]), func(e Truncation) bool { return e.Row < s.Below || !e.Source.IsWhole() })
-	s.Truncations = slices.Concat(needed, s.Truncations[old:], []Truncation{t})
 }
 
 // Settles reports whether r is the Delete by which an owner has settled its table.
@@ -101,8 +47,8 @@ func (s *Settlement) Advance(r *Record) {
 	}
 	first := r.FirstRow
 	for i := range r.Writes {
-		for _, t := range truncationsIn(r.Writes[i].Truncation, first) {
-			s.addTruncation(t)
+		if text := r.Writes[i].Truncation; text != "" {
+			s.addTruncations(truncationsIn(text, first))
 		}
 		first += RowID(r.Writes[i].Rows)
 	}

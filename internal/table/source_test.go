@@ -32,16 +32,45 @@ func TestAnEventPrecedesAnotherOnlyIfThatIsCertain(t *testing.T) {
 	}
 }
 
-func TestAWriteHasTheLastTruncationOfEachOfAFewOrigins(t *testing.T) {
+func TestAWriteHasTheLastTruncationOfEachOriginUpToALimit(t *testing.T) {
 	var all string
-	for origin := range uint64(65) {
+	for origin := range uint64(4097) {
 		for position := range uint64(2) {
 			var err error
 			all, err = (&table.Truncation{Source: table.NewSource(1, position+1, origin, 0, 't')}).InWrite(all)
-			if (err != nil) != (origin == 64) {
+			if (err != nil) != (origin == 4096) {
 				t.Fatalf("origin %d gets %v", origin, err)
 			}
 		}
+	}
+}
+
+func TestATableRemembersTheLastTruncationOfEachOriginUpToALimit(t *testing.T) {
+	const origins, late, never = 4100, 1 << 20, 1 << 30
+	var s table.Settlement
+	truncate := func(first, end uint64) {
+		w := table.Write{Rows: 1}
+		for origin := first; origin < end; origin++ {
+			w.Truncation, _ = (&table.Truncation{Source: table.NewSource(1, 20, origin, 0, 't')}).InWrite(w.Truncation)
+		}
+		s.Advance(&table.Record{FirstRow: s.Below, Writes: []table.Write{w}})
+		s.Below++
+	}
+	for first := uint64(0); first < origins; first += 100 {
+		truncate(first, first+100)
+	}
+	for range 100 {
+		truncate(origins-1, origins)
+	}
+	index := table.IndexTruncations(s.Truncations)
+	for origin := range uint64(origins + 1) {
+		covered := index.FirstCovering(late, table.NewSource(1, 10, origin, 0, 'c'), never) != never
+		if want := origin >= origins-4096 && origin < origins; covered != want {
+			t.Fatalf("a late row of origin %d is covered: %v", origin, covered)
+		}
+	}
+	if len(s.Truncations) > 4096+64 {
+		t.Errorf("it has %d truncations", len(s.Truncations))
 	}
 }
 

@@ -108,7 +108,7 @@ type Write struct {
 func PartsSize(parts []Write) (n int) {
 	const numbers = 80
 	for i := range parts {
-		n += numbers + len(parts[i].Name.Key) + len(parts[i].File.Object)
+		n += numbers + len(parts[i].Name.Key) + len(parts[i].File.Object) + len(parts[i].Truncation)
 	}
 	return n
 }

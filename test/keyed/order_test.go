@@ -116,3 +116,34 @@ func TestAMoveTakesNoValueFromALaterRowOfItsOldKey(t *testing.T) {
 		t.Errorf("the rejects are %s", rejects)
 	}
 }
+
+func TestOneBatchTruncatesThousandsOfPartitions(t *testing.T) {
+	t.Parallel()
+	s := startEvents(t, orders, "TURNTABLE_EPOCH_LENGTH=1s")
+	var truncates []string
+	for n := range 4096 {
+		truncates = append(truncates, withSource(fmt.Sprintf(`"table":"day%d"`, n), event(1000, "t", `"after":null`)))
+	}
+	s.send(0, withSource(`"table":"day4095"`, update(1, 1, "old")), update(2, 2, "of another table"))
+	s.send(1, truncates...)
+	s.awaitSettled("checkpoint")
+	s.send(1, truncates[100])
+	s.send(0, withSource(`"table":"day0"`, update(3, 3, "late")))
+	s.expect("", order(2, "of another table"))
+	s.expect("?where=id.eq.3")
+	s.expectNoRejects()
+}
+
+func TestChangesLeaveOutALateEventWhoseEarlierWinnerIsDeleted(t *testing.T) {
+	t.Parallel()
+	s := startEvents(t, orders)
+	s.send(0, update(11, 1, "new"))
+	after := s.try(http.MethodGet, "/rows", "").Header.Get("Turntable-Version")
+	s.write(order(2, "by hand"))
+	s.send(1, update(1, 1, "late"))
+	s.call(http.MethodDelete, "/rows?where=id.eq.1", "")
+	s.expect("?where=note.eq.late&after=" + after)
+	if changes := s.call(http.MethodGet, "/rows?after="+after, ""); strings.Contains(changes, "late") || !strings.Contains(changes, "by hand") {
+		t.Errorf("the changes are %s", changes)
+	}
+}

@@ -244,6 +244,12 @@ func (s *Selection) Keys(filtered, withSource bool) *Selection {
 	return keys.complete(s.versions())
 }
 
+// Events narrows a Selection of Keys to the rows that have a source.
+func (s *Selection) Events() *Selection {
+	hasSource := condition{column: s.source.Index(table.DeletedColumn) + table.ChangeSource, op: present}
+	return (&Selection{source: s.source, fields: s.fields, conditions: append(slices.Clip(s.conditions), hasSource)}).Keys(true, true)
+}
+
 // RemovalsFrom narrows a Selection of Keys, made withSource, to the removals of keys whose sources do not sort before this one.
 func (s *Selection) RemovalsFrom(source table.Source) *Selection {
 	deleted := s.source.Index(table.DeletedColumn)

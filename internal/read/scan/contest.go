@@ -30,6 +30,8 @@ type contest struct {
 	// takenBy has the rows of each of Removals, and taken those of all.
 	takenBy []table.RowSet
 	taken   table.RowSet
+	// truncations has the Truncations. Like taken, it is filled by readRemovals.
+	truncations table.TruncationIndex
 	// secret is set only if the contest is to settle the table. It then digs graves.
 	secret *table.GraveSecret
 	dug    []table.Grave
@@ -79,7 +81,7 @@ func (c *contest) readRemovals(ctx context.Context) error {
 		c.takenBy = append(c.takenBy, ids)
 		all.AddSet(ids)
 	}
-	c.taken = all.Finish()
+	c.taken, c.truncations = all.Finish(), table.IndexTruncations(c.Truncations)
 	return nil
 }
 
@@ -99,13 +101,7 @@ func (c *contest) goneAt(k *rows.KeyRows, row int) table.RowID {
 	if c.taken.Has(id) {
 		at = c.Removals[slices.IndexFunc(c.takenBy, func(ids table.RowSet) bool { return ids.Has(id) })].NextRow
 	}
-	source := k.Source(row)
-	for i := range c.Truncations {
-		if t := &c.Truncations[i]; t.Covers(id, source) {
-			at = min(at, t.Row)
-		}
-	}
-	return at
+	return c.truncations.FirstCovering(id, k.Source(row), at)
 }
 
 // share is a contest among the keys whose hashes leave the remainder number when they are divided by of.

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
@@ -90,9 +91,14 @@ func (r *Result) takenWithEarlier(ctx context.Context, removals []usersRemoval, 
 func (r *Result) checkLosersAreKnown(ctx context.Context, first table.RowID, removals []usersRemoval, settlements []table.RemovalAt) error {
 	end := first // of the rows that had landed by the last removal which is erased
 	for _, at := range removals {
-		if at.Version <= r.source.manifest.Removed.Erased && r.source.hasNewestBy() {
+		if at.Version <= r.source.manifest.Removed.Erased {
 			end = at.NextRow
 		}
+	}
+	if first >= end {
+		return nil
+	} else if late, err := r.mayHaveLateRows(ctx); err != nil || !late {
+		return err
 	}
 	for i := 0; i < len(settlements) && first < end; i++ {
 		dead, err := r.removedAt(ctx, settlements[i].Version)
@@ -107,6 +113,28 @@ func (r *Result) checkLosersAreKnown(ctx context.Context, first table.RowID, rem
 		return fmt.Errorf("%w: rows that may have superseded those after version %d have been erased. Read the table without after", table.ErrExpired, r.after)
 	}
 	return nil
+}
+
+// mayHaveLateRows reports whether any of r's changes may have lost to a row that landed before it, by newest_by or by its source's order.
+func (r *Result) mayHaveLateRows(ctx context.Context) (bool, error) {
+	if r.source.hasNewestBy() {
+		return true, nil
+	}
+	err := r.reading(r.selection.Keys(false, true).Events()).eachKey(ctx, func(k *rows.KeyRows) (more bool) {
+		for row := range k.Rows {
+			if k.Source(row).IsOrdered() {
+				return false
+			}
+		}
+		return true
+	})
+	switch {
+	case errors.Is(err, errEnough):
+		return true, nil
+	case archive.IsDamage(err): // The read itself fails if it gets that far.
+		return false, nil
+	}
+	return false, err
 }
 
 // findDeleted keeps the removals, which say of a key only that it has gone.
@@ -155,13 +183,15 @@ func (s *share) findDeleted(ctx context.Context, updates *updates) error {
 func (s *share) enterEarlier(ctx context.Context, first table.RowID, note func(change)) error {
 	var winners table.RowSetBuilder
 	for i, at := range s.Removals {
-		if at.NextRow > first && s.source.hasNewestBy() {
+		if at.NextRow > first {
 			winners.AddSet(s.takenBy[i].Within(0, first))
 		}
 	}
 	ids := winners.Finish()
 	if ids.IsEmpty() {
 		return nil
+	} else if late, err := s.mayHaveLateRows(ctx); err != nil || !late {
+		return err
 	}
 	whole, err := s.scanner.relocate(ctx, s.source.ID, s.source.Root.Name, 0)
 	if err != nil {

@@ -31,7 +31,13 @@ func (c *contest) lookUp(ctx context.Context, where []string) error {
 		return err
 	}
 	// A settlement, a removal or a truncation changes what the earlier rows mean.
-	name := fmt.Sprintf("%s%q%v", c.nameOf("outcome", c.Through), where, c.Settlement)
+	var truncated table.RowID // There may be thousands, so the name has only their number and the last.
+	for _, t := range c.Truncations {
+		truncated = max(truncated, t.Row)
+	}
+	others := c.Settlement
+	others.Truncations = nil
+	name := fmt.Sprintf("%s%q%v %d %d", c.nameOf("outcome", c.Through), where, others, len(c.Truncations), truncated)
 	s := &share{contest: c, of: 1, room: largeFetch}
 	earlier, known := c.scanner.outcomes.Get(name)
 	if known && earlier.version <= c.Version {

@@ -180,7 +180,7 @@ func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
 	}
 	d.names.add(w)
 	w.state, d.bytes = swapping, d.bytes+bytesPerItem+len(w.Write.Name.Key)+len(w.Change.By)
-	d.bytes += table.PartsSize(w.Parts)
+	d.bytes += table.PartsSize(w.Parts) + len(w.Write.Truncation)
 	w.blocked = false
 	j.note(w)
 	return true

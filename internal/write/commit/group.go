@@ -17,6 +17,9 @@ import (
 // maxMessageWrites bounds a forward, and the swap that travels with an acknowledgment.
 const maxMessageWrites = 512
 
+// forwardedTruncationBytes is about how much of a forward its writes' truncations may take.
+const forwardedTruncationBytes = 512 << 10
+
 // group connects the parts of one group of tables. Each handler records what has happened and
 // calls advance, which alone decides what to do next. holder.go has the handlers for swaps.
 type group struct {
@@ -94,9 +97,18 @@ func (g *group) forward(attempts []*attempt, to table.Incarnation) {
 	// these. A node that has only just joined has heard of nothing, and gives the holder time.
 	last := g.turns.Last()
 	gone := last.Incarnation != to && !last.IsZero()
-	for chunk := range slices.Chunk(entries, maxMessageWrites) {
+	for chunk := range slices.Chunk(entries, entriesInForward(entries)) {
 		g.send(to, Message{Kind: Forward, Entries: chunk, HolderGone: gone})
 	}
+}
+
+// entriesInForward returns how many of some entries surely fit in one message.
+func entriesInForward(entries []Entry) int {
+	longest := 1
+	for i := range entries {
+		longest = max(longest, len(entries[i].Write.Truncation))
+	}
+	return min(maxMessageWrites, 1+forwardedTruncationBytes/longest)
 }
 
 func (g *group) receive(from table.Incarnation, msg *Message) {
