@@ -9,7 +9,7 @@
 **The fix.** [A write takes 4,096 origins, and a table also keeps the last truncation of each of as many](../internal/table/truncation.go).
 A read finds a row's truncations by its origin, where it went through all. Swaps and forwards now count the truncations' bytes, so that they stay within the catalog's and the mesh's limits.
 
-**The cost.** Up to 132 KiB in a write's record, and a little more in the table's manifest. Each contest indexes the truncations first.
+**The cost.** Up to 132 KiB in a write's record, and a little more in the table's manifest. A write with more than three rides in no convoy, and so waits for a stamp. Each contest indexes the truncations first.
 
 **What is left.** Both faults come back beyond 4,096 partitions. The reference states that limit.
 

@@ -26,6 +26,8 @@ const (
 	// The next uploader can then catch up with the catalog without opening a gap.
 	trailSwaps, trailFor = 32, time.Second
 	busyFor              = 500 * time.Millisecond
+	// A write with more bytes of truncations is forwarded instead, since a convoy must fit into any swap.
+	ridingTruncationBytes = 128
 )
 
 type lanes struct {
@@ -51,6 +53,9 @@ func (a *Attempt) isAwaited() bool { return a.Caller != (unawaited{}) }
 
 // mayRide reports whether an attempt is of a kind that a replay can land.
 func (m *Machine) mayRide(a *Attempt) bool {
+	if len(a.Write.Truncation) > ridingTruncationBytes {
+		return false
+	}
 	plainWrite := a.Change.Kind == table.Append && len(a.Parts) == 0 && !a.Inquiry && len(a.Rows) > 0
 	return m.config.Commit.Mode == commit.Shared && m.status.View.Format.Allows(table.FormatLanes) && (plainWrite || a.Change.Kind == table.Checkpoint)
 }
