@@ -98,7 +98,7 @@ func (m *Maintainer) startCompactions(ctx context.Context, t *tableState, done *
 	slots := m.largeCompactions
 	if large == nil && t.large.state == idle {
 		slots = m.indexSlots // They have no deadline, and so need not take the memory of several at once.
-		for _, c := range done.copies {
+		for _, c := range m.affordable(done.copies) {
 			if !takes(small, c.from) {
 				large = append(large, c)
 			}
@@ -178,6 +178,7 @@ func (m *Maintainer) compactSome(ctx context.Context, snap *table.Snapshot, batc
 // enough, because snap was read after every version in c's inputs.
 func (m *Maintainer) compact(ctx context.Context, snap *table.Snapshot, c *compaction) (err error) {
 	defer tuning.Busy()()
+	ctx = c.withPurpose(ctx)
 	if x := c.index; x != nil {
 		if x.lost == "" {
 			x.places, err = m.Indexer.Index(ctx, snap.ID, m.namer(snap, c.extraLead, lookupFolder, "filters"), x.files)

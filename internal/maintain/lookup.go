@@ -46,7 +46,7 @@ func (l *Limits) indexings(m *archive.Manifest, purge bool) (batch []*compaction
 		return nil
 	}
 	var bytes int64
-	add := func(positions []int) {
+	add := func(positions []int, erases bool) {
 		if len(batch) == maxIndexBatch || bytes >= indexBatchBytes {
 			return
 		}
@@ -54,7 +54,7 @@ func (l *Limits) indexings(m *archive.Manifest, purge bool) (batch []*compaction
 		for _, i := range positions {
 			x.files, bytes = append(x.files, m.Files[i]), bytes+rows.FilterSize(&m.Files[i])
 		}
-		batch = append(batch, &compaction{index: x})
+		batch = append(batch, &compaction{index: x, erases: erases})
 	}
 
 	// Indexes of a few files are compacted IndexInputs at a time, and the results until they have
@@ -63,7 +63,7 @@ func (l *Limits) indexings(m *archive.Manifest, purge bool) (batch []*compaction
 	for _, x := range archive.LookupIndexes(m.Files) {
 		switch n := len(x.Positions); {
 		case x.Stale() && (purge || 2*n <= x.Files):
-			add(x.Positions)
+			add(x.Positions, purge)
 		case n < l.IndexInputs:
 			tiny = append(tiny, x)
 		case n < l.IndexFiles*3/4:
@@ -75,7 +75,7 @@ func (l *Limits) indexings(m *archive.Manifest, purge bool) (batch []*compaction
 		taken := 0
 		for _, x := range inputs {
 			if positions, taken = append(positions, x.Positions...), taken+1; enough(taken, len(positions)) {
-				add(positions)
+				add(positions, false)
 				positions, taken = nil, 0
 			}
 		}
@@ -88,14 +88,14 @@ func (l *Limits) indexings(m *archive.Manifest, purge bool) (batch []*compaction
 	for i := 0; i < finals && finals >= l.IndexAfter; i++ {
 		if f := &m.Files[i]; f.Filter.Index == nil {
 			if size += rows.FilterSize(f); fresh != nil && (size > newFilterBytes || len(fresh) == l.IndexFiles) {
-				add(fresh)
+				add(fresh, false)
 				fresh, size = nil, rows.FilterSize(f)
 			}
 			fresh = append(fresh, i)
 		}
 	}
 	if fresh != nil {
-		add(fresh)
+		add(fresh, false)
 	}
 	return batch
 }

@@ -184,7 +184,7 @@ type compaction struct {
 	series  archive.Series
 	rebuild bool // its one input is damaged, and is made again from the history
 	sign    bool // its one input is unsigned, and is copied
-	// without is the hidden rows in its files, and erases says that a round of erasure waits for one of those files.
+	// without is the hidden rows in its files, and erases says that a round of erasure waits for one of those files, or for its index.
 	without   table.RowSet
 	erases    bool
 	live      bool // its result does not replace its one input, but is that file's live copy

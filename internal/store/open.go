@@ -81,6 +81,7 @@ type S3 struct {
 	restarts       restarts
 	date           atomic.Pointer[toldTime] // see Clock
 	room           atomic.Pointer[int64]    // see Room
+	packBytes      atomic.Int64             // see PackBytes
 	signer         *v4.Signer
 	transport      *http.Transport
 	silence        silence

@@ -186,6 +186,9 @@ func (s *S3) sign(ctx context.Context, r request, payloadHash string, keys aws.C
 	for name, values := range r.header {
 		header[name] = values
 	}
+	if p := PurposeOf(ctx); p != "" && r.changes() {
+		header[PurposeHeader] = []string{string(p)}
+	}
 	if required := s.requirementOf(r); required != nil {
 		header[RequiresHeader] = required.header
 		if start := s.restarts.header(); start != nil {

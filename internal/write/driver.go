@@ -177,7 +177,11 @@ func (s *Service) putPack(p upload.Put, askedIn table.History) {
 	if p.ListTag != "" && s.Status().View.Format.Allows(table.FormatTagLists) {
 		p.Tag = p.ListTag
 	}
-	key, err := s.storePack(p.Epoch, p.Tag, p.Parts, part)
+	ctx := s.ctx
+	if p.Frees {
+		ctx = store.WithPurpose(ctx, store.Freeing)
+	}
+	key, err := s.storePack(ctx, p.Epoch, p.Tag, p.Parts, part)
 	if err == nil {
 		s.log.Stored(part)
 	} else {
@@ -185,7 +189,7 @@ func (s *Service) putPack(p upload.Put, askedIn table.History) {
 	}
 	if errors.Is(err, store.ErrFull) && strings.HasPrefix(key, table.StampPrefix) && part.Bytes != nil && part.History == askedIn {
 		// Such a store may still take empty objects. This one lets reads and revocations go on, but acknowledges no version.
-		key, err = s.storePack(p.Epoch, "", nil, versionlog.Part{History: askedIn, Stamp: p.Stamp, Lacking: true})
+		key, err = s.storePack(ctx, p.Epoch, "", nil, versionlog.Part{History: askedIn, Stamp: p.Stamp, Lacking: true})
 	}
 	if err != nil {
 		key = ""
@@ -193,7 +197,7 @@ func (s *Service) putPack(p upload.Put, askedIn table.History) {
 	s.post(upload.Stored{Pack: p.Pack, Object: key, Never: store.IsNotStored(err)})
 }
 
-func (s *Service) storePack(epoch table.Epoch, tag string, writes [][]byte, log versionlog.Part) (key string, _ error) {
+func (s *Service) storePack(ctx context.Context, epoch table.Epoch, tag string, writes [][]byte, log versionlog.Part) (key string, _ error) {
 	var body []byte
 	if len(writes) == 1 && log.Bytes == nil {
 		body = writes[0]
@@ -209,7 +213,7 @@ func (s *Service) storePack(epoch table.Epoch, tag string, writes [][]byte, log 
 	}
 	s.metrics.packs.Inc()
 	key = s.packKey(epoch, tag, len(body)-len(log.Bytes), log)
-	return key, s.config.Store.Put(s.ctx, key, body)
+	return key, s.config.Store.Put(ctx, key, body)
 }
 
 func (s *Service) packKey(epoch table.Epoch, tag string, rowBytes int, log versionlog.Part) string {

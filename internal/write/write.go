@@ -117,7 +117,7 @@ func New(ctx context.Context, c Config) *Service {
 		s.schemas.addRead(func() ([]table.Snapshot, error) { return c.Catalog.RootsOf(ctx, names) })
 	}
 	s.log = versionlog.New(ctx, c.Catalog, func(part versionlog.Part) error {
-		_, err := s.storePack(s.Epoch(), "", nil, part)
+		_, err := s.storePack(ctx, s.Epoch(), "", nil, part)
 		return err
 	})
 	s.status.Store(new(member.Status))
@@ -263,7 +263,7 @@ func (s *Service) Submit(w *Write) Outcome {
 			DataSize: w.DataSize, Truncation: w.Truncation, File: fileOf(w.Bytes),
 		},
 	}}
-	if o.err = s.crowdedOut(&o.attempt); o.err == nil {
+	if o.err = cmp.Or(s.crowdedOut(&o.attempt), s.RoomFor(len(w.Bytes))); o.err == nil {
 		o.done = s.begin(&o.attempt)
 	}
 	return o
@@ -422,6 +422,8 @@ func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
 		} else if removal.Large {
 			a.Rows, a.Write.File = ids, fileOf(ids)
 		}
+		// While there is room it shares a pack, which saves a request.
+		a.Frees = len(e.Parts) == 0 && store.Room(s.config.Store) < store.NearlyFull
 		if len(ids) > table.MaxRemovalBytes {
 			removal.Coarse, removal.Rows = true, table.RowRange(removal.Rows.Bounds())
 		}

@@ -38,10 +38,18 @@ func (c *call) condition() disk.Condition {
 	}
 }
 
-// write stores the call's object, or a part of it, under key. A full store still takes the files of tables,
-// which deletes, retention and erasure must write before they free anything.
+// mayUseReserve reports whether a full store still takes the call's object. Deletes, retention and
+// erasure must write before they free anything. Only the nodes' keys can say what an object is for.
+func (c *call) mayUseReserve() bool {
+	if p := store.Purpose(c.r.Header.Get(store.PurposeHeader)); p != "" && c.policy == nil {
+		return p == store.Freeing
+	}
+	return table.IsMaintenanceKey(c.key)
+}
+
+// write stores the call's object, or a part of it, under key.
 func (s *Server) write(c *call, key string, body io.Reader, size int64, condition disk.Condition) (disk.Info, error) {
-	if table.IsMaintenanceKey(c.key) {
+	if c.mayUseReserve() {
 		return s.disk.PutForMaintenance(key, body, size, condition)
 	}
 	return s.disk.Put(key, body, size, condition)

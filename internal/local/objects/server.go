@@ -163,6 +163,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	err := s.authenticate(c)
 	if err == nil && c.policy == nil {
 		w.Header().Set(store.RoomHeader, strconv.FormatInt(s.disk.Room(), 10))
+		w.Header().Set(store.PacksHeader, strconv.FormatInt(s.disk.PackBytes(), 10))
 	}
 	if err == nil {
 		err = s.throttle.allow(r)

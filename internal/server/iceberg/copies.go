@@ -4,6 +4,7 @@ import (
 	"context"
 	"sort"
 
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -42,6 +43,8 @@ func (s *Server) copy(ctx context.Context, snap *table.Snapshot, c copies) (_ co
 	made := make([]table.DataFile, older+len(c.newer))
 	uploads = make([]func() error, len(made))
 	key := func() string { return newStem(snap) + dataSuffix }
+	// On a full store, copies of the tail would take the room of the checkpoint that makes them needless.
+	ofTail := store.WithPurpose(ctx, store.Optional)
 	g, failed := contain.WithContext(ctx) // the uploads outlive the group
 	g.SetLimit(maxCompactions)
 	for i := range made {
@@ -52,9 +55,9 @@ func (s *Server) copy(ctx context.Context, snap *table.Snapshot, c copies) (_ co
 			case i < rest:
 				made[i], uploads[i], err = s.cfg.Compactor.CopyAfter(ctx, snap.ID, snap.Root, key, c.rest[i], c.after)
 			case i < older:
-				made[i], uploads[i], err = s.cfg.Compactor.Copy(ctx, snap.ID, snap.Root, key, c.older[i-rest])
+				made[i], uploads[i], err = s.cfg.Compactor.Copy(ofTail, snap.ID, snap.Root, key, c.older[i-rest])
 			default:
-				made[i], uploads[i], err = s.cfg.Compactor.Copy(ctx, snap.ID, snap.Root, key, c.newer[i-older])
+				made[i], uploads[i], err = s.cfg.Compactor.Copy(ofTail, snap.ID, snap.Root, key, c.newer[i-older])
 			}
 			// An upload holds its bytes, so only the last few may be left to finish later.
 			if err == nil && i < len(made)-maxCompactions {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -124,7 +125,8 @@ func (s *Server) findPublished(ctx context.Context, id table.ID) (p published, e
 
 // Publish brings what is published of a table in line with its head and its rule.
 func (s *Server) Publish(ctx context.Context, id table.ID) error {
-	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	// The newest snapshots keep their files until others have taken their place.
+	ctx, cancel := context.WithTimeout(store.WithPurpose(ctx, store.Freeing), publishTimeout)
 	defer cancel()
 	p, err := s.findPublished(ctx, id)
 	if err != nil {

@@ -5,13 +5,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 const (
 	// While the store has less room than nearlyFull, a token may lately have written only one part in roomShares of that room.
 	// Each node enforces an equal share of this. So the less room is left, the lighter the tokens that are refused.
-	nearlyFull, roomShares = 1 << 30, 4
+	nearlyFull, roomShares = store.NearlyFull, 4
 	// halfLife is how soon a write counts only half as much.
 	halfLife = 10 * time.Minute
 )

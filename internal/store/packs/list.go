@@ -1,6 +1,7 @@
 package packs
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -173,11 +174,15 @@ func (s *Stores) vet(ctx context.Context, cluster string, urls []string) (List, 
 	}
 	for i, url := range append([]string{"--store"}, urls...) {
 		if other, err := stores[i].Get(ctx, key, 0, -1); err == nil {
-			return nil, sameStore(string(other), url)
+			return nil, sameStore(cmp.Or(string(other), "--store"), url)
 		} else if !errors.Is(err, store.ErrNotFound) {
 			return nil, err
 		}
-		if err := stores[i].Put(ctx, key, []byte(url)); err != nil {
+		var body []byte // The main store's is empty, since that one may be full.
+		if i > 0 {
+			body = []byte(url)
+		}
+		if err := stores[i].Put(store.WithPurpose(ctx, store.Freeing), key, body); err != nil {
 			return nil, err
 		}
 		defer stores[i].Delete(ctx, []string{key}) //nolint:errcheck // see scratchKey

@@ -339,7 +339,7 @@ func (s *Stores) noteList(ctx context.Context, v *view) error {
 	if l, err := ParseList(string(setting)); unread == nil && err == nil && l.sameForRestore(v.list) {
 		return nil
 	}
-	return s.config.Main.Put(ctx, table.PackMovesPrefix+v.Position.String(), v.list.Setting())
+	return s.config.Main.Put(store.WithPurpose(ctx, store.Freeing), table.PackMovesPrefix+v.Position.String(), v.list.Setting())
 }
 
 // catchUp counts the stores as whole again once the packs that they may lack are needed no more.

@@ -15,6 +15,8 @@ type Attempt struct {
 	commit.Entry
 	// Rows, unless they are nil, are uploaded first. Nothing may change them, even afterwards.
 	Rows []byte
+	// Frees is that of upload.Submit.
+	Frees bool
 	// Stamp, unless it is zero, is the revision of a change that the catalog has made by Entry.Epoch. The attempt then
 	// commits nothing, and counts as landed once the store has a stamp of that.
 	Stamp int64

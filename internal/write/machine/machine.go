@@ -262,7 +262,7 @@ func (m *Machine) submit(a *Attempt) {
 		m.lastID++
 		a.taken, a.sent = cmp.Or(a.taken, m.epoch), m.epoch
 		m.uploading[m.lastID] = a
-		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows, Table: a.Table, Description: m.describe(a)})
+		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows, Frees: a.Frees, Table: a.Table, Description: m.describe(a)})
 	}
 }
 

@@ -20,6 +20,8 @@ type (
 		Rows []byte
 		// Here has this node upload them itself, as it does bulk writes.
 		Here bool
+		// Frees says that they are the ids or graves of a removal, whose pack may use a full store's reserve. It implies Here, whatever their size.
+		Frees bool
 		// Unhurried is for a stamp that no one waits for. It gets no copy until it is late.
 		Unhurried bool
 		// Description, unless it is nil, lets the write ride in a convoy of Table. See lanes.go.
@@ -69,6 +71,8 @@ type (
 		Tag   string // for the key; see table.TagOf
 		// ListTag, unless it is empty, takes the place of Tag from table.FormatTagLists on.
 		ListTag string
+		// Frees says that one of the parts was submitted so.
+		Frees bool
 	}
 	// Durable tells of convoys that have just become so, all in one pack. An earlier one should follow within Patience, if at all.
 	Durable struct {

@@ -65,6 +65,7 @@ type write struct {
 	id              uint64
 	rows            []byte
 	bulk, unhurried bool
+	frees           bool
 	weight          int // what it takes of the room for writes that are not small
 	state           writeState
 	due             time.Duration
@@ -98,15 +99,21 @@ func (w *write) atWork() (n int) {
 
 func (o *origin) submit(e Submit) {
 	assert(o.byID[e.ID] == nil, "an id is used once")
-	w := &write{id: e.ID, rows: e.Rows, bulk: e.Here, unhurried: e.Unhurried, table: e.Table, description: e.Description}
+	w := &write{id: e.ID, rows: e.Rows, bulk: e.Here || e.Frees, frees: e.Frees, unhurried: e.Unhurried, table: e.Table, description: e.Description}
 	if size, room := len(e.Rows), batchBytes*o.thrift(); size > smallRows {
-		w.bulk = o.weight+size > room
+		w.bulk = e.Frees || o.weight+size > room
 		w.weight = min(size, room/2)
 		o.weight += w.weight
 	}
 	o.m.spread.inUse = o.m.spread.inUse || e.Description != nil
 	w.asked, o.byID[e.ID], o.all = w.place[:0], w, append(o.all, w)
 	o.queue(w)
+}
+
+// frees reports whether a request of this node's own is for a write with Submit.Frees.
+func (o *origin) frees(r *request) bool {
+	w := o.byID[r.id]
+	return w != nil && w.frees
 }
 
 func (o *origin) queue(w *write) { w.state, w.due, o.unsent = unsent, Never, append(o.unsent, w) }

@@ -202,7 +202,7 @@ func (u *uploader) advance() {
 func (u *uploader) sendPack() {
 	now := u.m.now
 	u.m.lastPack++
-	p, parts := pack{id: u.m.lastPack, sent: now}, [][]byte(nil)
+	p, parts, frees := pack{id: u.m.lastPack, sent: now}, [][]byte(nil), false
 	for _, b := range u.blocks {
 		switch {
 		case p.bytes >= min(maxPackBytes, u.maxFlying-u.flyingBytes):
@@ -229,6 +229,9 @@ func (u *uploader) sendPack() {
 			if w := &b.writes[i]; len(w.rows) > 0 || !w.riding || !u.m.IsSplit() {
 				parts = append(parts, w.rows)
 			}
+			if u == &u.m.bulk && u.m.origin.frees(&b.writes[i]) {
+				frees = true
+			}
 		}
 	}
 	convoys := convoysOf(p.blocks, "", 0)
@@ -241,7 +244,7 @@ func (u *uploader) sendPack() {
 	u.free = u.paced - (burst-1)*gap
 	u.packs, u.flyingBytes = append(u.packs, p), u.flyingBytes+p.bytes
 	u.m.budget.spend()
-	u.m.emit(Put{Pack: p.id, Parts: parts, Tag: table.TagOf(convoys), ListTag: table.ListTagOf(convoys)})
+	u.m.emit(Put{Pack: p.id, Parts: parts, Tag: table.TagOf(convoys), ListTag: table.ListTagOf(convoys), Frees: frees})
 }
 
 // onStored reports whether the pack was this uploader's.

@@ -11,6 +11,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/store"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 	// reserve is the least space that puts leave on the file system, so that deleting can still work.
 	reserve = 256 << 20
 	// Maintenance may use the reserve down to maintenanceReserve, since removing rows means writing files first.
-	maintenanceReserve = 96 << 20
+	maintenanceReserve = reserve - store.LeastReserve
 	// Empty objects may use the reserve down to lastReserve. Nodes need them to start, and to erase a dropped table.
 	lastReserve = reserve / 16
 	// Objects are read and written this many bytes at a time.
