@@ -62,7 +62,7 @@ func usersRemovalOf(r *table.Record) usersRemoval {
 
 // takenWithEarlier returns the rows that some removals keep out of r's changes, which begin at the id first. It looks for them only among some rows.
 func (r *Result) takenWithEarlier(ctx context.Context, removals []usersRemoval, first table.RowID, among table.RowSet) (table.RowSet, error) {
-	c := &contest{Result: new(*r), keys: r.selection.Keys(false, false)}
+	c := &contest{Result: new(*r), keys: r.selection.Keys(false, true)}
 	for _, d := range removals {
 		c.Removals = append(c.Removals, d.RemovalAt)
 	}
@@ -141,7 +141,9 @@ func (s *share) findDeleted(ctx context.Context, updates *updates) error {
 		}
 		// An expiry or an engine may take a row that has just been superseded. The row that has won then stays.
 		deleted := last[slot]
-		if cameLate := k.ID(row) < deleted.goneAt && k.Rank(row) < deleted.rank; cameLate || k.ID(row) <= deleted.id {
+		precedes := deleted.source != nil && k.Rank(row) == deleted.rank && k.Source(row).Precedes(*deleted.source)
+		hasLost := precedes || k.Rank(row) < deleted.rank
+		if cameLate := k.ID(row) < deleted.goneAt && hasLost; cameLate || k.ID(row) <= deleted.id {
 			s.dead.Add(k.ID(row))
 		}
 	})
