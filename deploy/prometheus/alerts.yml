@@ -8,7 +8,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No node takes writes.
-          description: Ask any node's /readyz why. Most often the catalog has lost its majority.
+          description: Ask any node's /readyz why. Most often the catalog has lost its majority. If it answers 200, the bundled store is full.
 
       - alert: TurntableWritesRefused
         expr: |

@@ -278,7 +278,7 @@ func IsMaintenanceKey(key string) bool {
 
 // A cluster's prefix may have any of our folders' names in it.
 var (
-	tablesKey    = regexp.MustCompile(`(?:^|/)` + TablesPrefix + `\d+/([a-z]+)/[^/]+$`)
+	tablesKey    = regexp.MustCompile(`(?:^|/)` + TablesPrefix + `\d+/([^/]+)/[^/]+$`)
 	stampKey     = regexp.MustCompile(`(?:^|/)` + StampPrefix + `[0-9a-f]{8}/[^/]+$`)
 	anyStagedKey = regexp.MustCompile(stagedFolder)
 )

@@ -7,6 +7,7 @@ func TestMaintenanceKeysDoNotDependOnTheClustersPrefix(t *testing.T) {
 	for key, want := range map[string]bool{
 		data:                                true,
 		NewMarkerKey(7, 1, 2):               true,
+		Prefix(7) + "removed-copies/a.ids":  true,
 		NewPartKey(7, 1):                    false,
 		NewIcebergKey(7, 1, 2):              false,
 		StagingPrefixOf(7, "token") + data:  false,

@@ -9,9 +9,9 @@ import (
 
 var errStoreFull = fmt.Errorf("%w: %w, and takes no rows through any node until its disk grows or deleted rows are erased", table.ErrUnavailable, store.ErrFull)
 
-// RoomFor fails if the main store has no room for so many bytes of new rows. With pack stores nothing else would
+// roomFor fails if the main store has no room for so many bytes of new rows. With pack stores nothing else would
 // refuse them, and their checkpoints would use up the reserve. Deletes go on, so Ready does not depend on this.
-func (s *Service) RoomFor(bytes int) error {
+func (s *Service) roomFor(bytes int) error {
 	if store.Room(s.config.Store) < int64(bytes) {
 		return errStoreFull
 	}

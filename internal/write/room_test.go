@@ -42,7 +42,7 @@ func TestAFullMainStoreRefusesRowsBeforeAnyUploadAndSaysSo(t *testing.T) {
 	s, metrics := onFullStore(t)
 	s.refusal.Store(new(error))
 	outcome := s.Submit(&Write{Table: 1, File: rows.File{Bytes: []byte("rows")}})
-	if len(s.events) > 0 {
+	if _, refused := (<-s.events).(machine.NoRoom); !refused {
 		t.Fatal("the write is on its way to a pack")
 	}
 	if _, err := outcome.Result(); !errors.Is(err, store.ErrFull) || !errors.Is(err, table.ErrUnavailable) {

@@ -263,8 +263,10 @@ func (s *Service) Submit(w *Write) Outcome {
 			DataSize: w.DataSize, Truncation: w.Truncation, File: fileOf(w.Bytes),
 		},
 	}}
-	if o.err = cmp.Or(s.crowdedOut(&o.attempt), s.RoomFor(len(w.Bytes))); o.err == nil {
+	if o.err = cmp.Or(s.crowdedOut(&o.attempt), s.roomFor(len(w.Bytes))); o.err == nil {
 		o.done = s.begin(&o.attempt)
+	} else if errors.Is(o.err, store.ErrFull) {
+		s.post(machine.NoRoom{})
 	}
 	return o
 }

@@ -46,6 +46,8 @@ type Event any
 type (
 	// Throttled says that the store has told one of this node's PUTs, for any purpose, to slow down.
 	Throttled struct{}
+	// NoRoom says that a write was refused without an upload, since the store is full. Only a probe can then tell whether that takes anything.
+	NoRoom struct{}
 	// Drain makes the node refuse new writes, and leave its roles to others.
 	Drain struct{}
 	// Probed answers Probe, which it repeats.

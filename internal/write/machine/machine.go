@@ -105,6 +105,8 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 			m.onDurable(e.Object)
 		}
 		m.stepUploads(e)
+	case NoRoom:
+		m.store.writes.ended(false)
 	case commit.Message:
 		m.receive(e)
 	case Confirmed:

@@ -31,7 +31,6 @@ def case():
         (disk / "log-of-something-else").write_bytes(bytes(30 << 20))
         while all(c.append(table, [{"id": 100, "at": time.time_ns(), "_turntable_deleted": table == "parcels"}]).status == 200 for table in first):
             pass
-        time.sleep(2)
         return [v["kind"] for v in c.versions("parcels") if v["kind"] != "checkpoint"][-1] == "append"
     assert wait_until(fill, 30)
     for table in first:
