@@ -1,4 +1,3 @@
-# fails: the restore fails with \d+ MiB free: .*PUT turntable/packs/0+/.* 507
 """docs/recovery.md: with sound stores, a restore brings back every acknowledged write. The catalog is lost while the bundled store is full.
 With pack stores, the restore first puts a scratch object among the main store's packs, which a full store refuses. It then advises
 replacing a pack store. No node can run meanwhile, so nothing can be read or deleted. With CONTROL=1 there are no pack stores."""

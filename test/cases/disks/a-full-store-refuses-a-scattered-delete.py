@@ -1,4 +1,3 @@
-# fails: a full store takes a delete of neighbouring rows, but not one of as many scattered rows
 """docs/reference/stores.md: down to 96 MiB a full store "takes what deletes and checkpoints write. So deleting or expiring rows frees space".
 But the ids of a delete go into a pack if they take over 8 KiB, and a full store takes no pack. Every setting is at its default.
 The delete of neighbouring rows is the control, and so is the same scattered delete once the disk has room."""

@@ -1,4 +1,3 @@
-# fails: with pack stores, the full store let \d+ more writes in
 # takes: 130
 """docs/reference/stores.md, of a full disk: "Down to 96 MiB it takes what deletes and checkpoints write. So deleting or expiring rows frees space once they are erased".
 

@@ -1,4 +1,3 @@
-# fails: a delete has grown the store from \d+ to \d+ MiB, and
 # takes: 235
 # seconds: 600
 """docs/reference/stores.md: "deleting or expiring rows frees space once they are erased, unless a file of over about 80 MiB has to be rewritten".

@@ -1,4 +1,3 @@
-# fails: the published table's deleted rows still fill the store
 # takes: 105
 """docs/reference/stores.md, of a full disk: "deleting or expiring rows frees space once they are erased".
 docs/reference/iceberg.md: "`--erase-within` holds for published snapshots too."

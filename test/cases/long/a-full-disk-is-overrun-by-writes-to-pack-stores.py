@@ -1,4 +1,3 @@
-# fails: the main store was full, but took \d+ more writes
 # takes: 160
 """docs/reference/stores.md: a full bundled store keeps room for "what deletes and checkpoints write. So deleting or expiring rows frees space once they are erased".
 With pack stores, no write needs the main store, so writes go on until their checkpoints have used up that room. All rows are then deleted.

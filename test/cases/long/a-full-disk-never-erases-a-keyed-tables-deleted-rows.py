@@ -1,4 +1,3 @@
-# fails: after its delete, a full store still has the rows of only the table with a removal
 # takes: 70
 """docs/tables.md: deleted values are erased within --erase-within. docs/reference/stores.md: on a full store "deleting or expiring rows frees space once they are erased".
 A keyed table has had one removal just before the store filled. To settle that takes a pack, which a full store refuses, and erasure waits for the settlement.
