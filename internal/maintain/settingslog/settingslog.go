@@ -132,6 +132,9 @@ func (l *Log) storePart(ctx context.Context, u catalog.Unlogged) error {
 	seal := l.config.Key.seal(u.Cluster, part)
 	seal.add(u.Changes)
 	body := seal.appendTo(u.Changes)
+	if !l.Flushed() { // Epochs get no shorter until then, and garbage collection goes by them.
+		ctx = store.WithPurpose(ctx, store.Freeing)
+	}
 	var puts errgroup.Group
 	for _, key := range part.keys() {
 		puts.Go(func() error { return l.config.Store.Put(ctx, key, body) })

@@ -31,11 +31,21 @@ func TestEpochsGetShorterOnlyOnceTheLogSaysSo(t *testing.T) {
 
 	stamp := store.ErrFull
 	n := &Node{config: Config{EpochLength: short.EpochLength}, catalog: c}
-	n.settings = settingslog.New(ctx, settingslog.Config{Catalog: c, Store: &store.Memory{}, AwaitStamp: func(context.Context) error { return stamp }})
+	n.settings = settingslog.New(ctx, settingslog.Config{Catalog: c, Store: &onlyReserve{}, AwaitStamp: func(context.Context) error { return stamp }})
 	for _, want := range []time.Duration{long.EpochLength, short.EpochLength} {
 		if err := n.settings.Flush(ctx); n.epochLength() != want {
 			t.Errorf("after a flush with the error %v, an epoch lasts %v", err, n.epochLength())
 		}
 		stamp = nil
 	}
+}
+
+// onlyReserve has no room but for what frees space.
+type onlyReserve struct{ store.Memory }
+
+func (s *onlyReserve) Put(ctx context.Context, key string, body []byte) error {
+	if store.PurposeOf(ctx) != store.Freeing {
+		return store.ErrFull
+	}
+	return s.Memory.Put(ctx, key, body)
 }
