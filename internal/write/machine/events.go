@@ -15,6 +15,8 @@ type Attempt struct {
 	commit.Entry
 	// Rows, unless they are nil, are uploaded first. Nothing may change them, even afterwards.
 	Rows []byte
+	// Frees is that of upload.Submit.
+	Frees bool
 	// Stamp, unless it is zero, is the revision of a change that the catalog has made by Entry.Epoch. The attempt then
 	// commits nothing, and counts as landed once the store has a stamp of that.
 	Stamp int64
@@ -44,6 +46,8 @@ type Event any
 type (
 	// Throttled says that the store has told one of this node's PUTs, for any purpose, to slow down.
 	Throttled struct{}
+	// NoRoom says that a write was refused without an upload, since the store is full. Only a probe can then tell whether that takes anything.
+	NoRoom struct{}
 	// Drain makes the node refuse new writes, and leave its roles to others.
 	Drain struct{}
 	// Probed answers Probe, which it repeats.

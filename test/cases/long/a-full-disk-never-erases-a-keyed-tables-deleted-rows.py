@@ -1,4 +1,3 @@
-# fails: after its delete, a full store still has the rows of only the table with a removal
 # takes: 70
 """docs/tables.md: deleted values are erased within --erase-within. docs/reference/stores.md: on a full store "deleting or expiring rows frees space once they are erased".
 A keyed table has had one removal just before the store filled. To settle that takes a pack, which a full store refuses, and erasure waits for the settlement.
@@ -31,7 +30,6 @@ def case():
         (disk / "log-of-something-else").write_bytes(bytes(30 << 20))
         while all(c.append(table, [{"id": 100, "at": time.time_ns(), "_turntable_deleted": table == "parcels"}]).status == 200 for table in first):
             pass
-        time.sleep(2)
         return [v["kind"] for v in c.versions("parcels") if v["kind"] != "checkpoint"][-1] == "append"
     assert wait_until(fill, 30)
     for table in first:
