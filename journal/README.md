@@ -516,6 +516,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The changes of one key were held without a bound](r6-a-busy-key-had-no-bound.md)
 - [A rule whose record a checkpoint had taken was not held](r6-a-checkpointed-rule-was-not-held.md)
 - [The mixed history's consumer committed its old positions](r6-a-consumer-committed-its-old-positions.md)
+- [A consumer missed a removal when another key's delete was erased](r6-a-consumer-missed-a-removal.md)
 - [A creation beside a rename was told that there is no table](r6-a-creation-was-told-404.md)
 - [A customer was skipped as a total, and the total landed](r6-a-customer-was-taken-for-a-total.md)
 - [A damaged pack stopped tables that had nothing in it](r6-a-damaged-pack-stopped-other-tables.md)
@@ -528,8 +529,14 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A batch from a fast clock landed again after an erasure](r6-a-fast-clock-doubled-a-batch.md)
 - [A whole float gained zeros in a decimal](r6-a-float-gained-zeros-in-a-decimal.md)
 - [A frame's strings were parsed for a nested `json` field](r6-a-frames-strings-were-parsed.md)
+- [With pack stores, a full main store stopped a restore](r6-a-full-main-store-stopped-a-restore.md)
+- [A full store kept the epochs long](r6-a-full-store-kept-epochs-long.md)
+- [A full store never erased a keyed table's deleted rows](r6-a-full-store-never-erased-keyed-rows.md)
+- [A full store refused a scattered delete](r6-a-full-store-refused-a-scattered-delete.md)
+- [A full store refused the checkpoint after a delete](r6-a-full-store-refused-copies-of-removed-ids.md)
 - [A bundle's rows landed in another table](r6-a-heading-was-taken-for-a-row.md)
 - [The repeat of a landed delete was told `not_written`](r6-a-landed-delete-was-called-not-written.md)
+- [A large delete made a keyed table's consumers crawl](r6-a-large-delete-slowed-consumers.md)
 - [A producer's large frame was in another partition](r6-a-large-frame-left-its-partition.md)
 - [One load with `--as` hid that a file had changed](r6-a-load-with-as-hid-a-changed-file.md)
 - [A lookup gave null for a value in an added column](r6-a-lookup-blanked-an-added-column.md)
@@ -546,10 +553,12 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A new write was taken for a repeat](r6-a-new-write-was-taken-for-a-repeat.md)
 - [A paced bundle is refused in part](r6-a-paced-bundle-is-refused-in-part.md)
 - [A partition's start fell back at the next expiry](r6-a-partitions-start-fell-back.md)
+- [A published table kept a full store full](r6-a-published-table-kept-a-store-full.md)
 - [The command printed a removal as a row](r6-a-removal-printed-as-a-row.md)
 - [A replaced catalog member put its successor out](r6-a-replaced-member-evicted-its-successor.md)
 - [A restart forgot to end a revoked token's store keys](r6-a-restart-forgot-a-revocation.md)
 - [A restore that was cut short dropped the retention rules](r6-a-restore-cut-short-dropped-rules.md)
+- [A restore dropped the tokens of a shrunk array](r6-a-restore-dropped-a-shrunk-array.md)
 - [A restore followed an interrupted one on another copy of the store](r6-a-restore-follows-an-interrupted-one-on-another-copy.md)
 - [A restore forgot removed keys, and verify missed their loss](r6-a-restore-forgot-removed-keys.md)
 - [A restore gave up rows that a sorted copy had](r6-a-restore-ignored-sorted-copies.md)
@@ -575,10 +584,12 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An abandoned attempt could get its own retry refused](r6-an-attempt-refused-its-own-retry.md)
 - [An erased table's name made offsets jump by billions](r6-an-erased-tables-name-jumped-by-billions.md)
 - [An erased row brought back the row that it had beaten](r6-an-erased-winner-brought-its-loser-back.md)
+- [An idle table stayed unsorted](r6-an-idle-table-stayed-unsorted.md)
 - [An interrupted restore made an old store look new](r6-an-interrupted-restore-makes-an-old-store-look-new.md)
 - [An offset by time lay before a keyed partition's start](r6-an-offset-by-time-lay-before-the-start.md)
 - [A short outage ended kafka-python's consumers](r6-an-outage-ended-kafka-python.md)
 - [An outage makes rejects of updates of primary keys (open)](r6-an-outage-makes-rejects-of-moves.md)
+- [A secret that changed during an upgrade let a restore forget removed keys](r6-an-upgrade-lost-the-graves-key.md)
 - [An upgrade changed the keys of Debezium's rows](r6-an-upgrade-respelt-keys-of-bytes.md)
 - [An upgrade turned Avro's bytes into decimals](r6-avro-bytes-became-a-decimal.md)
 - [Bytes whose base64 looked like hex were rejects](r6-base64-that-looked-like-hex.md)
@@ -638,6 +649,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A paused node put the published hint back](r6-late-hint.md)
 - [Slow nodes undid changes in an outside catalog](r6-late-outside-entries.md)
 - [librdkafka read nothing more after an outage](r6-librdkafka-idled-after-an-outage.md)
+- [A delete's live copies filled the store for good](r6-live-copies-filled-the-store.md)
 - [A stopped load could not be finished after a widening or an upgrade](r6-load-could-not-be-finished.md)
 - [A corrected file landed again once it was moved](r6-load-doubled-a-moved-file.md)
 - [`load` made up the digits that Excel had cut off](r6-load-invented-digits.md)
@@ -668,6 +680,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A new follower was taken for one that resumes](r6-new-follower-was-resumed.md)
 - [Nodes accepted the catalog of an unfinished restore](r6-nodes-accepted-an-unfinished-restore.md)
 - [The nodes' own dialling kept a slow listener's queue full](r6-nodes-keep-a-slow-listeners-queue-full.md)
+- [Nodes on a full store said that they take writes](r6-nodes-on-a-full-store-seemed-ready.md)
 - [Load notes passed the quota](r6-notes-pass-the-quota.md)
 - [PyIceberg took a null struct's required field for a value](r6-null-structs.md)
 - [Offsets changed, or were used again, around renames and moves](r6-offsets-across-renames.md)
@@ -676,6 +689,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Outages got healthy nodes evicted on a crowded machine](r6-outages-got-nodes-evicted.md)
 - [An alteration was overtaken by its own attempt](r6-overtaken-by-itself.md)
 - [An overwrite of a part removed a depot's row that it had not read](r6-overwrite-of-a-part.md)
+- [With pack stores, writes overran a full main store](r6-pack-stores-overran-a-full-main-store.md)
 - [A store at its quota kept all its old packs](r6-packs-on-a-store-at-its-quota.md)
 - [A padded producer's last number was 0](r6-padded-producer.md)
 - [A partition's start was wrong in six ways](r6-partition-starts.md)
@@ -740,4 +754,5 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An UPDATE of a keyed row deleted it](r6-update-lost-to-a-removal.md)
 - [Values still outlive erasure in rejects and rescued fields](r6-values-in-rejects-and-rescued-fields.md)
 - [What the first fixes of this round cost](r6-what-the-first-fixes-cost.md)
+- [What this round's fixes cost under faults](r6-what-the-fixes-cost-under-faults.md)
 - [A frame whose columns were all to be rescued was refused](r6-wholly-rescued-frame.md)

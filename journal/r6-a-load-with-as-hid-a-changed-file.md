@@ -9,3 +9,5 @@
 **The test** is `load-doubles-a-corrected-file-after-one-load-with-as`.
 
 **What it costs.** Such a load of new data needs `--new`.
+
+**The test of this fix** found that the advised `--same-file` went by the plain load before, and doubled rows. So did a file that was just as the load with `--as` had seen it. Both are now refused, and the advice is to give that `--as` again. See `load-same-file-doubles-rows-that-a-load-with-as-had` and `load-doubles-a-corrected-file-that-was-loaded-with-as`.

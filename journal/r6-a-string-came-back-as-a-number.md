@@ -9,3 +9,5 @@
 **The test** is `consumer-gets-a-number-where-its-json-schema-has-a-string`.
 
 **What it costs.** A number that was sent against such a schema comes back as a string.
+
+**The test of this fix** found that it quoted numbers which `patternProperties` or `prefixItems` describe. The encoder now knows both: see `consumer-gets-a-string-where-its-json-schema-has-a-number`. It still does not look into a choice of objects.

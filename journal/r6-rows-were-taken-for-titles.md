@@ -9,3 +9,5 @@
 **The test** is `load-takes-rows-above-an-empty-one-for-titles`.
 
 **What it costs.** A sparse table of words below such titles is refused.
+
+**The test of this fix** found that `n/a` let a row pass for a header. Numbers below it now count only if the rows above have no column of them. See `load-takes-rows-above-a-missing-number-for-titles`.

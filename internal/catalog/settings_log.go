@@ -150,10 +150,11 @@ func (l Logged) Apply(changes []byte, onlyRemovals bool) error {
 }
 
 // KeepOnly removes the keys that other lacks, or has with another value. It keeps the tombstones of both.
+// A batch that has shrunk stays as it was, since the tokens that it has lost have expired or have tombstones.
 func (l Logged) KeepOnly(other Logged) {
 	maps.DeleteFunc(l, func(key string, value []byte) bool {
 		same, has := other[key]
-		alike := has && bytes.Equal(same, value)
+		alike := has && (bytes.Equal(same, value) || strings.HasPrefix(key, tokenBatchPrefix))
 		return !alike && !strings.HasPrefix(key, tombstonePrefix)
 	})
 	for key := range other {

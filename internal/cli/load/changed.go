@@ -84,10 +84,11 @@ func (w *watch) chooseSeries(ctx context.Context, taken bool) (known bool, _ err
 		w.carryOn(last)
 	case w.New:
 		return false, w.beginAnew(ctx, last, taken)
+	case w.hasChangedSinceAs():
+		return false, fmt.Errorf("its last load had --as %q, and it has changed since the one before. Nothing was loaded now, since rows could land twice. "+
+			"If all its rows are new, give --new. If it is the same file, give that --as again", w.path.As)
 	case w.SameFile && taken && !sameLook:
 		return false, nil
-	case last.Producer == "" && w.hasChangedSinceAs():
-		return false, errOtherContents
 	case last.Producer == "":
 		return false, w.checkIsUnknown()
 	case w.SameFile && last.Finished && last.End != nil:
@@ -99,17 +100,15 @@ func (w *watch) chooseSeries(ctx context.Context, taken bool) (known bool, _ err
 	case !last.Finished:
 		return false, errStoppedOtherwise
 	default:
-		return false, errOtherContents
+		return false, errors.New("it was loaded before, and has other contents now. " + whichAdvice + ". With --as NAME all its rows land, even those that have landed before")
 	}
 	return true, w.checkSkipped(ctx, last)
 }
 
 // hasChangedSinceAs is for a plain load of a path whose last load had --as, and has replaced the note of a plain one.
 func (w *watch) hasChangedSinceAs() bool {
-	return w.As == "" && !w.SameFile && w.path.AfterPlain && w.path.Digest != w.now.Digest && w.contents.Producer == ""
+	return w.As == "" && w.path.AfterPlain && w.contents.Producer == ""
 }
-
-var errOtherContents = errors.New("it was loaded before, and has other contents now. " + whichAdvice + ". With --as NAME all its rows land, even those that have landed before")
 
 var errStoppedOtherwise = errors.New("an earlier load of this file stopped part-way, and it started differently then. " + stoppedAdvice)
 

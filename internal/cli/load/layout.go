@@ -175,7 +175,7 @@ func (d *Dialect) countTitles(all []headRow) int {
 			continue
 		}
 		overValues := widest == 1 && !slices.ContainsFunc(all[i], isValue) && l.valueColumns(1) != nil
-		goesOn := widest > 1 && !l.outgrows(widest)
+		goesOn := widest > 1 && !l.outgrows(layout{rows: all[first:i]}, widest)
 		if setApart := above.isEmpty() && !goesOn || widest == 1 && strings.HasPrefix(above[0], "#") || overValues; d.namesColumns(all[i]) || setApart && len(l.rows) > 1 && l.fit() > 0.5 {
 			return i
 		}
@@ -183,15 +183,15 @@ func (d *Dialect) countTitles(all []headRow) int {
 	return first
 }
 
-// outgrows is false if the rows may just go on from ones of that width, with a remark beside the first.
-func (l layout) outgrows(width int) bool {
+// outgrows is false if the rows may just go on from those above, which have that width, with a remark beside the first.
+func (l layout) outgrows(above layout, width int) bool {
 	wider := 0
 	for _, r := range l.rows[1:] {
 		if r.filled() > width {
 			wider++
 		}
 	}
-	return 2*wider >= len(l.rows) || !slices.ContainsFunc(l.header(), isValue) && l.valueColumns(1) != nil
+	return 2*wider >= len(l.rows) || !slices.ContainsFunc(l.header(), isValue) && l.valueColumns(1) != nil && above.valueColumns(1) == nil
 }
 
 // bestHeader prefers a later, wider row that names more columns, since a title such as "depot,Leeds" names one too.

@@ -15,7 +15,14 @@ type jsonShape struct {
 	// nullable says that the schema names null. A column does not tell a null from a missing field, so any other is left out.
 	nullable, isString, isNumber bool
 	members                      map[string]jsonShape
-	others                       *jsonShape // of a list's elements, or a map's values
+	others                       *jsonShape     // of a list's elements, or a map's values
+	first                        []jsonShape    // of the elements before those
+	patterns                     []patternShape // of the members that are none of those
+}
+
+type patternShape struct {
+	names jsonschema.Regexp
+	jsonShape
 }
 
 func (y *jsonTyper) shape(s *jsonschema.Schema, depth int) (shape jsonShape) {
@@ -36,6 +43,13 @@ func (y *jsonTyper) shape(s *jsonschema.Schema, depth int) (shape jsonShape) {
 	if others := cmp.Or(items, only.Items2020, values); others != nil {
 		shape.others = new(y.shape(others, depth+1))
 	}
+	for _, item := range only.PrefixItems {
+		shape.first = append(shape.first, y.shape(item, depth+1))
+	}
+	for names, property := range only.PatternProperties {
+		shape.patterns = append(shape.patterns, patternShape{names, y.shape(property, depth+1)})
+	}
+	slices.SortFunc(shape.patterns, func(a, b patternShape) int { return cmp.Compare(a.names.String(), b.names.String()) })
 	shape.members = map[string]jsonShape{}
 	for name, property := range y.properties(only, 0) {
 		member := y.shape(property, depth+1)
@@ -61,9 +75,12 @@ func (e *Encoder) appendShaped(dst []byte, shape jsonShape, at int32) []byte {
 		brackets = "[]"
 	}
 	dst = append(dst, brackets[0])
-	for i, start := at+1, len(dst); i < v.end; i = e.values[i].end {
+	for i, n, start := at+1, 0, len(dst); i < v.end; i, n = e.values[i].end, n+1 {
 		name := e.values[i].name
 		inner := shape.of(name)
+		if v.kind == list && n < len(shape.first) {
+			inner = shape.first[n]
+		}
 		if unset := e.values[i].kind == null && e.values[i].n == inColumn; unset && (!inner.nullable || e.member(at, name, absent) != absent) {
 			continue
 		} else if len(dst) > start {
@@ -81,6 +98,11 @@ func (e *Encoder) appendShaped(dst []byte, shape jsonShape, at int32) []byte {
 func (s *jsonShape) of(name []byte) jsonShape {
 	if shape, known := s.members[string(name)]; known {
 		return shape
+	}
+	for _, pattern := range s.patterns {
+		if pattern.names.MatchString(string(name)) {
+			return pattern.jsonShape
+		}
 	}
 	return *cmp.Or(s.others, new(jsonShape))
 }
