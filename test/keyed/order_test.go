@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-
-	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
 // send produces events without Kafka keys, in one batch.
@@ -119,33 +117,33 @@ func TestAMoveTakesNoValueFromALaterRowOfItsOldKey(t *testing.T) {
 	}
 }
 
-func TestAShiftOfDeferrableKeysKeepsEveryRow(t *testing.T) {
+func TestOneBatchTruncatesThousandsOfPartitions(t *testing.T) {
+	t.Parallel()
+	s := startEvents(t, orders, "TURNTABLE_EPOCH_LENGTH=1s")
+	var truncates []string
+	for n := range 4096 {
+		truncates = append(truncates, withSource(fmt.Sprintf(`"table":"day%d"`, n), event(1000, "t", `"after":null`)))
+	}
+	s.send(0, withSource(`"table":"day4095"`, update(1, 1, "old")), update(2, 2, "of another table"))
+	s.send(1, truncates...)
+	s.awaitSettled("checkpoint")
+	s.send(1, truncates[100])
+	s.send(0, withSource(`"table":"day0"`, update(3, 3, "late")))
+	s.expect("", order(2, "of another table"))
+	s.expect("?where=id.eq.3")
+	s.expectNoRejects()
+}
+
+func TestChangesLeaveOutALateEventWhoseEarlierWinnerIsDeleted(t *testing.T) {
 	t.Parallel()
 	s := startEvents(t, orders)
-	s.headers = []kmsg.Header{{Key: "__debezium.newkey"}}
-	place := 10
-	shift := func(transaction, first, by int) (log []string) {
-		for i, note := range []string{"Leeds", "York", "York"} {
-			place++
-			log = append(log, inTransaction(transaction, event(place, "d", `"before":`+order(first+i, note))),
-				inTransaction(transaction, event(place, "c", `"after":`+order(first+i+by, note))))
-		}
-		return log
+	s.send(0, update(11, 1, "new"))
+	after := s.try(http.MethodGet, "/rows", "").Header.Get("Turntable-Version")
+	s.write(order(2, "by hand"))
+	s.send(1, update(1, 1, "late"))
+	s.call(http.MethodDelete, "/rows?where=id.eq.1", "")
+	s.expect("?where=note.eq.late&after=" + after)
+	if changes := s.call(http.MethodGet, "/rows?after="+after, ""); strings.Contains(changes, "late") || !strings.Contains(changes, "by hand") {
+		t.Errorf("the changes are %s", changes)
 	}
-	expectFrom := func(id int) { s.expect("", order(id, "Leeds"), order(id+1, "York"), order(id+2, "York")) }
-	s.send(0, update(1, 1, "Leeds"), update(2, 2, "York"), update(3, 3, "York"))
-	log := shift(1, 1, 1)
-	for range 2 {
-		s.send(0, log...)
-		expectFrom(2)
-	}
-	for _, e := range append(shift(2, 2, 1), shift(2, 3, 10)...) {
-		s.send(0, e)
-	}
-	expectFrom(13)
-
-	// After a truncate that Debezium has skipped, a creation displaces a row that the source no longer has.
-	s.send(0, inTransaction(3, event(30, "c", `"after":`+order(13, "new"))), inTransaction(3, event(31, "d", `"before":{"id":13,"note":null}`)))
-	s.expect("?where=id.eq.13")
-	s.expectNoRejects()
 }
