@@ -33,10 +33,10 @@ class Sink:
         (self.directory / "next").write_text(json.dumps({"n": n}))
         (self.directory / "next").rename(self.directory / "source" / f"{n}.json")
 
-    def start(self, mode: str = "append", checkpoint: str = "checkpoint") -> Any:
+    def start(self, mode: str = "append", checkpoint: str = "checkpoint", **options: int) -> Any:
         self.starts += 1
         engine = engines.Spark(self.site.token_only("write"), self.site.node(self.starts).url, "iceberg/rw")
-        rows = engine.spark.readStream.schema("n long").json(str(self.directory / "source"))
+        rows = engine.spark.readStream.schema("n long").options(**options).json(str(self.directory / "source"))
         if mode == "complete":
             rows = rows.selectExpr("max(n) AS n")
         return rows.writeStream.outputMode(mode).option("checkpointLocation", str(self.directory / checkpoint)).toTable(f"{engine.catalog}.default.{self.name}")
@@ -69,6 +69,23 @@ def test_a_micro_batch_that_spark_repeats_after_a_crash_lands_once(site: Any, tm
 
     drain(sink.start(checkpoint="another query"))
     assert sink.rows() == [0, 0, 1, 1, 2, 2, 3, 3, 100, 101, 102]
+
+
+def test_a_replay_is_refused_while_a_renamed_table_has_it_and_lands_once_that_is_dropped(site: Any, tmp_path: pathlib.Path) -> None:
+    sink, node = Sink(site, "replayed", tmp_path), site.node(0)
+    for n in range(3):
+        sink.feed(n)
+        drain(sink.start())
+        if n == 0:
+            shutil.copytree(tmp_path / "checkpoint", tmp_path / "copy")
+    node.call("PATCH", f"/v1/tables/{sink.name}", json.dumps({"name": "replayed_old"}))
+    node.create(sink.name, [{"name": "n", "type": "long"}])
+    with pytest.raises(pyspark.errors.StreamingQueryException, match="in another table that had this name"):
+        drain(sink.start(checkpoint="copy", maxFilesPerTrigger=1))
+    assert sink.rows() == []
+    node.call("DELETE", "/v1/tables/replayed_old")
+    drain(sink.start(checkpoint="copy", maxFilesPerTrigger=1))
+    assert sink.rows() == [1, 2]
 
 
 def test_a_sink_that_overwrites_is_refused(site: Any, tmp_path: pathlib.Path) -> None:

@@ -3,6 +3,7 @@ package iceberg
 import (
 	"context"
 	"fmt"
+	"path"
 	"slices"
 
 	spec "github.com/apache/iceberg-go"
@@ -18,6 +19,7 @@ import (
 // Each bracket adds two manifests that do not exist: one that is said to drop a file, and the other bracket's, which it says to be empty.
 // A changelog goes by the first description of a manifest that one of its snapshots has given, and those of empty ones come first.
 // With both brackets it therefore opens neither, and with one it fails. Streams, incremental reads and writers' checks open no manifest that only drops files.
+// Nor does a scan, which would find a bracket empty. So their lists have one more manifest, at which it fails.
 
 const (
 	noBoundFile = "no-changelog-can-start-or-end-exactly-at-this-time.avro"
@@ -67,7 +69,7 @@ func (s *Server) putBrackets(ctx context.Context, id table.ID, now table.Epoch, 
 		if n == 0 {
 			n = len(ends)
 		}
-		var manifests []spec.ManifestFile
+		manifests := []spec.ManifestFile{s.unscannable(id, path.Base(gapList))}
 		for _, v := range ends[:n] {
 			lists[v.ID], manifests = url, append(manifests, s.bracketManifests(id, &v)...)
 		}

@@ -2,10 +2,7 @@ package iceberg
 
 import (
 	"bytes"
-	"encoding/json"
 	"math"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -47,16 +44,7 @@ func TestAChangelogFailsJustAtABoundInsideAGap(t *testing.T) {
 		}
 		after = append(after, w.snap.Head.Time/1000+5)
 	}
-	loadAsJava := func() (result loadResult) {
-		r, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, tablePath, nil), httptest.NewRecorder()
-		r.Header.Set("X-Client-Version", "Apache Iceberg")
-		node.ServeHTTP(response, r)
-		if err := json.Unmarshal(response.Body.Bytes(), &result); err != nil {
-			t.Fatal(err)
-		}
-		return result
-	}
-	ancestors, lists := loadAsJava().Metadata.Snapshots, map[string][]spec.ManifestFile{}
+	ancestors, lists := loadAs(t, node, "Apache Iceberg").Metadata.Snapshots, map[string][]spec.ManifestFile{}
 	for _, s := range ancestors {
 		if s.Summary["operation"] == "append" && s.Summary[gapKey] != "" && lists[s.ManifestList] == nil {
 			lists[s.ManifestList], _ = spec.ReadManifestList(bytes.NewReader(w.fetch(t, s.ManifestList)))
@@ -72,7 +60,7 @@ func TestAChangelogFailsJustAtABoundInsideAGap(t *testing.T) {
 		}
 	}
 	puts := w.puts.Load()
-	if loadAsJava(); w.puts.Load() != puts {
+	if loadAs(t, node, "Apache Iceberg"); w.puts.Load() != puts {
 		t.Error("a second load stored the lists again")
 	}
 }

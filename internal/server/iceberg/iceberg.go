@@ -51,10 +51,11 @@ type Catalog interface {
 	Settings(ctx context.Context, prefix string) (map[string][]byte, error)
 }
 
-// Archive finds a table's data files and its history.
+// Archive finds a table's data files, its history and how far its producers have got.
 type Archive interface {
 	Manifest(ctx context.Context, root table.Root) (*archive.Manifest, error)
 	History(ctx context.Context, snap table.Snapshot, after uint64) iter.Seq2[table.Record, error]
+	LastSequence(ctx context.Context, snap table.Snapshot, producer string) (uint64, error)
 }
 
 // Compactor writes one Parquet object with the rows of the given versions. It is in the store

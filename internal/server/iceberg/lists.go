@@ -33,3 +33,8 @@ func (s *Server) putList(ctx context.Context, id table.ID, now table.Epoch, mani
 func (s *Server) missingManifest(id table.ID, name string, snapshot int64, version uint64) *spec.ManifestBuilder {
 	return spec.NewManifestFile(formatVersion, s.url(table.IcebergPrefix(id)+name), 1, 0, snapshot).SequenceNum(int64(version), int64(version))
 }
+
+// unscannable returns a missing manifest at which a scan fails. It is no snapshot's, so whoever reads only what some snapshots have changed passes over it.
+func (s *Server) unscannable(id table.ID, name string) spec.ManifestFile {
+	return s.missingManifest(id, name, 0, 0).AddedFiles(1).AddedRows(1).Build()
+}

@@ -78,6 +78,7 @@ func (d *draft) addManifestsAs(files []file, infix string, forWriters bool) erro
 		manifests = append(manifests, spec.NewManifestFile(formatVersion, url, size, 0, first.ID).
 			SequenceNum(sequence, sequence).AddedFiles(int32(first.Added.Files)).AddedRows(first.Added.Rows).Build())
 	}
+	inherited := len(manifests)
 	if len(entries) > 0 { // a base has none once all rows have been removed
 		written, err := spec.WriteManifest(d.server.url(newest.Stem+infix+manifestSuffix), &manifest, formatVersion,
 			*spec.UnpartitionedSpec, schemaOf(d.schemaID(), d.Schema), newest.ID, entries)
@@ -106,7 +107,8 @@ func (d *draft) addManifestsAs(files []file, infix string, forWriters bool) erro
 	if first.Base.Outdated {
 		lists[withheldInfix] = append(slices.Clip(manifests), d.server.withheld(d.Table, &first))
 	} else if newest.Outdated {
-		lists[withheldInfix] = append(slices.Clip(manifests), d.server.unreadable(&newest))
+		// Readers know the base's manifest by another path than writers, and an incremental read that met both would get its rows twice.
+		lists[withheldInfix] = append(slices.Clip(manifests[inherited:]), d.server.unreadable(&newest))
 	}
 	for infix, manifests := range lists {
 		var list bytes.Buffer

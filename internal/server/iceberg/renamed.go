@@ -17,6 +17,10 @@ const passedNameFile = "a-name-in-this-snapshot-now-means-another-column.avro"
 
 // withholdPassedNames gives those of m's snapshots a manifest list at which a scan fails. It has the appends' own manifests, for incremental reads. m shows p.
 func (s *Server) withholdPassedNames(ctx context.Context, m *tableMetadata, p *publication, now table.Epoch) error {
+	appends := map[int64]bool{} // A base that follows no rows is shown as one too.
+	for _, v := range m.Snapshots {
+		appends[v.ID] = v.addsRows()
+	}
 	var manifests []spec.ManifestFile
 	withheld, bySchema := map[int64]bool{}, map[int]bool{p.schemaID(): false}
 	for _, v := range p.Snapshots {
@@ -26,15 +30,19 @@ func (s *Server) withholdPassedNames(ctx context.Context, m *tableMetadata, p *p
 		if !bySchema[v.schemaID()] {
 			continue
 		}
-		if withheld[v.ID] = true; v.Base == nil && v.Added.Files > 0 {
-			manifests = append(manifests, spec.NewManifestFile(formatVersion, s.url(v.Stem+manifestSuffix), 1, 0, v.ID).
+		if withheld[v.ID] = true; appends[v.ID] {
+			size := int64(1) // Only a base's is kept.
+			if v.Base != nil {
+				size = v.Base.ManifestSize
+			}
+			manifests = append(manifests, spec.NewManifestFile(formatVersion, s.url(v.Stem+manifestSuffix), size, 0, v.ID).
 				SequenceNum(int64(v.Version), int64(v.Version)).AddedFiles(int32(v.Added.Files)).AddedRows(v.Added.Rows).Build())
 		}
 	}
 	if len(withheld) == 0 {
 		return nil
 	}
-	list, err := s.putList(ctx, p.Table, now, append(manifests, s.missingManifest(p.Table, passedNameFile, 0, 0).AddedFiles(1).AddedRows(1).Build()))
+	list, err := s.putList(ctx, p.Table, now, append(manifests, s.unscannable(p.Table, passedNameFile)))
 	for i, v := range m.Snapshots {
 		if withheld[v.ID] {
 			m.Snapshots[i].ManifestList = list

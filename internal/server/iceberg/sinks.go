@@ -78,7 +78,7 @@ func (y *try) hasOtherRows(ctx context.Context, t *table.Snapshot, version uint6
 }
 
 // isInFormerTable reports whether the statement is a micro-batch that landed in another table while that had t's name.
-// An erased table counts as lacking it. Its rows are gone, and a refusal would stop every new stream into that name.
+// A dropped or erased table counts as lacking it, since no one can read its rows.
 func (y *try) isInFormerTable(ctx context.Context, t *table.Snapshot) (bool, error) {
 	if _, isMicroBatch := y.microBatch(); !isMicroBatch {
 		return false, nil
@@ -86,15 +86,35 @@ func (y *try) isInFormerTable(ctx context.Context, t *table.Snapshot) (bool, err
 	w := y.write(ctx, t)
 	w.TableName = t.Root.Name
 	for _, w.Digest = range y.digests() {
-		switch found, err := y.cfg.Statements.InFormerTables(ctx, w, true); {
-		case len(found) > 0:
-			return true, nil
-		case err != nil && !errors.Is(err, write.ErrWhichTable):
+		found, err := y.cfg.Statements.InFormerTables(ctx, w, true)
+		for _, earlier := range found {
+			if repeats, err := y.repeatsLastBatch(ctx, earlier.Table, w.Name); repeats || err != nil {
+				return repeats, err
+			}
+		}
+		if err != nil && !errors.Is(err, write.ErrWhichTable) {
 			return false, err
 		}
 	}
 	return false, nil
 }
+
+// repeatsLastBatch judges a micro-batch that a former table has. A restart repeats only a query's last one.
+// Any other is a replay, which may be meant to fill the present table, so it is refused.
+func (s *Server) repeatsLastBatch(ctx context.Context, former table.ID, name table.Name) (bool, error) {
+	t, err := s.cfg.Catalog.ReadID(ctx, former, 0)
+	if err != nil || t.Root.Dropped != 0 {
+		return false, err
+	}
+	last, err := s.cfg.Archive.LastSequence(ctx, t, name.Key)
+	if err == nil && last > name.Sequence {
+		err = errReplayedMicroBatch
+	}
+	return err == nil, err
+}
+
+var errReplayedMicroBatch = refusal(http.StatusBadRequest, "this query has already landed this micro-batch, and later ones, in another table that had this name. "+
+	"Its checkpoint may have been put back from an older copy. Nothing has been changed. To write those rows to this table too, start a query with a new checkpoint")
 
 var errOtherMicroBatch = refusal(http.StatusBadRequest, "this query has already landed a micro-batch with this number, which had other rows. "+
 	"Its checkpoint may have been put back from an older copy. Nothing has been changed. Start a query with a new checkpoint, from where the table's rows end")

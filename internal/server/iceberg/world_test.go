@@ -63,7 +63,7 @@ func newWorld() *world {
 
 func (w *world) node() *Server {
 	return New(Config{
-		Catalog: w, Store: counted{&w.store, &w.puts}, Compactor: w, Archive: w, Log: slog.New(slog.DiscardHandler),
+		Catalog: w, Store: counted{&w.store, &w.puts}, Compactor: w, Archive: producedUpTo{w, 0}, Log: slog.New(slog.DiscardHandler),
 		Bucket: Bucket{Location: bucket, Endpoint: "http://store:7900", Region: "us-east-1"},
 		Replace: func(ctx context.Context, key string, body []byte, keeps func([]byte) bool) error {
 			if old, err := w.store.Get(ctx, key, 0, -1); err == nil && keeps(old) {
