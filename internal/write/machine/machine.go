@@ -105,6 +105,8 @@ func (m *Machine) Step(now commit.Now, event Event) []Effect {
 			m.onDurable(e.Object)
 		}
 		m.stepUploads(e)
+	case NoRoom:
+		m.store.writes.ended(false)
 	case commit.Message:
 		m.receive(e)
 	case Confirmed:
@@ -262,7 +264,7 @@ func (m *Machine) submit(a *Attempt) {
 		m.lastID++
 		a.taken, a.sent = cmp.Or(a.taken, m.epoch), m.epoch
 		m.uploading[m.lastID] = a
-		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows, Table: a.Table, Description: m.describe(a)})
+		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows, Frees: a.Frees, Table: a.Table, Description: m.describe(a)})
 	}
 }
 
