@@ -587,6 +587,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An idle table stayed unsorted](r6-an-idle-table-stayed-unsorted.md)
 - [An interrupted restore made an old store look new](r6-an-interrupted-restore-makes-an-old-store-look-new.md)
 - [An offset by time lay before a keyed partition's start](r6-an-offset-by-time-lay-before-the-start.md)
+- [The last release's full store refused checkpoints after a delete](r6-an-old-full-store-refused-checkpoints.md)
 - [A short outage ended kafka-python's consumers](r6-an-outage-ended-kafka-python.md)
 - [An outage makes rejects of updates of primary keys (open)](r6-an-outage-makes-rejects-of-moves.md)
 - [A secret that changed during an upgrade let a restore forget removed keys](r6-an-upgrade-lost-the-graves-key.md)
@@ -598,6 +599,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A changelog by timestamps had other rows](r6-changelog-by-time.md)
 - [A read with `after` showed a late row of a deleted key](r6-changes-kept-a-deleted-keys-late-row.md)
 - [A keyed table's changes kept a key that a statement had deleted](r6-changes-kept-an-updated-away-key.md)
+- [Changes showed a deleted key's late event](r6-changes-showed-a-deleted-keys-late-event.md)
 - [Confirmed commits of offsets were undone](r6-commits-in-order.md)
 - [A read token filled the store with commits](r6-commits-pass-the-quota.md)
 - [Consumers got other branches, units, names and headers than were sent](r6-consumers-got-other-values.md)
@@ -637,6 +639,8 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Consumer groups were stuck after a loss in their table](r6-groups-stuck-after-a-loss.md)
 - [An append failed while pandas was being imported](r6-half-imported-pandas.md)
 - [An upgraded cluster had no histories until finish-upgrade](r6-histories-before-finish-upgrade.md)
+- [An incremental read doubled the oldest rows](r6-incremental-read-doubled-the-oldest-rows.md)
+- [An incremental read lacked the oldest rows](r6-incremental-read-lacked-the-oldest-rows.md)
 - [A whole number in a JSON record was rounded](r6-json-record-was-rounded.md)
 - [A keyed table's consumers got deleted rows](r6-keyed-consumers-got-deleted-rows.md)
 - [A keyed table's consumers skipped superseded rows and removals](r6-keyed-consumers-read-live-copies.md)
@@ -714,6 +718,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The repeat of a landed CREATE TABLE AS SELECT got 400](r6-repeated-create-after-a-rename.md)
 - [A repeat landed again if its table could not be asked](r6-repeats-in-tables-that-cannot-be-asked.md)
 - [A replayed update of a key took another row's large value](r6-replayed-move-took-another-rows-value.md)
+- [A replayed stream lost its rows to a dropped table](r6-replayed-stream-lost-its-rows.md)
 - [`rejects --resend` brought an old large value back](r6-resend-lost-an-events-key.md)
 - [`rejects --resend` rounded whole numbers](r6-resend-rounded-whole-numbers.md)
 - [A retried revocation ended a namesake's tokens](r6-retried-revocation.md)
@@ -725,10 +730,11 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A transaction's second delete removed rows with nulls](r6-second-delete-took-nulls.md)
 - [Two statements at `serializable` both landed](r6-serializable.md)
 - [A shared writer's flush hid failed writes](r6-shared-flush.md)
-- [A shift of deferrable keys lost rows](r6-shift-of-deferrable-keys-lost-rows.md)
+- [A shift of deferrable keys loses rows (open)](r6-shift-of-deferrable-keys-lost-rows.md)
 - [Single tokens starved an array](r6-single-tokens-starved-an-array.md)
 - [Five smaller wrong answers to Kafka's clients](r6-small-answers-to-consumers.md)
 - [Some jumps of the clocks did not hold a retention rule](r6-small-jumps-expired-rows-early.md)
+- [Debezium's snapshots mislead truncates and moves (open)](r6-snapshots-mislead-truncates-and-moves.md)
 - [Staged files went before their 42 epochs had passed](r6-staged-files-went-before-their-epochs.md)
 - [A partition's end lacked an acknowledged record](r6-stale-partition-ends.md)
 - [Requests that changed nothing kept an alteration out](r6-starved-alterations.md)
@@ -744,7 +750,9 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A transaction rewrote the rows that its delete spared](r6-transactions-rewrote-survivors.md)
 - [A transaction on a keyed table lost its INSERT](r6-transactions-saw-a-key-twice.md)
 - [PyIceberg filtered an earlier snapshot by another column](r6-travel-by-another-column.md)
+- [Spark travelled to a listed snapshot and found no row](r6-travel-to-a-bracket.md)
 - [A truncate of one partition emptied the whole table](r6-truncate-of-a-partition-emptied-the-table.md)
+- [A truncate of many partitions left rows](r6-truncate-of-many-partitions-left-rows.md)
 - [Two deletes of one keyed row conflicted](r6-two-deletes-of-a-keyed-row.md)
 - [A column went null once its Avro union gained a record](r6-union-column-went-null.md)
 - [Writes get 504 at the start of an outage of the store](r6-unknown-answers-without-the-store.md)

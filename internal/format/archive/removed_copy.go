@@ -2,11 +2,13 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -33,7 +35,11 @@ func (a *Archive) saveRemovedCopy(ctx context.Context, m *Manifest, key string) 
 	}
 	object := table.Marshal(&pb.RowListData{Versions: []uint64{m.Through}, All: ids.Bytes()})
 	seal(&object, 0)
-	return a.store.Put(ctx, RemovedCopyKey(key), object)
+	// A full store that took the manifest may refuse the copy, and only this checkpoint can lead to more room.
+	if err := a.store.Put(ctx, RemovedCopyKey(key), object); !errors.Is(err, store.ErrFull) {
+		return err
+	}
+	return nil
 }
 
 // RemovedCopy reads the copy that goes with a root's manifest, and has some size.
