@@ -515,6 +515,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Roles are spread over zones](r5-zones.md)
 - [The changes of one key were held without a bound](r6-a-busy-key-had-no-bound.md)
 - [A rule whose record a checkpoint had taken was not held](r6-a-checkpointed-rule-was-not-held.md)
+- [A librdkafka consumer that closed made its group skip records](r6-a-closing-consumer-skipped-records.md)
 - [The mixed history's consumer committed its old positions](r6-a-consumer-committed-its-old-positions.md)
 - [A consumer missed a removal when another key's delete was erased](r6-a-consumer-missed-a-removal.md)
 - [A creation beside a rename was told that there is no table](r6-a-creation-was-told-404.md)

@@ -31,7 +31,7 @@ type Fetch struct {
 	Tables             []*Table
 	MinBytes, MaxBytes int
 	Wait               time.Duration
-	// OnlyRecords is for a client that would take a control batch for a record. Its position then stays short of the end after a reject or a deleted row.
+	// OnlyRecords is for a client that can get no control batch. Its position then stays short of the end after a reject or a deleted row.
 	OnlyRecords bool
 	// Unserved is zero unless the connection's last fetches have given up waiting for their records. It is then when the first of those came.
 	// They count as one long fetch, or a stream of deletes could outdate each slow chunk before it is served. Logs.Fetch sets it for the next.

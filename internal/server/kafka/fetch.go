@@ -115,7 +115,7 @@ type fetchedTopic struct {
 func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
 	f := consume.Fetch{
 		Token: c.token, Unserved: c.unserved, MinBytes: int(q.MinBytes), MaxBytes: min(int(q.MaxBytes), maxFetchBytes),
-		Wait: min(time.Duration(q.MaxWaitMillis)*time.Millisecond, maxFetchWait), OnlyRecords: q.Version == kafkaGoFetch || q.Version == oldKafkaPythonFetch,
+		Wait: min(time.Duration(q.MaxWaitMillis)*time.Millisecond, maxFetchWait), OnlyRecords: c.misreadsControlBatches(q),
 	}
 	q.Topics = eachTopicOnce(q.Topics)
 	fetched := make([]fetchedTopic, len(q.Topics))
@@ -298,4 +298,10 @@ func (c *conn) findOffsets(ctx context.Context, route *topics.Route, partitions 
 		return consume.Offsets{}, errOddTime
 	}
 	return c.Logs.AtTime(ctx, route.Table, partitions, when)
+}
+
+// misreadsControlBatches reports whether the client would show one as a record, or is librdkafka.
+// When that closes, it drops the records that it has fetched ahead, but commits the offset of a control batch behind them.
+func (c *conn) misreadsControlBatches(q *kmsg.FetchRequest) bool {
+	return q.Version == kafkaGoFetch || q.Version == oldKafkaPythonFetch || c.librdkafka.Load()
 }

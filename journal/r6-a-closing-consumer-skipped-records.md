@@ -1,0 +1,11 @@
+# A librdkafka consumer that closed made its group skip records
+
+**Who found it.** The independent test of the fixes for a full store, in a history of keyed tables. With default settings and no fault, a group lost 291 of 300 rows. `143dcc3b` lost none.
+
+**The cause.** This round's fix for batches without records takes consumers across gaps by control batches. While librdkafka closes, it drops the records that it has fetched ahead, but stores the offset of a control batch behind them, and commits that.
+
+**The fix.** librdkafka gets no control batch, and crosses gaps as kafka-go does. To send one only on a connection that has delivered no records was rejected, since the client keeps its records when it connects again.
+
+**The test** is `a-librdkafka-consumer-that-closes-skips-its-unread-records`.
+
+**What it costs.** Its position stays short of a partition's end after a reject or a deleted row. A client is known by the software name that it gives, so one that sets `client.software.name` to another still has the bug.
