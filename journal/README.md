@@ -582,7 +582,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Abandoned reads of a keyed table took a node over its memory](r6-abandoned-contests-piled-up.md)
 - [An abandoned restore made the next see a lost log](r6-an-abandoned-restore-looked-like-a-lost-log.md)
 - [An abandoned restore outranked later writes](r6-an-abandoned-restore-outranked-later-writes.md)
-- [An abandoned attempt could get its own retry refused](r6-an-attempt-refused-its-own-retry.md)
+- [An attempt could get its own retry refused](r6-an-attempt-refused-its-own-retry.md)
 - [An erased table's name made offsets jump by billions](r6-an-erased-tables-name-jumped-by-billions.md)
 - [An erased row brought back the row that it had beaten](r6-an-erased-winner-brought-its-loser-back.md)
 - [An idle table stayed unsorted](r6-an-idle-table-stayed-unsorted.md)

@@ -62,3 +62,18 @@ func TestAnAddedColumnLeavesAnIntentInTheGenerationThatItLandsIn(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOvertakenChangeLeavesTheGenerationForItsRetry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		long, i := table.Type{Primitive: table.Long}, new(intending)
+		i.root, i.until = table.NewRoot("t", table.Schema{{Name: "id", Type: long}}), time.Now().Add(time.Hour)
+		_, err := alter.Alterer{Writes: i, Catalog: i, Notes: i}.Alter(table.WithStart(t.Context(), table.Start{Revision: 1}), "",
+			func() (table.Snapshot, error) { return table.Snapshot{ID: 1, Root: i.root}, nil },
+			func(*table.Snapshot) (table.Change, error) {
+				return table.Change{Kind: table.AddColumn, Column: table.Column{Name: "n", Type: long}}, nil
+			})
+		if !errors.Is(err, table.ErrOvertaken) || i.root.Generation != 0 {
+			t.Errorf("got %v, and the generation is %d", err, i.root.Generation)
+		}
+	})
+}

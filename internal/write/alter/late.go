@@ -64,7 +64,10 @@ func (a Alterer) giveWay(ctx context.Context, name string) (waited bool) {
 // enter supersedes the earlier requests. change is the kind that this one is about to submit, or 0.
 func (a Alterer) enter(ctx context.Context, p *place, by string, t table.Snapshot, change table.Kind) (err error) {
 	if p.entered = true; change != 0 {
-		err = a.intend(ctx, p, t)
+		// One that is overtaken must not end the generation, which its client is about to send again. That attempt settles the earlier ones.
+		if err = a.intend(ctx, p, t); err == nil && !p.Latest {
+			return a.checkTurn(ctx, p, t)
+		}
 	} else {
 		inCatalog, cancel := context.WithTimeout(ctx, catalogWait)
 		defer cancel()
