@@ -15,6 +15,7 @@ class Proxy(http.server.ThreadingHTTPServer):
         self.target, self.before, self.loses_reply = target, before, False
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.commits, self.statuses, self.holding = [], [], threading.Lock()
+        self.action = b"add-snapshot"  # by which a commit is known
         self.on_load, self.loads = None, 0
         self.rewrite = lambda path, answer: answer
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -29,7 +30,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
     def relay(self):
         proxy, body = self.server, self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        is_commit, target = b"add-snapshot" in body, proxy.target
+        is_commit, target = proxy.action in body, proxy.target
         if is_commit:
             proxy.commits.append((self.path, body, {"Authorization": self.headers["Authorization"]}))
             with proxy.holding:  # DuckDB sends its commit again after 30 s, and that must wait too.

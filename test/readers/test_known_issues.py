@@ -81,23 +81,21 @@ def test_spark_deletes_whole_files_while_one_arrives_that_matches_in_part(site, 
 
 
 @known
-@pytest.mark.parametrize("replaced", [False, True], ids=["renamed", "replaced"])
-def test_an_insert_lands_in_the_table_that_it_loaded(site, replaced):
+def test_an_insert_lands_in_the_table_that_it_loaded(site):
     table, node = new_table(site)
     engine = writers.PyIceberg(site, site.urls[0])
     loaded = engine.load(table)
     engine.catalog.rename_table(f"default.{table}", f"default.{table}_old")
-    if replaced:
-        node.create(table, writers.COLUMNS)
-    lands(lambda: loaded.append(engine.arrow(TEN)), "UUID does not match|does not exist")
+    node.create(table, writers.COLUMNS)
+    lands(lambda: loaded.append(engine.arrow(TEN)), "UUID does not match")
 
 
 @known
-def test_two_alterations_at_once_both_land(site):
+def test_two_alterations_of_one_column_both_land(site):
     table, _ = new_table(site)
     first, second = (writers.PyIceberg(site, site.urls[0]).load(table) for _ in range(2))
-    first.update_schema().add_column("a", LongType()).commit()
-    lands(lambda: second.update_schema().add_column("b", LongType()).commit(), "Requirement failed")
+    first.update_schema().rename_column("lane", "way").commit()
+    lands(lambda: second.update_schema().update_column("lane", LongType()).commit(), "Requirement failed")
 
 
 @pytest.fixture(scope="module")

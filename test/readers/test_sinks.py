@@ -22,21 +22,24 @@ def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Any]:
 
 
 class Sink:
-    """A stream from a folder into a new table. Each start has another token, and goes to the next node."""
+    """A stream from a folder into a new table. Each start has another token, and goes to the next node. more has the expression of each further column."""
 
-    def __init__(self, site: Any, name: str, directory: pathlib.Path) -> None:
-        self.site, self.name, self.directory, self.starts = site, name, directory, 0
-        site.node(0).create(name, [{"name": "n", "type": "long"}])
+    def __init__(self, site: Any, name: str, directory: pathlib.Path, more: dict[str, str] | None = None, keyed: bool = False) -> None:
+        self.site, self.name, self.directory, self.starts, self.more = site, name, directory, 0, more or {}
+        columns = [{"name": "n", "type": "long", "required": keyed}, *({"name": column, "type": "string"} for column in self.more)]
+        site.node(0).call("PUT", f"/v1/tables/{name}", json.dumps({"columns": columns, **({"key": ["n"]} if keyed else {})}))
         (directory / "source").mkdir()
 
-    def feed(self, n: int) -> None:
-        (self.directory / "next").write_text(json.dumps({"n": n}))
+    def feed(self, n: int, *others: int) -> None:
+        (self.directory / "next").write_text("\n".join(json.dumps({"n": one}) for one in (n, *others)))
         (self.directory / "next").rename(self.directory / "source" / f"{n}.json")
 
     def start(self, mode: str = "append", checkpoint: str = "checkpoint", **options: int) -> Any:
         self.starts += 1
         engine = engines.Spark(self.site.token_only("write"), self.site.node(self.starts).url, "iceberg/rw")
         rows = engine.spark.readStream.schema("n long").options(**options).json(str(self.directory / "source"))
+        if self.more:
+            rows = rows.selectExpr("coalesce(n, 0) AS n", *(f"{value} AS {column}" for column, value in self.more.items()))
         if mode == "complete":
             rows = rows.selectExpr("max(n) AS n")
         return rows.writeStream.outputMode(mode).option("checkpointLocation", str(self.directory / checkpoint)).toTable(f"{engine.catalog}.default.{self.name}")
@@ -97,16 +100,44 @@ def test_a_sink_that_overwrites_is_refused(site: Any, tmp_path: pathlib.Path) ->
     assert sink.rows() == [100]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the number of rows is compared: journal/r6-micro-batch-with-other-rows.md")
-def test_a_micro_batch_with_as_many_other_rows_is_not_dropped(site: Any, tmp_path: pathlib.Path) -> None:
-    sink = Sink(site, "replanned", tmp_path)
+def plan_anew(sink: Sink, first: list[int], other: list[int]) -> Any:
+    """Lands 0 and then the first rows, and starts a query that gives their batch's number to the other ones."""
     sink.feed(0)
     drain(sink.start())
-    shutil.copytree(tmp_path / "checkpoint", tmp_path / "copy")
-    sink.feed(1)
+    shutil.copytree(sink.directory / "checkpoint", sink.directory / "copy")
+    sink.feed(*first)
     drain(sink.start())
-    (tmp_path / "source" / "1.json").unlink()
-    sink.feed(2)
+    (sink.directory / "source" / f"{first[0]}.json").unlink()
+    sink.feed(*other)
+    return sink.start(checkpoint="copy")
+
+
+@pytest.mark.parametrize("first, other, more", [([1], [2], {}), ([1, 2], [2, 3], {"depot": "'Leeds'", "id": "uuid()"})], ids=["one column", "several"])
+def test_a_micro_batch_with_as_many_other_rows_is_not_dropped(site: Any, tmp_path: pathlib.Path, first: list[int], other: list[int], more: dict[str, str]) -> None:
+    sink = Sink(site, f"replanned{len(first)}", tmp_path, more)
+    with pytest.raises(pyspark.errors.StreamingQueryException, match="which had other rows"):
+        drain(plan_anew(sink, first, other))
+    assert sink.rows() == [0, *first]
+
+
+@pytest.mark.parametrize("keyed", [False, True])
+def test_a_repeat_may_have_new_random_values_and_follow_a_delete_and_an_alteration(site: Any, tmp_path: pathlib.Path, keyed: bool) -> None:
+    sink = Sink(site, f"random{int(keyed)}", tmp_path, {"id": "uuid()", "luck": "string(rand())"}, keyed)
+    sink.feed(1, 2, 3)
+    drain(sink.start())
+    site.node(0).call("DELETE", f"/v1/tables/{sink.name}/rows?where=n.eq.2")
+    site.node(0).call("POST", f"/v1/tables/{sink.name}/columns", json.dumps({"name": "later", "type": "string"}))
+    sink.more["later"] = "'new'"
+    shutil.rmtree(tmp_path / "checkpoint" / "commits")
+    drain(query := sink.start())
+    assert [progress.batchId for progress in query.recentProgress if progress.numInputRows] == [0]
+    assert sink.rows() == [1, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a repeat with a random column: journal/r6-micro-batch-with-other-rows.md")
+def test_a_micro_batch_whose_one_row_is_partly_the_same_is_not_dropped(site: Any, tmp_path: pathlib.Path) -> None:
+    sink = Sink(site, "alike", tmp_path, {"depot": "'Leeds'"})
+    query = plan_anew(sink, [1], [2])
     with contextlib.suppress(pyspark.errors.StreamingQueryException):
-        drain(sink.start(checkpoint="copy"))
+        drain(query)
         assert sink.rows() == [0, 1, 2]

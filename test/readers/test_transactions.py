@@ -169,7 +169,16 @@ def test_an_overwrite_of_a_part_takes_no_depots_row_that_it_may_have_missed(site
     assert rows_in(node, table, "lane.eq.9") == (rows if lands else [(1, 9, 0), (3, 9, 0)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its commit is that of a delete and an append: journal/r6-overwrite-of-a-part.md")
+def test_an_overwrite_of_a_part_that_was_read_as_empty_takes_no_rows_without_successors(site: local.Cluster) -> None:
+    (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
+    assert writers.DuckDB(site, site.urls[2]).select(table, "lane = 9") == []
+    append(node, table, arrived := [(10, 9, 0), (11, 9, 0)])
+    with pytest.raises(BadRequestError, match=NOT_ALLOWED):
+        engine.load(table).overwrite(arrow([(n, 9, 0) for n in range(20, 25)]), "lane = 9")
+    assert rows_in(node, table) == TEN + arrived
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its commit is that of an upsert on lane: journal/r6-overwrite-of-a-part.md")
 def test_an_overwrite_of_a_part_that_was_read_as_empty_loses_no_row(site: local.Cluster) -> None:
     (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
     read = engine.select(table, "lane = 9")

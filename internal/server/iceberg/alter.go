@@ -18,7 +18,15 @@ const lastAdded = -1
 // plan returns the one change to t that a commit's updates amount to, apart from its snapshots.
 // That is the zero Change if they only repeat what is so already, as engines' commits often do.
 func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (table.Change, error) {
-	if err := s.check(c.Requirements, t); err != nil {
+	loaded, err := s.overtaken(r, t, c)
+	if err != nil {
+		return table.Change{}, err
+	}
+	requirements := c.Requirements
+	if loaded != nil {
+		requirements = c.forAnyColumns().Requirements
+	}
+	if err := s.check(requirements, t); err != nil {
 		return table.Change{}, err
 	}
 	edit := &table.Edit{Former: t.Root.Annotations, Annotations: table.Annotations{Properties: map[string]string{}, Comments: t.Root.Annotations.Comments}}
@@ -47,15 +55,17 @@ func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (tab
 			return table.Change{}, err
 		}
 	}
-	if wanted == nil && len(added) > 0 {
-		return table.Change{}, unsupported("adding a schema without making it the current one")
-	}
-	if wanted != nil {
-		if err := evolve(r, edit, &t.Root, wanted, c); err != nil {
-			return table.Change{}, err
-		}
+	switch {
+	case wanted == nil && len(added) > 0:
+		err = unsupported("adding a schema without making it the current one")
+	case loaded != nil:
+		err = s.evolveOvertaken(r, edit, t, loaded, wanted, c)
+	case wanted != nil:
+		err = evolve(r, edit, &t.Root, wanted, c)
 	}
 	switch {
+	case err != nil:
+		return table.Change{}, err
 	case len(edit.Steps) > 1 || !edit.Annotations.Equal(edit.Former):
 		return table.Change{Kind: table.EditTable, Edit: edit}, nil
 	case len(edit.Steps) == 1:

@@ -1,7 +1,9 @@
 package iceberg
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -181,7 +183,7 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 		if t, failed = s.cfg.Catalog.Read(r.Context(), name, noTail); failed != nil {
 			return nil, failed
 		}
-		if landed, failed := s.hasAltered(r, &t, c); failed != nil {
+		if landed, failed := s.hasAltered(r, &t, c, err); failed != nil {
 			err = failed
 		} else if landed {
 			err = s.cfg.Alterer.AlreadyMade(r.Context(), t.ID)
@@ -195,14 +197,24 @@ func (s *Server) commit(r *http.Request, c *commitRequest) (any, error) {
 
 func (q requirement) isOnColumns() bool { return q.Type == assertSchema || q.Type == assertLastField }
 
+// forAnyColumns returns c without its requirements on columns.
+func (c *commitRequest) forAnyColumns() *commitRequest {
+	loose := *c
+	loose.Requirements = slices.DeleteFunc(slices.Clone(c.Requirements), requirement.isOnColumns)
+	return &loose
+}
+
 // commitRows is commit for a request that has snapshots.
 func (s *Server) commitRows(r *http.Request, c *commitRequest, rows statement, name string) (any, error) {
 	if !slices.ContainsFunc(c.Updates, func(u update) bool { return u.Action != addSnapshot && u.Action != setSnapshotRef }) {
 		// Rows are matched to today's columns by field id, so no alteration is a conflict.
-		c.Requirements = slices.DeleteFunc(c.Requirements, requirement.isOnColumns)
+		c = c.forAnyColumns()
 	}
 	id, err := s.commitStatement(r, rows, func() (table.Snapshot, error) {
 		t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
+		if errors.Is(err, table.ErrNotFound) {
+			t, err = s.followRename(r, rows, name)
+		}
 		if err != nil {
 			return t, err
 		}
@@ -216,6 +228,27 @@ func (s *Server) commitRows(r *http.Request, c *commitRequest, rows statement, n
 		return nil, err
 	}
 	return s.changed(r, id)
+}
+
+// followRename returns the table for which a statement was staged, if that has given up the name, which no other has taken, and the caller may still write to it.
+// A micro-batch does not follow, since its repeat might meanwhile land in the next table of that name.
+func (s *Server) followRename(r *http.Request, st statement, name string) (table.Snapshot, error) {
+	id := s.newTry(r, st).table
+	if _, isMicroBatch := st.microBatch(); isMicroBatch || id == 0 {
+		return table.Snapshot{}, table.ErrNotFound
+	}
+	former, err := s.cfg.Statements.FormerTables(r.Context(), name)
+	if _, hadName := former[id]; !hadName {
+		return table.Snapshot{}, cmp.Or(err, table.ErrNotFound)
+	}
+	t, err := s.cfg.Catalog.ReadID(r.Context(), id, noTail)
+	if err != nil {
+		return t, err
+	}
+	if t.Root.Dropped != 0 || callerOf(r.Context()).Authorize(auth.Write, t.Root.Name) != nil {
+		return table.Snapshot{}, table.ErrNotFound
+	}
+	return t, nil
 }
 
 // statement returns the part of c that changes rows.

@@ -273,7 +273,7 @@ func (s *Server) encodeDeletes(ctx context.Context, files []holed) ([]byte, erro
 // ours, which repeat all earlier ones, for a conflict. Whether there is one is decided here, by the ids of the rows.
 func (s *Server) deleteManifest(of *snapshot) spec.ManifestFile {
 	deletes, sequence := of.Base.Deletes, int64(of.Version)
-	return spec.NewManifestFile(formatVersion, s.url(of.Stem+deleteManifestSuffix), of.Base.DeleteManifestSize, 0, 0).
+	return listedManifest(s.url(of.Stem+deleteManifestSuffix), of.Base.DeleteManifestSize, 0).
 		Content(spec.ManifestContentDeletes).SequenceNum(sequence, sequence).
 		AddedFiles(int32(deletes.Files)).AddedRows(deletes.Rows).Build()
 }
@@ -285,6 +285,6 @@ const onlyIncremental = "only-incremental-reads-can-use-this-snapshot.avro"
 // with its name in the error. Incremental reads and streams open only the manifests of data files.
 func (s *Server) unreadable(of *snapshot) spec.ManifestFile {
 	sequence := int64(of.Version)
-	return spec.NewManifestFile(formatVersion, s.url(of.Stem+"."+onlyIncremental), 1, 0, of.ID).
+	return listedManifest(s.url(of.Stem+"."+onlyIncremental), 1, of.ID).
 		Content(spec.ManifestContentDeletes).SequenceNum(sequence, sequence).AddedFiles(1).AddedRows(1).Build()
 }

@@ -68,7 +68,7 @@ func (s *Server) putPlaceholder(ctx context.Context, stem string) error {
 		[]spec.ManifestEntry{spec.NewManifestEntry(spec.EntryStatusEXISTING, &id, &sequence, &sequence, data)}); err != nil {
 		return err
 	}
-	listed := spec.NewManifestFile(formatVersion, s.url(stem+manifestSuffix), int64(manifest.Len()), 0, id).SequenceNum(sequence, sequence).Build()
+	listed := listedManifest(s.url(stem+manifestSuffix), int64(manifest.Len()), id).SequenceNum(sequence, sequence).Build()
 	if err := spec.WriteManifestList(formatVersion, &list, id, nil, &sequence, 0, []spec.ManifestFile{listed}); err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/iceberg/outside"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -59,8 +61,9 @@ type Archive interface {
 }
 
 // Compactor writes one Parquet object with the rows of the given versions. It is in the store
-// once uploaded has returned nil.
+// once uploaded has returned nil. ReadRange only reads such rows.
 type Compactor interface {
+	ReadRange(snap *table.Snapshot, m *archive.Manifest, selection *rows.Selection, r scan.Range) *scan.Result
 	Copy(ctx context.Context, id table.ID, root table.Root, key func() string,
 		tail []table.Record) (f table.DataFile, uploaded func() error, err error)
 	CopyAfter(ctx context.Context, id table.ID, root table.Root, key func() string,

@@ -29,9 +29,15 @@ func (s *Server) putList(ctx context.Context, id table.ID, now table.Epoch, mani
 	return s.url(key), s.putOnce(ctx, key, list.Bytes())
 }
 
+// listedManifest begins what a manifest list says of a manifest that a snapshot has added.
+// The specification lets it lack the summaries of partitions, but Spark's table of manifests fails without them.
+func listedManifest(url string, size, snapshot int64) *spec.ManifestBuilder {
+	return spec.NewManifestFile(formatVersion, url, size, 0, snapshot).Partitions([]spec.FieldSummary{})
+}
+
 // missingManifest begins to describe a manifest that does not exist, as if a snapshot of that version had added it. The user finds its name in the engine's error.
 func (s *Server) missingManifest(id table.ID, name string, snapshot int64, version uint64) *spec.ManifestBuilder {
-	return spec.NewManifestFile(formatVersion, s.url(table.IcebergPrefix(id)+name), 1, 0, snapshot).SequenceNum(int64(version), int64(version))
+	return listedManifest(s.url(table.IcebergPrefix(id)+name), 1, snapshot).SequenceNum(int64(version), int64(version))
 }
 
 // unscannable returns a missing manifest at which a scan fails. It is no snapshot's, so whoever reads only what some snapshots have changed passes over it.

@@ -75,7 +75,7 @@ func (d *draft) addManifestsAs(files []file, infix string, forWriters bool) erro
 		if infix != "" && first.ForWriters {
 			url, size = d.server.url(first.Stem+infix+manifestSuffix), first.Base.WritersManifestSize
 		}
-		manifests = append(manifests, spec.NewManifestFile(formatVersion, url, size, 0, first.ID).
+		manifests = append(manifests, listedManifest(url, size, first.ID).
 			SequenceNum(sequence, sequence).AddedFiles(int32(first.Added.Files)).AddedRows(first.Added.Rows).Build())
 	}
 	inherited := len(manifests)

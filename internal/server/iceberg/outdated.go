@@ -101,7 +101,7 @@ func (s *Server) withholdOutdated(r *http.Request, m *tableMetadata, p *publicat
 // opens no manifest, and an incremental read only those of appends, so neither is held up.
 func (s *Server) withheld(id table.ID, base *snapshot) spec.ManifestFile {
 	sequence := int64(base.Version)
-	return spec.NewManifestFile(formatVersion, s.url(table.IcebergPrefix(id)+rebase.Withheld), 1, 0, base.ID).
+	return listedManifest(s.url(table.IcebergPrefix(id)+rebase.Withheld), 1, base.ID).
 		SequenceNum(sequence, sequence).AddedFiles(1).AddedRows(1).Build()
 }
 

@@ -30,6 +30,9 @@ import (
 // would remove acknowledged rows unseen. Set it on a table that is meant to be replaced whole (journal/r5-engines-right-or-refused.md).
 const allowOverwrite = "turntable.allow-overwrite"
 
+// maxSearchedVersions bounds how much of the history one search reads.
+const maxSearchedVersions = 200_000
+
 // These are the bounds of a search that has none.
 const anyVersion, anyRow = math.MaxUint64, math.MaxInt64
 
@@ -94,6 +97,7 @@ func (y *try) checkOverwrite(ctx context.Context, t *table.Snapshot, view *publi
 		return nil
 	}
 	depots, oneWrite, err := y.originOf(ctx, t, view, removed)
+	_, end := removed.Bounds()
 	switch {
 	case err != nil || !depots:
 		return err
@@ -101,8 +105,8 @@ func (y *try) checkOverwrite(ctx context.Context, t *table.Snapshot, view *publi
 		return errOverwriteOfAll
 	case change.Refreshes:
 		return errOverwriteOfPart
-	case oneWrite && change.AddedRows() >= removed.Len():
-		return nil // A read has all of a write or none. So the new rows were made from all that they replace, or from something else.
+	case oneWrite && change.AddedRows() >= removed.Len() && end <= view.AlwaysShown:
+		return nil // A read has all of a write or none, and no engine has read the table without this one.
 	}
 	if upserts, err := change.MayBeUpsert(ctx, &t.Root); err != nil || upserts {
 		return err
@@ -328,7 +332,6 @@ func (s *Server) changedBetween(ctx context.Context, t *table.Snapshot, after, t
 func (s *Server) findWrite(ctx context.Context, t *table.Snapshot, after, through uint64, end table.RowID,
 	wanted func(table.Kind, *table.Write, table.RowID) bool,
 ) (bool, error) {
-	const maxVersions = 200_000
 	if after >= through {
 		return false, nil
 	}
@@ -337,7 +340,7 @@ func (s *Server) findWrite(ctx context.Context, t *table.Snapshot, after, throug
 		return false, err
 	}
 	for r, err := range s.cfg.Archive.History(ctx, snap, after) {
-		if errors.Is(err, table.ErrExpired) || r.Version > after+maxVersions {
+		if errors.Is(err, table.ErrExpired) || r.Version > after+maxSearchedVersions {
 			return true, nil
 		} else if err != nil || r.Version > through || r.FirstRow >= end {
 			return false, err

@@ -35,7 +35,7 @@ func (s *Server) withholdPassedNames(ctx context.Context, m *tableMetadata, p *p
 			if v.Base != nil {
 				size = v.Base.ManifestSize
 			}
-			manifests = append(manifests, spec.NewManifestFile(formatVersion, s.url(v.Stem+manifestSuffix), size, 0, v.ID).
+			manifests = append(manifests, listedManifest(s.url(v.Stem+manifestSuffix), size, v.ID).
 				SequenceNum(int64(v.Version), int64(v.Version)).AddedFiles(int32(v.Added.Files)).AddedRows(v.Added.Rows).Build())
 		}
 	}

@@ -51,17 +51,16 @@ func (s *Server) noteAlteration(ctx context.Context, t *table.Snapshot, c *commi
 	}
 }
 
-// hasAltered reports whether what c asks for has been done to t, by another try or by anyone else.
-func (s *Server) hasAltered(r *http.Request, t *table.Snapshot, c *commitRequest) (bool, error) {
+// hasAltered reports whether what c asks for has been done to t, by another try or by anyone else. This try has met a conflict.
+func (s *Server) hasAltered(r *http.Request, t *table.Snapshot, c *commitRequest, conflict error) (bool, error) {
 	if !c.changesColumns() {
 		return false, nil
 	}
-	anyColumns := *c
-	anyColumns.Requirements = slices.DeleteFunc(slices.Clone(c.Requirements), requirement.isOnColumns)
-	if change, err := s.plan(r, t, &anyColumns); err == nil && change.Kind == 0 {
+	if change, err := s.plan(r, t, c.forAnyColumns()); err == nil && change.Kind == 0 {
 		return true, nil
 	}
 	since := table.Epoch(horizonAt(t.Epoch, table.NameEpochs))
+	earliest, plans := t.Head.Version, map[uint64]bool{}
 	for e := since - since%notePeriod; e <= t.Epoch; e += notePeriod {
 		prefix := c.notesPrefix(t.ID, e)
 		for o, err := range s.cfg.Store.List(r.Context(), prefix, "") {
@@ -72,15 +71,18 @@ func (s *Server) hasAltered(r *http.Request, t *table.Snapshot, c *commitRequest
 			if err != nil {
 				return false, err
 			}
-			// Every try was made for the same columns, so they all had the same plan.
-			return s.findAlteration(r.Context(), t, found, digest)
+			earliest, plans[digest] = min(earliest, found), true
 		}
 	}
-	return false, nil
+	landed, err := s.findAlteration(r.Context(), t, earliest, plans)
+	if mayYetLand := len(plans) > 0 && errors.Is(conflict, errLoadedLongAgo); mayYetLand && !landed && err == nil {
+		err = fmt.Errorf("%w: another try at this alteration may yet land. Load the table anew, and look at its columns", table.ErrOutcomeUnknown)
+	}
+	return landed, err
 }
 
-// findAlteration reports whether a version after one has that alterationDigest.
-func (s *Server) findAlteration(ctx context.Context, t *table.Snapshot, after, digest uint64) (bool, error) {
+// findAlteration reports whether a version after one has the alterationDigest of one of the plans.
+func (s *Server) findAlteration(ctx context.Context, t *table.Snapshot, after uint64, plans map[uint64]bool) (bool, error) {
 	if after >= t.Head.Version {
 		return false, nil
 	}
@@ -94,7 +96,7 @@ func (s *Server) findAlteration(ctx context.Context, t *table.Snapshot, after, d
 		} else if err != nil {
 			return false, err
 		}
-		if r.Kind != table.Append && alterationDigest(&r.Change, r.Change.Generation) == digest {
+		if r.Kind != table.Append && plans[alterationDigest(&r.Change, r.Change.Generation)] {
 			if !stillHolds(&r.Change, &t.Root) {
 				return false, errAlteredAgain
 			}

@@ -223,6 +223,7 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 		return loadResult{}, err
 	}
 	if forWriter(r) {
+		s.noteColumns(r, p, name, now)
 		result.Metadata.Location = s.stagingFor(r, id) + path.Base(p.Stem)
 		result.Metadata.keepOnlyCurrentSchema()
 		maps.Copy(result.Metadata.Properties, writersProperties)

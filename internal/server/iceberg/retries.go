@@ -73,7 +73,7 @@ func (y *try) prepareRetry(ctx context.Context, t *table.Snapshot, refusal error
 			return err
 		}
 	}
-	if mayPass && y.retries(y.request, t.Root.Annotations.Properties) && mayAdminister(y.request)(TableName(y.request)) == nil {
+	if mayPass && y.retries(y.request, t.Root.Annotations.Properties) && mayAdminister(y.request)(t.Root.Name) == nil {
 		y.holdForRetry(ctx, t, took)
 	}
 	return nil

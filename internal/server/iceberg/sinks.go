@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net/http"
 	"regexp"
 	"strconv"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 )
@@ -63,18 +66,83 @@ func uncountedDigest(name table.Name) uint64 { return table.Digest([]byte(name.S
 // hasOtherRows reports whether the statement is a micro-batch whose name has landed in a version with another number of rows.
 // An uncountedDigest does not show that, but the history does, while it has that version.
 func (y *try) hasOtherRows(ctx context.Context, t *table.Snapshot, version uint64) (bool, error) {
+	landed, err := y.landedRows(ctx, t, version)
+	return err == nil && !landed.IsEmpty() && landed.Len() != y.last().count("added-records"), err
+}
+
+// landedRows returns the rows that a version has under the statement's name, if that is a micro-batch's and the history has the version.
+func (y *try) landedRows(ctx context.Context, t *table.Snapshot, version uint64) (landed table.RowSet, _ error) {
 	name, isMicroBatch := y.microBatch()
 	if !isMicroBatch {
-		return false, nil
+		return landed, nil
 	}
-	var landed int64
-	_, err := y.findWrite(ctx, t, version-1, version, anyRow, func(_ table.Kind, w *table.Write, _ table.RowID) bool {
+	_, err := y.findWrite(ctx, t, version-1, version, anyRow, func(_ table.Kind, w *table.Write, first table.RowID) bool {
 		if w.Name == name.Part(int(w.Name.Sequence)) {
-			landed += w.Rows
+			landed = landed.Or(table.RowRange(first, first+table.RowID(w.Rows)))
 		}
 		return false
 	})
-	return err == nil && landed != 0 && landed != y.last().count("added-records"), err
+	return landed, err
+}
+
+// checkRepeat is for a statement whose name has landed in a version. It fails with table.ErrNameReused if that is a micro-batch with other rows.
+func (y *try) checkRepeat(ctx context.Context, t *table.Snapshot, version uint64, added iter.Seq2[rows.File, error]) error {
+	ids, err := y.landedRows(ctx, t, version)
+	if err != nil || ids.IsEmpty() {
+		return err
+	} else if ids.Len() != y.last().count("added-records") {
+		return table.ErrNameReused
+	}
+	landed, err := y.likenessOf(ctx, t, version, ids)
+	if isErased := errors.Is(err, table.ErrExpired) || err == nil && landed.rows < ids.Len(); isErased {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	sent := newLikeness(t.Root.Schema)
+	for file, err := range added {
+		if err != nil {
+			return err
+		}
+		batch, err := rows.Decode(t.Root.Schema, file.Bytes)
+		if err != nil {
+			return err
+		}
+		sent.add(ctx, batch, func(int) bool { return true })
+	}
+	if !sent.repeats(landed) {
+		return table.ErrNameReused
+	}
+	return nil
+}
+
+// likenessOf reads some of a version's rows in t's columns, whether or not they have been removed since.
+func (s *Server) likenessOf(ctx context.Context, t *table.Snapshot, version uint64, ids table.RowSet) (*likeness, error) {
+	snap, err := s.cfg.Catalog.ReadID(ctx, t.ID, version-1)
+	if err != nil {
+		return nil, err
+	} else if snap.Root.Generation != t.Root.Generation {
+		return nil, table.ErrStale
+	}
+	manifest, err := s.cfg.Archive.Manifest(ctx, snap.Root)
+	if err != nil {
+		return nil, err
+	}
+	selection, err := rows.NewSelection(t.Root.Schema, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	if selection = selection.WithRowID(); t.Root.Keyed {
+		selection = selection.OfChanges()
+	}
+	l := newLikeness(t.Root.Schema)
+	for batch, err := range s.cfg.Compactor.ReadRange(&snap, manifest, selection, scan.Range{After: version - 1, Through: version}).Batches(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		l.add(ctx, batch, func(row int) bool { return ids.Has(table.RowID(batch.Columns[len(t.Root.Schema)].Int(row))) })
+	}
+	return l, nil
 }
 
 // isInFormerTable reports whether the statement is a micro-batch that landed in another table while that had t's name.

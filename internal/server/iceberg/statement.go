@@ -195,7 +195,11 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	if change.Removes() {
 		right = auth.Admin
 	}
-	authorize := func() error { return caller.Authorize(right, TableName(y.request)) }
+	name := t.Root.Name
+	if isUnfinished := t.Root.Dropped != 0; isUnfinished {
+		name = TableName(y.request)
+	}
+	authorize := func() error { return caller.Authorize(right, name) }
 	if err := authorize(); err != nil {
 		return err
 	}
@@ -233,10 +237,9 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	if err != nil || !receipt.Duplicate {
 		return err
 	}
-	if other, err := y.hasOtherRows(ctx, t, receipt.Version); !other {
-		return err
-	}
-	return table.ErrNameReused
+	err = y.checkRepeat(ctx, t, receipt.Version, added)
+	y.mayBeOtherBatch = err != nil
+	return err
 }
 
 // judge refuses a statement that may have been misled about the table's rows. Of the rows that it would remove, it returns those that are to go.

@@ -57,6 +57,8 @@ type try struct {
 	target *publication
 	// rowsDigest is of the rows that it adds, once they have been read, or 0. See reruns.go.
 	rowsDigest uint64
+	// mayBeOtherBatch says that it is a micro-batch whose name has landed, and that checkRepeat has failed.
+	mayBeOtherBatch bool
 }
 
 func (s *Server) newTry(r *http.Request, st statement) *try {
@@ -190,7 +192,7 @@ func (y *try) settle(failure error) error {
 }
 
 func (y *try) hasLanded(ctx context.Context) (bool, error) {
-	if y.table == 0 {
+	if y.table == 0 || y.mayBeOtherBatch {
 		return false, nil
 	}
 	t, err := y.cfg.Catalog.ReadID(ctx, y.table, noTail)

@@ -32,9 +32,10 @@ const (
 // world is a cluster with one table, "scans". A data file's content is the list of the
 // versions whose rows it holds, one row each.
 type world struct {
-	erased  uint64 // the version up to which removed rows are
-	Catalog        // for what only writers call
-	store   store.Memory
+	erased    uint64 // the version up to which removed rows are
+	Catalog          // for what only writers call
+	Compactor        // likewise
+	store     store.Memory
 
 	mu           sync.Mutex
 	snap         table.Snapshot
