@@ -90,6 +90,58 @@ def test_a_changelog_up_to_a_time_between_two_deletes_fails(site: local.Cluster,
         changes(spark, table, end_timestamp=between)
 
 
+@pytest.mark.parametrize("base", ["iceberg", "iceberg/rw"])
+def test_a_changelog_within_a_snapshots_writes_fails_and_other_reads_go_on(site: local.Cluster, tmp_path: pathlib.Path, base: str) -> None:
+    table, node = new_table(site, None)
+    spark = engines.Spark(site.token_only("write", [table]), site.urls[0], base)
+    before = write(node, table, 0, 1, 2, 3)
+    first = load(node, table)
+    before += write(node, table, 4, 5, 6, 7)
+    for start, end in (1, 2), (5, 7), (2, 6):
+        with pytest.raises(Exception, match=MISSING):
+            changes(spark, table, start_timestamp=before[start], end_timestamp=before[end])
+    assert changes(spark, table, start_timestamp=before[6], end_timestamp=before[6] + 1) == []
+    assert changes(spark, table, start_snapshot_id=first) == changes(spark, table, start_timestamp=before[4]) == [4, 5, 6, 7]
+    assert changes(spark, table) == streamed(spark, table, tmp_path / "new", {}) == list(range(8))
+    times = spark.spark.sql(f"SELECT unix_millis(committed_at) FROM {spark.catalog}.default.{table}.snapshots").collect()
+    for start in {before[6], *(row[0] for row in times if before[6] < row[0] < before[7])}:
+        with pytest.raises(Exception, match=MISSING):
+            streamed(spark, table, tmp_path / str(start), {"stream-from-timestamp": start})
+
+
+@pytest.mark.parametrize("then", ["delete", "rename"])
+def test_a_changelog_within_the_oldest_snapshots_writes_fails(site: local.Cluster, then: str) -> None:
+    (table, node), spark = new_table(site, None), engines.Spark(site.token_only(), site.urls[0])
+    before = write(node, table, 0, 1, 2, 3)
+    if then == "delete":
+        node.call("DELETE", f"/v1/tables/{table}/rows?where=n.eq.0")
+    else:
+        load(node, table)
+        used, _ = new_table(site)
+        node.call("DELETE", f"/v1/tables/{used}")
+        node.call("PATCH", f"/v1/tables/{table}", json.dumps({"name": used}))
+        table = used
+    with pytest.raises(Exception, match=f"{MISSING}|{DELETES}"):
+        changes(spark, table, start_timestamp=before[1], end_timestamp=before[3])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/r6-changelog-within-a-gap.md")
+def test_a_short_changelog_from_many_versions_ago_is_not_wrongly_empty(site: local.Cluster) -> None:
+    """The three changelogs together are shorter than an eighth of their age, so only one of them can have a tick."""
+    (table, node), spark = new_table(site), engines.Spark(site.token_only(), site.urls[0])
+    for n in range(10, 14):
+        append(node, table, [(n, 0, n)])
+        time.sleep(0.002)
+    landed = [int(datetime.datetime.fromisoformat(v["time"]).timestamp() * 1000)
+              for v in map(json.loads, node.call("GET", f"/v1/tables/{table}/versions").splitlines()) if v["kind"] == "append"]
+    time.sleep(1 + 10 * (landed[-1] - landed[1]) / 1000)
+    for n in range(14, 300):
+        append(node, table, [(n, 0, n)])
+    for until in landed[2:]:
+        with contextlib.suppress(Py4JJavaError):
+            assert changes(spark, table, start_timestamp=until - 1, end_timestamp=until)
+
+
 def test_a_stream_that_plans_ahead_takes_no_row_from_a_replace(site: local.Cluster, tmp_path: pathlib.Path) -> None:
     (table, node), spark = new_table(site), engines.Spark(site.token_only(), site.urls[0])
     loaded = engines.PyIceberg(site.token_only("admin"), site.urls[0], "iceberg/rw").catalog.load_table(f"default.{table}")

@@ -84,11 +84,14 @@ func (s *Server) putBrackets(ctx context.Context, id table.ID, now table.Epoch, 
 
 func (s *Server) bracketManifests(id table.ID, end *snapshotMetadata) []spec.ManifestFile {
 	opening, closing := openingID(end.ID), closingID(end.ID)
-	describe := func(of, by int64) *spec.ManifestBuilder {
-		return s.missingManifest(id, fmt.Sprintf("gap-%d.%s", of, noBoundFile), by, end.SequenceNumber)
-	}
+	describe := func(of, by int64) *spec.ManifestBuilder { return s.bracketManifest(id, end, of, by) }
 	return []spec.ManifestFile{
 		describe(opening, closing).Build(), describe(closing, opening).Build(),
 		describe(opening, opening).DeletedFiles(1).Build(), describe(closing, closing).DeletedFiles(1).Build(),
 	}
+}
+
+// bracketManifest begins to describe the manifest of one bracket, as added by another snapshot or by itself.
+func (s *Server) bracketManifest(id table.ID, end *snapshotMetadata, of, by int64) *spec.ManifestBuilder {
+	return s.missingManifest(id, fmt.Sprintf("gap-%d.%s", of, noBoundFile), by, end.SequenceNumber)
 }

@@ -44,12 +44,7 @@ func TestAChangelogFailsJustAtABoundInsideAGap(t *testing.T) {
 		}
 		after = append(after, w.snap.Head.Time/1000+5)
 	}
-	ancestors, lists := loadAs(t, node, "Apache Iceberg").Metadata.Snapshots, map[string][]spec.ManifestFile{}
-	for _, s := range ancestors {
-		if s.Summary["operation"] == "append" && s.Summary[gapKey] != "" && lists[s.ManifestList] == nil {
-			lists[s.ManifestList], _ = spec.ReadManifestList(bytes.NewReader(w.fetch(t, s.ManifestList)))
-		}
-	}
+	ancestors, lists := loadForChangelog(t, w, node)
 	for i, bound := range after {
 		until, untilOK := changelog(ancestors, lists, 0, bound)
 		since, sinceOK := changelog(ancestors, lists, bound, math.MaxInt64)
@@ -63,4 +58,47 @@ func TestAChangelogFailsJustAtABoundInsideAGap(t *testing.T) {
 	if loadAs(t, node, "Apache Iceberg"); w.puts.Load() != puts {
 		t.Error("a second load stored the lists again")
 	}
+}
+
+func TestAChangelogInsideAGapFailsIfItIsRecentOrLong(t *testing.T) {
+	const writes = tickedVersions + 100
+	w := newWorld()
+	node := w.node()
+	var after []int64 // a time after each write
+	for range writes {
+		w.snap.Head.Time += 10_000
+		w.write()
+		after = append(after, w.snap.Head.Time/1000+5)
+	}
+	if err := node.note(t.Context(), changelogNote(t.Context(), w.snap.ID, w.snap.Epoch)); err != nil {
+		t.Fatal(err)
+	}
+	ancestors, lists := loadForChangelog(t, w, node)
+	for end := 1; end < writes-1; end++ {
+		start, age := end-1, writes-end
+		if age > tickedVersions {
+			start -= age / ticksPerAge
+		}
+		if start < 0 {
+			continue
+		}
+		if _, ok := changelog(ancestors, lists, after[start], after[end]); ok {
+			t.Errorf("the changelog from write %d to write %d does not fail", start, end)
+		}
+	}
+	if rows, ok := changelog(ancestors, lists, 0, math.MaxInt64); !ok || rows != writes {
+		t.Errorf("the whole changelog has %d rows, and succeeds: %v", rows, ok)
+	}
+}
+
+// loadForChangelog returns what changelog needs.
+func loadForChangelog(t *testing.T, w *world, node *Server) ([]snapshotMetadata, map[string][]spec.ManifestFile) {
+	t.Helper()
+	ancestors, lists := loadAs(t, node, "Apache Iceberg").Metadata.Snapshots, map[string][]spec.ManifestFile{}
+	for _, s := range ancestors {
+		if s.Summary["operation"] == "append" && s.Summary[gapKey] != "" && lists[s.ManifestList] == nil {
+			lists[s.ManifestList], _ = spec.ReadManifestList(bytes.NewReader(w.fetch(t, s.ManifestList)))
+		}
+	}
+	return ancestors, lists
 }

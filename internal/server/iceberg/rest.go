@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -36,6 +37,9 @@ type endpoint struct {
 }
 
 const namespacePath = "/namespaces/{namespace}"
+
+// levelSeparator stands between the levels of a namespace.
+const levelSeparator = "\x1f"
 
 // TablePath continues a base URI and /v1.
 const TablePath = namespacePath + "/tables/{table}"
@@ -150,8 +154,11 @@ func loadView(r *http.Request) (any, error) {
 }
 
 // TableName returns the canonical name of the table in a request's path, which is the one to
-// check rights against.
+// check rights against. If its namespace has two levels, those are the table: see tableName.
 func TableName(r *http.Request) string {
+	if namespace, name, nested := strings.Cut(r.PathValue("namespace"), levelSeparator); nested {
+		return table.CanonicalName(namespace + "." + name)
+	}
 	return table.CanonicalName(r.PathValue("namespace") + "." + r.PathValue("table"))
 }
 
@@ -183,7 +190,7 @@ type loadResult struct {
 func (s *Server) loadTable(r *http.Request) (any, error) {
 	name, err := tableName(r)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(s.noteChangelog(r), err)
 	}
 	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
 	if err != nil {

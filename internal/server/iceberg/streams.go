@@ -32,7 +32,10 @@ func (s *Server) guardTimes(ctx context.Context, m *tableMetadata, p *publicatio
 	if err := s.guardStarts(ctx, m, p, now, loaded); err != nil {
 		return err
 	}
-	return s.bracketGaps(ctx, m, p, now)
+	if err := s.bracketGaps(ctx, m, p, now); err != nil || loaded != anyVersion {
+		return err
+	}
+	return s.addTicks(ctx, m, p, now)
 }
 
 // countOnlyAppendedFiles is for Spark's asynchronous planner. From the snapshot at which a stream starts, that takes as many files

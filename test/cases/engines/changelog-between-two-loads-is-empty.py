@@ -1,6 +1,5 @@
 # needs: readers
 # takes: 30
-# fails: 2 and 3 landed between the two times, but the changelog has \[\]
 """docs/engines.md: "A Spark changelog by timestamps is exact or fails too."
 
 Four writes land between two loads. Spark's changelog is read from a time after the first to a time before the last.
