@@ -22,7 +22,7 @@ type identifier struct {
 
 // address makes r a request about the table that id names, as if that were in its path.
 func (id *identifier) address(r *http.Request) {
-	r.SetPathValue("namespace", strings.Join(id.Namespace, "\x1f"))
+	r.SetPathValue("namespace", strings.Join(id.Namespace, levelSeparator))
 	r.SetPathValue("table", id.Name)
 }
 

@@ -32,10 +32,29 @@ func (s *Server) guardTimes(ctx context.Context, m *tableMetadata, p *publicatio
 	if err := s.guardStarts(ctx, m, p, now, loaded); err != nil {
 		return err
 	}
-	if err := s.bracketGaps(ctx, m, p, now); err != nil || loaded != anyVersion {
-		return err
+	err := s.bracketGaps(ctx, m, p, now)
+	if err == nil && loaded == anyVersion {
+		err = s.addTicks(ctx, m, p, now)
 	}
-	return s.addTicks(ctx, m, p, now)
+	m.breakTies()
+	return err
+}
+
+// breakTies is for jobs that take the snapshot with the latest time for the newest. That must be no guard or bracket, which comes before its gap's rows.
+func (m *tableMetadata) breakTies() {
+	for i := 1; i < len(m.Snapshots); i++ {
+		v, later := &m.Snapshots[i], m.Snapshots[i+1:]
+		switch {
+		case m.Snapshots[i-1].ID != closingID(v.ID):
+		case len(later) == 0: // Only the published chain ends so, and its times are not exact.
+			for j := i - 1; j >= 0 && m.Snapshots[j].Time == v.Time; j-- {
+				m.Snapshots[j].Time--
+			}
+		case later[0].Time != v.Time:
+		case len(later) == 1 || later[1].Time > v.Time+1:
+			v.Time++ // No search by time notices, since it stops at the child.
+		}
+	}
 }
 
 // countOnlyAppendedFiles is for Spark's asynchronous planner. From the snapshot at which a stream starts, that takes as many files

@@ -13,9 +13,13 @@ import (
 
 // PyIceberg's upsert is an overwrite whose condition names the values that its new rows have in some columns. The commit
 // shows no condition. But an upsert removes no row without bringing its successor, which an overwrite from a stale read does.
+// It appends just the successors at once after its delete, and any other rows later. It leaves out those that would change nothing.
 
 // maxValues bounds those of the removed rows, and those of the new ones, that are compared. Each takes 8 bytes.
 const maxValues = 4 << 20
+
+// maxStarts bounds the searches of haveSuccessors.
+const maxStarts = 8
 
 // MayBeUpsert reports whether some columns tell the removed rows apart, and each of those has a new row that equals it in them.
 // It comes after Rows. If there are too many values, it looks only at the first columns.
@@ -24,10 +28,11 @@ func (c *Change) MayBeUpsert(ctx context.Context, root *table.Root) (bool, error
 	for _, at := range c.removing {
 		removed += at.Len()
 	}
-	if removed == 0 || removed > c.AddedRows() || c.AddedRows() > maxValues {
+	files, count := c.successors()
+	if hasOthers := count > removed && len(c.withdrawn) == 0; hasOthers || removed == 0 || removed > count || count > maxValues {
 		return false, nil
 	}
-	columns, seed := root.Schema[:min(int64(len(root.Schema)), maxValues/c.AddedRows())], maphash.MakeSeed()
+	columns, seed := root.Schema[:min(int64(len(root.Schema)), maxValues/count)], maphash.MakeSeed()
 	old, next := make([][]uint64, len(columns)), make([][]uint64, len(columns))
 	var digests digester
 	gather := func(into [][]uint64, f file, wanted func(table.RowID) bool) error {
@@ -47,24 +52,58 @@ func (c *Change) MayBeUpsert(ctx context.Context, root *table.Root) (bool, error
 			}
 		}
 	}
-	for _, f := range c.added {
+	for _, f := range files {
 		if at := c.newIn(f); !at.IsEmpty() {
 			if err := gather(next, f, at.Has); err != nil {
 				return false, err
 			}
 		}
 	}
+	if len(columns) == len(root.Schema) && len(c.withdrawn) == 0 && shareRow(old, next) {
+		return false, nil
+	}
 	return haveSuccessors(ctx, old, next), nil
+}
+
+// successors returns the files in which an upsert would have those, and counts their new rows.
+// If a transaction has rewritten its own files, they may be in any.
+func (c *Change) successors() (files []file, rows int64) {
+	for _, f := range c.added {
+		if followsDelete := f.step > 0 && !c.Steps[f.step-1].Appends; followsDelete || len(c.withdrawn) > 0 {
+			files, rows = append(files, f), rows+c.newIn(f).Len()
+		}
+	}
+	return files, rows
+}
+
+// shareRow takes the hashes of each column's values, and reports whether an old row equals a new one.
+func shareRow(old, next [][]uint64) bool {
+	a, b := make([]uint64, len(old[0])), make([]uint64, len(next[0]))
+	for i := range old {
+		a, b = joined(a, old[i]), joined(b, next[i])
+	}
+	return countDistinct(slices.Concat(a, b)) < countDistinct(a)+countDistinct(b)
 }
 
 // haveSuccessors takes the hashes of each column's values. It joins on ever more columns, starting with those that have
 // the most different values, and passes over any with which an old row would be left without a new one.
+// A column whose values have only changed places leads that astray, so it starts anew from each of the next.
 func haveSuccessors(ctx context.Context, old, next [][]uint64) bool {
 	order, distinct := make([]int, len(old)), make([]int, len(old))
 	for i := range old {
 		order[i], distinct[i] = i, countDistinct(old[i])
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(distinct[b], distinct[a]) })
+	order = slices.DeleteFunc(order, func(i int) bool { return !isWithin(old[i], next[i]) })
+	for first := range min(len(order), maxStarts) {
+		if joinsOn(ctx, slices.Concat(order[first:], order[:first]), old, next) {
+			return true
+		}
+	}
+	return false
+}
+
+func joinsOn(ctx context.Context, order []int, old, next [][]uint64) bool {
 	oldKeys, nextKeys := make([]uint64, len(old[0])), make([]uint64, len(next[0]))
 	for _, i := range order {
 		limit.Yield(ctx)
