@@ -42,11 +42,25 @@ func TestEveryFlushThatWaitedForAFailedWriteFailsAndSoDoesClose(t *testing.T) {
 			t.Errorf("a flush gave %v", err)
 		}
 	}
+	if err := w.Flush(t.Context()); Code(err) != "invalid_request" {
+		t.Errorf("the flush of the goroutine that made the write gave %v", err)
+	}
 	if _, err := AppendTo(t.Context(), w, "t", oneRow); err != nil || w.Flush(t.Context()) != nil {
 		t.Error("a later write could not be flushed:", err)
 	}
 	if err := w.Close(t.Context()); Code(err) != "invalid_request" {
 		t.Errorf("Close gave %v", err)
+	}
+}
+
+func TestTheFailuresOfGoroutinesThatNeverFlushAreBounded(t *testing.T) {
+	var u untold
+	const last = 5 * maxUntold
+	for id := range goroutineID(last + 1) {
+		u.add(id, failures{1, ErrWriterClosed})
+	}
+	if held := len(u.recent) + len(u.older); held > 2*maxUntold || u.take(last-maxUntold+1).count != 1 {
+		t.Errorf("it holds %d, which must include the last %d", held, maxUntold)
 	}
 }
 

@@ -46,6 +46,7 @@ type Writer struct {
 	period     *failures // nil until the first write after a Flush has begun
 	unreported []*failures
 	ever       failures
+	untold     untold
 }
 
 // failures counts the failed ones among some writes.
@@ -70,6 +71,7 @@ type Pending struct {
 	outgoing
 	writer  *Writer
 	period  *failures
+	maker   goroutineID
 	ended   chan struct{}
 	mayLand bool
 	receipt Receipt
@@ -98,7 +100,7 @@ func (w *Writer) Write(ctx context.Context, table string, write Write) (*Pending
 	if err != nil {
 		return nil, err
 	}
-	p := &Pending{outgoing: out, writer: w, ended: make(chan struct{})}
+	p := &Pending{outgoing: out, writer: w, maker: thisGoroutine(), ended: make(chan struct{})}
 	alone := !canShare(&out)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -172,9 +174,10 @@ func (w *Writer) dispatch() {
 }
 
 // Flush sends what has been gathered, and waits until every write so far has ended. It fails if ctx ends,
-// or if any of those has failed, unless another Flush had reported that before this one began. So goroutines
-// that share a Writer learn what became of their own writes from each Pending.
+// or if any of those has failed, unless another Flush had reported that before this one began.
+// The goroutine that made a failed write is told by its next Flush in any case.
 func (w *Writer) Flush(ctx context.Context) error {
+	caller := thisGoroutine()
 	w.mu.Lock()
 	w.dispatch()
 	open, periods := slices.Collect(maps.Keys(w.open)), slices.Clone(w.unreported)
@@ -194,7 +197,8 @@ func (w *Writer) Flush(ctx context.Context) error {
 	for _, period := range periods {
 		all.add(*period)
 	}
-	return all.err()
+	own := w.untold.take(caller)
+	return cmp.Or(all.err(), own.err())
 }
 
 // Close is Flush, and refuses further writes. It fails if any write has ever failed, even one that a Flush has reported.
@@ -234,6 +238,7 @@ func (p *Pending) end(receipt Receipt, err error) {
 	if err != nil {
 		p.period.add(failures{1, err})
 		w.ever.add(failures{1, err})
+		w.untold.add(p.maker, failures{1, err})
 	}
 	p.receipt, p.err, p.write.Body = receipt, err, nil
 	close(p.ended)

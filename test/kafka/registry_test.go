@@ -89,6 +89,22 @@ func TestWhileTheRegistryIsDownOnlyUnknownSchemasWait(t *testing.T) {
 	s.expectText("/v1/tables/t/rejects", "")
 }
 
+func TestWhileTheRegistryIsDownAProducerWithoutAnswersLosesNoRecord(t *testing.T) {
+	var down atomic.Bool
+	s := start(t, 1, growing(t, &down))
+	s.call("PUT", "/v1/topics/t", `{"table": "t", "evolve": true}`)
+	c, b := s.connect(0), batch(-1, -1, -1)
+	b.Values = [][]byte{grown(0, 1)}
+	c.send(b).expect(ok)
+	down.Store(true)
+	b.Values = [][]byte{grown(0, 2), grown(1, 3)}
+	q := b.Request(patience)
+	q.Acks = 0
+	s.must(c.conn.Send(q))
+	s.awaitBody("/v1/tables/t/rejects", func(body string) bool { return strings.Contains(body, "acks=0") })
+	s.expectText("/v1/tables/t/rows", `{"n":1} {"n":2}`)
+}
+
 // Two producers send Avro of ever newer schemas, while their topic moves to and fro, nodes are killed and paused, and the registry fails.
 func TestRecordsLandOnceAndWholeWhileEverythingChanges(t *testing.T) {
 	const producers, partitions, recordsPerSchema = 2, 16, 5000

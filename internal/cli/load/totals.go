@@ -127,6 +127,7 @@ type totalSigns struct {
 	sums, counts     matched
 	isLabel, isNamed bool // Some text is a totalLabel; the only text is that or a totalPhrase.
 	hasGap, breaks   bool
+	lacksText        bool // Some gap is in a column of text.
 }
 
 // matched counts a row's numbers, those that match their columns, and the most values that one stands for.
@@ -146,6 +147,7 @@ func (f *csvFile) signsOfTotal(fields [][]byte) (s totalSigns) {
 	for i, field := range fields {
 		value, c := bytes.TrimSpace(withinQuotes(field)), &f.sums[i]
 		if len(value) == 0 {
+			s.lacksText = s.lacksText || c.hasText
 			s.hasGap, s.breaks = true, s.breaks || !c.hasGaps && (c.hasText || c.all.addends > 0)
 			continue
 		}
@@ -183,12 +185,23 @@ func (s totalSigns) suffice(last bool) bool {
 	return last && s.breaks && hasLittleElse && s.sums.allMatch() && s.sums.addends >= beyondChance
 }
 
-// checkIsNoTotal stops at a row with a total's name and a break, but no sum. With --skip-totals it is a row, unless totals have come before it.
-// After those a label is enough, since it may show that a row has been taken for a total.
-func (f *csvFile) checkIsNoTotal(fields [][]byte, s totalSigns) error {
-	if !s.isNamed || !s.breaks && (!s.isLabel || f.totalRows == 0) || s.sums.numbers == 0 || f.SkipTotals && f.totalRows == 0 {
+// checkIsTotal stops at a row that --skip-totals would leave out, if it merely has a total's name and the numbers of one other row.
+// The customer "Total Logistics" then looks just like "Total Leeds" below a group of one.
+func (s totalSigns) checkIsTotal(fields [][]byte) error {
+	if !s.isNamed || s.isLabel || s.hasGap || s.breaks || s.sums.addends > 1 {
 		return nil
 	}
-	return fmt.Errorf("%.60q looks like a total, but is no sum of the rows above it. "+
-		"Remove it if it is one. If it is a row, remove any totals and give --keep-totals", bytes.Join(fields, []byte(",")))
+	return fmt.Errorf("%.60q may be a row, or the total of the one row above it. "+undecidedAdvice, bytes.Join(fields, []byte(",")))
+}
+
+const undecidedAdvice = "Remove it if it is a total. If it is a row, remove any totals and give --keep-totals"
+
+// checkIsNoTotal stops at a row with a total's name and a break, but no sum. With --skip-totals it is a row if it lacks no text, unless totals have come before it.
+// After those a label is enough, since it may show that a row has been taken for a total.
+func (f *csvFile) checkIsNoTotal(fields [][]byte, s totalSigns) error {
+	passesForRow := f.SkipTotals && f.totalRows == 0 && !s.lacksText
+	if !s.isNamed || !s.breaks && (!s.isLabel || f.totalRows == 0) || s.sums.numbers == 0 || passesForRow {
+		return nil
+	}
+	return fmt.Errorf("%.60q looks like a total, but is no sum of the rows above it. "+undecidedAdvice, bytes.Join(fields, []byte(",")))
 }

@@ -18,6 +18,12 @@ type jsonShape struct {
 	others                       *jsonShape     // of a list's elements, or a map's values
 	first                        []jsonShape    // of the elements before those
 	patterns                     []patternShape // of the members that are none of those
+
+	// choices has the branches of a oneOf or an anyOf. The other three tell which of them an object can be.
+	choices  []jsonShape
+	required []string // the members that must be there, and not null
+	isClosed bool     // It allows no other members.
+	words    []string // If there are any, a string must be one of them.
 }
 
 type patternShape struct {
@@ -53,15 +59,26 @@ func (y *jsonTyper) shape(s *jsonschema.Schema, depth int) (shape jsonShape) {
 	shape.members = map[string]jsonShape{}
 	for name, property := range y.properties(only, 0) {
 		member := y.shape(property, depth+1)
-		member.nullable = member.nullable || slices.Contains(only.Required, name)
+		if !member.nullable && slices.Contains(only.Required, name) {
+			member.nullable, shape.required = true, append(shape.required, name)
+		}
 		shape.members[name] = member
 	}
+	for _, choice := range slices.Concat(only.OneOf, only.AnyOf) {
+		if len(typesBesideNull(choice)) > 0 {
+			shape.choices = append(shape.choices, y.shape(choice, depth+1))
+		}
+	}
+	shape.isClosed, shape.words = only.AdditionalProperties == false && len(shape.patterns) == 0, wordsOf(only)
 	y.inside = y.inside[:len(y.inside)-1]
 	return shape
 }
 
 func (e *Encoder) appendShaped(dst []byte, shape jsonShape, at int32) []byte {
 	v, brackets := &e.values[at], "{}"
+	if len(shape.choices) > 0 {
+		shape = e.chosen(shape, at)
+	}
 	switch {
 	case v.kind == decimal && shape.isString:
 		return rows.AppendString(dst, v.text)
@@ -104,5 +121,13 @@ func (s *jsonShape) of(name []byte) jsonShape {
 			return pattern.jsonShape
 		}
 	}
-	return *cmp.Or(s.others, new(jsonShape))
+	if s.others != nil || len(s.choices) == 0 {
+		return *cmp.Or(s.others, new(jsonShape))
+	}
+	either := jsonShape{nullable: true, choices: make([]jsonShape, len(s.choices))}
+	for i := range s.choices {
+		either.choices[i] = s.choices[i].of(name)
+		either.nullable = either.nullable && either.choices[i].nullable
+	}
+	return either
 }

@@ -100,6 +100,17 @@ func TestAJSONRecordComesBackAsItsSchemaAllows(t *testing.T) {
 	expect(t, "the record", string(got), record)
 }
 
+func TestANumberIsSpeltForTheBranchThatItsRecordCanBe(t *testing.T) {
+	s := Compile("JSON", `{"oneOf":[
+		{"properties":{"kind":{"const":"scan"},"id":{"type":"string"},"to":{"properties":{"zip":{"type":"string"}}}},"required":["kind"]},
+		{"properties":{"kind":{"enum":["return"]},"id":{"type":"integer"}},"required":["kind"]},
+		{"properties":{"id":{"type":"string"},"why":{"type":"string"}},"required":["why"],"additionalProperties":false},
+		{"properties":{"id":{"anyOf":[{"type":"string"},{"type":"integer"}]}},"additionalProperties":false}]}`, nil)
+	for _, record := range []string{`{"kind":"scan","id":"7","to":{"zip":"8"}}`, `{"kind":"return","id":7,"to":{"zip":8}}`, `{"id":"7","why":"x"}`, `{"id":7}`} {
+		expect(t, "the record", string(back(t, s, "kind:string,id:long,why:string,to:struct<zip:int>", []byte(record))), record)
+	}
+}
+
 func TestAColumnGoesOnWhenItsUnionGainsABranch(t *testing.T) {
 	const fields = `"type":"record","fields":[{"name":"n","type":"int"}]}`
 	s := avroField(`["null",{"name":"Card",` + fields + `,{"name":"Cash",` + fields + `,{"type":"map","values":"int"},"bytes","string"]`)

@@ -68,6 +68,11 @@ func Unusable(why error) *Schema {
 	return &Schema{Size: leastSize + int64(len(why.Error())), open: open, reopen: open}
 }
 
+// Unanswered stands for a schema that the registry could not be asked for. Its records become rejects.
+func Unanswered(why error) *Schema {
+	return Unusable(table.Invalidf("%v. A producer with acks=0 does not retry, so produce this record again", why))
+}
+
 // A compiled schema is taken to need leastSize, and so many bytes for each one of its text.
 const leastSize, sizePerByte = 4 << 10, 24
 

@@ -24,6 +24,28 @@ func sourceIs(op string, source table.Source) string {
 	return sourceColumn + "." + op + "." + base64.StdEncoding.EncodeToString([]byte(source))
 }
 
+// OldRow is the row that a move's delete takes. Its zero value stands for none. Nothing changes it.
+type OldRow struct{ values members }
+
+// Size is in bytes.
+func (r OldRow) Size() int64 { return r.values.size() }
+
+// findOwed returns the places of the batch's deletes that other batches wait for, and adds the fields which those need to f.lacking.
+// The batch has all that the table lacks of its keys' earlier events. So it knows what they will take, even if it can't land yet.
+func (f *filling) findOwed() map[table.Source]bool {
+	owed := map[table.Source]bool{}
+	for i := range f.events {
+		if next := &f.events[i]; next.op == opDelete {
+			if fields := f.from.Awaited(next.source.Place()); len(fields) > 0 {
+				owed[next.source.Place()], f.lacking = true, append(f.lacking, fields...)
+			}
+		}
+	}
+	slices.Sort(f.lacking)
+	f.lacking = slices.Compact(f.lacking)
+	return owed
+}
+
 // findMoved looks in the table for the deletes of the moves at some places. For each that has landed
 // it returns the old key's row, which is nil if there was none or it can't be read any more.
 func (f *filling) findMoved(places map[table.Source]bool) (map[table.Source]members, error) {

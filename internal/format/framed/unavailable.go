@@ -19,8 +19,12 @@ import (
 type Table interface {
 	Read(Query) iter.Seq2[*rows.Batch, error]
 	Head() (version uint64, _ []table.Truncation, _ error)
-	// Await returns an error if the batch should be sent again, since the delete at this place in the source's log may yet land.
-	Await(place string) error
+	// Await is for a move whose delete, at this place in the source's log, has not landed. It returns what another batch has handed over,
+	// or an error if this one should be sent again. Without either, the delete is not expected any more.
+	Await(place table.Source, fields []string) (OldRow, error)
+	// Awaited returns the fields that another batch has given to Await. This one, which has that delete, then calls HandOver.
+	Awaited(place table.Source) (fields []string)
+	HandOver(place table.Source, row OldRow)
 	// LostRejects returns the newest version in which each Kafka key had a reject that has since gone, or 0.
 	LostRejects(recordKeys [][]byte) ([]uint64, error)
 	// Schemas returns those of a rejected record, which the batch may not have.
@@ -73,8 +77,9 @@ func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
 		return err
 	}
 	f := &filling{Events: e, from: from, lacking: e.Lacking(), admit: admit, recent: head - min(head, table.RecentVersions)}
+	owed := f.findOwed()
 	f.chooseColumns()
-	keys, moves := make([]members, len(e.events)), map[table.Source]bool{}
+	keys, moves := make([]members, len(e.events)), maps.Clone(owed)
 	for i := range e.events {
 		next := &e.events[i]
 		if keys[i] = e.keyOf(next.row); next.op == opCreate && next.source.Place() != "" && len(next.lacks) > 0 {
@@ -99,6 +104,8 @@ func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
 	}
 	f.size = 0
 	unread := map[string]bool{} // the Kafka keys whose last event has not even a key that can be read
+	// These have the keys whose rows still wait for the values of a move, and the places of those rows' deletes.
+	waiting, unfinished := map[string]bool{}, map[table.Source]bool{}
 	for i := range e.events {
 		next, key := &e.events[i], string(keys[i].text())
 		before, place := last[key], next.source.Place()
@@ -122,15 +129,23 @@ func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
 		case slices.ContainsFunc(truncations, func(t table.Truncation) bool { return t.Covers(t.Row, next.source) }):
 			next.op = "" // It has been overtaken, so its values have gone, and it would change nothing.
 		case next.op == opDelete && awaited:
-			moved[place] = before
+			moved[place], unfinished[place] = before, waiting[key] || next.bad != nil
 		case next.repeats(newest[key]): // That row has its values, even after a move.
 		case next.op == opCreate:
 			if before = old; awaited {
-				err = cmp.Or(err, from.Await(string(place)))
+				handed, refusal := from.Await(place, slices.Collect(maps.Keys(next.lacks)))
+				before, waiting[key], err = handed.values, refusal != nil, cmp.Or(err, refusal)
+			} else {
+				waiting[key] = unfinished[place]
 			}
 		}
 		f.fill(next, before)
 		last[key], newest[key] = next.row, next.source
+	}
+	for place := range owed {
+		if row, found := moved[place]; found && !unfinished[place] {
+			from.HandOver(place, OldRow{row})
+		}
 	}
 	return cmp.Or(err, admit(f.size))
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/errgroup"
@@ -300,8 +301,22 @@ func (c *conn) findOffsets(ctx context.Context, route *topics.Route, partitions 
 	return c.Logs.AtTime(ctx, route.Table, partitions, when)
 }
 
-// misreadsControlBatches reports whether the client would show one as a record, or is librdkafka.
+// misreadsControlBatches reports whether the client would show one as a record, or may be librdkafka.
 // When that closes, it drops the records that it has fetched ahead, but commits the offset of a control batch behind them.
 func (c *conn) misreadsControlBatches(q *kmsg.FetchRequest) bool {
-	return q.Version == kafkaGoFetch || q.Version == oldKafkaPythonFetch || c.librdkafka.Load()
+	return q.Version == kafkaGoFetch || q.Version == oldKafkaPythonFetch || c.librdkafka.Load() || c.unfamiliar.Load()
+}
+
+// softwareWithControlBatches is known to commit one only after the records before it.
+var softwareWithControlBatches = []string{"apache-kafka-java", "kafka-python", "kgo", "sarama"}
+
+// mayBeLibrdkafka takes an ApiVersions request. A program may give that library any name, and before 1.4 it asked at version 0, which has none.
+func mayBeLibrdkafka(version int16, body []byte) bool {
+	const firstWithName = 3
+	if version < firstWithName {
+		return version == 0
+	}
+	r := kbin.Reader{Src: body}
+	kmsg.SkipTags(&r) // of the header
+	return !slices.Contains(softwareWithControlBatches, r.CompactString())
 }

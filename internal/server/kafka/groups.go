@@ -65,7 +65,8 @@ func (c *conn) askGroups(correlation int32, clientID *string, request kmsg.Reque
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(c.hold(r, min(len(body), maxOtherRequest)/smallestItem), c.knownToken(c.token), c.serving()); err != nil {
+	c.holdJoin(request)
+	if err := errors.Join(c.hold(r, min(len(body), maxOtherRequest)/smallestItem), c.knownToken(c.token), c.serving(), c.ctx.Err()); err != nil {
 		return err
 	}
 	if request.ReadFrom(body) != nil {
@@ -219,10 +220,13 @@ func (c *conn) findCoordinator(q *kmsg.FindCoordinatorRequest) (kmsg.Response, e
 		r.ErrorCode, r.ErrorMessage = kerr.TransactionalIDAuthorizationFailed.Code, new("Turntable has no transactions. Leave out transactional.id, and use idempotence")
 		return r, nil
 	}
+	found := c.Groups.Find(q.CoordinatorKey)
 	if err := c.Writes.Ready(); err != nil { // Its view may be old. Losing the connection makes the client ask another node.
-		return nil, err
+		if found = c.standIn(q); found.Kafka == "" {
+			return nil, err
+		}
 	}
-	switch found, err := c.Groups.Find(q.CoordinatorKey), c.Auth.Authorize(c.token, auth.Read, ""); {
+	switch err := c.Auth.Authorize(c.token, auth.Read, ""); {
 	case err != nil:
 		r.ErrorCode, r.ErrorMessage = coordinator.CodeOf(err).Code, new(err.Error())
 	case found.Incarnation == 0:

@@ -3,6 +3,7 @@ package kafka
 import (
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,7 +57,7 @@ type roster struct {
 }
 
 // outgrows reports whether a producer that was told of the brokers in known should hear of r's.
-func (r *roster) outgrows(known *roster) bool {
+func (r *roster) outgrows(known *roster, enough int) bool {
 	if r.joins == known.joins {
 		return false
 	}
@@ -66,14 +67,14 @@ func (r *roster) outgrows(known *roster) bool {
 			left++
 		}
 	}
-	return left < min(enoughBrokers, len(r.since))
+	return left < min(enough, len(r.since))
 }
 
 // joins is a server's part.
 type joins struct {
 	roster atomic.Pointer[roster]
-	// absentAt is when this node last took no writes.
-	absentAt atomic.Pointer[time.Time]
+	// absentAt is when this node last took no writes, and noneServedAt when no other did either.
+	absentAt, noneServedAt atomic.Pointer[time.Time]
 
 	mu    sync.Mutex
 	conns map[*conn]*roster // each with the roster from when it signed in
@@ -89,6 +90,12 @@ type habits struct {
 	dated atomic.Bool
 	// librdkafka: it has said so, in its ApiVersions request.
 	librdkafka atomic.Bool
+	// unfamiliar: it may be librdkafka under another name.
+	unfamiliar atomic.Bool
+	// forgetsBootstrap: it is kafka-python, which never goes back to the addresses that it was given.
+	forgetsBootstrap atomic.Bool
+	// heldJoin: it may be kafka-go's consumer, and has waited for an outage to end. See parting.go.
+	heldJoin atomic.Bool
 	// kafkaPython: it may be that library's consumer. See parting.go.
 	kafkaPython atomic.Bool
 }
@@ -123,12 +130,20 @@ func (s *Server) brokers() *roster {
 // dismissHarmed reports whether librdkafka without an id is among the producers that it has dismissed.
 func (s *Server) dismissHarmed(r *roster) (requeues bool) {
 	for c, known := range s.joins.conns {
-		if !c.unanswered.Load() && !c.dated.Load() && !c.isRecovering() && r.outgrows(known) {
+		if !c.unanswered.Load() && !c.dated.Load() && !c.isRecovering() && r.outgrows(known, c.brokersToKnow()) {
 			c.dismiss()
 			requeues = requeues || c.plain.Load() && c.librdkafka.Load()
 		}
 	}
 	return requeues
+}
+
+// brokersToKnow is all for a producer that would be stranded once those that it knows had died, unless a retry could do it harm.
+func (c *conn) brokersToKnow() int {
+	if c.forgetsBootstrap.Load() && c.idempotent.Load() {
+		return math.MaxInt
+	}
+	return enoughBrokers
 }
 
 // withholds reports whether the client is not yet to know that a member leads.
@@ -143,7 +158,9 @@ func (s *Server) watchBrokers() {
 			return
 		case <-tick:
 			if s.brokers(); s.Writes.Ready() != nil {
-				s.joins.absentAt.Store(new(time.Now()))
+				if s.joins.absentAt.Store(new(time.Now())); len(s.others(s.Brokers())) == 0 {
+					s.joins.noneServedAt.Store(new(time.Now()))
+				}
 			}
 		}
 	}

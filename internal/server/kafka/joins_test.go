@@ -54,6 +54,17 @@ func TestAJoinDismissesTheProducersThatItWouldHarm(t *testing.T) {
 	}
 }
 
+func TestKafkaPythonHearsOfEveryJoinIfItsRetriesDoNoHarm(t *testing.T) {
+	for _, idempotent := range []bool{true, false} {
+		c, resize := growing(t, 3)
+		c.forgetsBootstrap.Store(true)
+		c.idempotent.Store(idempotent)
+		if resize(4); c.dismissed.Load() != idempotent {
+			t.Errorf("with idempotence: %v. It is dismissed: %v", idempotent, !idempotent)
+		}
+	}
+}
+
 func TestANewLeaderWaitsForTheFormerOnesBatches(t *testing.T) {
 	began := time.Now()
 	c, _ := growing(t, 2)

@@ -138,6 +138,7 @@ func New(c Config) *Server {
 	s.readWarnings.Interval = 10 * time.Second
 	s.joins.roster.Store(new(roster))
 	s.joins.absentAt.Store(new(time.Now()))
+	s.joins.noneServedAt.Store(new(time.Time))
 	s.joins.conns = map[*conn]*roster{}
 	s.keeping.asking.Gap, s.keeping.mute = keptGap, map[string]bool{}
 	s.keeping.clients, s.keeping.questions = map[clientKey]map[uint32]*[Partitions]keptPartition{}, map[uint64]*question{}

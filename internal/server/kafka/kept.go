@@ -32,14 +32,17 @@ const (
 	lateKeptWait = keptWait / 4
 	// keptGap is the least time between two rounds of questions about one client.
 	keptGap = 20 * time.Millisecond
-	// maxKeptTopics bounds what is kept for one client, and so an answer.
-	maxKeptTopics = 1024
+	// maxKeptTopics bounds what is kept for one client, and so an answer. One producer can't ask for the leaders of more.
+	maxKeptTopics = maxTopics
 	// returnWait is how long a dismissed connection's partitions are kept after it has closed.
 	returnWait = time.Minute
 	// shedWait is how long nothing is kept for a client that was refused for overload. It must be free to spread out
 	// over the nodes that have joined, since with acks=0 it loses what is refused.
 	shedWait = time.Minute
 )
+
+var errManyKept = table.Invalidf("producers without idempotence that share a token, a host and a client.id may write to %d topics at once: "+
+	"turn idempotence on, or give them different ids", maxKeptTopics)
 
 // clientKey is the same on all of a producer's connections. Producers that share one get the same leaders.
 // Its upper half stands for the token alone.
@@ -142,10 +145,10 @@ func (c *conn) noteHorizon() {
 }
 
 // keep is for each batch of a stream whose partition should not move. It reports whether a Metadata answer could have named another leader until now.
-func (c *conn) keep(key streamKey, s *stream) (begins bool) {
+func (c *conn) keep(key streamKey, s *stream) (begins bool, _ error) {
 	from := c.keepsFrom(c.client)
 	if s.keptSince.After(from) {
-		return false
+		return false, nil
 	}
 	leadsAll := c.mayBeKafkajs() && len(c.keptFor(c.client)) > 0 // see dealtBy
 	k, sum := &c.keeping, table.Checksum([]byte(key.topic))
@@ -158,7 +161,7 @@ func (c *conn) keep(key streamKey, s *stream) (begins bool) {
 	}
 	if topics[sum] == nil {
 		if len(topics) >= maxKeptTopics {
-			return false
+			return false, errManyKept
 		}
 		topics[sum] = new([Partitions]keptPartition)
 	}
@@ -169,7 +172,7 @@ func (c *conn) keep(key streamKey, s *stream) (begins bool) {
 	}
 	p.since = time.Now()
 	s.keptSince = p.since
-	return !leads && p.since.After(from)
+	return !leads && p.since.After(from), nil
 }
 
 func (c *conn) stopKeeping(key streamKey, s *stream) {

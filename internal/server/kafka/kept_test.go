@@ -170,13 +170,32 @@ func TestWhatIsKeptForAClientIsBounded(t *testing.T) {
 	c, _ := growing(t, 1)
 	for i := range 2 * maxKeptTopics {
 		key := streamKey{fmt.Sprint("t", i), 0, -1}
-		c.keep(key, c.streamOf(key))
+		_, _ = c.keep(key, c.streamOf(key))
 	}
 	if kept := len(c.keptFor(c.client)); kept != maxKeptTopics {
 		t.Errorf("%d topics are kept", kept)
 	}
 	if c.forgetIdleStreams(); len(c.keeping.clients) > 0 {
 		t.Error("forgotten streams are kept")
+	}
+}
+
+func TestABatchWhoseOrderCannotBeKeptIsRefused(t *testing.T) {
+	c, _ := growing(t, 1)
+	join := func(topic int) error {
+		_, err := c.join(&batch{mu: &c.ordering}, fmt.Sprint("t", topic), 0, &kmsg.RecordBatch{ProducerID: -1, NumRecords: 1})
+		return err
+	}
+	for topic := range 4097 {
+		if err := join(topic); (err != nil) != (topic == 4096) {
+			t.Fatalf("topic %d gets %v", topic, err)
+		}
+	}
+	if err := join(0); err != nil {
+		t.Errorf("a topic that is kept gets %v", err)
+	}
+	if c.unanswered.Store(true); join(5000) != nil {
+		t.Error("a batch with acks=0 is lost")
 	}
 }
 

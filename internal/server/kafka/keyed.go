@@ -53,7 +53,7 @@ func (p *parsing) reader(root *table.Root, debezium bool) (func(*rows.Records, i
 
 // addKeySchemas finds those of the keys that will be read.
 func (p *parsing) addKeySchemas(debezium bool) (err error) {
-	p.schemas, err = p.Registry.Schemas(p.ctx, func(yield func([]byte) bool) {
+	p.schemas, err = p.schemasOf(func(yield func([]byte) bool) {
 		p.list.keysAndValues(func(key, value []byte) bool {
 			isRead := debezium || value == nil
 			return yield(value) && (!isRead || yield(key))
@@ -82,7 +82,7 @@ func (p *parsing) events(root *table.Root) (*framed.Events, error) {
 	if p.isAhead, err = p.isAheadOf(root.Name); err != nil {
 		return nil, err
 	}
-	return events, events.Fill(eventTable{p, root.Name}, func(bytes int64) error {
+	return events, events.Fill(eventTable{p, root.Name, root.Generation}, func(bytes int64) error {
 		if bytes > maxFilled {
 			return errMuchToFill
 		}
@@ -156,7 +156,8 @@ func (c *conn) awaitEarlier() error {
 // eventTable is a framed.Table.
 type eventTable struct {
 	*parsing
-	name string
+	name       string
+	generation uint64
 }
 
 func (t eventTable) Read(q framed.Query) iter.Seq2[*rows.Batch, error] {
@@ -201,4 +202,17 @@ func (t eventTable) Schemas(record []byte) (framed.Schemas, error) {
 	return t.Registry.Schemas(t.ctx, slices.Values([][]byte{record}))
 }
 
-func (t eventTable) Await(place string) error { return t.moves.await(move{t.name, place}, time.Now()) }
+func (t eventTable) Await(place table.Source, fields []string) (framed.OldRow, error) {
+	return t.moves.await(move{t.name, t.generation, place}, fields, time.Now())
+}
+
+func (t eventTable) Awaited(place table.Source) []string {
+	if t.isAhead { // An earlier batch may still change the row.
+		return nil
+	}
+	return t.moves.awaited(move{t.name, t.generation, place})
+}
+
+func (t eventTable) HandOver(place table.Source, row framed.OldRow) {
+	t.moves.handOver(move{t.name, t.generation, place}, row, time.Now())
+}

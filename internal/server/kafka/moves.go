@@ -2,45 +2,91 @@ package kafka
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A batch of Debezium's may need a delete that another partition brings (framed/moves.go). It is refused for its producer to retry.
-// But two batches may each have the delete that the other needs. So a node gives up after a time, and those events become rejects.
+// Two batches may each have the delete that the other needs. So a refused batch leaves here the rows that its awaited deletes will take,
+// and one node leads all partitions of such a topic. If a delete never comes, the node gives up, and its creation becomes a reject.
 
 const (
+	// movePatience counts from the start of a wait, or from when a batch of its table last handed a row over.
 	movePatience = 30 * time.Second
-	// moveRest is for how long a table's batches then don't wait. One statement that updates many keys makes many such pairs.
+	// moveRest is for how long a table's batches then don't wait, since many more deletes may be missing.
 	moveRest = 10 * movePatience
 
-	moveWaitsBytes, moveWaitBytes = 1 << 20, 256
+	moveWaitsBytes, moveWaitBytes = 8 << 20, 256
+	handedOverBytes               = 64 << 20
 )
 
 var errAwaitsDelete = fmt.Errorf("%w: the batch updates a primary key, and needs the old key's delete from another partition", table.ErrBusy)
 
-// moveWaits has when each wait began. Under an empty place it has when the node last gave one up for that table.
-type moveWaits struct{ times *lru.Cache[move, time.Time] }
-
-type move struct{ table, place string }
-
-func newMoveWaits() moveWaits {
-	return moveWaits{lru.New[move, time.Time](lru.Config{Bytes: moveWaitsBytes, MaxIdle: moveRest})}
+type moveWaits struct {
+	waits            *lru.Cache[move, *moveWait]
+	rows             *lru.Cache[move, framed.OldRow]
+	gaveUp, handedAt *lru.Cache[string, time.Time] // by table
 }
 
-// await returns errAwaitsDelete for as long as a batch should wait for m's delete.
-func (w moveWaits) await(m move, now time.Time) error {
-	if gaveUp, ok := w.times.Get(move{table: m.table}); ok && now.Sub(gaveUp) < moveRest {
-		return nil
+// move has its table's generation, since fields go by their columns' names.
+type move struct {
+	table      string
+	generation uint64
+	place      table.Source
+}
+
+type moveWait struct {
+	began      time.Time
+	fields     []string
+	handedOver atomic.Bool
+}
+
+func newMoveWaits() moveWaits {
+	small := lru.Config{Bytes: moveWaitsBytes, MaxIdle: moveRest}
+	return moveWaits{
+		waits: lru.New[move, *moveWait](small), gaveUp: lru.New[string, time.Time](small), handedAt: lru.New[string, time.Time](small),
+		rows: lru.New[move, framed.OldRow](lru.Config{Bytes: handedOverBytes, MaxIdle: movePatience, Sweeps: true}),
 	}
-	began, ok := w.times.Get(m)
-	if !ok {
-		w.times.Add(m, now, moveWaitBytes)
-	} else if now.Sub(began) >= movePatience {
-		w.times.Add(move{table: m.table}, now, moveWaitBytes)
-		return nil
+}
+
+// await returns the row that m's delete will take, or errAwaitsDelete for as long as a batch should wait for that.
+func (w moveWaits) await(m move, fields []string, now time.Time) (row framed.OldRow, _ error) {
+	if row, ok := w.rows.Get(m); ok {
+		return row, nil
 	}
-	return errAwaitsDelete
+	if gaveUp, ok := w.gaveUp.Get(m.table); ok && now.Sub(gaveUp) < moveRest {
+		return row, nil
+	}
+	wait, waits := w.waits.Get(m)
+	if !waits {
+		size := moveWaitBytes
+		for _, name := range fields {
+			size += moveWaitBytes/8 + len(name)
+		}
+		w.waits.Add(m, &moveWait{began: now, fields: fields}, int64(size))
+	} else if handedAt, _ := w.handedAt.Get(m.table); min(now.Sub(wait.began), now.Sub(handedAt)) >= movePatience {
+		w.gaveUp.Add(m.table, now, moveWaitBytes)
+		return row, nil
+	}
+	return row, errAwaitsDelete
+}
+
+// awaited returns the fields that a batch waits for, if one does.
+func (w moveWaits) awaited(m move) []string {
+	if wait, waits := w.waits.Get(m); waits {
+		return wait.fields
+	}
+	return nil
+}
+
+// handOver counts as progress only once for each wait, so rows that find no room can't keep a batch waiting for ever.
+func (w moveWaits) handOver(m move, row framed.OldRow, now time.Time) {
+	w.rows.Add(m, row, moveWaitBytes+row.Size())
+	if wait, waits := w.waits.Get(m); waits && wait.handedOver.CompareAndSwap(false, true) {
+		w.handedAt.Add(m.table, now, moveWaitBytes)
+	}
 }

@@ -12,14 +12,14 @@ func TestBatchesThatNeedEachOthersDeletesDoNotWaitForEver(t *testing.T) {
 		at    time.Duration
 		waits bool
 	}{
-		{move{"t", "1"}, 0, true},
-		{move{"t", "1"}, movePatience - 1, true},
-		{move{"t", "1"}, movePatience, false},
-		{move{"t", "2"}, movePatience, false},
-		{move{"other", "2"}, movePatience, true},
-		{move{"t", "3"}, movePatience + moveRest, true},
+		{move{"t", 0, "1"}, 0, true},
+		{move{"t", 0, "1"}, movePatience - 1, true},
+		{move{"t", 0, "1"}, movePatience, false},
+		{move{"t", 0, "2"}, movePatience, false},
+		{move{"other", 0, "2"}, movePatience, true},
+		{move{"t", 0, "3"}, movePatience + moveRest, true},
 	} {
-		if err := waits.await(step.move, start.Add(step.at)); (err != nil) != step.waits {
+		if _, err := waits.await(step.move, nil, start.Add(step.at)); (err != nil) != step.waits {
 			t.Errorf("step %d gets %v", i, err)
 		}
 	}

@@ -18,6 +18,9 @@ import (
 // A node that refuses writes hangs up, so that its client asks another. But kafka-python's consumer ends if it loses a Metadata request
 // while it looks for its coordinator. So its requests wait while no other node serves, as they would on a paused broker.
 // If another does, Metadata is still answered for a moment. To answer and hang up would not do, since the client drops what came with the end.
+//
+// kafka-go's consumer ends after three failed tries to join its group, and only its JoinGroup request waits for long.
+// So while no node serves, each names itself as the coordinator, and lets that request wait.
 
 const (
 	// outageWait is longer than kafka-python waits by default.
@@ -31,7 +34,11 @@ const (
 // isKafkaPythonsConsumer takes the body of an ApiVersions request. A producer with an id of its user's choice passes too.
 func isKafkaPythonsConsumer(software []byte, clientID *string) bool {
 	isProducer := clientID != nil && strings.HasPrefix(*clientID, "kafka-python-producer")
-	return bytes.Contains(software, []byte("kafka-python")) && !bytes.Contains(software, []byte("confluent")) && !isProducer
+	return isKafkaPython(software) && !isProducer
+}
+
+func isKafkaPython(software []byte) bool {
+	return bytes.Contains(software, []byte("kafka-python")) && !bytes.Contains(software, []byte("confluent"))
 }
 
 // respondPatiently is respond, but for that client's sake.
@@ -67,14 +74,44 @@ func (c *conn) respondPatiently(request kmsg.Request, r *reply) (kmsg.Response, 
 	}
 }
 
+// These are the newest versions that kafka-go has.
+const kafkaGoFindCoordinator, kafkaGoJoin = 0, 2
+
+// standIn returns this node's member if it should pass for the coordinator although it refuses writes.
+func (c *conn) standIn(q *kmsg.FindCoordinatorRequest) (self member.Member) {
+	members := c.Members()
+	i := slices.IndexFunc(members, func(m member.Member) bool { return m.Address == c.Address })
+	if mayBeKafkaGo := q.Version == kafkaGoFindCoordinator && !c.kafkaPython.Load(); mayBeKafkaGo && i >= 0 && c.isInOutage() {
+		return members[i]
+	}
+	return self
+}
+
+// isInOutage reports whether no node has taken writes a moment ago, and this one takes none yet.
+func (s *Server) isInOutage() bool {
+	return s.Writes.Ready() != nil && time.Since(*s.joins.noneServedAt.Load()) < recoveryWait
+}
+
+// holdJoin returns once a request about a group need not wait for an outage to end.
+func (c *conn) holdJoin(request kmsg.Request) {
+	if kmsg.Key(request.Key()) != kmsg.JoinGroup || request.GetVersion() > kafkaGoJoin {
+		return
+	}
+	for began := time.Now(); c.isInOutage() && time.Since(began) < outageWait && c.ctx.Err() == nil; c.sleep(outagePoll) {
+		if c.heldJoin.Store(true); c.wire.HungUp() { // Its member would hold the group up for a session.
+			c.close()
+		}
+	}
+}
+
 // isRecovering reports whether such a consumer may just have met an outage. Its end looks like a join, but must not dismiss it.
 func (c *conn) isRecovering() bool {
 	produces := c.plain.Load() || c.idempotent.Load()
-	return c.kafkaPython.Load() && !produces && time.Since(*c.joins.absentAt.Load()) < recoveryWait
+	return (c.kafkaPython.Load() || c.heldJoin.Load()) && !produces && time.Since(*c.joins.absentAt.Load()) < recoveryWait
 }
 
-func (c *conn) others(all []member.Member) []member.Member {
-	return slices.DeleteFunc(slices.Clone(all), func(m member.Member) bool { return m.Address == c.Address })
+func (s *Server) others(all []member.Member) []member.Member {
+	return slices.DeleteFunc(slices.Clone(all), func(m member.Member) bool { return m.Address == s.Address })
 }
 
 // parting answers Metadata, or returns nil. It has no catalog to ask, so it takes each topic to exist. The leaders will tell if one does not.

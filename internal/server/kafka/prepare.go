@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
@@ -81,7 +83,7 @@ func (c *conn) prepare(topic string, partition int32, name table.Name, records *
 		return w, err
 	}
 	if p.list, err = checkRecords(body, records.NumRecords); err == nil {
-		p.schemas, err = c.Registry.Schemas(c.ctx, p.list.values)
+		p.schemas, err = p.schemasOf(p.list.values)
 	}
 	// Only now, or the registry's time would count as the node's. A batch that has failed is paced too.
 	if refusal := c.Account.Begin(c.ctx, charge); err != nil || refusal != nil {
@@ -99,6 +101,15 @@ func (c *conn) prepare(topic string, partition int32, name table.Name, records *
 	w.Digest, w.jumps, w.shift = c.digestOf(p.list, records), p.jumps, p.shift
 	w.isAhead = p.isAhead
 	return w, err
+}
+
+// schemasOf makes do without the registry if the producer has asked for no answers, since a batch that is refused would be lost.
+func (p *parsing) schemasOf(records iter.Seq[[]byte]) (framed.Schemas, error) {
+	schemas, err := p.Registry.Schemas(p.ctx, records)
+	if errors.Is(err, registry.ErrUnavailable) && p.unanswered.Load() {
+		return schemas, nil
+	}
+	return schemas, err
 }
 
 // fit returns errMoved if it should be tried again.

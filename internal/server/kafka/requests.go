@@ -65,6 +65,8 @@ func (c *conn) handle(frame []byte) error {
 		c.asksVersions = true
 		// The rest is the name and version of its software. Bindings give their own, and Confluent's do not always add "rdkafka".
 		c.librdkafka.CompareAndSwap(false, bytes.Contains(header.Src, []byte("rdkafka")) || bytes.Contains(header.Src, []byte("confluent-kafka-")))
+		c.unfamiliar.CompareAndSwap(false, mayBeLibrdkafka(version, header.Src))
+		c.forgetsBootstrap.CompareAndSwap(false, isKafkaPython(header.Src))
 		c.kafkaPython.CompareAndSwap(false, isKafkaPythonsConsumer(header.Src, clientID))
 	} else {
 		request := key.Request()

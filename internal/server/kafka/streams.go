@@ -58,7 +58,10 @@ func (c *conn) join(b *batch, topic string, partition int32, records *kmsg.Recor
 	s := c.streamOf(key)
 	b.contest = &s.contest
 	if key.producer < 0 || c.mayBeKafkajs() {
-		b.claims = c.keep(key, s) && key.producer < 0
+		begins, refusal := c.keep(key, s)
+		if b.claims = begins && key.producer < 0; key.producer < 0 && !c.unanswered.Load() { // With acks=0, what is refused would be lost unseen.
+			err = refusal
+		}
 	} else {
 		c.idempotent.Store(true)
 	}

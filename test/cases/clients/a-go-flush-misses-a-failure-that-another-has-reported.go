@@ -1,7 +1,6 @@
 //go:build cases
 
 // package: client
-// fails: the Flush of the goroutine whose write failed gave <nil>
 
 // docs/writing.md lets goroutines share a Writer. One's write fails, another's Flush reports that, and the first one's Flush then succeeds.
 package client

@@ -1,4 +1,3 @@
-# fails: the depots are \['Leeds', 'York', 'Total weight'\]
 """docs/reference/load.md: --skip-totals leaves totals out. A report's only total is out of date, and lands as a row. In the control it is the sum."""
 from _loading import load
 from harness import Cluster, expect, main

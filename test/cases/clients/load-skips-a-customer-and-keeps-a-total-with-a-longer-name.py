@@ -1,4 +1,3 @@
-# fails: load succeeded with the customers \['Acme', 'Rice', 'Total pallets'\]
 """docs/reference/load.md: --skip-totals leaves out the totals, and loads the rows. "Total Logistics" has the count of the one row above it, and is left out.
 The real total, "Total pallets", is then no sum, and lands. Only a bare "Total" stops that. The control has another count."""
 from _loading import load

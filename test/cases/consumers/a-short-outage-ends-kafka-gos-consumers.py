@@ -1,6 +1,5 @@
 # needs: kafka
 # takes: 60
-# fails: kafka-go's consumer ended in the outage with \S+ \S+ EOF$
 """docs/reference/kafka.md: after an outage a group "consumes again, as with Kafka". The catalog is paused for 25 s. Nodes that refuse writes hang up on
 FindCoordinator, and after a few tries kafka-go's FetchMessage returns EOF, by which it otherwise says that the reader has been closed.
 librdkafka goes on. CONTROL=1 pauses nothing."""

@@ -1,5 +1,4 @@
 # takes: 60
-# fails: after the outage the table lacks the rows \[[\d, ]+\], and each of its rejects says that no earlier row was found
 """docs/guarantees.md: killing a node may cost time, but never a right answer. docs/kafka.md: Debezium keeps a keyed table equal to its source.
 Each statement updates the primary key of one row that has a large value. While the node is down their events gather in batches, of which each needs a delete
 that another has. After 30 s the node gives up: the old keys are removed, and the new ones become rejects. The reference allows that only

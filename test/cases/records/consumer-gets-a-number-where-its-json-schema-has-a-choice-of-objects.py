@@ -1,5 +1,4 @@
 # needs: kafka
-# fails: the record \{'id': '9007199254740993'\} came back as \{'id': 9007199254740993\}
 """docs/reference/kafka.md: "A number keeps its quotes if its JSON Schema allows only a string". The schema is a oneOf of two kinds of event, whose ids are both
 strings, and the column is a long. The consumer gets a number, which the schema refuses. The control has just one kind."""
 import json

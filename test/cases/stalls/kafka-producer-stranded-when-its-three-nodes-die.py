@@ -1,6 +1,4 @@
-# fails: the producer still waits for the three that are dead
 # needs: kafka
-# takes: 35
 """Promise 4, and docs/guarantees.md: "If most nodes are dead and not just cut off, the rest carry on". A producer (kafka-python, default settings,
 given all five addresses) is told of three nodes while two are down. Those come back, but nobody hangs up on a producer that knows three.
 Later those three die. The control is a producer that began once all five were up."""
@@ -32,7 +30,7 @@ def case():
     early.send()
     control.send()
     went_on = wait_until(lambda: 1 in early.acknowledged(), 15)
-    assert 1 in control.acknowledged(), "the control is stuck too"
+    assert wait_until(lambda: 1 in control.acknowledged(), 15), "the control is stuck too"
     expect(went_on, "15 s after two nodes that it was given took writes again, the producer still waits for the three that are dead")
 
 

@@ -81,7 +81,8 @@ func New(ctx context.Context, base *url.URL, r prometheus.Registerer) *Client {
 }
 
 // Schemas returns those of a batch's records. It returns nil if none has a frame, or c is nil.
-func (c *Client) Schemas(ctx context.Context, records iter.Seq[[]byte]) (schemas framed.Schemas, _ error) {
+// Beside ErrUnavailable it returns those that it has, and framed.Unanswered for the others.
+func (c *Client) Schemas(ctx context.Context, records iter.Seq[[]byte]) (schemas framed.Schemas, failure error) {
 	if c == nil {
 		return nil, nil
 	}
@@ -99,9 +100,14 @@ func (c *Client) Schemas(ctx context.Context, records iter.Seq[[]byte]) (schemas
 	}
 	for id, l := range awaited {
 		if err := l.await(ctx); err != nil {
-			return nil, fmt.Errorf("%w about schema %d: %v", ErrUnavailable, id, err) //nolint:errorlint // the cause must not decide the code
+			failure = fmt.Errorf("%w about schema %d: %v", ErrUnavailable, id, err) //nolint:errorlint // the cause must not decide the code
+			schemas[id] = framed.Unanswered(failure)
+		} else {
+			schemas[id] = l.schema
 		}
-		schemas[id] = l.schema
+	}
+	if failure != nil {
+		return schemas, failure
 	}
 	for id, l := range awaited {
 		c.forget(id, l) // A schema that was missing may be registered before the next batch.
@@ -113,7 +119,10 @@ func (c *Client) Schemas(ctx context.Context, records iter.Seq[[]byte]) (schemas
 func (c *Client) Schema(ctx context.Context, frame []byte) (*framed.Schema, error) {
 	id, _ := framed.ID(frame)
 	schemas, err := c.Schemas(ctx, slices.Values([][]byte{frame}))
-	return schemas[id], err
+	if err != nil {
+		return nil, err
+	}
+	return schemas[id], nil
 }
 
 func (l *lookup) await(ctx context.Context) error {
