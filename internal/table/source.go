@@ -15,6 +15,7 @@ const FormatSources = FormatChecked
 //	8        its origin, which is a digest of the name of the source's table
 //	4        the id of its transaction, or 0
 //	1        Debezium's "op"
+//	8 each   further origins, if one snapshot has read the row under several names
 //
 // The first two are its place. The time comes first because a new server's log starts again from 0.
 // Before FormatSources a Source ends after its place, and is empty if it has none.
@@ -23,6 +24,9 @@ type Source string
 const (
 	positionAt, originAt, transactionAt, opAt = 8, 16, 24, 28
 	sourceSize                                = opAt + 1
+	originSize                                = transactionAt - originAt
+	// maxFurtherOrigins is how many levels of partitions a table may have.
+	maxFurtherOrigins = 7
 )
 
 // NewSource returns a whole one.
@@ -33,7 +37,7 @@ func NewSource(millis, position, origin uint64, transaction uint32, op byte) Sou
 }
 
 // IsWhole reports whether s has more than a place.
-func (s Source) IsWhole() bool { return len(s) == sourceSize }
+func (s Source) IsWhole() bool { return len(s) >= sourceSize }
 
 // Place is empty if s has none. Places sort as bytes.
 func (s Source) Place() Source {
@@ -57,9 +61,50 @@ func (s Source) position() uint64    { return binary.BigEndian.Uint64([]byte(s[p
 func (s Source) origin() Source      { return s[originAt:transactionAt] }
 func (s Source) transaction() uint32 { return binary.BigEndian.Uint32([]byte(s[transactionAt:])) }
 
-// mayShareOrigin is false if the two are known to be from different tables.
-func (s Source) mayShareOrigin(other Source) bool {
-	return !s.IsWhole() || !other.IsWhole() || s.origin() == other.origin()
+// origins yields all of a whole Source's.
+func (s Source) origins(yield func(Source) bool) {
+	for more, rest := yield(s.origin()), s[sourceSize:]; more && len(rest) >= originSize; rest = rest[originSize:] {
+		more = yield(rest[:originSize])
+	}
+}
+
+func (s Source) hasOrigin(wanted Source) bool {
+	for origin := range s.origins {
+		if origin == wanted {
+			return true
+		}
+	}
+	return false
+}
+
+// mayShareOrigin is false if s is known to be from other tables than a truncation.
+func (s Source) mayShareOrigin(truncation Source) bool {
+	return !s.IsWhole() || !truncation.IsWhole() || s.hasOrigin(truncation.origin())
+}
+
+// SourceSnapshot is one table's part of a snapshot of Postgres. All parts have the same position.
+type SourceSnapshot struct{ Position, Origin uint64 }
+
+// Snapshot reports false for any row but one of a snapshot that has a position.
+func (s Source) Snapshot() (SourceSnapshot, bool) {
+	if !s.IsOrdered() || s[opAt] != 'r' {
+		return SourceSnapshot{}, false
+	}
+	return SourceSnapshot{s.position(), binary.BigEndian.Uint64([]byte(s.origin()))}, true
+}
+
+// WithOriginsOf adds those of the key's row before, if the same snapshot has read both.
+func (s Source) WithOriginsOf(before Source) Source {
+	own, _ := s.Snapshot()
+	if other, ok := before.Snapshot(); !ok || other.Position != own.Position {
+		return s
+	}
+	for origin := range before.origins {
+		if !s.hasOrigin(origin) && len(s) < sourceSize+maxFurtherOrigins*originSize {
+			s += origin
+		}
+	}
+	return s
 }
 
 // IsOrdered reports whether s can precede or follow another.

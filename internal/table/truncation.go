@@ -117,7 +117,10 @@ func (x *TruncationIndex) FirstCovering(row RowID, source Source, limit RowID) R
 	} else if !source.IsWhole() {
 		return firstCovering(x.all, row, source, limit)
 	}
-	return firstCovering(x.byOrigin[source.origin()], row, source, firstCovering(x.withoutOrigin, row, source, limit))
+	for origin := range source.origins {
+		limit = firstCovering(x.byOrigin[origin], row, source, limit)
+	}
+	return firstCovering(x.withoutOrigin, row, source, limit)
 }
 
 func firstCovering(landed []Truncation, row RowID, source Source, limit RowID) RowID {

@@ -110,6 +110,7 @@ type Server struct {
 	keeping      keeping
 	reservations reservations
 	moves        moveWaits
+	snapshots    *lru.Cache[snapshotKey, *seenSnapshot]
 	untold       *lru.Cache[writeKey, *begun]
 	listing      limit.Fresh[struct{}, []string]
 	batches      *prometheus.CounterVec
@@ -128,7 +129,7 @@ func New(c Config) *Server {
 		c.Clock = time.Now
 	}
 	s := &Server{
-		Config: c, ids: producerIDs{catalog: c.Catalog}, moves: newMoveWaits(),
+		Config: c, ids: producerIDs{catalog: c.Catalog}, moves: newMoveWaits(), snapshots: newSeenSnapshots(),
 		untold:  lru.New[writeKey, *begun](lru.Config{Bytes: untoldCacheBytes, MaxIdle: untoldFor}),
 		batches: metric.Counters(c.Registerer, "turntable_kafka_batches_total", "Batches from Kafka producers, by the error code that they were answered with.", "code"),
 	}

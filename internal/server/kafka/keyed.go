@@ -73,8 +73,10 @@ func (p *parsing) events(root *table.Root) (*framed.Events, error) {
 	}
 	events := p.schemas.Events(root, p.list.keysAndValues)
 	events.OnlyPlaces = !p.Writes.Status().View.Format.Allows(table.FormatSources)
-	if done(); len(events.Lacking()) == 0 {
-		return events, nil
+	done()
+	from := eventTable{p, root.Name, root.Generation}
+	if err := p.joinTwins(events, from); err != nil || len(events.Lacking()) == 0 {
+		return events, err
 	}
 	if err := p.awaitEarlier(); err != nil {
 		return nil, err
@@ -82,7 +84,7 @@ func (p *parsing) events(root *table.Root) (*framed.Events, error) {
 	if p.isAhead, err = p.isAheadOf(root.Name); err != nil {
 		return nil, err
 	}
-	return events, events.Fill(eventTable{p, root.Name, root.Generation}, func(bytes int64) error {
+	return events, events.Fill(from, func(bytes int64) error {
 		if bytes > maxFilled {
 			return errMuchToFill
 		}
@@ -132,25 +134,38 @@ func (c *conn) checkFilled(b *batch, w *prepared) error {
 
 // awaitEarlier returns once the batches of the connection's earlier requests have landed. A request has one batch for each partition.
 func (c *conn) awaitEarlier() error {
-	ctx, cancel := context.WithTimeout(c.ctx, catalogWait)
-	defer cancel()
-	var earlier []*batch
-	c.mu.Lock()
-	for _, r := range c.replies {
-		earlier = append(earlier, r.batches...)
-	}
-	c.mu.Unlock()
+	earlier := c.unansweredBatches()
+	c.awaitEnds(earlier)
 	for _, b := range earlier {
-		select {
-		case <-b.done:
-		case <-ctx.Done():
-		}
 		var landed bool
 		if b.locked(func() { landed = b.Landed() }); !landed {
 			return errBehind
 		}
 	}
 	return nil
+}
+
+func (c *conn) unansweredBatches() (all []*batch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range c.replies {
+		all = append(all, r.batches...)
+	}
+	return all
+}
+
+// awaitEnds reports whether some batches have ended in time.
+func (c *conn) awaitEnds(batches []*batch) bool {
+	ctx, cancel := context.WithTimeout(c.ctx, catalogWait)
+	defer cancel()
+	for _, b := range batches {
+		select {
+		case <-b.done:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 // eventTable is a framed.Table.

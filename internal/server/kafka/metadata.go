@@ -129,14 +129,14 @@ const kafkajsMetadata = 6
 // When kafkajs retries a send, it skips the brokers that have answered, even if records have been dealt to them since,
 // and reports success. So it gets one leader for everything. Its id is the user's to set, but its version is not.
 //
-// A topic of Debezium's has one leader too, since its batches may need values from each other. See moves.go.
+// Debezium's topics for one table have one leader too, since their batches may need each other. See moves.go and twins.go.
 func (c *conn) dealtBy(version int16, topic string, partition int32) uint64 {
 	if version <= kafkajsMetadata {
 		host, _, _ := net.SplitHostPort(c.wire.RemoteAddr().String())
 		return table.Digest([]byte(host + c.token))
 	}
 	if route, _ := c.Topics.Route(topic); route.Debezium {
-		partition = 0
+		topic, partition = route.Table, 0
 	}
 	return uint64(table.Checksum([]byte(topic)))*Partitions + uint64(partition)
 }

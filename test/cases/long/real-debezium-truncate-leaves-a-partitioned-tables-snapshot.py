@@ -1,4 +1,3 @@
-# fails: the truncate left the snapshot's rows \[
 """docs/kafka.md: Debezium keeps a keyed table equal to its source. Its snapshot reads a partitioned table's rows twice, under the partition's name and
 under the parent's. A truncate of the parent names only the partitions, so it leaves each row whose copy from the parent landed last.
 143dcc3b emptied the table. The control is the row that is inserted after the snapshot. This needs Debian's postgresql and .venv-connect."""
