@@ -157,7 +157,7 @@ func (f *csvFile) review(body []byte) ([]byte, error) {
 	body, err := editRows(body, func(line int, fields [][]byte, last bool) (bool, error) {
 		own := fields[:min(len(fields), len(f.names))]
 		if len(fields) == 1 && len(fields[0]) == 0 {
-			f.strays.belowGap = true
+			f.strays.gap++
 		}
 		if len(own) < len(f.names) && !f.SkipTotals {
 			return false, nil

@@ -10,9 +10,10 @@ import (
 
 // strays is what the rows so far say about such lines.
 type strays struct {
-	hasRows  bool
-	belowGap bool // the last line was empty
-	hasLone  bool // some row has had only one value
+	hasRows bool
+	// gap counts the empty lines since the last row. usualGap is the fewest that any row had above it: CR CR LF makes one.
+	gap, usualGap int
+	hasLone       bool // some row has had only one value
 }
 
 // checkIsRow takes each record that has a field for every name.
@@ -28,14 +29,18 @@ func (f *csvFile) checkIsRow(fields [][]byte, last bool) error {
 		}
 	}
 	before, lone := f.strays, filled == 1
-	f.strays = strays{hasRows: true, hasLone: before.hasLone || lone}
+	f.strays = strays{hasRows: true, hasLone: before.hasLone || lone, usualGap: before.gap}
+	belowGap := before.hasRows && before.gap > before.usualGap
+	if belowGap {
+		f.strays.usualGap = before.usualGap
+	}
 	if f.KeepTotals || !before.hasRows || len(fields) == 1 {
 		return nil
 	}
-	isText := before.belowGap && f.hasWordsForNumbers(fields)
+	isText := belowGap && f.hasWordsForNumbers(fields)
 	if lone && !isValue(string(value)) {
 		switch words := len(bytes.Fields(value)); {
-		case before.belowGap:
+		case belowGap:
 			isText = isText || words > 1
 		case last && !before.hasLone:
 			isText = words > 2 && !f.sums[0].hasPhrase && len(withinQuotes(fields[0])) > 0

@@ -13,8 +13,9 @@ import (
 const totalWord = `(grand |sub-? ?)?(totals?|totale|totaal|totalt|sum|summe|summa|suma|somme|gesamt\pL*|razem|итого|всего|合計|合计|总计|합계)`
 
 var (
-	// totalLabel has "Total" and "Leeds Total".
-	totalLabel = regexp.MustCompile(`(?i)^` + totalWord + `:?$|. total$`)
+	// bareLabel has "Total". totalLabel also has "Leeds Total", and so the product "Colgate Total".
+	bareLabel  = regexp.MustCompile(`(?i)^` + totalWord + `:?$`)
+	totalLabel = regexp.MustCompile(bareLabel.String() + `|. total$`)
 	// totalPhrase has "Total for Leeds", but also the customer "Total Logistics".
 	totalPhrase = regexp.MustCompile(`(?i)^` + totalWord + ` `)
 )
@@ -119,6 +120,12 @@ func (d *Dialect) amountOf(value []byte) (float64, bool) {
 	return n, err == nil
 }
 
+// isFigure reports whether a text has a digit before any letter, as have amounts that amountOf can't read: "($11.00)", "3:30" or "5 kg".
+func isFigure(text []byte) bool {
+	first := bytes.IndexFunc(text, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) })
+	return first >= 0 && countDigits(text[first:]) > 0 && !bytes.EqualFold(text[max(len(text)-len(" total"), 0):], []byte(" total"))
+}
+
 // totalSigns is what speaks for a row's being a total: a label such as "Total", numbers that are their columns' sums,
 // and a break in a column, which is its first gap or its first text. A row without numbers, or with much else, has none.
 type totalSigns struct {
@@ -127,6 +134,7 @@ type totalSigns struct {
 	sums, counts     matched
 	isLabel, isNamed bool // Some text is a totalLabel; the only text is that or a totalPhrase.
 	hasGap, breaks   bool
+	isBare           bool // Some text is a bareLabel.
 	lacksText        bool // Some gap is in a column of text.
 }
 
@@ -143,7 +151,7 @@ func (f *csvFile) signsOfTotal(fields [][]byte) (s totalSigns) {
 	if f.KeepTotals {
 		return s
 	}
-	texts := make([][]byte, 0, 2)
+	texts, figures := make([][]byte, 0, 2), 0
 	for i, field := range fields {
 		value, c := bytes.TrimSpace(withinQuotes(field)), &f.sums[i]
 		if len(value) == 0 {
@@ -156,6 +164,8 @@ func (f *csvFile) signsOfTotal(fields [][]byte) (s totalSigns) {
 			s.counts.add(c.totals(n, value))
 		case ok:
 			s.sums.add(c.totals(n, value))
+		case c.hasText && isFigure(value):
+			figures++
 		case len(texts) == cap(texts):
 			return totalSigns{}
 		default:
@@ -165,8 +175,9 @@ func (f *csvFile) signsOfTotal(fields [][]byte) (s totalSigns) {
 	if s.sums.numbers+s.counts.numbers == 0 || f.totalRows == 0 && !s.breaks && !s.hasGap && s.sums.matches+s.counts.matches == 0 {
 		return totalSigns{}
 	}
-	s.texts, s.isLabel = len(texts), slices.ContainsFunc(texts, totalLabel.Match)
-	s.isNamed = len(texts) == 1 && (s.isLabel || totalPhrase.Match(texts[0]))
+	s.texts, s.isLabel = len(texts)+figures, slices.ContainsFunc(texts, totalLabel.Match)
+	s.isBare = s.isLabel && slices.ContainsFunc(texts, bareLabel.Match)
+	s.isNamed = len(texts) == 1 && figures == 0 && (s.isLabel || totalPhrase.Match(texts[0]))
 	return s
 }
 
@@ -177,7 +188,7 @@ func (s totalSigns) suffice(last bool) bool {
 	case s.texts > 1:
 		return s.isLabel && s.sums.allMatch() && s.counts.allMatch() && max(s.sums.addends, s.counts.addends) > 1
 	case s.isLabel:
-		return s.breaks || s.sums.matches+s.counts.matches > 0
+		return s.breaks && s.isBare || s.sums.matches+s.counts.matches > 0
 	case s.isNamed:
 		return s.sums.matches > 0
 	}
@@ -196,11 +207,12 @@ func (s totalSigns) checkIsTotal(fields [][]byte) error {
 
 const undecidedAdvice = "Remove it if it is a total. If it is a row, remove any totals and give --keep-totals"
 
-// checkIsNoTotal stops at a row with a total's name and a break, but no sum. With --skip-totals it is a row if it lacks no text, unless totals have come before it.
+// checkIsNoTotal stops at a row with a total's name and a break, but no sum. With --skip-totals a totalPhrase that lacks only numbers is a row, unless totals have come before it.
 // After those a label is enough, since it may show that a row has been taken for a total.
 func (f *csvFile) checkIsNoTotal(fields [][]byte, s totalSigns) error {
-	passesForRow := f.SkipTotals && f.totalRows == 0 && !s.lacksText
-	if !s.isNamed || !s.breaks && (!s.isLabel || f.totalRows == 0) || s.sums.numbers == 0 || passesForRow {
+	passesForRow := f.SkipTotals && f.totalRows == 0 && s.hasGap && !s.lacksText && !s.isLabel
+	standsOut, hasAmount := s.breaks || s.isLabel && f.totalRows > 0, s.sums.numbers > 0 || s.isLabel && s.breaks
+	if !s.isNamed || !standsOut || !hasAmount || passesForRow {
 		return nil
 	}
 	return fmt.Errorf("%.60q looks like a total, but is no sum of the rows above it. "+undecidedAdvice, bytes.Join(fields, []byte(",")))

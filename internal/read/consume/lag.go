@@ -12,7 +12,7 @@ import (
 const maxLagWrites, maxLagRows = 100_000, maxPieces
 
 // Lag returns how many rows some partitions have from their offsets on, and the offset after the table's last.
-// Beyond maxLagRows, removed rows count too, and rows that get their partitions from their keys count evenly.
+// Beyond maxLagRows, removed rows count too, and rows that get their partitions from their keys are sampled.
 // Beyond maxLagWrites it takes each partition's share to stay the same.
 func (all *Logs) Lag(ctx context.Context, name string, offsets map[int32]int64) (lags map[int32]int64, end int64, _ error) {
 	l := all.log(name)
@@ -53,7 +53,7 @@ type lagCount struct {
 
 func (c *lagCount) count(ctx context.Context, s *source) error {
 	*c = lagCount{behind: c.behind, positions: c.positions, from: c.from, to: c.to}
-	left := maxLagWrites
+	left, goByKeys := maxLagWrites, false
 	for r, err := range s.fromPosition(ctx, c.from) {
 		if err != nil {
 			return err
@@ -61,7 +61,7 @@ func (c *lagCount) count(ctx context.Context, s *source) error {
 		for w := range r.Placed() {
 			partitions, share := w.Partitions(s.Root.Keyed), 1.0
 			if partitions == table.AllPartitions {
-				share /= table.Partitions
+				share, goByKeys = share/table.Partitions, true
 			}
 			if c.all += float64(w.Rows); partitions&c.behindAt(w.EndPosition()-1) != 0 {
 				c.candidates += w.Rows
@@ -79,10 +79,18 @@ func (c *lagCount) count(ctx context.Context, s *source) error {
 			break
 		}
 	}
-	if historyTells := !s.Root.Keyed && s.Head.Rows == int64(s.Head.NextRow); historyTells || c.reached < c.to || c.candidates > maxLagRows {
-		return nil
+	var err error
+	switch historyTells := !s.Root.Keyed && s.Head.Rows == int64(s.Head.NextRow); {
+	case historyTells:
+	case c.reached >= c.to && c.candidates <= maxLagRows:
+		err = c.countRows(ctx, s)
+	case goByKeys:
+		err = c.sampleRows(ctx, s)
 	}
-	return c.countRows(ctx, s)
+	if archive.IsDamage(err) {
+		return nil // One table's damage must not hide all groups.
+	}
+	return err
 }
 
 // behindAt returns the partitions whose consumers have yet to pass a position.
@@ -97,24 +105,49 @@ func (c *lagCount) behindAt(position int64) (behind table.PartitionSet) {
 
 // countRows replaces the lags by exact ones.
 func (c *lagCount) countRows(ctx context.Context, s *source) error {
-	p, err := s.plan(ctx, c.from, c.to, func(w table.Placed) table.PartitionSet { return c.behindAt(w.EndPosition() - 1) })
+	lags, err := c.unreadIn(ctx, s, span{c.from, c.to})
+	if err == nil {
+		c.lags = lags
+	}
+	return err
+}
+
+// sampleRows replaces the lags by what the first and the last rows suggest. Keys may be spread unevenly, and a consumer that gets
+// no control batches stays at the last record of a quiet partition. If it has read everything, that must not count as a lag.
+func (c *lagCount) sampleRows(ctx context.Context, s *source) error {
+	first := span{c.from, min(c.from+maxLagRows, c.to)}
+	last := span{max(first.to, c.to-maxLagRows), c.to}
+	lags, err := c.unreadIn(ctx, s, first, last)
 	if err != nil {
 		return err
 	}
-	p.asDelivered = s.Head.Position()-c.from <= maxLagWrites
-	var lags [table.Partitions]float64
-	for b, err := range s.rows(ctx, &p, s.Root.Schema.Key()) {
-		if archive.IsDamage(err) {
-			return nil // One table's damage must not hide all groups.
-		} else if err != nil {
-			return err
+	for partition := range c.behind.All {
+		position := c.positions[partition]
+		skipped := max(last.from-max(position, first.to), 0)
+		c.lags[partition] = lags[partition] * (1 + float64(skipped)/float64(c.to-position-skipped))
+	}
+	c.reached = c.to
+	return nil
+}
+
+// unreadIn counts the rows of some stretches that consumers have yet to get.
+func (c *lagCount) unreadIn(ctx context.Context, s *source, stretches ...span) (lags [table.Partitions]float64, _ error) {
+	for _, stretch := range stretches {
+		p, err := s.plan(ctx, stretch.from, stretch.to, func(w table.Placed) table.PartitionSet { return c.behindAt(w.EndPosition() - 1) })
+		if err != nil {
+			return lags, err
 		}
-		for _, at := range b.places {
-			if at.position >= c.positions[at.partition] {
-				lags[at.partition]++
+		p.asDelivered = s.Head.Position()-stretch.from <= maxLagWrites
+		for b, err := range s.rows(ctx, &p, s.Root.Schema.Key()) {
+			if err != nil {
+				return lags, err
+			}
+			for _, at := range b.places {
+				if at.position >= max(c.positions[at.partition], stretch.from) && at.position < stretch.to {
+					lags[at.partition]++
+				}
 			}
 		}
 	}
-	c.lags = lags
-	return nil
+	return lags, nil
 }
