@@ -212,8 +212,12 @@ func TestTwoPackStoresThatTakeNoPacks(t *testing.T) {
 			}
 			for len(fault.nodes) == 2 && time.Since(began) < 2*refuseWithin {
 				sent := time.Now()
-				if err := d.attempt(); !givenUp(err) || time.Since(sent) > refuseWithin {
+				err := d.attempt()
+				if !givenUp(err) || time.Since(sent) > refuseWithin {
 					t.Errorf("after %v: %v", time.Since(sent), err)
+				}
+				if sent.Sub(began) > refuseWithin && !strings.Contains(fmt.Sprint(err), " 503 ") {
+					t.Errorf("a write that was sent %v into the fault got %v", sent.Sub(began), err)
 				}
 				time.Sleep(100 * time.Millisecond)
 			}

@@ -46,6 +46,7 @@ type catalog struct {
 	queue             []func() // what reached it during a stall
 	lostReplies, late float64  // chances
 	lateReplies       float64  // the chance that one is slow, but in time
+	lostLandings      float64  // the chance that the reply to a swap which has landed is lost
 
 	lostViews float64 // the chance that a watch misses one, so that only a heartbeat brings it
 
@@ -160,8 +161,10 @@ func (c *catalog) arrive(r *request) {
 	case c.period > 0 && c.now%c.period < c.standstill:
 		c.after(c.standstill-c.now%c.period+c.around(c.latency), func() { c.arrive(r) })
 	default:
+		versions := c.counts[Versions]
 		reply := r.serve(r)
-		if r.from.host.noCatalog || c.chance(c.lostReplies) {
+		landingLost := c.lostLandings > 0 && c.counts[Versions] > versions && c.chance(c.lostLandings)
+		if r.from.host.noCatalog || c.chance(c.lostReplies) || landingLost {
 			c.counts[LostReplies]++
 			return
 		}

@@ -89,14 +89,19 @@ func (w *world) replay(t *history, s *table.Snapshot, revision int64) []table.Ve
 	return versions
 }
 
+// needsPlaceholder reports whether the version before told is a delete for which a replay has only a placeholder.
+func (w *world) needsPlaceholder(t *history, told uint64) bool {
+	return told > 1 && w.stamps.of(t.id, told-1) > w.stamps.durable && w.standsIn(t, told-1)
+}
+
 // checkOutlives demands that a replay gives a table's versions up to told again, and does not land an attempt that was refused.
 func (w *world) checkOutlives(t *history, told uint64, refused table.Attempt) {
 	if w.stamps.of(t.id, told) <= w.stamps.durable && refused == (table.Attempt{}) {
 		return
 	}
-	// It draws by itself, so that a seed's run does not depend on this check. Long tails are costly, and checked less often.
+	// It draws by itself, so that a seed's run does not depend on this check. Long tails are costly, and checked less often, unless a placeholder is at stake.
 	dice := rand.New(rand.NewPCG(w.Seed, w.fingerprint))
-	if dice.Uint64N(t.head.Version-t.root.Through+1) > 16 {
+	if dice.Uint64N(t.head.Version-t.root.Through+1) > 16 && !w.needsPlaceholder(t, told) {
 		return
 	}
 	again := w.replayOnce(t, w.stamps.durable+dice.Int64N(2)*dice.Int64N(w.stamps.revision-w.stamps.durable+1))

@@ -400,6 +400,7 @@ func (a *words) setChance(verb string) {
 		"lose messages": &a.network.loss, "repeat messages": &a.network.repeats, "delay messages": &a.network.delays,
 		"lose replies": &a.catalog.lostReplies, "delay requests": &a.catalog.late, "lose views": &a.catalog.lostViews,
 		"fail objects": &a.store.failures, "delay objects": &a.store.slow, "delay replies": &a.catalog.lateReplies,
+		"lose landings": &a.catalog.lostLandings,
 	}[verb+" "+a.word()]
 	if chance == nil {
 		a.reject("no such command")
@@ -435,7 +436,7 @@ func (a *words) cut() {
 func (w *world) heal() {
 	w.stage.heals++
 	w.network.cuts, w.network.poor, w.network.weather = nil, nil, weather{}
-	w.catalog.lostReplies, w.catalog.late, w.catalog.lostViews = 0, 0, 0
+	w.catalog.lostReplies, w.catalog.lostLandings, w.catalog.late, w.catalog.lostViews = 0, 0, 0, 0
 	w.store.failures, w.store.slow = 0, 0
 	w.clients.linger = 0
 	w.store.packs.heal()

@@ -170,6 +170,7 @@ func TestAWriteIsExpectedToWaitForItsTablesWholeTail(t *testing.T) {
 	if r.wait(15 * time.Second); r.outcome(w) == 0 {
 		t.Skip("it has no answer after 15 s")
 	}
+	t.Error("the bug is gone, so demand an answer, and take it off the known issues")
 }
 
 // No one holds a classic turn for long enough to say that a backlog is over.

@@ -44,6 +44,26 @@ func TestAWriteIsNotRefusedForAKeyThatMayBeForgottenWhileItCanLand(t *testing.T)
 	}
 }
 
+// This shows an open bug, and is skipped for as long as it does. Only the holder knows that it has passed the repeat's convoy.
+// If the next holder lands a checkpoint outside the lane, and that forgets the key, a replay finds nothing against the repeat.
+func TestAVeryLateRepeatIsExpectedToBeReplayedAfterItWasCalledADuplicate(t *testing.T) {
+	r := newRig(t, Shared)
+	repeat := r.write(scans, func(e *Entry) { e.Write.Name = table.Name{Kind: table.ByKey, Key: "used"} })
+	held := &tableCopy{root: archivedRoot(1)}
+	held.index.adoptOlder(held.root, agedNames{})
+	w := &waiting{Entry: repeat, own: archived{1, table.Landing{Version: 1, Digest: repeat.Write.Digest}}}
+	w.Epoch = 10 * table.KeyEpochs
+	answer := (&judge{env: new(env), tableCopy: held}).onRepeat(w).outcome
+
+	r.store(scans, archivedRoot(1), appended(r.write(scans).Write))
+	forgotten := func(table.Root) (table.OlderNames, LookupFunc, error) { return noNames{}, nil, nil }
+	versions, err := Replay{Table: new(r.stored[scans]), Convoys: []table.Convoy{convoyOf(5, 1, repeat)}, Names: forgotten}.Versions()
+	if err == nil && answer == Duplicate && len(versions) == 1 {
+		t.Skip("it was called a duplicate, and a replay lands it")
+	}
+	t.Errorf("it has the outcome %d, and a replay makes %d versions (%v): if the bug is gone, take it off the known issues", answer, len(versions), err)
+}
+
 func TestARestoresReplayForgetsTheKeysThatAReplayedCheckpointHasForgotten(t *testing.T) {
 	r := newRig(t, Shared)
 	first := r.write(scans, func(e *Entry) { e.Write.Name = table.Name{Kind: table.ByKey, Key: "used"} })

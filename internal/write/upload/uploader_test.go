@@ -112,6 +112,28 @@ const megabyte = 1 << 20
 
 var slow = fate{takes: sec}
 
+// The other tests here give a write one pack of its own, so that each fate meets a known pack.
+func TestWithItsUsualPacksAWriteIsDurableAsSoonAsOneIsStored(t *testing.T) {
+	kinds := []fate{{takes: 25 * ms}, slow, {30 * ms, true}, {sec, true}}
+	for n := range 1 << (2 * defaultOwnPacks) {
+		fates := slices.Repeat([]fate{{30 * ms, true}}, 100)
+		for i := range defaultOwnPacks {
+			fates[i] = kinds[n>>(2*i)%len(kinds)]
+		}
+		s := newSolo(t, 0, fates...)
+		s.OwnPacks = defaultOwnPacks
+		s.write(1, 1000)
+		s.run(time.Minute)
+		r, answered := s.results[1]
+		quick := slices.Contains(fates, kinds[0])
+		if durable := r.Object != ""; !answered || durable != (quick || slices.Contains(fates, slow)) {
+			t.Errorf("with %v it got %+v (%v)", fates[:defaultOwnPacks], r, answered)
+		} else if durable && quick != (s.ended[1] < 50*ms) {
+			t.Errorf("with %v it was durable after %v", fates[:defaultOwnPacks], s.ended[1])
+		}
+	}
+}
+
 func TestASlowPutIsOvertakenByTheNextFilesPack(t *testing.T) {
 	s := newSolo(t, 0, slow)
 	s.write(1, 1000)

@@ -1,4 +1,4 @@
-# seconds: 600
+# seconds: 1200
 """P135 and P136: all nodes crash under load, the catalog may go back by a moment, and some of the last packs are damaged.
 A table may then be refused, but none may answer without an acknowledged write, and a restore may lose one only if it says so.
 SEED chooses the first round, and ROUNDS says how many there are."""
@@ -131,7 +131,7 @@ class Round:
 
 def case():
     first, outcomes = int(os.environ.get("SEED", "1")), collections.Counter()
-    for seed in range(first, first + int(os.environ.get("ROUNDS", "6"))):
+    for seed in range(first, first + int(os.environ.get("ROUNDS", "12"))):
         outcomes[outcome := Round(seed).play()] += 1
         print("round", seed, outcome)
     return str(dict(outcomes))

@@ -26,6 +26,7 @@ def case():
     assert cluster.await_ready()
     went_on = wait_until(record.succeeded, 15)
     assert control.succeeded() or wait_until(control.succeeded, 5)
+    expect(wait_until(record.succeeded, 60), "the record never lands")
     expect(went_on, f"15 s after the node was ready, the record is not acknowledged. The producer pauses for {max(pauses) / 1000:.0f} s")
 
 

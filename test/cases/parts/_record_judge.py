@@ -8,10 +8,15 @@ import re
 import sys
 
 import numpy as np
-from _consumer_errors import is_excused
+from _consumer_errors import AFTERMATH, is_excused
 from _record_rows import *
 
 NEVER, ROUND, UNSURE = 1 << 40, 10**6, (0, 500, 502, 504)
+
+
+def takes_the_name(alter):
+    """Whether an alteration drops or renames its table."""
+    return alter["path"] == f"/v1/tables/{alter['table']}" and (alter["method"] == "DELETE" or "name" in alter["body"])
 
 
 class Model:
@@ -157,7 +162,10 @@ class Model:
                     check("E5", "delete-passed-over-an-updated-row", not any(self.history[int(at)]["kind"] == "update" for at in self.died[read & ~before]), about)
                     check("E9", "delete-added-rows", end == row, about)
                 if self.keyed:
-                    check("Y9", "statement-missed-a-write", not np.isin(self.key[(self.landed > load) & (self.landed < version)], self.key[read]).any(), about)
+                    removed_ranks = dict(zip(self.key[gone].tolist(), ranks[gone].tolist(), strict=True))
+                    written = np.flatnonzero((self.landed > load) & (self.landed < version) & np.isin(self.key, self.key[read]))
+                    have_lost = all(self.token[i] > 0 and ranks[i] < removed_ranks.get(self.key[i], -np.inf) for i in written)
+                    check("Y9", "statement-missed-a-write", have_lost, about)
                 elif statement["engine"] in ("pyiceberg", "spark") and not self.judge.start.get("isolation"):
                     self.judge.remarks["serializable statement landed beside matching new rows (known)"] += bool((match & before & ~read).any())
             elif statement:
@@ -372,7 +380,8 @@ class Judge:
             for event in self.events[op]:
                 self.check(promise, op, False, lambda: f"{event}")
         for event in self.events["member-error"]:
-            self.check("P139", "consumer-got-an-error", is_excused(event, self.events["fault"]), lambda: f"{event}")
+            away = {alter["table"] for alter in self.events["alter"] if takes_the_name(alter) and alter["begin"] <= event["end"] <= alter["end"] + AFTERMATH}
+            self.check("P139", "consumer-got-an-error", is_excused(event, self.events["fault"], away), lambda: f"{event}")
         self.remarks.update(f"kafka-python's error {event['error']}" for event in self.events["consumer-error"])
         for event in self.events["verdict"]:
             self.check("O19", event["kind"], event["holds"], lambda: event["detail"])

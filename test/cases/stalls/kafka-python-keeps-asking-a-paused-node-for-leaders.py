@@ -22,6 +22,8 @@ def case():
         sent.append(producer.send("scans", b'{"id": 1}', partition=len(sent) % 16))
         time.sleep(0.005)
     waiting = sum(not record.succeeded() for record in sent[:16])
+    cluster.resume(victim)
+    expect(wait_until(lambda: all(record.succeeded() for record in sent[:16]), 90), "some records never land, even once the node is back")
     expect(not waiting, f"17 s after {victim} was paused, {waiting} of the first 16 records are not acknowledged")
 
 
