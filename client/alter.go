@@ -25,8 +25,22 @@ func (c *Client) generationOf(ctx context.Context, t Table) (_ string, err error
 	return t.Generation, err
 }
 
+// settleName turns away the earlier changes about a name, for a call that would fail without having sent any. Renaming a table to its own name changes nothing.
+func (c *Client) settleName(ctx context.Context, name string) error {
+	_, err := callOnName[Table](ctx, c, http.MethodPatch, tablePath(name), map[string]string{"name": name})
+	if Code(err) == "table_not_found" {
+		return nil
+	}
+	return err
+}
+
 func (c *Client) alter(ctx context.Context, t Table, method, path string, in any) (Table, error) {
 	generation, err := c.generationOf(ctx, t)
+	if Code(err) == "table_not_found" {
+		if err = c.settleName(ctx, t.Name); err == nil {
+			generation, err = c.generationOf(ctx, t)
+		}
+	}
 	if err != nil {
 		return Table{}, err
 	}

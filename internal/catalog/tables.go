@@ -75,6 +75,7 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 	// A copy of this request may arrive late. It must not bring the table back to version 0,
 	// even after the table has been erased, which takes at least so many epochs.
 	unborn := append(notWrittenSinceStart(ctx, releasedKey(root.Name)), absent[0], is(rootKey(id), nil))
+	unborn = append(unborn, notWrittenSinceStart(ctx, string(AboutFreeName(root.Name)))...)
 	if epoch := valueOf(resp, 3); epoch != nil {
 		born := cmp.Or(root.Dropped, table.Epoch(numberAtEnd(epoch)))
 		unborn = append(unborn, compare(epochKey, pb.Compare_LESS, number(uint64(born+table.NameEpochs))))
@@ -91,11 +92,11 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 	resp, err = c.retry(ctx, &pb.TxnRequest{
 		Compare: unborn,
 		Success: append(putTable(id, &root), putChange()),
-		Failure: []*pb.RequestOp{get(rootKey(id)), get(namePrefix + root.Name), get(releasedKey(root.Name))},
+		Failure: []*pb.RequestOp{get(rootKey(id)), get(namePrefix + root.Name), get(releasedKey(root.Name)), get(string(AboutFreeName(root.Name)))},
 	})
 	switch {
 	case err != nil || resp.Succeeded || valueOf(resp, 0) != nil: // The root is there if an earlier try has landed.
-	case valueOf(resp, 1) == nil && writtenSinceStart(ctx, resp, 2):
+	case valueOf(resp, 1) == nil && (writtenSinceStart(ctx, resp, 2) || writtenSinceStart(ctx, resp, 3)):
 		err = table.ErrOvertaken
 	default:
 		err = fmt.Errorf("table %s %w", root.Name, table.ErrExists)

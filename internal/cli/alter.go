@@ -34,9 +34,30 @@ func (s *Session) ask(c Consent, format string, args ...any) error {
 	return nil
 }
 
+// settle is for a command that fails without having asked for its change. An earlier command's change, which it may have been
+// meant to undo, must not land after that. Renaming a table to its own name changes nothing, and turns such a change away.
+func (s *Session) settle(ctx context.Context, name string) error {
+	_, err := s.Client.RenameTable(ctx, client.Table{Name: name}, name)
+	if client.Code(err) == "table_not_found" || client.Code(err) == "table_altered" {
+		return nil
+	}
+	return err
+}
+
+// tableToChange describes a table.
+func (s *Session) tableToChange(ctx context.Context, name string) (client.Table, error) {
+	if t, err := s.Client.Table(ctx, name); client.Code(err) != "table_not_found" {
+		return t, err
+	}
+	if err := s.settle(ctx, name); err != nil {
+		return client.Table{}, err
+	}
+	return s.Client.Table(ctx, name)
+}
+
 // Drop drops the very table that it has asked about.
 func (s *Session) Drop(ctx context.Context, name string, consent Consent) error {
-	t, err := s.Client.Table(ctx, name)
+	t, err := s.tableToChange(ctx, name)
 	if err == nil {
 		err = s.ask(consent, "Drop %s, with its %s?", t.Name, count(t.Rows, "row"))
 	}
@@ -54,7 +75,13 @@ func (s *Session) Drop(ctx context.Context, name string, consent Consent) error 
 
 // Undrop brings back a dropped table, or with no name lists them. generation picks among several of one name.
 func (s *Session) Undrop(ctx context.Context, name, as, generation string) error {
+	isNamed := func(t client.Table) bool { return t.Name == strings.TrimPrefix(name, "default.") }
 	tables, err := s.Client.DroppedTables(ctx)
+	if err == nil && name != "" && !slices.ContainsFunc(tables, isNamed) {
+		if err = s.settle(ctx, name); err == nil {
+			tables, err = s.Client.DroppedTables(ctx)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -66,7 +93,7 @@ func (s *Session) Undrop(ctx context.Context, name, as, generation string) error
 		})
 	}
 	tables = slices.DeleteFunc(tables, func(t client.Table) bool {
-		return t.Name != strings.TrimPrefix(name, "default.") || generation != "" && t.Generation != generation
+		return !isNamed(t) || generation != "" && t.Generation != generation
 	})
 	switch len(tables) {
 	case 0:
@@ -79,7 +106,7 @@ func (s *Session) Undrop(ctx context.Context, name, as, generation string) error
 
 // Alter describes a table, changes it, and shows the result.
 func (s *Session) Alter(ctx context.Context, name string, change func(client.Table) (client.Table, error)) error {
-	t, err := s.Client.Table(ctx, name)
+	t, err := s.tableToChange(ctx, name)
 	if err != nil {
 		return err
 	}

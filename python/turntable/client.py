@@ -85,7 +85,9 @@ class Client:
 
     def undrop_table(self, table, name=None):
         """Brings back the table that was last dropped under a name, under that name or another."""
-        dropped = [t for t in self.dropped_tables() if t["name"] == table.removeprefix("default.")]
+        if not (dropped := self._dropped_as(table)):
+            self._settle_name(table)
+            dropped = self._dropped_as(table)
         last = [t for t in dropped if t.get("dropped_last") or len(dropped) == 1]
         if not dropped:
             raise Refused(404, "table_not_found", f"no dropped table that can still be brought back was called {table}")
@@ -502,9 +504,29 @@ class Client:
         """
         return self._nodes.request("GET", _path(table)).headers["Turntable-Generation"]
 
+    def _dropped_as(self, table: str) -> list[dict]:
+        return [t for t in self.dropped_tables() if t["name"] == table.removeprefix("default.")]
+
+    def _settle_name(self, table: str) -> None:
+        """Turns away the earlier changes about a name, for a call that would fail without having sent any. This rename changes nothing."""
+        try:
+            self._on_name("PATCH", _path(table), {"name": table})
+        except Refused as refusal:
+            if refusal.code != "table_not_found":
+                raise
+
+    def _generation_to_alter(self, table: str) -> str:
+        try:
+            return self.generation(table)
+        except Refused as refusal:
+            if refusal.code != "table_not_found":
+                raise
+        self._settle_name(table)
+        return self.generation(table)
+
     def _alter(self, method, table, path, value=None, generation=None):
         # With the generation, a retry can't hit a table or a column that has taken the name since.
-        headers = {"Turntable-Generation": generation or self.generation(table)}
+        headers = {"Turntable-Generation": generation or self._generation_to_alter(table)}
         return send_change(self._nodes, method, _path(table) + path, headers, value)
 
     def _alter_as_it_is(self, method, table, path, value):

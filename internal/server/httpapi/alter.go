@@ -27,7 +27,8 @@ func (h *handler) alter(r *http.Request, find func(*http.Request) (table.Snapsho
 		return table.Snapshot{}, err
 	}
 	var found uint64
-	snap, err := h.alterer.Alter(r.Context(), by, func() (table.Snapshot, error) { return find(r) }, func(s *table.Snapshot) (table.Change, error) {
+	finding := h.alterer.Finding(r.Context(), table.CanonicalName(r.PathValue("table")), func() (table.Snapshot, error) { return find(r) })
+	snap, err := h.alterer.Alter(r.Context(), by, finding, func(s *table.Snapshot) (table.Change, error) {
 		if err := scan.GenerationOf(s).Check(r.Header.Get(generationHeader)); err != nil {
 			return table.Change{}, err
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/versionlog"
 )
@@ -239,6 +240,9 @@ func (a Alterer) Name(ctx context.Context, name string, mayAdminister func(name 
 		defer cancel()
 		if change.FreeAt, err = a.Catalog.FreeAt(ctx, change.Name); err != nil {
 			return change, err
+		}
+		if latest, err := a.Catalog.IsLatest(ctx, catalog.AboutFreeName(change.Name)); !latest {
+			return change, cmp.Or(err, table.ErrOvertaken)
 		}
 		free, err := a.Catalog.FreeOffset(ctx, change.Name, s.ID, s.Epoch)
 		change.Renumbering = s.NumberedFrom(free)

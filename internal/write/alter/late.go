@@ -61,6 +61,24 @@ func (a Alterer) giveWay(ctx context.Context, name string) (waited bool) {
 	return true
 }
 
+// Finding returns find for a request about a canonical name. Before it says that there is no such table, it supersedes the
+// earlier requests about that name, and looks again. One of those may be a drop, whose sender now asks for an undrop.
+func (a Alterer) Finding(ctx context.Context, name string, find func() (table.Snapshot, error)) func() (table.Snapshot, error) {
+	return func() (table.Snapshot, error) {
+		if t, err := find(); !errors.Is(err, table.ErrNotFound) || table.StartOf(ctx).Revision == 0 {
+			return t, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, catalogWait)
+		defer cancel()
+		for _, subject := range []catalog.Subject{catalog.AboutTable(name), catalog.AboutFreeName(name)} {
+			if _, err := a.Catalog.Supersede(ctx, subject); err != nil {
+				return table.Snapshot{}, err
+			}
+		}
+		return find()
+	}
+}
+
 // enter supersedes the earlier requests. change is the kind that this one is about to submit, or 0.
 func (a Alterer) enter(ctx context.Context, p *place, by string, t table.Snapshot, change table.Kind) (err error) {
 	if p.entered = true; change != 0 {
