@@ -25,9 +25,6 @@ var ErrWhichTable = errors.New("another table has had this name, and the request
 // maxAsked bounds the former tables that one request asks at once.
 const maxAsked = 8
 
-// maxGap is how many numbers before a write that comes out of order are looked for.
-const maxGap = 64
-
 // InFormerTables looks for a named write in the tables that had its table's name before. It returns the landings with
 // the same digest, from when those tables had the name. Unless the write is bare, it returns only keys in renamed tables.
 // After an error there may be more of them. A bare write that may be in a table which can't be asked is ErrWhichTable.
@@ -137,8 +134,8 @@ func (s *Service) lowerSequence(ctx context.Context, id table.ID, w *Write, lost
 	return lower, nil
 }
 
-// landingBefore returns the nearest number below name's that its producer has used in a table, and its version, or zeros.
-// It tries the highest, those in the tail, and those just before name's.
+// landingBefore returns a number below name's that its producer has used in a table, and its version, or zeros.
+// That is the latest in the tail, or else the nearest.
 func (s *Service) landingBefore(ctx context.Context, snap *table.Snapshot, name table.Name) (sequence, version uint64, _ error) {
 	for _, record := range slices.Backward(snap.Tail) {
 		for _, w := range record.Writes {
@@ -147,21 +144,17 @@ func (s *Service) landingBefore(ctx context.Context, snap *table.Snapshot, name 
 			}
 		}
 	}
-	last, err := s.config.Archive.LastSequence(ctx, *snap, name.Key)
-	if err != nil {
+	last, err := s.config.Archive.LastSequenceUpTo(ctx, *snap, name.Key, max(name.Sequence, 1)-1)
+	if err != nil || last == 0 {
 		return 0, 0, err
 	}
 	names, err := s.config.Archive.Names(ctx, snap.Root)
 	if err != nil {
 		return 0, 0, err
 	}
-	name.Sequence = min(last, name.Sequence-1)
-	for tried := 0; tried < maxGap && name.Sequence > 0; tried, name.Sequence = tried+1, name.Sequence-1 {
-		if landing, has, err := names.Lookup(ctx, name); err != nil || has {
-			return name.Sequence, landing.Version, err
-		}
-	}
-	return 0, 0, nil
+	name.Sequence = last
+	landing, _, err := names.Lookup(ctx, name)
+	return last, landing.Version, err
 }
 
 // maxVersionsSearched bounds a search of a table's history for the version that gave it its name.

@@ -18,11 +18,16 @@ func TestTheLastSequenceSurvivesAnyCompactions(t *testing.T) {
 			snap.Tail = []table.Record{{Writes: []table.Write{{Name: inTail}, {Name: table.StreamName("p5", 9)}}}}
 			f.landed[inTail] = table.Landing{Version: 1}
 			for p := range 6 {
-				producer, want := fmt.Sprint("p", p), uint64(0)
+				producer, want, limit, wantUpTo := fmt.Sprint("p", p), uint64(0), randomName(rng).Sequence, uint64(0)
 				for name := range f.landed {
 					if name.Kind == table.ByProducer && name.Key == producer {
-						want = max(want, name.Sequence)
+						if want = max(want, name.Sequence); name.Sequence <= limit {
+							wantUpTo = max(wantUpTo, name.Sequence)
+						}
 					}
+				}
+				if got := must(f.LastSequenceUpTo(t.Context(), snap, producer, limit)); got != wantUpTo {
+					t.Fatalf("seed %d: up to %d, %s is at %d, not %d", seed, limit, producer, wantUpTo, got)
 				}
 				if got := must(f.LastSequence(t.Context(), snap, producer)); got != want {
 					t.Fatalf("seed %d: %s is at %d, not %d", seed, producer, want, got)

@@ -31,7 +31,13 @@ class Errand(Client):
         return reply
 
     def create(self, table, **columns):
-        self.sure("PUT", f"/v1/tables/{table}", {"columns": [{"name": name, "type": kind} for name, kind in columns.items()]}).ok()
+        """With the revision, a late attempt can't create the table again after a drop."""
+        def attempt():
+            headers = {"Turntable-Revision": self.sure("GET", "/v1/cluster").ok().headers["Turntable-Revision"]}
+            return self.sure("PUT", f"/v1/tables/{table}", {"columns": [{"name": name, "type": kind} for name, kind in columns.items()]}, headers=headers)
+        while (reply := attempt()).status == 409 and reply.json()["code"] == "overtaken":
+            pass
+        reply.ok()
 
     def numbered(self):
         return {"Turntable-Producer": self.name, "Turntable-Sequence": str(next(self.numbers))}
