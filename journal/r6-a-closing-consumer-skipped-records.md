@@ -8,4 +8,7 @@
 
 **The test** is `a-librdkafka-consumer-that-closes-skips-its-unread-records`.
 
-**What it costs.** Its position stays short of a partition's end after a reject or a deleted row. A client is known by the software name that it gives, so one that sets `client.software.name` to another still has the bug.
+**What it costs.** Its position stays short of a partition's end after a reject or a deleted row.
+
+**Under another name.** The first fix knew librdkafka by its software name, which a program may set. The rule is now the other way round: a client that gives a name gets control batches only if it is Java's, kafka-python, franz-go or Sarama.
+One that asks for ApiVersions at version 0, as librdkafka did before 1.4, gets none either. The test is `a-renamed-librdkafka-that-closes-skips-its-unread-records`.

@@ -10,4 +10,7 @@
 
 **What it costs.** A number that was sent against such a schema comes back as a string.
 
-**The test of this fix** found that it quoted numbers which `patternProperties` or `prefixItems` describe. The encoder now knows both: see `consumer-gets-a-string-where-its-json-schema-has-a-number`. It still does not look into a choice of objects.
+**The test of this fix** found that it quoted numbers which `patternProperties` or `prefixItems` describe. The encoder now knows both: see `consumer-gets-a-string-where-its-json-schema-has-a-number`.
+
+**Under a choice of objects** the number still lost its quotes. The encoder now keeps the branches that the record can be, by their required members, closed sets of members and constant words. It quotes a number if one of those has a string there, and none a number.
+To validate each spelling was ruled out, since a schema can make that take very long. The tests are `consumer-gets-a-number-where-its-json-schema-has-a-choice-of-objects` and `TestANumberIsSpeltForTheBranchThatItsRecordCanBe`.

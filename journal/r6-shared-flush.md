@@ -4,10 +4,10 @@
 
 **The cause.** A writer had one record of failures, and the first flush to wake cleared it.
 
-**The fix.** A flush fails for every write that it waited for, and for all that was unreported when it began. Python also keeps each thread's failures for that thread. `Close` fails for a failure that another's flush has taken.
+**The fix.** A flush fails for every write that it waited for, and for all that was unreported when it began. Each thread's failures are also kept for that thread. `Close` fails for a failure that another's flush has taken.
 
-Go can't tell goroutines apart, so a `Flush` that begins after another has reported the failure succeeds. Making failures permanent was rejected: a program that sends its rows again until a flush succeeds would double them for ever.
+At first Go did not do that, so a `Flush` that began after another had reported the failure succeeded. It now reads the goroutine's id from a stack trace, and remembers the last 16,384 goroutines that had failures. Making failures permanent was rejected: a program that sends its rows again until a flush succeeds would double them for ever.
 
-**The tests** are `a-shared-writers-flush-hides-failed-writes`, `TestEveryFlushThatWaitedForAFailedWriteFailsAndSoDoesClose` and `test_another_threads_flush_hides_no_failure`.
+**The tests** are `a-go-flush-misses-a-failure-that-another-has-reported`, `a-shared-writers-flush-hides-failed-writes`, `TestEveryFlushThatWaitedForAFailedWriteFailsAndSoDoesClose` and `test_another_threads_flush_hides_no_failure`.
 
-**What it costs.** Go's `Close` repeats a failure that the same goroutine has handled.
+**What it costs.** Go's `Close` repeats a failure that the same goroutine has handled, and each write takes a stack trace.

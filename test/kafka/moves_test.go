@@ -78,9 +78,10 @@ func TestBatchesThatNeedEachOthersDeletesAllLandWithTheirValues(t *testing.T) {
 	var queues [][]producer.Batch
 	for partition, id := 0, c.newID(); partition < partitions; partition++ {
 		var queue []producer.Batch
-		for first, end := 0, 0; first < len(logs[partition]); first = end {
-			end = min(first+1+random.IntN(20), len(logs[partition]))
+		for first := 0; first < len(logs[partition]); {
+			end := min(first+1+random.IntN(20), len(logs[partition]))
 			queue = append(queue, changes(id, partition, first, logs[partition][first:end]...))
+			first = end
 		}
 		queues = append(queues, queue)
 	}

@@ -27,6 +27,8 @@ type csvFile struct {
 	marks  []markEvidence // see doubts.go
 	sums   []columnSum    // see totals.go
 	strays strays
+	// usualGap is how many empty lines each line end makes.
+	usualGap int
 
 	withEmptyRows uint64 // how many more batches keep them: see form
 }
@@ -49,6 +51,9 @@ func (in *input) readCSV(r *bufio.Reader, head []byte, d Dialect) error {
 		}
 	}
 	f.joinsCRs = len(l.header()) == 1 // Only there is a blank line a row.
+	if f.lineEnd == '\r' && bytes.Contains(head, []byte("\r\r\n")) {
+		f.usualGap = 1
+	}
 	if err := cmp.Or(d.checkIsHeader(l), f.readHeader(in, r, l)); err != nil {
 		return fmt.Errorf("line %d: %w", in.lines+1, err)
 	}

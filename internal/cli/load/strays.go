@@ -11,9 +11,9 @@ import (
 // strays is what the rows so far say about such lines.
 type strays struct {
 	hasRows bool
-	// gap counts the empty lines since the last row. usualGap is the fewest that any row had above it: CR CR LF makes one.
-	gap, usualGap int
-	hasLone       bool // some row has had only one value
+	// gap counts the empty lines since the last row.
+	gap     int
+	hasLone bool // some row has had only one value
 }
 
 // checkIsRow takes each record that has a field for every name.
@@ -29,11 +29,8 @@ func (f *csvFile) checkIsRow(fields [][]byte, last bool) error {
 		}
 	}
 	before, lone := f.strays, filled == 1
-	f.strays = strays{hasRows: true, hasLone: before.hasLone || lone, usualGap: before.gap}
-	belowGap := before.hasRows && before.gap > before.usualGap
-	if belowGap {
-		f.strays.usualGap = before.usualGap
-	}
+	f.strays = strays{hasRows: true, hasLone: before.hasLone || lone}
+	belowGap := before.gap > f.usualGap
 	if f.KeepTotals || !before.hasRows || len(fields) == 1 {
 		return nil
 	}
