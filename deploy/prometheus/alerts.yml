@@ -87,4 +87,4 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: A pack store is away, and writes will stop if a second one goes.
-          description: Run `turntable pack-stores` to see which. Bring it back, or replace it.
+          description: Run `turntable pack-stores` to see which. Bring it back, or replace it and destroy its data, since erasure cannot reach it.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
@@ -90,15 +91,15 @@ func (m *Maintainer) startCompactions(ctx context.Context, t *tableState, done *
 	soon := time.Now().Add(time.Duration(m.Limits.GraceEpochs) * m.EpochLength)
 	small = slices.DeleteFunc(small, func(c *compaction) bool { return m.Limits.wasted(c, done.snap.Root.Retention, soon) })
 	if large == nil && t.large.state == idle && !t.renewalAsked.IsZero() {
-		if large = m.Limits.renewals(done, small); large == nil {
-			t.renewalAsked = time.Time{}
+		if large = m.affordable(m.Limits.renewals(done, small), 0); len(large) == 0 {
+			large, t.renewalAsked = nil, time.Time{}
 		}
 	}
 	// Copies go last. The checkpoint that brings in the others plans them again.
 	slots := m.largeCompactions
 	if large == nil && t.large.state == idle {
 		slots = m.indexSlots // They have no deadline, and so need not take the memory of several at once.
-		for _, c := range m.affordable(done.copies) {
+		for _, c := range m.affordable(done.copies, store.NearlyFull) {
 			if !takes(small, c.from) {
 				large = append(large, c)
 			}

@@ -60,12 +60,14 @@ type collector struct {
 	salvaging             atomic.Bool // and while writes are being copied out of their packs
 	releasing             atomic.Bool // and while their copies are being checked
 	keeping               atomic.Bool // and while resting tables' heads are being saved
+	dropping              atomic.Bool // and while leftovers are being dropped
 	nextSweep, nextCopies table.Epoch
+	nextLeftovers         table.Epoch
 	recent                recentEpochs
 	// trimmed is up to where this node has trimmed each table that had gone quiet.
 	trimmed map[table.ID]uint64
 	saved   sync.Map // by a table's id, the version up to which this node has saved its tail
-	logged  sync.Map // by versionOf, the log's copy of a damaged record, or nil if it has none
+	logged  sync.Map // by versionOf, a searched for each damaged record
 }
 
 func newCollector(m *Maintainer) *collector {
@@ -92,6 +94,7 @@ func (c *collector) step(ctx context.Context) (err error) {
 	c.recent.note(now, c.Limits.GraceEpochs)
 	if owner {
 		c.sweepStaging(ctx, now)
+		c.sweepLeftovers(ctx, now)
 	}
 	if !c.listing.Load() {
 		if roots, ripe := c.roots.takeRipe(now); ripe {
@@ -235,7 +238,7 @@ func (c *collector) markPacks(ctx context.Context, p pendingMark, ended table.Ep
 				return nil // it has been erased
 			}
 			if errors.Is(err, catalog.ErrUnreadable) {
-				snap.Tail, err = c.tailOfUnreadable(reading, id)
+				snap.Tail, err = c.tailOfUnreadable(reading, id, reached)
 				err = cmp.Or(err, c.reachUnreplayed(reading, id, reached))
 			}
 			if err == nil {

@@ -100,6 +100,7 @@ type Config struct {
 	// EachCopy, if set, is the method of *packs.Stores. Without it, a pack that has a damaged write is never deleted.
 	EachCopy func(context.Context, table.File) ([][]byte, error)
 	Keeper   Keeper // may be nil
+	Bucket   Bucket // may be nil
 	// AwaitLog, if set, returns once the version log has every version so far.
 	AwaitLog func(context.Context) error
 	// FirstUnlogged is the method of *catalog.Client. It must be set with AwaitLog.

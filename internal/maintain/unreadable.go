@@ -17,6 +17,8 @@ import (
 
 // A damaged version record may refer to any pack, so no pack of any table can be deleted until it is known which.
 // The version log has a copy of the record, which tells. That repairs nothing: the table stays unreadable until a restore.
+//
+// Without a copy, all packs stay for a period of erasure. After that, only those stay which are old enough for the record to refer to.
 
 const maxLogReadsAtOnce = 32
 
@@ -25,30 +27,80 @@ type versionOf struct {
 	version uint64
 }
 
+// searched is what a search of the log for a damaged record has found.
+type searched struct {
+	record *table.Record // or nil
+	epoch  table.Epoch   // is no earlier than the record's
+}
+
 // tailOfUnreadable returns records that include the tail of a table which the catalog can't read, in any order.
-func (c *collector) tailOfUnreadable(ctx context.Context, id table.ID) ([]table.Record, error) {
+// In place of one that is lost, it adds to r all that the record could refer to.
+func (c *collector) tailOfUnreadable(ctx context.Context, id table.ID, r *reach) ([]table.Record, error) {
 	records, cause := c.Catalog.Untrimmed(ctx, id)
 	lacking, ok := errors.AsType[catalog.DamagedVersions](cause)
 	if !ok {
 		return records, cause
 	}
+	var lostBy []table.Epoch
 	for _, version := range lacking {
-		if _, searched := c.logged.Load(versionOf{id, version}); !searched {
+		if _, known := c.logged.Load(versionOf{id, version}); !known {
+			_, now, err := c.Catalog.LastID(ctx)
+			if err != nil {
+				return nil, err
+			}
 			found, err := c.searchLog(ctx, id, lacking)
 			if err != nil {
 				return nil, err
 			}
 			for _, v := range lacking {
-				c.logged.Store(versionOf{id, v}, found[v])
+				c.logged.Store(versionOf{id, v}, searched{found[v], now})
 			}
 		}
-		record, _ := c.logged.Load(versionOf{id, version})
-		if record.(*table.Record) == nil {
-			return nil, cause
+		stored, _ := c.logged.Load(versionOf{id, version})
+		if s := stored.(searched); s.record != nil {
+			records = append(records, *s.record)
+		} else {
+			lostBy = append(lostBy, s.epoch)
 		}
-		records = append(records, *record.(*table.Record))
 	}
+	if lostBy == nil {
+		return records, nil
+	}
+	if overdue, err := c.reachAllUntil(ctx, slices.Max(lostBy)+table.OpenEpochs, r); err != nil || !overdue {
+		return nil, cmp.Or(err, cause)
+	}
+	c.note("delete", id, cause) // Those packs still keep other tables' values.
 	return records, nil
+}
+
+// reachAllUntil keeps the packs up to an epoch, and the copies that were made of their writes. It reports whether any pack is overdue.
+func (c *collector) reachAllUntil(ctx context.Context, last table.Epoch, r *reach) (overdue bool, _ error) {
+	for _, prefix := range []string{table.PackPrefix, table.SalvagePrefix} {
+		for o, err := range c.Store.List(ctx, prefix, "") {
+			if err != nil {
+				return false, err
+			}
+			pack := o.Key
+			if f, isCopy := table.ParseSalvageKey(o.Key); isCopy {
+				pack = f.Object
+			}
+			born, ours := table.EpochOf(pack)
+			if !ours {
+				continue
+			}
+			if r.overdue > 0 && born+r.overdue <= r.epoch {
+				overdue = true
+			}
+			if born <= last {
+				r.mu.Lock()
+				r.keys[o.Key] = true
+				r.mu.Unlock()
+			} else if prefix == table.PackPrefix {
+				break
+			}
+		}
+	}
+	return overdue, nil
 }
 
 // reachUnreplayed keeps the packs that a replay has listed when it withheld a table. No record refers to them yet, but a restore needs them.

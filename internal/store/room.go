@@ -13,7 +13,7 @@ import (
 const (
 	// RoomHeader is how the bundled store says how many more bytes it takes, without its reserve.
 	RoomHeader = "Turntable-Room"
-	// PacksHeader is how it says how many bytes its packs have.
+	// PacksHeader is how it says how many bytes the packs of the cluster that asks have. Not every answer has it.
 	PacksHeader = "Turntable-Packs"
 	// PurposeHeader has the Purpose of an upload.
 	PurposeHeader = "Turntable-Purpose"
@@ -29,7 +29,12 @@ const (
 )
 
 // ReserveFor returns the reserve that the checkpoints of so many bytes in packs need.
-func ReserveFor(packs int64) int64 { return max(LeastReserve, packs+packs/checkpointSlack) }
+func ReserveFor(packs int64) int64 { return max(LeastReserve, withSlack(packs)) }
+
+func withSlack(packs int64) int64 { return packs + packs/checkpointSlack }
+
+// RoomFor returns the most room that a pack of so many bytes takes, since the reserve may grow with it.
+func RoomFor(pack int64) int64 { return pack + withSlack(pack) }
 
 // Purpose says whether an upload may use the reserve. Without one, the store goes by the key.
 type Purpose string
@@ -59,8 +64,9 @@ func (s *S3) noteRoom(resp *http.Response) {
 		if room, err := strconv.ParseInt(said[0], 10, 64); err == nil {
 			s.room.Store(&room)
 		}
-		packs, _ := strconv.ParseInt(resp.Header.Get(PacksHeader), 10, 64) // An earlier release does not say.
-		s.packBytes.Store(packs)
+		if packs, err := strconv.ParseInt(resp.Header.Get(PacksHeader), 10, 64); err == nil {
+			s.packBytes.Store(packs)
+		}
 	}
 }
 

@@ -57,7 +57,7 @@ func (s *S3) Upload(ctx context.Context, key string, body io.Reader) error {
 	}
 	upload := request{key: begin.key, query: url.Values{"uploadId": {begun.ID}}.Encode()}
 	if err = s.sendParts(ctx, upload, part, body); err != nil {
-		// If this fails too, or we die first, the parts are left to the bucket's lifecycle rule.
+		// If this fails too, or we die first, the parts are left to DropLeftovers.
 		upload.method = http.MethodDelete
 		_, _ = s.do(context.WithoutCancel(ctx), upload)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
+	"iter"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -97,35 +98,68 @@ func (s *S3) deleteVersions(ctx context.Context, folder string, sorted []string)
 // listVersions returns the versions and the delete markers of some keys in a folder.
 func (s *S3) listVersions(ctx context.Context, folder string, sorted []string) (found []objectID, _ error) {
 	first, last := s.prefix+sorted[0], s.prefix+sorted[len(sorted)-1]
-	query := url.Values{"versions": {""}, "prefix": {s.prefix + folder}, "key-marker": {first[:len(first)-1]}, "encoding-type": {"url"}}
-	for range maxVersionPages {
-		var page struct {
-			XMLName                     xml.Name `xml:"ListVersionsResult"`
-			Version, DeleteMarker       []objectID
-			IsTruncated                 bool
-			EncodingType, NextKeyMarker string
-			NextVersion                 string `xml:"NextVersionIdMarker"`
-		}
-		if _, err := s.do(ctx, request{method: http.MethodGet, query: query.Encode(), patience: listPatience, check: decodeInto(&page)}); err != nil {
+	for page, err := range s.versionPages(ctx, folder, first[:len(first)-1]) {
+		if err != nil {
 			return nil, err
 		}
-		decode := func(key string) string {
-			if plain, err := url.QueryUnescape(key); err == nil && page.EncodingType == "url" {
-				return plain
-			}
-			return key
-		}
 		for _, v := range slices.Concat(page.Version, page.DeleteMarker) {
-			v.Key = decode(v.Key)
 			if _, wanted := slices.BinarySearch(sorted, strings.TrimPrefix(v.Key, s.prefix)); wanted && fitsXML(v.Key) {
-				found = append(found, v)
+				found = append(found, v.objectID)
 			}
 		}
-		if !page.IsTruncated || decode(page.NextKeyMarker) > last {
+		if page.NextKeyMarker > last {
 			break
 		}
-		query.Set("key-marker", decode(page.NextKeyMarker))
-		query.Set("version-id-marker", page.NextVersion)
 	}
 	return found, nil
+}
+
+type listedVersion struct {
+	objectID
+	IsLatest     bool
+	LastModified string
+}
+
+type versionPage struct {
+	XMLName                     xml.Name `xml:"ListVersionsResult"`
+	Version, DeleteMarker       []listedVersion
+	IsTruncated                 bool
+	EncodingType, NextKeyMarker string
+	NextVersion                 string `xml:"NextVersionIdMarker"`
+}
+
+// versionPages yields up to maxVersionPages of a folder, with their keys decoded. after is empty, or begins with the cluster's prefix.
+func (s *S3) versionPages(ctx context.Context, folder, after string) iter.Seq2[*versionPage, error] {
+	return func(yield func(*versionPage, error) bool) {
+		query := url.Values{"versions": {""}, "prefix": {s.prefix + folder}, "encoding-type": {"url"}}
+		if after != "" {
+			query.Set("key-marker", after)
+		}
+		for range maxVersionPages {
+			var page versionPage
+			if _, err := s.do(ctx, request{method: http.MethodGet, query: query.Encode(), patience: listPatience, check: decodeInto(&page)}); err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, listed := range [][]listedVersion{page.Version, page.DeleteMarker} {
+				for i := range listed {
+					listed[i].Key = decodeKey(listed[i].Key, page.EncodingType)
+				}
+			}
+			page.NextKeyMarker = decodeKey(page.NextKeyMarker, page.EncodingType)
+			if !yield(&page, nil) || !page.IsTruncated {
+				return
+			}
+			query.Set("key-marker", page.NextKeyMarker)
+			query.Set("version-id-marker", page.NextVersion)
+		}
+	}
+}
+
+// decodeKey takes a key from a listing with that EncodingType.
+func decodeKey(key, encoding string) string {
+	if plain, err := url.QueryUnescape(key); err == nil && encoding == "url" {
+		return plain
+	}
+	return key
 }

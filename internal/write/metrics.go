@@ -62,7 +62,7 @@ func newMetrics(s *Service) *metrics {
 		return held
 	})
 	metric.Gauge(r, "turntable_epoch", "The cluster's epoch.", func() int { return int(s.Epoch()) })
-	metric.Flag(r, "turntable_ready", "1 while this node takes writes.", func() bool { return s.Ready() == nil && s.roomFor(1) == nil })
+	metric.Flag(r, "turntable_ready", "1 while this node takes writes.", func() bool { return s.Ready() == nil && s.hasRoom() })
 
 	stages := promauto.With(r).NewHistogramVec(prometheus.HistogramOpts{
 		Name: "turntable_write_stage_seconds",

@@ -17,3 +17,16 @@ func (s *Service) roomFor(bytes int) error {
 	}
 	return nil
 }
+
+// admit is roomFor for a write that has come.
+func (s *Service) admit(bytes int) error {
+	if store.Room(s.config.Store) < store.NearlyFull {
+		s.lastWriteBytes.Store(int64(bytes))
+	}
+	return s.roomFor(bytes)
+}
+
+// hasRoom reports whether the store is sure to take a write like the last one. Writes stop before it has no byte left.
+func (s *Service) hasRoom() bool {
+	return s.roomFor(int(store.RoomFor(s.lastWriteBytes.Load()))+1) == nil
+}

@@ -63,6 +63,8 @@ type Config struct {
 
 // Service is safe for concurrent use. Its errors are those of package table.
 type Service struct {
+	lastWriteBytes atomic.Int64 // while the store was nearly full
+
 	Ticked chan member.Tick // answers Tick with what package member needs to know
 
 	config  Config
@@ -263,7 +265,7 @@ func (s *Service) Submit(w *Write) Outcome {
 			DataSize: w.DataSize, Truncation: w.Truncation, File: fileOf(w.Bytes),
 		},
 	}}
-	if o.err = cmp.Or(s.crowdedOut(&o.attempt), s.roomFor(len(w.Bytes))); o.err == nil {
+	if o.err = cmp.Or(s.crowdedOut(&o.attempt), s.admit(len(w.Bytes))); o.err == nil {
 		o.done = s.begin(&o.attempt)
 	} else if errors.Is(o.err, store.ErrFull) {
 		s.post(machine.NoRoom{})

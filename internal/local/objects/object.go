@@ -39,9 +39,12 @@ func (c *call) condition() disk.Condition {
 }
 
 // mayUseReserve reports whether a full store still takes the call's object. Deletes, retention and
-// erasure must write before they free anything. Only the nodes' keys can say what an object is for.
+// erasure must write before they free anything. Only nodes do those, and others can choose any name.
 func (c *call) mayUseReserve() bool {
-	if p := store.Purpose(c.r.Header.Get(store.PurposeHeader)); p != "" && c.policy == nil {
+	if c.policy != nil {
+		return false
+	}
+	if p := store.Purpose(c.r.Header.Get(store.PurposeHeader)); p != "" {
 		return p == store.Freeing
 	}
 	return table.IsMaintenanceKey(c.key)

@@ -3,6 +3,7 @@
 package objects
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -162,8 +163,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	err := s.authenticate(c)
 	if err == nil && c.policy == nil {
-		w.Header().Set(store.RoomHeader, strconv.FormatInt(s.disk.Room(), 10))
-		w.Header().Set(store.PacksHeader, strconv.FormatInt(s.disk.PackBytes(), 10))
+		s.tellRoom(c)
 	}
 	if err == nil {
 		err = s.throttle.allow(r)
@@ -176,12 +176,21 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// tellRoom also tells a node of its own cluster's packs, if the request shows which cluster that is.
+func (s *Server) tellRoom(c *call) {
+	c.w.Header().Set(store.RoomHeader, strconv.FormatInt(s.disk.Room(), 10))
+	_, key, _ := strings.Cut(strings.TrimPrefix(c.r.URL.Path, "/"), "/")
+	if key = cmp.Or(key, c.query.Get("prefix")); key != "" {
+		c.w.Header().Set(store.PacksHeader, strconv.FormatInt(s.disk.PackBytes(key), 10))
+	}
+}
+
 // parameters are all that this server understands. One such as ?tagging or ?acl turns a request
 // into another operation, which must not be mistaken for a put or a delete.
 var parameters = map[string]bool{
 	"list-type": true, "prefix": true, "delimiter": true, "marker": true, "start-after": true, "max-keys": true,
 	"continuation-token": true, "encoding-type": true, "fetch-owner": true, "location": true,
-	"delete": true, "uploads": true, "uploadId": true, "partNumber": true, "x-id": true, store.RevokeParameter: true,
+	"delete": true, "uploads": true, "uploadId": true, "partNumber": true, "x-id": true, store.RevokeParameter: true, store.LeftoversParameter: true,
 }
 
 func (s *Server) route(c *call) error {
@@ -255,6 +264,8 @@ func (s *Server) routeBucket(c *call) error {
 		return s.deleteMany(c)
 	case method == http.MethodPost && c.query.Has(store.RevokeParameter):
 		return s.revoke(c)
+	case method == http.MethodPost && c.query.Has(store.LeftoversParameter):
+		return s.dropLeftovers(c)
 	case method == http.MethodGet && c.query.Has("location"):
 		return c.answer("LocationConstraint", struct{}{})
 	case method == http.MethodGet && !c.query.Has("uploads"):

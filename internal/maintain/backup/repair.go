@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -38,6 +39,9 @@ func (r *roller) repair(ctx context.Context, t *rolled) error {
 			r.extend(snap, table.Change{Kind: table.Delete, Generation: snap.Root.Generation, Removal: &table.Removal{
 				Content: content, Large: true, Count: n, Seen: snap.Head.Version,
 			}})
+			// Earlier manifests have their bounds, until a round of erasure has ended.
+			due := &trial.Of(content).Removed.Expired.Since
+			*due = cmp.Or(*due, r.epoch+1)
 		} else if n < 0 { // They were deleted in versions whose history is lost.
 			for i := range snap.Tail {
 				addRows(&snap.Tail[i], content, -n)

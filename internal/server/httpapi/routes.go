@@ -17,6 +17,7 @@ import (
 	"github.com/turntable-db/turntable/internal/sys/delay"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/alter"
 )
 
 // serveFunc answers a request, or returns an error without having sent anything.
@@ -265,7 +266,9 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 		return h.serveWatched(w, r, rt.serve)
 	}
 	if rt.path != rowsPath && rt.path != writesPath {
-		return h.holdingJSON(w, r, rt.serve)
+		token := bearer(r)
+		authorize := func() error { return h.Auth.Authorize(token, auth.Any, "") } // A token's rights never change.
+		return h.holdingJSON(w, r.WithContext(alter.WithAuthorizer(r.Context(), authorize)), rt.serve)
 	}
 	return rt.serve(w, r)
 }

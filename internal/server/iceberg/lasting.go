@@ -227,6 +227,9 @@ func (s *Server) Needs(ctx context.Context, id table.ID, now table.Epoch) (func(
 // addNeeds takes the publication, or nil, to which the setting key had this pointer.
 func (s *Server) addNeeds(ctx context.Context, n *needs, p *publication, key string, pointer []byte) error {
 	if p != nil {
+		if overdue, err := s.isOverdue(ctx, p, n.now); overdue || err != nil {
+			return err
+		}
 		if n.objects[stateKey(p.Stem)] = true; len(p.Snapshots) == 0 {
 			return nil
 		}

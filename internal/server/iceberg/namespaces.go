@@ -35,8 +35,10 @@ func (s *Server) listable(ctx context.Context) (names []string, _ error) {
 	all, err := s.cfg.Catalog.Names(ctx)
 	caller := callerOf(ctx)
 	for _, name := range all {
-		if caller.Authorize(auth.Read, name) == nil {
+		if refused := caller.Authorize(auth.Read, name); refused == nil {
 			names = append(names, name)
+		} else if !errors.Is(refused, auth.ErrForbidden) {
+			return nil, refused // The node can't tell, and a list must not lack a table in silence.
 		}
 	}
 	return names, err

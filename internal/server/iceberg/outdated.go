@@ -11,6 +11,7 @@ import (
 	spec "github.com/apache/iceberg-go"
 
 	"github.com/turntable-db/turntable/internal/server/iceberg/rebase"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -146,7 +147,8 @@ func (d *draft) inTodaysColumns(ctx context.Context, files []table.DataFile) (_ 
 		return files, nil, nil
 	}
 	files = slices.Clone(files)
-	g, ctx := contain.WithContext(ctx)
+	// Each base makes these anew, and a published one keeps them, so on a full store they would take the room that erasure needs.
+	g, ctx := contain.WithContext(store.WithPurpose(ctx, store.Optional))
 	g.SetLimit(maxCompactions)
 	for _, i := range suspects {
 		g.Go(func() error {

@@ -33,7 +33,22 @@ func (n *Node) expire(ctx context.Context, tableName string, now time.Time) (boo
 	if err := n.checkNoJump(ctx, tableName, epoch, clusters); err != nil {
 		return false, err
 	}
-	return n.remover.Expire(ctx, tableName, expiryTime(now, clusters, time.Time{}, voters))
+	expired, err := n.remover.Expire(ctx, tableName, expiryTime(now, clusters, time.Time{}, voters))
+	return expired, cmp.Or(err, checkNoTie(now, agreed, n.bucket.Clock(), voters))
+}
+
+// maxTie is for how long a tie between clocks may hold expiry back in silence.
+const maxTie = time.Hour
+
+// checkNoTie fails if the clocks of half of the members are far behind both this node's and the store's. The store's
+// does not break that tie, since it may run on this machine and share its error.
+func checkNoTie(own, agreed, stores time.Time, voters int) error {
+	behind := min(own.Round(0).Sub(agreed), stores.Sub(agreed))
+	if voters%2 != 0 || behind <= maxTie {
+		return nil
+	}
+	return fmt.Errorf("rows expire %v late by the clocks of this node and the store, because half of the members' clocks say otherwise. Set the clocks right",
+		behind.Round(time.Minute))
 }
 
 // expiring returns what an expiry stores for Kafka's consumers. Damage must not stop retention, so it then stores nothing.

@@ -53,6 +53,14 @@ type Alterer struct {
 	Notes   Notes
 }
 
+type authorizerKey struct{}
+
+// WithAuthorizer has every change under ctx ask authorize just before it is committed. A change may wait
+// long for the store or for its turn, and its token may be revoked meanwhile.
+func WithAuthorizer(ctx context.Context, authorize func() error) context.Context {
+	return context.WithValue(ctx, authorizerKey{}, authorize)
+}
+
 // Plan returns the change to make to a table, or the zero Change if there is nothing to do.
 // It is asked again whenever another alteration has landed first.
 type Plan func(*table.Snapshot) (table.Change, error)
@@ -134,6 +142,12 @@ func (a Alterer) commit(ctx context.Context, t *table.Snapshot, change table.Cha
 	withdraw, err := a.Notes.Changing(ctx, t, change)
 	if err != nil {
 		return 0, err
+	}
+	if authorize, ok := ctx.Value(authorizerKey{}).(func() error); ok {
+		if err := authorize(); err != nil {
+			withdraw()
+			return 0, err
+		}
 	}
 	version, err := a.Writes.Change(ctx, t.ID, change, oldest)
 	if err == nil {

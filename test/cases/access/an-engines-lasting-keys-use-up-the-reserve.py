@@ -1,4 +1,3 @@
-# fails: an engine's keys put \d+ MiB into a full store's reserve
 """docs/reference/stores.md: with less than 256 MiB free, the store answers puts with 507, and keeps the rest for "what deletes and checkpoints write".
 The lasting keys for engines may write anywhere under `staging/`, and the store takes a key such as `staging/tables/1/data/x` for the data file
 of a cluster whose prefix is `staging/`. The control is the same upload under another name."""

@@ -1,4 +1,3 @@
-# fails: a published table's copies took \d+ MiB of the reserve
 # takes: 100
 """docs/reference/stores.md, of a full disk: "deleting or expiring rows frees space once they are erased", and docs/tables.md: within `--erase-within`.
 All that the publisher stores may use the reserve. That includes its copies of up to 32 MiB of files that lack an added column, which it makes

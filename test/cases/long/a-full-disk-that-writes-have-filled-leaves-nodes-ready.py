@@ -1,4 +1,3 @@
-# fails: every write is refused for a full store, but turntable_ready is 1
 # takes: 50
 """docs/reference/stores.md: "Nodes answer writes with 503 while the main store is full ... `turntable_ready` is then 0".
 The gauge is 0 only if the store has no room for one byte. Writes stop as soon as it has none for a write, so a store that they alone

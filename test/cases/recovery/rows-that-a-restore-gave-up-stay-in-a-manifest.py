@@ -1,4 +1,3 @@
-# fails: the value of a row that the restore has deleted is still in \[('tables/1/manifests/[^']*'(, )?)+\]
 # takes: 100
 """docs/reference/restore.md: of a lost data file's rows, "the rest are deleted". docs/reference/tables.md: by the deadline, deleted values
 "are in no object of the store. That includes … bounds in manifests".

@@ -1,4 +1,3 @@
-# fails: writes are refused for a full store that has \d+ MiB free, because another cluster
 """docs/reference/stores.md: any S3 stores will do as pack stores, "each with a bucket or a prefix of its own", and nodes answer 503 "while the main store is full".
 Two clusters have main stores of their own, and prefixes of their own in the same three bundled pack stores. A pack store reports the packs
 of all prefixes, and a node takes them all off its own main store's room. So the busy cluster stops the small one, whose store is empty.

@@ -225,7 +225,7 @@ func (d *Disk) apply(key string, e entry) {
 		old, _ = d.index.Set(key, e)
 		d.segment(e.segment).live += recordLength(key, e)
 	}
-	d.packs.Add(packBytes(key, e.Size-old.Size))
+	d.packs.add(key, e.Size-old.Size)
 	if old.segment != 0 {
 		s := d.segment(old.segment)
 		s.live -= recordLength(key, old)

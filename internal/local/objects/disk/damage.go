@@ -9,6 +9,9 @@ import (
 	"strings"
 )
 
+// damagedPrefix begins the name of a file with records that were given up.
+const damagedPrefix = "damaged-"
+
 // mendRecord finds the record whose header or key differs by one bit from what is at offset, and corrects contents.
 // Over so few bytes, two headers with a right CRC differ by four bits or more, so there is at most one.
 func mendRecord(contents []byte, segment uint64, offset int64) (record, bool) {
@@ -38,7 +41,7 @@ func (d *Disk) giveUpRecords(f *os.File, contents []byte, segment uint64, from i
 			break
 		}
 	}
-	aside := filepath.Join(d.dir, fmt.Sprintf("damaged-%s-%d", fileName(segment), from))
+	aside := filepath.Join(d.dir, fmt.Sprintf("%s%s-%d", damagedPrefix, fileName(segment), from))
 	if err := d.setAside(aside, contents[from:to]); err != nil {
 		return nil, err
 	}

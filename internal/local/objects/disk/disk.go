@@ -76,7 +76,7 @@ type Disk struct {
 
 	queue   chan *submission
 	free    atomic.Int64 // bytes left on the file system, as last seen less what was put since
-	packs   atomic.Int64 // bytes in the packs that the index has
+	packs   packSizes
 	closing chan struct{}
 	stopped chan struct{} // closed once the committer will answer no one
 	running sync.WaitGroup

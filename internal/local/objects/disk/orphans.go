@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -73,11 +75,24 @@ func (d *Disk) dropTornEnd(f *os.File, contents []byte, from int64) error {
 }
 
 // expireOrphans removes the files that were set aside over orphansKept ago.
-func (d *Disk) expireOrphans() error {
-	ids, err := fileIDs(d.orphanDir())
-	for _, id := range ids {
-		if info, unread := os.Stat(d.orphanPath(id)); unread == nil && time.Since(info.ModTime()) > orphansKept {
-			err = errors.Join(err, os.Remove(d.orphanPath(id)))
+func (d *Disk) expireOrphans() error { return removeOlder(d.orphanDir(), "", orphansKept) }
+
+// DropLeftovers removes the orphans and the damaged records that were set aside over so long ago. They may hold deleted values.
+func (d *Disk) DropLeftovers(age time.Duration) error {
+	return errors.Join(removeOlder(d.orphanDir(), "", age), removeOlder(d.dir, damagedPrefix, age))
+}
+
+// removeOlder removes the old files in a directory whose names are a prefix and a fileName, perhaps with more after a dash.
+func removeOlder(dir, prefix string, age time.Duration) error {
+	files, err := os.ReadDir(dir)
+	for _, f := range files {
+		rest, hasPrefix := strings.CutPrefix(f.Name(), prefix)
+		name, _, _ := strings.Cut(rest, "-")
+		if id, _ := strconv.ParseUint(name, 16, 64); !hasPrefix || fileName(id) != name {
+			continue
+		}
+		if info, unread := f.Info(); unread == nil && time.Since(info.ModTime()) > age {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, f.Name())))
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
