@@ -103,7 +103,7 @@ func (s *S3) CheckVersions(ctx context.Context, folder string, age time.Duration
 	}
 	const remedy = "expire the bucket's noncurrent versions with a lifecycle rule"
 	var overdue map[string]bool
-	for page, err := range s.versionPages(ctx, folder, "") {
+	for page, err := range s.versionPages(ctx, folder, s.prefix+folder) {
 		if err != nil {
 			return ifForbidden(err, remedy)
 		}

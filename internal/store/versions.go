@@ -128,13 +128,10 @@ type versionPage struct {
 	NextVersion                 string `xml:"NextVersionIdMarker"`
 }
 
-// versionPages yields up to maxVersionPages of a folder, with their keys decoded. after is empty, or begins with the cluster's prefix.
+// versionPages yields up to maxVersionPages of a folder, with their keys decoded. after begins with the cluster's prefix.
 func (s *S3) versionPages(ctx context.Context, folder, after string) iter.Seq2[*versionPage, error] {
 	return func(yield func(*versionPage, error) bool) {
-		query := url.Values{"versions": {""}, "prefix": {s.prefix + folder}, "encoding-type": {"url"}}
-		if after != "" {
-			query.Set("key-marker", after)
-		}
+		query := url.Values{"versions": {""}, "prefix": {s.prefix + folder}, "key-marker": {after}, "encoding-type": {"url"}}
 		for range maxVersionPages {
 			var page versionPage
 			if _, err := s.do(ctx, request{method: http.MethodGet, query: query.Encode(), patience: listPatience, check: decodeInto(&page)}); err != nil {

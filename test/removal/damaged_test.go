@@ -11,6 +11,7 @@ import (
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/local/up"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"
 )
@@ -47,4 +48,41 @@ func TestADamagedRecordKeepsNoOtherTablesValues(t *testing.T) {
 	must(s.etcd.Put(ctx, key, string(sound)))
 	s.verify() // It reads the store, and no node's memory.
 	s.expectRows(1, 2)
+}
+
+func TestARecordThatIsLostForGoodKeepsNoLaterPack(t *testing.T) {
+	const epoch, within, secret = 200 * time.Millisecond, 120, "a value that must be erased"
+	s := start(t, up.Config{Nodes: 1}, epoch, within)
+	ctx := t.Context()
+	must(s.client.CreateTable(ctx, "people", []client.Column{{Name: "name", Type: "string"}}))
+	s.awaitArchived(s.append(scan{N: 1}).Version)
+
+	// No node has made this version, so the log has no copy of it. It could refer to this pack.
+	s.Kill("node-1")
+	now := s.snapshot()
+	key := string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(catalog.Prefix+"version/"), 1), ^(now.Head.Version + 1)))
+	must(s.etcd.Put(ctx, key, "\xff"))
+	itsPack := table.PackPrefixOf(now.Epoch) + "a"
+	must(0, s.store.Put(ctx, itsPack, []byte("rows")))
+	s.Restart("node-1")
+	s.AwaitReady(patience, "node-1")
+
+	f := &finder{s, []byte(secret), map[string]bool{}}
+	cluster.Eventually(t, patience, func() error { // The packs stay that are written until the damage is first seen.
+		must(s.client.Write(ctx, "people", client.Write{Body: fmt.Appendf(nil, `{"name":%q}`, secret)}))
+		f.places()
+		for key, hadIt := range f.seen {
+			if _, err := s.store.Get(ctx, key, 0, 0); hadIt && table.IsPack(key) && errors.Is(err, store.ErrNotFound) {
+				return nil
+			}
+		}
+		time.Sleep(5 * epoch)
+		return errors.New("no later pack has gone")
+	})
+	if _, err := s.catalog.Read(ctx, scans, 0); !errors.Is(err, catalog.ErrUnreadable) {
+		t.Fatalf("the damage has not lasted: %v", err)
+	}
+	if _, err := s.store.Get(ctx, itsPack, 0, -1); err != nil {
+		t.Errorf("the pack that the record may refer to: %v", err)
+	}
 }

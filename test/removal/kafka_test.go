@@ -37,14 +37,16 @@ func keyedBy(n int32, key string) keyed {
 }
 
 // produce sends a batch of two records with the same key and headers: the row, and one that is no JSON.
-func (s *site) produce(row keyed) {
+func (s *site) produce(row keyed) { s.produceTo(scans, row) }
+
+func (s *site) produceTo(topic string, row keyed) {
 	raw := must(net.Dial("tcp", s.Info().Role(up.RoleNode)[0].Kafka))
 	defer raw.Close()
 	conn := producer.New(raw)
 	conn.SetDeadline(time.Now().Add(patience))
 	must(0, conn.SignIn(s.Info().Token))
 	b := producer.Batch{
-		Topic: scans, Partition: *row.Partition, ID: must(conn.NewID()), Time: row.Timestamp.Add(time.Second),
+		Topic: topic, Partition: *row.Partition, ID: must(conn.NewID()), Time: row.Timestamp.Add(time.Second),
 		Values: [][]byte{encode([]scan{{N: row.N}}), []byte("bad")},
 		Rest: func(_ int, r *kmsg.Record) {
 			r.Key, r.TimestampDelta64 = row.Key, -1000

@@ -48,7 +48,7 @@ const smallestObject = 4 << 10
 
 // payForJSON is pay for every body that is not rows. Such a request may store the names in its path too, and in an object of its own.
 func (h *handler) payForJSON(r *http.Request, body []byte) error {
-	if belowIcebergTable := strings.HasSuffix(r.Pattern, iceberg.TablePath+"/"); belowIcebergTable { // A reader reports on its scan, and nothing is stored.
+	if belowIcebergTable := strings.HasSuffix(r.Pattern, iceberg.TablePath+"/"); belowIcebergTable { // A reader reports on its scan. See iceberg.Caller.Charge.
 		return nil
 	}
 	sent := len(r.URL.Path) + len(body)

@@ -171,6 +171,7 @@ func (h *handler) iceberg(w http.ResponseWriter, r *http.Request) error {
 		Name:      id.TokenName(),
 		ID:        auth.IDOf(token),
 		Authorize: func(right auth.Right, name string) error { return h.Auth.Authorize(token, right, name) },
+		Charge:    func(bytes int) { h.Quotas.Overdraw(token, bytes) },
 	})))
 	return nil
 }

@@ -15,6 +15,8 @@ type Caller struct {
 	ID string
 	// Authorize returns nil if the token has the right on a table, given by its canonical name, at this moment.
 	Authorize func(right auth.Right, table string) error
+	// Charge, if set, counts bytes against the token's quota, for a request that the door has let in free.
+	Charge func(bytes int)
 }
 
 type callerKey struct{}

@@ -62,7 +62,12 @@ func (s *Server) noteScan(r *http.Request) (any, error) {
 			version = p.Snapshots[i].Version
 		}
 	}
-	return nil, s.note(r.Context(), clientPrefix(r, t.ID, t.Epoch)+fmt.Sprintf(scanNote, version))
+	key := clientPrefix(r, t.ID, t.Epoch) + fmt.Sprintf(scanNote, version)
+	// A report is never refused for its quota, since its note protects other tokens' rows.
+	if charge := callerOf(r.Context()).Charge; charge != nil {
+		charge(len(key))
+	}
+	return nil, s.note(r.Context(), key)
 }
 
 // eachScan calls each with the versions that the client has scanned, from one on, until it returns false. It does that for each period.

@@ -39,20 +39,31 @@ func (s *Server) stagingPrefix(ctx context.Context, id table.ID) string {
 	return table.StagingPrefixOf(id, callerOf(ctx).ID)
 }
 
+// readableFiles returns what keys for a table open. They may outlive their token's right, as after a rename. So they leave out
+// the published chain's hint and metadata files, whose names lead to later rows, but for the file of one number unless that is 0.
+func readableFiles(id table.ID, published int) []string {
+	folder := table.IcebergPrefix(id)
+	files := []string{table.Prefix(id) + table.DataFolder + "/", folder + "*.avro", folder + "*" + dataSuffix, folder + "*-*" + metadataSuffix}
+	if published != 0 {
+		files = append(files, metadataKey(id, published))
+	}
+	return files
+}
+
 // keys returns, as an engine's settings, keys for the table that has this id and canonical name. The
-// caller's token may read it. They are nil if the store makes no keys.
-func (s *Server) keys(r *http.Request, id table.ID, name string) (map[string]string, error) {
+// caller's token may read it. They are nil if the store makes no keys. published is for readableFiles.
+func (s *Server) keys(r *http.Request, id table.ID, name string, published int) (map[string]string, error) {
 	if s.cfg.Vendor == nil {
 		return nil, nil
 	}
 	caller := callerOf(r.Context())
 	// Any admin's keys can write DuckDB's delete files, and may outlive their token. Only its random name keeps such a file from the others.
-	access := store.Access{Read: table.EnginePrefixes(id), Unlisted: true, Holder: caller.ID}
+	access := store.Access{Read: readableFiles(id, published), Unlisted: true, Holder: caller.ID}
 	if forWriter(r) && caller.Authorize(auth.Write, name) == nil {
 		access.Write = []string{s.stagingPrefix(r.Context(), id)}
 	}
 	if forWriter(r) && caller.Authorize(auth.Admin, name) == nil {
-		access.Stray = table.StrayDeletes(access.Read)
+		access.Stray = table.StrayDeletes(table.EnginePrefixes(id))
 	}
 	keys, err := s.cfg.Vendor.Keys(r.Context(), access)
 	if errors.Is(err, store.ErrNoKeys) {
@@ -65,6 +76,8 @@ func (s *Server) keys(r *http.Request, id table.ID, name string) (map[string]str
 	renewal := "v1/namespaces/" + url.PathEscape(namespace) + "/tables/" + url.PathEscape(short) + credentialsPath
 	if forWriter(r) {
 		renewal += "?uuid=" + s.uuidOf(id).String() // No name leads to a staged table.
+	} else if published != 0 {
+		renewal += "?published=" + strconv.Itoa(published)
 	}
 	return map[string]string{
 		"s3.access-key-id": keys.AccessKeyID, "s3.secret-access-key": keys.SecretAccessKey, "s3.session-token": keys.SessionToken,
@@ -76,11 +89,11 @@ func (s *Server) keys(r *http.Request, id table.ID, name string) (map[string]str
 // vend adds keys to a load's answer, if the engine has asked for them.
 // They spare an engine keys of its own, which would open more than its token does. That gain was not measured. Iceberg's protocol leaves
 // it to the engine to ask, and one should unless it has its own keys (journal/r3-6-store-keys.md).
-func (s *Server) vend(r *http.Request, id table.ID, name string, result *loadResult) error {
+func (s *Server) vend(r *http.Request, id table.ID, name string, published int, result *loadResult) error {
 	if !strings.Contains(strings.Join(r.Header.Values("X-Iceberg-Access-Delegation"), ","), "vended-credentials") {
 		return nil
 	}
-	keys, err := s.keys(r, id, name)
+	keys, err := s.keys(r, id, name, published)
 	if keys == nil {
 		return err
 	}
@@ -113,7 +126,15 @@ func (s *Server) loadCredentials(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys, err := s.keys(r, t.ID, name)
+	published, _ := strconv.Atoi(r.URL.Query().Get("published"))
+	if published != 0 {
+		newest, err := s.findPublished(r.Context(), t.ID)
+		if err != nil {
+			return nil, err
+		}
+		published = min(published, newest.Number)
+	}
+	keys, err := s.keys(r, t.ID, name, published)
 	if keys == nil && err == nil {
 		err = refusal(http.StatusNotFound, "%v", store.ErrNoKeys)
 	}

@@ -43,12 +43,18 @@ func TestKeysWriteOnlyForAWriterThatMay(t *testing.T) {
 	node.cfg.Vendor = spellingVendor{}
 	for _, base := range Bases {
 		for _, right := range []auth.Right{auth.Read, auth.Write, auth.Admin} {
-			want := store.Access{Read: table.EnginePrefixes(scans), Unlisted: true, Holder: "ann-1"}
+			want := store.Access{Unlisted: true, Holder: "ann-1"}
+			for _, files := range []string{"data/", "iceberg/*.avro", "iceberg/*.parquet", "iceberg/*-*.metadata.json"} {
+				want.Read = append(want.Read, table.Prefix(scans)+files)
+			}
+			if base == publishedBase {
+				want.Read = append(want.Read, metadataKey(scans, firstHint))
+			}
 			if base == writersBase && right >= auth.Write {
 				want.Write = []string{table.StagingPrefixOf(scans, "ann-1")}
 			}
 			if base == writersBase && right == auth.Admin {
-				want.Stray = table.StrayDeletes(want.Read)
+				want.Stray = table.StrayDeletes(table.EnginePrefixes(scans))
 			}
 			// The load, and then the renewal to which it points.
 			path := "v1/namespaces/default/tables/scans"
@@ -89,6 +95,32 @@ func TestALoadFromAStoreThatGivesNoKeys(t *testing.T) {
 		got := askForKeys(t.Context(), node, tablePath, auth.Read)
 		if body := got.Body.String(); got.Code != status || strings.Contains(body, "storage-credentials") || strings.Contains(body, "s3.") {
 			t.Errorf("after %v: %d %s", err, got.Code, body)
+		}
+	}
+}
+
+func TestNoKeysOpenAPublicationThatIsStillToCome(t *testing.T) {
+	w := newPublishing(t, 1)
+	w.publish()
+	node := w.node()
+	node.cfg.Vendor = spellingVendor{}
+	answer := askForKeys(t.Context(), node, fmt.Sprint(tablePath, credentialsPath, "?published=", firstHint+1), auth.Read)
+	if answer.Code != http.StatusOK || strings.Contains(answer.Body.String(), metadataKey(scans, firstHint+1)) {
+		t.Errorf("it got %s", answer.Body)
+	}
+	policy := store.Access{Read: readableFiles(scans, firstHint)}.Policy("b", "")
+	for key, want := range map[string]bool{metadataKey(scans, firstHint): true, metadataKey(scans, firstHint+1): false, metadataFolder(scans) + hintFile: false} {
+		if policy.Allows(store.ActionGet, "b", key) != want {
+			t.Errorf("the keys open %s: %v", key, !want)
+		}
+	}
+}
+
+func TestAListFailsIfTheTokenCannotBeChecked(t *testing.T) {
+	ctx := WithCaller(t.Context(), Caller{Authorize: func(auth.Right, string) error { return table.ErrUnavailable }})
+	for _, path := range []string{"/iceberg/v1/namespaces", "/iceberg/v1/namespaces/default/tables"} {
+		if answer := request(ctx, newWorld().node(), http.MethodGet, path); answer.Code != http.StatusServiceUnavailable {
+			t.Errorf("%s got %d %s", path, answer.Code, answer.Body)
 		}
 	}
 }

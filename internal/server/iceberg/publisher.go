@@ -327,6 +327,6 @@ func (s *Server) loadPublished(r *http.Request, t *table.Snapshot, name string) 
 	if err != nil {
 		return loadResult{}, err
 	}
-	err = s.vend(r, t.ID, name, &result)
+	err = s.vend(r, t.ID, name, p.Number, &result)
 	return result, err
 }

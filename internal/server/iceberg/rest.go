@@ -247,6 +247,6 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	if !pinned && mayPin(r, name) {
 		result.Config["token"] = newPin(r, p, now)
 	}
-	err = s.vend(r, id, name, &result)
+	err = s.vend(r, id, name, 0, &result)
 	return result, err
 }

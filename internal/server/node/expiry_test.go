@@ -48,3 +48,22 @@ func TestALoneClockCountsOnlyAfterAWaitInOneView(t *testing.T) {
 		}
 	}
 }
+
+func TestATieThatHoldsExpiryBackIsNamed(t *testing.T) {
+	right := time.Unix(1e9, 0)
+	ahead, behind := right.Add(24*time.Hour), right.Add(-24*time.Hour)
+	if checkNoTie(right, behind, right, 2) == nil {
+		t.Error("one slow clock of two passes in silence")
+	}
+	for name, err := range map[string]error{
+		"all agree":               checkNoTie(right, right.Add(-time.Minute), right, 2),
+		"its own clock is ahead":  checkNoTie(ahead, right, right, 2),
+		"the store's is ahead":    checkNoTie(right, right, ahead, 2),
+		"the store tells no time": checkNoTie(ahead, right, time.Time{}, 2),
+		"a majority outvotes it":  checkNoTie(ahead, right, ahead, 3),
+	} {
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

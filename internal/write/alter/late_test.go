@@ -115,3 +115,29 @@ func TestAGenerationThatAnotherAttemptEndsDuringTheWaitStillCounts(t *testing.T)
 		})
 	}
 }
+
+// slowNotes is a store that takes so long over a note that the token is revoked meanwhile.
+type slowNotes struct {
+	alter.Notes
+	revoked, withdrawn bool
+}
+
+func (n *slowNotes) Changing(context.Context, *table.Snapshot, table.Change) (func(), error) {
+	n.revoked = true
+	return func() { n.withdrawn = true }, nil
+}
+
+func TestAChangeWhoseTokenIsRevokedWhileItWaitsIsNotMade(t *testing.T) {
+	i, notes, errRevoked := &intended{root: table.Root{Name: "t"}}, new(slowNotes), errors.New("revoked")
+	ctx := alter.WithAuthorizer(t.Context(), func() error {
+		if notes.revoked {
+			return errRevoked
+		}
+		return nil
+	})
+	find := func() (table.Snapshot, error) { return table.Snapshot{ID: 1, Root: i.root, Epoch: 1}, nil }
+	_, err := alter.Alterer{Writes: i, Catalog: i, Notes: notes}.Alter(ctx, "", find, alter.Drop)
+	if !errors.Is(err, errRevoked) || i.root.Dropped != 0 || !notes.withdrawn {
+		t.Errorf("it got %v, and left %+v and %+v", err, i.root, notes)
+	}
+}
