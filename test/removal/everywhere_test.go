@@ -119,7 +119,7 @@ func (s *site) awaitCopies(p planted) {
 
 func TestAValueThatIsEverywhereLeavesEveryDiskHoweverItIsRemoved(t *testing.T) {
 	const epoch, within = 400 * time.Millisecond, 120
-	s := start(t, up.Config{Nodes: 1}, epoch, within)
+	s := start(t, up.Config{Nodes: 1, NodeEnv: []string{"TURNTABLE_FILE_BYTES=65536"}}, epoch, within) // so that small files are sorted
 	holders := func() (found []string) {
 		s.filesWith("", func(name string, contents []byte) []byte {
 			contents = decoded(name, contents)
