@@ -6,4 +6,4 @@
 
 **The test** is `TestAMissedDeadlineIsNamed`.
 
-**What is left.** That count does not see packs on a store that is away, a published snapshot whose publishing fails, unfinished uploads, or the bundled store's `damaged-*` files.
+**What is left.** That count sees only the tables' own files. [Other signs](r6-what-erasure-cannot-reach.md) cover the rest.
