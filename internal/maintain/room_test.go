@@ -57,3 +57,22 @@ func TestOnlyCompactionsThatFreeSpaceMayUseTheReserve(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullStoreTakesNoRenewal(t *testing.T) {
+	for room, want := range map[int64]bool{0: false, store.NearlyFull - 1: true} {
+		s := newSortable(t, table.FormatSorting)
+		done, err := s.m.checkpoint(t.Context(), s.snap.ID, s.results, 0)
+		s.check(err)
+		done.snap.Root.Schema = table.Schema{{ID: 99, Name: "added", Type: table.Type{Primitive: table.Long}}}
+		s.m.Store = withRoom{s.m.Store, room}
+		s.m.Renew(s.snap.ID)
+		s.m.mu.Lock()
+		state := s.m.table(s.snap.ID)
+		s.m.startCompactions(t.Context(), state, done)
+		begun := state.large.state == running
+		s.m.mu.Unlock()
+		if s.m.jobs.Wait(); begun != want {
+			t.Errorf("with room for %d bytes, it has begun a renewal: %v", room, begun)
+		}
+	}
+}

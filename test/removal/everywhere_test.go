@@ -144,7 +144,7 @@ func TestAValueThatIsEverywhereLeavesEveryDiskHoweverItIsRemoved(t *testing.T) {
 		if !slices.ContainsFunc(before, func(place string) bool { return strings.HasPrefix(place, p.name+" ") }) {
 			t.Fatalf("the search does not find the value of %s even before its removal", p.name)
 		}
-		s.plant(p) // into the tail, and its copy for engines
+		s.plant(p)                                                              // into the tail, and its copy for engines
 		for _, leftover := range []string{"orphans/%016x", "damaged-%016x-0"} { // as after a crash, and after damage
 			must(0, os.WriteFile(filepath.Join(s.dir, "store", fmt.Sprintf(leftover, i+1)), []byte(p.value()), 0o600))
 		}

@@ -17,7 +17,9 @@ func TestAPublicationThatIsNotRenewedGoesOnlyIfItHasRemovedValues(t *testing.T) 
 		w.checkpoint(0)
 		w.write()
 		w.publish()
-		hasValues := func(key string) bool { return strings.HasSuffix(key, dataSuffix) || strings.HasSuffix(key, manifestSuffix) }
+		hasValues := func(key string) bool {
+			return strings.HasSuffix(key, dataSuffix) || strings.HasSuffix(key, manifestSuffix)
+		}
 		var held []string
 		for o := range w.store.List(t.Context(), "", "") {
 			if hasValues(o.Key) {

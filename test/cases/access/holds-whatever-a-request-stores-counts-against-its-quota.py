@@ -121,7 +121,8 @@ def kafka_examples(admin):
         assert wire.ask(14, 0, joined + one(joined[18:] + sized(mark.encode())))[:2] == b"\0\0"
 
     def group():
-        assert commit(admin, name := os.urandom(6).hex(), "")
+        name = os.urandom(6).hex()
+        assert commit(admin, name, "")
         return _string(name)
 
     first = one(_string("scans") + one(struct.pack(">i", 0)))
