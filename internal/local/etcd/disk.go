@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -13,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -150,7 +152,11 @@ type raftLog struct {
 	catalog, member uint64 // etcd's ids
 	snapshot        uint64 // the entry after which it begins
 	end             position
+	promoted        []uint64 // the members that its entries give a vote, whether or not those are committed
 }
+
+// maxPromoted keeps a standing small. A member has applied all but the last few promotions in its log, and so knows their outcome.
+const maxPromoted = 32
 
 // readLog is safe beside a running etcd.
 func (d *disk) readLog() (raftLog, error) {
@@ -180,7 +186,20 @@ func readLog(dir string) (raftLog, error) {
 	if err := cmp.Or(err, proto.Unmarshal(metadata, &ids)); err != nil {
 		return raftLog{}, err
 	}
-	l := raftLog{ids.GetClusterID(), ids.GetNodeID(), snapshot.GetIndex(), position{snapshot.GetTerm(), snapshot.GetIndex()}}
+	l := raftLog{ids.GetClusterID(), ids.GetNodeID(), snapshot.GetIndex(), position{snapshot.GetTerm(), snapshot.GetIndex()}, nil}
+	for _, e := range entries {
+		if e.GetType() != raftpb.EntryConfChange {
+			continue
+		}
+		var change raftpb.ConfChange
+		if err := proto.Unmarshal(e.GetData(), &change); err != nil {
+			return raftLog{}, err
+		}
+		if change.GetType() == raftpb.ConfChangeAddNode && !slices.Contains(l.promoted, change.GetNodeId()) {
+			l.promoted = append(l.promoted, change.GetNodeId())
+		}
+	}
+	l.promoted = l.promoted[max(len(l.promoted)-maxPromoted, 0):]
 	if n := len(entries); n > 0 {
 		l.end = position{entries[n-1].GetTerm(), entries[n-1].GetIndex()}
 	}

@@ -37,14 +37,14 @@ type door struct {
 	once      sync.Once
 }
 
-func openDoor(address string, config *tls.Config, standing func() (standing, error)) (*door, error) {
+func openDoor(address string, config *tls.Config, standing func() (standing, error), beforeSending func()) (*door, error) {
 	config.NextProtos = []string{"h2", standingProtocol}
 	plain, err := socket.ListenInCluster(address)
 	if err != nil {
 		return nil, err
 	}
 	d := &door{standing: standing, waiting: socket.Handshakes{Limit: maxHandshakes}, clients: make(chan net.Conn), closed: make(chan struct{})}
-	l := tls.NewListener(counting{plain, &d.waiting}, config)
+	l := tls.NewListener(counting{heralded{plain, beforeSending}, &d.waiting}, config)
 	d.Listener = l
 	go func() {
 		for {

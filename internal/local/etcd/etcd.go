@@ -20,6 +20,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
@@ -58,8 +59,9 @@ type Config struct {
 	Trust *trust.Trust
 	Log   *slog.Logger
 
-	keptEntries uint64       // of the log, if a test wants fewer
-	onceItVotes func() error // lets a test hold or end a start before the member serves
+	keptEntries  uint64        // of the log, if a test wants fewer
+	witnessEvery time.Duration // if a test wants another than witnessInterval
+	onceItVotes  func() error  // lets a test hold or end a start before the member serves
 }
 
 // Member is a running member.
@@ -76,7 +78,7 @@ type Member struct {
 	held      holdings
 	firstTerm uint64 // the first in which it saw the others work without it
 	auditor   *auditor
-	witness   *witness
+	witness   atomic.Pointer[witness]
 	syncs     diskTimer
 	damage    chan error // what the auditor found
 	closing   chan struct{}
@@ -132,14 +134,13 @@ func start(ctx context.Context, cfg Config, damage error) (_ *Member, err error)
 	if m.standing, err = m.firstStanding(damage); err != nil {
 		return nil, err
 	}
-	if m.door, err = openDoor(cfg.Listen, cfg.Trust.ServerTLS(), m.currentStanding); err != nil {
+	if m.door, err = openDoor(cfg.Listen, cfg.Trust.ServerTLS(), m.currentStanding, m.tellWitness); err != nil {
 		return nil, err
 	}
 	if err := m.join(ctx); err != nil {
 		return nil, err
 	}
 	if len(m.cfg.Members) > 1 {
-		m.keepWitness()
 		m.keepNudging()
 		m.keepQuickLeader()
 	}
@@ -279,13 +280,16 @@ func (m *Member) run(from origin) error {
 	c.WarningApplyDuration, c.WarningUnaryRequestDuration = time.Second, 2*time.Second
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(m.etcdLog())
 
-	peerPort, err := listenForPeers(peerURL(m.cfg.Listen).Host, c.PeerTLSInfo)
+	peerPort, err := listenForPeers(peerURL(m.cfg.Listen).Host, c.PeerTLSInfo, m.tellWitness)
 	if err != nil {
 		return fmt.Errorf("starting etcd: %w", err)
 	}
 	e, err := embed.StartEtcd(c)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNotStarted, errors.Join(err, peerPort.Close()))
+	}
+	if len(m.cfg.Members) > 1 {
+		m.keepWitness()
 	}
 	m.closePeerPort = servePeers(peerPort, e)
 	m.mu.Lock()
@@ -436,9 +440,8 @@ func (m *Member) Close() {
 		m.etcd.Close()
 		impatience.Stop()
 		m.closePeerPort()
-		if m.witness != nil {
-			_ = m.witness.note() // as in keepWitness
-			m.witness.file.Close()
+		if w := m.witness.Load(); w != nil {
+			w.close()
 		}
 	}
 	m.disk.close()

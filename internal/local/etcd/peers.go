@@ -27,7 +27,7 @@ type peerListener struct {
 	waiting *socket.Handshakes
 }
 
-func listenForPeers(address string, info transport.TLSInfo) (net.Listener, error) {
+func listenForPeers(address string, info transport.TLSInfo, beforeSending func()) (net.Listener, error) {
 	plain, err := transport.NewTimeoutListener(address, "http", nil, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func listenForPeers(address string, info transport.TLSInfo) (net.Listener, error
 	waiting := &socket.Handshakes{Limit: maxHandshakes}
 	info.MinVersion = tls.VersionTLS13
 	info.HandshakeFailure = func(c *tls.Conn, _ error) { waiting.End(c.NetConn()) }
-	greeted, err := transport.NewTLSListener(counting{plain, waiting}, &info)
+	greeted, err := transport.NewTLSListener(counting{heralded{plain, beforeSending}, waiting}, &info)
 	if err != nil {
 		return nil, errors.Join(err, plain.Close())
 	}
@@ -50,10 +50,27 @@ func (l peerListener) Accept() (net.Conn, error) {
 	return c, err
 }
 
+// withCurrentMembers refuses to list the catalog's members unless this one is up to date. A member with an empty disk takes
+// its id from the first list that it gets, and an outdated one would give it the id of the member that it has replaced.
+func withCurrentMembers(next http.Handler, e *embed.Etcd) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/members" {
+			ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
+			defer cancel()
+			if e.Server.Lead() == 0 || e.Server.LinearizableReadNotify(ctx) != nil {
+				http.Error(w, "this member may be behind", http.StatusServiceUnavailable)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 // servePeers returns the function that closes the port.
 func servePeers(port net.Listener, e *embed.Etcd) func() {
 	server := &http.Server{
-		Handler: etcdhttp.NewPeerHandler(e.GetLogger(), e.Server), ReadTimeout: 5 * time.Minute, ErrorLog: log.New(io.Discard, "", 0),
+		Handler:     withCurrentMembers(etcdhttp.NewPeerHandler(e.GetLogger(), e.Server), e),
+		ReadTimeout: 5 * time.Minute, ErrorLog: log.New(io.Discard, "", 0),
 	}
 	ended := make(chan struct{})
 	go func() {

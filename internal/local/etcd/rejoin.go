@@ -44,6 +44,8 @@ type standing struct {
 
 	ID     uint64   // etcd's id of it, if it knows
 	Voters []uint64 // the ids of those who vote, as far as it knows, if it runs and is not copying
+	// Promoted is the ids of all who vote by its database, or will by its log. It is empty if that is not known.
+	Promoted []uint64
 
 	Leads   bool          // it takes itself for the leader
 	Applied uint64        // the last entry that it has applied, if it runs
@@ -105,7 +107,7 @@ func decide(self int, all []*standing) (_ decision, founders []string) {
 	// One that has asked for its vote may have helped to commit before it heard of that. If its log is the best, the others would elect without it.
 	for _, learner := range all {
 		asGood := func(s *standing) bool { return !s.Copying && s.Position.compare(learner.Position) >= 0 }
-		if learner.Copying && learner.Asked && !slices.ContainsFunc(all, asGood) {
+		if learner.Copying && learner.Asked && !slices.ContainsFunc(all, asGood) && !neverCounted(learner, all) {
 			return wait, nil
 		}
 	}
@@ -142,6 +144,22 @@ func decide(self int, all []*standing) (_ decision, founders []string) {
 		return resume, nil
 	}
 	return wait, nil
+}
+
+// neverCounted reports whether a learner's log is known to have counted for no commit. It counts only once a quorum
+// of the others has the entry that promotes it, so one of them would still have that entry.
+func neverCounted(learner *standing, all []*standing) bool {
+	upToDate := false // some voter has all that the learner knows to be committed
+	for _, s := range all {
+		if s.Copying {
+			continue
+		}
+		if len(s.Promoted) == 0 || slices.Contains(s.Promoted, learner.ID) {
+			return false
+		}
+		upToDate = upToDate || s.Position.Index >= learner.Applied
+	}
+	return upToDate
 }
 
 // beyondBareQuorum reports whether some running member could do with fewer votes than there would be with me.
@@ -193,6 +211,9 @@ func (m *Member) firstStanding(damage error) (_ standing, err error) {
 			return s, fmt.Errorf("%w: correct --members or --dir, or start with --replace to set this disk aside", err)
 		}
 	}
+	if s.Position != (position{}) && m.held.applied >= m.held.snapshot {
+		s.Promoted = slices.Concat(m.held.voters, m.held.promoted)
+	}
 	// Said from the first answer on, so that the others never count too few running members.
 	s.Running = s.Position != (position{}) && (m.cfg.TrustDisk || len(m.cfg.Members) == 1 || m.disk.vouched())
 	return s, nil
@@ -227,7 +248,10 @@ func (m *Member) currentStanding() (s standing, err error) {
 		if s.Led = !s.Copying && m.etcd.Server.Lead() != 0; !s.Led {
 			var l raftLog
 			l, err = m.disk.readLog()
-			s.Position = l.end
+			s.Position, s.Promoted = l.end, nil
+			if s.Voters != nil {
+				s.Promoted = slices.Concat(s.Voters, l.promoted)
+			}
 		}
 	}
 	return s, err

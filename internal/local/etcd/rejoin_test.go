@@ -170,3 +170,24 @@ func TestOnlyMembersOfTheSameCatalogCount(t *testing.T) {
 		}
 	}
 }
+
+func TestALearnerThatIsAheadHoldsTheOthersUpOnlyIfItMayHaveCounted(t *testing.T) {
+	for name, c := range map[string]struct {
+		promoted []uint64 // by the other voter's disk
+		applied  uint64   // by the learner
+		want     decision
+	}{
+		"no voter has its promotion":        {[]uint64{1, 2}, 5, resume},
+		"one has":                           {[]uint64{1, 2, 3}, 5, wait},
+		"one does not say":                  {nil, 5, wait},
+		"both lack what it knows committed": {[]uint64{1, 2}, 6, wait},
+	} {
+		if d, _ := decide(0, []*standing{
+			{Process: "me", ID: 1, Position: position{2, 5}, Promoted: []uint64{1, 2}},
+			{ID: 2, Position: position{2, 5}, Promoted: c.promoted},
+			{ID: 3, Position: position{2, 7}, Running: true, Copying: true, Asked: true, Applied: c.applied},
+		}); d != c.want {
+			t.Errorf("%s: decision %d", name, d)
+		}
+	}
+}

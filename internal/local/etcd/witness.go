@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -19,6 +21,9 @@ import (
 // Nothing on a disk can show that the disk was rolled back, since the evidence goes back with
 // it. So a member notes where its log ends in a witness: a file in memory, which outlives the
 // process but not the boot. After a reboot the disk is in doubt anyway.
+//
+// It does so before it writes to any connection that it has accepted, which is how etcd answers clients and sends to
+// the other members. Only while another has yet to connect does etcd dial it instead, and for that there is a timer.
 
 const (
 	witnessPrefix   = "/dev/shm/turntable-catalog-"
@@ -35,18 +40,14 @@ type logEnd struct {
 	header uint64 // the eight bytes with which the record starts, which are never 0
 }
 
-// walk follows the records from e's on, and returns the last that starts at or before limit.
-func (e logEnd) walk(dir string, limit int64) (logEnd, error) {
-	f, err := os.Open(filepath.Join(dir, e.file))
-	if err != nil {
-		return e, err
-	}
-	defer f.Close()
-	r := bufio.NewReader(io.NewSectionReader(f, e.offset, math.MaxInt64-e.offset))
+// walk follows the records from e's on, and returns the last that starts at or before limit. r is only a buffer.
+// etcd sets space aside in the file that it writes, so one that has no more may have a successor.
+func (e logEnd) walk(log *os.File, r *bufio.Reader, limit int64) (_ logEnd, hasSpace bool) {
+	r.Reset(io.NewSectionReader(log, e.offset, math.MaxInt64-e.offset))
 	for at := e.offset; at <= limit; {
 		b, err := r.Peek(8)
 		if err != nil || binary.LittleEndian.Uint64(b) == 0 {
-			break // the file ends, or the space that etcd set aside begins
+			return e, err == nil
 		}
 		e.offset, e.header = at, binary.LittleEndian.Uint64(b)
 		size := 8 + int(e.header&(1<<56-1)) + int(e.header>>56&7) // the header, the record and its padding
@@ -55,14 +56,18 @@ func (e logEnd) walk(dir string, limit int64) (logEnd, error) {
 		}
 		at += int64(size)
 	}
-	return e, nil
+	return e, false
 }
 
 // witness is the file, and what it was last told.
 type witness struct {
-	file *os.File
 	logs string
-	end  logEnd
+
+	mu     sync.Mutex
+	file   *os.File // nil once it is closed
+	end    logEnd
+	log    *os.File // end's, or nil
+	buffer *bufio.Reader
 }
 
 // openWitness opens the witness of this directory. Anyone may create files beside it, so it must be our own.
@@ -78,30 +83,95 @@ func (d *disk) openWitness() (*witness, error) {
 	if err := unix.Fstat(int(f.Fd()), &file); err != nil || int(file.Uid) != os.Geteuid() || file.Nlink != 1 {
 		return nil, errors.Join(fmt.Errorf("%s is not this user's own", f.Name()), err, f.Close())
 	}
-	return &witness{file: f, logs: datadir.ToWALDir(d.dir)}, nil
+	return &witness{file: f, logs: datadir.ToWALDir(d.dir), buffer: bufio.NewReader(nil)}, nil
 }
 
-// note tells the witness where the log ends now. If that fails, the witness knows nothing.
-func (w *witness) note() (err error) {
-	defer func() {
-		if err != nil {
-			w.end, err = logEnd{}, errors.Join(err, w.file.Truncate(0))
-		}
-	}()
-	entries, err := os.ReadDir(w.logs)
-	end := w.end
-	for _, entry := range entries { // etcd's names sort by age
-		if filepath.Ext(entry.Name()) == ".wal" && entry.Name() > end.file {
-			end = logEnd{file: entry.Name()}
-		}
+// note tells the witness where the log ends now. If that fails, the witness knows nothing, which only puts the disk in doubt.
+func (w *witness) note() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.file == nil {
+		return
 	}
-	end, walkErr := end.walk(w.logs, math.MaxInt64)
-	if err = cmp.Or(err, walkErr); err != nil || end == w.end {
-		return err
+	was := w.end
+	err := w.findEnd()
+	if err == nil && w.end != was {
+		_, err = w.file.WriteAt(fmt.Appendf(nil, witnessFormat, w.end.file, w.end.offset, w.end.header), 0)
 	}
-	w.end = end
-	_, err = w.file.WriteAt(fmt.Appendf(nil, witnessFormat, end.file, end.offset, end.header), 0)
-	return err
+	if err != nil {
+		w.leaveLog()
+		_ = w.file.Truncate(0)
+	}
+}
+
+func (w *witness) findEnd() error {
+	for hasSpace := false; ; {
+		if w.log != nil {
+			if w.end, hasSpace = w.end.walk(w.log, w.buffer, math.MaxInt64); hasSpace {
+				return nil
+			}
+		}
+		entries, err := os.ReadDir(w.logs)
+		newest := w.end.file
+		for _, entry := range entries { // etcd's names sort by age
+			if filepath.Ext(entry.Name()) == ".wal" {
+				newest = max(newest, entry.Name())
+			}
+		}
+		if err != nil || newest == w.end.file {
+			return err
+		}
+		w.leaveLog()
+		if w.log, err = os.Open(filepath.Join(w.logs, newest)); err != nil {
+			return err
+		}
+		w.end.file = newest
+	}
+}
+
+func (w *witness) leaveLog() {
+	_ = w.log.Close() // It was only read, and may be nil.
+	w.log, w.end = nil, logEnd{}
+}
+
+func (w *witness) close() {
+	w.note()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.leaveLog()
+	_ = w.file.Close() // It is in memory.
+	w.file = nil
+}
+
+// tellWitness comes before all that a member sends, so the witness knows of every entry and vote that another relies on.
+func (m *Member) tellWitness() {
+	if w := m.witness.Load(); w != nil {
+		w.note()
+	}
+}
+
+// heralded is a listener whose connections call a function before each write.
+type heralded struct {
+	net.Listener
+	before func()
+}
+
+type heraldedConn struct {
+	net.Conn
+	before func()
+}
+
+func (l heralded) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &heraldedConn{c, l.before}, nil
+}
+
+func (c *heraldedConn) Write(b []byte) (int, error) {
+	c.before()
+	return c.Conn.Write(b)
 }
 
 // witnessed reports whether the log still has the last record that its witness saw.
@@ -115,9 +185,14 @@ func (d *disk) witnessed() bool {
 	if _, err := fmt.Fscanf(w.file, "%s %d %d\n", &seen.file, &seen.offset, &seen.header); err != nil {
 		return false
 	}
+	log, err := os.Open(filepath.Join(w.logs, seen.file))
+	if err != nil {
+		return false
+	}
+	defer log.Close()
 	// From the file's start, because a rollback under a running member leaves a hole before the end.
-	found, err := logEnd{file: seen.file}.walk(w.logs, seen.offset)
-	return err == nil && found == seen
+	found, _ := logEnd{file: seen.file}.walk(log, w.buffer, seen.offset)
+	return found == seen
 }
 
 // keepWitness keeps the witness up to date until the member closes.
@@ -133,11 +208,11 @@ func (m *Member) keepWitness() {
 		m.cfg.Log.Warn("this member cannot keep a witness of its log in memory, so every restart will count as a reboot", "error", err)
 		return
 	}
-	_ = w.note() // a failure only puts the disk in doubt
-	m.witness = w
+	w.note()
+	m.witness.Store(w)
 	m.chores.Go(func() {
-		for m.pause(witnessInterval) {
-			_ = w.note()
+		for m.pause(cmp.Or(m.cfg.witnessEvery, witnessInterval)) {
+			w.note()
 		}
 	})
 }

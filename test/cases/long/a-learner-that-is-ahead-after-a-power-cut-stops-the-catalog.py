@@ -1,4 +1,3 @@
-# fails: running again, no write lands
 """P72, P11: three catalog members allow for one lost disk, and all comes back "with no operator". One has lost its disk, and asks for its vote.
 The power fails for all three when the leader has sent an entry to that one, and has not yet written it to its own slow disk. All return with sound disks.
 The learner has the best log, by an entry that was never committed, so both voters wait for ever. It needs `strace`. With the argument `control` the leader's disk is fast."""

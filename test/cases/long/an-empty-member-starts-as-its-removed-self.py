@@ -1,4 +1,3 @@
-# fails: it ended by itself
 """P72: a member with an empty disk returns with no operator. The first of five members is cut off from three others, but not from the one that returns.
 etcd takes its id from the first member that answers, which has not heard of the replacement. So the empty member starts as its removed self, and ends."""
 from _durability_parts import *
