@@ -121,6 +121,13 @@ func Open(c Config) (*Client, error) {
 	return client, nil
 }
 
+// Reopen returns another client of the same catalog, which knows nothing of what this one has seen, and is not held.
+func (c *Client) Reopen() (*Client, error) {
+	config := c.config
+	config.Held = false
+	return Open(config)
+}
+
 // Close ends every call in flight.
 func (c *Client) Close() { c.router.close() }
 
@@ -194,6 +201,9 @@ func (c *Client) sendOnce(ctx context.Context, timeout time.Duration, req *pb.Tx
 		c.room.full.Store(true)
 		return nil, errFull // etcd may have applied the transaction all the same
 	}
+	if errors.Is(err, errBrokenSeal) {
+		return nil, err
+	}
 	if err != nil {
 		if ctx.Err() == nil {
 			c.router.reconsider()
@@ -239,7 +249,7 @@ func (c *Client) retry(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse
 	for {
 		resp, err := c.txnAnywhere(ctx, min(callTimeout, time.Until(deadline)), req)
 		if err == nil || ctx.Err() != nil || c.barriers.rewound.Load() != nil || errors.Is(err, errWrongPassword) || errors.Is(err, errFull) ||
-			time.Until(deadline) < 2*retryPause {
+			errors.Is(err, errBrokenSeal) || time.Until(deadline) < 2*retryPause {
 			return resp, err
 		}
 		time.Sleep(retryPause)

@@ -30,6 +30,14 @@ func decodeView(b []byte) (v member.View, err error) {
 	return v, nil
 }
 
+func putView(v *member.View) []*pb.RequestOp {
+	puts := []*pb.RequestOp{put(viewKey, table.Marshal(v.Proto())), put(viewIDKey, number(v.ID))}
+	if !v.Format.Allows(table.FormatChecked) {
+		puts = append(puts, put(ownViewKey, number(v.ID)))
+	}
+	return puts
+}
+
 func viewIs(id uint64) []*pb.Compare {
 	if id == 0 {
 		return []*pb.Compare{is(viewIDKey, nil)}
@@ -99,10 +107,7 @@ func (c *Client) Propose(ctx context.Context, p member.Propose) (member.View, bo
 func (c *Client) propose(ctx context.Context, p member.Propose, also []*pb.RequestOp) (member.View, bool, error) {
 	req := &pb.TxnRequest{
 		Compare: append(viewIs(p.Next.ID-1), notTooLate(ctx)...),
-		Success: []*pb.RequestOp{
-			put(viewKey, table.Marshal(p.Next.Proto())),
-			put(viewIDKey, number(p.Next.ID)),
-		},
+		Success: putView(&p.Next),
 		Failure: []*pb.RequestOp{get(viewKey), get(groupsKey), get(epochKey)},
 	}
 	req.Compare = append(req.Compare, c.sameSettings()...)

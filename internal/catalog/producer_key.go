@@ -15,18 +15,19 @@ import (
 // secret, but must outlive a change of that. The settings log's snapshots have it, and a change of the secret brings a new snapshot.
 const ProducerKeySetting = "kafka-producer-key"
 
+// ownViewKey has the id of the last view that a release with that setting has stored, for as long as the format admits earlier releases.
+const ownViewKey = Prefix + "own-view"
+
 // ProducerKey returns that key. If the cluster has none yet, it gets first, which comes from the present secret.
 //
-// So does a cluster whose members are all of earlier releases. They go by the secret alone, which may have changed since a key was stored.
+// So does a cluster whose last members are all of earlier releases. They go by the secret alone, which may have changed since a key was stored.
 func (c *Client) ProducerKey(ctx context.Context, first []byte) ([]byte, error) {
 	key, err := c.Setting(ctx, ProducerKeySetting)
 	if err != nil || bytes.Equal(key, first) {
 		return key, err
 	}
 	if key != nil {
-		view, err := c.View(ctx)
-		usesKey := func(m member.Member) bool { return m.NewestFormat >= table.FormatChecked }
-		if err != nil || len(view.Members) == 0 || slices.ContainsFunc(view.Members, usesKey) {
+		if used, err := c.usesProducerKey(ctx); err != nil || used {
 			return key, err
 		}
 	}
@@ -39,4 +40,20 @@ func (c *Client) ProducerKey(ctx context.Context, first []byte) ([]byte, error) 
 		return first, err
 	}
 	return valueOf(resp, 0), nil
+}
+
+// usesProducerKey reports whether any member goes by the stored key, or if there is none, whether the last to leave did.
+func (c *Client) usesProducerKey(ctx context.Context) (bool, error) {
+	resp, err := c.do(ctx, get(viewKey), get(ownViewKey))
+	if err != nil {
+		return false, err
+	}
+	view, err := decodeView(valueOf(resp, 0))
+	if err != nil {
+		return false, err
+	}
+	if len(view.Members) == 0 {
+		return view.Format.Allows(table.FormatChecked) || numberAtEnd(valueOf(resp, 1)) == view.ID, nil
+	}
+	return slices.ContainsFunc(view.Members, func(m member.Member) bool { return m.NewestFormat >= table.FormatChecked }), nil
 }

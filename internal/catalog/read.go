@@ -41,7 +41,7 @@ func (c *Client) readName(ctx context.Context, name string, after uint64) (table
 	id, _ := c.ids.Get(name)
 	for {
 		resp, err := c.retry(ctx, &pb.TxnRequest{
-			Compare: []*pb.Compare{is(namePrefix+name, number(uint64(id)))},
+			Compare: isNumber(namePrefix+name, uint64(id)),
 			Success: readTable(id, after),
 			Failure: []*pb.RequestOp{get(namePrefix + name), get(releasedKey(name))},
 		})

@@ -138,7 +138,7 @@ func (c *Client) ClaimReplay(ctx context.Context, s Standing, claim ReplayClaim)
 func (c *Client) ProposeForReplay(ctx context.Context, claim ReplayClaim, next member.View) (bool, error) {
 	resp, err := c.send(ctx, callTimeout, &pb.TxnRequest{
 		Compare: append(viewIs(next.ID-1), is(replayKey, claim.encode())),
-		Success: []*pb.RequestOp{put(viewKey, table.Marshal(next.Proto())), put(viewIDKey, number(next.ID)), remove(heartbeatPrefix, endOf(heartbeatPrefix))},
+		Success: append(putView(&next), remove(heartbeatPrefix, endOf(heartbeatPrefix))),
 	})
 	return err == nil && resp.Succeeded, err
 }

@@ -110,6 +110,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 	if err := send(unchanged, remove(Prefix, restoreKey), put(restoreKey, id), remove(restoreKey+"\x00", endOf(Prefix))); err != nil {
 		return err
 	}
+	c.router.seals.on.Store(all.View.Format.Allows(table.FormatSeals))
 	puts := putFormatsReached(all.View.Format)
 	groups := cmp.Or(all.Groups, table.DefaultGroups)
 	var heads [table.MaxGroups]table.GroupHead
@@ -152,9 +153,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 	for _, key := range slices.Sorted(maps.Keys(all.Settings)) {
 		settings = append(settings, put(settingPrefix+key, all.Settings[key]))
 	}
-	last := append([]*pb.RequestOp{
-		put(viewKey, table.Marshal(all.View.Proto())), put(viewIDKey, number(all.View.ID)), put(epochKey, number(uint64(all.Epoch))),
-	}, putIdentity(all.Cluster, groups)...)
+	last := append(append(putView(&all.View), put(epochKey, number(uint64(all.Epoch)))), putIdentity(all.Cluster, groups)...)
 
 	ours := func(some []*pb.RequestOp) error { return send([]*pb.Compare{is(restoreKey, id)}, some...) }
 	if err := inChunks(ctx, settings, settingsInARow, func(_ context.Context, some []*pb.RequestOp) error { return inTransactions(some, nil, ours) }); err != nil {

@@ -29,6 +29,9 @@ var (
 // Restored is closed once a node's client has failed with ErrReplaced. All its calls fail from then on.
 func (c *Client) Restored() <-chan struct{} { return c.restored }
 
+// GiveWay closes Restored. It is for a node that has refused a catalog with which the others have gone on.
+func (c *Client) GiveWay() { _ = c.startAfresh(errForgotten) }
+
 func (c *Client) startAfresh(why error) error {
 	c.Bar(why)
 	c.closeRestored()

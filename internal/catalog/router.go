@@ -73,6 +73,7 @@ type router struct {
 	open      socket.Open
 	pace      pace
 	followers followers
+	seals     seals
 	// guessing is set once etcd has refused to say who leads.
 	guessing atomic.Bool
 }
@@ -108,7 +109,7 @@ func (r *router) dial(raw string) (*endpoint, error) {
 	}
 	dialer := socket.NewDialer(r.config.LocalIP, 0)
 	dialer.Control = socket.ResendSoon
-	conn, err := grpc.NewClient("passthrough:///"+u.Host, append(loginOptions(r.config),
+	conn, err := grpc.NewClient("passthrough:///"+u.Host, append(append(loginOptions(r.config), r.seals.dialOptions()...),
 		grpc.WithTransportCredentials(security),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := dialer.DialContext(ctx, "tcp", address)

@@ -87,7 +87,8 @@ func ParseLog(b []byte) (Log, error) {
 	return Unmarshal(b[:end], func(p *pb.VersionLog) (Log, error) {
 		l := Log{RestoredIn: Epoch(p.RestoredIn), History: HistoryFromProto(p.History), Through: p.Through, After: Position{Epoch(p.AfterEpoch), p.After}}
 		for _, e := range p.Entries {
-			l.Entries = append(l.Entries, LogEntry{ID(e.Table), e.Record, e.FirstRoot})
+			record, _, _ := Unseal(nil, e.Record) // A node that has slept through the rise to FormatSeals logs records as it finds them.
+			l.Entries = append(l.Entries, LogEntry{ID(e.Table), record, e.FirstRoot})
 		}
 		return l, nil
 	})

@@ -283,12 +283,18 @@ func (g *Guard) Run(ctx context.Context) {
 	} else if errors.Is(err, catalog.ErrReplaced) {
 		return // what this node has seen no longer counts
 	} else if isVerdict(err) {
-		g.Log.Error("refusing all reads and writes until this node is restarted; "+remedy, "error", err)
+		g.refuse(ctx, err)
+	} else if _, err := g.leaveLast(ctx); err != nil {
+		g.Log.Warn("could not leave a last marker", "error", err)
 	}
-	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+}
+
+// leaveLast leaves a marker of all that this node has seen, unless it can't tell that the store is the right one.
+func (g *Guard) leaveLast(ctx context.Context) (left bool, _ error) {
+	last, cancel := store.WithTimeout(context.WithoutCancel(ctx), g.Store, time.Second)
 	defer cancel()
 	if g.Look(last) != nil {
-		return // a marker would make the wrong store look like the right one
+		return false, nil // a marker would make the wrong store look like the right one
 	}
 	m := Marker{History: g.Catalog.Lineage().Current(), Position: g.Position(), Cluster: g.cluster}
 	if g.predatesHistories.Load() {
@@ -297,9 +303,8 @@ func (g *Guard) Run(ctx context.Context) {
 	if recorded, _ := g.requirement(); recorded.Count > 0 && recorded.Epoch == m.Epoch { // so no restore lies between them
 		m.Count = recorded.Count + 1
 	}
-	if err := Leave(last, g.Store, m); err != nil {
-		g.Log.Warn("could not leave a last marker", "error", err)
-	}
+	err := Leave(last, g.Store, m)
+	return err == nil, err
 }
 
 // keepUp follows the recorded marker, and records the next whenever that falls to this node.

@@ -1,4 +1,3 @@
-# fails: a producer's batch got the code 49
 """docs/reference/kafka.md: "a producer can come back after any time".
 
 This release stores the producers' key. 143dcc3b is put back with a new secret, and gives out a producer id.

@@ -1,4 +1,3 @@
-# fails: node-1 asked for the right catalog while node-2 went on with the snapshot, and the right one is refused
 """docs/recovery.md: nodes either mend an old catalog by themselves, or say `the catalog is older than it has been`, "do nothing further",
 and take the right catalog when it is put back. The catalog comes back from a snapshot that lacks only heartbeats. Node-1 has seen those, refuses
 everything until it is restarted, and asks for the right catalog. Node-2 has not, and goes on. The operator does as node-1 says, and the cluster is
