@@ -37,3 +37,18 @@ func PutChecked(ctx context.Context, s Store, key string, body []byte) error {
 	}
 	return nil
 }
+
+// EvenIfDamagedHeader asks the bundled store for an object's bytes as its disk has them.
+const EvenIfDamagedHeader = "Turntable-Even-If-Damaged"
+
+type evenIfDamagedKey struct{}
+
+// GetRemains is Get, but also returns bytes that the store withholds because they, or others near them, have rotted on its disk.
+// It is for a last copy of something that is going to be deleted.
+func GetRemains(ctx context.Context, s Store, key string, offset, length int64) ([]byte, error) {
+	body, err := s.Get(ctx, key, offset, length)
+	if IsWithheld(err) {
+		return s.Get(context.WithValue(ctx, evenIfDamagedKey{}, true), key, offset, length)
+	}
+	return body, err
+}

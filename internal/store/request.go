@@ -186,6 +186,9 @@ func (s *S3) sign(ctx context.Context, r request, payloadHash string, keys aws.C
 	for name, values := range r.header {
 		header[name] = values
 	}
+	if ctx.Value(evenIfDamagedKey{}) != nil {
+		header[EvenIfDamagedHeader] = []string{"true"}
+	}
 	if p := PurposeOf(ctx); p != "" && r.changes() {
 		header[PurposeHeader] = []string{string(p)}
 	}

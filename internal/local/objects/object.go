@@ -114,6 +114,7 @@ func (s *Server) get(c *call) error {
 	if match := c.r.Header.Get("If-Match"); match != "" && !hasETag(match, o.Info) {
 		return errPrecondition
 	}
+	o.Unchecked = c.policy == nil && c.r.Header[store.EvenIfDamagedHeader] != nil // Engines' keys never get such bytes.
 	header := c.w.Header()
 	header["ETag"] = []string{etag(o.Info)}
 	if c.r.Header[store.SinceStartHeader] != nil && o.Modified >= s.started.UnixNano() {
@@ -134,7 +135,7 @@ func (s *Server) get(c *call) error {
 		}
 		out.status = http.StatusPartialContent
 		header["Content-Range"] = []string{"bytes " + itoa(offset) + "-" + itoa(offset+length-1) + "/" + itoa(o.Size)}
-	} else if c.r.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" {
+	} else if c.r.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" && !o.Unchecked {
 		header[store.ChecksumHeader] = []string{store.Checksum(o.CRC32C)}
 	}
 	header["Content-Length"] = []string{itoa(length)}

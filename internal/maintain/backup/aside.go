@@ -120,7 +120,7 @@ func knownWrites(all []restored) table.Files {
 // copyObject copies an object and checks the copy, unless there is nothing left to save. It takes a negative size for one that is known to fit in memory.
 func copyObject(ctx context.Context, s store.Store, from, to string, size int64) error {
 	if size <= copyBytes {
-		body, err := s.Get(ctx, from, 0, -1)
+		body, err := store.GetRemains(ctx, s, from, 0, -1)
 		if err == nil {
 			err = store.PutChecked(ctx, s, to, body)
 		}
@@ -142,7 +142,7 @@ func copyObject(ctx context.Context, s store.Store, from, to string, size int64)
 func download(ctx context.Context, s store.Store, key string, size int64, w io.Writer) (err error) {
 	for at := int64(0); at < size && err == nil; at += copyBytes {
 		var part []byte
-		if part, err = s.Get(ctx, key, at, min(copyBytes, size-at)); err == nil {
+		if part, err = store.GetRemains(ctx, s, key, at, min(copyBytes, size-at)); err == nil {
 			_, err = w.Write(part)
 		}
 	}

@@ -83,7 +83,7 @@ func (s *Stores) EachCopy(ctx context.Context, f table.File) (copies [][]byte, _
 		holders = append(holders, z.S3)
 	}
 	for _, holder := range holders {
-		body, err := holder.Get(ctx, f.Object, f.Offset, f.Length)
+		body, err := store.GetRemains(ctx, holder, f.Object, f.Offset, f.Length)
 		if errors.Is(err, store.ErrDamaged) && !store.IsWithheld(err) { // The pack may have been cut short.
 			body, err = holder.Get(ctx, f.Object, 0, -1)
 			size := int64(len(body))

@@ -46,7 +46,7 @@ func (r *replica) read(ctx context.Context, key string, offset, length int64) ([
 			}
 		}
 	}
-	b, err := r.store.Get(ctx, key, offset, max(length, 0))
+	b, err := store.GetRemains(ctx, r.store, key, offset, max(length, 0))
 	if isGone(err) {
 		return nil, nil
 	}

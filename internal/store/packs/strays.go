@@ -130,6 +130,11 @@ func (s *Strays) Remains(ctx context.Context, key string, writes []table.File) (
 		t = s.transferOf(key, writes)
 	}
 	in := t.readAll(ctx)
+	for i := range in.replicas {
+		if r := &in.replicas[i]; r.isWithheld() {
+			r.body, r.err = store.GetRemains(ctx, r.store, key, 0, -1)
+		}
+	}
 	return in.bodies(), in.unheard
 }
 

@@ -12,6 +12,9 @@ import (
 // Object is an open object. It stays readable until Close, even if it is deleted meanwhile.
 type Object struct {
 	Info
+	// Unchecked makes WriteRange pass on blocks that fail their checksums.
+	Unchecked bool
+
 	key     string
 	file    *os.File
 	start   int64    // of its blocks in file
@@ -64,7 +67,7 @@ func (o *Object) WriteRange(w io.Writer, offset, length int64) error {
 		chunk := buffer[:0] // The blocks' bytes are moved up over their CRCs.
 		for len(blocks) > 0 {
 			data, rest, intact := firstBlock(blocks)
-			if !intact {
+			if !intact && !o.Unchecked {
 				return fmt.Errorf("%s, near byte %d: %w", o.key, from+int64(len(chunk)), ErrDamaged)
 			}
 			chunk, blocks = append(chunk, data...), rest
