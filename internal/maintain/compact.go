@@ -179,10 +179,11 @@ func (m *Maintainer) compactSome(ctx context.Context, snap *table.Snapshot, batc
 func (m *Maintainer) compact(ctx context.Context, snap *table.Snapshot, c *compaction) (err error) {
 	defer tuning.Busy()()
 	ctx = c.withPurpose(ctx)
+	if c.drops != "" {
+		return nil
+	}
 	if x := c.index; x != nil {
-		if x.lost == "" {
-			x.places, err = m.Indexer.Index(ctx, snap.ID, m.namer(snap, c.extraLead, lookupFolder, "filters"), x.files)
-		}
+		x.places, err = m.Indexer.Index(ctx, snap.ID, m.namer(snap, c.extraLead, lookupFolder, "filters"), x.files)
 		return err
 	}
 	if !c.ofFiles {

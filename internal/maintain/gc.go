@@ -391,7 +391,9 @@ func (c *collector) unreached(ctx context.Context, m mark[map[table.ID]markedRoo
 	if errors.Is(err, store.ErrNotFound) || c.note("delete", t.id, err) {
 		return nil
 	}
-	c.probeRuns(ctx, t.id, manifest, func(object string) bool { return Garbage(object, m.epoch, nil) && t.lacks(object) })
+	isLost := func(object string) bool { return Garbage(object, m.epoch, nil) && t.lacks(object) }
+	c.probeRuns(ctx, t.id, manifest, isLost)
+	c.replaceLost(ctx, t.id, root.Manifest, manifest, isLost)
 	if c.repairs(manifest) != nil || c.signings(manifest, root.Manifest) != nil {
 		c.Repair(t.id) // An earlier one may have failed, and lookups that have what they need do not ask again.
 	}
@@ -416,7 +418,11 @@ func (c *collector) unreached(ctx context.Context, m mark[map[table.ID]markedRoo
 			}
 		}
 	}
-	return c.unpublished(ctx, t.id, slices.DeleteFunc(t.keys, func(key string) bool { return reached[key] }))
+	garbage := slices.DeleteFunc(t.keys, func(key string) bool { return reached[key] })
+	if c.note("delete", t.id, c.checkNoneForgotten(ctx, t.id, root, garbage)) {
+		return nil
+	}
+	return c.unpublished(ctx, t.id, garbage)
 }
 
 // delete deletes keys in batches, at deleteRate, while the listing that yields them goes on.

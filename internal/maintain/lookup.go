@@ -21,8 +21,6 @@ const (
 	// indexBatchBytes ends a batch, which must be committed before the epoch of its first index closes.
 	indexBatchBytes = 256 << 20
 	maxIndexBatch   = 16
-	// maxLostIndexes bounds what a node remembers of one table. Reads tell of the others again.
-	maxLostIndexes = 64
 )
 
 // Indexer uploads one lookup index over some files. See scan.Scanner.Index.
@@ -34,8 +32,7 @@ type Indexer interface {
 type indexing struct {
 	files  []table.DataFile
 	places []table.FilterPlace // its result, once uploaded
-	// lost, if it is set instead, is an index to be taken out.
-	lost string
+	lost   string
 }
 
 // indexings returns the lookup indexes that m is due for. An index is written again without the
@@ -103,9 +100,6 @@ func (l *Limits) indexings(m *archive.Manifest, purge bool) (batch []*compaction
 // apply points x's files at their new filters, if they are all still in next as they were. An index
 // with the filter of a file that has gone meanwhile could bring back the hashes of erased values.
 func (x *indexing) apply(next *archive.Manifest) (ok bool) {
-	if x.lost != "" {
-		return next.DropIndexes(func(index archive.Indexed) bool { return index.Object == x.lost })
-	}
 	at := make(map[string]int, len(next.Files))
 	for i := range next.Files {
 		at[next.Files[i].Object] = i
@@ -139,25 +133,4 @@ func (m *Maintainer) startIndexing(ctx context.Context, t *tableState, done *out
 func awaitsIndexes(manifest *archive.Manifest, periods archive.Periods, now table.Epoch) bool {
 	return !periods.Due(manifest.Removed.Erasing.Since, now-min(now, periods.Length/2)) &&
 		slices.ContainsFunc(archive.LookupIndexes(manifest.Files), archive.Indexed.Stale)
-}
-
-// LostIndex tells of a lookup index that a read has found missing or damaged. It does not block.
-// A repair takes the index out of the manifest, after which its files are indexed again.
-func (m *Maintainer) LostIndex(id table.ID, object string) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if t := m.table(id); len(t.lostIndexes) < maxLostIndexes && !slices.Contains(t.lostIndexes, object) {
-		t.lostIndexes, t.damaged = append(t.lostIndexes, object), true
-	}
-}
-
-// indexRepairs returns the repairs of those lost indexes that a manifest still has.
-func (m *Maintainer) indexRepairs(manifest *archive.Manifest, lost []string) (batch []*compaction) {
-	for _, x := range archive.LookupIndexes(manifest.Files) {
-		if slices.Contains(lost, x.Object) {
-			m.Log.Warn("a lookup index is missing or damaged, and will be made again", "table", manifest.Name, "object", x.Object)
-			batch = append(batch, &compaction{index: &indexing{lost: x.Object}})
-		}
-	}
-	return batch
 }

@@ -182,7 +182,7 @@ type tableState struct {
 	sorting  sorting
 	// Its lookup indexes have a fourth. See lookup.go.
 	indexes     lane
-	lostIndexes []string
+	lostDerived []string
 }
 
 func (t *tableState) lanes() []*lane { return []*lane{&t.small, &t.large, &t.repairs, &t.indexes} }

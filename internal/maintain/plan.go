@@ -180,6 +180,7 @@ type compaction struct {
 	base    *archive.Manifest // of that content
 	window
 	index   *indexing // if set, it is all that there is to this compaction
+	drops   string    // likewise: a derived object to take out of the manifest
 	ofFiles bool
 	series  archive.Series
 	rebuild bool // its one input is damaged, and is made again from the history
@@ -251,6 +252,9 @@ func (l *Limits) compactions(m *archive.Manifest, busy uint64) (small, large []*
 
 // apply puts m's result in the place of its inputs, if they are all still in next.
 func (m *compaction) apply(next *archive.Manifest) (ok bool) {
+	if m.drops != "" {
+		return next.DropDerived(m.drops)
+	}
 	if m.index != nil {
 		return m.index.apply(next)
 	}

@@ -27,13 +27,13 @@ func (m *Maintainer) Repair(id table.ID) {
 // startRepair must be called with mu held.
 func (m *Maintainer) startRepair(ctx context.Context, t *tableState, now time.Time) {
 	if t.repairs.state == idle && !t.repairs.backoff.until.After(now) {
-		lost := t.lostIndexes
-		t.damaged, t.lostIndexes, t.repairs.state = false, nil, running
+		lost := t.lostDerived
+		t.damaged, t.lostDerived, t.repairs.state = false, nil, running
 		m.start(func() { m.repair(ctx, t, lost) })
 	}
 }
 
-func (m *Maintainer) repair(ctx context.Context, t *tableState, lostIndexes []string) {
+func (m *Maintainer) repair(ctx context.Context, t *tableState, lostDerived []string) {
 	var (
 		batch, work []*compaction
 		snap        table.Snapshot
@@ -50,7 +50,7 @@ func (m *Maintainer) repair(ctx context.Context, t *tableState, lostIndexes []st
 		if batch = m.repairs(manifest); batch != nil {
 			m.Log.Warn("rebuilding runs of a table's dedup index from its history", "table", snap.Root.Name, "runs", len(batch))
 		}
-		if work = slices.Concat(batch, m.indexRepairs(manifest, lostIndexes)); len(work) == 0 { // Writes may be waiting for a repair.
+		if work = slices.Concat(batch, m.dropsOf(manifest, lostDerived)); len(work) == 0 { // Writes may be waiting for a repair.
 			work = m.signings(manifest, snap.Root.Manifest)
 		}
 		return nil

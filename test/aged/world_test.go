@@ -210,7 +210,7 @@ func (w *world) node() *node {
 	n.maintainer = maintain.New(maintain.Config{
 		Node: w, Catalog: w, Store: n, Archive: a, Compactor: n.scanner, Indexer: n.scanner, Rows: n.scanner, Expire: neverExpire, Limits: w.limits, Log: log,
 	})
-	n.scanner.OnLostIndex = n.maintainer.LostIndex
+	n.scanner.OnLost = n.maintainer.Lost
 	n.iceberg = iceberg.New(iceberg.Config{
 		Catalog: w, Store: n, Archive: a, Compactor: n.scanner, Removals: n.scanner, Log: log, Bucket: iceberg.Bucket{Location: bucket},
 	})

@@ -258,7 +258,7 @@ func (a *Archive) Save(ctx context.Context, m *Manifest, newKey func() string) (
 	if err != nil {
 		return "", err
 	}
-	return key, a.saveRemovedCopy(ctx, m, key)
+	return key, a.SaveRemovedCopy(ctx, m, key)
 }
 
 func (a *Archive) save(ctx context.Context, m *Manifest, newKey func() string, kept *cache[*Manifest]) (string, error) {

@@ -20,7 +20,8 @@ func RemovedCopyKey(manifest string) string {
 	return path.Dir(path.Dir(manifest)) + "/removed-copies/" + strings.TrimSuffix(path.Base(manifest), path.Ext(manifest)) + ".ids"
 }
 
-func (a *Archive) saveRemovedCopy(ctx context.Context, m *Manifest, key string) error {
+// SaveRemovedCopy stores the copy for the manifest m, which has that key, if it needs one.
+func (a *Archive) SaveRemovedCopy(ctx context.Context, m *Manifest, key string) error {
 	var all table.RowSetBuilder
 	for _, content := range table.Contents {
 		for _, l := range m.Of(content).Removed.lists() {

@@ -96,6 +96,13 @@ func (r *roller) findDamage(ctx context.Context, t *rolled, from *state) error {
 		}
 		of.Files = files
 	}
+	// This is garbage collection's list, so a kind of object that nothing above has dealt with is not passed over in silence.
+	rebuildable := t.manifest.Rebuildable()
+	for _, object := range missing(t.manifest, t.stock) {
+		if !rebuildable[object] {
+			t.lose("the store has lost %s, and whatever needs it will fail", object)
+		}
+	}
 	t.lostWrites = map[table.File]bool{}
 	return r.findLostWrites(ctx, t, t.Tail)
 }

@@ -200,11 +200,6 @@ func Youngest(ctx context.Context, s store.Store) (highest string, age time.Dura
 	return highest, age, nil
 }
 
-// LastTrace tells when the store took its last marker, except for those with some keys.
-func LastTrace(ctx context.Context, s *store.S3, except []string) (store.Trace, error) {
-	return s.LastTrace(ctx, prefix, except...)
-}
-
 // Behind reports whether markers, which were listed before state was read, show that its catalog is empty or has been further.
 func Behind(state catalog.State, markers []Marker) bool {
 	return state.Cluster == "" || slices.ContainsFunc(markers, func(m Marker) bool {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"sync"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
@@ -23,6 +24,7 @@ type replacements struct {
 	table   table.ID
 	archive *archive.Archive // for the newest manifest
 	listed  map[string]bool  // by the manifest that is being checked
+	asked   sync.Map         // the keys that the check has asked for
 }
 
 func newReplacements(s watched, catalog Catalog, id table.ID) *replacements {
@@ -38,11 +40,30 @@ func objectsOf(root table.Root, m *archive.Manifest) map[string]bool {
 }
 
 func (r *replacements) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	r.asked.Store(key, true)
 	b, err := r.watched.Get(ctx, key, offset, length)
 	if errors.Is(err, store.ErrNotFound) && r.isReplaced(ctx, key) {
 		return nil, fmt.Errorf("%w: %w", err, errReplaced)
 	}
 	return b, err
+}
+
+// List is how a reader finds the size of an object of which it has only the key.
+func (r *replacements) List(ctx context.Context, prefix, after string) iter.Seq2[store.Object, error] {
+	return func(yield func(store.Object, error) bool) {
+		empty := true
+		for o, err := range r.watched.List(ctx, prefix, after) {
+			if empty = false; err != nil {
+				r.giveUp(err)
+			}
+			if !yield(o, err) {
+				return
+			}
+		}
+		if empty && r.isReplaced(ctx, prefix) {
+			yield(store.Object{}, fmt.Errorf("%s: %w", prefix, errReplaced))
+		}
+	}
 }
 
 // isReplaced reports whether the table has given up one of the listed objects since the check began.

@@ -182,6 +182,7 @@ func check(ctx context.Context, catalog Catalog, s store.Store, name string, sna
 	} else {
 		c.checkChain(ctx, m)
 		c.checkObjects(ctx, m)
+		c.checkTheRest(ctx)
 	}
 	slices.Sort(c.report.Problems)
 	return c.report, context.Cause(ctx)
@@ -402,4 +403,17 @@ func (c *checker) checkObjects(ctx context.Context, m *archive.Manifest) {
 		}
 	}
 	_ = group.Wait() // No check returns an error.
+}
+
+// checkTheRest looks for the objects that garbage collection keeps for the manifest, and that no other check has asked for.
+// So no kind of object can be forgotten here.
+func (c *checker) checkTheRest(ctx context.Context) {
+	for object := range c.store.listed {
+		if _, asked := c.store.asked.Load(object); asked || object == "" {
+			continue
+		}
+		if _, err := c.store.Get(ctx, object, 0, 0); err != nil {
+			c.unreadable(fmt.Errorf("%s: %w", object, err))
+		}
+	}
 }

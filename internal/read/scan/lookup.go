@@ -116,8 +116,8 @@ func checkStripes(index *table.LookupIndex, stripes [][]byte) error {
 // lostIndex reports whether err means that a lookup index is missing or damaged, and if so tells maintenance.
 func (s *Scanner) lostIndex(id table.ID, object string, err error) bool {
 	lost := errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged)
-	if lost && s.OnLostIndex != nil {
-		s.OnLostIndex(id, object)
+	if lost && s.OnLost != nil {
+		s.OnLost(id, object)
 	}
 	return lost
 }

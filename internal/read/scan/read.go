@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -65,7 +66,15 @@ func (c *cursor) run(ctx context.Context) error {
 		return err
 	}
 	c.noCopies, c.stuck, c.skip = true, 0, append(slices.Clip(c.removed), c.next.Earlier())
-	return c.readAndRelocate(ctx)
+	if err := c.readAndRelocate(ctx); err != nil {
+		return err
+	}
+	for _, f := range c.source.manifest.Files {
+		if tell := c.scanner.OnLost; tell != nil && f.Live != nil && strings.Contains(err.Error(), f.Live.Object) { // Damage always names its object.
+			tell(c.source.ID, f.Live.Object)
+		}
+	}
+	return nil
 }
 
 func (c *cursor) readAndRelocate(ctx context.Context) error {

@@ -76,9 +76,9 @@ type Config struct {
 
 // Scanner serves all reads and compactions of one node. It is safe for concurrent use.
 type Scanner struct {
-	// OnLostIndex, if set before the first use, is told of a lookup index that is missing or
+	// OnLost, if set before the first use, is told of a lookup index or a live copy that is missing or
 	// damaged. It must not block.
-	OnLostIndex func(id table.ID, object string)
+	OnLost func(id table.ID, object string)
 
 	memory   func() int
 	idRoom   *archive.IDRoom

@@ -379,7 +379,7 @@ func (n *Node) connect() (err error) {
 		FirstUnlogged: n.catalog.FirstUnlogged, TrimDelay: n.catalog.TrimDelay,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
-	scanner.OnLostIndex = n.maintainer.LostIndex
+	scanner.OnLost = n.maintainer.Lost
 	notes := backup.Notes{Catalog: n.catalog, Store: bucket, Log: n.log}
 	n.logSettings(notes)
 	n.vendor = n.bucket.Vendor(c.EngineRole)

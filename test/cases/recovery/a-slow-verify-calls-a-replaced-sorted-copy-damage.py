@@ -1,4 +1,3 @@
-# fails: a slow verify calls a sound table damaged: .*sorted\.parquet: no such object
 """docs/recovery.md: `verify` "is safe beside writers. It names each version or object that is wrong, and then exits with 1."
 A check outlasts garbage collection's grace, here by a pause while it reads a file. Erasure replaces that file meanwhile, which `verify` excuses.
 But it names the file's sorted copy as damage. With CONTROL=1 the table has no sort order. Short epochs only save time."""
