@@ -148,6 +148,7 @@ func (s *sealing) seals(p *pb.PutRequest) bool {
 	if string(p.Key) == viewKey {
 		view, err := decodeView(p.Value)
 		s.sealsView = err == nil && view.Format.Allows(table.FormatSeals)
+		s.on = s.on || s.sealsView
 		return s.sealsView
 	}
 	return s.on && takesSeal(p.Key)

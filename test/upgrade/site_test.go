@@ -164,7 +164,8 @@ func (s *site) newFormatWriters() map[string]bool {
 	writers := map[string]bool{}
 	for _, kv := range resp.GetKvs() {
 		var r pb.Record
-		if err := proto.Unmarshal(kv.Value, &r); err != nil {
+		value, _, _ := table.Unseal(kv.Key, kv.Value)
+		if err := proto.Unmarshal(value, &r); err != nil {
 			s.t.Error(err)
 		}
 		if len(r.ProtoReflect().GetUnknown()) > 0 {
