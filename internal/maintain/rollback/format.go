@@ -1,8 +1,10 @@
 package rollback
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/store"
@@ -73,5 +75,20 @@ func StoreFormat(ctx context.Context, s store.Store, known member.View) (table.F
 			highest = max(highest, format)
 		}
 	}
-	return highest, nil
+	if highest > table.FormatTagged {
+		return highest, nil
+	}
+	// Markers have counts only in formats that leave a note, so then the store has lost it.
+	markers, err := List(ctx, s)
+	if slices.ContainsFunc(markers, func(m Marker) bool { return m.Count > 0 }) {
+		return cmp.Or(known.Format, table.NewestFormat()), nil
+	}
+	return highest, err
+}
+
+// replaceLostFormat notes the cluster's format again if the store lacks that note. After a failure the next node to start tries.
+func replaceLostFormat(ctx context.Context, s store.Store, f table.Format) {
+	if has, err := exists(ctx, s, fmt.Sprint(formatPrefix, f)); !has && err == nil {
+		_ = LeaveFormat(ctx, s, f)
+	}
 }

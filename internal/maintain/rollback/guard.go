@@ -182,6 +182,8 @@ func (g *Guard) admit(ctx context.Context) error {
 		if err := g.Migrate(ctx); err != nil {
 			return err
 		}
+	} else if state.Joined {
+		replaceLostFormat(ctx, g.Store, state.Format)
 	}
 	if !slices.Contains(markers, g.clusterID()) {
 		if err := Leave(ctx, g.Store, g.clusterID()); err != nil {

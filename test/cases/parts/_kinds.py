@@ -25,7 +25,7 @@ PATIENCE = 120
 
 class Cost(enum.Enum):
     NEEDED = "verify and restore name it, and the table works again after --accept-loss"
-    DERIVED = "verify names it, reads go on, and nodes make it again"
+    DERIVED = "verify names it, reads go on, and nodes make it again once it is gone"
     SPARE = "reads, writes and a restore go on as they were"
 
 
@@ -215,6 +215,7 @@ class Trial:
         start(c, SHORT if self.cost is Cost.DERIVED else None)
         self.check_answers(may_fail=self.cost is Cost.NEEDED)
         if self.cost is Cost.DERIVED:
+            self.delete_all()  # See a-damaged-sorted-copy-waits-for-an-operator.
             expect(wait_until(lambda: tool(c, "verify").returncode == 0, PATIENCE, 2), "it has not been made again")
             expect(wait_until(lambda: c.call("GET", "/v1/tables/many").json().get("unsorted_rows") == 0, PATIENCE, 0.5), "some rows stay unsorted")
         stop(c)
