@@ -32,7 +32,6 @@ type Indexer interface {
 type indexing struct {
 	files  []table.DataFile
 	places []table.FilterPlace // its result, once uploaded
-	lost   string
 }
 
 // indexings returns the lookup indexes that m is due for. An index is written again without the

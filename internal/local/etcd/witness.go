@@ -105,7 +105,8 @@ func (w *witness) note() {
 }
 
 func (w *witness) findEnd() error {
-	for hasSpace := false; ; {
+	var hasSpace bool
+	for {
 		if w.log != nil {
 			if w.end, hasSpace = w.end.walk(w.log, w.buffer, math.MaxInt64); hasSpace {
 				return nil

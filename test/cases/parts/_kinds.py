@@ -15,7 +15,19 @@ import urllib.parse
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from _durability_parts import LONG, SHORT, Proxy, await_checkpoint, get, lose, put, s3, start, stop, tool
+from _durability_parts import (
+    LONG,
+    SHORT,
+    Proxy,
+    await_checkpoint,
+    get,
+    lose,
+    put,
+    s3,
+    start,
+    stop,
+    tool,
+)
 from _keyed_common import create_keyed, delete
 from harness import Bug, Cluster, expect, wait_until
 
@@ -160,7 +172,8 @@ def fill() -> Original:
     delete(c, "halved", "at.eq.1")
     n = 0
     while not all(all_keys(c, f"tables/3/{folder}/") for folder in ("history", "index", "lookup")):
-        assert (n := n + 1) < 100
+        n += 1
+        assert n < 100
         numbered(c, n).ok()
         await_checkpoint(c, "many", PATIENCE)
     await_objects("tables/2/removed/")

@@ -5,7 +5,18 @@ import time
 from typing import Any
 
 from _core_tools import epoch
-from _durability_parts import SHORT, Proxy, copy_disk, get, ids, keys, start, stop, swap_disk, tool
+from _durability_parts import (
+    SHORT,
+    Proxy,
+    copy_disk,
+    get,
+    ids,
+    keys,
+    start,
+    stop,
+    swap_disk,
+    tool,
+)
 from harness import Cluster, expect, main, wait_until
 
 

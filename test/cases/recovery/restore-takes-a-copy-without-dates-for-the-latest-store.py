@@ -4,7 +4,17 @@ A bucket is copied object by object, and its markers hold no time, as those of e
 import concurrent.futures
 import urllib.parse
 
-from _durability_parts import add_part, get, keys, lose_catalog, put, start, stop, tool, write
+from _durability_parts import (
+    add_part,
+    get,
+    keys,
+    lose_catalog,
+    put,
+    start,
+    stop,
+    tool,
+    write,
+)
 from harness import Cluster, expect, main, wait_until
 
 MARKERS = "rollback-markers/"
