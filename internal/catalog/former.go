@@ -40,7 +40,7 @@ func (c *Client) NoteFormerTable(ctx context.Context, name string, id table.ID, 
 	q := oldest.GetRequestRange()
 	// Taking two lets the count fall again after notes that raced each other.
 	q.KeysOnly, q.Limit, q.SortTarget, q.SortOrder = true, 2, pb.RangeRequest_MOD, pb.RangeRequest_ASCEND
-	resp, err := c.do(ctx, putFormer(name, id, epoch), oldest)
+	resp, err := c.do(ctx, append([]*pb.RequestOp{putFormer(name, id, epoch), oldest}, logNamespaceOf(name)...)...)
 	if err != nil || resp.Responses[1].GetResponseRange().Count <= maxFormer {
 		return err
 	}

@@ -78,6 +78,16 @@ func (c *Client) readNamespace(ctx context.Context, name string) (properties map
 	return properties, unchanged, stored != nil || resp.Responses[2].GetResponseRange().Count < maxDeclared, nil
 }
 
+// logNamespaceOf puts the namespace of a table's name into the settings log. A restore otherwise knows it only for as long as a table is in it.
+func logNamespaceOf(name string) []*pb.RequestOp {
+	namespace, _ := table.SplitName(name)
+	if namespace == table.DefaultNamespace {
+		return nil
+	}
+	key := namespacePrefix + namespace
+	return []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Compare: []*pb.Compare{exists(key)}, Success: andLog(put(key, nil))}}}}
+}
+
 // ErrNotEmpty means that a namespace cannot be dropped, because it has tables.
 var ErrNotEmpty = errors.New("the namespace has tables")
 

@@ -36,6 +36,14 @@ func (c *Client) Releases(ctx context.Context, id table.ID) (releases []Release,
 	return releases, nil
 }
 
+// HasAllReleases reports whether no note has been forgotten. If so, an earlier call of Releases has left none out.
+func (c *Client) HasAllReleases(ctx context.Context) (bool, error) {
+	marks := getAll(forgottenPrefix)
+	marks.GetRequestRange().CountOnly = true
+	resp, err := c.do(ctx, marks)
+	return err == nil && resp.Responses[0].GetResponseRange().Count == 0, err
+}
+
 // AddReleases adds to all.Traces the notes of some releases. It needs all.Tables and all.Epoch.
 func (all *Contents) AddReleases(releases []Release) {
 	add := func(key string) { all.Traces = append(all.Traces, strings.TrimPrefix(key, Prefix)) }

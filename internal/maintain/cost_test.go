@@ -277,3 +277,5 @@ func measureCost(t *testing.T, tables, seconds int) {
 func (*instant) Forget(context.Context, table.ID) error { return nil }
 
 func (*instant) Releases(context.Context, table.ID) ([]catalog.Release, error) { return nil, nil }
+
+func (*instant) HasAllReleases(context.Context) (bool, error) { return true, nil }

@@ -56,6 +56,7 @@ type Catalog interface {
 	Untrimmed(ctx context.Context, id table.ID) ([]table.Record, error)
 	Trim(ctx context.Context, id table.ID, through uint64) error
 	Releases(ctx context.Context, id table.ID) ([]catalog.Release, error)
+	HasAllReleases(ctx context.Context) (bool, error)
 	Forget(ctx context.Context, id table.ID) error
 }
 

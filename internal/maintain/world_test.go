@@ -305,6 +305,8 @@ func (l maintainerLink) Heads(ctx context.Context, ids []table.ID) (all []table.
 	return all, nil
 }
 
+func (maintainerLink) HasAllReleases(context.Context) (bool, error) { return true, nil }
+
 func (maintainerLink) Forget(context.Context, table.ID) error { return nil }
 
 func (maintainerLink) Releases(context.Context, table.ID) ([]catalog.Release, error) { return nil, nil }

@@ -8,6 +8,9 @@ import (
 	"strings"
 )
 
+// FormatFormerNames lets a manifest have its table's FormerNames.
+const FormatFormerNames = FormatChecked
+
 // FormerNames is the names that a table has given up, each with the epoch in which it last did. It is the content of an ErasedKey.
 type FormerNames map[string]Epoch
 

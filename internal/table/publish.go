@@ -50,8 +50,14 @@ const PublishedSettings = "iceberg/published/"
 // PublishedSetting returns one table's.
 func PublishedSetting(id ID) string { return fmt.Sprint(PublishedSettings, id) }
 
-// NothingPublished is its first value, which must be there before the rule is. A restore sets it too, and the store then says what there was.
+// NothingPublished is its first value, which must be there before the rule is.
 const NothingPublished = "{}"
+
+// PublishedUnknown is its value after a restore. The store says what there was, and an outside catalog may have the table under AnyName of its own.
+const (
+	PublishedUnknown = `{"outside":"` + AnyName + `"}`
+	AnyName          = "-"
+)
 
 // PublishedFolder is what an engine opens without a catalog. Its folder "metadata" has the file version-hint.text.
 func PublishedFolder(id ID) string { return Prefix(id) + icebergFolder }

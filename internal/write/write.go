@@ -56,6 +56,8 @@ type Config struct {
 	Share func([]table.Copy)
 	// OnEpoch, if set, is told of each new epoch before any write can be taken in it.
 	OnEpoch func(table.Epoch)
+	// OnReleased, if set, is told of a name that a table has given up, before that is acknowledged.
+	OnReleased func(ctx context.Context, name string)
 
 	Registerer prometheus.Registerer
 	Log        *slog.Logger
@@ -345,6 +347,9 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 		s.announce(id, &c, receipt.Version)
 	} else if errors.Is(err, table.ErrOutcomeUnknown) && receipt.Version != 0 && c.OldName != "" { // It only lacks its stamp.
 		go s.announce(id, &c, receipt.Version)
+	}
+	if name := c.Releases(); err == nil && name != "" && s.config.OnReleased != nil {
+		s.config.OnReleased(ctx, name)
 	}
 	return receipt.Version, err
 }

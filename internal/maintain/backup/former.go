@@ -34,11 +34,18 @@ func (s *sources) noted(id table.ID) (t *table.Snapshot, erased bool) {
 
 // releases returns the names that t has given up since the newest source. had is names that it is known to have had, or empty ones.
 //
-// Each release is an alteration. So it searches from the head back, until it has found the first alteration after that source.
+// Each release is an alteration. So it searches from the head back, until it has found the first alteration after that source,
+// or after the names that its manifest has.
 func (r *roller) releases(ctx context.Context, t *rolled, had ...string) (releases []catalog.Release, _ error) {
 	var known table.Snapshot
 	if saved, _ := r.sources.noted(t.ID); saved != nil && saved.Root.Generation <= t.Root.Generation {
 		known = *saved
+	}
+	if m := t.manifest; m.NamedUntil > known.Root.Generation {
+		known.Root.Generation = m.NamedUntil
+		for name, epoch := range m.FormerNames {
+			releases = append(releases, catalog.Release{Name: name, Table: t.ID, Epoch: epoch})
+		}
 	}
 	// The versions up to end are still to be searched. They came before a version of this epoch and time.
 	end, epoch, at := t.Head.Version, r.epoch, time.Now()
@@ -57,6 +64,9 @@ func (r *roller) releases(ctx context.Context, t *rolled, had ...string) (releas
 				releases = append(releases, catalog.Release{Name: name, Table: t.ID, Epoch: max(record.Epoch, record.Change.Epoch)})
 			}
 			complete = complete || record.Head() == known.Head || record.Kind.Alters() && record.Change.Generation <= known.Root.Generation
+			if m := t.manifest; m.NamedUntil == m.Generation && record.Version <= m.Through+1 {
+				complete = true
+			}
 			if last = record; record.Version == after+1 {
 				oldest = record
 			}

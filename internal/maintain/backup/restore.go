@@ -203,7 +203,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 			// Engines know a snapshot by its version. This says that the ids up to the head's may be in use.
 			contents.Settings[table.PublicationSetting(t.id)] = []byte(table.NewIcebergKey(t.id, 0, t.Version))
 			if t.table.Root.Annotations.Publishing() != (table.Publishing{}) || r.wasPublished[t.id] {
-				contents.Settings[table.PublishedSetting(t.id)] = []byte(table.NothingPublished)
+				contents.Settings[table.PublishedSetting(t.id)] = []byte(table.PublishedUnknown)
 			}
 			if key := table.RenewalSetting(t.id); t.former != nil {
 				contents.Settings[key] = table.ParseRenewal(contents.Settings[key]).Then(*t.former, t.table.Root.Generation, !lostWrites).Setting()

@@ -25,6 +25,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/server/iceberg/outside"
 	"github.com/turntable-db/turntable/internal/store"
@@ -40,6 +41,7 @@ type Catalog interface {
 	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)
 	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	Names(ctx context.Context) ([]string, error)
+	Releases(ctx context.Context, id table.ID) ([]catalog.Release, error)
 	Namespaces(ctx context.Context) ([]string, error)
 	Namespace(ctx context.Context, name string) (properties map[string]string, err error)
 	ChangeNamespace(ctx context.Context, name string, change func(map[string]string) (map[string]string, error)) error

@@ -19,8 +19,13 @@ func (s *Server) register(ctx context.Context, p *published, name string) error 
 		return nil
 	}
 	if p.Outside != name {
-		if p.Outside != "" {
-			if err := s.setEntry(ctx, p.id, p.Outside, ""); err != nil {
+		stale, err := s.mayBeRegisteredAs(ctx, p)
+		if err != nil {
+			return err
+		}
+		delete(stale, name)
+		for former := range stale {
+			if err := s.setEntry(ctx, p.id, former, ""); err != nil {
 				return err
 			}
 		}
@@ -32,6 +37,25 @@ func (s *Server) register(ctx context.Context, p *published, name string) error 
 		return nil
 	}
 	return s.setEntry(ctx, p.id, name, s.url(metadataKey(p.id, p.Number)))
+}
+
+// mayBeRegisteredAs returns the names under which the outside catalog may have a table.
+func (s *Server) mayBeRegisteredAs(ctx context.Context, p *published) (map[string]bool, error) {
+	if p.Outside == "" {
+		return nil, nil
+	} else if p.Outside != table.AnyName {
+		return map[string]bool{p.Outside: true}, nil
+	}
+	t, err := s.cfg.Catalog.ReadID(ctx, p.id, noTail)
+	if err != nil {
+		return nil, err
+	}
+	names := map[string]bool{t.Root.Name: true}
+	releases, err := s.cfg.Catalog.Releases(ctx, p.id)
+	for _, r := range releases {
+		names[r.Name] = true
+	}
+	return names, err
 }
 
 // setEntry points a name in the outside catalog at a table's metadata file. With "" it removes that table's entry.

@@ -341,7 +341,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: objects, Archive: n.archive, Mesh: n.mesh,
 		Look:     func(ctx context.Context) error { return cmp.Or(n.guard.Look(ctx), n.packs.Ready()) },
 		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
-		OnEpoch: n.door.SetEpoch, Registerer: n.metrics.registry, Log: n.log,
+		OnEpoch: n.door.SetEpoch, OnReleased: n.logNamespace, Registerer: n.metrics.registry, Log: n.log,
 	})
 	peerBytes := tuning.Grown[int64](peercache.DefaultBytes)
 	n.peerCache = peercache.New(peercache.Config{

@@ -6,6 +6,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/maintain/backup"
 	"github.com/turntable-db/turntable/internal/maintain/settingslog"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // revocationWait is how long a revocation waits for the settings log, before it makes do with a note that even a full store takes.
@@ -24,6 +25,15 @@ func (n *Node) logSettings(notes backup.Notes) {
 			return nil
 		}
 		return notes.Revoked(n.ctx, hash)
+	}
+}
+
+// logNamespace has the store keep the namespace that a table has left, which may now be empty. After a failure the next flush does.
+func (n *Node) logNamespace(ctx context.Context, name string) {
+	if namespace, _ := table.SplitName(name); namespace != table.DefaultNamespace {
+		ctx, cancel := context.WithTimeout(ctx, revocationWait)
+		defer cancel()
+		_ = n.settings.Flush(ctx)
 	}
 }
 
