@@ -9,3 +9,5 @@
 **The tests** are `a-slow-verify-calls-a-sound-table-damaged` and `TestOnlyAnObjectThatIsStillNeededCountsAsLost`.
 
 **What it costs, and what is left.** The file that replaced a missing one is not read, like everything else that is written after a check begins. A check of a store that hangs takes three times as long to give up.
+
+A sorted copy's size comes from a listing, which the first fix missed. Listings now follow the same rule (`a-slow-verify-calls-a-replaced-sorted-copy-damage`).

@@ -8,4 +8,5 @@
 
 **The tests** are `a-secret-changed-after-a-put-back-fails-producers-in-the-next-upgrade` and `TestTheProducersKeyFollowsTheSecretOnlyWhileNoMemberUsesTheStoredOne`.
 
-**What it costs, and what is left.** If all nodes are stopped cleanly for that second upgrade, the view does not show which release ran last. The stored key then counts, and producers from after the change of the secret must start again. Nothing acknowledged is lost.
+**With all nodes stopped,** the view is empty, and did not show which release ran last. Below format 6 this release now stores the view's id a second time, so an empty view without that is an earlier release's
+(`a-stale-producers-key-outlives-an-upgrade-with-all-nodes-stopped`).
