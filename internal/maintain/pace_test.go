@@ -184,3 +184,5 @@ func cpuTime() time.Duration {
 func (*distant) Forget(context.Context, table.ID) error { return nil }
 
 func (*distant) Releases(context.Context, table.ID) ([]catalog.Release, error) { return nil, nil }
+
+func (*distant) HasAllReleases(context.Context) (bool, error) { return true, nil }
