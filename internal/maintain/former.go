@@ -16,7 +16,10 @@ const maxFormerNames = 256
 
 // noteFormerNames brings next's up to date, if they can be known. next has archived some records on top of base.
 func (m *Maintainer) noteFormerNames(ctx context.Context, base, next *archive.Manifest, archived []table.Record) {
-	if view, _, _ := m.Node.Standing(); next.NamedUntil == next.Generation || view == nil || !view.Format.Allows(table.FormatFormerNames) {
+	if next.NamedUntil == next.Generation {
+		return
+	}
+	if view, _, _ := m.Node.Standing(); view == nil || !view.Format.Allows(table.FormatFormerNames) {
 		return
 	}
 	names := table.FormerNames{}

@@ -324,3 +324,5 @@ func (n *node) load(t testing.TB) string {
 func (w *world) Untrimmed(context.Context, table.ID) ([]table.Record, error) {
 	return nil, errors.ErrUnsupported
 }
+
+func (*world) HasAllReleases(context.Context) (bool, error) { return true, nil }
