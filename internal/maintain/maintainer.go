@@ -56,6 +56,7 @@ type Catalog interface {
 	Untrimmed(ctx context.Context, id table.ID) ([]table.Record, error)
 	Trim(ctx context.Context, id table.ID, through uint64) error
 	Releases(ctx context.Context, id table.ID) ([]catalog.Release, error)
+	HasAllReleases(ctx context.Context) (bool, error)
 	Forget(ctx context.Context, id table.ID) error
 }
 
@@ -183,7 +184,7 @@ type tableState struct {
 	sorting  sorting
 	// Its lookup indexes have a fourth. See lookup.go.
 	indexes     lane
-	lostIndexes []string
+	lostDerived []string
 }
 
 func (t *tableState) lanes() []*lane { return []*lane{&t.small, &t.large, &t.repairs, &t.indexes} }
