@@ -17,7 +17,9 @@ APT_INSTALL := flock Makefile sh -c 'apt-get update -qq && apt-get install -qq -
 FAULT_JOBS := go/test/faults go/test/storefaults go/test/upgrade
 MEMORY_JOBS := go/test/memory go/test/neighbours
 QUICK_JOBS := go $(addprefix -,$(FAULT_JOBS) $(MEMORY_JOBS))
-CASE_JOBS := cases -cases/long/mixed-history-* -cases/long/errands* -cases/long/joiners-* -cases/long/holds-*history*
+CASE_JOBS := cases -cases/long/errands* -cases/long/joiners-*
+# The other histories have the same kinds of fault.
+CASE_JOBS += $(addprefix -cases/long/mixed-history-,moved-packs repeats replays)
 # These write billions of rows, or wait for over a quarter of an hour.
 CASE_JOBS += -cases/long/a-small-node-that-joins-after-* -cases/long/large-deletes-in-several-* -cases/long/*-after-a-long-stop
 # These depend on timing, or wait for minutes. Quick tests cover their fixes.
