@@ -56,6 +56,8 @@ type Config struct {
 	Share func([]table.Copy)
 	// OnEpoch, if set, is told of each new epoch before any write can be taken in it.
 	OnEpoch func(table.Epoch)
+	// OnReleased, if set, is told of a name that a table has given up, before that is acknowledged.
+	OnReleased func(ctx context.Context, name string)
 
 	Registerer prometheus.Registerer
 	Log        *slog.Logger
@@ -63,6 +65,8 @@ type Config struct {
 
 // Service is safe for concurrent use. Its errors are those of package table.
 type Service struct {
+	lastWriteBytes atomic.Int64 // while the store was nearly full
+
 	Ticked chan member.Tick // answers Tick with what package member needs to know
 
 	config  Config
@@ -263,7 +267,7 @@ func (s *Service) Submit(w *Write) Outcome {
 			DataSize: w.DataSize, Truncation: w.Truncation, File: fileOf(w.Bytes),
 		},
 	}}
-	if o.err = cmp.Or(s.crowdedOut(&o.attempt), s.roomFor(len(w.Bytes))); o.err == nil {
+	if o.err = cmp.Or(s.crowdedOut(&o.attempt), s.admit(len(w.Bytes))); o.err == nil {
 		o.done = s.begin(&o.attempt)
 	} else if errors.Is(o.err, store.ErrFull) {
 		s.post(machine.NoRoom{})
@@ -345,6 +349,9 @@ func (s *Service) Change(ctx context.Context, id table.ID, c table.Change, oldes
 		s.announce(id, &c, receipt.Version)
 	} else if errors.Is(err, table.ErrOutcomeUnknown) && receipt.Version != 0 && c.OldName != "" { // It only lacks its stamp.
 		go s.announce(id, &c, receipt.Version)
+	}
+	if name := c.Releases(); err == nil && name != "" && s.config.OnReleased != nil {
+		s.config.OnReleased(ctx, name)
 	}
 	return receipt.Version, err
 }

@@ -341,7 +341,7 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: objects, Archive: n.archive, Mesh: n.mesh,
 		Look:     func(ctx context.Context) error { return cmp.Or(n.guard.Look(ctx), n.packs.Ready()) },
 		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
-		OnEpoch: n.door.SetEpoch, Registerer: n.metrics.registry, Log: n.log,
+		OnEpoch: n.door.SetEpoch, OnReleased: n.logNamespace, Registerer: n.metrics.registry, Log: n.log,
 	})
 	peerBytes := tuning.Grown[int64](peercache.DefaultBytes)
 	n.peerCache = peercache.New(peercache.Config{
@@ -376,10 +376,10 @@ func (n *Node) connect() (err error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
 		Keeper: n.catalog, AwaitLog: n.writes.AwaitWholeLog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
-		FirstUnlogged: n.catalog.FirstUnlogged, TrimDelay: n.catalog.TrimDelay,
+		Bucket: n.bucket, FirstUnlogged: n.catalog.FirstUnlogged, TrimDelay: n.catalog.TrimDelay,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
-	scanner.OnLostIndex = n.maintainer.LostIndex
+	scanner.OnLost = n.maintainer.Lost
 	notes := backup.Notes{Catalog: n.catalog, Store: bucket, Log: n.log}
 	n.logSettings(notes)
 	n.vendor = n.bucket.Vendor(c.EngineRole)
