@@ -56,6 +56,7 @@ type Catalog interface {
 	Untrimmed(ctx context.Context, id table.ID) ([]table.Record, error)
 	Trim(ctx context.Context, id table.ID, through uint64) error
 	Releases(ctx context.Context, id table.ID) ([]catalog.Release, error)
+	HasAllReleases(ctx context.Context) (bool, error)
 	Forget(ctx context.Context, id table.ID) error
 }
 
@@ -100,6 +101,7 @@ type Config struct {
 	// EachCopy, if set, is the method of *packs.Stores. Without it, a pack that has a damaged write is never deleted.
 	EachCopy func(context.Context, table.File) ([][]byte, error)
 	Keeper   Keeper // may be nil
+	Bucket   Bucket // may be nil
 	// AwaitLog, if set, returns once the version log has every version so far.
 	AwaitLog func(context.Context) error
 	// FirstUnlogged is the method of *catalog.Client. It must be set with AwaitLog.
@@ -182,7 +184,7 @@ type tableState struct {
 	sorting  sorting
 	// Its lookup indexes have a fourth. See lookup.go.
 	indexes     lane
-	lostIndexes []string
+	lostDerived []string
 }
 
 func (t *tableState) lanes() []*lane { return []*lane{&t.small, &t.large, &t.repairs, &t.indexes} }

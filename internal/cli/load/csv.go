@@ -27,6 +27,8 @@ type csvFile struct {
 	marks  []markEvidence // see doubts.go
 	sums   []columnSum    // see totals.go
 	strays strays
+	// usualGap is how many empty lines each line end makes.
+	usualGap int
 
 	withEmptyRows uint64 // how many more batches keep them: see form
 }
@@ -49,6 +51,9 @@ func (in *input) readCSV(r *bufio.Reader, head []byte, d Dialect) error {
 		}
 	}
 	f.joinsCRs = len(l.header()) == 1 // Only there is a blank line a row.
+	if f.lineEnd == '\r' && bytes.Contains(head, []byte("\r\r\n")) {
+		f.usualGap = 1
+	}
 	if err := cmp.Or(d.checkIsHeader(l), f.readHeader(in, r, l)); err != nil {
 		return fmt.Errorf("line %d: %w", in.lines+1, err)
 	}
@@ -157,7 +162,7 @@ func (f *csvFile) review(body []byte) ([]byte, error) {
 	body, err := editRows(body, func(line int, fields [][]byte, last bool) (bool, error) {
 		own := fields[:min(len(fields), len(f.names))]
 		if len(fields) == 1 && len(fields[0]) == 0 {
-			f.strays.belowGap = true
+			f.strays.gap++
 		}
 		if len(own) < len(f.names) && !f.SkipTotals {
 			return false, nil
@@ -167,6 +172,9 @@ func (f *csvFile) review(body []byte) ([]byte, error) {
 			if !f.SkipTotals {
 				return false, fmt.Errorf("%.60q looks like a total of the rows above it. "+
 					"Give --skip-totals to leave such rows out, or --keep-totals to load them", bytes.Join(own, []byte(",")))
+			}
+			if err := signs.checkIsTotal(own); err != nil {
+				return false, err
 			}
 			f.totalRows++
 			for i := range f.sums {

@@ -39,9 +39,12 @@ func (c *call) condition() disk.Condition {
 }
 
 // mayUseReserve reports whether a full store still takes the call's object. Deletes, retention and
-// erasure must write before they free anything. Only the nodes' keys can say what an object is for.
+// erasure must write before they free anything. Only nodes do those, and others can choose any name.
 func (c *call) mayUseReserve() bool {
-	if p := store.Purpose(c.r.Header.Get(store.PurposeHeader)); p != "" && c.policy == nil {
+	if c.policy != nil {
+		return false
+	}
+	if p := store.Purpose(c.r.Header.Get(store.PurposeHeader)); p != "" {
 		return p == store.Freeing
 	}
 	return table.IsMaintenanceKey(c.key)
@@ -114,6 +117,7 @@ func (s *Server) get(c *call) error {
 	if match := c.r.Header.Get("If-Match"); match != "" && !hasETag(match, o.Info) {
 		return errPrecondition
 	}
+	o.Unchecked = c.policy == nil && c.r.Header[store.EvenIfDamagedHeader] != nil // Engines' keys never get such bytes.
 	header := c.w.Header()
 	header["ETag"] = []string{etag(o.Info)}
 	if c.r.Header[store.SinceStartHeader] != nil && o.Modified >= s.started.UnixNano() {
@@ -134,7 +138,7 @@ func (s *Server) get(c *call) error {
 		}
 		out.status = http.StatusPartialContent
 		header["Content-Range"] = []string{"bytes " + itoa(offset) + "-" + itoa(offset+length-1) + "/" + itoa(o.Size)}
-	} else if c.r.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" {
+	} else if c.r.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" && !o.Unchecked {
 		header[store.ChecksumHeader] = []string{store.Checksum(o.CRC32C)}
 	}
 	header["Content-Length"] = []string{itoa(length)}

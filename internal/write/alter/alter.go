@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/versionlog"
 )
@@ -51,6 +52,14 @@ type Alterer struct {
 	Writes  Writes
 	Catalog Catalog
 	Notes   Notes
+}
+
+type authorizerKey struct{}
+
+// WithAuthorizer has every change under ctx ask authorize just before it is committed. A change may wait
+// long for the store or for its turn, and its token may be revoked meanwhile.
+func WithAuthorizer(ctx context.Context, authorize func() error) context.Context {
+	return context.WithValue(ctx, authorizerKey{}, authorize)
 }
 
 // Plan returns the change to make to a table, or the zero Change if there is nothing to do.
@@ -134,6 +143,12 @@ func (a Alterer) commit(ctx context.Context, t *table.Snapshot, change table.Cha
 	withdraw, err := a.Notes.Changing(ctx, t, change)
 	if err != nil {
 		return 0, err
+	}
+	if authorize, ok := ctx.Value(authorizerKey{}).(func() error); ok {
+		if err := authorize(); err != nil {
+			withdraw()
+			return 0, err
+		}
 	}
 	version, err := a.Writes.Change(ctx, t.ID, change, oldest)
 	if err == nil {
@@ -239,6 +254,9 @@ func (a Alterer) Name(ctx context.Context, name string, mayAdminister func(name 
 		defer cancel()
 		if change.FreeAt, err = a.Catalog.FreeAt(ctx, change.Name); err != nil {
 			return change, err
+		}
+		if latest, err := a.Catalog.IsLatest(ctx, catalog.AboutFreeName(change.Name)); !latest {
+			return change, cmp.Or(err, table.ErrOvertaken)
 		}
 		free, err := a.Catalog.FreeOffset(ctx, change.Name, s.ID, s.Epoch)
 		change.Renumbering = s.NumberedFrom(free)
