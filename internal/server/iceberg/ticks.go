@@ -11,7 +11,6 @@ import (
 
 	spec "github.com/apache/iceberg-go"
 
-	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
