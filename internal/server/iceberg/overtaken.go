@@ -106,7 +106,7 @@ func (s *Server) evolveOvertaken(r *http.Request, edit *table.Edit, t *table.Sna
 	}
 	edit.Steps, edit.Annotations.Comments = meant.Steps, map[table.FieldID]string{}
 	maps.Copy(edit.Annotations.Comments, edit.Former.Comments)
-	for _, id := range recommented(meant) {
+	for _, id := range changedComments(meant) {
 		if edit.Annotations.Comments[id] = meant.Annotations.Comments[id]; meant.Annotations.Comments[id] == "" {
 			delete(edit.Annotations.Comments, id)
 		}
@@ -141,8 +141,8 @@ func renumber(e *table.Edit, was, now table.FieldID) (err error) {
 	return nil
 }
 
-// recommented returns the columns whose comments e sets, changes or removes. One may come twice.
-func recommented(e *table.Edit) []table.FieldID {
+// changedComments returns the columns whose comments e sets, changes or removes. One may come twice.
+func changedComments(e *table.Edit) []table.FieldID {
 	was, now := e.Former.Comments, e.Annotations.Comments
 	ids := slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(now))
 	return slices.DeleteFunc(ids, func(id table.FieldID) bool { return was[id] == now[id] })
@@ -166,7 +166,7 @@ func touchedBy(c *table.Change) (all []touched) {
 		}
 	}
 	if c.Edit != nil {
-		for _, id := range recommented(c.Edit) {
+		for _, id := range changedComments(c.Edit) {
 			all = append(all, touched{id: id})
 		}
 	}
