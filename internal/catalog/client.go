@@ -142,6 +142,7 @@ func (c *Client) txn(ctx context.Context, timeout time.Duration, req *pb.TxnRequ
 	if err := c.contact.check(ctx, false); err != nil {
 		return nil, err
 	}
+	c.room.scales.note(req)
 	resp, err := c.sendUnlessReplaying(ctx, timeout, req)
 	if err != nil {
 		return nil, err

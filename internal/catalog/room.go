@@ -69,6 +69,7 @@ type room struct {
 	leastUsed atomic.Int64 // see WorthCompacting
 	creating  chan struct{}
 	scraper   scraper
+	scales    scales
 	// busySince has the members, by URL, that take connections and have not answered since. Only WatchRoom touches it.
 	busySince map[string]time.Time
 }
@@ -123,7 +124,7 @@ func (c *Client) isFull(ctx context.Context, blind func(error)) (bool, error) {
 	return false, err
 }
 
-// growthLimit is how many bytes may be in use before tables, columns and tokens are refused. A compaction
+// growthLimit is how many bytes tables, columns and tokens may take (see definitions.go). A compaction
 // may copy every page that is in use, so the file grows to twice that. At least half of the
 // quota is then left for the tables' tails and for etcd's recent history. A large quota is
 // mostly left, because 512 MiB of columns already take several times as much of etcd's and the nodes' memory.
@@ -139,7 +140,7 @@ func (c *Client) RoomUsed() float64 {
 func (c *Client) CheckRoom(ctx context.Context) error {
 	_, _ = c.measure(ctx) // Without an answer the last one stands.
 	last := c.room.last.Load()
-	if used, quota := last.GetDbSizeInUse(), quotaOf(last); used > growthLimit(quota) {
+	if used, quota := last.GetDbSizeInUse(), quotaOf(last); !c.definitionsFit(ctx, 1) {
 		return fmt.Errorf("%w: it holds %d MiB, dropped tables included, and takes tables, columns and tokens only up to %d MiB of its quota of %d MiB",
 			table.ErrNoRoom, used>>20, growthLimit(quota)>>20, quota>>20)
 	}

@@ -42,7 +42,7 @@ func (c *Client) checkShare(ctx context.Context) error {
 	if !limited || last.GetDbSizeInUse() <= share {
 		return nil
 	}
-	if c.RoomUsed() > limitedRoom {
+	if !c.definitionsFit(ctx, limitedRoom) {
 		return fmt.Errorf("%w for tokens that are limited to some tables", table.ErrNoRoom)
 	}
 	counts := func(r *table.Root) bool { return r.Dropped != 0 && covers(r.Name) }
@@ -66,7 +66,9 @@ func (c *Client) checkShare(ctx context.Context) error {
 // in memory, and reads them back when it starts, whatever their size. Its quota does not count them. So a large
 // entry comes with enough empty ones to keep their mean size small, which pacing by a clock could not do.
 func (c *Client) PadLog(ctx context.Context, root *table.Root) error {
-	entries := len(table.Marshal(root.Proto())) / entryBytes
+	size := len(table.Marshal(root.Proto()))
+	c.room.scales.added.Add(int64(size))
+	entries := size / entryBytes
 	if entries == 0 {
 		return nil
 	}

@@ -46,7 +46,8 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 	case <-ctx.Done():
 		return 0, fmt.Errorf("%w: too many tables are being created at once", table.ErrBusy)
 	}
-	if err := c.CheckRoom(ctx); err != nil {
+	// Reads go on in a full catalog, and those of consumer groups need their table.
+	if err := c.CheckRoom(ctx); err != nil && root.Name != table.ConsumerGroups {
 		return 0, err
 	}
 	if err := c.CheckColumns(ctx, root.Schema); err != nil {

@@ -1,5 +1,4 @@
 # needs: kafka
-# fails: while the catalog takes no new tables, the cluster's first consumer group got no record
 # takes: 70
 """docs/recovery.md: the catalog "fills in three stages, and reads go on in all of them". In the first, new tables "get 403 `catalog_full`".
 

@@ -1,4 +1,3 @@
-# fails: for the last 15 s every new
 # takes: 70
 """docs/recovery.md: 403 `catalog_full` follows "a burst of changes", and "passes within seconds". Here nothing is changed, and nothing fails.
 200 tables get two small writes a second each. Their tails use up the room for definitions, so no table, column or token can be made.
