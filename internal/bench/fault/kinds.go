@@ -26,7 +26,7 @@ type kind struct {
 	length     time.Duration // in place of the run's, if set
 }
 
-const blip = 1500 * time.Millisecond
+const blip, halfPause = 1500 * time.Millisecond, 2 * time.Second
 
 type action func(ctx context.Context, s *strike, nodes []string) error
 
@@ -49,6 +49,7 @@ var kinds = []kind{
 	{name: "pause-catalog", help: "freeze the whole catalog; stalls count from when it wakes", do: outage((*strike).pause, up.RoleCatalog)},
 	{name: "pause-store", help: "freeze the store; likewise", do: outage((*strike).pause, up.RoleStore)},
 	{name: "kill-store", help: "kill -9 the store, and start it again afterwards; likewise", do: outage((*strike).kill, up.RoleStore)},
+	{name: "pause-store-kill", help: "freeze the store for 4 s, and kill -9 a node halfway through; likewise", do: killWhileStorePauses, length: halfPause},
 	{name: "kill-pack-store", help: "kill -9 a pack store, and start it again afterwards", do: onPackStores(1, (*strike).kill)},
 	{name: "pause-pack-store", help: "freeze a pack store", do: onPackStores(1, (*strike).pause)},
 	{name: "slow-pack-store", help: "start a pack store again with a latency of 300 ms, and afterwards without", do: onPackStores(1, (*strike).slow)},
@@ -110,6 +111,10 @@ func outage(how func(*strike, []string) error, roles ...string) action {
 		s.Victims, s.Outage = nil, true
 		return err
 	}
+}
+
+func killWhileStorePauses(ctx context.Context, s *strike, nodes []string) error {
+	return errors.Join(outage((*strike).pause, up.RoleStore)(ctx, s, nil), sleep(ctx, halfPause), s.kill(nodes[:1]))
 }
 
 func needZones(c up.Config) error {

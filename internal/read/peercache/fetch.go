@@ -17,6 +17,10 @@ const (
 	avoidFor     = time.Second
 	avoidedBytes = 128 // about what it takes to remember that
 
+	// The store may take a request for each write. So a fetch of manyWrites or more outwaits an owner that is only busy, as all
+	// are while a backlog drains. Otherwise that moment would bring thousands of requests, which keep the backlog from draining.
+	manyWrites, patienceForMany = 8, time.Second
+
 	// An owner's heartbeats and commits queue behind what it serves. So it serves so many
 	// bytes a second, and a request counts as some.
 	serveRate   = 64 << 20
@@ -82,7 +86,9 @@ func (c *Cache) ask(ctx context.Context, request *pb.CacheMessage_Request) (foun
 	}
 	owner := placement.Owner(view, table.ID(request.Table), c.Hot()...)
 	key := tooSlow{owner.Incarnation, patience}
-	if ctx.Value(patientKey{}) != nil {
+	if len(request.Serials) >= manyWrites {
+		key.patience = patienceForMany
+	} else if ctx.Value(patientKey{}) != nil {
 		key.patience = longPatience
 	}
 	if until, _ := c.avoided.Get(key); owner.Incarnation == self || time.Now().Before(until) {

@@ -133,6 +133,25 @@ func TestAPatientFetchWaitsForAnOwnerThatOthersAvoid(t *testing.T) {
 	})
 }
 
+func TestAFetchOfManyWritesOutwaitsABusyOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(2, 0)
+		id := table.ID(1)
+		for placement.Owner(&c.view, id).Address != "1" {
+			id++
+		}
+		writes, node := c.write(100, slices.Repeat([]table.ID{id}, 100)...), c.nodes["0"]
+		send := node.config.Send
+		node.config.Send = func(to string, m *pb.CacheMessage) {
+			m = proto.CloneOf(m)
+			go func() { time.Sleep(700 * time.Millisecond); send(to, m) }()
+		}
+		if one, all := node.count(t, id, writes[0]), node.count(t, id, writes...); one != 0 || all != len(writes) {
+			t.Errorf("the owner gave %d of one write, and %d of %d", one, all, len(writes))
+		}
+	})
+}
+
 func TestAStuckTableFillsNeitherMemoryNorTheOthersRoom(t *testing.T) {
 	const limit = 1 << 20
 	c := newCluster(1, limit)
