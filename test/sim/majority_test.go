@@ -35,11 +35,8 @@ func TestAFlappingNodeLocksNoMajorityOut(t *testing.T) { sweepSome(t, 50, DrawFl
 // The scripts in testdata/open show stalls that have not been fixed. Move one up a folder once it passes.
 func TestKnownStallsAreExpectedToFail(t *testing.T) {
 	stalls := map[string]Rule{
-		"a-member-with-a-flapping-link-keeps-a-node-out":            MajorityWrites,
-		"a-very-starved-node-is-late-to-refuse":                     Refuses,
 		"many-nodes-lose-only-their-full-swaps":                     BoundedStall,
 		"six-nodes-take-over-and-join-one-by-one-on-a-slow-catalog": MajorityWrites,
-		"the-only-node-with-the-store-has-a-flapping-link":          MajorityWrites,
 	}
 	paths, _ := filepath.Glob("testdata/open/*.script")
 	for _, path := range paths {
@@ -52,6 +49,24 @@ func TestKnownStallsAreExpectedToFail(t *testing.T) {
 			t.Errorf("%s has no rule", path)
 		} else if firstBreach(t, rule, 3, 22, string(script)) == nil { // Some fail only under most seeds.
 			t.Errorf("%s no longer stalls", path)
+		}
+	}
+}
+
+// These went wrong only under some seeds, so they get more than TestScripts gives them.
+func TestFlappingLinksAndStarvationUnderManySeeds(t *testing.T) {
+	t.Parallel()
+	for name, rule := range map[string]Rule{
+		"a-member-with-a-flapping-link-keeps-a-node-out":   MajorityWrites,
+		"a-very-starved-node-is-late-to-refuse":            Refuses,
+		"the-only-node-with-the-store-has-a-flapping-link": MajorityWrites,
+	} {
+		script, err := os.ReadFile("testdata/bug-" + name + ".script")
+		if err == nil {
+			err = firstBreach(t, rule, 3, 22, string(script))
+		}
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

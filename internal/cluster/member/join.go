@@ -91,8 +91,8 @@ func (m *Machine) tryJoin() {
 		return
 	}
 	m.mark(&m.join.reachable, reachable)
-	// Probation protects the members, so with none left there is nothing to wait for.
-	proven := reachable && allHeard && (len(dead) == len(m.peers) || m.age(m.join.reachable) >= m.join.probation)
+	// Probation protects the members' writes, so with none left who can write there is nothing to wait for.
+	proven := reachable && allHeard && (len(dead) == len(m.peers) || m.aloneHasStore() || m.age(m.join.reachable) >= m.join.probation)
 	if patient := m.waitedOutUnsteadyMembers(); !proven && !patient || !prompt {
 		return
 	}
@@ -111,6 +111,14 @@ func (m *Machine) tryJoin() {
 	if len(dead) > 0 || !m.apply() {
 		m.proposeToJoin(dead)
 	}
+}
+
+// aloneHasStore reports whether this node has the store, and every member has lately said that it has not.
+func (m *Machine) aloneHasStore() bool {
+	return m.age(m.hasStore) >= storeProvenAfter && !m.anyPeer(func(p *peer) bool {
+		c := m.census.byAddr[p.Address]
+		return c == nil || !m.recordOf(c).NoStore
+	})
 }
 
 func (m *Machine) proposeToJoin(dead verdicts) {

@@ -178,7 +178,9 @@ func (m *Machine) record() *HeartbeatRecord {
 	r.Reach, r.NoStore = uint64(m.reach()), m.tick.NoStore || m.now-m.paused < storeProvenAfter
 	for _, p := range m.peers {
 		late := min(p.took, p.tookBefore) >= m.eased(unheardAfter) && m.answeredWithin(p, freshFor)
-		if late || m.probing() && m.cannotHear(p) {
+		// A link that is down for moments starts no probe. A lack of CPU may look the same.
+		flaps := m.now-p.flapped < slowestKept && !m.jittery(p) && m.crowding.slack == 0
+		if late || flaps || m.probing() && m.cannotHear(p) {
 			r.Misses = append(r.Misses, idOf(p.Address))
 		}
 	}

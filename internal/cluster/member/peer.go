@@ -34,6 +34,7 @@ type peer struct {
 	slowest    time.Duration // round trip, as of slowestAt
 	slowestAt  time.Duration
 	missed     time.Duration       // when a ping was last found to be lost, or its pong late
+	flapped    time.Duration       // when that last followed a short spell without one, or never
 	refused    time.Duration       // since when its port is closed, or never
 	replaced   bool                // another process has its address. This is final.
 	accused    time.Duration       // when another's indirect probe last asked about it
@@ -79,7 +80,7 @@ var noRecord = seenRecord{since: never}
 func (m *Machine) newPeer(member Member) *peer {
 	return &peer{
 		Member: member, known: m.now, replaced: member.Address == m.me.Address,
-		pinged: never, unanswered: never, heard: never, refused: never, accused: never, missed: never,
+		pinged: never, unanswered: never, heard: never, refused: never, accused: never, missed: never, flapped: never,
 		took: freshFor, trouble: noTrouble, record: noRecord, jitter: noJitter,
 	}
 }
@@ -137,6 +138,9 @@ func (m *Machine) overdue(p *peer) time.Duration {
 // onPong takes a pong from the peer's own process, to a newer ping than any answered before.
 func (m *Machine) onPong(p *peer, pong Probe) {
 	if p.unanswered >= m.woke && p.unanswered != never && (pong.Sent > p.unanswered || m.now-pong.Sent >= unheardAfter) {
+		if since := m.now - p.missed; since >= probeAfter && since < slowestKept {
+			p.flapped = m.now
+		}
 		p.missed = m.now
 	}
 	p.heard, p.refused, p.unheard = pong.Sent, never, pong.Unheard

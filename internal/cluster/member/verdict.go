@@ -13,6 +13,9 @@ const (
 	resignAfter  = 2600 * time.Millisecond
 	sidesAfter   = 4 * time.Second // of isolation: sides are compared by their heartbeat records
 	disputesKept = 10 * time.Minute
+	// starvedSilence is two thirds of the 5 s within which a cut-off node refuses writes. One third is for
+	// the tick that sends a ping, one for the pong, and the last for the tick that misses it.
+	starvedSilence = 3300 * time.Millisecond
 
 	// A stuck peer that writes wait for gets stuckFor while our own heartbeats are prompt, and
 	// sluggishStuckFor while they are slow. That still lets it repeat a swap whose reply was lost.
@@ -81,9 +84,24 @@ func (m *Machine) reach() int {
 
 func (m *Machine) judgeIsolation() {
 	// A probe that has only begun has not heard its answers yet.
-	if m.isolated != never || m.probing() && m.now >= m.probe.counts {
+	if m.isolated != never || m.probing() && m.now >= m.probe.counts || m.starvedAndUnanswered() {
 		m.mark(&m.isolated, m.outnumbered())
 	}
+}
+
+// starvedAndUnanswered reports whether a node has no time for a probe, each step of which would wait for one of its late ticks.
+func (m *Machine) starvedAndUnanswered() bool {
+	if m.role != serving || m.pace.Lag <= starvedAfter {
+		return false
+	}
+	silent := 0
+	for _, p := range m.peers {
+		asked := p.neighbour || m.age(p.unanswered) >= starvedSilence/2
+		if asked && m.now-max(p.heard, p.known) >= starvedSilence {
+			silent++
+		}
+	}
+	return 2*silent > len(m.view.Members)
 }
 
 // outnumbered reports whether this node hears fewer than half the members. A minority
@@ -187,8 +205,11 @@ func (m *Machine) halfCannotHear(accused *peer) bool {
 			witnesses++
 		}
 	}
-	return 2*witnesses > len(m.view.Members) || 2*witnesses == len(m.view.Members) && !m.wonADispute()
+	return 2*witnesses > len(m.view.Members) || 2*witnesses == len(m.view.Members) && !m.givesWay()
 }
+
+// givesWay reports whether this node should lose a tie. Without the store it could not write if it won.
+func (m *Machine) givesWay() bool { return m.tick.NoStore || m.wonADispute() }
 
 // wonADispute reports whether a node is out of the view because its link to us broke.
 // Which end was at fault, no one could tell. But if we lose another link too, it is likely
@@ -215,7 +236,7 @@ func (m *Machine) mayWinAgainst(other *peer) bool {
 	again := slices.ContainsFunc(m.view.Departures, func(d Departure) bool {
 		return d.Reason == BrokenLink && d.By == m.me.Name && d.Name == other.Name
 	})
-	return !m.wonADispute() && !(again && m.anyPeer(func(p *peer) bool { return p != other && m.now-p.missed < forgiveAfter }))
+	return !m.givesWay() && !(again && m.anyPeer(func(p *peer) bool { return p != other && m.now-p.missed < forgiveAfter }))
 }
 
 // resolveCut deals with members that are alive and that too few others miss. Every pair of
