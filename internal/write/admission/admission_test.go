@@ -423,3 +423,35 @@ func TestARequestOfManyWritesIsRefusedOnlyForAnOverloadThatItFinds(t *testing.T)
 		}
 	})
 }
+
+func TestRefusedClientsThatComeBackFromARestAreNoNewBurst(t *testing.T) {
+	g, now := finishing(t, 1)
+	for range minQueue {
+		offer(&g, now, 0, "flood", 100)
+	}
+	for range 100 {
+		now = now.Add(100 * ms)
+		if c := writeOf("flood").Client; g.Screen(now, 0, c) != nil {
+			g.Forgive(c)
+		}
+	}
+	if more := fill(t, &g, now.Add(2*sec), 100); len(more) > 0 {
+		t.Errorf("after 10 s of refusals and a rest of 2 s, it took %d more writes", len(more))
+	}
+}
+
+func TestABunchFromAThrottledStoreLetsNoLargerOneIn(t *testing.T) {
+	g, now := finishing(t, 100)
+	g.Observe(0, true)
+	const bunch = 2000
+	for range bunch {
+		g.Release(now, offer(&g, now, 0, "flood", 100), true)
+	}
+	now = now.Add(250 * ms)
+	for _, w := range fill(t, &g, now, 100)[minQueue:] {
+		g.Release(now, w, false)
+	}
+	if fill(t, &g, now.Add(250*ms), 100); g.writes > bunch/4 {
+		t.Errorf("%d writes are in progress", g.writes)
+	}
+}

@@ -51,7 +51,10 @@ func (q *queue) advance(now time.Time, writes int) (ended bool) {
 	offered, finished := q.last.offered+q.current.offered, q.last.finished.n+q.current.finished.n
 	seconds := now.Sub(q.last.began).Seconds()
 	rate := float64(finished) / seconds
-	q.rate, q.coming = max(rate, smooth(q.rate, rate)), float64(offered)/seconds
+	q.rate, q.coming = smooth(q.rate, rate), float64(offered)/seconds
+	if !q.throttled { // Otherwise one large bunch would let in a larger one.
+		q.rate = max(q.rate, rate)
+	}
 	// With as few writes as the limit can ever be, none waits behind another of this node's.
 	if (finished >= offered || writes <= minQueue) && !q.throttled {
 		wait := min(q.current.finished.mean(), maxUsual)
@@ -73,7 +76,8 @@ func (q *queue) offer(now time.Time, writes int) bool {
 	if coming <= 2*q.rate && !q.throttled && lasted < burstTime+q.grace()+stallTime {
 		return false
 	}
-	q.excess.until = now.Add(stallTime) // Refusals make breaks, after which an excess is no new burst.
+	// Refusals make breaks, since clients rest. An excess after one is no new burst, or all who have been refused would be let in at once.
+	q.excess.until = now.Add(min(max(lasted/2, stallTime), longestRest+stallTime))
 	return true
 }
 
