@@ -155,6 +155,11 @@ func (a *Archive) addPeriod(ctx context.Context, r *Removed, h *Hidden, removals
 		added rowList
 		all   table.RowSetBuilder
 	)
+	release, err := a.IDRoom.takeToEncode(ctx, removals)
+	if err != nil {
+		return err
+	}
+	defer release()
 	for _, removal := range removals {
 		into := &list
 		if removal.Kind == table.Expire {
@@ -183,6 +188,7 @@ func (a *Archive) addPeriod(ctx context.Context, r *Removed, h *Hidden, removals
 	// The new list takes in those of its period that are not over twice its size, nor full. So there are few
 	// lists, and a row id is written few times, however many deletes wait for their erasure.
 	size := int64(added.weight())
+	added.oneSetIsAll = len(added.sets) == 1
 	for n := len(r.Deleted); n > 0; n-- {
 		last := &r.Deleted[n-1]
 		if p.of(last.Since) < p.of(list.Since) || last.Object != "" && (size <= maxInlineRowList || last.Size > 2*size) {
@@ -196,11 +202,12 @@ func (a *Archive) addPeriod(ctx context.Context, r *Removed, h *Hidden, removals
 			return err
 		}
 		added.versions, added.sets = slices.Concat(earlier.versions, added.versions), slices.Concat(earlier.sets, added.sets)
+		added.oneSetIsAll = false
 		all.AddSet(earlier.all)
 		list.Since, size, r.Deleted = last.Since, size+last.Size+int64(len(last.data)), r.Deleted[:n-1]
 	}
 	added.all = all.Finish()
-	err := a.saveRowList(ctx, &list, &added, newKey)
+	err = a.saveRowList(ctx, &list, &added, newKey)
 	r.Deleted = append(r.Deleted, list)
 	return err
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,4 +42,34 @@ func TestLargeFetchesOfIDsTakeTurns(t *testing.T) {
 		release()
 		must(room.Take(t.Context(), 200<<20))()
 	})
+}
+
+func TestCheckpointsEncodeLargeRemovalsInTurnAndWithFewCopies(t *testing.T) {
+	var some table.RowSetBuilder
+	for id := table.RowID(0); id < 10*smallIDs; id += 15 {
+		some.Add(id)
+	}
+	removals := []Removal{{Kind: table.Delete, Version: 1, Rows: some.Finish()}}
+	f := newFixture(t)
+	f.IDRoom = NewIDRoom(64 << 20)
+	add := func(ctx context.Context) error {
+		return f.AddRemovals(ctx, new(Manifest), new(Hidden), removals, Periods{Length: 10}, newKey)
+	}
+
+	release := must(f.IDRoom.takeToEncode(t.Context(), removals))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := add(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("beside another table's, it got %v", err)
+	}
+	release()
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	must(0, add(t.Context()))
+	runtime.ReadMemStats(&after)
+	// Two of them are the store's.
+	if copies := float64(after.TotalAlloc-before.TotalAlloc) / float64(removals[0].Rows.Size()); copies > 7.5 {
+		t.Errorf("it made %.1f copies of the ids", copies)
+	}
 }

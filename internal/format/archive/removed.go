@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
@@ -62,6 +64,8 @@ type rowList struct {
 	sets     [][]byte
 	all      table.RowSet
 	graves   table.Graves
+	// oneSetIsAll says that it has been made from a single set, which need not be encoded again.
+	oneSetIsAll bool
 }
 
 // maxInlineRowList is the most bytes of a list that a manifest holds.
@@ -81,8 +85,16 @@ func (l *rowList) weight() int {
 	return n
 }
 
+// marshal makes as few copies as it can, since a list may take a quarter of the node's memory. It leaves room for a checksum.
 func (l *rowList) marshal() []byte {
-	return table.Marshal(&pb.RowListData{Versions: l.versions, Rows: l.sets, All: l.all.Bytes(), Graves: l.graves})
+	p := &pb.RowListData{Versions: l.versions, Rows: l.sets, Graves: l.graves}
+	if l.oneSetIsAll {
+		p.All = l.sets[0]
+	} else {
+		p.All = l.all.Bytes()
+	}
+	data, _ := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, proto.Size(p)+checksumSize), p) // Only a string can fail, and it has none.
+	return data
 }
 
 func parseRowList(b []byte, rows int64) (*rowList, error) {
