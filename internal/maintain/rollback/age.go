@@ -145,8 +145,9 @@ func (g *Guard) proveShared(ctx context.Context, before catalog.Standing) error 
 	if err != nil {
 		return err
 	}
+	var shared bool
 	if len(others) > 0 {
-		if err := g.awaitFreshMarker(ctx, others); err != nil && !catalog.IsFull(err) {
+		if shared, err = g.awaitFreshMarker(ctx, others); err != nil && !catalog.IsFull(err) {
 			return err
 		}
 	}
@@ -154,7 +155,7 @@ func (g *Guard) proveShared(ctx context.Context, before catalog.Standing) error 
 		return err
 	}
 	// A member's marker has made this needless, and this node's own would tell others that it is.
-	if err := g.beginHistory(ctx, before); err != nil {
+	if err := g.beginHistory(ctx, before); err != nil || shared {
 		return err
 	}
 	state, err := g.Catalog.State(ctx)
@@ -181,16 +182,17 @@ func (g *Guard) askEarly(ctx context.Context) {
 	}
 }
 
-func (g *Guard) awaitFreshMarker(ctx context.Context, members []member.Member) error {
+// awaitFreshMarker reports whether another node has recorded one.
+func (g *Guard) awaitFreshMarker(ctx context.Context, members []member.Member) (bool, error) {
 	requested, err := g.Catalog.RequestMarker(ctx)
 	for began := time.Now(); err == nil && time.Since(began) < answerPatience; time.Sleep(answerPoll) {
 		var state catalog.State
 		if state, err = g.Catalog.State(ctx); recordedIn(state).Revision >= requested {
-			break
+			return true, err
 		}
 		if g.Ended != nil && g.Ended(members) {
 			break
 		}
 	}
-	return err
+	return false, err
 }

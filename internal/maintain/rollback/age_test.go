@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,6 +137,33 @@ func TestAMemberAnswersARequestForAMarker(t *testing.T) {
 	_, err := c.RequestMarker(t.Context())
 	must(t, err)
 	await(t, "a fresh marker", func() bool { return recorded(t, c) > before })
+}
+
+// readOnly counts the uploads that it refuses.
+type readOnly struct {
+	store.Store
+	refused atomic.Int32
+}
+
+func (r *readOnly) Put(context.Context, string, []byte) error {
+	r.refused.Add(1)
+	return store.ErrFull
+}
+
+// A marker of its own would take seven more calls in a row, which is long on a slow catalog.
+func TestAMembersFreshMarkerIsEnoughForAStartingNode(t *testing.T) {
+	t.Parallel()
+	etcd, _, bucket := founded(t, table.FormatGuarded)
+	first, watched := guard(t, etcd, bucket), &readOnly{Store: bucket}
+	must(t, first.Admit(t.Context()))
+	second := guard(t, etcd, watched)
+	second.Address, second.Ended = "second", func([]member.Member) bool {
+		first.Tend(t.Context())
+		return false
+	}
+	if must(t, second.Admit(t.Context())); watched.refused.Load() > 0 {
+		t.Error("it tried to leave a marker of its own")
+	}
 }
 
 func TestFormat3IsRaisedOnlyOnTheClustersOwnStore(t *testing.T) {

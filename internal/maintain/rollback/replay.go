@@ -241,7 +241,7 @@ func (g *Guard) carryOut(ctx context.Context, before catalog.Standing, p plan) e
 	}
 	// A node that wakes to find itself evicted has probably been alone in losing touch. Any member's marker shows that, and a starting node has asked for one already.
 	if _, isMember := view.Find(g.self()); g.admitted && !isMember && len(view.Members) > 0 && before.Claim.By == 0 {
-		if err := g.awaitFreshMarker(ctx, view.Members); err != nil {
+		if _, err := g.awaitFreshMarker(ctx, view.Members); err != nil {
 			return g.unfinished(err)
 		}
 	}
