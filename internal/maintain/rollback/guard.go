@@ -147,6 +147,10 @@ func (g *Guard) admit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	checks := newChecks(ctx, before.Joined)
+	defer checks.abandon()
+	checkSwaps := checks.add(func(ctx context.Context) error { return CheckSwaps(ctx, g.Catalog, g.Store) })
+	checkLastObjects := checks.add(func(ctx context.Context) error { return CheckLastObjects(ctx, g.Catalog, g.Store, true) })
 	pack, err := packAbove(ctx, g.Store, before)
 	if err != nil {
 		return err
@@ -160,7 +164,7 @@ func (g *Guard) admit(ctx context.Context) error {
 	case before.Cluster == "":
 		return g.christen(ctx)
 	}
-	if err := CheckSwaps(ctx, g.Catalog, g.Store); err != nil {
+	if err := checkSwaps(); err != nil {
 		return err
 	}
 	g.cluster = state.Cluster
@@ -175,7 +179,7 @@ func (g *Guard) admit(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := CheckLastObjects(ctx, g.Catalog, g.Store, true); err != nil {
+	if err := checkLastObjects(); err != nil {
 		return err
 	}
 	if state.Format == table.FormatShortRoots {
@@ -380,11 +384,14 @@ func (g *Guard) settleDoubt(ctx context.Context) error {
 		return err
 	}
 	g.acknowledge(ctx, standing.Claim) // which must not wait for the store
+	checks := newChecks(ctx, true)
+	defer checks.abandon()
+	checkSwaps := checks.add(func(ctx context.Context) error { return CheckSwaps(ctx, g.Catalog, g.Store) })
 	_, state, err := g.compare(ctx, table.Position{})
 	if err != nil {
 		return err
 	}
-	if err := CheckSwaps(ctx, g.Catalog, g.Store); err != nil {
+	if err := checkSwaps(); err != nil {
 		return err
 	}
 	if err := g.beginHistory(ctx, standing); err != nil {
