@@ -257,7 +257,6 @@ func (m *Machine) adopt(v View) {
 	switch tookOver := v.tookOver(); {
 	case m.me.Incarnation == 0:
 		if was == 0 && tookOver {
-			m.candidacy.raced = m.candidacy.raced || m.manyOutside()
 			m.join.probation = 0 // our side has taken over, and must fill the view before the other counts itself
 		}
 		m.candidacy.raced = m.candidacy.raced || v.followsRestart()

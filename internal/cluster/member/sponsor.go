@@ -41,17 +41,6 @@ type applicants struct {
 	since time.Duration // when the first did
 }
 
-// manyOutside reports whether so many others are waiting to join that this node's own proposal would probably lose.
-func (m *Machine) manyOutside() bool {
-	others := 0
-	for _, c := range m.census.contacts {
-		if m.runsOutside(c) {
-			others++
-		}
-	}
-	return others > 1
-}
-
 // needsVetting reports whether the next heartbeat should check the conditions of a proposal.
 func (m *Machine) needsVetting() bool {
 	return m.role == joining && m.candidacy.raced && !m.candidacy.ignored && m.candidacy.vetted != m.view.ID
