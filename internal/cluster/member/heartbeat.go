@@ -44,6 +44,7 @@ type heartbeats struct {
 	usual      time.Duration // the quicker of the last two, since one may span a pause
 	unanswered time.Duration // when the first one after that was sent, or never
 	flowing    time.Duration // since when none has failed
+	unstuck    time.Duration // when one last ended that had taken StuckAfter, or never
 	returned   time.Duration // when it last answered after noCatalogAfter or more, or never
 	prompt     time.Duration // since when each has also taken at most slowHeartbeat
 	overran    time.Duration // when one last took heartbeatTimeout or more, or never
@@ -151,6 +152,9 @@ func (m *Machine) onHeartbeatDone(e HeartbeatDone) {
 	assert(c.state == inFlight, "a heartbeat is answered once")
 	c.state = idle
 	m.noteCatalogPace(m.now-c.sent-m.ownStarvation(), !e.Failed)
+	if m.now-c.sent >= StuckAfter {
+		c.unstuck = m.now
+	}
 	if e.Failed || m.now-c.sent > slowHeartbeat {
 		c.prompt = m.now
 	}

@@ -36,8 +36,20 @@ type admission struct {
 
 // noteHanging keeps the evidence for onFenced, which a stutter of the catalog just before the eviction would hide.
 func (m *Machine) noteHanging() {
-	alone := m.age(m.catalog.flowing) >= m.tick.CatalogWait && m.age(m.catalog.unanswered) <= slowHeartbeat
+	alone := m.heartbeatsPassedFor() >= m.tick.CatalogWait && m.age(m.catalog.unanswered) <= slowHeartbeat
 	m.join.hungAlone = m.tick.CatalogWait >= StuckAfter && (m.join.hungAlone || alone)
+}
+
+// heartbeatsPassedFor is for how long none has failed or been stuck. One that is patient can outlast a short cut, as the swap beside it does.
+func (m *Machine) heartbeatsPassedFor() time.Duration {
+	c := &m.catalog
+	switch {
+	case m.now < c.crawlUntil:
+		return m.age(c.flowing)
+	case m.age(c.unanswered) >= StuckAfter:
+		return 0
+	}
+	return m.age(max(c.flowing, c.unstuck))
 }
 
 // onFenced sets the probation. A node that was only paused serves none, since its links were
@@ -50,7 +62,7 @@ func (m *Machine) onFenced() {
 		j.probation = 0
 	}
 	hung := m.tick.CatalogWait >= StuckAfter || m.tick.HungFor-m.age(m.catalog.unanswered) > slowHeartbeat
-	j.mayHang = j.hungAlone || hung && m.age(m.catalog.flowing) >= stuckAfter
+	j.mayHang = j.hungAlone || hung && m.heartbeatsPassedFor() >= stuckAfter
 	switch {
 	case j.mayHang:
 		j.probation = maxProbation

@@ -68,7 +68,6 @@ func TestCheckpointsEncodeLargeRemovalsInTurnAndWithFewCopies(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	must(0, add(t.Context()))
 	runtime.ReadMemStats(&after)
-	// Two of them are the store's.
 	if copies := float64(after.TotalAlloc-before.TotalAlloc) / float64(removals[0].Rows.Size()); copies > 7.5 {
 		t.Errorf("it made %.1f copies of the ids", copies)
 	}
