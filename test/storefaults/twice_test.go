@@ -23,13 +23,25 @@ func TestTwiceTheLoadForAMinuteIsRefusedAndPasses(t *testing.T) {
 	if !*overload {
 		t.Skip("it needs -overload")
 	}
+	t.Run("on a narrow link", func(t *testing.T) {
+		t.Parallel()
+		c := cluster.Start(t, up.Config{Nodes: len(nodes)})
+		interpose(t, c).set(narrow(256 << 10))
+		sendTwiceTheLoad(t, c)
+	})
+	t.Run("on a store that throttles", func(t *testing.T) {
+		t.Parallel()
+		sendTwiceTheLoad(t, cluster.Start(t, up.Config{Nodes: len(nodes), StoreThrottle: objects.Throttle{MiBPerSecond: 0.25}}))
+	})
+}
+
+func sendTwiceTheLoad(t *testing.T, c *cluster.Cluster) {
 	const (
 		usual, capacity = 30, 175 // writes a second
 		warmup, length  = 3 * time.Second, time.Minute
 		drained         = warmup + length + length*capacity/(capacity-usual)
 		normal          = drained + 15*time.Second
 	)
-	c := cluster.Start(t, up.Config{Nodes: 3, StoreThrottle: objects.Throttle{MiBPerSecond: 0.25}})
 	config := bench.Config{
 		Shape:       load.Shape{Rate: usual, Tables: 3, Names: load.Mixed, Seed: 1, Shard: 1, Shards: 1},
 		TablePrefix: "scans", Warmup: warmup, Duration: normal.Round(time.Second) + 20*time.Second, GiveUp: normal,
