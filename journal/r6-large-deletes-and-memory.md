@@ -15,3 +15,6 @@ A delete may take an eighth of the smallest member's memory, and its list is twi
 **What failed.** `large-deletes-in-several-tables-do-not-count-each-other` still fails. In one run all 18 reads got 200 and did not raise the peaks, but the deletes themselves had taken the nodes to 1,091 and 1,135 MiB.
 A delete may reckon with the whole memory, beside the sets that caches and checkpoints hold of other tables. Those would have to be counted too, and reads have no point at which they give a set back.
 A small node can also still outgrow its memory by many lists that each fit.
+
+**A second attempt.** A checkpoint allocated 10.5 times a large delete's ids to make its list, counting the test's store, and several tables' checkpoints could do that at once.
+It now allocates 6.0 times, and lists of over 8 MiB are encoded in turn. `TestCheckpointsEncodeLargeRemovalsInTurnAndWithFewCopies` shows both. The case was not run again at its full size, so it is still expected to fail.

@@ -4,9 +4,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/bench"
 	"github.com/turntable-db/turntable/internal/bench/fault"
 	"github.com/turntable-db/turntable/test/cluster"
 )
+
+func TestImpatientDepotsRideOutOutages(t *testing.T) {
+	t.Parallel()
+	impatient := func(c *cluster.Cluster) bench.Config {
+		config := lightLoad(c)
+		config.Impatience = 5 * time.Second
+		return config
+	}
+	injectUnder(t, impatient, slowCluster(3, "shared"), []string{"pause-store-kill", "kill-all"})
+}
 
 // Most of the connections are parked when their node goes.
 func TestRealDepotsMoveOnFromAKilledOrDrainedNode(t *testing.T) {

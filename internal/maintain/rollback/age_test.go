@@ -3,6 +3,7 @@ package rollback_test
 import (
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"slices"
 	"strings"
@@ -163,6 +164,33 @@ func TestAMembersFreshMarkerIsEnoughForAStartingNode(t *testing.T) {
 	}
 	if must(t, second.Admit(t.Context())); watched.refused.Load() > 0 {
 		t.Error("it tried to leave a marker of its own")
+	}
+}
+
+// meeting holds a listing of the markers back until the forks have been listed.
+type meeting struct {
+	store.Store
+	met  context.Context
+	meet context.CancelFunc
+}
+
+func (m meeting) List(ctx context.Context, prefix, after string) iter.Seq2[store.Object, error] {
+	switch prefix {
+	case table.ForksPrefix:
+		m.meet()
+	case "rollback-markers/":
+		<-m.met.Done()
+	}
+	return m.Store.List(ctx, prefix, after)
+}
+
+func TestAStartingNodeComparesSideBySide(t *testing.T) {
+	t.Parallel()
+	etcd, _, bucket := founded(t, table.FormatGuarded)
+	met, meet := context.WithTimeout(t.Context(), time.Minute)
+	defer meet()
+	if must(t, guard(t, etcd, meeting{bucket, met, meet}).Admit(t.Context())); !errors.Is(met.Err(), context.Canceled) {
+		t.Error("one comparison waited for the other")
 	}
 }
 

@@ -53,7 +53,7 @@ func newMetrics(n *Node) *metrics {
 		func() float64 { return float64(n.writes.Status().View.Format) })
 	metric.Gauge(r, "turntable_newest_format", "The highest format version that this node's release has.",
 		func() float64 { return float64(n.me.NewestFormat) })
-	metric.Gauge(r, "turntable_catalog_room_used_ratio", "The catalog's size, as a share of that above which it takes no new tables, columns or tokens.",
+	metric.Gauge(r, "turntable_catalog_room_used_ratio", "The catalog's size, with its recent writes, as a share of its room for tables, columns and tokens.",
 		func() float64 { return n.catalog.RoomUsed() })
 	metric.Gauge(r, "turntable_peer_cache_bytes", "Memory that holds the newest rows of the tables that this node owns.",
 		func() float64 { return float64(n.peerCache.Bytes()) })
