@@ -35,7 +35,7 @@ QUEUE_FLAGS ?=
 QUEUE = MAKEFLAGS= go run ./test/queue -targets '$(CI_TARGETS)' -busy '$(BUSY_JOBS)' -test-flags '$(TEST_FLAGS)' $(QUEUE_FLAGS)
 quoted = $(foreach word,$(1),'$(word)')
 
-.PHONY: build test gate test-faults test-memory test-race neighbours crowd bulk lint bench clean
+.PHONY: build test gate test-faults test-memory test-race neighbours crowd overload bulk lint bench clean
 
 build: ## Build bin/turntable
 	go build -ldflags '-X github.com/turntable-db/turntable/internal/cli.linkedCommit=$(COMMIT)' -o bin/turntable ./cmd/turntable
@@ -60,6 +60,9 @@ neighbours: build ## Check that no client more than doubles another's p99 (needs
 
 crowd: build ## Measure 12,000 depots that overload a node, or reconnect (needs Linux, and eight quiet cores)
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 -v ./test/crowd -depots 12000 $(CROWD_FLAGS)
+
+overload: build ## Send twice what the store can take for a minute (six minutes)
+	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 -v -timeout 20m ./test/storefaults -run TestTwiceTheLoad -overload
 
 bulk: build ## Measure the rows that a node loads for each second of its CPU (needs Linux)
 	TEST_TURNTABLE_BINARY=$(CURDIR)/bin/turntable go test -count=1 -v ./test/bulk -rows 4000000
