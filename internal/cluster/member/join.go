@@ -36,8 +36,20 @@ type admission struct {
 
 // noteHanging keeps the evidence for onFenced, which a stutter of the catalog just before the eviction would hide.
 func (m *Machine) noteHanging() {
-	alone := m.age(m.catalog.flowing) >= m.tick.CatalogWait && m.age(m.catalog.unanswered) <= slowHeartbeat
+	alone := m.heartbeatsPassedFor() >= m.tick.CatalogWait && m.age(m.catalog.unanswered) <= slowHeartbeat
 	m.join.hungAlone = m.tick.CatalogWait >= StuckAfter && (m.join.hungAlone || alone)
+}
+
+// heartbeatsPassedFor is for how long none has failed or been stuck. One that is patient can outlast a short cut, as the swap beside it does.
+func (m *Machine) heartbeatsPassedFor() time.Duration {
+	c := &m.catalog
+	switch {
+	case m.now < c.crawlUntil:
+		return m.age(c.flowing)
+	case m.age(c.unanswered) >= StuckAfter:
+		return 0
+	}
+	return m.age(max(c.flowing, c.unstuck))
 }
 
 // onFenced sets the probation. A node that was only paused serves none, since its links were
@@ -50,7 +62,7 @@ func (m *Machine) onFenced() {
 		j.probation = 0
 	}
 	hung := m.tick.CatalogWait >= StuckAfter || m.tick.HungFor-m.age(m.catalog.unanswered) > slowHeartbeat
-	j.mayHang = j.hungAlone || hung && m.age(m.catalog.flowing) >= stuckAfter
+	j.mayHang = j.hungAlone || hung && m.heartbeatsPassedFor() >= stuckAfter
 	switch {
 	case j.mayHang:
 		j.probation = maxProbation
@@ -91,8 +103,8 @@ func (m *Machine) tryJoin() {
 		return
 	}
 	m.mark(&m.join.reachable, reachable)
-	// Probation protects the members, so with none left there is nothing to wait for.
-	proven := reachable && allHeard && (len(dead) == len(m.peers) || m.age(m.join.reachable) >= m.join.probation)
+	// Probation protects the members' writes, so with none left who can write there is nothing to wait for.
+	proven := reachable && allHeard && (len(dead) == len(m.peers) || m.aloneHasStore() || m.age(m.join.reachable) >= m.join.probation)
 	if patient := m.waitedOutUnsteadyMembers(); !proven && !patient || !prompt {
 		return
 	}
@@ -111,6 +123,14 @@ func (m *Machine) tryJoin() {
 	if len(dead) > 0 || !m.apply() {
 		m.proposeToJoin(dead)
 	}
+}
+
+// aloneHasStore reports whether this node has the store, and every member has lately said that it has not.
+func (m *Machine) aloneHasStore() bool {
+	return m.age(m.hasStore) >= storeProvenAfter && !m.anyPeer(func(p *peer) bool {
+		c := m.census.byAddr[p.Address]
+		return c == nil || !m.recordOf(c).NoStore
+	})
 }
 
 func (m *Machine) proposeToJoin(dead verdicts) {
