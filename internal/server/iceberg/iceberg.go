@@ -27,6 +27,8 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/iceberg/outside"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -61,8 +63,9 @@ type Archive interface {
 }
 
 // Compactor writes one Parquet object with the rows of the given versions. It is in the store
-// once uploaded has returned nil.
+// once uploaded has returned nil. ReadRange only reads such rows.
 type Compactor interface {
+	ReadRange(snap *table.Snapshot, m *archive.Manifest, selection *rows.Selection, r scan.Range) *scan.Result
 	Copy(ctx context.Context, id table.ID, root table.Root, key func() string,
 		tail []table.Record) (f table.DataFile, uploaded func() error, err error)
 	CopyAfter(ctx context.Context, id table.ID, root table.Root, key func() string,
@@ -173,4 +176,6 @@ func New(cfg Config) *Server {
 func (s *Server) url(key string) string { return s.cfg.Bucket.Location + "/" + key }
 
 // allows reports whether the cluster has reached a format.
+//
+//nolint:unparam // Each change has a constant of its own, though so far all came with one format.
 func (s *Server) allows(f table.Format) bool { return s.cfg.Format != nil && s.cfg.Format().Allows(f) }
