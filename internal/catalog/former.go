@@ -152,10 +152,24 @@ func (c *Client) TenuresOf(ctx context.Context, names []string) ([]Tenures, erro
 	if err != nil {
 		return nil, err
 	}
+	var doubted []string
+	for i, name := range names {
+		if slices.ContainsFunc(found(resp, 3+2*i), lacksNameSet) {
+			doubted = append(doubted, name)
+		}
+	}
+	sole, err := c.soleOf(ctx, doubted)
+	if err != nil {
+		return nil, err
+	}
 	all := make([]Tenures, len(names))
 	for i := range all {
 		t := &all[i]
-		for _, kv := range slices.Concat(found(resp, 3+2*i), found(resp, 1)) {
+		marks := found(resp, 1)
+		if !slices.Contains(sole, names[i]) {
+			marks = slices.Concat(found(resp, 3+2*i), marks)
+		}
+		for _, kv := range marks {
 			if !nameSet(kv.Value).mayHave(names[i]) {
 				continue
 			}

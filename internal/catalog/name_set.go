@@ -2,11 +2,13 @@ package catalog
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
+	"encoding/hex"
 )
 
 // nameSet is a Bloom filter of the names that a mark stands for (see Forgotten). It is the mark's value.
-// A mark without a value, as a restore leaves it, stands for all names.
+// A mark without a value, such as an earlier release's, stands for all names.
 type nameSet []byte
 
 const nameSetBytes, nameSetHashes = 256, 4
@@ -32,4 +34,23 @@ func (s nameSet) with(other nameSet) nameSet {
 
 func (s nameSet) mayHave(name string) bool {
 	return len(s) != nameSetBytes || bytes.Equal(s, s.with(setOf(name)))
+}
+
+// nameSetSettings start the settings in which a backup has those values, since its traces are only keys. No catalog has them.
+const nameSetSettings = "forgotten-names/"
+
+func nameSetSetting(mark string) string { return nameSetSettings + hex.EncodeToString([]byte(mark)) }
+
+// AddNameSets adds them to a backup's settings.
+func (c *Client) AddNameSets(ctx context.Context, settings map[string][]byte) error {
+	resp, err := c.do(ctx, getAll(forgottenPrefix))
+	if err != nil {
+		return err
+	}
+	for _, kv := range found(resp, 0) {
+		if len(kv.Value) > 0 {
+			settings[nameSetSetting(string(kv.Key))] = kv.Value
+		}
+	}
+	return nil
 }

@@ -48,6 +48,11 @@ func (c *Client) HasAllReleases(ctx context.Context) (bool, error) {
 func (all *Contents) AddReleases(releases []Release) {
 	add := func(key string) { all.Traces = append(all.Traces, strings.TrimPrefix(key, Prefix)) }
 	slices.SortFunc(releases, func(a, b Release) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Table, b.Table)) })
+	passedOn := map[string]bool{}
+	for _, r := range releases {
+		passedOn[solePrefix+r.Name] = true
+	}
+	all.Traces = slices.DeleteFunc(all.Traces, func(trace string) bool { return passedOn[Prefix+trace] })
 	marks, found := map[string]Forgotten{}, map[table.ID]bool{}
 	for i, r := range releases {
 		if found[r.Table] = true; r.Name != everyName && i >= len(releases)-maxFormer {
@@ -57,7 +62,14 @@ func (all *Contents) AddReleases(releases []Release) {
 		marks[r.Name] = marks[r.Name].with(Forgotten{r.Epoch, cmp.Or(r.At, time.Now())})
 	}
 	for name, mark := range marks {
-		add(forgottenKey(name, mark))
+		key := forgottenKey(name, mark)
+		if add(key); name != everyName && all.Settings != nil {
+			names := setOf(name)
+			if others, shared := all.Settings[nameSetSetting(key)]; shared {
+				names = names.with(others)
+			}
+			all.Settings[nameSetSetting(key)] = names
+		}
 	}
 
 	// Only the catalog knew in which order the tables of one name were dropped within an epoch.

@@ -52,7 +52,8 @@ func (c *Client) Traces(ctx context.Context) (keys []string, _ error) {
 			keys = append(keys, string(kv.Key[len(Prefix):]))
 		}
 	}
-	return keys, nil
+	sole, err := c.soleTraces(ctx)
+	return append(keys, sole...), err
 }
 
 // Groups returns the number of groups of tables that the cluster began with, or 0 if the catalog is empty.
@@ -140,7 +141,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 	begins, names := map[*pb.RequestOp]bool{}, map[string]bool{}
 	for _, trace := range all.Traces {
 		if key := Prefix + trace; !written[key] {
-			p := put(key, nil)
+			p := put(key, all.Settings[nameSetSetting(key)])
 			if rest, ok := strings.CutPrefix(key, formerPrefix); ok {
 				name, _, _ := strings.Cut(rest, "/")
 				begins[p], names[name] = names[name], true
@@ -151,7 +152,9 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 	puts = append(puts, put(idBaseKey, number(uint64(all.LastTable))), putFormer(everyName, 0, all.Epoch))
 	var settings []*pb.RequestOp
 	for _, key := range slices.Sorted(maps.Keys(all.Settings)) {
-		settings = append(settings, put(settingPrefix+key, all.Settings[key]))
+		if !strings.HasPrefix(key, nameSetSettings) {
+			settings = append(settings, put(settingPrefix+key, all.Settings[key]))
+		}
 	}
 	last := append(append(putView(&all.View), put(epochKey, number(uint64(all.Epoch)))), putIdentity(all.Cluster, groups)...)
 

@@ -86,6 +86,9 @@ func Take(ctx context.Context, c *catalog.Client) (*Backup, error) {
 	if b.Traces, err = c.Traces(ctx); err != nil {
 		return nil, err
 	}
+	if err := c.AddNameSets(ctx, b.Settings); err != nil {
+		return nil, err
+	}
 	if b.Groups, err = c.Groups(ctx); err != nil {
 		return nil, err
 	}
