@@ -20,10 +20,12 @@ func TestAMarkWithoutNamesSparesOnlyANameThatCannotHavePassedOn(t *testing.T) {
 			t.Errorf("%s: %+v, %v", when, all, err)
 		}
 	}
+	epoch := table.Epoch(4)
 	restore := func(releases ...Release) {
+		epoch++
 		traces, err := c.Traces(ctx)
 		c.must(nil, err)
-		all := Contents{Cluster: "c", Epoch: 5, Traces: traces, Tables: []table.Snapshot{
+		all := Contents{Cluster: "c", Epoch: epoch, Traces: traces, Tables: []table.Snapshot{
 			{ID: 1, Root: table.NewRoot("older", debits)}, {ID: 2, Root: table.NewRoot("younger", debits)},
 		}}
 		all.AddReleases(releases)
