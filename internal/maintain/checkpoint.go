@@ -117,7 +117,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 		}
 	}
 	next.TrimHistory()
-	m.noteFormerNames(ctx, base, next, snap.Tail[:taken])
+	m.note("checkpoint", id, m.noteFormerNames(ctx, &snap, base.Generation))
 	manifestKey := m.namer(&snap, 0, manifestFolder, "manifest")
 	if m.Limits.chunkDue(next) {
 		if err := m.Archive.SaveChunk(ctx, next, m.Limits.finalFiles(next.Files), manifestKey); err != nil {

@@ -99,7 +99,8 @@ func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 	if err := c.noteErased(ctx, s); err != nil {
 		return err
 	}
-	if err := c.delete(ctx, c.keysUnder(ctx, table.Prefix(s.ID), table.DroppedPrefixOf(s.ID), table.CreatedPrefixOf(s.ID), table.LoadNotesPrefixOf(s.ID))); err != nil {
+	if err := c.delete(ctx, c.keysUnder(ctx, table.FormerNamesKey(s.ID),
+		table.Prefix(s.ID), table.DroppedPrefixOf(s.ID), table.CreatedPrefixOf(s.ID), table.LoadNotesPrefixOf(s.ID))); err != nil {
 		return err
 	}
 	c.Log.Info("erased a dropped table", "table", s.Root.Name, "table_id", s.ID)

@@ -2,54 +2,57 @@ package maintain
 
 import (
 	"context"
-	"maps"
 
-	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A restore must know all the names that a table has had. Otherwise any name may have been its own, and every table
-// refuses the first write of a new producer, which could be a repeat. Retention trims the history, so the manifest keeps them.
+// refuses the first write of a new producer, which could be a repeat. A history may be trimmed or too long to search,
+// so checkpoints keep the names under table.FormerNamesKey. A late copy that replaces a newer one is still true.
 
-// maxFormerNames keeps a manifest small. A restore searches the history for the rest.
-const maxFormerNames = 256
+// maxFormerNames keeps that object small. A restore searches the history for the rest.
+const maxFormerNames = 4096
 
-// noteFormerNames brings next's up to date, if they can be known. next has archived some records on top of base.
-func (m *Maintainer) noteFormerNames(ctx context.Context, base, next *archive.Manifest, archived []table.Record) {
-	if next.NamedUntil == next.Generation {
-		return
+// noteFormerNames brings it up to a snapshot's generation, if the names can be known. archived is the generation before its tail.
+func (m *Maintainer) noteFormerNames(ctx context.Context, snap *table.Snapshot, archived uint64) (err error) {
+	generation := snap.Root.Generation
+	if seen, _ := m.named.Load(snap.ID); generation == 0 || seen == generation {
+		return nil
 	}
-	if view, _, _ := m.Node.Standing(); view == nil || !view.Format.Allows(table.FormatFormerNames) {
-		return
+	defer func() {
+		if err == nil {
+			m.named.Store(snap.ID, generation)
+		}
+	}()
+	names, until, err := m.Archive.FormerNames(ctx, snap.ID)
+	if err != nil || until >= generation {
+		return err
 	}
-	names := table.FormerNames{}
-	maps.Copy(names, base.FormerNames)
-	if base.NamedUntil != base.Generation { // as after an upgrade
-		worthAsking := next.Trimmed != base.Trimmed || next.Generation != base.Generation
-		if !worthAsking || !m.addNoted(ctx, next.Table, names) {
-			return
+	if until < archived { // as after an upgrade
+		if all, err := m.addNoted(ctx, snap.ID, names); !all {
+			return err
 		}
 	}
-	for i := range archived {
-		r := &archived[i]
+	for i := range snap.Tail {
+		r := &snap.Tail[i]
 		if name := r.Change.Releases(); name != "" {
 			names[name] = max(names[name], r.Epoch, r.Change.Epoch)
 		}
 	}
-	if len(names) <= maxFormerNames {
-		next.FormerNames, next.NamedUntil = names, next.Generation
+	if len(names) > maxFormerNames {
+		return nil
 	}
+	return m.Archive.SaveFormerNames(ctx, snap.ID, names, generation)
 }
 
 // addNoted adds the names that the catalog has noted of a table, and reports whether those are all.
-func (m *Maintainer) addNoted(ctx context.Context, id table.ID, names table.FormerNames) bool {
+func (m *Maintainer) addNoted(ctx context.Context, id table.ID, names table.FormerNames) (bool, error) {
 	releases, err := m.Catalog.Releases(ctx, id)
-	if m.note("checkpoint", id, err) {
-		return false
+	if err != nil {
+		return false, err
 	}
 	for _, r := range releases {
 		names[r.Name] = max(names[r.Name], r.Epoch)
 	}
-	all, err := m.Catalog.HasAllReleases(ctx)
-	return !m.note("checkpoint", id, err) && all
+	return m.Catalog.HasAllReleases(ctx)
 }

@@ -150,6 +150,7 @@ type Maintainer struct {
 
 	lastID atomic.Uint64       // of any table, as last seen
 	idleAt map[table.ID]uint64 // the poll's own; see idle.go
+	named  sync.Map            // by a table's id, the generation for which this node has seen to its former names
 
 	// mu is taken on the write path, by Notice. No call leaves this package while it is held.
 	mu          sync.Mutex

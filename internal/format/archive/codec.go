@@ -26,9 +26,6 @@ func (m *Manifest) proto() *pb.Manifest {
 	}
 	p.Removed, p.Trimmed, p.ExpiredEnd = m.Removed.proto(), m.Trimmed, int64(m.expiredEnd)
 	p.Ends, p.TrimmedEnds, p.Expired = m.ends.Proto(), m.trimmedEnds.Proto(), m.LastExpiry.Proto()
-	if m.NamedUntil != 0 {
-		p.FormerNames, p.FormerNamesGeneration = m.FormerNames.Marshal(), m.NamedUntil
-	}
 	for i := m.chunkedFiles; i < len(m.Files); i++ {
 		p.Files = append(p.Files, fileProto(&m.Files[i]))
 	}
@@ -83,9 +80,6 @@ func manifestFromProto(p *pb.Manifest) (*Manifest, error) {
 	}
 	m.Retention, m.Rules, m.Trimmed, m.expiredEnd = root.Retention, root.Rules, p.Trimmed, table.RowID(p.ExpiredEnd)
 	m.Jumps, m.ends, m.trimmedEnds = root.Jumps, table.EndsFromProto(p.Ends), table.EndsFromProto(p.TrimmedEnds)
-	if names, ok := table.ParseFormerNames(p.FormerNames); ok {
-		m.FormerNames, m.NamedUntil = names, p.FormerNamesGeneration
-	}
 	if m.LastExpiry, err = table.ExpiredFromProto(p.Expired); err != nil {
 		return nil, err
 	}

@@ -44,9 +44,6 @@ type Manifest struct {
 	expiredEnd        table.RowID
 	// LastExpiry is what the last archived expiry has stored, if anything.
 	LastExpiry *table.Expired
-	// FormerNames is all that the table gave up before the generation NamedUntil, since its history may no longer tell. It is never changed in place.
-	FormerNames table.FormerNames
-	NamedUntil  uint64
 
 	// rejects has the Head, Files and Removed of the table's rejects. It is nil until there has been one.
 	rejects *Manifest

@@ -27,29 +27,27 @@ type Manifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A build refuses a format that it does not know. It rises only for a change that an older
 	// build must not skip.
-	Format                uint32             `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Table                 uint64             `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
-	Root                  *Root              `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"` // as of the last archived version; its manifest is empty
-	Head                  *Manifest_Head     `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
-	Added                 []uint64           `protobuf:"varint,5,rep,packed,name=added,proto3" json:"added,omitempty"`
-	Chunk                 string             `protobuf:"bytes,6,opt,name=chunk,proto3" json:"chunk,omitempty"` // the manifest chunk that lists the oldest files and segments
-	Files                 []*DataFile        `protobuf:"bytes,7,rep,name=files,proto3" json:"files,omitempty"`
-	History               []*Segment         `protobuf:"bytes,8,rep,name=history,proto3" json:"history,omitempty"`
-	Keys                  []*Segment         `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
-	Producers             []*Segment         `protobuf:"bytes,10,rep,name=producers,proto3" json:"producers,omitempty"`
-	Former                []*Manifest_Former `protobuf:"bytes,20,rep,name=former,proto3" json:"former,omitempty"`
-	Removed               *Removed           `protobuf:"bytes,16,opt,name=removed,proto3" json:"removed,omitempty"`
-	Trimmed               uint64             `protobuf:"varint,17,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
-	Ends                  *Ends              `protobuf:"bytes,90,opt,name=ends,proto3" json:"ends,omitempty"`
-	TrimmedEnds           *Ends              `protobuf:"bytes,91,opt,name=trimmed_ends,json=trimmedEnds,proto3" json:"trimmed_ends,omitempty"`
-	ExpiredEnd            int64              `protobuf:"varint,92,opt,name=expired_end,json=expiredEnd,proto3" json:"expired_end,omitempty"`
-	Expired               *Expired           `protobuf:"bytes,93,opt,name=expired,proto3" json:"expired,omitempty"`
-	FormerNames           []byte             `protobuf:"bytes,110,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"` // table.FormerNames
-	FormerNamesGeneration uint64             `protobuf:"varint,111,opt,name=former_names_generation,json=formerNamesGeneration,proto3" json:"former_names_generation,omitempty"`
-	LookupIndexes         []*LookupIndex     `protobuf:"bytes,30,rep,name=lookup_indexes,json=lookupIndexes,proto3" json:"lookup_indexes,omitempty"` // of its own files and of its chunk's
-	Rejects               *Manifest          `protobuf:"bytes,31,opt,name=rejects,proto3" json:"rejects,omitempty"`                                  // with only files and removed rows
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	Format        uint32             `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Table         uint64             `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
+	Root          *Root              `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"` // as of the last archived version; its manifest is empty
+	Head          *Manifest_Head     `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
+	Added         []uint64           `protobuf:"varint,5,rep,packed,name=added,proto3" json:"added,omitempty"`
+	Chunk         string             `protobuf:"bytes,6,opt,name=chunk,proto3" json:"chunk,omitempty"` // the manifest chunk that lists the oldest files and segments
+	Files         []*DataFile        `protobuf:"bytes,7,rep,name=files,proto3" json:"files,omitempty"`
+	History       []*Segment         `protobuf:"bytes,8,rep,name=history,proto3" json:"history,omitempty"`
+	Keys          []*Segment         `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
+	Producers     []*Segment         `protobuf:"bytes,10,rep,name=producers,proto3" json:"producers,omitempty"`
+	Former        []*Manifest_Former `protobuf:"bytes,20,rep,name=former,proto3" json:"former,omitempty"`
+	Removed       *Removed           `protobuf:"bytes,16,opt,name=removed,proto3" json:"removed,omitempty"`
+	Trimmed       uint64             `protobuf:"varint,17,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	Ends          *Ends              `protobuf:"bytes,90,opt,name=ends,proto3" json:"ends,omitempty"`
+	TrimmedEnds   *Ends              `protobuf:"bytes,91,opt,name=trimmed_ends,json=trimmedEnds,proto3" json:"trimmed_ends,omitempty"`
+	ExpiredEnd    int64              `protobuf:"varint,92,opt,name=expired_end,json=expiredEnd,proto3" json:"expired_end,omitempty"`
+	Expired       *Expired           `protobuf:"bytes,93,opt,name=expired,proto3" json:"expired,omitempty"`
+	LookupIndexes []*LookupIndex     `protobuf:"bytes,30,rep,name=lookup_indexes,json=lookupIndexes,proto3" json:"lookup_indexes,omitempty"` // of its own files and of its chunk's
+	Rejects       *Manifest          `protobuf:"bytes,31,opt,name=rejects,proto3" json:"rejects,omitempty"`                                  // with only files and removed rows
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -199,20 +197,6 @@ func (x *Manifest) GetExpired() *Expired {
 		return x.Expired
 	}
 	return nil
-}
-
-func (x *Manifest) GetFormerNames() []byte {
-	if x != nil {
-		return x.FormerNames
-	}
-	return nil
-}
-
-func (x *Manifest) GetFormerNamesGeneration() uint64 {
-	if x != nil {
-		return x.FormerNamesGeneration
-	}
-	return 0
 }
 
 func (x *Manifest) GetLookupIndexes() []*LookupIndex {
@@ -1239,7 +1223,7 @@ var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
 	"\n" +
-	"\rarchive.proto\x12\tturntable\x1a\vtable.proto\"\x81\t\n" +
+	"\rarchive.proto\x12\tturntable\x1a\vtable.proto\"\xa6\b\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12#\n" +
@@ -1259,9 +1243,7 @@ const file_archive_proto_rawDesc = "" +
 	"\ftrimmed_ends\x18[ \x01(\v2\x0f.turntable.EndsR\vtrimmedEnds\x12\x1f\n" +
 	"\vexpired_end\x18\\ \x01(\x03R\n" +
 	"expiredEnd\x12,\n" +
-	"\aexpired\x18] \x01(\v2\x12.turntable.ExpiredR\aexpired\x12!\n" +
-	"\fformer_names\x18n \x01(\fR\vformerNames\x126\n" +
-	"\x17former_names_generation\x18o \x01(\x04R\x15formerNamesGeneration\x12=\n" +
+	"\aexpired\x18] \x01(\v2\x12.turntable.ExpiredR\aexpired\x12=\n" +
 	"\x0elookup_indexes\x18\x1e \x03(\v2\x16.turntable.LookupIndexR\rlookupIndexes\x12-\n" +
 	"\arejects\x18\x1f \x01(\v2\x13.turntable.ManifestR\arejects\x1aI\n" +
 	"\x06Former\x12\x14\n" +

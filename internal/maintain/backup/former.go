@@ -34,22 +34,16 @@ func (s *sources) noted(id table.ID) (t *table.Snapshot, erased bool) {
 
 // releases returns the names that t has given up since the newest source. had is names that it is known to have had, or empty ones.
 //
-// Each release is an alteration. So it searches from the head back, until it has found the first alteration after that source,
-// or after the names that its manifest has.
+// Each release is an alteration. So it searches from the head back, until it has found the first alteration after that source.
 func (r *roller) releases(ctx context.Context, t *rolled, had ...string) (releases []catalog.Release, _ error) {
 	var known table.Snapshot
 	if saved, _ := r.sources.noted(t.ID); saved != nil && saved.Root.Generation <= t.Root.Generation {
 		known = *saved
 	}
-	if m := t.manifest; m.NamedUntil > known.Root.Generation {
-		known.Root.Generation = m.NamedUntil
-		for name, epoch := range m.FormerNames {
-			releases = append(releases, catalog.Release{Name: name, Table: t.ID, Epoch: epoch})
-		}
-	}
 	// The versions up to end are still to be searched. They came before a version of this epoch and time.
 	end, epoch, at := t.Head.Version, r.epoch, time.Now()
 	complete := t.Root.Generation == known.Root.Generation
+	unsearched := t.Root.Generation // the alterations up to end came before this generation
 	for n := uint64(64); !complete && end > t.manifest.Trimmed; n = min(2*n, releaseVersions) {
 		if t.Head.Version-end >= releaseVersions && epoch+table.KeyEpochs+table.OpenEpochs < r.epoch {
 			break
@@ -64,8 +58,11 @@ func (r *roller) releases(ctx context.Context, t *rolled, had ...string) (releas
 				releases = append(releases, catalog.Release{Name: name, Table: t.ID, Epoch: max(record.Epoch, record.Change.Epoch)})
 			}
 			complete = complete || record.Head() == known.Head || record.Kind.Alters() && record.Change.Generation <= known.Root.Generation
-			if m := t.manifest; m.NamedUntil == m.Generation && record.Version <= m.Through+1 {
-				complete = true
+			if record.Kind.Alters() {
+				unsearched = min(unsearched, record.Change.Generation)
+			}
+			if record.Version <= t.manifest.Through+1 { // A restore's alteration skips generations.
+				unsearched = min(unsearched, t.manifest.Generation)
 			}
 			if last = record; record.Version == after+1 {
 				oldest = record
@@ -83,6 +80,13 @@ func (r *roller) releases(ctx context.Context, t *rolled, had ...string) (releas
 	}
 	if complete || end == 0 {
 		return releases, nil
+	}
+	names, until, err := r.archive.FormerNames(ctx, t.ID)
+	for name, epoch := range names {
+		releases = append(releases, catalog.Release{Name: name, Table: t.ID, Epoch: epoch})
+	}
+	if err != nil || until > 0 && until >= unsearched {
+		return releases, err
 	}
 	for _, name := range had {
 		if name != "" && name != t.Root.Name {

@@ -68,6 +68,7 @@ KINDS = [
     Kind("tables/ID/tails/EPOCH-….VERSION", r"tables/\d+/tails/", Cost.SPARE),
     Kind("stamps/EPOCH/…", "stamps/", Cost.SPARE),
     Kind("created-tables/ID/NAME", "created-tables/", Cost.SPARE),
+    Kind("former-names/ID.names", "former-names/", Cost.SPARE),
     Kind("dropped-tables/…", "dropped-tables/", Cost.SPARE),
     Kind("load-notes/ID/HASH", "load-notes/", Cost.SPARE),
     Kind("settings/…", "settings/", Cost.SPARE, only_newest=True),

@@ -1,0 +1,35 @@
+package archive
+
+import (
+	"context"
+	"maps"
+
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// generationEntry is no table's name. Its line of the object has the generation, which the checksum thus covers.
+const generationEntry = "/generation"
+
+// FormerNames returns all the names that a table gave up before some generation. That is 0 if their object is missing or damaged.
+func (a *Archive) FormerNames(ctx context.Context, id table.ID) (_ table.FormerNames, until uint64, _ error) {
+	body, err := a.store.Get(ctx, table.FormerNamesKey(id), 0, -1)
+	if err != nil && !IsDamage(err) {
+		return nil, 0, err
+	}
+	names, ok := table.ParseFormerNames(body)
+	if !ok {
+		return table.FormerNames{}, 0, nil
+	}
+	until = uint64(names[generationEntry])
+	delete(names, generationEntry)
+	return names, until, nil
+}
+
+// SaveFormerNames replaces them.
+func (a *Archive) SaveFormerNames(ctx context.Context, id table.ID, names table.FormerNames, until uint64) error {
+	entries := table.FormerNames{generationEntry: table.Epoch(until)}
+	maps.Copy(entries, names)
+	// It is part of a checkpoint, and so may use a bundled store's reserve.
+	return a.store.Put(store.WithPurpose(ctx, store.Freeing), table.FormerNamesKey(id), entries.Marshal())
+}
