@@ -5,7 +5,7 @@
 **The fix.** Garbage collection goes by `Manifest.Objects`. `verify` now also looks for whatever in that list no check has asked for, and a restore names whatever in it is missing and was not dealt with.
 Garbage collection's listing has lost lookup indexes, live copies, sorted copies and copies of removed ids made again. That also gives an earlier release's manifest its copy of those ids.
 
-**The tests** are `holds-each-kind-can-be-lost`, `-damaged` and `-withheld`, for 28 kinds. A key in their cluster's store, or a row of `docs/reference/storage.md`, fails them unless `parts/_kinds.py` has an answer for it.
+**The tests** are `holds-each-kind-can-be-lost`, `-damaged` and `-withheld`, for 29 kinds. A key in their cluster's store, or a row of `docs/reference/storage.md`, fails them unless `parts/_kinds.py` has an answer for it.
 Twelve more entries there have only a reason, since they take an engine, pack stores or another fault.
 
 **What they found.** Without the one empty object under `formats/`, `verify`, `backup` and `restore` took the store for that of format 2, and refused it.

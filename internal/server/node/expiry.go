@@ -81,7 +81,8 @@ func (n *Node) checkNoJump(ctx context.Context, tableName string, epoch table.Ep
 		}
 	}
 	length := n.maintainer.EpochLength
-	least := n.catalog.Calendar().Lasted(trusted.Epoch, snap.Epoch, length)
+	// Format 3 did not store the length of its epochs. If they counted for nothing, every upgrade would look like a stop.
+	least := n.catalog.Calendar().Guessed(length).Lasted(trusted.Epoch, snap.Epoch, length)
 	epochs := int64(least/length) + 1
 	most := time.Duration(epochs) * n.maintainer.LongestEpoch(length)
 	judged := trusted
