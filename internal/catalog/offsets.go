@@ -31,14 +31,16 @@ func (c *Client) FreeOffset(ctx context.Context, name string, id table.ID, now t
 			last = max(last, released)
 		}
 	}
+	hiddenUntil := all.Tables[0] // the offsets of lost versions and forgotten tables were given out before this epoch
 	if !all.Forgotten.At.IsZero() {
+		hiddenUntil = max(hiddenUntil, all.Forgotten.Epoch+table.OpenEpochs)
 		all.Tables[0] = max(all.Tables[0], all.Forgotten.Epoch)
 	}
 	for former, released := range all.Tables {
 		switch {
 		case released.ClosedAt(last):
 		case former == 0:
-			free = max(free, table.OffsetAfter(now))
+			free = max(free, table.OffsetAfter(min(hiddenUntil, now)))
 		case former != id:
 			end, known, err := c.endOffset(ctx, former)
 			if err != nil {

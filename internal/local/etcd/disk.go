@@ -152,7 +152,8 @@ type raftLog struct {
 	catalog, member uint64 // etcd's ids
 	snapshot        uint64 // the entry after which it begins
 	end             position
-	promoted        []uint64 // the members that its entries give a vote, whether or not those are committed
+	promoted        []uint64   // the members that its entries give a vote, whether or not those are committed
+	moves           []position // its entries that change a member's address
 }
 
 // maxPromoted keeps a standing small. A member has applied all but the last few promotions in its log, and so knows their outcome.
@@ -186,7 +187,7 @@ func readLog(dir string) (raftLog, error) {
 	if err := cmp.Or(err, proto.Unmarshal(metadata, &ids)); err != nil {
 		return raftLog{}, err
 	}
-	l := raftLog{ids.GetClusterID(), ids.GetNodeID(), snapshot.GetIndex(), position{snapshot.GetTerm(), snapshot.GetIndex()}, nil}
+	l := raftLog{catalog: ids.GetClusterID(), member: ids.GetNodeID(), snapshot: snapshot.GetIndex(), end: position{snapshot.GetTerm(), snapshot.GetIndex()}}
 	for _, e := range entries {
 		if e.GetType() != raftpb.EntryConfChange {
 			continue
@@ -194,6 +195,9 @@ func readLog(dir string) (raftLog, error) {
 		var change raftpb.ConfChange
 		if err := proto.Unmarshal(e.GetData(), &change); err != nil {
 			return raftLog{}, err
+		}
+		if change.GetType() == raftpb.ConfChangeUpdateNode {
+			l.moves = append(l.moves, position{e.GetTerm(), e.GetIndex()})
 		}
 		if change.GetType() == raftpb.ConfChangeAddNode && !slices.Contains(l.promoted, change.GetNodeId()) {
 			l.promoted = append(l.promoted, change.GetNodeId())

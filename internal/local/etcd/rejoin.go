@@ -334,6 +334,9 @@ func (m *Member) silent(all []*standing) (addresses []string) {
 
 func (m *Member) resume() error {
 	moved, err := m.disk.readdress(m.peerURLs())
+	if err == nil && len(m.held.moves) > 0 && len(m.cfg.Members) > 1 {
+		err = m.disk.skipFormerMoves(m.held.moves)
+	}
 	if err != nil {
 		return err
 	}
