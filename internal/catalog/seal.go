@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 
@@ -79,14 +80,14 @@ func (s *seals) call(ctx context.Context, method string, request, reply any, con
 			if attempt.sealsView {
 				s.on.Store(true)
 			}
-			return s.openAll(resp)
+			return s.openAll(ctx, resp)
 		}
 		again := false
 		for n, i := range guesses {
 			again = attempt.correct(req.Compare[i], sent.Compare[i], valueOf(resp, len(req.Failure)+n)) || again
 		}
 		if !again {
-			err := s.openAll(resp)
+			err := s.openAll(ctx, resp)
 			resp.Responses = resp.Responses[:len(req.Failure)]
 			return err
 		}
@@ -154,13 +155,29 @@ func (s *sealing) seals(p *pb.PutRequest) bool {
 	return s.on && takesSeal(p.Key)
 }
 
-func (s *seals) openAll(resp *pb.TxnResponse) error {
+type soundTokensKey struct{}
+
+// onlySoundTokens makes a damaged token's value come back as notAMessage, so that it does not lock the other tokens out.
+func onlySoundTokens(ctx context.Context) context.Context {
+	return context.WithValue(ctx, soundTokensKey{}, true)
+}
+
+func mayLeaveOut(ctx context.Context, key []byte) bool {
+	return ctx.Value(soundTokensKey{}) != nil && bytes.HasPrefix(key, []byte(tokenPrefix)) && string(key) != tokenPageKey
+}
+
+func isLeftOut(kv *mvccpb.KeyValue) bool { return bytes.Equal(kv.Value, notAMessage) }
+
+func (s *seals) openAll(ctx context.Context, resp *pb.TxnResponse) error {
 	for i, result := range resp.GetResponses() {
-		if err := s.openAll(result.GetResponseTxn()); err != nil {
+		if err := s.openAll(ctx, result.GetResponseTxn()); err != nil {
 			return err
 		}
 		for _, kv := range found(resp, i) {
-			if err := s.open(kv); err != nil {
+			if err := s.open(kv); err != nil && mayLeaveOut(ctx, kv.Key) {
+				slog.Error("a token is refused, because its record is damaged: revoke it", "error", err)
+				kv.Value = notAMessage
+			} else if err != nil {
 				return err
 			}
 		}

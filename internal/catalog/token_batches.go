@@ -138,7 +138,9 @@ func (c *Client) readShrunk(ctx context.Context, notes []*mvccpb.KeyValue, chang
 		}
 		for i := range reads {
 			for _, kv := range found(resp, i) {
-				changes.Batches = append(changes.Batches, TokenBatch{string(kv.Key[len(tokenBatchPrefix):]), kv.Value})
+				if !isLeftOut(kv) {
+					changes.Batches = append(changes.Batches, TokenBatch{string(kv.Key[len(tokenBatchPrefix):]), kv.Value})
+				}
 			}
 		}
 	}

@@ -126,7 +126,7 @@ func someOf(prefix, from string, limit int64) *pb.RequestOp {
 // TokenChanges returns at least all changes that were made between known and the call.
 // If there are none, it costs the catalog one comparison.
 func (c *Client) TokenChanges(ctx context.Context, known TokenCursor) (TokenChanges, error) {
-	from := pageName(known.Page)
+	ctx, from := onlySoundTokens(ctx), pageName(known.Page)
 	anyBatch := someOf(tokenBatchPrefix, from, 1)
 	anyBatch.GetRequestRange().KeysOnly = true
 	resp, err := c.retry(ctx, &pb.TxnRequest{
@@ -187,7 +187,7 @@ func (c *Client) inParts(ctx context.Context, prefix, from string, limit int64, 
 	return func(yield func(*mvccpb.KeyValue, error) bool) {
 		for {
 			for _, kv := range part.GetKvs() {
-				if from = string(kv.Key[len(prefix):]) + "\x00"; !yield(kv, nil) {
+				if from = string(kv.Key[len(prefix):]) + "\x00"; !isLeftOut(kv) && !yield(kv, nil) {
 					return
 				}
 			}
