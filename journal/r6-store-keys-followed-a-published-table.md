@@ -6,6 +6,9 @@
 
 **The fix.** Keys open no hint, and only the one numbered file that their load has named.
 
-**Tested by** `store-keys-follow-a-published-table-beyond-its-name` and `TestNoKeysOpenAPublicationThatIsStillToCome`. [One test changed.](changed-tests/r6-keys-open-fewer-files.md)
+**That first broke Spark's tables of metadata,** as an independent test of engines found. Java's client keeps its keys when it refreshes a table, and got 403 for the next numbered file.
+It is now told of a copy under a name that can't be guessed, which costs each node a PUT for each publication that it shows, or for each ten epochs.
+
+**Tested by** `sparks-keys-miss-the-next-publication`, `store-keys-follow-a-published-table-beyond-its-name` and `TestNoKeysOpenAPublicationThatIsStillToCome`. [One test changed.](changed-tests/r6-keys-open-fewer-files.md)
 
 **What it costs.** A load through `/iceberg/published` asks STS once for each publication. A session policy has two or three more entries.

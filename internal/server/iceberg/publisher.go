@@ -319,7 +319,7 @@ func (s *Server) loadPublished(r *http.Request, t *table.Snapshot, name string) 
 	}
 	result := loadResult{Location: s.url(metadataKey(t.ID, p.Number)), Config: map[string]string{}}
 	if fromJava(r) {
-		result.Metadata = s.unguardedMetadata(p.publication)
+		result.Metadata, result.Location = s.unguardedMetadata(p.publication), s.url(s.unnumberedCopy(r.Context(), &p, t.Epoch))
 		err = s.guardTimes(r.Context(), &result.Metadata, p.publication, t.Epoch, anyVersion)
 	} else if result.Metadata = s.publishedMetadata(p.publication); fromPyIceberg(r) {
 		err = s.withholdPassedNames(r.Context(), &result.Metadata, p.publication, t.Epoch)
@@ -329,4 +329,16 @@ func (s *Server) loadPublished(r *http.Request, t *table.Snapshot, name string) 
 	}
 	err = s.vend(r, t.ID, name, p.Number, &result)
 	return result, err
+}
+
+// unnumberedCopy returns the key of a copy of p's metadata file that any keys for the table open, but whose name no one can guess.
+// Java's client keeps its first keys when it refreshes a table, and those open no later numbered file. Only its tables
+// of metadata read the file, so if the store takes no copy, the load goes on with the numbered one.
+func (s *Server) unnumberedCopy(ctx context.Context, p *published, now table.Epoch) string {
+	key := fmt.Sprintf("%s%d-shown-%x%s", table.IcebergPrefix(p.id), now-now%notePeriod+notePeriod, table.Digest([]byte(p.Stem)), metadataSuffix)
+	body, err := json.Marshal(s.publishedMetadata(p.publication))
+	if err != nil || s.putOnce(ctx, key, body) != nil {
+		return metadataKey(p.id, p.Number)
+	}
+	return key
 }
