@@ -39,7 +39,7 @@ func (s *Server) stagingPrefix(ctx context.Context, id table.ID) string {
 	return table.StagingPrefixOf(id, callerOf(ctx).ID)
 }
 
-// readableFiles returns what keys for a table open. They may outlive their token's right, as after a rename. So they leave out
+// readableFiles returns what the keys of a token for only some tables open. A rename ends its right, but not its keys. So they leave out
 // the published chain's hint and metadata files, whose names lead to later rows, but for the file of one number unless that is 0.
 func readableFiles(id table.ID, published int) []string {
 	folder := table.IcebergPrefix(id)
@@ -58,7 +58,10 @@ func (s *Server) keys(r *http.Request, id table.ID, name string, published int) 
 	}
 	caller := callerOf(r.Context())
 	// Any admin's keys can write DuckDB's delete files, and may outlive their token. Only its random name keeps such a file from the others.
-	access := store.Access{Read: readableFiles(id, published), Unlisted: true, Holder: caller.ID}
+	access := store.Access{Read: table.EnginePrefixes(id), Unlisted: true, Holder: caller.ID}
+	if caller.Authorize(auth.Read, auth.AllTables) != nil {
+		access.Read = readableFiles(id, published)
+	}
 	if forWriter(r) && caller.Authorize(auth.Write, name) == nil {
 		access.Write = []string{s.stagingPrefix(r.Context(), id)}
 	}

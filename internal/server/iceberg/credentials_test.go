@@ -43,18 +43,12 @@ func TestKeysWriteOnlyForAWriterThatMay(t *testing.T) {
 	node.cfg.Vendor = spellingVendor{}
 	for _, base := range Bases {
 		for _, right := range []auth.Right{auth.Read, auth.Write, auth.Admin} {
-			want := store.Access{Unlisted: true, Holder: "ann-1"}
-			for _, files := range []string{"data/", "iceberg/*.avro", "iceberg/*.parquet", "iceberg/*-*.metadata.json"} {
-				want.Read = append(want.Read, table.Prefix(scans)+files)
-			}
-			if base == publishedBase {
-				want.Read = append(want.Read, metadataKey(scans, firstHint))
-			}
+			want := store.Access{Read: table.EnginePrefixes(scans), Unlisted: true, Holder: "ann-1"}
 			if base == writersBase && right >= auth.Write {
 				want.Write = []string{table.StagingPrefixOf(scans, "ann-1")}
 			}
 			if base == writersBase && right == auth.Admin {
-				want.Stray = table.StrayDeletes(table.EnginePrefixes(scans))
+				want.Stray = table.StrayDeletes(want.Read)
 			}
 			// The load, and then the renewal to which it points.
 			path := "v1/namespaces/default/tables/scans"
@@ -99,13 +93,14 @@ func TestALoadFromAStoreThatGivesNoKeys(t *testing.T) {
 	}
 }
 
-func TestNoKeysOpenAPublicationThatIsStillToCome(t *testing.T) {
+func TestALimitedTokensKeysOpenNoLaterPublication(t *testing.T) {
 	w := newPublishing(t, 1)
 	w.publish()
 	node := w.node()
 	node.cfg.Vendor = spellingVendor{}
-	answer := askForKeys(t.Context(), node, fmt.Sprint(tablePath, credentialsPath, "?published=", firstHint+1), auth.Read)
-	if answer.Code != http.StatusOK || strings.Contains(answer.Body.String(), metadataKey(scans, firstHint+1)) {
+	limited := limitedTo(t.Context(), func(name string) bool { return name == "scans" })
+	answer := request(limited, node, http.MethodGet, fmt.Sprint(tablePath, credentialsPath, "?published=", firstHint+1))
+	if !strings.Contains(answer.Body.String(), fmt.Sprint(readableFiles(scans, firstHint))) {
 		t.Errorf("it got %s", answer.Body)
 	}
 	policy := store.Access{Read: readableFiles(scans, firstHint)}.Policy("b", "")

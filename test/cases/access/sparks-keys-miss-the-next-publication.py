@@ -14,12 +14,13 @@ def case():
     c.create("scans")
     c.append("scans", [{"id": 0}]).ok()
     c.call("PATCH", "/v1/tables/scans", {"publish": {"every": "2s", "keep": "1h"}}).ok()
+    c.token = c.new_token("analyst", "write", tables=["scans"])
     session = spark(c, "iceberg/published", cached=not os.environ.get("CONTROL"))
     assert wait_until(lambda: c.call("GET", "/iceberg/published/v1/namespaces/default/tables/scans").status == 200, 30)
     session.readStream.table("tt.default.scans").writeStream.format("memory").queryName("got").option("checkpointLocation", str(c.directory / "stream")).trigger(processingTime="1 second").start()
     c.append("scans", [{"id": 1}]).ok()
     assert wait_until(lambda: session.table("got").count() == 2, 60)
-    errors = {name: error for name in ("snapshots", "history", "refs", "partitions") if (error := attempt(lambda: session.table(f"tt.default.scans.{name}").collect()))}
+    errors = {name: error for name in ("snapshots", "history", "refs", "partitions") if (error := attempt(lambda name=name: session.table(f"tt.default.scans.{name}").collect()))}
     expect(not errors, f"queries of {list(errors)} failed: {list(errors.values())[:1]}")
 
 
