@@ -167,7 +167,7 @@ func TestAMembersFreshMarkerIsEnoughForAStartingNode(t *testing.T) {
 	}
 }
 
-// meeting holds a listing of the markers back until the forks have been listed.
+// meeting holds listings of the markers and the forks back until the stamps have been listed.
 type meeting struct {
 	store.Store
 	met  context.Context
@@ -176,9 +176,9 @@ type meeting struct {
 
 func (m meeting) List(ctx context.Context, prefix, after string) iter.Seq2[store.Object, error] {
 	switch prefix {
-	case table.ForksPrefix:
+	case table.StampPrefix:
 		m.meet()
-	case "rollback-markers/":
+	case table.ForksPrefix, "rollback-markers/":
 		<-m.met.Done()
 	}
 	return m.Store.List(ctx, prefix, after)

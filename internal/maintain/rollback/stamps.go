@@ -31,14 +31,20 @@ func CheckSwaps(ctx context.Context, c SwapReader, s store.Store) error {
 	if err != nil {
 		return err
 	}
+	known, stamp := before, int64(0)
+	if !before.PredatesHistories { // A stamp that names no history counts whatever the forks say.
+		known.Revision = max(before.Revision, before.Lineage.Last().Revision)
+	}
+	checks := newChecks(ctx, true)
+	defer checks.abandon()
+	findStamp := checks.add(func(ctx context.Context) (err error) {
+		stamp, err = StampAbove(ctx, s, known)
+		return err
+	})
 	if err := checkHistory(ctx, c, s, before); err != nil {
 		return err
 	}
-	if !before.PredatesHistories { // A stamp that names no history counts whatever the forks say.
-		before.Revision = max(before.Revision, before.Lineage.Last().Revision)
-	}
-	stamp, err := StampAbove(ctx, s, before)
-	if err != nil || stamp == 0 {
+	if err := findStamp(); err != nil || stamp == 0 {
 		return err
 	}
 	// Other nodes may be making swaps, but a sound catalog is never behind what the store showed earlier.
