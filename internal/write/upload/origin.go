@@ -34,6 +34,8 @@ const (
 	// A write is sent to at most maxAsks uploaders, this node among them. With all the others at work
 	// on it, it waits lastResort longer before the last is asked.
 	maxAsks, lastResort = 4, 700 * time.Millisecond
+	// certaintyWait is longer than an uploader goes on with a store that turns every pack down.
+	certaintyWait = 3 * time.Second
 )
 
 // origin is this node's own writes that are not yet durable.
@@ -235,10 +237,9 @@ func (o *origin) ask(w *write, requests *outbox) {
 	w.state, w.due = asking, m.now+o.patience()
 	if to == "" {
 		// Its own upload always ends. Once that has failed, the others have had their time.
-		if w.asked[w.find(m.Self)].failed {
-			o.finish(w, Result{})
+		if w.due = Never; w.asked[w.find(m.Self)].failed {
+			o.giveUp(w)
 		}
-		w.due = Never
 		return
 	}
 	w.asked = append(w.asked, ask{uploader: to, at: m.now})
@@ -266,6 +267,16 @@ func (o *origin) ask(w *write, requests *outbox) {
 	if w.atWork() == 1 {
 		r.Load += int64(len(w.rows))
 	}
+}
+
+// giveUp first waits a little for the uploader that has the write's description. Only its answer can make the refusal certain.
+func (o *origin) giveUp(w *write) {
+	first := w.asked[0]
+	if until := first.at + certaintyWait; w.described && !first.failed && o.m.now < until {
+		w.due, o.sweepAt = until, min(o.sweepAt, until)
+		return
+	}
+	o.finish(w, Result{})
 }
 
 // padded returns s with as many zero values as make it n long.
@@ -346,7 +357,8 @@ func (o *origin) fail(w *write, uploader string) {
 		o.peers.avoid(uploader, o.m.now)
 	}
 	w.asked[at].failed = true
-	if w.state == asking && (at == len(w.asked)-1 || w.due == Never) {
+	awaited := at == len(w.asked)-1 || w.due == Never || w.due == w.asked[0].at+certaintyWait
+	if w.state == asking && awaited {
 		o.queue(w)
 	}
 }

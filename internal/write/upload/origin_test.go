@@ -139,3 +139,19 @@ func TestSplitsStopAtOneUploaderForEachMember(t *testing.T) {
 		t.Errorf("%d splits", s.origin.splits)
 	}
 }
+
+func TestAFailedWriteWaitsToHearThatItRodeInNoLane(t *testing.T) {
+	s := newSolo(t, 0, slices.Repeat([]fate{{takes: ms, fails: true}}, 100)...)
+	s.step(MembersChanged{[]string{"a", "self"}})
+	for id := range uint64(2) {
+		s.step(Submit{ID: id, Rows: allRows[:1000], Table: 1, Description: []byte{1}})
+	}
+	s.run(sec)
+	s.step(Received{From: "a", Message: &Message{Ids: []uint64{1}, Refused: true, LeftOut: []bool{true}}})
+	s.run(4 * sec)
+	s.want(0, false, certaintyWait)
+	s.want(1, false, sec)
+	if !s.results[0].Described || s.results[1].Described {
+		t.Errorf("only the write without an answer may have ridden: %+v", s.results)
+	}
+}
