@@ -12,3 +12,4 @@
 
 **Under another name.** The first fix knew librdkafka by its software name, which a program may set. The rule is now the other way round: a client that gives a name gets control batches only if it is Java's, kafka-python, franz-go or Sarama.
 One that asks for ApiVersions at version 0, as librdkafka did before 1.4, gets none either. The test is `a-renamed-librdkafka-that-closes-skips-its-unread-records`.
+A first version of that rule caught Java too, which asks at version 0 before it signs in, and Spark then timed out at a gap. `test_consumers.py` found that. The last such request of a connection now decides.

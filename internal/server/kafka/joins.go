@@ -80,7 +80,7 @@ type joins struct {
 	conns map[*conn]*roster // each with the roster from when it signed in
 }
 
-// habits is what a connection has shown of its producer. Each is set once.
+// habits is what a connection has shown of its producer. Each but unfamiliar is set once.
 type habits struct {
 	// plain: it has no id. unanswered: it uses acks=0, and would lose records unseen with its connection.
 	plain, unanswered atomic.Bool
