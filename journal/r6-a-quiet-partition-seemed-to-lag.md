@@ -4,8 +4,9 @@
 
 **The cause.** [librdkafka gets no control batches](r6-a-closing-consumer-skipped-records.md), so it stays at a quiet partition's last record. Beyond 65,536 later rows, each partition was given a sixteenth of them.
 
-**The fix.** The estimate now reads the keys of the first and the last 65,536 of those rows, and scales up what is unread there.
+**The fix.** The keys of up to four million rows are now read. Beyond that, the estimate reads 65,536 at each offset and at the end, and scales up what is unread there.
+A first version always sampled, and its independent test got a lag of 0 for 50,000 unread rows.
 
-**The test** is `a-caught-up-librdkafka-group-lags-for-ever`.
+**The tests** are `a-stuck-partition-shows-no-lag` and `a-caught-up-librdkafka-group-lags-for-ever`.
 
-**The cost.** That read. A partition whose only unread rows lie between the two samples is shown without a lag.
+**The cost.** That read, which was not timed. Beyond that bound, a partition whose only unread rows lie between the samples is shown without a lag.

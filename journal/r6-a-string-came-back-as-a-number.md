@@ -14,3 +14,5 @@
 
 **Under a choice of objects** the number still lost its quotes. The encoder now keeps the branches that the record can be, by their required members, closed sets of members and constant words. It quotes a number if one of those has a string there, and none a number.
 To validate each spelling was ruled out, since a schema can make that take very long. The tests are `consumer-gets-a-number-where-its-json-schema-has-a-choice-of-objects` and `TestANumberIsSpeltForTheBranchThatItsRecordCanBe`.
+Their independent test found that a branch without a type was not seen to allow numbers, and that choices which hold each other used up the bound on the whole schema.
+See `consumer-gets-a-string-where-its-json-schema-has-an-enum-of-numbers` and `a-recursive-choice-takes-the-quotes-off-other-fields`.

@@ -15,6 +15,7 @@
 
 **The tests.** `real-debezium-truncate-leaves-a-partitioned-tables-snapshot` and `TestATruncateOfAPartitionTakesItsRowsThatASnapshotHasAlsoReadFromTheParent`.
 
-**The cost.** Eight more bytes in such a row, in format 6. Once a snapshot has shown a second origin, each of its batches waits for the requests before it, and looks its keys up. Any other snapshot does that for one batch.
+**The cost.** Eight more bytes in such a row, in format 6. Once a snapshot has shown a second origin, each of its batches waits for the requests before it, and looks its keys up. So does any snapshot into a table that has rows, since a node can't know what another has had. Without that, [a restart](../test/cases/records/a-restart-in-a-snapshot-leaves-twins-after-a-truncate.py) brought the bug back.
+With Connect's defaults, a snapshot of 30,000 rows in two partitions took 80 s, where it had taken 10 s. That is one run each, on a very busy machine. The truncate then left no row, where it had left 29,776.
 
 **What is left.** The parent's copy finds no twin if that has been truncated already, or if the table's leader changes while the twin is still landing. With the parent in `table.exclude.list` there are no twins.

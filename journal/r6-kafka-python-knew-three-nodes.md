@@ -9,3 +9,4 @@
 **The tests** are `kafka-producer-stranded-when-its-three-nodes-die` and `TestKafkaPythonHearsOfEveryJoinIfItsRetriesDoNoHarm`.
 
 **The cost, and what is left.** Such a producer connects again at each join. One without idempotence is spared, since a retry could double or reorder its records, and can still be stranded.
+`kafka-producer-without-idempotence-is-stranded-by-three-nodes` shows that.

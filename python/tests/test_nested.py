@@ -75,3 +75,11 @@ def test_load_makes_a_table_of_nested_parquet(db: turntable.Client, directory: p
     (tmp_path / "d.ndjson").write_text('{"rates": [{"fuel": 9007199254740993}]}\n')
     assert load("c.parquet", "rounded") == "loaded"
     assert '"rates.element.fuel" is a double' in load("d.ndjson", "rounded")
+
+
+def test_bytes_within_json_are_refused():
+    column = Objects("note", [{"seal": b"\xca\xfe"}])
+    column.check_for("struct<seal:binary>")
+    for kind in "json", "struct<seal:json>":
+        with pytest.raises(ValueError, match="base64"):
+            column.check_for(kind)

@@ -15,7 +15,7 @@ import pyarrow as pa
 
 from . import frames, nested, pieces
 from .changes import send_change
-from .encode import ARROW, NDJSON, as_json, as_ndjson, respelt
+from .encode import ARROW, NDJSON, as_json, as_ndjson, listed, respelt
 from .errors import OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
 from .follow import follow
 from .forms import Forms
@@ -180,7 +180,7 @@ class Client:
                 raise ValueError("dicts go as one write, which would repeat the pieces that have landed: give a frame")
             if in_pieces or begun:
                 raise ValueError("divert sends one write, which would repeat the pieces that have landed: leave it out")
-            rows = self._as_dicts(table, frame) if frame is not None else [rows] if isinstance(rows, dict) else list(rows)
+            rows = self._as_dicts(table, frame) if frame is not None else listed(rows)
             body = self._encode(table, rows, {} if made_up else name, generation)
             return self._write(table, NDJSON, body, _with_generation(name, generation), "?bad_rows=divert" if divert else "", made_up)
         # With a generation, the name is that of an error, and its first piece may yet land.

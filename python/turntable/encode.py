@@ -112,3 +112,20 @@ def _from_longdouble(v: Any) -> int | float:
 
 
 _ENCODER = json.JSONEncoder(ensure_ascii=False, default=_plain)
+
+
+def listed(rows: Any) -> list[Any]:
+    """Takes a dict, or several. A generator may fill the same one anew for each row, so its rows are copied as they come."""
+    if isinstance(rows, dict):
+        return [rows]
+    return list(rows if isinstance(rows, (list, tuple)) else map(_copied, rows))
+
+
+def _copied(value: Any) -> Any:
+    if value is None or isinstance(value, (str, int, float)):
+        return value
+    if isinstance(value, dict):
+        return {key: _copied(item) for key, item in value.items()}
+    if type(value) in (list, tuple):
+        return type(value)(map(_copied, value))
+    return value.copy() if isinstance(value, (bytearray, getattr(sys.modules.get("numpy"), "ndarray", ()))) else value

@@ -58,6 +58,8 @@ class Objects:
             if kinds == {"str"} and target == "json" and nested.type_at(column_type, path[1:-1]) != "json":
                 raise ValueError(f"the strings in column {'.'.join(path)!r} would be read as JSON text: "
                                  "give the rows as dicts, or as a pyarrow.Table if that is meant")
+            if kinds == {"bytes"} and target == "json" and len(path) > 1:
+                raise ValueError(f"the bytes in column {'.'.join(path)!r} would become text in base64: decode them first")
             keeps_spelling = target in ("json", "") and kinds <= {"int", "float", "Decimal"}
             if keeps_spelling and len({v.as_tuple().exponent if isinstance(v, decimal.Decimal) else _kind_of(type(v)) for v in values}) > 1:
                 raise ValueError(f"the numbers in column {'.'.join(path)!r} would get each other's digits: give the rows as dicts")

@@ -8,7 +8,7 @@ import uuid
 from typing import TYPE_CHECKING, Any
 
 from .bundle import Bundle, Pending
-from .encode import NDJSON
+from .encode import NDJSON, listed
 from .receipt import Receipt
 
 if TYPE_CHECKING:
@@ -59,7 +59,7 @@ class Writer:
             raise RuntimeError("a forked process needs a writer of its own")
         if hasattr(rows, "columns"):
             raise TypeError("a writer takes dicts: give a frame to Client.append")
-        rows = [rows] if isinstance(rows, dict) else list(rows)
+        rows = listed(rows)
         given = {"key": key, "producer": producer, "sequence": sequence}
         name: dict[str, Any] = {part: value for part, value in given.items() if value is not None}
         write = Pending(table, self._client._encode(table, rows, name, generation), (name or {"key": uuid.uuid4().hex}) | ({"generation": generation} if generation else {}), made_up=not name)

@@ -27,6 +27,10 @@ func TestATruncateOfAPartitionTakesItsRowsThatASnapshotHasAlsoReadFromTheParent(
 		"the parent first":           func(s site) { inTurn(s.connect(0), parent, partitions) },
 		"the parent last, and twice": func(s site) { inTurn(s.connect(0), partitions, parent, parent) },
 		"the parent by another node": func(s site) { inTurn(s.connect(0), partitions); inTurn(s.connect(1), parent) },
+		"another node first gets a row without a twin": func(s site) {
+			inTurn(s.connect(0), partitions[:2])
+			inTurn(s.connect(1), parent[2:], parent[:2], partitions[2:])
+		},
 		"both in one request": func(s site) {
 			c, both := s.connect(0), []producer.Batch{partitions[0], parent[0]}
 			q := both[0].Request(patience)

@@ -177,6 +177,9 @@ func (f *csvFile) signsOfTotal(fields [][]byte) (s totalSigns) {
 	}
 	s.texts, s.isLabel = len(texts)+figures, slices.ContainsFunc(texts, totalLabel.Match)
 	s.isBare = s.isLabel && slices.ContainsFunc(texts, bareLabel.Match)
+	if s.texts > cap(texts) && !s.isBare { // Dates, times and addresses are figures too.
+		return totalSigns{}
+	}
 	s.isNamed = len(texts) == 1 && figures == 0 && (s.isLabel || totalPhrase.Match(texts[0]))
 	return s
 }

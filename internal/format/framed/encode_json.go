@@ -2,6 +2,7 @@ package framed
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
@@ -19,11 +20,12 @@ type jsonShape struct {
 	first                        []jsonShape    // of the elements before those
 	patterns                     []patternShape // of the members that are none of those
 
-	// choices has the branches of a oneOf or an anyOf. The other three tell which of them an object can be.
-	choices  []jsonShape
-	required []string // the members that must be there, and not null
-	isClosed bool     // It allows no other members.
-	words    []string // If there are any, a string must be one of them.
+	// choices has the branches of a oneOf or an anyOf. The rest tells which of them a value can be.
+	choices                  []jsonShape
+	required                 []string // the members that must be there, and not null
+	barsNumbers, barsObjects bool
+	isClosed                 bool     // It allows no other members.
+	words                    []string // If there are any, a string must be one of them.
 }
 
 type patternShape struct {
@@ -40,6 +42,8 @@ func (y *jsonTyper) shape(s *jsonschema.Schema, depth int) (shape jsonShape) {
 	shape.nullable = slices.ContainsFunc(slices.Concat(s.OneOf, s.AnyOf, only.OneOf, only.AnyOf, []*jsonschema.Schema{s, only}), namesNull)
 	types := typesBesideNull(only)
 	shape.isString, shape.isNumber = slices.Contains(types, "string"), slices.Contains(types, "integer") || slices.Contains(types, "number")
+	isTyped := !slices.Contains(types, "any")
+	shape.barsNumbers, shape.barsObjects = isTyped && !shape.isNumber, isTyped && !slices.Contains(types, "object")
 	if slices.Contains(y.inside, any(only)) { // Its column is json.
 		return shape
 	}
@@ -57,8 +61,9 @@ func (y *jsonTyper) shape(s *jsonschema.Schema, depth int) (shape jsonShape) {
 	}
 	slices.SortFunc(shape.patterns, func(a, b patternShape) int { return cmp.Compare(a.names.String(), b.names.String()) })
 	shape.members = map[string]jsonShape{}
-	for name, property := range y.properties(only, 0) {
-		member := y.shape(property, depth+1)
+	properties := y.properties(only, 0)
+	for _, name := range slices.Sorted(maps.Keys(properties)) { // so that all nodes agree, if maxTyped runs out
+		member := y.shape(properties[name], depth+1)
 		if !member.nullable && slices.Contains(only.Required, name) {
 			member.nullable, shape.required = true, append(shape.required, name)
 		}
@@ -66,7 +71,7 @@ func (y *jsonTyper) shape(s *jsonschema.Schema, depth int) (shape jsonShape) {
 	}
 	for _, choice := range slices.Concat(only.OneOf, only.AnyOf) {
 		if len(typesBesideNull(choice)) > 0 {
-			shape.choices = append(shape.choices, y.shape(choice, depth+1))
+			shape.choices = append(shape.choices, y.branch(choice, depth+1))
 		}
 	}
 	shape.isClosed, shape.words = only.AdditionalProperties == false && len(shape.patterns) == 0, wordsOf(only)

@@ -7,20 +7,32 @@ import (
 )
 
 // A row does not say which branch of a JSON Schema's choice its record took. So a value is spelt in a way
-// that suits the branches which it can be: a number is put in quotes if one of them has a string there, and none a number.
+// that suits the branches which it can be: a number is put in quotes if one of them has a string there, and none allows a number.
+
+// branch returns the shape of one. Choices that hold each other have very many, so they count against a maxTyped of their own.
+func (y *jsonTyper) branch(s *jsonschema.Schema, depth int) jsonShape {
+	if y.ofChoices == nil {
+		y.ofChoices = new(jsonTyper)
+		y.ofChoices.ofChoices = y.ofChoices
+	}
+	y.ofChoices.inside = slices.Clip(y.inside)
+	return y.ofChoices.shape(s, depth)
+}
 
 // chosen narrows a shape to the choices that a value can be.
 func (e *Encoder) chosen(shape jsonShape, at int32) jsonShape {
 	var fitting []jsonShape
-	var isString, isNumber bool
+	var isString, isNumber, allowsNumbers bool
 	for i := range shape.choices {
 		if e.canBe(&shape.choices[i], at) {
 			choice := e.chosen(shape.choices[i], at)
 			fitting, isString, isNumber = append(fitting, choice), isString || choice.isString, isNumber || choice.isNumber
+			allowsNumbers = allowsNumbers || !choice.barsNumbers
 		}
 	}
 	if shape.choices = fitting; !shape.isString && !shape.isNumber {
-		shape.isString, shape.isNumber = isString && !isNumber, isNumber && !isString
+		shape.isString, shape.isNumber = isString && !allowsNumbers, isNumber && !isString
+		shape.barsNumbers = shape.barsNumbers || shape.isString
 	}
 	return shape
 }
@@ -41,7 +53,7 @@ func (e *Encoder) canBe(shape *jsonShape, at int32) bool {
 			missing--
 		}
 	}
-	return missing <= 0
+	return missing <= 0 && !shape.barsObjects
 }
 
 // wordsOf returns the strings of a const or a short enum.

@@ -76,7 +76,8 @@ func linkJSON(text string, references []Reference) *jsonschema.Schema {
 
 type jsonTyper struct {
 	typer
-	order map[string]int // in which the names first come in the text, since the library keeps none
+	order     map[string]int // in which the names first come in the text, since the library keeps none
+	ofChoices *jsonTyper     // see branch
 }
 
 func typesBesideNull(s *jsonschema.Schema) []string {

@@ -25,8 +25,8 @@ func (e *Events) snapshotOf(next *event) (table.SourceSnapshot, bool) {
 	return s, ok && next.bad == nil && !e.OnlyPlaces
 }
 
-// JoinTwins gives each row of a snapshot the origins of its twin, in the table or earlier in the batch. It reports whether any has one.
-func (e *Events) JoinTwins(from Table) (found bool, _ error) {
+// JoinTwins gives each row of a snapshot the origins of its twin, in the table or earlier in the batch.
+func (e *Events) JoinTwins(from Table) error {
 	f := &filling{Events: e, from: from, admit: func(int64) error { return nil }} // It keeps less than the batch has.
 	f.chooseColumns()
 	keys, wanted := make([]string, len(e.events)), map[string]members{}
@@ -46,15 +46,14 @@ func (e *Events) JoinTwins(from Table) (found bool, _ error) {
 			}
 		})
 		if err != nil {
-			return false, err
+			return err
 		}
 	}
 	for i, key := range keys {
 		if next := &e.events[i]; key != "" {
 			joined := next.source.WithOriginsOf(last[key])
-			found = found || joined != next.source
 			next.source, last[key] = joined, joined
 		}
 	}
-	return found, nil
+	return nil
 }

@@ -3,6 +3,7 @@ package consume
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
@@ -10,6 +11,9 @@ import (
 
 // These bound how much of the history Lag reads, and how many rows.
 const maxLagWrites, maxLagRows = 100_000, maxPieces
+
+// maxLagKeys takes the place of maxLagRows if only their keys tell the rows' partitions, since no estimate is good then.
+const maxLagKeys = 4 << 20
 
 // Lag returns how many rows some partitions have from their offsets on, and the offset after the table's last.
 // Beyond maxLagRows, removed rows count too, and rows that get their partitions from their keys are sampled.
@@ -53,7 +57,7 @@ type lagCount struct {
 
 func (c *lagCount) count(ctx context.Context, s *source) error {
 	*c = lagCount{behind: c.behind, positions: c.positions, from: c.from, to: c.to}
-	left, goByKeys := maxLagWrites, false
+	left, most, goByKeys := maxLagWrites, int64(maxLagRows), false
 	for r, err := range s.fromPosition(ctx, c.from) {
 		if err != nil {
 			return err
@@ -61,7 +65,7 @@ func (c *lagCount) count(ctx context.Context, s *source) error {
 		for w := range r.Placed() {
 			partitions, share := w.Partitions(s.Root.Keyed), 1.0
 			if partitions == table.AllPartitions {
-				share, goByKeys = share/table.Partitions, true
+				share, most, goByKeys = share/table.Partitions, maxLagKeys, true
 			}
 			if c.all += float64(w.Rows); partitions&c.behindAt(w.EndPosition()-1) != 0 {
 				c.candidates += w.Rows
@@ -82,7 +86,7 @@ func (c *lagCount) count(ctx context.Context, s *source) error {
 	var err error
 	switch historyTells := !s.Root.Keyed && s.Head.Rows == int64(s.Head.NextRow); {
 	case historyTells:
-	case c.reached >= c.to && c.candidates <= maxLagRows:
+	case c.reached >= c.to && c.candidates <= most:
 		err = c.countRows(ctx, s)
 	case goByKeys:
 		err = c.sampleRows(ctx, s)
@@ -112,19 +116,23 @@ func (c *lagCount) countRows(ctx context.Context, s *source) error {
 	return err
 }
 
-// sampleRows replaces the lags by what the first and the last rows suggest. Keys may be spread unevenly, and a consumer that gets
+// sampleRows replaces the lags by what the last rows suggest, and those at each consumer's position. Keys may be spread unevenly, and a consumer that gets
 // no control batches stays at the last record of a quiet partition. If it has read everything, that must not count as a lag.
 func (c *lagCount) sampleRows(ctx context.Context, s *source) error {
-	first := span{c.from, min(c.from+maxLagRows, c.to)}
-	last := span{max(first.to, c.to-maxLagRows), c.to}
-	lags, err := c.unreadIn(ctx, s, first, last)
+	samples := gaps{{max(c.from, c.to-maxLagRows), c.to}}
+	for partition := range c.behind.All {
+		samples.note(span{c.positions[partition], min(c.positions[partition]+maxLagRows, c.to)})
+	}
+	lags, err := c.unreadIn(ctx, s, samples...)
 	if err != nil {
 		return err
 	}
 	for partition := range c.behind.All {
-		position := c.positions[partition]
-		skipped := max(last.from-max(position, first.to), 0)
-		c.lags[partition] = lags[partition] * (1 + float64(skipped)/float64(c.to-position-skipped))
+		position, sampled := c.positions[partition], int64(0)
+		for _, sample := range samples {
+			sampled += max(sample.to-max(sample.from, position), 0)
+		}
+		c.lags[partition] = lags[partition] * float64(c.to-position) / float64(sampled)
 	}
 	c.reached = c.to
 	return nil
@@ -132,10 +140,14 @@ func (c *lagCount) sampleRows(ctx context.Context, s *source) error {
 
 // unreadIn counts the rows of some stretches that consumers have yet to get.
 func (c *lagCount) unreadIn(ctx context.Context, s *source, stretches ...span) (lags [table.Partitions]float64, _ error) {
-	for _, stretch := range stretches {
+	for len(stretches) > 0 {
+		stretch := stretches[0]
 		p, err := s.plan(ctx, stretch.from, stretch.to, func(w table.Placed) table.PartitionSet { return c.behindAt(w.EndPosition() - 1) })
 		if err != nil {
 			return lags, err
+		}
+		if stretches = stretches[1:]; len(p.pieces) == maxPieces && p.to < stretch.to {
+			stretches, stretch.to = append(slices.Clip(stretches), span{p.to, stretch.to}), p.to
 		}
 		p.asDelivered = s.Head.Position()-stretch.from <= maxLagWrites
 		for b, err := range s.rows(ctx, &p, s.Root.Schema.Key()) {

@@ -87,6 +87,8 @@ type timeSearch struct {
 	best [table.Partitions]place
 	// lost is set for a keyed table, whose expired rows are read until they are erased.
 	lost table.Expired
+	// deleted has the other rows that such a table's consumers don't get.
+	deleted table.RowSets
 }
 
 // AtTime returns, for some partitions, the first record whose timestamp is at least so many milliseconds since 1970.
@@ -99,6 +101,9 @@ func (all *Logs) AtTime(ctx context.Context, name string, partitions table.Parti
 		t := timeSearch{source: s, milliseconds: milliseconds, partitions: partitions}
 		if s.Root.Keyed {
 			if t.lost, err = s.expired(ctx, table.RowSet{}); err != nil {
+				return err
+			}
+			if t.deleted, err = s.Scanner.Deleted(ctx, &s.Snapshot, s.manifest, s.manifest.Trimmed, s.Head.NextRow.Earlier()); err != nil {
 				return err
 			}
 		}
@@ -145,7 +150,7 @@ func (t *timeSearch) amongRecords(ctx context.Context, column int, least string,
 	if err != nil {
 		return err
 	}
-	gone = append(gone, t.lost.Below.Earlier())
+	gone = append(append(gone, t.lost.Below.Earlier()), t.deleted...)
 	where := []string{k[column].Name + ".ge." + least}
 	columns := []string{k[table.KafkaPartition].Name, k[column].Name, k[table.KafkaShift].Name}
 	unshown := table.Schema{k[table.KafkaShift], k[table.KafkaRawTimestamp]}
@@ -202,6 +207,7 @@ func (t *timeSearch) amongOtherRows(ctx context.Context) error {
 			return open
 		})
 		if err == nil {
+			p.rows = p.rows.Without(t.deleted.Within(p.rows.Bounds()))
 			err = t.amongPlanned(ctx, &p)
 		}
 	}

@@ -243,6 +243,8 @@ func (c *conn) listTopic(asked *kmsg.ListOffsetsRequestTopic, deadline time.Time
 		found, err := c.findOffsets(ctx, &route, partitions, when)
 		if route.Evolve && errors.Is(err, table.ErrNotFound) { // Its first record will make it.
 			found, err = c.emptyOffsets(ctx, &route, when)
+		} else if errors.Is(err, table.ErrNotFound) && c.mayBeLibrdkafka() && c.mayHaveHadTable(ctx, route.Table) {
+			err = errMoved // Told of an unknown topic, it would follow auto.offset.reset, and by default skip to the end.
 		}
 		err = cmp.Or(c.stillLeads(asked.Topic, &route, found.Generation), err)
 		for _, i := range some {
@@ -304,14 +306,16 @@ func (c *conn) findOffsets(ctx context.Context, route *topics.Route, partitions 
 // misreadsControlBatches reports whether the client would show one as a record, or may be librdkafka.
 // When that closes, it drops the records that it has fetched ahead, but commits the offset of a control batch behind them.
 func (c *conn) misreadsControlBatches(q *kmsg.FetchRequest) bool {
-	return q.Version == kafkaGoFetch || q.Version == oldKafkaPythonFetch || c.librdkafka.Load() || c.unfamiliar.Load()
+	return q.Version == kafkaGoFetch || q.Version == oldKafkaPythonFetch || c.mayBeLibrdkafka()
 }
+
+func (c *conn) mayBeLibrdkafka() bool { return c.librdkafka.Load() || c.unfamiliar.Load() }
 
 // softwareWithControlBatches is known to commit one only after the records before it.
 var softwareWithControlBatches = []string{"apache-kafka-java", "kafka-python", "kgo", "sarama"}
 
-// mayBeLibrdkafka takes an ApiVersions request. A program may give that library any name, and before 1.4 it asked at version 0, which has none.
-func mayBeLibrdkafka(version int16, body []byte) bool {
+// isUnfamiliar takes an ApiVersions request. A program may give librdkafka any name, and before 1.4 it asked at version 0, which has none.
+func isUnfamiliar(version int16, body []byte) bool {
 	const firstWithName = 3
 	if version < firstWithName {
 		return version == 0

@@ -194,7 +194,7 @@ func TestABatchWhoseOrderCannotBeKeptIsRefused(t *testing.T) {
 	if err := join(0); err != nil {
 		t.Errorf("a topic that is kept gets %v", err)
 	}
-	if c.unanswered.Store(true); join(5000) != nil {
+	if c.silent = true; join(5000) != nil {
 		t.Error("a batch with acks=0 is lost")
 	}
 }

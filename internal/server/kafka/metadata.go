@@ -197,11 +197,16 @@ func (c *conn) checkTopic(ctx context.Context, version int16, topic string, refr
 		// kafkajs would go on asking for a topic without a leader, and fail the sends to all its other topics.
 		if errors.Is(err, table.ErrNotFound) && version != kafkajsMetadata && route.Table != "" {
 			// The name may be on its way to another table, and librdkafka fails all records of a topic that has vanished.
-			if former, err := c.Catalog.LastReleased(ctx, route.Table); err != nil || len(former) > 0 {
+			if c.mayHaveHadTable(ctx, route.Table) {
 				break
 			}
 		}
 		return codeOf(err).Code
 	}
 	return kerr.LeaderNotAvailable.Code
+}
+
+func (c *conn) mayHaveHadTable(ctx context.Context, name string) bool {
+	former, err := c.Catalog.LastReleased(ctx, name)
+	return err != nil || len(former) > 0
 }

@@ -106,7 +106,7 @@ func (c *conn) prepare(topic string, partition int32, name table.Name, records *
 // schemasOf makes do without the registry if the producer has asked for no answers, since a batch that is refused would be lost.
 func (p *parsing) schemasOf(records iter.Seq[[]byte]) (framed.Schemas, error) {
 	schemas, err := p.Registry.Schemas(p.ctx, records)
-	if errors.Is(err, registry.ErrUnavailable) && p.unanswered.Load() {
+	if errors.Is(err, registry.ErrUnavailable) && p.silent {
 		return schemas, nil
 	}
 	return schemas, err

@@ -43,7 +43,7 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 		return err
 	}
 	response.ThrottleMillis = int32(pause.Milliseconds())
-	r.response, r.silent = response, q.Acks == 0
+	r.response, r.silent, c.silent = response, q.Acks == 0, q.Acks == 0
 	r.deadline = time.Now().Add(max(time.Duration(q.TimeoutMillis)*time.Millisecond, time.Second))
 	c.unanswered.CompareAndSwap(false, r.silent)
 	c.dated.CompareAndSwap(false, version <= kafkajsProduce)

@@ -59,7 +59,7 @@ func (c *conn) join(b *batch, topic string, partition int32, records *kmsg.Recor
 	b.contest = &s.contest
 	if key.producer < 0 || c.mayBeKafkajs() {
 		begins, refusal := c.keep(key, s)
-		if b.claims = begins && key.producer < 0; key.producer < 0 && !c.unanswered.Load() { // With acks=0, what is refused would be lost unseen.
+		if b.claims = begins && key.producer < 0; key.producer < 0 && !c.silent { // With acks=0, what is refused would be lost unseen.
 			err = refusal
 		}
 	} else {

@@ -7,11 +7,12 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/sys/lru"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // To look for the twins of a snapshot's rows (framed/twins.go) takes a read for each batch, and most snapshots have none.
-// One node leads all of Debezium's topics for a table. So it looks in the first batch that it gets of a snapshot, since another
-// node may have had the earlier ones. It goes on looking only if it has found a twin, or has seen a second origin.
+// One node leads all of Debezium's topics for a table. So it need not look while a snapshot has shown it only one origin,
+// if the table was empty when the first batch came. Otherwise another node may have had earlier ones.
 
 const snapshotsBytes, snapshotBytes = 1 << 20, 256
 
@@ -22,8 +23,9 @@ type snapshotKey struct {
 
 // seenSnapshot is what a node knows of one.
 type seenSnapshot struct {
-	firstOrigin         uint64
-	searched, hasOthers atomic.Bool
+	firstOrigin uint64
+	// checked: the node has looked whether the table was empty. hasOthers: the snapshot may have other origins.
+	checked, hasOthers atomic.Bool
 }
 
 func newSeenSnapshots() *lru.Cache[snapshotKey, *seenSnapshot] {
@@ -39,7 +41,7 @@ func (p *parsing) joinTwins(events *framed.Events, from eventTable) error {
 			seen = &seenSnapshot{firstOrigin: s.Origin}
 			p.snapshots.Add(key, seen, snapshotBytes)
 		}
-		if seen.hasOthers.CompareAndSwap(false, s.Origin != seen.firstOrigin); seen.hasOthers.Load() || !seen.searched.Load() {
+		if seen.hasOthers.CompareAndSwap(false, s.Origin != seen.firstOrigin); seen.hasOthers.Load() || !seen.checked.Load() {
 			doubtful = append(doubtful, seen)
 		}
 	}
@@ -49,10 +51,24 @@ func (p *parsing) joinTwins(events *framed.Events, from eventTable) error {
 	if !p.awaitEnds(slices.Concat(p.unansweredBatches(), p.otherTopics)) { // One that has failed will look for its twins when it comes again.
 		return errBehind
 	}
-	found, err := events.JoinTwins(from)
 	for _, seen := range doubtful {
-		seen.hasOthers.CompareAndSwap(false, found)
-		seen.searched.CompareAndSwap(false, err == nil)
+		if !seen.hasOthers.Load() {
+			hasRows, err := from.hasRows()
+			if err != nil {
+				return err
+			}
+			seen.hasOthers.CompareAndSwap(false, hasRows)
+			seen.checked.Store(true)
+		}
 	}
-	return err
+	return events.JoinTwins(from)
+}
+
+func (t eventTable) hasRows() (bool, error) {
+	for b, err := range t.Read(framed.Query{Columns: []string{table.VersionColumn}}) {
+		if err != nil || b.Rows > 0 {
+			return true, err
+		}
+	}
+	return false, nil
 }

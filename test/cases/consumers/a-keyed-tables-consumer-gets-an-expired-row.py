@@ -1,0 +1,28 @@
+# needs: kafka
+# fails: the consumer got the rows \[1, 2, 3\]
+"""docs/kafka.md: "Deleted and expired rows are left out". A keyed table's row expires behind one that is left. A plain table is the control."""
+from _kafka_clients import consumer, ids, producer, send, take
+from _removal_common import ago, retain
+from confluent_kafka import TopicPartition
+from harness import Cluster, expect, main, wait_until
+
+
+def consumed(c, table, **key):
+    c.call("PUT", f"/v1/tables/{table}", {"columns": [{"name": "id", "type": "long", "required": True}, {"name": "at", "type": "timestamptz"}], **key}).ok()
+    send(producer(c), table, [{"id": 1, "at": ago(0)}, {"id": 2, "at": ago(100 * 86400)}, {"id": 3, "at": ago(0)}])
+    retain(c, table, "at", "2160h")
+    assert wait_until(lambda: len(c.rows(table)) == 2, 120)
+    reader, got = consumer(c), []
+    reader.assign([TopicPartition(table, 0, 0)])
+    assert wait_until(lambda: got.extend(ids(take(reader, 3, 1)[0])) or 3 in got, 60)
+    return got
+
+
+def case():
+    c = Cluster("--nodes 1", epoch_length="1s")
+    assert consumed(c, "plain") == [1, 3]
+    got = consumed(c, "keyed", key=["id"])
+    expect(got == [1, 3], f"the consumer got the rows {got}")
+
+
+main(case)
