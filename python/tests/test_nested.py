@@ -11,6 +11,7 @@ import pytest
 import turntable
 from conftest import BINARY
 from pyarrow import parquet
+from turntable.objects import Objects
 
 TYPES = {"to": "struct<`post code`:string,floor:long>", "tags": "list<string>"}
 ROWS = [{"to": {"post code": "10115", "floor": None}, "tags": ["a", None]}, {"to": None, "tags": []}, {"to": {"post code": None, "floor": 2}, "tags": None}]
