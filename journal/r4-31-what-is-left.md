@@ -14,7 +14,7 @@ These break promise 5. Each changes nothing. A commit has values and positions, 
 | Spark's DELETE of whole files, if a new one matches in part. | Java's client gives up before it sends anything. | `test_spark_deletes_whole_files_while_one_arrives_that_matches_in_part` |
 | A delete or update on a view of over 21 to 31 epochs, or a commit whose version or files a restore has lost. | The files that give its positions their meaning have gone, or their ids are other rows'. | `test_a_slow_delete_lands` |
 | A commit to a table that was renamed, dropped or replaced since its load. | The name that it gives, and for which its token has rights, is no longer that table's. | `test_an_insert_lands_in_the_table_that_it_loaded` |
-| A change of columns after another alteration. | It sends a whole schema, in which the other's new column would look dropped. | `test_two_alterations_at_once_both_land` |
+| A change of columns after another alteration. | It sends a whole schema, in which the other's new column would look dropped. | [mostly fixed](r6-overtaken-alterations.md) |
 
 ## Wrong answers
 

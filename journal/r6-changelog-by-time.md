@@ -14,6 +14,6 @@
 The fix relies on Java's library keeping the first description of a manifest. Should that change, a changelog across a gap would fail, and not be wrong.
 
 **What is left.** The bucket's metadata has no such appends, since PyIceberg's incremental read would open their manifests. There, a changelog with a bound before the oldest snapshot still takes that snapshot whole or not at all.
-A changelog with both bounds inside one gap has neither append, so it is still empty (`changelog-between-two-loads-is-empty`).
+A changelog with both bounds inside one gap has neither append, and has [a fix of its own](r6-changelog-within-a-gap.md).
 
 **The tests.** The case `changelog-between-two-times-has-other-rows`, `TestAChangelogFailsJustAtABoundInsideAGap`, and the first two in `test_bounds.py`.

@@ -8,6 +8,13 @@
 
 **The fix.** The digest has the number of rows, so such a repeat gets 400. Batches that an earlier release has landed are still taken for repeats.
 
-**What is left.** A repeat with as many other rows is still dropped. A digest of the values would catch it, but would stop for good every stream with a `uuid()` or a join to a changing table, at its first ordinary repeat. That was not built.
+**As many other rows.** Those were still dropped. A digest of the values would stop for good every stream with a `uuid()` or a join to a changing table, at its first ordinary repeat.
+So a node reads the rows that have landed, and compares them with the repeat's, column by column. The columns that agree must tell over half of the repeat's different rows apart, going by its first 512.
 
-**The tests.** The case `spark-batch-with-other-rows-is-acknowledged-and-dropped`.
+**What it costs.** A repeat reads its own files and one version of the table. A true repeat gets 400 if only its random columns tell its rows apart.
+
+**What is left.** Other rows are dropped if such columns agree, as any constant does in a batch of one row: `(7, 'Leeds')` after `(3, 'Leeds')` is also what a true repeat with a random number sends.
+Only their number is compared if some landed rows have been erased, or are in a table that has since given up the name.
+
+**The tests.** The case `spark-batch-with-other-rows-is-acknowledged-and-dropped`, `test_a_micro_batch_with_as_many_other_rows_is_not_dropped` and `test_a_repeat_may_have_new_random_values_and_follow_a_delete_and_an_alteration`.
+`test_a_micro_batch_whose_one_row_is_partly_the_same_is_not_dropped` is expected to fail.

@@ -10,7 +10,12 @@ import pytest
 import writers
 from proxy import Proxy
 from pyiceberg.catalog.rest import RestCatalog
-from pyiceberg.exceptions import CommitFailedException, CommitStateUnknownException, NoSuchTableError, RESTError
+from pyiceberg.exceptions import (
+    CommitFailedException,
+    CommitStateUnknownException,
+    NoSuchTableError,
+    RESTError,
+)
 from pyiceberg.types import LongType, NestedField, StringType, StructType
 from test_statements import TEN, cluster_with, new_table
 from writers import rows_in
@@ -139,3 +144,19 @@ def test_a_commit_that_was_refused_does_not_follow_later(site: local.Cluster, dr
     with pytest.raises(Exception, match=r": 40[049] "):
         local.Node(site.urls[2], headers["Authorization"].split()[1]).call("POST", path, body)
     assert dropped or rows_in(node, f"{table}_new") == TEN
+
+
+@pytest.mark.parametrize("kind, one, other", [
+    *((kind, lambda e, t: e.delete(t, "n = 1"), lambda e, t: e.delete(t, "v = 5")) for kind in writers.ALL),
+    (writers.PyIceberg, lambda e, t: e.delete(t, "v = 5"), lambda e, t: e.delete(t, "v = 5 OR n = 3")),
+    (writers.PyIceberg, lambda e, t: e.load(t).upsert(arrow([(4, 9, 0)]), ["lane"]), lambda e, t: e.load(t).overwrite(arrow([(4, 9, 0)]), "lane = 9")),
+], ids=[*(f"{kind.__name__}'s condition" for kind in writers.ALL), "OR", "upsert"])
+def test_statements_that_must_end_differently_make_the_same_commit(site: local.Cluster, kind: Any, one: Any, other: Any) -> None:
+    """That is why some known issues stay: see journal/r6-engines-still-open.md. Once a pair differs, its issue can be fixed."""
+    tables = [new_table(site, [(1, 9, 5), (2, 0, 6), (3, 0, None)]) for _ in range(2)]
+    with Proxy(site.urls[0]) as proxy:
+        engine = kind(site, proxy.url)
+        one(engine, tables[0][0])
+        other(engine, tables[1][0])
+    first, second = (re.sub(rb's3://[^"]*|[0-9a-f-]{32,}|\d+', b"", body) for _, body, _ in proxy.commits)
+    assert first == second and len({str((writers.commits_in(node, table), rows_in(node, table))) for table, node in tables}) == 1

@@ -1,27 +1,21 @@
 # needs: readers
 """docs/engines.md: "Incremental reads and streams get each row once, or fail", and on a busy table reads are to be bounded by snapshot ids.
 A Spark job copies a quiet table, and notes its newest snapshot in the usual way: ORDER BY committed_at DESC LIMIT 1. The nodes' guards have the very
-time of the snapshot behind them, so it gets a guard's id. Its next incremental read gives the copied rows again in place of the new ones, without an error.
-With CONTROL=one the table has one write between loads. With CONTROL=old the last release plays it."""
-import os
+time of the snapshot behind them, so it gets a guard's id. Its next incremental read gives the copied rows again in place of the new ones, without an error."""
 import time
 
 from _engines_common import spark
-from _known_builds import build
 from harness import Cluster, expect, main
 
 
 def case():
-    control = os.environ.get("CONTROL")
-    if control == "old":
-        build("143dcc3b")
     c = Cluster("--nodes 1")
     session, table = spark(c, "iceberg"), "tt.default.scans"
     c.create("scans")
 
     def write(*ids):
-        for some in [ids] if control == "one" else zip(ids):
-            c.append("scans", [{"id": i} for i in some]).ok()
+        for i in ids:
+            c.append("scans", [{"id": i}]).ok()
             time.sleep(0.05)
 
     def newest():

@@ -1,9 +1,7 @@
 # needs: readers
 """docs/engines.md: an overwrite from an earlier read would lose later rows, so it "gets 400 if any row that it replaces came over HTTP or from Kafka".
 On a keyed table every removed row has a successor by its key, so that never happens while depots only update keys. A job reads a part, two parcels are
-then delivered, and the job's overwrite puts them back to "out". With CONTROL=1 the depot writes two new keys, and the overwrite is refused."""
-import os
-
+then delivered, and the job's overwrite puts them back to "out"."""
 from _engines_common import attempt, pyiceberg
 from harness import Cluster, expect, main
 
@@ -15,7 +13,7 @@ def case():
     for n in range(6):
         c.append("parcels", [{"parcel": f"P{n}", "depot": "leeds" if n else "york", "status": "out"}]).ok()
     read = pyiceberg(c).load_table("default.parcels").scan("depot = 'leeds'").to_arrow()
-    written = ["P8", "P9"] if os.environ.get("CONTROL") else ["P1", "P2"]
+    written = ["P1", "P2"]
     for parcel in written:
         c.append("parcels", [{"parcel": parcel, "depot": "leeds", "status": "delivered"}]).ok()
     error = attempt(lambda: pyiceberg(c).load_table("default.parcels").overwrite(read, "depot = 'leeds'"))

@@ -1,0 +1,15 @@
+# Overwrites passed for upserts, and an upsert for an overwrite
+
+**Found by** the independent test of the doors. All three are faults of [an earlier fix](r6-overwrite-of-a-part.md).
+
+| how it showed | the cause | the case |
+| --- | --- | --- |
+| A backfill from an earlier read lost three writes. | Among 5,000 new rows, each removed row's weight occurred by chance. | `pyiceberg-backfill-passes-for-an-upsert-and-loses-rows` |
+| An overwrite from an earlier read undid updates of a keyed table. | Every removed row had a successor by its key. | `stale-overwrite-of-a-keyed-table-undoes-a-depots-writes` |
+| An upsert on two columns got 400. | The search took such a column of values first, and never went back. | `pyiceberg-upsert-by-two-columns-is-refused` |
+
+**The fix.** A commit must have the exact shape of PyIceberg's upsert. The append after its delete has one row for each removed one, and none of them is unchanged. The search for the join columns starts anew from up to eight columns.
+
+**What it costs.** More overwrites that were right need `turntable.allow-overwrite`.
+
+**What is left.** An overwrite from an earlier read still lands if it changes every row that it removes, and adds no other. It is then the same commit as an upsert of those rows. A transaction that rewrites its own files is judged as before, by all its new rows.
