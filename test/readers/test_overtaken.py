@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import json
+import re
 from collections.abc import Callable, Iterator
 from typing import Any
 
