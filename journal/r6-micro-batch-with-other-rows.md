@@ -9,11 +9,13 @@
 **The fix.** The digest has the number of rows, so such a repeat gets 400. Batches that an earlier release has landed are still taken for repeats.
 
 **As many other rows.** Those were still dropped. A digest of the values would stop for good every stream with a `uuid()` or a join to a changing table, at its first ordinary repeat.
-So a node reads the rows that have landed, and compares them with the repeat's, column by column. The columns that agree must tell over half of the repeat's different rows apart, going by its first 512.
+So a node reads the rows that have landed, and compares them with the repeat's, in each column and field. One that varies among the first 512 rows must have the very same values.
 
-**What it costs.** A repeat reads its own files and one version of the table. A true repeat gets 400 if only its random columns tell its rows apart.
+**What failed.** At first, the columns that agree had to tell over half of the rows apart. The independent test of engines then stopped a stream that gave a `uuid()` to rows with few different values (`a-true-repeat-with-a-uuid-stops-its-stream`).
 
-**What is left.** Other rows are dropped if such columns agree, as any constant does in a batch of one row: `(7, 'Leeds')` after `(3, 'Leeds')` is also what a true repeat with a random number sends.
+**What it costs.** A repeat reads its own files and one version of the table. A true repeat gets 400 if its rows differ only in random columns.
+
+**What is left.** Other rows are dropped if one such column agrees. In a batch of one row, any constant does: `(7, 'Leeds')` after `(3, 'Leeds')` is also what a true repeat with a random number sends.
 Only their number is compared if some landed rows have been erased, or are in a table that has since given up the name.
 
 **The tests.** The case `spark-batch-with-other-rows-is-acknowledged-and-dropped`, `test_a_micro_batch_with_as_many_other_rows_is_not_dropped` and `test_a_repeat_may_have_new_random_values_and_follow_a_delete_and_an_alteration`.

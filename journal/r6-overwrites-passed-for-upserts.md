@@ -10,6 +10,8 @@
 
 **The fix.** A commit must have the exact shape of PyIceberg's upsert. The append after its delete has one row for each removed one, and none of them is unchanged. The search for the join columns starts anew from up to eight columns.
 
-**What it costs.** More overwrites that were right need `turntable.allow-overwrite`.
+**What failed.** PyIceberg does rewrite an unchanged row that has a `uuid` as bytes, or a null list of structs. So in a table with such a column, an unchanged row shows nothing (`pyiceberg-upsert-with-an-unchanged-row-is-refused`).
+
+**What it costs.** More overwrites that were right need `turntable.allow-overwrite`, such as one by a list of keys of which some are new. Its commit is that of the backfill.
 
 **What is left.** An overwrite from an earlier read still lands if it changes every row that it removes, and adds no other. It is then the same commit as an upsert of those rows. A transaction that rewrites its own files is judged as before, by all its new rows.

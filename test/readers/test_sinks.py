@@ -26,7 +26,7 @@ class Sink:
 
     def __init__(self, site: Any, name: str, directory: pathlib.Path, more: dict[str, str] | None = None, keyed: bool = False) -> None:
         self.site, self.name, self.directory, self.starts, self.more = site, name, directory, 0, more or {}
-        columns = [{"name": "n", "type": "long", "required": keyed}, *({"name": column, "type": "string"} for column in self.more)]
+        columns = [{"name": "n", "type": "long", "required": keyed}, *({"name": column, "type": "struct<n:long,id:string>" if column == "s" else "string"} for column in self.more)]
         site.node(0).call("PUT", f"/v1/tables/{name}", json.dumps({"columns": columns, **({"key": ["n"]} if keyed else {})}))
         (directory / "source").mkdir()
 
@@ -122,12 +122,13 @@ def test_a_micro_batch_with_as_many_other_rows_is_not_dropped(site: Any, tmp_pat
 
 @pytest.mark.parametrize("keyed", [False, True])
 def test_a_repeat_may_have_new_random_values_and_follow_a_delete_and_an_alteration(site: Any, tmp_path: pathlib.Path, keyed: bool) -> None:
-    sink = Sink(site, f"random{int(keyed)}", tmp_path, {"id": "uuid()", "luck": "string(rand())"}, keyed)
+    sink = Sink(site, f"random{int(keyed)}", tmp_path, {"id": "uuid()", "s": "named_struct('n', n, 'id', uuid())"}, keyed)
     sink.feed(1, 2, 3)
     drain(sink.start())
     site.node(0).call("DELETE", f"/v1/tables/{sink.name}/rows?where=n.eq.2")
     site.node(0).call("POST", f"/v1/tables/{sink.name}/columns", json.dumps({"name": "later", "type": "string"}))
-    sink.more["later"] = "'new'"
+    site.node(0).call("POST", f"/v1/tables/{sink.name}/columns", json.dumps({"name": "nested", "type": "struct<a:list<long>,b:map<string,long>>"}))
+    sink.more |= {"later": "'new'", "nested": "named_struct('a', array(n, 2), 'b', map('k', n))"}
     shutil.rmtree(tmp_path / "checkpoint" / "commits")
     drain(query := sink.start())
     assert [progress.batchId for progress in query.recentProgress if progress.numInputRows] == [0]

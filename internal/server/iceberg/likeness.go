@@ -2,7 +2,6 @@ package iceberg
 
 import (
 	"context"
-	"slices"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -10,26 +9,34 @@ import (
 )
 
 // The repeat of a micro-batch is computed from the same source rows, but may differ in the columns that come from uuid(), a clock, or a
-// join with a changing table. A batch that was planned anew has other source rows, and so differs in whatever tells its rows apart.
+// join with a changing table. A batch that was planned anew has other source rows, and so differs in all that vary.
 
 // sampledRows bounds the rows of which a likeness keeps 8 bytes for each value.
 const sampledRows = 512
 
-// likeness sums up each column of some rows.
+// likeness sums up each leaf of some rows: a column or field that is not nested.
 type likeness struct {
-	rows int64
+	columns table.Schema
+	leaf    map[table.FieldID]int // the index in sums and sample
+	text    []byte                // scratch
+	rows    int64
 	// sums do not depend on the rows' order. sample has the digests of the first rows' values. A null's is 0.
 	sums   []uint64
 	sample [][]uint64
 }
 
 func newLikeness(columns table.Schema) *likeness {
-	return &likeness{sums: make([]uint64, len(columns)), sample: make([][]uint64, len(columns))}
+	leaves := columns.Leaves()
+	l := &likeness{columns: columns, leaf: map[table.FieldID]int{}, sums: make([]uint64, len(leaves)), sample: make([][]uint64, len(leaves))}
+	for i, c := range leaves {
+		l.leaf[c.ID] = i
+	}
+	return l
 }
 
 // add takes in the wanted rows of b, which begins with l's columns.
 func (l *likeness) add(ctx context.Context, b *rows.Batch, wanted func(row int) bool) {
-	var text []byte
+	digests := make([]uint64, len(l.sums))
 	for row := range b.Rows {
 		if row%sampledRows == 0 {
 			limit.Yield(ctx)
@@ -37,12 +44,9 @@ func (l *likeness) add(ctx context.Context, b *rows.Batch, wanted func(row int) 
 		if !wanted(row) {
 			continue
 		}
-		for i := range l.sums {
-			var digest uint64
-			if v := &b.Columns[i]; !v.IsNull(row) {
-				text = v.AppendText(text[:0], row)
-				digest = table.Digest(text)
-			}
+		clear(digests)
+		l.digest(digests, l.columns, b, row)
+		for i, digest := range digests {
 			if l.sums[i] += digest; l.rows < sampledRows {
 				l.sample[i] = append(l.sample[i], digest)
 			}
@@ -51,14 +55,33 @@ func (l *likeness) add(ctx context.Context, b *rows.Batch, wanted func(row int) 
 	}
 }
 
-// repeats reports whether the columns in which l has just the values of landed tell most of its different rows apart.
-func (l *likeness) repeats(landed *likeness) bool {
-	same := func(column int) bool { return l.sums[column] == landed.sums[column] }
-	return slices.Equal(l.sums, landed.sums) || 2*l.distinct(same) > l.distinct(func(int) bool { return true })
+// digest adds each value in a row of b, which has these columns or fields, to that of its leaf.
+func (l *likeness) digest(digests []uint64, columns table.Schema, b *rows.Batch, row int) {
+	for i, c := range columns {
+		switch v := &b.Columns[i]; {
+		case v.IsNull(row):
+		case c.Type.IsNested():
+			entries, lo, hi := v.Entries(row)
+			for entry := lo; entry < hi; entry++ {
+				l.digest(digests, c.Type.Fields(), entries, entry)
+			}
+		default:
+			l.text = v.AppendText(l.text[:0], row)
+			digests[l.leaf[c.ID]] += table.Digest(l.text)
+		}
+	}
 }
 
-// distinct counts the different sampled rows that have a value in any of some columns, going by those alone.
-func (l *likeness) distinct(counts func(column int) bool) int {
+// repeats reports whether l has just the values of landed in a leaf that varies among its rows, or in any if none does.
+// A leaf in which landed has only nulls does not count, since it may have been added later.
+func (l *likeness) repeats(landed *likeness) bool {
+	filled := func(leaf int) bool { return landed.sums[leaf] != 0 }
+	same := func(leaf int) bool { return filled(leaf) && l.sums[leaf] == landed.sums[leaf] }
+	return l.distinct(same) >= min(l.distinct(filled), 2)
+}
+
+// distinct counts the different sampled rows that have a value in any of some leaves, going by those alone.
+func (l *likeness) distinct(counts func(leaf int) bool) int {
 	const odd = 0x9e3779b97f4a7c15
 	seen := map[uint64]bool{0: true}
 	for row := range min(l.rows, sampledRows) {

@@ -59,7 +59,8 @@ func (c *Change) MayBeUpsert(ctx context.Context, root *table.Root) (bool, error
 			}
 		}
 	}
-	if len(columns) == len(root.Schema) && len(c.withdrawn) == 0 && shareRow(old, next) {
+	changesAll := len(columns) == len(root.Schema) && len(c.withdrawn) == 0 && !slices.ContainsFunc(columns, mayLookChanged)
+	if changesAll && shareRow(old, next) {
 		return false, nil
 	}
 	return haveSuccessors(ctx, old, next), nil
@@ -74,6 +75,15 @@ func (c *Change) successors() (files []file, rows int64) {
 		}
 	}
 	return files, rows
+}
+
+// mayLookChanged reports whether PyIceberg can take equal values of c for different ones.
+// It compares a uuid with bytes, and reads a null list or map of nested values as an empty one.
+func mayLookChanged(c table.Column) bool {
+	return c.Type.Primitive == table.UUID || slices.ContainsFunc(c.Type.Fields(), func(f table.Column) bool {
+		isBlurred := c.Type.Repeats() && f.Type.IsNested()
+		return isBlurred || mayLookChanged(f)
+	})
 }
 
 // shareRow takes the hashes of each column's values, and reports whether an old row equals a new one.
