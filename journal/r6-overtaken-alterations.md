@@ -9,6 +9,8 @@
 **The fix.** An admin's load notes its schema in the store. A commit that was made for an earlier one is compared with that, and its new fields get the next ids. It lands unless the history since has touched one of its columns or names.
 To compare just the two schemas would not do: a late repeat would land again after its change had been undone.
 
+**What failed.** The noted schema lacks units and keys, so a change to such a column was told that it did not exist. Those now come from the table (`overtaken-alteration-is-told-that-its-column-does-not-exist`).
+
 **What it costs.** One PUT for each schema of a table that such a token loads, in each node and ten epochs. It needs format 6, since an earlier release could refuse one try while another lands.
 
 **What is left.** Apache's compatibility kit demands the 409 of Java's library (`testUpdateTableSchemaConflict`), and an unknown client may rely on the id that it chose. So this is for PyIceberg, DuckDB, and Spark with `X-Turntable-Cache-Enabled`.

@@ -85,7 +85,11 @@ func (s *Server) overtaken(r *http.Request, t *table.Snapshot, c *commitRequest)
 func (s *Server) evolveOvertaken(r *http.Request, edit *table.Edit, t *table.Snapshot, loaded *loadedColumns, wanted *schemaRequest, c *commitRequest) error {
 	base := table.Root{Schema: tableSchema(loaded.Columns), LastField: loaded.LastField}
 	base.Annotations.Comments = map[table.FieldID]string{}
-	for _, column := range loaded.Columns {
+	for i, column := range loaded.Columns {
+		if at := t.Root.Schema.Field(column.ID); at >= 0 { // It has what engines are not shown, such as its unit.
+			base.Schema[i] = t.Root.Schema[at]
+			base.Schema[i].Name, base.Schema[i].Type = column.Name, column.Type
+		}
 		if column.Comment != "" {
 			base.Annotations.Comments[column.ID] = column.Comment
 		}
