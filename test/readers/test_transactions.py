@@ -188,6 +188,17 @@ def test_an_overwrite_of_a_part_that_was_read_as_empty_loses_no_row(site: local.
     assert (10, 9, 0) in rows_in(node, table)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any new row may then be a successor: journal/r6-overwrites-passed-for-upserts.md")
+def test_a_transaction_that_rewrites_its_own_overwrite_loses_no_row(site: local.Cluster) -> None:
+    (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
+    read = engine.select(table, "lane = 9")
+    append(node, table, [(10, 9, 0)])
+    with contextlib.suppress(BadRequestError), engine.load(table).transaction() as transaction:
+        transaction.overwrite(arrow([*read, (11, 9, 1), (12, 9, 1), (13, 9, 1)]), "lane = 9")
+        transaction.delete("n = 13")
+    assert (10, 9, 0) in rows_in(node, table)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another job's append: journal/r6-late-commit-after-its-rerun.md")
 def test_a_late_commit_gives_way_to_a_rerun_with_other_values(site: local.Cluster) -> None:
     (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
