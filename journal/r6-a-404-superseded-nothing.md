@@ -16,4 +16,7 @@ A client whose lookup fails renames the table to its own name, and looks again. 
 
 **What it costs.** Such a 404 takes two writes to the catalog, and a client three more round trips. A rename takes one more read.
 
-**What is left.** A 404 does not wait for intents, so a node that pauses between its check and its swap can still land the change.
+**A new bug of the fix.** The independent test of it found that a job which polls for a table by renaming it kept a far client from ever creating that table.
+An overtaken creation or new name now claims its turn, and a 404 gives way as other requests that change nothing do. The test is `a-polling-404-starves-a-creation`.
+
+**What is left.** A 404 does not wait for intents, which are kept by a table's id. So a change that has passed its check, and waits for its turn, can still land. `a-waiting-rename-lands-after-the-rename-back` shows that in most runs.

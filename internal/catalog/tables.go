@@ -97,7 +97,10 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 	})
 	switch {
 	case err != nil || resp.Succeeded || valueOf(resp, 0) != nil: // The root is there if an earlier try has landed.
-	case valueOf(resp, 1) == nil && (writtenSinceStart(ctx, resp, 2) || writtenSinceStart(ctx, resp, 3)):
+	case valueOf(resp, 1) == nil && writtenSinceStart(ctx, resp, 2):
+		err = table.ErrOvertaken
+	case valueOf(resp, 1) == nil && writtenSinceStart(ctx, resp, 3):
+		_ = c.Claim(ctx, AboutTable(root.Name)) // Only fairness depends on it.
 		err = table.ErrOvertaken
 	default:
 		err = fmt.Errorf("table %s %w", root.Name, table.ErrExists)

@@ -34,4 +34,4 @@ The errands create tables with a revision. `errands-of-details` had once found a
 
 `errands-of-keyed-updates` could not be played in three runs of three on a crowded machine. Faults held its reader for 8 s or more, which is a whole period of erasure there, so it rightly got 410. It is unchanged.
 
-Checked: not yet
+Checked: a second reader found the changes stricter than before, but did not read the four new cases.

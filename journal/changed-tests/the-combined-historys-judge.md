@@ -6,4 +6,4 @@ It demanded a conflict for a write that had [lost by `newest_by`](../r6-lost-wri
 **The change.** A write between a statement's load and its commit passes only if it is no removal, and has a lower `newest_by` than the row of its key that the statement removes.
 "Unknown topic" passes only for a table that was being dropped or renamed, or had been within 30 s. The kept record holds under these rules.
 
-Checked: not yet
+Checked: a second reader found it narrowly looser, and justified. A refused drop or rename also excuses those 30 s.

@@ -16,8 +16,8 @@ import (
 
 type answer = pb.CacheMessage_Answer
 
-// patience is how long a read waits for the owner.
-const patience = 50 * time.Millisecond
+// A read waits for the owner for patience, and for patienceForFew if it wants under eight writes.
+const patience, patienceForFew = time.Second, 50 * time.Millisecond
 
 type peers struct{ reader, owner *peercache.Cache }
 
@@ -78,7 +78,11 @@ func TestAReadUsesTheOwnersCopiesButBelievesOnlyTheCatalog(t *testing.T) {
 			withOwner(t, writes, c.harm, func(t *testing.T, w *world) {
 				began := time.Now()
 				w.expect(t, allRows, lines(0, 2*writes))
-				if took := time.Since(began); w.gets.Load() != c.gets || took > patience {
+				limit := patienceForFew
+				if isSilent := c.gets == writes; isSilent {
+					limit = patience
+				}
+				if took := time.Since(began); w.gets.Load() != c.gets || took > limit {
 					t.Errorf("%d requests to the store in %v, not %d", w.gets.Load(), took, c.gets)
 				}
 			})
@@ -94,6 +98,16 @@ func TestAnOwnerServesOnlySoMuch(t *testing.T) {
 		}
 		if served := 2*reads - w.gets.Load(); served < 800 || served > 1200 {
 			t.Errorf("%d of %d reads at one instant were served a copy", served, reads)
+		}
+	})
+}
+
+func TestAReadOfFewWritesSoonLeavesASilentOwner(t *testing.T) {
+	const writes = 7
+	withOwner(t, writes, func(*answer) bool { return false }, func(t *testing.T, w *world) {
+		began := time.Now()
+		if w.expect(t, allRows, lines(0, 2*writes)); time.Since(began) != patienceForFew {
+			t.Errorf("it took %v", time.Since(began))
 		}
 	})
 }

@@ -256,6 +256,7 @@ func (a Alterer) Name(ctx context.Context, name string, mayAdminister func(name 
 			return change, err
 		}
 		if latest, err := a.Catalog.IsLatest(ctx, catalog.AboutFreeName(change.Name)); !latest {
+			_ = a.Catalog.Claim(ctx, catalog.AboutTable(change.Name)) // See giveWay.
 			return change, cmp.Or(err, table.ErrOvertaken)
 		}
 		free, err := a.Catalog.FreeOffset(ctx, change.Name, s.ID, s.Epoch)

@@ -68,6 +68,7 @@ func (a Alterer) Finding(ctx context.Context, name string, find func() (table.Sn
 		if t, err := find(); !errors.Is(err, table.ErrNotFound) || table.StartOf(ctx).Revision == 0 {
 			return t, err
 		}
+		a.giveWay(ctx, name)
 		ctx, cancel := context.WithTimeout(ctx, catalogWait)
 		defer cancel()
 		for _, subject := range []catalog.Subject{catalog.AboutTable(name), catalog.AboutFreeName(name)} {
