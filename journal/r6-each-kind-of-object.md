@@ -15,3 +15,5 @@ Markers with counts now show that the note is lost, and the catalog or else the 
 `verify` reads none of the objects that are published for engines.
 
 **The history has one copy,** as the rows have. Its loss is named, and no repeat lands before an operator accepts that. A second copy in the same store would double what each checkpoint writes of it, and was not built.
+
+**If the catalog is lost together with the note of the format,** the restore finishes the upgrade, even from a backup of format 5. The format may have risen since the backup, and an earlier release must not meet format 6's objects.

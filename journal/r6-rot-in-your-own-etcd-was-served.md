@@ -8,6 +8,7 @@
 One interceptor adds and checks them, so no reader can forget to. A damaged root or record fails only its table. Any other damaged value fails the calls that read it.
 Older values have no seal, so a comparison that guesses the wrong form is sent again. A name is compared as a range instead, since every read does that.
 At first one damaged token failed the read of all, as the independent test of the core found (`one-rotten-token-locks-every-token-out`). A node's copy now leaves that one out, and logs its key.
+Beside a damaged name, the list of tables comes from their roots (`TestADamagedNameDoesNotStopTheListOfTables`).
 
 **Not chosen.** A field in each message would have left out the values that are no messages. Letting the CRC alone show a seal would take one in four billion of format 5's records for damaged.
 

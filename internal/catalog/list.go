@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 
@@ -25,13 +26,30 @@ func (c *Client) NamesAfter(ctx context.Context, after string, limit int) ([]Nam
 	names := getRange(namePrefix+after+"\x00", endOf(namePrefix))
 	names.GetRequestRange().Limit = int64(limit)
 	resp, err := c.do(ctx, names, getAll(releasedPrefix))
-	if err == nil {
+	if errors.Is(err, errBrokenSeal) {
+		return c.namesOfRoots(ctx, after, limit)
+	} else if err == nil {
 		err = c.show(ctx, resp, 0, 1)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return namedIn(resp, 0), nil
+}
+
+// namesOfRoots is NamesAfter while a name is damaged. It reads every table, and not atomically.
+func (c *Client) namesOfRoots(ctx context.Context, after string, limit int) (names []Named, _ error) {
+	all, err := c.AllTables(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for i := range all {
+		hasRoom := limit == 0 || len(names) < limit
+		if t := &all[i]; hasRoom && isLive(&t.Root) && t.Root.Name > after {
+			names = append(names, Named{t.Root.Name, t.ID})
+		}
+	}
+	return names, nil
 }
 
 func namedIn(resp *pb.TxnResponse, i int) []Named {

@@ -114,3 +114,16 @@ func TestValuesWithAndWithoutSealsCompareAlike(t *testing.T) {
 		}
 	}
 }
+
+func TestADamagedNameDoesNotStopTheListOfTables(t *testing.T) {
+	ctx, c := t.Context(), openAt(t, table.FormatSeals)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		c.must(c.Create(ctx, name, debits))
+	}
+	rotten := c.stored(namePrefix + "b")
+	rotten[7] ^= 1
+	c.store(namePrefix+"b", rotten)
+	if got, err := c.NamesAfter(ctx, "a", 2); !slices.Equal(got, []Named{{"b", 2}, {"c", 3}}) {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
