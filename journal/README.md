@@ -513,6 +513,8 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Each token lists all its makers](r5-who-made-a-token.md)
 - [An earlier version is whole or refused](r5-whole-versions.md)
 - [Roles are spread over zones](r5-zones.md)
+- [A drop landed after the undrop that was meant to settle it](r6-a-404-superseded-nothing.md)
+- [After a restore, tables that were never renamed asked for a generation](r6-a-backup-lost-the-names-of-marks.md)
 - [The changes of one key were held without a bound](r6-a-busy-key-had-no-bound.md)
 - [A rule whose record a checkpoint had taken was not held](r6-a-checkpointed-rule-was-not-held.md)
 - [A librdkafka consumer that closed made its group skip records](r6-a-closing-consumer-skipped-records.md)
@@ -529,6 +531,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore advised a dropped table's retention rule for its successor](r6-a-dropped-tables-retention-rule.md)
 - [A batch from a fast clock landed again after an erasure](r6-a-fast-clock-doubled-a-batch.md)
 - [A whole float gained zeros in a decimal](r6-a-float-gained-zeros-in-a-decimal.md)
+- [A checkpoint that the catalog had forgotten went after its packs](r6-a-forgotten-checkpoint-was-collected.md)
 - [A frame's strings were parsed for a nested `json` field](r6-a-frames-strings-were-parsed.md)
 - [With pack stores, a full main store stopped a restore](r6-a-full-main-store-stopped-a-restore.md)
 - [A full store kept the epochs long](r6-a-full-store-kept-epochs-long.md)
@@ -539,12 +542,15 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The repeat of a landed delete was told `not_written`](r6-a-landed-delete-was-called-not-written.md)
 - [A large delete made a keyed table's consumers crawl](r6-a-large-delete-slowed-consumers.md)
 - [A producer's large frame was in another partition](r6-a-large-frame-left-its-partition.md)
+- [A number out of order was refused after an erasure](r6-a-late-number-was-refused.md)
 - [One load with `--as` hid that a file had changed](r6-a-load-with-as-hid-a-changed-file.md)
 - [A lookup gave null for a value in an added column](r6-a-lookup-blanked-an-added-column.md)
 - [A restore revived revoked tokens if the settings log had lost its end](r6-a-lost-end-of-the-settings-log.md)
 - [A lost live copy stopped a keyed table](r6-a-lost-live-copy-stopped-a-keyed-table.md)
 - [A lost manifest undid small deletes](r6-a-lost-manifest-undid-deletes.md)
+- [A lost version record kept every pack for ever](r6-a-lost-record-kept-every-pack.md)
 - [The values under a NumPy mask landed](r6-a-masks-values-landed.md)
+- [A catalog member that cannot shrink keeps the catalog full](r6-a-member-that-cannot-shrink.md)
 - [A migration that was cut short could revive a token](r6-a-migration-cut-short-revived-a-token.md)
 - [A missed deadline of erasure was silent](r6-a-missed-deadline-was-silent.md)
 - [A restore just after a move of the packs saw a loss](r6-a-move-of-packs-left-no-trace.md)
@@ -552,9 +558,14 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Longer epochs kept deleted values in a published table](r6-a-new-epoch-length-kept-published-values.md)
 - [A new secret failed every idempotent Kafka producer](r6-a-new-secret-failed-kafka-producers.md)
 - [A new write was taken for a repeat](r6-a-new-write-was-taken-for-a-repeat.md)
+- [One node asked for the right catalog while another went on](r6-a-node-asked-for-a-catalog-that-others-had-left.md)
+- [A node rejoined slowly on a slow catalog](r6-a-node-rejoined-slowly-on-a-slow-catalog.md)
 - [A paced bundle is refused in part](r6-a-paced-bundle-is-refused-in-part.md)
 - [A partition's start fell back at the next expiry](r6-a-partitions-start-fell-back.md)
 - [A published table kept a full store full](r6-a-published-table-kept-a-store-full.md)
+- [A group that had read everything showed a large lag](r6-a-quiet-partition-seemed-to-lag.md)
+- [A write that the store had turned down was called unknown](r6-a-refused-upload-was-called-unknown.md)
+- [A rehearsal on the real store looks like a move (open)](r6-a-rehearsal-looks-like-a-move.md)
 - [The command printed a removal as a row](r6-a-removal-printed-as-a-row.md)
 - [A replaced catalog member put its successor out](r6-a-replaced-member-evicted-its-successor.md)
 - [A restart forgot to end a revoked token's store keys](r6-a-restart-forgot-a-revocation.md)
@@ -564,18 +575,26 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore forgot removed keys, and verify missed their loss](r6-a-restore-forgot-removed-keys.md)
 - [A restore gave up rows that a sorted copy had](r6-a-restore-ignored-sorted-copies.md)
 - [A restore left a local cluster one catalog member](r6-a-restore-left-one-catalog-member.md)
+- [A restore left old names in an outside catalog](r6-a-restore-left-outside-entries.md)
+- [A restore lost a namespace whose last table had gone](r6-a-restore-lost-an-empty-namespace.md)
 - [A restore named a rule that was long off](r6-a-restore-named-a-rule-that-was-long-off.md)
 - [A restore put off a dropped table's erasure](r6-a-restore-put-off-a-drops-erasure.md)
 - [After a restore that lost nothing, an undrop renumbered every offset](r6-a-restore-without-loss-renumbered-offsets.md)
+- [The last copy of a rotten pack was empty](r6-a-rotten-packs-last-copy-was-empty.md)
 - [An added column landed after a later request had settled it](r6-a-settled-change-landed.md)
+- [A short cut from the catalog passed for hung commits](r6-a-short-cut-passed-for-hung-commits.md)
 - [Nodes needed minutes to start on a slow store](r6-a-slow-store-kept-nodes-from-starting.md)
 - [A restore took a slow store for a copy](r6-a-slow-store-passed-for-a-copy.md)
 - [A slow verify called a sound table damaged](r6-a-slow-verify-saw-damage.md)
 - [A first try of this release left a stale key for Kafka's producers](r6-a-stale-producers-key.md)
 - [A store that the cluster has just left still vouches for itself](r6-a-store-that-was-left-vouches-for-itself.md)
+- [Nodes seemed ready on a store that writes had filled](r6-a-store-that-writes-had-filled-seemed-ready.md)
 - [A string came back as a number](r6-a-string-came-back-as-a-number.md)
 - [A bucket that was copied object by object passed for the latest](r6-a-synced-copy-passed-for-the-latest-store.md)
 - [A consumer lost the fraction of a time](r6-a-times-fraction-was-not-consumed.md)
+- [After a restore, every table refused new producers](r6-a-trimmed-history-hid-former-names.md)
+- [A truncate left the rows of a partitioned table's snapshot](r6-a-truncate-left-the-parents-snapshot.md)
+- [A very late repeat can be called a duplicate, and still land](r6-a-very-late-duplicate.md)
 - [A delivery window in JSON became a time with a zone](r6-a-window-in-json-became-a-time.md)
 - [Nodes deleted the packs that a withheld table needed](r6-a-withheld-tables-packs-were-deleted.md)
 - [A young cluster never trusted its catalog again](r6-a-young-cluster-never-trusted-its-catalog-again.md)
@@ -583,24 +602,32 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An abandoned restore made the next see a lost log](r6-an-abandoned-restore-looked-like-a-lost-log.md)
 - [An abandoned restore outranked later writes](r6-an-abandoned-restore-outranked-later-writes.md)
 - [An attempt could get its own retry refused](r6-an-attempt-refused-its-own-retry.md)
+- [An empty catalog member started as its removed self](r6-an-empty-member-took-its-old-id.md)
 - [An erased table's name made offsets jump by billions](r6-an-erased-tables-name-jumped-by-billions.md)
 - [An erased row brought back the row that it had beaten](r6-an-erased-winner-brought-its-loser-back.md)
 - [An idle table stayed unsorted](r6-an-idle-table-stayed-unsorted.md)
 - [An interrupted restore made an old store look new](r6-an-interrupted-restore-makes-an-old-store-look-new.md)
 - [An offset by time lay before a keyed partition's start](r6-an-offset-by-time-lay-before-the-start.md)
 - [The last release's full store refused checkpoints after a delete](r6-an-old-full-store-refused-checkpoints.md)
+- [A short outage ended kafka-go's consumers](r6-an-outage-ended-kafka-go.md)
 - [A short outage ended kafka-python's consumers](r6-an-outage-ended-kafka-python.md)
-- [An outage makes rejects of updates of primary keys (open)](r6-an-outage-makes-rejects-of-moves.md)
+- [An outage made rejects of updates of primary keys](r6-an-outage-makes-rejects-of-moves.md)
+- [A copied bucket passed for the latest if its markers held no time](r6-an-undated-copy-passed-for-the-latest-store.md)
+- [An upgrade from format 3 held every retention rule](r6-an-upgrade-from-format-3-held-retention.md)
 - [A secret that changed during an upgrade let a restore forget removed keys](r6-an-upgrade-lost-the-graves-key.md)
 - [An upgrade changed the keys of Debezium's rows](r6-an-upgrade-respelt-keys-of-bytes.md)
+- [Another cluster's packs stopped writes to an empty store](r6-another-clusters-packs.md)
+- [Six answers that stay as they are](r6-answers-that-stay-as-they-are.md)
 - [An upgrade turned Avro's bytes into decimals](r6-avro-bytes-became-a-decimal.md)
 - [Bytes whose base64 looked like hex were rejects](r6-base64-that-looked-like-hex.md)
 - [Batches without records broke real consumers](r6-batches-without-records.md)
 - [Bundles were charged wrongly, both ways](r6-bundles-and-quotas.md)
 - [A changelog by timestamps had other rows](r6-changelog-by-time.md)
+- [A changelog between two loads was empty](r6-changelog-within-a-gap.md)
 - [A read with `after` showed a late row of a deleted key](r6-changes-kept-a-deleted-keys-late-row.md)
 - [A keyed table's changes kept a key that a statement had deleted](r6-changes-kept-an-updated-away-key.md)
 - [Changes showed a deleted key's late event](r6-changes-showed-a-deleted-keys-late-event.md)
+- [A commit was refused because its table had been renamed](r6-commit-after-a-rename.md)
 - [Confirmed commits of offsets were undone](r6-commits-in-order.md)
 - [A read token filled the store with commits](r6-commits-pass-the-quota.md)
 - [Consumers got other branches, units, names and headers than were sent](r6-consumers-got-other-values.md)
@@ -616,24 +643,31 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [PyIceberg's delete conflicted on an emptied keyed table](r6-delete-of-an-emptied-keyed-table.md)
 - [Deleting a reject brought an old large value back](r6-deleted-reject-brought-an-old-value.md)
 - [A deleted topic's groups belonged to every token](r6-deleted-topics-groups.md)
+- [Each kind of object is lost, damaged and withheld in turn](r6-each-kind-of-object.md)
 - [Lists of empty structs were all parsed at once](r6-empty-structs-took-no-turn.md)
 - [One lasting token held its whole array's room](r6-ended-tokens-kept-their-room.md)
 - [An evolving topic's ends fell when its table came back](r6-ends-fell-when-a-table-came-back.md)
+- [An engine's keys took a full store's reserve](r6-engines-keys-took-the-reserve.md)
 - [Engines added keys beyond `--max-keys`](r6-engines-passed-max-keys.md)
 - [Engines' faults that no request shows](r6-engines-still-open.md)
 - [Every node planned the same replay](r6-every-node-planned-the-same-replay.md)
+- [After a restore with a loss, every rename renumbered its table](r6-every-rename-renumbered-after-a-restore.md)
 - [An expired token of an array kept its store keys](r6-expired-token-of-an-array.md)
+- [Publishing that kept failing put off erasure without end](r6-failing-publishing-kept-values.md)
 - [A consumer of 400 tables got almost nothing](r6-fetch-of-many-tables.md)
 - [A filter matched rows that it did not mean](r6-filters-meant-something-else.md)
+- [The simulator's open stalls](r6-flapping-links-and-starved-nodes.md)
 - [A long number stopped Python's followers](r6-follower-and-long-numbers.md)
 - [A follower from version 0 skipped changes](r6-follower-from-version-0.md)
 - [A follower gained columns when it asked again](r6-follower-gains-columns.md)
+- [Four more wrong answers to clients](r6-four-more-wrong-answers-to-clients.md)
 - [A frame doubled when an older client sent it again](r6-frame-between-two-releases.md)
 - [A frame landed twice under another token](r6-frame-under-another-token.md)
 - [A frame landed twice after its name was refused](r6-frame-with-a-refused-name.md)
 - [The repeat of a frame with dicts had other bytes](r6-frame-with-dicts-had-other-bytes.md)
 - [A frame's NaN within a document got it refused](r6-frames-nan-within-json.md)
 - [A struct that gained fields took every node over its memory](r6-gained-fields-took-real-memory.md)
+- [The bounds of rows that a restore gave up stayed in a manifest](r6-given-up-rows-kept-their-bounds.md)
 - [Go's Append changed values that it did not look at](r6-go-wrapped-values.md)
 - [Settling many removals took the owner over its memory](r6-graves-were-all-held-at-once.md)
 - [An upgrade shut a token out of its own group](r6-group-with-a-forgotten-topic.md)
@@ -643,6 +677,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An incremental read doubled the oldest rows](r6-incremental-read-doubled-the-oldest-rows.md)
 - [An incremental read lacked the oldest rows](r6-incremental-read-lacked-the-oldest-rows.md)
 - [A whole number in a JSON record was rounded](r6-json-record-was-rounded.md)
+- [kafka-python was stranded when the three nodes that it knew died](r6-kafka-python-knew-three-nodes.md)
 - [A keyed table's consumers got deleted rows](r6-keyed-consumers-got-deleted-rows.md)
 - [A keyed table's consumers skipped superseded rows and removals](r6-keyed-consumers-read-live-copies.md)
 - [An INSERT into a keyed table can get a conflict](r6-keyed-inserts-conflict.md)
@@ -653,10 +688,13 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Debezium's late events undid later ones](r6-late-events-undid-later-ones.md)
 - [A paused node put the published hint back](r6-late-hint.md)
 - [Slow nodes undid changes in an outside catalog](r6-late-outside-entries.md)
+- [Unfinished uploads and the bundled store's own files outlived erasure](r6-leftovers-outlived-erasure.md)
 - [librdkafka read nothing more after an outage](r6-librdkafka-idled-after-an-outage.md)
+- [A token for one table could not read its changelog](r6-limited-tokens-read-no-changelog.md)
 - [A delete's live copies filled the store for good](r6-live-copies-filled-the-store.md)
 - [A stopped load could not be finished after a widening or an upgrade](r6-load-could-not-be-finished.md)
 - [A corrected file landed again once it was moved](r6-load-doubled-a-moved-file.md)
+- [`load` guessed at totals that it could not judge](r6-load-guessed-at-totals.md)
 - [`load` made up the digits that Excel had cut off](r6-load-invented-digits.md)
 - [`load` made strings of times, and of columns with one marker](r6-load-made-strings.md)
 - [`--same-file` miscounted the rows of the last release](r6-load-miscounted-older-notes.md)
@@ -679,6 +717,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A file without a header filled its partition's column](r6-load-without-a-header-and-partitions.md)
 - [A stolen token dropped out of its descendants' lists](r6-long-successions-of-tokens.md)
 - [A write that had lost by `newest_by` refused a statement](r6-lost-writes-refused-statements.md)
+- [Catalog members dialled their former addresses](r6-members-dialled-former-addresses.md)
 - [A repeated micro-batch landed in two tables](r6-micro-batch-in-two-tables.md)
 - [A micro-batch with other rows was acknowledged and dropped](r6-micro-batch-with-other-rows.md)
 - [A nested Protobuf message after a map was read as another](r6-nested-protobuf-message-mistaken.md)
@@ -692,8 +731,10 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restarted store drowned in the nodes' checks](r6-one-check-for-each-restart.md)
 - [PyIceberg is told that a required field became optional](r6-optional-field-stays-required.md)
 - [Outages got healthy nodes evicted on a crowded machine](r6-outages-got-nodes-evicted.md)
+- [Alterations of different columns conflicted](r6-overtaken-alterations.md)
 - [An alteration was overtaken by its own attempt](r6-overtaken-by-itself.md)
 - [An overwrite of a part removed a depot's row that it had not read](r6-overwrite-of-a-part.md)
+- [Overwrites passed for upserts, and an upsert for an overwrite](r6-overwrites-passed-for-upserts.md)
 - [With pack stores, writes overran a full main store](r6-pack-stores-overran-a-full-main-store.md)
 - [A store at its quota kept all its old packs](r6-packs-on-a-store-at-its-quota.md)
 - [A padded producer's last number was 0](r6-padded-producer.md)
@@ -702,12 +743,14 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A rolling restart gave a placeholder an old value](r6-placeholder-filled-too-early.md)
 - [Debezium's placeholder was stored as 28 days of 1970](r6-placeholder-stored-as-dates.md)
 - [A restore kept a table published after --off](r6-published-after-off.md)
+- [A published table's copies took the room that erasure needs](r6-published-copies-took-the-reserve.md)
 - [A published table stayed broken after a lost file or a move of the store](r6-published-tables-were-not-mended.md)
 - [Publishing just after an erasure kept the erased value](r6-publishing-kept-an-erased-value.md)
 - [The last release refused the repeat of a micro-batch](r6-put-back-refused-a-micro-batch.md)
 - [Python changed nested values on the way](r6-python-nested-values.md)
 - [A quota on writes held up a client's reads](r6-quota-holds-up-reads.md)
 - [Reads by time got older rows, or none](r6-reads-from-before-a-snapshot.md)
+- [Reads kept a backlog from draining](r6-reads-kept-a-backlog-from-draining.md)
 - [Ordinary schemas made only rejects](r6-registries-schemas-were-refused.md)
 - [Deleting a reject ended the published snapshots](r6-rejects-ended-published-snapshots.md)
 - [Deleting one CSV reject gave the rest another write's header](r6-rejects-got-another-header.md)
@@ -722,12 +765,15 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A replayed stream lost its rows to a dropped table](r6-replayed-stream-lost-its-rows.md)
 - [`rejects --resend` brought an old large value back](r6-resend-lost-an-events-key.md)
 - [`rejects --resend` rounded whole numbers](r6-resend-rounded-whole-numbers.md)
+- [A restore renews a table with a retention rule, though nothing was lost (stays)](r6-retention-needs-a-new-generation.md)
 - [A retried revocation ended a namesake's tokens](r6-retried-revocation.md)
 - [A revoked admin's keys chose what another's DELETE removed](r6-revoked-keys-replaced-deletes.md)
 - [Packs took the room that their own checkpoints needed](r6-room-for-checkpoints.md)
 - [Two tokens took all room for consumer groups](r6-room-for-groups.md)
+- [Rot in an etcd of one's own was served](r6-rot-in-your-own-etcd-was-served.md)
 - [A rotated name shielded a stolen token's descendants](r6-rotated-name-shields-a-thief.md)
 - [Rows above an empty one were taken for titles](r6-rows-were-taken-for-titles.md)
+- [Reports of scans passed the quota](r6-scan-reports-passed-the-quota.md)
 - [A transaction's second delete removed rows with nulls](r6-second-delete-took-nulls.md)
 - [Two statements at `serializable` both landed](r6-serializable.md)
 - [A shared writer's flush hid failed writes](r6-shared-flush.md)
@@ -736,17 +782,22 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Five smaller wrong answers to Kafka's clients](r6-small-answers-to-consumers.md)
 - [Some jumps of the clocks did not hold a retention rule](r6-small-jumps-expired-rows-early.md)
 - [Debezium's snapshots mislead truncates and moves (open)](r6-snapshots-mislead-truncates-and-moves.md)
+- [Spark's table of manifests failed](r6-sparks-table-of-manifests.md)
 - [Staged files went before their 42 epochs had passed](r6-staged-files-went-before-their-epochs.md)
 - [A partition's end lacked an acknowledged record](r6-stale-partition-ends.md)
 - [Requests that changed nothing kept an alteration out](r6-starved-alterations.md)
 - [Statements replaced writes to their keys that they had not read](r6-statements-replaced-unread-writes.md)
+- [Store keys followed a published table beyond their token's right](r6-store-keys-followed-a-published-table.md)
 - [A stream from the bucket got rows from before its time](r6-stream-from-the-bucket.md)
 - [Spark's asynchronous planner delivered old rows](r6-streams-that-plan-ahead.md)
-- [Steady writes still keep new tables and tokens out](r6-tails-take-the-room-for-definitions.md)
+- [Steady writes kept new tables and tokens out](r6-tails-take-the-room-for-definitions.md)
+- [The snapshot with the latest time was a guard](r6-the-newest-snapshot-was-a-guard.md)
 - [Our own commands destroyed the only sound copy of a pack](r6-the-only-sound-copy-of-a-pack.md)
 - [The simulator ended CI alone](r6-the-simulator-ended-ci-alone.md)
 - [The test of slow nodes lacked cores](r6-the-slow-node-test-lacked-cores.md)
 - [The bundled store cut off its last batch for one flipped bit](r6-the-store-cut-off-a-damaged-batch.md)
+- [A disk from a member's last moment passed for current](r6-the-witness-trailed-the-log.md)
+- [An alteration outlived its token, and a list lacked tables](r6-tokens-that-were-checked-too-early.md)
 - [A transaction's appends landed in reverse](r6-transactions-landed-in-reverse.md)
 - [A transaction rewrote the rows that its delete spared](r6-transactions-rewrote-survivors.md)
 - [A transaction on a keyed table lost its INSERT](r6-transactions-saw-a-key-twice.md)
@@ -754,6 +805,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Spark travelled to a listed snapshot and found no row](r6-travel-to-a-bracket.md)
 - [A truncate of one partition emptied the whole table](r6-truncate-of-a-partition-emptied-the-table.md)
 - [A truncate of many partitions left rows](r6-truncate-of-many-partitions-left-rows.md)
+- [Twice the load for a minute](r6-twice-the-load.md)
 - [Two deletes of one keyed row conflicted](r6-two-deletes-of-a-keyed-row.md)
 - [A column went null once its Avro union gained a record](r6-union-column-went-null.md)
 - [Writes get 504 at the start of an outage of the store](r6-unknown-answers-without-the-store.md)
@@ -761,7 +813,11 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [One unreadable object of a keyed table ended every node](r6-unreadable-graves-ended-every-owner.md)
 - [up went back to the former secret](r6-up-went-back-to-the-former-secret.md)
 - [An UPDATE of a keyed row deleted it](r6-update-lost-to-a-removal.md)
-- [Values still outlive erasure in rejects and rescued fields](r6-values-in-rejects-and-rescued-fields.md)
+- [Values outlive erasure in rejects and rescued fields](r6-values-in-rejects-and-rescued-fields.md)
+- [Voters waited for ever for a learner that was ahead](r6-voters-waited-for-a-learner.md)
+- [What harm the defaults of tokens and store keys can do](r6-what-a-token-can-do-by-default.md)
+- [What erasure still can't reach](r6-what-erasure-cannot-reach.md)
 - [What the first fixes of this round cost](r6-what-the-first-fixes-cost.md)
 - [What this round's fixes cost under faults](r6-what-the-fixes-cost-under-faults.md)
+- [What the later fixes cost](r6-what-the-later-fixes-cost.md)
 - [A frame whose columns were all to be rescued was refused](r6-wholly-rescued-frame.md)

@@ -1,7 +1,11 @@
 # needs: python
 """B5: clients never see a conflict. A job waits for `staging` to appear, by trying to rename it ten times a second. Each 404 overtakes the creation
 of a client whose round trip is 200 ms, so the table never appears. The control has no such job."""
-import contextlib, socket, threading, time, urllib.parse
+import contextlib
+import socket
+import threading
+import time
+import urllib.parse
 
 import turntable
 from harness import Cluster, expect, main
