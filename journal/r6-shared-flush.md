@@ -10,4 +10,4 @@ At first Go did not do that, so a `Flush` that began after another had reported 
 
 **The tests** are `a-go-flush-misses-a-failure-that-another-has-reported`, `a-shared-writers-flush-hides-failed-writes`, `TestEveryFlushThatWaitedForAFailedWriteFailsAndSoDoesClose` and `test_another_threads_flush_hides_no_failure`.
 
-**What it costs.** Go's `Close` repeats a failure that the same goroutine has handled, and each write takes a stack trace.
+**What it costs.** Go's `Close` repeats a failure that the same goroutine has handled, and each write takes a stack trace. That took 2.5 to 2.9 µs in three runs, with a shallow stack on a busy machine.

@@ -15,3 +15,6 @@ A renamed table can't be told from a sibling, so its truncate now leaves the row
 **The tests.** `TestATruncationLeavesTheRowsOfTheSourcesOtherTables`, and the case `real-debezium-truncate-of-one-partition-empties-the-whole-table`.
 
 **Ruled out, not built.** To reject a truncate while several topics lead to the table would miss partitions that Connect routes to one topic, and break the truncate of the parent.
+
+**Why the rename can't be mended.** An event names its table, and has no id of it. A rename sends no event. So "row 1 in `orders`, row 2 in `sales`, truncate `sales`" is the same stream whether `sales` is the old table or a new partition.
+Row 1 must go in the one, and stay in the other.

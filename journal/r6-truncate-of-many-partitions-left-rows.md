@@ -14,3 +14,4 @@ A read finds a row's truncations by its origin, where it went through all. Swaps
 **What is left.** Both faults come back beyond 4,096 partitions. The reference states that limit.
 
 **The tests.** `TestOneBatchTruncatesThousandsOfPartitions`, `TestATableRemembersTheLastTruncationOfEachOriginUpToALimit`, and the cases `real-debezium-truncate-of-many-partitions-is-rejected` and `debezium-truncate-of-many-partitions-lets-late-rows-in`.
+The three bounds on the way of a write have `TestAWriteThatTruncatesManyPartitionsRidesInNoConvoy` and the two tests in `commit/truncations_test.go`. Each fails without its bound.

@@ -362,7 +362,7 @@ class Model:
                     onward = max(offsets, default=event["offset"] - 1)
                     lost = ((self.partition == event["partition"]) | (self.partition < 0)) & (self.position > onward)
                     check("C9", "out-of-range-with-nothing-removed", (lost & (self.died <= high)).any() or name in EXPIRING and self.position[self.expired <= high].max(initial=-1) > onward, lambda: f"{brief}")
-                    self.judge.remarks["out of range though no record of the partition from there on had expired (known)"] += not (lost & (self.expired <= high)).any()
+                    check("C9", "out-of-range-with-nothing-expired", (lost & (self.expired <= high)).any(), lambda: f"{brief}")
 
 
 class Judge:
