@@ -8,6 +8,15 @@
 
 **The fix.** The digest has the number of rows, so such a repeat gets 400. Batches that an earlier release has landed are still taken for repeats.
 
-**What is left.** A repeat with as many other rows is still dropped. A digest of the values would catch it, but would stop for good every stream with a `uuid()` or a join to a changing table, at its first ordinary repeat. That was not built.
+**As many other rows.** Those were still dropped. A digest of the values would stop for good every stream with a `uuid()` or a join to a changing table, at its first ordinary repeat.
+So a node reads the rows that have landed, and compares them with the repeat's, in each column and field. One that varies among the first 512 rows must have the very same values.
 
-**The tests.** The case `spark-batch-with-other-rows-is-acknowledged-and-dropped`.
+**What failed.** At first, the columns that agree had to tell over half of the rows apart. The independent test of engines then stopped a stream that gave a `uuid()` to rows with few different values (`a-true-repeat-with-a-uuid-stops-its-stream`).
+
+**What it costs.** A repeat reads its own files and one version of the table. A true repeat gets 400 if its rows differ only in random columns.
+
+**What is left.** Other rows are dropped if one such column agrees. In a batch of one row, any constant does: `(7, 'Leeds')` after `(3, 'Leeds')` is also what a true repeat with a random number sends.
+Only their number is compared if some landed rows have been erased, or are in a table that has since given up the name.
+
+**The tests.** The case `spark-batch-with-other-rows-is-acknowledged-and-dropped`, `test_a_micro_batch_with_as_many_other_rows_is_not_dropped` and `test_a_repeat_may_have_new_random_values_and_follow_a_delete_and_an_alteration`.
+`test_a_micro_batch_whose_one_row_is_partly_the_same_is_not_dropped` is expected to fail.
