@@ -678,6 +678,8 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An incremental read lacked the oldest rows](r6-incremental-read-lacked-the-oldest-rows.md)
 - [A whole number in a JSON record was rounded](r6-json-record-was-rounded.md)
 - [kafka-python was stranded when the three nodes that it knew died](r6-kafka-python-knew-three-nodes.md)
+- [The listed limits of Kafka's clients](r6-kafkas-listed-limits.md)
+- [A keyed table's consumers get expired rows (open)](r6-keyed-consumers-get-expired-rows.md)
 - [A keyed table's consumers got deleted rows](r6-keyed-consumers-got-deleted-rows.md)
 - [A keyed table's consumers skipped superseded rows and removals](r6-keyed-consumers-read-live-copies.md)
 - [An INSERT into a keyed table can get a conflict](r6-keyed-inserts-conflict.md)
@@ -703,6 +705,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [`--new` doubled a stopped file that was saved again](r6-load-new-doubled-a-stopped-file.md)
 - [Parquet's older lists of lists became lists of structs](r6-load-old-parquet-lists.md)
 - [A pipe whose writer died at a line end could not be finished](r6-load-pipe-ended-at-a-line-end.md)
+- [`load` takes a first row of words for the header, and `1.200` for a fraction (open)](r6-load-reads-plain-csv-plainly.md)
 - [`--same-file` refused a gzipped file that had only grown](r6-load-refused-a-grown-gzip.md)
 - [A late infinity left a new table half loaded](r6-load-rehearsed-one-batch.md)
 - [`load` replaced bytes that it could not decode](r6-load-replaced-bytes.md)
@@ -806,6 +809,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A truncate of one partition emptied the whole table](r6-truncate-of-a-partition-emptied-the-table.md)
 - [A truncate of many partitions left rows](r6-truncate-of-many-partitions-left-rows.md)
 - [Twice the load for a minute](r6-twice-the-load.md)
+- [Two clients that get nothing (open)](r6-two-clients-that-get-nothing.md)
 - [Two deletes of one keyed row conflicted](r6-two-deletes-of-a-keyed-row.md)
 - [A column went null once its Avro union gained a record](r6-union-column-went-null.md)
 - [Writes get 504 at the start of an outage of the store](r6-unknown-answers-without-the-store.md)

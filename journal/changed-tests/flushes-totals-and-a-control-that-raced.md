@@ -6,3 +6,5 @@
 | `TestTextAsPeopleSaveIt` | With `--skip-totals`, `Total Logistics,,7` now stops the load if its gap is in a column of text. A new line has it land if the gap is among numbers. | It has the shape of the total in `load-keeps-a-wrong-total-that-it-was-told-to-skip`. |
 | `kafka-producer-stranded-when-its-three-nodes-die` | The control gets 15 s for its acknowledgment. The limit for the producer under test is the same. | It had those 15 s only because the other producer was stuck. |
 | `holds-combined-history` | An `OFFSET_OUT_OF_RANGE` is now a finding unless a record of that partition, from that offset on, has expired. | It only counted those, as a known bug. |
+
+Checked: a second reader found them as strict, but did not see the last row.
