@@ -22,4 +22,16 @@ The host withheld much CPU from the third pair: 457 s from the old build, whose 
 
 **A write costs what it did,** within the scatter. **The last stall is shorter, but one run of three is still over the 10 s that we want.** We did not time any fix alone.
 
-**Not timed:** a cold restart and a paused store with impatient depots, a rolling restart, Debezium's events, groups' lags, and engines' commits.
+## Restarts
+
+These ran in the same way, at `1df9ef49`. Depots of the first two rows had `--impatience 5s`. Every check passed.
+
+| the longest stall, in seconds | `143dcc3b` | with the fixes |
+| --- | --- | --- |
+| the last of `--fault-length 8s --faults kill,pause,pause-catalog,kill-all` | 10.0, 6.6, 7.6 | 7.5, 7.7, 6.6 |
+| the worse of two `pause-store-kill` | It lacks that fault. | 1.7, 1.9, 2.0 |
+| `--nodes 24 --zones 3 --scale 2 --faults rolling-restart` | 8.4, 6.6, 3.9 | 11.5, 10.0, 7.2 |
+
+**The rolling restart's longest stall was about 3 s longer in each pair.** That is not traced.
+
+**Not timed:** Debezium's events, groups' lags, and engines' commits.
