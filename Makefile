@@ -10,8 +10,8 @@ CI_TARGETS := lint
 COMMIT = $(shell git describe --always --dirty --abbrev=40 --exclude '*' 2>/dev/null)
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
-# Followed by Debian packages. Targets run side by side, and apt fails beside itself.
-APT_INSTALL := flock Makefile sh -c 'apt-get update -qq && apt-get install -qq -y --no-install-recommends "$$@"' install
+# Followed by Debian packages. Targets run side by side, and apt fails beside itself, or after an interrupted run.
+APT_INSTALL := flock Makefile sh -c 'dpkg --configure --pending && apt-get update -qq && apt-get install -qq -y --no-install-recommends "$$@"' install
 
 # The tests run as jobs of one queue. test/queue/README.md explains their names.
 FAULT_JOBS := go/test/faults go/test/storefaults go/test/upgrade
