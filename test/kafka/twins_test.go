@@ -23,6 +23,25 @@ func TestATruncateOfAPartitionTakesItsRowsThatASnapshotHasAlsoReadFromTheParent(
 			}
 		}
 	}
+	together := func(s site, c client, first, second producer.Batch) {
+		q := first.Request(patience)
+		if next := second.Request(patience).Topics[0]; first.Topic == second.Topic {
+			q.Topics[0].Partitions = append(q.Topics[0].Partitions, next.Partitions...)
+		} else {
+			q.Topics = append(q.Topics, next)
+		}
+		answer, err := c.conn.Call(q)
+		s.must(err)
+		left := []producer.Batch{first, second}
+		for _, topic := range answer.(*kmsg.ProduceResponse).Topics {
+			for _, partition := range topic.Partitions {
+				if partition.ErrorCode != 0 {
+					c.insist(left[0])
+				}
+				left = left[1:]
+			}
+		}
+	}
 	for name, snapshot := range map[string]func(site){
 		"the parent first":           func(s site) { inTurn(s.connect(0), parent, partitions) },
 		"the parent last, and twice": func(s site) { inTurn(s.connect(0), partitions, parent, parent) },
@@ -32,16 +51,14 @@ func TestATruncateOfAPartitionTakesItsRowsThatASnapshotHasAlsoReadFromTheParent(
 			inTurn(s.connect(1), parent[2:], parent[:2], partitions[2:])
 		},
 		"both in one request": func(s site) {
-			c, both := s.connect(0), []producer.Batch{partitions[0], parent[0]}
-			q := both[0].Request(patience)
-			q.Topics = append(q.Topics, both[1].Request(patience).Topics...)
-			answer, err := c.conn.Call(q)
-			s.must(err)
-			for i, topic := range answer.(*kmsg.ProduceResponse).Topics {
-				if topic.Partitions[0].ErrorCode != 0 {
-					c.insist(both[i])
-				}
-			}
+			c := s.connect(0)
+			together(s, c, partitions[0], parent[0])
+			inTurn(c, partitions[1:], parent[1:])
+		},
+		"both in one request and one topic": func(s site) {
+			c, twin := s.connect(0), to("old", parent[0])
+			twin.Partition = 15
+			together(s, c, partitions[0], twin)
 			inTurn(c, partitions[1:], parent[1:])
 		},
 	} {

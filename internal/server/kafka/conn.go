@@ -74,7 +74,7 @@ type conn struct {
 	turnedAway  []uint32         // see contested.go
 	reserved    map[numbers]bool // see reserved.go
 	silent      bool             // The request that is being started has acks=0.
-	otherTopics []*batch         // those that the request has before the topic that is being started
+	started     startedBatches   // see twins.go
 
 	// See joins.go. Only the reading goroutine uses asksVersions and follows.
 	habits

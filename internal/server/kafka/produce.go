@@ -53,8 +53,8 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 	for _, asked := range q.Topics {
 		topic := kmsg.NewProduceResponseTopic()
 		topic.Topic = strings.Clone(asked.Topic) // so that the frame can be freed
-		c.otherTopics = r.batches
 		for _, p := range asked.Partitions {
+			c.started.batches = r.batches
 			b := &batch{mu: &c.ordering, came: time.Now(), done: make(chan struct{})}
 			err := errAcks
 			if q.Acks >= -1 && q.Acks <= 1 {
@@ -70,7 +70,7 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 		}
 		response.Topics = append(response.Topics, topic)
 	}
-	c.otherTopics = nil
+	c.started = startedBatches{}
 	c.queue(r)
 	return nil
 }

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,28 @@ type seenSnapshot struct {
 	checked, hasOthers atomic.Bool
 }
 
+// startedBatches are those that a request has before the one that is being started.
+// Twins may be in any two of them, even of one topic, since a key's partition goes by its schema's name too.
+type startedBatches struct {
+	batches []*batch
+	// firstPart is the first part of a snapshot that the request has shown. mixed: it has shown another too.
+	firstPart table.SourceSnapshot
+	mixed     bool
+}
+
+func (s *startedBatches) show(part table.SourceSnapshot) {
+	s.firstPart = cmp.Or(s.firstPart, part)
+	s.mixed = s.mixed || part != s.firstPart
+}
+
+// mayHaveTwins is empty while the request has rows of only one origin, so that its batches land together.
+func (s *startedBatches) mayHaveTwins() []*batch {
+	if !s.mixed {
+		return nil
+	}
+	return s.batches
+}
+
 func newSeenSnapshots() *lru.Cache[snapshotKey, *seenSnapshot] {
 	return lru.New[snapshotKey, *seenSnapshot](lru.Config{Bytes: snapshotsBytes, MaxIdle: time.Hour})
 }
@@ -35,6 +58,7 @@ func newSeenSnapshots() *lru.Cache[snapshotKey, *seenSnapshot] {
 func (p *parsing) joinTwins(events *framed.Events, from eventTable) error {
 	var doubtful []*seenSnapshot
 	for _, s := range events.Snapshots() {
+		p.started.show(s)
 		key := snapshotKey{from.name, s.Position}
 		seen, known := p.snapshots.Get(key)
 		if !known {
@@ -48,7 +72,7 @@ func (p *parsing) joinTwins(events *framed.Events, from eventTable) error {
 	if len(doubtful) == 0 {
 		return nil
 	}
-	if !p.awaitEnds(slices.Concat(p.unansweredBatches(), p.otherTopics)) { // One that has failed will look for its twins when it comes again.
+	if !p.awaitEnds(slices.Concat(p.unansweredBatches(), p.started.mayHaveTwins())) { // One that has failed will look for its twins when it comes again.
 		return errBehind
 	}
 	for _, seen := range doubtful {

@@ -23,14 +23,14 @@ def case():
         source.sql("create table scans (id bigint primary key) partition by list (id);"
                    + "".join(f"create table scans_{day} partition of scans for values in ({day});" for day in range(DAYS)) + "insert into scans values (0)")
         mirror(c, "scans")
-        connect(c, worker=["producer.batch.size=1000000", "producer.linger.ms=100"], source=[*ONE_TOPIC, "table.exclude.list=public.scans"])
-        assert count_after(1) == 1
+        connect(c, worker=["producer.batch.size=1000000", "producer.linger.ms=100"], source=ONE_TOPIC)
+        assert count_after(2) == 1
         source.sql(f"insert into scans select generate_series(1, {FEW - 1})")
         source.sql("truncate " + ",".join(f"scans_{day}" for day in range(FEW)))
-        assert count_after(2 * FEW) == 0 and not rejects()
+        assert count_after(1 + 2 * FEW) == 0 and not rejects()
         source.sql(f"insert into scans select generate_series(0, {DAYS - 1})")
         source.sql("truncate scans")
-        left = count_after(2 * FEW + 2 * DAYS)
+        left = count_after(1 + 2 * FEW + 2 * DAYS)
     expect(not left, f"the truncate left {left} of {DAYS} rows, with the rejects {set(rejects())}")
 
 
