@@ -50,7 +50,7 @@ type guess struct {
 	seen     bool
 	// hasCode and hasNanos say that it has a value such as 007, or a time finer than a microsecond.
 	hasCode, hasNanos bool
-	marker            string // one of usualMarkers that it has, which the candidates have not been shown
+	marker            string // a value of which isMarker holds, which the candidates have not been shown
 	// The node's own parser judges all but the plainest values, so it never refuses what was inferred.
 	candidates []candidate
 	// whole and scale are the most digits that a number has before its point, and after it.
@@ -124,6 +124,14 @@ func (g *inference) settle() error {
 var usualMarkers = []string{
 	"NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null", "None", `\N`, "#DIV/0!", "#VALUE!", "#REF!", "#NAME?", "#NUM!", "#NULL!",
 	"-", "--", "–", "—", "?", ".", "NaT", "<NA>", "N.A.", "n.a.", "Null", "(null)", "0000-00-00", "0000-00-00 00:00:00",
+}
+
+// infinities are how pandas, R and databases spell what no column of numbers or times can hold.
+var infinities = []string{"inf", "Inf", "infinity", "Infinity"}
+
+// isMarker reports whether a value says nothing about its column's type.
+func isMarker(value string) bool {
+	return slices.Contains(usualMarkers, value) || slices.Contains(infinities, strings.TrimPrefix(value, "-"))
 }
 
 // checkMarkers refuses to guess about a column that is a string only because of such a marker, or for want of a flag.
@@ -295,7 +303,7 @@ func (g *inference) addCSV(body []byte, d *Dialect) error {
 				if columns = append(columns, g.column(string(field.Value))); !field.Null && slices.Contains(columns[:i], columns[i]) {
 					return fmt.Errorf("line 1: column %q is given twice", field.Value)
 				}
-			} else if i < len(columns) && slices.Contains(usualMarkers, string(bytes.TrimSpace(field.Value))) {
+			} else if i < len(columns) && isMarker(string(bytes.TrimSpace(field.Value))) {
 				columns[i].marker = string(field.Value)
 			} else if i < len(columns) && len(field.Value) > 0 && !columns[i].narrowCSV(field.Value, d) {
 				return columns[i].misfit(reader.Line, field.Value)

@@ -34,6 +34,10 @@ func (f *csvFile) checkIsRow(fields [][]byte, last bool) error {
 	if f.KeepTotals || !before.hasRows || len(fields) == 1 {
 		return nil
 	}
+	if i := slices.IndexFunc(fields, f.isBetweenDittos); i >= 0 {
+		return fmt.Errorf(`column %q seems to have ditto marks ("), which would join rows into one value. `+
+			"Write the values out, or give --keep-totals to read the marks as quotes", f.names[i])
+	}
 	isText := belowGap && f.hasWordsForNumbers(fields)
 	if lone && !isValue(string(value)) {
 		switch words := len(bytes.Fields(value)); {
@@ -48,6 +52,17 @@ func (f *csvFile) checkIsRow(fields [][]byte, last bool) error {
 			bytes.Join(fields, []byte(",")))
 	}
 	return nil
+}
+
+// isBetweenDittos reports whether each of a field's quotes is a field by itself, if its lines are taken for whole rows.
+func (f *csvFile) isBetweenDittos(field []byte) bool {
+	text := withinQuotes(field)
+	if len(text) == len(field) || bytes.IndexByte(text, '\n') < 0 {
+		return false
+	}
+	isEdge := func(c byte) bool { return c == f.delimiter || c == '\n' || c == '\r' }
+	perLine := len(f.names) + f.spare - 1
+	return isEdge(text[0]) && isEdge(text[len(text)-1]) && bytes.Count(text, []byte{f.delimiter}) == perLine*bytes.Count(text, []byte{'\n'})
 }
 
 // repeatsHeader is false if the line is sure to become a reject, as the user has asked for.
