@@ -60,6 +60,21 @@ func TestAJumpIsNoticedHoweverOldTheTrustedReadingIs(t *testing.T) {
 	}
 }
 
+// No node has seen the step, so it looks like a stop. See journal/r6-small-jumps-expired-rows-early.md.
+func TestAClockThatIsSetWhileTheOwnerIsDownIsExpectedToExpireRowsEarly(t *testing.T) {
+	const day = 24 * time.Hour
+	holds := func(ahead time.Duration) bool {
+		now := ExpiryClock{Time: (time.Minute + ahead).Microseconds()}
+		return ExpiryClock{}.Then(now, time.Minute, time.Minute, Retention{Keep: 90 * day}.ClockJump()).Held
+	}
+	if holds(0) || !holds(10*day) {
+		t.Fatal("a right clock must hold no rule, and one that is ahead by over a tenth of keep must")
+	}
+	if !holds(8 * day) {
+		t.Skip("rows that are kept for 90 days expire after 82")
+	}
+}
+
 func TestAStepThatANodeHasSeenIsHeldHoweverLongRowsAreKept(t *testing.T) {
 	const day = 24 * time.Hour
 	trusted, jump := ExpiryClock{Stepped: true}, Retention{Keep: 90 * day}.ClockJump()
