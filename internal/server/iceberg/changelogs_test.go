@@ -33,7 +33,7 @@ func changelog(ancestors []snapshotMetadata, lists map[string][]spec.ManifestFil
 }
 
 func TestAChangelogFailsJustAtABoundInsideAGap(t *testing.T) {
-	const gaps = 2 * gapsPerList
+	const gaps = 3 * gapsPerList
 	w := newWorld()
 	node := w.node()
 	var after []int64 // a time after each write
