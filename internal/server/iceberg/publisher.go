@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"slices"
 	"strconv"
 	"time"
 
@@ -105,14 +106,21 @@ func (s *Server) findPublished(ctx context.Context, id table.ID) (p published, e
 	}
 	_ = json.Unmarshal(p.stored, &p.publishedPointer) // The hint makes up for a damaged one.
 	hint, err := s.getIfSound(ctx, metadataFolder(id)+hintFile)
-	if p.hint, _ = strconv.Atoi(string(hint)); p.hint > p.Number {
+	p.hint, _ = strconv.Atoi(string(hint))
+	last := p.hint
+	if err == nil && last == 0 { // Readers go on from the hint to the last number, so no file may be left above it.
+		var numbers []int
+		numbers, err = s.metadataNumbers(ctx, id)
+		last = slices.Max(append(numbers, 0))
+	}
+	if last > p.Number {
 		var body []byte
 		var file struct {
 			Stem string `json:"turntable-stem"` // as in numberedMetadata
 		}
-		body, err = s.getIfSound(ctx, metadataKey(id, p.hint))
+		body, err = s.getIfSound(ctx, metadataKey(id, last))
 		_ = json.Unmarshal(body, &file) // Without it the chain begins anew.
-		p.Number, p.Stem, p.adopted = p.hint, file.Stem, true
+		p.Number, p.Stem, p.adopted = last, file.Stem, true
 	}
 	if err == nil && p.Stem != "" {
 		p.publication, err = s.fetch(ctx, id, p.Stem)
@@ -261,16 +269,30 @@ func (s *Server) announce(ctx context.Context, p *published) error {
 	return s.deleteMetadata(ctx, p.id, p.Number-keptMetadata)
 }
 
-// deleteMetadata deletes a table's metadata files up to a number.
-func (s *Server) deleteMetadata(ctx context.Context, id table.ID, through int) error {
-	var keys []string
+// metadataNumbers returns those of a table's metadata files.
+func (s *Server) metadataNumbers(ctx context.Context, id table.ID) (numbers []int, _ error) {
 	for o, err := range s.cfg.Store.List(ctx, metadataFolder(id), "") {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		var number int
-		if _, err := fmt.Sscanf(path.Base(o.Key), metadataFile, &number); err == nil && number <= through {
-			keys = append(keys, o.Key)
+		if _, err := fmt.Sscanf(path.Base(o.Key), metadataFile, &number); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, nil
+}
+
+// deleteMetadata deletes a table's metadata files up to a number.
+func (s *Server) deleteMetadata(ctx context.Context, id table.ID, through int) error {
+	numbers, err := s.metadataNumbers(ctx, id)
+	if err != nil {
+		return err
+	}
+	var keys []string
+	for _, number := range numbers {
+		if number <= through {
+			keys = append(keys, metadataKey(id, number))
 		}
 	}
 	return s.cfg.Store.Delete(ctx, keys)
