@@ -9,3 +9,5 @@ No request reaches the original in either, and it is all that the restore sees. 
 `a-restore-keeps-a-table-published-after-off` and `a-restore-spreads-one-pack-stores-damage`. It was not kept.
 
 **What has changed.** Without an up-to-date catalog, a restore says from when clients should send their writes again. That also covers [a last pack that is lost with the catalog](r5-restore-relies-on-the-log.md#what-cant-be-known).
+
+**The test** is `restore-takes-a-store-that-was-just-left-for-the-latest`, which is expected to fail.

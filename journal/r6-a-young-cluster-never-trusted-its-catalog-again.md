@@ -8,3 +8,5 @@
 We first suspected the new turn for planning a replay. A dump of the node's goroutines showed the call.
 
 **The fix.** `catalog.State` already reads the view past the bar, and now says whether a restore wrote it. The check makes no call of its own, and so also sees the marker and the view at one revision.
+
+**The tests** are those that found it.

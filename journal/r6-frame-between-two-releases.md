@@ -13,3 +13,4 @@ An empty write can't hold the old name, since nodes refuse it. Going back to the
 
 **What is left.** A token with another binding that repeats a frame without the error's name still doubles what has landed, if the frame stopped between those two writes or could not hand over.
 It can't if its first piece is a single row, or has all rows or all but one.
+A frame with a key also doubles under such a token, and so does one that is sent again as dicts. `python-frame-doubles-without-its-errors-name` shows those two, and is expected to fail.

@@ -9,3 +9,6 @@
 **The tests** are `consumers-get-rows-whose-delete-was-acknowledged`, `TestConsumersGetEveryChangeButThoseOfDeletedKeys` and `TestConsumersCatchUpWhileHundredsOfKeysAreDeleted`.
 
 **What it costs.** A consumer that is far behind waits for the survey. Under a delete a second or more, nothing is read ahead, and consumers share less. Neither was measured.
+
+**What is left.** P147 promises every change, and a consumer that is behind at a delete now gets no record of that key at all (`a-keyed-tables-consumer-misses-a-deleted-keys-changes`).
+To serve the key's earlier rows would leave it with an older row than the one that was deleted. A removal in their place would keep both promises, but would show the deleted key. That was not built.

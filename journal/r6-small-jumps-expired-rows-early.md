@@ -13,3 +13,4 @@ A node on Linux also compares the time of day with the machine's uptime, which t
 **What it costs.** If epochs have been late, a stop that is that much shorter than the limit holds a rule too. A node notices a step only when it next looks at a rule, so a step from long before may hold one.
 
 **What is left.** A clock that is set while the owner is down looks like a stop, so a tenth of `keep` is still allowed then. Allowing less would hold every rule after each night that a cluster is off.
+`TestAClockThatIsSetWhileTheOwnerIsDownIsExpectedToExpireRowsEarly` shows that.

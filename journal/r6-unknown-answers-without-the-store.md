@@ -8,3 +8,5 @@ So a node says "unknown" only for the writes that were under way before it knew.
 
 **Why nothing was changed.** Those writes have gone to an uploader. A PUT that hangs may still arrive, and a replay would land its rows. To prevent that, the node would have to write to the store that it lacks.
 Giving the store up sooner would refuse writes whenever it is slow.
+
+**The test** is `holds-only-the-first-writes-of-an-outage-are-unknown`.

@@ -16,8 +16,17 @@ A review found that these had become weaker between `52f489f5` and `143dcc3b`. T
 | the histories with engines | All chose `snapshot`. | `holds-combined-history` has the default level. |
 | the planted bugs outside the simulator | Removed. | Three were planted once, as below. They are not kept as patches, which every rename broke. |
 
-**Not put back:** `joiners-swamp-a-crowded-cluster` in CI, the cuts beside other jobs, `slow-etcd-gets-nodes-evicted`, the restore's loop in `_mixed_replays.py`, the five tries of `_unstamped.py`,
-the 10,000 repeats of a bundle under the race detector, the peaks of `TestATableAtSteadyLoadStaysLevel`, the progress of groups between faults, and exact jumps of offsets.
+## Not put back
+
+| test | why not |
+| --- | --- |
+| the peaks of `TestATableAtSteadyLoadStaysLevel` | In five more runs of a level table, the third window's peak was 0.87 to 1.10 times the second's, but the second's was up to 1.34 times the first's. It has failed at 1.30 before, so 1.25 would fail by chance. |
+| `slow-etcd-gets-nodes-evicted` | It held in one more run, with a longest wait of 7 s. Its stall comes only now and then, and has no fix. An eviction or a lost write still fails it. |
+| the five tries of `_unstamped.py` | Six runs on a crowded machine each needed only one. But a late write rightly waits for a stamp, so one try would fail by chance. The fault is played and judged once. |
+| the 10,000 repeats of a bundle under the race detector | Not run again. [Its bug is open](../r6-a-paced-bundle-is-refused-in-part.md), and is a known issue. |
+| `joiners-swamp-a-crowded-cluster` in CI, and the cuts beside other jobs | Not run again. Both need cores of their own. Evictions and stalls on a machine that is short of CPU are known issues. |
+| the restore's loop in `_mixed_replays.py` | Not run again. A restore still can't tell a late PUT of a pack from a node that runs, and then says to begin again. No fix was built. |
+| the progress of groups between faults, and exact jumps of offsets | Both need new rules in the judges, which were not written. |
 
 ## Planted bugs
 

@@ -7,4 +7,4 @@
 | `kafka-producer-stranded-when-its-three-nodes-die` | The control gets 15 s for its acknowledgment. The limit for the producer under test is the same. | It had those 15 s only because the other producer was stuck. |
 | `holds-combined-history` | An `OFFSET_OUT_OF_RANGE` is now a finding unless a record of that partition, from that offset on, has expired. | It only counted those, as a known bug. |
 
-Checked: a second reader found them as strict, but did not see the last row.
+Checked: a second reader found them as strict. Another read the last row, and found it stricter: it adds a check, and removes only a remark.
