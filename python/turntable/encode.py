@@ -118,14 +118,23 @@ def listed(rows: Any) -> list[Any]:
     """Takes a dict, or several. A generator may fill the same one anew for each row, so its rows are copied as they come."""
     if isinstance(rows, dict):
         return [rows]
-    return list(rows if isinstance(rows, (list, tuple)) else map(_copied, rows))
+    return list(rows if isinstance(rows, (list, tuple)) else map(_copied_row, rows))
+
+
+def _copied_row(row: Any) -> Any:
+    """Takes whatever as_ndjson does for a row, and leaves it to refuse the rest."""
+    return {key: _copied(item) for key, item in row.items()} if hasattr(row, "items") else row
 
 
 def _copied(value: Any) -> Any:
     if value is None or isinstance(value, (str, int, float)):
         return value
     if isinstance(value, dict):
-        return {key: _copied(item) for key, item in value.items()}
-    if type(value) in (list, tuple):
-        return type(value)(map(_copied, value))
-    return value.copy() if isinstance(value, (bytearray, getattr(sys.modules.get("numpy"), "ndarray", ()))) else value
+        return _copied_row(value)
+    if isinstance(value, (list, tuple)):
+        return list(map(_copied, value))
+    if isinstance(value, (bytearray, memoryview)):
+        return bytes(value)
+    if isinstance(value, (imported("numpy", "generic"), imported("numpy", "ndarray"))):
+        return _copied(_from_numpy(value)) if value.dtype.kind == "O" else value.copy()
+    return value

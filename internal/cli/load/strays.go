@@ -31,12 +31,17 @@ func (f *csvFile) checkIsRow(fields [][]byte, last bool) error {
 	before, lone := f.strays, filled == 1
 	f.strays = strays{hasRows: true, hasLone: before.hasLone || lone}
 	belowGap := before.gap > f.usualGap
-	if f.KeepTotals || !before.hasRows || len(fields) == 1 {
+	if f.KeepTotals || len(fields) == 1 {
 		return nil
 	}
-	if i := slices.IndexFunc(fields, f.isBetweenDittos); i >= 0 {
-		return fmt.Errorf(`column %q seems to have ditto marks ("), which would join rows into one value. `+
-			"Write the values out, or give --keep-totals to read the marks as quotes", f.names[i])
+	for i, field := range fields {
+		if f.joinsRows(i, field) {
+			return fmt.Errorf(`column %q seems to have ditto marks or inch marks ("), which would join rows into one value. `+
+				"Write the values without them, or give --keep-totals to read the marks as quotes", f.names[i])
+		}
+	}
+	if !before.hasRows {
+		return nil
 	}
 	isText := belowGap && f.hasWordsForNumbers(fields)
 	if lone && !isValue(string(value)) {
@@ -54,15 +59,23 @@ func (f *csvFile) checkIsRow(fields [][]byte, last bool) error {
 	return nil
 }
 
-// isBetweenDittos reports whether each of a field's quotes is a field by itself, if its lines are taken for whole rows.
-func (f *csvFile) isBetweenDittos(field []byte) bool {
+// joinsRows reports whether the quotes of a record's i-th field seem to be text, since its lines would then all be whole rows.
+// Real fields of several lines often have commas, so only tabs are enough. With other delimiters each quote must be a ditto mark, which stands alone.
+func (f *csvFile) joinsRows(i int, field []byte) bool {
 	text := withinQuotes(field)
 	if len(text) == len(field) || bytes.IndexByte(text, '\n') < 0 {
 		return false
 	}
-	isEdge := func(c byte) bool { return c == f.delimiter || c == '\n' || c == '\r' }
+	delimiter := []byte{f.delimiter}
 	perLine := len(f.names) + f.spare - 1
-	return isEdge(text[0]) && isEdge(text[len(text)-1]) && bytes.Count(text, []byte{f.delimiter}) == perLine*bytes.Count(text, []byte{'\n'})
+	for line := range bytes.SplitSeq(slices.Concat(bytes.Repeat(delimiter, i), text, bytes.Repeat(delimiter, perLine-i)), []byte("\n")) {
+		if bytes.Count(line, delimiter) != perLine {
+			return false
+		}
+	}
+	isEdge := func(c byte) bool { return c == f.delimiter || c == '\n' || c == '\r' }
+	areDittos := isEdge(text[0]) && isEdge(text[len(text)-1])
+	return areDittos || f.delimiter == '\t'
 }
 
 // repeatsHeader is false if the line is sure to become a reject, as the user has asked for.
