@@ -4,14 +4,15 @@
 Spark must still be able to insert. That node runs a build whose time.Now jumps, which takes minutes to compile the first time."""
 from harness import *
 from _engines_common import *
-from _errands_run import SKEW, build_with_wrong_clock
+from _errands_run import SKEW
+from _wrong_clock import build_with_wrong_clock, clock_jumps
 
 
 def case():
     binary, cluster = build_with_wrong_clock(), Cluster("--nodes 1")
     cluster.kill(node := cluster.nodes[0])
     cluster.parts[node]["argv"][0] = binary
-    cluster.parts[node]["env"].append(f"TEST_SECONDS_AHEAD={SKEW}")
+    cluster.parts[node]["env"] += clock_jumps(by=SKEW, after=3)
     cluster.start(node)
     time.sleep(5)
     assert cluster.await_ready()

@@ -1,19 +1,14 @@
 """Plays errands against real processes, under the faults of the mixed history. An errand is a client with tables of its own, which judges its own answers.
 SEED, LOAD_SECONDS and RECORD are as in _mixed_run.py. TURNS chooses the turns, and ONLY lists the errands to play."""
-import collections, json, multiprocessing, os, pathlib, random, shutil, subprocess, tempfile, time, traceback, types
+import collections, json, multiprocessing, os, pathlib, random, shutil, tempfile, time, traceback, types
 
 from harness import Cluster, expect, wait_until
 from _mixed_clients import UNSURE, Client, now
 from _mixed_disks import DiskFaults, small_disk
 from _mixed_faults import Faults
+from _wrong_clock import build_with_wrong_clock, clock_jumps
 
 EPOCH, ERASE_WITHIN, SKEW = 0.5, 75, 600
-JUMP = """if mono-startNano > 3e9 { // 3 s after the process starts
-    text, _ := syscall.Getenv("TEST_SECONDS_AHEAD")
-    n, _ := atoi(text)
-    sec += int64(n)
-}
-"""
 
 
 class Errand(Client):
@@ -69,16 +64,6 @@ class Errand(Client):
         self.run.calm.wait()
 
 
-def build_with_wrong_clock():
-    source = pathlib.Path(subprocess.check_output(["go", "env", "GOROOT"], text=True).strip(), "src/time/time.go")
-    folder, line = pathlib.Path(tempfile.mkdtemp()), "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
-    assert line in source.read_text()
-    (folder / "time.go").write_text(source.read_text().replace(line, line + JUMP).replace('"errors"\n', '"errors"\n"syscall"\n', 1))
-    (folder / "overlay.json").write_text(json.dumps({"Replace": {str(source): str(folder / "time.go")}}))
-    subprocess.run(["go", "build", "-buildvcs=false", "-overlay", folder / "overlay.json", "-o", folder / "turntable", "./cmd/turntable"], check=True)
-    return str(folder / "turntable")
-
-
 def work(run, errand):
     client = Errand(run, errand.__name__)
     try:
@@ -103,7 +88,7 @@ def play(errands, afterwards, wrong_clock=False, disks=False, more_flags=""):
     if wrong:
         cluster.kill(wrong)
         cluster.parts[wrong]["argv"][0] = skewed
-        cluster.parts[wrong]["env"].append(f"TEST_SECONDS_AHEAD={SKEW * (1 if seed % 3 else -1)}")
+        cluster.parts[wrong]["env"] += clock_jumps(by=SKEW * (1 if seed % 3 else -1), after=3)
         cluster.start(wrong)
         assert cluster.await_ready()
     context = multiprocessing.get_context("fork")

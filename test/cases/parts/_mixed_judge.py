@@ -159,9 +159,18 @@ class Judge(Offsets):
                 write["floor"] = floor = table.floor(min(one["begin"] for one in tries))
                 self.check("P3", "landed-before-an-earlier-write", version > floor, lambda: f"version {floor} was known; {told()}")
                 shapes = table.shapes_between(floor, version)
-                self.check("P50", "landed-in-the-wrong-table", table.shapes[version].name and any(shape.name == write["name"] for shape in shapes), told)
+                named = any(shape.name == write["name"] for shape in shapes) or door == "engine" and self.followed_a_rename(write, table, tries)
+                self.check("P50", "landed-in-the-wrong-table", table.shapes[version].name and named, told)
                 if table.id == STRICT and not write["ignore"]:
                     self.check("P49", "unknown-field-taken", any(self.fits(write, shape) for shape in shapes), told)
+
+    def followed_a_rename(self, write, table, commits):
+        """An engine's write begins with its load. Whether it landed in the table that had the name then, while no other need have had that."""
+        version, name, sent = table.landed[write["w"]], write["name"], min(commit["begin"] for commit in commits)
+        loaded = table.id == commits[0]["table"] and any(shape.name == name for shape in table.shapes_between(table.floor(commits[0]["loading"]), version))
+        return loaded and not any(
+            other.floor(sent) >= 0 and all(shape.name == name for shape in other.shapes_between(other.floor(sent), other.ceiling(table.times[version])))
+            for other in self.tables.values())
 
     @staticmethod
     def dropped_in_between(homes, w):

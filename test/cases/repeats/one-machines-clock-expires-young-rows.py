@@ -18,7 +18,7 @@ def restart(cluster, binary):
 
 
 def case():
-    ahead, young = build_with_wrong_clock("\tsec += 86400\n"), list(range(100))
+    ahead, young = build_with_wrong_clock(always_ahead=86400), list(range(100))
     c = Cluster(epoch_length="250ms")
 
     def ids(table, query=""):
