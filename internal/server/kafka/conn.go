@@ -73,6 +73,7 @@ type conn struct {
 	share       *limit.Hold      // see memory.go
 	turnedAway  []uint32         // see contested.go
 	reserved    map[numbers]bool // see reserved.go
+	noStarts    failedStarts     // see watermarks.go
 	silent      bool             // The request that is being started has acks=0.
 	otherTopics []*batch         // those that the request has before the topic that is being started
 

@@ -218,7 +218,11 @@ func (c *conn) listOffsets(q *kmsg.ListOffsetsRequest) (kmsg.Response, error) {
 			return nil
 		})
 	}
-	return response, cmp.Or(searches.Wait(), c.sendsElsewhere())
+	err := searches.Wait()
+	if c.mayBeLibrdkafka() {
+		c.noStarts.pair(q, response)
+	}
+	return response, cmp.Or(err, c.sendsElsewhere())
 }
 
 // listTopic searches once for all the partitions that are asked about the same time.
