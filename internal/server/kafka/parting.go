@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +22,7 @@ import (
 //
 // kafka-go's consumer ends after three failed tries to join its group, and only its JoinGroup request waits for long.
 // So while no node serves, each names itself as the coordinator, and lets that request wait.
+// It also asks only the first node in its list that lets it sign in. So if others may serve, a node that refuses writes names one of those.
 
 const (
 	// outageWait is longer than kafka-python waits by default.
@@ -77,14 +79,19 @@ func (c *conn) respondPatiently(request kmsg.Request, r *reply) (kmsg.Response, 
 // These are the newest versions that kafka-go has.
 const kafkaGoFindCoordinator, kafkaGoJoin = 0, 2
 
-// standIn returns this node's member if it should pass for the coordinator although it refuses writes.
-func (c *conn) standIn(q *kmsg.FindCoordinatorRequest) (self member.Member) {
+// standIn returns the member, if any, that a node which refuses writes names as the coordinator. Any node that serves relays a group's requests.
+func (c *conn) standIn(q *kmsg.FindCoordinatorRequest) (none member.Member) {
+	if mayBeKafkaGo := q.Version == kafkaGoFindCoordinator && !c.kafkaPython.Load(); !mayBeKafkaGo {
+		return none
+	}
 	members := c.Members()
-	i := slices.IndexFunc(members, func(m member.Member) bool { return m.Address == c.Address })
-	if mayBeKafkaGo := q.Version == kafkaGoFindCoordinator && !c.kafkaPython.Load(); mayBeKafkaGo && i >= 0 && c.isInOutage() {
+	if i := slices.IndexFunc(members, func(m member.Member) bool { return m.Address == c.Address }); i >= 0 && c.isInOutage() {
 		return members[i]
 	}
-	return self
+	if others := c.others(c.Brokers()); len(others) > 0 {
+		return others[rand.IntN(len(others))] // Some may be dead by now.
+	}
+	return none
 }
 
 // isInOutage reports whether no node has taken writes a moment ago, and this one takes none yet.

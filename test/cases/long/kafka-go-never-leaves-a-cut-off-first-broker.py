@@ -1,6 +1,5 @@
 # needs: kafka
 # takes: 110
-# fails: of 6 groups lack records
 """docs/guarantees.md: a cut-off node may cost time, and the rest carry on. kafka-go's consumers are given all three nodes. The first is cut off from the cluster,
 but clients still reach it. It lets them sign in, and kafka-go asks only the first node that does so for its coordinator. So the groups that this node
 coordinated never move, and get EOF for as long as the cut lasts. CONTROL=1 lists that node last."""
