@@ -17,7 +17,7 @@ const maxLagKeys = 4 << 20
 
 // Lag returns how many rows some partitions have from their offsets on, and the offset after the table's last.
 // Beyond maxLagRows, removed rows count too, and rows that get their partitions from their keys are sampled.
-// Beyond maxLagWrites it takes each partition's share to stay the same.
+// Beyond maxLagWrites it takes each partition's share to stay the same. A lag is 0 only if nothing was left out, since an alert may clear on that.
 func (all *Logs) Lag(ctx context.Context, name string, offsets map[int32]int64) (lags map[int32]int64, end int64, _ error) {
 	l := all.log(name)
 	v, err := l.newestView(ctx)
@@ -39,6 +39,9 @@ func (all *Logs) Lag(ctx context.Context, name string, offsets map[int32]int64) 
 	for partition := range c.behind.All {
 		unread := max(v.ends.Positions[partition]-max(c.reached, c.positions[partition]), 0)
 		lags[partition] = int64(math.Ceil(c.lags[partition] + float64(unread)*c.rows[partition]/max(c.all, 1)))
+		if unread > 0 || c.sampled.Has(partition) {
+			lags[partition] = max(lags[partition], 1)
+		}
 	}
 	return lags, v.EndOffset(), err
 }
@@ -53,6 +56,8 @@ type lagCount struct {
 	all        float64
 	// candidates is the rows of the writes that count for any lag.
 	candidates int64
+	// sampled has the partitions whose lags come from only some of the rows.
+	sampled table.PartitionSet
 }
 
 func (c *lagCount) count(ctx context.Context, s *source) error {
@@ -117,7 +122,7 @@ func (c *lagCount) countRows(ctx context.Context, s *source) error {
 }
 
 // sampleRows replaces the lags by what the last rows suggest, and those at each consumer's position. Keys may be spread unevenly, and a consumer that gets
-// no control batches stays at the last record of a quiet partition. If it has read everything, that must not count as a lag.
+// no control batches stays at the last record of a quiet partition. If it has read everything, the other partitions' rows must not count for it.
 func (c *lagCount) sampleRows(ctx context.Context, s *source) error {
 	samples := gaps{{max(c.from, c.to-maxLagRows), c.to}}
 	for partition := range c.behind.All {
@@ -133,6 +138,9 @@ func (c *lagCount) sampleRows(ctx context.Context, s *source) error {
 			sampled += max(sample.to-max(sample.from, position), 0)
 		}
 		c.lags[partition] = lags[partition] * float64(c.to-position) / float64(sampled)
+		if sampled < c.to-position {
+			c.sampled |= 1 << partition
+		}
 	}
 	c.reached = c.to
 	return nil
