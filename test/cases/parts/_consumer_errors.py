@@ -22,5 +22,13 @@ def is_excused(event: Event, faults: list[Event], passing: Collection[str] = ())
     """`passing` has the topics that lead to no table at times."""
     if event["error"] in GONE:
         return event["name"] in passing
-    near_a_fault = any(fault["begin"] <= event["end"] <= fault["end"] + AFTERMATH for fault in faults)
-    return near_a_fault and event["error"] in RETRIED and event["text"].startswith("Failed to fetch committed offsets")
+    return is_near_a_fault(event, faults) and event["error"] in RETRIED and event["text"].startswith("Failed to fetch committed offsets")
+
+
+def is_excused_for_kafka_python(event: Event, faults: list[Event]) -> bool:
+    """Its poll raises if the connection fails on which it asks for its coordinator's address. The event has the exception's repr."""
+    return is_near_a_fault(event, faults) and event["error"].startswith("KafkaConnectionError(")
+
+
+def is_near_a_fault(event: Event, faults: list[Event]) -> bool:
+    return any(fault["begin"] <= event["end"] <= fault["end"] + AFTERMATH for fault in faults)

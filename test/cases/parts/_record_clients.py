@@ -237,8 +237,9 @@ def historian(client, table):
 
 
 def audit(client, table, expiry):
+    """Notes nothing if it comes after an erasure, since the rows that it would then lack need not have expired in that version."""
     for _ in range(40):
-        reply = client.cluster.call("GET", f"/v1/tables/{table}/rows?version={expiry['version']}&columns=rid&partial=true&where=_turntable_version.gt.{max(0, expiry['version'] - 400)}",
+        reply = client.cluster.call("GET", f"/v1/tables/{table}/rows?version={expiry['version']}&columns=rid&where=_turntable_version.gt.{max(0, expiry['version'] - 400)}",
                                     node=client.any_node(), timeout=3)
         if reply.status == 200:
             return client.note("audit", table=table, version=expiry["version"], end=now(), got=[row["rid"] for row in reply.lines()])

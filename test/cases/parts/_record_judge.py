@@ -8,7 +8,7 @@ import re
 import sys
 
 import numpy as np
-from _consumer_errors import AFTERMATH, is_excused
+from _consumer_errors import AFTERMATH, is_excused, is_excused_for_kafka_python
 from _record_rows import *
 
 NEVER, ROUND, UNSURE = 1 << 40, 10**6, (0, 500, 502, 504)
@@ -49,6 +49,7 @@ class Model:
         self.times = [micros(self.history[version]["time"]) / 1e6 for version in range(1, self.head + 1)]
         self.place(changes)
         self.replay()
+        self.doubted = self.doubt()
 
     def place(self, changes):
         name, origin, check = self.name, self.judge.origin, self.check
@@ -133,6 +134,22 @@ class Model:
             values, value = self.columns[column], int(value[1:]) if column == "s" else value
             mask &= np.isnan(values) if op == "is" else np.isin(values, value) if op == "in" else ~np.isnan(values) & getattr(values, f"__{op}__")(value)
         return mask
+
+    def doubt(self):
+        """When each row may first have gone in a version beyond the model's. A scribe that an outage has put behind erasure can't go on, so the model ends there."""
+        doubted, deletes = np.full(len(self.token), np.inf), {event["key"]: event["where"] for event in self.of("delete")}
+        for entry in [entry for version, entry in self.history.items() if version > self.head]:
+            if self.keyed:  # Any row may have been superseded.
+                hit = slice(None)
+            elif not entry.get("removed"):
+                continue
+            elif entry["kind"] == "expire":
+                hit = self.columns["at"] < micros(entry["older_than"])
+            else:
+                wheres = [deletes[entry["key"]]] if entry.get("key") in deletes else [event["where"] for event in self.of("statement") if event["kind"] != "insert"]
+                hit = np.any([self.matches(where) for where in wheres], axis=0)
+            doubted[hit] = np.minimum(doubted[hit], micros(entry["time"]) / 1e6)
+        return doubted
 
     def shown(self, version):
         return (self.born <= version) & (version < self.died)
@@ -273,7 +290,7 @@ class Model:
             limit, got = event.get("q_limit"), event["got"]
             kind = ("R4", f"{event['format']}-differs") if "format" in event else kind
             if event.get("q_partial"):
-                must, kind = must & (self.died > self.ceiling(event["end"] - least)), ("R6", "partial-read-differs")
+                must, kind = must & (self.died > self.ceiling(event["end"] - least)) & (self.doubted > event["end"] - least), ("R6", "partial-read-differs")
             if must is may:
                 check(*kind, got == self.token[must][:limit].tolist(), lambda: f"{brief(event)} {self.differ(got, self.token[must][:limit].tolist())}")
             else:
@@ -297,7 +314,7 @@ class Model:
             check("R13", "mark-untrue", all(count >= len(first) + np.searchsorted(versions, mark, "right") for count, mark in event["marks"]), lambda: f"{brief(event)}")
         for event in [event for event in self.of("increment") if event["version"] <= self.last]:
             new = (self.landed > event["after"]) & (self.landed <= event["version"])
-            must = new & (self.died > (event["version"] if self.keyed else self.ceiling(event["end"] - least)))
+            must = new & (self.died > (event["version"] if self.keyed else self.ceiling(event["end"] - least))) & (self.keyed | (self.doubted > event["end"] - least))
             check("Y10" if self.keyed else "E18", "incremental-read-differs", len(set(event["got"])) == len(event["got"]) and set(self.token[must].tolist()) <= set(event["got"]) <= set(self.token[new].tolist()),
                   lambda: f"{brief(event)} {self.differ(event['got'], self.token[new].tolist())}")
         for event in self.of("query"):
@@ -324,7 +341,7 @@ class Model:
                     continue
                 shown, first = lambda: f"{event['client']} at {event['end']}: {topic}/{partition}/{offset} {timestamp} {key} {header} {got}; wanted {self.token[rows]} {self.timestamp[rows]} {self.partition[rows]} died {self.died[rows]}", rows[0]
                 wanted = self.token[rows].tolist()
-                check("C1", "record-differs", got == wanted or [token for token in wanted if token in got] == got and all(self.died[i] < NEVER or self.token[i] < 0 or self.last < self.head for i in rows if self.token[i] not in got), shown)
+                check("C1", "record-differs", got == wanted or [token for token in wanted if token in got] == got and all(self.died[i] < NEVER or self.doubted[i] < event["end"] or self.token[i] < 0 or self.last < self.head for i in rows if self.token[i] not in got), shown)
                 check("C1" if self.header[first] else "C3", "record-has-another-time-or-header", timestamp == self.timestamp[first] and (header or 0) == self.header[first], shown)
                 check("C1", "record-in-two-partitions", self.partition[first] in (-1, partition), shown)
                 if not self.keyed:
@@ -335,7 +352,7 @@ class Model:
                 had[re.sub(r"\d+", "", event["client"])][rows] = True
         for group in [group for group in ("member", "pythonmember") if group in had]:
             reached = np.array([self.position[had[group] & (self.partition == partition)].max(initial=-1) for partition in range(16)])
-            missed = (self.died == NEVER) & ~had[group] & (self.position >= 0) & (self.position < np.where(self.partition < 0, reached.min(), reached[self.partition]))
+            missed = (self.died == NEVER) & np.isinf(self.doubted) & ~had[group] & (self.position >= 0) & (self.position < np.where(self.partition < 0, reached.min(), reached[self.partition]))
             check("C1", "group-passed-over-rows", not missed.any() or self.last < self.head, lambda: f"{group} {name} {missed.sum()}: {self.position[missed][:5]} {self.partition[missed][:5]} in versions {self.landed[missed][:5]}")
             self.judge.remarks[f"rows that {group} had not reached by the end"] += int(((self.died == NEVER) & ~had[group] & ~missed).sum())
         jumped = any(entry["node"] == "restore" for entry in self.history.values()) or any(event["high"] >= ROUND for event in self.of("ends"))
@@ -364,6 +381,18 @@ class Model:
                     check("C9", "out-of-range-with-nothing-removed", (lost & (self.died <= high)).any() or name in EXPIRING and self.position[self.expired <= high].max(initial=-1) > onward, lambda: f"{brief}")
                     check("C9", "out-of-range-with-nothing-expired", (lost & (self.expired <= high)).any(), lambda: f"{brief}")
 
+    def jumps(self):
+        """No other table takes a name here. So an offset is its position until the table's first restore, and jumps only there, and forwards."""
+        restores = [version for version, entry in sorted(self.history.items()) if entry["node"] == "restore"]
+        offsets = {event["offset"] for event in self.of("produced") if not event["error"] and (event["offset"] or 0) > 0}
+        offsets |= {record[2] for event in self.judge.events["consumed"] + self.of("stretch") for record in event["records"] if record[0] == self.name}
+        jumps = collections.defaultdict(set, {0: {0}})  # by the number of restores before
+        for offset in offsets:
+            if (version := bisect.bisect_right(self.position_after, offset % ROUND)) <= self.head:
+                jumps[bisect.bisect_right(restores, version)].add(offset - offset % ROUND)
+        ordered = [jump for era in sorted(jumps) for jump in jumps[era]]
+        self.check("P138", "offsets-jumped-by-themselves", len(ordered) == len(jumps) and ordered == sorted(ordered), lambda: f"{self.name}: {dict(jumps)} with restores at {restores[:20]}")
+
 
 class Judge:
     def __init__(self, events):
@@ -376,13 +405,15 @@ class Judge:
             self.models.append(model := Model(self, name))
             model.reads()
             model.consumers()
+            model.jumps()
         for op, promise in ("wrong-value", "F1"), ("exit", "B9"), ("undrained", "A9"):
             for event in self.events[op]:
                 self.check(promise, op, False, lambda: f"{event}")
         for event in self.events["member-error"]:
             away = {alter["table"] for alter in self.events["alter"] if takes_the_name(alter) and alter["begin"] <= event["end"] <= alter["end"] + AFTERMATH}
             self.check("P139", "consumer-got-an-error", is_excused(event, self.events["fault"], away), lambda: f"{event}")
-        self.remarks.update(f"kafka-python's error {event['error']}" for event in self.events["consumer-error"])
+        for event in self.events["consumer-error"]:
+            self.check("P139", "kafka-python-got-an-error", is_excused_for_kafka_python(event, self.events["fault"]), lambda: f"{event}")
         for event in self.events["verdict"]:
             self.check("O19", event["kind"], event["holds"], lambda: event["detail"])
         for event in self.events["end"]:

@@ -1,5 +1,5 @@
 """The histories excuse only the errors that a correct broker can make a consumer report, and only where it can."""
-from _consumer_errors import is_excused
+from _consumer_errors import is_excused, is_excused_for_kafka_python
 from harness import expect, main
 
 FAULTS, OFFSETS = [{"begin": 100, "end": 110}], "Failed to fetch committed offsets for partitions"
@@ -23,6 +23,8 @@ def case() -> None:
     for code, text, topic, end, excused in ERRORS:
         event = {"error": code, "text": text, "name": topic, "end": end}
         expect(is_excused(event, FAULTS, ["north"]) == excused, f"{event} was judged wrongly")
+    for error, end, excused in ("KafkaConnectionError('111 ECONNREFUSED')", 105, True), ("KafkaConnectionError('111 ECONNREFUSED')", 141, False), ("CorruptRecordError()", 105, False):
+        expect(is_excused_for_kafka_python({"error": error, "end": end}, FAULTS) == excused, f"kafka-python's {error} at {end} was judged wrongly")
 
 
 main(case)
