@@ -129,5 +129,11 @@ func (s Source) Precedes(later Source) bool {
 	return s.Time() < later.Time()
 }
 
+// IsBehind reports whether a row is from a snapshot that was read after an event. Only the time tells, since a blocking snapshot may have an old position.
+func (s Source) IsBehind(row Source) bool {
+	_, isSnapshot := row.Snapshot()
+	return isSnapshot && s.IsOrdered() && s.Time() < row.Time()
+}
+
 // RecentVersions is how far back a key's removal is looked for, once it has been settled.
 const RecentVersions = 20_000

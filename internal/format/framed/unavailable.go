@@ -131,6 +131,8 @@ func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
 		case next.op == opDelete && awaited:
 			moved[place], unfinished[place] = before, waiting[key] || next.bad != nil
 		case next.repeats(newest[key]): // That row has its values, even after a move.
+		case next.op == opCreate && next.source.IsBehind(newest[key]) && next.isFilledBy(before):
+			// A snapshot has read this key's row after the move, and by then the old key may have had another.
 		case next.op == opCreate:
 			if before = old; awaited {
 				handed, refusal := from.Await(place, slices.Collect(maps.Keys(next.lacks)))
@@ -155,6 +157,16 @@ func (e *event) repeats(row table.Source) bool {
 	place := e.source.Place()
 	isSame := row == e.source || row == place
 	return isSame && place != ""
+}
+
+// isFilledBy reports whether a row has a value for each of the event's placeholders.
+func (e *event) isFilledBy(row members) bool {
+	for name := range e.lacks {
+		if !row.has(name) {
+			return false
+		}
+	}
+	return true
 }
 
 func (f *filling) chooseColumns() {

@@ -1,5 +1,4 @@
 # takes: 40
-# fails: after the snapshot, row 2 has the essay of 'Bob'
 """docs/reference/kafka.md: after an update of the primary key, a placeholder becomes the old key's last value. A blocking snapshot is ahead of a stream that lags.
 The stream then moves key 1 to 2, and the move takes its large value from the snapshot's row 1, which is a later row of that key. Nothing is rejected.
 The control has the same statements without the snapshot. This needs Debian's postgresql and .venv-connect."""
