@@ -9,4 +9,4 @@ A first version always sampled, and its independent test got a lag of 0 for 50,0
 
 **The tests** are `a-stuck-partition-shows-no-lag` and `a-caught-up-librdkafka-group-lags-for-ever`.
 
-**The cost.** That read, which was not timed. Beyond that bound, a partition whose only unread rows lie between the samples is shown without a lag.
+**The cost.** That read, which was not timed. Beyond that bound, a partition whose only unread rows lie between the samples was shown without a lag, [which has been fixed](r6-a-sampled-lag-was-zero.md).

@@ -26,4 +26,4 @@ These are arguments. Nothing new was built for them.
 | A key that is written over HTTP and from Kafka has changes in two partitions. | The row from HTTP gets its partition first. The producer may then pick any, and its record must stay there. The offsets share one count, so they still give the order. |
 | A producer is stranded beside a silent node. | [No list of brokers serves both faults](r4-34-kafka-producer-knew-one-node.md), and listing silent nodes was built and undone. |
 
-A backdated batch is still refused after an erasure. No rule at the door can tell it from a repeat. A fix would keep the end of every erased stream for ever, and was not built.
+A backdated batch is still refused after an erasure. No rule at the door can tell it from a repeat. A fix would keep the end of every erased stream for ever, and was not built. [A smaller one failed.](r6-three-faults-that-an-event-cannot-show.md)

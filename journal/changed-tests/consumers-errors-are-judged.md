@@ -17,5 +17,5 @@ That excuse hid [a bug](../r6-librdkafka-idled-after-an-outage.md), and is gone.
 - An unknown topic or partition, if the error names a topic that passes between tables.
 - A lost connection, a timeout or `COORDINATOR_LOAD_IN_PROGRESS`, if it ended a fetch of committed offsets during a fault or within 30 s of one.
 
-`mixed-history-checker-judges-consumers-errors` tests the rule. The combined history still only counts kafka-python's errors. No load, timing or seed has changed.
+`mixed-history-checker-judges-consumers-errors` tests the rule. [kafka-python's errors](combined-history-beyond-its-model.md) came later. No load, timing or seed has changed.
 The Go tests in `test/kafka` repeat an OffsetFetch after its new code, as they did after the old one.

@@ -60,3 +60,22 @@ func TestKafkaPythonsConsumerLosesNoMetadataRequestInAnOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatRefusesWritesSendsKafkaGoToAnother(t *testing.T) {
+	all := []member.Member{{Incarnation: 1, Address: "a", Kafka: "a:1"}, {Incarnation: 2, Address: "b", Kafka: "b:1"}}
+	writes := &outage{fake: new(fake)}
+	writes.refusals.Store(1 << 40)
+	list := func() []member.Member { return all }
+	c := &conn{Server: &Server{Config: Config{Writes: writes, Address: "a", Members: list, Brokers: list}}}
+	c.joins.noneServedAt.Store(new(time.Time))
+	if found := c.standIn(&kmsg.FindCoordinatorRequest{Version: kafkaGoFindCoordinator}); found.Address != "b" {
+		t.Errorf("kafka-go is sent to %q", found.Address)
+	}
+	if found := c.standIn(&kmsg.FindCoordinatorRequest{Version: 2}); found.Address != "" {
+		t.Errorf("a client that would ask another node is sent to %q", found.Address)
+	}
+	c.joins.noneServedAt.Store(new(time.Now()))
+	if found := c.standIn(&kmsg.FindCoordinatorRequest{Version: kafkaGoFindCoordinator}); found.Address != "a" {
+		t.Errorf("in an outage kafka-go is sent to %q", found.Address)
+	}
+}
