@@ -14,3 +14,6 @@ Two checks are new.
 - Offsets were compared only modulo a million, so no jump could fail. Now none may come before a table's first restore, and between two restores all offsets must have jumped equally, and no less than before.
 
 No load, timing or seed has changed.
+
+Checked: a second reader found it as strict where the model reaches the head, and stricter in its two new checks. Where the model ends early it is looser, and rightly so, but a keyed table's missing rows are then all excused.
+Nothing fails a run whose model ends early, or whose audits come late, so such a pass checks less.
