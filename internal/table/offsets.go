@@ -176,27 +176,52 @@ func (j Jumps) Position(offset int64) int64 {
 	return position
 }
 
+// isMark reports whether a jump passes over nothing. Such a one marks where the table ended when it took another's name.
+func (j Jumps) isMark(i int) bool { return i > 0 && j[:i].Offset(j[i].Position) == j[i].Offset }
+
+// marked returns j with a mark at a position that none of its jumps exceeds, in place of any earlier mark.
+func (j Jumps) marked(position int64) (marked Jumps) {
+	for i, jump := range j {
+		if !j.isMark(i) {
+			marked = append(marked, jump)
+		}
+	}
+	if position == 0 || len(j) == 0 {
+		return marked
+	}
+	return append(marked, Jump{position, j.Offset(position)})
+}
+
+// mark returns the zero Jump if there is none.
+func (j Jumps) mark() Jump {
+	for i, jump := range j {
+		if j.isMark(i) {
+			return jump
+		}
+	}
+	return Jump{}
+}
+
 // Last returns the position of the last jump that passes over any offset, or 0.
 func (j Jumps) Last() int64 {
-	if len(j) == 0 || j[len(j)-1].Offset == j.Arrived() {
-		return 0
+	for i, jump := range slices.Backward(j) {
+		if !j.isMark(i) {
+			return jump.Position
+		}
 	}
-	return j[len(j)-1].Position
+	return 0
 }
 
 // Arrived returns the offset after the records that the table brought along when it took another's name, or 0.
-// A second jump, which passes over nothing, marks that place.
-func (j Jumps) Arrived() int64 {
-	if len(j) < 2 || j[:1].Offset(j[1].Position) != j[1].Offset {
-		return 0
-	}
-	return j[1].Offset
-}
+func (j Jumps) Arrived() int64 { return j.mark().Offset }
 
 // AfterLoss returns the jumps of a table that a restore in an epoch has brought back as far as a position, and that may have gone further before.
 func (j Jumps) AfterLoss(position int64, e Epoch) Jumps {
-	next := Jump{position, position + OffsetPast(max(OffsetAfter(e), j.Offset(position)+offsetsPerEpoch))}
-	return append(slices.DeleteFunc(slices.Clone(j), func(old Jump) bool { return old.Position >= position }), next)
+	kept := slices.DeleteFunc(slices.Clone(j), func(old Jump) bool { return old.Position >= position })
+	if j.mark().Position >= position {
+		kept = kept.marked(position)
+	}
+	return append(kept, Jump{position, position + OffsetPast(max(OffsetAfter(e), j.Offset(position)+offsetsPerEpoch))})
 }
 
 // Renumbering is the part of a Change that replaces the root's Jumps.
@@ -212,10 +237,12 @@ func (s *Snapshot) NumberedFrom(first int64) *Renumbering {
 		return nil
 	}
 	jumps := Jumps{{0, OffsetPast(max(first, s.EndOffset()))}}
-	if end := s.Head.Position(); end > 0 {
-		jumps = append(jumps, Jump{end, jumps.Offset(end)}) // for Arrived
-	}
-	return &Renumbering{Jumps: jumps, Former: s.Root.Jumps}
+	return &Renumbering{Jumps: jumps.marked(s.Head.Position()), Former: s.Root.Jumps}
+}
+
+// Arriving is for a table that takes another's name, and whose offsets are high enough already. It changes none of them.
+func (s *Snapshot) Arriving() *Renumbering {
+	return &Renumbering{Jumps: s.Root.Jumps.marked(s.Head.Position()), Former: s.Root.Jumps}
 }
 
 func (j Jumps) proto() (p []*pb.Jump) {

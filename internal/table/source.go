@@ -57,6 +57,7 @@ func (s Source) LastAtPlace() Source {
 // Time is for a whole Source. It sorts before every Source of that time or a later one.
 func (s Source) Time() Source { return s[:positionAt] }
 
+func (s Source) millis() uint64      { return binary.BigEndian.Uint64([]byte(s)) }
 func (s Source) position() uint64    { return binary.BigEndian.Uint64([]byte(s[positionAt:])) }
 func (s Source) origin() Source      { return s[originAt:transactionAt] }
 func (s Source) transaction() uint32 { return binary.BigEndian.Uint32([]byte(s[transactionAt:])) }
@@ -115,6 +116,17 @@ func (s Source) SharesTransaction(other Source) bool {
 	return s.IsOrdered() && other.IsOrdered() && s.Time() == other.Time() && s.transaction() == other.transaction() && s.transaction() != 0
 }
 
+// snapshotSlack is how many milliseconds a snapshot's time, which Connect takes after its position, may lie beyond the first commits that it lacks.
+const snapshotSlack = 10_000
+
+// Earliest is for an ordered Source. It sorts before all those that s precedes.
+func (s Source) Earliest() Source {
+	if s[opAt] != 'r' {
+		return s.Time()
+	}
+	return Source(binary.BigEndian.AppendUint64(nil, s.millis()-min(s.millis(), snapshotSlack)))
+}
+
 // Precedes reports whether an event certainly came before another of the same key. Time and position must agree,
 // since a clock may be set back and a server may be replaced. See journal/r6-late-events-undid-later-ones.md.
 func (s Source) Precedes(later Source) bool {
@@ -123,6 +135,8 @@ func (s Source) Precedes(later Source) bool {
 		return false
 	case later[opAt] == 'r': // A snapshot has Connect's time, and lacks the transactions that were open at its position.
 		return false
+	case s[opAt] == 'r' && s.origin() != later.origin(): // It may be a parent's twin, which its partition's events overtake.
+		return s.millis() < later.millis()+snapshotSlack
 	case s.Time() == later.Time(): // An insert is logged before it waits for the transaction that holds its key.
 		return s[opAt] != 'c' || s.SharesTransaction(later)
 	}

@@ -30,6 +30,16 @@ type OldRow struct{ values members }
 // Size is in bytes.
 func (r OldRow) Size() int64 { return r.values.size() }
 
+// FirstPlace returns that of the batch's first event that has one.
+func (e *Events) FirstPlace() table.Source {
+	for i := range e.events {
+		if place := e.events[i].source.Place(); place != "" {
+			return place
+		}
+	}
+	return ""
+}
+
 // findOwed returns the places of the batch's deletes that other batches wait for, and adds the fields which those need to f.lacking.
 // The batch has all that the table lacks of its keys' earlier events. So it knows what they will take, even if it can't land yet.
 func (f *filling) findOwed() map[table.Source]bool {

@@ -30,8 +30,8 @@ func (k *standing) isLate(source *table.Source) bool {
 
 // noteEvent is told the source of each unsettled row that has one.
 func (s *share) noteEvent(source table.Source) {
-	if s.earliest == "" || source.Time() < s.earliest {
-		s.earliest = source.Time()
+	if earliest := source.Earliest(); s.earliest == "" || earliest < s.earliest {
+		s.earliest = earliest
 	}
 }
 

@@ -48,6 +48,9 @@ func (p *parsing) reader(root *table.Root, debezium bool) (func(*rows.Records, i
 	}
 	p.isAhead = false
 	events, err := p.events(root)
+	if err == nil {
+		p.moves.pass(root.Name, events.FirstPlace(), time.Now())
+	}
 	return events.Read, err
 }
 

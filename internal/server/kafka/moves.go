@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +16,11 @@ import (
 // and one node leads all partitions of such a topic. If a delete never comes, the node gives up, and its creation becomes a reject.
 
 const (
-	// movePatience counts from the start of a wait, or from when a batch of its table last handed a row over.
+	// movePatience counts the time in which a batch is sent again and again, and nothing brings its delete nearer.
+	// A row that is handed over does that, and so does a batch of the table that begins no later in the source's log.
 	movePatience = 30 * time.Second
+	// moveStep is the most that counts between two tries, since the producer or the store may have been away.
+	moveStep = 5 * time.Second
 	// moveRest is for how long a table's batches then don't wait, since many more deletes may be missing.
 	moveRest = 10 * movePatience
 
@@ -30,6 +34,13 @@ type moveWaits struct {
 	waits            *lru.Cache[move, *moveWait]
 	rows             *lru.Cache[move, framed.OldRow]
 	gaveUp, handedAt *lru.Cache[string, time.Time] // by table
+	rearmost         *lru.Cache[string, passage]   // by table: of the batches that have gone on to land in about the last moveStep
+}
+
+// passage is when a batch that begins at a place in the source's log was let through.
+type passage struct {
+	place table.Source
+	at    time.Time
 }
 
 // move has its table's generation, since fields go by their columns' names.
@@ -40,16 +51,28 @@ type move struct {
 }
 
 type moveWait struct {
-	began      time.Time
 	fields     []string
 	handedOver atomic.Bool
+
+	mu     sync.Mutex
+	tried  time.Time
+	waited time.Duration
+}
+
+// try returns how long the batch has waited in vain.
+func (w *moveWait) try(now, progress time.Time) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.waited, w.tried = min(w.waited+min(now.Sub(w.tried), moveStep), now.Sub(progress)), now
+	return w.waited
 }
 
 func newMoveWaits() moveWaits {
 	small := lru.Config{Bytes: moveWaitsBytes, MaxIdle: moveRest}
 	return moveWaits{
 		waits: lru.New[move, *moveWait](small), gaveUp: lru.New[string, time.Time](small), handedAt: lru.New[string, time.Time](small),
-		rows: lru.New[move, framed.OldRow](lru.Config{Bytes: handedOverBytes, MaxIdle: movePatience, Sweeps: true}),
+		rearmost: lru.New[string, passage](small),
+		rows:     lru.New[move, framed.OldRow](lru.Config{Bytes: handedOverBytes, MaxIdle: movePatience, Sweeps: true}),
 	}
 }
 
@@ -67,12 +90,29 @@ func (w moveWaits) await(m move, fields []string, now time.Time) (row framed.Old
 		for _, name := range fields {
 			size += moveWaitBytes/8 + len(name)
 		}
-		w.waits.Add(m, &moveWait{began: now, fields: fields}, int64(size))
-	} else if handedAt, _ := w.handedAt.Get(m.table); min(now.Sub(wait.began), now.Sub(handedAt)) >= movePatience {
+		w.waits.Add(m, &moveWait{tried: now, fields: fields}, int64(size))
+	} else if wait.try(now, w.progress(m)) >= movePatience {
 		w.gaveUp.Add(m.table, now, moveWaitBytes)
 		return row, nil
 	}
 	return row, errAwaitsDelete
+}
+
+// progress returns when something last brought m's delete nearer, or the zero time.
+func (w moveWaits) progress(m move) time.Time {
+	handedAt, _ := w.handedAt.Get(m.table)
+	if last, ok := w.rearmost.Get(m.table); ok && last.place <= m.place && last.at.After(handedAt) {
+		return last.at
+	}
+	return handedAt
+}
+
+// pass notes a batch that waits for nothing. Its place may be empty.
+func (w moveWaits) pass(name string, place table.Source, now time.Time) {
+	last, ok := w.rearmost.Get(name)
+	if isRearmost := !ok || place <= last.place || now.Sub(last.at) > moveStep; isRearmost && place != "" {
+		w.rearmost.Add(name, passage{place, now}, moveWaitBytes)
+	}
 }
 
 // awaited returns the fields that a batch waits for, if one does.

@@ -36,6 +36,7 @@ type Catalog interface {
 	Order
 	FreeAt(ctx context.Context, name string) (revision int64, err error)
 	FreeOffset(ctx context.Context, name string, id table.ID, now table.Epoch) (int64, error)
+	LastReleased(ctx context.Context, name string) (map[table.ID]int64, error)
 	CheckRoom(ctx context.Context) error
 	CheckColumns(ctx context.Context, columns table.Schema) error
 	PadLog(ctx context.Context, root *table.Root) error
@@ -260,7 +261,20 @@ func (a Alterer) Name(ctx context.Context, name string, mayAdminister func(name 
 			return change, cmp.Or(err, table.ErrOvertaken)
 		}
 		free, err := a.Catalog.FreeOffset(ctx, change.Name, s.ID, s.Epoch)
-		change.Renumbering = s.NumberedFrom(free)
+		if change.Renumbering = s.NumberedFrom(free); err == nil && free > 0 && change.Renumbering == nil {
+			change.Renumbering, err = a.arrival(ctx, s, change.Name)
+		}
 		return change, err
 	}
+}
+
+// arrival returns nil if the table only comes back to a name that it was the last to have. The name's consumers are its own then.
+func (a Alterer) arrival(ctx context.Context, s *table.Snapshot, name string) (*table.Renumbering, error) {
+	released, err := a.Catalog.LastReleased(ctx, name)
+	for id, last := range released {
+		if id != 0 && last > released[s.ID] { // 0 stands for what a restore has lost.
+			return s.Arriving(), err
+		}
+	}
+	return nil, err
 }

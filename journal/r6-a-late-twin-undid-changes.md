@@ -1,0 +1,17 @@
+# A parent's twin undid the first changes after a snapshot
+
+**Found by** the independent test of the doors, with real Debezium, in the first snapshot of a partitioned table that was in use.
+
+**The cause.** The rows that are read under the parent's name have the longest queue, so the partitions' first events overtake them. A snapshot's time is Connect's, a moment after its position, so those rows were not known to be earlier than the commits of that moment.
+
+**The fix.** A snapshot's row [also precedes](../internal/table/source.go) an event of another origin with a higher position, if its time is less than 10 s beyond that event's.
+The position alone won't do: a blocking snapshot has [an old one](r6-snapshots-mislead-truncates-and-moves.md), and a new server starts again.
+
+**The tests** are `real-debezium-snapshot-of-a-partitioned-table-undoes-changes` and `TestAnEventPrecedesAnotherOnlyIfThatIsCertain`.
+
+**The cost.** A blocking snapshot of a table that has just been renamed leaves the rows alone that were changed under the old name in the 10 s before it.
+
+**What is left.** The twin still wins if Connect's clock is over 10 s ahead, and by reading over a change that was logged before the snapshot's position and committed after it.
+
+A truncate that overtakes a parent's twin leaves that row, since it finds no live twin to take an origin from. `real-debezium-truncate-during-a-snapshot-leaves-late-twins` is expected to fail.
+No fix was built. One would look for the twin among the rows that have gone, which no index covers, for every batch of a snapshot.
