@@ -8,7 +8,7 @@ import time
 from _specs_debezium import Postgres, connect, mirror
 from harness import Cluster, expect, main, wait_until
 
-ROWS, UPDATES = 100, int(os.environ.get("UPDATES", 15000))
+ROWS, UPDATES = 100, int(os.environ.get("UPDATES", "15000"))
 
 
 def case():

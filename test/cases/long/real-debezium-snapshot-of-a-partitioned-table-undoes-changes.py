@@ -25,7 +25,7 @@ def case():
             assert c.cli("topic", "set", f"shop.public.orders_{n}", "orders", "--envelope", "debezium").returncode == 0
         connect(c, source=["table.exclude.list=public.orders"] if os.environ.get("CONTROL") else [])
         # The shop commits a few hundred times a second. Only the moment in which the snapshot begins matters.
-        source.sql(f"""do $$ begin
+        source.sql("""do $$ begin
             while not exists (select from pg_replication_slots) loop perform pg_sleep(0.002); commit; end loop;
             for n in 1..500 loop
                 update orders set state = 'shipped' where id = 2 * n; delete from orders where id = 2 * n - 1; commit; perform pg_sleep(0.002); commit;
