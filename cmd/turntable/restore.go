@@ -286,7 +286,9 @@ func printRestored(w io.Writer, report *backup.Report) error {
 	if report.Migrated {
 		fmt.Fprintf(columns, "\nThe cluster has been raised from format 3 to format %d. Releases without that format are refused.\n", report.Format)
 	}
-	if report.FormatRaised {
+	if report.FormatGuessed {
+		fmt.Fprintf(columns, "\nThe store had lost its note of the format, so the cluster is now at format %d. Releases without that format are refused.\n", report.Format)
+	} else if report.FormatRaised {
 		fmt.Fprintf(columns, "\nThe cluster is now at format %d, which only the store knew of. Releases without that format are refused.\n", report.Format)
 	}
 	fmt.Fprintln(columns, "\nStart the nodes.")

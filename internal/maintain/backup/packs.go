@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"iter"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
 // This file is for a restore that can't rely on the version log (see roller.reliesOnLog). An acknowledged write may then have
@@ -95,6 +97,7 @@ func (r *roller) lostPacks(ctx context.Context, all []restored) ([]pack, error) 
 	if r.placed, landed, err = r.landedRows(ctx, all, packs[0].Epoch); err != nil {
 		return nil, err
 	}
+	r.landedNames = landed.names
 	packs = slices.DeleteFunc(packs, func(p pack) bool { return p.isFilledBy(inOrder(r.placed[p.key])) })
 	seen := copies{}
 	for key, files := range r.placed {
@@ -116,7 +119,7 @@ func (r *roller) lostPacks(ctx context.Context, all []restored) ([]pack, error) 
 				seen.isNew(here, p.key, f.Checksum)
 			}
 			for _, b := range rests[i].batches {
-				if seen.isNew(here, p.key, b.checksum) || landed.alike[b.records] {
+				if b.ofAnother || seen.isNew(here, p.key, b.checksum) || landed.alike[b.records] {
 					uploaded += b.records
 				}
 			}
@@ -141,7 +144,7 @@ func (r *roller) worthKeeping(ctx context.Context, packs []pack) (keys []string,
 		}
 	}
 	for i, rest := range rests {
-		if packs[i].rowBytes == 0 || rest.damaged || slices.ContainsFunc(rest.batches, func(b batch) bool { return !kept[b.fingerprint] }) {
+		if packs[i].rowBytes == 0 || rest.damaged || slices.ContainsFunc(rest.batches, func(b batch) bool { return !kept[b.fingerprint] || b.ofAnother }) {
 			keys = append(keys, packs[i].key)
 		}
 	}
@@ -236,6 +239,8 @@ type rest struct {
 type batch struct {
 	fingerprint
 	records int64
+	// ofAnother says that the pack's index gives it a name which no restored write has. It is then no copy of one, whatever its bytes.
+	ofAnother bool
 }
 
 type fingerprint struct {
@@ -255,13 +260,49 @@ func (r *roller) readRests(ctx context.Context, packs []pack) ([]rest, error) {
 			known := append([]table.File{{Length: table.IndexLength(body)}}, inOrder(r.placed[p.key])...)
 			files, ok := rows.SplitPack(without(body[:min(p.rowBytes, int64(len(body)))], known))
 			rests[i].damaged = err != nil || !ok
+			others := r.othersIn(p.key, body)
 			for _, f := range files {
-				rests[i].batches = append(rests[i].batches, batch{fingerprint{int64(len(f.Bytes)), table.Checksum(f.Bytes)}, f.Records})
+				bytes := fingerprint{int64(len(f.Bytes)), table.Checksum(f.Bytes)}
+				rests[i].batches = append(rests[i].batches, batch{bytes, f.Records, others[bytes] > 0})
+				others[bytes]--
 			}
 			return nil
 		})
 	}
 	return rests, group.Wait()
+}
+
+// othersIn counts the writes in a pack's index whose names no restored write has.
+func (r *roller) othersIn(key string, body []byte) map[fingerprint]int {
+	others := map[fingerprint]int{}
+	convoys, _ := table.ParseIndex(key, body) // Without an index there are only the bytes to go by.
+	for i := range convoys {
+		for _, w := range commit.WritesOf(&convoys[i]) {
+			if !r.landedNames.has(convoys[i].Table, w.Name) {
+				others[fingerprint{w.File.Length, w.File.Checksum}]++
+			}
+		}
+	}
+	return others
+}
+
+// nameSet has only hashes, since a busy cluster has millions of recent names.
+type nameSet map[uint64]bool
+
+var nameSeed = maphash.MakeSeed()
+
+func hashOfName(id table.ID, name table.Name) uint64 {
+	return maphash.Comparable(nameSeed, id) ^ maphash.Comparable(nameSeed, name)
+}
+
+func (s nameSet) has(id table.ID, name table.Name) bool { return s[hashOfName(id, name)] }
+
+func (s nameSet) add(id table.ID, records ...table.Record) {
+	for i := range records {
+		for _, w := range records[i].Writes {
+			s[hashOfName(id, w.Name)] = true
+		}
+	}
 }
 
 // goRead starts a read of so many bytes from a pack, once the reads for all tables together leave room for it.
@@ -306,6 +347,7 @@ type archivedRows struct {
 	// alike has the numbers of rows of which there are two equal writes. What looks like a copy may then be a third.
 	alike   map[int64]bool
 	digests map[uint64]bool
+	names   nameSet // of the tails' writes too
 }
 
 func (a archivedRows) add(epoch table.Epoch, w *table.Write, placed bool) {
@@ -323,7 +365,7 @@ func (a archivedRows) add(epoch table.Epoch, w *table.Write, placed bool) {
 // the rows of the other archived versions that may have come from packs of an epoch or a later one.
 func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epoch) (table.Files, archivedRows, error) {
 	placed, taken := table.Files{}, map[table.ID]uint64{}
-	landed := archivedRows{countsByEpoch{}, map[int64]bool{}, map[uint64]bool{}}
+	landed := archivedRows{countsByEpoch{}, map[int64]bool{}, map[uint64]bool{}, nameSet{}}
 	if r.sources.settled || r.sources.newest().Packs != nil { // The packs of its versions are not among the later ones.
 		for _, t := range r.sources.newest().Tables {
 			taken[t.ID] = t.Head.Version
@@ -335,12 +377,14 @@ func (r *roller) landedRows(ctx context.Context, all []restored, first table.Epo
 			continue
 		}
 		placed.Add(t.Tail)
+		landed.names.add(t.id, t.Tail...)
 		for record, err := range r.archivedSince(ctx, t, first, taken[t.id]) {
 			if err != nil {
 				return nil, landed, err
 			}
 			logged := t.log.find(record.Head()) // Only that copy says where its writes were.
 			placed.Add(logged)
+			landed.names.add(t.id, record)
 			for _, w := range record.Writes {
 				if w.Name.Kind != table.ByPart {
 					landed.add(record.Epoch, &w, logged != nil)

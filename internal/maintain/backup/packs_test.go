@@ -8,6 +8,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
 // Nodes wait for the copies, and a busy cluster has tens of thousands of recent packs.
@@ -60,6 +61,38 @@ func TestEqualWritesAreNotTakenForCopiesOfOne(t *testing.T) {
 			} else {
 				s.restore(b, false)
 			}
+		})
+	}
+}
+
+// One node has uploaded the same row twice at one position. The store has lost the convoy between the two, so no replay reaches the second.
+func TestAPacksIndexTellsAnEqualWriteFromACopy(t *testing.T) {
+	for _, second := range []string{"first", "another"} {
+		t.Run(second, func(t *testing.T) {
+			s := newSite(t, openCatalog(t))
+			b := s.backup()
+			f, err := rows.FromNDJSON(s.snap.Root.Schema, []byte(`{"id":0}`))
+			must(t, err)
+			upload := func(counter int, convoy uint64, key string) table.Write {
+				w := table.Write{
+					Name: table.Name{Kind: table.ByKey, Key: key}, Attempt: table.Attempt{Origin: 1, Serial: convoy}, Rows: 1,
+					File: table.File{Length: int64(len(f.Bytes)), Checksum: table.Checksum(f.Bytes)},
+				}
+				entry := commit.Entry{Write: w, Change: table.Change{Kind: table.Append}}
+				cursor := table.Cursor{Lane: table.Lane{Revision: 1}, Convoy: convoy}
+				index := table.MarshalIndex([]table.Convoy{{Table: scans, Cursor: cursor, Entries: [][]byte{entry.Describe(1)}, Offsets: []int64{0}}})
+				w.File.Object, w.File.Offset = fmt.Sprint(table.PackPrefix, table.Position{Epoch: 1, Revision: 1}, "-a-", counter), int64(len(index))
+				must(t, s.store.Put(t.Context(), w.File.Object, slices.Concat(index, f.Bytes)))
+				return w
+			}
+			s.land(table.Change{Kind: table.Append}, upload(1, 1, "first"))
+			if s.checkpoint(0); second == "first" {
+				upload(2, 1, second)
+				s.restore(b, false)
+				return
+			}
+			upload(3, 3, second)
+			s.refuses(b, "packs")
 		})
 	}
 }

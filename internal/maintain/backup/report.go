@@ -17,6 +17,8 @@ type Report struct {
 	Evidence []Evidence `json:"evidence,omitempty"`
 	// FormatRaised says that only the store knew of that format, so the release before is now refused.
 	FormatRaised bool `json:"format_raised,omitempty"`
+	// FormatGuessed says that the store had lost its note of the format, so the newest was taken.
+	FormatGuessed bool `json:"format_guessed,omitempty"`
 	// Migrated says that the cluster was at format 3, which the restore has raised.
 	Migrated bool `json:"migrated,omitempty"`
 	// LogHole says where a part of the version log is lost or damaged.

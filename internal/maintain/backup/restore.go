@@ -94,6 +94,11 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	}
 	known := max(table.FormatTagged, b.Format, view.Format)
 	report := &Report{Format: max(noted, known), FormatRaised: noted > known && (given != nil || state.Cluster != "")}
+	hasNote, err := rollback.HasFormatNote(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	report.FormatGuessed = !hasNote && noted > known
 	if err := report.Format.Check("the cluster"); err != nil {
 		return nil, err
 	}
@@ -161,6 +166,11 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		report.LogHole = r.hole
 	}
 	losses := report.Losses()
+	if !o.AcceptLoss && report.FormatGuessed && report.FormatRaised { // It costs no data, so it is not among the losses.
+		return nil, &LossError{append(losses, fmt.Sprintf("the store has lost its note of the cluster's format, which was %[1]d in the backup. "+
+			"It may have risen since, so the restore would go on at format %[2]d, and no earlier release could be put back. "+
+			"If finish-upgrade has not been run since the backup, store an empty object named formats/%[1]d.", known, noted))}
+	}
 	if len(losses) > 0 && !o.AcceptLoss {
 		return nil, &LossError{losses}
 	}

@@ -39,6 +39,7 @@ type roller struct {
 	published    map[table.ID]publication // the last of each table
 	wasPublished map[table.ID]bool        // by a rule, whose snapshots nodes have yet to delete if it is off
 	placed       table.Files              // where the restored writes are, once lostPacks has run
+	landedNames  nameSet                  // and their names
 	reading      *semaphore.Weighted      // of packBytesAtOnce
 
 	scanned scanned

@@ -86,6 +86,14 @@ func StoreFormat(ctx context.Context, s store.Store, known member.View) (table.F
 	return highest, err
 }
 
+// HasFormatNote reports whether StoreFormat has more to go by than a guess.
+func HasFormatNote(ctx context.Context, s store.Store) (bool, error) {
+	for _, err := range s.List(ctx, formatPrefix, "") {
+		return err == nil, err
+	}
+	return false, nil
+}
+
 // replaceLostFormat notes the cluster's format again if the store lacks that note. After a failure the next node to start tries.
 func replaceLostFormat(ctx context.Context, s store.Store, f table.Format) {
 	if has, err := exists(ctx, s, fmt.Sprint(formatPrefix, f)); !has && err == nil {

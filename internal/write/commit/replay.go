@@ -147,6 +147,14 @@ func FilesOf(c *table.Convoy) (files []table.File) {
 	return files
 }
 
+// WritesOf returns the writes of a copy of a convoy, or nil as FilesOf does.
+func WritesOf(c *table.Convoy) (writes []table.Write) {
+	for _, e := range entriesOf(c) {
+		writes = append(writes, e.Write)
+	}
+	return writes
+}
+
 // NamesIn returns all names that a replay of some convoys may look up.
 func NamesIn(convoys []table.Convoy) (names []table.Name) {
 	for i := range convoys {
