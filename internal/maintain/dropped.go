@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
@@ -109,13 +110,23 @@ func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 
 // noteErased keeps the table's names, which only the catalog will know from now on. A restore can do without them, at a cost.
 func (c *collector) noteErased(ctx context.Context, s *table.Snapshot) error {
-	releases, err := c.Catalog.Releases(ctx, s.ID)
+	names, until, err := c.Archive.FormerNames(ctx, s.ID)
 	if err != nil {
 		return err
 	}
-	names := table.FormerNames{s.Root.Name: s.Root.Dropped}
-	for _, r := range releases {
-		names[r.Name] = max(names[r.Name], r.Epoch)
+	// An earlier try may have stored the note, and then deleted the names that it came from.
+	note, err := c.Store.Get(ctx, table.ErasedKey(s.ID), 0, -1)
+	if _, sound := table.ParseFormerNames(note); sound || err != nil && !archive.IsDamage(err) {
+		return err
+	}
+	allNoted, err := c.addNoted(ctx, s.ID, names)
+	if err != nil {
+		return err
+	}
+	names[s.Root.Name] = max(names[s.Root.Name], s.Root.Dropped)
+	// The last alteration of a dropped table gives up no name but that one.
+	if allKept := until+1 >= s.Root.Generation; !allKept && !allNoted {
+		names[table.UnknownNames] = s.Root.Dropped
 	}
 	if err := c.Store.Put(ctx, table.ErasedKey(s.ID), names.Marshal()); !errors.Is(err, store.ErrFull) {
 		return err

@@ -32,7 +32,11 @@ func (c *collector) sweepLeftovers(ctx context.Context, now table.Epoch) {
 	}
 	c.start(func() {
 		defer c.dropping.Store(false)
-		for _, err := range []error{c.Bucket.DropLeftovers(ctx, due), c.Bucket.CheckVersions(ctx, table.TablesPrefix, c.EraseWithin)} {
+		failures := []error{c.Bucket.DropLeftovers(ctx, due), c.Bucket.CheckVersions(ctx, table.TablesPrefix, c.EraseWithin)}
+		if c.DropInPackStores != nil {
+			failures = append(failures, c.DropInPackStores(ctx, due.SetAside))
+		}
+		for _, err := range failures {
 			if errors.Is(err, store.ErrOutOfReach) {
 				c.Log.Warn("erasure needs an operator's help", "error", err)
 			} else {

@@ -102,6 +102,8 @@ type Config struct {
 	EachCopy func(context.Context, table.File) ([][]byte, error)
 	Keeper   Keeper // may be nil
 	Bucket   Bucket // may be nil
+	// DropInPackStores, if set, has the pack stores drop what they set aside over so long ago.
+	DropInPackStores func(ctx context.Context, age time.Duration) error
 	// AwaitLog, if set, returns once the version log has every version so far.
 	AwaitLog func(context.Context) error
 	// FirstUnlogged is the method of *catalog.Client. It must be set with AwaitLog.

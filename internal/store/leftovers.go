@@ -33,11 +33,19 @@ type Leftovers struct {
 // DropLeftovers removes those that are due.
 func (s *S3) DropLeftovers(ctx context.Context, due Leftovers) error {
 	if bundled := s.room.Load() != nil; bundled {
-		_, err := s.do(ctx, request{method: http.MethodPost, query: url.Values{LeftoversParameter: {due.SetAside.String()}}.Encode()})
-		return ifForbidden(err, "upgrade the bundled store")
+		return s.DropSetAside(ctx, due.SetAside)
 	}
 	return ifForbidden(s.abortUploads(ctx, due.Abandoned),
 		"allow s3:ListBucketMultipartUploads and s3:AbortMultipartUpload, or end unfinished uploads with a lifecycle rule")
+}
+
+// DropSetAside has a bundled store drop what it set aside over so long ago. Other stores have nothing of the kind.
+func (s *S3) DropSetAside(ctx context.Context, age time.Duration) error {
+	if s.room.Load() == nil {
+		return nil
+	}
+	_, err := s.do(ctx, request{method: http.MethodPost, query: url.Values{LeftoversParameter: {age.String()}}.Encode()})
+	return ifForbidden(err, "upgrade the bundled store")
 }
 
 func ifForbidden(err error, remedy string) error {

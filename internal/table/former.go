@@ -14,6 +14,9 @@ func FormerNamesKey(id ID) string { return fmt.Sprintf("former-names/%d.names", 
 // FormerNames is the names that a table has given up, each with the epoch in which it last did. It is the content of an ErasedKey.
 type FormerNames map[string]Epoch
 
+// UnknownNames is no table's name. Among an erased table's FormerNames, it says that there may have been others.
+const UnknownNames = "?"
+
 // Marshal gives each name a line, "EPOCH NAME", and ends in the checksum of those.
 func (n FormerNames) Marshal() (b []byte) {
 	for _, name := range slices.Sorted(maps.Keys(n)) {

@@ -108,11 +108,14 @@ func (r *roller) releasesOfErased(ctx context.Context, id table.ID) (releases []
 	}
 	names, ok := table.ParseFormerNames(body)
 	if !ok || err != nil {
-		// No table is erased sooner after its drop. An age is in whole seconds.
-		return []catalog.Release{{Table: id, Epoch: r.epoch - min(r.epoch, table.NameEpochs), At: time.Now().Add(time.Second - note.Age)}}, nil
+		names = table.FormerNames{table.UnknownNames: r.epoch - min(r.epoch, table.NameEpochs)} // No table is erased sooner after its drop.
 	}
 	for name, epoch := range names {
-		releases = append(releases, catalog.Release{Name: name, Table: id, Epoch: epoch})
+		release := catalog.Release{Name: name, Table: id, Epoch: epoch}
+		if name == table.UnknownNames {
+			release.Name, release.At = "", time.Now().Add(time.Second-note.Age) // An age is in whole seconds.
+		}
+		releases = append(releases, release)
 	}
 	return releases, nil
 }

@@ -77,3 +77,12 @@ func TestATableThatARestoreRenamesIsNotedUnderItsName(t *testing.T) {
 		t.Errorf("the name has had %+v, and the older table is %+v", got, older)
 	}
 }
+
+func TestARestoreKeepsTheKnownNamesOfAnErasedTableThatMayHaveHadOthers(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	must(t, s.store.Put(t.Context(), table.ErasedKey(scans), table.FormerNames{"second": 2, table.UnknownNames: 2}.Marshal()))
+	s.restore(nil, true)
+	if got := s.tenures("second"); got.Tables[scans] != 2 || got.Forgotten.At.IsZero() {
+		t.Errorf("it knows %+v", got)
+	}
+}

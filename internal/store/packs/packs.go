@@ -336,3 +336,16 @@ func (r *routed) Delete(ctx context.Context, keys []string) (err error) {
 	}
 	return err
 }
+
+// DropSetAside is that of each pack store which is there. Packs are stored whole, so they leave no unfinished uploads.
+func (s *Stores) DropSetAside(ctx context.Context, age time.Duration) (err error) {
+	for _, z := range s.view.Load().zones {
+		if z.away.Load() {
+			continue
+		}
+		if failed := z.DropSetAside(ctx, age); failed != nil {
+			err = errors.Join(err, fmt.Errorf("the pack store %s: %w", z.url, failed))
+		}
+	}
+	return err
+}
