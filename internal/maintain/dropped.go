@@ -100,8 +100,14 @@ func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 	if err := c.noteErased(ctx, s); err != nil {
 		return err
 	}
-	if err := c.delete(ctx, c.keysUnder(ctx, table.FormerNamesKey(s.ID),
+	if err := c.delete(ctx, c.keysUnder(ctx,
 		table.Prefix(s.ID), table.DroppedPrefixOf(s.ID), table.CreatedPrefixOf(s.ID), table.LoadNotesPrefixOf(s.ID))); err != nil {
+		return err
+	}
+	if err := c.noteErased(ctx, s); err != nil { // A store that was too full for the names may have room now.
+		return err
+	}
+	if err := c.delete(ctx, c.keysUnder(ctx, table.FormerNamesKey(s.ID))); err != nil {
 		return err
 	}
 	c.Log.Info("erased a dropped table", "table", s.Root.Name, "table_id", s.ID)
@@ -128,7 +134,7 @@ func (c *collector) noteErased(ctx context.Context, s *table.Snapshot) error {
 	if allKept := until+1 >= s.Root.Generation; !allKept && !allNoted {
 		names[table.UnknownNames] = s.Root.Dropped
 	}
-	if err := c.Store.Put(ctx, table.ErasedKey(s.ID), names.Marshal()); !errors.Is(err, store.ErrFull) {
+	if err := c.Store.Put(store.WithPurpose(ctx, store.Freeing), table.ErasedKey(s.ID), names.Marshal()); !errors.Is(err, store.ErrFull) {
 		return err
 	}
 	return c.Store.Put(ctx, table.ErasedKey(s.ID), nil)

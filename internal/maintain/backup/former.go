@@ -50,6 +50,7 @@ func (r *roller) releases(ctx context.Context, t *rolled, had ...string) (releas
 		}
 		after := max(end-min(end, n), t.manifest.Trimmed)
 		var oldest, last table.Record
+		beforeSearch := unsearched
 		for record, err := range r.history(ctx, t, after) {
 			if err != nil {
 				return nil, err
@@ -72,20 +73,20 @@ func (r *roller) releases(ctx context.Context, t *rolled, had ...string) (releas
 			}
 		}
 		if last.Version != end { // A part is damaged.
-			complete = false
+			complete, unsearched = false, beforeSearch
 			break
 		}
 		// A record's epoch may be that of its oldest object.
 		end, epoch, at = after, min(oldest.Epoch+table.OpenEpochs, r.epoch), time.UnixMicro(oldest.Time)
 	}
-	if complete || end == 0 {
+	if complete || end == 0 || unsearched == 0 {
 		return releases, nil
 	}
 	names, until, err := r.archive.FormerNames(ctx, t.ID)
 	for name, epoch := range names {
 		releases = append(releases, catalog.Release{Name: name, Table: t.ID, Epoch: epoch})
 	}
-	if err != nil || until > 0 && until >= unsearched {
+	if err != nil || until >= unsearched {
 		return releases, err
 	}
 	for _, name := range had {
