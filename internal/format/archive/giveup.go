@@ -39,7 +39,7 @@ func (a *Archive) ForgetRemoved(ctx context.Context, m *Manifest, lost table.Row
 }
 
 // GiveUpHistory makes the history start after the last segment whose object is lost, and drops the lost runs of
-// the dedup index that could only be made again from what lies before. It returns whether it changed anything.
+// the dedup index that lie wholly before. It returns whether it changed anything.
 func (m *Manifest) GiveUpHistory(lost func(object string) bool) (changed bool) {
 	for i, p := range slices.Backward(m.Segments[History]) {
 		if lost(p.Object) {
@@ -49,13 +49,38 @@ func (m *Manifest) GiveUpHistory(lost func(object string) bool) (changed bool) {
 	}
 	for _, s := range []Series{Keys, Producers} {
 		runs := len(m.Segments[s])
-		m.Segments[s] = slices.DeleteFunc(m.Segments[s], func(p Segment) bool { return p.First <= m.Trimmed && lost(p.Object) })
+		m.Segments[s] = slices.DeleteFunc(m.Segments[s], func(p Segment) bool { return p.Last <= m.Trimmed && lost(p.Object) })
 		changed = changed || len(m.Segments[s]) < runs
 	}
 	if changed {
 		m.Unchunk()
 	}
 	return changed
+}
+
+// NarrowLostRuns follows GiveUpHistory. A lost run that begins before the history does comes to cover only the versions that the history has,
+// and must then be given to Rebuild. It returns the objects of such runs. If the history is damaged there, the run
+// is dropped instead, and forgotten is its last version.
+func (a *Archive) NarrowLostRuns(ctx context.Context, m *Manifest, lost func(object string) bool) (objects []string, forgotten uint64, _ error) {
+	for _, s := range []Series{Keys, Producers} {
+		i := slices.IndexFunc(m.Segments[s], func(p Segment) bool { return p.First <= m.Trimmed && lost(p.Object) })
+		if i < 0 {
+			continue
+		}
+		m.Unchunk()
+		p := &m.Segments[s][i]
+		objects, p.First, p.Chained = append(objects, p.Object), m.Trimmed+1, false
+		entries, _, err := a.namesInHistory(ctx, m, s, i)
+		if IsDamage(err) {
+			entries, forgotten = nil, max(forgotten, p.Last)
+		} else if err != nil {
+			return nil, 0, err
+		}
+		if p.Count = int64(len(entries)); p.Count == 0 {
+			m.Segments[s] = slices.Delete(m.Segments[s], i, i+1)
+		}
+	}
+	return objects, forgotten, nil
 }
 
 // DamagedManifests returns the objects of earlier manifests, and of m itself, that hold something of m which can be neither

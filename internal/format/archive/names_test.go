@@ -207,3 +207,37 @@ func TestManyRepeatsShareTheirRequests(t *testing.T) {
 		t.Errorf("%d repeats made %d requests", count, gets)
 	}
 }
+
+func TestALostRunThatBeginsBeforeTheHistoryForgetsNoLaterName(t *testing.T) {
+	for _, historyIsSound := range []bool{true, false} {
+		ctx, f := t.Context(), newFixture(t)
+		name := func(n uint64) table.Name { return table.Name{Kind: table.ByProducer, Key: "depot", Sequence: n} }
+		for n := range uint64(5) {
+			f.add([]table.Name{name(n + 1)})
+		}
+		f.compact(Producers, 0, 4, false)
+		f.m.Trimmed, f.m.Segments[History] = 2, f.m.Segments[History][2:]
+		gone := f.m.Segments[Producers][0].Object
+		must(0, f.spy.Delete(ctx, []string{gone}))
+		if !historyIsSound {
+			f.spoil(t, f.m.Segments[History][:1])
+		}
+		f.restart()
+
+		lost := func(object string) bool { return object == gone }
+		f.m.GiveUpHistory(lost)
+		_, forgotten, err := f.NarrowLostRuns(ctx, f.m, lost)
+		if err != nil || (forgotten == 0) != historyIsSound {
+			t.Fatalf("it has forgotten up to version %d: %v", forgotten, err)
+		}
+		if historyIsSound {
+			f.m.Segments[Producers][0] = must(f.Rebuild(ctx, f.m, Producers, 0, newKey))
+		}
+		names := must(f.Names(ctx, f.save().Root))
+		for n := max(f.m.Trimmed, forgotten) + 1; n <= 5; n++ {
+			if got, _, err := names.Lookup(ctx, name(n)); got != f.landed[name(n)] {
+				t.Errorf("of number %d it knows %+v: %v", n, got, err)
+			}
+		}
+	}
+}

@@ -53,9 +53,25 @@ func (a *Archive) Rebuild(ctx context.Context, m *Manifest, s Series, i int, new
 // rebuild makes that run in memory.
 func (a *Archive) rebuild(ctx context.Context, m *Manifest, s Series, i int) (Segment, []byte, error) {
 	old := &m.Segments[s][i]
+	entries, landed, err := a.namesInHistory(ctx, m, s, i)
+	if err == nil && int64(len(entries)) != old.Count {
+		err = fmt.Errorf("%w: it has %d names, not %d", ErrDamaged, len(entries), old.Count)
+	}
+	if err != nil {
+		return Segment{}, nil, fmt.Errorf("rebuilding the dedup index of versions %d to %d from the history: %w", old.First, old.Last, err)
+	}
+	var out []byte
+	p := Segment{First: old.First, Last: old.Last, Epoch: old.Epoch, Final: old.Final, Chained: old.Chained}
+	writeRun(&out, &p, entries, joinSpans(landed))
+	return p, out, nil
+}
+
+// namesInHistory returns what the i-th run of a series must hold.
+func (a *Archive) namesInHistory(ctx context.Context, m *Manifest, s Series, i int) ([]entry, []span, error) {
+	old := &m.Segments[s][i]
 	landed, after, err := a.spansBefore(ctx, m, s, i)
 	if err != nil {
-		return Segment{}, nil, err
+		return nil, nil, err
 	}
 	entries, joinAt := make([]entry, 0, min(old.Count, old.Size)), 2*maxChainSpans
 	ends := streamEnds{}
@@ -83,17 +99,10 @@ func (a *Archive) rebuild(ctx context.Context, m *Manifest, s Series, i int) (Se
 		after++
 		return after < old.Last
 	})
-	entries = ends.appendTo(entries)
-	if err == nil && (after != old.Last || int64(len(entries)) != old.Count) {
-		err = fmt.Errorf("%w: it has %d names up to version %d, not %d", ErrDamaged, len(entries), after, old.Count)
+	if err == nil && after != old.Last {
+		err = fmt.Errorf("%w: it ends at version %d", ErrDamaged, after)
 	}
-	if err != nil {
-		return Segment{}, nil, fmt.Errorf("rebuilding the dedup index of versions %d to %d from the history: %w", old.First, old.Last, err)
-	}
-	var out []byte
-	p := Segment{First: old.First, Last: old.Last, Epoch: old.Epoch, Final: old.Final, Chained: old.Chained}
-	writeRun(&out, &p, entries, joinSpans(landed))
-	return p, out, nil
+	return ends.appendTo(entries), landed, err
 }
 
 // spansBefore returns the newest spans that can be read of the chain that leads to the i-th run,

@@ -38,6 +38,8 @@ type damage struct {
 	lostWrites map[table.File]bool
 	// relisted says that a list of removed rows is lost, and has been made again as far as that can be done.
 	relisted bool
+	// narrowed is the lost objects of those runs of the dedup index that a repair makes again, as far as the history has their versions.
+	narrowed []string
 	// deletes, if set, is to be the table.Settlement.Removals of a keyed table.
 	deletes []table.RemovalAt
 	// strays is the data files that a repair writes anew, each without some erased rows. A footer does not tell all that a manifest
@@ -141,7 +143,13 @@ func (r *roller) findLostHistory(ctx context.Context, t *rolled) error {
 		m.Trimmed, m.Segments[archive.History] = m.Through, nil
 		m.GiveUpHistory(isLost)
 	}
-	if changed || t.relisted {
+	var forgotten uint64
+	if t.narrowed, forgotten, err = r.archive.NarrowLostRuns(ctx, m, isLost); err != nil {
+		return err
+	} else if forgotten != 0 {
+		t.lose("both the dedup index and the history are damaged, so a repeat of a write up to version %d may land again", forgotten)
+	}
+	if changed || t.relisted || len(t.narrowed) > 0 {
 		slices.Sort(lost)
 		t.needsRepair = true
 		t.lose("the store has lost %s, or it is damaged. Its history now starts after version %d, "+withoutHistory,

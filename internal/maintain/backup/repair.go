@@ -21,6 +21,9 @@ func (r *roller) namer(id table.ID, folder, extension string) func() string {
 func (r *roller) repair(ctx context.Context, t *rolled) error {
 	m, snap := t.manifest, &t.Snapshot
 	m.Unchunk()
+	if err := r.rebuildNarrowed(ctx, t); err != nil {
+		return err
+	}
 	r.land(snap)
 	forgetLostWrites(t)
 	live := map[table.Content]int64{}
@@ -74,6 +77,20 @@ func (r *roller) repair(ctx context.Context, t *rolled) error {
 	}
 	snap.Root.Manifest, snap.Root.Through, snap.Root.Unerased, snap.Tail = key, m.Through, m.Unerased(), nil
 	r.land(snap)
+	return nil
+}
+
+func (r *roller) rebuildNarrowed(ctx context.Context, t *rolled) (err error) {
+	for _, s := range []archive.Series{archive.Keys, archive.Producers} {
+		for i, p := range t.manifest.Segments[s] {
+			if p.First != t.manifest.Trimmed+1 || !slices.Contains(t.narrowed, p.Object) {
+				continue
+			}
+			if t.manifest.Segments[s][i], err = r.archive.Rebuild(ctx, t.manifest, s, i, r.namer(t.id, "index", "index")); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 
