@@ -116,10 +116,11 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 	}
 	r.land(&t.Snapshot)
 	result.Retention = r.settleRetention(&t.Snapshot, result.changes)
+	mayDiffer := lostWrites || len(result.allLosses()) > 0 || result.displacedFrom != ""
 	// No stamp follows maintenance for its own sake, so a reader may have seen versions that the log lacks, and will go on
 	// after them. A checkpoint has left its manifest, but nothing tells how many expiries there were.
 	switch unlogged := r.sources.mayLackVersions(); {
-	case !result.Dropped && (lostWrites || len(result.allLosses()) > 0 || result.displacedFrom != "" || unlogged && result.Retention != nil):
+	case !result.Dropped && (mayDiffer || unlogged && result.Retention != nil):
 		// A repeat with a key looks in the history for the name that the table had. It does not ask one that was dropped.
 		name := t.Root.Name
 		if result.DroppedIn == 0 {
@@ -128,7 +129,11 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 		if len(result.Losses)+len(result.LostChanges) == 0 && result.DroppedIn == 0 && result.displacedFrom == "" {
 			result.former = new(t.Root.Generation)
 		}
-		r.renew(&t.Snapshot, name, r.firstUnsurePosition(t))
+		var jump *table.Renumbering
+		if mayDiffer { // A lost expiry has given out no offset.
+			jump = r.jumpOffsets(&t.Snapshot, r.firstUnsurePosition(t))
+		}
+		r.renew(&t.Snapshot, name, jump)
 	case result.Dropped && !t.Root.Erased && slices.ContainsFunc(result.changes, mayUndrop):
 		r.dropAgain(&t.Snapshot, r.epoch)
 	case result.Dropped && !t.Root.Erased && len(result.Losses) > 0:
@@ -143,11 +148,11 @@ func (r *roller) finish(ctx context.Context, result *restored, lostWrites bool) 
 
 // renew gives t a generation that it has never had, by an edit that changes nothing. A reader that goes on
 // from a lost version names a generation of the lost history, and is then told that the table is no longer the same.
-func (r *roller) renew(t *table.Snapshot, oldName string, unsure int64) {
+func (r *roller) renew(t *table.Snapshot, oldName string, jump *table.Renumbering) {
 	unused := r.unusedGeneration(t)
 	change := table.Change{Kind: table.EditTable, Generation: unused, Edit: &table.Edit{Annotations: t.Root.Annotations, Former: t.Root.Annotations}}
 	change.OldName, t.Root.Generation = oldName, unused+1
-	change.Renumbering = r.jumpOffsets(t, unsure)
+	change.Renumbering = jump
 	r.extend(t, change)
 }
 
