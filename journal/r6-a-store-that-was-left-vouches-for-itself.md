@@ -8,4 +8,4 @@ No request reaches the original in either, and it is all that the restore sees. 
 **What was tried.** Always asking for `--failed-at`. That refuses the plain restore after a lost catalog, which the manual of `143dcc3b` allows. Both cases that were played with it failed at that step:
 `a-restore-keeps-a-table-published-after-off` and `a-restore-spreads-one-pack-stores-damage`. It was not kept.
 
-**What has changed.** Without an up-to-date catalog, a restore says from when clients should send their writes again. That also covers [a last pack that is lost with the catalog](r5-restore-relies-on-the-log.md#what-cant-be-known).
+**What has changed.** Without an up-to-date catalog, a restore says from when clients should send their writes again. That also covers [a last pack that is lost with the catalog](r6-a-trace-beside-the-pack.md).

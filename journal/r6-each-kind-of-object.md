@@ -14,6 +14,6 @@ Markers with counts now show that the note is lost, and the catalog or else the 
 **What is left.** Only engines read a sorted copy's rows, or a plain table's live copy. So one that is damaged, and not missing, stays until an operator deletes it (`a-damaged-sorted-copy-waits-for-an-operator`).
 `verify` reads none of the objects that are published for engines.
 
-**The history has one copy,** as the rows have. Its loss is named, and no repeat lands before an operator accepts that. A second copy in the same store would double what each checkpoint writes of it, and was not built.
+**The history has one copy,** as the rows have. Its loss is named, and no repeat lands before an operator accepts that. [A second copy was tried.](r6-a-second-copy-of-the-history.md)
 
-**If the catalog is lost together with the note of the format,** the restore finishes the upgrade, even from a backup of format 5. The format may have risen since the backup, and an earlier release must not meet format 6's objects.
+**If the catalog is lost together with the note of the format,** [the restore asks first](r6-a-restore-guessed-the-format.md).

@@ -10,6 +10,9 @@ Older values have no seal, so a comparison that guesses the wrong form is sent a
 At first one damaged token failed the read of all, as the independent test of the core found (`one-rotten-token-locks-every-token-out`). A node's copy now leaves that one out, and logs its key.
 Beside a damaged name, the list of tables comes from their roots (`TestADamagedNameDoesNotStopTheListOfTables`).
 
+A damaged setting fails `backup`, which names it and leaves the earlier file alone. A backup without that setting would pass for a complete one, and its restore would drop a token unseen.
+A restore into an emptied etcd gets the sound value from the settings log (`holds-a-rotten-setting-spoils-no-backup`).
+
 **Not chosen.** A field in each message would have left out the values that are no messages. Letting the CRC alone show a seal would take one in four billion of format 5's records for damaged.
 
 **The tests** are `TestAFlippedBitInAValueIsNeverServed` and `TestValuesWithAndWithoutSealsCompareAlike`.

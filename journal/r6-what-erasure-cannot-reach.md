@@ -17,10 +17,4 @@ So it still goes by the slower clock. But a difference of over an hour now count
 
 ## Digests of writes, and load notes: open
 
-`an-erased-write-can-be-guessed-from-its-digest` gets a phone number back from the bucket with 1,000 guesses, and is expected to fail. **No fix was built, and none is shown to be impossible.**
-
-- To drop the digest with the rows would acknowledge any other body under that name as a repeat, and lose it.
-- To key the digest at the door would refuse repeats from before the upgrade, and after a restore without the key. It would not be enough either, since the history also has the checksum of each encoded batch.
-- To seal only the notes of `load` leaves their names and the load's producer, which are hashes too.
-
-A fix has to seal the history and the dedup index as a whole, under [the cluster's key](r6-removed-keys-could-be-guessed.md). A restore without that key would then lose both.
+Whoever reads the bucket can confirm a guess by those. [Keying them was tried.](r6-keyed-digests.md)
