@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"slices"
 )
 
 // nameSet is a Bloom filter of the names that a mark stands for (see Forgotten). It is the mark's value.
@@ -53,4 +54,18 @@ func (c *Client) AddNameSets(ctx context.Context, settings map[string][]byte) er
 		}
 	}
 	return nil
+}
+
+// AddOlderTraces adds those of an older backup, whose settings have the names of its marks.
+func (all *Contents) AddOlderTraces(traces []string, settings map[string][]byte) {
+	present := map[string]bool{}
+	for _, trace := range all.Traces {
+		present[trace] = true
+	}
+	for _, trace := range traces {
+		if key := nameSetSetting(Prefix + trace); !present[trace] && settings[key] != nil {
+			all.Settings[key] = settings[key]
+		}
+	}
+	all.Traces = slices.Concat(traces, all.Traces)
 }

@@ -200,7 +200,7 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 	for _, b := range s.all {
 		// What an older one has and the newest lacks has been removed, unless a restore in between has lost it.
 		if b.RestoredIn < newest.RestoredIn {
-			all.Traces = slices.Concat(b.Traces, all.Traces)
+			all.AddOlderTraces(b.Traces, b.Settings)
 		}
 		all.Groups, all.LastTable = cmp.Or(all.Groups, b.Groups), max(all.LastTable, b.LastTable)
 		all.Epoch = max(all.Epoch, b.Position.Epoch)

@@ -5,7 +5,7 @@ The jump also wipes out the mark of a table's arrival under a name, so that the 
 import json
 
 import harness
-from _durability_parts import lose_catalog, must, start, stop, tool
+from _durability_parts import lose_catalog, must, start, tool
 from _record_kafka import ago, consume, expire, settings
 from confluent_kafka import Consumer, Producer, TopicPartition
 from harness import Cluster, expect

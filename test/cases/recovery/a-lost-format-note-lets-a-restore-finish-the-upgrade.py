@@ -1,7 +1,18 @@
 """docs/operating.md: until finish-upgrade, the earlier release can be put back. A cluster of format 5 loses its catalog, and the store its
 note of the format. This build's restore must not finish the upgrade unasked. Either way out that it names must keep the row."""
 import harness
-from _durability_parts import ids, keys, lose, lose_catalog, must, put, start, stop, tool, write
+from _durability_parts import (
+    ids,
+    keys,
+    lose,
+    lose_catalog,
+    must,
+    put,
+    start,
+    stop,
+    tool,
+    write,
+)
 from _known_builds import THIS, build
 from harness import Cluster, expect, main
 

@@ -9,7 +9,16 @@ import collections
 import re
 import time
 
-from _durability_parts import await_checkpoint, keys, lose, must, restore_anyway, start, stop, tool
+from _durability_parts import (
+    await_checkpoint,
+    keys,
+    lose,
+    must,
+    restore_anyway,
+    start,
+    stop,
+    tool,
+)
 from harness import Cluster, expect, main, wait_until
 
 

@@ -39,7 +39,8 @@ def case():
         print(read.text[:120])
         return {"the old reader": read.status, **{t: c.append(t, [{"id": 1}], headers=first).status for t in ("other", f"never_used_{depot}")}}
 
-    assert list((before := answers("a")).values()) == [409, 200, 200], before
+    before = answers("a")
+    assert list(before.values()) == [409, 200, 200], before
     stop(c)
     lose_catalog(c)
     must(tool(c, "restore"))
