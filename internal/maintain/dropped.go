@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
@@ -99,8 +100,14 @@ func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 	if err := c.noteErased(ctx, s); err != nil {
 		return err
 	}
-	if err := c.delete(ctx, c.keysUnder(ctx, table.FormerNamesKey(s.ID),
+	if err := c.delete(ctx, c.keysUnder(ctx,
 		table.Prefix(s.ID), table.DroppedPrefixOf(s.ID), table.CreatedPrefixOf(s.ID), table.LoadNotesPrefixOf(s.ID))); err != nil {
+		return err
+	}
+	if err := c.noteErased(ctx, s); err != nil { // A store that was too full for the names may have room now.
+		return err
+	}
+	if err := c.delete(ctx, c.keysUnder(ctx, table.FormerNamesKey(s.ID))); err != nil {
 		return err
 	}
 	c.Log.Info("erased a dropped table", "table", s.Root.Name, "table_id", s.ID)
@@ -109,15 +116,25 @@ func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 
 // noteErased keeps the table's names, which only the catalog will know from now on. A restore can do without them, at a cost.
 func (c *collector) noteErased(ctx context.Context, s *table.Snapshot) error {
-	releases, err := c.Catalog.Releases(ctx, s.ID)
+	names, until, err := c.Archive.FormerNames(ctx, s.ID)
 	if err != nil {
 		return err
 	}
-	names := table.FormerNames{s.Root.Name: s.Root.Dropped}
-	for _, r := range releases {
-		names[r.Name] = max(names[r.Name], r.Epoch)
+	// An earlier try may have stored the note, and then deleted the names that it came from.
+	note, err := c.Store.Get(ctx, table.ErasedKey(s.ID), 0, -1)
+	if _, sound := table.ParseFormerNames(note); sound || err != nil && !archive.IsDamage(err) {
+		return err
 	}
-	if err := c.Store.Put(ctx, table.ErasedKey(s.ID), names.Marshal()); !errors.Is(err, store.ErrFull) {
+	allNoted, err := c.addNoted(ctx, s.ID, names)
+	if err != nil {
+		return err
+	}
+	names[s.Root.Name] = max(names[s.Root.Name], s.Root.Dropped)
+	// The last alteration of a dropped table gives up no name but that one.
+	if allKept := until+1 >= s.Root.Generation; !allKept && !allNoted {
+		names[table.UnknownNames] = s.Root.Dropped
+	}
+	if err := c.Store.Put(store.WithPurpose(ctx, store.Freeing), table.ErasedKey(s.ID), names.Marshal()); !errors.Is(err, store.ErrFull) {
 		return err
 	}
 	return c.Store.Put(ctx, table.ErasedKey(s.ID), nil)

@@ -50,6 +50,7 @@ func (r *roller) releases(ctx context.Context, t *rolled, had ...string) (releas
 		}
 		after := max(end-min(end, n), t.manifest.Trimmed)
 		var oldest, last table.Record
+		beforeSearch := unsearched
 		for record, err := range r.history(ctx, t, after) {
 			if err != nil {
 				return nil, err
@@ -72,20 +73,20 @@ func (r *roller) releases(ctx context.Context, t *rolled, had ...string) (releas
 			}
 		}
 		if last.Version != end { // A part is damaged.
-			complete = false
+			complete, unsearched = false, beforeSearch
 			break
 		}
 		// A record's epoch may be that of its oldest object.
 		end, epoch, at = after, min(oldest.Epoch+table.OpenEpochs, r.epoch), time.UnixMicro(oldest.Time)
 	}
-	if complete || end == 0 {
+	if complete || end == 0 || unsearched == 0 {
 		return releases, nil
 	}
 	names, until, err := r.archive.FormerNames(ctx, t.ID)
 	for name, epoch := range names {
 		releases = append(releases, catalog.Release{Name: name, Table: t.ID, Epoch: epoch})
 	}
-	if err != nil || until > 0 && until >= unsearched {
+	if err != nil || until >= unsearched {
 		return releases, err
 	}
 	for _, name := range had {
@@ -108,11 +109,14 @@ func (r *roller) releasesOfErased(ctx context.Context, id table.ID) (releases []
 	}
 	names, ok := table.ParseFormerNames(body)
 	if !ok || err != nil {
-		// No table is erased sooner after its drop. An age is in whole seconds.
-		return []catalog.Release{{Table: id, Epoch: r.epoch - min(r.epoch, table.NameEpochs), At: time.Now().Add(time.Second - note.Age)}}, nil
+		names = table.FormerNames{table.UnknownNames: r.epoch - min(r.epoch, table.NameEpochs)} // No table is erased sooner after its drop.
 	}
 	for name, epoch := range names {
-		releases = append(releases, catalog.Release{Name: name, Table: id, Epoch: epoch})
+		release := catalog.Release{Name: name, Table: id, Epoch: epoch}
+		if name == table.UnknownNames {
+			release.Name, release.At = "", time.Now().Add(time.Second-note.Age) // An age is in whole seconds.
+		}
+		releases = append(releases, release)
 	}
 	return releases, nil
 }
