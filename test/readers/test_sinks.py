@@ -135,10 +135,52 @@ def test_a_repeat_may_have_new_random_values_and_follow_a_delete_and_an_alterati
     assert sink.rows() == [1, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a repeat with a random column: journal/r6-micro-batch-with-other-rows.md")
 def test_a_micro_batch_whose_one_row_is_partly_the_same_is_not_dropped(site: Any, tmp_path: pathlib.Path) -> None:
     sink = Sink(site, "alike", tmp_path, {"depot": "'Leeds'"})
     query = plan_anew(sink, [1], [2])
     with contextlib.suppress(pyspark.errors.StreamingQueryException):
         drain(query)
         assert sink.rows() == [0, 1, 2]
+
+
+def land(sink: Sink, *batches: list[int]) -> None:
+    """Lands each batch, and keeps a copy of the checkpoint from after the first."""
+    for batch in batches:
+        sink.feed(*batch)
+        drain(sink.start())
+        if batch is batches[0]:
+            shutil.copytree(sink.directory / "checkpoint", sink.directory / "copy")
+
+
+@pytest.mark.parametrize("name, landed", [
+    ("same_sensors", [[0, 1], [2, 3]]),
+    ("not_the_last", [[0, 2], [4, 5], [6, 7]]),
+    pytest.param("by_chance", [[0, 2], [4, 5]], marks=pytest.mark.xfail(
+        strict=True, raises=pytest.fail.Exception, reason="it looks like a repeat with a random column: journal/r6-micro-batch-with-other-rows.md")),
+], ids=["in every batch", "before the last batch", "by chance"])
+def test_a_micro_batch_with_other_rows_is_refused_though_a_column_agrees(site: Any, tmp_path: pathlib.Path, name: str, landed: list[list[int]]) -> None:
+    sink = Sink(site, name, tmp_path, {"sensor": "string(n % 2)"})
+    land(sink, *landed)
+    for batch in landed[1:]:
+        (tmp_path / "source" / f"{batch[0]}.json").unlink()
+    sink.feed(10, 11)
+    with pytest.raises(pyspark.errors.StreamingQueryException, match="which had other rows"):
+        drain(sink.start(checkpoint="copy"))
+    assert sink.rows() == [n for batch in landed for n in batch]
+
+
+@pytest.mark.parametrize("name, last, more", [
+    ("random_number", [1], {"depot": "'Leeds'", "lot": "string(rand())"}),
+    ("random_numbers", [1, 2], {"lot": "string(rand())"}),
+    ("only_the_id_is_new", [0], {"id": "uuid()"}),
+])
+def test_the_last_micro_batch_may_be_repeated_with_other_random_values(site: Any, tmp_path: pathlib.Path, name: str, last: list[int], more: dict[str, str]) -> None:
+    sink = Sink(site, name, tmp_path, more)
+    land(sink, [0])
+    (tmp_path / "source" / "last.json").write_text("\n".join(json.dumps({"n": n}) for n in last))
+    drain(sink.start())
+    for note in "1", ".1.crc":
+        (tmp_path / "checkpoint" / "commits" / note).unlink(missing_ok=True)
+    drain(query := sink.start())
+    assert [progress.batchId for progress in query.recentProgress if progress.numInputRows] == [1]
+    assert sink.rows() == [0, *last]

@@ -13,11 +13,12 @@ import pyarrow
 import pytest
 import writers
 from proxy import Proxy
-from pyiceberg.exceptions import BadRequestError, CommitFailedException
+from pyiceberg.catalog import load_catalog
+from pyiceberg.exceptions import BadRequestError
 from pyiceberg.types import LongType
 from test_overwrites import NOT_ALLOWED, REFUSED
 from test_statements import TEN, cluster_with, new_table
-from writers import OVERWRITABLE, append, commits_in, rows_in
+from writers import OVERWRITABLE, SNAPSHOT, append, commits_in, rows_in
 
 pytestmark = [pytest.mark.xdist_group("transactions"), pytest.mark.filterwarnings("ignore:Merge on read", "ignore:Delete operation did not match")]
 arrow = writers.PyIceberg.arrow
@@ -188,7 +189,6 @@ def test_an_overwrite_of_a_part_that_was_read_as_empty_loses_no_row(site: local.
     assert (10, 9, 0) in rows_in(node, table)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any new row may then be a successor: journal/r6-overwrites-passed-for-upserts.md")
 def test_a_transaction_that_rewrites_its_own_overwrite_loses_no_row(site: local.Cluster) -> None:
     (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
     read = engine.select(table, "lane = 9")
@@ -199,26 +199,65 @@ def test_a_transaction_that_rewrites_its_own_overwrite_loses_no_row(site: local.
     assert (10, 9, 0) in rows_in(node, table)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another job's append: journal/r6-late-commit-after-its-rerun.md")
-def test_a_late_commit_gives_way_to_a_rerun_with_other_values(site: local.Cluster) -> None:
-    (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
-    late = engine.load(table).transaction()
-    late.append(arrow([(10, 0, 1)]))
-    time.sleep(5)
-    engine.insert(table, [(10, 0, 2)])
-    with contextlib.suppress(CommitFailedException):
-        late.commit_transaction()
+@pytest.mark.parametrize("keyed", [False, True])
+@pytest.mark.parametrize("seed", range(8))
+def test_a_transaction_of_upserts_lands_though_they_rewrite_each_other(site: local.Cluster, seed: int, keyed: bool) -> None:
+    dice, want = random.Random(seed), {row[0]: row for row in TEN}
+    table, node = keyed_table(site, TEN[:5]) if keyed else new_table(site, TEN[:5])
+    append(node, table, TEN[5:])
+    with writers.PyIceberg(site, site.urls[0]).load(table).transaction() as transaction:
+        for v in range(100, 104):
+            rows = [(n, 0, v) for n in dice.sample(range(6, 13), dice.randint(1, 4))]
+            transaction.upsert(arrow(rows), ["n"])
+            want |= {row[0]: row for row in rows}
+    assert rows_in(node, table) == sorted(want.values())
+
+
+never_retries = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another job's append: journal/r6-late-commit-after-its-rerun.md")
+
+
+@pytest.mark.parametrize("kind, properties", [
+    (writers.PyIceberg, {}), (writers.Spark, {}), pytest.param(writers.PyIceberg, SNAPSHOT, marks=never_retries),
+], ids=["PyIceberg", "Spark", "without retries"])
+def test_a_late_commit_gives_way_to_a_rerun_with_other_values(site: local.Cluster, kind: Any, properties: dict[str, str]) -> None:
+    table, node = new_table(site, properties=properties)
+    with Proxy(site.urls[0]) as proxy:
+        engine, proxy.delays = kind(site, proxy.url), True
+        with pytest.raises(Exception, match="the reply was lost"):
+            engine.insert(table, [(10, 0, 1)])
+        time.sleep(6)
+        engine.insert(table, [(10, 0, 2), (11, 0, 2)])
+        assert proxy.delayed() == 409
     assert rows_in(node, table, "n.eq.10") == [(10, 0, 2)]
 
 
-def test_a_client_that_still_waits_lands_the_same_rows_by_its_retry(site: local.Cluster) -> None:
+@pytest.mark.parametrize("v", [1, 2], ids=["the same rows", "other rows"])
+def test_a_client_that_still_waits_lands_its_rows_by_its_retry(site: local.Cluster, v: int) -> None:
     (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
     slow = engine.load(table).transaction()
     slow.append(arrow([(10, 0, 1)]))
     time.sleep(5)
-    engine.insert(table, [(10, 0, 1)])
+    engine.insert(table, [(10, 0, v)])
     slow.commit_transaction()
-    assert rows_in(node, table, "n.eq.10") == [(10, 0, 1)] * 2
+    assert rows_in(node, table, "n.eq.10") == [(10, 0, 1), (10, 0, v)]
+
+
+@pytest.mark.parametrize("kind", [writers.PyIceberg, writers.Spark])
+def test_an_append_whose_every_try_is_overtaken_gives_way_only_once(site: local.Cluster, kind: Any) -> None:
+    table, node = new_table(site)
+    with Proxy(site.urls[0]) as proxy:
+        engine = kind(site, proxy.url)
+
+        def overtake() -> None:
+            time.sleep(6)
+            token = proxy.commits[0][2]["Authorization"].split()[1].split("~pin~")[0]
+            load_catalog("same token", type="rest", uri=site.urls[1] + "/iceberg/rw", token=token).load_table(f"default.{table}").append(arrow([(11, 0, 0)]))
+            proxy.before = overtake
+
+        proxy.before = overtake
+        engine.insert(table, [(10, 0, 0)])
+        assert proxy.statuses == [409, 200]
+    assert rows_in(node, table) == [*TEN, (10, 0, 0), (11, 0, 0), (11, 0, 0)]
 
 
 def test_an_upsert_on_two_columns_replaces_depots_rows(site: local.Cluster) -> None:

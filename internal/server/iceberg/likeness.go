@@ -3,6 +3,8 @@ package iceberg
 import (
 	"context"
 
+	"github.com/google/uuid"
+
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
@@ -10,6 +12,7 @@ import (
 
 // The repeat of a micro-batch is computed from the same source rows, but may differ in the columns that come from uuid(), a clock, or a
 // join with a changing table. A batch that was planned anew has other source rows, and so differs in all that vary.
+// But a column may be the same in every batch, as a depot's name or a round of sensors is. Its agreement then shows nothing.
 
 // sampledRows bounds the rows of which a likeness keeps 8 bytes for each value.
 const sampledRows = 512
@@ -23,11 +26,14 @@ type likeness struct {
 	// sums do not depend on the rows' order. sample has the digests of the first rows' values. A null's is 0.
 	sums   []uint64
 	sample [][]uint64
+	// plain says of each leaf that it has a value which uuid() can't have made.
+	plain []bool
 }
 
 func newLikeness(columns table.Schema) *likeness {
 	leaves := columns.Leaves()
 	l := &likeness{columns: columns, leaf: map[table.FieldID]int{}, sums: make([]uint64, len(leaves)), sample: make([][]uint64, len(leaves))}
+	l.plain = make([]bool, len(leaves))
 	for i, c := range leaves {
 		l.leaf[c.ID] = i
 	}
@@ -67,7 +73,9 @@ func (l *likeness) digest(digests []uint64, columns table.Schema, b *rows.Batch,
 			}
 		default:
 			l.text = v.AppendText(l.text[:0], row)
-			digests[l.leaf[c.ID]] += table.Digest(l.text)
+			leaf := l.leaf[c.ID]
+			digests[leaf] += table.Digest(l.text)
+			l.plain[leaf] = l.plain[leaf] || uuid.Validate(string(l.text)) != nil
 		}
 	}
 }
@@ -78,6 +86,26 @@ func (l *likeness) repeats(landed *likeness) bool {
 	filled := func(leaf int) bool { return landed.sums[leaf] != 0 }
 	same := func(leaf int) bool { return filled(leaf) && l.sums[leaf] == landed.sums[leaf] }
 	return l.distinct(same) >= min(l.distinct(filled), 2)
+}
+
+// differs reports whether l has other values than landed in any leaf but those of UUIDs.
+func (l *likeness) differs(landed *likeness) bool {
+	for leaf, sum := range landed.sums {
+		if landed.plain[leaf] && l.sums[leaf] != sum {
+			return true
+		}
+	}
+	return false
+}
+
+// isCloserTo reports whether l agrees with landed in a leaf in which other does not have the same values, in the same proportions.
+func (l *likeness) isCloserTo(landed, other *likeness) bool {
+	for leaf, sum := range landed.sums {
+		if sum != 0 && l.sums[leaf] == sum && sum*uint64(other.rows) != other.sums[leaf]*uint64(landed.rows) {
+			return true
+		}
+	}
+	return false
 }
 
 // distinct counts the different sampled rows that have a value in any of some leaves, going by those alone.

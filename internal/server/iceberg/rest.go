@@ -27,8 +27,12 @@ const publishedBase = "/iceberg/published"
 // Bases lists the base URIs.
 var Bases = []string{readersBase, writersBase, historyBase, publishedBase}
 
-// forWriter reports whether r came through the base URI for engines that write.
-func forWriter(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, writersBase+"/") }
+// forWriter reports whether r came through the base URI for engines that write. ClickHouse is shown tables as a reader there too:
+// it looks for all their files under their location, and a writer's location is its staging folder.
+func forWriter(r *http.Request) bool {
+	clickHouseReads := r.Method == http.MethodGet && strings.HasPrefix(r.UserAgent(), "ClickHouse")
+	return strings.HasPrefix(r.URL.Path, writersBase+"/") && !clickHouseReads
+}
 
 // endpoint is one operation of the specification's. Its path continues /v1.
 type endpoint struct {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -112,8 +113,63 @@ func (y *try) checkRepeat(ctx context.Context, t *table.Snapshot, version uint64
 	}
 	if !sent.repeats(landed) {
 		return table.ErrNameReused
+	} else if sent.differs(landed) {
+		return y.checkInexactRepeat(ctx, t, version, sent, landed)
 	}
 	return nil
+}
+
+// checkInexactRepeat judges a micro-batch that has the landed one's values in only some columns. That passes for a restart's repeat
+// only if it is of the query's last batch, and those columns tell it from the batch before.
+func (y *try) checkInexactRepeat(ctx context.Context, t *table.Snapshot, version uint64, sent, landed *likeness) error {
+	name, _ := y.microBatch()
+	snap, err := y.cfg.Catalog.ReadID(ctx, t.ID, 0)
+	if err != nil {
+		return err
+	}
+	if last, err := y.cfg.Archive.LastSequence(ctx, snap, name.Key); err != nil {
+		return err
+	} else if last > name.Sequence {
+		return table.ErrNameReused
+	}
+	earlier, ids, err := y.batchBefore(ctx, snap, name, version)
+	if err != nil || ids.IsEmpty() {
+		return err
+	}
+	before, err := y.likenessOf(ctx, t, earlier, ids)
+	if errors.Is(err, table.ErrExpired) {
+		return nil
+	} else if err == nil && before.rows > 0 && !sent.isCloserTo(landed, before) {
+		return table.ErrNameReused
+	}
+	return err
+}
+
+// batchBefore returns the version and the rows of a query's last micro-batch with rows before the one that has landed in a version.
+// There are no rows if that is too far back.
+func (s *Server) batchBefore(ctx context.Context, snap table.Snapshot, name table.Name, version uint64) (found uint64, ids table.RowSet, _ error) {
+	manifest, err := s.cfg.Archive.Manifest(ctx, snap.Root)
+	if err != nil {
+		return 0, ids, err
+	}
+	query := strings.TrimRight(name.Part(0).Key, "0123456789")
+	for r, err := range s.cfg.Archive.History(ctx, snap, max(version-min(version, maxSearchedVersions), manifest.Trimmed)) {
+		if err != nil || r.Version >= version {
+			return found, ids, err
+		}
+		first := r.FirstRow
+		for _, w := range r.Writes {
+			end := first + table.RowID(w.Rows)
+			if w.Rows > 0 && w.Name.Kind == table.ByPart && strings.HasPrefix(w.Name.Key, query) {
+				if r.Version != found {
+					found, ids = r.Version, table.RowSet{}
+				}
+				ids = ids.Or(table.RowRange(first, end))
+			}
+			first = end
+		}
+	}
+	return found, ids, nil
 }
 
 // likenessOf reads some of a version's rows in t's columns, whether or not they have been removed since.

@@ -218,6 +218,7 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 		return err
 	}
 	merges := y.has((*snapshotMetadata).insertsUnmatched) || change.InsertsBeside(removed)
+	y.yieldsToAny = y.willRetry(t)
 	edit := remove.Edit{
 		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest, Remove: removed, Add: y.digesting(added),
 		Guards: y.guards(t, change, removed, merges),
@@ -332,7 +333,7 @@ func (st *statement) steps() []rebase.Step {
 	steps := make([]rebase.Step, len(st.Snapshots))
 	for i, v := range st.Snapshots {
 		operation := v.Summary["operation"]
-		steps[i] = rebase.Step{ID: v.ID, List: v.ManifestList, Appends: operation == "append", Rewrites: operation == "overwrite" && !v.isJavas()}
+		steps[i] = rebase.Step{ID: v.ID, List: v.ManifestList, Rows: v.count("added-records"), Appends: operation == "append", Rewrites: operation == "overwrite" && !v.isJavas()}
 	}
 	return steps
 }

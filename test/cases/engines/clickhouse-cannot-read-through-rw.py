@@ -1,5 +1,4 @@
 # needs: readers
-# fails: Failed to get object info.*404
 """docs/engines.md: /iceberg/rw is a base URI to "read" and change rows. ClickHouse gets a 404 from the store for every table there. CONTROL=plain uses /iceberg."""
 import os
 
@@ -17,8 +16,12 @@ def case():
     session.query("SET allow_database_iceberg = 1")
     session.query(f"""CREATE DATABASE tt ENGINE = DataLakeCatalog('{c.url()}/iceberg{"" if control == "plain" else "/rw"}') SETTINGS catalog_type = 'rest', warehouse = 'turntable',
         auth_header = 'Authorization: Bearer {c.token}', storage_endpoint = '{c.info["store"]["endpoint"]}/turntable', vended_credentials = true""")
-    error = attempt(lambda: session.query('SELECT * FROM tt."default.scans"'))
+    read = lambda: session.query('SELECT id FROM tt."default.scans" ORDER BY id', "CSV").data().split()
+    error = attempt(read)
     expect(not error, error)
+    c.append("scans", [{"id": 2}, {"id": 3}]).ok()
+    c.call("DELETE", "/v1/tables/scans/rows?where=id.eq.2").ok()
+    expect(read() == ["1", "3"], f"after a delete, ClickHouse read {read()}")
 
 
 main(case)

@@ -78,6 +78,7 @@ type Commit struct {
 type Step struct {
 	ID   int64
 	List string
+	Rows int64 // that its summary says it adds
 	// Appends says that its new files hold only the engine's own rows, and Rewrites that they may hold rows that have only survived a delete.
 	Appends, Rewrites bool
 }

@@ -29,7 +29,7 @@ func (c *Change) MayBeUpsert(ctx context.Context, root *table.Root) (bool, error
 		removed += at.Len()
 	}
 	files, count := c.successors()
-	if hasOthers := count > removed && len(c.withdrawn) == 0; hasOthers || removed == 0 || removed > count || count > maxValues {
+	if hasOthers := count > removed+c.ownRowsRemoved(); hasOthers || removed == 0 || removed > count || count > maxValues {
 		return false, nil
 	}
 	columns, seed := root.Schema[:min(int64(len(root.Schema)), maxValues/count)], maphash.MakeSeed()
@@ -53,10 +53,8 @@ func (c *Change) MayBeUpsert(ctx context.Context, root *table.Root) (bool, error
 		}
 	}
 	for _, f := range files {
-		if at := c.newIn(f); !at.IsEmpty() {
-			if err := gather(next, f, at.Has); err != nil {
-				return false, err
-			}
+		if err := gather(next, f, c.newIn(f).Has); err != nil {
+			return false, err
 		}
 	}
 	changesAll := len(columns) == len(root.Schema) && len(c.withdrawn) == 0 && !slices.ContainsFunc(columns, mayLookChanged)
@@ -66,15 +64,28 @@ func (c *Change) MayBeUpsert(ctx context.Context, root *table.Root) (bool, error
 	return haveSuccessors(ctx, old, next), nil
 }
 
-// successors returns the files in which an upsert would have those, and counts their new rows.
-// If a transaction has rewritten its own files, they may be in any.
+// successors returns the files in which an upsert would have those, and counts their new rows. A later statement may have rewritten them.
 func (c *Change) successors() (files []file, rows int64) {
-	for _, f := range c.added {
-		if followsDelete := f.step > 0 && !c.Steps[f.step-1].Appends; followsDelete || len(c.withdrawn) > 0 {
-			files, rows = append(files, f), rows+c.newIn(f).Len()
+	for _, f := range slices.Concat(c.added, c.withdrawn) {
+		followsDelete := f.step > 0 && !c.Steps[f.step-1].Appends
+		if n := c.newIn(f).Len(); followsDelete && !f.rewrite && n > 0 {
+			files, rows = append(files, f), rows+n
 		}
 	}
 	return files, rows
+}
+
+// ownRowsRemoved counts the rows that a transaction has appended and removed again, if it has rewritten their files. Those may have successors too.
+func (c *Change) ownRowsRemoved() (rows int64) {
+	if len(c.withdrawn) == 0 {
+		return 0
+	}
+	for _, step := range c.Steps {
+		if step.Appends {
+			rows += step.Rows
+		}
+	}
+	return rows - c.AddedRows()
 }
 
 // mayLookChanged reports whether PyIceberg can take equal values of c for different ones.
