@@ -16,4 +16,11 @@ The fix relies on Java's library keeping the first description of a manifest. Sh
 **What is left.** The bucket's metadata has no such appends, since PyIceberg's incremental read would open their manifests. There, a changelog with a bound before the oldest snapshot still takes that snapshot whole or not at all.
 A changelog with both bounds inside one gap has neither append, and has [a fix of its own](r6-changelog-within-a-gap.md).
 
+**What was tried for the bucket.** Each of two ways traded this fault for a worse one.
+
+- A build gave the oldest snapshot a parent that is not listed, as expiry does on Apache's reference server. The changelog then failed, as it should. But a stream from the same time got the older rows, since Spark catches that error and starts at the oldest snapshot.
+- PyIceberg was given the metadata that Java gets from `/iceberg/published`, which has the two appends. Its scan was right, but its incremental read failed on their missing manifests.
+
+Manifests that exist, and that drop a missing file, might serve both. They would be new lasting objects of each publication, and were not built.
+
 **The tests.** The case `changelog-between-two-times-has-other-rows`, `TestAChangelogFailsJustAtABoundInsideAGap`, and the first two in `test_bounds.py`.

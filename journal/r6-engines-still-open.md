@@ -7,7 +7,7 @@ A node gets an engine's loads, its files and its commit, but never its statement
 | the wrong result | what sends the same | test |
 | --- | --- | --- |
 | PyIceberg's `delete("val = 'void' OR id = 3")` keeps row 3 if its `val` is null. It keeps every row that has a null in a column of the filter. | `delete("val = 'void'")`. Showing the column as required would make it drop the nulls that do not match instead. | `pyiceberg-delete-with-or-leaves-a-matching-row`, and `test_reference.py` on Apache's server |
-| A micro-batch that is planned anew [is dropped](r6-micro-batch-with-other-rows.md) if it has as many rows, and the same values in a column that varies. | The ordinary repeat of a batch whose other columns come from `rand()`, or from a changing table. | `test_a_micro_batch_whose_one_row_is_partly_the_same_is_not_dropped` |
+| A micro-batch that is planned anew [is dropped](r6-micro-batch-with-other-rows.md) if it is its query's last, has as many rows, and has the same values in a column that varies. | The ordinary repeat of a batch whose other columns come from `rand()`, or from a changing table. | `test_a_micro_batch_with_other_rows_is_refused_though_a_column_agrees` |
 | An overwrite from an earlier read [replaces later rows](r6-overwrites-passed-for-upserts.md) if it brings one changed row for each that it removes. | An upsert of those rows. The earlier read came through another load. | `test_an_overwrite_of_a_part_that_was_read_as_empty_loses_no_row` |
 | Two overwrites whose filters match no row both stay, and so do two MERGEs or upserts that only insert. | [Two appends](r6-keyed-inserts-conflict.md), which must both land in a table without a key. | `test_an_insert_makes_the_same_commit_as_a_statement_that_found_no_row`, and `test_reference.py` |
 | PyIceberg writes a null list of structs as an empty one. | A write of an empty list. | `test_pyiceberg_bugs.py`, without any server |

@@ -17,6 +17,8 @@
 Spark's reports may be late or lost, and no load says which statement it is for, so their absence shows nothing. Nor does a token that may only insert, since such a MERGE removes no row.
 Only a streaming sink's micro-batch says what it is, and that lands.
 
-**Why it stays.** Landing them all would lose acknowledged writes, which is worse than a refusal that changes nothing.
+A build then let every commit land that only adds rows. DuckDB's and Spark's INSERTs landed. But so did DuckDB's `MERGE ... WHEN NOT MATCHED THEN INSERT`, and it replaced a depot's row of its key that had arrived meanwhile. That was undone.
+
+**Why it stays.** Losing an acknowledged write is worse than a refusal that changes nothing.
 
 **The tests.** The case `insert-into-a-keyed-table-gets-a-conflict` is expected to fail. `test_an_insert_makes_the_same_commit_as_a_statement_that_found_no_row` fails once an engine's two commits differ.

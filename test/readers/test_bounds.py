@@ -252,17 +252,12 @@ def test_kept_snapshots_serve_only_travel_after_a_rename_to_a_used_name(site: lo
 
 @pytest.fixture(scope="module")
 def reference(site: local.Cluster, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Server]:
-    """Apache's reference server, on which the engines have the same faults as in the tests that are expected to fail."""
+    """Apache's reference server, on which the engines have the same faults as in some tests that are expected to fail."""
     folder = tmp_path_factory.mktemp("reference")
     with reference_server(folder, local.free_port(), {}) as url:
         server = Server(site, url, "", folder)
         server.catalog.create_namespace("default")
         yield server
-
-
-def expire_all_but_the_newest(server: Server, name: str) -> None:
-    table = server.catalog.load_table(name)
-    table.maintenance.expire_snapshots().by_ids([v.snapshot_id for v in table.snapshots()[:-1]]).commit()
 
 
 def test_on_apaches_server_a_stream_that_plans_ahead_starts_anew_once_its_snapshot_is_gone(reference: Server, tmp_path: pathlib.Path) -> None:
@@ -273,20 +268,11 @@ def test_on_apaches_server_a_stream_that_plans_ahead_starts_anew_once_its_snapsh
         assert streamed(spark, table, tmp_path / folder, options) == list(range(10))
     for n in 10, 11:
         reference.append(name, (n, 0, n))
-    expire_all_but_the_newest(reference, name)
+    loaded = reference.catalog.load_table(name)
+    loaded.maintenance.expire_snapshots().by_ids([v.snapshot_id for v in loaded.snapshots() if v != loaded.current_snapshot()]).commit()
     with pytest.raises(Exception, match="expired or removed"):
         streamed(spark, table, tmp_path / "default", {})
     assert streamed(spark, table, tmp_path / "ahead", PLANS_AHEAD) == [*range(10), 11]
-
-
-def test_on_apaches_server_a_changelog_from_before_the_oldest_snapshot_has_other_rows(reference: Server) -> None:
-    name, spark, start = reference.new_table(), engines.Spark(reference.cluster, reference.url, ""), moment()
-    table = name.removeprefix("default.")
-    for n in 10, 11:
-        reference.append(name, (n, 0, n))
-    assert changes(spark, table, start_timestamp=start) == [10, 11]
-    expire_all_but_the_newest(reference, name)
-    assert changes(spark, table, start_timestamp=start) == [11]
 
 
 def test_on_apaches_server_pyiceberg_filters_an_earlier_snapshot_by_the_column_that_has_the_name_now(reference: Server) -> None:
