@@ -809,7 +809,6 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A truncate of one partition emptied the whole table](r6-truncate-of-a-partition-emptied-the-table.md)
 - [A truncate of many partitions left rows](r6-truncate-of-many-partitions-left-rows.md)
 - [Twice the load for a minute](r6-twice-the-load.md)
-- [Two clients that get nothing (open)](r6-two-clients-that-get-nothing.md)
 - [Two deletes of one keyed row conflicted](r6-two-deletes-of-a-keyed-row.md)
 - [A column went null once its Avro union gained a record](r6-union-column-went-null.md)
 - [Writes get 504 at the start of an outage of the store](r6-unknown-answers-without-the-store.md)

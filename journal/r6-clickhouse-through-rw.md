@@ -1,6 +1,6 @@
 # ClickHouse could not read through `/iceberg/rw`
 
-**Found by** the second independent test of engines. `143dcc3b` has it too.
+**Found by** the second independent test of engines. The line that causes it is in `143dcc3b` too.
 
 **How it showed.** Every query got 404 from the store.
 

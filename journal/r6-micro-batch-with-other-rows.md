@@ -9,9 +9,10 @@
 **The fix.** The digest has the number of rows, so such a repeat gets 400. Batches that an earlier release has landed are still taken for repeats.
 
 **As many other rows.** Those were still dropped. A digest of the values would stop for good every stream with a `uuid()` or a join to a changing table, at its first ordinary repeat.
-So a node reads the rows that have landed, and compares them with the repeat's, in each column and field. One that varies among the first 512 rows must have the very same values.
+So a node reads the rows that have landed, and compares them with the repeat's, in each column and field. One that varies among them must have the very same values.
 
 **What failed.** At first, the columns that agree had to tell over half of the rows apart. The independent test of engines then stopped a stream that gave a `uuid()` to rows with few different values (`a-true-repeat-with-a-uuid-stops-its-stream`).
+What varies was also judged by the first 512 rows, so the independent test of the doors stopped a stream with a sorted source (`spark-repeat-of-a-sorted-batch-with-a-uuid-stops-its-stream`). A node now keeps the rows that bring a column's first few values, wherever they are.
 
 **A column that agrees in every batch.** `(7, 'Leeds')` was still dropped after `(3, 'Leeds')`, and so was a new round of the same sensors. So a repeat that differs in anything but UUIDs must pass two more tests.
 It must be of the query's last batch, since a restart repeats no other. And a column that agrees must have had other values in the batch before.

@@ -193,7 +193,7 @@ func (d *draft) addDeletes(ctx context.Context, s *snapshot, of []holed) error {
 		}
 		b.LowerBoundValues(map[int][]byte{pathField: []byte(f.of[0].url)}).UpperBoundValues(map[int][]byte{pathField: []byte(f.of[len(f.of)-1].url)})
 		sequence := int64(s.Version)
-		if err := w.Add(spec.NewManifestEntry(spec.EntryStatusADDED, &s.ID, &sequence, &sequence, b.Build())); err != nil {
+		if err := w.Add(spec.NewManifestEntry(spec.EntryStatusADDED, &s.ID, &sequence, &sequence, b.ColumnSizes(map[int]int64{}).Build())); err != nil {
 			return err
 		}
 		s.Base.Deletes = s.Base.Deletes.plus(count{1, f.positions, f.Size})

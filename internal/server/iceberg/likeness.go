@@ -2,6 +2,7 @@ package iceberg
 
 import (
 	"context"
+	"slices"
 
 	"github.com/google/uuid"
 
@@ -14,25 +15,26 @@ import (
 // join with a changing table. A batch that was planned anew has other source rows, and so differs in all that vary.
 // But a column may be the same in every batch, as a depot's name or a round of sensors is. Its agreement then shows nothing.
 
-// sampledRows bounds the rows of which a likeness keeps 8 bytes for each value.
-const sampledRows = 512
+// A likeness keeps 8 bytes for each value of at most sampledRows. Those are the rows that bring one of a leaf's first sampledValues,
+// which are enough to show that it varies, even if one is null.
+const sampledRows, sampledValues = 512, 3
 
 // likeness sums up each leaf of some rows: a column or field that is not nested.
 type likeness struct {
 	columns table.Schema
-	leaf    map[table.FieldID]int // the index in sums and sample
+	leaf    map[table.FieldID]int // the index in sums, firsts and plain
 	text    []byte                // scratch
 	rows    int64
-	// sums do not depend on the rows' order. sample has the digests of the first rows' values. A null's is 0.
-	sums   []uint64
-	sample [][]uint64
+	// sums do not depend on the rows' order. sample has the digests of each sampled row's values, and firsts those of each leaf's. A null's is 0.
+	sums           []uint64
+	sample, firsts [][]uint64
 	// plain says of each leaf that it has a value which uuid() can't have made.
 	plain []bool
 }
 
 func newLikeness(columns table.Schema) *likeness {
 	leaves := columns.Leaves()
-	l := &likeness{columns: columns, leaf: map[table.FieldID]int{}, sums: make([]uint64, len(leaves)), sample: make([][]uint64, len(leaves))}
+	l := &likeness{columns: columns, leaf: map[table.FieldID]int{}, sums: make([]uint64, len(leaves)), firsts: make([][]uint64, len(leaves))}
 	l.plain = make([]bool, len(leaves))
 	for i, c := range leaves {
 		l.leaf[c.ID] = i
@@ -52,10 +54,15 @@ func (l *likeness) add(ctx context.Context, b *rows.Batch, wanted func(row int) 
 		}
 		clear(digests)
 		l.digest(digests, l.columns, b, row)
+		isNovel := false
 		for i, digest := range digests {
-			if l.sums[i] += digest; l.rows < sampledRows {
-				l.sample[i] = append(l.sample[i], digest)
+			l.sums[i] += digest
+			if len(l.firsts[i]) < sampledValues && !slices.Contains(l.firsts[i], digest) {
+				l.firsts[i], isNovel = append(l.firsts[i], digest), true
 			}
+		}
+		if isNovel && len(l.sample) < sampledRows {
+			l.sample = append(l.sample, slices.Clone(digests))
 		}
 		l.rows++
 	}
@@ -112,11 +119,11 @@ func (l *likeness) isCloserTo(landed, other *likeness) bool {
 func (l *likeness) distinct(counts func(leaf int) bool) int {
 	const odd = 0x9e3779b97f4a7c15
 	seen := map[uint64]bool{0: true}
-	for row := range min(l.rows, sampledRows) {
+	for _, row := range l.sample {
 		var joined uint64
-		for i, values := range l.sample {
+		for i, value := range row {
 			if counts(i) {
-				joined = joined*odd + values[row]
+				joined = joined*odd + value
 			}
 		}
 		seen[joined] = true

@@ -157,5 +157,6 @@ func (s *Server) dataFile(columns []column, f table.DataFile, forWriters bool) (
 			delete(upper, id)
 		}
 	}
-	return b.ValueCounts(values).NullValueCounts(nulls).LowerBoundValues(lower).UpperBoundValues(upper).Build(), nil
+	// The sizes of columns are not known, but PyIceberg cannot list a table's entries if they are null.
+	return b.ColumnSizes(map[int]int64{}).ValueCounts(values).NullValueCounts(nulls).LowerBoundValues(lower).UpperBoundValues(upper).Build(), nil
 }
