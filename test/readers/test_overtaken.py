@@ -102,6 +102,12 @@ def test_alter_table_lands_beside_a_new_column(site: local.Cluster, connect: Any
     with Proxy(site.urls[0], lambda: node.call("POST", f"/v1/tables/{table}/columns", '{"name": "a", "type": "long"}')) as proxy:
         proxy.action = b"add-schema"
         engine = connect(site, proxy.url)
+        if isinstance(engine, writers.Spark):  # Its new column must keep the id that it asks for.
+            with pytest.raises(Exception, match="Requirement failed"):
+                engine.run(f"ALTER TABLE {engine.name(table)} ADD COLUMN b bigint")
+            proxy.before = lambda: node.call("POST", f"/v1/tables/{table}/columns", '{"name": "c", "type": "long"}')
+            engine.run(f"ALTER TABLE {engine.name(table)} RENAME COLUMN v TO w")
+            proxy.before = lambda: node.call("DELETE", f"/v1/tables/{table}/columns/c")
         engine.run(f"ALTER TABLE {engine.name(table)} ADD COLUMN b bigint")
         engine.run(f"INSERT INTO {engine.name(table)} (n, b) VALUES (10, 7)")
     assert json.loads(node.call("GET", f"/v1/tables/{table}/rows?where=n.eq.10&columns=a,b")) == {"a": None, "b": 7}

@@ -36,7 +36,7 @@ func loadedColumnsKey(id table.ID, e table.Epoch, schema int) string {
 	return fmt.Sprintf("%scolumns~%d", notesPrefix(id, e), schema)
 }
 
-// mayBeOvertaken reports whether r's client is known to state its requirements unasked, and to take a new column's id from the table.
+// mayBeOvertaken reports whether r's client is known to state its requirements unasked.
 // Any other may rely on them, as programs that use Java's library are told that they can.
 func (s *Server) mayBeOvertaken(r *http.Request) bool {
 	isEngine := fromPyIceberg(r) || fromDuckDB(r) || cacheIsOff(r)
@@ -98,6 +98,10 @@ func (s *Server) evolveOvertaken(r *http.Request, edit *table.Edit, t *table.Sna
 	if err := evolve(r, meant, &base, wanted, c); err != nil {
 		return err
 	}
+	// With mergeSchema, Spark writes its files with the ids that it has asked for, and those may be other columns' by now.
+	if fromJava(r) && t.Root.LastField != loaded.LastField && addsFields(meant, loaded.LastField) {
+		return s.check(c.Requirements, t)
+	}
 	isNew := func(one touched) bool { return one.id > loaded.LastField }
 	clashes, err := s.hasTouched(r.Context(), t, loaded.Version, slices.DeleteFunc(touchedBy(&table.Change{Edit: meant}), isNew))
 	if clashes {
@@ -116,6 +120,16 @@ func (s *Server) evolveOvertaken(r *http.Request, edit *table.Edit, t *table.Sna
 		}
 	}
 	return nil
+}
+
+// addsFields reports whether e has a column or field after the last one.
+func addsFields(e *table.Edit, last table.FieldID) bool {
+	for _, step := range e.Steps {
+		if slices.Max(append(step.Column.Type.FieldIDs(), step.Column.ID)) > last {
+			return true
+		}
+	}
+	return false
 }
 
 // renumber makes the ids of e's new fields, which follow one last field, follow another.
