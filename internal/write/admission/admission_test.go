@@ -440,6 +440,34 @@ func TestRefusedClientsThatComeBackFromARestAreNoNewBurst(t *testing.T) {
 	}
 }
 
+// Each node of a rolling restart brings the others such an excess.
+func TestShortExcessesDoNotAddUpToALongOverload(t *testing.T) {
+	g, now := finishing(t, 1)
+	for range minQueue {
+		offer(&g, now, 0, "flood", 100)
+	}
+	refusedAtOnce := func(length time.Duration) (refused bool) {
+		for began := now; now.Sub(began) < length; now = now.Add(100 * ms) {
+			if c := writeOf("flood").Client; g.Screen(now, 0, c) != nil {
+				g.Forgive(c)
+				refused = refused || now.Equal(began)
+			}
+		}
+		now = now.Add(3 * sec)
+		return refused
+	}
+	refusedAtOnce(20 * sec)
+	if !refusedAtOnce(500 * ms) {
+		t.Error("a long overload was forgotten after 3 s")
+	}
+	for range 3 {
+		refusedAtOnce(500 * ms)
+	}
+	if refusedAtOnce(500 * ms) {
+		t.Error("17 s after the overload, a burst is still refused at once")
+	}
+}
+
 func TestABunchFromAThrottledStoreLetsNoLargerOneIn(t *testing.T) {
 	g, now := finishing(t, 100)
 	g.Observe(0, true)

@@ -17,6 +17,8 @@ const (
 	stallTime = time.Second
 	// A wait above maxUsual is never usual, or else a slight overload could push it up without end.
 	maxUsual = 1500 * time.Millisecond
+	// Refusals with no longer break than shortRest are one spell. A refused client is usually told to stay away for a second.
+	shortRest = 2 * time.Second
 )
 
 type queue struct {
@@ -30,6 +32,7 @@ type queue struct {
 	throttled    bool
 	storeWait    time.Duration // what a write spends in a store that is slow even for an empty object, or 0
 	excess       standing
+	refusals     standing
 }
 
 type window struct {
@@ -77,7 +80,10 @@ func (q *queue) offer(now time.Time, writes int) bool {
 		return false
 	}
 	// Refusals make breaks, since clients rest. An excess after one is no new burst, or all who have been refused would be let in at once.
-	q.excess.until = now.Add(min(max(lasted/2, stallTime), longestRest+stallTime))
+	// Only a long spell of refusals is remembered for long. Otherwise short bursts, as of a rolling restart, would keep that memory alive.
+	spell := q.refusals.lasted(now, true)
+	q.refusals.extend(now.Add(shortRest))
+	q.excess.extend(now.Add(min(max(spell/2, stallTime), longestRest+stallTime)))
 	return true
 }
 
@@ -101,10 +107,14 @@ func (s *standing) lasted(now time.Time, tooLong bool) time.Duration {
 	if now.After(s.until) {
 		s.since = now
 	}
-	if soon := now.Add(burstTime); soon.After(s.until) {
-		s.until = soon
-	}
+	s.extend(now.Add(burstTime))
 	return now.Sub(s.since)
+}
+
+func (s *standing) extend(until time.Time) {
+	if until.After(s.until) {
+		s.until = until
+	}
 }
 
 type waits struct {
