@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -52,40 +53,48 @@ func TestRetentionTakesOnlyOldRows(t *testing.T) {
 
 // Expired rows stay until they are erased, so each window has several periods of erasure.
 func TestATableAtSteadyLoadStaysLevel(t *testing.T) {
-	const epoch, keepEpochs, window = 100 * time.Millisecond, 40, 150
+	const epoch, keepEpochs, window = 100 * time.Millisecond, 40, 250
 	s := start(t, up.Config{}, epoch, 200)
 	ctx := t.Context()
 	must(s.client.SetRetention(ctx, scans, &client.Retention{Column: "at", Keep: (keepEpochs * epoch).String()}))
 
-	// Each epoch brings the same writes, so that a slow machine changes no figure.
+	// Each epoch brings the same writes, so that a slow machine changes no figure. So no epoch's write waits for an earlier one, or for a sample.
 	type level struct{ storeBytes, objects, catalogBytes, listed int64 }
-	var peaks [3]level
-	var stored [len(peaks)]int64 // The bytes are summed, since their peak depends on whether a sample meets a rewrite.
+	const sampleEvery = 5
+	var samples [3 * window / sampleEvery]level
+	var epochs sync.WaitGroup
 	first := s.snapshot().Epoch
-	for n := range table.Epoch(len(peaks) * window) {
-		for s.snapshot().Epoch < first+n {
+	for n, reached := table.Epoch(0), first; n < 3*window; n++ {
+		for ; reached < first+n; reached = s.snapshot().Epoch {
 			time.Sleep(epoch / 10)
 		}
-		rows := make([]scan, 200)
-		for i := range rows {
-			rows[i] = scan{Parcel: fmt.Sprintf("%x", table.Digest(fmt.Append(nil, n, i))), At: new(time.Now())}
-		}
-		if s.append(rows...); n%5 != 0 {
-			continue
-		}
-		var now level
-		for o, err := range s.store.List(ctx, table.TablesPrefix, "") {
-			now.storeBytes, now.objects = now.storeBytes+must(o, err).Size, now.objects+1
-		}
-		for _, kv := range must(s.etcd.Get(ctx, "/", clientv3.WithPrefix())).Kvs {
-			now.catalogBytes += int64(len(kv.Key) + len(kv.Value))
-		}
-		now.listed = int64(len(slices.Collect(s.manifest().Objects())))
-		stored[n/window] += now.storeBytes
-		p := &peaks[n/window]
+		epochs.Go(func() {
+			rows := make([]scan, 200)
+			for i := range rows {
+				rows[i] = scan{Parcel: fmt.Sprintf("%x", table.Digest(fmt.Append(nil, n, i))), At: new(time.Now())}
+			}
+			if s.append(rows...); n%sampleEvery != 0 {
+				return
+			}
+			now := &samples[n/sampleEvery]
+			for o, err := range s.store.List(ctx, table.TablesPrefix, "") {
+				now.storeBytes, now.objects = now.storeBytes+must(o, err).Size, now.objects+1
+			}
+			for _, kv := range must(s.etcd.Get(ctx, "/", clientv3.WithPrefix())).Kvs {
+				now.catalogBytes += int64(len(kv.Key) + len(kv.Value))
+			}
+			now.listed = int64(len(slices.Collect(s.manifest().Objects())))
+		})
+	}
+	epochs.Wait()
+	var peaks [3]level
+	var stored [len(peaks)]int64 // The bytes are summed, since their peak depends on whether a sample meets a rewrite.
+	for i, now := range samples {
+		stored[i*sampleEvery/window] += now.storeBytes
+		p := &peaks[i*sampleEvery/window]
 		*p = level{max(p.storeBytes, now.storeBytes), max(p.objects, now.objects), max(p.catalogBytes, now.catalogBytes), max(p.listed, now.listed)}
 	}
-	t.Logf("peaks in each %d epochs: %+v", window, peaks)
+	t.Logf("peaks in each %d epochs: %+v; the bytes grew %.2f times", window, peaks, float64(stored[2])/float64(stored[1]))
 	// Without retention the third would be half as much again as the second.
 	if stored[2] > stored[1]*5/4 {
 		t.Errorf("the table's bytes grew %.2f times, on average", float64(stored[2])/float64(stored[1]))

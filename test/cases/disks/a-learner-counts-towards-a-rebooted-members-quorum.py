@@ -11,10 +11,11 @@ def case():
     c = Cluster("--catalog-members 3 --nodes 1")
     c.create("t")
     write(c, "t", *range(10))
-    said = lambda words: c.log("catalog-3").count(words)
+    said = lambda words, member="catalog-3": c.log(member).count(words)
     for _ in range(3):
         time.sleep(6)  # etcd changes its members only once they have been connected for 5 s
         copies, servings = said("copying from the others"), said("member is serving")
+        reboots = said("member is serving", "catalog-2")
         empty(c, "catalog-3")
         assert wait_until(lambda: said("copying from the others") > copies, 30, 0)
         c.pause("catalog-3")
@@ -28,6 +29,8 @@ def case():
         expect(wait_until(lambda: c.append("t", [{"id": 1}], timeout=3).status == 200, 45),
                f"45 s after all three members were running again, no write lands; catalog-2 says {c.log('catalog-2').splitlines()[-1][-70:]}")
         assert wait_until(lambda: said("member is serving") > servings, 30)
+        # The rebooted one may have to copy in turn. Until it has, the loss of another disk would be the second.
+        expect(wait_until(lambda: said("member is serving", "catalog-2") > reboots, 30), "the rebooted member does not serve again")
 
 
 main(case)
