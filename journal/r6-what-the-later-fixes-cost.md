@@ -32,6 +32,6 @@ These ran in the same way, at `1df9ef49`. Depots of the first two rows had `--im
 | the worse of two `pause-store-kill` | It lacks that fault. | 1.7, 1.9, 2.0 |
 | `--nodes 24 --zones 3 --scale 2 --faults rolling-restart` | 8.4, 6.6, 3.9 | 11.5, 10.0, 7.2 |
 
-**The rolling restart's longest stall was about 3 s longer in each pair.** That is not traced.
+**The rolling restart's longest stall was about 3 s longer in each pair.** [One likely cause](r6-a-rolling-restart-kept-the-gate-shut.md) has since been fixed.
 
 **Not timed:** Debezium's events, groups' lags, and engines' commits.

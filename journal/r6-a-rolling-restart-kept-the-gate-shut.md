@@ -1,0 +1,22 @@
+# A rolling restart kept the gate shut
+
+**Who found it.** [The timing of this round's fixes](r6-what-the-later-fixes-cost.md#restarts). A rolling restart's longest stall had grown by about 3 s, on a machine that the load nearly fills.
+
+**The search.** With six nodes at 90 writes a second, both builds stalled for 0.3 to 0.5 s. So a node that stops or starts holds nothing up for longer than it did.
+In the simulator, 12 nodes took 3,000 writes a second while the holder and the uploader were restarted three times each. The builds were alike until all nodes waited up to 300 ms for a CPU.
+
+| 429s during the second to sixth restart | seed 1 | seed 2 |
+| --- | --- | --- |
+| `143dcc3b` | 0 | 209 |
+| with this round's fixes | 2,481 | 1,192 |
+| those, but with the earlier `admission/queue.go` | 0 | 209 |
+| with this fix | 918 | 542 |
+
+**The cause.** A node [remembers an overload](r6-twice-the-load.md) for half as long as it has lasted, and refuses a burst at once meanwhile. Each such refusal renewed that memory, and the calm in between counted as overload. So one burst every few seconds kept it alive for good.
+A node that is short of CPU tells a refused depot to stay away for up to 8 s. That those rests made the longer stall is inferred: the simulator's longest attempts were the same in all four rows.
+
+**The fix.** The memory goes by the current spell of refusals, which a break of 2 s ends.
+
+**The test** is `TestShortExcessesDoNotAddUpToALongOverload`.
+
+**What it costs.** COST
