@@ -83,6 +83,9 @@ func (q *queue) offer(now time.Time, writes int) bool {
 	// Only a long spell of refusals is remembered for long. Otherwise short bursts, as of a rolling restart, would keep that memory alive.
 	spell := q.refusals.lasted(now, true)
 	q.refusals.extend(now.Add(shortRest))
+	if q.throttled { // Such a store lets writes through in bunches, so a break says nothing.
+		spell = lasted
+	}
 	q.excess.extend(now.Add(min(max(spell/2, stallTime), longestRest+stallTime)))
 	return true
 }
