@@ -15,8 +15,9 @@ In the simulator, 12 nodes took 3,000 writes a second while the holder and the u
 **The cause.** A node [remembers an overload](r6-twice-the-load.md) for half as long as it has lasted, and refuses a burst at once meanwhile. Each such refusal renewed that memory, and the calm in between counted as overload. So one burst every few seconds kept it alive for good.
 A node that is short of CPU tells a refused depot to stay away for up to 8 s. That those rests made the longer stall is inferred: the simulator's longest attempts were the same in all four rows.
 
-**The fix.** The memory goes by the current spell of refusals, which a break of 2 s ends.
+**The fix.** The memory goes by the current spell of refusals, which a break of 2 s ends. While the store throttles, the old rule stays.
 
 **The test** is `TestShortExcessesDoNotAddUpToALongOverload`.
 
-**What it costs.** COST
+**What it costs.** Bursts that come over 2 s apart each get their grace again, as at `143dcc3b`. Under twice the load on a store that throttles, 282 and 285 writes a second landed from 30 to 60 s, against 176 and 230 without the fix.
+Without the exception for such a store, one run had 155. In none did the overload pass in time, which is [still open](r6-twice-the-load.md#still-open). **The rolling restart was not timed again on real nodes.**
