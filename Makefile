@@ -20,12 +20,10 @@ QUICK_JOBS := go $(addprefix -,$(FAULT_JOBS) $(MEMORY_JOBS))
 CASE_JOBS := cases -cases/long/errands* -cases/long/joiners-*
 # The other histories have the same kinds of fault.
 CASE_JOBS += $(addprefix -cases/long/mixed-history-,moved-packs repeats replays)
-# This one now and then shows an open bug: see a partition's start in the README's known issues.
-CASE_JOBS += -cases/long/holds-combined-history
 # These write billions of rows, or wait for over a quarter of an hour.
 CASE_JOBS += -cases/long/a-small-node-that-joins-after-* -cases/long/large-deletes-in-several-* -cases/long/*-after-a-long-stop
 # These depend on timing, or wait for minutes. Quick tests cover their fixes.
-CASE_JOBS += -cases/long/real-debezium-* -cases/long/a-full-disk-* -cases/long/a-waiting-rename-* -cases/long/kafka-go-never-leaves-*
+CASE_JOBS += -cases/long/real-debezium-* -cases/long/a-full-disk-* -cases/long/a-waiting-rename-*
 # The fault suites are among the jobs of race. Memory cannot be measured under the detector.
 ALL_JOBS := $(QUICK_JOBS) $(MEMORY_JOBS) race $(CASE_JOBS) make
 # These assert no deadline and use every core that they get, so they are kept off the cores of the others.
