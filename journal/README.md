@@ -529,6 +529,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A field with a dropped column's name was discarded without a word](r6-a-dropped-name-discarded-a-field.md)
 - [A dropped table was erased before its time](r6-a-dropped-table-went-early.md)
 - [A restore advised a dropped table's retention rule for its successor](r6-a-dropped-tables-retention-rule.md)
+- [A failed replacement of a catalog member blocked the next](r6-a-failed-replacement-blocked-the-next.md)
 - [A batch from a fast clock landed again after an erasure](r6-a-fast-clock-doubled-a-batch.md)
 - [A whole float gained zeros in a decimal](r6-a-float-gained-zeros-in-a-decimal.md)
 - [A checkpoint that the catalog had forgotten went after its packs](r6-a-forgotten-checkpoint-was-collected.md)
@@ -538,17 +539,21 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A full store never erased a keyed table's deleted rows](r6-a-full-store-never-erased-keyed-rows.md)
 - [A full store refused a scattered delete](r6-a-full-store-refused-a-scattered-delete.md)
 - [A full store refused the checkpoint after a delete](r6-a-full-store-refused-copies-of-removed-ids.md)
+- [A generator's last mapping or buffer landed in every row](r6-a-generators-mapping-was-not-copied.md)
 - [A bundle's rows landed in another table](r6-a-heading-was-taken-for-a-row.md)
 - [The repeat of a landed delete was told `not_written`](r6-a-landed-delete-was-called-not-written.md)
 - [A large delete made a keyed table's consumers crawl](r6-a-large-delete-slowed-consumers.md)
 - [A producer's large frame was in another partition](r6-a-large-frame-left-its-partition.md)
 - [A number out of order was refused after an erasure](r6-a-late-number-was-refused.md)
+- [A parent's twin undid the first changes after a snapshot](r6-a-late-twin-undid-changes.md)
 - [One load with `--as` hid that a file had changed](r6-a-load-with-as-hid-a-changed-file.md)
 - [A lookup gave null for a value in an added column](r6-a-lookup-blanked-an-added-column.md)
 - [A restore revived revoked tokens if the settings log had lost its end](r6-a-lost-end-of-the-settings-log.md)
+- [A lost hint led readers to older snapshots](r6-a-lost-hint-led-to-older-snapshots.md)
 - [A lost live copy stopped a keyed table](r6-a-lost-live-copy-stopped-a-keyed-table.md)
 - [A lost manifest undid small deletes](r6-a-lost-manifest-undid-deletes.md)
 - [A lost version record kept every pack for ever](r6-a-lost-record-kept-every-pack.md)
+- [A restore forgot writes that the history still had](r6-a-lost-run-forgot-later-writes.md)
 - [The values under a NumPy mask landed](r6-a-masks-values-landed.md)
 - [A catalog member that cannot shrink keeps the catalog full](r6-a-member-that-cannot-shrink.md)
 - [A migration that was cut short could revive a token](r6-a-migration-cut-short-revived-a-token.md)
@@ -573,14 +578,20 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A restore dropped the tokens of a shrunk array](r6-a-restore-dropped-a-shrunk-array.md)
 - [A restore followed an interrupted one on another copy of the store](r6-a-restore-follows-an-interrupted-one-on-another-copy.md)
 - [A restore forgot removed keys, and verify missed their loss](r6-a-restore-forgot-removed-keys.md)
+- [A restore finished an upgrade unasked](r6-a-restore-guessed-the-format.md)
 - [A restore gave up rows that a sorted copy had](r6-a-restore-ignored-sorted-copies.md)
 - [A restore left a local cluster one catalog member](r6-a-restore-left-one-catalog-member.md)
 - [A restore left old names in an outside catalog](r6-a-restore-left-outside-entries.md)
 - [A restore lost a namespace whose last table had gone](r6-a-restore-lost-an-empty-namespace.md)
 - [A restore named a rule that was long off](r6-a-restore-named-a-rule-that-was-long-off.md)
 - [A restore put off a dropped table's erasure](r6-a-restore-put-off-a-drops-erasure.md)
+- [A restore that lost nothing made offsets jump](r6-a-restore-without-loss-made-offsets-jump.md)
 - [After a restore that lost nothing, an undrop renumbered every offset](r6-a-restore-without-loss-renumbered-offsets.md)
+- [A rolling restart kept the gate shut](r6-a-rolling-restart-kept-the-gate-shut.md)
 - [The last copy of a rotten pack was empty](r6-a-rotten-packs-last-copy-was-empty.md)
+- [A stuck partition's lag could be 0](r6-a-sampled-lag-was-zero.md)
+- [A second copy of the history (tried, and taken out)](r6-a-second-copy-of-the-history.md)
+- [After two restores, every table refused new producers](r6-a-second-restore-marked-all-names.md)
 - [An added column landed after a later request had settled it](r6-a-settled-change-landed.md)
 - [A short cut from the catalog passed for hung commits](r6-a-short-cut-passed-for-hung-commits.md)
 - [Nodes needed minutes to start on a slow store](r6-a-slow-store-kept-nodes-from-starting.md)
@@ -592,6 +603,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A string came back as a number](r6-a-string-came-back-as-a-number.md)
 - [A bucket that was copied object by object passed for the latest](r6-a-synced-copy-passed-for-the-latest-store.md)
 - [A consumer lost the fraction of a time](r6-a-times-fraction-was-not-consumed.md)
+- [A second trace beside the pack (tried, and taken out)](r6-a-trace-beside-the-pack.md)
 - [After a restore, every table refused new producers](r6-a-trimmed-history-hid-former-names.md)
 - [A truncate left the rows of a partitioned table's snapshot](r6-a-truncate-left-the-parents-snapshot.md)
 - [A very late repeat can be called a duplicate, and still land](r6-a-very-late-duplicate.md)
@@ -601,14 +613,18 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Abandoned reads of a keyed table took a node over its memory](r6-abandoned-contests-piled-up.md)
 - [An abandoned restore made the next see a lost log](r6-an-abandoned-restore-looked-like-a-lost-log.md)
 - [An abandoned restore outranked later writes](r6-an-abandoned-restore-outranked-later-writes.md)
+- [A group skipped a table that had taken its name](r6-an-arrival-left-no-mark.md)
 - [An attempt could get its own retry refused](r6-an-attempt-refused-its-own-retry.md)
 - [An empty catalog member started as its removed self](r6-an-empty-member-took-its-old-id.md)
+- [An equal write passed for a hedged copy](r6-an-equal-write-passed-for-a-copy.md)
+- [An erased table forgot its names](r6-an-erased-table-forgot-its-names.md)
 - [An erased table's name made offsets jump by billions](r6-an-erased-tables-name-jumped-by-billions.md)
 - [An erased row brought back the row that it had beaten](r6-an-erased-winner-brought-its-loser-back.md)
 - [An idle table stayed unsorted](r6-an-idle-table-stayed-unsorted.md)
 - [An interrupted restore made an old store look new](r6-an-interrupted-restore-makes-an-old-store-look-new.md)
 - [An offset by time lay before a keyed partition's start](r6-an-offset-by-time-lay-before-the-start.md)
 - [The last release's full store refused checkpoints after a delete](r6-an-old-full-store-refused-checkpoints.md)
+- [An older backup brought marks without their names](r6-an-older-backup-brought-bare-marks.md)
 - [A short outage ended kafka-go's consumers](r6-an-outage-ended-kafka-go.md)
 - [A short outage ended kafka-python's consumers](r6-an-outage-ended-kafka-python.md)
 - [An outage made rejects of updates of primary keys](r6-an-outage-makes-rejects-of-moves.md)
@@ -627,6 +643,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A read with `after` showed a late row of a deleted key](r6-changes-kept-a-deleted-keys-late-row.md)
 - [A keyed table's changes kept a key that a statement had deleted](r6-changes-kept-an-updated-away-key.md)
 - [Changes showed a deleted key's late event](r6-changes-showed-a-deleted-keys-late-event.md)
+- [ClickHouse could not read through `/iceberg/rw`](r6-clickhouse-through-rw.md)
 - [A commit was refused because its table had been renamed](r6-commit-after-a-rename.md)
 - [Confirmed commits of offsets were undone](r6-commits-in-order.md)
 - [A read token filled the store with commits](r6-commits-pass-the-quota.md)
@@ -674,14 +691,17 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Consumer groups were stuck after a loss in their table](r6-groups-stuck-after-a-loss.md)
 - [An append failed while pandas was being imported](r6-half-imported-pandas.md)
 - [An upgraded cluster had no histories until finish-upgrade](r6-histories-before-finish-upgrade.md)
+- [Holding a Kafka producer to its quota (tried, and taken out)](r6-holding-a-producer-to-its-quota.md)
 - [An incremental read doubled the oldest rows](r6-incremental-read-doubled-the-oldest-rows.md)
 - [An incremental read lacked the oldest rows](r6-incremental-read-lacked-the-oldest-rows.md)
 - [A whole number in a JSON record was rounded](r6-json-record-was-rounded.md)
+- [kafka-go stayed with a cut-off node](r6-kafka-go-stayed-with-a-cut-off-node.md)
 - [kafka-python was stranded when the three nodes that it knew died](r6-kafka-python-knew-three-nodes.md)
 - [The listed limits of Kafka's clients](r6-kafkas-listed-limits.md)
 - [A keyed table's consumers get expired rows (open)](r6-keyed-consumers-get-expired-rows.md)
 - [A keyed table's consumers got deleted rows](r6-keyed-consumers-got-deleted-rows.md)
 - [A keyed table's consumers skipped superseded rows and removals](r6-keyed-consumers-read-live-copies.md)
+- [Digests of writes under the cluster's key (tried, and taken out)](r6-keyed-digests.md)
 - [An INSERT into a keyed table can get a conflict](r6-keyed-inserts-conflict.md)
 - [A landed write was called not made behind a proxy without OPTIONS](r6-landed-write-called-not-made.md)
 - [The ids of very large deletes took nodes over their memory](r6-large-deletes-and-memory.md)
@@ -692,12 +712,14 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Slow nodes undid changes in an outside catalog](r6-late-outside-entries.md)
 - [Unfinished uploads and the bundled store's own files outlived erasure](r6-leftovers-outlived-erasure.md)
 - [librdkafka read nothing more after an outage](r6-librdkafka-idled-after-an-outage.md)
+- [librdkafka took a partition's end for its start](r6-librdkafka-took-an-end-for-a-start.md)
 - [A token for one table could not read its changelog](r6-limited-tokens-read-no-changelog.md)
 - [A delete's live copies filled the store for good](r6-live-copies-filled-the-store.md)
 - [A stopped load could not be finished after a widening or an upgrade](r6-load-could-not-be-finished.md)
 - [A corrected file landed again once it was moved](r6-load-doubled-a-moved-file.md)
 - [`load` guessed at totals that it could not judge](r6-load-guessed-at-totals.md)
 - [`load` made up the digits that Excel had cut off](r6-load-invented-digits.md)
+- [`load` joined rows at ditto marks, and made strings of a column with `inf`](r6-load-joined-rows-at-ditto-marks.md)
 - [`load` made strings of times, and of columns with one marker](r6-load-made-strings.md)
 - [`--same-file` miscounted the rows of the last release](r6-load-miscounted-older-notes.md)
 - [Load took named totals for rows, and a row for a total](r6-load-misjudged-named-totals.md)
@@ -723,6 +745,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Catalog members dialled their former addresses](r6-members-dialled-former-addresses.md)
 - [A repeated micro-batch landed in two tables](r6-micro-batch-in-two-tables.md)
 - [A micro-batch with other rows was acknowledged and dropped](r6-micro-batch-with-other-rows.md)
+- [Updated primary keys became rejects although their deletes came](r6-moves-were-given-up-too-soon.md)
 - [A nested Protobuf message after a map was read as another](r6-nested-protobuf-message-mistaken.md)
 - [A new follower was taken for one that resumes](r6-new-follower-was-resumed.md)
 - [Nodes accepted the catalog of an unfinished restore](r6-nodes-accepted-an-unfinished-restore.md)
@@ -738,6 +761,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An alteration was overtaken by its own attempt](r6-overtaken-by-itself.md)
 - [An overwrite of a part removed a depot's row that it had not read](r6-overwrite-of-a-part.md)
 - [Overwrites passed for upserts, and an upsert for an overwrite](r6-overwrites-passed-for-upserts.md)
+- [A pack store's leftovers outlived erasure](r6-pack-stores-kept-their-leftovers.md)
 - [With pack stores, writes overran a full main store](r6-pack-stores-overran-a-full-main-store.md)
 - [A store at its quota kept all its old packs](r6-packs-on-a-store-at-its-quota.md)
 - [A padded producer's last number was 0](r6-padded-producer.md)
@@ -750,6 +774,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A published table stayed broken after a lost file or a move of the store](r6-published-tables-were-not-mended.md)
 - [Publishing just after an erasure kept the erased value](r6-publishing-kept-an-erased-value.md)
 - [The last release refused the repeat of a micro-batch](r6-put-back-refused-a-micro-batch.md)
+- [PyIceberg could not list a table's entries](r6-pyicebergs-table-of-entries.md)
 - [Python changed nested values on the way](r6-python-nested-values.md)
 - [A quota on writes held up a client's reads](r6-quota-holds-up-reads.md)
 - [Reads by time got older rows, or none](r6-reads-from-before-a-snapshot.md)
@@ -784,7 +809,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Single tokens starved an array](r6-single-tokens-starved-an-array.md)
 - [Five smaller wrong answers to Kafka's clients](r6-small-answers-to-consumers.md)
 - [Some jumps of the clocks did not hold a retention rule](r6-small-jumps-expired-rows-early.md)
-- [Debezium's snapshots mislead truncates and moves (open)](r6-snapshots-mislead-truncates-and-moves.md)
+- [Debezium's snapshots mislead truncates and moves](r6-snapshots-mislead-truncates-and-moves.md)
 - [Spark's table of manifests failed](r6-sparks-table-of-manifests.md)
 - [Staged files went before their 42 epochs had passed](r6-staged-files-went-before-their-epochs.md)
 - [A partition's end lacked an acknowledged record](r6-stale-partition-ends.md)
@@ -794,12 +819,14 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A stream from the bucket got rows from before its time](r6-stream-from-the-bucket.md)
 - [Spark's asynchronous planner delivered old rows](r6-streams-that-plan-ahead.md)
 - [Steady writes kept new tables and tokens out](r6-tails-take-the-room-for-definitions.md)
+- [What was tried for the last listed stalls](r6-the-last-listed-stalls.md)
 - [The snapshot with the latest time was a guard](r6-the-newest-snapshot-was-a-guard.md)
 - [Our own commands destroyed the only sound copy of a pack](r6-the-only-sound-copy-of-a-pack.md)
 - [The simulator ended CI alone](r6-the-simulator-ended-ci-alone.md)
 - [The test of slow nodes lacked cores](r6-the-slow-node-test-lacked-cores.md)
 - [The bundled store cut off its last batch for one flipped bit](r6-the-store-cut-off-a-damaged-batch.md)
 - [A disk from a member's last moment passed for current](r6-the-witness-trailed-the-log.md)
+- [Backdated batches, other databases' events and overtaking placeholders (open)](r6-three-faults-that-an-event-cannot-show.md)
 - [An alteration outlived its token, and a list lacked tables](r6-tokens-that-were-checked-too-early.md)
 - [A transaction's appends landed in reverse](r6-transactions-landed-in-reverse.md)
 - [A transaction rewrote the rows that its delete spared](r6-transactions-rewrote-survivors.md)
@@ -809,6 +836,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A truncate of one partition emptied the whole table](r6-truncate-of-a-partition-emptied-the-table.md)
 - [A truncate of many partitions left rows](r6-truncate-of-many-partitions-left-rows.md)
 - [Twice the load for a minute](r6-twice-the-load.md)
+- [A truncate left a row whose twins had come in one request](r6-twins-in-one-topic.md)
 - [Two deletes of one keyed row conflicted](r6-two-deletes-of-a-keyed-row.md)
 - [A column went null once its Avro union gained a record](r6-union-column-went-null.md)
 - [Writes get 504 at the start of an outage of the store](r6-unknown-answers-without-the-store.md)
@@ -817,6 +845,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [up went back to the former secret](r6-up-went-back-to-the-former-secret.md)
 - [An UPDATE of a keyed row deleted it](r6-update-lost-to-a-removal.md)
 - [Values outlive erasure in rejects and rescued fields](r6-values-in-rejects-and-rescued-fields.md)
+- [Verdicts on leads that could be a loss or a wrong answer](r6-verdicts-on-leads.md)
 - [Voters waited for ever for a learner that was ahead](r6-voters-waited-for-a-learner.md)
 - [What harm the defaults of tokens and store keys can do](r6-what-a-token-can-do-by-default.md)
 - [What erasure still can't reach](r6-what-erasure-cannot-reach.md)
