@@ -11,7 +11,9 @@ The position alone won't do: a blocking snapshot has [an old one](r6-snapshots-m
 
 **The cost.** A blocking snapshot of a table that has just been renamed leaves the rows alone that were changed under the old name in the 10 s before it.
 
-**What is left.** The twin still wins if Connect's clock is over 10 s ahead, and by reading over a change that was logged before the snapshot's position and committed after it.
+**What is left.** The twin still wins if Connect's clock is over 10 s ahead, and over a change that was logged before the snapshot's position and committed after it.
+For the latter, `real-debezium-snapshot-undoes-a-transaction-that-was-open` is expected to fail, and no fix was tried. Its change has a later time and a lower position, as has a new server's.
 
 A truncate that overtakes a parent's twin leaves that row, since it finds no live twin to take an origin from. `real-debezium-truncate-during-a-snapshot-leaves-late-twins` is expected to fail.
-No fix was built. One would look for the twin among the rows that have gone, which no index covers, for every batch of a snapshot.
+An attempt looked for the twin among the rows that have gone, once the table had a truncation later than the snapshot. In one run on a busy machine, 52 rows of 10,000 stayed where 6,260 had, and the case took 135 s where it had taken 53.
+The 52 were not traced. They may be rows whose parent's twin landed first. Since it was slow and the table was still wrong, it was undone.

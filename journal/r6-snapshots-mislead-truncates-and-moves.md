@@ -11,6 +11,9 @@ A first version also asked for a higher `lsn`, and changed nothing: real Debeziu
 
 **The tests** are `real-debezium-blocking-snapshot-gives-a-move-another-rows-value` and `debezium-move-behind-a-snapshot-keeps-its-value`. It costs no further read.
 
+A snapshot after a restart of Connect can also see a move that is later than its own time. The old key then has no row, and the move and all later updates were rejects.
+So a move without an old row takes its own key's row too, if that is a snapshot's. The test is `real-debezium-key-update-during-a-second-snapshot-freezes-its-row`.
+
 **What is left.** If the stream deletes the new key's row first, as when two rows swap keys, the move still goes by the old key. `debezium-swap-behind-a-snapshot-swaps-values` is expected to fail.
 To reject such moves was not built. It would take whole rows out of the table, and by the word of Connect's clock alone.
 

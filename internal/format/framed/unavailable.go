@@ -134,11 +134,15 @@ func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
 		case next.op == opCreate && next.source.IsBehind(newest[key]) && next.isFilledBy(before):
 			// A snapshot has read this key's row after the move, and by then the old key may have had another.
 		case next.op == opCreate:
+			own := before
 			if before = old; awaited {
 				handed, refusal := from.Await(place, slices.Collect(maps.Keys(next.lacks)))
 				before, waiting[key], err = handed.values, refusal != nil, cmp.Or(err, refusal)
 			} else {
 				waiting[key] = unfinished[place]
+			}
+			if _, ofSnapshot := newest[key].Snapshot(); before == nil && ofSnapshot {
+				before = own // The snapshot began before the move, but came to its table afterwards.
 			}
 		}
 		f.fill(next, before)
