@@ -20,4 +20,14 @@ A node that is short of CPU tells a refused depot to stay away for up to 8 s. Th
 **The test** is `TestShortExcessesDoNotAddUpToALongOverload`.
 
 **What it costs.** Bursts that come over 2 s apart each get their grace again, as at `143dcc3b`. Under twice the load on a store that throttles, 282 and 285 writes a second landed from 30 to 60 s, against 176 and 230 without the fix.
-Without the exception for such a store, one run had 155. In none did the overload pass in time, which is [still open](r6-twice-the-load.md#still-open). **The rolling restart was not timed again on real nodes.**
+Without the exception for such a store, one run had 155. In none did the overload pass in time, which is [still open](r6-twice-the-load.md#still-open).
+
+**On real nodes.** `bench --nodes 24 --zones 3 --scale 2 --plain-rate 0 --cloud --store-profile s3 --warmup 5s --faults rolling-restart` ran three times for each build, in turn, on 32 quiet cores. Every check passed.
+
+| | `143dcc3b` | `7107c09d`, which has this fix |
+| --- | --- | --- |
+| the longest stall, in seconds | 10.6, 8.1, 9.6 | 4.3, 3.2, 7.2 |
+| attempts that got 429 | 46, 37, 44 | 0, 44, 0 |
+| evictions | 0, 0, 2 | 0, 0, 1 |
+
+So the stall is no longer worse. But `143dcc3b` had taken 8.4, 6.6 and 3.9 s in the earlier timing, so the scatter is as large as the difference. With so few 429s, **these runs don't show that the gate was the cause.** The fix was not timed alone.

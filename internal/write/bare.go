@@ -89,7 +89,7 @@ type producerIn struct {
 // loss is what is known of a former table that can't be asked.
 type loss struct {
 	released table.Epoch // in which it gave the name up
-	returned bool        // the present table may have had the name before it, too
+	returned bool        // the table in which a lower number is sought may have had the name before it, too
 }
 
 // checkGoneOn is for a bare write that a lost table may have. later are the former tables that had the name after that one.
@@ -101,7 +101,9 @@ func (s *Service) checkGoneOn(ctx context.Context, w Write, lost loss, later []t
 	}
 	if numbered {
 		for _, id := range append([]table.ID{w.Table}, later[:min(len(later), maxAsked)]...) {
-			if lower, err := s.lowerSequence(ctx, id, &w, lost); err != nil {
+			if lower, err := s.lowerSequence(ctx, id, &w, lost); errors.Is(err, ErrErased) && id != w.Table {
+				continue // A copy from before its erasure has shown that it lacks the write.
+			} else if err != nil {
 				return fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // whatever it was, it is no fault of the write
 			} else if lower != 0 {
 				key.producer = strings.Clone(key.producer)
@@ -127,6 +129,10 @@ func (s *Service) lowerSequence(ctx context.Context, id table.ID, w *Write, lost
 	lower, version, err := s.landingBefore(ctx, &snap, w.Name)
 	if err != nil || version == 0 {
 		return 0, err
+	}
+	// The catalog keeps only a table's last hold on a name, so any former table may have had an earlier one.
+	if id != w.Table && lost != (loss{}) {
+		lost.returned = true
 	}
 	if since, err := s.isSinceLoss(ctx, &snap, version, w.TableName, lost); err != nil || !since {
 		return 0, err

@@ -81,7 +81,7 @@ func (s *Service) ask(w Write, of *table.Snapshot) (Earlier, error) {
 	return Earlier{Table: of.ID, TableName: of.Root.Name, Version: version}, err
 }
 
-// nameAt returns the name that a table had in a version. Where the history has been trimmed, that is the oldest name that it shows.
+// nameAt returns the name that a table had in a version. It is table.ErrNameReused if a rename since then may have been trimmed from the history.
 func (s *Service) nameAt(ctx context.Context, id table.ID, version uint64) (string, error) {
 	snap, err := s.readID(ctx, id, version)
 	if err != nil {
@@ -91,13 +91,13 @@ func (s *Service) nameAt(ctx context.Context, id table.ID, version uint64) (stri
 	if err != nil {
 		return "", err
 	}
-	for record, err := range s.config.Archive.History(ctx, snap, max(version, trimmed)) {
+	if trimmed > version {
+		return "", fmt.Errorf("%w: its rows have expired from %s, which may have had this name then", table.ErrNameReused, snap.Root.Name)
+	}
+	for record, err := range s.config.Archive.History(ctx, snap, version) {
 		if err != nil || record.Change.OldName != "" {
 			return record.Change.OldName, err
 		}
-	}
-	if trimmed > version {
-		return "", fmt.Errorf("%w: its rows have expired from %s, which may have had this name then", table.ErrNameReused, snap.Root.Name)
 	}
 	return snap.Root.Name, nil
 }
