@@ -1,6 +1,5 @@
 """Stands between an engine and a node, so that a test can act at the moment of a commit."""
 
-import functools
 import http.client
 import http.server
 import re
@@ -18,7 +17,6 @@ class Proxy(http.server.ThreadingHTTPServer):
         self.commits, self.statuses, self.holding = [], [], threading.Lock()
         self.action = b"add-snapshot"  # by which a commit is known
         self.on_load, self.loads = None, 0
-        self.delays, self.delayed = False, None  # It answers the next commit with 504, and keeps a function that sends it and returns its status.
         self.rewrite = lambda path, answer: answer
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -43,11 +41,14 @@ class Handler(http.server.BaseHTTPRequestHandler):
             proxy.loads += 1
             if proxy.on_load:
                 proxy.on_load()
-        send = functools.partial(self.forward, target, self.command, self.path, body, {k: self.headers[k] for k in self.headers if k.lower() != "upgrade"})
-        if is_commit and proxy.delays:
-            (status, answer), proxy.delays, proxy.delayed = self.LOST, False, lambda: send()[0]
-        else:
-            status, answer = send()
+        connection = http.client.HTTPConnection(urllib.parse.urlsplit(target).netloc)
+        try:
+            connection.request(self.command, self.path, body or None, {k: self.headers[k] for k in self.headers if k.lower() != "upgrade"})
+            response = connection.getresponse()
+            status, answer = response.status, proxy.rewrite(self.path, response.read())
+        except (OSError, http.client.HTTPException):
+            status, answer = self.LOST
+        connection.close()
         if is_commit:
             proxy.statuses.append(status)
             if proxy.loses_reply:
@@ -57,17 +58,6 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(answer)))
         self.end_headers()
         self.wfile.write(answer)
-
-    def forward(self, target, method, path, body, headers):
-        connection = http.client.HTTPConnection(urllib.parse.urlsplit(target).netloc)
-        try:
-            connection.request(method, path, body or None, headers)
-            response = connection.getresponse()
-            return response.status, self.server.rewrite(path, response.read())
-        except (OSError, http.client.HTTPException):
-            return self.LOST
-        finally:
-            connection.close()
 
     do_GET = do_HEAD = do_POST = do_DELETE = relay
 

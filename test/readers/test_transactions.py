@@ -13,12 +13,11 @@ import pyarrow
 import pytest
 import writers
 from proxy import Proxy
-from pyiceberg.catalog import load_catalog
-from pyiceberg.exceptions import BadRequestError
+from pyiceberg.exceptions import BadRequestError, CommitFailedException
 from pyiceberg.types import LongType
 from test_overwrites import NOT_ALLOWED, REFUSED
 from test_statements import TEN, cluster_with, new_table
-from writers import OVERWRITABLE, SNAPSHOT, append, commits_in, rows_in
+from writers import OVERWRITABLE, append, commits_in, rows_in
 
 pytestmark = [pytest.mark.xdist_group("transactions"), pytest.mark.filterwarnings("ignore:Merge on read", "ignore:Delete operation did not match")]
 arrow = writers.PyIceberg.arrow
@@ -213,51 +212,26 @@ def test_a_transaction_of_upserts_lands_though_they_rewrite_each_other(site: loc
     assert rows_in(node, table) == sorted(want.values())
 
 
-never_retries = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another job's append: journal/r6-late-commit-after-its-rerun.md")
-
-
-@pytest.mark.parametrize("kind, properties", [
-    (writers.PyIceberg, {}), (writers.Spark, {}), pytest.param(writers.PyIceberg, SNAPSHOT, marks=never_retries),
-], ids=["PyIceberg", "Spark", "without retries"])
-def test_a_late_commit_gives_way_to_a_rerun_with_other_values(site: local.Cluster, kind: Any, properties: dict[str, str]) -> None:
-    table, node = new_table(site, properties=properties)
-    with Proxy(site.urls[0]) as proxy:
-        engine, proxy.delays = kind(site, proxy.url), True
-        with pytest.raises(Exception, match="the reply was lost"):
-            engine.insert(table, [(10, 0, 1)])
-        time.sleep(6)
-        engine.insert(table, [(10, 0, 2), (11, 0, 2)])
-        assert proxy.delayed() == 409
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another job's append: journal/r6-late-commit-after-its-rerun.md")
+def test_a_late_commit_gives_way_to_a_rerun_with_other_values(site: local.Cluster) -> None:
+    (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
+    late = engine.load(table).transaction()
+    late.append(arrow([(10, 0, 1)]))
+    time.sleep(5)
+    engine.insert(table, [(10, 0, 2)])
+    with contextlib.suppress(CommitFailedException):
+        late.commit_transaction()
     assert rows_in(node, table, "n.eq.10") == [(10, 0, 2)]
 
 
-@pytest.mark.parametrize("v", [1, 2], ids=["the same rows", "other rows"])
-def test_a_client_that_still_waits_lands_its_rows_by_its_retry(site: local.Cluster, v: int) -> None:
+def test_a_client_that_still_waits_lands_the_same_rows_by_its_retry(site: local.Cluster) -> None:
     (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
     slow = engine.load(table).transaction()
     slow.append(arrow([(10, 0, 1)]))
     time.sleep(5)
-    engine.insert(table, [(10, 0, v)])
+    engine.insert(table, [(10, 0, 1)])
     slow.commit_transaction()
-    assert rows_in(node, table, "n.eq.10") == [(10, 0, 1), (10, 0, v)]
-
-
-@pytest.mark.parametrize("kind", [writers.PyIceberg, writers.Spark])
-def test_an_append_whose_every_try_is_overtaken_gives_way_only_once(site: local.Cluster, kind: Any) -> None:
-    table, node = new_table(site)
-    with Proxy(site.urls[0]) as proxy:
-        engine = kind(site, proxy.url)
-
-        def overtake() -> None:
-            time.sleep(6)
-            token = proxy.commits[0][2]["Authorization"].split()[1].split("~pin~")[0]
-            load_catalog("same token", type="rest", uri=site.urls[1] + "/iceberg/rw", token=token).load_table(f"default.{table}").append(arrow([(11, 0, 0)]))
-            proxy.before = overtake
-
-        proxy.before = overtake
-        engine.insert(table, [(10, 0, 0)])
-        assert proxy.statuses == [409, 200]
-    assert rows_in(node, table) == [*TEN, (10, 0, 0), (11, 0, 0), (11, 0, 0)]
+    assert rows_in(node, table, "n.eq.10") == [(10, 0, 1)] * 2
 
 
 def test_an_upsert_on_two_columns_replaces_depots_rows(site: local.Cluster) -> None:

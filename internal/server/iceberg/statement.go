@@ -218,7 +218,6 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 		return err
 	}
 	merges := y.has((*snapshotMetadata).insertsUnmatched) || change.InsertsBeside(removed)
-	y.yieldsToAny = y.willRetry(t)
 	edit := remove.Edit{
 		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest, Remove: removed, Add: y.digesting(added),
 		Guards: y.guards(t, change, removed, merges),

@@ -57,8 +57,6 @@ type try struct {
 	target *publication
 	// rowsDigest is of the rows that it adds, once they have been read, or 0. See reruns.go.
 	rowsDigest uint64
-	// yieldsToAny says that any later rows of its token count as its rerun.
-	yieldsToAny bool
 	// mayBeOtherBatch says that it is a micro-batch whose name has landed, and that checkRepeat has failed.
 	mayBeOtherBatch bool
 }
