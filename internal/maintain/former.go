@@ -2,7 +2,9 @@ package maintain
 
 import (
 	"context"
+	"errors"
 
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -29,20 +31,48 @@ func (m *Maintainer) noteFormerNames(ctx context.Context, snap *table.Snapshot, 
 		return err
 	}
 	if until < archived { // as after an upgrade
-		if all, err := m.addNoted(ctx, snap.ID, names); !all {
+		all, err := m.addNoted(ctx, snap.ID, names)
+		if !all && err == nil {
+			all, err = m.addArchived(ctx, snap, names)
+		}
+		if !all {
 			return err
 		}
 	}
 	for i := range snap.Tail {
-		r := &snap.Tail[i]
-		if name := r.Change.Releases(); name != "" {
-			names[name] = max(names[name], r.Epoch, r.Change.Epoch)
-		}
+		addReleased(names, &snap.Tail[i])
 	}
 	if len(names) > maxFormerNames {
 		return nil
 	}
 	return m.Archive.SaveFormerNames(ctx, snap.ID, names, generation)
+}
+
+func addReleased(names table.FormerNames, r *table.Record) {
+	if name := r.Change.Releases(); name != "" {
+		names[name] = max(names[name], r.Epoch, r.Change.Epoch)
+	}
+}
+
+// maxVersionsForNames bounds the history that is searched, since a checkpoint waits for that.
+const maxVersionsForNames = 1 << 16
+
+// addArchived adds the names that a table's history shows, and reports whether those are all.
+func (m *Maintainer) addArchived(ctx context.Context, snap *table.Snapshot, names table.FormerNames) (bool, error) {
+	if snap.Root.Through > maxVersionsForNames {
+		return false, nil
+	}
+	for r, err := range m.Archive.History(ctx, *snap, 0) {
+		if errors.Is(err, table.ErrExpired) || archive.IsDamage(err) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		if addReleased(names, &r); r.Version >= snap.Root.Through {
+			break
+		}
+	}
+	return true, nil
 }
 
 // addNoted adds the names that the catalog has noted of a table, and reports whether those are all.
