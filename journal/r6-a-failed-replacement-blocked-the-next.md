@@ -11,3 +11,5 @@
 **The test** is `a-failed-replacement-blocks-the-next`.
 
 **The cost.** If two members are replaced at once with different `--members`, one may remove the other before it has started.
+
+**What is left.** Of five members, one that dies while it copies keeps another from returning (`a-dead-learner-blocks-another-members-return`). Its address is still a member's. No fix was tried.

@@ -289,6 +289,21 @@ func TestARestoreRefusesAStoreThatNodesOfAnotherCatalogUse(t *testing.T) {
 	}
 }
 
+func TestADeadNodesLateMarkerDoesNotStopARestore(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	markersQuietFor = time.Second
+	defer func() { markersQuietFor = 0 }()
+	listings := 0
+	late := meddled{s.store, "rollback-markers/", func() {
+		if listings++; listings == 3 { // at the end of the first watch
+			must(t, rollback.Leave(t.Context(), s.store, rollback.Marker{Position: table.Position{Revision: 1}, Cluster: "c"}))
+		}
+	}}
+	if _, err := Restore(t.Context(), s.catalog, late, s.backup(), Options{AcceptLoss: true}); err != nil {
+		t.Error(err)
+	}
+}
+
 // A node that slept through a restore may still upload a manifest of the history that was abandoned.
 func TestAnAbandonedHistoryNeverReplacesAShorterOneThatCameAfterIt(t *testing.T) {
 	s := newSite(t, openCatalog(t))

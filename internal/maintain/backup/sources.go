@@ -101,6 +101,12 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 		if err := checkNoMarkersAppear(ctx, s); err != nil {
 			return nil, err
 		}
+		late, err := rollback.List(ctx, s)
+		if err != nil {
+			return nil, err
+		} else if len(late) > 0 {
+			from.markers = late
+		}
 	}
 	for o, err := range s.List(ctx, overwrittenPrefix, "") {
 		var file []byte
@@ -171,25 +177,34 @@ func CheckNoNodeRuns(ctx context.Context, c *catalog.Client) error {
 	return err
 }
 
+// maxWatches is how often a restore waits for the markers to be quiet. One may be a dead node's late upload, but a node that runs keeps leaving them.
+const maxWatches = 3
+
 // checkNoMarkersAppear finds nodes that run with another catalog than the one that is being restored.
-// Idle nodes write the same marker again and again, so it goes by their ages.
 func checkNoMarkersAppear(ctx context.Context, s store.Store) error {
+	for range maxWatches {
+		if appears, err := markerAppears(ctx, s); err != nil || !appears {
+			return err
+		}
+	}
+	return errNodesElsewhere
+}
+
+// markerAppears waits until the youngest would be markersQuietFor old. Idle nodes write the same marker again and again, so it goes by their ages.
+func markerAppears(ctx context.Context, s store.Store) (bool, error) {
 	before, age, err := rollback.Youngest(ctx, s)
 	if err != nil || age >= markersQuietFor {
-		return err
+		return false, err
 	}
 	select {
 	case <-time.After(markersQuietFor - age):
 	case <-ctx.Done():
-		return ctx.Err()
+		return false, ctx.Err()
 	}
 	// Ages are in whole seconds. A store that does not tell them leaves only the names.
 	const slack = time.Second
 	after, now, err := rollback.Youngest(ctx, s)
-	if err == nil && (after != before || now != 0 && now < markersQuietFor-slack) {
-		return errNodesElsewhere
-	}
-	return err
+	return after != before || now != 0 && now < markersQuietFor-slack, err
 }
 
 // contents returns all that the restored catalog is to have but its tables.

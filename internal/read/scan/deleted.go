@@ -199,13 +199,23 @@ func (s *share) enterEarlier(ctx context.Context, first table.RowID, note func(c
 	} else if GenerationOf(&whole.Snapshot) != GenerationOf(&s.source.Snapshot) {
 		return table.ErrStale
 	}
-	r := s.reading(s.keys)
-	r.source, r.after, r.lookup = whole, 0, nil
-	err = s.enter(ctx, r.only(ids, s.Removals[0].Version-1), note)
-	if archive.IsDamage(err) { // A version is deleted because its pack is lost, and the changes after it must stay readable.
-		return nil
+	enter := func(ids table.RowSet) error {
+		if ids.IsEmpty() {
+			return nil
+		}
+		r := s.reading(s.keys)
+		r.source, r.after, r.lookup = whole, 0, nil
+		return s.enter(ctx, r.only(ids, s.Removals[0].Version-1), note)
 	}
-	return err
+	inFiles := ids.Within(0, whole.manifest.Head.NextRow)
+	if err := enter(inFiles); err != nil {
+		return err
+	}
+	// A version is deleted because its pack is lost, and the changes after it must stay readable.
+	if err := enter(ids.Without(inFiles)); !archive.IsDamage(err) {
+		return err
+	}
+	return nil
 }
 
 // eachWithoutSuccessor calls f with each row that an update took without bringing one that would have superseded it.

@@ -81,27 +81,47 @@ func (r *Result) firstArchivedExpiry(ctx context.Context) (expired table.RowSet,
 
 // checkNoGap returns a table.ErrExpired unless every row that was appended after a version is still stored, and not among lost.
 func (s *Scanner) checkNoGap(ctx context.Context, src *source, after uint64, lost table.RowSets) error {
+	return s.checkNoGapUpTo(ctx, src, after, src.Head.Version, lost)
+}
+
+// checkNoGapUpTo leaves out the rows that came after a last version.
+func (s *Scanner) checkNoGapUpTo(ctx context.Context, src *source, after, last uint64, lost table.RowSets) error {
 	m := src.manifest
 	if after >= src.Head.Version || !m.Removed.MayLack(&archive.Removed{}, after, src.firstRowUpTo(after)) &&
 		lost.CountWithin(src.firstRowUpTo(after), src.Head.NextRow) == 0 {
 		return nil
 	}
-	from := src.firstRowAfter(after)
-	if after < src.Root.Through {
-		// The files can't tell where the version ends, since its neighbours' rows may have gone.
-		next, err := s.recordAfter(ctx, src, after)
-		if err != nil {
-			return err
-		}
-		from = next.FirstRow
-	}
-	stored, err := s.countStored(ctx, src, from, src.Head.NextRow)
+	from, err := s.endOfVersion(ctx, src, after)
 	if err != nil {
 		return err
 	}
-	if stored-lost.CountWithin(from, src.Head.NextRow) < int64(src.Head.NextRow-from) {
+	end, err := s.endOfVersion(ctx, src, last)
+	if err != nil {
+		return err
+	}
+	stored, err := s.countStored(ctx, src, from, end)
+	if err != nil {
+		return err
+	}
+	if stored-lost.CountWithin(from, end) < int64(end-from) {
 		return fmt.Errorf("%w: rows that were appended after version %d have expired or been erased. To go on without them, read the table again, and follow it from there",
 			table.ErrExpired, after)
 	}
 	return nil
+}
+
+// endOfVersion returns the id of the first row after a version.
+func (s *Scanner) endOfVersion(ctx context.Context, src *source, version uint64) (table.RowID, error) {
+	switch {
+	case version >= src.Head.Version:
+		return src.Head.NextRow, nil
+	case version >= src.Root.Through:
+		return src.firstRowAfter(version), nil
+	}
+	// The files can't tell where the version ends, since its neighbours' rows may have gone.
+	next, err := s.recordAfter(ctx, src, version)
+	if err != nil {
+		return 0, err
+	}
+	return next.FirstRow, nil
 }

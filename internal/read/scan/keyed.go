@@ -179,7 +179,7 @@ func (r *Result) withSuperseded(ctx context.Context, partial bool) (err error) {
 		return nil
 	}
 	if r.removed, err = s.Removed(ctx, &src.Snapshot, src.manifest, 0); err == nil && !partial {
-		err = s.checkNoGap(ctx, src, r.after, r.removed)
+		err = s.checkNoGapUpTo(ctx, src, r.after, r.Version, r.removed)
 	}
 	return err
 }

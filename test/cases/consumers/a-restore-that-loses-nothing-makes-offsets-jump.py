@@ -1,5 +1,5 @@
 # needs: kafka
-"""C7, K3: offsets jump only after "a restore that may have lost rows of the table" (docs/reference/kafka.md). After a restore that names no loss, and needs no
+"""Offsets jump only after "a restore that may have lost rows of the table" (docs/reference/kafka.md). After a restore that names no loss, and needs no
 --accept-loss, those of every table with a retention rule jump by billions. A Spark stream with maxOffsetsPerTrigger never gets across that (docs/known-issues.md).
 The jump also wipes out the mark of a table's arrival under a name, so that the former table's group is out of range, and skips rows. The settings are the defaults."""
 import json
