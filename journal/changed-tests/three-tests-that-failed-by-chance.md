@@ -20,3 +20,10 @@ It now settles such a change, but only if its transport has seen an attempt of t
 
 It [failed in 1 run of 48](../r5-a-copying-member-gave-up.md), since its next round took a disk while the rebooted member was still copying. Three members allow for one lost disk, and [no more is possible](../r6-the-last-listed-stalls.md).
 Each round now also demands that the rebooted member serves again within 30 s. Nothing else has changed. Three runs held.
+
+## Checked by a second reader
+
+- **The level table:** as strict. The limits and rows are the same, and the load is steadier.
+- **The learner:** as strict within the promise, with one more demand. A next round no longer begins while the rebooted member copies.
+- **The tokens: not as strict.** Every token is checked as before, and each excused answer is one that the manual allows. But the test has no fault, and it excuses up to 240 such answers without showing that the catalog stood still.
+  So a node that gave a needless 503 or 504 to one request in a hundred would now pass. To be as strict, it would have to probe the catalog itself, and excuse only the requests that met a stall.

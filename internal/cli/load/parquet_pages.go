@@ -2,6 +2,7 @@ package load
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -65,7 +66,22 @@ type pageSource struct {
 
 type emptyPage struct{ chunkStart, start, end, chunkEnd int64 }
 
+// ReadAt ends a chunk as much sooner as it has moved up. In a column of lists, the library looks for more pages of version 2 until the chunk ends.
 func (s *pageSource) ReadAt(p []byte, offset int64) (int, error) {
+	var end, hidden int64
+	for _, page := range s.hidden {
+		if page.chunkStart <= offset && offset < page.chunkEnd {
+			end, hidden = page.chunkEnd, hidden+page.end-page.start
+		}
+	}
+	if left := max(0, end-hidden-offset); hidden > 0 && left < int64(len(p)) {
+		n, err := s.readMovedUp(p[:left], offset)
+		return n, cmp.Or(err, io.EOF)
+	}
+	return s.readMovedUp(p, offset)
+}
+
+func (s *pageSource) readMovedUp(p []byte, offset int64) (int, error) {
 	from := offset
 	for _, page := range s.hidden {
 		switch before := page.start - from; {
@@ -76,7 +92,7 @@ func (s *pageSource) ReadAt(p []byte, offset int64) (int, error) {
 			if n, err := s.file.ReadAt(p[:before], from); err != nil {
 				return n, err
 			}
-			n, err := s.ReadAt(p[before:], offset+before)
+			n, err := s.readMovedUp(p[before:], offset+before)
 			return int(before) + n, err
 		}
 	}

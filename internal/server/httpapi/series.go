@@ -26,6 +26,16 @@ func (h *handler) scopeProducerSeries(token string, given givenName) (table.Name
 	return name, nil
 }
 
+// unscoped returns a name that tells the writes of one token apart, without a look at that token.
+func (g givenName) unscoped() (table.Name, error) {
+	if g.producer == nil || g.series == nil {
+		return g.parse()
+	}
+	name, err := givenName{key: g.key, series: g.series, sequence: g.sequence}.parse()
+	name.Key += "\n" + g.producer[0] // No other name has a line end.
+	return name, err
+}
+
 const besideHeader = "Turntable-Beside"
 
 // partitionBeside returns what keeps a request's write in order with a producer's for Kafka's consumers, or 0.

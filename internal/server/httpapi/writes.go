@@ -163,7 +163,7 @@ func (in *bundled) address(line []byte) error {
 		return err
 	}
 	in.charge.Client.Table, in.generation, in.given = tbl, heading.Generation, heading.name()
-	in.name, err = in.given.parse()
+	in.name, err = in.given.unscoped()
 	return err
 }
 
