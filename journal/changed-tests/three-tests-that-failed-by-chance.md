@@ -27,3 +27,5 @@ Each round now also demands that the rebooted member serves again within 30 s. N
 - **The learner:** as strict within the promise, with one more demand. A next round no longer begins while the rebooted member copies.
 - **The tokens: not as strict.** Every token is checked as before, and each excused answer is one that the manual allows. But the test has no fault, and it excuses up to 240 such answers without showing that the catalog stood still.
   So a node that gave a needless 503 or 504 to one request in a hundred would now pass. To be as strict, it would have to probe the catalog itself, and excuse only the requests that met a stall.
+
+So the change to the tokens' test was undone, and it is as it was. It can still fail on a machine whose catalog stands still for seconds.

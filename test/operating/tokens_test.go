@@ -76,22 +76,23 @@ func TestManyTokensMadeThroughAllNodesAtOnce(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, up.Config{})
 	d := depotOf(t, c, "scans")
-	admin := newSettler(t, d.URLs, makeToken(t, c, "admin", "--right", "admin"))
+	admin, err := client.New(client.Config{URLs: d.URLs, Token: makeToken(t, c, "admin", "--right", "admin")})
+	must(t, err)
 	d.Client.Transport = &http.Transport{MaxIdleConnsPerHost: 48}
 	holders := make([]*caller, 5000)
 	var group errgroup.Group
 	group.SetLimit(48)
 	for i := range holders {
 		group.Go(func() error {
-			token, err := admin.create(t.Context(), client.Token{Name: fmt.Sprint("depot-", i), Right: "append", Producer: fmt.Sprint("p", i)})
+			token, err := admin.CreateToken(t.Context(), client.Token{Name: fmt.Sprint("depot-", i), Right: "append", Producer: fmt.Sprint("p", i)})
 			holders[i] = &caller{&cluster.Caller{URLs: d.URLs, Token: token.Secret, Client: d.Client}}
 			for n := 0; i%50 == 0 && n < len(d.URLs) && err == nil; n++ {
-				if status, answer := admin.ask(holders[i], http.MethodPost, "/v1/tables/scans/rows", `{"id": 1}`); status != http.StatusOK {
+				if status, answer := holders[i].call(http.MethodPost, "/v1/tables/scans/rows", `{"id": 1}`); status != http.StatusOK {
 					err = fmt.Errorf("a new token got %d %s", status, answer)
 				}
 			}
 			if i%2 == 1 && err == nil {
-				err = admin.revoke(t.Context(), token.Name)
+				err = admin.RevokeToken(t.Context(), token.Name)
 			}
 			return err
 		})
@@ -105,7 +106,7 @@ func TestManyTokensMadeThroughAllNodesAtOnce(t *testing.T) {
 	for i, holder := range holders {
 		group.Go(func() error {
 			for range d.URLs { // 403 shows that the node knows the token.
-				if status, answer := admin.ask(holder, http.MethodGet, "/v1/tables", ""); status != []int{http.StatusForbidden, http.StatusUnauthorized}[i%2] {
+				if status, answer := holder.call(http.MethodGet, "/v1/tables", ""); status != []int{http.StatusForbidden, http.StatusUnauthorized}[i%2] {
 					return fmt.Errorf("token %d got %d %s", i, status, answer)
 				}
 			}
@@ -113,10 +114,6 @@ func TestManyTokensMadeThroughAllNodesAtOnce(t *testing.T) {
 		})
 	}
 	must(t, group.Wait())
-	// One stall of the catalog meets all 48 callers.
-	if n := admin.setbacks.Load(); n > 5*48 {
-		t.Errorf("%d requests got no verdict at first", n)
-	}
 	listed, err := admin.Tokens(t.Context())
 	if must(t, err); len(listed) != 1+len(holders)/2 || listed[0].Name != "admin" || "depot-"+listed[1].Producer[1:] != listed[1].Name {
 		t.Errorf("%d tokens are listed, starting with %v", len(listed), listed[:2])
