@@ -9,7 +9,7 @@ The position alone won't do: a blocking snapshot has [an old one](r6-snapshots-m
 
 **The tests** are `real-debezium-snapshot-of-a-partitioned-table-undoes-changes` and `TestAnEventPrecedesAnotherOnlyIfThatIsCertain`.
 
-**The cost.** A blocking snapshot of a table that has just been renamed leaves the rows alone that were changed under the old name in the 10 s before it.
+**The cost.** A blocking snapshot under another name than the events' left the rows alone that were changed in the 10 s before it. That is [now so only early in the log](r6-a-blocking-snapshot-skipped-recent-rows.md).
 
 **What is left.** The twin still wins if Connect's clock is over 10 s ahead, and over a change that was logged before the snapshot's position and committed after it.
 For the latter, `real-debezium-snapshot-undoes-a-transaction-that-was-open` is expected to fail, and no fix was tried. Its change has a later time and a lower position, as has a new server's.

@@ -23,3 +23,17 @@ func TestATablesArrivalIsMarkedWithoutAJumpAndOutlastsALoss(t *testing.T) {
 		}
 	}
 }
+
+func TestTheArrivalOfATableThatHasNeverJumpedIsMarked(t *testing.T) {
+	var s table.Snapshot
+	s.Head.NextRow = 3
+	j := s.Arriving().Jumps
+	if j.Arrived() != 3 || j.Last() != 0 {
+		t.Fatalf("the arrival gives %v", j)
+	}
+	for n := range int64(6) {
+		if j.Offset(n) != n || j.Position(n) != n {
+			t.Errorf("%v changes the offset %d", j, n)
+		}
+	}
+}

@@ -186,8 +186,10 @@ func (j Jumps) marked(position int64) (marked Jumps) {
 			marked = append(marked, jump)
 		}
 	}
-	if position == 0 || len(j) == 0 {
+	if position == 0 {
 		return marked
+	} else if len(j) == 0 {
+		marked = Jumps{{}} // The first is never a mark.
 	}
 	return append(marked, Jump{position, j.Offset(position)})
 }

@@ -119,6 +119,9 @@ func (s Source) SharesTransaction(other Source) bool {
 // snapshotSlack is how many milliseconds a snapshot's time, which Connect takes after its position, may lie beyond the first commits that it lacks.
 const snapshotSlack = 10_000
 
+// snapshotReach is how many bytes of the log those commits may lie beyond its position. A blocking snapshot has the first one's, which is soon further behind.
+const snapshotReach = 64 << 20
+
 // Earliest is for an ordered Source. It sorts before all those that s precedes.
 func (s Source) Earliest() Source {
 	if s[opAt] != 'r' {
@@ -135,7 +138,8 @@ func (s Source) Precedes(later Source) bool {
 		return false
 	case later[opAt] == 'r': // A snapshot has Connect's time, and lacks the transactions that were open at its position.
 		return false
-	case s[opAt] == 'r' && s.origin() != later.origin(): // It may be a parent's twin, which its partition's events overtake.
+	case s[opAt] == 'r' && s.origin() != later.origin() && later.position()-s.position() < snapshotReach:
+		// It may be a parent's twin, which its partition's events overtake.
 		return s.millis() < later.millis()+snapshotSlack
 	case s.Time() == later.Time(): // An insert is logged before it waits for the transaction that holds its key.
 		return s[opAt] != 'c' || s.SharesTransaction(later)

@@ -20,6 +20,8 @@ func TestAnEventPrecedesAnotherOnlyIfThatIsCertain(t *testing.T) {
 		"a late row of a snapshot":           {at(1, 10, 1, 'r'), at(2, 20, 2, 'u'), true},
 		"a twin with Connect's time":         {table.NewSource(90, 10, 7, 1, 'r'), at(2, 20, 2, 'u'), true},
 		"a later snapshot under a new name":  {table.NewSource(60_000, 10, 7, 1, 'r'), at(2, 20, 2, 'u'), false},
+		"a blocking snapshot of a parent":    {table.NewSource(90, 10, 7, 1, 'r'), at(2, 1<<27, 2, 'u'), false},
+		"a twin that is far behind":          {table.NewSource(1, 10, 7, 1, 'r'), at(2, 1<<27, 2, 'u'), true},
 		"a blocking snapshot":                {at(90, 10, 1, 'r'), at(2, 20, 2, 'u'), false},
 		"an insert that waited for a delete": {at(2, 10, 1, 'c'), at(2, 20, 2, 'd'), false},
 		"a repeat":                           {at(2, 20, 2, 'u'), at(2, 20, 2, 'u'), false},

@@ -385,6 +385,8 @@ func (*fake) Settle(context.Context, write.Write, table.ID) (write.Earlier, erro
 
 func (*fake) StartRevision() int64 { return 1 }
 
+func (*fake) RequireFormat(context.Context, table.Format, string) error { return nil }
+
 func (*fake) LastReleased(context.Context, string) (map[table.ID]int64, error) { return nil, nil }
 
 func (f *fake) ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error) {

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -33,22 +32,27 @@ type seenSnapshot struct {
 // Twins may be in any two of them, even of one topic, since a key's partition goes by its schema's name too.
 type startedBatches struct {
 	batches []*batch
-	// firstPart is the first part of a snapshot that the request has shown. mixed: it has shown another too.
-	firstPart table.SourceSnapshot
-	mixed     bool
+	// parts has the parts of snapshots that each has shown, by its index.
+	parts map[int][]table.SourceSnapshot
 }
 
-func (s *startedBatches) show(part table.SourceSnapshot) {
-	s.firstPart = cmp.Or(s.firstPart, part)
-	s.mixed = s.mixed || part != s.firstPart
-}
-
-// mayHaveTwins is empty while the request has rows of only one origin, so that its batches land together.
-func (s *startedBatches) mayHaveTwins() []*batch {
-	if !s.mixed {
-		return nil
+// show is for the batch that is being started.
+func (s *startedBatches) show(parts []table.SourceSnapshot) {
+	if s.parts == nil {
+		s.parts = map[int][]table.SourceSnapshot{}
 	}
-	return s.batches
+	s.parts[len(s.batches)] = parts
+}
+
+// mayHaveTwins leaves out those that have the same single origin as the one that is being started, so that such batches land together.
+func (s *startedBatches) mayHaveTwins() (found []*batch) {
+	own := s.parts[len(s.batches)]
+	for i, b := range s.batches {
+		if other := s.parts[i]; len(other) > 1 || len(other) == 1 && !slices.Equal(other, own) {
+			found = append(found, b)
+		}
+	}
+	return found
 }
 
 func newSeenSnapshots() *lru.Cache[snapshotKey, *seenSnapshot] {
@@ -56,9 +60,13 @@ func newSeenSnapshots() *lru.Cache[snapshotKey, *seenSnapshot] {
 }
 
 func (p *parsing) joinTwins(events *framed.Events, from eventTable) error {
+	parts := events.Snapshots()
+	if len(parts) == 0 {
+		return nil
+	}
+	p.started.show(parts)
 	var doubtful []*seenSnapshot
-	for _, s := range events.Snapshots() {
-		p.started.show(s)
+	for _, s := range parts {
 		key := snapshotKey{from.name, s.Position}
 		seen, known := p.snapshots.Get(key)
 		if !known {

@@ -37,6 +37,7 @@ type Catalog interface {
 	FreeAt(ctx context.Context, name string) (revision int64, err error)
 	FreeOffset(ctx context.Context, name string, id table.ID, now table.Epoch) (int64, error)
 	LastReleased(ctx context.Context, name string) (map[table.ID]int64, error)
+	RequireFormat(ctx context.Context, needed table.Format, things string) error
 	CheckRoom(ctx context.Context) error
 	CheckColumns(ctx context.Context, columns table.Schema) error
 	PadLog(ctx context.Context, root *table.Root) error
@@ -261,8 +262,17 @@ func (a Alterer) Name(ctx context.Context, name string, mayAdminister func(name 
 			return change, cmp.Or(err, table.ErrOvertaken)
 		}
 		free, err := a.Catalog.FreeOffset(ctx, change.Name, s.ID, s.Epoch)
-		if change.Renumbering = s.NumberedFrom(free); err == nil && free > 0 && change.Renumbering == nil {
-			change.Renumbering, err = a.arrival(ctx, s, change.Name)
+		if change.Renumbering = s.NumberedFrom(free); err != nil || change.Renumbering != nil {
+			return change, err
+		}
+		if free == 0 && s.Head.Position() == 0 {
+			return change, nil
+		}
+		change.Renumbering, err = a.arrival(ctx, s, change.Name)
+		if free == 0 && change.Renumbering != nil { // The former table was empty, or the cluster's offsets can't jump yet.
+			if err = a.Catalog.RequireFormat(ctx, table.FormatChecked, "marks"); errors.Is(err, table.ErrInvalid) {
+				change.Renumbering, err = nil, nil
+			}
 		}
 		return change, err
 	}

@@ -32,7 +32,7 @@ func (s *Service) renumber(ctx context.Context, name string, t *catalog.Topic, l
 		t.Deleted = &from
 	}
 	overlaps := used > next.Root.Jumps.Offset(0)
-	if isAnother := used > 0 && !t.Former.Has(next.ID); isAnother || held || overlaps {
+	if isAnother := (used > 0 || hadTable) && !t.Former.Has(next.ID); isAnother || held || overlaps {
 		t.Arrived = next.EndOffset()
 	}
 	if err == nil && overlaps {
