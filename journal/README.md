@@ -515,6 +515,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Roles are spread over zones](r5-zones.md)
 - [A drop landed after the undrop that was meant to settle it](r6-a-404-superseded-nothing.md)
 - [After a restore, tables that were never renamed asked for a generation](r6-a-backup-lost-the-names-of-marks.md)
+- [A bundle refused a producer's series](r6-a-bundle-refused-a-producers-series.md)
 - [The changes of one key were held without a bound](r6-a-busy-key-had-no-bound.md)
 - [A rule whose record a checkpoint had taken was not held](r6-a-checkpointed-rule-was-not-held.md)
 - [A librdkafka consumer that closed made its group skip records](r6-a-closing-consumer-skipped-records.md)
@@ -544,6 +545,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The repeat of a landed delete was told `not_written`](r6-a-landed-delete-was-called-not-written.md)
 - [A large delete made a keyed table's consumers crawl](r6-a-large-delete-slowed-consumers.md)
 - [A producer's large frame was in another partition](r6-a-large-frame-left-its-partition.md)
+- [A dead node's late marker stopped a restore](r6-a-late-marker-stopped-a-restore.md)
 - [A number out of order was refused after an erasure](r6-a-late-number-was-refused.md)
 - [A parent's twin undid the first changes after a snapshot](r6-a-late-twin-undid-changes.md)
 - [One load with `--as` hid that a file had changed](r6-a-load-with-as-hid-a-changed-file.md)
@@ -571,6 +573,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A group that had read everything showed a large lag](r6-a-quiet-partition-seemed-to-lag.md)
 - [A write that the store had turned down was called unknown](r6-a-refused-upload-was-called-unknown.md)
 - [A rehearsal on the real store looks like a move (open)](r6-a-rehearsal-looks-like-a-move.md)
+- [A rejected insert's large value is not found (open)](r6-a-rejected-inserts-large-value.md)
 - [The command printed a removal as a row](r6-a-removal-printed-as-a-row.md)
 - [A replaced catalog member put its successor out](r6-a-replaced-member-evicted-its-successor.md)
 - [A restart forgot to end a revoked token's store keys](r6-a-restart-forgot-a-revocation.md)
@@ -600,10 +603,12 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A first try of this release left a stale key for Kafka's producers](r6-a-stale-producers-key.md)
 - [A store that the cluster has just left still vouches for itself](r6-a-store-that-was-left-vouches-for-itself.md)
 - [Nodes seemed ready on a store that writes had filled](r6-a-store-that-writes-had-filled-seemed-ready.md)
+- [A keyed table's changes got 410 for rows that came after them](r6-a-stretch-of-changes-got-410.md)
 - [A string came back as a number](r6-a-string-came-back-as-a-number.md)
 - [A bucket that was copied object by object passed for the latest](r6-a-synced-copy-passed-for-the-latest-store.md)
 - [A consumer lost the fraction of a time](r6-a-times-fraction-was-not-consumed.md)
 - [A second trace beside the pack (tried, and taken out)](r6-a-trace-beside-the-pack.md)
+- [A repeat landed in a second table once history was trimmed](r6-a-trimmed-history-doubled-a-repeat.md)
 - [After a restore, every table refused new producers](r6-a-trimmed-history-hid-former-names.md)
 - [A truncate left the rows of a partitioned table's snapshot](r6-a-truncate-left-the-parents-snapshot.md)
 - [A very late repeat can be called a duplicate, and still land](r6-a-very-late-duplicate.md)
@@ -632,6 +637,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An upgrade from format 3 held every retention rule](r6-an-upgrade-from-format-3-held-retention.md)
 - [A secret that changed during an upgrade let a restore forget removed keys](r6-an-upgrade-lost-the-graves-key.md)
 - [An upgrade changed the keys of Debezium's rows](r6-an-upgrade-respelt-keys-of-bytes.md)
+- [An upgraded table never got its note of names](r6-an-upgraded-table-got-no-note-of-names.md)
 - [Another cluster's packs stopped writes to an empty store](r6-another-clusters-packs.md)
 - [Six answers that stay as they are](r6-answers-that-stay-as-they-are.md)
 - [An upgrade turned Avro's bytes into decimals](r6-avro-bytes-became-a-decimal.md)
@@ -654,6 +660,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A CSV header that named no column gave rows of nulls](r6-csv-header-without-a-column.md)
 - [CSV stored `25.000` as 25](r6-csv-thousands-in-whole-numbers.md)
 - [Python took cut-off headers for an empty answer](r6-cut-off-headers.md)
+- [Beside a damaged file, changes brought a deleted key back](r6-damage-hid-a-deleted-winner.md)
 - [A flipped bit in Iceberg metadata was served](r6-damaged-iceberg-metadata-was-served.md)
 - [Without a schema, 12.50 became 0.1250 and the year 9999 became 1978](r6-debezium-without-a-schema-was-guessed.md)
 - [Debezium's events lost their types](r6-debeziums-types-were-forgotten.md)
@@ -729,6 +736,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A pipe whose writer died at a line end could not be finished](r6-load-pipe-ended-at-a-line-end.md)
 - [`load` takes a first row of words for the header, and `1.200` for a fraction (open)](r6-load-reads-plain-csv-plainly.md)
 - [`--same-file` refused a gzipped file that had only grown](r6-load-refused-a-grown-gzip.md)
+- [`load` refused sound Parquet with small pages of lists](r6-load-refused-small-pages-of-lists.md)
 - [A late infinity left a new table half loaded](r6-load-rehearsed-one-batch.md)
 - [`load` replaced bytes that it could not decode](r6-load-replaced-bytes.md)
 - [Resending rejects made up digits](r6-load-resend-invented-digits.md)
@@ -838,6 +846,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Twice the load for a minute](r6-twice-the-load.md)
 - [A truncate left a row whose twins had come in one request](r6-twins-in-one-topic.md)
 - [Two deletes of one keyed row conflicted](r6-two-deletes-of-a-keyed-row.md)
+- [After two erasures, a numbered write got 503 for good](r6-two-erasures-gave-503-for-good.md)
 - [A column went null once its Avro union gained a record](r6-union-column-went-null.md)
 - [Writes get 504 at the start of an outage of the store](r6-unknown-answers-without-the-store.md)
 - [Clients waited for an unreachable zone](r6-unreachable-zone.md)

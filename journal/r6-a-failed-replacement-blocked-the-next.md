@@ -6,10 +6,12 @@
 
 **The cause.** A learner has no name until it starts, so no replacement took it for its predecessor. etcd allows only one learner.
 
-**The fix.** `--replace` also removes a nameless learner whose address is not in `--members`. A learner has no vote, so that takes nothing from a quorum.
+**The fix.** `--replace` also removes a nameless learner whose address is not in `--members`, once its peer port has given no answer for 10 s. A learner has no vote, so that takes nothing from a quorum.
 
-**The test** is `a-failed-replacement-blocks-the-next`.
+**The first fix** did not ask that port. An independent test of the fix found that of two replacements at once, one removed the other while that was copying, since a learner has no name until it has caught up.
 
-**The cost.** If two members are replaced at once with different `--members`, one may remove the other before it has started.
+**The tests** are `a-failed-replacement-blocks-the-next` and `two-replacements-remove-each-other`.
+
+**The cost.** The second replacement waits 10 s. It also removes a replacement that is paused or cut off for that long while it copies, if their `--members` differ. That one must then be started again.
 
 **What is left.** Of five members, one that dies while it copies keeps another from returning (`a-dead-learner-blocks-another-members-return`). Its address is still a member's. No fix was tried.

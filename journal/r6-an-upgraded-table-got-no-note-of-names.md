@@ -11,3 +11,5 @@
 **The test** is `an-upgraded-table-never-gets-its-note-of-names`.
 
 **The cost, and what is left.** One such checkpoint waits for the search. In such a cluster, an altered table whose history is longer or already trimmed still gets no note.
+
+An independent test of the fixes found that the erasure of such a table then marked all names for good. This fix covers that too (`an-upgraded-tables-erasure-spoils-every-later-restore`).

@@ -76,7 +76,8 @@ type Member struct {
 	closePeerPort func()
 
 	held      holdings
-	firstTerm uint64 // the first in which it saw the others work without it
+	firstTerm uint64  // the first in which it saw the others work without it
+	unheard   silence // see abandoned.go
 	auditor   *auditor
 	witness   atomic.Pointer[witness]
 	syncs     diskTimer

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -61,11 +60,6 @@ var errReplaced = errors.New("this member has been replaced")
 // isSuccessor reports whether another member has this one's place, with a disk and an address of its own.
 func (m *Member) isSuccessor(other *etcdserverpb.Member) bool {
 	return other.Name == memberName(m.self) && other.ID != m.held.member && other.PeerURLs[0] != peerURL(m.cfg.Advertise).String()
-}
-
-// isAbandoned reports whether another member is a learner that has never started, at an address that is no member's now. etcd allows only one learner.
-func (m *Member) isAbandoned(other *etcdserverpb.Member) bool {
-	return other.IsLearner && other.Name == "" && !slices.Contains(slices.Collect(maps.Values(m.peerURLs())), other.PeerURLs[0])
 }
 
 // fits reports whether the disk is usable, and knows the same members as the catalog has now.
@@ -138,8 +132,8 @@ func (m *Member) becomeLearner(ctx context.Context, client *clientv3.Client, lis
 			return nil, fmt.Errorf("removing the old member: %w", err)
 		}
 	}
-	if i := slices.IndexFunc(list.Members, m.isAbandoned); i >= 0 && m.cfg.Replace {
-		if _, err := client.MemberRemove(ctx, list.Members[i].ID); err != nil {
+	if id := m.abandonedLearner(ctx, list.Members); id != 0 {
+		if _, err := client.MemberRemove(ctx, id); err != nil {
 			return nil, fmt.Errorf("removing a replacement that never started: %w", err)
 		}
 	}
