@@ -10,5 +10,5 @@
 
 **The cost.** A twin wins again over a change that Postgres logs over 64 MiB after the snapshot's position, and commits before its time.
 
-**What is left.** Within the first 64 MiB the rows are still skipped, so that case is expected to fail. There the two kinds of row have the same time, position and origin, and a `Source` has nothing else to tell them by.
+**What is left.** Within the first 64 MiB the rows are still skipped, so that case is expected to fail. There the two kinds of row can have the same time, position and origin, and a `Source` has nothing else to tell them by.
 To let the event win is the smaller harm. The other way, any first snapshot of a partitioned table that is in use undoes changes and brings deleted rows back. This way, a row stays as its last event left it, and another snapshot can mend it.

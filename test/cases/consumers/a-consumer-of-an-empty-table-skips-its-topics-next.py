@@ -1,4 +1,5 @@
 # needs: kafka
+# takes: 45
 """After a table has taken a topic from another, "a partition starts at 0 until a record from after that has expired" (docs/reference/kafka.md).
 That must hold even if the former table never had a row, and has been dropped."""
 import json

@@ -3,8 +3,6 @@
 """docs/kafka.md: Debezium keeps a keyed table equal to its source. No fault. A partitioned table gets a column with a default, which makes no events,
 so the operator asks for a blocking snapshot of it. The rows that were changed in the 10 s before keep null for good, without a reject.
 That is so only early in the connector's log: the control does the same over 64 MiB later. This needs Debian's postgresql and .venv-connect."""
-import time
-
 from _specs_debezium import Postgres, connect, mirror
 from harness import Cluster, expect, main, wait_until
 

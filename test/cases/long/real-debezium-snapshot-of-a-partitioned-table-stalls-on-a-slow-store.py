@@ -10,7 +10,7 @@ from _specs_debezium import Postgres, connect, mirror
 from _store_proxy import Proxy
 from harness import Cluster, expect, main, wait_until
 
-ROWS, PARTS, DELAY, CONTROL = 3000, int(os.environ.get("PARTS", 4)), float(os.environ.get("DELAY", 0.6)), os.environ.get("CONTROL")
+ROWS, PARTS, DELAY, CONTROL = 3000, int(os.environ.get("PARTS", "4")), float(os.environ.get("DELAY", "0.6")), os.environ.get("CONTROL")
 
 
 def case():
