@@ -24,8 +24,11 @@ func sourceIs(op string, source table.Source) string {
 	return sourceColumn + "." + op + "." + base64.StdEncoding.EncodeToString([]byte(source))
 }
 
-// OldRow is the row that a move's delete takes. Its zero value stands for none. Nothing changes it.
-type OldRow struct{ values members }
+// OldRow is the row that a move's delete takes, if any. Its zero value stands for a delete that has not come. Nothing changes it.
+type OldRow struct {
+	values  members
+	deleted bool
+}
 
 // Size is in bytes.
 func (r OldRow) Size() int64 { return r.values.size() }

@@ -137,11 +137,11 @@ func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
 			own := before
 			if before = old; awaited {
 				handed, refusal := from.Await(place, slices.Collect(maps.Keys(next.lacks)))
-				before, waiting[key], err = handed.values, refusal != nil, cmp.Or(err, refusal)
+				before, deleted, waiting[key], err = handed.values, handed.deleted, refusal != nil, cmp.Or(err, refusal)
 			} else {
 				waiting[key] = unfinished[place]
 			}
-			if _, ofSnapshot := newest[key].Snapshot(); before == nil && ofSnapshot {
+			if _, ofSnapshot := newest[key].Snapshot(); deleted && before == nil && ofSnapshot {
 				before = own // The snapshot began before the move, but came to its table afterwards.
 			}
 		}
@@ -150,7 +150,7 @@ func (e *Events) Fill(from Table, admit func(bytes int64) error) error {
 	}
 	for place := range owed {
 		if row, found := moved[place]; found && !unfinished[place] {
-			from.HandOver(place, OldRow{row})
+			from.HandOver(place, OldRow{values: row, deleted: true})
 		}
 	}
 	return cmp.Or(err, admit(f.size))
