@@ -13,3 +13,4 @@
 **The cost, and what is left.** One such checkpoint waits for the search. In such a cluster, an altered table whose history is longer or already trimmed still gets no note.
 
 An independent test of the fixes found that the erasure of such a table then marked all names for good. This fix covers that too (`an-upgraded-tables-erasure-spoils-every-later-restore`).
+It then found the same for a table that was already dropped at the upgrade, which gets no checkpoint. So erasure searches the history too (`a-table-dropped-before-an-upgrade-spoils-every-later-restore`).

@@ -125,13 +125,17 @@ func (c *collector) noteErased(ctx context.Context, s *table.Snapshot) error {
 	if _, sound := table.ParseFormerNames(note); sound || err != nil && !archive.IsDamage(err) {
 		return err
 	}
-	allNoted, err := c.addNoted(ctx, s.ID, names)
+	all, err := c.addNoted(ctx, s.ID, names)
+	// The last alteration of a dropped table gives up no name but that one.
+	all = all || until+1 >= s.Root.Generation
+	if !all && err == nil {
+		all, err = c.addAllInHistory(ctx, s.ID, names)
+	}
 	if err != nil {
 		return err
 	}
 	names[s.Root.Name] = max(names[s.Root.Name], s.Root.Dropped)
-	// The last alteration of a dropped table gives up no name but that one.
-	if allKept := until+1 >= s.Root.Generation; !allKept && !allNoted {
+	if !all {
 		names[table.UnknownNames] = s.Root.Dropped
 	}
 	if err := c.Store.Put(store.WithPurpose(ctx, store.Freeing), table.ErasedKey(s.ID), names.Marshal()); !errors.Is(err, store.ErrFull) {

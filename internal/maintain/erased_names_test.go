@@ -11,7 +11,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// forgetful is a catalog that has forgotten all notes of names but one.
+// forgetful is a catalog that has forgotten all notes of names but one, and can't read any history.
 type forgetful struct{ Catalog }
 
 func (forgetful) Releases(context.Context, table.ID) ([]catalog.Release, error) {
@@ -19,6 +19,10 @@ func (forgetful) Releases(context.Context, table.ID) ([]catalog.Release, error) 
 }
 
 func (forgetful) HasAllReleases(context.Context) (bool, error) { return false, nil }
+
+func (forgetful) ReadID(context.Context, table.ID, uint64) (table.Snapshot, error) {
+	return table.Snapshot{}, catalog.ErrUnreadable
+}
 
 func TestAnErasedTablesNoteHasAllItsNamesOrSaysThatItMayNot(t *testing.T) {
 	const generation = 3

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -73,6 +74,20 @@ func (m *Maintainer) addArchived(ctx context.Context, snap *table.Snapshot, name
 		}
 	}
 	return true, nil
+}
+
+// addAllInHistory is addArchived for the tail too.
+func (m *Maintainer) addAllInHistory(ctx context.Context, id table.ID, names table.FormerNames) (bool, error) {
+	snap, err := m.Catalog.ReadID(ctx, id, 0)
+	if errors.Is(err, catalog.ErrUnreadable) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	for i := range snap.Tail {
+		addReleased(names, &snap.Tail[i])
+	}
+	return m.addArchived(ctx, &snap, names)
 }
 
 // addNoted adds the names that the catalog has noted of a table, and reports whether those are all.
