@@ -515,6 +515,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Roles are spread over zones](r5-zones.md)
 - [A drop landed after the undrop that was meant to settle it](r6-a-404-superseded-nothing.md)
 - [After a restore, tables that were never renamed asked for a generation](r6-a-backup-lost-the-names-of-marks.md)
+- [A blocking snapshot of a partitioned table skipped recent rows](r6-a-blocking-snapshot-skipped-recent-rows.md)
 - [A bundle refused a producer's series](r6-a-bundle-refused-a-producers-series.md)
 - [The changes of one key were held without a bound](r6-a-busy-key-had-no-bound.md)
 - [A rule whose record a checkpoint had taken was not held](r6-a-checkpointed-rule-was-not-held.md)
@@ -561,6 +562,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A migration that was cut short could revive a token](r6-a-migration-cut-short-revived-a-token.md)
 - [A missed deadline of erasure was silent](r6-a-missed-deadline-was-silent.md)
 - [A restore just after a move of the packs saw a loss](r6-a-move-of-packs-left-no-trace.md)
+- [A move without its delete took the value of its new key's former row](r6-a-move-without-its-delete-took-a-former-value.md)
 - [A numbered write landed again in a table that had got its name back](r6-a-name-came-back-and-a-repeat-landed.md)
 - [Longer epochs kept deleted values in a published table](r6-a-new-epoch-length-kept-published-values.md)
 - [A new secret failed every idempotent Kafka producer](r6-a-new-secret-failed-kafka-producers.md)
@@ -600,6 +602,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Nodes needed minutes to start on a slow store](r6-a-slow-store-kept-nodes-from-starting.md)
 - [A restore took a slow store for a copy](r6-a-slow-store-passed-for-a-copy.md)
 - [A slow verify called a sound table damaged](r6-a-slow-verify-saw-damage.md)
+- [A partitioned table's snapshot stalled on a slow store](r6-a-snapshot-stalled-on-a-slow-store.md)
 - [A first try of this release left a stale key for Kafka's producers](r6-a-stale-producers-key.md)
 - [A store that the cluster has just left still vouches for itself](r6-a-store-that-was-left-vouches-for-itself.md)
 - [Nodes seemed ready on a store that writes had filled](r6-a-store-that-writes-had-filled-seemed-ready.md)
@@ -621,6 +624,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A group skipped a table that had taken its name](r6-an-arrival-left-no-mark.md)
 - [An attempt could get its own retry refused](r6-an-attempt-refused-its-own-retry.md)
 - [An empty catalog member started as its removed self](r6-an-empty-member-took-its-old-id.md)
+- [An empty table's consumer skipped the table that took its name](r6-an-empty-tables-consumer-skipped-its-successor.md)
 - [An equal write passed for a hedged copy](r6-an-equal-write-passed-for-a-copy.md)
 - [An erased table forgot its names](r6-an-erased-table-forgot-its-names.md)
 - [An erased table's name made offsets jump by billions](r6-an-erased-tables-name-jumped-by-billions.md)
@@ -667,6 +671,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [PyIceberg's delete conflicted on an emptied keyed table](r6-delete-of-an-emptied-keyed-table.md)
 - [Deleting a reject brought an old large value back](r6-deleted-reject-brought-an-old-value.md)
 - [A deleted topic's groups belonged to every token](r6-deleted-topics-groups.md)
+- [Two small finds that stay open](r6-ditto-marks-and-a-second-upsert.md)
 - [Each kind of object is lost, damaged and withheld in turn](r6-each-kind-of-object.md)
 - [Lists of empty structs were all parsed at once](r6-empty-structs-took-no-turn.md)
 - [One lasting token held its whole array's room](r6-ended-tokens-kept-their-room.md)
@@ -847,6 +852,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A truncate left a row whose twins had come in one request](r6-twins-in-one-topic.md)
 - [Two deletes of one keyed row conflicted](r6-two-deletes-of-a-keyed-row.md)
 - [After two erasures, a numbered write got 503 for good](r6-two-erasures-gave-503-for-good.md)
+- [Two moves behind a blocking snapshot take a later row's value (open)](r6-two-moves-behind-a-snapshot.md)
 - [A column went null once its Avro union gained a record](r6-union-column-went-null.md)
 - [Writes get 504 at the start of an outage of the store](r6-unknown-answers-without-the-store.md)
 - [Clients waited for an unreachable zone](r6-unreachable-zone.md)

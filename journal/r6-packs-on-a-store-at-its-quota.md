@@ -11,3 +11,6 @@
 **What it costs.** One more wait for the log in an epoch that has a new mark and no ripe one.
 
 **What is left.** The mark is only in the collector's memory. Such a store can still stay full if that node restarts just then, if a burst fills it before any pack is garbage, or if the tails need more room than the garbage gives. A ballast object would help with the first two, and was not tried.
+
+**Its case is expected to fail again.** On a machine whose host withheld a third of its CPU, it failed in 7 of 10 runs, and in 4 of 4 at `22ea3aea`. No pack had gone by the time that the quota was reached, and none went afterwards.
+That fits a store that fills while no pack is garbage, but the marks were not looked at. Counting the case's 12 s in epochs did not help: 2 of 4 runs still failed. So the case is unchanged, and the Go test alone guards the fix.

@@ -5,8 +5,8 @@
 Under 143dcc3b jobs make 4,200 renames, as dbt does in days, and then `scans_tmp` is renamed `scans_old` and dropped. It is erased after the upgrade. Its history was whole,
 and the catalog had both of its names. So after a restore without a backup, no table may refuse a new producer.
 With CONTROL=1 the drop comes after the upgrade."""
-import os
 import concurrent.futures
+import os
 import time
 
 from _durability_parts import await_checkpoint, get, keys, lose_catalog, must, start, stop, tool, write
