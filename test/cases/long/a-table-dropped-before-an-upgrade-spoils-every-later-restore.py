@@ -9,7 +9,17 @@ import concurrent.futures
 import os
 import time
 
-from _durability_parts import await_checkpoint, get, keys, lose_catalog, must, start, stop, tool, write
+from _durability_parts import (
+    await_checkpoint,
+    get,
+    keys,
+    lose_catalog,
+    must,
+    start,
+    stop,
+    tool,
+    write,
+)
 from _known_builds import build, migrate
 from harness import Cluster, expect, main, wait_until
 

@@ -8,7 +8,17 @@ With CONTROL=1 the rename comes after the upgrade."""
 import concurrent.futures
 import os
 
-from _durability_parts import await_checkpoint, get, keys, lose_catalog, must, start, stop, tool, write
+from _durability_parts import (
+    await_checkpoint,
+    get,
+    keys,
+    lose_catalog,
+    must,
+    start,
+    stop,
+    tool,
+    write,
+)
 from _known_builds import build, migrate
 from harness import Cluster, expect, main, wait_until
 
