@@ -13,3 +13,6 @@ A counter would have been cheaper to read, but needs a new format and every chan
 **The tests** are in `internal/catalog/definitions_test.go`, and the cases `steady-writes-keep-new-tables-and-tokens-out`, in which no round was refused at up to 206%, and `a-crowded-catalog-keeps-the-first-consumer-group-out`.
 
 **What it costs.** While the catalog is over the limit, each node that is asked for a definition reads up to about 1 MiB a second from it, on average. That was not measured with hundreds of MiB. The catalog grows under steady writes as it did.
+
+**The fix had a bug,** which `etcd-user-cannot-see-a-full-catalog` found in 4 runs of 4. A weighing sees only the cluster's keys, so it took another user's data for records of writes, and let new tables in.
+A node now weighs only if it can count no key outside its own prefix. On a shared etcd, or under a role that is bound to the prefix, the whole size counts as before. There the first bug is still open.

@@ -35,3 +35,14 @@ These ran in the same way, at `1df9ef49`. Depots of the first two rows had `--im
 **The rolling restart's longest stall was about 3 s longer in each pair.** [One likely cause](r6-a-rolling-restart-kept-the-gate-shut.md) has since been fixed.
 
 **Not timed:** Debezium's events, groups' lags, and engines' commits.
+
+## The round's last fixes
+
+The same command without faults, for 15 s, with `143dcc3b` and `923f2d23` in turn. Every check passed.
+
+| a write, in ms | `143dcc3b` | with the fixes |
+| --- | --- | --- |
+| p50 | 75.8, 75.0, 76.4 | 76.5, 76.0, 75.1 |
+| p99 | 103.3, 99.4, 226.9 | 100.9, 100.2, 244.6 |
+
+The third pair's p99 was over twice the others' in both builds, which we did not trace. A write uploaded 9.5 to 9.8 kB, against 7.3 to 9.4. Reads of changes and Debezium's batches were not timed.

@@ -40,7 +40,7 @@ type scales struct {
 type weighing struct {
 	done    chan struct{}
 	bytes   int64
-	known   bool // false if it has failed, or if writes cannot be what else is in use
+	known   bool // false if it has failed, or if something other than writes may be what else is in use
 	expires time.Time
 }
 
@@ -120,6 +120,9 @@ func (c *Client) weigh(ctx context.Context) (bytes int64, known bool, err error)
 	if swapped, err := c.do(ctx, getAll(groupPrefix)); err != nil || len(found(swapped, 0)) == 0 {
 		return 0, false, err
 	}
+	if shared, err := c.mayBeShared(ctx); shared || err != nil {
+		return 0, false, err
+	}
 	enough := growthLimit(quotaOf(c.room.last.Load()))
 	for _, span := range [][2]string{{Prefix, landedPrefix}, {endOf(landedPrefix), versionPrefix}, {endOf(versionPrefix), endOf(Prefix)}} {
 		for from, keys := span[0], int64(fewestWeighed); bytes <= enough; {
@@ -141,4 +144,20 @@ func (c *Client) weigh(ctx context.Context) (bytes int64, known bool, err error)
 		}
 	}
 	return bytes, true, nil
+}
+
+// mayBeShared reports whether etcd has keys that are not the cluster's, or does not tell. Those take room that no weighing sees.
+func (c *Client) mayBeShared(ctx context.Context) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	const edge = "\x00" // the first key, and as a range's end the last
+	for _, span := range [][2]string{{edge, Prefix}, {endOf(Prefix), edge}} {
+		others, err := c.router.current().kv.Range(ctx, &pb.RangeRequest{Key: []byte(span[0]), RangeEnd: []byte(span[1]), CountOnly: true})
+		if onlyForRoot(err) || others.GetCount() > 0 {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return false, nil
 }
