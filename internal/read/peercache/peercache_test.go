@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -142,9 +143,15 @@ func TestAFetchOfManyWritesOutwaitsABusyOwner(t *testing.T) {
 		}
 		writes, node := c.write(100, slices.Repeat([]table.ID{id}, 100)...), c.nodes["0"]
 		send := node.config.Send
+		var delivering sync.Mutex // for the cluster's count of messages
 		node.config.Send = func(to string, m *pb.CacheMessage) {
 			m = proto.CloneOf(m)
-			go func() { time.Sleep(700 * time.Millisecond); send(to, m) }()
+			go func() {
+				time.Sleep(700 * time.Millisecond)
+				delivering.Lock()
+				defer delivering.Unlock()
+				send(to, m)
+			}()
 		}
 		if one, all := node.count(t, id, writes[0]), node.count(t, id, writes...); one != 0 || all != len(writes) {
 			t.Errorf("the owner gave %d of one write, and %d of %d", one, all, len(writes))
