@@ -39,7 +39,7 @@ def case():
     assert wait_until(lambda: has_promotion(new), 2, 0.002)
     time.sleep(0.05)
     c.kill(*members)
-    assert not has_promotion(follower) and has_promotion(leader) == ("control" in sys.argv)
+    in_time(not has_promotion(follower) and has_promotion(leader) == ("control" in sys.argv), "the power failed when other logs had the promotion")
     for name in members:
         disk = os.stat(c.directory / name)
         pathlib.Path(f"/dev/shm/turntable-catalog-{os.geteuid()}-{disk.st_dev}-{disk.st_ino}").unlink(missing_ok=True)  # as a reboot does

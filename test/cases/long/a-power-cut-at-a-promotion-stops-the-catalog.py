@@ -6,7 +6,7 @@ from _durability_parts import *
 from harness import *
 
 
-def case(stagings=3):
+def case():
     c = Cluster("--catalog-members 3 --nodes 1")
     new, follower, leader = members = c.names("catalog")
 
@@ -40,12 +40,8 @@ def case(stagings=3):
             break
         c.resume(follower)
         time.sleep(0.05)
-    if has_promotion(leader) and has_promotion(follower) and stagings > 1:  # The moment for the power cut has passed, and nothing is judged yet.
-        print("both logs have the promotion already, so the case starts again")
-        c.resume(follower, leader)
-        c.down()
-        return case(stagings - 1)
-    assert has_promotion(leader) and not has_promotion(follower), {name: has_promotion(name) for name in members}
+    assert has_promotion(leader), {name: has_promotion(name) for name in members}
+    in_time(not has_promotion(follower), "both voters' logs have the promotion")
     c.resume(follower)
     assert wait_until(lambda: has_promotion(follower) and has_promotion(new), 0.6, 0.005)
     time.sleep(0.1)

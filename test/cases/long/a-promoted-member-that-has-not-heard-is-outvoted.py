@@ -72,7 +72,7 @@ def case():
         time.sleep(0.06)
         deafen = {m: c.deafening(leader, m) for m in (slow, new)}
     began = time.time()
-    assert b'"isPromote":true' not in c.raft_log(slow)
+    in_time(b'"isPromote":true' not in c.raft_log(slow), "both voters' logs have the promotion")
     c.apply(deafen[slow])
     c.resume(new)
     time.sleep(0.03)
