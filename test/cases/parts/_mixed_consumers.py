@@ -4,6 +4,8 @@ import bisect
 import collections
 import json
 import math
+import re
+from typing import Any
 
 from _consumer_errors import described, is_excused
 from _mixed_clients import EXPIRING, FIXED, MOVING, TRIMMED, now
@@ -13,6 +15,23 @@ OLD_BITS = 24  # 52f489f5 told a record its version, shifted by so many bits
 PATIENCE = 30  # seconds for which a consumer may read on after the run
 
 
+class Moves:
+    """Notes the two moments at which the cluster decides where a member reads: an assignment, and an offset that is out of range."""
+
+    def __init__(self, client: Any, life: int, positions: dict[tuple[str, int], int]) -> None:
+        self.client, self.life, self.positions = client, life, positions
+
+    def assigned(self, *_: object) -> None:
+        """A member fetches its offsets now. If it then committed positions from before, it would read on below its own commit."""
+        self.positions.clear()
+        self.client.note("assigned", life=self.life, end=now())
+
+    def log(self, _level: int, form: str, *values: object) -> None:
+        """librdkafka tells only its logger that it has followed auto.offset.reset."""
+        if reset := re.search(r"(\S+) \[(\d+)\]: offset reset \(at offset (\d+)", form % values):
+            self.client.note("out-of-range", life=self.life, end=now(), topic=reset[1], partition=int(reset[2]), offset=int(reset[3]))
+
+
 def consumer(client, names, lives=12):
     """One member after another of one group. Each commits now and then, and the next goes on from there. The last reads to the end."""
     from _mixed_foreign import PATIENCE_MS, brokers
@@ -20,13 +39,14 @@ def consumer(client, names, lives=12):
 
     while now() < client.run.until:
         last = now() + 2 * lives > client.run.until
+        life, positions = next(client.numbers), {}
+        moves = Moves(client, life, positions)
         member = Consumer({"bootstrap.servers": ",".join(brokers(client)), "security.protocol": "SASL_PLAINTEXT", "sasl.mechanism": "PLAIN", "sasl.username": "any",
                            "sasl.password": client.cluster.token, "group.id": client.name, "auto.offset.reset": "earliest", "enable.auto.commit": False,
                            "enable.partition.eof": True, "session.timeout.ms": 6000, "heartbeat.interval.ms": 1000, "socket.timeout.ms": PATIENCE_MS,
-                           "socket.connection.setup.timeout.ms": PATIENCE_MS, "topic.metadata.refresh.interval.ms": 3000, "log_level": 0})
-        life, until, positions, quiet = next(client.numbers), client.run.until + PATIENCE if last else now() + lives, {}, now()
-        # A member fetches its offsets when it is given its partitions. If it then committed positions from before that, it would read on below its own commit.
-        member.subscribe(list(names), on_assign=lambda *_: positions.clear())
+                           "socket.connection.setup.timeout.ms": PATIENCE_MS, "topic.metadata.refresh.interval.ms": 3000, "log_level": 4, "logger": moves})
+        until, quiet = client.run.until + PATIENCE if last else now() + lives, now()
+        member.subscribe(list(names), on_assign=moves.assigned)
         has_read = False
         while now() < until and now() < max(client.run.until, quiet) + (5 if has_read else PATIENCE):
             begin, got = now(), []
@@ -34,7 +54,8 @@ def consumer(client, names, lives=12):
                 if not message.error():
                     row = json.loads(message.value())
                     got.append([message.topic(), message.partition(), message.offset(), *(row[name] for name in ("w", "i", "g", "s", "x", "at"))])
-                    positions[message.topic(), message.partition()], quiet, has_read = message.offset() + 1, now(), True
+                    where = message.topic(), message.partition()  # Its position must not fall, since a commit that fails may still land.
+                    positions[where], quiet, has_read = max(positions.get(where, 0), message.offset() + 1), now(), True
                 elif message.error().code() == KafkaError._PARTITION_EOF:
                     got.append([message.topic(), message.partition(), message.offset()])
                 else:
@@ -115,7 +136,7 @@ class Offsets:
                 self.check("P138", "producer-in-two-partitions", len({row[2] for row in rows}) == 1, lambda: f"{producer} in {topic}")
         for (table, _), jumps in self.jumps.items():
             self.check("P138", "offsets-jumped-by-themselves", len(jumps) == 1 or table.id not in FIXED, lambda: f"{table.id}: {jumps}")
-        for events in grouped(self.events["consumed"] + self.events["committed"], lambda event: event["client"]).values():
+        for events in grouped([event for op in ("assigned", "out-of-range", "consumed", "committed") for event in self.events[op]], lambda event: event["client"]).values():
             self.group(sorted(events, key=lambda event: event["end"]), logs)
 
     def consumed(self, event, topic, offset, w, i, *values):
@@ -130,16 +151,25 @@ class Offsets:
                 self.jumps[table, bisect.bisect(table.restores, version)].add(jump)
 
     def group(self, events, logs):
-        """A member's offsets rise, and begin at the last confirmed commit or later. Below the furthest, the group has had every row that is still there."""
+        """A member's offsets rise, and begin at the last confirmed commit or later. Below the furthest, the group has had every row that is still there.
+
+        A commit binds from the next time that the cluster decides where to read. Until then librdkafka may repeat records by itself, with any broker:
+        it can hand over what it has fetched for an assignment that it has lost, and then the same again for the new one."""
         had, reached, committed, last = set(), collections.Counter(), collections.Counter(), {}
+        binding, life = collections.Counter(), None
         for event in events:
+            if event["op"] == "assigned" or event["life"] != life:
+                binding, life = committed.copy(), event["life"]
+            if event["op"] == "out-of-range":
+                where = event["topic"], event["partition"]
+                binding[where] = max(binding[where], min(committed[where], event["offset"]))
             for topic, partition, offset in event.get("offsets", []):
                 committed[topic, partition] = offset
             for topic, partition, offset, *row in event.get("records", []):
                 reached[topic, partition] = max(reached[topic, partition], offset + bool(row))
                 if row:
-                    shown = lambda: f"{topic}/{partition}/{offset}, after {last.get((event['life'], topic, partition))} and a commit of {committed[topic, partition]}: {self.show(event)}"
-                    self.check("P140", "commit-forgotten", offset >= committed[topic, partition], shown)
+                    shown = lambda: f"{topic}/{partition}/{offset}, after {last.get((event['life'], topic, partition))} and a commit of {binding[topic, partition]}: {self.show(event)}"
+                    self.check("P140", "commit-forgotten", offset >= binding[topic, partition], shown)
                     # A member that has lost its place in the group goes back to its last commit.
                     self.check("P139", "offsets-fell", offset > last.get((event["life"], topic, partition), -1) or (topic, *row[:2]) in had, shown)
                     had.add((topic, *row[:2]))
