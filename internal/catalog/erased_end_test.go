@@ -26,3 +26,28 @@ func TestAnErasedTablesNameGoesOnFromItsEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErasedTablesEndOutlivesTheCatalog(t *testing.T) {
+	const now = 1000
+	c, ctx := open(t), t.Context()
+	last := table.Record{Kind: table.Append, Change: table.Change{Kind: table.Append}, Writes: []table.Write{{Rows: 7}}}
+	last.Follow(table.Head{})
+	erased := table.Snapshot{ID: 1, Root: table.NewRoot("t", schema), Head: last.Head(), Tail: []table.Record{last}}
+	erased.Root.Dropped, erased.Root.Erased = 1, true
+	all := catalog.Contents{Cluster: "c", Epoch: now, View: member.View{Format: table.FormatChecked}, Tables: []table.Snapshot{erased}, LastTable: 1}
+	must(t, c.Overwrite(ctx, all))
+	must(t, c.Forget(ctx, 1))
+	unlogged, err := c.Unlogged(ctx)
+	must(t, err)
+	log := catalog.Logged{}
+	must(t, log.Apply(unlogged.Changes, false))
+
+	all.Tables, all.Settings = nil, map[string][]byte{}
+	all.SetLogged(log)
+	restored := open(t)
+	must(t, restored.Overwrite(ctx, all))
+	must(t, restored.NoteFormerTable(ctx, "t", 1, 2*now))
+	if free, err := restored.FreeOffset(ctx, "t", 0, now); free != 7 || err != nil {
+		t.Errorf("the name goes on from %d: %v", free, err)
+	}
+}

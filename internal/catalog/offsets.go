@@ -76,16 +76,18 @@ func (c *Client) endOffset(ctx context.Context, id table.ID) (end int64, known b
 // formatErasedEnds is the format from which all nodes go by erased tables' ends.
 const formatErasedEnds = table.FormatChecked
 
+const erasedEndPrefix = settingPrefix + "erased-end/"
+
 // erasedEndKey has the id and the end of an erased table. A later one may take its place, so there are few.
 func erasedEndKey(id table.ID) string {
-	return fmt.Sprint(settingPrefix, "erased-end/", uint64(id%maxFormer))
+	return fmt.Sprint(erasedEndPrefix, uint64(id%maxFormer))
 }
 
-// noteEnd comes before an erased table is forgotten.
+// noteEnd comes before an erased table is forgotten. Nothing else in the store says where it ended, so the settings log does.
 func (c *Client) noteEnd(ctx context.Context, id table.ID) error {
 	end, known, err := c.endOffset(ctx, id)
 	if known {
-		_, err = c.do(ctx, put(erasedEndKey(id), append(number(uint64(id)), number(uint64(end))...)))
+		_, err = c.do(ctx, andLog(put(erasedEndKey(id), append(number(uint64(id)), number(uint64(end))...)))...)
 	}
 	if IsFull(err) { // To forget the table makes room.
 		return nil

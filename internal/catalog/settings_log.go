@@ -28,7 +28,7 @@ const (
 var loggedPrefixes = []string{
 	tokenPageKey, tokenNamePrefix, tokenRecordPrefix, namespacePrefix, declaredPrefix, topicPrefix,
 	groupsKey, raisedGroupsKey, settingPrefix + timingSetting, settingPrefix + calendarSetting,
-	tombstonePrefix, tokenBatchPrefix, settingPrefix + ProducerKeySetting, settingPrefix + SealedGraveKeySetting,
+	tombstonePrefix, tokenBatchPrefix, settingPrefix + ProducerKeySetting, settingPrefix + SealedGraveKeySetting, erasedEndPrefix,
 }
 
 func isLogged(key string) bool {

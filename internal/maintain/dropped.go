@@ -110,8 +110,14 @@ func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 	if err := c.delete(ctx, c.keysUnder(ctx, table.FormerNamesKey(s.ID))); err != nil {
 		return err
 	}
+	if err := c.Catalog.Forget(ctx, s.ID); err != nil {
+		return err
+	}
+	if c.FlushSettings != nil { // Forget has noted where the table's offsets ended.
+		c.FlushSettings(ctx)
+	}
 	c.Log.Info("erased a dropped table", "table", s.Root.Name, "table_id", s.ID)
-	return c.Catalog.Forget(ctx, s.ID)
+	return nil
 }
 
 // noteErased keeps the table's names, which only the catalog will know from now on. A restore can do without them, at a cost.

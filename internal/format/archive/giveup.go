@@ -48,14 +48,37 @@ func (m *Manifest) GiveUpHistory(lost func(object string) bool) (changed bool) {
 		}
 	}
 	for _, s := range []Series{Keys, Producers} {
-		runs := len(m.Segments[s])
-		m.Segments[s] = slices.DeleteFunc(m.Segments[s], func(p Segment) bool { return p.Last <= m.Trimmed && lost(p.Object) })
-		changed = changed || len(m.Segments[s]) < runs
+		for i := len(m.Segments[s]) - 1; i >= 0; i-- {
+			if p := &m.Segments[s][i]; p.Last <= m.Trimmed && lost(p.Object) {
+				m.dropRun(s, i)
+				changed = true
+			}
+		}
 	}
 	if changed {
 		m.Unchunk()
 	}
 	return changed
+}
+
+// dropRun ends the chain at the gap that it leaves, since the next run's spans need not cover the one before the gap.
+func (m *Manifest) dropRun(s Series, i int) {
+	if m.Segments[s] = slices.Delete(m.Segments[s], i, i+1); i < len(m.Segments[s]) {
+		m.Segments[s][i].Chained = false
+	}
+}
+
+// mayHaveGivenUpBefore reports whether any trimmed version before this one is in no run of Producers.
+// A restore may have given up its run, whose names the spans of later runs then still list.
+func (m *Manifest) mayHaveGivenUpBefore(version uint64) bool {
+	next := uint64(1)
+	for _, p := range m.Segments[Producers] {
+		if p.First > next {
+			break
+		}
+		next = p.Last + 1
+	}
+	return next < version && next <= m.Trimmed
 }
 
 // NarrowLostRuns follows GiveUpHistory. A lost run that begins before the history does comes to cover only the versions that the history has,
@@ -77,7 +100,7 @@ func (a *Archive) NarrowLostRuns(ctx context.Context, m *Manifest, lost func(obj
 			return nil, 0, err
 		}
 		if p.Count = int64(len(entries)); p.Count == 0 {
-			m.Segments[s] = slices.Delete(m.Segments[s], i, i+1)
+			m.dropRun(s, i)
 		}
 	}
 	return objects, forgotten, nil

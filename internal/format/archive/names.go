@@ -212,7 +212,7 @@ func (n *Names) Lookup(ctx context.Context, name table.Name) (table.Landing, boo
 	q, ctx := newQuery(name), n.archive.forLookup(ctx, n.manifest)
 	parts, failure := n.candidates(ctx, &q)
 	for _, p := range slices.Backward(parts) {
-		landing, ok, err := p.lookup(ctx, &q)
+		landing, ok, err := p.lookup(ctx, n.manifest, &q)
 		// A run that could not be read may have a newer landing of a stream's name.
 		if ok && (failure == nil || name.Kind != table.ByStream) {
 			return landing, true, nil
@@ -224,7 +224,7 @@ func (n *Names) Lookup(ctx context.Context, name table.Name) (table.Landing, boo
 	return table.Landing{}, false, failure
 }
 
-func (p *part) lookup(ctx context.Context, q *query) (table.Landing, bool, error) {
+func (p *part) lookup(ctx context.Context, m *Manifest, q *query) (table.Landing, bool, error) {
 	if q.name.Kind == table.ByStream && p.chain != nil {
 		return p.lookupNewest(ctx, q)
 	}
@@ -244,14 +244,17 @@ func (p *part) lookup(ctx context.Context, q *query) (table.Landing, bool, error
 	}
 	landing, ok, err := found.find(ctx, q.hash)
 	if err == nil && !ok && p.chain != nil {
-		// Spans are exact, and a wrong "no" would double the write.
+		if m.mayHaveGivenUpBefore(found.First) && !found.Unsigned() {
+			return p.lookupNewest(ctx, q) // It may have landed again since.
+		}
+		// Otherwise spans are exact, and a wrong "no" would double the write.
 		err = found.failed(fmt.Errorf("%w: its spans list %s, but its bucket does not", ErrDamaged, q.name))
 	}
 	return landing, ok, err
 }
 
-// lookupNewest is for a stream's name, of which a chain's spans say only that the stream exists.
-// The name is nearly always recent, so the runs are asked one by one from the newest.
+// lookupNewest asks a chain's runs one by one, for a name that its spans can't place. Of a stream's name they
+// say only that the stream exists. Such a name is nearly always recent, so it starts with the newest run.
 func (p *part) lookupNewest(ctx context.Context, q *query) (landing table.Landing, ok bool, err error) {
 	for i := len(p.chain) - 1; i >= 0 && !ok && err == nil; i-- {
 		r := p.archive.run(p.table, &p.chain[i])

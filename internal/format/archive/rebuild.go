@@ -111,7 +111,7 @@ func (a *Archive) spansBefore(ctx context.Context, m *Manifest, s Series, i int)
 	runs := m.Segments[s]
 	for ; i > 0 && runs[i].Chained; i-- {
 		if landed, err = a.run(m.Table, &runs[i-1]).allSpans(ctx, nil); !IsDamage(err) {
-			return landed, runs[i-1].Last, err
+			return landed, runs[i].First - 1, err // Any versions in between add no names, and may be trimmed.
 		}
 	}
 	return nil, runs[i].First - 1, nil

@@ -28,13 +28,18 @@ func (n *Node) logSettings(notes backup.Notes) {
 	}
 }
 
-// logNamespace has the store keep the namespace that a table has left, which may now be empty. After a failure the next flush does.
+// logNamespace has the store keep the namespace that a table has left, which may now be empty.
 func (n *Node) logNamespace(ctx context.Context, name string) {
 	if namespace, _ := table.SplitName(name); namespace != table.DefaultNamespace {
-		ctx, cancel := context.WithTimeout(ctx, revocationWait)
-		defer cancel()
-		_ = n.settings.Flush(ctx)
+		n.flushSettings(ctx)
 	}
+}
+
+// flushSettings is for changes that need not wait for the settings log. After a failure the next flush stores them.
+func (n *Node) flushSettings(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, revocationWait)
+	defer cancel()
+	_ = n.settings.Flush(ctx)
 }
 
 // epochLength keeps the epochs from getting shorter before the settings log says so. A restore would count them at their former length.
