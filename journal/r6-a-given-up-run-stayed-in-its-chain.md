@@ -9,6 +9,6 @@
 
 **The fix.** A chain ends where a run is dropped. If a signed run lacks a name that its spans list, and some trimmed version before it is in no run, the lookup asks each run of the chain, since the name may have landed again. Otherwise that still counts as damage. A rebuild reads the history from the run's own first version.
 
-**The tests** are `TestARunThatIsGivenUpCostsOnlyItsTrimmedNames` and `a-given-up-run-stays-in-its-chain`.
+**The test** is `TestARunThatIsGivenUpCostsOnlyItsTrimmedNames`. The script that first showed the bug passes too, but is not kept, since it needs 540,000 writes.
 
 **What it costs.** A lookup of a given-up name reads one block of each filter in its chain. Nothing new is stored.

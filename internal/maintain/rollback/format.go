@@ -19,7 +19,28 @@ const formatPrefix = "formats/"
 
 // LeaveFormat notes in the store that the cluster has reached format f.
 func LeaveFormat(ctx context.Context, s store.Store, f table.Format) error {
-	return s.Put(ctx, fmt.Sprint(formatPrefix, f), nil)
+	if err := s.Put(ctx, fmt.Sprint(formatPrefix, f), nil); err != nil {
+		return err
+	}
+	dropEarlierFormats(ctx, s, f)
+	return nil
+}
+
+// dropEarlierFormats deletes the notes that the one of f replaces, which would pass for the last if that were lost. Nothing else depends on that, so it may fail.
+func dropEarlierFormats(ctx context.Context, s store.Store, f table.Format) {
+	var earlier []string
+	for o, err := range s.List(ctx, formatPrefix, "") {
+		if err != nil {
+			return
+		}
+		var format table.Format
+		if _, err := fmt.Sscanf(o.Key, formatPrefix+"%d", &format); err == nil && format < f {
+			earlier = append(earlier, o.Key)
+		}
+	}
+	if len(earlier) > 0 {
+		_ = s.Delete(ctx, earlier)
+	}
 }
 
 // Proposer is what RaiseFormat needs of *catalog.Client.

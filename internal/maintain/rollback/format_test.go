@@ -44,3 +44,24 @@ func TestOnlyARiseThatMayHaveHappenedCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierFormatsNoteDoesNotPassForALostOne(t *testing.T) {
+	const old, next = table.FormatHistories, table.FormatChecked
+	for reached, hasNote := range map[table.Format]bool{old: true, next: false} {
+		ctx, s := t.Context(), &store.Memory{}
+		for _, view := range []member.View{{ID: 5, Format: old}, {ID: 6, Format: next}} {
+			if _, err := RaiseFormat(ctx, answer{ID: view.ID, Format: min(view.Format, reached)}, s, view); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got, err := StoreFormat(ctx, s, member.View{}); got != reached || err != nil {
+			t.Errorf("at format %d the store says %d: %v", reached, got, err)
+		}
+		if err := s.Delete(ctx, []string{"formats/6", "formats/6.6"}); err != nil {
+			t.Fatal(err)
+		}
+		if has, err := HasFormatNote(ctx, s); has != hasNote || err != nil {
+			t.Errorf("at format %d, without the notes of format 6, it has a note: %v, %v", reached, has, err)
+		}
+	}
+}

@@ -18,6 +18,7 @@ def case():
     c.call("DELETE", "/v1/tables/scans").ok()
     assert wait_until(lambda: "erased a dropped table" in c.log("node-1") and not keys(c, "tables/1/"), 90)
     c.create("other")
+    c.call("POST", "/iceberg/rw/v1/namespaces", {"namespace": ["north"]}).ok()  # An erasure waits only 2 s for the settings log, and this waits longer.
     stop(c)
     backup = ["catalog.backup"] if os.environ.get("CONTROL") else []
     must(tool(c, "backup", "catalog.backup"))
