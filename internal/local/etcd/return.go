@@ -66,7 +66,10 @@ func (m *Member) isSuccessor(other *etcdserverpb.Member) bool {
 func (m *Member) fits(members []*etcdserverpb.Member) bool {
 	urls, listed := m.peerURLs(), false
 	for _, member := range members {
-		if !slices.Contains(m.held.members, member.ID) || member.PeerURLs[0] != urls[member.Name] {
+		// A learner has no name until it has caught up, and so no place in --members to compare with.
+		nameless := member.IsLearner && member.Name == ""
+		moved := !nameless && member.PeerURLs[0] != urls[member.Name]
+		if !slices.Contains(m.held.members, member.ID) || moved {
 			return false
 		}
 		listed = listed || member.ID == m.held.member && member.Name == memberName(m.self) && !member.IsLearner
