@@ -8,7 +8,17 @@ With OLD_BACKUP=1 the restore has the backup from before the upgrade. With CONTR
 import os
 import time
 
-from _durability_parts import await_checkpoint, ids, keys, lose, lose_catalog, must, start, stop, tool
+from _durability_parts import (
+    await_checkpoint,
+    ids,
+    keys,
+    lose,
+    lose_catalog,
+    must,
+    start,
+    stop,
+    tool,
+)
 from _known_builds import build, migrate
 from _operator_parts import create_keyed
 from harness import Cluster, expect, main, wait_until
