@@ -97,17 +97,28 @@ func (r *roller) releases(ctx context.Context, t *rolled, had ...string) (releas
 	return append(releases, catalog.Release{Table: t.ID, Epoch: epoch, At: at}), nil
 }
 
+// predatesErasure reports whether the newest source was begun before the table that had these names could be erased.
+// It may then have only that table's id, which is given out a moment before the table is made.
+func (s *sources) predatesErasure(names table.FormerNames) bool {
+	for _, released := range names {
+		if released+table.NameEpochs > s.newest().position().Epoch {
+			return true
+		}
+	}
+	return false
+}
+
 // releasesOfErased is releases for a table that is erased.
 func (r *roller) releasesOfErased(ctx context.Context, id table.ID) (releases []catalog.Release, _ error) {
-	if _, erased := r.sources.noted(id); erased {
-		return nil, nil
-	}
 	note := r.drops.erased[id]
 	body, err := r.store.Get(ctx, note.Key, 0, -1)
 	if err != nil && !archive.IsDamage(err) {
 		return nil, err
 	}
 	names, ok := table.ParseFormerNames(body)
+	if _, erased := r.sources.noted(id); erased && (!ok || !r.sources.predatesErasure(names)) {
+		return nil, nil
+	}
 	if !ok || err != nil {
 		names = table.FormerNames{table.UnknownNames: r.epoch - min(r.epoch, table.NameEpochs)} // No table is erased sooner after its drop.
 	}

@@ -86,3 +86,18 @@ func TestARestoreKeepsTheKnownNamesOfAnErasedTableThatMayHaveHadOthers(t *testin
 		t.Errorf("it knows %+v", got)
 	}
 }
+
+func TestABackupWithOnlyTheIDOfAnErasedTableMayBeOlderThanIt(t *testing.T) {
+	const backedUpIn = 1000
+	c := openCatalog(t)
+	for dropped, want := range map[table.Epoch]table.Epoch{backedUpIn: backedUpIn, backedUpIn - table.NameEpochs: 0} {
+		s := newSite(t, c)
+		b := s.backup()
+		b.Tables, b.LastTable, b.Traces, b.Position.Epoch = nil, scans, []string{"namespace/default"}, backedUpIn
+		must(t, s.store.Put(t.Context(), table.ErasedKey(scans), table.FormerNames{"second": dropped}.Marshal()))
+		s.restore(b, true)
+		if got := s.tenures("second"); got.Tables[scans] != want {
+			t.Errorf("of a table that was dropped in epoch %d it knows %+v", dropped, got)
+		}
+	}
+}
