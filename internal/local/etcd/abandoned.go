@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// etcd allows only one learner, so a replacement that failed at its start would keep out the next one.
+// etcd allows only one learner, so a replacement that failed at its start would keep out the next one, and any member that must copy.
 // A learner has no name until it has caught up. Only its silence tells it from one that is still copying.
 
 const abandonedAfter = 10 * time.Second
@@ -22,13 +22,13 @@ type silence struct {
 	since  time.Time
 }
 
-// abandonedLearner returns the id of the learner that this member's --replace may remove, or 0.
+// abandonedLearner returns the id of the learner that this member may remove, or 0.
 func (m *Member) abandonedLearner(ctx context.Context, members []*etcdserverpb.Member) uint64 {
 	known := slices.Collect(maps.Values(m.peerURLs()))
 	i := slices.IndexFunc(members, func(other *etcdserverpb.Member) bool {
 		return other.IsLearner && other.Name == "" && !slices.Contains(known, other.PeerURLs[0])
 	})
-	if i < 0 || !m.cfg.Replace || m.answers(ctx, members[i].PeerURLs[0]) {
+	if i < 0 || m.answers(ctx, members[i].PeerURLs[0]) {
 		m.unheard = silence{}
 		return 0
 	}
