@@ -73,6 +73,8 @@ type parsing struct {
 	charge    *admission.Write
 	name      table.Name
 	isAhead   bool // see prepared
+	// makesDo says that the table can't evolve now, so the records that it does not fit become rejects.
+	makesDo bool
 }
 
 // prepare sets the table and the digest even if the batch has more values than a write may.
@@ -150,14 +152,17 @@ func (p *parsing) fit() (write.Write, error) {
 		w.Former, p.shift = now.Former, now.Shift
 		return w, err
 	}
-	if err := p.Topics.Evolve(ctx, p.sender, route.Table, &p.needs); err != nil {
+	err = p.Topics.Evolve(ctx, p.sender, route.Table, &p.needs)
+	if errors.Is(err, table.ErrNoRoom) && p.silent && !p.makesDo { // A batch that is refused would be lost.
+		p.makesDo = true
+	} else if err != nil {
 		return w, fmt.Errorf("%w: the table could not be made to fit the batch: %v", table.ErrUnavailable, err) //nolint:errorlint // no record is at fault
 	}
 	return w, errMoved
 }
 
 func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error) {
-	evolves := route.Evolve
+	evolves := route.Evolve && !p.makesDo
 	if p.needs.Rescue = false; evolves && !p.needs.MetBy(root) {
 		return rows.File{}, errOutgrown
 	}
