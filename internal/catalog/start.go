@@ -95,6 +95,17 @@ func (c *Client) LastReleased(ctx context.Context, name string) (map[table.ID]in
 	return revisions, nil
 }
 
+// WasLast takes what LastReleased has returned, and reports whether a table has had the name, and no other has since.
+func WasLast(released map[table.ID]int64, id table.ID) bool {
+	own, had := released[id]
+	for other, at := range released {
+		if other != 0 && at > own { // 0 stands for what a restore has lost.
+			return false
+		}
+	}
+	return had && id != 0
+}
+
 // notTooLate returns the condition that a request has not been under way for too long. It is for changes that no holder judges.
 func notTooLate(ctx context.Context) []*pb.Compare {
 	began := table.StartOf(ctx).Epoch

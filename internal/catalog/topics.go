@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -37,7 +38,7 @@ type Topic struct {
 
 	// FormerShifts has the shifts under which batches landed in the Former tables, oldest first.
 	FormerShifts []FormerShift `json:"former_shifts,omitempty"`
-	// Arrived is the offset, without Shift, at which its table ended when the topic came from another.
+	// Arrived is the offset, without Shift, at which its table, or else the name's last one, ended when the topic came from another.
 	Arrived int64 `json:"arrived,omitempty"`
 	// Deleted lets a topic that is defined again go on as it was.
 	Deleted *Deletion `json:"deleted,omitempty"`
@@ -54,10 +55,11 @@ type FormerShift struct {
 	Shift   int64    `json:"shift,omitempty"`
 }
 
-// Deletion is a topic's Table and Shift from before it was deleted.
+// Deletion is a topic's Table, Shift and Arrived from before it was deleted.
 type Deletion struct {
-	Table string `json:"table"`
-	Shift int64  `json:"shift,omitempty"`
+	Table   string `json:"table"`
+	Shift   int64  `json:"shift,omitempty"`
+	Arrived int64  `json:"arrived,omitempty"`
 }
 
 // Has reports whether a table is among them.
@@ -70,6 +72,16 @@ func (t Tenures) Has(id table.ID) bool {
 type Topics struct {
 	ByName   map[string]Topic
 	revision int64
+}
+
+// LeadTo reports whether any of them leads to a table's name, or may go on there as it was.
+func (all *Topics) LeadTo(name string) bool {
+	for own, t := range all.ByName {
+		if cmp.Or(t.Table, table.CanonicalName(own)) == name || t.Leaving == name || t.Deleted != nil && t.Deleted.Table == name {
+			return true
+		}
+	}
+	return false
 }
 
 func writtenAt(key string, revision int64) *pb.Compare {

@@ -387,6 +387,10 @@ func (*fake) StartRevision() int64 { return 1 }
 
 func (*fake) RequireFormat(context.Context, table.Format, string) error { return nil }
 
+func (*fake) Topics(_ context.Context, known *catalog.Topics) (*catalog.Topics, error) {
+	return known, nil
+}
+
 func (*fake) LastReleased(context.Context, string) (map[table.ID]int64, error) { return nil, nil }
 
 func (f *fake) ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error) {

@@ -37,6 +37,7 @@ type Catalog interface {
 	FreeAt(ctx context.Context, name string) (revision int64, err error)
 	FreeOffset(ctx context.Context, name string, id table.ID, now table.Epoch) (int64, error)
 	LastReleased(ctx context.Context, name string) (map[table.ID]int64, error)
+	Topics(ctx context.Context, known *catalog.Topics) (*catalog.Topics, error)
 	RequireFormat(ctx context.Context, needed table.Format, things string) error
 	CheckRoom(ctx context.Context) error
 	CheckColumns(ctx context.Context, columns table.Schema) error
@@ -269,7 +270,7 @@ func (a Alterer) Name(ctx context.Context, name string, mayAdminister func(name 
 			return change, nil
 		}
 		change.Renumbering, err = a.arrival(ctx, s, change.Name)
-		if free == 0 && change.Renumbering != nil { // The former table was empty, or the cluster's offsets can't jump yet.
+		if free == 0 && change.Renumbering != nil { // The name has given out no offset, or the cluster's offsets can't jump yet.
 			if err = a.Catalog.RequireFormat(ctx, table.FormatChecked, "marks"); errors.Is(err, table.ErrInvalid) {
 				change.Renumbering, err = nil, nil
 			}
@@ -278,13 +279,15 @@ func (a Alterer) Name(ctx context.Context, name string, mayAdminister func(name 
 	}
 }
 
-// arrival returns nil if the table only comes back to a name that it was the last to have. The name's consumers are its own then.
+// arrival returns nil if the name can't have consumers, or the table was the last to have it. They are its own then.
 func (a Alterer) arrival(ctx context.Context, s *table.Snapshot, name string) (*table.Renumbering, error) {
 	released, err := a.Catalog.LastReleased(ctx, name)
-	for id, last := range released {
-		if id != 0 && last > released[s.ID] { // 0 stands for what a restore has lost.
-			return s.Arriving(), err
+	if delete(released, 0); err != nil || catalog.WasLast(released, s.ID) { // 0 stands for what a restore has lost.
+		return nil, err
+	} else if len(released) == 0 {
+		if all, err := a.Catalog.Topics(ctx, new(catalog.Topics)); err != nil || !all.LeadTo(name) {
+			return nil, err
 		}
 	}
-	return nil, err
+	return s.Arriving(), nil
 }

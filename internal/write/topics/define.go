@@ -113,7 +113,7 @@ func (s *Service) change(ctx context.Context, by string, wanted Topic) (existed 
 	if err := checkName(wanted.Name); err != nil {
 		return false, err
 	}
-	stored, superseded := false, false
+	stored, superseded, known := false, false, false
 	for attempt := 0; err == nil; attempt++ {
 		var all *reading
 		if all, err = s.read(ctx); err != nil {
@@ -121,13 +121,14 @@ func (s *Service) change(ctx context.Context, by string, wanted Topic) (existed 
 		}
 		t := all.ByName[wanted.Name]
 		if !stored {
+			_, known = all.ByName[wanted.Name]
 			existed = t.Table != ""
 		}
 		switch asWanted := (Topic{wanted.Name, t.Table, t.Evolve, t.Envelope}) == wanted; {
 		case attempt == maxAttempts:
 			err = fmt.Errorf("%w: topic %s is being changed by too many at once", table.ErrBusy, wanted.Name)
 		case t.Leaving != "":
-			err = s.finishMove(ctx, by, wanted.Name, t)
+			err = s.finishMove(ctx, by, wanted.Name, t, !known && t.Shift == 0)
 		case asWanted && !stored && !superseded:
 			superseded, err = true, s.supersede(ctx, wanted.Name)
 		case stored || asWanted:
@@ -181,7 +182,7 @@ func oldestDeleted(all map[string]catalog.Topic) (one map[string]catalog.Topic) 
 }
 
 // finishMove takes the second and the third step. If another node is quicker with the third, that is as good.
-func (s *Service) finishMove(ctx context.Context, by, name string, t catalog.Topic) error {
+func (s *Service) finishMove(ctx context.Context, by, name string, t catalog.Topic, isNew bool) error {
 	ctx = table.WithStart(ctx, table.Start{}) // These steps are right whenever they come.
 	left, err := s.alter(ctx, by, t.Leaving, func(snap *table.Snapshot) (table.Change, error) { return alter.Edit(&snap.Root, nil), nil })
 	if errors.Is(err, table.ErrNotFound) {
@@ -201,7 +202,7 @@ func (s *Service) finishMove(ctx context.Context, by, name string, t catalog.Top
 	t.Former = t.Former.With(namesakes).Newest(maxFormer)
 	if err := s.noteShifts(ctx, &t, namesakes); err != nil {
 		return err
-	} else if err := s.renumber(ctx, name, &t, namesakes); err != nil {
+	} else if err := s.renumber(ctx, name, &t, namesakes, isNew); err != nil {
 		return err
 	}
 	t.Leaving = ""
@@ -216,7 +217,7 @@ func (s *Service) finishIfAbandoned(name string, t catalog.Topic) {
 	}
 	go func() {
 		defer s.finishing.Store(false)
-		if all, err := s.read(s.ctx); err == nil && all.ByName[name].Leaving != "" && s.finishMove(s.ctx, "", name, all.ByName[name]) == nil {
+		if all, err := s.read(s.ctx); err == nil && all.ByName[name].Leaving != "" && s.finishMove(s.ctx, "", name, all.ByName[name], false) == nil {
 			_ = s.config.AwaitSettings(s.ctx) // The log also catches up by itself.
 		}
 	}()

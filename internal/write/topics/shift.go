@@ -16,28 +16,43 @@ import (
 const maxFormerShifts = 2 * maxFormer
 
 // renumber takes a topic whose batches can no longer land under the name that it is leaving, and the tables that have had that.
-func (s *Service) renumber(ctx context.Context, name string, t *catalog.Topic, left catalog.Tenures) error {
-	next, err := s.holderOf(ctx, leadsTo(name, t))
+// isNew says that it has never been defined before.
+//
+// Every move is an arrival, unless the topic goes on with the same table at the same offsets, or can't have had a consumer.
+func (s *Service) renumber(ctx context.Context, name string, t *catalog.Topic, left catalog.Tenures, isNew bool) error {
+	to := leadsTo(name, t)
+	next, err := s.holderOf(ctx, to)
 	if err != nil {
 		return err
 	}
 	used, held, err := s.usedOffsets(ctx, t.Leaving, next.ID)
-	from := catalog.Deletion{Table: t.Leaving, Shift: t.Shift}
+	from := catalog.Deletion{Table: t.Leaving, Shift: t.Shift, Arrived: t.Arrived}
 	hadTable := slices.ContainsFunc(slices.Collect(maps.Keys(left.Tables)), func(id table.ID) bool { return id != 0 }) // What a restore has lost is in used.
-	if unused := used == 0 && !hadTable; err == nil && t.Deleted != nil && (unused || t.Deleted.Table == t.Leaving) {
+	unused := used == 0 && !hadTable
+	if err == nil && t.Deleted != nil && (unused || t.Deleted.Table == t.Leaving) {
 		from = *t.Deleted // It has given out no offset since then.
 		used, held, err = s.usedOffsets(ctx, from.Table, next.ID)
 	}
-	if t.Shift, t.Deleted = from.Shift, nil; t.Table == "" {
+	if t.Shift, t.Arrived, t.Deleted = from.Shift, from.Arrived, nil; t.Table == "" {
 		t.Deleted = &from
 	}
-	overlaps := used > next.Root.Jumps.Offset(0)
-	if isAnother := (used > 0 || hadTable) && !t.Former.Has(next.ID); isAnother || held || overlaps {
-		t.Arrived = next.EndOffset()
-	}
-	if err == nil && overlaps {
-		used, _, err = s.usedOffsets(ctx, from.Table, 0)
+	switch {
+	case err != nil, isNew && unused:
+		return err
+	case used > next.Root.Jumps.Offset(0):
+		if used, _, err = s.usedOffsets(ctx, from.Table, 0); err != nil {
+			return err
+		}
 		t.Shift += table.OffsetPast(used)
+	case from.Table == to:
+		return nil
+	case !held:
+		if released, err := s.config.Catalog.LastReleased(ctx, from.Table); err != nil || catalog.WasLast(released, next.ID) {
+			return err // It follows a rename.
+		}
+	}
+	if t.Arrived = next.EndOffset(); next.ID == 0 && to != "" { // The name's last table may come back, and marks nothing then.
+		t.Arrived, err = s.config.Catalog.FreeOffset(ctx, to, 0, s.config.Epoch())
 	}
 	return err
 }

@@ -45,6 +45,7 @@ type Catalog interface {
 	SwapTopic(ctx context.Context, name string, topic catalog.Topic, forget map[string]catalog.Topic) (bool, error)
 	Supersede(ctx context.Context, subject catalog.Subject) (catalog.Precedence, error)
 	Tenures(ctx context.Context, name string) (catalog.Tenures, error)
+	LastReleased(ctx context.Context, name string) (map[table.ID]int64, error)
 	FreeOffset(ctx context.Context, name string, id table.ID, now table.Epoch) (int64, error)
 	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)
 	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
