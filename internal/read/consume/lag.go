@@ -39,7 +39,7 @@ func (all *Logs) Lag(ctx context.Context, name string, offsets map[int32]int64) 
 	for partition := range c.behind.All {
 		unread := max(v.ends.Positions[partition]-max(c.reached, c.positions[partition]), 0)
 		lags[partition] = int64(math.Ceil(c.lags[partition] + float64(unread)*c.rows[partition]/max(c.all, 1)))
-		if unread > 0 || c.sampled.Has(partition) {
+		if unread > 0 || c.unsure.Has(partition) {
 			lags[partition] = max(lags[partition], 1)
 		}
 	}
@@ -56,8 +56,8 @@ type lagCount struct {
 	all        float64
 	// candidates is the rows of the writes that count for any lag.
 	candidates int64
-	// sampled has the partitions whose lags come from only some of the rows.
-	sampled table.PartitionSet
+	// unsure has the partitions whose lags may leave rows out.
+	unsure table.PartitionSet
 }
 
 func (c *lagCount) count(ctx context.Context, s *source) error {
@@ -79,8 +79,10 @@ func (c *lagCount) count(ctx context.Context, s *source) error {
 				c.rows[partition] += share * float64(w.Rows)
 				if had := c.positions[partition] - w.Position; had <= 0 {
 					c.lags[partition] += share * float64(w.Rows)
-				} else {
-					c.lags[partition] += share * float64(max(w.EndPosition()-c.positions[partition]-w.Rejects, 0)) // It may end in its rejects.
+				} else if rest := w.EndPosition() - c.positions[partition]; rest > w.Rejects {
+					c.lags[partition] += share * float64(rest-w.Rejects) // It may end in its rejects.
+				} else if rest > 0 && w.Rows > 0 {
+					c.unsure |= 1 << partition
 				}
 			}
 		}
@@ -89,7 +91,7 @@ func (c *lagCount) count(ctx context.Context, s *source) error {
 		}
 	}
 	var err error
-	switch historyTells := !s.Root.Keyed && s.Head.Rows == int64(s.Head.NextRow); {
+	switch historyTells := !s.Root.Keyed && s.Head.Rows == int64(s.Head.NextRow) && c.unsure == 0; {
 	case historyTells:
 	case c.reached >= c.to && c.candidates <= most:
 		err = c.countRows(ctx, s)
@@ -116,7 +118,7 @@ func (c *lagCount) behindAt(position int64) (behind table.PartitionSet) {
 func (c *lagCount) countRows(ctx context.Context, s *source) error {
 	lags, err := c.unreadIn(ctx, s, span{c.from, c.to})
 	if err == nil {
-		c.lags = lags
+		c.lags, c.unsure = lags, 0
 	}
 	return err
 }
@@ -132,6 +134,7 @@ func (c *lagCount) sampleRows(ctx context.Context, s *source) error {
 	if err != nil {
 		return err
 	}
+	c.unsure = 0
 	for partition := range c.behind.All {
 		position, sampled := c.positions[partition], int64(0)
 		for _, sample := range samples {
@@ -139,7 +142,7 @@ func (c *lagCount) sampleRows(ctx context.Context, s *source) error {
 		}
 		c.lags[partition] = lags[partition] * float64(c.to-position) / float64(sampled)
 		if sampled < c.to-position {
-			c.sampled |= 1 << partition
+			c.unsure |= 1 << partition
 		}
 	}
 	c.reached = c.to

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -58,12 +59,22 @@ func (c *conn) readRoute(topic string) (topics.Route, error) {
 
 // stillLeads comes after an answer has been found by a route. A topic that leaves a table raises its generation,
 // so however old the node's copy of the topics was, the answer has nothing that the table got afterwards.
-func (c *conn) stillLeads(topic string, route *topics.Route, g scan.Generation) error {
+// A missing table has no generation, so the copy must be newer than the request then. The request's topics share refresh.
+func (c *conn) stillLeads(topic string, route *topics.Route, g scan.Generation, refresh func() error) error {
+	if g.Table == 0 {
+		if err := refresh(); err != nil {
+			return err
+		}
+	}
 	now, err := c.Topics.RouteAt(c.on(route.Table), topic, g.Table, g.Number)
 	if err == nil && (now.Table != route.Table || now.Shift != route.Shift) {
 		return errMoved
 	}
 	return cmp.Or(err, c.Auth.Authorize(c.token, auth.Read, route.Table))
+}
+
+func (c *conn) refreshOnce() func() error {
+	return sync.OnceValue(func() error { return c.Topics.Refresh(c.ctx) })
 }
 
 // readCode returns 0 for no error.
@@ -136,9 +147,9 @@ func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
 		}
 		r.fetch, c.unserved = &f, f.Unserved
 	}
-	response := q.ResponseKind().(*kmsg.FetchResponse)
+	response, refresh := q.ResponseKind().(*kmsg.FetchResponse), c.refreshOnce()
 	for i := range fetched {
-		response.Topics = append(response.Topics, c.fetchedTopic(q.Topics[i].Topic, &fetched[i]))
+		response.Topics = append(response.Topics, c.fetchedTopic(q.Topics[i].Topic, &fetched[i], refresh))
 	}
 	return response, c.sendsElsewhere()
 }
@@ -183,10 +194,10 @@ func (c *conn) readTopic(t *fetchedTopic, asked *kmsg.FetchRequestTopic, version
 	}
 }
 
-func (c *conn) fetchedTopic(name string, t *fetchedTopic) kmsg.FetchResponseTopic {
+func (c *conn) fetchedTopic(name string, t *fetchedTopic, refresh func() error) kmsg.FetchResponseTopic {
 	var moved error
 	if len(t.Partitions) > 0 {
-		moved = c.stillLeads(name, &t.route, t.Generation)
+		moved = c.stillLeads(name, &t.route, t.Generation, refresh)
 	}
 	topic := kmsg.NewFetchResponseTopic()
 	topic.Topic, topic.Partitions = name, make([]kmsg.FetchResponseTopicPartition, len(t.partitions))
@@ -212,9 +223,10 @@ func (c *conn) listOffsets(q *kmsg.ListOffsetsRequest) (kmsg.Response, error) {
 	response.Topics = make([]kmsg.ListOffsetsResponseTopic, len(q.Topics))
 	var searches errgroup.Group
 	searches.SetLimit(topicsAtOnce)
+	refresh := c.refreshOnce()
 	for i := range q.Topics {
 		searches.Go(func() error {
-			c.contain(func() { response.Topics[i] = c.listTopic(&q.Topics[i], deadline) })
+			c.contain(func() { response.Topics[i] = c.listTopic(&q.Topics[i], deadline, refresh) })
 			return nil
 		})
 	}
@@ -226,7 +238,7 @@ func (c *conn) listOffsets(q *kmsg.ListOffsetsRequest) (kmsg.Response, error) {
 }
 
 // listTopic searches once for all the partitions that are asked about the same time.
-func (c *conn) listTopic(asked *kmsg.ListOffsetsRequestTopic, deadline time.Time) kmsg.ListOffsetsResponseTopic {
+func (c *conn) listTopic(asked *kmsg.ListOffsetsRequestTopic, deadline time.Time, refresh func() error) kmsg.ListOffsetsResponseTopic {
 	route, refusal := c.readRoute(asked.Topic)
 	ctx, cancel := context.WithDeadline(c.on(route.Table), deadline)
 	defer cancel()
@@ -250,7 +262,7 @@ func (c *conn) listTopic(asked *kmsg.ListOffsetsRequestTopic, deadline time.Time
 		} else if errors.Is(err, table.ErrNotFound) && c.mayBeLibrdkafka() && c.mayHaveHadTable(ctx, route.Table) {
 			err = errMoved // Told of an unknown topic, it would follow auto.offset.reset, and by default skip to the end.
 		}
-		err = cmp.Or(c.stillLeads(asked.Topic, &route, found.Generation), err)
+		err = cmp.Or(c.stillLeads(asked.Topic, &route, found.Generation, refresh), err)
 		for _, i := range some {
 			answer := &topic.Partitions[i]
 			if answer.ErrorCode = c.readCode(asked.Topic, &route, err); err == nil {

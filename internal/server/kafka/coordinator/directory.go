@@ -97,6 +97,9 @@ func (d *Directory) Describe(ctx context.Context, token, after string, most int)
 	const atOnce, wait = 8, time.Minute
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
+	if err := d.Access.refresh(ctx, time.Now()); err != nil { // A lag in a topic's former table may be 0.
+		return nil, false, err
+	}
 	groups, err := d.List(ctx, token)
 	if err != nil {
 		return nil, false, err
