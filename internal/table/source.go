@@ -147,6 +147,16 @@ func (s Source) Precedes(later Source) bool {
 	return s.Time() < later.Time()
 }
 
+// contradicts reports whether time and position put a row on different sides of a truncation, since a clock was set back or a server replaced.
+func (s Source) contradicts(truncation Source) bool {
+	if !s.IsOrdered() || !truncation.IsOrdered() {
+		return false
+	} else if s.Time() > truncation.Time() {
+		return s.position() < truncation.position() && s[opAt] != 'r' // A blocking snapshot has an old position.
+	}
+	return s.Time() < truncation.Time() && s.position() > truncation.position()
+}
+
 // IsBehind reports whether a row is from a snapshot that was read after an event. Only the time tells, since a blocking snapshot may have an old position.
 func (s Source) IsBehind(row Source) bool {
 	_, isSnapshot := row.Snapshot()

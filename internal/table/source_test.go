@@ -85,3 +85,26 @@ func TestATruncationCoversTheRowsOfEarlierFormatsByTheirPlaces(t *testing.T) {
 		t.Error("it has gone by the order of landing")
 	}
 }
+
+func TestATruncationGoesByTheOrderOfLandingIfTimeAndPositionDisagree(t *testing.T) {
+	truncation := table.Truncation{Row: 5, Source: table.NewSource(100, 20, 7, 0, 't')}
+	for name, row := range map[string]struct {
+		millis, position          uint64
+		op                        byte
+		landedBefore, landedAfter bool
+	}{
+		"an earlier row":                            {50, 10, 'c', true, true},
+		"a later row":                               {150, 30, 'c', false, false},
+		"an earlier row of its transaction":         {100, 10, 'c', true, true},
+		"a later row of its transaction":            {100, 30, 'c', false, false},
+		"after a set-back, or from the last server": {50, 30, 'c', true, false},
+		"before a set-back, or from a new server":   {150, 10, 'c', true, false},
+		"a snapshot after a set-back":               {50, 30, 'r', true, false},
+		"a blocking snapshot":                       {150, 10, 'r', false, false},
+	} {
+		source := table.NewSource(row.millis, row.position, 7, 0, row.op)
+		if before, after := truncation.Covers(4, source), truncation.Covers(6, source); before != row.landedBefore || after != row.landedAfter {
+			t.Errorf("%s is covered: %v if it landed before, and %v if afterwards", name, before, after)
+		}
+	}
+}

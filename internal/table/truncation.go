@@ -17,7 +17,7 @@ const (
 
 // Truncation is a row that removes all keys, but for those that are known to come from another table than it.
 // Its source may have sent other rows by other partitions, which overtake it or fall behind.
-// So where both have a place in the source's log, that decides which came first.
+// So where both have a place in the source's log, that decides which came first, unless its time and position disagree.
 type Truncation struct {
 	Row    RowID
 	Source Source
@@ -28,7 +28,7 @@ func (t *Truncation) Covers(row RowID, source Source) bool {
 	switch place, own := source.Place(), t.Source.Place(); {
 	case !source.mayShareOrigin(t.Source):
 		return false
-	case place == "" || own == "" || place == own:
+	case place == "" || own == "" || place == own, source.contradicts(t.Source):
 		return row < t.Row
 	default:
 		return place < own

@@ -121,7 +121,7 @@ func (f *filling) rowBefore(removal members) (before members, _ error) {
 			}
 		})
 	}
-	if errors.Is(err, table.ErrExpired) || errors.Is(err, table.ErrInvalid) { // That version has lost rows, or lacked a column.
+	if errors.Is(err, table.ErrExpired) || errors.Is(err, table.ErrInvalid) { // That version has lost rows, or a column has just gone.
 		err = nil
 	}
 	if !reached || before == nil || err != nil {

@@ -31,7 +31,7 @@ type Table interface {
 	Schemas(record []byte) (Schemas, error)
 }
 
-// Query has the fields of scan.Query that events need.
+// Query has the fields of scan.Query that events need. Its names are the columns' present ones, whatever its Version.
 type Query struct {
 	Content          table.Content
 	Version          *uint64

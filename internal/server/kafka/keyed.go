@@ -181,6 +181,7 @@ type eventTable struct {
 func (t eventTable) Read(q framed.Query) iter.Seq2[*rows.Batch, error] {
 	result, err := t.Reader.Open(t.on(t.name), t.name, scan.Query{
 		Content: q.Content, Version: q.Version, After: q.After, Changes: q.Changes, Partial: q.Partial, Where: q.Where, Columns: q.Columns, Limit: -1,
+		PresentColumns: true,
 	})
 	if err == nil {
 		return result.Batches(t.on(t.name))
