@@ -61,14 +61,14 @@ func (s *Service) InFormerTables(ctx context.Context, w Write, bare bool) ([]Ear
 	}
 	_, returned := all.Tables[w.Table]
 	if i := slices.Index(erased, true); i >= 0 && mayBeInErased(&w, all.Tables[former[i]]) {
-		return nil, s.checkGoneOn(ctx, w, loss{all.Tables[former[i]], returned}, former[:i])
+		return nil, s.checkGoneOn(ctx, w, loss{released: all.Tables[former[i]], returned: returned}, former[:i])
 	}
 	// A restore marks all names where it could not search a history to its start. It searches past the keys' life, so that mark concerns sequences.
 	marked := all.Evicted || w.Name.Kind == table.ByProducer && !all.Forgotten.At.IsZero()
 	if marked && !all.Forgotten.Epoch.ClosedAt(since) {
 		var lost loss // A restore's mark has the restore's epoch, and every number that was used before that must still count.
 		if all.Evicted || returned {
-			lost = loss{all.Forgotten.Epoch, true}
+			lost = loss{released: all.Forgotten.Epoch, returned: true}
 		}
 		return nil, s.checkGoneOn(ctx, w, lost, former)
 	}
@@ -90,6 +90,7 @@ type producerIn struct {
 type loss struct {
 	released table.Epoch // in which it gave the name up
 	returned bool        // the table in which a lower number is sought may have had the name before it, too
+	byTopic  bool        // it was a topic that left the lost table, and that may have left this one before
 }
 
 // checkGoneOn is for a bare write that a lost table may have. later are the former tables that had the name after that one.
@@ -181,6 +182,8 @@ func (s *Service) isSinceLoss(ctx context.Context, snap *table.Snapshot, version
 		case record.Version == version && lost.released.ClosedAt(record.Epoch):
 			return true, nil
 		case getsName && record.Change.Name == name:
+			return false, nil
+		case lost.byTopic && record.Kind == table.EditTable && len(record.Change.Steps()) == 0: // A topic leaves a table by such a version.
 			return false, nil
 		}
 	}

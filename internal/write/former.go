@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -128,16 +129,40 @@ func (s *Service) CheckNotLost(ctx context.Context, w *Write, since table.Epoch,
 		return nil
 	}
 	// If the stream has gone on in a later table, and the write is not there, it is newer than all that was lost.
-	var later []table.ID
+	later := []table.ID{w.Table}
 	for id, released := range all.Tables {
 		if id != w.Table && released > lost {
 			later = append(later, id)
 		}
 	}
-	if _, found, err := s.StreamEnd(ctx, w, later); found || err != nil {
-		return err
+	byTopic := lost == w.Former.Forgotten.Epoch || slices.Contains(slices.Collect(maps.Values(w.Former.Tables)), lost)
+	l := loss{released: lost, returned: byTopic || all.Has(w.Table), byTopic: byTopic}
+	if ofRestore := lost == all.Forgotten.Epoch && !all.Evicted; ofRestore && !l.returned { // As in InFormerTables.
+		l = loss{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	for _, id := range later {
+		if goneOn, err := s.endsSinceLoss(ctx, id, w, l); goneOn {
+			return nil
+		} else if err != nil && !errors.Is(err, ErrErased) {
+			return fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // whatever it was, it is no fault of the write
+		}
 	}
 	return errLost
+}
+
+// endsSinceLoss is false if w's stream has no end in a table, or one from an earlier time in which that table had the name or the topic.
+func (s *Service) endsSinceLoss(ctx context.Context, id table.ID, w *Write, lost loss) (bool, error) {
+	landing, err := s.endIn(ctx, id, w.Name)
+	if err != nil || landing.Version == 0 {
+		return false, err
+	}
+	snap, err := s.readID(ctx, id, landing.Version-1)
+	if err != nil {
+		return false, err
+	}
+	return s.isSinceLoss(ctx, &snap, landing.Version, w.TableName, lost)
 }
 
 // StreamEnd looks for the end of w's stream in its table and in the former ones. It returns the one at which

@@ -126,6 +126,8 @@ func TestTextAsPeopleSaveIt(t *testing.T) {
 		{none, "to\tsize\tn\nAl\t\"big\t1\nBo\tx\t2\nCy\t5\"\t3\n", "inch marks"},
 		{none, "n\tby\n1\t\"a\nb\"\n2\t\"a\tb\nc\"\n", "2,\"a\tb\nc\"\n$"},
 		{none, "n,to\n1,\"1 High St\nLeeds, UK\"\n", "UK\"\n$"},
+		{none, "n,by\r1,x\r2,\"\r3,y\r4,\"\r", "ditto marks"},
+		{none, "n, by\n1, x\n2, \"\n3, y\n4, \"\n", "ditto marks"},
 		{none, "by;n\nx;1\n\";2\n\";3\n", "ditto marks"},
 		{none, "n,by\n1,x\n2,\"\nAl, Bo\n\"\n3,\"a,\nb\"\n", "3,\"a,\nb\"\n$"},
 		{Dialect{KeepTotals: true}, "n,by\n1,x\n2,\"\n3,\"\n", "2,\"\n3,\"\n$"},

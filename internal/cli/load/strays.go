@@ -63,9 +63,10 @@ func (f *csvFile) checkIsRow(fields [][]byte, last bool) error {
 // Real fields of several lines often have commas, so only tabs are enough. With other delimiters each quote must be a ditto mark, which stands alone.
 func (f *csvFile) joinsRows(i int, field []byte) bool {
 	text := withinQuotes(field)
-	if len(text) == len(field) || bytes.IndexByte(text, '\n') < 0 {
+	if len(text) == len(field) || !bytes.ContainsAny(text, "\r\n") {
 		return false
 	}
+	text = bytes.ReplaceAll(bytes.ReplaceAll(bytes.Trim(text, " "), []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
 	delimiter := []byte{f.delimiter}
 	perLine := len(f.names) + f.spare - 1
 	for line := range bytes.SplitSeq(slices.Concat(bytes.Repeat(delimiter, i), text, bytes.Repeat(delimiter, perLine-i)), []byte("\n")) {
@@ -73,7 +74,7 @@ func (f *csvFile) joinsRows(i int, field []byte) bool {
 			return false
 		}
 	}
-	isEdge := func(c byte) bool { return c == f.delimiter || c == '\n' || c == '\r' }
+	isEdge := func(c byte) bool { return c == f.delimiter || c == '\n' }
 	areDittos := isEdge(text[0]) && isEdge(text[len(text)-1])
 	return areDittos || f.delimiter == '\t'
 }

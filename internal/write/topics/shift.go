@@ -15,6 +15,9 @@ import (
 // maxFormerShifts bounds catalog.Topic.FormerShifts. A topic may have left one table several times.
 const maxFormerShifts = 2 * maxFormer
 
+// unknownShift is that of a catalog.FormerShift whose versions have had several.
+const unknownShift = -1
+
 // renumber takes a topic whose batches can no longer land under the name that it is leaving, and the tables that have had that.
 // isNew says that it has never been defined before.
 //
@@ -100,8 +103,24 @@ func (s *Service) noteShifts(ctx context.Context, t *catalog.Topic, left catalog
 			shifts = append(shifts, catalog.FormerShift{Table: id, Through: snap.Head.Version, Shift: t.Shift})
 		}
 	}
-	t.FormerShifts = shifts[max(len(shifts)-maxFormerShifts, 0):]
+	t.FormerShifts = fewer(shifts)
 	return nil
+}
+
+// fewer joins each table's oldest notes until all fit. To drop one would give its versions the shift of the next.
+func fewer(shifts []catalog.FormerShift) []catalog.FormerShift {
+	for i := 0; i < len(shifts) && len(shifts) > maxFormerShifts; {
+		old, later := shifts[i], shifts[i+1:]
+		j := slices.IndexFunc(later, func(f catalog.FormerShift) bool { return f.Table == old.Table })
+		if j < 0 {
+			i++
+			continue
+		} else if later[j].Shift != old.Shift {
+			later[j].Shift = unknownShift
+		}
+		shifts = slices.Delete(shifts, i, i+1)
+	}
+	return shifts
 }
 
 // ShiftAt returns the shift that the topic had when a batch landed in a version of a table, unless that is not known.
@@ -109,7 +128,7 @@ func (r *Route) ShiftAt(id table.ID, version uint64, present table.ID) (shift in
 	noted := false
 	for _, f := range r.formerShifts {
 		if f.Table == id && version <= f.Through {
-			return f.Shift, true
+			return f.Shift, f.Shift != unknownShift
 		}
 		noted = noted || f.Table == id
 	}

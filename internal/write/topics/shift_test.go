@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 type storedTopics struct {
@@ -36,5 +37,22 @@ func TestAForgottenTopicComesBackAboveItsOldOffsets(t *testing.T) {
 	}
 	if all["t"].Shift != 0 || all["the-oldest"].Shift != shift {
 		t.Errorf("the shifts are %d and %d", all["t"].Shift, all["the-oldest"].Shift)
+	}
+}
+
+func TestNoVersionGetsAnotherShiftHoweverOftenItsTopicMoves(t *testing.T) {
+	const moves = 5 * maxFormerShifts
+	tableOf := func(move int) table.ID { return table.ID(1 + move*move%7) }
+	var r Route
+	for last := range moves {
+		r.formerShifts = fewer(append(r.formerShifts, catalog.FormerShift{Table: tableOf(last), Through: uint64(last), Shift: int64(last)}))
+		if len(r.formerShifts) > maxFormerShifts {
+			t.Fatalf("it has %d notes", len(r.formerShifts))
+		}
+		for move := range last + 1 {
+			if shift, known := r.ShiftAt(tableOf(move), uint64(move), 1); known && shift != int64(move) || !known && move > last-maxFormer {
+				t.Fatalf("after move %d, the shift of move %d is %d (known: %v)", last, move, shift, known)
+			}
+		}
 	}
 }
