@@ -44,7 +44,7 @@ def case():
             for step in steps:
                 c.call(*calls[step]).ok()
             produce(topic, (4, 0), (5, 0))
-        return [row["id"] for row in consume(c, topic, 12, meanwhile)]
+        return [row["id"] for row in consume(c, topic, 12, meanwhile, last=5)]
 
     plays = {
         "control": ("lead to old", ["rename new", "delete the topic"]),

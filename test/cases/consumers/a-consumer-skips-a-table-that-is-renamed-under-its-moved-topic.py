@@ -41,7 +41,7 @@ def give_a_table_its_topics_name(c, topic, topic_first):
     in_order([lambda: c.call("DELETE", f"/v1/topics/{topic}"), lambda: c.call("PATCH", f"/v1/tables/{table}", {"name": topic})], topic_first)
     produce(c, topic, (4, 0), (5, 0))
     assert [row["id"] for row in c.rows(topic)] == [2, 3, 4, 5]
-    return [row["id"] for row in consume(c, topic) if row["id"] > 2]
+    return [row["id"] for row in consume(c, topic, last=5) if row["id"] > 2]
 
 
 def move_an_evolving_topic(c, topic, topic_first):
@@ -57,7 +57,7 @@ def move_an_evolving_topic(c, topic, topic_first):
     in_order([lambda: c.call("PUT", f"/v1/topics/{topic}", {"table": new, "evolve": True}), lambda: c.call("PATCH", f"/v1/tables/{staged}", {"name": new})], topic_first)
     produce(c, topic, (4, 0), (5, 0))
     assert [row["id"] for row in c.rows(new)] == [3, 4, 5]
-    return [row["id"] for row in consume(c, topic)]
+    return [row["id"] for row in consume(c, topic, last=5)]
 
 
 def case():

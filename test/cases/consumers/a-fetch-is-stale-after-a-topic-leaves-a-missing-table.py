@@ -32,7 +32,7 @@ def case():
         assert got == [1, told + 1, told + 1], f"the control got {got} after the offset {told}"
     for attempt in range(5):
         told, *got = after_a_move(c, f"scans{attempt}", drops=True)
-        expect(got == [1, told + 1, told + 1], "after a record was acknowledged at %d, another node gave %d records, and the ends %d and %d" % (told, *got))
+        expect(got == [1, told + 1, told + 1], f"after a record was acknowledged at {told}, another node gave {got[0]} records, and the ends {got[1:]}")
 
 
 harness.main(case)

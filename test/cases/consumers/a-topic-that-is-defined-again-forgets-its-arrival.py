@@ -35,7 +35,7 @@ def move(c, name, defines_again):
         c.call("PUT", f"/v1/topics/{topic}", {"table": new}).ok()
     produce(c, topic, (4, 0), (5, 0))
     assert [row["id"] for row in c.rows(new)] == [3, 4, 5]
-    return [row["id"] for row in consume(c, topic)]
+    return [row["id"] for row in consume(c, topic, last=5)]
 
 
 def case():

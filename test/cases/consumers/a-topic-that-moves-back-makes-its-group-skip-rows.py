@@ -40,7 +40,7 @@ def move_and_return(c, table, detour):
 
     produce(c, topic, (4, 0), (5, 0))
     assert [row["id"] for row in c.rows(table)] == [2, 3, 4, 5]
-    return [row["id"] for row in consume(c, topic) if row["id"] > 2]
+    return [row["id"] for row in consume(c, topic, last=5) if row["id"] > 2]
 
 
 def case():

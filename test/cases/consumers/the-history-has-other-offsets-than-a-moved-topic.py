@@ -26,7 +26,7 @@ def case():
         c.call("PUT", "/v1/topics/depot-scans", {"table": table}).ok()
         seen.append(offsets(c, table))
     assert len(set(seen[0])) == 1, f"before the move: {seen[0]}"
-    expect(len(set(seen[1])) == 1, "the producer was told %d and a consumer got the record at %d, but the history says %d" % seen[1])
+    expect(len(set(seen[1])) == 1, f"the producer was told {seen[1][0]} and a consumer got the record at {seen[1][1]}, but the history says {seen[1][2]}")
 
 
 harness.main(case)

@@ -16,8 +16,8 @@ def ago(days=0):
     return (datetime.datetime.now(datetime.UTC) - datetime.timedelta(days=days)).isoformat()
 
 
-def consume(cluster, topic, seconds=3, meanwhile=lambda: None):
-    """Runs a member of the topic's group, with default settings, and returns its rows. `meanwhile` is called once it has its partitions."""
+def consume(cluster, topic, seconds=3, meanwhile=lambda: None, last=None):
+    """Runs a member of the topic's group, with default settings, and returns its rows. `meanwhile` is called once it has its partitions. It waits longer for the id `last`."""
     consumer, rows = Consumer(settings(cluster) | {"group.id": topic}), []
 
     def poll(seconds):
@@ -29,6 +29,7 @@ def consume(cluster, topic, seconds=3, meanwhile=lambda: None):
     poll(1.5)
     meanwhile()
     poll(seconds)
+    wait_until(lambda: last is None or poll(0.2) or any(row["id"] == last for row in rows), 30)
     consumer.close()
     return rows
 

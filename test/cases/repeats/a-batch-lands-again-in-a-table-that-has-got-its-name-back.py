@@ -26,7 +26,8 @@ def repeat_after_erasure(c, name, undoes):
     assert send(batch([{"id": 1}], producer, 0, 0)) == 0
     rename(name, f"{name}_old")
     c.create(name)
-    assert send(second := batch([{"id": 2}], producer, 0, 1)) == 0 and [row["id"] for row in c.rows(name)] == [2]
+    second = batch([{"id": 2}], producer, 0, 1)
+    assert send(second) == 0 and [row["id"] for row in c.rows(name)] == [2]
 
     c.call("DELETE", f"/v1/tables/{name}").ok()
     if undoes:

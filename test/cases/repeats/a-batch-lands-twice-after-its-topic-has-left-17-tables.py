@@ -25,7 +25,8 @@ def tables_with_the_record(c, name, others):
     lead(tables[0])
     assert send(batch([{"id": 1}], producer, 0, 0)) == 0
     lead(tables[1])
-    assert send(second := batch([{"id": 2}], producer, 0, 1)) == 0
+    second = batch([{"id": 2}], producer, 0, 1)
+    assert send(second) == 0
     for table in tables[2:] + tables[:1]:
         lead(table)
         time.sleep(0.4)
