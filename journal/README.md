@@ -523,8 +523,10 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The mixed history's consumer committed its old positions](r6-a-consumer-committed-its-old-positions.md)
 - [A consumer missed a removal when another key's delete was erased](r6-a-consumer-missed-a-removal.md)
 - [A creation beside a rename was told that there is no table](r6-a-creation-was-told-404.md)
+- [A crowded catalog dropped an evolving topic's records](r6-a-crowded-catalog-dropped-an-evolving-topics-records.md)
 - [A customer was skipped as a total, and the total landed](r6-a-customer-was-taken-for-a-total.md)
 - [A damaged pack stopped tables that had nothing in it](r6-a-damaged-pack-stopped-other-tables.md)
+- [A dead learner cost rebooted members their votes](r6-a-dead-learner-cost-rebooted-members-their-votes.md)
 - [A deleted key came back with an older row after a restore](r6-a-deleted-key-came-back-older.md)
 - [A drop put off the erasure of a deleted key](r6-a-drop-put-off-erasure.md)
 - [A dropped keyed table doubled its keys in a restore](r6-a-dropped-keyed-table-doubled-its-keys.md)
@@ -532,6 +534,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A dropped table was erased before its time](r6-a-dropped-table-went-early.md)
 - [A restore advised a dropped table's retention rule for its successor](r6-a-dropped-tables-retention-rule.md)
 - [A failed replacement of a catalog member blocked the next](r6-a-failed-replacement-blocked-the-next.md)
+- [A failed replacement kept the old machine out](r6-a-failed-replacement-kept-the-old-machine-out.md)
 - [A batch from a fast clock landed again after an erasure](r6-a-fast-clock-doubled-a-batch.md)
 - [A whole float gained zeros in a decimal](r6-a-float-gained-zeros-in-a-decimal.md)
 - [A checkpoint that the catalog had forgotten went after its packs](r6-a-forgotten-checkpoint-was-collected.md)
@@ -542,6 +545,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A full store refused a scattered delete](r6-a-full-store-refused-a-scattered-delete.md)
 - [A full store refused the checkpoint after a delete](r6-a-full-store-refused-copies-of-removed-ids.md)
 - [A generator's last mapping or buffer landed in every row](r6-a-generators-mapping-was-not-copied.md)
+- [A run of the dedup index that a restore gave up stayed in its chain](r6-a-given-up-run-stayed-in-its-chain.md)
 - [A bundle's rows landed in another table](r6-a-heading-was-taken-for-a-row.md)
 - [The repeat of a landed delete was told `not_written`](r6-a-landed-delete-was-called-not-written.md)
 - [A large delete made a keyed table's consumers crawl](r6-a-large-delete-slowed-consumers.md)
@@ -577,12 +581,15 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A rehearsal on the real store looks like a move (open)](r6-a-rehearsal-looks-like-a-move.md)
 - [A rejected insert's large value is not found (open)](r6-a-rejected-inserts-large-value.md)
 - [The command printed a removal as a row](r6-a-removal-printed-as-a-row.md)
+- [Renaming a column made rejects of updated primary keys](r6-a-renamed-column-broke-moves.md)
+- [After many moves, a repeat was told a wrong offset](r6-a-repeat-got-a-later-shift.md)
 - [A replaced catalog member put its successor out](r6-a-replaced-member-evicted-its-successor.md)
 - [A restart forgot to end a revoked token's store keys](r6-a-restart-forgot-a-revocation.md)
 - [A restore that was cut short dropped the retention rules](r6-a-restore-cut-short-dropped-rules.md)
 - [A restore dropped the tokens of a shrunk array](r6-a-restore-dropped-a-shrunk-array.md)
 - [A restore followed an interrupted one on another copy of the store](r6-a-restore-follows-an-interrupted-one-on-another-copy.md)
 - [A restore forgot removed keys, and verify missed their loss](r6-a-restore-forgot-removed-keys.md)
+- [A restore forgot where an erased table ended](r6-a-restore-forgot-where-an-erased-table-ended.md)
 - [A restore finished an upgrade unasked](r6-a-restore-guessed-the-format.md)
 - [A restore gave up rows that a sorted copy had](r6-a-restore-ignored-sorted-copies.md)
 - [A restore left a local cluster one catalog member](r6-a-restore-left-one-catalog-member.md)
@@ -609,11 +616,14 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A keyed table's changes got 410 for rows that came after them](r6-a-stretch-of-changes-got-410.md)
 - [A string came back as a number](r6-a-string-came-back-as-a-number.md)
 - [A bucket that was copied object by object passed for the latest](r6-a-synced-copy-passed-for-the-latest-store.md)
+- [A table that was made during a backup lost its names](r6-a-table-made-during-a-backup-lost-its-names.md)
 - [A consumer lost the fraction of a time](r6-a-times-fraction-was-not-consumed.md)
 - [A second trace beside the pack (tried, and taken out)](r6-a-trace-beside-the-pack.md)
 - [A repeat landed in a second table once history was trimmed](r6-a-trimmed-history-doubled-a-repeat.md)
 - [After a restore, every table refused new producers](r6-a-trimmed-history-hid-former-names.md)
+- [A truncate leaves a later snapshot of a partitioned table](r6-a-truncate-leaves-a-parents-later-snapshot.md)
 - [A truncate left the rows of a partitioned table's snapshot](r6-a-truncate-left-the-parents-snapshot.md)
+- [A truncate went by the source's clock](r6-a-truncate-went-by-the-clock.md)
 - [A very late repeat can be called a duplicate, and still land](r6-a-very-late-duplicate.md)
 - [A delivery window in JSON became a time with a zone](r6-a-window-in-json-became-a-time.md)
 - [Nodes deleted the packs that a withheld table needed](r6-a-withheld-tables-packs-were-deleted.md)
@@ -623,6 +633,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An abandoned restore outranked later writes](r6-an-abandoned-restore-outranked-later-writes.md)
 - [A group skipped a table that had taken its name](r6-an-arrival-left-no-mark.md)
 - [An attempt could get its own retry refused](r6-an-attempt-refused-its-own-retry.md)
+- [An earlier format's note passed for a lost one](r6-an-earlier-formats-note-passed-for-a-lost-one.md)
 - [An empty catalog member started as its removed self](r6-an-empty-member-took-its-old-id.md)
 - [An empty table's consumer skipped the table that took its name](r6-an-empty-tables-consumer-skipped-its-successor.md)
 - [An equal write passed for a hedged copy](r6-an-equal-write-passed-for-a-copy.md)
@@ -632,6 +643,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An idle table stayed unsorted](r6-an-idle-table-stayed-unsorted.md)
 - [An interrupted restore made an old store look new](r6-an-interrupted-restore-makes-an-old-store-look-new.md)
 - [An offset by time lay before a keyed partition's start](r6-an-offset-by-time-lay-before-the-start.md)
+- [A batch landed again in a table that had got its name or topic back](r6-an-old-end-passed-for-going-on.md)
 - [The last release's full store refused checkpoints after a delete](r6-an-old-full-store-refused-checkpoints.md)
 - [An older backup brought marks without their names](r6-an-older-backup-brought-bare-marks.md)
 - [A short outage ended kafka-go's consumers](r6-an-outage-ended-kafka-go.md)
@@ -644,6 +656,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An upgraded table never got its note of names](r6-an-upgraded-table-got-no-note-of-names.md)
 - [Another cluster's packs stopped writes to an empty store](r6-another-clusters-packs.md)
 - [Six answers that stay as they are](r6-answers-that-stay-as-they-are.md)
+- [Some orders of moves and renames still made a group skip its rows](r6-arrivals-in-every-order.md)
 - [An upgrade turned Avro's bytes into decimals](r6-avro-bytes-became-a-decimal.md)
 - [Bytes whose base64 looked like hex were rejects](r6-base64-that-looked-like-hex.md)
 - [Batches without records broke real consumers](r6-batches-without-records.md)
@@ -672,6 +685,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Deleting a reject brought an old large value back](r6-deleted-reject-brought-an-old-value.md)
 - [A deleted topic's groups belonged to every token](r6-deleted-topics-groups.md)
 - [Two small finds that stay open](r6-ditto-marks-and-a-second-upsert.md)
+- [`load` joined rows at ditto marks in two more kinds of file](r6-ditto-marks-between-carriage-returns.md)
 - [Each kind of object is lost, damaged and withheld in turn](r6-each-kind-of-object.md)
 - [Lists of empty structs were all parsed at once](r6-empty-structs-took-no-turn.md)
 - [One lasting token held its whole array's room](r6-ended-tokens-kept-their-room.md)
@@ -795,6 +809,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Ordinary schemas made only rejects](r6-registries-schemas-were-refused.md)
 - [Deleting a reject ended the published snapshots](r6-rejects-ended-published-snapshots.md)
 - [Deleting one CSV reject gave the rest another write's header](r6-rejects-got-another-header.md)
+- [A batch's rejects hid a lag](r6-rejects-hid-a-lag.md)
 - [Numbers in rejects were read with the other decimal mark](r6-rejects-lost-their-decimal-mark.md)
 - [Good records became rejects on stale word](r6-rejects-on-stale-word.md)
 - [Removed keys could be listed from the bucket](r6-removed-keys-could-be-guessed.md)
@@ -826,12 +841,14 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Spark's table of manifests failed](r6-sparks-table-of-manifests.md)
 - [Staged files went before their 42 epochs had passed](r6-staged-files-went-before-their-epochs.md)
 - [A partition's end lacked an acknowledged record](r6-stale-partition-ends.md)
+- [A lag or an end went by a topic's former table](r6-stale-topics-in-lags-and-ends.md)
 - [Requests that changed nothing kept an alteration out](r6-starved-alterations.md)
 - [Statements replaced writes to their keys that they had not read](r6-statements-replaced-unread-writes.md)
 - [Store keys followed a published table beyond their token's right](r6-store-keys-followed-a-published-table.md)
 - [A stream from the bucket got rows from before its time](r6-stream-from-the-bucket.md)
 - [Spark's asynchronous planner delivered old rows](r6-streams-that-plan-ahead.md)
 - [Steady writes kept new tables and tokens out](r6-tails-take-the-room-for-definitions.md)
+- [The history has other offsets than a topic that has moved](r6-the-history-lacks-a-topics-shift.md)
 - [What was tried for the last listed stalls](r6-the-last-listed-stalls.md)
 - [The snapshot with the latest time was a guard](r6-the-newest-snapshot-was-a-guard.md)
 - [Our own commands destroyed the only sound copy of a pack](r6-the-only-sound-copy-of-a-pack.md)
