@@ -46,3 +46,15 @@ The same command without faults, for 15 s, with `143dcc3b` and `923f2d23` in tur
 | p99 | 103.3, 99.4, 226.9 | 100.9, 100.2, 244.6 |
 
 The third pair's p99 was over twice the others' in both builds, which we did not trace. A write uploaded 9.5 to 9.8 kB, against 7.3 to 9.4. Reads of changes and Debezium's batches were not timed.
+
+## The fixes after those
+
+The same, with `143dcc3b` and `922786bd`. Every check passed. The host withheld much CPU from half of the runs, and the p50 follows that in both builds, so these runs could hide a cost.
+
+| | `143dcc3b` | with the fixes |
+| --- | --- | --- |
+| p50 of a write, in ms | 76.1, 90.4, 83.7 | 105.0, 74.6, 96.3 |
+| p99 | 240.6, 231.6, 117.7 | 361.5, 220.9, 249.7 |
+| CPU withheld, in s | 9, 240, 51 | 346, 19, 267 |
+
+This load is HTTP appends. The changed paths of Kafka's repeats, lags and Debezium were not timed.

@@ -18,3 +18,6 @@ That replaces the first case's own three tries. `a-promoted-member-that-has-not-
 Each condition is the one that the case asserted before. A wait that runs out still fails a case at once, and so does any verdict.
 
 With the copy, a miss in every try ended as `ERROR`, and a miss in the first try alone held in the second. A case that showed a bug was played once.
+
+**Checked by someone who did not write the change, by reading:** the old cases were wrong only in their staging, and the new ones are as strict. No verdict is played again.
+A log with no removal or with three would have been staged anew too, so that is an `assert` again.

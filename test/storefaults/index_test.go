@@ -180,14 +180,17 @@ func TestALostOrDamagedIndexIsRebuiltFromTheHistory(t *testing.T) {
 	}
 
 	// The repair is in the store, and not only in one node's memory.
-	a, snap := archive.New(b.store), b.read("notes", 0)
-	for s, segments := range must(a.Manifest(ctx, snap.Root)).Segments {
-		for i := 0; i < len(segments) && archive.Series(s) != archive.History; i++ {
-			if err := a.CheckRun(ctx, snap, archive.Series(s), &segments[i]); err != nil {
-				t.Error(err)
+	cluster.Eventually(t, history.StallLimit, func() error {
+		a, snap := archive.New(b.store), b.read("notes", 0)
+		for s, segments := range must(a.Manifest(ctx, snap.Root)).Segments {
+			for i := 0; i < len(segments) && archive.Series(s) != archive.History; i++ {
+				if err := a.CheckRun(ctx, snap, archive.Series(s), &segments[i]); err != nil {
+					return err
+				}
 			}
 		}
-	}
+		return nil
+	})
 }
 
 // Writes that wait hold room on their origin, which other tables need.

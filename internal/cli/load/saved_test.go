@@ -127,6 +127,7 @@ func TestTextAsPeopleSaveIt(t *testing.T) {
 		{none, "n\tby\n1\t\"a\nb\"\n2\t\"a\tb\nc\"\n", "2,\"a\tb\nc\"\n$"},
 		{none, "n,to\n1,\"1 High St\nLeeds, UK\"\n", "UK\"\n$"},
 		{none, "n,by\r1,x\r2,\"\r3,y\r4,\"\r", "ditto marks"},
+		{none, "n,by\r\r\n1,x\r\r\n2,\"\r\r\n3,y\r\r\n4,\"\r\r\n", "ditto marks"},
 		{none, "n, by\n1, x\n2, \"\n3, y\n4, \"\n", "ditto marks"},
 		{none, "by;n\nx;1\n\";2\n\";3\n", "ditto marks"},
 		{none, "n,by\n1,x\n2,\"\nAl, Bo\n\"\n3,\"a,\nb\"\n", "3,\"a,\nb\"\n$"},

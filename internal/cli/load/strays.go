@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 )
 
@@ -59,6 +60,9 @@ func (f *csvFile) checkIsRow(fields [][]byte, last bool) error {
 	return nil
 }
 
+// anyLineEnd includes CR CR LF, which Windows' text mode makes of CR LF.
+var anyLineEnd = regexp.MustCompile(`\r*\n|\r`)
+
 // joinsRows reports whether the quotes of a record's i-th field seem to be text, since its lines would then all be whole rows.
 // Real fields of several lines often have commas, so only tabs are enough. With other delimiters each quote must be a ditto mark, which stands alone.
 func (f *csvFile) joinsRows(i int, field []byte) bool {
@@ -66,7 +70,7 @@ func (f *csvFile) joinsRows(i int, field []byte) bool {
 	if len(text) == len(field) || !bytes.ContainsAny(text, "\r\n") {
 		return false
 	}
-	text = bytes.ReplaceAll(bytes.ReplaceAll(bytes.Trim(text, " "), []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	text = anyLineEnd.ReplaceAll(bytes.Trim(text, " "), []byte("\n"))
 	delimiter := []byte{f.delimiter}
 	perLine := len(f.names) + f.spare - 1
 	for line := range bytes.SplitSeq(slices.Concat(bytes.Repeat(delimiter, i), text, bytes.Repeat(delimiter, perLine-i)), []byte("\n")) {

@@ -55,7 +55,7 @@ def case():
             break
         c.resume(old)
         time.sleep(0.08)
-    assert c.removals(behind) == 2, [c.removals(m) for m in members[:3]]
+    assert c.removals(behind) == 2 and c.removals(old) in (1, 2), [c.removals(m) for m in members[:3]]
     in_time(c.removals(old) == 1, "the old member's log has the second removal too")
     time.sleep(0.1)
     c.kill(behind, second)
