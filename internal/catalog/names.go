@@ -35,7 +35,8 @@ func (c *Client) FreeAt(ctx context.Context, name string) (int64, error) {
 func addNaming(req *pb.TxnRequest, v table.Version) {
 	change := &v.Record.Change
 	if old := change.Releases(); old != "" {
-		req.Success = append(req.Success, remove(namePrefix+old, ""), put(releasedKey(old), nil))
+		// A late copy of the request will find no table. It must not be the latest about the free name then, or it would overtake a later creation.
+		req.Success = append(req.Success, remove(namePrefix+old, ""), put(releasedKey(old), nil), put(string(AboutFreeName(old)), nil))
 	}
 	if change.Name != "" {
 		req.Compare = append(req.Compare, is(namePrefix+change.Name, nil), &pb.Compare{

@@ -31,7 +31,7 @@ func subjectOf(kind, name string) Subject {
 // AboutTable is the subject of the changes to the table with a canonical name.
 func AboutTable(name string) Subject { return subjectOf("table", name) }
 
-// AboutFreeName is that of the changes that would give a table a canonical name. Only a request that finds no table supersedes those.
+// AboutFreeName is that of the changes that would give a table a canonical name. Only a request that finds no table, or a table that gives the name up, supersedes those.
 func AboutFreeName(name string) Subject { return subjectOf("free", name) }
 
 // AboutTopic is that of SwapTopic.
