@@ -6,9 +6,9 @@
 
 **The cause.** A learner has no name until it starts, so no replacement took it for its predecessor. etcd allows only one learner.
 
-**The fix.** `--replace` also removes a nameless learner whose address is not in `--members`, once its peer port has given no answer for 10 s. A learner has no vote, so that takes nothing from a quorum.
+**The fix.** `--replace` also removes a learner whose address is not in `--members`, once its peer port has given no answer for 10 s. A learner has no vote, so that takes nothing from a quorum.
 
-**The first fix** did not ask that port. An independent test of the fix found that of two replacements at once, one removed the other while that was copying, since a learner has no name until it has caught up.
+**The first fix** did not ask that port. An independent test of the fix found that of two replacements at once, one removed the other while that was copying. The second still passed over [a learner that had a name](r6-a-replacement-that-died-while-it-copied.md).
 
 **The tests** are `a-failed-replacement-blocks-the-next` and `two-replacements-remove-each-other`.
 

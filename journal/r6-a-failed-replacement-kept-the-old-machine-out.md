@@ -4,7 +4,7 @@
 
 **The cause.** Only a member that was started with `--replace` removed an abandoned learner.
 
-**The fix.** Any member that must copy does. As before, the learner must be nameless, at an address that is not in `--members`, and silent for 10 s.
+**The fix.** Any member that must copy does. As before, the learner must be at an address that is not in `--members`, and silent for 10 s.
 
 **The test** is `a-failed-replacement-keeps-the-old-machine-out`.
 

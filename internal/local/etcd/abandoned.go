@@ -11,8 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// etcd allows only one learner, so a replacement that failed at its start would keep out the next one, and any member that must copy.
-// A learner has no name until it has caught up. Only its silence tells it from one that is still copying.
+// etcd allows only one learner, so a replacement that died before it had a vote would keep out the next one, and any member that must copy.
+// Only its silence tells it from one that is still copying. Its name says nothing: it has that as soon as it knows a leader.
 
 const abandonedAfter = 10 * time.Second
 
@@ -26,7 +26,7 @@ type silence struct {
 func (m *Member) abandonedLearner(ctx context.Context, members []*etcdserverpb.Member) uint64 {
 	known := slices.Collect(maps.Values(m.peerURLs()))
 	i := slices.IndexFunc(members, func(other *etcdserverpb.Member) bool {
-		return other.IsLearner && other.Name == "" && !slices.Contains(known, other.PeerURLs[0])
+		return other.IsLearner && !slices.Contains(known, other.PeerURLs[0])
 	})
 	if i < 0 || m.answers(ctx, members[i].PeerURLs[0]) {
 		m.unheard = silence{}

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
@@ -76,8 +77,9 @@ type Member struct {
 	closePeerPort func()
 
 	held      holdings
-	firstTerm uint64  // the first in which it saw the others work without it
-	unheard   silence // see abandoned.go
+	firstTerm uint64                 // the first in which it saw the others work without it
+	unheard   silence                // see abandoned.go
+	listed    []*etcdserverpb.Member // the members of the working catalog beside which this one resumes
 	auditor   *auditor
 	witness   atomic.Pointer[witness]
 	syncs     diskTimer

@@ -333,7 +333,8 @@ func (m *Member) silent(all []*standing) (addresses []string) {
 }
 
 func (m *Member) resume() error {
-	moved, err := m.disk.readdress(m.peerURLs())
+	urls := m.resumeURLs()
+	moved, err := m.disk.readdress(urls)
 	if err == nil && len(m.held.moves) > 0 && len(m.cfg.Members) > 1 {
 		err = m.disk.skipFormerMoves(m.held.moves)
 	}
@@ -347,7 +348,7 @@ func (m *Member) resume() error {
 		}
 	}
 	m.moved = slices.Contains(moved, memberName(m.self))
-	return m.run(origin{existing: true, peers: m.peerURLs()})
+	return m.run(origin{existing: true, peers: urls})
 }
 
 func (m *Member) found(founders []string) error {

@@ -46,7 +46,10 @@ func (m *Member) prepareReturn(ctx context.Context, all []*standing) (peers map[
 		return nil, fmt.Errorf("the members that answer are another catalog, %x of %d members", list.Header.ClusterId, n)
 	}
 	if m.fits(list.Members) {
-		return nil, m.awaitNewTerm(ctx, client, list.Members, all)
+		if err = m.awaitNewTerm(ctx, client, list.Members, all); err == nil {
+			m.listed = list.Members
+		}
+		return nil, err
 	}
 	if i := slices.IndexFunc(list.Members, m.isSuccessor); i >= 0 && !m.cfg.Replace {
 		return nil, fmt.Errorf("%w by the one whose peer port is %s, so leave it stopped. To take that one's place, start it once with --replace",
@@ -66,15 +69,26 @@ func (m *Member) isSuccessor(other *etcdserverpb.Member) bool {
 func (m *Member) fits(members []*etcdserverpb.Member) bool {
 	urls, listed := m.peerURLs(), false
 	for _, member := range members {
-		// A learner has no name until it has caught up, and so no place in --members to compare with.
-		nameless := member.IsLearner && member.Name == ""
-		moved := !nameless && member.PeerURLs[0] != urls[member.Name]
+		// A learner may be a replacement, whose address comes into --members only once it has a vote.
+		moved := !member.IsLearner && member.PeerURLs[0] != urls[member.Name]
 		if !slices.Contains(m.held.members, member.ID) || moved {
 			return false
 		}
 		listed = listed || member.ID == m.held.member && member.Name == memberName(m.self) && !member.IsLearner
 	}
 	return listed && len(members) == len(m.held.members) && m.standing.Position != position{}
+}
+
+// resumeURLs returns the peer URLs to resume with. A learner keeps the one that the catalog has just
+// given for it, since it may be about to vote, and --members may still have its predecessor's.
+func (m *Member) resumeURLs() map[string]string {
+	urls := m.peerURLs()
+	for _, member := range m.listed {
+		if _, named := urls[member.Name]; named && member.IsLearner {
+			urls[member.Name] = member.PeerURLs[0]
+		}
+	}
+	return urls
 }
 
 // awaitNewTerm has the others change their leader, and commit an entry in the new term, without this
@@ -137,7 +151,7 @@ func (m *Member) becomeLearner(ctx context.Context, client *clientv3.Client, lis
 	}
 	if id := m.abandonedLearner(ctx, list.Members); id != 0 {
 		if _, err := client.MemberRemove(ctx, id); err != nil {
-			return nil, fmt.Errorf("removing a replacement that never started: %w", err)
+			return nil, fmt.Errorf("removing an abandoned replacement: %w", err)
 		}
 	}
 	// A quorum has committed the removal, and with it all before. Still the disk is kept until there is a copy.
