@@ -58,7 +58,7 @@ func putName(id table.ID, name string) []*pb.RequestOp {
 // Forget deletes the keys of a table whose EraseTable version has landed. It needs no turn,
 // since no version can follow that one.
 func (c *Client) Forget(ctx context.Context, id table.ID) error {
-	if err := c.noteEnd(ctx, id); err != nil {
+	if err := c.NoteEnd(ctx, id); err != nil {
 		return err
 	}
 	_, err := c.do(ctx, remove(rootKey(id), rootKey(id+1)), remove(versionKey(id, NoTail), versionKey(id, 0)), remove(keptKey(id), ""),

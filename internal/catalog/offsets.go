@@ -68,7 +68,7 @@ func (c *Client) endOffset(ctx context.Context, id table.ID) (end int64, known b
 	if err != nil || len(found(resp, 0)) == 0 {
 		return 0, false, err
 	} else if noted := valueOf(resp, 1); bytes.HasPrefix(noted, number(uint64(id))) {
-		return int64(numberAtEnd(noted)), true, nil
+		return max(int64(numberAtEnd(noted)), snap.EndOffset()), true, nil // A restore may have undone the erasure that noted it.
 	}
 	return snap.EndOffset(), hasItsHead, nil
 }
@@ -83,14 +83,18 @@ func erasedEndKey(id table.ID) string {
 	return fmt.Sprint(erasedEndPrefix, uint64(id%maxFormer))
 }
 
-// noteEnd comes before an erased table is forgotten. Nothing else in the store says where it ended, so the settings log does.
-func (c *Client) noteEnd(ctx context.Context, id table.ID) error {
+// NoteEnd comes after a table's EraseTable version. Nothing else in the store will say where it ended, so the settings log does.
+func (c *Client) NoteEnd(ctx context.Context, id table.ID) error {
 	end, known, err := c.endOffset(ctx, id)
-	if known {
-		_, err = c.do(ctx, andLog(put(erasedEndKey(id), append(number(uint64(id)), number(uint64(end))...)))...)
+	if !known {
+		return err
 	}
-	if IsFull(err) { // To forget the table makes room.
-		return nil
+	key, note := erasedEndKey(id), append(number(uint64(id)), number(uint64(end))...)
+	if resp, err := c.do(ctx, get(key)); err != nil || bytes.Equal(valueOf(resp, 0), note) {
+		return err
+	}
+	if _, err = c.do(ctx, andLog(put(key, note))...); IsFull(err) { // To forget the table makes room. It must not keep an outdated end.
+		_, err = c.do(ctx, remove(key, ""))
 	}
 	return err
 }

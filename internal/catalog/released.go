@@ -36,6 +36,17 @@ func (c *Client) Releases(ctx context.Context, id table.ID) (releases []Release,
 	return releases, nil
 }
 
+// HasRelease reports whether traces, as Client.Traces returns them, have the note of a name that a table has given up.
+func HasRelease(traces []string, id table.ID) bool {
+	return slices.ContainsFunc(traces, func(trace string) bool {
+		if !strings.HasPrefix(trace, formerPrefix[len(Prefix):]) {
+			return false
+		}
+		noted, _ := endOfNote([]byte(trace))
+		return noted == id
+	})
+}
+
 // HasAllReleases reports whether no note has been forgotten. If so, an earlier call of Releases has left none out.
 func (c *Client) HasAllReleases(ctx context.Context) (bool, error) {
 	marks := getAll(forgottenPrefix)

@@ -97,6 +97,11 @@ func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 			return err
 		}
 	}
+	if c.LogEnd != nil { // After the next step, a restore no longer reads the table.
+		if err := c.LogEnd(ctx, s.ID); err != nil {
+			return err
+		}
+	}
 	if err := c.noteErased(ctx, s); err != nil {
 		return err
 	}
@@ -112,9 +117,6 @@ func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 	}
 	if err := c.Catalog.Forget(ctx, s.ID); err != nil {
 		return err
-	}
-	if c.FlushSettings != nil { // Forget has noted where the table's offsets ended.
-		c.FlushSettings(ctx)
 	}
 	c.Log.Info("erased a dropped table", "table", s.Root.Name, "table_id", s.ID)
 	return nil

@@ -106,8 +106,8 @@ type Config struct {
 	DropInPackStores func(ctx context.Context, age time.Duration) error
 	// AwaitLog, if set, returns once the version log has every version so far.
 	AwaitLog func(context.Context) error
-	// FlushSettings, if set, tries for a moment to bring the settings log up to date.
-	FlushSettings func(context.Context)
+	// LogEnd, if set, notes where an erased table's offsets ended, and tries for a moment to get that into the settings log.
+	LogEnd func(context.Context, table.ID) error
 	// FirstUnlogged is the method of *catalog.Client. It must be set with AwaitLog.
 	FirstUnlogged func(context.Context, table.ID) (uint64, error)
 	// Narrower, if set, is the method of *scan.Scanner. It finds more files to renew.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -108,6 +109,14 @@ func (s *sources) predatesErasure(names table.FormerNames) bool {
 	return false
 }
 
+// predatesNote is predatesErasure for a table whose note is empty or damaged. Earlier releases left all notes empty,
+// and a source may have forgotten a table, so it also asks whether the note is younger than the source.
+func (s *sources) predatesNote(id table.ID, note *store.Object) bool {
+	newest := s.newest()
+	oldDisk := newest == s.present && s.wentOn() // Its Time is only when it was read.
+	return (oldDisk || note.Age < time.Since(newest.Time)) && !catalog.HasRelease(newest.Traces, id)
+}
+
 // releasesOfErased is releases for a table that is erased.
 func (r *roller) releasesOfErased(ctx context.Context, id table.ID) (releases []catalog.Release, _ error) {
 	note := r.drops.erased[id]
@@ -116,7 +125,11 @@ func (r *roller) releasesOfErased(ctx context.Context, id table.ID) (releases []
 		return nil, err
 	}
 	names, ok := table.ParseFormerNames(body)
-	if _, erased := r.sources.noted(id); erased && (!ok || !r.sources.predatesErasure(names)) {
+	predates := r.sources.predatesErasure(names)
+	if !ok {
+		predates = r.sources.predatesNote(id, note)
+	}
+	if _, erased := r.sources.noted(id); erased && !predates {
 		return nil, nil
 	}
 	if !ok || err != nil {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
@@ -99,5 +100,48 @@ func TestABackupWithOnlyTheIDOfAnErasedTableMayBeOlderThanIt(t *testing.T) {
 		if got := s.tenures("second"); got.Tables[scans] != want {
 			t.Errorf("of a table that was dropped in epoch %d it knows %+v", dropped, got)
 		}
+	}
+}
+
+func TestADamagedNoteOfAnErasureCostsNamesOnlyIfTheBackupMayBeOlderThanTheTable(t *testing.T) {
+	c := openCatalog(t)
+	withNote := catalog.Contents{Epoch: 1}
+	withNote.AddReleases([]catalog.Release{{Name: "second", Table: scans, Epoch: 1}})
+	for backup, tc := range map[string]struct {
+		age     time.Duration
+		traces  []string
+		unknown bool
+	}{
+		"from its creation": {age: time.Hour, unknown: true},
+		"with its name":     {age: time.Hour, traces: withNote.Traces},
+		"after its erasure": {age: -time.Hour},
+	} {
+		for _, note := range []string{"", "damaged"} {
+			s := newSite(t, c)
+			b := s.backup()
+			b.Tables, b.Traces, b.Time = nil, append(tc.traces, "namespace/default"), time.Now().Add(-tc.age)
+			must(t, s.store.Put(t.Context(), table.ErasedKey(scans), []byte(note)))
+			s.restore(b, true)
+			if got := s.tenures("second"); got.Forgotten.At.IsZero() == tc.unknown {
+				t.Errorf("from the note %q and a backup %s it knows %+v", note, backup, got)
+			}
+		}
+	}
+}
+
+func TestATableThatWasMadeDuringTheBackupIsNotLeftOutSilently(t *testing.T) {
+	s := newSite(t, openCatalog(t))
+	b := s.backup()
+	b.Tables = nil
+	s.write(1)
+	s.checkpoint(0)
+	s.lose(s.snap.Root.Manifest)
+	s.refuses(b, "is left out")
+	s.restore(b, true)
+
+	later, err := Take(t.Context(), s.catalog)
+	must(t, err)
+	if report := s.restore(later, false); len(report.LeftOut) != 1 || !report.LeftOut[0].Already {
+		t.Errorf("the next restore left out %+v", report.LeftOut)
 	}
 }

@@ -81,9 +81,13 @@ func (s *stock) lacks(object string) bool {
 func (s *stock) isEmpty() bool { return len(s.objects) == 0 && len(s.log.runs) == 0 }
 
 // hasArchive reports whether the table has had a checkpoint, or one was begun.
-func (s *stock) hasArchive() bool {
+func (s *stock) hasArchive() bool { return s.hasArchiveSince(0) }
+
+// hasArchiveSince is hasArchive for the checkpoints of an epoch and later ones.
+func (s *stock) hasArchiveSince(epoch table.Epoch) bool {
 	for key := range s.objects {
-		if strings.HasSuffix(key, manifestSuffix) || strings.HasPrefix(key, table.Prefix(s.id)+table.DataFolder+"/") {
+		archived := strings.HasSuffix(key, manifestSuffix) || strings.HasPrefix(key, table.Prefix(s.id)+table.DataFolder+"/")
+		if made, _ := table.EpochOf(key); archived && made >= epoch {
 			return true
 		}
 	}

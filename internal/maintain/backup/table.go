@@ -239,7 +239,9 @@ func (t *rolled) unconfirmedRule(from *sources) *Rule {
 func (r *roller) leaveOut(ctx context.Context, result *restored, s *stock) error {
 	newest := r.sources.newest()
 	result.leftOut = "the store has no checkpoint of it"
-	result.already = s.id <= newest.LastTable && len(s.saved) == 0 && !slices.Contains(newest.Unreadable, s.id)
+	// A source also has the id alone of a table that was just being made. Unlike one that a restore has left out, that has been in use since the last restore.
+	inUse := newest.Position != (table.Position{}) && s.hasArchiveSince(newest.RestoredIn)
+	result.already = s.id <= newest.LastTable && len(s.saved) == 0 && !slices.Contains(newest.Unreadable, s.id) && !inUse
 	switch {
 	case result.Table == "" && len(s.objects) == 0:
 		result.leftOut = "the store has nothing of it, and its creation may have failed"

@@ -42,6 +42,15 @@ func (n *Node) flushSettings(ctx context.Context) {
 	_ = n.settings.Flush(ctx)
 }
 
+// logEnd does not insist on the settings log, since an erasure must go on in a full store.
+func (n *Node) logEnd(ctx context.Context, erased table.ID) error {
+	if err := n.catalog.NoteEnd(ctx, erased); err != nil {
+		return err
+	}
+	n.flushSettings(ctx)
+	return nil
+}
+
 // epochLength keeps the epochs from getting shorter before the settings log says so. A restore would count them at their former length.
 func (n *Node) epochLength() time.Duration {
 	length := n.config.EpochLength
