@@ -10,4 +10,6 @@
 
 **What it costs.** A restore with a backup makes one request for each erased table, as one without does.
 
-**What is left.** If that note is empty or damaged, the restore still takes the table to be older than the backup. By reading, `leaveOut` does the same for such a table whose checkpoints are all lost. No fix was tried for either.
+**An empty or damaged note** has no epoch to go by. The restore now says that it does not know the table's names if the note is younger than the backup, and the backup has no name that the table gave up. Always saying so would have nodes refuse new producers after each restore of a cluster with an earlier release's empty notes. That can still happen on a fresh copy of the store, where every note is young, as it does without a backup. The test is `TestADamagedNoteOfAnErasureCostsNamesOnlyIfTheBackupMayBeOlderThanTheTable`. An old disk of the catalog has no time of its own, so only its names count. No test covers that.
+
+**The same mistake was in `leaveOut`.** If such a table had lost its manifests, the restore left it out "as before", and named no loss. It now names one if the table has had a checkpoint since the last restore, which a table that a restore left out cannot have had. The test is `TestATableThatWasMadeDuringTheBackupIsNotLeftOutSilently`. By reading, such a table still looks like a failed creation if it has no checkpoint's object, and the store has also lost its first root.
