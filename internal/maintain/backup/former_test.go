@@ -133,9 +133,9 @@ func TestATableThatWasMadeDuringTheBackupIsNotLeftOutSilently(t *testing.T) {
 	s := newSite(t, openCatalog(t))
 	b := s.backup()
 	b.Tables = nil
-	s.write(1)
+	packs := s.write(1)
 	s.checkpoint(0)
-	s.lose(s.snap.Root.Manifest)
+	s.lose(append(packs, s.snap.Root.Manifest)...)
 	s.refuses(b, "is left out")
 	s.restore(b, true)
 
