@@ -4,7 +4,11 @@
 The catalog is lost while an erased table's objects are still being deleted. After a restore without a loss, the next table of that name
 starts at an offset of hundreds of billions, which a Spark stream with `maxOffsetsPerTrigger` never gets across."""
 from _durability_parts import keys
-from _erased_end import await_settings_log, drop_scans, expect_small_offsets_after_a_restore
+from _erased_end import (
+    await_settings_log,
+    drop_scans,
+    expect_small_offsets_after_a_restore,
+)
 from harness import main, wait_until
 
 
