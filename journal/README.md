@@ -550,6 +550,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The repeat of a landed delete was told `not_written`](r6-a-landed-delete-was-called-not-written.md)
 - [A large delete made a keyed table's consumers crawl](r6-a-large-delete-slowed-consumers.md)
 - [A producer's large frame was in another partition](r6-a-large-frame-left-its-partition.md)
+- [A late copy of a drop got the next creation refused](r6-a-late-drop-overtook-the-next-creation.md)
 - [A dead node's late marker stopped a restore](r6-a-late-marker-stopped-a-restore.md)
 - [A number out of order was refused after an erasure](r6-a-late-number-was-refused.md)
 - [A parent's twin undid the first changes after a snapshot](r6-a-late-twin-undid-changes.md)
@@ -621,6 +622,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A second trace beside the pack (tried, and taken out)](r6-a-trace-beside-the-pack.md)
 - [A repeat landed in a second table once history was trimmed](r6-a-trimmed-history-doubled-a-repeat.md)
 - [After a restore, every table refused new producers](r6-a-trimmed-history-hid-former-names.md)
+- [A truncate is misjudged if it overtakes another server's events](r6-a-truncate-across-two-servers.md)
 - [A truncate leaves a later snapshot of a partitioned table](r6-a-truncate-leaves-a-parents-later-snapshot.md)
 - [A truncate left the rows of a partitioned table's snapshot](r6-a-truncate-left-the-parents-snapshot.md)
 - [A truncate went by the source's clock](r6-a-truncate-went-by-the-clock.md)
@@ -640,6 +642,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An erased table forgot its names](r6-an-erased-table-forgot-its-names.md)
 - [An erased table's name made offsets jump by billions](r6-an-erased-tables-name-jumped-by-billions.md)
 - [An erased row brought back the row that it had beaten](r6-an-erased-winner-brought-its-loser-back.md)
+- [A node was evicted a second after the store came back](r6-an-eviction-after-the-store-came-back.md)
 - [An idle table stayed unsorted](r6-an-idle-table-stayed-unsorted.md)
 - [An interrupted restore made an old store look new](r6-an-interrupted-restore-makes-an-old-store-look-new.md)
 - [An offset by time lay before a keyed partition's start](r6-an-offset-by-time-lay-before-the-start.md)
@@ -685,6 +688,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Deleting a reject brought an old large value back](r6-deleted-reject-brought-an-old-value.md)
 - [A deleted topic's groups belonged to every token](r6-deleted-topics-groups.md)
 - [Two small finds that stay open](r6-ditto-marks-and-a-second-upsert.md)
+- [`load` joined rows at ditto marks if lines ended with CR CR LF](r6-ditto-marks-before-doubled-carriage-returns.md)
 - [`load` joined rows at ditto marks in two more kinds of file](r6-ditto-marks-between-carriage-returns.md)
 - [Each kind of object is lost, damaged and withheld in turn](r6-each-kind-of-object.md)
 - [Lists of empty structs were all parsed at once](r6-empty-structs-took-no-turn.md)
@@ -738,6 +742,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Slow nodes undid changes in an outside catalog](r6-late-outside-entries.md)
 - [Unfinished uploads and the bundled store's own files outlived erasure](r6-leftovers-outlived-erasure.md)
 - [librdkafka read nothing more after an outage](r6-librdkafka-idled-after-an-outage.md)
+- [librdkafka repeated the records of an assignment that it had lost](r6-librdkafka-repeated-records-of-a-lost-assignment.md)
 - [librdkafka took a partition's end for its start](r6-librdkafka-took-an-end-for-a-start.md)
 - [A token for one table could not read its changelog](r6-limited-tokens-read-no-changelog.md)
 - [A delete's live copies filled the store for good](r6-live-copies-filled-the-store.md)
