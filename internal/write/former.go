@@ -136,13 +136,16 @@ func (s *Service) CheckNotLost(ctx context.Context, w *Write, since table.Epoch,
 		}
 	}
 	byTopic := lost == w.Former.Forgotten.Epoch || slices.Contains(slices.Collect(maps.Values(w.Former.Tables)), lost)
-	l := loss{released: lost, returned: byTopic || all.Has(w.Table), byTopic: byTopic}
+	// A table that has had the topic before is among the former ones, unless some of those are forgotten.
+	l := loss{released: lost, returned: all.Has(w.Table) || byTopic && !all.Forgotten.At.IsZero(), byTopic: byTopic}
 	if ofRestore := lost == all.Forgotten.Epoch && !all.Evicted; ofRestore && !l.returned { // As in InFormerTables.
 		l = loss{}
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
 	for _, id := range later {
+		l := l
+		l.returned = l.returned || byTopic && id != w.Table // A topic notes only the last time that it left a table.
 		if goneOn, err := s.endsSinceLoss(ctx, id, w, l); goneOn {
 			return nil
 		} else if err != nil && !errors.Is(err, ErrErased) {
