@@ -17,7 +17,8 @@ def before_erasure(c, name, moves_first):
     assert wire.deliver(name, batch([{"id": 1}], producer, 0, 0)) == 0
     rename(name, f"{name}_old")
     c.create(name)
-    assert wire.deliver(name, second := batch([{"id": 2}], producer, 0, 1)) == 0 and [row["id"] for row in c.rows(name)] == [2]
+    second = batch([{"id": 2}], producer, 0, 1)
+    assert wire.deliver(name, second) == 0 and [row["id"] for row in c.rows(name)] == [2]
     c.call("DELETE", f"/v1/tables/{name}").ok()
     rename(f"{name}_old", name)
     time.sleep(2)
@@ -32,7 +33,8 @@ def case():
     c = Cluster("--nodes 1", epoch_length="250ms", erase_within="30s")
     control, repeat = before_erasure(c, "vans", True), before_erasure(c, "scans", False)
     assert wait_until(lambda: not c.call("GET", "/v1/tables?dropped=true").ok().json()["tables"], 90, 0.5)
-    assert (got := control()) == (87, []), got
+    got = control()
+    assert got == (87, []), got
     code, rows = repeat()
     expect(not rows, f"the repeat got the code {code}, and landed again: the third table has the rows {rows}")
 

@@ -37,7 +37,7 @@ def before_erasure(c, kind):
 def case():
     c = Cluster("--nodes 1", epoch_length="250ms", erase_within="30s")
     sends, trimmed = zip(*(before_erasure(c, kind) for kind in ("control", "altered")))
-    assert wait_until(lambda: all([one() for one in trimmed]) and not c.call("GET", "/v1/tables?dropped=true").ok().json()["tables"], 120, 0.5)
+    assert wait_until(lambda: sum(bool(one()) for one in trimmed) == len(trimmed) and not c.call("GET", "/v1/tables?dropped=true").ok().json()["tables"], 120, 0.5)
     c.kill(c.nodes[0])  # Any new connection would do.
     c.start(c.nodes[0])
     assert c.await_ready()

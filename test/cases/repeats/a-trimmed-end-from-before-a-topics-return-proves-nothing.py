@@ -17,7 +17,8 @@ def before_erasure(c, kind):
     assert Wire(c).deliver(topic, batch([{"id": 1, "at": ago(40)}], producer, 0, 0)) == 0
     version = c.versions(first)[-1]["version"]
     lead(second)
-    assert Wire(c).deliver(topic, repeated := batch([{"id": 2}], producer, 0, 1)) == 0
+    repeated = batch([{"id": 2}], producer, 0, 1)
+    assert Wire(c).deliver(topic, repeated) == 0
     lead(first)
     if kind == "onward":
         lead(third)
@@ -29,7 +30,7 @@ def before_erasure(c, kind):
 def case():
     c = Cluster("--nodes 1", epoch_length="250ms", erase_within="30s")
     repeats, trimmed = zip(*(before_erasure(c, kind) for kind in ("back", "onward")))
-    assert wait_until(lambda: all([one() for one in trimmed]) and not c.call("GET", "/v1/tables?dropped=true").ok().json()["tables"], 120, 0.5)
+    assert wait_until(lambda: sum(bool(one()) for one in trimmed) == len(trimmed) and not c.call("GET", "/v1/tables?dropped=true").ok().json()["tables"], 120, 0.5)
     codes = [repeat() for repeat in repeats]
     expect(codes == [87, 87], f"the repeats got {codes}")
 
