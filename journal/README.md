@@ -621,6 +621,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A table that was made during a backup lost its names](r6-a-table-made-during-a-backup-lost-its-names.md)
 - [A consumer lost the fraction of a time](r6-a-times-fraction-was-not-consumed.md)
 - [A second trace beside the pack (tried, and taken out)](r6-a-trace-beside-the-pack.md)
+- [A producer was refused once its last batch was trimmed](r6-a-trimmed-end-refused-a-producer.md)
 - [A repeat landed in a second table once history was trimmed](r6-a-trimmed-history-doubled-a-repeat.md)
 - [After a restore, every table refused new producers](r6-a-trimmed-history-hid-former-names.md)
 - [A truncate is misjudged if it overtakes another server's events](r6-a-truncate-across-two-servers.md)
@@ -787,6 +788,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Load notes passed the quota](r6-notes-pass-the-quota.md)
 - [PyIceberg took a null struct's required field for a value](r6-null-structs.md)
 - [Offsets changed, or were used again, around renames and moves](r6-offsets-across-renames.md)
+- [Old ends of a stream: what is still open](r6-old-ends-still-open.md)
 - [A restarted store drowned in the nodes' checks](r6-one-check-for-each-restart.md)
 - [PyIceberg is told that a required field became optional](r6-optional-field-stays-required.md)
 - [Outages got healthy nodes evicted on a crowded machine](r6-outages-got-nodes-evicted.md)
