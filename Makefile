@@ -22,8 +22,8 @@ CASE_JOBS := cases -cases/long/errands* -cases/long/joiners-*
 CASE_JOBS += $(addprefix -cases/long/mixed-history-,moved-packs repeats replays)
 # These write billions of rows, or wait for over a quarter of an hour.
 CASE_JOBS += -cases/long/a-small-node-that-joins-after-* -cases/long/large-deletes-in-several-* -cases/long/*-after-a-long-stop
-# These depend on timing, or wait for minutes. Quick tests cover their fixes.
-CASE_JOBS += -cases/long/real-debezium-* -cases/long/a-full-disk-* -cases/long/a-waiting-rename-*
+# These depend on timing, or wait for minutes. Quick tests cover those that have fixes.
+CASE_JOBS += -cases/long/real-debezium-* -cases/long/a-full-disk-* -cases/long/a-waiting-rename-* -cases/long/a-table-that-was-left-out-*
 # The fault suites are among the jobs of race. Memory cannot be measured under the detector.
 ALL_JOBS := $(QUICK_JOBS) $(MEMORY_JOBS) race $(CASE_JOBS) make
 # These assert no deadline and use every core that they get, so they are kept off the cores of the others.

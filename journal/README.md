@@ -554,6 +554,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A dead node's late marker stopped a restore](r6-a-late-marker-stopped-a-restore.md)
 - [A number out of order was refused after an erasure](r6-a-late-number-was-refused.md)
 - [A parent's twin undid the first changes after a snapshot](r6-a-late-twin-undid-changes.md)
+- [A late copy of an undrop gets the next creation refused](r6-a-late-undrop-overtakes-the-next-creation.md)
 - [One load with `--as` hid that a file had changed](r6-a-load-with-as-hid-a-changed-file.md)
 - [A lookup gave null for a value in an added column](r6-a-lookup-blanked-an-added-column.md)
 - [A restore revived revoked tokens if the settings log had lost its end](r6-a-lost-end-of-the-settings-log.md)
@@ -619,6 +620,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A string came back as a number](r6-a-string-came-back-as-a-number.md)
 - [A bucket that was copied object by object passed for the latest](r6-a-synced-copy-passed-for-the-latest-store.md)
 - [A table that was made during a backup lost its names](r6-a-table-made-during-a-backup-lost-its-names.md)
+- [Later restores name a table again that was left out before](r6-a-table-that-was-left-out-is-lost-again.md)
 - [A consumer lost the fraction of a time](r6-a-times-fraction-was-not-consumed.md)
 - [A second trace beside the pack (tried, and taken out)](r6-a-trace-beside-the-pack.md)
 - [A producer was refused once its last batch was trimmed](r6-a-trimmed-end-refused-a-producer.md)
@@ -648,6 +650,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An idle table stayed unsorted](r6-an-idle-table-stayed-unsorted.md)
 - [An interrupted restore made an old store look new](r6-an-interrupted-restore-makes-an-old-store-look-new.md)
 - [An offset by time lay before a keyed partition's start](r6-an-offset-by-time-lay-before-the-start.md)
+- [An old empty note of an erasure makes all tables refuse new producers](r6-an-old-empty-note-spoils-a-restore.md)
 - [A batch landed again in a table that had got its name or topic back](r6-an-old-end-passed-for-going-on.md)
 - [The last release's full store refused checkpoints after a delete](r6-an-old-full-store-refused-checkpoints.md)
 - [An older backup brought marks without their names](r6-an-older-backup-brought-bare-marks.md)
@@ -773,6 +776,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Load took the end of a span for a zone](r6-load-took-a-span-for-a-zone.md)
 - [Totals, footers, titles and repeated headers were misread](r6-load-took-other-lines-for-rows.md)
 - [A load under a quota never succeeded](r6-load-under-a-quota.md)
+- [`load` took minutes for a field of carriage returns](r6-load-was-slow-on-carriage-returns.md)
 - [A file without a header filled its partition's column](r6-load-without-a-header-and-partitions.md)
 - [A stolen token dropped out of its descendants' lists](r6-long-successions-of-tokens.md)
 - [A write that had lost by `newest_by` refused a statement](r6-lost-writes-refused-statements.md)

@@ -11,3 +11,5 @@
 **What it costs.** An erasure stores a part of the settings log, and waits up to 2 s for that in the background.
 
 **What is left.** If the store does not take that part, the erasure goes on, since it has a deadline and may be what frees a full store. If the catalog is then lost before the log has caught up, the name's offsets still jump by billions (`an-erasure-without-the-settings-log-forgets-where-its-table-ended`). No fix was tried.
+
+The independent test of this fix reached that jump with a store that was simply full, and a catalog that was lost just after the erasure.

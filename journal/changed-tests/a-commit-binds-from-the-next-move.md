@@ -14,3 +14,6 @@ The consumer's positions no longer fall within an assignment. Otherwise a lower 
 
 `mixed-history-checker-catches-forgeries` keeps its forgery of P140, and has a new one for each row of the table. It also demands that a plain repeat passes.
 `mixed-history-checker-hears-of-a-consumers-moves` shows that the real client notes both moves. The faults, the limits and the seeds are the same.
+
+**Checked by someone who did not write the change, by reading:** the old judge was wrong, and the new one is as strict for what the cluster decides. Any number of repeats within one assignment now pass.
+Stale records that come just after an assignment could still fail it by chance. To ask `committed()` after each commit and assignment, and judge that answer, would be stricter. That is not built.

@@ -15,3 +15,5 @@ The test then failed once in CI, and in 1 of 30 runs on a busy machine. Both tim
 One look suited the code in which writes waited for the repair. [That was a bug](../r4-30-writes-waited-for-a-lost-index.md), so the system can't be made to pass it every time. The manual promises the repair, and no moment for it.
 
 The test gives the repair 15 s again. Its damage, its writes and its check of every run are the same. It sends the nodes nothing meanwhile, so the repair gets no further prompt.
+
+**Checked by someone who did not write the change, by reading:** the old test was wrong. The new one checks the same, and is **looser in time**, from none to 15 s. They saw no stricter form that would not fail by chance.

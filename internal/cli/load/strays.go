@@ -60,8 +60,8 @@ func (f *csvFile) checkIsRow(fields [][]byte, last bool) error {
 	return nil
 }
 
-// anyLineEnd includes CR CR LF, which Windows' text mode makes of CR LF.
-var anyLineEnd = regexp.MustCompile(`\r*\n|\r`)
+// anyLineEnd matches those besides a plain line feed. That includes CR CR LF, which Windows' text mode makes of CR LF.
+var anyLineEnd = regexp.MustCompile(`\r+\n?`)
 
 // joinsRows reports whether the quotes of a record's i-th field seem to be text, since its lines would then all be whole rows.
 // Real fields of several lines often have commas, so only tabs are enough. With other delimiters each quote must be a ditto mark, which stands alone.
