@@ -588,6 +588,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A replaced catalog member put its successor out](r6-a-replaced-member-evicted-its-successor.md)
 - [A replacement that died while it copied cost rebooted members their votes](r6-a-replacement-that-died-while-it-copied.md)
 - [A restart forgot to end a revoked token's store keys](r6-a-restart-forgot-a-revocation.md)
+- [A member's restart keeps a dead replacement from being removed](r6-a-restart-hides-a-dead-replacement.md)
 - [A restore that was cut short dropped the retention rules](r6-a-restore-cut-short-dropped-rules.md)
 - [A restore dropped the tokens of a shrunk array](r6-a-restore-dropped-a-shrunk-array.md)
 - [A restore followed an interrupted one on another copy of the store](r6-a-restore-follows-an-interrupted-one-on-another-copy.md)

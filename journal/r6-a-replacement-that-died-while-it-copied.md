@@ -16,3 +16,4 @@
 **What it costs.** A replacement that is silent for 10 s at any point of its copy may be removed by another member that must copy, and must then be started again.
 
 **What is left.** A dead learner whose address is in `--members` still keeps out another member that must copy (`a-dead-learner-blocks-another-members-return`).
+So does a replacement, [once another member has been restarted](r6-a-restart-hides-a-dead-replacement.md).
