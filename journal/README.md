@@ -882,6 +882,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A truncate left a row whose twins had come in one request](r6-twins-in-one-topic.md)
 - [Two deletes of one keyed row conflicted](r6-two-deletes-of-a-keyed-row.md)
 - [After two erasures, a numbered write got 503 for good](r6-two-erasures-gave-503-for-good.md)
+- [Tests could take each other's ports](r6-two-folders-of-port-locks.md)
 - [Two moves behind a blocking snapshot take a later row's value (open)](r6-two-moves-behind-a-snapshot.md)
 - [A column went null once its Avro union gained a record](r6-union-column-went-null.md)
 - [Writes get 504 at the start of an outage of the store](r6-unknown-answers-without-the-store.md)
