@@ -28,6 +28,8 @@ const (
 	FormatHistories
 	// FormatChecked adds the records and checks by which more kinds of damage, loss and conflict are noticed.
 	FormatChecked
+	// FormatContracts has everything that is stored or sent since the release 4b71e2c3. Each feature names it by a constant of its own.
+	FormatContracts
 )
 
 // FormatLanes begins packs with an index of their convoys, and gives each record a Cursor.
@@ -49,7 +51,7 @@ const FormatMoreGroups = FormatHistories
 const OldestFormat = FormatGuarded
 
 // NewestFormat returns the highest that this build can run at.
-func NewestFormat() Format { return FormatChecked + rehearsedFormats }
+func NewestFormat() Format { return FormatContracts + rehearsedFormats }
 
 // Allows reports whether a cluster at format f may use what came with feature.
 func (f Format) Allows(feature Format) bool { return f >= feature }
