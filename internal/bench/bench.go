@@ -288,6 +288,7 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 	r.reportFollowers(report, end)
 	r.reportConsumers(ctx, report, end)
 	report.Counters, report.Samples, report.UncountedNodes, report.NodePeakMiB = m.totals, m.samples, len(m.missed), peakMiB
+	report.Minutes = m.minutes
 	return report, nil
 }
 

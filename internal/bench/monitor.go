@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
 
 const (
@@ -37,6 +39,9 @@ var counters = map[string]string{
 	"turntable_catalog_sent_bytes_total":              "catalog_bytes",
 	"turntable_catalog_received_bytes_total":          "catalog_bytes",
 	"turntable_follow_catch_ups_total":                "follow_catch_ups",
+	"go_cpu_classes_gc_total_cpu_seconds_total":       "collector_cpu_seconds",
+	"go_cpu_classes_gc_mark_idle_cpu_seconds_total":   "collector_idle_cpu_seconds",
+	"go_cpu_classes_gc_mark_assist_cpu_seconds_total": "collector_assist_cpu_seconds",
 	"process_cpu_seconds_total":                       "node_cpu_seconds",
 }
 
@@ -97,6 +102,18 @@ func (m metrics) parse(r *http.Response) error {
 	return lines.Err()
 }
 
+// since returns how far each counter has risen since an earlier scrape of the same node, which may have restarted.
+func (m metrics) since(last metrics) metrics {
+	restarted := m["process_cpu_seconds_total"] < last["process_cpu_seconds_total"]
+	risen := make(metrics, len(m))
+	for series, value := range m {
+		if risen[series] = value; !restarted && value >= last[series] {
+			risen[series] -= last[series]
+		}
+	}
+	return risen
+}
+
 // monitor adds up how far the cluster's counters rise. It samples often, so that a node
 // which is killed takes only a few seconds' counts with it.
 type monitor struct {
@@ -105,6 +122,8 @@ type monitor struct {
 	cpu     map[int]float64 // by process id
 	totals  map[string]float64
 	samples []Sample
+	minutes []Minute
+	machine tuning.MachineCPU // this one, at the last sample
 	// missed has the nodes that did not answer the first sample or the last.
 	missed map[int]bool
 	// watched has the nodes' processes whose peak memory was set back at the start.
@@ -143,6 +162,8 @@ func (m *monitor) finish(ctx context.Context) (peakMiB float64) {
 // sample returns the nodes that did not answer.
 func (m *monitor) sample(ctx context.Context) (silent []int) {
 	s := Sample{Second: m.run.now().Round(time.Millisecond).Seconds()}
+	minute := m.minuteAt(m.run.now())
+	m.sampleMachine(minute)
 	m.sampleProcess("bench", os.Getpid())
 	for role, pids := range m.run.Processes {
 		for _, pid := range pids {
@@ -156,15 +177,15 @@ func (m *monitor) sample(ctx context.Context) (silent []int) {
 			continue
 		}
 		if last := m.last[node]; last != nil {
-			restarted := now["process_cpu_seconds_total"] < last["process_cpu_seconds_total"]
+			risen := now.since(last)
 			for series, name := range counters {
-				if _, ok := now[series]; !ok {
-					continue
-				}
-				if m.totals[name] += now[series]; !restarted && now[series] >= last[series] {
-					m.totals[name] -= last[series]
+				if rise, ok := risen[series]; ok {
+					m.totals[name] += rise
+					minute.Counters[name] += rise
 				}
 			}
+			minute.Stages.addMetrics(risen)
+			minute.addMachine(m.run.Nodes[node].Name, now.machine(), last.machine())
 		}
 		m.last[node] = now
 		resident := now["process_resident_memory_bytes"] / (1 << 20)

@@ -24,9 +24,11 @@ func (r *Report) WriteJSON(w io.Writer) error {
 	encoder := json.NewEncoder(w)
 	encoder.SetIndent("", " ")
 	return encoder.Encode(struct {
-		Summary Summary `json:"summary"`
+		Summary  Summary         `json:"summary"`
+		Stages   []StageFigures  `json:"stages"`
+		ByMinute []MinuteFigures `json:"by_minute"`
 		*Report
-	}{r.Summary(), r})
+	}{r.Summary(), r.whole().Stages.figures(), r.byMinute(), r})
 }
 
 var roles = []string{"node", "catalog", "store", "bench"}
@@ -85,6 +87,8 @@ func (r *Report) WriteText(out io.Writer) error {
 	var b bytes.Buffer
 	fmt.Fprintf(&b, "\n%s\n\n", r.Title())
 	r.printWaits(&b)
+	r.printStages(&b)
+	r.printMinutes(&b)
 	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 	r.printCosts(w)
 	if len(r.Stalls) > 0 {
@@ -166,6 +170,11 @@ func (r *Report) printCosts(w io.Writer) {
 		}
 	}
 	fmt.Fprintf(w, "CPU a write\t%s\n", strings.Join(cpu, ", "))
+	if whole := r.whole(); whole.Stages[stageCollector] != nil {
+		c := whole.Stages[stageCollector].figures(stageCollector)
+		fmt.Fprintf(w, "nodes' collector\t%d collections of %.0f ms at p50 and %.0f at p99; %.2f cores, %.2f of them taken from other goroutines\n",
+			c.Count, c.P50, c.P99, whole.collectorCores(r.Duration), whole.Counters["collector_assist_cpu_seconds"]/r.Duration)
+	}
 	r.printBill(w)
 	if r.UncountedNodes > 0 {
 		fmt.Fprintf(w, "undercounted\t%d nodes gave no metrics at the start or the end, so the costs above are too low\n", r.UncountedNodes)

@@ -63,6 +63,8 @@ type Report struct {
 	Versions map[string][2]uint64 `json:"versions"`
 	Seconds  []Second             `json:"seconds"`
 	Samples  []Sample             `json:"samples"`
+	// Minutes, like Counters, is of the whole cluster.
+	Minutes []Minute `json:"minutes"`
 }
 
 // Counts is what the clients counted.

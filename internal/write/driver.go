@@ -109,6 +109,7 @@ func (s *Service) step(now commit.Now, event machine.Event) {
 		s.showArchived(&e)
 	case upload.Tick:
 		s.report.Store(new(s.machine.Report()))
+		s.metrics.stages.show(s.machine.Stages())
 		s.Ticked <- s.Report().Tick
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/time/rate"
 
@@ -27,6 +26,7 @@ type metrics struct {
 	packs, delegated, overBudget  prometheus.Counter
 	refusals                      *prometheus.CounterVec
 
+	stages                             *stageMetric
 	parse, upload, commit, swap, total prometheus.Observer
 }
 
@@ -64,12 +64,8 @@ func newMetrics(s *Service) *metrics {
 	metric.Gauge(r, "turntable_epoch", "The cluster's epoch.", func() int { return int(s.Epoch()) })
 	metric.Flag(r, "turntable_ready", "1 while this node takes writes.", func() bool { return s.Ready() == nil && s.hasRoom() })
 
-	stages := promauto.With(r).NewHistogramVec(prometheus.HistogramOpts{
-		Name: "turntable_write_stage_seconds",
-		Help: "Time in each stage of a write: parse, then upload, then commit. Total is upload and commit; " +
-			"swap is one catalog transaction.",
-		Buckets: prometheus.ExponentialBuckets(0.0001, 1.5, 31),
-	}, []string{"stage"})
+	stages := newStageMetric(r)
+	m.stages = stages
 	m.parse, m.upload = stages.WithLabelValues("parse"), stages.WithLabelValues("upload")
 	m.commit, m.swap, m.total = stages.WithLabelValues("commit"), stages.WithLabelValues("swap"), stages.WithLabelValues("total")
 	return m

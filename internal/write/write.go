@@ -169,7 +169,10 @@ func (s *Service) SetEpoch(e table.Epoch) {
 }
 
 // Tick must be called every member.TickInterval, but not before the last call's answer has been taken from Ticked.
-func (s *Service) Tick() { s.post(upload.Tick{Requests: s.config.Requests()}) }
+func (s *Service) Tick() {
+	s.post(upload.Tick{Requests: s.config.Requests()})
+	s.metrics.stages.timeCollector()
+}
 
 // Report returns that of the last tick.
 func (s *Service) Report() *machine.Report { return s.report.Load() }
@@ -258,8 +261,8 @@ type Outcome interface {
 
 // Submit is Append for a door that has other things to do meanwhile. It must leave w alone until it has the result.
 func (s *Service) Submit(w *Write) Outcome {
-	o := &submitted{service: s, write: w, began: time.Since(s.started)}
-	o.attempt = machine.Attempt{Rows: w.Bytes, Entry: commit.Entry{
+	o := &submitted{service: s, write: w}
+	o.attempt = machine.Attempt{Rows: w.Bytes, Came: time.Since(s.started), Entry: commit.Entry{
 		Table: w.Table, Change: table.Change{Kind: table.Append}, Generation: w.Generation, LastField: w.LastField,
 		Fields: w.Fields, ResumesBefore: w.ResumesBefore, Began: w.Began,
 		Write: table.Write{
@@ -278,7 +281,6 @@ func (s *Service) Submit(w *Write) Outcome {
 type submitted struct {
 	service *Service
 	write   *Write
-	began   time.Duration
 	attempt machine.Attempt // is the machine's until done is closed
 	done    chan struct{}   // nil once receipt and err are set
 	receipt table.Receipt
@@ -296,7 +298,7 @@ func (o *submitted) Wait() bool {
 func (o *submitted) Result() (table.Receipt, error) {
 	s := o.service
 	if o.Wait(); o.err == nil {
-		s.metrics.wrote(o.write, o.receipt, o.attempt.Uploaded-o.began, time.Since(s.started)-o.attempt.Uploaded)
+		s.metrics.wrote(o.write, o.receipt, o.attempt.Uploaded-o.attempt.Came, time.Since(s.started)-o.attempt.Uploaded)
 	} else if errors.Is(o.err, table.ErrStale) {
 		s.schemas.Forget(o.write.TableName)
 	}

@@ -8,6 +8,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/turntable-db/turntable/internal/bench"
+	"github.com/turntable-db/turntable/internal/write/stage"
 )
 
 func TestBenchReportsTheWholeCost(t *testing.T) {
@@ -28,7 +31,11 @@ func TestBenchReportsTheWholeCost(t *testing.T) {
 	if got, want := string(started), "catalog "+strconv.Itoa(runtime.NumCPU()-2)+"\n"+strings.Repeat("node 1 set\n", 2); got != want {
 		t.Errorf("the parts were started as %q, want %q", got, want)
 	}
-	var report struct{ Summary map[string]float64 }
+	var report struct {
+		Summary  map[string]float64
+		Stages   []bench.StageFigures
+		ByMinute []bench.MinuteFigures `json:"by_minute"`
+	}
 	if b, err := os.ReadFile(filepath.Join(sh.dir, "run.json")); err != nil || json.Unmarshal(b, &report) != nil {
 		t.Fatalf("%v: %s", err, b)
 	}
@@ -39,6 +46,18 @@ func TestBenchReportsTheWholeCost(t *testing.T) {
 		if report.Summary[key] < least {
 			t.Errorf("%s is %v, want at least %v", key, report.Summary[key], least)
 		}
+	}
+	stages := map[string]bench.StageFigures{}
+	for _, f := range report.Stages {
+		stages[f.Stage] = f
+	}
+	for _, name := range stage.Names {
+		if stages[name].Count == 0 {
+			t.Errorf("no write was counted in the stage %s", name)
+		}
+	}
+	if stages["put"].Mean < 20 || len(report.ByMinute) != 1 || report.ByMinute[0].P99 < 20 {
+		t.Errorf("the store's latency does not show in %+v", report)
 	}
 }
 

@@ -922,6 +922,7 @@ type CommitMessage_Relay struct {
 	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
 	Convoys       []*Convoy              `protobuf:"bytes,2,rep,name=convoys,proto3" json:"convoys,omitempty"`
 	Patience      int64                  `protobuf:"varint,3,opt,name=patience,proto3" json:"patience,omitempty"` // nanoseconds
+	Durable       int64                  `protobuf:"varint,4,opt,name=durable,proto3" json:"durable,omitempty"`   // Unix microseconds, by the uploader's clock; only for a metric
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +974,13 @@ func (x *CommitMessage_Relay) GetConvoys() []*Convoy {
 func (x *CommitMessage_Relay) GetPatience() int64 {
 	if x != nil {
 		return x.Patience
+	}
+	return 0
+}
+
+func (x *CommitMessage_Relay) GetDurable() int64 {
+	if x != nil {
+		return x.Durable
 	}
 	return 0
 }
@@ -1188,7 +1196,7 @@ const file_write_proto_rawDesc = "" +
 	"\bleft_out\x18\x14 \x03(\bR\aleftOut\x12\x16\n" +
 	"\x06issued\x18\x15 \x01(\x04R\x06issued\x12\x14\n" +
 	"\x05round\x18\x16 \x01(\x04R\x05round\x12\x1c\n" +
-	"\tunhurried\x18\x17 \x01(\x06R\tunhurriedJ\x04\b\x04\x10\x05\"\xee\x0e\n" +
+	"\tunhurried\x18\x17 \x01(\x06R\tunhurriedJ\x04\b\x04\x10\x05\"\x89\x0f\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -1237,11 +1245,12 @@ const file_write_proto_rawDesc = "" +
 	"\arelayed\x18\t \x01(\bR\arelayed\x12\x16\n" +
 	"\x06object\x18\n" +
 	" \x01(\tR\x06object\x12#\n" +
-	"\robjects_epoch\x18\v \x01(\x04R\fobjectsEpochJ\x04\b\x05\x10\x06J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\x1ah\n" +
+	"\robjects_epoch\x18\v \x01(\x04R\fobjectsEpochJ\x04\b\x05\x10\x06J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11\x1a\x82\x01\n" +
 	"\x05Relay\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12+\n" +
 	"\aconvoys\x18\x02 \x03(\v2\x11.turntable.ConvoyR\aconvoys\x12\x1a\n" +
-	"\bpatience\x18\x03 \x01(\x03R\bpatience\x1aY\n" +
+	"\bpatience\x18\x03 \x01(\x03R\bpatience\x12\x18\n" +
+	"\adurable\x18\x04 \x01(\x03R\adurable\x1aY\n" +
 	"\x04Void\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12%\n" +
 	"\x04last\x18\x02 \x01(\v2\x11.turntable.CursorR\x04last\x12\x14\n" +

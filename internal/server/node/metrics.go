@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"regexp"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,6 +11,7 @@ import (
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/metric"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
 
 // metrics is the node's registry, and the counts that belong to none of its parts.
@@ -26,7 +28,8 @@ type metrics struct {
 
 func newMetrics(n *Node) *metrics {
 	m := &metrics{registry: prometheus.NewRegistry()}
-	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	ofCollector := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile(`^/cpu/classes/gc/`)})
+	m.registry.MustRegister(collectors.NewGoCollector(ofCollector), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	r := m.registry
 	meter := func(c prometheus.Counter) func(int) {
 		return func(bytes int) { c.Add(float64(bytes)) }
@@ -57,6 +60,15 @@ func newMetrics(n *Node) *metrics {
 		func() float64 { return n.catalog.RoomUsed() })
 	metric.Gauge(r, "turntable_peer_cache_bytes", "Memory that holds the newest rows of the tables that this node owns.",
 		func() float64 { return float64(n.peerCache.Bytes()) })
+	ofMachine := func(part func(tuning.MachineCPU) float64) func() int64 {
+		return func() int64 { return int64(part(tuning.ReadMachineCPU())) }
+	}
+	metric.Total(r, "turntable_machine_busy_cpu_seconds_total", "Time in which the cores of this node's machine have run any process (Linux).",
+		ofMachine(func(c tuning.MachineCPU) float64 { return c.Busy }))
+	metric.Total(r, "turntable_machine_idle_cpu_seconds_total", "Time in which they have had nothing to run.",
+		ofMachine(func(c tuning.MachineCPU) float64 { return c.Idle }))
+	metric.Total(r, "turntable_machine_withheld_cpu_seconds_total", "Time in which they have had work, but their host ran something else. A tenth of all the time can double the slowest waits.",
+		ofMachine(func(c tuning.MachineCPU) float64 { return c.Withheld }))
 	return m
 }
 

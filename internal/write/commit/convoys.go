@@ -127,6 +127,9 @@ func (g *group) relay(r Relay) {
 	if len(r.Convoys) == 0 || g.membership != active {
 		return
 	}
+	if g.view.Format.Allows(formatRelayTimes) {
+		r.Durable = g.wall
+	}
 	g.relayAgain()
 	g.relays.sent = append(g.relays.sent, sentRelay{r, g.now})
 	g.deliver(g.relays.to, Message{Kind: Convoys, Relay: r})
@@ -202,6 +205,7 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 			g.queue.board(c, w)
 		}
 		if !sent.Pointer {
+			g.timeRelay(&r, c)
 			t.busyUntil, t.patience = g.now+busyFor, r.Patience
 		}
 		if q := g.queue.tables[sent.Table]; c.hasAny(riding) {

@@ -127,6 +127,7 @@ func FuzzRelay(f *testing.F) {
 	convoy := convoyOf(5, 2, sampleEntry(table.Attempt{Origin: 2, Serial: 1}))
 	pbtest.Fuzz(f, (*Message).Proto, MessageFromProto,
 		Message{From: 2, To: 1, Kind: Convoys, Relay: Relay{Convoys: []table.Convoy{convoy}, Patience: convoyPatience}},
+		Message{From: 2, To: 1, Kind: Convoys, Relay: Relay{Convoys: []table.Convoy{convoy}, Durable: 1e15}},
 		Message{From: 2, To: 1, Kind: Voided, Void: table.Void{Table: scans, Last: convoy.Cursor, Count: 2}},
 		Message{From: 2, To: 1, Kind: LaneOver, Lane: convoy.Cursor.Lane},
 		Message{From: 2, To: 1, Kind: Coming, Table: scans},

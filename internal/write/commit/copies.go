@@ -98,6 +98,9 @@ type tableCopy struct {
 	unreadable            bool // the last load was answered without it
 	// restUntil holds back requests for this table after one has failed. It is 0 after a success.
 	restUntil time.Duration
+
+	// convoysPassed is the latest times among its convoys that have landed.
+	convoysPassed passage
 }
 
 func (c *copies) get(id table.ID) *tableCopy {

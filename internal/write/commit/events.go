@@ -10,7 +10,7 @@ import (
 // Now is the time of an event.
 type Now struct {
 	Monotonic time.Duration
-	Wall      int64 // Unix microseconds; only ever copied into version records
+	Wall      int64 // Unix microseconds; only ever copied into version records, and used to time relays
 }
 
 // Event is something that happened to the node.
@@ -29,6 +29,8 @@ type (
 		Convoys []table.Convoy
 		// Patience is how long they should wait for an earlier convoy.
 		Patience time.Duration
+		// Durable, unless it is 0, is the uploader's Now.Wall when they became so. The machine fills it in.
+		Durable int64
 
 		prepared []prepared // see Prepare
 	}

@@ -159,6 +159,7 @@ func (g *group) load(check bool) {
 
 func (g *group) onLookedUp(e LookedUp) {
 	if w := g.queue.entries[e.Lookup.Attempt]; w != nil && w.state == lookingUp {
+		w.lookedUp = g.now
 		if e.Failed && w.convoy != nil && w.isPlaceholder() {
 			g.queue.drop(w)
 		} else if e.Failed {
@@ -227,6 +228,7 @@ func (g *group) onLanded(f *flight, revision int64) {
 		} else if anchor == 0 {
 			v.table.standIn = standIn{}
 		}
+		g.timeVersion(&f.versions[i], f.asked)
 		position := f.Versions[i].Record.Position()
 		for _, w := range v.entries {
 			results = append(results, Result{Attempt: w.Write.Attempt, Outcome: Landed, Version: number, Anchor: cmp.Or(anchor, revision)})

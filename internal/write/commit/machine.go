@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/stage"
 )
 
 // resendAfter is how long a claim, a forward or a late swap goes unanswered before it is sent again.
@@ -58,6 +59,8 @@ type Config struct {
 	Groups     int // until a view raises it
 	TurnLength time.Duration
 	MaxTail    TailSize
+	// Stages, unless it is nil, counts what writes wait for on their holder.
+	Stages *stage.Times
 }
 
 // membership is what this incarnation may do.

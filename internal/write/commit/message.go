@@ -145,7 +145,7 @@ func (e *Entry) fillProto(p *pb.CommitMessage_Entry, objects *[]string) {
 }
 
 func (r *Relay) proto() *pb.CommitMessage_Relay {
-	p := &pb.CommitMessage_Relay{Convoys: make([]*pb.Convoy, len(r.Convoys)), Patience: int64(r.Patience)}
+	p := &pb.CommitMessage_Relay{Convoys: make([]*pb.Convoy, len(r.Convoys)), Patience: int64(r.Patience), Durable: r.Durable}
 	for i := range r.Convoys {
 		p.Object, p.Convoys[i] = r.Convoys[i].Object, r.Convoys[i].Proto()
 	}
@@ -170,7 +170,7 @@ func MessageFromProto(p *pb.CommitMessage) (m Message, err error) {
 	case *pb.CommitMessage_Results_:
 		m.Kind, err = Results, m.readResults(kind.Results)
 	case *pb.CommitMessage_Relay_:
-		m.Kind, m.Relay.Patience = Convoys, time.Duration(kind.Relay.Patience)
+		m.Kind, m.Relay.Patience, m.Relay.Durable = Convoys, time.Duration(kind.Relay.Patience), kind.Relay.Durable
 		m.Relay.Convoys, err = table.ConvoysFromProto(kind.Relay.Convoys, kind.Relay.Object)
 	case *pb.CommitMessage_LaneOver:
 		m.Kind, m.Lane = LaneOver, table.CursorFromProto(kind.LaneOver).Lane

@@ -59,6 +59,8 @@ type waiting struct {
 	state   waitingState
 	hash    uint32 // see nameHash
 	arrived time.Duration
+	// lookedUp is when the store last answered about its name, or 0.
+	lookedUp time.Duration
 	// stamp is that of the last request that went to the catalog before it arrived. See copies.checked.
 	stamp uint64
 	// blocked says that it was last found to wait for its own table.

@@ -26,6 +26,9 @@ type Attempt struct {
 	OfUnstamped bool
 	Caller      any // for whoever submits it
 
+	// Came, unless it is 0, is when a write was handed to the driver, which may be long before the machine gets it.
+	Came time.Duration
+
 	Uploaded time.Duration // when it began to be committed
 	// Err, unless it is nil, says why the attempt never got that far. Its Result then has an outcome only if that is unknown.
 	Err    error
@@ -33,9 +36,10 @@ type Attempt struct {
 	// GapWait, unless it is zero, is how long the answer may still wait for the version log, which may have a gap in the attempt's table.
 	GapWait time.Duration
 
-	taken, sent table.Epoch // in which its first upload began, and its last
-	numbered    bool        // before that upload
-	pointing    bool        // its objects are durable, and it is on its way through the lane as a pointer
+	taken, sent table.Epoch   // in which its first upload began, and its last
+	concluded   time.Duration // when its holder's result came
+	numbered    bool          // before that upload
+	pointing    bool          // its objects are durable, and it is on its way through the lane as a pointer
 }
 
 // Event is one of the types below, or else an *Attempt, a peer's message (commit.Message, upload.Received,

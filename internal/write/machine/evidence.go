@@ -8,6 +8,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/stage"
 	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
@@ -122,6 +123,9 @@ func (m *Machine) answer(a *Attempt) {
 func (m *Machine) release(u unstamped) {
 	if u.Stamp == 0 && u.swap > m.evidence.confirmed.whole {
 		u.GapWait = max(stampWait-u.waited, shortStampWait)
+	}
+	if len(u.Rows) > 0 && u.concluded != 0 {
+		m.stages.Add(stage.Stamp, m.now.Monotonic-u.concluded, 1)
 	}
 	m.emit(u.Attempt)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/stage"
 	"github.com/turntable-db/turntable/internal/write/upload"
 )
 
@@ -64,6 +65,7 @@ type Machine struct {
 
 	evidence evidence
 	lanes    lanes
+	stages   *stage.Times
 
 	// These are what settle last concluded.
 	refusal   error
@@ -76,9 +78,10 @@ type Machine struct {
 
 // New returns a machine that refuses writes until the node is a member and has reached the store.
 func New(c Config) *Machine {
-	c.Upload.Groups = c.Commit.Groups
+	stages := new(stage.Times)
+	c.Upload.Groups, c.Upload.Stages, c.Commit.Stages = c.Commit.Groups, stages, stages
 	return &Machine{
-		config: c, refusal: errNoMember,
+		config: c, refusal: errNoMember, stages: stages,
 		uploads: upload.New(c.Upload), uploading: map[uint64]*Attempt{}, lastID: c.Random,
 		store: newStoreHealth(), reads: namesReads{flying: map[read]flight{}},
 		fitness: fitness{peers: map[table.Incarnation]heard{}},
@@ -264,7 +267,8 @@ func (m *Machine) submit(a *Attempt) {
 		m.lastID++
 		a.taken, a.sent = cmp.Or(a.taken, m.epoch), m.epoch
 		m.uploading[m.lastID] = a
-		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows, Frees: a.Frees, Table: a.Table, Description: m.describe(a)})
+		queued := m.now.Monotonic - cmp.Or(a.Came, m.now.Monotonic)
+		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows, Queued: queued, Frees: a.Frees, Table: a.Table, Description: m.describe(a)})
 	}
 }
 
@@ -387,6 +391,9 @@ func (m *Machine) Stamped() int64 { return m.evidence.confirmed.stored }
 
 // History returns the current one of the last table.Lineage.
 func (m *Machine) History() table.History { return m.evidence.lineage.Current() }
+
+// Stages returns how long writes have spent on this node in each stage. The next Step may change it.
+func (m *Machine) Stages() *stage.Times { return m.stages }
 
 // Ready is nil while the node takes writes, and otherwise says why it does not.
 func (m *Machine) Ready() error { return m.refusal }

@@ -198,7 +198,7 @@ func (m *Machine) stepSession(s *Session, event commit.Event) {
 			for _, r := range e.Results {
 				a := s.waiting[r.Attempt.Serial]
 				delete(s.waiting, r.Attempt.Serial)
-				a.Result, a.Waited = r, a.Waited+m.now.Monotonic-a.Uploaded
+				a.Result, a.Waited, a.concluded = r, a.Waited+m.now.Monotonic-a.Uploaded, m.now.Monotonic
 				if r.Outcome == commit.Landed {
 					s.firstSwap = cmp.Or(s.firstSwap, m.evidence.swap)
 				}

@@ -18,6 +18,8 @@ type (
 		// ID must differ from all that this node's address has used, in earlier processes too.
 		ID   uint64
 		Rows []byte
+		// Queued is how long the write has already waited on this node.
+		Queued time.Duration
 		// Here has this node upload them itself, as it does bulk writes.
 		Here bool
 		// Frees says that they are the ids or graves of a removal, whose pack may use a full store's reserve. It implies Here, whatever their size.

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/stage"
 )
 
 // Never is a time that does not come.
@@ -51,6 +52,7 @@ type Config struct {
 	Copies          int           // the most packs that a write goes in; 1 turns hedging off
 	OwnPacks        int           // how many of those it gets at once, even if no other write fills them
 	MinLate         time.Duration // the least time that an uploader gets before the next is asked too
+	Stages          *stage.Times  // counts what writes wait for until they are durable, unless it is nil
 }
 
 // Machine is one process's uploads.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/stage"
 )
 
 // A node sends its writes to the member whose rank is its own rank modulo 2^splits, so with no
@@ -70,7 +71,7 @@ type write struct {
 	frees           bool
 	weight          int // what it takes of the room for writes that are not small
 	state           writeState
-	due             time.Duration
+	came, due       time.Duration
 	asked           []ask
 	place           [maxAsks]ask // where asked lies
 
@@ -101,7 +102,7 @@ func (w *write) atWork() (n int) {
 
 func (o *origin) submit(e Submit) {
 	assert(o.byID[e.ID] == nil, "an id is used once")
-	w := &write{id: e.ID, rows: e.Rows, bulk: e.Here || e.Frees, frees: e.Frees, unhurried: e.Unhurried, table: e.Table, description: e.Description}
+	w := &write{id: e.ID, came: o.m.now - e.Queued, rows: e.Rows, bulk: e.Here || e.Frees, frees: e.Frees, unhurried: e.Unhurried, table: e.Table, description: e.Description}
 	if size, room := len(e.Rows), batchBytes*o.thrift(); size > smallRows {
 		w.bulk = e.Frees || o.weight+size > room
 		w.weight = min(size, room/2)
@@ -241,6 +242,9 @@ func (o *origin) ask(w *write, requests *outbox) {
 			o.giveUp(w)
 		}
 		return
+	}
+	if len(w.asked) == 0 && len(w.rows) > 0 {
+		m.Stages.Add(stage.Queue, m.now-w.came, 1)
 	}
 	w.asked = append(w.asked, ask{uploader: to, at: m.now})
 	if w.atWork() >= maxAsks-1 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/stage"
 )
 
 // The writes that arrive between two packs form a block. A block goes into the next pack, and
@@ -56,6 +57,7 @@ type block struct {
 	copies, flying, early int
 	perhaps               int           // how many of them the store may have
 	began, sent           time.Duration // when its first write came, and it was last put in a pack
+	firstSent             time.Duration // when it was first put in one
 	settled               bool          // its origins have been told that it is durable, or has failed
 	unhurried             bool          // it is only a request for a stamp that no one waits for
 }
@@ -69,6 +71,7 @@ type request struct {
 	origin string
 	id     uint64
 	rows   []byte
+	came   time.Duration
 	// It rides in a convoy of its table if it has a description, may ride, and finds a lane.
 	table           table.ID
 	description     []byte
@@ -96,7 +99,7 @@ func (u *uploader) take(origin string, msg *Message, first, mayRide bool) {
 	for i, id := range msg.Ids {
 		size := len(msg.Rows[i])
 		b := u.blockFor(size, id == msg.Unhurried && size == 0)
-		r := request{origin: origin, id: id, rows: msg.Rows[i]}
+		r := request{origin: origin, id: id, rows: msg.Rows[i], came: m.now}
 		if len(msg.Tables) > 0 {
 			r.table, r.description = table.ID(msg.Tables[i]), msg.Descriptions[i]
 			m.spread.bytes[r.table.Group(m.Groups)] += int64(size)
@@ -220,6 +223,7 @@ func (u *uploader) sendPack() {
 			continue
 		}
 		if b.copies == 0 {
+			b.firstSent = now
 			u.m.formConvoys(b)
 		}
 		b.copies, b.flying, b.perhaps, b.sent = b.copies+1, b.flying+1, b.perhaps+1, now
@@ -307,6 +311,10 @@ func (u *uploader) settle(blocks []*block, object string, start int64) {
 			a.Object, a.Refused, a.Load = object, object == "", u.m.shared.load
 			a.Ids, a.Offsets = append(a.Ids, w.id), append(a.Offsets, offset)
 			noteFate(a, &w, b)
+			if object != "" && len(w.rows) > 0 {
+				u.m.Stages.Add(stage.Pack, b.firstSent-w.came, 1)
+				u.m.Stages.Add(stage.Put, u.m.now-b.firstSent, 1)
+			}
 			offset, u.waitingBytes = offset+int64(len(w.rows)), u.waitingBytes-len(w.rows)
 		}
 		b.settled, b.writes, b.convoys, start = true, nil, nil, start+int64(b.bytes)

@@ -1,0 +1,31 @@
+package tuning
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"time"
+)
+
+// markShare is the share of its cores that Go gives the garbage collector while it marks.
+const markShare = 0.25
+
+// Collections tells how long the garbage collector runs. It is for one goroutine at a time.
+type Collections struct {
+	cycles     uint64
+	cpuSeconds float64
+}
+
+// Next returns how many collections have ended since the last call, and about how long each took to mark the heap.
+// Go does not say, so that is worked out from the time of its marking threads. It rounds their number, by up to 30%.
+func (c *Collections) Next() (n int, each time.Duration) {
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/mark/dedicated:cpu-seconds"}}
+	metrics.Read(samples)
+	now := Collections{samples[0].Value.Uint64(), samples[1].Value.Float64()}
+	if now.cycles == c.cycles {
+		return 0, 0
+	}
+	n = int(now.cycles - c.cycles)
+	seconds := (now.cpuSeconds - c.cpuSeconds) / (markShare * float64(runtime.GOMAXPROCS(0))) / float64(n)
+	*c = now
+	return n, time.Duration(seconds * float64(time.Second))
+}
