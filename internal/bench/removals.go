@@ -35,10 +35,24 @@ func (r *run) retainedTables() int {
 	return min(mostRetained, len(r.record.Tables))
 }
 
+// remove sends a request that can remove rows, which needs its table's generation.
+func (c *cluster) remove(ctx context.Context, node int, method, table, path, body string) error {
+	const generation = "Turntable-Generation"
+	meant := http.Header{}
+	err := c.get(ctx, node, "/v1/tables/"+table, func(r *http.Response) error {
+		meant.Set(generation, r.Header.Get(generation))
+		return discard(r)
+	})
+	if err != nil {
+		return err
+	}
+	return c.callWith(ctx, node, method, "/v1/tables/"+table+path, body, meant, discard)
+}
+
 func (r *run) setRetention(ctx context.Context, rule string) error {
 	for _, name := range r.record.Tables[:r.retainedTables()] {
 		err := r.cluster.persist(ctx, attemptTimeout, func(ctx context.Context, node int) error {
-			return r.cluster.call(ctx, node, http.MethodPatch, "/v1/tables/"+name, `{"retention": `+rule+`}`, discard)
+			return r.cluster.remove(ctx, node, http.MethodPatch, name, "", `{"retention": `+rule+`}`)
 		})
 		if err != nil {
 			return err
@@ -66,8 +80,8 @@ func (r *run) deleteParcel(ctx context.Context, table int) error {
 	write := written[len(written)-1-rand.IntN(min(len(written), newest))]
 	chosen := rowOf{write, rand.Int32N(r.plan.Writes[write].Rows)}
 	r.mu.Unlock()
-	path := "/v1/tables/" + r.record.Tables[table] + "/rows?where=parcel.eq." + string(r.plan.AppendParcel(nil, write, chosen.row))
-	err := r.cluster.call(ctx, rand.IntN(len(r.links)), http.MethodDelete, path, "", discard)
+	path := "/rows?where=parcel.eq." + string(r.plan.AppendParcel(nil, write, chosen.row))
+	err := r.cluster.remove(ctx, rand.IntN(len(r.links)), http.MethodDelete, r.record.Tables[table], path, "")
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.removals.deleted == nil {

@@ -53,7 +53,7 @@ func (c *Caller) Open(ctx context.Context, method, path, body string, headers ..
 	for pair := range slices.Chunk(headers, 2) {
 		request.Header.Set(pair[0], pair[1])
 	}
-	return c.Client.Do(request)
+	return Do(c.Client, request)
 }
 
 // Answer is a response that has been read to its end, or an error.

@@ -54,7 +54,7 @@ func (s site) call(method, path, body string, header ...string) []byte {
 	if len(header) > 0 {
 		request.Header.Set(header[0], header[1])
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := cluster.Do(http.DefaultClient, request)
 	s.must(err)
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)

@@ -102,7 +102,7 @@ func (l *load) call(method, path, body string, read func(io.Reader) error) error
 	for key := fmt.Sprint(rand.Uint64()); ; time.Sleep(100 * time.Millisecond) {
 		req, _ := http.NewRequestWithContext(l.Context(), method, l.urls[rand.IntN(len(l.urls))]+path, strings.NewReader(body))
 		req.Header = http.Header{"Authorization": {"Bearer " + l.token}, "Idempotency-Key": {key}}
-		resp, err := l.client.Do(req)
+		resp, err := cluster.Do(l.client, req)
 		if err != nil {
 			return err
 		}

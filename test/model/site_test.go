@@ -74,7 +74,7 @@ func (r *run) open(q request) (*http.Response, error) {
 		for name, value := range q.header {
 			req.Header.Set(name, value)
 		}
-		resp, err := r.http.Do(req)
+		resp, err := cluster.Do(r.http, req)
 		if err != nil || resp.StatusCode < 300 {
 			return resp, err
 		}

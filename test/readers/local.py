@@ -94,6 +94,9 @@ class Node:
             except ConnectionError as e:
                 self.connection.close()
                 status, answer = 503, repr(e)
+            if status == 428:
+                headers["Turntable-Generation"] = response.headers["Turntable-Generation"]
+                continue
             if status not in (429, 503, 504):
                 break
             self.retries += 1

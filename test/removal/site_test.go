@@ -143,7 +143,7 @@ func (s *site) send(ctx context.Context, node, method, path, key string, body []
 		request.Header.Set("Idempotency-Key", key)
 	}
 	request.Close = true // so that net/http never sends it a second time unseen
-	response, err := http.DefaultClient.Do(request)
+	response, err := cluster.Do(http.DefaultClient, request)
 	if err != nil {
 		return 0, nil, nil, err
 	}

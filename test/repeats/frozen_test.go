@@ -34,6 +34,7 @@ func TestBareChangesThatLayInAFrozenNodeAreRefused(t *testing.T) {
 	admin := must(client.New(client.Config{URLs: []string{awake}, Token: c.Info().Token}))
 	must(admin.CreateTable(t.Context(), "t", columns))
 	must(admin.CreateToken(t.Context(), client.Token{Name: "kept", Right: "read"}))
+	generation := must(admin.Table(t.Context(), "t")).Generation
 
 	c.Pause("node-2")
 	sent := map[*http.Request]net.Conn{}
@@ -47,6 +48,7 @@ func TestBareChangesThatLayInAFrozenNodeAreRefused(t *testing.T) {
 		request(http.MethodPut, frozen+"/v1/tables/late", `{"columns":[{"name":"id","type":"long"}]}`),
 		request(http.MethodPost, frozen+"/v1/cluster/finish-upgrade", ""),
 	} {
+		r.Header.Set("Turntable-Generation", generation)
 		sent[r] = must(net.Dial("tcp", r.Host))
 		defer sent[r].Close()
 		must(0, r.Write(sent[r]))

@@ -85,7 +85,7 @@ func TestARequestThatWasOnItsWayForTooLongIsRefused(t *testing.T) {
 	}
 	// The client's own epoch is as old, which costs it only an attempt.
 	must(l.Delete(t.Context(), "t", client.Delete{Where: []string{"id.eq.1"}, Generation: must(s.admin.Table(t.Context(), "t")).Generation}))
-	if got := s.bare(http.MethodDelete, "/v1/tables/t", "", "Turntable-Epoch", "1"); got.Code != "too_late" {
+	if got := s.bare(http.MethodDelete, "/v1/tables/t", "", "Turntable-Epoch", "1", "Turntable-Generation", must(s.admin.Table(t.Context(), "t")).Generation); got.Code != "too_late" {
 		t.Errorf("a drop got %+v", got)
 	}
 }

@@ -24,10 +24,11 @@ func TestABareRepeatIsFoundInTheTableThatWasRenamed(t *testing.T) {
 	s := start(t)
 	s.create("t")
 	s.post("t", row, keyed)
-	remove := func(where string) answer {
-		return s.bare(http.MethodDelete, "/v1/tables/t/rows?where="+where, "", "Idempotency-Key", "d")
+	remove := func(where, generation string) answer {
+		return s.bare(http.MethodDelete, "/v1/tables/t/rows?where="+where, "", "Idempotency-Key", "d", "Turntable-Generation", generation)
 	}
-	remove("id.eq.1")
+	present := func() string { return must(s.admin.Table(t.Context(), "t")).Generation }
+	remove("id.eq.1", present())
 	s.rotate("t")
 	s.rename("t_old", "archive")
 	if _, err := s.admin.Write(t.Context(), "t", client.Write{Body: []byte(row), Key: keyed[1]}); client.Code(err) != "key_reused" {
@@ -37,10 +38,12 @@ func TestABareRepeatIsFoundInTheTableThatWasRenamed(t *testing.T) {
 		t.Errorf("the write's repeat got %+v", got)
 	}
 	s.post("t", row, nil)
-	if got := remove("id.eq.1"); got.Code != "table_altered" || s.rows("t") != 1 {
-		t.Errorf("the delete's repeat got %+v", got)
+	for generation, code := range map[string]string{"": "generation_required", present(): "key_reused"} {
+		if got := remove("id.eq.1", generation); got.Code != code || s.rows("t") != 1 {
+			t.Errorf("the delete's repeat with the generation %q got %+v", generation, got)
+		}
 	}
-	if got := remove("id.ge.0"); got.Duplicate || s.rows("t") != 0 {
+	if got := remove("id.ge.0", present()); got.Duplicate || s.rows("t") != 0 {
 		t.Errorf("another delete under that key got %+v", got)
 	}
 }

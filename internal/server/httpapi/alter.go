@@ -33,7 +33,8 @@ func (h *handler) alter(r *http.Request, find func(*http.Request) (table.Snapsho
 			return table.Change{}, err
 		}
 		found = s.Head.Version
-		return plan(s)
+		change, err := plan(s)
+		return change, cmp.Or(err, checkMeant(r, s, &change))
 	})
 	if errors.Is(err, errNoColumn) {
 		err = h.alterer.AlreadyGone(r.Context(), snap.ID, err)

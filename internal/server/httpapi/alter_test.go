@@ -25,6 +25,9 @@ func TestWithoutAStampNoRemovalHearsThatItsObjectIsGone(t *testing.T) {
 	config.Writes, f.tables["scans"].Epoch = unstamped{f}, 1
 	f.url = listen(t, newServer(newHandler(config).mux()))
 	for what, path := range map[string]string{"a table": "none", "a column": "scans/columns/none", "a table that is replaced meanwhile": "scans"} {
-		t.Run(what, func(t *testing.T) { f.send(t, "DELETE /v1/tables/"+path, "").expect(t, 504, "outcome_unknown") })
+		t.Run(what, func(t *testing.T) {
+			meant := f.send(t, "GET /v1/tables/scans", "").Header.Get(generationHeader)
+			f.send(t, "DELETE /v1/tables/"+path, "", generationHeader, meant).expect(t, 504, "outcome_unknown")
+		})
 	}
 }

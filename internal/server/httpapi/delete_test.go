@@ -23,5 +23,5 @@ func TestADeleteIsAnsweredHoweverLongItsSearchTakes(t *testing.T) {
 	server := newServer(New(config))
 	server.WriteTimeout = limit
 	f.url = listen(t, server)
-	f.send(t, "DELETE /v1/tables/scans/rows?where=n.eq.1", "").expect(t, 200, `"rows":7`)
+	f.send(t, "DELETE /v1/tables/scans/rows?where=n.eq.1", "", generationHeader, "1.0").expect(t, 200, `"rows":7`)
 }

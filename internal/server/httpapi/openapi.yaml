@@ -113,6 +113,7 @@ paths:
         "404": *refused
         "409": *refused
         "413": *refused
+        "428": *refused
         "429": *later
         "503": *later
         "504": &unknown {$ref: "#/components/responses/Unknown"}
@@ -130,6 +131,7 @@ paths:
         "404": *refused
         "409": *refused
         "413": *refused
+        "428": *refused
         "429": *later
         "503": *later
         "504": *unknown
@@ -209,6 +211,7 @@ paths:
         "404": *refused
         "409": *refused
         "413": *refused
+        "428": *refused
         "429": *later
         "503": *later
         "504": *unknown
@@ -370,6 +373,7 @@ paths:
         "404": *refused
         "409": *refused
         "422": *refused
+        "428": *refused
         "429": *later
         "503": *later
         "504": *unknown
@@ -499,6 +503,7 @@ paths:
           in: header
           description: Remembered for at least 15 minutes.
           schema: *name
+        - $ref: "#/components/parameters/Generation"
       responses:
         "200":
           description: The delete is durable. rows counts the rejects that this version removed.
@@ -509,7 +514,9 @@ paths:
         "401": *refused
         "403": *refused
         "404": *refused
+        "409": *refused
         "422": *refused
+        "428": *refused
         "429": *later
         "503": *later
         "504": *unknown
@@ -890,7 +897,7 @@ components:
       in: header
       description: >-
         The value of this header in the answer to a read or a description. If the table has been replaced
-        or altered since, the answer is 409 table_altered.
+        or altered since, the answer is 409 table_altered. A delete, a drop and a new retention rule need it, and get 428 without.
       schema: {type: string}
     Epoch:
       name: Turntable-Epoch
@@ -1150,7 +1157,7 @@ components:
           enum:
             [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
              method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
-             body_too_large, unsupported_media_type, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased,
+             body_too_large, unsupported_media_type, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased, generation_required,
              key_reused, version_expired, token_not_found, token_exists, topic_not_found, overloaded, quota_exceeded, unavailable, outcome_unknown]
           x-enumDescriptions:
             invalid_request: Correct the request. A bad row is named by its line or item, and its column. A path with `//`, `.` or `..` is refused, and never redirected.
@@ -1168,6 +1175,7 @@ components:
             column_exists: The name belongs to a column of another type, or is not free for a rename.
             token_exists: Revoke that token first, or choose another name.
             table_altered: The table has changed since the `Turntable-Generation` that you sent. Or you sent none, and the request may be meant for a former table of this name.
+            generation_required: The request can remove rows or values, so it needs `Turntable-Generation`. The answer has that header for the table as it is now.
             overtaken: The name may have changed hands since the `Turntable-Revision` that you sent.
             table_erased: The table of this `Turntable-Generation` has been erased, so nobody can tell whether the write had landed in it.
             version_expired: Rows of that version have been erased, or retention has trimmed it. Ask for a later one, or read with `partial=true`.

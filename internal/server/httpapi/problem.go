@@ -65,6 +65,7 @@ var problemKinds = []problemKind{
 	{errNoColumn, http.StatusBadRequest, "column_not_found", "GET the table to see its columns"},
 	{scan.ErrAltered, http.StatusConflict, "table_altered", "GET the table to see what it is now"},
 	{write.ErrWhichTable, http.StatusConflict, "table_altered", "say which table you mean with the header Turntable-Generation, which every read and description gives (the command line has --generation)"},
+	{errNoGeneration, http.StatusPreconditionRequired, "generation_required", ""},
 	{table.ErrOvertaken, http.StatusConflict, "overtaken", "look at what has the name now"},
 	{alter.ErrColumnExists, http.StatusConflict, "column_exists", "GET the table to see its columns"},
 	{interchange.ErrTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", "send the rows as several writes"},
@@ -141,6 +142,9 @@ func (h *handler) fail(w http.ResponseWriter, r *http.Request, err error) {
 		w.Header().Set("Retry-After", retryAfter(err))
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", `Bearer realm="turntable"`)
+	}
+	if bare, ok := errors.AsType[noGeneration](err); ok {
+		w.Header().Set(generationHeader, bare.present)
 	}
 	if r.ContentLength < 0 || r.ContentLength > mediumBody {
 		w.Header().Set("Connection", "close")

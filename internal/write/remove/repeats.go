@@ -18,14 +18,14 @@ func (r *Remover) checkNotInFormer(ctx context.Context, q Request, found scan.Fo
 	all, err := r.Writes.InFormerTables(ctx, write.Write{
 		Table: found.Table, TableName: q.Table, Generation: found.Generation,
 		Name: q.Name, Digest: removalDigest, Began: table.StartOf(ctx).Epoch,
-	}, q.Generation == "")
+	}, false)
 	for _, earlier := range all {
 		landed, err := r.landed(ctx, earlier.Table, earlier.Version)
 		if err == nil {
 			err = r.checkRepeat(ctx, landed.Change.Removal, q.Where, found)
 		}
 		if err == nil || errors.Is(err, errTooOldToCompare) {
-			return earlier.Refusal(q.Generation == "")
+			return earlier.Refusal(false)
 		}
 		if !errors.Is(err, table.ErrNameReused) {
 			return err

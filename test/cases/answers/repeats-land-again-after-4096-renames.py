@@ -7,7 +7,7 @@ and of a numbered write land a second time, the repeat of a delete removes rows 
 import concurrent.futures
 import time
 
-from harness import Cluster, expect, main
+from harness import BARE, GENERATION, Cluster, expect, main
 
 NUMBERED = {"Turntable-Producer": "depot", "Turntable-Sequence": "1"}
 
@@ -25,14 +25,15 @@ def rename_others(cluster, times):
         list(pool.map(rename, range(16)))
 
 
-def send(cluster, table, node):
+def send(cluster, table, node, meant):
     return [cluster.append(table, [{"id": 1}], key="once", node=node), cluster.append(table, [{"id": 2}], headers=NUMBERED, node=node),
-            cluster.call("DELETE", f"/v1/tables/{table}/rows?where=id.ge.100", headers={"Idempotency-Key": "tidy"}, node=node)]
+            cluster.call("DELETE", f"/v1/tables/{table}/rows?where=id.ge.100", headers={"Idempotency-Key": "tidy", **meant}, node=node)]
 
 
 def play(cluster, table, renames):
     cluster.create(table)
-    seen = max(reply.ok().json()["version"] for reply in send(cluster, table, node=0))
+    meant = {GENERATION: cluster.call("GET", f"/v1/tables/{table}").ok().headers[GENERATION]}
+    seen = max(reply.ok().json()["version"] for reply in send(cluster, table, 0, meant))
     cluster.call("PATCH", f"/v1/tables/{table}", {"name": f"{table}_monday"}).ok()
     cluster.create(table)
     cluster.append(table, [{"id": 100}]).ok()
@@ -43,7 +44,7 @@ def play(cluster, table, renames):
     later = cluster.call("GET", f"/v1/tables/{table}/rows?after={seen}", node=1)
     if later.status == 200 and len(later.lines()) < 2:
         wrong.append(f"after={seen} of the old table gave {later.lines()} of the new one's 2 rows")
-    print(*(f"{reply.status} {reply.text[:110].strip()}" for reply in send(cluster, table, node=1)), sep="\n")
+    print(*(f"{reply.status} {reply.text[:110].strip()}" for reply in send(cluster, table, 1, BARE) + send(cluster, table, 1, meant)[2:]), sep="\n")
     assert [row["id"] for row in cluster.rows(f"{table}_monday")] == [1, 2]
     ids = [row["id"] for row in cluster.rows(table)]
     wrong += [f"the repeat {how} landed in both tables" for id, how in [(1, "with a key"), (2, "with a sequence")] if id in ids]
