@@ -39,10 +39,9 @@ func addNaming(req *pb.TxnRequest, v table.Version) {
 		req.Success = append(req.Success, remove(namePrefix+old, ""), put(releasedKey(old), nil), put(string(AboutFreeName(old)), nil))
 	}
 	if change.Name != "" {
-		req.Compare = append(req.Compare, is(namePrefix+change.Name, nil), &pb.Compare{
-			Key: []byte(releasedKey(change.Name)), Target: pb.Compare_MOD, Result: pb.Compare_LESS,
-			TargetUnion: &pb.Compare_ModRevision{ModRevision: change.FreeAt + 1},
-		})
+		// Nor may a later request have been told that no table has the name. Its sender takes this change to be settled.
+		req.Compare = append(req.Compare, is(namePrefix+change.Name, nil), unchangedSince(change.FreeAt, releasedKey(change.Name), ""),
+			unchangedSince(change.FreeAt, string(AboutFreeName(change.Name)), ""))
 		req.Success = append(req.Success, putName(v.Table, change.Name)...)
 	}
 }

@@ -59,7 +59,7 @@ const (
 	HeadMoved
 	TicketTooLow
 	EpochClosed
-	// NameTaken: a version gives its table a name that is taken, or may have been since Change.FreeAt.
+	// NameTaken: a version gives its table a name that is taken, or may have been since Change.FreeAt, or that a request has since been told is free.
 	// Check does not cover it. A swap has at most one version that changes where a name leads.
 	NameTaken
 	// StoreRestarted: the catalog has noted more than Swap.StoreRestarts. Check does not cover that either.

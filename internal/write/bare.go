@@ -304,11 +304,11 @@ func (s *Service) surelyLacks(ctx context.Context, w *Write, id table.ID) (bool,
 	return false, nil
 }
 
-// CheckOnlyTable returns ErrWhichTable if a table other than this one has had a canonical name.
+// CheckOnlyTable returns ErrWhichTable if a table other than this one may have had a canonical name.
 // A version's number in a bare request could then be that table's.
 func (s *Service) CheckOnlyTable(ctx context.Context, name string, id table.ID, generation uint64) error {
 	all, err := s.tenures(ctx, &Write{Table: id, TableName: name, Generation: generation})
-	if all.Evicted || len(newestFirst(all, id)) > 0 {
+	if forgotten := !all.Forgotten.At.IsZero(); forgotten || len(newestFirst(all, id)) > 0 {
 		return ErrWhichTable
 	}
 	return err

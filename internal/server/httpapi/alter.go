@@ -182,9 +182,31 @@ func (h *handler) undropTable(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
+	if err := h.settleDrop(r); err != nil {
+		return err
+	}
 	return h.alterAndDescribe(w, r, h.lastDropped, func(s *table.Snapshot) (table.Change, error) {
 		return h.name(r, cmp.Or(request.Name, s.Root.Name))(s)
 	})
+}
+
+// settleDrop is for an undrop that finds no dropped table. The drop that it is to undo may still wait in a node, and must not land
+// after the 404. A request about the live table that changes nothing waits for that drop, or stops it.
+func (h *handler) settleDrop(r *http.Request) error {
+	if table.StartOf(r.Context()).Revision == 0 {
+		return nil
+	}
+	if _, err := h.lastDropped(r); !errors.Is(err, table.ErrNotFound) {
+		return nil // The undrop looks for itself.
+	}
+	by, err := h.tokenName(r)
+	if err == nil {
+		_, err = h.alterer.Alter(r.Context(), by, func() (table.Snapshot, error) { return h.byName(r) }, alter.Nothing)
+	}
+	if errors.Is(err, table.ErrNotFound) {
+		return nil
+	}
+	return err
 }
 
 // columnChange plans a change of the column in the request's path. If it has to plan again, that

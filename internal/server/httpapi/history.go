@@ -8,6 +8,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/topics"
 )
 
 // versionLine is one line of a history.
@@ -61,8 +62,14 @@ type writeEntry struct {
 	Offset *int64 `json:"offset,omitempty"`
 }
 
-// writeEntries shows a write that came in parts as the one write that it was. Without jumps it shows no offsets.
-func writeEntries(record *table.Record, jumps *table.Jumps) []writeEntry {
+// numbering gives a table's positions the offsets that one topic has for them.
+type numbering struct {
+	jumps  *table.Jumps
+	shifts topics.Shifts
+}
+
+// writeEntries shows a write that came in parts as the one write that it was. If offsets is nil it shows none.
+func writeEntries(record *table.Record, offsets *numbering) []writeEntry {
 	entries, position := make([]writeEntry, 0, len(record.Writes)), record.Position()
 	for _, write := range record.Writes {
 		if write.Name.Kind != table.ByPart || len(entries) == 0 {
@@ -70,15 +77,17 @@ func writeEntries(record *table.Record, jumps *table.Jumps) []writeEntry {
 		}
 		last := &entries[len(entries)-1]
 		last.Rows, last.Rejected = last.Rows+write.Rows, last.Rejected+write.Rejects
-		if write.Name.Kind == table.ByStream && jumps != nil {
-			last.Offset = new(jumps.Offset(position))
+		if write.Name.Kind == table.ByStream && offsets != nil {
+			if shift, known := offsets.shifts(record.Version); known {
+				last.Offset = new(shift + offsets.jumps.Offset(position))
+			}
 		}
 		position += write.Rows + write.Rejects
 	}
 	return entries
 }
 
-func lineOf(record table.Record, jumps *table.Jumps) versionLine {
+func lineOf(record table.Record, offsets *numbering) versionLine {
 	line := versionLine{
 		Version: record.Version,
 		Parent:  record.Version - 1,
@@ -93,9 +102,9 @@ func lineOf(record table.Record, jumps *table.Jumps) versionLine {
 	}
 	switch record.Kind {
 	case table.Append:
-		line.Writes = writeEntries(&record, jumps)
+		line.Writes = writeEntries(&record, offsets)
 	case table.Update:
-		line.Writes, line.Removed = writeEntries(&record, jumps), new(record.Removed())
+		line.Writes, line.Removed = writeEntries(&record, offsets), new(record.Removed())
 	case table.AddColumn, table.RenameColumn, table.WidenColumn, table.DropColumn, table.SetRescue:
 		line.columnLine = columnLineOf(&record.Change)
 	case table.EditTable:
@@ -117,13 +126,17 @@ func lineOf(record table.Record, jumps *table.Jumps) versionLine {
 	return line
 }
 
-var historyParameters = []string{"after", "limit", "offsets"}
+var historyParameters = []string{"after", "limit", "offsets", "topic"}
 
 func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
 	p := parseParameters(r)
 	// offsets=true shows which version has a Kafka offset, which is no gain to measure. Off because only Kafka's users need it. Give it to
 	// trace a record back to its write (journal/r5-kafka-offsets.md).
 	after, left, offsets := p.after(), p.number("limit"), p.flag("offsets")
+	topic := p.values.Get("topic")
+	if topic != "" && !offsets {
+		p.fail("topic says whose offsets to show, so it needs offsets=true")
+	}
 	if p.err != nil {
 		return p.err
 	}
@@ -150,9 +163,13 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	var jumps *table.Jumps
+	var numbered *numbering
 	if offsets {
-		jumps = &snap.Root.Jumps
+		shifts, err := h.Topics.ShiftsIn(ctx, topic, &snap)
+		if err != nil {
+			return err
+		}
+		numbered = &numbering{&snap.Root.Jumps, shifts}
 	}
 	s.describe(ndjsonType, snap.Head.Version)
 	return h.send(ctx, s, func(out *bufio.Writer) error {
@@ -163,7 +180,7 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) error {
 		encoder.SetEscapeHTML(false)
 		for record, err := range h.Archive.History(ctx, snap, after) {
 			if err == nil {
-				err = encoder.Encode(lineOf(record, jumps))
+				err = encoder.Encode(lineOf(record, numbered))
 			}
 			if left--; err != nil || left == 0 {
 				return err

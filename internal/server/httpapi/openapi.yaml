@@ -527,6 +527,7 @@ paths:
       operationId: history
       summary: Stream a table's history, oldest first
       parameters: [*after, *limit, {name: offsets, in: query, schema: {type: boolean}, description: "Show each Kafka batch's offset."},
+        {name: topic, in: query, schema: {type: string}, description: "The topic whose offsets to show. It is needed once a topic has moved to or from the table."},
         {$ref: "#/components/parameters/Generation"}]
       responses:
         "200":

@@ -14,6 +14,7 @@ type Topics interface {
 	Get(ctx context.Context, name string) (topics.Topic, error)
 	Set(ctx context.Context, by string, t topics.Topic) (existed bool, err error)
 	Delete(ctx context.Context, by, name string) error
+	ShiftsIn(ctx context.Context, name string, t *table.Snapshot) (topics.Shifts, error)
 }
 
 func (h *handler) listTopics(w http.ResponseWriter, r *http.Request) error {

@@ -235,6 +235,9 @@ func Edit(root *table.Root, steps []table.Change) table.Change {
 	return table.Change{Kind: table.EditTable, Edit: &table.Edit{Steps: steps, Annotations: root.Annotations, Former: root.Annotations}}
 }
 
+// Nothing is the Plan of a request that only settles the earlier ones.
+func Nothing(*table.Snapshot) (table.Change, error) { return table.Change{}, nil }
+
 // Drop is the Plan that drops a table.
 func Drop(s *table.Snapshot) (table.Change, error) {
 	return table.Change{Kind: table.DropTable, Alteration: table.Alteration{Epoch: s.Epoch}}, nil

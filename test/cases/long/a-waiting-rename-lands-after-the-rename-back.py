@@ -1,5 +1,4 @@
 # needs: python
-# fails: scans was renamed after the rename back
 """docs/reference/clients.md: once a request with Turntable-Revision has been answered, an earlier one about the same table gets 409, even if the later one
 "found no table". Two nodes lose their link for a moment, so a rename waits in one and ends in ChangeUnknown. Its sender settles it with the rename back,
 is told that there is no such table, and sees the old name. Then the rename lands. The control settles it by a rename of the old name to itself."""

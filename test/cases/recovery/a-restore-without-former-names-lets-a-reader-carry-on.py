@@ -1,4 +1,3 @@
-# fails: of the former table gets 200
 # takes: 50
 """docs/reading.md: once another table has had a name, `after=` gets 409 without a generation. The store has no note of that table's names."""
 from _rotated_name import resume_after_a_restore
