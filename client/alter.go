@@ -152,7 +152,14 @@ func (c *Client) SetSortOrder(ctx context.Context, t Table, terms ...string) (Ta
 }
 
 // DropColumn drops a column from every version. It can't be undone.
+// If its values may also be in the table's rejects or rescue column, the error's Code is copies_remain.
 func (c *Client) DropColumn(ctx context.Context, t Table, column string) error {
 	_, err := c.alter(ctx, t, http.MethodDelete, columnPath(column), nil)
+	return err
+}
+
+// DropColumnKeepingCopies is DropColumn for a caller who lets those stay.
+func (c *Client) DropColumnKeepingCopies(ctx context.Context, t Table, column string) error {
+	_, err := c.alter(ctx, t, http.MethodDelete, columnPath(column)+"?keep_copies=true", nil)
 	return err
 }

@@ -19,6 +19,8 @@ type Delete struct {
 	Generation string
 	// Rejects removes rejects instead of rows. Where is then on version, token and received_at.
 	Rejects bool
+	// KeepCopies lets rows go although the table has rejects, which may hold the same values. Without it, the error's Code is then copies_remain.
+	KeepCopies bool
 }
 
 // UnknownDeleteError means that the client gave up on a delete that may have landed. Any other
@@ -50,12 +52,14 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 		return Receipt{}, err
 	}
 	var receipt Receipt
-	content := "/rows?"
+	content, query := "/rows?", url.Values{"where": d.Where}
 	if d.Rejects {
 		content = "/rejects?"
+	} else if d.KeepCopies {
+		query.Set("keep_copies", "true")
 	}
 	r := &request{
-		method: http.MethodDelete, path: tablePath(table) + content + url.Values{"where": d.Where}.Encode(),
+		method: http.MethodDelete, path: tablePath(table) + content + query.Encode(),
 		header: http.Header{"Idempotency-Key": {d.Key}, generationHeader: {d.Generation}}, into: &receipt, long: true,
 	}
 	err = c.do(ctx, r)

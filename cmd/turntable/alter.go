@@ -56,13 +56,15 @@ func dropCommand() *cobra.Command {
 }
 
 func dropColumnCommand() *cobra.Command {
+	var keepCopies bool
 	consent := cli.Consent{In: os.Stdin}
 	cmd := withSession(&cobra.Command{
 		Use: "drop-column TABLE COLUMN", Short: "Drop a column from every version, for good",
 		Example: "  turntable drop-column scans note", Args: arguments(2, 2), Annotations: namesATable,
 	}, func(ctx context.Context, s *cli.Session, args []string) error {
-		return s.DropColumn(ctx, args[0], args[1], consent)
+		return s.DropColumn(ctx, args[0], args[1], keepCopies, consent)
 	})
+	keepsCopies(cmd, &keepCopies)
 	// See asksFirst, in delete.go.
 	cmd.Flags().BoolVarP(&consent.Yes, "yes", "y", false, "do not ask first")
 	return cmd

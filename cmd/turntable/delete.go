@@ -23,8 +23,10 @@ func deleteCommand() *cobra.Command {
 	}
 	cmd.Flags().StringArrayVarP(&where, "where", "w", nil, whereUsage)
 	consent := asksFirst(cmd)
+	var keepCopies bool
+	keepsCopies(cmd, &keepCopies)
 	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
-		return s.Delete(ctx, args[0], where, consent())
+		return s.Delete(ctx, args[0], where, keepCopies, consent())
 	})
 }
 
@@ -55,6 +57,13 @@ func retainCommand() *cobra.Command {
 		}
 		return s.SetRetention(ctx, args[0], &rule, consent())
 	})
+}
+
+// keepsCopies adds --keep-copies.
+func keepsCopies(cmd *cobra.Command, keep *bool) {
+	// Spares removing the rejects first, which is no gain to measure. Off because values that were meant to be erased would stay unseen.
+	// Give it if you still need the rejects or the rescued fields (journal/r7-erasure-asks-about-copies.md).
+	cmd.Flags().BoolVar(keep, "keep-copies", false, "go on although the same values may stay in rejects or rescued fields")
 }
 
 // asksFirst adds --yes. The function that it returns says how to get the user's word.

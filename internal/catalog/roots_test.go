@@ -36,6 +36,12 @@ func newChanger(t *testing.T, c *catalog.Client, tables int, columns table.Schem
 }
 
 func (c *changer) land(s *table.Snapshot, change table.Change, writes ...table.Write) {
+	if refusal := c.try(s, change, writes...); refusal != table.NotRefused {
+		c.t.Fatal(refusal)
+	}
+}
+
+func (c *changer) try(s *table.Snapshot, change table.Change, writes ...table.Write) table.Refusal {
 	change.Generation = s.Root.Generation
 	root, err := s.Root.Apply(change)
 	must(c.t, err)
@@ -49,10 +55,10 @@ func (c *changer) land(s *table.Snapshot, change table.Change, writes ...table.W
 	refusal, head, err := c.Swap(c.t.Context(), &table.Swap{
 		Group: group, View: 1, Parent: c.heads[group], Ticket: ticket, Oldest: 1, Versions: []table.Version{v},
 	})
-	if err != nil || refusal != table.NotRefused {
-		c.t.Fatal(refusal, err)
+	if must(c.t, err); refusal == table.NotRefused {
+		c.heads[group], s.Root, s.Head = head, root, r.Head()
 	}
-	c.heads[group], s.Root, s.Head = head, root, r.Head()
+	return refusal
 }
 
 func checkpointOf(s *table.Snapshot) table.Change {

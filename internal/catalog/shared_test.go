@@ -161,6 +161,23 @@ func TestReadersOfManyTablesShareCallsAndGetEachRecordOnce(t *testing.T) {
 	}
 }
 
+func TestARenameDoesNotLandOnceALaterRequestWasToldThatItsNameIsFree(t *testing.T) {
+	c, _ := withReaderOf(t, 1, catalog.Config{})
+	s := &c.tables[0]
+	planned := func() table.Change {
+		freeAt, err := c.FreeAt(t.Context(), "other")
+		must(t, err)
+		return table.Change{Kind: table.RenameTable, Alteration: table.Alteration{OldName: s.Root.Name, Name: "other", FreeAt: freeAt}}
+	}
+	waiting := planned()
+	_, err := c.Supersede(table.WithStart(t.Context(), table.Start{Revision: c.StartRevision()}), catalog.AboutFreeName("other"))
+	must(t, err)
+	if refusal := c.try(s, waiting); refusal != table.NameTaken {
+		t.Errorf("the rename that had waited got the refusal %v", refusal)
+	}
+	c.land(s, planned())
+}
+
 func TestASharedReadIsLikeAPlainOneWhateverHasHappenedSinceTheLast(t *testing.T) {
 	c, tails := withReaderOf(t, 2, catalog.Config{})
 	rename := func(s *table.Snapshot, name string) {

@@ -114,12 +114,16 @@ func (s *Session) Alter(ctx context.Context, name string, change func(client.Tab
 }
 
 // DropColumn drops a column.
-func (s *Session) DropColumn(ctx context.Context, name, column string, consent Consent) error {
+func (s *Session) DropColumn(ctx context.Context, name, column string, keepCopies bool, consent Consent) error {
+	drop := s.Client.DropColumn
+	if keepCopies {
+		drop = s.Client.DropColumnKeepingCopies
+	}
 	return s.Alter(ctx, name, func(t client.Table) (client.Table, error) {
 		if err := s.ask(consent, "Drop the column %s from the %s of %s, for good?", column, count(t.Rows, "row"), t.Name); err != nil {
 			return t, err
 		}
-		if err := s.Client.DropColumn(ctx, t, column); err != nil {
+		if err := drop(ctx, t, column); err != nil {
 			return t, err
 		}
 		return s.Client.Table(ctx, name)

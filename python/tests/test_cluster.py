@@ -1,6 +1,7 @@
 import concurrent.futures
 import datetime
 import decimal
+import functools
 import json
 import os
 import signal
@@ -264,6 +265,13 @@ def test_dirty_rows_are_rescued_or_diverted(db):
     assert db.append("dirty", pd.DataFrame({"n": [3, 3.5]}), divert=True).rejected == 1
     assert [e and json.loads(e) for e in db.read("dirty")["extra"].to_pylist()] == [{"tags": ["a", {"b": 2**70}]}, {"volts": 3.5}, None]
     assert [json.loads(r["record"]) for r in db.rejects("dirty")] == [{"n": "heavy"}, {"n": 3.5}]
+    db.add_column("dirty", "volts", "double")
+    for remove in functools.partial(db.delete, "dirty", "n.eq.3"), functools.partial(db.drop_column, "dirty", "volts"):
+        with pytest.raises(turntable.Refused, match="rejects") as refusal:
+            remove()
+        assert refusal.value.code == "copies_remain"
+        remove(keep_copies=True)
+    assert db.read("dirty").column_names == ["n", "extra"] and db.describe("dirty")["rows"] == 2
     assert db.delete("dirty", [f"version.eq.{receipt.version}"], rejects=True).rows == 1
     assert "rescue" not in db.set_rescue("dirty", None)
 

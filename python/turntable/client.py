@@ -123,9 +123,12 @@ class Client:
         """Has engines read sorted copies of the larger files. A term is a column, or one such as "day(at)". No terms turn that off."""
         return self._alter("PATCH", table, "", {"sort_by": list(terms)}).json()
 
-    def drop_column(self, table, column):
-        """Drops a column from every version. It can't be undone."""
-        self._alter("DELETE", table, _column_path(column))
+    def drop_column(self, table: str, column: str, *, keep_copies: bool = False) -> None:
+        """Drops a column from every version. It can't be undone.
+
+        If its values may also be in the table's rejects or rescue column, it is refused unless keep_copies lets those stay.
+        """
+        self._alter("DELETE", table, _column_path(column) + "?keep_copies=true" * keep_copies)
 
     def describe(self, table):
         """Returns the table's name, columns, version and number of rows."""
@@ -598,16 +601,18 @@ class Client:
         """Returns a dict for each Kafka consumer group whose topics the token may read, with its members, positions and lag_rows."""
         return self._json("GET", "/v1/consumers")["groups"]
 
-    def delete(self, table, where, *, key=None, generation=None, rejects=False):
+    def delete(self, table, where, *, key=None, generation=None, rejects=False, keep_copies=False):
         """Removes the rows that match all the filters in where, and returns a Receipt that counts them.
 
         It applies to the table of that generation, by default the present one, and never to one that
         takes the name later. If you save a key for a later repeat, save generation(table) with it.
         With rejects it removes those instead of rows, by version, token and received_at.
+        While the table has rejects, which may hold the same values, a delete of rows is refused unless keep_copies lets those stay.
         """
         name = {"key": key or uuid.uuid4().hex, "generation": generation or self.generation(table)}
         headers = {"Idempotency-Key": name["key"], "Turntable-Generation": name["generation"]}
         path = f"{_path(table)}/{'rejects' if rejects else 'rows'}?{urlencode({'where': where}, doseq=True)}"
+        path += "&keep_copies=true" * (keep_copies and not rejects)
         answer = self._nodes.request("DELETE", path, headers, None, name).json()
         return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"], former=answer.get("former", False))
 

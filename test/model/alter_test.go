@@ -71,7 +71,7 @@ func (r *run) dropColumn() {
 		return
 	}
 	r.note("%v goes", was)
-	r.remove(r.path("/columns/" + url.PathEscape(was.Name)))
+	r.remove(r.path("/columns/" + url.PathEscape(was.Name) + "?keep_copies=true"))
 	r.oldNames = append(r.oldNames, oldName{was.Name, was.id})
 	r.changed("drop_column")
 	r.model[len(r.model)-1].drops = was.id

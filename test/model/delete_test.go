@@ -37,7 +37,7 @@ func (r *run) drawDeletion() *deletion {
 	for range data.Pick(random, 1, 1, 2, 2, 3) {
 		d.where = append(d.where, drawCondition(random, data.Pick(random, s.readable()...), s.rows))
 	}
-	d.request = r.request("DELETE", r.path("/rows?"+query{where: d.where}.parameters().Encode()))
+	d.request = r.request("DELETE", r.path("/rows?keep_copies=true&"+query{where: d.where}.parameters().Encode()))
 	r.writes++
 	d.header["Idempotency-Key"] = fmt.Sprint("delete-", r.writes)
 	r.note("DELETE %.300s", d.path)

@@ -206,11 +206,11 @@ def test_an_engine_sees_neither_rejects_nor_their_removal(erasing, engine):
     write("bad", want=[1, 2])
     step("DELETE", "rejects?where=version.le.2", None, [1, 2])
     write("bad", 3, want=[1, 2, 3])
-    step("DELETE", "rows?where=n.eq.2", None, [1, 3])
+    step("DELETE", "rows?where=n.eq.2&keep_copies=true", None, [1, 3])
     for n in range(4, 16):  # through checkpoints, and a round of erasure of both
         time.sleep(1)
         write(n, "bad", want=[1, *range(3, n + 1)])
-    step("DELETE", "rows?where=n.ge.0", None, [])
+    step("DELETE", "rows?where=n.ge.0&keep_copies=true", None, [])
     write("bad", want=[])
     write("bad", 16, want=[16])
 

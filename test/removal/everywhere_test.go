@@ -25,18 +25,18 @@ type planted struct {
 }
 
 const (
-	deleteRows    = "DELETE /v1/tables/T/rows?where=n.eq.2"
+	deleteRows    = "DELETE /v1/tables/T/rows?where=n.eq.2&keep_copies=true"
 	deleteRejects = "DELETE /v1/tables/T/rejects?where=version.gt.0"
 )
 
 var waysToRemove = []planted{
-	{name: "deleted", requests: []string{"DELETE /v1/tables/T/rows?where=parcel.eq.V", deleteRows, deleteRejects}},
+	{name: "deleted", requests: []string{"DELETE /v1/tables/T/rows?where=parcel.eq.V&keep_copies=true", deleteRows, deleteRejects}},
 	{name: "renamed", requests: []string{deleteRows, deleteRejects, `PATCH /v1/tables/T {"name":"other"}`, `PATCH /v1/tables/other {"name":"T"}`}},
 	{name: "undropped", requests: []string{deleteRows, deleteRejects, "DELETE /v1/tables/T", "POST /v1/tables/T/undrop {}"}},
 	{name: "dropped", requests: []string{"DELETE /v1/tables/T"}},
-	{name: "expired", requests: []string{`PATCH /v1/tables/T {"retention":{"column":"at","keep":"1s"}}`, "DELETE /v1/tables/T/rows?where=at.is.null"}},
+	{name: "expired", requests: []string{`PATCH /v1/tables/T {"retention":{"column":"at","keep":"1s"}}`, "DELETE /v1/tables/T/rows?where=at.is.null&keep_copies=true"}},
 	{name: "narrowed", noKafka: true, requests: []string{
-		"DELETE /v1/tables/T/columns/parcel", "DELETE /v1/tables/T/columns/tags", "DELETE /v1/tables/T/columns/extra", deleteRejects,
+		"DELETE /v1/tables/T/columns/parcel?keep_copies=true", "DELETE /v1/tables/T/columns/tags?keep_copies=true", "DELETE /v1/tables/T/columns/extra?keep_copies=true", deleteRejects,
 	}},
 	{name: "replaced", key: "n", requests: []string{`POST /v1/tables/T/rows {"n":2,"parcel":"b"}`, deleteRejects}},
 	{name: "key_deleted", key: "n", requests: []string{deleteRows, deleteRejects}},

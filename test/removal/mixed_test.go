@@ -222,7 +222,7 @@ func TestRowsAndRejectsStayRightThroughErasureFaultsAnUndropAndARestore(t *testi
 		deletes++
 		return m.insist("DELETE", path, fmt.Sprint("delete-", deletes), "")
 	}
-	const doomedRows = "/v1/tables/scans/rows?where=n.eq.0"
+	const doomedRows = "/v1/tables/scans/rows?where=n.eq.0&keep_copies=true"
 	m.underFaults(true, func(ctx context.Context) {
 		for ; ctx.Err() == nil; time.Sleep(300 * time.Millisecond) {
 			remove(doomedRows)
@@ -231,7 +231,7 @@ func TestRowsAndRejectsStayRightThroughErasureFaultsAnUndropAndARestore(t *testi
 	early := remove(doomedRows).Version
 	m.expectModel(0)
 
-	s.expect(http.StatusNoContent, "DELETE", "/v1/tables/scans/columns/extra", "", "")
+	s.expect(http.StatusNoContent, "DELETE", "/v1/tables/scans/columns/extra?keep_copies=true", "", "")
 	m.underFaults(false, func(ctx context.Context) {
 		for step := uint64(1); ctx.Err() == nil; step++ {
 			remove(fmt.Sprint(rejectsPath, "?where=version.le.", min(early, early*step/30)))

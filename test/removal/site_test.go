@@ -100,7 +100,7 @@ func (s *site) append(rows ...scan) client.Receipt {
 }
 
 func (s *site) delete(where ...string) client.Receipt {
-	return must(s.client.Delete(s.t.Context(), scans, client.Delete{Where: where}))
+	return must(s.client.Delete(s.t.Context(), scans, client.Delete{Where: where, KeepCopies: true}))
 }
 
 func (s *site) read(q client.Query) []scan {

@@ -252,7 +252,15 @@ func (h *handler) patchColumn(w http.ResponseWriter, r *http.Request) error {
 	}))
 }
 
+// keepCopiesParameter lets a delete or a column's drop go on although the values may stay elsewhere. See table.CopiesError.
+const keepCopiesParameter = "keep_copies"
+
 func (h *handler) dropColumn(w http.ResponseWriter, r *http.Request) error {
+	if p := parseParameters(r); p.flag(keepCopiesParameter) && p.err == nil {
+		r = r.WithContext(alter.KeepingCopies(r.Context()))
+	} else if p.err != nil {
+		return p.err
+	}
 	_, err := h.alter(r, h.byName, columnChange(r, func(table.Column) table.Change { return table.Change{Kind: table.DropColumn} }))
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)

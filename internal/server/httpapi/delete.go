@@ -47,6 +47,7 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 	if r.ContentLength != 0 {
 		p.fail("a delete takes no body; give its conditions as where=COLUMN.OP.VALUE")
 	}
+	keepCopies := p.flag(keepCopiesParameter)
 	name, err := h.scopedName(r)
 	switch {
 	case p.err != nil:
@@ -66,7 +67,7 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 		where = rejectConditions(where)
 	}
 	result, err := h.deleteInRenewed(r.Context(), remove.Request{
-		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: name,
+		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: name, KeepCopies: keepCopies,
 		Authorize: func() (string, error) { return h.tokenName(r) }, // The token may be revoked during a long search.
 	})
 	// A search takes as long as the table needs. This fails only on a closed connection.

@@ -202,7 +202,7 @@ paths:
       summary: Drop a column (admin)
       description: >-
         No version shows it any more. One that is added later under its name starts empty.
-      parameters: *sameGeneration
+      parameters: [{$ref: "#/components/parameters/Generation"}, {$ref: "#/components/parameters/KeepCopies"}]
       responses:
         "204": {description: It is dropped.}
         "400": *refused
@@ -361,6 +361,7 @@ paths:
           description: Remembered for at least 15 minutes.
           schema: *name
         - $ref: "#/components/parameters/Generation"
+        - $ref: "#/components/parameters/KeepCopies"
       responses:
         "200":
           description: The delete is durable. rows counts those that this version removed.
@@ -900,6 +901,11 @@ components:
         The value of this header in the answer to a read or a description. If the table has been replaced
         or altered since, the answer is 409 table_altered. A delete, a drop and a new retention rule need it, and get 428 without.
       schema: {type: string}
+    KeepCopies:
+      name: keep_copies
+      in: query
+      description: Go on although the same values may stay in the table's rejects or rescue column. Without it, that gets 409 copies_remain.
+      schema: {type: boolean}
     Epoch:
       name: Turntable-Epoch
       in: header
@@ -1158,7 +1164,7 @@ components:
           enum:
             [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
              method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
-             body_too_large, unsupported_media_type, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased, generation_required,
+             body_too_large, unsupported_media_type, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased, generation_required, copies_remain,
              key_reused, version_expired, token_not_found, token_exists, topic_not_found, overloaded, quota_exceeded, unavailable, outcome_unknown]
           x-enumDescriptions:
             invalid_request: Correct the request. A bad row is named by its line or item, and its column. A path with `//`, `.` or `..` is refused, and never redirected.
@@ -1177,6 +1183,7 @@ components:
             token_exists: Revoke that token first, or choose another name.
             table_altered: The table has changed since the `Turntable-Generation` that you sent. Or you sent none, and the request may be meant for a former table of this name.
             generation_required: The request can remove rows or values, so it needs `Turntable-Generation`. The answer has that header for the table as it is now.
+            copies_remain: The values may also be in rejects or in the rescue column. Remove those first, or send `keep_copies=true`.
             overtaken: The name may have changed hands since the `Turntable-Revision` that you sent.
             table_erased: The table of this `Turntable-Generation` has been erased, so nobody can tell whether the write had landed in it.
             version_expired: Rows of that version have been erased, or retention has trimmed it. Ask for a later one, or read with `partial=true`.

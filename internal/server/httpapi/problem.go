@@ -48,6 +48,7 @@ var problemKinds = []problemKind{
 	{table.ErrBusy, http.StatusTooManyRequests, "overloaded", "wait, or try another node"},
 	{table.ErrTooLate, http.StatusServiceUnavailable, "too_late", lateAdvice},
 	{table.ErrUnavailable, http.StatusServiceUnavailable, "unavailable", "wait, or try another node"},
+	{table.ErrCopiesRemain, http.StatusConflict, "copies_remain", ""},
 	{table.ErrInvalid, http.StatusBadRequest, "invalid_request", ""},
 	{errIncomplete, http.StatusBadRequest, "incomplete_body", "send it again"},
 	{auth.ErrUnauthenticated, http.StatusUnauthorized, "unauthorized", "send the header Authorization: Bearer TOKEN"},

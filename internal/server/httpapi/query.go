@@ -23,13 +23,15 @@ var knownParameters = map[string][]string{
 	"POST /v1/tables/{table}/rows":      {"unknown", "bad_rows"},
 	"POST /v1/writes":                   {"unknown", "bad_rows"},
 	"GET /v1/tables/{table}/rows":       readParameters,
-	"DELETE /v1/tables/{table}/rows":    deleteParameters,
+	"DELETE /v1/tables/{table}/rows":    append([]string{keepCopiesParameter}, deleteParameters...),
 	"GET /v1/tables/{table}/rejects":    rejectsParameters,
 	"DELETE /v1/tables/{table}/rejects": deleteParameters,
 	"GET /v1/tokens":                    {"after", "limit"},
 	"GET /v1/consumers":                 {"after", "limit"},
 	"DELETE /v1/tokens/{name}":          {"made"},
 	"GET /v1/tables/{table}/versions":   historyParameters,
+
+	"DELETE /v1/tables/{table}/columns/{column}": {keepCopiesParameter},
 }
 
 // checkUnderstood refuses a request that says more than its route would hear. A filter that was silently

@@ -135,6 +135,9 @@ func (a Alterer) prepare(ctx context.Context, by string, before *table.Root, see
 		change.OldName = before.Name
 	}
 	root, err := a.try(ctx, before, change)
+	if err == nil {
+		err = checkCopies(ctx, *seen, &change, root)
+	}
 	return change, root, err
 }
 

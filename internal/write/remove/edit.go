@@ -147,6 +147,13 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, watch *scan.Watch,
 	if conflict {
 		return r.unlessLanded(&e, conflictOf(watch))
 	}
+	if deletesRows(edit.Remove, e.Parts) {
+		if err := r.checkCopies(ctx, edit.Table); errors.Is(err, table.ErrInvalid) {
+			return r.unlessLanded(&e, err)
+		} else if err != nil {
+			return table.Receipt{}, err
+		}
+	}
 	receipt, _, err := r.commitMarked(ctx, edit.TableName, found, nil, nil, edit.Authorize, e)
 	return receipt, err
 }

@@ -78,6 +78,10 @@ func (s *stalled) Commit(e commit.Entry) (table.Receipt, error) {
 	return table.Receipt{}, table.ErrNameReused
 }
 
+func (*stalled) ReadID(context.Context, table.ID, uint64) (table.Snapshot, error) {
+	return table.Snapshot{}, nil
+}
+
 func authorized() (string, error) { return "", nil }
 
 func TestLargeRemovalsThatWaitHoldUpNoSmallOne(t *testing.T) {
@@ -89,7 +93,7 @@ func TestLargeRemovalsThatWaitHoldUpNoSmallOne(t *testing.T) {
 	many := scattered.Finish()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &stalled{ends: t.Context().Done()}
-		r := New(Config{Writes: cluster, Scanner: cluster, Store: new(store.Memory)})
+		r := New(Config{Writes: cluster, Scanner: cluster, Catalog: cluster, Store: new(store.Memory)})
 		for range 3 {
 			go r.Edit(t.Context(), Edit{Table: 1, Remove: many, Authorize: authorized})
 		}

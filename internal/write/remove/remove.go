@@ -123,6 +123,8 @@ type Request struct {
 	Generation string
 	Content    table.Content
 	Where      []string
+	// KeepCopies lets the rows go although their values may stay elsewhere in the table.
+	KeepCopies bool
 	// If Name is not zero, a repeat gets the first answer.
 	Name table.Name
 	// Authorize is asked once the search is over, and returns the name of the token.
@@ -179,6 +181,13 @@ var removalDigest = table.Digest([]byte("a removal"))
 func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) (Result, error) {
 	if err := r.checkNotInFormer(ctx, q, found); err != nil {
 		return Result{}, err
+	}
+	if q.mustAsk() {
+		if err := r.checkCopies(ctx, found.Table); errors.Is(err, table.ErrInvalid) && q.Name != (table.Name{}) {
+			return r.repeatOfMisfit(ctx, q, found, err)
+		} else if err != nil {
+			return Result{}, err
+		}
 	}
 	key := []byte(rand.Text())
 	receipt, landed, err := r.commitMarked(ctx, q.Table, found, q.Where, key, q.Authorize, commit.Entry{

@@ -34,7 +34,7 @@ func (r *Remover) checkNotInFormer(ctx context.Context, q Request, found scan.Fo
 	return err
 }
 
-// repeatOfMisfit answers a named delete whose conditions do not fit the table. They may have fitted when it was first sent.
+// repeatOfMisfit answers a named delete that does not fit the table. It may have fitted when it was first sent.
 func (r *Remover) repeatOfMisfit(ctx context.Context, q Request, found scan.Found, misfit error) (Result, error) {
 	found.Rows = table.RowRange(0, 1) // Nothing shows that no row matches them.
 	if err := r.checkNotInFormer(ctx, q, found); err != nil {

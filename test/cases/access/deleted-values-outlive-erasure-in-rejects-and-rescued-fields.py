@@ -1,7 +1,6 @@
-# fails: at twice the deadline, a reader still gets
 """docs/tables.md: erasure takes the values of removed rows and dropped columns "out of every object". A customer's rows are deleted, and a column is dropped.
-At twice the deadline a reader still gets the customer from a reject, and the column's values from a reject and from the rescue column, where they had landed
-before the column was added. The control is a value that was only ever in that column. Short epochs only compress time."""
+The customer is also in a reject, and the column's values are in a reject and in the rescue column, where they had landed before the column was added.
+Each request must be refused until those are gone, and at twice the deadline no reader may get a value. The control is a value that was only ever in that column. Short epochs only compress time."""
 import base64
 import time
 
@@ -16,8 +15,19 @@ def case():
     c.call("POST", "/v1/tables/t/columns", {"name": "phone", "type": "string"}).ok()
     rows = [{"id": 2, "name": "kept", "phone": "plain-phone"}, {"id": 3, "name": "customer-17"}, {"id": "x", "name": "customer-17", "phone": "rejected-phone"}]
     c.call("POST", "/v1/tables/t/rows?bad_rows=divert", rows).ok()
-    print(c.call("DELETE", "/v1/tables/t/rows?where=name.eq.customer-17").ok().text)
-    c.call("DELETE", "/v1/tables/t/columns/phone").ok()
+    delete, drop = "/v1/tables/t/rows?where=name.eq.customer-17", "/v1/tables/t/columns/phone"
+
+    def is_refused(path, place):
+        before, reply = c.rows("t"), c.call("DELETE", path)
+        expect(reply.status == 409 and place in reply.text and c.rows("t") == before, f"{path} leaves values in the {place}, and got {reply.status} {reply.text}")
+
+    is_refused(delete, "rejects")
+    is_refused(drop, "rejects")
+    c.call("DELETE", "/v1/tables/t/rejects?where=version.gt.0").ok()
+    c.call("DELETE", delete).ok()
+    is_refused(drop, "rescue column")
+    c.call("DELETE", "/v1/tables/t/columns/extra").ok()
+    c.call("DELETE", drop).ok()
     time.sleep(24)
     seen = c.call("GET", "/v1/tables/t/rows").ok().text + "".join(base64.b64decode(r["record"]).decode() for r in c.call("GET", "/v1/tables/t/rejects").ok().lines())
     assert "plain-phone" not in seen

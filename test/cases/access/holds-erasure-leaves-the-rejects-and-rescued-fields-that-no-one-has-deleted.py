@@ -13,8 +13,8 @@ def case():
     c.call("POST", "/v1/tables/t/columns", {"name": "phone", "type": "long"}).ok()
     rows = [{"id": 2, "name": "Bob", "phone": 2}, {"id": 2, "name": "Bob", "phone": "+44 2"}, {"id": 3, "name": "Cy", "phone": "+44 3"}]
     c.call("POST", "/v1/tables/t/rows?bad_rows=divert", rows).ok()
-    c.call("DELETE", "/v1/tables/t/columns/phone").ok()
-    version = c.call("DELETE", "/v1/tables/t/rows?where=name.eq.Bob").ok().json()["version"]
+    c.call("DELETE", "/v1/tables/t/columns/phone?keep_copies=true").ok()
+    version = c.call("DELETE", "/v1/tables/t/rows?where=name.eq.Bob&keep_copies=true").ok().json()["version"]
     assert wait_until(lambda: c.call("GET", f"/v1/tables/t/rows?version={version - 1}").status == 410, 120)
     assert wait_until(lambda: len(keys(c, "tables/1/manifests/")) == 1, 120)
     c.call("POST", "/v1/tables/t/columns", {"name": "phone", "type": "string"}).ok()

@@ -94,7 +94,7 @@ def deleter(c: Cluster) -> None:
         wanted.append(n := random.choice(acked[-300:])["id"])
         begin = now()
         time.sleep(0.15)
-        while (reply := ask(c, "DELETE", f"/v1/tables/hot/rows?where=id.eq.{n}", headers={"Idempotency-Key": f"d{n}"})).status != 200:
+        while (reply := ask(c, "DELETE", f"/v1/tables/hot/rows?where=id.eq.{n}&keep_copies=true", headers={"Idempotency-Key": f"d{n}"})).status != 200:
             time.sleep(0.1)
         note("delete", id=n, begin=begin, **reply.json())
 

@@ -57,7 +57,7 @@ class Table:
         return rows
 
     def delete(self, where, ids):
-        self.do("a delete", lambda: self.call("DELETE", f"/rows?where={where}"), ids)
+        self.do("a delete", lambda: self.call("DELETE", f"/rows?where={where}&keep_copies=true"), ids)
         self.deleted |= self.rows & ids
         self.rows -= ids
 
@@ -77,7 +77,7 @@ class Table:
             self.columns.append(f"c{self.dice.getrandbits(32)}")
             self.do("a new column", lambda: self.call("POST", "/columns", {"name": self.columns[-1], "type": "long"}))
         elif kind == "drop" and self.columns:
-            self.do("a column's drop", lambda: self.call("DELETE", f"/columns/{self.columns.pop()}"))
+            self.do("a column's drop", lambda: self.call("DELETE", f"/columns/{self.columns.pop()}?keep_copies=true"))
         else:
             self.append(self.dice.randint(1, 5))
 

@@ -59,7 +59,7 @@ def deleted_rejects(client):
         else:
             kept.append(version)
             if client.chance(0.5):
-                client.sure("DELETE", f"/v1/tables/dirty/rows?where=id.eq.{rows.pop()}").ok()
+                client.sure("DELETE", f"/v1/tables/dirty/rows?where=id.eq.{rows.pop()}&keep_copies=true").ok()
         rejects = [reject["version"] for reject in client.sure("GET", "/v1/tables/dirty/rejects", timeout=30).ok().lines()]
         client.verdict("P55", "wrong-rejects", rejects == kept, sorted(set(rejects) ^ set(kept)))
         client.verdict("P55", "wrong-rows-beside-rejects", [row["id"] for row in client.rows("dirty")] == rows, n)
@@ -71,7 +71,7 @@ def dropped_fields(client):
     for n, _ in enumerate(client.rounds(1)):
         client.sure("POST", "/v1/tables/rescued/columns", {"name": f"c{n}", "type": "long"}).ok()
         while f"c{n}" in [column["name"] for column in client.sure("GET", "/v1/tables/rescued").ok().json()["columns"]]:
-            alter(client, "rescued", "DELETE", f"/columns/c{n}")
+            alter(client, "rescued", "DELETE", f"/columns/c{n}?keep_copies=true")
         client.append("rescued", [{"id": n, f"c{n}": 1, "other": 2}])
         rows = client.rows("rescued", f"?where=id.eq.{n}")
         client.verdict("P25", "dropped-field-discarded", [row["extra"] for row in rows] == [{f"c{n}": 1, "other": 2}], rows)

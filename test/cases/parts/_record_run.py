@@ -17,7 +17,7 @@ import traceback
 import types
 
 import _record_clients as clients
-from _engines_common import choose_snapshot_isolation
+from _engines_common import choose_snapshot_isolation, set_properties
 from _late_puts import Relay
 from _mixed_clients import Client, now
 from _mixed_faults import Faults
@@ -58,6 +58,7 @@ def play():
         cluster.call("PUT", path, {"columns": COLUMNS} | ({"key": ["k", "z"]} if table in KEYED else {}) | ({"newest_by": "ts"} if table == DATED else {})).ok()
         for change in [{"retention": {"column": "at", "keep": f"{KEEP}s"}}] * (table in EXPIRING) + [{"sort_by": ["g"]}] * (table not in KEYED) + [{"publish": {"every": f"{int(max(2, 2 * epoch))}s", "keep": "1h"}}]:
             cluster.call("PATCH", path, change).ok()
+        set_properties(cluster, table, {"turntable.keep-copies": "true"}).ok()
         if os.environ.get("ISOLATION") == "snapshot":
             choose_snapshot_isolation(cluster, table).ok()
         run.first[table] = cluster.call("POST", f"{path}/columns", {"name": "d0", "type": "int"}).ok().json()["version"]

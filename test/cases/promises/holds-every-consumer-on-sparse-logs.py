@@ -63,7 +63,7 @@ def case():
             producer.produce("scans", random.choice(["\n".join(map(json.dumps, rows)), "not JSON"]), partition=random.randrange(3))
             producer.poll(0)
         if not keyed and n % 200 == 0:
-            cluster.call("DELETE", f"/v1/tables/scans/rows?where=id.eq.{random.randrange(8)}")
+            cluster.call("DELETE", f"/v1/tables/scans/rows?where=id.eq.{random.randrange(8)}&keep_copies=true")
         time.sleep(0.12)
     assert not producer.flush(30)
     wanted = {row["n"] for row in cluster.rows("scans", "?after=0")}
