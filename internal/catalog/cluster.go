@@ -31,11 +31,7 @@ func decodeView(b []byte) (v member.View, err error) {
 }
 
 func putView(v *member.View) []*pb.RequestOp {
-	puts := []*pb.RequestOp{put(viewKey, table.Marshal(v.Proto())), put(viewIDKey, number(v.ID))}
-	if !v.Format.Allows(table.FormatChecked) {
-		puts = append(puts, put(ownViewKey, number(v.ID)))
-	}
-	return puts
+	return []*pb.RequestOp{put(viewKey, table.Marshal(v.Proto())), put(viewIDKey, number(v.ID))}
 }
 
 func viewIs(id uint64) []*pb.Compare {

@@ -10,7 +10,7 @@ import (
 
 func TestAnErasedTablesNameGoesOnFromItsEnd(t *testing.T) {
 	const now = 1000
-	for format, want := range map[table.Format]int64{table.FormatHistories: table.OffsetAfter(now), table.FormatChecked: 7} {
+	for format, want := range map[table.Format]int64{table.OldestFormat: 7, table.NewestFormat(): 7} {
 		c, ctx := open(t), t.Context()
 		last := table.Record{Kind: table.Append, Change: table.Change{Kind: table.Append}, Writes: []table.Write{{Rows: 7}}}
 		last.Follow(table.Head{})

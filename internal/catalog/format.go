@@ -26,7 +26,7 @@ func putFormatsReached(reached table.Format) (puts []*pb.RequestOp) {
 
 // CheckColumns refuses columns that some node of the cluster may not understand yet.
 func (c *Client) CheckColumns(ctx context.Context, columns table.Schema) error {
-	return c.RequireFormat(ctx, columns.Format(), "keys, nested types and units")
+	return c.RequireFormat(ctx, columns.Format(), "these columns")
 }
 
 // RequireFormat refuses some things unless the cluster has reached the format that they need.

@@ -25,11 +25,11 @@ func (c *Client) FirstRecord(ctx context.Context) (table.Record, error) {
 	return table.Record{Cursor: table.Cursor{Lane: table.Lane{RestoredIn: epochOfRestore(valueOf(resp, 0)), Revision: lastChange(resp, 1)}}}, nil
 }
 
-// NoteKept says that the store keeps a table's record for as long as that is in its tail. Before table.FormatLanes it does nothing.
+// NoteKept says that the store keeps a table's record for as long as that is in its tail.
 func (c *Client) NoteKept(ctx context.Context, id table.ID, r *table.Record) error {
 	short := table.Record{Version: r.Version, Cursor: r.Cursor}
 	_, err := c.retry(ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{exists(rootKey(id)), exists(formatReachedKey(table.FormatLanes))},
+		Compare: []*pb.Compare{exists(rootKey(id))},
 		Success: []*pb.RequestOp{put(keptKey(id), table.Marshal(short.Proto()))},
 	})
 	return err

@@ -18,9 +18,6 @@ func (c *Client) FreeOffset(ctx context.Context, name string, id table.ID, now t
 	if err != nil || len(all.Tables) == 0 && all.Forgotten.At.IsZero() {
 		return 0, err
 	}
-	if resp, err := c.do(ctx, get(formatReachedKey(table.FormatConsumers))); err != nil || len(found(resp, 0)) == 0 {
-		return 0, err
-	}
 	if err := c.passOverWholeRestores(ctx, all.Tables); err != nil {
 		return 0, err
 	}
@@ -64,17 +61,14 @@ func (c *Client) endOffset(ctx context.Context, id table.ID) (end int64, known b
 		return snap.EndOffset(), true, nil
 	}
 	hasItsHead := err == nil
-	resp, err := c.do(ctx, get(formatReachedKey(formatErasedEnds)), get(erasedEndKey(id)))
-	if err != nil || len(found(resp, 0)) == 0 {
+	resp, err := c.do(ctx, get(erasedEndKey(id)))
+	if err != nil {
 		return 0, false, err
-	} else if noted := valueOf(resp, 1); bytes.HasPrefix(noted, number(uint64(id))) {
+	} else if noted := valueOf(resp, 0); bytes.HasPrefix(noted, number(uint64(id))) {
 		return max(int64(numberAtEnd(noted)), snap.EndOffset()), true, nil // A restore may have undone the erasure that noted it.
 	}
 	return snap.EndOffset(), hasItsHead, nil
 }
-
-// formatErasedEnds is the format from which all nodes go by erased tables' ends.
-const formatErasedEnds = table.FormatChecked
 
 const erasedEndPrefix = settingPrefix + "erased-end/"
 

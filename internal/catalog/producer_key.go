@@ -15,12 +15,13 @@ import (
 // secret, but must outlive a change of that. The settings log's snapshots have it, and a change of the secret brings a new snapshot.
 const ProducerKeySetting = "kafka-producer-key"
 
-// ownViewKey has the id of the last view that a release with that setting has stored, for as long as the format admits earlier releases.
+// ownViewKey has the id of the last view that 4b71e2c3 has stored while the format admitted releases without that setting.
 const ownViewKey = Prefix + "own-view"
 
 // ProducerKey returns that key. If the cluster has none yet, it gets first, which comes from the present secret.
 //
 // So does a cluster whose last members are all of earlier releases. They go by the secret alone, which may have changed since a key was stored.
+// A node therefore calls this before it raises such a cluster's format.
 func (c *Client) ProducerKey(ctx context.Context, first []byte) ([]byte, error) {
 	key, err := c.Setting(ctx, ProducerKeySetting)
 	if err != nil || bytes.Equal(key, first) {

@@ -12,15 +12,16 @@ func TestTheProducersKeyFollowsTheSecretOnlyWhileNoMemberUsesTheStoredOne(t *tes
 	earlier, present := member.Member{Incarnation: 1, NewestFormat: table.FormatHistories}, member.Member{Incarnation: 2, NewestFormat: table.NewestFormat()}
 	for i, step := range []struct {
 		members       []member.Member
+		format        table.Format
 		derived, want string
 	}{
-		{nil, "first", "first"},
-		{nil, "second", "first"},
-		{[]member.Member{earlier, present}, "second", "first"},
-		{[]member.Member{earlier}, "second", "second"},
-		{[]member.Member{present}, "third", "second"},
+		{nil, table.FormatHistories, "first", "first"},
+		{[]member.Member{earlier, present}, table.FormatHistories, "second", "first"},
+		{[]member.Member{earlier}, table.FormatHistories, "second", "second"},
+		{nil, table.OldestFormat, "third", "second"},
+		{[]member.Member{present}, table.OldestFormat, "third", "second"},
 	} {
-		_, _, err := c.Propose(t.Context(), member.Propose{Next: member.View{ID: uint64(i + 1), Members: step.members}})
+		_, _, err := c.Propose(t.Context(), member.Propose{Next: member.View{ID: uint64(i + 1), Members: step.members, Format: step.format}})
 		must(t, err)
 		if key, err := c.ProducerKey(t.Context(), []byte(step.derived)); string(key) != step.want {
 			t.Errorf("step %d: the key is %q: %v", i, key, err)

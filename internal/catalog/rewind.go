@@ -146,7 +146,7 @@ func (c *Client) CheckFormat(ctx context.Context) error {
 // putIdentity says whose catalog this is, and how it is laid out. The cluster's id comes last.
 func putIdentity(cluster string, groups int) []*pb.RequestOp {
 	return []*pb.RequestOp{
-		put(formatKey, number(uint64(table.OldestFormat))), put(groupsKey, number(uint64(groups))), put(clusterKey, []byte(cluster)),
+		put(formatKey, number(uint64(table.FormatGuarded))), put(groupsKey, number(uint64(groups))), put(clusterKey, []byte(cluster)),
 	}
 }
 
@@ -173,7 +173,7 @@ func (c *Client) checkGroups(stored []byte) error {
 func (c *Client) Christen(ctx context.Context, cluster string, packStores []byte) error {
 	_, err := c.send(ctx, callTimeout, &pb.TxnRequest{
 		Compare: []*pb.Compare{is(clusterKey, nil)},
-		Success: append(append(putFormatsReached(table.OldestFormat), putOrRemove(packStoresKey, packStores)), putIdentity(cluster, cmp.Or(c.config.Groups, table.DefaultGroups))...),
+		Success: append(append(putFormatsReached(table.FormatGuarded), putOrRemove(packStoresKey, packStores)), putIdentity(cluster, cmp.Or(c.config.Groups, table.DefaultGroups))...),
 	})
 	return err
 }

@@ -8,8 +8,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-
-	"github.com/turntable-db/turntable/internal/table"
 )
 
 // Tokens that are made together share one record, which changes only to lose ended tokens. The hash of such a token starts with its
@@ -96,16 +94,10 @@ func releaseTokenNames(names []string) (operations []*pb.RequestOp) {
 	return operations
 }
 
-// FormatShrunkBatches lets a batch's record lack some of its tokens.
-const FormatShrunkBatches = table.FormatChecked
-
 // ShrinkTokenBatch replaces a batch's record with what shrink makes of it, and frees some names.
 // It does nothing if shrink returns no record, or if the batch changes meanwhile.
 // The tombstones stay, since it is by them that a revoked token is refused as an asker.
 func (c *Client) ShrinkTokenBatch(ctx context.Context, place string, shrink func(record []byte) (smaller []byte, freed []string)) error {
-	if err := c.RequireFormat(ctx, FormatShrunkBatches, "smaller records of tokens"); err != nil {
-		return err
-	}
 	key := tokenBatchPrefix + place
 	resp, err := c.do(ctx, get(key))
 	if err != nil || len(found(resp, 0)) == 0 {

@@ -120,12 +120,11 @@ func (c *Client) SwapTopic(ctx context.Context, name string, topic Topic, forget
 	} else if c.beganBeforeRestore(ctx) {
 		return false, table.ErrOvertaken
 	}
-	key, subject, format := topicPrefix+name, string(AboutTopic(name)), formatReachedKey(table.FormatHistories)
-	reached := &pb.Compare{Key: []byte(format), Target: pb.Compare_VERSION, Result: pb.Compare_GREATER, TargetUnion: &pb.Compare_Version{}}
+	key, subject := topicPrefix+name, string(AboutTopic(name))
 	req := &pb.TxnRequest{
-		Compare: append(slices.Concat(notWrittenSinceStart(ctx, key), notWrittenSinceStart(ctx, subject), notTooLate(ctx)), writtenAt(key, topic.revision), reached),
+		Compare: append(slices.Concat(notWrittenSinceStart(ctx, key), notWrittenSinceStart(ctx, subject), notTooLate(ctx)), writtenAt(key, topic.revision)),
 		Success: []*pb.RequestOp{put(key, stored), put(topicsChangedKey, nil)},
-		Failure: []*pb.RequestOp{get(format), get(epochKey), get(key), get(subject)},
+		Failure: []*pb.RequestOp{get(epochKey), get(key), get(subject)},
 	}
 	for other, was := range forget {
 		req.Compare, req.Success = append(req.Compare, writtenAt(topicPrefix+other, was.revision)), append(req.Success, remove(topicPrefix+other, ""))
@@ -136,11 +135,9 @@ func (c *Client) SwapTopic(ctx context.Context, name string, topic Topic, forget
 		return false, fmt.Errorf("%w: %w", table.ErrOutcomeUnknown, err)
 	case resp.Succeeded:
 		return true, nil
-	case len(found(resp, 0)) == 0:
-		return false, table.Invalidf("topics need the cluster to be at format %d: upgrade every node, and run turntable finish-upgrade", table.FormatHistories)
-	case tooLate(ctx, resp, 1):
+	case tooLate(ctx, resp, 0):
 		return false, table.ErrTooLate
-	case writtenSinceStart(ctx, resp, 2), writtenSinceStart(ctx, resp, 3):
+	case writtenSinceStart(ctx, resp, 1), writtenSinceStart(ctx, resp, 2):
 		return false, table.ErrOvertaken
 	}
 	return false, nil

@@ -21,7 +21,7 @@ type Keeper interface {
 // keepResting saves the record of each checkpoint that has been its table's head since an earlier epoch. The table's next version can then be foreseen. See catalog/kept.go.
 func (c *collector) keepResting(ctx context.Context, snaps []table.Snapshot) error {
 	view, _, _ := c.Node.Standing()
-	if c.Keeper == nil || !view.Format.Allows(table.FormatLanes) {
+	if c.Keeper == nil {
 		return nil
 	}
 	kept, err := c.Keeper.Kept(ctx)

@@ -18,7 +18,7 @@ func (s withRoom) Room() int64 { return s.room }
 
 func TestCopiesDoNotMakeTheStoreNearlyFull(t *testing.T) {
 	for want := range 2 {
-		s := newSortable(t, table.FormatSorting)
+		s := newSortable(t)
 		done, err := s.m.checkpoint(t.Context(), s.snap.ID, s.results, 0)
 		s.check(err)
 		s.m.planSorting(done)
@@ -60,7 +60,7 @@ func TestOnlyCompactionsThatFreeSpaceMayUseTheReserve(t *testing.T) {
 
 func TestAFullStoreTakesNoRenewal(t *testing.T) {
 	for room, want := range map[int64]bool{0: false, store.NearlyFull - 1: true} {
-		s := newSortable(t, table.FormatSorting)
+		s := newSortable(t)
 		done, err := s.m.checkpoint(t.Context(), s.snap.ID, s.results, 0)
 		s.check(err)
 		done.snap.Root.Schema = table.Schema{{ID: 99, Name: "added", Type: table.Type{Primitive: table.Long}}}

@@ -27,9 +27,6 @@ func (m *Maintainer) sortOrder(root *table.Root) string {
 	if order == "" || m.Sort == nil || root.Dropped != 0 {
 		return ""
 	}
-	if view, _, _ := m.Node.Standing(); view == nil || !view.Format.Allows(table.FormatSorting) {
-		return ""
-	}
 	return order
 }
 

@@ -15,19 +15,18 @@ import (
 // sortable is a table of more final files than one checkpoint sorts, most of them in a manifest chunk, that has just got an order.
 type sortable struct {
 	*aging
-	format table.Format
 }
 
 const sortableFiles = maxRewrites + 3
 
 func (s *sortable) Standing() (*member.View, table.Incarnation, bool) {
-	return &member.View{Format: s.format}, 1, true
+	return &member.View{Format: table.NewestFormat()}, 1, true
 }
 
-func newSortable(t *testing.T, format table.Format) *sortable {
+func newSortable(t *testing.T) *sortable {
 	a := &aging{t: t, random: rand.New(rand.NewPCG(1, 6)), removed: map[int64]table.Record{}, reached: map[string]int{}}
 	a.snap = table.Snapshot{ID: 1, Epoch: 1, Root: table.NewRoot("t", table.Schema{{Name: "id", Type: table.Type{Primitive: table.Long}}})}
-	s, limits, files := &sortable{a, format}, DefaultLimits, archive.New(&a.store)
+	s, limits, files := &sortable{a}, DefaultLimits, archive.New(&a.store)
 	limits.FileBytes, limits.ChunkEntries = 1<<10, 3
 	a.Scanner = scan.New(scan.Config{Catalog: a, Store: &a.store, Archive: files})
 	a.m = New(Config{Node: s, Catalog: a, Store: &a.store, Archive: files, Compactor: a, Rows: a, Sort: a.Sort, Limits: limits, EraseWithin: time.Hour})
@@ -81,7 +80,7 @@ func (s *sortable) expectCopies(want int) {
 }
 
 func TestSortedCopiesComeAndGoWithTheOrder(t *testing.T) {
-	s := newSortable(t, table.FormatSorting)
+	s := newSortable(t)
 	for _, want := range []int{0, maxRewrites, sortableFiles} {
 		s.sortSome()
 		s.expectCopies(want)
@@ -91,15 +90,8 @@ func TestSortedCopiesComeAndGoWithTheOrder(t *testing.T) {
 	s.expectCopies(0)
 }
 
-func TestNoFileIsSortedBeforeAnUpgradeIsFinished(t *testing.T) {
-	s := newSortable(t, table.FormatSorting-1)
-	if s.sortSome(); s.results != nil {
-		t.Error("there are copies, and an older node would refuse their manifest")
-	}
-}
-
 func TestASortedCopyDoesNotOutliveTheErasureOfItsRows(t *testing.T) {
-	s := newSortable(t, table.FormatSorting)
+	s := newSortable(t)
 	s.sortSome()
 	s.sortSome()
 	late := s.results
@@ -120,7 +112,7 @@ func TestASortedCopyDoesNotOutliveTheErasureOfItsRows(t *testing.T) {
 }
 
 func TestAnIdleTableIsWokenJustWhileItLacksSortedCopies(t *testing.T) {
-	s := newSortable(t, table.FormatSorting)
+	s := newSortable(t)
 	for _, want := range []bool{true, true, false} {
 		s.sortSome() // No lane has these copies, as after a failure.
 		state := s.m.table(s.snap.ID)
@@ -133,7 +125,7 @@ func TestAnIdleTableIsWokenJustWhileItLacksSortedCopies(t *testing.T) {
 
 // With a short retention, each poll starts an expiry just before it looks at the sorted copies.
 func TestAnExpiryDoesNotKeepAnIdleTableUnsorted(t *testing.T) {
-	s := newSortable(t, table.FormatSorting)
+	s := newSortable(t)
 	s.sortSome() // No lane has these copies, as after a failure.
 	state := s.m.table(s.snap.ID)
 	state.expiry.running = true
@@ -143,7 +135,7 @@ func TestAnExpiryDoesNotKeepAnIdleTableUnsorted(t *testing.T) {
 }
 
 func TestSortingGoesOnAtANewOwnerWhoseLastCheckpointWasSuperseded(t *testing.T) {
-	s := newSortable(t, table.FormatSorting)
+	s := newSortable(t)
 	s.sortSome()
 	state := s.m.table(s.snap.ID) // which another node owns so far
 	state.large = lane{state: offered, compactions: s.results, attempts: 1}

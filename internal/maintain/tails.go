@@ -83,7 +83,7 @@ func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snaps
 	}
 	key := table.NewTailKey(id, e, last)
 	err := c.Store.Put(ctx, key, log.Marshal())
-	if err == nil && view.Format.Allows(table.FormatLanes) {
+	if err == nil {
 		c.note("delete", id, c.Store.Put(ctx, table.TailSpareKey(key), nil)) // The tail is safe without it.
 	}
 	if err == nil {

@@ -17,9 +17,6 @@ func StampedDigest(values uint64, stamp int64, firm bool) uint64 {
 	return digest
 }
 
-// FormatKeyDigests lets a stream's digest cover keys and headers.
-const FormatKeyDigests = FormatChecked
-
 // Such a digest has keyedTag in place of stampedTag. Its first 16 bits are still those of the values alone,
 // by which it can be compared with a try from before that format.
 const keyedTag, keysMask = 0x9c64_0000, 0xffff << 32

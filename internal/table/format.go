@@ -20,7 +20,6 @@ const (
 	// FormatTagged gave ids to tables, columns and rows, and tags to every stored form.
 	FormatTagged Format = 2 + iota
 	// FormatShortRoots stores a root without its columns when they stay, and the number of groups.
-	// This build reads it, but raises such a cluster to OldestFormat before it joins or restores it.
 	FormatShortRoots
 	// FormatGuarded has the evidence by which late requests, old disks and restores are noticed.
 	FormatGuarded
@@ -35,20 +34,12 @@ const (
 // FormatLanes begins packs with an index of their convoys, and gives each record a Cursor.
 const FormatLanes = FormatHistories
 
-// FormatTokenBatches stores tokens that are made together as one record.
-const FormatTokenBatches = FormatHistories
-
-// FormatQuotas lets a token have a quota.
-const FormatQuotas = FormatHistories
-
 // FormatConsumers lets a table's offsets jump, and has manifests say where each partition ends.
 const FormatConsumers = FormatHistories
 
-// FormatMoreGroups lets a view raise the number of groups.
-const FormatMoreGroups = FormatHistories
-
-// OldestFormat is the lowest that this build can run at.
-const OldestFormat = FormatGuarded
+// OldestFormat is the lowest that this build can run at. It reads what earlier ones have stored,
+// and raises such a cluster to OldestFormat before it joins, which needs all of its nodes stopped.
+const OldestFormat = FormatChecked
 
 // NewestFormat returns the highest that this build can run at.
 func NewestFormat() Format { return FormatContracts + rehearsedFormats }

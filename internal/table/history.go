@@ -62,16 +62,11 @@ func HistoryFromProto(p *pb.History) History {
 func StampedIn(key string, swap int64, h History) string {
 	switch {
 	case h != History{}:
-		return WithHistory(key, swap, h)
+		return Stamped(key, swap) + "." + h.String()
 	case swap != 0:
 		return Stamped(key, swap)
 	}
 	return key
-}
-
-// WithHistory is StampedIn, but names the zero History too.
-func WithHistory(key string, swap int64, h History) string {
-	return Stamped(key, swap) + "." + h.String()
 }
 
 // NamesHistory reports whether a pack's key does.

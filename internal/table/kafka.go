@@ -33,9 +33,6 @@ const (
 	KafkaNanoseconds
 )
 
-// FormatNotes lets a row depend on the branches of Avro's unions that are noted in KafkaNanoseconds.
-const FormatNotes = FormatChecked
-
 // firstKafkaField is in the range that Iceberg reserves, where engines pass over a column that they don't know.
 const firstKafkaField FieldID = 2_147_483_460
 
@@ -83,9 +80,6 @@ func (f *DataFile) HasKafka() bool {
 
 // Partition is the Kafka partition of a write that has the Kafka columns. It is zero for any other write, unless that has a PartitionBeside.
 type Partition uint32
-
-// FormatBeside lets a write have a PartitionBeside.
-const FormatBeside = FormatChecked
 
 // PartitionBeside returns what puts a write without the Kafka columns into the partition of a producer's writes, whatever its own name is.
 func PartitionBeside(producer string) Partition {

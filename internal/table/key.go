@@ -5,9 +5,6 @@ import "slices"
 // A keyed table shows one row for each key. Its writes are appends like any other's, so it stores every change,
 // and readers leave out those that have been superseded. See settlement.go, and docs/tables.md.
 
-// FormatKeys is the format from which a table may have a key.
-const FormatKeys = FormatHistories
-
 const (
 	// MaxKeyColumns is the most columns that a key may have.
 	MaxKeyColumns = 16

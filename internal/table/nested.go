@@ -20,9 +20,6 @@ const (
 	maxPathSize = 1024
 )
 
-// FormatNested is the format from which a table may have nested columns, and columns with a Unit.
-const FormatNested = FormatHistories
-
 // nesting is what a nested Type holds. Equal ones are one object, so that types can be compared with ==.
 type nesting struct {
 	fields     Schema
@@ -165,12 +162,6 @@ func (s Schema) StructFields() (fields Schema) {
 
 // Format returns the lowest format at which a cluster may have a table with these columns.
 func (s Schema) Format() Format {
-	if s.IsKeyed() {
-		return FormatKeys
-	}
-	if slices.ContainsFunc(s, func(c Column) bool { return c.Type.IsNested() || c.Unit != 0 }) {
-		return FormatNested
-	}
 	return OldestFormat
 }
 

@@ -10,9 +10,6 @@ import (
 // Publishing is a table's rule for snapshots that last. It is zero if the table has none.
 type Publishing struct{ Every, Keep time.Duration }
 
-// FormatPublishing has garbage collection spare what such snapshots need.
-const FormatPublishing = FormatHistories
-
 // The rule is kept among a table's properties, under names that engines neither see nor set.
 const (
 	publishProperties           = "turntable.publish."

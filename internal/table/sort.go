@@ -19,9 +19,6 @@ type SortTerm struct {
 	Transform string
 }
 
-// FormatSorting lets a manifest list sorted copies.
-const FormatSorting = FormatHistories
-
 const (
 	// SortProperty keeps the order among a table's properties, where engines neither see nor set it.
 	SortProperty = "turntable.sort-by"

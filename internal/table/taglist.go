@@ -10,9 +10,6 @@ import (
 // their ids instead, if that is short enough: ~wLIST. Each record repeats its pack's name, so the list is in Rice's code.
 // Its first digit is a number of bits. Each id follows as its distance from the one before: the high part in unary, and then so many low bits.
 
-// FormatTagLists lets a pack's tag be such a list.
-const FormatTagLists = FormatChecked
-
 const (
 	listMark = tagMark + "w" // which is none of setDigits
 	// maxListLength holds any choice of 400 tables, or about 70 of 10,000.

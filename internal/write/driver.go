@@ -174,9 +174,6 @@ func (s *Service) putPack(p upload.Put, askedIn table.History) {
 		part, _ = s.log.Part(ctx, p.Stamp)
 		cancel()
 	}
-	if p.ListTag != "" && s.Status().View.Format.Allows(table.FormatTagLists) {
-		p.Tag = p.ListTag
-	}
 	ctx := s.ctx
 	if p.Frees {
 		ctx = store.WithPurpose(ctx, store.Freeing)
@@ -228,14 +225,7 @@ func (s *Service) packKey(epoch table.Epoch, tag string, rowBytes int, log versi
 	if log.Lacking {
 		name = table.WithoutLog(name)
 	}
-	switch view := &s.Status().View; {
-	case view.HidesHistories():
-		name = table.StampedIn(name, log.Stamp, table.History{})
-	case view.Format.PredatesHistories():
-		name = table.WithHistory(name, log.Stamp, log.History)
-	default:
-		name = table.StampedIn(name, log.Stamp, log.History)
-	}
+	name = table.StampedIn(name, log.Stamp, log.History)
 	if rowBytes == 0 && (log.Stamp != 0 || log.Bytes != nil) {
 		return table.StampPrefix + name
 	}

@@ -31,43 +31,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 }
 
 func TestRollingUpgradeFromTheReleaseBeforeUnderLoad(t *testing.T) {
-	old := release(t, "52f489f5") // before any load begins, since it may have to be compiled
+	old := release(t, "4b71e2c3") // before any load begins, since it may have to be compiled
 	t.Parallel()
-	start(t, old, table.FormatGuarded, "next").upgrade()
-}
-
-func TestRollingUpgradeFromFormat5UnderLoad(t *testing.T) {
-	old := release(t, "143dcc3b")
-	t.Parallel()
-	start(t, old, table.FormatHistories, "next").upgrade()
-}
-
-// Once all nodes are new they begin histories, of which the old release knows nothing.
-func TestFormat4CanBePutBackUnderLoadAfterAHistoryHasBegun(t *testing.T) {
-	old := release(t, "52f489f5")
-	t.Parallel()
-	s := start(t, old, table.FormatGuarded, "next")
-	s.Terminate(nodes...)
-	for _, node := range nodes {
-		must(t, s.startAs(node, s.next))
-	}
-	cluster.Eventually(t, time.Minute, func() error {
-		if !strings.Contains(s.contents(), table.ForksPrefix) {
-			return errors.New("no history has begun")
-		}
-		return nil
-	})
-	s.checkLoad(s.underLoad(func() (err error) {
-		for _, binary := range []string{s.old, s.next} {
-			for _, node := range nodes {
-				if err == nil {
-					err = s.replace(node, binary)
-				}
-			}
-		}
-		return errors.Join(err, s.prints(s.next, "the cluster is at format", "finish-upgrade", "--dir", s.Config().Dir))
-	}))
-	must(t, s.prints(s.next, "scans", "verify", "--dir", s.Config().Dir))
+	start(t, old, table.FormatChecked, "next").upgrade()
 }
 
 func (s *site) checkLoad(report *bench.Report, err error) {

@@ -10,8 +10,3 @@ import (
 func (v View) AllKnow(f table.Format) bool {
 	return !slices.ContainsFunc(v.Members, func(m Member) bool { return !m.NewestFormat.Allows(f) })
 }
-
-// HidesHistories reports whether some member's release knows no table.History.
-func (v View) HidesHistories() bool {
-	return v.Format.PredatesHistories() && !v.AllKnow(table.FormatHistories)
-}

@@ -191,8 +191,6 @@ func (v View) WithGroups(groups, first int) (View, error) {
 		return v, nil
 	case groups < now || groups > table.MaxGroups:
 		return v, table.Invalidf("the cluster has %d groups, which can be raised to at most %d; only a restore can lower the number", now, table.MaxGroups)
-	case !v.Format.Allows(table.FormatMoreGroups):
-		return v, table.Invalidf("more groups need the cluster to be at format %d: upgrade every node, and run turntable finish-upgrade", table.FormatMoreGroups)
 	}
 	next := v.without(nil, "")
 	next.Groups = groups

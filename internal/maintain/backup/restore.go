@@ -102,8 +102,8 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	if err := report.Format.Check("the cluster"); err != nil {
 		return nil, err
 	}
-	if !report.Format.Allows(table.OldestFormat) {
-		report.Format, report.FormatRaised, report.Migrated = table.OldestFormat, false, true
+	if !report.Format.Allows(table.FormatGuarded) { // which a restore's marker needs. The first node raises it further.
+		report.Format, report.FormatRaised, report.Migrated = table.FormatGuarded, false, true
 	}
 	switch {
 	case b.Cluster != last.Cluster:

@@ -61,7 +61,7 @@ type Guard struct {
 	Require func(key string)
 	// Vet, if set, may refuse the store for a new cluster.
 	Vet func(context.Context) error
-	// Migrate raises a cluster's format to table.OldestFormat. It is called once the catalog and the store are known to belong together.
+	// Migrate, if set, raises a cluster's format to table.OldestFormat. It is called once the catalog and the store are known to belong together.
 	Migrate func(context.Context) error
 	// Address is the node's own among its peers. A member with that address is an earlier start of it, and dead.
 	Address string
@@ -182,10 +182,8 @@ func (g *Guard) admit(ctx context.Context) error {
 	if err := checkLastObjects(); err != nil {
 		return err
 	}
-	if state.Format == table.FormatShortRoots {
-		if err := g.Migrate(ctx); err != nil {
-			return err
-		}
+	if tooOld := state.Format != 0 && !state.Format.Allows(table.OldestFormat); tooOld && g.Migrate != nil {
+		return g.migrate(ctx, state.Format, standing)
 	} else if state.Joined {
 		replaceLostFormat(ctx, g.Store, state.Format)
 	}
@@ -195,6 +193,20 @@ func (g *Guard) admit(ctx context.Context) error {
 		}
 	}
 	return g.proveShared(ctx, standing)
+}
+
+// migrate raises the format of a stopped cluster, and admits this node to it.
+func (g *Guard) migrate(ctx context.Context, from table.Format, standing catalog.Standing) error {
+	// The packs may have acknowledged writes that the catalog has forgotten. A new view would pass for a sign that they have been replayed.
+	if from.Allows(table.FormatGuarded) {
+		if err := g.proveShared(ctx, standing); err != nil {
+			return err
+		}
+	}
+	if err := g.Migrate(ctx); err != nil {
+		return err
+	}
+	return g.admit(ctx)
 }
 
 // christen makes a new cluster, unless another node is quicker, and admits this node to it.

@@ -203,8 +203,8 @@ func TestBeforeAnUpgradeIsFinishedOnlyWhatNamesAForgottenHistoryIsPassedOver(t *
 	}
 	for _, name := range []string{table.StampPrefix + state.Position.String() + "-node-1", table.PackPrefix + far.String() + "-node-1"} {
 		for key, want := range map[string]error{
-			table.WithHistory(name, 5000, table.History{}):                         nil,
-			table.WithHistory(name, 5000, now):                                     catalog.ErrRewound,
+			table.Stamped(name, 5000) + "." + table.History{}.String():             nil,
+			table.StampedIn(name, 5000, now):                                       catalog.ErrRewound,
 			table.Stamped(name, 5000):                                              catalog.ErrRewound,
 			rollback.Marker{Position: far, Cluster: state.Cluster, Count: 2}.Key(): catalog.ErrRewound,
 		} {

@@ -32,9 +32,6 @@ func (k *Keyring) CreateAll(ctx context.Context, by string, tokens []*Token) (se
 		}
 		index[t.Name], t.Created, t.makers = i, tokens[0].Created, tokens[0].makers
 	}
-	if err := k.catalog.RequireFormat(ctx, table.FormatTokenBatches, "arrays of tokens"); err != nil {
-		return nil, err
-	}
 	var id batchID
 	rand.Read(id[:])
 	sorted := slices.SortedFunc(slices.Values(tokens), func(a, b *Token) int { return cmp.Compare(a.Name, b.Name) })

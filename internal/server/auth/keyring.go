@@ -36,7 +36,6 @@ type Catalog interface {
 	YieldToBatch(ctx context.Context, pause time.Duration) error
 	ShrinkTokenBatch(ctx context.Context, place string, shrink func(record []byte) (smaller []byte, freed []string)) error
 	RevokedSinceStart(ctx context.Context, name string) (hash string, _ error)
-	RequireFormat(ctx context.Context, needed table.Format, things string) error
 	CheckRoom(ctx context.Context) error
 }
 

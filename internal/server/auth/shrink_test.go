@@ -48,7 +48,7 @@ func makeHundred(t *testing.T, k *Keyring, end time.Time) (secrets []string) {
 }
 
 func TestAShrunkBatchKeepsJustItsLastingTokensOnEveryNode(t *testing.T) {
-	ctx, c, end := t.Context(), catalogAt(t, catalog.FormatShrunkBatches), time.Now().Add(time.Hour)
+	ctx, c, end := t.Context(), catalogAt(t, table.OldestFormat), time.Now().Add(time.Hour)
 	sweeper, other, fresh := NewKeyring("admin", nil, c), NewKeyring("admin", nil, c), NewKeyring("admin", nil, c)
 	secrets := makeHundred(t, sweeper, end)
 	before, err := c.Settings(ctx, "")
@@ -83,16 +83,6 @@ func TestAShrunkBatchKeepsJustItsLastingTokensOnEveryNode(t *testing.T) {
 	}
 }
 
-func TestNoBatchShrinksWhileAnEarlierReleaseMayReadIt(t *testing.T) {
-	k, end := NewKeyring("admin", nil, catalogAt(t, catalog.FormatShrunkBatches-1)), time.Now().Add(time.Hour)
-	makeHundred(t, k, end)
-	k.shrinkBatches(t.Context(), end.Add(time.Minute))
-	succeed(t, k.load(t.Context(), time.Now()))
-	if all, _ := k.allBatches(); all[0].len() != 100 {
-		t.Errorf("%d tokens are left", all[0].len())
-	}
-}
-
 // overtaken lets another node act just before the first attempt to put a batch.
 type overtaken struct {
 	*catalog.Client
@@ -112,7 +102,7 @@ func (o *overtaken) YieldToBatch(ctx context.Context, pause time.Duration) error
 }
 
 func TestOnlyANewTokenOvertakesAnArrayAndTheNextOnesThenPause(t *testing.T) {
-	ctx, c := t.Context(), &overtaken{Client: catalogAt(t, table.FormatTokenBatches)}
+	ctx, c := t.Context(), &overtaken{Client: catalogAt(t, table.OldestFormat)}
 	arrays, singles := NewKeyring("admin", nil, c), NewKeyring("admin", nil, c.Client)
 	create := func(name string) func() {
 		return func() {

@@ -127,11 +127,6 @@ func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret strin
 	if err := k.fillIn(by, t); err != nil {
 		return "", err
 	}
-	if t.Quota != (Quota{}) {
-		if err := k.catalog.RequireFormat(ctx, table.FormatQuotas, "quotas"); err != nil {
-			return "", err
-		}
-	}
 	secret = k.key.newSecret()
 	id := catalog.TokenID{Name: t.Name, Hash: hexOf(hash(secret))}
 	value, err := json.Marshal(record{*t, id.Hash, t.makers})

@@ -71,11 +71,6 @@ func (h *handler) landed(r *http.Request, snap *table.Snapshot) (*bool, error) {
 	if err != nil || name == (table.Name{}) {
 		return nil, err
 	}
-	if r.Header["Turntable-Producer"] != nil && r.Header[seriesHeader] != nil { // The answer tells a client that it may use such a name.
-		if err := h.needFormat(r.Context(), "a series with a producer", formatProducerSeries); err != nil {
-			return nil, err
-		}
-	}
 	var taken bool
 	err = h.asWrite(r, maxNameSize, func() (err error) {
 		taken, err = h.Writes.Taken(snap, name)

@@ -66,9 +66,6 @@ func (h *handler) planPublishing(ctx context.Context, text json.RawMessage, snap
 }
 
 func (h *handler) prepareRule(ctx context.Context, id table.ID, rule table.Publishing) error {
-	if err := h.needFormat(ctx, "publishing", table.FormatPublishing); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
 	return h.Publisher.PrepareRule(ctx, id, rule)

@@ -1,15 +1,11 @@
 package httpapi
 
 import (
-	"context"
 	"net/http"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
 )
-
-// formatProducerSeries is the format from which every node takes a write that names both a producer and a series.
-const formatProducerSeries = table.FormatChecked
 
 // scopeProducerSeries returns the name that a write of a series would have under a token that is bound to its producer.
 // So any token that may write as the producer can finish a job that another has begun.
@@ -45,11 +41,6 @@ func (h *handler) partitionBeside(r *http.Request) (table.Partition, error) {
 	if producer == nil {
 		return 0, nil
 	} else if err := checkPrintable(besideHeader, producer[0]); err != nil {
-		return 0, err
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
-	defer cancel()
-	if view, err := h.View(ctx); err != nil || !view.Format.Allows(table.FormatBeside) {
 		return 0, err
 	}
 	return table.PartitionBeside(producer[0]), nil

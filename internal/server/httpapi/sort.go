@@ -17,9 +17,6 @@ func (h *handler) planSorting(ctx context.Context, text json.RawMessage, root *t
 		return table.Change{}, table.Invalidf("the body must be JSON such as %s", sortExample)
 	}
 	order, err := root.ParseSortOrder(terms)
-	if err == nil && order != nil {
-		err = h.needFormat(ctx, "sort_by", table.FormatSorting)
-	}
 	edit := &table.Edit{Former: root.Annotations, Annotations: root.Annotations.WithSortOrder(order)}
 	if err != nil || edit.Annotations.Equal(edit.Former) {
 		return table.Change{}, err

@@ -13,9 +13,6 @@ import (
 // Snapshots that are meant to last stay listed, *detached* from the chain, and under drawn ids. Their manifests still have the old ids, so an
 // incremental read would find no file in them. Their only ancestor is therefore an append that cannot be read.
 
-// FormatDetached lets a publication have detached snapshots. A node of an earlier release would show them as a part of the chain.
-const FormatDetached = table.FormatChecked
-
 // hasInheritedName reports whether another table is known to have had snap's name, and whether one may have.
 func (s *Server) hasInheritedName(ctx context.Context, snap *table.Snapshot) (known, possible bool, err error) {
 	if s.cfg.Statements.FormerTables == nil {
@@ -35,7 +32,7 @@ func (s *Server) hasInheritedName(ctx context.Context, snap *table.Snapshot) (kn
 
 func (s snapshot) hasVersionAsID() bool { return s.ID < firstDrawnID }
 
-func (d *draft) mayDetach() bool { return d.Lasting != nil && d.server.allows(FormatDetached) }
+func (d *draft) mayDetach() bool { return d.Lasting != nil }
 
 // detach detaches the snapshots before the newest base.
 func (p *publication) detach() {

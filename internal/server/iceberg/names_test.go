@@ -10,7 +10,7 @@ import (
 )
 
 func TestLastingSnapshotsOutliveTheTakingOfAUsedName(t *testing.T) {
-	for _, format := range []table.Format{FormatDetached - 1, FormatDetached} {
+	for _, format := range []table.Format{table.OldestFormat, table.NewestFormat()} {
 		w := newPublishing(t, time.Hour)
 		first := w.write()
 		load(t, w.node())
@@ -30,7 +30,7 @@ func TestLastingSnapshotsOutliveTheTakingOfAUsedName(t *testing.T) {
 		if slices.ContainsFunc(listed, func(s snapshotMetadata) bool { return s.ID < firstDrawnID }) {
 			t.Errorf("format %d: a version is still an id", format)
 		}
-		if rows, _ := w.rows(t, listed[0]); slices.Equal(rows, []uint64{first}) != format.Allows(FormatDetached) {
+		if rows, _ := w.rows(t, listed[0]); !slices.Equal(rows, []uint64{first}) {
 			t.Errorf("format %d: the oldest snapshot has the rows of %v", format, rows)
 		}
 		var streamed []uint64

@@ -18,9 +18,6 @@ import (
 // difference from the schema that it loaded, which loads therefore note. That difference lands if no version since has touched
 // one of its columns or names. A try that has landed is such a version itself, so no repeat lands again, and no conflict ever passes.
 
-// FormatOvertaken lets such an alteration land. A node of an earlier release might refuse one try at it while another lands.
-const FormatOvertaken = table.FormatChecked
-
 // errLoadedLongAgo is the one reason for a conflict that an earlier try may not have had.
 var errLoadedLongAgo = errors.New("the columns that this alteration was made for are no longer known")
 
@@ -40,7 +37,7 @@ func loadedColumnsKey(id table.ID, e table.Epoch, schema int) string {
 // Any other may rely on them, as programs that use Java's library are told that they can.
 func (s *Server) mayBeOvertaken(r *http.Request) bool {
 	isEngine := fromPyIceberg(r) || fromDuckDB(r) || cacheIsOff(r)
-	return isEngine && s.allows(FormatOvertaken)
+	return isEngine
 }
 
 // noteColumns is called before a writer is shown p. If it fails, the worst that follows is a conflict.

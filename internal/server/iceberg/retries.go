@@ -35,16 +35,11 @@ const (
 	maxKeptCopies, maxKeptBytes = 16, 1 << 20
 )
 
-// FormatRetries lets Java's client retry. A node of an earlier release keeps no refusal, and might land a retry that it had just refused.
-const FormatRetries = table.FormatChecked
-
 // retries reports whether r's client is told to retry its commits to a table with these properties.
 func (s *Server) retries(r *http.Request, properties map[string]string) bool {
 	switch {
 	case !fromJava(r):
 		return checksOnRetry(r, properties)
-	case !s.allows(FormatRetries):
-		return false
 	case cacheIsOff(r):
 		return demandsSerializable(properties)
 	}

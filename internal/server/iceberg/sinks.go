@@ -45,9 +45,6 @@ func (st *statement) microBatch() (table.Name, bool) {
 	return name, true
 }
 
-// FormatCountedBatches lets a micro-batch land with its microBatchDigest. An earlier release would take its repeat for another write.
-const FormatCountedBatches = table.FormatChecked
-
 // digests returns those with which the statement may have landed.
 func (st *statement) digests() []uint64 {
 	if name, isMicroBatch := st.microBatch(); isMicroBatch {
@@ -61,7 +58,7 @@ func (st *statement) microBatchDigest(name table.Name) uint64 {
 	return table.Digest(fmt.Append(nil, name.String(), " ", st.last().count("added-records")))
 }
 
-// uncountedDigest is that of the micro-batches which have landed before FormatCountedBatches.
+// uncountedDigest is that of the micro-batches which have landed before table.FormatChecked.
 func uncountedDigest(name table.Name) uint64 { return table.Digest([]byte(name.String())) }
 
 // hasOtherRows reports whether the statement is a micro-batch whose name has landed in a version with another number of rows.

@@ -59,17 +59,6 @@ func TestAMicroBatchIsLookedForInTheTablesThatHadItsTablesName(t *testing.T) {
 	}
 }
 
-func TestAMicroBatchKeepsItsOldDigestUntilTheUpgradeIsFinished(t *testing.T) {
-	e := newEngine(t)
-	y, name := e.microBatch()
-	for format, want := range map[table.Format]uint64{FormatCountedBatches - 1: uncountedDigest(name), FormatCountedBatches: y.microBatchDigest(name)} {
-		y.cfg.Format = func() table.Format { return format }
-		if got := y.write(y.request.Context(), &e.snap).Digest; got != want {
-			t.Errorf("format %d: the digest is %x, want %x", format, got, want)
-		}
-	}
-}
-
 func TestAMicroBatchWithAnOldDigestIsARepeatOnlyWithAsManyRows(t *testing.T) {
 	for rows, want := range map[int64]bool{2: true, 3: false} {
 		e := newEngine(t)

@@ -70,9 +70,7 @@ func (st *statement) parent() int64 { return *cmp.Or(st.Snapshots[0].Parent, new
 func (y *try) write(ctx context.Context, t *table.Snapshot) write.Write {
 	w := y.name().write(ctx, t)
 	if name, isMicroBatch := y.microBatch(); isMicroBatch {
-		if w.Name, w.Digest = name, uncountedDigest(name); y.allows(FormatCountedBatches) {
-			w.Digest = y.microBatchDigest(name)
-		}
+		w.Name, w.Digest = name, y.microBatchDigest(name)
 	} else if y.fills() {
 		w.Name = table.ProducerKey("", fmt.Sprint(fillPrefix, y.parent()))
 	}

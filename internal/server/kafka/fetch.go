@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -42,17 +41,14 @@ const (
 )
 
 var (
-	errUpgrading = fmt.Errorf("%w: consumers need the cluster to be at format %d", table.ErrUnavailable, table.FormatConsumers)
-	errOddTime   = errors.New("an offset can be found only by a time, or at either end")
-	errOldFetch  = errors.New("consumers need record batches, which came with Kafka 0.11")
+	errOddTime  = errors.New("an offset can be found only by a time, or at either end")
+	errOldFetch = errors.New("consumers need record batches, which came with Kafka 0.11")
 )
 
 // readRoute is routeOf for a consumer.
 func (c *conn) readRoute(topic string) (topics.Route, error) {
 	if err := c.Writes.Ready(); err != nil { // It may be cut off, or about to stop.
 		return topics.Route{}, err
-	} else if !c.Writes.Status().View.Format.Allows(table.FormatConsumers) {
-		return topics.Route{}, errUpgrading
 	}
 	return c.routeFor(c.ctx, topic, auth.Read)
 }

@@ -181,16 +181,10 @@ func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error
 		options = append(options, rows.OnlyRemovals)
 	}
 	out := rows.NewRecords(root.Schema, options...)
-	format, values := p.Writes.Status().View.Format, p.list.values
-	out.SplitLines = format.Allows(table.FormatHistories)
-	if format.Allows(table.FormatKafkaColumns) {
-		out.KeepKafka(table.PartitionNumbered(p.partition))
-		values = p.list.valuesFor(out, p.batch.FirstTimestamp)
-	}
-	if format.Allows(table.FormatNotes) {
-		out.TrustNotes()
-	}
-	file, err := read(out, values)
+	out.SplitLines = true
+	out.KeepKafka(table.PartitionNumbered(p.partition))
+	out.TrustNotes()
+	file, err := read(out, p.list.valuesFor(out, p.batch.FirstTimestamp))
 	if p.needs.Rescue = file.UnknownNames; evolves && p.needs.Rescue && !p.needs.MetBy(root) {
 		return rows.File{}, errOutgrown
 	}

@@ -198,10 +198,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 // digestOf does not go by the batch's bytes, since a producer may compress it differently when it sends it again.
 func (c *conn) digestOf(list recordList, records *kmsg.RecordBatch) uint64 {
 	digest := table.StampedDigest(list.digest(), records.FirstTimestamp, c.librdkafka.Load())
-	if c.Writes.Status().View.Format.Allows(table.FormatKeyDigests) {
-		return table.WithKeys(digest, list.keysDigest())
-	}
-	return digest
+	return table.WithKeys(digest, list.keysDigest())
 }
 
 // expand admits a batch's records, and returns them uncompressed.

@@ -46,7 +46,7 @@ func (n *Node) coordinate() *coordinator.Service {
 }
 
 func (n *Node) coordinators() []member.Member {
-	if n.writes.Ready() != nil || !n.writes.Status().View.Format.Allows(table.FormatConsumers) {
+	if n.writes.Ready() != nil {
 		return nil
 	}
 	return n.brokers()

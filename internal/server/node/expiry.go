@@ -53,9 +53,7 @@ func checkNoTie(own, agreed, stores time.Time, voters int) error {
 
 // expiring returns what an expiry stores for Kafka's consumers. Damage must not stop retention, so it then stores nothing.
 func (n *Node) expiring(ctx context.Context, tableName string, found *scan.Found) (expired *table.Expired, err error) {
-	if n.writes.Status().View.Format.Allows(table.FormatExpired) {
-		expired, err = n.logs.Expiring(ctx, tableName, found)
-	}
+	expired, err = n.logs.Expiring(ctx, tableName, found)
 	if archive.IsDamage(err) {
 		expired, err = nil, nil
 	}

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -20,24 +19,8 @@ func (n *Node) loadGraveKey() {
 		}
 		return n.catalog.KeepGraveKey(n.ctx, k.key, own)
 	})
-	if n.awaitUpgrade(table.FormatGraveKey) { // An earlier release leaves the key out of the snapshots that it makes of the settings log.
+	if n.migrated { // An earlier release leaves the key out of the snapshots that it makes of the settings log.
 		n.persist(func() error { return n.catalog.LogGraveKey(n.ctx) })
-	}
-}
-
-// awaitUpgrade reports whether the cluster has reached a format while the node was running. It returns once that is known, or the node ends.
-func (n *Node) awaitUpgrade(to table.Format) (upgraded bool) {
-	for {
-		view := n.writes.Status().View
-		if view.Format.Allows(to) {
-			return upgraded
-		}
-		upgraded = upgraded || len(view.Members) > 0
-		select {
-		case <-time.After(timingPause):
-		case <-n.ctx.Done():
-			return false
-		}
 	}
 }
 

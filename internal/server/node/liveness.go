@@ -111,7 +111,7 @@ func (l *liveness) heartbeat(h member.Heartbeat) {
 }
 
 func (l *liveness) propose(p member.Propose) {
-	if p.Next.Format == table.FormatShortRoots { // An older node has founded the cluster since this one was admitted.
+	if !p.Next.Format.Allows(table.OldestFormat) { // An older node has founded the cluster since this one was admitted.
 		l.catalog.Bar(errOlderNodesRun)
 	}
 	view, taken, err := l.catalog.Propose(l.ctx, p)

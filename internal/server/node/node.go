@@ -112,6 +112,7 @@ type Node struct {
 
 	catalog    *catalog.Client
 	keyring    *auth.Keyring
+	migrated   bool // this node has raised the cluster to table.OldestFormat
 	kafkaKey   lastingKey
 	gravesKey  lastingKey
 	quotas     *quota.Meter
@@ -241,7 +242,6 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 func (n *Node) start() {
 	n.background.Go(n.loadProducerKey)
 	n.background.Go(n.loadGraveKey)
-	n.background.Go(n.finishMigration)
 	n.background.Go(n.liveness.run)
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.tendCatalog)

@@ -45,11 +45,11 @@ func (n *Node) finishUpgrade(ctx context.Context) error {
 	return fmt.Errorf("%w: the members keep changing", table.ErrUnavailable)
 }
 
-var errOlderNodesRun = fmt.Errorf("the cluster is at format %d and some of its nodes are running, so %w. "+
-	"Stop every node, and then start this release. To upgrade without a stop, go by way of 52f489f5 and "+
-	"run its `turntable finish-upgrade` first; docs/reference/storage.md says more", table.FormatShortRoots, table.ErrUnsupportedFormat)
+var errOlderNodesRun = fmt.Errorf("the cluster is at a format below %d and some of its nodes are running, so %w. "+
+	"Stop every node, and then start this release. To upgrade without a stop, go by way of 4b71e2c3 and "+
+	"run its `turntable finish-upgrade` first; docs/reference/storage.md says more", table.OldestFormat, table.ErrUnsupportedFormat)
 
-// migrate raises a cluster of format 3 to table.OldestFormat, unless one of its nodes runs.
+// migrate raises a cluster of format 3, 4 or 5 to table.OldestFormat, unless one of its nodes runs.
 //
 // That check only spares the operator an outage, and safety does not rest on it. The one transaction that raises the format also
 // fences every member, and from then on the catalog refuses each request of a release that lacks the format.
@@ -71,7 +71,11 @@ func (n *Node) migrate(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if err := n.noteRevocations(ctx); err != nil {
+	if err := n.noteRevocations(ctx, view.Format); err != nil {
+		return err
+	}
+	// Only the last members of the old format show whether the stored key is in use.
+	if _, err := n.catalog.ProducerKey(ctx, n.config.Trust.ProducerKey()); err != nil {
 		return err
 	}
 	next := view.Migrated(n.me.Name)
@@ -81,23 +85,15 @@ func (n *Node) migrate(ctx context.Context) error {
 		return errors.New("the members changed while the format was being raised")
 	}
 	n.log.Warn("raised the format of the stopped cluster; releases without that format are refused from now on", "from", view.Format, "to", next.Format)
-	return n.noteRevocations(ctx) // A node that only seemed stopped may have revoked more.
-}
-
-// finishMigration makes up for a node that has crashed between raising the format and its second noteRevocations.
-// Nothing says whether one has, so each node does it at its start, until the settings log has taken over.
-func (n *Node) finishMigration() {
-	n.persist(func() error {
-		view, err := n.catalog.View(n.ctx)
-		if err != nil || view.Format != table.OldestFormat {
-			return err
-		}
-		return n.noteRevocations(n.ctx)
-	})
+	n.migrated = true
+	return n.noteRevocations(ctx, view.Format) // A node that only seemed stopped may have revoked more.
 }
 
 // noteRevocations keeps a restore from bringing back the tokens that were revoked at format 3, of which the store was not told.
-func (n *Node) noteRevocations(ctx context.Context) error {
+func (n *Node) noteRevocations(ctx context.Context, from table.Format) error {
+	if from != table.FormatShortRoots {
+		return nil
+	}
 	if err := (backup.Notes{Catalog: n.catalog, Store: n.bucket}).EarlierRevocations(ctx); err != nil {
 		return fmt.Errorf("%w: noting the revoked tokens in the store: %w", table.ErrUnavailable, err)
 	}

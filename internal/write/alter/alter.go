@@ -270,11 +270,6 @@ func (a Alterer) Name(ctx context.Context, name string, mayAdminister func(name 
 			return change, nil
 		}
 		change.Renumbering, err = a.arrival(ctx, s, change.Name)
-		if free == 0 && change.Renumbering != nil { // The name has given out no offset, or the cluster's offsets can't jump yet.
-			if err = a.Catalog.RequireFormat(ctx, table.FormatChecked, "marks"); errors.Is(err, table.ErrInvalid) {
-				change.Renumbering, err = nil, nil
-			}
-		}
 		return change, err
 	}
 }

@@ -229,7 +229,7 @@ func (d *draft) swap(ticket table.Ticket) *table.Swap {
 			if s.Oldest = min(s.Oldest, v.oldest.Epoch); v.table.kind == table.Checkpoint && !v.table.kept {
 				s.Oldest = min(s.Oldest, v.table.madeIn)
 			}
-		case c.view.Format.Allows(table.FormatLanes):
+		default:
 			base.Cursor, base.MadeIn = cursor.Or(v.table.passed), c.epoch
 		}
 		r := v.record(parent, base)

@@ -185,17 +185,9 @@ func (m *Machine) addStamp(request *upload.Message) {
 	}
 }
 
-// meant returns the history that a message or a pack is of, given the one that it names. An older release names none.
-func (m *Machine) meant(named table.History) table.History {
-	if named == (table.History{}) && m.status.View.HidesHistories() {
-		return m.History()
-	}
-	return named
-}
-
 // takeStamp believes only a member. Any other node may have slept through a restore, and count in another catalog's revisions.
 func (m *Machine) takeStamp(request *upload.Message) {
-	if request.Stamp == 0 || !m.evidence.lineage.Has(m.meant(table.HistoryFromProto(request.History)), request.Stamp) {
+	if request.Stamp == 0 || !m.evidence.lineage.Has(table.HistoryFromProto(request.History), request.Stamp) {
 		return
 	}
 	if _, isMember := m.status.View.Find(table.Incarnation(request.Origin)); isMember {
@@ -206,7 +198,7 @@ func (m *Machine) takeStamp(request *upload.Message) {
 // onDurable takes an object's stamp. If that has come without its log, the attempts that needed the log are given up.
 func (m *Machine) onDurable(object string) {
 	e := &m.evidence
-	if object == e.lastDurable && !table.LacksLog(object) || m.meant(table.HistoryOf(object)) != m.History() {
+	if object == e.lastDurable && !table.LacksLog(object) || table.HistoryOf(object) != m.History() {
 		return
 	}
 	got := stampsOf(object)

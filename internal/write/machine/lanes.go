@@ -57,7 +57,7 @@ func (m *Machine) mayRide(a *Attempt) bool {
 		return false
 	}
 	plainWrite := a.Change.Kind == table.Append && len(a.Parts) == 0 && !a.Inquiry && len(a.Rows) > 0
-	return m.config.Commit.Mode == commit.Shared && m.status.View.Format.Allows(table.FormatLanes) && (plainWrite || a.Change.Kind == table.Checkpoint)
+	return m.config.Commit.Mode == commit.Shared && (plainWrite || a.Change.Kind == table.Checkpoint)
 }
 
 // mayPoint reports whether an attempt whose objects are durable should go through the lane, so as not to be an anchor.

@@ -86,13 +86,9 @@ func (m *Machine) receiveEarly() {
 }
 
 func (m *Machine) receive(e commit.Message) {
-	history := m.meant(e.History)
-	if m.status.View.Format.PredatesHistories() && e.From > m.status.View.Issued {
-		history = m.History() // Only a later view tells whether the sender knows of histories, so the message waits for that.
-	}
 	switch s := m.current; {
-	case m.evidence.lineage.Forgot(history, e.LastSwap): // Its results may be of versions that have since gone to others.
-	case e.Kind == commit.Forward && history.Before(m.History()): // See commit.HistoryBegan.
+	case m.evidence.lineage.Forgot(e.History, e.LastSwap): // Its results may be of versions that have since gone to others.
+	case e.Kind == commit.Forward && e.History.Before(m.History()): // See commit.HistoryBegan.
 	case max(e.From, e.To) <= m.status.View.Issued && e.Groups <= m.status.View.Groups && !m.History().Before(e.History):
 		if s != nil && e.To == s.Self {
 			m.evidence.swap = max(m.evidence.swap, e.LastSwap)

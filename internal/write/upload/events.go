@@ -69,8 +69,6 @@ type (
 		Stamp int64       // likewise, or 0 for none
 		Parts [][]byte
 		Tag   string // for the key; see table.TagOf
-		// ListTag, unless it is empty, takes the place of Tag from table.FormatTagLists on.
-		ListTag string
 		// Frees says that one of the parts was submitted so.
 		Frees bool
 	}

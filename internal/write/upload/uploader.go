@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -244,7 +245,7 @@ func (u *uploader) sendPack() {
 	u.free = u.paced - (burst-1)*gap
 	u.packs, u.flyingBytes = append(u.packs, p), u.flyingBytes+p.bytes
 	u.m.budget.spend()
-	u.m.emit(Put{Pack: p.id, Parts: parts, Tag: table.TagOf(convoys), ListTag: table.ListTagOf(convoys), Frees: frees})
+	u.m.emit(Put{Pack: p.id, Parts: parts, Tag: cmp.Or(table.ListTagOf(convoys), table.TagOf(convoys)), Frees: frees})
 }
 
 // onStored reports whether the pack was this uploader's.
