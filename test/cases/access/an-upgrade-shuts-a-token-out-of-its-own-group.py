@@ -5,9 +5,8 @@ Under the last release, a token for scans reads that table through the topic sca
 and the group goes on working. Its old offsets never expire. This release has no record of that topic, and so demands the right to read every table.
 The token can no longer fetch its offsets or commit. The control is a group of the same token that never used the topic."""
 import confluent_kafka
-import harness
 from _ingest_kafka import brokers
-from _known_builds import THIS, build, restart
+from _known_builds import build, migrate
 from harness import Cluster, expect, main, wait_until
 
 
@@ -34,8 +33,7 @@ def case():
     assert not commit("export", "scan-events", 10) and not commit("export", "scans", 20)
     c.call("DELETE", "/v1/topics/scan-events").ok()
     assert not wait_until(lambda: commit("export", "scans", 30) or commit("control", "scans", 30), 7, 1)
-    assert all(restart(c, part, THIS) for part in [*c.nodes, "store", "catalog-1"])
-    harness.BINARY = THIS
+    assert migrate(c)
     assert wait_until(lambda: c.cli("finish-upgrade").returncode == 0, 15)
     assert not commit("control", "scans", 40)
     error = commit("export", "scans", 40)

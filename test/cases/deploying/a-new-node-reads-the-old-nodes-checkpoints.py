@@ -1,12 +1,12 @@
 # seconds: 600
-"""docs/operating.md: nodes of 52f489f5 and of this build work together. One node is upgraded while the cluster has no data file.
+"""docs/operating.md: nodes of 4b71e2c3 and of this build work together. One node is upgraded while the cluster has no data file.
 It must read what the cluster then acknowledges. The short epochs only bring the checkpoints sooner."""
 from _known_builds import THIS, build, restart
 from harness import Cluster, expect, main, wait_until
 
 
 def case():
-    build("52f489f5")
+    build("4b71e2c3")
     c, tables = Cluster(epoch_length="500ms"), [f"t{n}" for n in range(12)]  # so that the old nodes checkpoint some of them
     for table in tables:
         c.create(table)

@@ -1,11 +1,11 @@
 # seconds: 600
-"""docs/operating.md: a further node of this build joins running nodes of 52f489f5. Beside those of 08d015a it exits, and leaves them working."""
+"""docs/operating.md: a further node of this build joins running nodes of 4b71e2c3. Beside those of earlier releases it exits, and leaves them working."""
 from _known_builds import THIS, build
 from harness import Cluster, expect, main, wait_until
 
 
 def case():
-    for commit, admitted in ("08d015a", False), ("52f489f5", True):
+    for commit, admitted in ("08d015a", False), ("52f489f5", False), ("143dcc3b", False), ("4b71e2c3", True):
         build(commit)
         c = Cluster("--nodes 2")
         c.create("t")

@@ -19,7 +19,7 @@ def case(release):
         c.create(name)
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda name: write(c, name, *range(TAILS[name])), TAILS))
-    if release == "08d015a":
+    if release != "4b71e2c3":
         assert migrate(c)
     else:
         for part in [*c.nodes, *c.names("store"), *c.names("catalog")]:
@@ -39,4 +39,4 @@ def case(release):
     c.down()
 
 
-main(lambda: case("52f489f5") or case("08d015a"))
+main(lambda: case("4b71e2c3") or case("143dcc3b") or case("52f489f5") or case("08d015a"))

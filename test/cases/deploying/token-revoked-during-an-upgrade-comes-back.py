@@ -1,4 +1,4 @@
-# takes: 54
+# takes: 100
 # seconds: 600
 """P95, and docs/reference/restore.md: "Revoked tokens stay revoked". The backup is that of step 1 of docs/operating.md. A token is revoked through
 a node that still runs the earlier release, and the upgrade is finished. After a lost catalog and a restore, the token must still be refused."""
@@ -14,7 +14,7 @@ def case(release):
     c.create("t")
     leaked = c.new_token("leaked", "admin")
     must(tool(c, "backup", "b"))
-    if release == "08d015a":
+    if release != "4b71e2c3":
         c.call("DELETE", "/v1/tokens/leaked", node=1).ok()
         assert migrate(c)
     else:
@@ -33,4 +33,4 @@ def case(release):
     c.down()
 
 
-main(lambda: case("52f489f5") or case("08d015a"))
+main(lambda: case("4b71e2c3") or case("143dcc3b") or case("52f489f5") or case("08d015a"))

@@ -2,8 +2,8 @@
 # takes: 40
 """docs/engines.md: "Each micro-batch lands once, even if Spark repeats it after a restart." docs/operating.md: "Until step 5 you can go back in the same way."
 
-At format 5, a micro-batch lands through a node of this release, and its answer is lost. The last release is put back. This one has stored a new
-kind of digest, so that one takes Spark's repeat for another write, and the stream fails at each start. With CONTROL=1 the node only restarts."""
+Before `finish-upgrade`, a micro-batch lands through a node of this release, and its answer is lost. The last release is put back. If this one has stored a new
+kind of digest, that one takes Spark's repeat for another write, and the stream fails at each start. With CONTROL=1 the node only restarts."""
 import json
 import os
 
@@ -13,7 +13,7 @@ from harness import Cluster, expect, main
 
 
 def case():
-    last = build("143dcc3b")
+    last = build("4b71e2c3")
     c = Cluster("--nodes 1")
     c.create("scans", id="long")
     assert restart(c, "node-1", THIS)

@@ -11,7 +11,6 @@ from _consumer_errors import described, is_excused
 from _mixed_clients import EXPIRING, FIXED, MOVING, TRIMMED, now
 
 ROUND = 10**6  # offsets jump by multiples of this
-OLD_BITS = 24  # 52f489f5 told a record its version, shifted by so many bits
 PATIENCE = 30  # seconds for which a consumer may read on after the run
 
 
@@ -89,10 +88,6 @@ class Offsets:
             if position == offset or table.id not in FIXED or table.restores and table.restores[0] < version:
                 yield version, write, position - first, offset - position
 
-    def before_upgrade(self, ack):
-        """Until an upgrade has finished, a record may be told another offset than consumers will get. The first other fault follows that at once."""
-        return self.start.get("upgrades") and all(ack["end"] < fault["begin"] for fault in self.events["fault"] if fault["kind"] != "upgrade")
-
     def told_offsets(self):
         """Gives each of Kafka's acknowledgments the version that has its offset. One that is in no batch of its partition gets a version that no table has."""
         self.jumps = collections.defaultdict(set)
@@ -108,8 +103,6 @@ class Offsets:
             table, partition = self.tables.get(write["name"]) or homes.get(ack["w"]), write["stream"].split()[2]
             if not table or offset < 0:
                 self.check("P138", "offset-not-told", offset >= 0 or write["name"] not in self.tables or write["name"] in (EXPIRING, TRIMMED), lambda: self.show(ack))
-            elif self.before_upgrade(ack) and offset >> OLD_BITS:
-                ack["answer"] = {"version": offset >> OLD_BITS}
             else:
                 found = [(version, jump) for version, one, _, jump in self.places(table, offset) if one["key"].startswith("kafka-") and one["key"].split("-")[-2] == partition]
                 ack["answer"] = {"offset": offset, "version": found[0][0] if found else table.head + 1}
@@ -121,7 +114,7 @@ class Offsets:
             self.check("P139", "consumer-got-an-error", is_excused(event, self.events["fault"], MOVING), lambda: f"{event['error']}, {event['text']}: {self.show(event)}")
         logs = collections.defaultdict(dict)  # by topic and partition: the row at each offset, by any client's word
         for ack in [event for event in self.events["append"] if event["status"] == 200 and (event["answer"].get("offset") or -1) >= 0]:
-            if (write := self.writes[ack["w"]])["rows"] and not self.before_upgrade(ack):
+            if (write := self.writes[ack["w"]])["rows"]:
                 logs[write["name"], int(write["stream"].split()[2])][ack["answer"]["offset"]] = ack["w"], 0
         for event in self.events["consumed"]:
             for topic, partition, offset, *row in [record for record in event["records"] if record[3:]]:

@@ -12,9 +12,8 @@ from typing import Any
 
 import harness
 from _durability_parts import empty, lose_catalog, must, tool
-from _engines_common import choose_snapshot_isolation
 from _known_builds import THIS, restart
-from _mixed_clients import DELETING, EXPIRING, RESCUING, Client, now, stamp
+from _mixed_clients import Client, now, stamp
 from _mixed_faults import Faults
 from harness import wait_until
 
@@ -223,9 +222,6 @@ class UpgradeFaults(ReplayFaults):
             begin = now()
             self.verdict("P90", "upgrade-stalls", restart(self.cluster, part, THIS), part)
             self.client.note("fault", kind="upgrade", excused=[part] if part in self.nodes else self.nodes, refusing=[], begin=begin, end=now())
-            if part == self.nodes[0]:  # The last release did not keep this choice, so the changelog says to make it again.
-                for name in DELETING, RESCUING, EXPIRING:
-                    choose_snapshot_isolation(self.cluster, name, part).ok()
         self.backup()
         harness.BINARY = THIS
         assert not (finished := self.cluster.cli("finish-upgrade")).returncode, finished.stderr

@@ -1,6 +1,6 @@
 """docs/reference/kafka.md: "a producer can come back after any time".
 
-This release stores the producers' key. 143dcc3b is put back with a new secret, and gives out a producer id.
+4b71e2c3 stores the producers' key. 143dcc3b is put back with a new secret, and gives out a producer id.
 The only node is then stopped and upgraded, so the view does not show that the stored key is out of use."""
 import os
 
@@ -11,11 +11,11 @@ from harness import Cluster, expect, main
 
 
 def case():
-    old = build("143dcc3b")
+    tried, old = build("4b71e2c3"), build("143dcc3b")
     c = Cluster("--nodes 1")
     c.create("scans", id="long")
     c.token = c.new_token("depot", "write")
-    assert restart(c, "node-1", THIS) and restart(c, "node-1", old)
+    assert restart(c, "node-1", tried) and restart(c, "node-1", old)
     stop(c), stop(c, "store", *c.names("catalog"))
     setting = f"TURNTABLE_SECRET={os.urandom(32).hex()}"
     for part in c.parts.values():

@@ -4,7 +4,7 @@ a catalog that has forgotten two unacknowledged writes. Their stamps arrive late
 CONTROL=1 finishes the upgrade first. The earlier release comes from _known_builds."""
 import time
 
-from _known_format4 import Forgotten
+from _unfinished_upgrade import Forgotten
 from harness import expect, main
 
 

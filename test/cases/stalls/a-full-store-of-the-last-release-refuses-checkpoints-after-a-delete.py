@@ -19,7 +19,7 @@ def case():
     (disk := directory / "store").mkdir()
     (directory / "format").write_text("3\n")
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300m", "disk", disk], check=True)
-    build("143dcc3b")
+    build("4b71e2c3")
     c = Cluster("--nodes 1", directory=directory, epoch_length="200ms", erase_within=f"{DEADLINE}s")
     c.create("scans")
     version = c.append("scans", [{"id": i, "val": "secret"} for i in range(100)]).ok().json()["version"]

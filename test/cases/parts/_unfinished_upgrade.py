@@ -8,14 +8,14 @@ from _known_builds import THIS, build, restart
 
 def upgraded(flags):
     """With CONTROL=1 the upgrade is finished."""
-    build("52f489f5")
+    build("4b71e2c3")
     cluster = harness.Cluster(flags)
     harness.BINARY = THIS
     for name in [*cluster.names("store"), *cluster.names("catalog"), *cluster.nodes]:
         assert restart(cluster, name, THIS), name
     if os.environ.get("CONTROL"):
         assert harness.wait_until(lambda: cluster.call("POST", "/v1/cluster/finish-upgrade").status == 200, 30)
-    assert cluster.call("GET", "/v1/cluster").ok().json()["format"] == (6 if os.environ.get("CONTROL") else 4)
+    assert cluster.call("GET", "/v1/cluster").ok().json()["format"] == (7 if os.environ.get("CONTROL") else 6)
     return cluster
 
 
