@@ -11,7 +11,7 @@ import (
 const sortExample = `{"sort_by": ["day(scanned_at)", "depot"]}`
 
 // planSorting takes a list of terms, or null for none. It returns the zero Change if the table has that already.
-func (h *handler) planSorting(ctx context.Context, text json.RawMessage, root *table.Root) (table.Change, error) {
+func (h *handler) planSorting(text json.RawMessage, root *table.Root) (table.Change, error) {
 	var terms []string
 	if json.Unmarshal(text, &terms) != nil {
 		return table.Change{}, table.Invalidf("the body must be JSON such as %s", sortExample)

@@ -22,7 +22,7 @@ def case():
             return f"the rename is refused: {renamed.text}"
         renamed.ok()
     before = {table: ends(table, 1) for table in ("control", "scans")}
-    assert all([restart(c, node, THIS) for node in c.nodes[1:]])
+    assert all(restart(c, node, THIS) for node in c.nodes[1:])
     fallen = {table: {p: (end, ends(table, 1)[p]) for p, end in before[table].items() if ends(table, 1)[p] < end} for table in before}
     assert not fallen["control"], fallen["control"]
     expect(not fallen["scans"], f"{len(fallen['scans'])} partitions' ends fell, as (partition, (before, after)): {list(fallen['scans'].items())[:2]}")
