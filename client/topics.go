@@ -15,6 +15,8 @@ type Topic struct {
 	Evolve bool `json:"evolve"`
 	// Envelope is "debezium" if the records are its change events, for a table that has a key.
 	Envelope string `json:"envelope,omitempty"`
+	// SourceTable is the table that those events come from, as TABLE or SCHEMA.TABLE, if the topic's name does not end with it.
+	SourceTable string `json:"source_table,omitempty"`
 }
 
 func topicPath(name string) string { return "/v1/topics/" + url.PathEscape(name) }

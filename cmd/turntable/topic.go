@@ -11,19 +11,20 @@ import (
 
 func topicCommand() *cobra.Command {
 	var evolve bool
-	var envelope string
+	var envelope, sourceTable string
 	set := withSession(&cobra.Command{
 		Use: "set NAME TABLE", Short: "Lead a topic to a table", Args: arguments(2, 2),
 		Example: "  turntable topic set depot.scans.v1 scans --evolve",
 	}, func(ctx context.Context, s *cli.Session, args []string) error {
-		return s.SetTopic(ctx, client.Topic{Name: args[0], Table: args[1], Evolve: evolve, Envelope: envelope})
+		return s.SetTopic(ctx, client.Topic{Name: args[0], Table: args[1], Evolve: evolve, Envelope: envelope, SourceTable: sourceTable})
 	})
 	// Spares making the table and its columns by hand. Off because any token that may append can then change the table.
 	// Turn it on if the producers' schemas are to decide the columns (journal/r5-topics.md).
 	set.Flags().BoolVar(&evolve, "evolve", false, "let records create the table, and add and widen its columns")
-	// Keeps a keyed table equal to a table in another database. Off because records of any other shape would be rejects. Set it for
+	// Keeps a keyed table equal to a table in another database. Off because records of any other shape would be refused. Set it for
 	// Debezium's topics (journal/r5-keyed-tables.md).
 	set.Flags().StringVar(&envelope, "envelope", "", "debezium, if the records are its change events for a keyed table")
+	set.Flags().StringVar(&sourceTable, "source-table", "", "the table that those events come from, as TABLE or SCHEMA.TABLE, if the topic's name does not end with it")
 
 	cmd := &cobra.Command{
 		Use: "topic", Short: "Set, list and delete the topics of Kafka producers",

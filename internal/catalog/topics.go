@@ -26,6 +26,8 @@ type Topic struct {
 	Table    string `json:"table,omitempty"`
 	Evolve   bool   `json:"evolve,omitempty"`
 	Envelope string `json:"envelope,omitempty"`
+	// SourceTable needs table.FormatProducerSources.
+	SourceTable string `json:"source_table,omitempty"`
 	// Leaving is the table that the topic led to before, for as long as its batches may still land there.
 	Leaving string    `json:"leaving,omitempty"`
 	Changed time.Time `json:"changed"`

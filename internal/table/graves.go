@@ -12,9 +12,6 @@ import (
 // A table with newest_by must remember that a key was removed, or an older row that comes late would bring it back.
 // But the key may be personal data, which erasure must take. So what stays is a grave: a digest of the key, with the removal's newest_by.
 
-// AllKeys stands for every key among the graves that rejects leave. See scan.Scanner.GravesOfRejects.
-const AllKeys = "*"
-
 // Rank is a value of newest_by, as a number that sorts in the same order.
 type Rank uint64
 

@@ -6,105 +6,54 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-func TestAnEventPrecedesAnotherOnlyIfThatIsCertain(t *testing.T) {
-	at := func(millis, position uint64, transaction uint32, op byte) table.Source {
-		return table.NewSource(millis, position, 0, transaction, op)
+// rising has sources of which each loses to all that follow it.
+var rising = []table.Source{
+	table.LoggedSource(1<<50, 1<<60, 7, 1, 'u'),
+	table.ProducerSource(5, 1),
+	table.ProducerSource(5, 2),
+	table.ProducerSource(6, table.ProducerSerials-1),
+	table.ProducerSource(6, 0), // The number has wrapped around.
+	table.ProducerSource(1<<24, 0),
+}
+
+func TestAnEventLosesToOneOfALaterProducer(t *testing.T) {
+	if got := table.ProducerSource(5, 258); got != "\xff\x00\x00\x00\x00\x00\x00\x00\x05\x00\x00\x01\x02" {
+		t.Errorf("the stored form is %q", got)
 	}
-	for name, test := range map[string]struct {
-		next, last table.Source
-		want       bool
-	}{
-		"an earlier commit":                  {at(1, 10, 1, 'c'), at(2, 20, 2, 'd'), true},
-		"an update in the same millisecond":  {at(2, 10, 1, 'u'), at(2, 20, 2, 'd'), true},
-		"an insert in the same transaction":  {at(2, 10, 2, 'c'), at(2, 20, 2, 'd'), true},
-		"a late row of a snapshot":           {at(1, 10, 1, 'r'), at(2, 20, 2, 'u'), true},
-		"a twin with Connect's time":         {table.NewSource(90, 10, 7, 1, 'r'), at(2, 20, 2, 'u'), true},
-		"a later snapshot under a new name":  {table.NewSource(60_000, 10, 7, 1, 'r'), at(2, 20, 2, 'u'), false},
-		"a blocking snapshot of a parent":    {table.NewSource(90, 10, 7, 1, 'r'), at(2, 1<<27, 2, 'u'), false},
-		"a twin that is far behind":          {table.NewSource(1, 10, 7, 1, 'r'), at(2, 1<<27, 2, 'u'), true},
-		"a blocking snapshot":                {at(90, 10, 1, 'r'), at(2, 20, 2, 'u'), false},
-		"an insert that waited for a delete": {at(2, 10, 1, 'c'), at(2, 20, 2, 'd'), false},
-		"a repeat":                           {at(2, 20, 2, 'u'), at(2, 20, 2, 'u'), false},
-		"a new server":                       {at(3, 10, 1, 'u'), at(2, 20, 2, 'u'), false},
-		"a clock that was set back":          {at(1, 30, 3, 'u'), at(2, 20, 2, 'u'), false},
-		"a change that a snapshot missed":    {at(1, 10, 1, 'u'), at(2, 20, 2, 'r'), false},
-		"an event without a position":        {at(1, 0, 1, 'u'), at(2, 20, 2, 'u'), false},
-		"a row of an earlier format":         {at(1, 10, 1, 'u'), at(2, 20, 2, 'r').Place(), false},
-	} {
-		if got := test.next.Precedes(test.last); got != test.want {
-			t.Errorf("%s: got %v", name, got)
+	for i, next := range rising {
+		for j, last := range rising {
+			if next.Precedes(last) != (i < j) || i < j && last < next.Earliest() {
+				t.Errorf("%d precedes %d: %v", i, j, next.Precedes(last))
+			}
+		}
+		if next.Precedes("") || table.Source("").Precedes(next) {
+			t.Errorf("%d is ordered against a row without a source", i)
 		}
 	}
 }
 
-func TestAWriteHasTheLastTruncationOfEachOriginUpToALimit(t *testing.T) {
-	var all string
-	for origin := range uint64(4097) {
-		for position := range uint64(2) {
-			var err error
-			all, err = (&table.Truncation{Source: table.NewSource(1, position+1, origin, 0, 't')}).InWrite(all)
-			if (err != nil) != (origin == 4096) {
-				t.Fatalf("origin %d gets %v", origin, err)
+func TestATruncationTakesTheRowsOfEarlierProducersAndThoseThatLandedBefore(t *testing.T) {
+	const at, never = 5, 99
+	covers := func(truncation table.Source, row table.RowID, source table.Source) bool {
+		var s table.Settlement
+		text, _ := (&table.Truncation{Row: at, Source: truncation}).InWrite("")
+		s.Advance(&table.Record{Writes: []table.Write{{Rows: 9, Truncation: text}}})
+		index := table.IndexTruncations(s.Truncations)
+		return index.FirstCovering(row, source, never) == at
+	}
+	for i, truncation := range rising {
+		for j, source := range rising {
+			if before, after := covers(truncation, at-1, source), covers(truncation, at+1, source); before != (j <= i) || after != (j < i) {
+				t.Errorf("%d covers %d: %v if that landed before, and %v if afterwards", i, j, before, after)
 			}
 		}
 	}
-}
-
-func TestATableRemembersTheLastTruncationOfEachOriginUpToALimit(t *testing.T) {
-	const origins, late, never = 4100, 1 << 20, 1 << 30
-	var s table.Settlement
-	truncate := func(first, end uint64) {
-		w := table.Write{Rows: 1}
-		for origin := first; origin < end; origin++ {
-			w.Truncation, _ = (&table.Truncation{Source: table.NewSource(1, 20, origin, 0, 't')}).InWrite(w.Truncation)
-		}
-		s.Advance(&table.Record{FirstRow: s.Below, Writes: []table.Write{w}})
-		s.Below++
-	}
-	for first := uint64(0); first < origins; first += 100 {
-		truncate(first, first+100)
-	}
-	for range 100 {
-		truncate(origins-1, origins)
-	}
-	index := table.IndexTruncations(s.Truncations)
-	for origin := range uint64(origins + 1) {
-		covered := index.FirstCovering(late, table.NewSource(1, 10, origin, 0, 'c'), never) != never
-		if want := origin >= origins-4096 && origin < origins; covered != want {
-			t.Fatalf("a late row of origin %d is covered: %v", origin, covered)
+	for _, source := range []table.Source{"", table.LoggedSource(1, 0, 7, 0, 'c')} {
+		if !covers(rising[1], at-1, source) || covers(rising[1], at+1, source) {
+			t.Errorf("a row with the source %q does not go by its landing", source)
 		}
 	}
-	if len(s.Truncations) > 4096+64 {
-		t.Errorf("it has %d truncations", len(s.Truncations))
-	}
-}
-
-func TestATruncationCoversTheRowsOfEarlierFormatsByTheirPlaces(t *testing.T) {
-	truncation := table.Truncation{Row: 5, Source: table.NewSource(1, 20, 7, 0, 't')}
-	if !truncation.Covers(6, table.NewSource(1, 10, 0, 0, 'u').Place()) || truncation.Covers(4, table.NewSource(1, 30, 0, 0, 'u').Place()) {
-		t.Error("it has gone by the order of landing")
-	}
-}
-
-func TestATruncationGoesByTheOrderOfLandingIfTimeAndPositionDisagree(t *testing.T) {
-	truncation := table.Truncation{Row: 5, Source: table.NewSource(100, 20, 7, 0, 't')}
-	for name, row := range map[string]struct {
-		millis, position          uint64
-		op                        byte
-		landedBefore, landedAfter bool
-	}{
-		"an earlier row":                            {50, 10, 'c', true, true},
-		"a later row":                               {150, 30, 'c', false, false},
-		"an earlier row of its transaction":         {100, 10, 'c', true, true},
-		"a later row of its transaction":            {100, 30, 'c', false, false},
-		"after a set-back, or from the last server": {50, 30, 'c', true, false},
-		"before a set-back, or from a new server":   {150, 10, 'c', true, false},
-		"a snapshot after a set-back":               {50, 30, 'r', true, false},
-		"a blocking snapshot":                       {150, 10, 'r', false, false},
-	} {
-		source := table.NewSource(row.millis, row.position, 7, 0, row.op)
-		if before, after := truncation.Covers(4, source), truncation.Covers(6, source); before != row.landedBefore || after != row.landedAfter {
-			t.Errorf("%s is covered: %v if it landed before, and %v if afterwards", name, before, after)
-		}
+	if formatFive := rising[0][:16]; !covers(rising[1], at+1, formatFive) || covers(formatFive, at-1, rising[1]) {
+		t.Error("a source of format 5 does not rank lowest")
 	}
 }

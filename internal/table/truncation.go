@@ -11,13 +11,11 @@ import (
 const (
 	// lastTruncations is how many a table remembers, whatever their origins.
 	lastTruncations = 64
-	// maxOrigins bounds those of a write, and the settled ones of a table. One TRUNCATE in Postgres makes one for each partition.
+	// maxOrigins bounds those of a write, and the settled ones of a table. Only the truncations of format 6 have any.
 	maxOrigins = 4096
 )
 
-// Truncation is a row that removes all keys, but for those that are known to come from another table than it.
-// Its source may have sent other rows by other partitions, which overtake it or fall behind.
-// So where both have a place in the source's log, that decides which came first, unless its time and position disagree.
+// Truncation is a row that removes all keys. It takes the rows that landed before it, unless their sources say otherwise.
 type Truncation struct {
 	Row    RowID
 	Source Source
@@ -25,14 +23,13 @@ type Truncation struct {
 
 // Covers reports whether t removes a row.
 func (t *Truncation) Covers(row RowID, source Source) bool {
-	switch place, own := source.Place(), t.Source.Place(); {
-	case !source.mayShareOrigin(t.Source):
+	switch {
+	case !t.Source.namesProducer() && !source.namesProducer():
+		return t.coversInLog(row, source)
+	case source.namesProducer() && t.Source.hasOrigins(), source.namesProducer() && t.Source.Precedes(source):
 		return false
-	case place == "" || own == "" || place == own, source.contradicts(t.Source):
-		return row < t.Row
-	default:
-		return place < own
 	}
+	return row < t.Row || source.Precedes(t.Source)
 }
 
 const truncationRowSize = 4
@@ -55,7 +52,7 @@ func (t *Truncation) appendTo(text []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(text, uint32(t.Row)), t.Source...)
 }
 
-// truncationsIn yields those of a Write. If there are several, all have whole sources.
+// truncationsIn yields those of a Write. If there are several, all have origins.
 func truncationsIn(text string, first RowID) iter.Seq[Truncation] {
 	return func(yield func(Truncation) bool) {
 		for rest := text; len(rest) >= truncationRowSize; {
@@ -74,7 +71,7 @@ func (s *Settlement) addTruncations(added iter.Seq[Truncation]) {
 	origins := map[Source]bool{}
 	for _, t := range slices.Backward(slices.AppendSeq(slices.Clip(s.Truncations), added)) {
 		needed := len(kept) < lastTruncations
-		if t.Source.IsWhole() {
+		if t.Source.hasOrigins() {
 			guardsOrigin := !origins[t.Source.origin()] && len(origins) < maxOrigins
 			origins[t.Source.origin()], needed = true, needed || guardsOrigin || t.Row >= s.Below
 		}
@@ -101,7 +98,7 @@ func IndexTruncations(all []Truncation) (x TruncationIndex) {
 	x.all = slices.SortedFunc(slices.Values(all), func(a, b Truncation) int { return cmp.Compare(a.Row, b.Row) })
 	x.byOrigin = make(map[Source][]Truncation, len(all))
 	for _, t := range x.all {
-		if t.Source.IsWhole() {
+		if t.Source.hasOrigins() {
 			x.byOrigin[t.Source.origin()] = append(x.byOrigin[t.Source.origin()], t)
 		} else {
 			x.withoutOrigin = append(x.withoutOrigin, t)
@@ -114,7 +111,9 @@ func IndexTruncations(all []Truncation) (x TruncationIndex) {
 func (x *TruncationIndex) FirstCovering(row RowID, source Source, limit RowID) RowID {
 	if len(x.all) == 0 {
 		return limit
-	} else if !source.IsWhole() {
+	} else if source.namesProducer() {
+		return firstCovering(x.withoutOrigin, row, source, limit)
+	} else if !source.hasOrigins() {
 		return firstCovering(x.all, row, source, limit)
 	}
 	for origin := range source.origins {
@@ -124,7 +123,7 @@ func (x *TruncationIndex) FirstCovering(row RowID, source Source, limit RowID) R
 }
 
 func firstCovering(landed []Truncation, row RowID, source Source, limit RowID) RowID {
-	if source.Place() == "" { // Only a later one can cover it.
+	if source.place() == "" && !source.namesProducer() { // Only a later one can cover it.
 		landed = landed[sort.Search(len(landed), func(i int) bool { return landed[i].Row > row }):]
 	}
 	for i := range landed {

@@ -578,12 +578,13 @@ class Client:
 
     # evolve spares making the table and its columns by hand. Off because any token that may append can then change the table.
     # Pass it if the producers' schemas are to decide the columns (journal/r5-topics.md).
-    def set_topic(self, name: str, table: str, *, evolve: bool = False, envelope: str | None = None) -> dict:
+    def set_topic(self, name: str, table: str, *, evolve: bool = False, envelope: str | None = None, source_table: str | None = None) -> dict:
         """Leads a Kafka topic to a table. With evolve, records may create the table, and add and widen its columns.
 
         envelope is "debezium" if they are its change events, for a table that has a key.
+        source_table is the table that those come from, as TABLE or SCHEMA.TABLE, if the topic's name does not end with it.
         """
-        topic = {"table": table, "evolve": evolve} | ({"envelope": envelope} if envelope else {})
+        topic = {"table": table, "evolve": evolve} | ({"envelope": envelope} if envelope else {}) | ({"source_table": source_table} if source_table else {})
         return self._on_name("PUT", "/v1/topics/" + quote(name, safe=""), topic)
 
     def topics(self) -> list[dict]:

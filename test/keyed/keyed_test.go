@@ -135,7 +135,7 @@ func (s *site) produceIn(b *producer.Batch, records ...string) error {
 		answer, err := conn.Produce(b.Request(patience))
 		if s.must(err); answer.ErrorCode == 0 {
 			return nil
-		} else if err := kerr.ErrorForCode(answer.ErrorCode); !errors.Is(err, kerr.NotLeaderForPartition) && !errors.Is(err, kerr.RequestTimedOut) {
+		} else if err := kerr.ErrorForCode(answer.ErrorCode); !slices.Contains([]error{kerr.NotLeaderForPartition, kerr.RequestTimedOut, kerr.KafkaStorageError}, err) {
 			return fmt.Errorf("%w: %s", err, *answer.ErrorMessage)
 		}
 	}

@@ -1,61 +1,39 @@
 package keyed
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 )
 
-// send produces events without Kafka keys, in one batch.
-func (s *site) send(partition int32, events ...string) {
-	s.t.Helper()
-	var records []string
-	for _, e := range events {
-		records = append(records, "", e)
-	}
-	s.must(s.produce("events", partition, records...))
-}
+const secondEpochs = "TURNTABLE_EPOCH_LENGTH=1s"
 
-func (s *site) expectNoRejects() {
-	s.t.Helper()
-	if rejects := s.call(http.MethodGet, "/rejects", ""); rejects != "" {
-		s.t.Errorf("the rejects are %s", rejects)
-	}
-}
-
-// withSource adds fields to an event's source.
-func withSource(fields, event string) string {
-	return strings.Replace(event, `"source":{`, `"source":{`+fields+",", 1)
-}
-
-func inTransaction(id int, event string) string { return withSource(fmt.Sprint(`"txId":`, id), event) }
-
-func TestATruncationLeavesTheRowsOfTheSourcesOtherTables(t *testing.T) {
+func TestOneProducersEventsCountInTheOrderOfLanding(t *testing.T) {
 	t.Parallel()
-	s := startEvents(t, orders, "TURNTABLE_EPOCH_LENGTH=1s")
-	of := func(table int, event string) string { return withSource(fmt.Sprintf(`"table":"part%d"`, table), event) }
-	truncate := event(1000, "t", `"after":null`)
-	var rows, truncates []string
-	for n := 1; n <= 100; n++ {
-		rows, truncates = append(rows, of(n, update(n, n, "old"))), append(truncates, of(n, truncate))
+	for _, env := range [][]string{nil, {shortEpochs}} {
+		s := startEvents(t, orders, env...)
+		c := s.newConnect()
+		send := func(events ...string) {
+			if c.send(events...); env != nil {
+				s.awaitSettled("checkpoint")
+			}
+		}
+		send(update(1, "before"), update(2, "before"))
+		s.write(order(5, "by hand"))
+		send(update(3, "before"), truncation(), update(2, "after"), update(4, "old"), update(6, "goes"))
+		send(update(4, "after"), deletion(6), deletion(2), update(2, "back"))
+		s.expect("", order(4, "after"), order(2, "back"))
+		s.expect("?where=id.in.[1,2,3,5]", order(2, "back"))
+		s.expect("?after=0&where=id.eq.1", order(1, "before"))
+		if changes := s.call(http.MethodGet, "/rows?after=0", ""); strings.Count(changes, `{"id":null,"note":null,"_turntable_deleted":true}`) != 1 {
+			t.Errorf("the changes are %s", changes)
+		}
 	}
-	s.send(0, rows...)
-	s.send(1, truncates[1:50]...)
-	s.send(1, truncates[50:]...)
-	s.send(2, of(1, update(101, 1, unavailable)), of(100, update(102, 102, "behind")))
-	s.expect("", order(1, "old"))
-
-	// MySQL's events have no place.
-	s.send(0, `{"op":"c","source":{"db":"a"},"after":{"id":2}}`, `{"op":"c","source":{"db":"b"},"after":`+order(3, "kept")+"}", `{"op":"t","source":{"db":"a"}}`)
-	s.awaitSettled("checkpoint")
-	s.expect("", order(1, "old"), order(3, "kept"))
-	s.expectNoRejects()
 }
 
 func TestALateEventUndoesNoLaterOne(t *testing.T) {
 	t.Parallel()
-	for _, env := range [][]string{nil, {"TURNTABLE_EPOCH_LENGTH=1s"}} {
+	for _, env := range [][]string{nil, {secondEpochs}} {
 		s := startEvents(t, orders, env...)
 		check := func() {
 			s.expect("", order(1, "new"), order(3, "back"))
@@ -63,84 +41,88 @@ func TestALateEventUndoesNoLaterOne(t *testing.T) {
 			s.expect("?where=id.eq.2")
 			s.expect("?where=note.eq.late")
 		}
-		s.send(0, update(11, 1, "new"), leaves(12, 2), update(13, 3, "back"))
+		dead := s.newConnect()
+		s.newConnect().send(update(1, "new"), deletion(2), update(3, "back"))
 		for range 2 {
 			if env != nil {
 				s.awaitSettled("checkpoint")
 			}
 			check()
-			s.send(1, update(1, 1, "late"), update(2, 2, "late"), update(2, 3, "late"), leaves(3, 3))
-			s.send(1, update(4, 1, unavailable), update(5, 2, unavailable))
+			dead.send(update(1, "late"), update(2, "late"), update(3, "late"), deletion(3))
 			check()
 		}
 		s.expectNoRejects()
 
-		// Other writers have no place in the log, and a deleted row is not remembered.
+		// Other writers have no source, and a deleted row is not remembered.
 		s.write(order(2, "by hand"))
 		s.call(http.MethodDelete, "/rows?where=id.eq.3", "")
 		s.expect("?after=0&where=id.eq.3&where=note.eq.late")
-		s.send(1, update(6, 3, "copied again"))
+		dead.send(update(3, "copied again"))
 		s.expect("", order(1, "new"), order(2, "by hand"), order(3, "copied again"))
 	}
 }
 
-func TestAReplayFromAnyPlaceLeavesEachLargeValueWithItsRow(t *testing.T) {
+func TestATruncationTakesADeadProducersLateRowsAndLosesToALaterProducers(t *testing.T) {
+	t.Parallel()
+	for _, env := range [][]string{nil, {secondEpochs}} {
+		s := startEvents(t, orders, env...)
+		dead, live := s.newConnect(), s.newConnect()
+		dead.send(update(1, "before"))
+		live.send(truncation(), update(2, "after"))
+		for _, late := range []string{update(3, "late"), truncation()} {
+			if env != nil {
+				s.awaitSettled("checkpoint")
+			}
+			dead.send(late)
+			s.expect("", order(2, "after"))
+			s.expect("?where=id.in.[1,2,3]", order(2, "after"))
+		}
+	}
+}
+
+func TestAReplayFromAnyPlaceEndsInTheSameRows(t *testing.T) {
 	t.Parallel()
 	s := startEvents(t, orders)
-	log := []string{
-		update(1, 1, "first"), update(2, 1, unavailable), update(3, 1, "A"), leaves(4, 1), arrives(4, 2), update(5, 1, "B"),
-		leaves(6, 2), arrives(6, 3), update(7, 1, unavailable),
-	}
-	for i := range log {
-		log[i] = inTransaction(1, log[i])
-	}
+	log := []string{update(9, "gone"), truncation(), update(1, "A"), deletion(1), update(2, "A"), update(1, "B"), deletion(2), update(3, "A"), update(1, "B")}
 	for from := range log {
-		s.send(0, log[from:]...)
+		dead := s.newConnect()
+		s.newConnect().send(log[from:]...)
 		s.expect("", order(3, "A"), order(1, "B"))
-		s.send(0, log[from])
-		s.expect("?where=id.in.[2,3]", order(3, "A"))
+		dead.send(log[from])
+		s.expect("?where=id.in.[2,3,9]", order(3, "A"))
 		s.expect("?where=id.eq.1", order(1, "B"))
 	}
-	s.expectNoRejects()
 }
 
-func TestAMoveTakesNoValueFromALaterRowOfItsOldKey(t *testing.T) {
+func TestProducersKeepTheirOrderAcrossARestoreARenameAndAMoveOfTheTopic(t *testing.T) {
 	t.Parallel()
-	s := startEvents(t, orders)
-	// The first deletes are out of reach, as if they had been erased. Only key 2's creation has landed before.
-	s.send(0, event(5, "c", `"after":`+order(2, "A")), update(8, 1, "B"), update(9, 11, "B"), update(10, 21, "B"))
-	s.send(0, leaves(5, 1), leaves(6, 11))
-	s.send(1, arrives(5, 2), arrives(6, 12), leaves(7, 21), arrives(7, 22))
-	s.expect("", order(1, "B"), order(11, "B"), order(21, "B"), order(2, "A"))
-	if rejects := s.call(http.MethodGet, "/rejects", ""); strings.Count(rejects, "REPLICA IDENTITY FULL") != 2 {
-		t.Errorf("the rejects are %s", rejects)
-	}
-}
+	s := startEvents(t, orders, secondEpochs)
+	dead, second := s.newConnect(), s.newConnect()
+	second.send(update(1, "second"), update(2, "second"))
+	s.restore(func() {})
+	s.AwaitReady(patience, "node-1")
+	third := s.newConnect()
+	third.send(update(2, "third"))
+	dead.send(update(1, "late"), update(2, "late"))
+	second.send(update(2, "late"))
+	s.expect("", order(1, "second"), order(2, "third"))
 
-func TestOneBatchTruncatesThousandsOfPartitions(t *testing.T) {
-	t.Parallel()
-	s := startEvents(t, orders, "TURNTABLE_EPOCH_LENGTH=1s")
-	var truncates []string
-	for n := range 4096 {
-		truncates = append(truncates, withSource(fmt.Sprintf(`"table":"day%d"`, n), event(1000, "t", `"after":null`)))
-	}
-	s.send(0, withSource(`"table":"day4095"`, update(1, 1, "old")), update(2, 2, "of another table"))
-	s.send(1, truncates...)
-	s.awaitSettled("checkpoint")
-	s.send(1, truncates[100])
-	s.send(0, withSource(`"table":"day0"`, update(3, 3, "late")))
-	s.expect("", order(2, "of another table"))
-	s.expect("?where=id.eq.3")
-	s.expectNoRejects()
+	s.call(http.MethodPatch, "/columns/note", `{"name": "text"}`)
+	s.caller.Expect(t, http.StatusOK, http.MethodDelete, "/v1/topics/events", "")
+	s.caller.Expect(t, http.StatusCreated, http.MethodPut, "/v1/topics/renamed", `{"table": "t", "envelope": "debezium"}`)
+	third.batch.Topic, third.batch.Sequence = "renamed", 0
+	third.send(truncation(), update(4, "after"))
+	s.expect("", `{"id":4,"text":"after"}`)
 }
 
 func TestChangesLeaveOutALateEventWhoseEarlierWinnerIsDeleted(t *testing.T) {
 	t.Parallel()
 	s := startEvents(t, orders)
-	s.send(0, update(11, 1, "new"))
+	dead := s.newConnect()
+	s.newConnect().send(update(1, "new"))
 	after := s.try(http.MethodGet, "/rows", "").Header.Get("Turntable-Version")
 	s.write(order(2, "by hand"))
-	s.send(1, update(1, 1, "late"))
+	dead.send(update(1, "late"))
 	s.call(http.MethodDelete, "/rows?where=id.eq.1", "")
 	s.expect("?where=note.eq.late&after=" + after)
 	if changes := s.call(http.MethodGet, "/rows?after="+after, ""); strings.Contains(changes, "late") || !strings.Contains(changes, "by hand") {

@@ -107,18 +107,13 @@ func (a *Archive) RemovedBy(ctx context.Context, m *Manifest, version uint64) (t
 	return table.RowSet{}, nil
 }
 
-// GiveUpGraves drops the runs that can't be read, and returns their objects. Those of rejects give way to one grave for all keys.
+// GiveUpGraves drops the runs that can't be read, and returns their objects. Rejects have some from format 6.
 func (a *Archive) GiveUpGraves(ctx context.Context, m *Manifest) ([]string, error) {
 	objects, err := a.dropLostGraves(ctx, m)
 	if err != nil || m.rejects == nil {
 		return objects, err
 	}
 	more, err := a.dropLostGraves(ctx, m.rejects)
-	if len(more) > 0 {
-		secret := table.NewGraveSecret()
-		contents := &rowList{graves: secret.Run([]table.Grave{secret.Grave([]byte(table.AllKeys), table.Rank(m.Through), 0)})}
-		m.rejects.Removed.Graves = append(m.rejects.Removed.Graves, RowList{data: contents.marshal(), parsed: contents})
-	}
 	return append(objects, more...), err
 }
 

@@ -133,8 +133,15 @@ func IsEvent(record []byte) bool {
 	return e.Op != "" && hasPart
 }
 
-// envelopeOf returns nil for a tombstone that Connect has wrapped.
-func (e *Events) envelopeOf(record sentValue) (*envelope, error) {
+// envelopeIn returns nil for a tombstone, which Connect may have wrapped.
+func (e *Events) envelopeIn(t *tape, value []byte) (*envelope, error) {
+	if value == nil {
+		return nil, nil
+	}
+	record, err := e.schemas.whole(t, value)
+	if err != nil {
+		return nil, err
+	}
 	if record.tape != nil {
 		parts := record.fields()
 		sent := &envelope{before: parts["before"].fields(), after: parts["after"].fields(), source: members{}}

@@ -85,7 +85,9 @@ func (s *connectSchema) decodeString(sent json.RawMessage, is connectType, to ta
 	switch takesDigits := to == table.Decimal || isWhole(to); {
 	case s.Type == "" && takesDigits && json.Unmarshal(sent, &v.text) == nil:
 		return v, errWhichDecimal
-	case s.Type != "" && to == table.Binary && isHex(sent[1:len(sent)-1]): // By default the schema would say bytes.
+	case s.Type == "" && to == table.Binary:
+		return v, errNoBytes
+	case to == table.Binary && isHex(sent[1:len(sent)-1]): // By default the schema would say bytes.
 		return v, errWhichBytes
 	}
 	return value{kind: rawJSON, text: sent}, nil

@@ -19,8 +19,9 @@ import (
 // What a column takes is decided by the ways of store.go, as for any record. This file adds Debezium's own types to those.
 
 var (
-	errWhichUnit  = errors.New("the record has no schema that says what it counts, so give the column a unit")
+	errWhichUnit  = errors.New("the record has no schema that says what it counts, so give the column a unit with turntable set-unit")
 	errWhichBytes = errors.New("the text can stand for bytes in several ways: leave binary.handling.mode at its default, or use a string column")
+	errNoBytes    = errors.New("the record has no schema that says how its text stands for bytes: set the converter's schemas.enable=true, or use a string column")
 	errNoDecimal  = errors.New("it is none of Debezium's decimals")
 )
 
@@ -93,7 +94,10 @@ func (v *value) spell(dst []byte, to table.Type, unit table.Unit) ([]byte, error
 		}
 		return at.spellExactly(dst, p)
 	case v.kind == integer && to.IsTime() && unit == 0:
-		return v.spellWithoutUnit(dst, to)
+		if p != table.Date {
+			return nil, errWhichUnit
+		}
+		return (&value{kind: integer, n: v.n, is: days}).spell(dst, to, 0) // Debezium counts a date in nothing else.
 	case v.kind == text && p == table.Binary && mayBeEncoded(v.text):
 		return nil, errWhichBytes
 	case v.kind == decimal && isFloat(p) && rows.FloatHolds(to, v.text):
@@ -168,21 +172,4 @@ func (v *value) spellCount(dst []byte) ([]byte, error) {
 		return fmt.Appendf(dst, `"%s%02d%s"`, sign, length.n/(60*60), clock.Format(":04:05.999999999")), nil
 	}
 	return fmt.Appendf(dst, `"PT%s%d%sS"`, sign, length.n, clock.Format(".999999999")), nil
-}
-
-// A number without a unit is taken for microseconds only if it is no valid time as milliseconds, and lies between 1900 and 2100.
-const (
-	lastMilli               = 253_402_300_800_000 // the end of the year 9999
-	leastMicros, mostMicros = -2_208_988_800_000_000, 4_102_444_800_000_000
-)
-
-func (v value) spellWithoutUnit(dst []byte, to table.Type) ([]byte, error) {
-	const slack = 24 * 60 * 60 * 1000 // for a last day that a zone has shifted
-	mayBeMillis := max(v.n, -v.n) <= lastMilli+slack && v.n != 0
-	if v.is = microTimestamp; to.Primitive == table.Date {
-		v.is = days
-	} else if mayBeMillis || v.n < leastMicros || v.n > mostMicros {
-		return nil, errWhichUnit
-	}
-	return v.spell(dst, to, 0)
 }

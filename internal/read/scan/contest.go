@@ -114,7 +114,7 @@ type share struct {
 	streams    bool         // changes lacks those of the unsettled rows
 	standings  []standing   // by slot, once it has been played
 	from       outcome      // zero unless it goes on from an earlier one
-	earliest   table.Source // the earliest time among the sources of its unsettled rows, if any has one
+	earliest   table.Source // the least Source.Earliest of its unsettled rows, if any has one
 }
 
 // change is a row, as far as a contest cares.

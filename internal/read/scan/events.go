@@ -8,7 +8,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// Another database's change events may land out of order. One that precedes its key's last event there has lost.
+// A change event may land late, as when its producer has died. One whose source precedes that of its key's last event has lost.
 // If that last event was a removal and has been settled, it is found among the rows that are not yet erased.
 // A grave would outlast erasure, and count towards the table's keys for ever.
 

@@ -975,7 +975,8 @@ components:
         name: {type: string}
         table: {type: string}
         evolve: {type: boolean, description: "Records may create the table, and add and widen its columns."}
-        envelope: {type: string, enum: [debezium], description: "Records are its change events, for a keyed table."}
+        envelope: {type: string, enum: [debezium], description: "Records are its change events, for a keyed table. A table can have one such topic."}
+        source_table: {type: string, description: "The table that those events come from, as `TABLE` or `SCHEMA.TABLE`, if the topic's name does not end with it."}
     Column:
       type: object
       required: [name, type]

@@ -75,7 +75,6 @@ type conn struct {
 	reserved    map[numbers]bool // see reserved.go
 	noStarts    failedStarts     // see watermarks.go
 	silent      bool             // The request that is being started has acks=0.
-	started     startedBatches   // see twins.go
 
 	// See joins.go. Only the reading goroutine uses asksVersions and follows.
 	habits

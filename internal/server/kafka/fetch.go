@@ -54,7 +54,11 @@ func (c *conn) readRoute(topic string) (topics.Route, error) {
 	} else if !c.Writes.Status().View.Format.Allows(table.FormatConsumers) {
 		return topics.Route{}, errUpgrading
 	}
-	return c.routeFor(c.ctx, topic, auth.Read)
+	route, err := c.routeFor(c.ctx, topic, auth.Read)
+	if err == nil && c.isOneStream(&route) {
+		return c.eventsRoute(topic)
+	}
+	return route, err
 }
 
 // stillLeads comes after an answer has been found by a route. A topic that leaves a table raises its generation,
@@ -67,7 +71,7 @@ func (c *conn) stillLeads(topic string, route *topics.Route, g scan.Generation, 
 		}
 	}
 	now, err := c.Topics.RouteAt(c.on(route.Table), topic, g.Table, g.Number)
-	if err == nil && (now.Table != route.Table || now.Shift != route.Shift) {
+	if err == nil && (now.Table != route.Table || now.Shift != route.Shift || now.Debezium != route.Debezium) {
 		return errMoved
 	}
 	return cmp.Or(err, c.Auth.Authorize(c.token, auth.Read, route.Table))

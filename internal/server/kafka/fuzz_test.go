@@ -251,7 +251,7 @@ func TestIDsAreUniqueAndKnowTheirEpoch(t *testing.T) {
 	catalog, seen := new(fake), map[int64]bool{}
 	nodes := []*producerIDs{{catalog: catalog}, {catalog: catalog}}
 	for i := range 10 * idsAtOnce {
-		id, _ := nodes[i%2].issue(t.Context(), 100)
+		id, _ := nodes[i%2].issue(t.Context())
 		if id = ownerOf(nil, "token").sign(id); id < 0 || seen[id] || issuedIn(id, 99) != 100 || issuedIn(id, 1<<epochBits) != 100 {
 			t.Fatalf("id %d is wrong", id)
 		}

@@ -6,43 +6,54 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"sync"
+	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // Nothing is stored about a producer id. From its top bit down, it holds the epoch in which it was
 // given out, a serial number that is unique within that epoch, and a check that ties it to its token.
+//
+// A producer that asks after another has got its id gets a later one, from any node. Debezium's events are ordered by that.
+// So a node keeps no numbers in stock. Instead, the producers that ask at the same time share one call to the catalog.
 const (
 	epochBits, serialBits, checkBits = 24, 27, 12
-	// A node takes this many serial numbers from the catalog at once, and uses them for one epoch.
+	// Each call yields a block of this many serial numbers.
 	idsAtOnce = 128
 )
 
 type producerIDs struct {
 	catalog Catalog
 
-	mu        sync.Mutex
-	epoch     table.Epoch
-	next, end uint64
+	asked  atomic.Uint64
+	blocks limit.Fresh[uint64, idBlock] // Each idsAtOnce requests in a row have one key, and different places in a block.
+}
+
+type idBlock struct {
+	number uint64
+	epoch  table.Epoch
 }
 
 // issue returns an id without its check.
-func (p *producerIDs) issue(ctx context.Context, now table.Epoch) (int64, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.next == p.end || p.epoch < now {
-		block, epoch, err := p.catalog.NextSerial(ctx)
-		if err != nil {
-			return 0, err
-		}
-		p.epoch, p.next, p.end = epoch, block*idsAtOnce, (block+1)*idsAtOnce
-	}
-	p.next++
-	return int64(uint64(p.epoch)%(1<<epochBits)<<serialBits|p.next%(1<<serialBits)) << checkBits, nil
+func (p *producerIDs) issue(ctx context.Context) (int64, error) {
+	request := p.asked.Add(1) - 1
+	block, err := p.blocks.Get(ctx, request/idsAtOnce, func() (b idBlock, err error) {
+		shared, cancel := context.WithTimeout(context.WithoutCancel(ctx), catalogWait)
+		defer cancel()
+		b.number, b.epoch, err = p.catalog.NextSerial(shared)
+		return b, err
+	})
+	serial := (block.number*idsAtOnce + request%idsAtOnce + 1) % table.ProducerSerials
+	return int64(uint64(block.epoch)%(1<<epochBits)<<serialBits|serial) << checkBits, err
+}
+
+// sourceOf returns that of a producer's change events.
+func sourceOf(id int64, now table.Epoch) table.Source {
+	return table.ProducerSource(issuedIn(id, now), uint32(id>>checkBits%table.ProducerSerials))
 }
 
 // issuedIn returns the epoch of an id. Another node may be a little ahead of this one.
@@ -101,7 +112,7 @@ func (c *conn) initProducerID(q *kmsg.InitProducerIDRequest) (kmsg.Response, err
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, catalogWait)
 	defer cancel()
-	id, err := c.ids.issue(ctx, c.Writes.Epoch())
+	id, err := c.ids.issue(ctx)
 	if err != nil {
 		response.ErrorCode = kerr.CoordinatorLoadInProgress.Code
 	} else {

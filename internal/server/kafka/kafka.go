@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/consume"
@@ -67,7 +68,6 @@ type Config struct {
 	Auth     auth.Authorizer
 	Topics   *topics.Service
 	Logs     *consume.Logs
-	Reader   Reader
 	Registry *registry.Client // optional
 	// Groups and Directory serve consumer groups.
 	Groups    *coordinator.Service
@@ -109,8 +109,7 @@ type Server struct {
 	joins        joins
 	keeping      keeping
 	reservations reservations
-	moves        moveWaits
-	snapshots    *lru.Cache[snapshotKey, *seenSnapshot]
+	transactions *lru.Cache[table.Name, framed.Transaction]
 	untold       *lru.Cache[writeKey, *begun]
 	listing      limit.Fresh[struct{}, []string]
 	batches      *prometheus.CounterVec
@@ -129,7 +128,7 @@ func New(c Config) *Server {
 		c.Clock = time.Now
 	}
 	s := &Server{
-		Config: c, ids: producerIDs{catalog: c.Catalog}, moves: newMoveWaits(), snapshots: newSeenSnapshots(),
+		Config: c, ids: producerIDs{catalog: c.Catalog}, transactions: newTransactions(),
 		untold:  lru.New[writeKey, *begun](lru.Config{Bytes: untoldCacheBytes, MaxIdle: untoldFor}),
 		batches: metric.Counters(c.Registerer, "turntable_kafka_batches_total", "Batches from Kafka producers, by the error code that they were answered with.", "code"),
 	}

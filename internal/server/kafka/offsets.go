@@ -22,8 +22,6 @@ type prepared struct {
 	topic string
 	jumps table.Jumps
 	shift int64
-	// isAhead says that values were taken from the table before the earlier batches of the stream were in it. See keyed.go.
-	isAhead bool
 }
 
 // offsetOf returns that of a batch's first record. The holder says where a new write has landed. A repeat's first try is looked up

@@ -141,7 +141,7 @@ func (c *conn) parting(request kmsg.Request) kmsg.Response {
 		}
 		topic := kmsg.NewMetadataResponseTopic()
 		topic.Topic = asked.Topic
-		for i := range int32(Partitions) {
+		for i := range c.partitionsOf(*asked.Topic) {
 			topic.Partitions = append(topic.Partitions, ledBy(i, placement.Pick(&leaders, c.dealtBy(q.Version, *asked.Topic, i))))
 		}
 		response.Topics = append(response.Topics, topic)

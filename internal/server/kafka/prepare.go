@@ -72,7 +72,6 @@ type parsing struct {
 	shift     int64
 	charge    *admission.Write
 	name      table.Name
-	isAhead   bool // see prepared
 	// makesDo says that the table can't evolve now, so the records that it does not fit become rejects.
 	makesDo bool
 }
@@ -101,7 +100,6 @@ func (c *conn) prepare(topic string, partition int32, name table.Name, records *
 		w.Write, err = p.fit()
 	}
 	w.Digest, w.jumps, w.shift = c.digestOf(p.list, records), p.jumps, p.shift
-	w.isAhead = p.isAhead
 	return w, err
 }
 
@@ -133,8 +131,8 @@ func (p *parsing) fit() (write.Write, error) {
 	lacks := errors.Is(err, errOutgrown) || errors.Is(err, table.ErrNotFound)
 	if errors.Is(err, table.ErrTooManyKeys) {
 		return w, errTooManyKeys
-	} else if errors.Is(err, errNoKey) {
-		return w, cmp.Or(p.Topics.Refresh(ctx), err)
+	} else if err != nil && !lacks && route.Debezium {
+		return w, p.refusalOfEvents(ctx, &route, err)
 	} else if err != nil && !lacks {
 		return w, err
 	}
@@ -146,7 +144,7 @@ func (p *parsing) fit() (write.Write, error) {
 	switch now, routeErr := p.Topics.RouteAt(ctx, p.topic, w.Table, w.Generation); {
 	case routeErr != nil:
 		return w, routeErr
-	case now.Table != route.Table || now.Evolve != route.Evolve || now.Debezium != route.Debezium:
+	case !now.TakesSame(&route):
 		return w, errMoved
 	case !lacks || !route.Evolve, route.Debezium && !errors.Is(err, errOutgrown): // Events can't make a keyed table.
 		w.Former, p.shift = now.Former, now.Shift
@@ -166,7 +164,7 @@ func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error
 	if p.needs.Rescue = false; evolves && !p.needs.MetBy(root) {
 		return rows.File{}, errOutgrown
 	}
-	read, err := p.reader(root, route.Debezium)
+	read, err := p.reader(root, route)
 	if err != nil {
 		return rows.File{}, err
 	}
@@ -175,8 +173,10 @@ func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error
 		return rows.File{}, err
 	}
 	defer done()
-	// A batch that failed for a bad record would make its producer lose or double good ones.
-	options := []rows.Option{rows.Divert(p.sender, p.Clock()), rows.WithIntake(root.Intake)}
+	options := []rows.Option{rows.WithIntake(root.Intake)}
+	if !route.Debezium { // A batch that failed for a bad record would make its producer lose or double good ones.
+		options = append(options, rows.Divert(p.sender, p.Clock()))
+	}
 	if root.IsFull() {
 		options = append(options, rows.OnlyRemovals)
 	}

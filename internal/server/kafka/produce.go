@@ -54,7 +54,6 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 		topic := kmsg.NewProduceResponseTopic()
 		topic.Topic = strings.Clone(asked.Topic) // so that the frame can be freed
 		for _, p := range asked.Partitions {
-			c.started.batches = r.batches
 			b := &batch{mu: &c.ordering, came: time.Now(), done: make(chan struct{})}
 			err := errAcks
 			if q.Acks >= -1 && q.Acks <= 1 {
@@ -70,7 +69,6 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 		}
 		response.Topics = append(response.Topics, topic)
 	}
-	c.started = startedBatches{}
 	c.queue(r)
 	return nil
 }
@@ -149,9 +147,6 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		}
 		close(b.done)
 		return nil
-	}
-	if err := c.checkFilled(b, &w); err != nil {
-		return err
 	}
 	// The token may have been revoked while the batch waited.
 	if err := c.Auth.Authorize(c.token, right, name); err != nil {

@@ -40,7 +40,6 @@ type Scanner interface {
 	CheckGuards(ctx context.Context, id table.ID, name string, w *scan.Watch) (table.RowID, error)
 	FindUnsettled(ctx context.Context, id table.ID, name string) (scan.Unsettled, error)
 	Replaced(ctx context.Context, id table.ID, name string, gone table.RowSet) (bool, error)
-	GravesOfRejects(ctx context.Context, name string, found scan.Found) (table.Graves, error)
 }
 
 // Writes is what it needs of *write.Service.
@@ -274,7 +273,7 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 		if d := e.Change.Removal; d != nil {
 			e.Change.Generation, d.Content, d.Rows, d.Seen = found.Generation, found.Content, found.Rows, found.Version
 		}
-		receipt, err := r.submit(ctx, tableName, found, e)
+		receipt, err := r.Writes.Commit(e)
 		if attempt == 1 && !errors.Is(err, write.ErrOutdated) || err == nil || errors.Is(err, table.ErrNameReused) || errors.Is(err, table.ErrStale) {
 			return receipt, err
 		}

@@ -32,10 +32,13 @@ type Topic struct {
 	Evolve bool   `json:"evolve"`
 	// Envelope is Debezium, or else empty.
 	Envelope string `json:"envelope,omitempty"`
+	// SourceTable names the table that Debezium's events come from, if the topic's name does not.
+	SourceTable string `json:"source_table,omitempty"`
 }
 
-// Debezium says that a topic's records are its change events.
-const Debezium = "debezium"
+func defined(name string, t *catalog.Topic) Topic {
+	return Topic{name, t.Table, t.Evolve, t.Envelope, t.SourceTable}
+}
 
 // List returns them in the order of their names.
 func (s *Service) List(ctx context.Context) ([]Topic, error) {
@@ -46,7 +49,7 @@ func (s *Service) List(ctx context.Context) ([]Topic, error) {
 	topics := []Topic{}
 	for _, name := range slices.Sorted(maps.Keys(all.ByName)) {
 		if t := all.ByName[name]; t.Table != "" {
-			topics = append(topics, Topic{name, t.Table, t.Evolve, t.Envelope})
+			topics = append(topics, defined(name, &t))
 		}
 	}
 	return topics, nil
@@ -62,7 +65,7 @@ func (s *Service) Get(ctx context.Context, name string) (Topic, error) {
 	if t.Table == "" {
 		return Topic{}, ErrNotFound
 	}
-	return Topic{name, t.Table, t.Evolve, t.Envelope}, nil
+	return defined(name, &t), nil
 }
 
 // Set defines a topic, whose Table must be canonical, in the name of the token by. It is safe to repeat.
@@ -87,8 +90,8 @@ func (s *Service) check(ctx context.Context, t Topic) error {
 	if err := table.CheckName(t.Table); err != nil {
 		return err
 	}
-	if t.Envelope != "" && t.Envelope != Debezium {
-		return table.Invalidf("the only envelope is %q, not %.40q", Debezium, t.Envelope)
+	if err := s.checkEnvelope(ctx, t); err != nil {
+		return err
 	}
 	if !t.Evolve || t.Envelope != "" { // A misspelt name would otherwise show only as producers that wait.
 		if snap, err := s.readTable(ctx, t.Table); err != nil {
@@ -124,7 +127,7 @@ func (s *Service) change(ctx context.Context, by string, wanted Topic) (existed 
 			_, known = all.ByName[wanted.Name]
 			existed = t.Table != ""
 		}
-		switch asWanted := (Topic{wanted.Name, t.Table, t.Evolve, t.Envelope}) == wanted; {
+		switch asWanted := defined(wanted.Name, &t) == wanted; {
 		case attempt == maxAttempts:
 			err = fmt.Errorf("%w: topic %s is being changed by too many at once", table.ErrBusy, wanted.Name)
 		case t.Leaving != "":
@@ -154,7 +157,7 @@ func (s *Service) store(ctx context.Context, all map[string]catalog.Topic, wante
 		t.Floor = highestShift(all)
 	}
 	from := leadsTo(wanted.Name, &t)
-	t.Table, t.Evolve, t.Envelope, t.Changed = wanted.Table, wanted.Evolve, wanted.Envelope, time.Now().UTC()
+	t.Table, t.Evolve, t.Envelope, t.SourceTable, t.Changed = wanted.Table, wanted.Evolve, wanted.Envelope, wanted.SourceTable, time.Now().UTC()
 	switch {
 	case from == leadsTo(wanted.Name, &t):
 		t.Deleted = nil

@@ -57,6 +57,7 @@ type Config struct {
 	Catalog Catalog
 	Alterer alter.Alterer
 	Epoch   func() table.Epoch
+	Format  func() table.Format
 	// AwaitSettings returns once all changes to topics would outlive the catalog.
 	AwaitSettings func(context.Context) error
 }
@@ -73,7 +74,8 @@ type Service struct {
 
 type reading struct {
 	*catalog.Topics
-	at time.Time
+	debezium debeziumTopics
+	at       time.Time
 }
 
 type tenure struct {
@@ -94,13 +96,20 @@ type Route struct {
 	Table    string // a canonical name, though no table may have it
 	Evolve   bool
 	Debezium bool
-	Moving   bool
-	Former   catalog.Tenures
+	// SourceTable is Topic's. OtherDebezium is a second topic of Debezium's that leads to the table, if this is one too.
+	SourceTable, OtherDebezium string
+	Moving                     bool
+	Former                     catalog.Tenures
 	// BeforeDeletion is the table that a deleted topic led to.
 	BeforeDeletion string
 	// See catalog.Topic for these.
 	Shift, Arrived int64
 	formerShifts   []catalog.FormerShift
+}
+
+// TakesSame reports whether a batch that was prepared for one route suits the other.
+func (r *Route) TakesSame(other *Route) bool {
+	return r.Table == other.Table && r.Evolve == other.Evolve && r.Debezium == other.Debezium && r.SourceTable == other.SourceTable && r.OtherDebezium == other.OtherDebezium
 }
 
 var namePattern = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
@@ -130,9 +139,12 @@ func (s *Service) read(ctx context.Context) (*reading, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
 	r, err := s.reads.Get(ctx, struct{}{}, func() (*reading, error) {
-		all, err := s.config.Catalog.Topics(s.ctx, s.known.Load().Topics)
-		if err == nil {
-			s.known.Store(&reading{all, time.Now()})
+		known := s.known.Load()
+		all, err := s.config.Catalog.Topics(s.ctx, known.Topics)
+		if err == nil && all == known.Topics {
+			s.known.Store(&reading{all, known.debezium, time.Now()})
+		} else if err == nil {
+			s.known.Store(&reading{all, debeziumTopicsOf(all), time.Now()})
 		}
 		return s.known.Load(), err
 	})
@@ -144,10 +156,14 @@ func (s *Service) read(ctx context.Context) (*reading, error) {
 
 // Route goes by the node's copy, however old, and never waits. A caller that would refuse a batch because of the answer must Refresh, and ask again.
 func (s *Service) Route(name string) (Route, error) {
-	t := s.known.Load().ByName[name]
+	known := s.known.Load()
+	t := known.ByName[name]
 	route := Route{
 		Table: leadsTo(name, &t), Evolve: t.Evolve, Debezium: t.Envelope == Debezium, Moving: t.Leaving != "",
 		Former: t.Former, Shift: t.Shift, Arrived: t.Arrived, formerShifts: t.FormerShifts,
+	}
+	if route.Debezium {
+		route.SourceTable, route.OtherDebezium = t.SourceTable, known.debezium.besides(name, t.Table)
 	}
 	if t.Deleted != nil {
 		route.BeforeDeletion = t.Deleted.Table
