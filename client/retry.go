@@ -206,12 +206,14 @@ func (c *Client) attempt(ctx context.Context, n *node, r *request) (retryAfter t
 	out.Header = r.header.Clone()
 	out.Header.Set("Authorization", "Bearer "+c.config.Token)
 	c.stamp(out)
+	askForEnvelope(out)
 	// Without this, net/http may send a keyed write again unseen, and hide the first attempt's outcome.
 	out.GetBody = nil
 	response, err := c.config.HTTPClient.Do(out)
 	if err != nil {
 		return 0, err
 	}
+	openEnvelope(response)
 	r.answered = response.Header
 	c.hear(response.Header)
 	if response.StatusCode < http.StatusMultipleChoices && r.into == nil {

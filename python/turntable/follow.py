@@ -10,6 +10,7 @@ from urllib.parse import urlencode
 
 import urllib3
 
+from . import envelope
 from .errors import Refused, Unavailable
 from .nodes import Nodes
 
@@ -81,7 +82,7 @@ def _appends(nodes: Nodes, path: str, mark: int, generation: str) -> Iterator[di
         breaks += 1
         try:
             with contextlib.closing(stream):
-                for row in (_row_of(line) for line in stream if line.endswith(b"\n")):
+                for row in map(_row_of, envelope.lines(stream)):
                     if _MARK in row:
                         breaks = 0 if row[_MARK] > mark else breaks
                         mark, yielded, received = max(mark, row[_MARK]), max(yielded - received, 0), 0

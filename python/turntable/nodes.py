@@ -10,6 +10,7 @@ import time
 
 import urllib3
 
+from . import envelope
 from .errors import OutcomeUnknown, Refused, Unavailable
 from .quicker import FIRST_QUIET, QUESTION_TIMEOUT, Outrun, in_background, unless_outrun
 from .sessions import resuming_context
@@ -185,8 +186,11 @@ class Nodes:
         if body and len(body) > _SEND_BYTES:  # The timeout covers each send, and is meant for silence, not for a slow link.
             headers, whole = {**headers, "Content-Length": str(len(body))}, memoryview(body)
             body = (whole[at : at + _SEND_BYTES] for at in range(0, len(whole), _SEND_BYTES))
+        if method == "GET":
+            headers = envelope.asking(headers)
         try:
-            response = self._own().pool.request(method, url, headers=headers, body=body, timeout=timeout, redirect=False, preload_content=not streams)
+            response = self._own().pool.request(method, url, headers=headers, body=body, timeout=timeout, redirect=False, preload_content=method != "GET")
+            response = response if streams else envelope.opened(response)
             refusal = response.data if response.status >= 300 else b""
         except urllib3.exceptions.NewConnectionError as error:
             raise _Passing(str(error), may_land=False) from error

@@ -110,23 +110,6 @@ func (c *Conn) Context() context.Context { return c.wire.ctx }
 // Abort closes the connection from any goroutine, and does not block.
 func (c *Conn) Abort() { c.wire.cancel() }
 
-// Reset aborts the connection in a way that its client cannot take for an orderly end.
-func (c *Conn) Reset() {
-	c.ResetOnClose(true)
-	_ = c.wire.Conn.Close()
-}
-
-// ResetOnClose says whether the kernel is to reset the connection when it is closed, even by the death of the process.
-func (c *Conn) ResetOnClose(reset bool) {
-	seconds := -1
-	if reset {
-		seconds = 0
-	}
-	if tcp, ok := c.wire.Conn.(interface{ SetLinger(int) error }); ok {
-		_ = tcp.SetLinger(seconds) // fails only if the client has gone
-	}
-}
-
 // CloseWrite tells the client that nothing more will be sent.
 func (c *Conn) CloseWrite() {
 	for _, layer := range []net.Conn{c.Conn, c.wire.Conn} {

@@ -224,8 +224,11 @@ func TestAFailedReadIsAnErrorBeforeTheFirstByteAndAnAbortAfter(t *testing.T) {
 	if a := f.send(t, getRows, ""); a.StatusCode != http.StatusOK || !errors.Is(a.err, io.ErrUnexpectedEOF) {
 		t.Errorf("a stream that failed part-way ended with %d, %v", a.StatusCode, a.err)
 	}
-	if _, err := io.ReadAll(dial(t, f.url, getRows+" HTTP/1.0", "\r\n")); err == nil {
-		t.Error("in HTTP/1.0, a stream that failed part-way ended as if whole")
+	if a := f.sendOld(t, getRows, ""); a.StatusCode < http.StatusBadRequest {
+		t.Errorf("in HTTP/1.0, a stream that failed part-way was answered with %d", a.StatusCode)
+	}
+	if content, whole := unwrap(f.sendOld(t, getRows, envelopeType).body); whole || content == "" {
+		t.Errorf("an envelope that failed part-way has %d bytes, and is whole: %t", len(content), whole)
 	}
 	if a := f.send(t, getRows+"?after=599", "").expect(t, 503); a.Header.Get(versionHeader) != "" {
 		t.Error("an error names a version")

@@ -2,38 +2,106 @@ package httpapi
 
 import (
 	"bufio"
+	"encoding/binary"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 )
 
-// In HTTP/1.0, which proxies still speak, an orderly close says that the answer is whole.
-func TestAnAnswerThatEndsByClosingIsResetUnlessItIsWhole(t *testing.T) {
-	for _, whole := range []bool{true, false} {
-		proceed := make(chan struct{})
-		server := newServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+// sendOld asks in HTTP/1.0, as nginx does by default.
+func (f *fake) sendOld(t *testing.T, request, accept string) answer {
+	t.Helper()
+	return whole(t, openOld(t, f.url, request, accept))
+}
+
+func openOld(t *testing.T, url, request, accept string) *http.Response {
+	t.Helper()
+	conn := dial(t, url, request+" HTTP/1.0", "Accept: "+accept+"\r\n\r\n")
+	response, err := http.ReadResponse(bufio.NewReader(conn), httptest.NewRequest(http.MethodGet, "/", nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return response
+}
+
+// unwrap returns what an envelope holds, and whether it ends as a whole one does.
+func unwrap(envelope string) (content string, whole bool) {
+	var pieces strings.Builder
+	for len(envelope) >= 4 {
+		length := int(binary.BigEndian.Uint32([]byte(envelope[:4])))
+		if envelope = envelope[4:]; length == 0 || length > len(envelope) {
+			return pieces.String(), length == 0 && envelope == ""
+		}
+		pieces.WriteString(envelope[:length])
+		envelope = envelope[length:]
+	}
+	return pieces.String(), false
+}
+
+func TestEveryStreamShowsItsEndInHTTP10(t *testing.T) {
+	f := serve(t)
+	for range 40 {
+		f.send(t, postRows, strings.Repeat(oneRow, 500)).expect(t, 200)
+	}
+	for _, request := range []string{
+		getRows, getRows + "?limit=0", getRows + "?follow=true&limit=0", getRows + "?follow=true&limit=700",
+		"GET /v1/tables/scans/rejects", "GET /v1/tables/scans/versions", "GET /v1/tables",
+	} {
+		for _, format := range []string{ndjsonType, csvType, arrowType} {
+			if format != ndjsonType && strings.Contains(request, "follow") {
+				continue
+			}
+			want := f.send(t, request, "", "Accept", format).expect(t, 200)
+			old := f.sendOld(t, request, format).expect(t, 200)
+			if old.body != want.body || old.ContentLength != int64(len(want.body)) || old.Header.Get("Content-Type") != want.Header.Get("Content-Type") {
+				t.Errorf("%s as %s: got %d bytes of %d, with %v", request, format, len(old.body), len(want.body), old.Header)
+			}
+			both := format + ", " + envelopeType
+			for _, a := range []answer{f.sendOld(t, request, both), f.send(t, request, "", "Accept", both)} {
+				if content, whole := unwrap(a.expect(t, 200).body); content != want.body || !whole || a.Header.Get("Content-Type") != envelopeType {
+					t.Errorf("%s as %s in %s: the envelope has %d bytes of %d, and is whole: %t", request, format, a.Proto, len(content), len(want.body), whole)
+				}
+			}
+		}
+	}
+}
+
+func TestHTTP10NeedsAnEnvelopeForALongAnswerAndToFollow(t *testing.T) {
+	f := serve(t)
+	batch := strings.Repeat(`{"parcel":"`+strings.Repeat("p", 1000)+`","grams":5}`+"\n", 20)
+	for range maxGathered/20_000 + 1 {
+		f.send(t, postRows, batch).expect(t, 200)
+	}
+	for _, format := range []string{ndjsonType, csvType, arrowType} {
+		f.sendOld(t, getRows, format).expect(t, 406, "needs_http_1_1", "proxy_http_version 1.1")
+		if content, whole := unwrap(f.sendOld(t, getRows, format+","+envelopeType).expect(t, 200).body); !whole || len(content) <= maxGathered {
+			t.Errorf("as %s the envelope has %d bytes, and is whole: %t", format, len(content), whole)
+		}
+	}
+	const follow = getRows + "?follow=true&where=grams.eq.7"
+	f.sendOld(t, follow, "").expect(t, 406, "needs_http_1_1", "follower")
+	follower := openOld(t, f.url, follow, envelopeType)
+	const row = `{"parcel":"new","grams":7}` + "\n"
+	f.send(t, postRows, row).expect(t, 200)
+	piece := make([]byte, 4+len(row))
+	if _, err := io.ReadFull(follower.Body, piece); err != nil || string(piece[4:]) != row || follower.Header.Get("X-Accel-Buffering") != "no" {
+		t.Errorf("the follower got %q and %v, with %v", piece, err, follower.Header)
+	}
+}
+
+// The Iceberg endpoint and the metrics give no length themselves.
+func TestAnyOtherAnswerHasALengthInHTTP10(t *testing.T) {
+	const rows = 10_000
+	url := listen(t, newServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		for range rows {
 			io.WriteString(w, oneRow)
-			http.NewResponseController(w).Flush()
-			<-proceed
-			io.WriteString(w, strings.Repeat(oneRow, 10_000))
-		}))
-		conn := dial(t, listen(t, server), "GET / HTTP/1.0", "\r\n")
-		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-		if err != nil {
-			t.Fatal(err)
 		}
-		if whole {
-			close(proceed)
-			time.Sleep(100 * time.Millisecond) // A reset would destroy what is still on its way.
-		} else {
-			server.Close() // The handler has no say, as when the node is killed.
-			defer close(proceed)
-		}
-		if body, err := io.ReadAll(response.Body); (err == nil) != whole {
-			t.Errorf("an answer of %d bytes ended with %v", len(body), err)
-		}
+	})))
+	if a := whole(t, openOld(t, url, "GET /", "")); a.body != strings.Repeat(oneRow, rows) || a.ContentLength != int64(len(a.body)) {
+		t.Errorf("an answer of %d bytes has the length %d", len(a.body), a.ContentLength)
 	}
 }
 

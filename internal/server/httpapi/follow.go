@@ -48,6 +48,7 @@ func (f followed) Start(version uint64, of scan.Generation) error {
 		return err
 	}
 	f.stream.w.Header().Set(generationHeader, of.String())
+	f.stream.w.Header().Set("X-Accel-Buffering", "no") // or nginx would hold rows back until it has a buffer full
 	if f.stream.describe(ndjsonType, version); f.stream.r.Method == http.MethodHead {
 		return errOnlyHeaders
 	}

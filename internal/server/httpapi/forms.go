@@ -160,7 +160,8 @@ func (h *handler) inflate(ctx context.Context, charge *admission.Write, b *body,
 		}
 	}
 	if errors.Is(err, zstd.ErrWindowSizeExceeded) || errors.Is(err, zstd.ErrDecoderSizeExceeded) {
-		return tooLarge(h.MaxBody)
+		return fmt.Errorf("%w: zstd's header names a window or a content of over %d bytes, so compress without --long or --ultra, and send at most %d bytes in each request",
+			errTooLarge, max(h.MaxBody, httpZstdWindow), h.MaxBody)
 	}
 	return table.Invalidf("the body is damaged, or not compressed as its Content-Encoding says")
 }

@@ -43,7 +43,7 @@ func TestCompressedBodies(t *testing.T) {
 		send(strings.Repeat(compress(t, encoding, strings.Repeat(" ", testMaxBody)), 300)).expect(t, 413, "not_written")
 	}
 	const hugeWindow = "\x28\xb5\x2f\xfd\x00\xa0\x09\x00\x00x" // asks for 1 GiB to send one byte
-	f.send(t, postRows, hugeWindow, "Content-Encoding", "zstd").expect(t, 413)
+	f.send(t, postRows, hugeWindow, "Content-Encoding", "zstd").expect(t, 413, "window", "--long")
 	f.send(t, postRows, oneRow, "Content-Encoding", "br").expect(t, 415, "not_written")
 	f.send(t, postRows, oneRow, "Content-Type", "application/x-www-form-urlencoded").expect(t, 415, ndjsonType)
 	f.send(t, "GET /v1/tables/scans", "").expect(t, 200, `"version":4`)

@@ -40,9 +40,11 @@ paths:
                   tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
                   next: {type: string, description: "The `after` of the next page, if there is one."}
                   unreadable: {type: array, items: {type: integer}, description: The ids of tables that are missing here because the catalog's copy of them is damaged.}
+            application/vnd.turntable.envelope: {}
         "400": &refused {$ref: "#/components/responses/Refused"}
         "401": *refused
         "403": *refused
+        "406": *refused
         "503": &later {$ref: "#/components/responses/Later"}
 
   /v1/tables/{table}:
@@ -379,6 +381,7 @@ paths:
       description: >-
         Sees every write acknowledged before the request began. Accept chooses the format.
         A stream that fails part-way is broken off, never ended as if whole.
+        If Accept also names application/vnd.turntable.envelope, the body marks its own end.
       parameters:
         - {$ref: "#/components/parameters/Generation"}
         - name: version
@@ -445,10 +448,12 @@ paths:
             application/x-ndjson: {}
             text/csv: {}
             application/vnd.apache.arrow.stream: {}
+            application/vnd.turntable.envelope: {}
         "400": *refused
         "401": *refused
         "403": *refused
         "404": *refused
+        "406": *refused
         "409": *refused
         "410": *refused
         "429": *later
@@ -477,11 +482,13 @@ paths:
           headers: *versioned
           content:
             application/x-ndjson:
-              schema: {$ref: "#/components/schemas/Reject"}
+              schema: {type: array, items: {$ref: "#/components/schemas/Reject"}}
+            application/vnd.turntable.envelope: {}
         "400": *refused
         "401": *refused
         "403": *refused
         "404": *refused
+        "406": *refused
         "409": *refused
         "429": *later
         "503": *later
@@ -528,10 +535,12 @@ paths:
           content:
             application/x-ndjson:
               schema: {type: array, items: {$ref: "#/components/schemas/Version"}}
+            application/vnd.turntable.envelope: {}
         "400": *refused
         "401": *refused
         "403": *refused
         "404": *refused
+        "406": *refused
         "409": *refused
         "410": *refused
         "429": *later
@@ -728,9 +737,11 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: *token}, next: {type: string}}}
+            application/vnd.turntable.envelope: {}
         "400": *refused
         "401": *refused
         "403": *refused
+        "406": *refused
         "503": *later
 
   /v1/tokens/{name}:
@@ -1150,7 +1161,7 @@ components:
           enum:
             [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
              method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
-             body_too_large, unsupported_media_type, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased,
+             body_too_large, unsupported_media_type, needs_http_1_1, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased,
              key_reused, version_expired, token_not_found, token_exists, topic_not_found, overloaded, quota_exceeded, unavailable, outcome_unknown]
           x-enumDescriptions:
             invalid_request: Correct the request. A bad row is named by its line or item, and its column. A path with `//`, `.` or `..` is refused, and never redirected.
@@ -1173,6 +1184,7 @@ components:
             version_expired: Rows of that version have been erased, or retention has trimmed it. Ask for a later one, or read with `partial=true`.
             body_too_large: Split the write.
             unsupported_media_type: Set `Content-Type`. By itself, `curl -d` sends that of a form.
+            needs_http_1_1: The request came in HTTP/1.0, probably from a proxy, and is for a follower or for over 4 MiB. Have the proxy use HTTP/1.1, or ask for an envelope.
             key_reused: This name belongs to a write with another body. Give each new write a new name.
             quota_exceeded: The token is over its quota, on all nodes. Wait for `Retry-After`.
             overloaded: Try another node now, or this one after `Retry-After`.

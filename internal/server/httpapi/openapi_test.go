@@ -102,7 +102,7 @@ func TestTheDescriptionHasExactlyTheRoutesParametersAndCodes(t *testing.T) {
 		same("parameters of "+path, described, append(slices.Clip(names), generationHeader))
 	}
 	rows := description.Paths.Value("/v1/tables/{table}/rows")
-	same("formats of reads", slices.Collect(maps.Keys(rows.Get.Responses.Status(200).Value.Content)), slices.Collect(maps.Keys(writers)))
+	same("formats of reads", slices.Collect(maps.Keys(rows.Get.Responses.Status(200).Value.Content)), append(slices.Collect(maps.Keys(writers)), envelopeType))
 	same("formats of writes", slices.Collect(maps.Keys(rows.Post.RequestBody.Value.Content)), append(slices.Collect(maps.Keys(writers)), jsonType))
 
 	described, served = nil, nil

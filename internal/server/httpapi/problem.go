@@ -69,6 +69,7 @@ var problemKinds = []problemKind{
 	{alter.ErrColumnExists, http.StatusConflict, "column_exists", "GET the table to see its columns"},
 	{interchange.ErrTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", "send the rows as several writes"},
 	{errTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", ""},
+	{errNoChunks, http.StatusNotAcceptable, "needs_http_1_1", noChunksAdvice},
 	{errMediaType, http.StatusUnsupportedMediaType, "unsupported_media_type", ""},
 	{table.ErrNameReused, http.StatusUnprocessableEntity, "key_reused", "give each new write a new name"},
 }

@@ -45,7 +45,7 @@ const (
 	undecided framing = iota
 	byLength
 	byChunks
-	byClosing
+	byClosing // only in HTTP/1.0, for a handler that flushes. Its body must mark its own end, as an envelope does.
 	bodiless
 )
 
@@ -68,6 +68,9 @@ func newResponse(c *conn, r *http.Request, cancel func()) *response {
 func (w *response) recycle() {
 	clear(w.header)
 	w.out.Reset(nil)
+	if cap(w.pending) > shortBody {
+		w.pending = make([]byte, 0, shortBody)
+	}
 	*w = response{header: w.header, out: w.out, pending: w.pending[:0]}
 	responses.Put(w)
 }
@@ -160,7 +163,6 @@ func (w *response) begin(whole bool) {
 		w.framing, b = byChunks, append(b, "Transfer-Encoding: chunked\r\n"...)
 	default:
 		w.framing, w.last = byClosing, true
-		w.conn.ResetOnClose(true) // until it is whole, whatever ends the connection or the process
 	}
 	if !w.typed && len(w.pending) > 0 && w.framing != bodiless {
 		b = append(append(append(b, "Content-Type: "...), http.DetectContentType(w.pending)...), "\r\n"...)
@@ -185,6 +187,13 @@ func (w *response) Write(p []byte) (int, error) {
 	w.written += int64(len(p))
 	if w.length >= 0 && w.written > w.length {
 		return 0, http.ErrContentLength
+	}
+	// HTTP/1.0 has no chunks, so only a length shows that an answer is whole. A stream bounds what it leaves to this (ending.go).
+	if w.framing == undecided && w.length < 0 && !w.request.ProtoAtLeast(1, 1) {
+		if w.pending = append(w.pending, p...); len(w.pending) > shortBody {
+			w.conn.Hold(w.conn.headerBytes + cap(w.pending))
+		}
+		return len(p), nil
 	}
 	// An answer that was built in memory comes in one piece, and stays there for as long as its client likes.
 	if len(p) > shortBody && w.written == int64(len(p)) {
@@ -235,9 +244,6 @@ func (w *response) finish() bool {
 	if w.out.Flush() != nil || w.framing == byLength && w.written != w.length {
 		return false
 	}
-	if w.framing == byClosing {
-		w.conn.ResetOnClose(false)
-	}
 	switch {
 	case w.last && (w.unread != 0 || w.conn.isFarBehind()):
 		w.conn.hangUp()
@@ -249,13 +255,9 @@ func (w *response) finish() bool {
 	return err == nil
 }
 
-// breakOff ends a response so that no client takes a part for the whole. In HTTP/1.0, which
-// proxies still speak, an orderly close is how a whole one ends.
+// breakOff sends what the response has, but not its end.
 func (w *response) breakOff() {
 	if w.framing != undecided {
 		_ = w.out.Flush()
-	}
-	if !w.request.ProtoAtLeast(1, 1) {
-		w.conn.Reset()
 	}
 }

@@ -181,8 +181,12 @@ func (e *echo) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "close":
 		w.Header().Set("Connection", "close")
 	}
+	flushes := r.URL.RawQuery == "flush" || r.URL.RawQuery == "abort"
+	if connOf(r) == nil && !r.ProtoAtLeast(1, 1) && !flushes { // Ours finds the length by itself, where net/http would end by closing.
+		w.Header().Set("Content-Length", fmt.Sprint(len(text)))
+	}
 	io.WriteString(w, text)
-	if r.URL.RawQuery == "flush" || r.URL.RawQuery == "abort" {
+	if flushes {
 		http.NewResponseController(w).Flush()
 		io.WriteString(w, "more")
 	}

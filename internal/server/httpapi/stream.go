@@ -27,6 +27,10 @@ type stream struct {
 	contentType string
 	version     string // of the table, if it is about one
 	started     bool
+
+	ending   ending
+	gathered []byte  // see knownLength
+	length   [4]byte // see announce
 }
 
 // newStream also returns the context for all that the response needs. Whatever is taken with
@@ -35,7 +39,7 @@ func newStream(w http.ResponseWriter, r *http.Request) (context.Context, *stream
 	request := &limit.Request{Abort: func(error) {
 		_ = http.NewResponseController(w).SetWriteDeadline(longAgo) // fails only on a closed connection
 	}}
-	return limit.WithRequest(r.Context(), clientOf(r), request), &stream{w: w, r: r, request: request}
+	return limit.WithRequest(r.Context(), clientOf(r), request), &stream{w: w, r: r, request: request, ending: endingFor(r)}
 }
 
 // describe sets the headers.
@@ -43,12 +47,25 @@ func (s *stream) describe(contentType string, version uint64) {
 	s.contentType, s.version = contentType, strconv.FormatUint(version, 10)
 }
 
-// Write sends p piece by piece, each with a fresh deadline.
-func (s *stream) Write(p []byte) (sent int, err error) {
+func (s *stream) Write(p []byte) (int, error) {
+	if s.ending == knownLength {
+		return s.gather(p)
+	}
+	return s.put(p)
+}
+
+// put sends p piece by piece, each with a fresh deadline.
+func (s *stream) put(p []byte) (sent int, err error) {
 	for sent < len(p) && err == nil {
 		s.start()
 		err = s.request.Send(func() error {
-			n, err := s.w.Write(p[sent:min(sent+streamBuffer, len(p))])
+			piece := p[sent:min(sent+streamBuffer, len(p))]
+			if s.ending == envelope {
+				if err := s.announce(len(piece)); err != nil {
+					return err
+				}
+			}
+			n, err := s.w.Write(piece)
 			sent += n
 			return err
 		})
@@ -59,9 +76,18 @@ func (s *stream) Write(p []byte) (sent int, err error) {
 func (s *stream) start() {
 	if !s.started {
 		s.started = true
-		s.w.Header().Set("Content-Type", s.contentType)
+		header := s.w.Header()
+		header.Set("Vary", "Accept")
+		header.Set("Content-Type", s.contentType)
 		if s.version != "" {
-			s.w.Header().Set(versionHeader, s.version)
+			header.Set(versionHeader, s.version)
+		}
+		if s.ending == envelope {
+			header.Set("Content-Type", envelopeType)
+		}
+		// Without this, a response in HTTP/1.0 would hold all of an envelope back. A client that has gone fails the next write.
+		if s.ending == envelope && !s.r.ProtoAtLeast(1, 1) {
+			_ = http.NewResponseController(s.w).Flush()
 		}
 	}
 	// This fails only on a closed connection, which the next write reports.
@@ -70,6 +96,9 @@ func (s *stream) start() {
 
 // flush sends the client all that has been written, even if that is only the headers.
 func (s *stream) flush() error {
+	if s.ending == knownLength {
+		return errCannotFollow
+	}
 	s.start()
 	return s.request.Send(http.NewResponseController(s.w).Flush)
 }
@@ -87,12 +116,12 @@ func (h *handler) send(ctx context.Context, s *stream, produce func(*bufio.Write
 }
 
 // end ends a stream. If it has failed after bytes have left, the connection is broken off
-// without the closing chunk, so that no client takes a part for the whole.
+// without its ending, so that no client takes a part for the whole.
 func (h *handler) end(ctx context.Context, s *stream, err error) error {
-	switch {
-	case err == nil:
-		s.start()
-	case s.started:
+	if err == nil {
+		err = s.seal()
+	}
+	if err != nil && s.started {
 		if errors.Is(err, limit.ErrStalled) {
 			h.gaveWay.Inc()
 		} else if ctx.Err() == nil {
