@@ -19,7 +19,7 @@ def case():
         c.append("scans", "".join(f'{{"id":{i},"val":"parcel-{i:060d}"}}\n' for i in range(first, first + BATCH))).ok()
     url = nginx(c, 2)
     start = lambda *words: subprocess.Popen([BINARY, *words, "--url", url, "--token", c.token, "--retry-for", "2s"], stdout=subprocess.PIPE)
-    curl = lambda path: subprocess.run(["curl", "-sS", "--fail-with-body", "-H", f"Authorization: Bearer {c.token}", url + path], capture_output=True, text=True)
+    curl = lambda path: subprocess.run(["curl", "-sS", "--fail-with-body", "-H", f"Authorization: Bearer {c.token}", url + path], check=False, capture_output=True, text=True)
     counts = {"ndjson": lambda out: out.count(b"\n"), "csv": lambda out: out.count(b"\n") - 1, "arrow": lambda out: pyarrow.ipc.open_stream(out).read_all().num_rows}
 
     for form, count in counts.items():
