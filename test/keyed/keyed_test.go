@@ -4,7 +4,6 @@ package keyed
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
