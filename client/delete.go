@@ -19,6 +19,8 @@ type Delete struct {
 	Generation string
 	// Rejects removes rejects instead of rows. Where is then on version, token and received_at.
 	Rejects bool
+	// RemoveKeys lets Where name the version, writer or arrival of a keyed table's rows. Those keys go, and no earlier row of theirs comes back.
+	RemoveKeys bool
 }
 
 // UnknownDeleteError means that the client gave up on a delete that may have landed. Any other
@@ -54,8 +56,12 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 	if d.Rejects {
 		content = "/rejects?"
 	}
+	query := url.Values{"where": d.Where}
+	if d.RemoveKeys {
+		query.Set("remove_keys", "true")
+	}
 	r := &request{
-		method: http.MethodDelete, path: tablePath(table) + content + url.Values{"where": d.Where}.Encode(),
+		method: http.MethodDelete, path: tablePath(table) + content + query.Encode(),
 		header: http.Header{"Idempotency-Key": {d.Key}, generationHeader: {d.Generation}}, into: &receipt, long: true,
 	}
 	err = c.do(ctx, r)

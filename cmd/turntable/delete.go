@@ -12,6 +12,7 @@ import (
 
 func deleteCommand() *cobra.Command {
 	var where []string
+	var removeKeys bool
 	cmd := &cobra.Command{
 		Use:   "delete TABLE --where FILTER",
 		Short: "Delete the rows that match",
@@ -22,9 +23,11 @@ func deleteCommand() *cobra.Command {
 		Annotations: namesATable,
 	}
 	cmd.Flags().StringArrayVarP(&where, "where", "w", nil, whereUsage)
+	// No gain to measure. Off because it looks like an undo, and is none. Give it if those keys are to go (journal/r7-undoing-in-keyed-tables.md).
+	cmd.Flags().BoolVar(&removeKeys, "remove-keys", false, "in a keyed table, allow a filter on the version, writer or arrival, although no earlier row of those keys comes back")
 	consent := asksFirst(cmd)
 	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
-		return s.Delete(ctx, args[0], where, consent())
+		return s.Delete(ctx, args[0], where, removeKeys, consent())
 	})
 }
 

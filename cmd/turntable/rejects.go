@@ -32,6 +32,7 @@ func rescueCommand() *cobra.Command {
 func rejectsCommand() *cobra.Command {
 	var q client.Query
 	var records, resend, kafka bool
+	var vouched cli.ResendOptions
 	cmd := &cobra.Command{
 		Use:         "rejects TABLE",
 		Short:       "Show the records that were acknowledged but could not be rows",
@@ -48,11 +49,16 @@ func rejectsCommand() *cobra.Command {
 	// Turns rejects into rows without losing or doubling any, which is no gain to measure. Off because it writes and deletes, where the
 	// command otherwise only shows. Give it once the table can take those rows (journal/r4-32-rejects-were-lost-when-reloaded.md).
 	cmd.Flags().BoolVar(&resend, "resend", false, "send them again, and delete those that have landed as rows or as new rejects")
+	// Neither has a gain to measure. Off because only the user can know that no row becomes wrong (journal/r7-undoing-in-keyed-tables.md).
+	cmd.Flags().BoolVar(&vouched.ReplaceLater, "replace-later", false, "with --resend, in a keyed table without newest_by: let a record replace its key's later row")
+	cmd.Flags().BoolVar(&vouched.DecimalPoint, "decimal-point", false, "with --resend: 1.200 in CSV is 1.2, even if no other value of its column shows that")
 	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
 		if resend && (records || q.Limit != 0) {
 			return errors.New("--resend goes with neither --records nor --limit")
+		} else if !resend && vouched != (cli.ResendOptions{}) {
+			return errors.New("--replace-later and --decimal-point need --resend")
 		} else if resend {
-			return s.Resend(ctx, args[0], q)
+			return s.Resend(ctx, args[0], q, vouched)
 		}
 		if kafka {
 			q.Columns = client.KafkaColumns("version", "token", "received_at", "error", "record")

@@ -15,7 +15,7 @@ import (
 
 // Delete removes the rows that match all the filters. It counts them before it asks, and the
 // generation ties the filters, the count and the delete to one table.
-func (s *Session) Delete(ctx context.Context, name string, filters []string, consent Consent) error {
+func (s *Session) Delete(ctx context.Context, name string, filters []string, removeKeys bool, consent Consent) error {
 	if len(filters) == 0 {
 		return errors.New("a delete needs at least one --where, such as --where parcel=P00042")
 	}
@@ -27,7 +27,7 @@ func (s *Session) Delete(ctx context.Context, name string, filters []string, con
 	if err != nil {
 		return err
 	}
-	d := client.Delete{Where: where, Generation: t.Generation}
+	d := client.Delete{Where: where, Generation: t.Generation, RemoveKeys: removeKeys}
 	if !consent.Yes {
 		matches, err := s.countRows(ctx, name, d)
 		if err == nil {

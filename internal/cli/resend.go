@@ -24,11 +24,23 @@ const (
 	versionsPerDelete = 500
 )
 
+// ResendOptions has what the user vouches for.
+type ResendOptions struct {
+	// ReplaceLater lets a reject replace its key's later row, in a keyed table without newest_by.
+	ReplaceLater bool
+	// DecimalPoint says that 1.200 in CSV is 1.2.
+	DecimalPoint bool
+}
+
+var errWouldReplace = errors.New("the table has a key and no newest_by, so a reject that lands now would undo any later write, removal or delete of its key. " +
+	"Nothing has been sent. Save the records with --records and load those that are still current, or give --replace-later to send them all")
+
 // resender sends rejects again, and deletes a version's once all of them have landed, as rows or as new rejects.
 // Each write is named after the one that its rejects came in, so a second run repeats it and adds nothing.
 type resender struct {
 	client *client.Client
 	table  client.Table
+	opts   ResendOptions
 
 	doubts map[uint64]error // about the versions that are not sent, since a value could change
 
@@ -54,8 +66,8 @@ type piece struct {
 }
 
 // Resend tries a table's rejects again. Only those that have landed again are deleted.
-func (s *Session) Resend(ctx context.Context, name string, q client.Query) (err error) {
-	r := resender{client: s.Client, doubts: map[uint64]error{}}
+func (s *Session) Resend(ctx context.Context, name string, q client.Query, opts ResendOptions) (err error) {
+	r := resender{client: s.Client, opts: opts, doubts: map[uint64]error{}}
 	if r.table, err = s.Client.Table(ctx, name); err != nil {
 		return err
 	}
@@ -112,7 +124,7 @@ func (s *screen) take(reject client.Reject) {
 	if form := s.forms.next(reject); form != s.form || reject.Version != s.of {
 		s.judge()
 		if s.of, s.form = reject.Version, form; form.isCSV {
-			s.records = load.NewRejectedCSV(s.table, form.header)
+			s.records = load.NewRejectedCSV(s.table, form.header, s.opts.DecimalPoint)
 		} else {
 			s.records = load.NewRejectedJSON(s.table)
 		}
@@ -143,12 +155,23 @@ func (r *resender) save(ctx context.Context, after uint64, spool *os.File) error
 		if err != nil {
 			return err
 		}
-		screened.take(reject)
+		if screened.take(reject); r.wouldReplace(reject, screened.form) {
+			return errWouldReplace
+		}
 	}
 	screened.judge()
 	err := out.Flush()
 	_, seekErr := spool.Seek(0, io.SeekStart)
 	return errors.Join(err, seekErr)
+}
+
+// wouldReplace reports whether a reject would be sent, and would then win over its key's later changes without the user's word.
+func (r *resender) wouldReplace(reject client.Reject, form recordForm) bool {
+	if lastWins := len(r.table.Key) > 0 && r.table.NewestBy == ""; !lastWins || r.opts.ReplaceLater {
+		return false
+	}
+	line, ok := form.line(reject)
+	return ok && !r.isEvent(line)
 }
 
 func (r *resender) sendAll(ctx context.Context, spool io.Reader) error {

@@ -598,16 +598,18 @@ class Client:
         """Returns a dict for each Kafka consumer group whose topics the token may read, with its members, positions and lag_rows."""
         return self._json("GET", "/v1/consumers")["groups"]
 
-    def delete(self, table, where, *, key=None, generation=None, rejects=False):
+    def delete(self, table, where, *, key=None, generation=None, rejects=False, remove_keys=False):
         """Removes the rows that match all the filters in where, and returns a Receipt that counts them.
 
         It applies to the table of that generation, by default the present one, and never to one that
         takes the name later. If you save a key for a later repeat, save generation(table) with it.
         With rejects it removes those instead of rows, by version, token and received_at.
+        In a keyed table, a filter on the version, writer or arrival needs remove_keys, since no earlier row of those keys comes back.
         """
         name = {"key": key or uuid.uuid4().hex, "generation": generation or self.generation(table)}
         headers = {"Idempotency-Key": name["key"], "Turntable-Generation": name["generation"]}
         path = f"{_path(table)}/{'rejects' if rejects else 'rows'}?{urlencode({'where': where}, doseq=True)}"
+        path += "&remove_keys=true" if remove_keys else ""
         answer = self._nodes.request("DELETE", path, headers, None, name).json()
         return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"], former=answer.get("former", False))
 

@@ -18,9 +18,9 @@ type RejectedCSV struct {
 	code  error
 }
 
-// NewRejectedCSV takes the header as the rejects have kept it.
-func NewRejectedCSV(t client.Table, header string) *RejectedCSV {
-	r := &RejectedCSV{file: csvFile{Dialect: Dialect{table: t}, syntax: standard}, exact: new(Loader).exactIn(t)}
+// NewRejectedCSV takes the header as the rejects have kept it. decimalPoint is the user's word that 1.200 is 1.2.
+func NewRejectedCSV(t client.Table, header string, decimalPoint bool) *RejectedCSV {
+	r := &RejectedCSV{file: csvFile{Dialect: Dialect{table: t, DecimalPoint: decimalPoint}, syntax: standard}, exact: new(Loader).exactIn(t)}
 	fields, _ := standard.split(nil, []byte(header)) // A node has read it.
 	for _, field := range fields {
 		name := string(valueOf(field))
@@ -55,8 +55,8 @@ func (r *RejectedCSV) Add(record []byte) {
 // Only its own column can show what 1.200 is, since load may have respelt the others.
 func (r *RejectedCSV) Doubt() error {
 	for i, e := range r.file.marks {
-		if e.either != "" && e.point == "" && (e.looksWhole() || e.comma != "") {
-			return errEitherPoint(r.file.names[i], e.either)
+		if e.either != "" && e.point == "" && !r.file.DecimalPoint {
+			return fmt.Errorf("%w (give --decimal-point if it is decimal)", errEitherPoint(r.file.names[i], e.either))
 		}
 	}
 	return r.code

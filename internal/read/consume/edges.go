@@ -30,7 +30,7 @@ func (e *edges) note(partition int32, first, last edge) {
 	if isNew || first.id < e.first[partition].id {
 		e.first[partition] = first
 	}
-	if isNew || last.id > e.last[partition].id {
+	if isNew || last.position > e.last[partition].position { // A later row's may be only a lower bound.
 		e.last[partition] = last
 	}
 	e.found |= 1 << partition
@@ -174,10 +174,19 @@ func (s *source) readEdges(ctx context.Context, e *edges, p *plan, ids table.Row
 		if partitions := w.Partitions(s.Root.Keyed); first < end && partitions == table.AllPartitions {
 			e.unplacedEnd = earliestEdge(w, end-1).position + 1
 		} else if first < end {
-			e.note(partitions.First(), earliestEdge(w, first), earliestEdge(w, end-1))
+			e.noteErased(w, partitions.First(), first, end-1)
 		}
 	}
 	return nil
+}
+
+// noteErased takes the first and last erased rows of a write. A row of it that has been read tells how many rejects came before that one.
+func (e *edges) noteErased(w table.Placed, partition int32, first, last table.RowID) {
+	highest := earliestEdge(w, last)
+	if read := e.last[partition]; e.found.Has(partition) && w.FirstRow <= read.id && read.id < last {
+		highest.position = max(highest.position, read.position+int64(last-read.id)-w.ExtraLines)
+	}
+	e.note(partition, earliestEdge(w, first), highest)
 }
 
 // earliestEdge is exact for a write that has one row for each record.

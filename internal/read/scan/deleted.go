@@ -21,7 +21,7 @@ type updates struct {
 // leaveOutDeleted takes out of a keyed table's changes the rows that deletes and expiries have removed, with the earlier rows of their keys.
 // Otherwise whoever applied the changes would be left with an older row of a deleted key.
 // A row that an update has removed counts as deleted too, unless that version brings a row which wins over it.
-func (r *Result) leaveOutDeleted(ctx context.Context, partial bool) error {
+func (r *Result) leaveOutDeleted(ctx context.Context) error {
 	var first table.RowID
 	var removals []usersRemoval
 	var settlements []table.RemovalAt // each with the id below which it has settled the rows
@@ -39,7 +39,7 @@ func (r *Result) leaveOutDeleted(ctx context.Context, partial bool) error {
 	if err != nil || len(removals) == 0 {
 		return err
 	}
-	if !partial {
+	if !r.partial {
 		if err := r.checkLosersAreKnown(ctx, first, removals, settlements); err != nil {
 			return err
 		}
@@ -131,7 +131,7 @@ func (r *Result) mayHaveLateRows(ctx context.Context) (bool, error) {
 	switch {
 	case errors.Is(err, errEnough):
 		return true, nil
-	case archive.IsDamage(err): // The read itself fails if it gets that far.
+	case r.partial && archive.IsDamage(err): // The read itself fails if it gets that far.
 		return false, nil
 	}
 	return false, err
@@ -211,8 +211,8 @@ func (s *share) enterEarlier(ctx context.Context, first table.RowID, note func(c
 	if err := enter(inFiles); err != nil {
 		return err
 	}
-	// A version is deleted because its pack is lost, and the changes after it must stay readable.
-	if err := enter(ids.Without(inFiles)); !archive.IsDamage(err) {
+	// A version is deleted because its pack is lost, and the changes after it can still be rescued.
+	if err := enter(ids.Without(inFiles)); !s.partial || !archive.IsDamage(err) {
 		return err
 	}
 	return nil

@@ -169,7 +169,8 @@ func (r *Result) showChanges(ctx context.Context, q *Query) error {
 	if err := r.withSuperseded(ctx, q.Partial); err != nil || r.left == 0 || r.after >= r.Version {
 		return err
 	}
-	return r.leaveOutDeleted(ctx, q.Partial)
+	r.partial = q.Partial
+	return r.leaveOutDeleted(ctx)
 }
 
 // withSuperseded makes r read every row that has landed after r.after. Unless partial, it fails with table.ErrExpired if any has been erased.

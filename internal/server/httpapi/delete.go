@@ -10,7 +10,7 @@ import (
 	"github.com/turntable-db/turntable/internal/write/remove"
 )
 
-var deleteParameters = []string{"where"}
+var deleteParameters, deleteRowsParameters = []string{"where"}, []string{"where", "remove_keys"}
 
 type deleteReceipt struct {
 	Table     string `json:"table"`
@@ -47,6 +47,9 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 	if r.ContentLength != 0 {
 		p.fail("a delete takes no body; give its conditions as where=COLUMN.OP.VALUE")
 	}
+	// remove_keys=true has no gain to measure. Off because such a delete looks like an undo, and is none. Give it if those keys are to go
+	// (journal/r7-undoing-in-keyed-tables.md).
+	removeKeys := p.flag("remove_keys")
 	name, err := h.scopedName(r)
 	switch {
 	case p.err != nil:
@@ -66,7 +69,7 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 		where = rejectConditions(where)
 	}
 	result, err := h.deleteInRenewed(r.Context(), remove.Request{
-		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: name,
+		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: name, RemoveKeys: removeKeys,
 		Authorize: func() (string, error) { return h.tokenName(r) }, // The token may be revoked during a long search.
 	})
 	// A search takes as long as the table needs. This fails only on a closed connection.

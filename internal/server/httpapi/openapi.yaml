@@ -353,6 +353,12 @@ paths:
           required: true
           description: COLUMN.OP.VALUE, as for a read. All must hold.
           schema: {type: array, minItems: 1, items: {type: string}}
+        - name: remove_keys
+          in: query
+          description: >-
+            In a keyed table, a filter on _turntable_version, _turntable_writer or _turntable_arrived gets 400 without this.
+            Such a delete removes those rows' keys, and no earlier row comes back.
+          schema: {type: boolean, default: false}
         - name: Idempotency-Key
           in: header
           description: Remembered for at least 15 minutes.

@@ -23,7 +23,7 @@ var knownParameters = map[string][]string{
 	"POST /v1/tables/{table}/rows":      {"unknown", "bad_rows"},
 	"POST /v1/writes":                   {"unknown", "bad_rows"},
 	"GET /v1/tables/{table}/rows":       readParameters,
-	"DELETE /v1/tables/{table}/rows":    deleteParameters,
+	"DELETE /v1/tables/{table}/rows":    deleteRowsParameters,
 	"GET /v1/tables/{table}/rejects":    rejectsParameters,
 	"DELETE /v1/tables/{table}/rejects": deleteParameters,
 	"GET /v1/tokens":                    {"after", "limit"},

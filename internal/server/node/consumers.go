@@ -38,6 +38,7 @@ func (n *Node) newDirectory(scanner *scan.Scanner, alterer alter.Alterer) *coord
 func (n *Node) coordinate() *coordinator.Service {
 	service := coordinator.New(coordinator.Config{
 		Logs: n.consumers.Logs, Access: n.consumers.Access, Quotas: n.quotas, Candidates: n.coordinators, Registerer: n.metrics.registry, Log: n.log,
+		Format:  func() table.Format { return n.writes.Status().View.Format },
 		Address: n.me.Address, Send: func(address string, m *pb.GroupMessage) { n.mesh.Send(address, mesh.Consumers, m) },
 	})
 	mesh.Handle(n.mesh, mesh.Consumers, service.Receive)

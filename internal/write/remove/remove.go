@@ -123,6 +123,8 @@ type Request struct {
 	Generation string
 	Content    table.Content
 	Where      []string
+	// RemoveKeys allows what checkNoUndo refuses.
+	RemoveKeys bool
 	// If Name is not zero, a repeat gets the first answer.
 	Name table.Name
 	// Authorize is asked once the search is over, and returns the name of the token.
@@ -141,7 +143,7 @@ func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
 	var first table.ID
 	find := r.Scanner.Find
 	for range maxAttempts {
-		found, err := find(ctx, q.Table, q.Generation, q.Content, func(*table.Root) ([]string, error) { return q.Where, nil })
+		found, err := find(ctx, q.Table, q.Generation, q.Content, func(root *table.Root) ([]string, error) { return q.Where, q.checkNoUndo(root) })
 		switch {
 		case errors.Is(err, scan.ErrAltered) && q.Generation == "":
 			continue

@@ -29,6 +29,9 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
+// formatVia lets a stored offset say on which connection it was committed.
+const formatVia = table.FormatContracts
+
 // shards is part of the stored form.
 const shards = 16
 
@@ -48,6 +51,8 @@ type Config struct {
 	Quotas *quota.Meter // optional
 	// Candidates returns the members that may be coordinators, or none while this node refuses writes.
 	Candidates func() []member.Member
+	// Format, if set, returns the cluster's.
+	Format func() table.Format
 	// Address is where peers dial this node. Send takes a message to another's Receive, or loses it.
 	Address string
 	Send    func(address string, m *pb.GroupMessage)
@@ -136,6 +141,7 @@ func (c *call) refuse(why *kerr.Error) {
 func (s *Service) serve(q Request, size int, done func(group.Reply)) {
 	c := &call{name: q.Group, token: q.Token, came: time.Now(), done: done}
 	c.Call = group.Call{Request: q.Body, ClientID: q.ClientID, Host: q.Host, Unique: rand.Text(), Confirms: q.Confirms, Connection: q.Connection, Caller: c}
+	c.MayStoreVia = s.Format != nil && s.Format().Allows(formatVia)
 	weight := int64(requestBytes + size + len(q.ClientID))
 	if !s.room.TryAcquire(weight) {
 		c.refuse(kerr.CoordinatorNotAvailable)

@@ -86,6 +86,8 @@ type Call struct {
 	Confirms uint64
 	// Connection is the same only for calls that came on one connection, and so in the order in which they were sent.
 	Connection uint64
+	// MayStoreVia says that the cluster's format allows Offset.Via.
+	MayStoreVia bool
 	// Caller is for whoever sends the replies.
 	Caller any
 }
@@ -155,7 +157,7 @@ func (g *Group) Changed() bool {
 
 // ChangeSize is about how many bytes it takes to store what TakeChange would return.
 func (g *Group) ChangeSize() (size int) {
-	const storedOffsetBytes = 16
+	const storedOffsetBytes, viaBytes = 16, 27
 	if g.change.Membership != nil {
 		size = g.Size() - g.sizeOfOffsets
 	}
@@ -163,7 +165,7 @@ func (g *Group) ChangeSize() (size int) {
 		size += len(topic) + len(partitions)*storedOffsetBytes
 		for _, o := range partitions {
 			if o != nil {
-				size += len(o.Metadata)
+				size += len(o.Metadata) + int(min(o.Via, 1))*viaBytes
 			}
 		}
 	}

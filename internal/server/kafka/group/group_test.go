@@ -237,6 +237,32 @@ func TestAChallengeLapsesWithTheNextCommit(t *testing.T) {
 	}
 }
 
+// The member may have gone back on a new connection, while its older commit was still on its way.
+func TestANewCoordinatorChallengesACommitFromAnotherConnection(t *testing.T) {
+	for _, stores := range []bool{false, true} {
+		w, member := newWorld(t), &consumer{instance: new("a")}
+		for range 2 {
+			w.act(member)
+			w.pass(time.Second)
+		}
+		commit := func(offset int64, connection uint64) group.Reply {
+			q := commitOf(member.id, member.generation, offset)
+			q.InstanceID = member.instance
+			return w.send(group.Call{Request: q, Connection: connection, MayStoreVia: stores})[0]
+		}
+		if codeOf(commit(500, 2)) != 0 {
+			t.Fatal("the first commit was refused")
+		}
+		w.failOver()
+		if late := commit(2000, 1); late.Challenge == 0 || late.RivalAge == 0 || w.Offsets["t"][0].Offset != 500 {
+			t.Fatalf("a late commit got %+v, and the group is at %d", late, w.Offsets["t"][0].Offset)
+		}
+		if taken := codeOf(commit(600, 2)) == 0; taken != stores {
+			t.Fatalf("the next commit on the same connection: taken is %t, where storing the connection is %t", taken, stores)
+		}
+	}
+}
+
 func TestAGroupIsBounded(t *testing.T) {
 	offsets, joins := newWorld(t), newWorld(t)
 	commit := func(topic int) int16 {

@@ -16,6 +16,8 @@ import (
 type Offset struct {
 	Offset   int64  `json:"offset"`
 	Metadata []byte `json:"metadata,omitempty"`
+	// Via is the Call.Connection of a member's commit, or 0. It spares that member a challenge by the next coordinator.
+	Via uint64 `json:"via,omitempty"`
 
 	committed  time.Duration // or 0, if that was under an earlier coordinator
 	member     string
@@ -103,7 +105,9 @@ func (g *Group) commit(now time.Duration, c *Call, q *kmsg.OffsetCommitRequest) 
 	for _, t := range q.Topics {
 		for _, p := range t.Partitions {
 			o := offsetOf(now, &p)
-			o.member, o.connection = q.MemberID, c.Connection
+			if o.member, o.connection = q.MemberID, c.Connection; c.MayStoreVia && q.MemberID != "" {
+				o.Via = c.Connection
+			}
 			g.setOffset(t.Topic, p.Partition, o)
 			g.change.Offsets.put(t.Topic, p.Partition, o)
 		}
@@ -120,8 +124,12 @@ func (o *Offset) mayBeNewerThan(c *Call, q *kmsg.OffsetCommitRequest, offset int
 	return offset < o.Offset || o.cameAnotherWay(c, q)
 }
 
-// cameAnotherWay reports whether q's member committed o on another connection.
+// cameAnotherWay reports whether q's member may have committed o on another connection.
+// An earlier coordinator has not stored who made a commit, so any member may have made one of those.
 func (o *Offset) cameAnotherWay(c *Call, q *kmsg.OffsetCommitRequest) bool {
+	if o.committed == 0 {
+		return q.MemberID != "" && o.Via != c.Connection
+	}
 	return q.MemberID != "" && o.member == q.MemberID && o.connection != c.Connection
 }
 
