@@ -40,9 +40,11 @@ paths:
                   tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
                   next: {type: string, description: "The `after` of the next page, if there is one."}
                   unreadable: {type: array, items: {type: integer}, description: The ids of tables that are missing here because the catalog's copy of them is damaged.}
+            application/vnd.turntable.envelope: {}
         "400": &refused {$ref: "#/components/responses/Refused"}
         "401": *refused
         "403": *refused
+        "406": *refused
         "503": &later {$ref: "#/components/responses/Later"}
 
   /v1/tables/{table}:
@@ -113,6 +115,7 @@ paths:
         "404": *refused
         "409": *refused
         "413": *refused
+        "428": *refused
         "429": *later
         "503": *later
         "504": &unknown {$ref: "#/components/responses/Unknown"}
@@ -130,6 +133,7 @@ paths:
         "404": *refused
         "409": *refused
         "413": *refused
+        "428": *refused
         "429": *later
         "503": *later
         "504": *unknown
@@ -209,6 +213,7 @@ paths:
         "404": *refused
         "409": *refused
         "413": *refused
+        "428": *refused
         "429": *later
         "503": *later
         "504": *unknown
@@ -353,6 +358,12 @@ paths:
           required: true
           description: COLUMN.OP.VALUE, as for a read. All must hold.
           schema: {type: array, minItems: 1, items: {type: string}}
+        - name: remove_keys
+          in: query
+          description: >-
+            In a keyed table, a filter on _turntable_version, _turntable_writer or _turntable_arrived gets 400 without this.
+            Such a delete removes those rows' keys, and no earlier row comes back.
+          schema: {type: boolean, default: false}
         - name: Idempotency-Key
           in: header
           description: Remembered for at least 15 minutes.
@@ -370,6 +381,7 @@ paths:
         "404": *refused
         "409": *refused
         "422": *refused
+        "428": *refused
         "429": *later
         "503": *later
         "504": *unknown
@@ -379,6 +391,7 @@ paths:
       description: >-
         Sees every write acknowledged before the request began. Accept chooses the format.
         A stream that fails part-way is broken off, never ended as if whole.
+        If Accept also names application/vnd.turntable.envelope, the body marks its own end.
       parameters:
         - {$ref: "#/components/parameters/Generation"}
         - name: version
@@ -445,10 +458,12 @@ paths:
             application/x-ndjson: {}
             text/csv: {}
             application/vnd.apache.arrow.stream: {}
+            application/vnd.turntable.envelope: {}
         "400": *refused
         "401": *refused
         "403": *refused
         "404": *refused
+        "406": *refused
         "409": *refused
         "410": *refused
         "429": *later
@@ -477,11 +492,13 @@ paths:
           headers: *versioned
           content:
             application/x-ndjson:
-              schema: {$ref: "#/components/schemas/Reject"}
+              schema: {type: array, items: {$ref: "#/components/schemas/Reject"}}
+            application/vnd.turntable.envelope: {}
         "400": *refused
         "401": *refused
         "403": *refused
         "404": *refused
+        "406": *refused
         "409": *refused
         "429": *later
         "503": *later
@@ -499,6 +516,7 @@ paths:
           in: header
           description: Remembered for at least 15 minutes.
           schema: *name
+        - $ref: "#/components/parameters/Generation"
       responses:
         "200":
           description: The delete is durable. rows counts the rejects that this version removed.
@@ -509,7 +527,9 @@ paths:
         "401": *refused
         "403": *refused
         "404": *refused
+        "409": *refused
         "422": *refused
+        "428": *refused
         "429": *later
         "503": *later
         "504": *unknown
@@ -528,10 +548,12 @@ paths:
           content:
             application/x-ndjson:
               schema: {type: array, items: {$ref: "#/components/schemas/Version"}}
+            application/vnd.turntable.envelope: {}
         "400": *refused
         "401": *refused
         "403": *refused
         "404": *refused
+        "406": *refused
         "409": *refused
         "410": *refused
         "429": *later
@@ -728,9 +750,11 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: *token}, next: {type: string}}}
+            application/vnd.turntable.envelope: {}
         "400": *refused
         "401": *refused
         "403": *refused
+        "406": *refused
         "503": *later
 
   /v1/tokens/{name}:
@@ -890,7 +914,7 @@ components:
       in: header
       description: >-
         The value of this header in the answer to a read or a description. If the table has been replaced
-        or altered since, the answer is 409 table_altered.
+        or altered since, the answer is 409 table_altered. A delete, a drop and a new retention rule need it, and get 428 without.
       schema: {type: string}
     Epoch:
       name: Turntable-Epoch
@@ -968,7 +992,8 @@ components:
         name: {type: string}
         table: {type: string}
         evolve: {type: boolean, description: "Records may create the table, and add and widen its columns."}
-        envelope: {type: string, enum: [debezium], description: "Records are its change events, for a keyed table."}
+        envelope: {type: string, enum: [debezium], description: "Records are its change events, for a keyed table. A table can have one such topic."}
+        source_table: {type: string, description: "The table that those events come from, as `TABLE` or `SCHEMA.TABLE`, if the topic's name does not end with it."}
     Column:
       type: object
       required: [name, type]
@@ -1150,7 +1175,7 @@ components:
           enum:
             [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
              method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
-             body_too_large, unsupported_media_type, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased,
+             body_too_large, unsupported_media_type, needs_http_1_1, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased, generation_required,
              key_reused, version_expired, token_not_found, token_exists, topic_not_found, overloaded, quota_exceeded, unavailable, outcome_unknown]
           x-enumDescriptions:
             invalid_request: Correct the request. A bad row is named by its line or item, and its column. A path with `//`, `.` or `..` is refused, and never redirected.
@@ -1168,11 +1193,13 @@ components:
             column_exists: The name belongs to a column of another type, or is not free for a rename.
             token_exists: Revoke that token first, or choose another name.
             table_altered: The table has changed since the `Turntable-Generation` that you sent. Or you sent none, and the request may be meant for a former table of this name.
+            generation_required: The request can remove rows or values, so it needs `Turntable-Generation`. The answer has that header for the table as it is now.
             overtaken: The name may have changed hands since the `Turntable-Revision` that you sent.
             table_erased: The table of this `Turntable-Generation` has been erased, so nobody can tell whether the write had landed in it.
             version_expired: Rows of that version have been erased, or retention has trimmed it. Ask for a later one, or read with `partial=true`.
             body_too_large: Split the write.
             unsupported_media_type: Set `Content-Type`. By itself, `curl -d` sends that of a form.
+            needs_http_1_1: The request came in HTTP/1.0, probably from a proxy, and is for a follower or for over 4 MiB. Have the proxy use HTTP/1.1, or ask for an envelope.
             key_reused: This name belongs to a write with another body. Give each new write a new name.
             quota_exceeded: The token is over its quota, on all nodes. Wait for `Retry-After`.
             overloaded: Try another node now, or this one after `Retry-After`.
