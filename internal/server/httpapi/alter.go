@@ -133,7 +133,7 @@ func (h *handler) patchTable(w http.ResponseWriter, r *http.Request) error {
 		case request.Publish != nil:
 			return h.planPublishing(r.Context(), request.Publish, s)
 		case request.SortBy != nil:
-			return h.planSorting(r.Context(), request.SortBy, &s.Root)
+			return h.planSorting(request.SortBy, &s.Root)
 		case request.Rescue != nil:
 			return planRescue(request.Rescue, &s.Root)
 		}
