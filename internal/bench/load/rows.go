@@ -107,11 +107,13 @@ func (p *Plan) AppendBody(b []byte, write int32) []byte {
 	return b
 }
 
-// appendRow never ends a fraction in 0. Most encoders then spell the row the same way,
-// and checking it is one comparison of bytes.
 func (p *Plan) appendRow(b []byte, write, row int32) []byte {
-	w := &p.Writes[write]
-	id := p.id(write, row)
+	return p.appendScan(b, p.id(write, row), &p.Writes[write])
+}
+
+// appendScan never ends a fraction in 0. Most encoders then spell the row the same way,
+// and checking it is one comparison of bytes.
+func (p *Plan) appendScan(b []byte, id uint64, w *Write) []byte {
 	random := rand.NewPCG(id, p.tag)
 	x, y := random.Uint64(), random.Uint64()
 

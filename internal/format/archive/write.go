@@ -17,14 +17,7 @@ type Addition struct {
 
 // NewAddition encodes records, which must be consecutive versions.
 func NewAddition(records []table.Record) Addition {
-	whole := Segment{First: records[0].Version, Last: records[len(records)-1].Version}
-	for i := range records {
-		// A checkpoint's epoch lies ahead, and would keep all these keys longer. Its own name
-		// may go early: a repeat of it is refused anyway, since its base has been replaced.
-		if r := &records[i]; r.Kind != table.Checkpoint {
-			whole.Epoch = max(whole.Epoch, r.Epoch)
-		}
-	}
+	whole := segmentOf(records)
 	// A table has one checkpoint at a time, so this bounds its rate of writes.
 	var (
 		encoding contain.Group
@@ -50,17 +43,34 @@ func NewAddition(records []table.Record) Addition {
 	return a
 }
 
+// segmentOf returns what all series' segments of some records have in common.
+func segmentOf(records []table.Record) Segment {
+	whole := Segment{First: records[0].Version, Last: records[len(records)-1].Version}
+	for i := range records {
+		// A checkpoint's epoch lies ahead, and would keep all these keys longer. Its own name
+		// may go early: a repeat of it is refused anyway, since its base has been replaced.
+		if r := &records[i]; r.Kind != table.Checkpoint {
+			whole.Epoch = max(whole.Epoch, r.Epoch)
+		}
+	}
+	return whole
+}
+
 // encodeSeries completes p with what some records add to a series, and returns its bytes. They are nil if that is nothing.
 func encodeSeries(s Series, p *Segment, records []table.Record) (out []byte) {
 	if s == History {
 		writeHistory(&out, p, records)
 		return out
 	}
-	var (
-		entries []entry
-		landed  []span
-		ends    = streamEnds{}
-	)
+	if entries, landed := namesOf(s, records); len(entries) > 0 {
+		writeRun(&out, p, entries, joinSpans(landed))
+	}
+	return out
+}
+
+// namesOf returns what some records add to a series of runs.
+func namesOf(s Series, records []table.Record) (entries []entry, landed []span) {
+	ends := streamEnds{}
 	for i := range records {
 		r := &records[i]
 		for j := range r.Writes {
@@ -74,10 +84,7 @@ func encodeSeries(s Series, p *Segment, records []table.Record) (out []byte) {
 			}
 		}
 	}
-	if entries = ends.appendTo(entries); len(entries) > 0 {
-		writeRun(&out, p, entries, joinSpans(landed))
-	}
-	return out
+	return ends.appendTo(entries), landed
 }
 
 // Compact uploads one segment that can replace the segments from … to-1 of one of m's series.
