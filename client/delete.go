@@ -19,6 +19,8 @@ type Delete struct {
 	Generation string
 	// Rejects removes rejects instead of rows. Where is then on version, token and received_at.
 	Rejects bool
+	// RemoveKeys lets Where name the version, writer or arrival of a keyed table's rows. Those keys go, and no earlier row of theirs comes back.
+	RemoveKeys bool
 	// KeepCopies lets rows go although the table has rejects, which may hold the same values. Without it, the error's Code is then copies_remain.
 	KeepCopies bool
 }
@@ -57,6 +59,9 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 		content = "/rejects?"
 	} else if d.KeepCopies {
 		query.Set("keep_copies", "true")
+	}
+	if d.RemoveKeys {
+		query.Set("remove_keys", "true")
 	}
 	r := &request{
 		method: http.MethodDelete, path: tablePath(table) + content + query.Encode(),
