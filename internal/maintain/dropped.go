@@ -18,6 +18,7 @@ import (
 //  1. An EraseTable version lands. It and an UndropTable name the same generation, so only one
 //     of them can, and no version can follow it. Time decides only when it is tried.
 //  2. table.ErasedKey is stored, so that no restore brings the table back with objects missing.
+//     So is table.ErasedEndsKey, so that idle Kafka producers can go on in the next table.
 //  3. Its objects are deleted, and then its keys in the catalog.
 //
 // What a paused node uploads even later is found by the next garbage collection, which goes by that key.
@@ -105,6 +106,9 @@ func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 	if err := c.noteErased(ctx, s); err != nil {
 		return err
 	}
+	if err := c.saveEnds(ctx, s.ID); err != nil {
+		return err
+	}
 	if err := c.delete(ctx, c.keysUnder(ctx,
 		table.Prefix(s.ID), table.DroppedPrefixOf(s.ID), table.CreatedPrefixOf(s.ID), table.LoadNotesPrefixOf(s.ID))); err != nil {
 		return err
@@ -120,6 +124,24 @@ func (c *collector) eraseTable(ctx context.Context, s *table.Snapshot) error {
 	}
 	c.Log.Info("erased a dropped table", "table", s.Root.Name, "table_id", s.ID)
 	return nil
+}
+
+// saveEnds does without them on a full store, since the erasure is what makes room.
+func (c *collector) saveEnds(ctx context.Context, id table.ID) error {
+	view, _, _ := c.Node.Standing()
+	if view == nil {
+		return table.ErrUnavailable
+	} else if !view.Format.Allows(archive.FormatErasedEnds) {
+		return nil
+	}
+	t, err := c.Catalog.ReadID(ctx, id, 0)
+	if err == nil {
+		err = c.Archive.SaveErasedEnds(ctx, &t)
+	}
+	if errors.Is(err, store.ErrFull) || errors.Is(err, table.ErrNotFound) { // Or another node has finished the erasure.
+		return nil
+	}
+	return err
 }
 
 // noteErased keeps the table's names, which only the catalog will know from now on. A restore can do without them, at a cost.

@@ -103,6 +103,9 @@ func DroppedPrefixOf(id ID) string { return fmt.Sprintf("%s%d/", DroppedPrefix, 
 // ErasedKey says that all of a table's objects are garbage. It stays for good, and has its FormerNames, or else is empty.
 func ErasedKey(id ID) string { return fmt.Sprintf("%s%d.erased", DroppedPrefix, id) }
 
+// ErasedEndsKey has where each of an erased table's streams ended. It stays for good too.
+func ErasedEndsKey(id ID) string { return fmt.Sprintf("%s%d.ends", DroppedPrefix, id) }
+
 // RevokedPrefix holds an empty object for each revocation that the settings log could not take, as on a full store or
 // before FormatHistories. It is named after the token's hash, so that no restore brings the token back.
 const RevokedPrefix = "revoked-tokens/"

@@ -90,7 +90,6 @@ type producerIn struct {
 type loss struct {
 	released table.Epoch // in which it gave the name up
 	returned bool        // the table in which a lower number is sought may have had the name before it, too
-	byTopic  bool        // it was a topic that left the lost table, and that may have left this one before
 }
 
 // checkGoneOn is for a bare write that a lost table may have. later are the former tables that had the name after that one.
@@ -182,8 +181,6 @@ func (s *Service) isSinceLoss(ctx context.Context, snap *table.Snapshot, version
 		case record.Version == version && lost.released.ClosedAt(record.Epoch):
 			return true, nil
 		case getsName && record.Change.Name == name:
-			return false, nil
-		case lost.byTopic && record.Kind == table.EditTable && len(record.Change.Steps()) == 0: // A topic leaves a table by such a version.
 			return false, nil
 		}
 	}

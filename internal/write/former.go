@@ -5,11 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -93,106 +92,27 @@ func (s *Service) FormerTables(ctx context.Context, w *Write, since table.Epoch)
 	return ids, err
 }
 
-// errLost is final, since no later try could tell more.
-var errLost = table.Invalidf("the batch may have landed in an earlier table of this name, which has been erased or forgotten since: " +
-	"if it has not, send its records with a new producer")
-
-// CheckNotLost is for a stream's write that Landing has not found. It refuses one that may be in a table which can
-// no longer be asked. That takes a stream from before that table gave the name up, and a write that was made before then.
-//
-// made is the sender's word for that. Going by it keeps a producer that has merely been idle from losing new records,
-// and a clock that is wrong matters only if it is ahead by about as much as the repeat is late.
-func (s *Service) CheckNotLost(ctx context.Context, w *Write, since table.Epoch, made time.Time, epochLength time.Duration) error {
-	all, err := s.tenures(ctx, w)
-	if err != nil {
-		return err
-	}
-	mayHave := func(released table.Epoch) bool {
-		now, closed := s.Epoch(), released+table.OpenEpochs // The change had landed when that epoch began.
-		return !released.ClosedAt(since) && (now <= closed || time.Since(made) >= s.config.Catalog.Calendar().Lasted(closed+1, now, epochLength))
-	}
-	var lost table.Epoch
-	if f := all.Forgotten; made.Before(f.At) && mayHave(f.Epoch) {
-		lost = f.Epoch
-	}
-	for id, released := range all.Tables {
-		if id == 0 || id == w.Table || !mayHave(released) {
-			continue
-		}
-		if _, err := s.readID(ctx, id, catalog.NoTail); errors.Is(err, ErrErased) {
-			lost = max(lost, released)
-		} else if err != nil {
-			return err
-		}
-	}
-	if lost == 0 {
-		return nil
-	}
-	// If the stream has gone on in a later table, and the write is not there, it is newer than all that was lost.
-	later := []table.ID{w.Table}
-	for id, released := range all.Tables {
-		if id != w.Table && released > lost {
-			later = append(later, id)
-		}
-	}
-	byTopic := lost == w.Former.Forgotten.Epoch || slices.Contains(slices.Collect(maps.Values(w.Former.Tables)), lost)
-	// A table that has had the topic before is among the former ones, unless some of those are forgotten.
-	l := loss{released: lost, returned: all.Has(w.Table) || byTopic && !all.Forgotten.At.IsZero(), byTopic: byTopic}
-	if ofRestore := lost == all.Forgotten.Epoch && !all.Evicted; ofRestore && !l.returned { // As in InFormerTables.
-		l = loss{}
-	}
-	ctx, cancel := context.WithTimeout(ctx, catalogWait)
-	defer cancel()
-	for _, id := range later {
-		l := l
-		l.returned = l.returned || byTopic && id != w.Table // A topic notes only the last time that it left a table.
-		if goneOn, err := s.endsSinceLoss(ctx, id, w, l); goneOn {
-			return nil
-		} else if err != nil && !errors.Is(err, ErrErased) {
-			return fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // whatever it was, it is no fault of the write
-		}
-	}
-	return errLost
-}
-
-// endsSinceLoss is false if w's stream has no end in a table, or one from an earlier time in which that table had the name or the topic.
-func (s *Service) endsSinceLoss(ctx context.Context, id table.ID, w *Write, lost loss) (bool, error) {
-	landing, err := s.endIn(ctx, id, w.Name)
-	if err != nil || landing.Version == 0 {
-		return false, err
-	}
-	snap, err := s.readID(ctx, id, landing.Version-1)
-	if err != nil {
-		return false, err
-	}
-	return s.isSinceLoss(ctx, &snap, landing.Version, w.TableName, lost)
-}
-
 // StreamEnd looks for the end of w's stream in its table and in the former ones. It returns the one at which
 // w begins if there is one, and otherwise the furthest.
 func (s *Service) StreamEnd(ctx context.Context, w *Write, former []table.ID) (end table.Place, found bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogWait)
 	defer cancel()
 	for _, id := range append([]table.ID{w.Table}, former...) {
-		switch landing, err := s.endIn(ctx, id, w.Name); {
-		case errors.Is(err, ErrErased), err == nil && landing.Version == 0:
+		switch one, has, err := s.endOf(ctx, id, w.Name); {
+		case errors.Is(err, archive.ErrEndUnknown), err == nil && !has:
 		case err != nil:
 			return 0, false, fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // whatever it was, it is no fault of the write
-		case landing.End() == w.Name.Place():
-			return landing.End(), true, nil
-		case !found || end.Before(landing.End()):
-			end, found = landing.End(), true
+		case one == w.Name.Place():
+			return one, true, nil
+		case !found || end.Before(one):
+			end, found = one, true
 		}
 	}
 	return end, found, nil
 }
 
-// endIn returns what a table's dedup index has under name.End().
-func (s *Service) endIn(ctx context.Context, id table.ID, name table.Name) (table.Landing, error) {
-	snap, err := s.readID(ctx, id, 0)
-	if err != nil {
-		return table.Landing{}, err
-	}
+// endIn returns what a table's dedup index has under name.End(). snap must have its whole tail.
+func (s *Service) endIn(ctx context.Context, snap *table.Snapshot, name table.Name) (table.Landing, error) {
 	for _, record := range slices.Backward(snap.Tail) {
 		for _, w := range slices.Backward(record.Writes) {
 			if w.Name.Kind == table.ByStream && w.Name.Key == name.Key {

@@ -121,9 +121,9 @@ def test_a_frames_gaps_are_null_within_json(db, t):
     assert list(map(json.loads, db.read(t)["v"].to_pylist())) == [{"a": [None, None]}, [1.5, None], [7]]
 
 
-def test_a_frame_that_did_not_hand_over_is_found_in_a_former_table(db, t):
+def test_a_frames_first_piece_is_found_in_a_former_table(db, t):
     own, generation = {"producer": "p", "sequence": 1}, db.generation(t)
-    db._write(t, turntable.client.ARROW, frames.piece(GOOD, 0, 2), turntable.pieces.name_of(own, 1, False))
+    db._write(t, turntable.client.ARROW, frames.piece(GOOD, 0, 2), turntable.pieces.name_of(own, 1))
     db.rename_table(t, t + "_old")
     db.create_table(t, {"n": "int"})
     with pytest.raises(turntable.PartlyWritten, match="in the former one"):

@@ -8,7 +8,7 @@ import json
 import pathlib
 import uuid
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
@@ -155,6 +155,7 @@ class Client:
 
         A frame that is too large for one write goes as several, which land once each and in
         order, but not together. The Receipt then has all their rows, and the last one's version.
+        A token that is bound to a producer can't begin such a frame under a key of yours.
         in_pieces is in the name of such a write's error, in case a correction makes the frame
         small enough for one write. It also lets a frame go in pieces if a node finds it too large.
 
@@ -183,6 +184,8 @@ class Client:
                 raise ValueError("dicts go as one write, which would repeat the pieces that have landed: give a frame")
             if in_pieces or begun:
                 raise ValueError("divert sends one write, which would repeat the pieces that have landed: leave it out")
+            if not (made_up or sent) and self._has_landed(table, pieces.name_of(name, 1), generation):
+                raise Refused(422, "key_reused", "pieces of a frame have landed under this name, and dicts would repeat them: give the frame")
             rows = self._as_dicts(table, frame) if frame is not None else listed(rows)
             body = self._encode(table, rows, {} if made_up else name, generation)
             return self._write(table, NDJSON, body, _with_generation(name, generation), "?bad_rows=divert" if divert else "", made_up)
@@ -198,6 +201,8 @@ class Client:
             except Refused as refusal:
                 if not (in_pieces and refusal.status == 413):
                     raise
+        if key is not None and not (begun or progress):
+            self._check_unbound(table)
         return self._write_pieces(table, frame, forms, name, generation, made_up, sent)
 
     def writer(self, *, linger: float = 0.005, max_bytes: int = 32 << 20) -> Writer:
@@ -209,11 +214,9 @@ class Client:
         sent = pieces.Progress.read(text) if text else pieces.Progress()
         if made_up:
             return False, sent
-        begun = self._has_landed(table, pieces.name_of(own, 1, False), generation)
-        if "producer" in own:
-            with contextlib.suppress(Refused):  # Nodes before format 6 take no such name, and a proxy may not pass the question on.
-                begun = self._ask_if_landed(table, pieces.name_of(own, 1, True), generation) or begun
-                sent.of_producer = True
+        begun = self._has_landed(table, pieces.name_of(own, 1), generation)
+        if "producer" in own and self._has_landed(table, pieces.earlier_first_name(own), generation):
+            raise Refused(422, "key_reused", "an earlier release of this client has begun a frame of this name, and only that release can finish it")
         if sent.rows and begun is False and sent.table == pieces.table_of(self._generation_to_write(table, False)):
             raise Refused(
                 422,
@@ -223,11 +226,15 @@ class Client:
             )
         return begun, sent
 
+    def _check_unbound(self, table: str) -> None:
+        """A bound token has keys of its own, so it can't see whether another token has begun the frame under that key."""
+        with contextlib.suppress(Refused):  # The write will be refused too, or else a proxy keeps the question back.
+            if producer := self._json("OPTIONS", _path(table) + "/rows").get("producer"):
+                raise ValueError(f"this frame needs pieces, and the token is bound: give producer={producer!r} and a sequence in place of the key")
+
     def _form_to_repeat(self, table: str, forms: Forms, own: dict, generation: str | None, sent: pieces.Progress) -> pa.Table:
         """Returns the form in which a frame or its first piece has landed, or else the one that fits the table."""
-        firsts = [(pieces.name_of(own, 1, False), lambda form: _first_bodies(form, sent, frames.piece, frames.but_last_row)), (own, lambda form: [frames.as_one_body(form)])]
-        if sent.of_producer:
-            firsts.insert(0, (pieces.name_of(own, 1, True), lambda form: _first_bodies(form, sent, frames.last_row)))
+        firsts = [(pieces.name_of(own, 1), lambda form: _first_bodies(form, sent)), (own, lambda form: [frames.as_one_body(form)])]
         for name, bodies in firsts:
             for form in forms.likely(sent.texts) if self._is_closed(table, name, generation) else ():
                 if any(body and self._is_repeat(table, ARROW, body, name, generation) for body in bodies(form)):
@@ -318,12 +325,12 @@ class Client:
         except Refused as refusal:  # A node refuses the write too, unless it repeats one that has landed.
             return {} if refusal.status in (405, 501) else None
 
-    def _write_piece(self, table: str, choices: Iterator[pa.Table], piece: dict, within: str | None, sent: pieces.Progress, spell: Callable[[pa.Table], bytes]) -> Receipt:
+    def _write_piece(self, table: str, choices: Iterator[pa.Table], piece: dict, within: str | None, sent: pieces.Progress) -> Receipt:
         """Is _write. If the name has landed with other bytes, it tries the same values in their earlier types, and then the next choice."""
         for form in (form for rows in choices for form in itertools.chain([rows], sent.earlier_forms(rows))):
             try:
                 piece["within"] = within
-                return self._write(table, ARROW, spell(form), piece)
+                return self._write(table, ARROW, frames.piece(form), piece)
             except pa.ArrowException as error:
                 raise Refused(400, "invalid_request", f"the rows can't be sent as Arrow: {error}") from error
             except Refused as refusal:
@@ -342,18 +349,15 @@ class Client:
                 yield frame.slice(start, end - start)
             yield forms.fitting().slice(start, end - start)
 
-        def send(start, end, piece, or_own=False, vouches=False):
+        def send(start, end, piece, or_own=False):
             nonlocal generation
             try:
                 if or_own and self._has_landed(table, piece, generation) is False:
                     piece = dict(own)
                 bare, piece = dict(piece), _with_generation(piece, generation)
-                if "producer" in own and "producer" not in piece:  # Kafka's consumers must get it in order with the producer's other writes.
-                    piece = piece | {"beside": own["producer"]}
                 if complete and "series" in piece and self._has_landed(table, bare, generation) is False:
                     raise Refused(422, "key_reused", "a write of this name has landed with other rows, or in another form")
-                first, spell = (0, frames.last_row) if vouches else (start, frames.piece)
-                receipts.append(self._write_piece(table, choices(first, end, bare), piece, sent_to[0] if sent_to else None, sent, spell))
+                receipts.append(self._write_piece(table, choices(start, end, bare), piece, sent_to[0] if sent_to else None, sent))
                 sent_to.append(piece.get("generation"))
                 sent.note(sent_to[-1], end)
                 generation = generation and sent_to[-1]  # That one may be over, and the piece have gone on to the next.
@@ -368,29 +372,12 @@ class Client:
                 raise OutcomeUnknown(name, f"its first {start} rows have landed, and then: {error}") from error
             name.update(_with_generation(name, generation or piece.get("generation")))
 
-        def hands_over(end: int) -> bool:
-            """Sends the first piece as pieces.name_of describes, unless it has landed whole."""
-            of_token, of_producer = pieces.name_of(own, 1, False), pieces.name_of(own, 1, True)
-            landed = self._has_landed(table, of_token, generation)
-            if landed is None and self._is_closed(table, of_token, generation):  # With other bytes it would land in the name's next table.
-                for spell in frames.piece, frames.but_last_row:
-                    if any(self._is_repeat(table, ARROW, body, of_token, generation) for body in _first_bodies(frame, sent, spell)):
-                        sent.of_producer = spell is frames.but_last_row
-            if not sent.of_producer:
-                return False
-            by_another_token = landed is False and self._has_landed(table, of_producer, generation)
-            if not (by_another_token or self._lands(send, 0, end - 1, of_token)):
-                return False
-            send(end - 1, end, of_producer, vouches=True)
-            return True
-
         # A producer's last rows go under its own number, so that last_sequence counts the frame once all of it has landed.
         # They are taken from the end of a piece that is sent first, and so is refused if they have landed as part of it.
         spans = list(itertools.pairwise(frames.cuts(frame)))
         shortened = max((i for i, (start, end) in enumerate(spans) if end - start > 1 and end >= frame.num_rows - 1), default=None)
-        handed_over = "producer" in own and shortened != 0 and spans[0][1] > 1 and hands_over(spans[0][1])
-        for i, (start, end) in itertools.islice(enumerate(spans), int(handed_over), None):
-            piece = pieces.name_of(own, i + 1, handed_over)
+        for i, (start, end) in enumerate(spans):
+            piece = pieces.name_of(own, i + 1)
             if i == shortened and "producer" in own and self._lands(send, start, end - 1, piece):
                 send(end - 1, frame.num_rows, dict(own))
                 break
@@ -401,7 +388,7 @@ class Client:
 
     @staticmethod
     def _lands(send, *piece):
-        """Returns False if another body has the piece's name, as it has if an earlier release sent the frame."""
+        """Returns False if another body has the piece's name, as it has if the piece has landed whole."""
         try:
             send(*piece)
         except (Refused, PartlyWritten) as error:
@@ -638,7 +625,6 @@ _NAME_HEADERS = {
     "key": "Idempotency-Key",
     "producer": "Turntable-Producer",
     "series": "Turntable-Series",
-    "beside": "Turntable-Beside",
     "sequence": "Turntable-Sequence",
     "generation": "Turntable-Generation",
 }
@@ -648,12 +634,11 @@ def _headers_of(name):
     return {_NAME_HEADERS[part]: value.decode() if part == "generation" and isinstance(value, bytes) else str(value) for part, value in name.items()}
 
 
-def _first_bodies(frame: pa.Table, sent: pieces.Progress, *spellings: Callable[[pa.Table], bytes]) -> Iterator[bytes]:
+def _first_bodies(frame: pa.Table, sent: pieces.Progress) -> Iterator[bytes]:
     """Yields a frame's first piece in each of the types that it has been sent in."""
     for end in frames.cuts(frame.slice(0, frames.PIECE_ROWS))[1:2]:
         rows = frame.slice(0, end)
-        for form in itertools.chain([rows], sent.earlier_forms(rows)):
-            yield from (spell(form) for spell in spellings)
+        yield from map(frames.piece, itertools.chain([rows], sent.earlier_forms(rows)))
 
 
 def _with_generation(name, generation):

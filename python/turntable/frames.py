@@ -2,7 +2,6 @@
 
 import bisect
 import decimal
-import hashlib
 import math
 import sys
 from collections.abc import Collection, Mapping, ValuesView
@@ -185,15 +184,6 @@ def piece(table, start=0, end=None):
     return _body(table[start:end], decode=True)
 
 
-def but_last_row(table: pa.Table) -> bytes:
-    return piece(table, 0, -1)
-
-
-def last_row(table: pa.Table) -> bytes:
-    """Returns the body of a write with the last row. It has a digest of all, so that a node refuses a repeat in which any has changed."""
-    return _body(table[-1:], decode=True, metadata={"piece": hashlib.sha256(piece(table)).hexdigest()})
-
-
 def _row_sizes(table, per_value):
     sizes = pa.repeat(per_value * table.num_columns, table.num_rows)
     for column in table.columns:
@@ -224,9 +214,9 @@ def _lengths(values):
     return pc.binary_length(values.cast(pa.large_binary())).fill_null(0)
 
 
-def _body(table, decode=False, metadata=None):
+def _body(table, decode=False):
     columns = [_packed(column, decode) for column in table.columns]
-    table = pa.table(columns, names=table.column_names, metadata=metadata)
+    table = pa.table(columns, names=table.column_names)
     sink = pa.BufferOutputStream()
     with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)

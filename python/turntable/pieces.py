@@ -23,23 +23,30 @@ def check_name(own: dict[str, Any]) -> None:
         raise ValueError(f"a sequence is a whole number from 1 to {(1 << 63) - 1}")
 
 
-def name_of(own: dict[str, Any], number: int, of_producer: bool) -> dict[str, Any]:
+def name_of(own: dict[str, Any], number: int) -> dict[str, Any]:
     """Pieces are numbered and not keyed, since a key might be forgotten before the last one is sent.
 
-    A series that is of_producer is the same for every token that may write as the producer. Another depends on the token's binding.
-    Every frame begins in the latter, which is where all releases look for it. A producer's frame then hands over: the last row of its first piece,
-    and all later pieces, go in the former. A client that knows nothing of that finds a first piece with other rows, and is refused.
+    A producer's pieces are in a series of that producer, which is the same for every token that may write as it.
     """
+    if "producer" in own:
+        return {"producer": own["producer"], "series": "rest-" + _digest(own), "sequence": number}
+    return {"series": "frame-" + _digest(own), "sequence": number}
+
+
+def earlier_first_name(own: dict[str, Any]) -> dict[str, Any]:
+    """Earlier releases began a producer's frame under this name."""
+    return {"series": "frame-" + _digest(own), "sequence": 1}
+
+
+def _digest(own: dict[str, Any]) -> str:
     spelt = json.dumps({part: str(value) for part, value in own.items()}, sort_keys=True)
-    name = {"series": ("rest-" if of_producer else "frame-") + hashlib.sha256(spelt.encode()).hexdigest()[:32], "sequence": number}
-    return name | {"producer": own["producer"]} if of_producer else name
+    return hashlib.sha256(spelt.encode()).hexdigest()[:32]
 
 
 @dataclasses.dataclass
 class Progress:
     """How far the calls for one frame have come. An error's name has it as text."""
 
-    of_producer: bool = False  # whether the nodes take such a series; see name_of
     table: str | None = None  # the id of the table that has the rows
     rows: int = 0
     schemas: list[str] = dataclasses.field(default_factory=list)  # with which pieces have been sent
@@ -48,7 +55,8 @@ class Progress:
     @staticmethod
     def read(text: str) -> "Progress":
         try:
-            return Progress(**json.loads(zlib.decompress(base64.b64decode(text))))
+            fields = json.loads(zlib.decompress(base64.b64decode(text)))
+            return Progress(**{field.name: fields[field.name] for field in dataclasses.fields(Progress) if field.name in fields})
         except (ValueError, TypeError, zlib.error) as error:
             raise ValueError("progress must be as an error's name had it") from error
 

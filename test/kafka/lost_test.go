@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/turntable-db/turntable/internal/bench/producer"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
@@ -48,6 +49,32 @@ func TestAfterAnErasureARepeatIsRefusedAndNewRecordsLand(t *testing.T) {
 	s.connect(0).send(backdated).expect(ok)
 	s.connect(0).send(batch(idle, 1, 0, 3)).expect(ok)
 	s.expectRows(1, 2, 3)
+}
+
+func TestAnErasedTableStillTellsIdleProducersRepeatsFromTheirNewBatches(t *testing.T) {
+	s := start(t, 2, "TURNTABLE_EPOCH_LENGTH=100ms", "TURNTABLE_ERASE_WITHIN=12s")
+	c := s.connect(0)
+	idle, silent := c.newID(), c.newID()
+	stamped := func(id int64, sequence int32, n int, offset time.Duration) producer.Batch {
+		b := batch(id, 0, sequence, n)
+		b.Time = time.Now().Add(offset)
+		return b
+	}
+	c.send(batch(idle, 0, 0, 0), batch(idle, 0, 1, 1)).expect(ok, ok)
+	s.call("DELETE", "/v1/tables/t", "")
+	s.call("PUT", "/v1/tables/t", columns)
+	cluster.Eventually(t, 3*patience, func() error {
+		if bytes.Contains(s.call("GET", "/v1/tables?dropped=true", ""), []byte(`"t"`)) {
+			return errors.New("the table is not erased")
+		}
+		return nil
+	})
+	s.connect(1).send(stamped(idle, 0, 0, 0)).expect(invalid)
+	s.connect(0).send(stamped(idle, 1, 1, 0)).expect(invalid)
+	s.connect(1).send(stamped(idle, 2, 2, -time.Hour)).expect(ok)
+	s.connect(0).send(stamped(idle, 1, 1, 0)).expect(invalid)
+	s.connect(0).send(stamped(silent, 0, 3, -time.Hour)).expect(ok)
+	s.expectRows(2, 3)
 }
 
 func TestAProducerThatReconnectsAfterEveryErrorGoesOnInTheNextTable(t *testing.T) {

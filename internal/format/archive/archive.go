@@ -77,6 +77,7 @@ type Archive struct {
 	rowLists  *cache[*rowList] // by object
 	graves    *cache[*rowList] // likewise
 
+	erasedEnds    *cache[erasedEnds] // by key
 	fetchedGraves *semaphore.Weighted
 	rowSets       *SharedSets // what reads need of those
 	unions        *SharedSets // of the full lists; apart, so that no small set pushes out one that is slow to make
@@ -94,6 +95,7 @@ func New(s store.Store) *Archive {
 		rowLists:  newCache[*rowList](rowListCacheBytes),
 		graves:    newCache[*rowList](graveCacheBytes),
 
+		erasedEnds:    newCache[erasedEnds](erasedEndsCacheBytes),
 		fetchedGraves: semaphore.NewWeighted(fetchedGraveBytes),
 		rowSets:       NewSharedSets(),
 		unions:        NewSharedSets(),

@@ -55,13 +55,18 @@ func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	holder, err := h.Auth.Identify(bearer(r))
+	if err != nil {
+		return err
+	}
 	w.Header().Set(generationHeader, scan.GenerationOf(&snap).String())
 	sendJSON(w, http.StatusOK, jsonType, struct {
 		shape
 		Version  uint64   `json:"version"`
 		Inferred []string `json:"inferred,omitempty"`
 		Landed   *bool    `json:"landed,omitempty"`
-	}{shapeOf(&snap.Root), snap.Head.Version, snap.Root.Inferred(), landed})
+		Producer string   `json:"producer,omitempty"`
+	}{shapeOf(&snap.Root), snap.Head.Version, snap.Root.Inferred(), landed, holder.Producer})
 	return nil
 }
 

@@ -63,7 +63,7 @@ func (*fake) FormerTables(context.Context, *write.Write, table.Epoch) ([]table.I
 	return nil, nil
 }
 
-func (*fake) CheckNotLost(context.Context, *write.Write, table.Epoch, time.Time, time.Duration) error {
+func (*fake) CheckNotLost(context.Context, *write.Write, table.Epoch) error {
 	return nil
 }
 

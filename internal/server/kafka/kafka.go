@@ -46,7 +46,7 @@ type Writes interface {
 	Submit(*write.Write) write.Outcome
 	FormerTables(ctx context.Context, w *write.Write, since table.Epoch) ([]table.ID, error)
 	Landing(ctx context.Context, w write.Write, former []table.ID) (version, head uint64, err error)
-	CheckNotLost(ctx context.Context, w *write.Write, since table.Epoch, made time.Time, epochLength time.Duration) error
+	CheckNotLost(ctx context.Context, w *write.Write, since table.Epoch) error
 	StreamEnd(ctx context.Context, w *write.Write, former []table.ID) (end table.Place, found bool, err error)
 	Status() *member.Status
 }
@@ -88,12 +88,11 @@ type Config struct {
 	// Secret, if set, returns the key that ties producer ids to tokens. It is the same on all nodes.
 	Secret func(context.Context) ([]byte, error)
 
-	EpochLength time.Duration
-	MaxBody     int64                 // of a batch, compressed or not
-	Clock       func() time.Time      // stamps rejects; optional
-	Refusals    *refusals.Log         // optional
-	Registerer  prometheus.Registerer // optional
-	Log         *slog.Logger          // optional
+	MaxBody    int64                 // of a batch, compressed or not
+	Clock      func() time.Time      // stamps rejects; optional
+	Refusals   *refusals.Log         // optional
+	Registerer prometheus.Registerer // optional
+	Log        *slog.Logger          // optional
 }
 
 // catalogWait leaves time to answer within the 5 s that a cut-off node has.

@@ -133,25 +133,12 @@ func (c *conn) route(b *batch, records *kmsg.RecordBatch, p *prepared) bool {
 				gap = end.String()
 			}
 		}
-		found.Err = c.Writes.CheckNotLost(ctx, w, issued, c.madeAt(records), c.EpochLength)
+		found.Err = c.Writes.CheckNotLost(ctx, w, issued)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.gap, b.offset = gap, offset
 	return b.Resume(found)
-}
-
-// maxBatchAge is three times as long as librdkafka keeps trying by default.
-const maxBatchAge = 15 * time.Minute
-
-// madeAt returns when a batch was first made, or the zero time if it may be of any age. kafkajs stamps each try anew.
-// A stamp that is far from now may be an old one from a clock that runs ahead.
-func (c *conn) madeAt(records *kmsg.RecordBatch) time.Time {
-	made := time.UnixMilli(records.FirstTimestamp)
-	if age := time.Since(made); c.mayBeKafkajs() || age < -table.OpenEpochs*c.EpochLength || age > maxBatchAge {
-		return time.Time{}
-	}
-	return made
 }
 
 func (b *batch) locked(do func()) {

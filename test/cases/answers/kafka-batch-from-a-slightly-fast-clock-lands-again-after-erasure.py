@@ -1,5 +1,4 @@
 # needs: kafka
-# fails: the repeat landed in the new table
 """Like kafka-batch-from-a-fast-clock-lands-again-after-erasure, which has the control. Here the timestamp lies between the drop and the repeat."""
 from _fast_clock import repeat
 from harness import expect, main

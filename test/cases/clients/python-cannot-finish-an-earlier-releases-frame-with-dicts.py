@@ -16,7 +16,7 @@ import sys, pandas, turntable
 url, token, table, last = sys.argv[1:]
 frame = pandas.DataFrame({{"id": [*range({ROWS} - 1), int(last)], "val": [{{"text": f"{{i:0200}}"}} for i in range({ROWS})]}})
 try:
-    print(turntable.Client(url, token).append(table, frame, producer="depot-9", sequence=41))
+    print(turntable.Client(url, token).append(table, frame, key="monday"))
 except (turntable.PartlyWritten, turntable.Refused) as error:
     print(error)
 """

@@ -1,8 +1,6 @@
 # needs: python
-"""docs/writing.md: a frame that failed part-way, sent again under its name, "adds exactly what is missing". This release's client names a producer's pieces P:S/N,
-and that of 143dcc3b names them S/N and knows no other. So if a job is retried on a worker that has yet to be upgraded, or after a rollback, its first pieces land again.
-
-The controls finish with the client that began, or with the newer one."""
+"""docs/guarantees.md: a repeat adds nothing. The client of 4b71e2c3 begins a producer's frame under other names than this one. If a job that failed part-way is
+retried on a worker with the other client, its first pieces must not land again, and the client that began must still be able to finish."""
 import os
 import subprocess
 import sys
@@ -24,21 +22,19 @@ except (turntable.PartlyWritten, turntable.Refused) as error:
 
 def case():
     c, unpacked = Cluster("--nodes 1"), tempfile.mkdtemp()
-    subprocess.run(["tar", "-x", "--no-same-owner", "-C", unpacked], input=subprocess.check_output(["git", "archive", "143dcc3b", "python/turntable"]), check=True)
+    subprocess.run(["tar", "-x", "--no-same-owner", "-C", unpacked], input=subprocess.check_output(["git", "archive", "4b71e2c3", "python/turntable"]), check=True)
     old, new = f"{unpacked}/python", os.path.abspath("python")
 
     def send(client, table, last):
         subprocess.run([sys.executable, "-c", JOB, c.url(), c.token, table, str(last)], env={**os.environ, "PYTHONPATH": client}, check=True)
         return c.call("GET", f"/v1/tables/{table}").json()["rows"]
 
-    def finish(table, first, second):
+    for table, first, second in ("upgraded", old, new), ("rolled_back", new, old):
         c.create(table, id="int", val="string")
-        assert 0 < send(first, table, 1 << 40) < ROWS  # Its last row is bad.
-        return send(second, table, ROWS)
-
-    assert finish("same", new, new) == finish("upgraded", old, new) == ROWS
-    rows = finish("scans", new, old)
-    expect(rows <= ROWS, f"a frame that both releases' clients sent under one number has {ROWS} rows, and the table has {rows}")
+        begun = send(first, table, 1 << 40)  # Its last row is bad.
+        assert 0 < begun < ROWS
+        rows = send(second, table, ROWS), send(first, table, ROWS)
+        expect(rows == (begun, ROWS), f"{table} had {begun} of a frame's {ROWS} rows. After the other client and then the first, it had {rows}")
 
 
 main(case)

@@ -1,4 +1,3 @@
-# fails: landed again: the third table has the rows \[2\]
 """An idempotent producer's records land once, and a batch that may be in an erased table "fails with `INVALID_RECORD`" (docs/reference/kafka.md).
 A swap of tables is undone. The table that has come back is then renamed, and the topic is led to a third. Once the table in between is erased, a repeat of its batch lands in the third.
 The control moves the topic before the rename. Short epochs only bring the erasure on."""

@@ -1,5 +1,4 @@
 # needs: kafka
-# fails: two new records got .* after a second move
 """docs/reference/kafka.md: after a former table's erasure, a batch fails with `INVALID_RECORD` only "if that producer has sent nothing to the partition since".
 kafkajs has written to its topic's new table, and the old one is erased. Its new records are refused
 (a) if the topic has moved once more, or (b) if another topic has left the new table. The control does neither. Short epochs only bring the erasure on."""

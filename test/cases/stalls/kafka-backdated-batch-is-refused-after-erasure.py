@@ -1,4 +1,3 @@
-# fails: had never been sent got the code [1-9]
 """docs/reference/kafka.md: "A producer that comes back after any time goes on." A producer is idle while its table is dropped, created anew and erased.
 Then it sends a new record, whose timestamp is from before all that. It must land, but looks like a repeat of one that was erased."""
 from harness import Cluster, expect, main
