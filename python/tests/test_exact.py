@@ -71,12 +71,13 @@ def test_last_sequence_counts_a_frame_in_pieces_once_it_is_whole(db, count, monk
 
 
 @pytest.mark.parametrize("count", [frames.PIECE_ROWS + 1, frames.PIECE_ROWS + 2])
-def test_a_frame_that_the_last_release_sent_in_pieces_is_a_duplicate(db, count):
+def test_a_frame_that_the_last_release_sent_in_pieces_is_refused(db, count):
     name, rows = f"earlier_{count}", pa.table({"n": range(count)})
     db.create_table(name, rows)
     for sequence, span in enumerate(itertools.pairwise(frames.cuts(rows)), 1):
         db._write(name, turntable.client.ARROW, frames.piece(rows, *span), {"series": "frame-47a6e268b21d4e9f24912b41bec7cc9f", "sequence": sequence})
-    assert db.append(name, rows, producer="p", sequence=7, in_pieces=True).duplicate
+    with pytest.raises(turntable.Refused, match="earlier release"):
+        db.append(name, rows, producer="p", sequence=7, in_pieces=True)
     assert db.describe(name)["rows"] == count
 
 

@@ -121,6 +121,16 @@ def test_a_frames_gaps_are_null_within_json(db, t):
     assert list(map(json.loads, db.read(t)["v"].to_pylist())) == [{"a": [None, None]}, [1.5, None], [7]]
 
 
+def test_a_producers_frame_is_known_to_every_token_and_to_dicts_from_its_first_piece_on(db, t):
+    own, rows = {"producer": "p", "sequence": 1}, pa.table({"n": range(frames.PIECE_ROWS + 5)})
+    bound = turntable.Client(db._nodes._urls, db.create_token(t, "append", producer="p"))
+    db._write(t, turntable.client.ARROW, frames.piece(rows, 0, frames.PIECE_ROWS), turntable.pieces.name_of(own, 1))
+    for client in db, bound:
+        with pytest.raises(turntable.Refused, match="give the frame"):
+            client.append(t, rows.to_pylist(), **own)
+    assert bound.append(t, rows, **own).rows == db.describe(t)["rows"] == rows.num_rows
+
+
 def test_a_frames_first_piece_is_found_in_a_former_table(db, t):
     own, generation = {"producer": "p", "sequence": 1}, db.generation(t)
     db._write(t, turntable.client.ARROW, frames.piece(GOOD, 0, 2), turntable.pieces.name_of(own, 1))

@@ -184,11 +184,12 @@ class Client:
                 raise ValueError("dicts go as one write, which would repeat the pieces that have landed: give a frame")
             if in_pieces or begun:
                 raise ValueError("divert sends one write, which would repeat the pieces that have landed: leave it out")
-            if not (made_up or sent) and self._has_landed(table, pieces.name_of(name, 1), generation):
-                raise Refused(422, "key_reused", "pieces of a frame have landed under this name, and dicts would repeat them: give the frame")
+            unless = None if made_up or sent else pieces.name_of(name, 1)
+            if unless and generation and self._has_landed(table, unless, generation):
+                raise _pieces_have_landed()
             rows = self._as_dicts(table, frame) if frame is not None else listed(rows)
             body = self._encode(table, rows, {} if made_up else name, generation)
-            return self._write(table, NDJSON, body, _with_generation(name, generation), "?bad_rows=divert" if divert else "", made_up)
+            return self._write(table, NDJSON, body, _with_generation(name, generation), "?bad_rows=divert" if divert else "", made_up, unless)
         # With a generation, the name is that of an error, and its first piece may yet land.
         begun = begun or in_pieces and (begun is None or generation)
         if not (begun and frame.num_rows) and (body := frames.as_one_body(frame)):
@@ -397,18 +398,18 @@ class Client:
             return False
         return True
 
-    def _write(self, table, content_type, body, name, query="", made_up=False):
+    def _write(self, table, content_type, body, name, query="", made_up=False, unless=None):
         """Returns a Receipt, and leaves in name the generation that the write was sent to.
 
         All attempts are tied to one generation of one table. The write goes on to the next only if it is sure not to have landed.
-        A piece's name also has, as within, a generation of the only table that it may go to.
+        A piece's name also has, as within, a generation of the only table that it may go to. unless is as in _generation_to_write.
         """
         within = name.pop("within", None)
         for restarts in self._nodes.restarts():
             generation = name.pop("generation", None)
             repeat = generation is not None and not restarts
             if not repeat:
-                generation = self._generation_to_write(table, made_up)
+                generation = self._generation_to_write(table, made_up, unless)
             if within and generation and within.partition(".")[0] != generation.partition(".")[0]:
                 raise Refused(409, "table_altered", f"another table has taken the name {table}, and those rows are in the former one")
             name.update(_with_generation({}, generation))
@@ -429,8 +430,8 @@ class Client:
             return bool(generation)
         return code == "table_erased" and isinstance(error, Refused) and not repeat
 
-    def _generation_to_write(self, table, made_up):
-        """Returns a table's generation, or None if a proxy does not pass the question on.
+    def _generation_to_write(self, table, made_up, unless=None):
+        """Returns a table's generation, or None if a proxy does not pass the question on. It raises if the piece with the name unless has landed.
 
         One that was kept may have been over before the call began. Its table may then know a name that the caller chose from an earlier
         call, which after a lost answer can't be told from this one. So a kept one serves only the names that the client makes up.
@@ -438,7 +439,10 @@ class Client:
         if made_up and (kept := self._generations.get(table)) and self._nodes.quiet_for() < _QUIET_FOR:
             return kept
         try:
-            generation = self._nodes.request("OPTIONS", _path(table) + "/rows").headers.get("Turntable-Generation")
+            response = self._nodes.request("OPTIONS", _path(table) + "/rows", _headers_of(unless or {}))
+            if unless and response.json().get("landed"):
+                raise _pieces_have_landed()
+            generation = response.headers.get("Turntable-Generation")
         except Refused as refusal:
             if refusal.status not in (405, 501):
                 raise
@@ -632,6 +636,10 @@ _NAME_HEADERS = {
 
 def _headers_of(name):
     return {_NAME_HEADERS[part]: value.decode() if part == "generation" and isinstance(value, bytes) else str(value) for part, value in name.items()}
+
+
+def _pieces_have_landed() -> Refused:
+    return Refused(422, "key_reused", "pieces of a frame have landed under this name, and dicts would repeat them: give the frame")
 
 
 def _first_bodies(frame: pa.Table, sent: pieces.Progress) -> Iterator[bytes]:

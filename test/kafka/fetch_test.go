@@ -208,7 +208,7 @@ func (m *logModel) expectMessages(partition int32, got, want []message) {
 }
 
 func (m *logModel) remove(from, to int) {
-	m.call("DELETE", fmt.Sprintf("/v1/tables/t/rows?where=n.ge.%d&where=n.lt.%d", from, to), "")
+	m.call("DELETE", fmt.Sprintf("/v1/tables/t/rows?where=n.ge.%d&where=n.lt.%d&keep_copies=true", from, to), "")
 	for partition, records := range m.partitions {
 		for i := range records {
 			records[i].Value = strings.Join(slices.DeleteFunc(strings.Split(records[i].Value, "\n"), func(line string) bool {

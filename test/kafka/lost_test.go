@@ -69,10 +69,15 @@ func TestAnErasedTableStillTellsIdleProducersRepeatsFromTheirNewBatches(t *testi
 		}
 		return nil
 	})
+	expectLost := func() { // A batch from the middle of a stream is asked for again before it is failed.
+		c, repeat := s.connect(0), stamped(idle, 1, 1, 0)
+		c.send(repeat).expect(sendAgain)
+		c.send(repeat).expect(invalid)
+	}
 	s.connect(1).send(stamped(idle, 0, 0, 0)).expect(invalid)
-	s.connect(0).send(stamped(idle, 1, 1, 0)).expect(invalid)
+	expectLost()
 	s.connect(1).send(stamped(idle, 2, 2, -time.Hour)).expect(ok)
-	s.connect(0).send(stamped(idle, 1, 1, 0)).expect(invalid)
+	expectLost()
 	s.connect(0).send(stamped(silent, 0, 3, -time.Hour)).expect(ok)
 	s.expectRows(2, 3)
 }

@@ -2,6 +2,8 @@ package archive
 
 import (
 	"bytes"
+	"errors"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -62,6 +64,35 @@ func TestAStreamsNamesAreFoundInAChainAndTheNewestLandingCounts(t *testing.T) {
 	} {
 		if landing, _, err := names.Lookup(t.Context(), name); err != nil || landing.Version != version {
 			t.Errorf("%v landed in version %d, not %d (%v)", name, landing.Version, version, err)
+		}
+	}
+}
+
+func TestAnErasedTableLeavesItsStreamsNewestEndsOrSaysThatItHasNot(t *testing.T) {
+	at := func(stream string, row int32) table.Name { return table.StreamName(stream, table.PlaceOf(0, row)) }
+	for _, damaged := range []bool{false, true} {
+		f := newFixture(t)
+		f.add([]table.Name{at("idle", 3), at("busy", 1)})
+		f.compact(Producers, 0, 1, true)
+		f.add([]table.Name{at("busy", 5), at("latest", 1)})
+		f.add([]table.Name{{Kind: table.ByProducer, Key: "depot", Sequence: 1}})
+		snap := f.save()
+		snap.Tail = []table.Record{{Writes: []table.Write{{Name: at("latest", 2)}, {Name: at("latest", 7), Rows: 2}}}}
+		if damaged {
+			must(0, f.spy.Delete(t.Context(), []string{f.m.Segments[Producers][0].Object}))
+		}
+		if _, _, err := f.ErasedEnd(t.Context(), snap.ID, at("busy", 0)); !errors.Is(err, ErrEndUnknown) {
+			t.Errorf("before the ends were saved, the error is %v", err)
+		}
+		must(0, f.SaveErasedEnds(t.Context(), &snap))
+		must(0, f.spy.Delete(t.Context(), slices.Collect(f.m.Objects())))
+		f.restart()
+		must(0, f.SaveErasedEnds(t.Context(), &snap)) // as by a node that takes the erasure up again
+		for stream, want := range map[string]table.Place{"idle": 3, "busy": 5, "latest": 9, "other": 0} {
+			end, found, err := f.ErasedEnd(t.Context(), snap.ID, at(stream, 0))
+			if unknown := damaged && want <= 3; errors.Is(err, ErrEndUnknown) != unknown || !unknown && (err != nil || end != want || found != (want != 0)) {
+				t.Errorf("with damage %v, %s ends at %v (%v, %v)", damaged, stream, end, found, err)
+			}
 		}
 	}
 }

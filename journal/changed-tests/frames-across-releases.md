@@ -1,0 +1,8 @@
+# A producer's frame is finished by the release that began it
+
+The Python client no longer hands a frame over from one series to another, so it refuses a producer's frame that an earlier client has begun.
+
+- `python-frame-doubles-between-two-releases` used the client of `143dcc3b`, and demanded no double after the newer one had begun. It now uses that of `4b71e2c3`. In both directions, the other client must add no row, and the first must finish. It is **weaker** for `143dcc3b`, whose client would double the first pieces: the changelog says to replace it first.
+- `python-cannot-finish-an-earlier-releases-frame-with-dicts` names its frame by a key, since that can still be finished. Its check is the same.
+- `test_a_frame_that_the_last_release_sent_in_pieces_is_a_duplicate` is now `…_is_refused`. It still demands that no row is added.
+- `python-frame-doubles-without-its-errors-name` also takes a `ValueError` for a refusal.
