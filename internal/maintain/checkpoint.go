@@ -105,7 +105,6 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	if err != nil {
 		return nil, err
 	}
-	forget(next, snap.Epoch)
 	dropOtherOrders(next, &snap.Root)
 	for _, content := range table.Contents {
 		if err := m.Archive.SignRowLists(ctx, next.Of(content), m.namer(&snap, 0, removedFolder, "ids")); err != nil {
@@ -116,6 +115,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 			return nil, err
 		}
 	}
+	open := m.forgetKeys(next, snap.Epoch)
 	next.TrimHistory()
 	m.note("checkpoint", id, m.noteFormerNames(ctx, &snap, base.Generation))
 	manifestKey := m.namer(&snap, 0, manifestFolder, "manifest")
@@ -139,7 +139,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	}
 
 	change := table.Change{Kind: table.Checkpoint, Base: snap.Root.Manifest, Manifest: key, Through: next.Through, Unerased: next.Unerased()}
-	if _, err := m.Node.Change(archiving, id, change, oldestNew(base, next, key)); err != nil {
+	if _, err := m.Node.Change(archiving, id, change, min(open, oldestNew(base, next, key))); err != nil {
 		return nil, err
 	}
 	m.metrics.checkpoints.Inc()

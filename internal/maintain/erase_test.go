@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -47,6 +48,10 @@ func (a *aging) ReadID(context.Context, table.ID, uint64) (table.Snapshot, error
 func (a *aging) Trim(context.Context, table.ID, uint64) error                     { return nil }
 func (a *aging) Epoch() table.Epoch                                               { return a.snap.Epoch }
 func (a *aging) Expire(context.Context, string, time.Time) (bool, error)          { return false, nil }
+
+func (*aging) Standing() (*member.View, table.Incarnation, bool) {
+	return &member.View{Format: table.NewestFormat()}, 1, true
+}
 
 func (a *aging) Change(_ context.Context, _ table.ID, c table.Change, _ table.Epoch) (_ uint64, err error) {
 	a.snap.Tail = a.snap.Tail[c.Through-a.snap.Root.Through:]

@@ -305,11 +305,6 @@ func replace[T any](list []T, least int, inputs []T, output T, object func(T) st
 	return slices.Replace(list, i, i+len(inputs), output), true
 }
 
-// forget drops the oldest runs of keys that need not be remembered in epoch now.
-func forget(m *archive.Manifest, now table.Epoch) {
-	m.Segments[archive.Keys] = m.Segments[archive.Keys][m.ExpiredKeys(now):]
-}
-
 // chunkDue reports whether m lists enough final files and segments to move them to a manifest chunk.
 func (l *Limits) chunkDue(m *archive.Manifest) bool {
 	files, segments := m.Chunked()

@@ -17,6 +17,8 @@ const (
 	// KeyEpochs is for how many epochs after its landing the dedup index keeps a name that expires.
 	// A repeat that began within NameEpochs therefore finds it for as long as the repeat may take.
 	KeyEpochs = NameEpochs + RequestEpochs
+	// LapsedKeptEpochs is for how long the dedup index still has a key that has lapsed, for the requests that began before.
+	LapsedKeptEpochs = 5 * OpenEpochs
 )
 
 var (

@@ -139,6 +139,8 @@ type OlderNames interface {
 type Aging interface {
 	// ForgottenIn returns the last version whose keys a checkpoint in an epoch would forget, or 0.
 	ForgottenIn(Epoch) uint64
+	// LapseOf returns the epoch from which new requests find an archived version's keys free, or 0 if that is not settled yet.
+	LapseOf(version uint64) Epoch
 }
 
 // Sieve is OlderNames that may be too large for MayHold to rule any name out.

@@ -6,3 +6,4 @@ The Python client no longer hands a frame over from one series to another, so it
 - `python-cannot-finish-an-earlier-releases-frame-with-dicts` names its frame by a key, since that can still be finished. Its check is the same.
 - `test_a_frame_that_the_last_release_sent_in_pieces_is_a_duplicate` is now `…_is_refused`. It still demands that no row is added.
 - `python-frame-doubles-without-its-errors-name` also takes a `ValueError` for a refusal.
+- `test_another_token_cannot_change_the_first_piece` gets its refusal as `Refused`, and not as `PartlyWritten`, since the first piece is now one write.

@@ -85,7 +85,7 @@ def test_a_correction_may_change_a_type_but_no_landed_value(db, t):
 def test_another_token_cannot_change_the_first_piece(db, bound, t):
     with pytest.raises(turntable.PartlyWritten):
         db.append(t, pa.table({"n": [0, 1, 2**40, 3, 4, 5]}), producer="p", sequence=1)
-    with pytest.raises(turntable.PartlyWritten, match="other rows have landed"):
+    with pytest.raises(turntable.Refused, match="other rows have landed"):
         bound.append(t, pa.table({"n": [9, 1, 2, 3, 4, 5]}), producer="p", sequence=1)
     bound.append(t, GOOD, producer="p", sequence=1)
     assert db.read(t).to_pydict() == GOOD.to_pydict()

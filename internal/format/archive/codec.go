@@ -26,6 +26,7 @@ func (m *Manifest) proto() *pb.Manifest {
 	}
 	p.Removed, p.Trimmed, p.ExpiredEnd = m.Removed.proto(), m.Trimmed, int64(m.expiredEnd)
 	p.Ends, p.TrimmedEnds, p.Expired = m.ends.Proto(), m.trimmedEnds.Proto(), m.LastExpiry.Proto()
+	p.Lapses = lapsesProto(m.lapses)
 	for i := m.chunkedFiles; i < len(m.Files); i++ {
 		p.Files = append(p.Files, fileProto(&m.Files[i]))
 	}
@@ -81,6 +82,9 @@ func manifestFromProto(p *pb.Manifest) (*Manifest, error) {
 	m.Retention, m.Rules, m.Trimmed, m.expiredEnd = root.Retention, root.Rules, p.Trimmed, table.RowID(p.ExpiredEnd)
 	m.Jumps, m.ends, m.trimmedEnds = root.Jumps, table.EndsFromProto(p.Ends), table.EndsFromProto(p.TrimmedEnds)
 	if m.LastExpiry, err = table.ExpiredFromProto(p.Expired); err != nil {
+		return nil, err
+	}
+	if m.lapses, err = lapsesFromProto(p.Lapses); err != nil {
 		return nil, err
 	}
 	if m.Removed, err = removedFromProto(p.Removed); err != nil {

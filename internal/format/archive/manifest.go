@@ -45,6 +45,9 @@ type Manifest struct {
 	// LastExpiry is what the last archived expiry has stored, if anything.
 	LastExpiry *table.Expired
 
+	// lapses are those of the runs of Keys, oldest first.
+	lapses []lapse
+
 	// rejects has the Head, Files and Removed of the table's rejects. It is nil until there has been one.
 	rejects *Manifest
 
@@ -69,7 +72,7 @@ type FormerColumn struct {
 func (m *Manifest) Clone() *Manifest {
 	c := *m
 	c.Files, c.Added = slices.Clone(m.Files), slices.Clone(m.Added)
-	c.Former = slices.Clone(m.Former)
+	c.Former, c.lapses = slices.Clone(m.Former), slices.Clone(m.lapses)
 	c.Removed.Deleted = slices.Clone(m.Removed.Deleted)
 	for s := range c.Segments {
 		c.Segments[s] = slices.Clone(m.Segments[s])

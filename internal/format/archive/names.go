@@ -213,8 +213,9 @@ func (n *Names) Lookup(ctx context.Context, name table.Name) (table.Landing, boo
 	parts, failure := n.candidates(ctx, &q)
 	for _, p := range slices.Backward(parts) {
 		landing, ok, err := p.lookup(ctx, n.manifest, &q)
-		// A run that could not be read may have a newer landing of a stream's name.
-		if ok && (failure == nil || name.Kind != table.ByStream) {
+		// A run that could not be read may have a newer landing of a stream's name, or of a key that has lapsed.
+		lapses := name.Kind == table.ByKey && n.manifest.lapseOf(landing.Version) != 0
+		if mayHaveNewer := name.Kind == table.ByStream || lapses; ok && (failure == nil || !mayHaveNewer) {
 			return landing, true, nil
 		}
 		if err != nil {

@@ -46,6 +46,7 @@ type Manifest struct {
 	Expired       *Expired           `protobuf:"bytes,93,opt,name=expired,proto3" json:"expired,omitempty"`
 	LookupIndexes []*LookupIndex     `protobuf:"bytes,30,rep,name=lookup_indexes,json=lookupIndexes,proto3" json:"lookup_indexes,omitempty"` // of its own files and of its chunk's
 	Rejects       *Manifest          `protobuf:"bytes,31,opt,name=rejects,proto3" json:"rejects,omitempty"`                                  // with only files and removed rows
+	Lapses        []*Manifest_Lapse  `protobuf:"bytes,77,rep,name=lapses,proto3" json:"lapses,omitempty"`                                    // from format 7 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +210,13 @@ func (x *Manifest) GetLookupIndexes() []*LookupIndex {
 func (x *Manifest) GetRejects() *Manifest {
 	if x != nil {
 		return x.Rejects
+	}
+	return nil
+}
+
+func (x *Manifest) GetLapses() []*Manifest_Lapse {
+	if x != nil {
+		return x.Lapses
 	}
 	return nil
 }
@@ -1059,6 +1067,58 @@ func (x *Manifest_Former) GetColumn() *Column {
 	return nil
 }
 
+type Manifest_Lapse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Manifest_Lapse) Reset() {
+	*x = Manifest_Lapse{}
+	mi := &file_archive_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Manifest_Lapse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Manifest_Lapse) ProtoMessage() {}
+
+func (x *Manifest_Lapse) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Manifest_Lapse.ProtoReflect.Descriptor instead.
+func (*Manifest_Lapse) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{0, 1}
+}
+
+func (x *Manifest_Lapse) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Manifest_Lapse) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
 type Manifest_Head struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Version         uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1074,7 +1134,7 @@ type Manifest_Head struct {
 
 func (x *Manifest_Head) Reset() {
 	*x = Manifest_Head{}
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1146,7 @@ func (x *Manifest_Head) String() string {
 func (*Manifest_Head) ProtoMessage() {}
 
 func (x *Manifest_Head) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[10]
+	mi := &file_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1159,7 @@ func (x *Manifest_Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest_Head.ProtoReflect.Descriptor instead.
 func (*Manifest_Head) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{0, 1}
+	return file_archive_proto_rawDescGZIP(), []int{0, 2}
 }
 
 func (x *Manifest_Head) GetVersion() uint64 {
@@ -1163,7 +1223,7 @@ type DataFile_ColumnStats struct {
 
 func (x *DataFile_ColumnStats) Reset() {
 	*x = DataFile_ColumnStats{}
-	mi := &file_archive_proto_msgTypes[11]
+	mi := &file_archive_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1235,7 @@ func (x *DataFile_ColumnStats) String() string {
 func (*DataFile_ColumnStats) ProtoMessage() {}
 
 func (x *DataFile_ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[11]
+	mi := &file_archive_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1283,7 @@ var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
 	"\n" +
-	"\rarchive.proto\x12\tturntable\x1a\vtable.proto\"\xa6\b\n" +
+	"\rarchive.proto\x12\tturntable\x1a\vtable.proto\"\x90\t\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12#\n" +
@@ -1245,10 +1305,14 @@ const file_archive_proto_rawDesc = "" +
 	"expiredEnd\x12,\n" +
 	"\aexpired\x18] \x01(\v2\x12.turntable.ExpiredR\aexpired\x12=\n" +
 	"\x0elookup_indexes\x18\x1e \x03(\v2\x16.turntable.LookupIndexR\rlookupIndexes\x12-\n" +
-	"\arejects\x18\x1f \x01(\v2\x13.turntable.ManifestR\arejects\x1aI\n" +
+	"\arejects\x18\x1f \x01(\v2\x13.turntable.ManifestR\arejects\x121\n" +
+	"\x06lapses\x18M \x03(\v2\x19.turntable.Manifest.LapseR\x06lapses\x1aI\n" +
 	"\x06Former\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x04R\x05until\x12)\n" +
-	"\x06column\x18\x02 \x01(\v2\x11.turntable.ColumnR\x06column\x1a\xdc\x01\n" +
+	"\x06column\x18\x02 \x01(\v2\x11.turntable.ColumnR\x06column\x1a5\n" +
+	"\x05Lapse\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x1a\xdc\x01\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x06ticket\x18\x02 \x01(\v2\x11.turntable.TicketR\x06ticket\x12\x12\n" +
@@ -1356,7 +1420,7 @@ func file_archive_proto_rawDescGZIP() []byte {
 	return file_archive_proto_rawDescData
 }
 
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_archive_proto_goTypes = []any{
 	(*Manifest)(nil),             // 0: turntable.Manifest
 	(*DataFile)(nil),             // 1: turntable.DataFile
@@ -1368,47 +1432,49 @@ var file_archive_proto_goTypes = []any{
 	(*RowList)(nil),              // 7: turntable.RowList
 	(*RowListData)(nil),          // 8: turntable.RowListData
 	(*Manifest_Former)(nil),      // 9: turntable.Manifest.Former
-	(*Manifest_Head)(nil),        // 10: turntable.Manifest.Head
-	(*DataFile_ColumnStats)(nil), // 11: turntable.DataFile.ColumnStats
-	(*Root)(nil),                 // 12: turntable.Root
-	(*Ends)(nil),                 // 13: turntable.Ends
-	(*Expired)(nil),              // 14: turntable.Expired
-	(*Record)(nil),               // 15: turntable.Record
-	(*Settlement)(nil),           // 16: turntable.Settlement
-	(*Column)(nil),               // 17: turntable.Column
-	(*Ticket)(nil),               // 18: turntable.Ticket
+	(*Manifest_Lapse)(nil),       // 10: turntable.Manifest.Lapse
+	(*Manifest_Head)(nil),        // 11: turntable.Manifest.Head
+	(*DataFile_ColumnStats)(nil), // 12: turntable.DataFile.ColumnStats
+	(*Root)(nil),                 // 13: turntable.Root
+	(*Ends)(nil),                 // 14: turntable.Ends
+	(*Expired)(nil),              // 15: turntable.Expired
+	(*Record)(nil),               // 16: turntable.Record
+	(*Settlement)(nil),           // 17: turntable.Settlement
+	(*Column)(nil),               // 18: turntable.Column
+	(*Ticket)(nil),               // 19: turntable.Ticket
 }
 var file_archive_proto_depIdxs = []int32{
-	12, // 0: turntable.Manifest.root:type_name -> turntable.Root
-	10, // 1: turntable.Manifest.head:type_name -> turntable.Manifest.Head
+	13, // 0: turntable.Manifest.root:type_name -> turntable.Root
+	11, // 1: turntable.Manifest.head:type_name -> turntable.Manifest.Head
 	1,  // 2: turntable.Manifest.files:type_name -> turntable.DataFile
 	3,  // 3: turntable.Manifest.history:type_name -> turntable.Segment
 	3,  // 4: turntable.Manifest.keys:type_name -> turntable.Segment
 	3,  // 5: turntable.Manifest.producers:type_name -> turntable.Segment
 	9,  // 6: turntable.Manifest.former:type_name -> turntable.Manifest.Former
 	6,  // 7: turntable.Manifest.removed:type_name -> turntable.Removed
-	13, // 8: turntable.Manifest.ends:type_name -> turntable.Ends
-	13, // 9: turntable.Manifest.trimmed_ends:type_name -> turntable.Ends
-	14, // 10: turntable.Manifest.expired:type_name -> turntable.Expired
+	14, // 8: turntable.Manifest.ends:type_name -> turntable.Ends
+	14, // 9: turntable.Manifest.trimmed_ends:type_name -> turntable.Ends
+	15, // 10: turntable.Manifest.expired:type_name -> turntable.Expired
 	2,  // 11: turntable.Manifest.lookup_indexes:type_name -> turntable.LookupIndex
 	0,  // 12: turntable.Manifest.rejects:type_name -> turntable.Manifest
-	11, // 13: turntable.DataFile.columns:type_name -> turntable.DataFile.ColumnStats
-	1,  // 14: turntable.DataFile.live:type_name -> turntable.DataFile
-	1,  // 15: turntable.DataFile.sorted:type_name -> turntable.DataFile
-	13, // 16: turntable.Segment.ends:type_name -> turntable.Ends
-	15, // 17: turntable.HistoryBlock.records:type_name -> turntable.Record
-	7,  // 18: turntable.Removed.deleted:type_name -> turntable.RowList
-	7,  // 19: turntable.Removed.expired:type_name -> turntable.RowList
-	7,  // 20: turntable.Removed.erasing:type_name -> turntable.RowList
-	16, // 21: turntable.Removed.settlement:type_name -> turntable.Settlement
-	7,  // 22: turntable.Removed.graves:type_name -> turntable.RowList
-	17, // 23: turntable.Manifest.Former.column:type_name -> turntable.Column
-	18, // 24: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	10, // 13: turntable.Manifest.lapses:type_name -> turntable.Manifest.Lapse
+	12, // 14: turntable.DataFile.columns:type_name -> turntable.DataFile.ColumnStats
+	1,  // 15: turntable.DataFile.live:type_name -> turntable.DataFile
+	1,  // 16: turntable.DataFile.sorted:type_name -> turntable.DataFile
+	14, // 17: turntable.Segment.ends:type_name -> turntable.Ends
+	16, // 18: turntable.HistoryBlock.records:type_name -> turntable.Record
+	7,  // 19: turntable.Removed.deleted:type_name -> turntable.RowList
+	7,  // 20: turntable.Removed.expired:type_name -> turntable.RowList
+	7,  // 21: turntable.Removed.erasing:type_name -> turntable.RowList
+	17, // 22: turntable.Removed.settlement:type_name -> turntable.Settlement
+	7,  // 23: turntable.Removed.graves:type_name -> turntable.RowList
+	18, // 24: turntable.Manifest.Former.column:type_name -> turntable.Column
+	19, // 25: turntable.Manifest.Head.ticket:type_name -> turntable.Ticket
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -1417,14 +1483,14 @@ func file_archive_proto_init() {
 		return
 	}
 	file_table_proto_init()
-	file_archive_proto_msgTypes[11].OneofWrappers = []any{}
+	file_archive_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -153,7 +153,7 @@ func (j *judge) onRepeat(w *waiting) ruling {
 			return ruling{}
 		}
 	}
-	landing, known := j.index.find(w)
+	landing, known := j.findUnlapsed(w)
 	switch {
 	case !known:
 		return ruling{action: lookUp, name: name}
@@ -181,6 +181,8 @@ func (j *judge) onTaken(w *waiting, landing, end table.Landing) ruling {
 		return ruling{action: answer, outcome: Landed, version: landing.Version}
 	case w.Change.Kind == table.Append && !w.Inquiry && w.Generation < j.root.Generation:
 		return refuse(Stale) // The table's name may have passed to another, for which the write is new.
+	case j.mayYetLand(w, landing):
+		return refuse(Forgotten)
 	case landing.Version != 0 && w.Write.Repeats(landing, end.End()):
 		return ruling{action: answer, outcome: Duplicate, version: landing.Version}
 	case name.Kind == table.ByStream && name.Place().Generation() != end.End().Generation():

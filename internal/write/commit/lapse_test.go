@@ -7,7 +7,9 @@ import (
 )
 
 // agedNames is an archive of one version, which landed in epoch 1.
-type agedNames struct{}
+type agedNames struct{ lapse table.Epoch }
+
+func (n agedNames) LapseOf(uint64) table.Epoch { return n.lapse }
 
 func (agedNames) MayHold(table.Name) bool { return true }
 
@@ -44,24 +46,53 @@ func TestAWriteIsNotRefusedForAKeyThatMayBeForgottenWhileItCanLand(t *testing.T)
 	}
 }
 
-// This shows an open bug, and is skipped for as long as it does. Only the holder knows that it has passed the repeat's convoy.
-// If the next holder lands a checkpoint outside the lane, and that forgets the key, a replay finds nothing against the repeat.
-func TestAVeryLateRepeatIsExpectedToBeReplayedAfterItWasCalledADuplicate(t *testing.T) {
+// A holder judges a late repeat, and a replay judges it again after each checkpoint that could follow while its pack counts.
+func TestAVeryLateRepeatThatWasCalledADuplicateIsNotReplayed(t *testing.T) {
+	const lapse = 10 * table.KeyEpochs
 	r := newRig(t, Shared)
-	repeat := r.write(scans, func(e *Entry) { e.Write.Name = table.Name{Kind: table.ByKey, Key: "used"} })
-	held := &tableCopy{root: archivedRoot(1)}
-	held.index.adoptOlder(held.root, agedNames{})
-	w := &waiting{Entry: repeat, own: archived{1, table.Landing{Version: 1, Digest: repeat.Write.Digest}}}
-	w.Epoch = 10 * table.KeyEpochs
-	answer := (&judge{env: new(env), tableCopy: held}).onRepeat(w).outcome
-
 	r.store(scans, archivedRoot(1), appended(r.write(scans).Write))
-	forgotten := func(table.Root) (table.OlderNames, LookupFunc, error) { return noNames{}, nil, nil }
-	versions, err := Replay{Table: new(r.stored[scans]), Convoys: []table.Convoy{convoyOf(5, 1, repeat)}, Names: forgotten}.Versions()
-	if err == nil && answer == Duplicate && len(versions) == 1 {
-		t.Skip("it was called a duplicate, and a replay lands it")
+	for _, c := range []struct {
+		began, epoch table.Epoch
+		known        table.OlderNames // to the holder
+		unseen       bool             // it has yet to load the names of the last checkpoint
+		want         Outcome          // or 0 if it is admitted
+	}{
+		{lapse - 1, lapse - 1, agedNames{}, false, Duplicate},
+		{lapse - 1, lapse + 1, agedNames{lapse}, false, Duplicate},
+		{lapse - 1, lapse + table.LapsedKeptEpochs, agedNames{lapse}, false, Forgotten},
+		{lapse, lapse, agedNames{}, true, Forgotten},
+		{lapse, lapse, agedNames{lapse}, false, 0},
+	} {
+		repeat := r.write(scans, func(e *Entry) { e.Write.Name, e.Began = table.Name{Kind: table.ByKey, Key: "used"}, c.began })
+		first := table.Landing{Version: 1, Digest: repeat.Write.Digest}
+		held := &tableCopy{root: archivedRoot(1)}
+		if held.index.adoptOlder(held.root, c.known); c.unseen {
+			held.root.Manifest = "newer"
+		}
+		w := &waiting{Entry: repeat, own: archived{1, first}}
+		w.Epoch = c.epoch
+		if got := (&judge{env: new(env), tableCopy: held}).onRepeat(w); got.outcome != c.want || (got.action == admit) != (c.want == 0) {
+			t.Errorf("%+v has the ruling %+v", c, got)
+		}
+
+		later := func(table.Root) (table.OlderNames, LookupFunc, error) {
+			return agedNames{lapse}, func(table.Name) (table.Landing, error) { return first, nil }, nil
+		}
+		versions, err := Replay{Table: new(r.stored[scans]), Convoys: []table.Convoy{convoyOf(5, 1, repeat)}, Names: later}.Versions()
+		if landed := len(versions) == 1; err != nil || c.want != Forgotten && landed != (c.want == 0) {
+			t.Errorf("of %+v, a replay makes %d versions (%v)", c, len(versions), err)
+		}
 	}
-	t.Errorf("it has the outcome %d, and a replay makes %d versions (%v): if the bug is gone, take it off the known issues", answer, len(versions), err)
+}
+
+func TestALapsedKeyIsLookedUpAgainInNewerNames(t *testing.T) {
+	held := &tableCopy{root: archivedRoot(3)}
+	held.index.adoptOlder(held.root, agedNames{100})
+	w := &waiting{Entry: Entry{Began: 100, Epoch: 100, Change: table.Change{Kind: table.Append}}, own: archived{1, table.Landing{Version: 1}}}
+	w.Write.Name = table.Name{Kind: table.ByKey, Key: "used"}
+	if got := (&judge{env: new(env), tableCopy: held}).onRepeat(w); got.action != lookUp {
+		t.Errorf("another attempt may have landed in version 2, and the ruling is %+v", got)
+	}
 }
 
 func TestARestoresReplayForgetsTheKeysThatAReplayedCheckpointHasForgotten(t *testing.T) {
