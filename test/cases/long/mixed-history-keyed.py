@@ -39,7 +39,7 @@ def create_tables(cluster: Cluster) -> None:
         newest = {"newest_by": "at"} if name == keyed.DATED else {}
         columns = [{"name": column, "type": kind, "required": column in ("id", *newest.values())} for column, kind in keyed.COLUMNS.items()]
         cluster.call("PUT", f"/v1/tables/{name}", {"columns": columns, "key": ["id"], **newest}).ok()
-    cluster.call("PUT", f"/v1/topics/{keyed.EVENTS}", {"table": keyed.EVENTS, "envelope": "debezium"}).ok()
+    cluster.call("PUT", f"/v1/topics/{keyed.EVENTS_TOPIC}", {"table": keyed.EVENTS, "envelope": "debezium"}).ok()
 
 
 def publish(cluster: Cluster, name: str) -> Any:

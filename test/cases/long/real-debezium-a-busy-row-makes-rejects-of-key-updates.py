@@ -24,6 +24,7 @@ def case():
         source.sql(f"""create table notes (id bigint primary key, views int, body text); alter table notes alter body set storage external;
                        insert into notes select n, 0, repeat(md5(n::text), 80) from generate_series(0, {ROWS}) n""")
         mirror(c, "notes", "views:int", "body:string")
+        source.send_whole_rows()
         connect(c)
         assert wait_until(lambda: len(ids()) == ROWS + 1, 120)
         source.sql(f"do $$ begin for n in 1..{UPDATES} loop update notes set views = n where id = 0; commit; end loop; end $$")

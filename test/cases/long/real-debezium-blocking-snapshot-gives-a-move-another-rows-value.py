@@ -27,6 +27,7 @@ def case():
             source.sql(f"""create table {table} (id bigint primary key, essay text); alter table {table} alter essay set storage external;
                            insert into {table} values (1, repeat('Ann', 2000))""")
             mirror(c, table, "essay:string")
+        source.send_whole_rows()
         connect(c, source=["signal.data.collection=public.signals"])
         assert play(source, "control", "select 1", 4) == {1: "Bob", 2: "Ann"}
         got = play(source, "notes", SNAPSHOT, 6)

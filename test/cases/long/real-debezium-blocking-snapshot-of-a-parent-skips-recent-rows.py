@@ -1,9 +1,8 @@
 # takes: 70
-# fails: early in the log, \d+ of 100 rows lack
 """docs/kafka.md: Debezium keeps a keyed table equal to its source. No fault. A partitioned table gets a column with a default, which makes no events,
 so the operator asks for a blocking snapshot of it. The rows that were changed in the 10 s before keep null for good, without a reject.
 That is so only early in the connector's log: the control does the same over 64 MiB later. This needs Debian's postgresql and .venv-connect."""
-from _specs_debezium import Postgres, connect, mirror
+from _specs_debezium import Postgres, connect, mirror, only
 from harness import Cluster, expect, main, wait_until
 
 SNAPSHOT = """insert into signals values (gen_random_uuid(), 'execute-snapshot', '{"data-collections": ["public.orders"], "type": "blocking"}')"""
@@ -29,11 +28,11 @@ def case():
                    + "".join(f"create table orders_{n} partition of orders for values with (modulus 2, remainder {n});" for n in range(2))
                    + "insert into orders select generate_series(1, 100), 'new'")
         mirror(c, "orders", "state:string", "region:string", "zone:string")
-        for words in ("create signals id:string:required type:string data:string --key id", "topic set shop.public.signals signals --envelope debezium",
-                      *(f"topic set shop.public.orders_{n} orders --envelope debezium" for n in range(2))):
+        for words in "create signals id:string:required type:string data:string --key id", "topic set shop.public.signals signals --envelope debezium":
             assert c.cli(*words.split()).returncode == 0
-        connect(c, source=["signal.data.collection=public.signals"])
-        assert wait_until(lambda: len(c.rows("orders", "?after=0")) >= 200, 120)
+        source.send_whole_rows()
+        connect(c, source=["signal.data.collection=public.signals", only("orders", "signals")])
+        assert wait_until(lambda: len(c.rows("orders", "?after=0")) >= 100, 120)
         early = fill(c, source, "region", 0)
         for _ in range(6):  # of 16 MiB each
             source.sql("select txid_current()")

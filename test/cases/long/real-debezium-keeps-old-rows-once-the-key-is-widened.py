@@ -33,6 +33,7 @@ def case():
         for table in "control", "widened":
             source.sql(f"create table {table} (id int primary key, state text); insert into {table} select generate_series(1, {ROWS}), 'new'")
             mirror(c, table, "state:string")
+        source.send_whole_rows()
         connect(c, worker=["value.converter.replace.null.with.default=false"])
         play(source, "control", "select 1")
         play(source, "widened", "alter table widened alter id type bigint")

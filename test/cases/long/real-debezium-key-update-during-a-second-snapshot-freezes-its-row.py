@@ -26,6 +26,7 @@ def case():
                       create table notes (id bigint primary key, views int, body text); alter table notes alter body set storage external; insert into notes values (1, 0, repeat('a', 3000))""")
         mirror(c, "customers")
         mirror(c, "notes", "views:int", "body:string")
+        source.send_whole_rows()
         debezium = connect(c)
         assert wait_until(version, 120)
         if not os.environ.get("CONTROL"):

@@ -41,6 +41,7 @@ def case():
     with Postgres() as source:
         source.sql("create table orders (id bigint primary key, state text)")
         mirror(c, "orders", "state:string")
+        source.send_whole_rows()
         worker = connect(c, worker=["offset.flush.interval.ms=1000"])
         assert not play(source, worker, restarts=False)
         rows = play(source, worker, restarts=True)

@@ -1,9 +1,7 @@
 # takes: 40
-# fails: the update of row 2 is a reject: the event leaves out the large value
-"""docs/reference/kafka.md: for a placeholder, "A value in a rejected event counts too", and after rejects one should "Mend the table, and then update the row at the source".
-The source gains a column, so an insert with a large value is a reject. The operator adds the column and updates the row. That is a reject again, for lack of a value that the first reject has.
-The control is a row that had landed before, and whose large value was changed by a rejected update. This needs Debian's postgresql and .venv-connect."""
-from _specs_debezium import Postgres, connect, mirror
+"""docs/kafka.md: an event that can't become a row stops Connect, which goes on from there once the table is mended. The source gains a column, and a row with a large value is inserted.
+As a reject, that row was lost even to later updates. No event may pass it, and none may be lost in the stop, though Connect saves its place often. This needs Debian's postgresql and .venv-connect."""
+from _specs_debezium import Postgres, connect, expect_stop, mirror, restart
 from harness import Cluster, expect, main, wait_until
 
 
@@ -19,14 +17,19 @@ def case():
     with Postgres() as source:
         source.sql("create table notes (id bigint primary key, body text); alter table notes alter body set storage external; insert into notes values (1, repeat('a', 3000))")
         mirror(c, "notes", "body:string")
-        connect(c)
+        source.send_whole_rows()
+        worker = connect(c, worker=["offset.flush.interval.ms=100"])
         assert wait_until(rows, 120)
-        source.sql("alter table notes add tag text; update notes set body = repeat('b', 3000), tag = 'x'; insert into notes values (2, repeat('c', 3000), 'y')")
-        assert wait_until(lambda: len(rejects()) == 2, 60)
+        source.sql("insert into notes values (0, 'streamed')")
+        assert wait_until(lambda: 0 in rows(), 60)
+        before = rows()
+        source.sql("alter table notes add tag text; update notes set body = repeat('b', 3000), tag = 'x' where id = 1; insert into notes values (2, repeat('c', 3000), 'y')")
+        source.sql("delete from notes where id = 0")  # This one would fit.
+        expect_stop(worker, 'no column "tag"')
+        expect(rows() == before and not rejects(), f"after the refusal the table has {rows()} and the rejects {rejects()}")
         assert c.cli("add-column", "notes", "tag:string").returncode == 0
-        source.sql("update notes set tag = tag")
-        assert wait_until(lambda: rows()[1] == ("b", "x") and (2 in rows() or len(rejects()) > 2), 60), (rows(), rejects())
-    expect(rows().get(2) == ("c", "y"), f"the table has {rows()}, and the update of row 2 is a reject: {rejects()[-1]}")
+        restart(worker)
+        expect(wait_until(lambda: rows() == {1: ("b", "x"), 2: ("c", "y")}, 120), f"after the restart the table has {rows()}")
 
 
 main(case)

@@ -24,6 +24,7 @@ def case():
         source.sql(f"""create table notes (id bigint primary key, body text); alter table notes alter body set storage external;
                        insert into notes select n, repeat(n || ' ', 2000) from generate_series(1, {ROWS}) n""")
         mirror(c, "notes", "body:string")
+        source.send_whole_rows()
         connect(c)
         assert wait_until(lambda: len(ids()) == ROWS, 120)
         for n in range(1, ROWS + 1):

@@ -31,6 +31,7 @@ def case():
             source.sql(f"""create table {table} (id bigint primary key, body text); alter table {table} alter body set storage external;
                            insert into {table} values (1, repeat('A', 9000))""")
             mirror(c, table, "body:string")
+        source.send_whole_rows()
         worker = connect(c)
         await_changes(1)
         source.sql("update control set id = id; update busy set id = id")

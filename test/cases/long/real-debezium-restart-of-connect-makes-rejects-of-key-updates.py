@@ -34,13 +34,14 @@ def case():
         source.sql(f"""create table notes (id bigint primary key, body text); alter table notes alter body set storage external;
                        insert into notes select n, repeat(md5(n::text), 80) from generate_series(1, {ROWS + LATER}) n""")
         mirror(c, "notes", "body:string")
+        source.send_whole_rows()
         debezium = connect(c, worker)
         assert wait_until(lambda: len(ids()) == ROWS + LATER, 120)
         source.sql("insert into notes values (0, '')")
         assert wait_until(lambda: 0 in ids(), 60)
         time.sleep(3)  # Connect saves that its snapshot is done.
         source.sql(f"update notes set id = id + 1000 where id between 1 and {ROWS}")
-        assert wait_until(lambda: 'code="NOT_ENOUGH_REPLICAS"' in c.call("GET", "/metrics").text, 60, 0.02)
+        assert wait_until(lambda: 1 not in ids(), 60, 0.02)  # The first of the statement's batches has landed.
         if FAULT == "restart":
             debezium.kill()
             time.sleep(30)

@@ -3,12 +3,11 @@
 """docs/kafka.md: Debezium keeps a keyed table equal to its source. The reference: "A snapshot's row beats no event".
 No fault. Debezium takes its first snapshot of a database that is in use. A partitioned table's rows come twice, and the parent's topic has the longest queue, so the stream's
 first events overtake it. A snapshot's rows have a time from Connect's clock, a moment after its position, so they beat the commits of that moment: updates are undone and deleted rows come back.
-CONTROL=1 puts the parent into table.exclude.list. This needs Debian's postgresql and .venv-connect."""
+It is played with the manual's setup, in which a row comes once. This needs Debian's postgresql and .venv-connect."""
 import json
-import os
 import time
 
-from _specs_debezium import Postgres, connect, mirror
+from _specs_debezium import Postgres, connect, mirror, only
 from harness import Cluster, expect, main, wait_until
 
 ROWS, PARTS = 10000, 12
@@ -21,9 +20,8 @@ def case():
                    + "".join(f"create table orders_{n} partition of orders for values with (modulus {PARTS}, remainder {n});" for n in range(PARTS))
                    + f"insert into orders select generate_series(1, {ROWS}), 'new'")
         mirror(c, "orders", "state:string")
-        for n in range(PARTS):
-            assert c.cli("topic", "set", f"shop.public.orders_{n}", "orders", "--envelope", "debezium").returncode == 0
-        connect(c, source=["table.exclude.list=public.orders"] if os.environ.get("CONTROL") else [])
+        source.send_whole_rows()
+        connect(c, source=[only("orders")])
         # The shop commits a few hundred times a second. Only the moment in which the snapshot begins matters.
         source.sql("""do $$ begin
             while not exists (select from pg_replication_slots) loop perform pg_sleep(0.002); commit; end loop;

@@ -1,15 +1,13 @@
 # takes: 90
 # seconds: 500
-# fails: are undone, and of as many updates
 """The second way to real-debezium-snapshot-of-a-partitioned-table-undoes-changes: a transaction is open when the snapshot begins, and commits during it. The slot exists already,
 as after a restart of Connect. Its events have a later time than the snapshot, but a lower position, so the parent's late twins beat them too.
-CONTROL=1 puts the parent into table.exclude.list. This needs Debian's postgresql and .venv-connect."""
+It is played with the manual's setup, in which a row comes once. This needs Debian's postgresql and .venv-connect."""
 import json
-import os
 import subprocess
 import time
 
-from _specs_debezium import Postgres, connect, mirror
+from _specs_debezium import Postgres, connect, mirror, only
 from harness import Cluster, expect, main, wait_until
 
 ROWS, PARTS = 10000, 12
@@ -22,13 +20,11 @@ def case():
                    + "".join(f"create table orders_{n} partition of orders for values with (modulus {PARTS}, remainder {n});" for n in range(PARTS))
                    + f"insert into orders select generate_series(1, {ROWS}), 'new'")
         mirror(c, "orders", "state:string")
-        for n in range(PARTS):
-            assert c.cli("topic", "set", f"shop.public.orders_{n}", "orders", "--envelope", "debezium").returncode == 0
-        source.sql("create publication dbz_publication for all tables")
+        source.send_whole_rows()
         source.sql("select pg_create_logical_replication_slot('debezium', 'pgoutput')")
         job = subprocess.Popen([f"{source.programs}/psql", "-Xq", "-h", "127.0.0.1", "-U", "shop", "-d", "postgres"], stdin=subprocess.PIPE, text=True)
         print("begin; update orders set state = 'shipped' where id <= 200 and id % 2 = 0; delete from orders where id <= 200 and id % 2 = 1;", file=job.stdin, flush=True)
-        connect(c, source=["table.exclude.list=public.orders"] if os.environ.get("CONTROL") else [])
+        connect(c, source=[only("orders")])
         assert wait_until(lambda: c.rows("orders", "?limit=1"), 120)
         job.communicate("commit;\n")
         source.sql("insert into orders values (0, 'last')")

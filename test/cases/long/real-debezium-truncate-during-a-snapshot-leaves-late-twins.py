@@ -1,14 +1,12 @@
 # takes: 90
 # seconds: 500
-# fails: the source has 1 row, and the table
 """docs/reference/kafka.md: a truncate "removes exactly the rows that came before it there, whichever partition is ahead".
 No fault. A job truncates a partitioned table while Debezium's first snapshot has it, so Postgres makes it wait until the snapshot has been read. The truncates overtake the parent's
-twins, which then find no twin to take its origin from, and stay for good. CONTROL=1 puts the parent into table.exclude.list. This needs Debian's postgresql and .venv-connect."""
+twins, which then find no twin to take its origin from, and stay for good. It is played with the manual's setup, in which a row comes once. This needs Debian's postgresql and .venv-connect."""
 import json
-import os
 import time
 
-from _specs_debezium import Postgres, connect, mirror
+from _specs_debezium import Postgres, connect, mirror, only
 from harness import Cluster, expect, main, wait_until
 
 ROWS, PARTS = 10000, 12
@@ -21,9 +19,8 @@ def case():
                    + "".join(f"create table orders_{n} partition of orders for values with (modulus {PARTS}, remainder {n});" for n in range(PARTS))
                    + f"insert into orders select generate_series(1, {ROWS}), 'new'")
         mirror(c, "orders", "state:string")
-        for n in range(PARTS):
-            assert c.cli("topic", "set", f"shop.public.orders_{n}", "orders", "--envelope", "debezium").returncode == 0
-        connect(c, source=["table.exclude.list=public.orders"] if os.environ.get("CONTROL") else [])
+        source.send_whole_rows()
+        connect(c, source=[only("orders")])
         assert wait_until(lambda: len(c.rows("orders", "?limit=1")), 120)
         source.sql("truncate orders")
         source.sql("insert into orders values (0, 'last')")

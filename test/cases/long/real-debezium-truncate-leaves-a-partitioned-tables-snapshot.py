@@ -1,7 +1,8 @@
 """docs/kafka.md: Debezium keeps a keyed table equal to its source. Its snapshot reads a partitioned table's rows twice, under the partition's name and
 under the parent's. A truncate of the parent names only the partitions, so it leaves each row whose copy from the parent landed last.
-143dcc3b emptied the table. The control is the row that is inserted after the snapshot. This needs Debian's postgresql and .venv-connect."""
-from _specs_debezium import Postgres, connect, mirror
+Routed into one topic, the partitions' events must be refused. With the manual's setup the table must be emptied.
+The control is the row that is inserted after the snapshot. This needs Debian's postgresql and .venv-connect."""
+from _specs_debezium import Postgres, connect, expect_stop, mirror, only
 from harness import Cluster, expect, main, wait_until
 
 ONE_TOPIC = ["transforms=all", "transforms.all.type=io.debezium.transforms.ByLogicalTableRouter", "transforms.all.topic.regex=shop.public.order.*",
@@ -21,12 +22,17 @@ def case():
                       create table order_new partition of orders for values from (3) to (9);
                       insert into orders values (1), (2), (3), (4)""")
         mirror(c, "orders")
-        connect(c, source=ONE_TOPIC)
-        assert ids_after(8) == [1, 2, 3, 4]
+        source.send_whole_rows()
+        routed = connect(c, source=[*ONE_TOPIC, "slot.name=routed", only("order_old", "order_new")])
+        expect_stop(routed, "--source-table")
+        routed.kill()
+        expect(not ids_after(0), "the partitions' rows have landed")
+        connect(c, source=[only("orders")])
+        assert ids_after(4) == [1, 2, 3, 4]
         source.sql("insert into orders values (5)")
-        assert 5 in ids_after(9)
+        assert 5 in ids_after(5)
         source.sql("truncate orders")
-        left = ids_after(11)
+        left = ids_after(6)
     assert 5 not in left
     expect(not left, f"the truncate left the snapshot's rows {left}, and Postgres has none")
 

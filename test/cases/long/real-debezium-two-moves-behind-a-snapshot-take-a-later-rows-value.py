@@ -1,5 +1,4 @@
 # takes: 40
-# fails: row 2 has the essay of 'Car'
 """docs/reference/kafka.md: after an update of the primary key, a placeholder becomes the old key's last value. A blocking snapshot is ahead of a stream that lags.
 Ann's row moves from key 1 to 9, and on to 2, whose row was deleted. Key 9 then gets Carl's row. The first move takes Carl's essay from the snapshot, and the second carries it to key 2.
 The control has the same statements without the snapshot. This needs Debian's postgresql and .venv-connect."""
@@ -29,6 +28,7 @@ def case():
             source.sql(f"""create table {table} (id bigint primary key, essay text); alter table {table} alter essay set storage external;
                            insert into {table} values (1, repeat('Ann', 2000)), (2, repeat('Bob', 2000))""")
             mirror(c, table, "essay:string")
+        source.send_whole_rows()
         connect(c, source=["signal.data.collection=public.signals"])
         assert play(source, "control", "select 1", 8) == {9: "Car", 2: "Ann"}
         got = play(source, "notes", SNAPSHOT, 10)

@@ -25,6 +25,7 @@ def case():
     with Postgres() as source:
         source.sql(f"create table orders (id bigint primary key, state text); insert into orders select generate_series(1, {ROWS}), 'new'")
         mirror(c, "orders", "state:string")
+        source.send_whole_rows()
         connect(c)
         await_ids_above(0)
         control = seconds(source, f"with old as (delete from orders returning *) insert into orders select id + {ROWS}, state from old", ROWS)

@@ -13,12 +13,16 @@ from _mixed_foreign import PATIENCE_MS, brokers, load, new_librdkafka, prepare_e
 
 DATED, LATEST, EVENTS = TABLES = "dated", "latest", "events"  # with newest_by, without it, and from Debezium
 COLUMNS = {"id": "long", "at": "long", "w": "string", "g": "long", "big": "string"}
-REMOVED, PLACEHOLDER, GROUPS = "_turntable_deleted", "__debezium_unavailable_value", 12
+REMOVED, GROUPS, EVENTS_TOPIC = "_turntable_deleted", 12, "shop.events"
 Row = dict[str, Any]
 
 
 def any_key(client: Client) -> int:
     return int(1500 ** client.random.random())
+
+
+def partition_of(name: str, row: Row) -> int:
+    return 0 if name == EVENTS else row["id"] % 4
 
 
 def new_row(client: Client, w: str) -> Row:
@@ -63,13 +67,12 @@ def producer(client: Client) -> None:
         key = {"id": row["id"]}
         value: Row | None = None if removes else row
         if name == EVENTS:
-            row["big"] = PLACEHOLDER if client.chance(0.4) else row["big"]
             value = {"op": "d" if removes else "u", "source": {"ts_ms": int(begin * 1000)}, "before": key if removes else None, "after": value}
         client.note("write", w=w, name=name, rows=[{**key, REMOVED: True} if removes else row], kafka=True)
 
         def told(error: object, message: Any, name: str = name, w: str = w, begin: float = begin) -> None:
             client.note("produced", w=w, name=name, begin=begin, end=now(), error=error and str(error), offset=message.offset(), partition=message.partition())
-        kafka.produce(name, value and json.dumps(value), json.dumps(key), partition=row["id"] % 4, on_delivery=told)
+        kafka.produce(EVENTS_TOPIC if name == EVENTS else name, value and json.dumps(value), json.dumps(key), partition=partition_of(name, row), on_delivery=told)
         kafka.poll(0)
     kafka.flush(60)
 

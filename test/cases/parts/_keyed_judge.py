@@ -11,7 +11,7 @@ import sys
 from typing import Any
 
 from _consumer_errors import is_excused
-from _keyed_clients import COLUMNS, DATED, PLACEHOLDER, REMOVED, Row
+from _keyed_clients import COLUMNS, DATED, REMOVED, Row, partition_of
 from _mixed_clients import UNSURE, stamp
 
 
@@ -41,26 +41,17 @@ class Table:
         self.name, self.head = name, 0
         self.rows: dict[int, list[tuple[int, Row]]] = collections.defaultdict(list)  # by key: each row or removal that won, with its version
         self.changes: list[tuple[int, int, Row]] = []  # version, offset and row
-        self.places: list[tuple[int, int, Row] | None] = []  # the same, with None for each reject
         self.removed_at: dict[int, float] = collections.defaultdict(lambda: -math.inf)  # by key: its newest removal, which outlives a delete
         self.deleted: dict[int, list[int]] = collections.defaultdict(list)  # by key: the versions that deleted its row
 
-    def change(self, version: int, offset: int, row: Row) -> bool:
-        """Returns whether the row becomes a reject, as one does whose placeholder stands for nothing."""
+    def change(self, version: int, offset: int, row: Row) -> None:
         last = self.rows[row["id"]][-1][1] if self.rows[row["id"]] else {}
-        if row.get("big") == PLACEHOLDER:
-            if "big" not in last:
-                self.places.append(None)
-                return True
-            row = {**row, "big": last["big"]}
         self.changes.append((version, offset, row))
-        self.places.append(self.changes[-1])
         newest = last.get("at", -math.inf)
         if REMOVED in row:
             self.removed_at[row["id"]] = max(self.removed_at[row["id"]], row.get("at", newest))
         if self.name != DATED or row.get("at", newest) >= newest:
             self.rows[row["id"]].append((version, {"at": newest, **row}))
-        return False
 
     def delete(self, version: int, where: str) -> int:
         gone = self.state(version, [where])
@@ -137,8 +128,9 @@ class Judge:
                 rows = [row for w in names for row in writes[w]["rows"]]
                 self.check("P1 landed-twice-or-in-part", len(rows) != len(offsets) or any(w in self.landed for w in names), entry | write)
                 self.landed |= dict.fromkeys(names, version)
-                rejects = sum(table.change(version, offset, row) for offset, row in zip(offsets, rows, strict=False))
-                self.check("P148 wrong-rejects", rejects != write.get("rejected", 0), entry | write)
+                for offset, row in zip(offsets, rows, strict=False):
+                    table.change(version, offset, row)
+                self.check("P148 wrong-rejects", write.get("rejected", 0), entry | write)
             if entry["kind"] == "delete":
                 self.check("P1 landed-twice-or-in-part", entry["key"] in self.landed, entry)
                 self.landed[entry["key"]], self.removed[entry["key"]] = version, table.delete(version, writes[entry["key"]]["where"])
@@ -211,7 +203,7 @@ class Judge:
                 after, got = mark, []
 
     def consumers(self) -> None:
-        """A record's offset is its place among the changes and rejects, but for jumps by whole millions."""
+        """A record's offset is its place among the changes, but for jumps by whole millions."""
         had: dict[tuple[str, int], tuple[int, int]] = {}
         partitions: dict[tuple[str, int], int] = {}
         arrived: dict[tuple[str, int], tuple[int, float]] = {}  # by topic and place: in which partition, and when first
@@ -220,9 +212,9 @@ class Judge:
         for event in self.events["consumed"]:
             for topic, partition, offset, key, value in event["records"]:
                 place, shown = offset % 10**6, f"{topic}/{partition}/{offset} has {key} {value}"
-                _, told, row = (self.tables[topic].places[place:place + 1] or [None])[0] or (0, 0, {"id": 0})
+                _, told, row = (self.tables[topic].changes[place:place + 1] or [None])[0] or (0, 0, {"id": 0})
                 self.check("P147 consumed-another-change", not same_change(value or {**key, REMOVED: True}, row) and f"{shown} for {row}", event)
-                home = row["id"] % 4 if told >= 0 else partitions.setdefault((topic, row["id"]), partition)
+                home = partition_of(topic, row) if told >= 0 else partitions.setdefault((topic, row["id"]), partition)
                 self.check("P147 change-moved", had.setdefault((topic, place), (home, offset)) != (partition, offset) and shown, event)
                 arrived.setdefault((topic, place), (partition, event["end"]))
         for table in self.tables.values() if not self.events["start"][0]["erases"] else ():
@@ -237,13 +229,13 @@ class Judge:
                 sent[version] = min(sent[version], attempt["begin"])
         passed = {partition: math.inf for partition, _ in arrived.values()}  # when the group first got a later record
         missed = []
-        for place, change in reversed(list(enumerate(table.places))):
+        for place, change in reversed(list(enumerate(table.changes))):
             if (table.name, place) in arrived:
                 partition, when = arrived[table.name, place]
                 passed[partition] = min(passed[partition], when)
-            elif change:
+            else:
                 version, offset, row = change
-                home = row["id"] % 4 if offset >= 0 else partitions.get((table.name, row["id"]), -1)  # Only a consumed row shows its key's partition.
+                home = partition_of(table.name, row) if offset >= 0 else partitions.get((table.name, row["id"]), -1)  # Only a consumed row shows its key's partition.
                 by = passed.get(home, max(passed.values(), default=math.inf))
                 if not table.is_deleted(version, row, max((delete for delete, when in sent.items() if when < by), default=0)):
                     missed.append((place, change))

@@ -10,7 +10,7 @@ import time
 
 import confluent_kafka
 import fastavro
-from harness import Cluster
+from harness import Cluster, expect
 
 _numbers = itertools.count()
 
@@ -71,14 +71,26 @@ class Topic:
         for words in create and ["create", self.name, *create.split()], ["topic", "set", self.name, self.name, *topic.split()]:
             assert not words or (done := cluster.cli(*words)).returncode == 0, done.stderr
 
-    def send(self, *values, key=None):
-        """Returns the errors of the records that were not acknowledged."""
-        answers, producer = [], confluent_kafka.Producer(settings(self.cluster) | {"message.timeout.ms": 20000, "enable.idempotence": True})
+    def producer(self):
+        return confluent_kafka.Producer(settings(self.cluster) | {"message.timeout.ms": 20000, "enable.idempotence": True})
+
+    def send(self, *values, key=None, by=None):
+        """Returns the errors of the records that were not acknowledged. They come from a new producer, unless one is given."""
+        answers, producer = [], self.producer() if by is None else by
         for value in values:
             value = json.dumps(value) if isinstance(value, dict) else value
             producer.produce(self.name, value, key, partition=0, on_delivery=lambda error, _: answers.append(error))
         assert producer.flush(40) == 0
         return [error.name() for error in answers if error]
+
+    def refusal(self, event, key=None):
+        """Sends one of Debezium's events. If it is refused, that must be for good, and must change nothing."""
+        before = self.cluster.rows(self.name, "?after=0")
+        errors = self.send(event, key=key)
+        expect(not self.rejects(), f"an event has become a reject: {self.rejects()}")
+        if errors:
+            expect(errors == ["INVALID_RECORD"] and self.cluster.rows(self.name, "?after=0") == before, f"an event got {errors}, and the table has {self.rows()}")
+        return errors
 
     def rows(self):
         return self.cluster.rows(self.name)
@@ -131,8 +143,9 @@ def avro_envelope(**fields):
 
 
 def landed(cluster, columns, *events, topic=""):
-    """Sends Debezium's events to a new table with the key id, one batch for each. Returns its rows and its rejects."""
+    """Sends Debezium's events to a new table with the key id, one batch for each. Returns its rows, and the errors of a batch that was refused, which is the last."""
     to = Topic(cluster, f"id:long:required {columns} --key id", f"--envelope debezium {topic}")
     for one in events:
-        assert not to.send(one, key=b'{"id":1}')
-    return to.rows(), to.rejects()
+        if refusal := to.refusal(one, key=b'{"id":1}'):
+            return to.rows(), refusal
+    return to.rows(), []

@@ -1,14 +1,20 @@
 """A real Postgres, and Debezium in a standalone Kafka Connect. They need Debian's postgresql and .venv-connect."""
 import glob
+import json
 import os
+import pathlib
+import re
 import shutil
 import signal
 import subprocess
 import tempfile
 
-from harness import wait_until
+from harness import expect, wait_until
 
 NOBODY = {"user": 65534, "group": 65534, "extra_groups": []} if os.geteuid() == 0 else {}
+# The manual's settings for the worker, and then those for the connector.
+WORKER, CONNECTOR = ([line.strip() for line in block.splitlines() if "=" in line and "table.include.list" not in line]
+                     for block in re.findall(r"```properties\n(.*?)```", pathlib.Path("docs/kafka.md").read_text().partition("## Debezium")[2], re.DOTALL))
 
 
 class Postgres:
@@ -29,6 +35,11 @@ class Postgres:
         assert done.returncode == 0, done.stderr
         return done.stdout.strip()
 
+    def send_whole_rows(self):
+        """Sets up the tables that there are as the manual says."""
+        self.sql(self.sql("select format('alter table %I replica identity full;', tablename) from pg_tables where schemaname = 'public'"))
+        self.sql("create publication dbz_publication for all tables with (publish_via_partition_root = true)")
+
     def __enter__(self):
         return self
 
@@ -38,18 +49,23 @@ class Postgres:
         shutil.rmtree(self.directory)
 
 
+def only(*tables):
+    return "table.include.list=" + ",".join(f"public.{table}" for table in tables)
+
+
 def connect(cluster, worker=(), source=()):
-    """Its topics are called shop.public.TABLE."""
+    """Has the manual's settings. Its topics are called shop.public.TABLE."""
     directory = tempfile.mkdtemp()
     login = f'org.apache.kafka.common.security.plain.PlainLoginModule required username="any" password="{cluster.token}";'
     secure = ["security.protocol=SASL_PLAINTEXT", "sasl.mechanism=PLAIN", f"sasl.jaas.config={login}"]
     files = {
         "worker": [f"bootstrap.servers={cluster.parts[cluster.nodes[0]]['kafka']}", f"offset.storage.file.filename={directory}/offsets", "listeners=http://127.0.0.1:0",
                    "plugin.discovery=service_load", "key.converter=org.apache.kafka.connect.json.JsonConverter", "value.converter=org.apache.kafka.connect.json.JsonConverter",
-                   "producer.enable.idempotence=true", *secure, *(f"producer.{line}" for line in secure), *worker],
-        "source": ["name=shop", "connector.class=io.debezium.connector.postgresql.PostgresConnector", "plugin.name=pgoutput", "topic.prefix=shop", "skipped.operations=none",
+                   *WORKER, *secure, *(f"producer.{line}" for line in secure), *worker],
+        "source": ["name=shop", "connector.class=io.debezium.connector.postgresql.PostgresConnector", "plugin.name=pgoutput", "topic.prefix=shop", *CONNECTOR,
                    "database.hostname=127.0.0.1", "database.port=5432", "database.user=shop", "database.dbname=postgres", *source],
-        "log4j": ["log4j.rootLogger=FATAL,out", "log4j.appender.out=org.apache.log4j.ConsoleAppender", "log4j.appender.out.layout=org.apache.log4j.SimpleLayout"]}
+        "log4j": ["log4j.rootLogger=ERROR,out", "log4j.appender.out=org.apache.log4j.FileAppender", f"log4j.appender.out.File={directory}/log",
+                  "log4j.appender.out.layout=org.apache.log4j.SimpleLayout"]}
     for name, lines in files.items():
         with open(f"{directory}/{name}.properties", "w") as file:
             file.write("\n".join(lines))
@@ -61,3 +77,32 @@ def mirror(cluster, table, *columns):
     for words in ["create", table, "id:long:required", *columns, "--key", "id"], ["topic", "set", f"shop.public.{table}", table, "--envelope", "debezium"]:
         done = cluster.cli(*words)
         assert done.returncode == 0, done.stderr
+
+
+def log_of(worker):
+    log = pathlib.Path(worker.args[-1]).with_name("log")
+    return log.read_text() if log.exists() else ""
+
+
+def has_stopped(worker, advice):
+    """Whether Connect's task has ended because a node refused a batch with this advice."""
+    return "Task is being killed" in (log := log_of(worker)) and any("InvalidRecordException" in line and advice in line for line in log.splitlines())
+
+
+def expect_stop(worker, advice):
+    expect(wait_until(lambda: has_stopped(worker, advice), 90), f"Connect has not stopped with {advice!r}: {log_of(worker)[:600]}")
+
+
+def restart(worker):
+    worker.terminate()  # It saves its place.
+    worker.wait()
+    return subprocess.Popen(worker.args, stderr=subprocess.DEVNULL)
+
+
+def expect_equal(cluster, source, table, seconds=120):
+    """For a table whose values Postgres and a read spell alike."""
+    wanted = json.loads(source.sql(f"select coalesce(json_agg(t order by id), '[]') from {table} t"))
+
+    def got():
+        return sorted(cluster.rows(table), key=lambda row: row["id"])
+    expect(wait_until(lambda: got() == wanted, seconds, 0.5), f"{table} has {str(got())[:300]}, and the source {str(wanted)[:300]}")

@@ -47,13 +47,18 @@ def settings(cluster):
 
 def produce(cluster, topic, *records):
     """A record is a value, or a key and a value. Each is acknowledged before the next is sent."""
+    assert not (refused := offer(cluster, topic, *records)), refused
+
+
+def offer(cluster, topic, *records):
+    """Is produce for records that may be refused. Returns the names of their errors."""
     import confluent_kafka
     answers, producer = [], confluent_kafka.Producer(settings(cluster) | {"message.timeout.ms": 20000, "enable.idempotence": True, "linger.ms": 0})
     for record in records:
         key, value = record if isinstance(record, tuple) else (None, record)
         producer.produce(topic, value, key=key, partition=0, on_delivery=lambda error, _: answers.append(error))
         assert producer.flush(40) == 0
-    assert not any(answers), answers
+    return [error.name() for error in answers if error]
 
 
 def consume(cluster, topic, count):

@@ -1,10 +1,10 @@
 # needs: kafka
 # takes: 70
-"""docs/reference/kafka.md: Debezium's placeholder "is never stored. The node replaces it with the key's last value".
+"""docs/reference/kafka.md: a producer's events count in the order of landing, which is the order of sending, and a batch with a placeholder is refused.
 
-Java's idempotent producer, with its default settings, sends two events for each key: one changes a large value, and the next leaves it alone, and so has the placeholder.
-The nodes are restarted one by one with SIGTERM. When a partition gets another leader, the second event reaches that node before the first has landed through the old one.
-It is filled with the value from before the first, and lands after it. So the acknowledged change is undone for good.
+Java's idempotent producer, with its default settings, sends two events for each key, while the nodes are restarted one by one with SIGTERM. When the partition gets
+another leader, the second event reaches that node before the first has landed through the old one. With a placeholder, it got the value from before the first.
+With whole rows, it must still land second. A placeholder at the end must change nothing.
 CONTROL=1 restarts no node. ONE_IN_FLIGHT=1 has one batch in flight, as Kafka Connect does by default."""
 # ruff: noqa: B023 - a function made in a loop is used in that round
 import os
@@ -28,13 +28,13 @@ def case():
     producer, done = Java(cluster, "shop.public.orders", **({"max_in_flight_requests_per_connection": 1} if os.environ.get("ONE_IN_FLIGHT") else {})), threading.Event()
 
     def update(n, status, document):
-        producer.send({"op": "u", "before": None, "after": {"id": n, "status": status, "document": document}}, partition=n % 16)
+        producer.send({"op": "u", "before": None, "after": {"id": n, "status": status, "document": document}}, partition=0)
 
     def source():
         for n in range(KEYS):
             update(n, "amended", "new")
             if n >= LAG:
-                update(n - LAG, "shipped", PLACEHOLDER)
+                update(n - LAG, "shipped", "new")
             time.sleep(0.004)
             while producer.unanswered() > 100 and not done.is_set():
                 time.sleep(0.004)
@@ -55,10 +55,13 @@ def case():
     assert wait_until(lambda: not producer.unanswered(), 90) and len(producer.acknowledged()) == len(producer.sent_at), set(producer.answers.values())
     rows = cluster.rows("orders", "?where=status.eq.shipped")
     assert len(rows) > 500 and not cluster.call("GET", "/v1/tables/orders/rejects").ok().text
-    stale = [row["id"] for row in rows if row["document"] != "new"]
+    stale = sorted(set(range((len(producer.sent_at) - LAG) // 2)) - {row["id"] for row in rows if row["document"] == "new"})
     if stale:
         print("the changes of one key:", *cluster.rows("orders", f"?after=0&where=id.eq.{stale[0]}&columns=id,status,document,_turntable_version"), sep="\n")
     expect(not stale, f"{len(stale)} of {len(rows)} keys have the value from before an acknowledged update, such as {stale[:5]}")
+    update(0, "lost", PLACEHOLDER)
+    assert wait_until(lambda: not producer.unanswered(), 90)
+    expect(len(producer.acknowledged()) < len(producer.sent_at) and not cluster.rows("orders", "?where=status.eq.lost"), "a placeholder was taken")
     return f"all {len(rows)} keys have the new value"
 
 

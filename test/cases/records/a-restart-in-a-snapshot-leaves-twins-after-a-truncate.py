@@ -1,8 +1,7 @@
 # needs: kafka
 """docs/guarantees.md: restarting a node may cost time, but never a right answer. docs/kafka.md: Debezium keeps a keyed table equal to its source.
-A snapshot reads the partition feb, then the parent (jan's rows, then feb's), then jan: Debezium's order of tables varies. The node restarts while the parent's
-copy of jan arrives. Its next batch has no twins yet, so the node stops looking, and the parent's copy of feb gets no second origin.
-A truncate of feb then leaves its rows. Every twin had landed long before. The control has no restart."""
+A snapshot reads the partition feb, then the parent, then jan, and the node restarts meanwhile. A truncate of feb then left its rows, and would now take jan's.
+So the partitions' events must be refused, with or without the restart, and the parent's truncate must take all rows."""
 from _outside_records import Topic
 from harness import Cluster, expect, main
 
@@ -14,10 +13,11 @@ def event(op, table, n, row=None):
 
 
 def ids_after(c, restarts):
-    to = Topic(c, "id:long:required --key id", "--envelope debezium")
+    to = Topic(c, "id:long:required --key id", "--envelope debezium --source-table public.scans")
 
     def snapshot(table, ids):
-        assert not to.send(*(event("r", table, 1, {"id": n}) for n in ids))
+        errors = to.send(*(event("r", table, 1, {"id": n}) for n in ids))
+        expect(len(errors) == (0 if table == "scans" else len(ids)), f"the rows of {table} got {errors}")
 
     snapshot("scans_feb", FEB)
     snapshot("scans", JAN[:2])
@@ -28,15 +28,16 @@ def ids_after(c, restarts):
     snapshot("scans", JAN[2:])
     snapshot("scans", FEB)
     snapshot("scans_jan", JAN)
-    assert not to.send(event("t", "scans_feb", 2)) and not to.rejects()
+    expect(to.refusal(event("t", "scans_feb", 2)) and len(to.rows()) == len(JAN + FEB), f"the truncate of a partition has left {to.rows()}")
+    assert not to.send(event("t", "scans", 3)) and not to.rejects()
     return sorted(row["id"] for row in to.rows())
 
 
 def case():
     c = Cluster("--nodes 1")
-    assert ids_after(c, False) == JAN
+    assert not ids_after(c, False)
     left = ids_after(c, True)
-    expect(left == JAN, f"after the truncate of the partition with {FEB}, the table has {left}")
+    expect(not left, f"after the truncate of the parent, the table has {left}")
 
 
 main(case)

@@ -10,9 +10,10 @@ def case():
     c, _ = start()
     to = Topic(c, "id:long:required address:string --key id", "--envelope debezium")
     old, new = (event("u", {"id": 1, "address": address}) for address in ("old", "new"))
-    assert not to.send(old, new, key=b"1")
+    dead = to.producer()
+    assert not to.send(old, key=b"1", by=dead) and not to.send(old, new, key=b"1")
     version = c.call("GET", f"/v1/tables/{to.name}/rows").ok().headers["Turntable-Version"]
-    assert not to.send(old, key=b"1")
+    assert not to.send(old, key=b"1", by=dead)
     assert c.call("DELETE", f"/v1/tables/{to.name}/rows?where=id.eq.1").ok().json()["rows"] == 1
     assert not to.rows() and not c.rows(to.name, "?after=0")
     got = [{name: row[name] for name in ("id", "address")} for row in c.rows(to.name, f"?after={version}")]

@@ -6,7 +6,7 @@ that mends the value, and of the delete of that row. The same events in Connect'
 import json
 import math
 
-from _specs_registry import avro, envelope, errors, event, mirror, produce, start
+from _specs_registry import avro, envelope, errors, event, mirror, offer, start
 from harness import expect, main
 
 
@@ -19,10 +19,16 @@ def events(nan):
 def case():
     c, registry = start()
     source, key = [{"id": 1, "ratio": 2.0}], lambda n: json.dumps({"id": n})
-    produce(c, mirror(c, "control", "ratio:double"), *[(key(n), json.dumps(e)) for n, e in events("NaN")])
+
+    def play(table, *records):
+        """The two events whose new row has the NaN are refused. Each event has a producer of its own, so that the others can land."""
+        refused = [bool(offer(c, table, record)) for record in records]
+        expect(refused == [False, True, False] * 2, f"in {table}, these were refused: {refused}")
+
+    play(mirror(c, "control", "ratio:double"), *[(key(n), json.dumps(e)) for n, e in events("NaN")])
     assert c.rows("control") == source, c.rows("control")
     frame = registry.add(schema := envelope(ratio="double"))
-    produce(c, mirror(c, "loads", "ratio:double"), *[(key(n), frame + avro(schema, e)) for n, e in events(math.nan)])
+    play(mirror(c, "loads", "ratio:double"), *[(key(n), frame + avro(schema, e)) for n, e in events(math.nan)])
     expect(c.rows("loads") == source, f"the source has {source}, and the table has {c.rows('loads')}. The last reject says: {errors(c, 'loads')[-1:]}")
 
 

@@ -12,6 +12,7 @@ from _specs_registry import (
     event,
     evolving,
     mirror,
+    offer,
     produce,
     record,
     start,
@@ -40,8 +41,8 @@ def case():
 
         schema = envelope(v=kind)
         mirror(c, name, *[f"v:{column}"] * bool(column), evolve=not column)
-        produce(c, name, (b'{"id":1}', registry.add(schema) + avro(schema, event("c", 1, after={"id": 1, "v": value}))))
-        if (stored := [row["v"] for row in c.rows(name)]) not in allowed:
+        refused = offer(c, name, (b'{"id":1}', registry.add(schema) + avro(schema, event("c", 1, after={"id": 1, "v": value}))))
+        if (stored := [row["v"] for row in c.rows(name)]) not in allowed or bool(stored) == bool(refused):
             wrong.append(f"{name}: {value!r} gave {stored} and the rejects {errors(c, name)}")
     expect(not wrong, "; ".join(wrong))
 

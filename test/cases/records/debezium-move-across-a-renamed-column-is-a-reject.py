@@ -1,8 +1,8 @@
 # needs: kafka
-"""docs/reference/kafka.md: after an update of the primary key, a placeholder becomes the old key's last value.
+"""docs/kafka.md: Debezium keeps a keyed table equal to its source, also when a primary key is updated. With a placeholder the creation must be refused.
 If a column is renamed, or the table gets a rescue column, between the delete of the old key and the creation of the new one, the creation is a reject, and the row is gone.
 The control renames a column that the event does not need."""
-from _debezium_moves import insert, move
+from _debezium_moves import PLACEHOLDER, insert, move
 from _outside_records import Topic
 from harness import Cluster, expect, main
 
@@ -19,10 +19,11 @@ def case():
 
     def survives(calls):
         topic = Topic(c, "id:long:required title:string essay:string --key id", "--envelope debezium")
-        delete, creation = move(2, 1, 2)
+        delete, creation = move(2, 1, 2, "Ann")
         assert not topic.send(insert(1, 1, "Ann"), key=b"1") and not topic.send(delete, key=b"1")
         for method, path, body in calls:
             c.call(method, f"/v1/tables/{topic.name}{path}", body).ok()
+        expect(topic.refusal(insert(2, 2, PLACEHOLDER), key=b"2"), "a placeholder was taken")
         assert not topic.send(creation, key=b"2")
         return any("Ann" in row.values() for row in topic.rows())
 

@@ -1,7 +1,6 @@
-# fails: a row from a day after the truncate left
 # needs: kafka
-"""docs/reference/kafka.md: a truncate from Postgres "removes exactly the rows that came before it there, whichever partition is ahead".
-The source has moved to a new server, whose log starts again, and all clocks are right. The events are copied from a topic that has both servers', so partitions overtake each other.
+"""docs/reference/kafka.md: an event loses to one from a later producer.
+The source has moved to a new server, whose log starts again, and all clocks are right. The old server's Connect has died, and its last batch comes after the new one's.
 A truncate of the old server then removes the new one's rows of a day later, and the old server's rows outlive a truncate of the new one. The control has one server."""
 from _outside_records import Topic
 from harness import Cluster, expect, main
@@ -11,9 +10,11 @@ DAY = 86400
 
 def ids_after(c, *events):
     topic = Topic(c, "id:long:required --key id", "--envelope debezium")
+    old = topic.producer()
+    assert not topic.send(None, by=old)  # It has its id.
     for id, second, lsn in events:
         source = {"ts_ms": 1799000000000 + 1000 * second, "lsn": lsn, "txId": lsn}
-        assert not topic.send({"before": None, "after": id and {"id": id}, "source": source, "op": "c" if id else "t"})
+        assert not topic.send({"before": None, "after": id and {"id": id}, "source": source, "op": "c" if id else "t"}, by=None if second else old)
     return [row["id"] for row in topic.rows()]
 
 

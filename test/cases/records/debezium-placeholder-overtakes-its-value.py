@@ -1,7 +1,6 @@
 # needs: kafka
-# fails: the table has the essay 'old'
 """docs/kafka.md: Debezium keeps a keyed table equal to its source. Once a key's type has changed, its events go by another partition.
-An update that leaves a large value alone overtakes the one that has changed it, and gets the value from before. The control has them land in order."""
+An update that leaves a large value alone overtakes the one that has changed it, and gets the value from before. It must be refused, as it is in order, where the table has the new value."""
 from _outside_records import Topic, event, start
 from harness import expect, main
 
@@ -10,7 +9,7 @@ def essay_after(c, order):
     to = Topic(c, "id:long:required essay:string --key id", "--envelope debezium")
     log = [event("u", {"id": 1, "essay": essay}) for essay in ("old", "new", "__debezium_unavailable_value")]
     for n in order:
-        assert not to.send(log[n], key=b'{"id":1}')
+        expect(bool(to.refusal(log[n], key=b'{"id":1}')) == (n == 2), f"of the events {order}, number {n} got the wrong answer")
     return to.rows()[0]["essay"]
 
 

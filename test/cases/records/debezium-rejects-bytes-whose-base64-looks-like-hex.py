@@ -1,21 +1,22 @@
 # needs: kafka
-"""Without schemas, an event with bytes becomes a reject if their base64 happens to have only the characters 0-9 and a-f.
+"""An event with bytes became a reject if their base64 happened to have only the characters 0-9 and a-f, as for the colour #69b71d, and the table kept the key's old row.
 
-docs/reference/kafka.md: "Events may be JSON, with or without schemas", and "Leave binary.handling.mode at its default for binary columns".
-These events have that default. One in 256 values of three bytes is hit, such as the colour #69b71d, and the table keeps the key's old row."""
+docs/reference/kafka.md: with a schema, all bytes in Debezium's default encoding must land. Without one none may, so that no table goes stale by the chance of a value."""
 import base64
 
-from _outside_records import event, landed, start
+from _outside_records import event, landed, start, with_schema
 from harness import expect, main
 
 
 def recolour(cluster, colour):
     after = {"id": 1, "colour": base64.b64encode(bytes.fromhex(colour)).decode()}
-    return [after], *landed(cluster, "colour:binary", event("c", {"id": 1, "colour": "////"}), event("u", after))
+    return [after], *landed(cluster, "colour:binary", *(with_schema(e, id="int64", colour="bytes") for e in (event("c", {"id": 1, "colour": "////"}), event("u", after))))
 
 
 def case():
     cluster, _ = start()
+    for colour in "abcd", "////":
+        expect(landed(cluster, "colour:binary", event("c", {"id": 1, "colour": colour})) == ([], ["INVALID_RECORD"]), f"{colour} was taken without a schema")
     source, rows, rejects = recolour(cluster, "69b700")
     assert rows == source and not rejects, (rows, rejects)
     source, rows, rejects = recolour(cluster, "69b71d")

@@ -1,27 +1,25 @@
 # needs: kafka
-# fails: the truncate of the partition has left \{'blocking': \[1\], 'incremental': \[1\]\}
-"""docs/reference/kafka.md: a truncate from Postgres "removes exactly the rows that came before it there". A blocking or an incremental snapshot of a
-partitioned table gives its rows the parent's name, and truncates have the partitions' names. So those rows stay.
-The control has the same events after a table was renamed and another took its name. There the row must stay."""
+"""docs/reference/kafka.md: a truncate removes exactly the rows that came before it. A blocking or an incremental snapshot of a partitioned table gave its rows the parent's name,
+and truncates had the partitions' names, so those rows stayed. Under the topic's one name they must go. An event under another name must be refused, and a truncate then removes nothing."""
 from _outside_records import Topic
 from harness import Cluster, expect, main
 
 
-def ids_after(c, streamed_as, read_as, lsn):
-    """A row is inserted under one name and read under another. Then the first name is truncated."""
-    topic = Topic(c, "id:long:required --key id", "--envelope debezium")
-    for n, op, table, position in (1, "c", streamed_as, 2000), (2, "r", read_as, lsn), (3, "t", streamed_as, 1 << 30):
+def outcome(c, truncated_as, lsn):
+    """A row is inserted, and read by a snapshot. Returns whether the truncate is refused, and the ids that are left."""
+    topic = Topic(c, "id:long:required --key id", "--envelope debezium --source-table orders")
+    refused = []
+    for n, op, table, position in (1, "c", "orders", 2000), (2, "r", "orders", lsn), (3, "t", truncated_as, 1 << 30):
         source = {"ts_ms": 1799000000000 + 60_000 * n, "lsn": position, "txId": n, "table": table}
-        assert not topic.send({"before": None, "after": None if op == "t" else {"id": 1}, "source": source, "op": op})
-    return [row["id"] for row in topic.rows()]
+        refused += topic.refusal({"before": None, "after": None if op == "t" else {"id": 1}, "source": source, "op": op})
+    return bool(refused), [row["id"] for row in topic.rows()]
 
 
 def case():
-    c, kinds = Cluster("--nodes 1"), {"blocking": 1000, "incremental": None}
-    left = {kind: ids_after(c, "orders_0", "orders", lsn) for kind, lsn in kinds.items()}
-    kept = {kind: ids_after(c, "orders_now", "orders_2026", lsn) for kind, lsn in kinds.items()}
-    assert all(kept.values()), f"the truncate of another table has left {kept}"
-    expect(not any(left.values()), f"the truncate of the partition has left {left}")
+    c = Cluster("--nodes 1")
+    for kind, lsn in {"blocking": 1000, "incremental": None}.items():
+        whole, part = outcome(c, "orders", lsn), outcome(c, "orders_0", lsn)
+        expect((whole, part) == ((False, []), (True, [1])), f"after a {kind} snapshot, the table's truncate gave {whole}, and a partition's {part}")
 
 
 main(case)

@@ -1,5 +1,4 @@
 # needs: kafka
-# fails: the truncate has left the snapshot's rows \[1\]
 """docs/reference/kafka.md: a truncate from Postgres "removes exactly the rows that came before it there". If the source's clock has been set back
 to before a snapshot, that snapshot's rows stay. They look like those of a later blocking snapshot that have overtaken the truncate."""
 from _outside_records import Topic

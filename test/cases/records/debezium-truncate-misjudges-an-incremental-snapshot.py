@@ -1,8 +1,7 @@
 # needs: kafka
-# fails: with an incremental snapshot the table has \[1\], and Postgres has \[2\]
-"""docs/reference/kafka.md: a truncate from Postgres "removes exactly the rows that came before it there, whichever partition is ahead".
-An incremental snapshot's rows have no lsn, so their time is dropped too, and they go by the order of landing. One from before the truncate that lands after it
-stays, and one from after it that lands before it is lost. The control has updates in their places."""
+"""docs/reference/kafka.md: a truncate removes exactly the rows that came before it.
+An incremental snapshot's rows have no lsn. A dead Connect's row from before the truncate lands after it, and must not stay.
+Its truncate lands after the next Connect's rows, and must leave them. The control has updates in their places."""
 from _outside_records import Topic, start
 from harness import expect, main
 
@@ -18,8 +17,11 @@ def read(n, row):
 def ids_after(c, again):
     to = Topic(c, "id:long:required --key id", "--envelope debezium")
     log = [event("c", 1, {"id": 1}), again(2, {"id": 1}), event("t", 3), event("c", 4, {"id": 2}), again(5, {"id": 2})]
-    for n in 0, 3, 4, 2, 1:  # Each key's events keep their order.
-        assert not to.send(log[n])
+    dead = to.producer()
+    assert not to.send(log[0], by=dead) and not to.send(*log[1:])
+    assert not to.send(log[1], by=dead)
+    expect([row["id"] for row in to.rows()] == [2], f"the late row has left {to.rows()}")
+    assert not to.send(log[2], by=dead)
     return [row["id"] for row in to.rows()]
 
 

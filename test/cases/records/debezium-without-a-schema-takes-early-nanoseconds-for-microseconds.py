@@ -1,5 +1,4 @@
 # needs: kafka
-# fails: 1970-01-21 in nanoseconds gave
 """docs/kafka.md: "A value is stored as it was sent, or its record becomes a reject." SQL Server's datetime2(7) is counted in nanoseconds.
 Without Connect's schema, 1970-01-21 is stored as a day in 2024. The control gives the column its unit."""
 from _outside_records import event, landed, start
