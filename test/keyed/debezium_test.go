@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -29,15 +30,16 @@ var (
 )
 
 const (
+	publication = "create publication dbz_publication for all tables with (publish_via_partition_root = true);"
 	sourceTable = `create table orders (id bigint, region text, n int not null, price numeric(12,2), weight numeric, day date, at timestamp, milli timestamp(3),
 		zoned timestamptz, code uuid, doc jsonb, tags text[], paid bool, essay text, scan bytea, primary key (id, region));
-		alter table orders alter essay set storage external, alter scan set storage external`
+		alter table orders alter essay set storage external, alter scan set storage external, replica identity full`
 	targetTable = `{"key": ["id", "region"], "columns": [{"name": "id", "type": "long", "required": true}, {"name": "region", "type": "string", "required": true},
 		{"name": "n", "type": "int", "required": true}, {"name": "price", "type": "decimal(12,2)"}, {"name": "weight", "type": "decimal(20,4)"},
 		{"name": "day", "type": "date"}, {"name": "at", "type": "timestamp"}, {"name": "milli", "type": "timestamp"}, {"name": "zoned", "type": "timestamptz"},
 		{"name": "code", "type": "uuid"}, {"name": "doc", "type": "json"}, {"name": "tags", "type": "list<string>"}, {"name": "paid", "type": "boolean"},
 		{"name": "essay", "type": "string"}, {"name": "scan", "type": "binary"}]}`
-	// A tenth of the rows have values so large that Postgres leaves them out of an update's log.
+	// A tenth of the rows have values so large that Postgres logs them with an update only under REPLICA IDENTITY FULL.
 	upsert = `insert into orders select i, 'r' || i %% 3, 0, random() * 2000 - 1000, round(random()::numeric, i %% 5), '1960-01-01'::date + i * 7, clock_timestamp(),
 		clock_timestamp(), clock_timestamp(), gen_random_uuid(), jsonb_build_array(i), array['a', null, i::text], nullif(i %% 3, 0) = 1,
 		repeat(md5(random()::text), case i %% 10 when 0 then 100 else 1 end), decode(repeat(md5(random()::text), case i %% 20 when 0 then 200 else 1 end), 'hex')
@@ -102,8 +104,19 @@ func startPostgres(t *testing.T) (port string, sql func(string) (string, error))
 	}
 }
 
-// startConnect gives more settings to the worker and to the connector, of which each takes its own.
-func (s *site) startConnect(port string, more ...string) {
+// manualsSettings returns those that docs/kafka.md gives for the worker and the connector.
+func (s *site) manualsSettings() (lines []string) {
+	page, err := os.ReadFile("../../docs/kafka.md")
+	s.must(err)
+	_, section, _ := strings.Cut(string(page), "## Debezium")
+	for _, block := range regexp.MustCompile("(?s)```properties(.*?)```").FindAllStringSubmatch(section, -1) {
+		lines = append(lines, block[1])
+	}
+	return lines
+}
+
+// startConnect runs a connector for each list of tables. The worker and the connectors all get the settings, of which each takes its own.
+func (s *site) startConnect(port string, tables [][]string, more ...string) {
 	var brokers []string
 	for _, node := range s.Info().Role(up.RoleNode) {
 		brokers = append(brokers, node.Kafka)
@@ -111,32 +124,39 @@ func (s *site) startConnect(port string, more ...string) {
 	dir := s.t.TempDir()
 	worker := []string{
 		"bootstrap.servers=" + strings.Join(brokers, ","), "offset.storage.file.filename=" + dir + "/offsets", "listeners=http://127.0.0.1:0", "plugin.discovery=service_load",
-		"key.converter=org.apache.kafka.connect.json.JsonConverter", "value.converter=org.apache.kafka.connect.json.JsonConverter", "producer.enable.idempotence=true",
+		"key.converter=org.apache.kafka.connect.json.JsonConverter", "value.converter=org.apache.kafka.connect.json.JsonConverter",
 	}
 	for _, client := range []string{"", "producer."} {
 		worker = append(worker, client+"security.protocol=SASL_PLAINTEXT", client+"sasl.mechanism=PLAIN",
 			fmt.Sprintf(`%ssasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username="token" password=%q;`, client, s.Info().Token))
 	}
-	for name, lines := range map[string][]string{
-		"worker": append(worker, strings.Split(*settings, ",")...),
-		"source": {
-			"name=shop", "connector.class=io.debezium.connector.postgresql.PostgresConnector", "plugin.name=pgoutput", "topic.prefix=shop", "skipped.operations=none",
-			"database.hostname=127.0.0.1", "database.port=" + port, "database.user=shop", "database.dbname=postgres",
-		},
-		"log4j": {"log4j.rootLogger=WARN,out", "log4j.appender.out=org.apache.log4j.ConsoleAppender", "log4j.appender.out.layout=org.apache.log4j.SimpleLayout"},
-	} {
-		s.must(os.WriteFile(filepath.Join(dir, name+".properties"), []byte(strings.Join(append(lines, more...), "\n")), 0o600))
+	write := func(name string, lines ...string) string {
+		path := filepath.Join(dir, name+".properties")
+		s.must(os.WriteFile(path, []byte(strings.Join(slices.Concat(s.manualsSettings(), lines, more), "\n")), 0o600))
+		return path
 	}
-	background(s.t, exec.CommandContext(s.t.Context(), "java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", dir+":"+*connectJars+"/*",
-		"org.apache.kafka.connect.cli.ConnectStandalone", dir+"/worker.properties", dir+"/source.properties"), os.Kill)
+	write("log4j", "log4j.rootLogger=WARN,out", "log4j.appender.out=org.apache.log4j.ConsoleAppender", "log4j.appender.out.layout=org.apache.log4j.SimpleLayout")
+	args := []string{
+		"-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", dir + ":" + *connectJars + "/*",
+		"org.apache.kafka.connect.cli.ConnectStandalone", write("worker", append(worker, strings.Split(*settings, ",")...)...),
+	}
+	for _, some := range tables {
+		args = append(args, write(some[0], "name="+some[0], "slot.name="+some[0], "custom.metric.tags=connector="+some[0], "table.include.list=public."+strings.Join(some, ",public."),
+			"connector.class=io.debezium.connector.postgresql.PostgresConnector", "plugin.name=pgoutput", "topic.prefix=shop",
+			"database.hostname=127.0.0.1", "database.port="+port, "database.user=shop", "database.dbname=postgres"))
+	}
+	background(s.t, exec.CommandContext(s.t.Context(), "java", args...), os.Kill)
 }
 
 func TestDebeziumLeavesATableEqualToItsSourceWhileNodesAreKilled(t *testing.T) {
 	s := start(t, up.Config{Env: []string{"TURNTABLE_EPOCH_LENGTH=3s"}}, targetTable)
 	s.caller.Expect(t, http.StatusCreated, http.MethodPut, "/v1/topics/shop.public.orders", `{"table": "t", "envelope": "debezium"}`)
 	port, sql := startPostgres(t)
-	cluster.Eventually(t, patience, func() error { _, err := sql(sourceTable + ";" + fmt.Sprintf(upsert, 1, 2000)); return err })
-	s.startConnect(port)
+	cluster.Eventually(t, patience, func() error {
+		_, err := sql(publication + sourceTable + ";" + fmt.Sprintf(upsert, 1, 2000))
+		return err
+	})
+	s.startConnect(port, [][]string{{"orders"}})
 	awaitEqual := func() {
 		cluster.Eventually(t, patience, func() error {
 			time.Sleep(time.Second)
@@ -174,7 +194,7 @@ func TestDebeziumLeavesATableEqualToItsSourceWhileNodesAreKilled(t *testing.T) {
 		s.must(<-changed)
 		awaitEqual()
 	}
-	// Rows with large values get new keys, one at a time, so that no two batches need each other's deletes.
+	// Rows with large values get new keys.
 	for _, id := range []int{5000, 5020} {
 		_, err := sql(fmt.Sprintf(upsert, id, id) + fmt.Sprint("update orders set id = id + 1 where id = ", id))
 		s.must(err)
@@ -194,7 +214,7 @@ func change(ctx context.Context, sql func(string) (string, error), truncates boo
 		}
 		from := rand.IntN(2000)
 		text := fmt.Sprintf(upsert, from, from+20) + "update orders set n = n + 1, price = -price" + some(60) + "; delete from orders" + some(10) +
-			fmt.Sprintf("; update orders set region = md5(region || %d)", round) + some(2) + " and id % 10 > 0"
+			fmt.Sprintf("; update orders set region = md5(region || %d)", round) + some(2)
 		if truncates && round%50 == 5 {
 			text += "; truncate orders;" + fmt.Sprintf(upsert, 1, 1000)
 		}

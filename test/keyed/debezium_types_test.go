@@ -3,6 +3,7 @@
 package keyed
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"net/http"
@@ -17,7 +18,7 @@ import (
 
 var valueSeed = flag.Float64("value-seed", 0.61, "for Postgres's random values, from -1 to 1")
 
-// copiedType has a table of its own, so that its rejects hide no other type's values.
+// copiedType has a table of its own, so that its refusal hides no other type's values.
 type copiedType struct {
 	name, there, here string
 	// value is SQL that draws the value of row i, and read spells a value v as a read does.
@@ -59,27 +60,28 @@ var copiedTypes = []copiedType{
 	{"ratios", "float8[]", "list<double>", many("1 + random()"), "v"},
 }
 
-// keepsNulls is in the manual's example.
-const keepsNulls = "value.converter.replace.null.with.default=false"
-
-func TestDebeziumCopiesEachTypeRightOrMakesRejects(t *testing.T) {
+func TestDebeziumCopiesEachTypeRightOrIsRefused(t *testing.T) {
 	const schemaless = "value.converter.schemas.enable=false"
-	for _, test := range []struct{ name, identity, settings, mayReject string }{
+	for _, test := range []struct{ name, identity, settings, refused string }{
 		{"the manual's example", "full", "", ""},
 		{"placeholders", "default", "", ""},
-		{"no schemas", "default", schemaless, "price milli micro opens"},
-		{"no schemas but numbers", "full", schemaless + " value.converter.decimal.format=NUMERIC", "milli micro opens"},
+		{"no schemas", "full", schemaless, "price milli micro opens scan grams"},
+		{"no schemas but numbers", "full", schemaless + " value.converter.decimal.format=NUMERIC", "milli micro opens scan"},
 		{"other modes", "full", "decimal.handling.mode=string time.precision.mode=connect binary.handling.mode=hex", "scan"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			s := start(t, up.Config{Nodes: 1}, orders)
 			port, sql := startPostgres(t)
-			types := slices.DeleteFunc(slices.Clone(copiedTypes), func(c copiedType) bool {
-				lacksPlaceholder := c.name == "grams" || c.name == "ratios" // Debezium itself sends a null.
-				return lacksPlaceholder && test.identity != "full"
-			})
-			create, change := fmt.Sprintf("alter database postgres set timezone = 'UTC'; set timezone = 'UTC'; select setseed(%g);", *valueSeed), ""
-			for _, c := range types {
+			refused, connectors := strings.Fields(test.refused), [][]string{nil} // A refusal stops its connector.
+			for _, c := range copiedTypes {
+				if slices.Contains(refused, c.name) {
+					connectors = append(connectors, []string{c.name})
+				} else {
+					connectors[0] = append(connectors[0], c.name)
+				}
+			}
+			create, change := publication+fmt.Sprintf("alter database postgres set timezone = 'UTC'; set timezone = 'UTC'; select setseed(%g);", *valueSeed), ""
+			for _, c := range copiedTypes {
 				s.caller.Expect(t, http.StatusCreated, http.MethodPut, "/v1/tables/"+c.name, `{"key": ["id"], "columns": [
 					{"name": "id", "type": "long", "required": true}, {"name": "n", "type": "int"}, {"name": "v", "type": "`+c.here+`"}]}`)
 				s.caller.Expect(t, http.StatusCreated, http.MethodPut, "/v1/topics/shop.public."+c.name, `{"table": "`+c.name+`", "envelope": "debezium"}`)
@@ -89,20 +91,26 @@ func TestDebeziumCopiesEachTypeRightOrMakesRejects(t *testing.T) {
 				change += "update " + c.name + " set n = 1;"
 			}
 			cluster.Eventually(t, patience, func() error { _, err := sql(create); return err })
-			s.startConnect(port, append(strings.Fields(test.settings), keepsNulls)...)
-			rejects := map[string]int{}
-			for n, statement := range []string{"select", change} {
+			s.startConnect(port, connectors, strings.Fields(test.settings)...)
+			source := map[string][]string{}
+			for _, statement := range []string{"select", change} {
 				_, err := sql(statement)
 				s.must(err)
-				for _, c := range types {
-					source, err := sql(fmt.Sprintf("select row_to_json(r) from (select id, n, %s as v from %s) r", c.read, c.name))
-					s.must(err)
-					rejects[c.name] = s.awaitCopy(c.name, n, slices.Collect(strings.Lines(source)), rejects[c.name])
+				stops := statement == change && test.identity != "full" // The table must stay as it was.
+				if stops {
+					s.awaitRefusal(copiedTypes[0].name)
 				}
-			}
-			for name, count := range rejects {
-				if count > 0 && !slices.Contains(strings.Fields(test.mayReject), name) {
-					t.Errorf("%s has %d rejects: %.400s", name, count, s.linesOf(name+"/rejects?limit=1"))
+				for _, c := range copiedTypes {
+					if !stops {
+						lines, err := sql(fmt.Sprintf("select row_to_json(r) from (select id, n, %s as v from %s) r", c.read, c.name))
+						s.must(err)
+						source[c.name] = slices.Sorted(strings.Lines(lines))
+					}
+					if slices.Contains(refused, c.name) {
+						s.expectRefusedCopy(c.name, source[c.name])
+					} else {
+						s.awaitCopy(c.name, source[c.name])
+					}
 				}
 			}
 		})
@@ -113,19 +121,34 @@ func (s *site) linesOf(path string) []string {
 	return slices.Collect(strings.Lines(s.caller.Expect(s.t, http.StatusOK, http.MethodGet, "/v1/tables/"+path, "").Body))
 }
 
-// awaitCopy waits until each of the source's rows with some n is a row or a new reject, and demands that the rows are right. It returns the number of rejects.
-func (s *site) awaitCopy(name string, n int, source []string, earlierRejects int) (rejects int) {
-	var copied []string
+func (s *site) awaitCopy(name string, source []string) {
 	cluster.Eventually(s.t, patience, func() error {
-		copied, rejects = s.linesOf(fmt.Sprint(name, "/rows?where=n.eq.", n)), len(s.linesOf(name+"/rejects?columns=version"))
-		if len(copied)+rejects-earlierRejects != len(source) {
+		if copied := slices.Sorted(slices.Values(s.linesOf(name + "/rows"))); !slices.Equal(copied, source) {
 			time.Sleep(100 * time.Millisecond)
-			return fmt.Errorf("%s has %d rows and %d new rejects for %d rows at the source", name, len(copied), rejects-earlierRejects, len(source))
+			return fmt.Errorf("%s has %.300s, and its source %.300s", name, copied, source)
 		}
 		return nil
 	})
-	if i := slices.IndexFunc(copied, func(row string) bool { return !slices.Contains(source, row) }); i >= 0 {
-		s.t.Errorf("%s has a row that the source lacks: %.300s", name, copied[i])
+}
+
+// awaitRefusal waits until the status page shows that a batch for a table has been refused for good. The reason is then a sentence, and not a code.
+func (s *site) awaitRefusal(name string) {
+	type refusal struct{ Table, Reason string }
+	cluster.Eventually(s.t, patience, func() error {
+		var status struct{ Refusals []refusal }
+		s.must(json.Unmarshal([]byte(s.caller.Expect(s.t, http.StatusOK, http.MethodGet, "/v1/status", "").Body), &status))
+		if !slices.ContainsFunc(status.Refusals, func(r refusal) bool { return r.Table == name && strings.Contains(r.Reason, " ") }) {
+			time.Sleep(100 * time.Millisecond)
+			return fmt.Errorf("%s is not among the refusals %v", name, status.Refusals)
+		}
+		return nil
+	})
+}
+
+// expectRefusedCopy is for a type of which the snapshot's first value is refused, so that not even its null may land.
+func (s *site) expectRefusedCopy(name string, source []string) {
+	s.awaitRefusal(name)
+	if copied := slices.Concat(s.linesOf(name+"/rows"), s.linesOf(name+"/rejects")); len(copied) > 0 {
+		s.t.Errorf("%s has %.300s, and its source %.300s", name, copied, source)
 	}
-	return rejects
 }

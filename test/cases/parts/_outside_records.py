@@ -74,12 +74,12 @@ class Topic:
     def producer(self):
         return confluent_kafka.Producer(settings(self.cluster) | {"message.timeout.ms": 20000, "enable.idempotence": True})
 
-    def send(self, *values, key=None, by=None):
+    def send(self, *values, key=None, by=None, partition=0):
         """Returns the errors of the records that were not acknowledged. They come from a new producer, unless one is given."""
         answers, producer = [], self.producer() if by is None else by
         for value in values:
             value = json.dumps(value) if isinstance(value, dict) else value
-            producer.produce(self.name, value, key, partition=0, on_delivery=lambda error, _: answers.append(error))
+            producer.produce(self.name, value, key, partition=partition, on_delivery=lambda error, _: answers.append(error))
         assert producer.flush(40) == 0
         return [error.name() for error in answers if error]
 
