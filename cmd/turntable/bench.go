@@ -3,13 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,6 +39,7 @@ type benchFlags struct {
 	scale              float64
 	singleTable        bool
 	burst              time.Duration
+	reconnect          time.Duration
 	realDepots         bool
 	traffic            []string
 	shard, startAt     string
@@ -76,11 +74,12 @@ func benchCommand() *cobra.Command {
 	f.registerLoad(cmd.Flags())
 	f.registerCluster(cmd.Flags())
 	f.output.register(cmd.Flags())
-	cmd.Flags().StringVar(&f.record, "record", "", "write every attempt and read to this file, as JSON")
+	cmd.Flags().StringVar(&f.record, "record", "", "write every attempt and read to this file, as JSON; compressed if its name ends in .zst")
 	cmd.Flags().SortFlags = false
 	cmd.MarkFlagsMutuallyExclusive("scale", "rate")
 	cmd.MarkFlagsMutuallyExclusive("burst", "flood")
 	cmd.MarkFlagsMutuallyExclusive("door", "real-depots")
+	cmd.MarkFlagsMutuallyExclusive("reconnect", "real-depots")
 	cmd.MarkFlagsMutuallyExclusive("tables", "single-table")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "faults")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "flood-cpu")
@@ -109,6 +108,10 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.traffic, "traffic", nil, fmt.Sprintf("make the load uneven, with any of %v", load.AllTraffic))
 	// To include the cost of a token and a TLS connection for each depot (journal/r2-5-connections.md).
 	flags.BoolVar(&f.realDepots, "real-depots", false, "give each depot its own token and connection; a tenth take a second to send each body")
+	// The peak day has it, since the target does. Turn it on elsewhere to see what many tokens cost (journal/r7-a-rig-for-separate-machines.md).
+	flags.BoolVar(&c.DepotTokens, "depot-tokens", false, "give each depot its own token; --peak-day and --real-depots imply it")
+	// To see what a wave of handshakes costs the other writes (journal/r7-a-rig-for-separate-machines.md).
+	flags.DurationVar(&f.reconnect, "reconnect", 0, "a third of the depots each make a new connection within so long after the warm-up")
 	flags.IntVar(&c.Shape.Depots, "depots", 0, "how many depots, over all shards; 30,000 by default")
 	flags.DurationVar(&c.Duration, "duration", time.Minute, "how long to measure; with --faults, by default as long as they take")
 	flags.DurationVar(&c.Warmup, "warmup", 10*time.Second, "load before that, which is checked but not timed")
@@ -143,8 +146,8 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.Consumers.Late, "late-consumers", false, "start those after the warm-up, and time their catching up")
 	flags.Uint64Var(&c.Shape.Seed, "seed", 1, "decides the schedule and random faults; the rows are new in every run")
 	flags.StringVar(&f.shard, "shard", "1/1", "send part I of N of the load, and check that part")
-	// For a load too large for each shard to read back. It compares fewer values, and the time that it saves was not measured. No journal
-	// entry covers it: see docs/reference/bench.md.
+	// For a load too large for each shard to read back. Off because most values are then compared only once all shards' reports
+	// are merged (journal/r7-a-rig-for-separate-machines.md).
 	flags.BoolVar(&f.config.ShareReadBack, "share-read-back", false, "with --shard: read back only a share of the rows, so that all shards together read each once")
 	flags.StringVar(&f.startAt, "start-at", "", "begin at this moment (RFC 3339), so that shards begin together")
 	// To check the promises, and time the stalls, while parts of the cluster fail (journal/3-stalls.md).
@@ -214,6 +217,8 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 			"probes": fmt.Sprint(bench.Lookup, "=", scale*load.PeakLookups), "followers": fmt.Sprint(int(scale * load.PeakFollowers)),
 		})
 		imply(c.Door != bench.Kafka, map[string]string{"tls": "true"})
+		imply(c.Door == bench.HTTP, map[string]string{"depot-tokens": "true", "connections": fmt.Sprint(bench.MostConnections(max(len(f.urls), f.up.Nodes)))})
+		c.Followers.OnEachNode = c.Followers.Count > 0
 		tuning.FindMemory(0)
 		f.up.Memory = min(tuning.Memory(), int64(f.up.Nodes)*peakDayMemory)
 	}
@@ -229,6 +234,12 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 		if c.Shape.OwnConnections = c.Warmup * 4 / 5; c.Shape.OwnConnections <= 0 {
 			return errors.New("--real-depots needs a --warmup, in which they connect")
 		}
+	}
+	if f.reconnect > 0 {
+		c.Shape.Reconnect = load.Span{From: c.Warmup, To: c.Warmup + f.reconnect}
+	}
+	if c.Door != bench.HTTP && (c.DepotTokens || f.reconnect != 0) {
+		return errors.New("--depot-tokens and --reconnect are for --door http")
 	}
 	c.Shape.Rate = cmp.Or(c.Shape.Rate, f.scale*load.Rate)
 	if f.burst != 0 {
@@ -309,8 +320,6 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 			return err
 		}
 	}
-	// The generator's heap is small, and its collections would show up as the cluster's latency.
-	debug.SetGCPercent(400)
 	report, record, err := bench.Run(ctx, *c)
 	if c.Plain != nil {
 		if err := c.Plain.Close(ctx); err != nil && ctx.Err() == nil {
@@ -320,8 +329,10 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	saved := writeFile(f.record, func(w io.Writer) error { return json.NewEncoder(w).Encode(record) })
-	return errors.Join(saved, f.output.write(cmd, report))
+	if f.record != "" {
+		err = bench.SaveRecord(f.record, record)
+	}
+	return errors.Join(err, f.output.write(cmd, report))
 }
 
 // startCluster starts the run's own cluster. stop is to be called even after an error.
@@ -342,7 +353,7 @@ func (f *benchFlags) startCluster(ctx context.Context) (stop func(), err error) 
 		if temporary, err = os.MkdirTemp("", "turntable-bench-"); err != nil {
 			return stop, err
 		}
-		f.up.Dir = temporary
+		f.up.Dir, f.config.Disposable = temporary, true
 	}
 	c := &f.config
 	f.up.OwnAddresses = f.up.OwnAddresses || fault.NeedFirewall(specs)

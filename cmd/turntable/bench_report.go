@@ -72,8 +72,8 @@ func addFaults(report *bench.Report, faultLog string, records []string) error {
 	var findings history.Findings
 	report.Stalls = nil
 	for _, path := range records {
-		var record history.Record
-		if err := readJSON(path, &record); err != nil {
+		record, err := bench.LoadRecord(path)
+		if err != nil {
 			return err
 		}
 		report.MergeStalls(record.Stalls(faults, &findings))

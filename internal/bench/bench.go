@@ -45,6 +45,14 @@ type Config struct {
 	Warmup, Duration time.Duration
 	// GiveUp is how long after it was due a write is still retried.
 	GiveUp time.Duration
+	// Crew, if set, keeps this shard in step with the others, and says when they start.
+	Crew Crew
+	// Collapse, with a Crew, ends the load early once most writes have waited over a second for so long.
+	Collapse time.Duration
+	// DepotTokens gives each depot a token of its own. Depots with their own connections always have one.
+	DepotTokens bool
+	// Disposable says that the cluster ends with the run, so those tokens need not be revoked.
+	Disposable bool
 	// Overload drops a write that gets a 429 or no connection, so that the offered load stays what was asked for.
 	Overload bool
 	// Impatience, if set, is how long a client waits for an attempt before it hangs up, and
@@ -53,8 +61,8 @@ type Config struct {
 	Flood      Flood
 	// Connections bounds those for writes, over all nodes. The default is DefaultConnections.
 	Connections int
-	// ShareReadBack has each shard read back only its share of the rows. Every row is still
-	// counted and every write found in the history, but a shard can compare only the values that it sent.
+	// ShareReadBack has each shard read back only its share of the rows. The values of
+	// the rows that one shard sent and another read are compared when their reports are merged.
 	ShareReadBack bool
 
 	// Plain, if set, is sampled PlainRate times a second.
@@ -98,22 +106,30 @@ type run struct {
 	kafka         *kafkaDoor // nil for HTTP
 	plan          *load.Plan
 	depots        *depots         // nil unless they have their own connections
+	tokens        *depotTokens    // nil unless they have their own
 	bases         []uint64        // each table's version before the run
 	lateness      []time.Duration // by write: how long after it was due its goroutine ran
 	readBackEvery int32
+	mostAttempts  int // after which no write is retried
 	findings      history.Findings
 	following     following
 	consuming     consuming
 	busy          sync.WaitGroup // all that makes requests during the load
 	open          atomic.Int64   // writes that are due and not over
 	heldBack      atomic.Int64   // attempts that found all connections to their node in use
+	keptUp        atomic.Int64   // when the cluster was last seen not to be behind
+
+	// These get what is noted below when the load is over.
+	record  *history.Record
+	timings []timing
 
 	mu        sync.Mutex
-	record    *history.Record
-	timings   []timing
-	recent    Waits      // since the last line of progress
-	refusals  refusals   // likewise
-	hotWrites []hotWrite // the first table's acknowledged writes
+	attempts  chunks[history.Attempt]
+	reads     chunks[history.Read]
+	timed     map[string]*chunks[timed] // by class
+	recent    Waits                     // since the last line of progress
+	refusals  refusals                  // likewise
+	hotWrites []hotWrite                // the first table's acknowledged writes
 	removals  removals
 }
 
@@ -125,14 +141,23 @@ func Run(ctx context.Context, c Config) (*Report, *history.Record, error) {
 		return nil, nil, err
 	}
 	defer r.hangUp()
+	defer r.revokeTokens(ctx)
 	if c.Shape.OwnConnections > 0 {
-		defer r.revokeTokens(ctx)
-		if err := r.makeDepots(ctx); err != nil {
+		r.depots = newDepots(r.plan, c.Shape)
+	}
+	if c.DepotTokens || r.depots != nil {
+		if err := r.makeTokens(ctx); err != nil {
 			return nil, nil, err
 		}
 	}
-	if c.Shape.PeakDay && r.depots == nil && r.kafka == nil && r.gateways == nil {
-		if err := r.openPool(); err != nil {
+	if r.isFleet() {
+		if err := r.connectFleet(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	r.spaceCollections()
+	if c.Crew != nil {
+		if r.StartAt, err = c.Crew.AwaitStart(ctx); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -150,13 +175,17 @@ func Run(ctx context.Context, c Config) (*Report, *history.Record, error) {
 		}
 		report.Stalls = r.record.Stalls(faults, &r.findings)
 	}
+	if c.Crew != nil {
+		report.Violations = r.findings.List()
+		c.Crew.Measured(report, r.record)
+	}
 	// What was measured is reported even if the tables cannot be read back.
-	if report.Counts.RowsChecked, err = r.checkTables(ctx); ctx.Err() != nil {
+	if err := r.checkTables(ctx, report); ctx.Err() != nil {
 		return nil, nil, ctx.Err()
 	} else if err != nil {
 		r.findings.Add(history.Violationf(history.Unproven, "%v", err))
 	}
-	if c.Shape.Shards == 1 { // other shards may still be writing
+	if c.Shape.Shards == 1 || c.Crew != nil { // Otherwise other shards may still be writing
 		r.checkClaims(ctx)
 	}
 	if report.Counts.Acknowledged == 0 {
@@ -181,7 +210,8 @@ func prepare(ctx context.Context, c Config) (*run, error) {
 	}
 	r := &run{
 		Config: c, plan: plan, lateness: make([]time.Duration, len(plan.Writes)), recent: newWaits(coarse),
-		record: &history.Record{Attempts: make([]history.Attempt, 0, len(plan.Writes)*11/10)},
+		mostAttempts: 2*len(plan.Writes) + spareAttempts,
+		record:       new(history.Record), timed: map[string]*chunks[timed]{}, hotWrites: make([]hotWrite, 0, plan.WritesTo(0)),
 	}
 	if r.cluster, err = newCluster(c.Nodes, c.Token, c.CAFile); err != nil {
 		return nil, err
@@ -190,7 +220,7 @@ func prepare(ctx context.Context, c Config) (*run, error) {
 		r.record.Nodes = append(r.record.Nodes, n.Name)
 	}
 	for t := range c.Shape.Tables {
-		r.record.Tables = append(r.record.Tables, fmt.Sprintf("%s_%03d", c.TablePrefix, t))
+		r.record.Tables = append(r.record.Tables, c.tableName(t))
 	}
 	r.links = newLinks(r.cluster, cmp.Or(c.Connections, DefaultConnections))
 	if slices.Contains(c.Probes, ReadBack) {
@@ -214,7 +244,7 @@ func (r *run) hangUp() {
 	r.depots.hangUp()
 	r.cluster.http.CloseIdleConnections()
 	for _, l := range r.links {
-		l.client.CloseIdleConnections()
+		l.pool.closeIdle()
 	}
 	if r.kafka != nil {
 		for i := range r.kafka.idle {
@@ -252,6 +282,9 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 	var due int
 	r.busy.Go(func() { due = r.sendWrites(ctx, loading) })
 	r.startProbes(ctx, loading)
+	if r.isFleet() {
+		r.watchFleet(loading)
+	}
 
 	r.await(ctx, r.Warmup)
 	m := startMonitor(ctx, r)
@@ -259,7 +292,7 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 	err := cmp.Or(r.squeeze(ctx), r.injectFaults(ctx))
 	end := max(r.Warmup+r.Duration, r.now())
 	if err == nil {
-		r.await(ctx, end)
+		end = r.awaitEnd(ctx, end)
 	}
 	stopLoading()
 	stopSampling()
@@ -271,19 +304,19 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 		return nil, ctx.Err()
 	}
 	r.depots.hangUp()
-	for i, w := range r.plan.Writes[:due] {
-		r.record.Writes = append(r.record.Writes, history.Write{Due: w.Due, Rows: w.Rows, Table: w.Table})
-		if r.kafka != nil {
-			r.record.Writes[i].After = r.kafka.batches[i].after
+	if r.Crew != nil {
+		if err := r.Crew.AwaitQuiet(ctx); err != nil {
+			return nil, err
 		}
 	}
-	r.depots.dateSpares(r.record)
+	r.closeRecord(due)
 	if r.kafka != nil {
 		if err := r.kafka.findVersions(ctx); err != nil {
 			r.findings.Add(history.Violationf(history.Unproven, "%v", err))
 		}
 	}
 	r.stopFollowers(ctx)
+	r.record.Reads = r.reads.drain()
 	report := r.report(end)
 	r.reportFollowers(report, end)
 	r.reportConsumers(ctx, report, end)
@@ -379,6 +412,7 @@ func (r *run) showProgress() {
 	recent, refused := r.recent, r.refusals
 	r.recent, r.refusals = newWaits(coarse), nil
 	r.mu.Unlock()
+	r.noteProgress(recent)
 	r.progressf("%4.0f s  %6.0f writes/s  p50 %7.1f ms  p99 %7.1f ms  %d waiting", r.now().Seconds(),
 		float64(recent.Count())/progressGap.Seconds(), recent.Percentile(50), recent.Percentile(99), r.open.Load())
 	for _, line := range refused.commonest() {

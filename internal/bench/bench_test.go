@@ -2,8 +2,10 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"encoding/xml"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -141,6 +143,78 @@ func TestShardsCheckTheirOwnWritesAndMerge(t *testing.T) {
 		t.Errorf("%v: the plot is not XML: %s", err, &plot)
 	}
 }
+
+// The table is one window, which the first shard reads. Only the merged reports can show that a row of the second's is damaged.
+func TestShardsThatShareTheReadBackCompareEveryRow(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		f := new(fake)
+		c := config(f.start(t))
+		c.Shape.Shards, c.Shape.Traffic, c.Probes, c.ShareReadBack = 2, nil, nil, true
+		crew := &pair{}
+		crew.ready.Add(2)
+		crew.quiet.Add(2)
+		crew.spoil = sync.OnceFunc(func() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if i := slices.IndexFunc(f.versions, func(v history.Version) bool { return len(v.Writes) > 0 && oddDepot(v.Writes[0].Key) }); damaged {
+				f.bodies[i] = bytes.Replace(f.bodies[i], []byte(`"depot":`), []byte(`"depot":9`), 1)
+			}
+		})
+		c.Crew = crew
+		var reports [2]*Report
+		var wg sync.WaitGroup
+		for i := range reports {
+			c := c
+			c.Shape.Shard = i + 1
+			c.Followers.Count = i // The second shard's follower has all rows as they were, and that shard reads none.
+			wg.Go(func() {
+				var err error
+				if reports[i], _, err = Run(t.Context(), c); err != nil || len(reports[i].Violations) > 0 {
+					t.Errorf("shard %d alone: %v, %+v", i+1, err, reports[i])
+				}
+			})
+		}
+		if wg.Wait(); t.Failed() {
+			return
+		}
+		merged := reports[0]
+		if err := merged.Merge(reports[1]); err != nil || merged.Counts.RowsCompared == 0 || merged.Counts.RowsCompared != merged.Counts.RowsChecked {
+			t.Fatalf("%v: %+v", err, merged.Counts)
+		}
+		if found := fmt.Sprint(merged.Violations); damaged != strings.Contains(found, "not those that they sent") || damaged != strings.Contains(found, "a follower") {
+			t.Errorf("with damaged = %v: %s", damaged, found)
+		}
+	}
+}
+
+// oddDepot reports whether a key is that of a producer in the second of two shards.
+func oddDepot(key string) bool {
+	var depot int
+	_, err := fmt.Sscanf(key, "depot-%d-", &depot)
+	return err == nil && depot%2 == 1
+}
+
+// pair is a Crew of two shards, which calls spoil before either reads anything back.
+type pair struct {
+	ready, quiet sync.WaitGroup
+	spoil        func()
+}
+
+func (p *pair) AwaitStart(context.Context) (time.Time, error) {
+	p.ready.Done()
+	p.ready.Wait()
+	return time.Time{}, nil
+}
+
+func (p *pair) AwaitQuiet(context.Context) error {
+	p.quiet.Done()
+	p.quiet.Wait()
+	time.Sleep(time.Second) // for the follower to get the other shard's last rows
+	return nil
+}
+
+func (p *pair) EndBy(at time.Duration) time.Duration { return at }
+func (p *pair) Measured(*Report, *history.Record)    { p.spoil() }
 
 func TestShardsThatShareTheReadBackReadEachRowOnce(t *testing.T) {
 	const shards, windows = 3, 7

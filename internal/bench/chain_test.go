@@ -3,7 +3,6 @@ package bench
 import (
 	"bytes"
 	"fmt"
-	"hash/crc32"
 	"slices"
 	"testing"
 
@@ -50,25 +49,39 @@ func TestALongHistoryKeepsAShardsOwnWritesAndCountsTheOthers(t *testing.T) {
 	}
 }
 
-// Each version is a stretch of its own. The follower's later sums all follow from its wrong one.
-func TestAFollowerThatMissesARowInAnyStretchIsCaught(t *testing.T) {
+// Each version is a window of its own. The follower's later sums all follow from its wrong one.
+func TestAFollowerWithWrongRowsInAnyWindowIsCaught(t *testing.T) {
 	const versions = 3
-	for wrong := range versions + 1 {
-		r, f := idleRun(t)
-		marks := []mark{{}}
-		f.mu.Lock()
-		for i := range versions {
-			text := bytes.Repeat(fmt.Appendln(nil, i), windowRows)
-			if f.append(text, history.Entry{Rows: windowRows}); i == wrong {
-				text = text[2:]
+	for name, spoil := range map[string]func([]byte) []byte{
+		"a row is missing":     func(text []byte) []byte { return text[2:] },
+		"a row differs":        func(text []byte) []byte { return append([]byte("x"), text[1:]...) },
+		"two rows are swapped": func(text []byte) []byte { return slices.Concat(text[2:4], text[:2], text[4:]) },
+	} {
+		for wrong := range versions + 1 {
+			r, f := idleRun(t)
+			var stream []byte
+			f.mu.Lock()
+			for i := range versions {
+				text := bytes.Repeat(fmt.Appendf(nil, "%d\n%d\n", i, i+1), windowRows/2)
+				if f.append(text, history.Entry{Rows: windowRows}); i == wrong {
+					text = spoil(text)
+				}
+				stream = fmt.Appendf(stream, "%s%s%d}\n", text, markPrefix, i+1)
 			}
-			marks = append(marks, mark{version: uint64(i + 1), sum: crc32.Update(marks[i].sum, castagnoli, text)})
-		}
-		chain := f.versions
-		f.mu.Unlock()
-		r.following.all = []*follower{{marks: marks}}
-		if err := r.checkFollowers(t.Context(), 0, chain); err != nil || (len(r.findings.List()) > 0) != (wrong < versions) {
-			t.Errorf("with a row missing from version %d of %d: %v, %v", wrong+1, versions, err, r.findings.List())
+			chain := f.versions
+			f.mu.Unlock()
+			got := &follower{marks: []mark{{}}}
+			readMarks(bytes.NewReader(stream), mark{}, func(m mark) { got.marks = append(got.marks, m) })
+			r.following.all = []*follower{got}
+
+			text := newTableText(0, chain)
+			windows, _ := splitIntoWindows(0, 0, chain)
+			for i := range windows {
+				eachLine(bytes.NewReader(f.bodies[i]), text.begin(&windows[i]))
+			}
+			if r.checkFollowers(0, text); len(windows) != versions || (len(r.findings.List()) > 0) != (wrong < versions) {
+				t.Errorf("%s in version %d of %d: %v", name, wrong+1, len(windows), r.findings.List())
+			}
 		}
 	}
 }

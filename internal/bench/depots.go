@@ -1,10 +1,6 @@
 package bench
 
 import (
-	"context"
-	"crypto/tls"
-	"encoding/json"
-	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -12,7 +8,6 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/bench/history"
 	"github.com/turntable-db/turntable/internal/bench/load"
@@ -22,7 +17,6 @@ import (
 // append, as its own producer, and one connection, which it keeps open and uses for one write at a time.
 
 const (
-	tokensAtOnce = 64
 	// slowBodyTime is how long a slow depot takes to send each body, in slowBodyPieces.
 	slowBodyTime, slowBodyPieces = time.Second, 4
 	// reconnectWindow is for how long after connections break the other depots' waits are timed apart.
@@ -32,8 +26,6 @@ const (
 // depots is all of one run's depots.
 type depots struct {
 	byNumber []*depot // nil for those of other shards
-	// tokenTime is how long it took to make their tokens.
-	tokenTime time.Duration
 	// over is set once a broken connection is no reason to reconnect.
 	over         atomic.Bool
 	reconnecting sync.WaitGroup
@@ -41,9 +33,6 @@ type depots struct {
 }
 
 type depot struct {
-	name, bearer string
-	tables       []string
-
 	mu    sync.Mutex // held for a whole attempt
 	node  int
 	line  *line
@@ -53,63 +42,17 @@ type depot struct {
 	breaks []time.Duration
 }
 
-// makeDepots makes a token for each depot that the plan has.
-func (r *run) makeDepots(ctx context.Context) error {
-	r.depots = &depots{byNumber: make([]*depot, r.Shape.DepotCount()+r.Shape.Shards)}
-	for i, w := range r.plan.Writes {
-		if r.depots.byNumber[w.Depot] == nil {
-			r.depots.byNumber[w.Depot] = &depot{name: r.plan.Producer(int32(i)), node: int(w.Node)}
+func newDepots(plan *load.Plan, shape load.Shape) *depots {
+	s := &depots{byNumber: make([]*depot, shape.DepotCount()+shape.Shards)}
+	for i, w := range plan.Writes {
+		if s.byNumber[w.Depot] == nil {
+			s.byNumber[w.Depot] = &depot{node: int(w.Node)}
 		}
-		d := r.depots.byNumber[w.Depot]
 		if w.Spare {
-			d.spare = int32(i)
-		}
-		if table := r.record.Tables[w.Table]; !slices.Contains(d.tables, table) {
-			d.tables = append(d.tables, table)
+			s.byNumber[w.Depot].spare = int32(i)
 		}
 	}
-	began := time.Now()
-	err := r.eachDepot(ctx, func(ctx context.Context, d *depot, node int) error {
-		body, _ := json.Marshal(map[string]any{"name": d.name, "right": "append", "tables": d.tables, "producer": d.name}) // only strings
-		return r.cluster.call(ctx, node, http.MethodPost, "/v1/tokens", string(body), func(response *http.Response) error {
-			var made struct{ Token string }
-			err := json.NewDecoder(response.Body).Decode(&made)
-			d.bearer = "Bearer " + made.Token
-			return err
-		})
-	})
-	r.depots.tokenTime = time.Since(began)
-	r.progressf("made the depots' tokens in %.1f s", r.depots.tokenTime.Seconds())
-	return err
-}
-
-// revokeTokens leaves the cluster with the tokens that it had.
-func (r *run) revokeTokens(ctx context.Context) {
-	if r.depots == nil {
-		return
-	}
-	err := r.eachDepot(ctx, func(ctx context.Context, d *depot, node int) error {
-		if d.bearer == "" {
-			return nil
-		}
-		return r.cluster.call(ctx, node, http.MethodDelete, "/v1/tokens/"+d.name, "", discard)
-	})
-	if err != nil && ctx.Err() == nil {
-		r.progressf("some of the depots' tokens are left, under names that start with depot-: %v", err)
-	}
-}
-
-func (r *run) eachDepot(ctx context.Context, request func(ctx context.Context, d *depot, node int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(tokensAtOnce)
-	for _, d := range r.depots.byNumber {
-		if d != nil && ctx.Err() == nil {
-			group.Go(func() error {
-				return r.cluster.persist(ctx, attemptTimeout, func(ctx context.Context, node int) error { return request(ctx, d, node) })
-			})
-		}
-	}
-	return group.Wait()
+	return s
 }
 
 // tryAsDepot sends a write on its depot's connection. The depot, not the caller, chooses the node:
@@ -123,7 +66,7 @@ func (r *run) tryAsDepot(attempt *history.Attempt) (retryAfter time.Duration) {
 		r.moveOn(d)
 	}
 	attempt.Node, attempt.Sent = int16(d.node), r.now()
-	retryAfter = r.exchange(r.links[d.node].tables, d.bearer, attempt, func(request *fasthttp.Request, response *fasthttp.Response) (err error) {
+	retryAfter = r.exchange(r.links[d.node].tables, attempt, func(request *fasthttp.Request, response *fasthttp.Response) (err error) {
 		if d.line == nil {
 			if d.line, err = r.connect(d); err != nil {
 				return errNoConnection
@@ -144,9 +87,7 @@ func (r *run) tryAsDepot(attempt *history.Attempt) (retryAfter time.Duration) {
 
 // noteBack records how long a depot took to write again, or that it gave up.
 func (r *run) noteBack(cutOff time.Duration, failed bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.timings = append(r.timings, timing{class: classBack, due: cutOff, wait: r.now() - cutOff, failed: failed})
+	r.keepTiming(classBack, timed{due: cutOff, wait: r.now() - cutOff, failed: failed})
 }
 
 // moveOn turns a depot to another node.
@@ -162,13 +103,7 @@ func (r *run) moveOn(d *depot) {
 }
 
 func (r *run) connect(d *depot) (*line, error) {
-	node := r.cluster.urls[d.node]
-	var config *tls.Config
-	if node.Scheme == "https" {
-		// With no session cache, every connection costs a node a whole handshake.
-		config = &tls.Config{RootCAs: r.cluster.tls.RootCAs, ServerName: node.Hostname(), MinVersion: tls.VersionTLS12}
-	}
-	return dialLine(r.links[d.node].client.Addr, config, r.patience(), func(broken *line) {
+	return dialLine(r.links[d.node].pool, r.patience(), func(broken *line) {
 		r.depots.starting.RLock()
 		defer r.depots.starting.RUnlock()
 		if !r.depots.over.Load() {
@@ -187,7 +122,7 @@ func (r *run) reconnect(d *depot, broken *line) {
 	began := d.cutOff
 	d.mu.Unlock()
 	for attempts := 1; began != 0; attempts++ {
-		attempt, retryAfter := r.attempt(d.spare, 0)
+		attempt, retryAfter := r.attempt(d.spare, 0, r.now(), false)
 		if attempt.Outcome.Acknowledged() {
 			return
 		}
@@ -252,12 +187,4 @@ func (s *depots) bystanders() func(*load.Write) bool {
 	return func(w *load.Write) bool {
 		return within(breaks, w.Due-reconnectWindow, w.Due) && !within(s.byNumber[w.Depot].breaks, w.Due-reconnectWindow, w.Due+reconnectWindow)
 	}
-}
-
-// historyKey returns a write's key as the history shows it.
-func (r *run) historyKey(write int32) string {
-	if r.depots != nil && r.plan.Writes[write].Sequence == 0 {
-		return fmt.Sprint(r.plan.Producer(write), ":", r.plan.Key(write))
-	}
-	return r.plan.Key(write)
 }

@@ -3,10 +3,10 @@ package bench
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -25,6 +25,8 @@ type Followers struct {
 	Count int
 	// Tables is how many tables they are spread over evenly, the hottest first. Zero means all.
 	Tables int
+	// OnEachNode adds a follower of the hottest table for each node, which comes back to that node after a fault.
+	OnEachNode bool
 	// Columns is their columns parameter, if any.
 	Columns string
 }
@@ -43,24 +45,27 @@ const (
 	markPrefix = `{"_turntable_mark":`
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // mark is a mark as a follower received it. Thousands of followers get gigabytes a second, so
-// they do not parse rows. The checksum of their text is held against an ordinary read afterwards.
+// they do not parse rows. The sum of their text is held against an ordinary read afterwards.
 type mark struct {
 	version uint64
 	at      time.Duration
-	sum     uint32 // of all rows since the run began
+	// These are of all rows since the run began. The sum is of those rows, placed.
+	rows int64
+	sum  uint64
 }
 
 // follower is one client that follows one table through the whole run.
 type follower struct {
 	table  int
 	moving bool
+	home   int           // the node that it keeps to, or anywhere
 	marks  []mark        // the first is where it started, and was not received
 	has    atomic.Uint64 // the last mark's version
 	resume http.Header   // nil until its first answer
 }
+
+const anywhere = -1
 
 // following is a run's followers.
 type following struct {
@@ -70,42 +75,70 @@ type following struct {
 	broken atomic.Int64 // streams that were refused or broken off
 }
 
+// followedTables returns how many tables have a follower in some shard. They are the hottest.
+func (r *run) followedTables() int {
+	return min(len(r.record.Tables), cmp.Or(max(r.Followers.Tables, 0), r.Followers.Count), r.Followers.Count)
+}
+
 // startFollowers returns once each follower has had a first answer or failed to get one.
 func (r *run) startFollowers(ctx context.Context) {
 	ctx, r.following.stop = context.WithCancel(ctx)
-	tables := len(r.record.Tables)
-	if r.Followers.Tables > 0 {
-		tables = min(tables, r.Followers.Tables)
-	}
+	tables := r.followedTables()
 	unanswered := make(chan struct{}, connecting)
-	for i := range r.Followers.Count {
-		if r.Shape.PeakDay && i%r.Shape.Shards != r.Shape.Shard-1 {
-			continue
-		}
-		f := &follower{table: i % tables, moving: i%movingEvery == 0}
+	start := func(f *follower, node int) {
 		f.marks = []mark{{version: r.bases[f.table]}}
 		r.following.all = append(r.following.all, f)
-		// A table's followers are on as many nodes as possible, which shares least.
-		node := (f.table + i/tables) % len(r.Nodes)
 		unanswered <- struct{}{}
-		answered := sync.OnceFunc(func() { <-unanswered })
-		r.following.ended.Go(func() {
-			defer answered()
-			for ; ctx.Err() == nil; node = (node + 1) % len(r.Nodes) {
-				err := r.followOn(ctx, f, node, answered)
-				if answered(); err == nil || ctx.Err() != nil {
-					continue
-				}
-				if r.following.broken.Add(1); !passing(err) {
-					r.findings.Add(history.Violationf(history.WrongAnswer, "a follower on %s: %v", r.record.Nodes[node], err))
-				}
-				time.Sleep(retryGap)
-			}
-		})
+		r.following.ended.Go(func() { r.follow(ctx, f, node, sync.OnceFunc(func() { <-unanswered })) })
+	}
+	for i := range r.Followers.Count {
+		if !r.Shape.PeakDay || i%r.Shape.Shards == r.Shape.Shard-1 {
+			// A table's followers are on as many nodes as possible, which shares least.
+			start(&follower{table: i % tables, moving: i%movingEvery == 0, home: anywhere}, (i%tables+i/tables)%len(r.Nodes))
+		}
+	}
+	// The first shard has the other follower of that table, so these are dealt out from the last.
+	for node := r.Shape.Shards - r.Shape.Shard; r.Followers.OnEachNode && node < len(r.Nodes); node += r.Shape.Shards {
+		start(&follower{home: node}, node)
 	}
 	for range connecting {
 		unanswered <- struct{}{}
 	}
+}
+
+// follow goes from node to node until ctx ends.
+func (r *run) follow(ctx context.Context, f *follower, node int, answered func()) {
+	defer answered()
+	for ctx.Err() == nil {
+		err := r.followOn(ctx, f, node, answered)
+		if answered(); err != nil && ctx.Err() == nil {
+			if r.following.broken.Add(1); !passing(err) {
+				r.findings.Add(history.Violationf(history.WrongAnswer, "a follower on %s: %v", r.record.Nodes[node], err))
+			}
+			time.Sleep(retryGap)
+		}
+		if r.mayGoHome(f, node) {
+			node = f.home
+		} else {
+			node = r.unlessShunned((node + 1) % len(r.Nodes))
+		}
+	}
+}
+
+func (r *run) mayGoHome(f *follower, from int) bool {
+	return f.home != anywhere && from != f.home && !r.links[f.home].shunned.Load()
+}
+
+// leaveWhenDue ends a stream once the depots have left its node, or its follower can go home. A silent node would never end it.
+func (r *run) leaveWhenDue(stream context.Context, f *follower, node int, leave func()) {
+	for ticks, due := time.Tick(time.Second), false; !due; due = r.unlessShunned(node) != node || r.mayGoHome(f, node) {
+		select {
+		case <-stream.Done():
+			return
+		case <-ticks:
+		}
+	}
+	leave()
 }
 
 func (r *run) followedPath(table int, after uint64, more string) string {
@@ -139,9 +172,13 @@ func (r *run) followOn(ctx context.Context, f *follower, node int, answered func
 		if f.moving {
 			late.Reset(moveGap/2 + rand.N(moveGap))
 		}
-		err = readMarks(response.Body, last.sum, func(version uint64, sum uint32) {
-			f.marks = append(f.marks, mark{version, r.now(), sum})
-			f.has.Store(version)
+		if r.isFleet() {
+			go r.leaveWhenDue(ctx, f, node, cancel)
+		}
+		err = readMarks(response.Body, last, func(m mark) {
+			m.at = r.now()
+			f.marks = append(f.marks, m)
+			f.has.Store(m.version)
 		})
 		if ctx.Err() != nil {
 			return nil
@@ -152,33 +189,21 @@ func (r *run) followOn(ctx context.Context, f *follower, node int, answered func
 	})
 }
 
-// readMarks adds a stream's rows to sum, and calls found at each mark. It ends with an error.
-func readMarks(body io.Reader, sum uint32, found func(version uint64, sum uint32)) error {
-	const rare = 13 // where markPrefix has an m, which the load's rows have not
-	buffer := make([]byte, 16<<10)
-	for held := 0; held < len(buffer); {
-		n, err := body.Read(buffer[held:])
-		held += n
-		lines := buffer[:bytes.LastIndexByte(buffer[:held], '\n')+1]
-		rows := 0 // where those begin that are not in sum
-		for at := 0; ; at++ {
-			i := bytes.IndexByte(lines[at:], markPrefix[rare])
-			if at += i; i < 0 {
-				break
-			}
-			if line := lines[max(at-rare, 0):]; bytes.HasPrefix(line, []byte(markPrefix)) && at >= rare {
-				end := bytes.IndexByte(line, '\n')
-				version, _ := strconv.ParseUint(string(line[len(markPrefix):max(end-1, len(markPrefix))]), 10, 64) // 0 fails the check
-				sum, rows = crc32.Update(sum, castagnoli, lines[rows:at-rare]), at-rare+end+1
-				found(version, sum)
-			}
-		}
-		sum = crc32.Update(sum, castagnoli, lines[rows:])
-		if held = copy(buffer, buffer[len(lines):held]); err != nil {
+// readMarks adds a stream's rows to those of the last mark, and calls found at each new one. It ends with an error.
+func readMarks(body io.Reader, m mark, found func(mark)) error {
+	for lines := bufio.NewReaderSize(body, 16<<10); ; {
+		line, err := lines.ReadSlice('\n')
+		if err != nil {
 			return err
 		}
+		if version, ok := bytes.CutPrefix(line, []byte(markPrefix)); ok {
+			m.version, _ = strconv.ParseUint(string(bytes.TrimRight(version, "}\n")), 10, 64) // 0 fails the check
+			found(m)
+		} else {
+			m.sum += placed(rowHash(line), m.rows)
+			m.rows++
+		}
 	}
-	return bufio.ErrBufferFull
 }
 
 // stopFollowers first lets each follower reach the last acknowledged version of its table.

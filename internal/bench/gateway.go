@@ -56,10 +56,12 @@ func (r *run) tryByGateway(attempt *history.Attempt) (retryAfter time.Duration) 
 }
 
 func (r *run) sendBundle(l *link, b *bundle) {
-	if !r.acquire(l) {
-		return
+	if !l.tryAcquire() {
+		if r.holdBack(); r.Overload || !l.acquire(r.patience()) {
+			return
+		}
 	}
-	defer func() { <-l.slots }()
+	defer l.release()
 	request, response, body := fasthttp.AcquireRequest(), fasthttp.AcquireResponse(), bodies.Get().(*[]byte)
 	defer bodies.Put(body)
 	defer fasthttp.ReleaseRequest(request)
@@ -68,9 +70,9 @@ func (r *run) sendBundle(l *link, b *bundle) {
 	for _, attempt := range b.attempts {
 		*body = r.plan.AppendBody(r.appendHeading(*body, attempt.Write), attempt.Write)
 	}
-	address(request, r.cluster.urls[b.attempts[0].Node].String()+"/v1/writes", r.cluster.bearer)
+	address(request, r.cluster.urls[b.attempts[0].Node].String()+"/v1/writes", []byte(r.cluster.bearer))
 	request.SetBodyRaw(*body)
-	err := l.client.DoTimeout(request, response, r.patience())
+	err := l.pool.do(request, response, r.patience(), false)
 	if errors.Is(err, errNoConnection) {
 		return
 	}

@@ -129,16 +129,6 @@ func (k *kafkaDoor) leads(write int32) bool {
 	return after == 0 || k.batches[after-1].acknowledged.Load()
 }
 
-// awaitLead returns false if it is time to give the write up.
-func (k *kafkaDoor) awaitLead(ctx context.Context, write int32) bool {
-	for ; !k.leads(write); time.Sleep(2 * time.Millisecond) {
-		if ctx.Err() != nil || k.now() > k.plan.Writes[write].Due+k.GiveUp {
-			return false
-		}
-	}
-	return true
-}
-
 // exchange records each answer under the HTTP status that means the same.
 func (k *kafkaDoor) exchange(attempt *history.Attempt) {
 	conn, err := k.connect(int(attempt.Node))

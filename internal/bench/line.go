@@ -3,7 +3,6 @@ package bench
 import (
 	"bufio"
 	"bytes"
-	"crypto/tls"
 	"errors"
 	"net"
 	"runtime"
@@ -56,19 +55,12 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 }
 
 // dialLine calls onBreak if the connection ends other than by close.
-func dialLine(address string, config *tls.Config, patience time.Duration, onBreak func(*line)) (*line, error) {
-	conn, err := dial(address, patience)
+func dialLine(to *pool, patience time.Duration, onBreak func(*line)) (*line, error) {
+	w, err := to.connect(time.Now().Add(patience))
 	if err != nil {
 		return nil, err
 	}
-	if config != nil {
-		paced := &pacedConn{Conn: conn}
-		secure := tls.Client(paced, config)
-		if err := errors.Join(conn.SetDeadline(time.Now().Add(patience)), paced.during(secure.Handshake), conn.SetDeadline(time.Time{})); err != nil {
-			return nil, errors.Join(err, conn.Close())
-		}
-		conn = secure
-	}
+	conn := w.Conn
 	l := &line{
 		conn: conn, patience: patience, reader: bufio.NewReaderSize(conn, 512),
 		ready: make(chan struct{}, 1), read: make(chan struct{}, 1), closed: make(chan struct{}),

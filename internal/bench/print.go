@@ -105,8 +105,8 @@ func (r *Report) WriteText(out io.Writer) error {
 	_ = w.Flush() // to memory
 	if len(r.Violations) == 0 {
 		fmt.Fprintf(&b, "\nEvery promise held: %d rows were read back and checked.\n", r.Counts.RowsChecked)
-		if r.SharedReadBack {
-			fmt.Fprintf(&b, "All were counted, and the values of about one in %d compared.\n", r.Shape.Shards)
+		if r.SharedReadBack && r.Shape.Shards > 1 && r.Counts.RowsCompared < r.Counts.RowsChecked {
+			fmt.Fprintf(&b, "All were counted, and the values of %d compared, and of about one in %d of the rest.\n", r.Counts.RowsCompared, r.Shape.Shards)
 		}
 	}
 	for _, v := range r.Violations {

@@ -34,11 +34,25 @@ func (c *Config) rateOf(probe string) float64 { return cmp.Or(c.ProbeRates[probe
 // maxProbes bounds the probes of one kind that are in flight. Beyond it a probe fails unsent.
 const maxProbes = 2000
 
-// timing is one probe, or one plain commit.
-type timing struct {
-	class     string
+// timed is one probe, or one plain commit.
+type timed struct {
 	due, wait time.Duration
 	failed    bool
+}
+
+// timing is that with its class of waits.
+type timing struct {
+	class string
+	timed
+}
+
+func (r *run) keepTiming(class string, t timed) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.timed[class] == nil {
+		r.timed[class] = new(chunks[timed])
+	}
+	r.timed[class].add(t)
 }
 
 // measure times one probe from when it was due. One that fails counts as having timed out.
@@ -46,7 +60,7 @@ func (r *run) measure(ctx context.Context, class string, due time.Duration, prob
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	err := probe(ctx)
-	t := timing{class: class, due: due, wait: r.now() - due, failed: err != nil}
+	t := timed{due: due, wait: r.now() - due, failed: err != nil}
 	if t.failed {
 		t.wait = max(t.wait, attemptTimeout)
 		r.refused(class, err.Error())
@@ -54,9 +68,7 @@ func (r *run) measure(ctx context.Context, class string, due time.Duration, prob
 	if !passing(err) {
 		r.findings.Add(history.Violationf(history.WrongAnswer, "%v", err))
 	}
-	r.mu.Lock()
-	r.timings = append(r.timings, t)
-	r.mu.Unlock()
+	r.keepTiming(class, t)
 }
 
 // sendProbes starts a probe at Poisson arrivals of the given rate, until loading ends.
@@ -86,7 +98,7 @@ func (r *run) keep(read history.Read) {
 		r.kafka.seen[read.Table].Store(read.Version)
 	}
 	r.mu.Lock()
-	r.record.Reads = append(r.record.Reads, read)
+	r.reads.add(read)
 	r.mu.Unlock()
 }
 
@@ -156,7 +168,7 @@ func (r *run) probeFresh(ctx context.Context) error {
 func (r *run) findParcel(ctx context.Context, write int32, more string) error {
 	row := rand.Int32N(r.plan.Writes[write].Rows)
 	parcel := string(r.plan.AppendParcel(nil, write, row))
-	read := history.Read{Node: int16(rand.IntN(len(r.links)))}
+	read := history.Read{Node: int16(r.unlessShunned(rand.IntN(len(r.links))))}
 	if err := r.readRows(ctx, &read, "where=parcel.eq."+parcel+more); err != nil {
 		return err
 	}

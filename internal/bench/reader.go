@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,11 +36,12 @@ const (
 // each with what was sent.
 func (r *run) readRows(ctx context.Context, read *history.Read, query string) error {
 	read.Rows = history.Tally{}
-	return r.eachRow(ctx, read, query, read.Rows.Add)
+	return r.eachRow(ctx, read, query, read.Rows.Add, nil)
 }
 
 // eachRow is readRows, but gives the rows of this run to each, and only counts the others.
-func (r *run) eachRow(ctx context.Context, read *history.Read, query string, each func(write, row int32)) error {
+// If there is a text, that gets the lines of all.
+func (r *run) eachRow(ctx context.Context, read *history.Read, query string, each func(write, row int32), text func(line []byte)) error {
 	name := r.record.Tables[read.Table]
 	read.Sent = r.now()
 	err := r.cluster.get(ctx, int(read.Node), "/v1/tables/"+name+"/rows?"+query, func(response *http.Response) error {
@@ -49,14 +51,9 @@ func (r *run) eachRow(ctx context.Context, read *history.Read, query string, eac
 				response.Request.URL, response.Header.Get("Turntable-Version"))}
 		}
 		read.Version = version
-		lines := bufio.NewReaderSize(response.Body, 32<<10)
-		for {
-			// A line that an aborted stream cut short comes with the error, and is not judged.
-			line, err := lines.ReadSlice('\n')
-			if errors.Is(err, io.EOF) && len(line) == 0 {
-				return nil
-			} else if err != nil {
-				return err
+		return eachLine(response.Body, func(line []byte) {
+			if text != nil {
+				text(line)
 			}
 			write, row, err := r.plan.Identify(line[:len(line)-1])
 			if err != nil {
@@ -67,80 +64,122 @@ func (r *run) eachRow(ctx context.Context, read *history.Read, query string, eac
 			} else {
 				each(write, row)
 			}
-		}
+		})
 	})
 	read.Answered = r.now()
 	return err
 }
 
+var lineBuffers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 32<<10) }}
+
+// eachLine gives use each line with its end. One that an aborted stream cut short comes with the error, and is not judged.
+func eachLine(body io.Reader, use func(line []byte)) error {
+	lines := lineBuffers.Get().(*bufio.Reader)
+	defer lineBuffers.Put(lines)
+	for lines.Reset(body); ; {
+		line, err := lines.ReadSlice('\n')
+		if errors.Is(err, io.EOF) && len(line) == 0 {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		use(line)
+	}
+}
+
 // checkTables reads every table's history and rows back, and holds the record against them.
 // It keeps no rows, and only the histories of the tables that it is working on.
-func (r *run) checkTables(ctx context.Context) (rows int64, err error) {
+func (r *run) checkTables(ctx context.Context, report *Report) error {
 	key := r.historyKey
 	if r.kafka != nil {
 		key = r.kafka.key
 	}
-	checker := history.NewChecker(r.record, key, &r.findings)
-	var done, total atomic.Int64
+	began := time.Now()
+	b := &readBack{
+		run: r, checker: history.NewChecker(r.record, key, &r.findings),
+		room: semaphore.NewWeighted(readers * windowRows), digests: make([]Digest, len(r.record.Tables)),
+	}
+	var done atomic.Int64
 	defer r.every(progressGap, func() {
-		r.progressf("checking: %d of %d tables, %d rows", done.Load(), len(r.record.Tables), total.Load())
+		r.progressf("checking: %d of %d tables, %d rows", done.Load(), len(r.record.Tables), b.rows.Load())
 	})()
-
-	var windows sync.WaitGroup
-	room := semaphore.NewWeighted(readers * windowRows)
-	tables, ctx := errgroup.WithContext(ctx)
+	tables, checking := errgroup.WithContext(ctx)
 	tables.SetLimit(tablesAtOnce)
-	for t, name := range r.record.Tables {
+	for t := range r.record.Tables {
 		tables.Go(func() error {
-			chain, err := r.readChain(ctx, t)
-			if err != nil {
-				return err
-			}
-			reads, sizes := splitIntoWindows(t, r.bases[t], chain)
-			if t < r.retainedTables() {
-				rows, err := r.checkRemovals(ctx, t, chain)
-				if err != nil {
-					return fmt.Errorf("read the rows of %s: %w", name, err)
-				}
-				total.Add(rows)
-				reads = nil
-			} else if r.ShareReadBack {
-				reads, sizes = shareOf(r.Shape, t, reads), shareOf(r.Shape, t, sizes)
-			}
-			results := make(chan error, len(reads))
-			for i := range reads {
-				weight := min(max(sizes[i], readers*windowRows/tablesAtOnce), windowRows)
-				if err := room.Acquire(ctx, weight); err != nil {
-					return err
-				}
-				windows.Go(func() {
-					defer room.Release(weight)
-					results <- r.readWindow(ctx, &reads[i])
-					total.Add(reads[i].Rows.Count)
-				})
-			}
-			for range reads {
-				if err := <-results; err != nil {
-					return fmt.Errorf("read the rows of %s: %w", name, err)
-				}
-			}
-			checker.Check(t, r.bases[t], chain, reads)
-			if err := r.checkFollowers(ctx, t, chain); err != nil {
-				return fmt.Errorf("read the followed rows of %s: %w", name, err)
-			}
-			done.Add(1)
-			return nil
+			defer done.Add(1)
+			return b.checkTable(checking, t)
 		})
 	}
-	err = tables.Wait()
-	windows.Wait()
-	return total.Load(), err
+	err := tables.Wait()
+	if err == nil && r.ShareReadBack && r.Shape.Shards > 1 {
+		r.sumSent(ctx, b.checker.Landed(), b.digests)
+		report.Digests = b.digests
+	}
+	report.Counts.RowsChecked, report.ReadBackSeconds = b.rows.Load(), time.Since(began).Seconds()
+	return err
 }
 
-func (r *run) readWindow(ctx context.Context, read *history.Read) error {
-	return r.cluster.persist(ctx, windowTimeout, func(ctx context.Context, node int) error {
-		read.Node = int16(node)
-		return r.readRows(ctx, read, fmt.Sprintf("after=%d&version=%d", read.After, read.Version))
+// readBack is the state of checkTables.
+type readBack struct {
+	*run
+	checker *history.Checker
+	room    *semaphore.Weighted // of the rows that are being read
+	rows    atomic.Int64
+	digests []Digest
+}
+
+func (b *readBack) checkTable(ctx context.Context, table int) error {
+	chain, err := b.readChain(ctx, table)
+	if err != nil {
+		return err
+	}
+	windows, sizes := splitIntoWindows(table, b.bases[table], chain)
+	text := newTableText(b.bases[table], chain)
+	followed := text
+	if b.Followers.Columns != "" && table < b.followedTables() {
+		followed = newTableText(b.bases[table], chain)
+	}
+	if table < b.retainedTables() {
+		var rows int64
+		rows, err = b.checkRemovals(ctx, table, chain)
+		b.rows.Add(rows)
+		windows = nil
+	} else if b.ShareReadBack {
+		windows, sizes = shareOf(b.Shape, table, windows), shareOf(b.Shape, table, sizes)
+	}
+	reading, ctx := errgroup.WithContext(ctx)
+	for i := 0; i < len(windows) && err == nil; i++ {
+		weight := min(max(sizes[i], readers*windowRows/tablesAtOnce), windowRows)
+		if err = b.room.Acquire(ctx, weight); err == nil {
+			reading.Go(func() error {
+				defer b.room.Release(weight)
+				return b.readWindow(ctx, &windows[i], text, followed)
+			})
+		}
+	}
+	if err := cmp.Or(reading.Wait(), err); err != nil {
+		return fmt.Errorf("read the rows of %s: %w", b.record.Tables[table], err)
+	}
+	b.checker.Check(table, b.bases[table], chain, windows)
+	b.digests[table] = Digest{Rows: text.rows[len(chain)], Read: sum(text.plain), Ordered: sum(followed.ordered), Followed: b.checkFollowers(table, followed)}
+	return nil
+}
+
+// readWindow reads the rows once more as the followers do, if those ask for other columns.
+func (b *readBack) readWindow(ctx context.Context, window *history.Read, text, followed *tableText) error {
+	version := window.Version
+	err := b.cluster.persist(ctx, windowTimeout, func(ctx context.Context, node int) error {
+		window.Node, window.Rows = int16(node), history.Tally{}
+		return b.eachRow(ctx, window, fmt.Sprintf("after=%d&version=%d", window.After, version), window.Rows.Add, text.begin(window))
+	})
+	if b.rows.Add(window.Rows.Count); err != nil || followed == text {
+		return err
+	}
+	return b.cluster.persist(ctx, windowTimeout, func(ctx context.Context, node int) error {
+		return b.cluster.get(ctx, node, b.followedPath(int(window.Table), window.After, fmt.Sprint("version=", version)), func(response *http.Response) error {
+			return eachLine(response.Body, followed.begin(window))
+		})
 	})
 }
 

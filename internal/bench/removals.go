@@ -97,7 +97,7 @@ func (r *run) checkRemovals(ctx context.Context, table int, chain []history.Vers
 	var seen map[rowOf]int
 	err := r.cluster.persist(ctx, windowTimeout, func(ctx context.Context, node int) error {
 		seen = map[rowOf]int{}
-		return r.eachRow(ctx, &history.Read{Table: int32(table), Node: int16(node)}, "", func(write, row int32) { seen[rowOf{write, row}]++ })
+		return r.eachRow(ctx, &history.Read{Table: int32(table), Node: int16(node)}, "", func(write, row int32) { seen[rowOf{write, row}]++ }, nil)
 	})
 	if err != nil {
 		return 0, err

@@ -44,6 +44,10 @@ type Report struct {
 	BestRate     float64 `json:"best_rate,omitempty"`
 	// SharedReadBack is Config.ShareReadBack.
 	SharedReadBack bool `json:"shared_read_back,omitempty"`
+	// Digests, by table, are kept with a shared read-back until all shards are merged.
+	Digests []Digest `json:"digests,omitempty"`
+	// ReadBackSeconds is how long it took to read back and check the tables.
+	ReadBackSeconds float64 `json:"read_back_seconds"`
 
 	Violations []history.Violation `json:"violations"`
 	Stalls     []history.Stall     `json:"stalls,omitempty"`
@@ -85,6 +89,8 @@ type Counts struct {
 	HeldBack     int64 `json:"held_back"`
 	FailedProbes int64 `json:"failed_probes"` // plain commits included
 	RowsChecked  int64 `json:"rows_checked"`
+	// RowsCompared is how many of those were compared by the Digests.
+	RowsCompared int64 `json:"rows_compared,omitempty"`
 	Followers    int64 `json:"followers,omitempty"`
 	Backlog      int64 `json:"backlog,omitempty"`
 	// BrokenFollows is how often a follower was refused or broken off, and resumed on another node.
@@ -226,6 +232,8 @@ func (r *Report) Merge(o *Report) error {
 	r.Shards = append(r.Shards, o.Shards...)
 	r.Violations = append(r.Violations, o.Violations...)
 	r.MergeStalls(o.Stalls)
+	r.mergeDigests(o.Digests)
+	r.ReadBackSeconds = max(r.ReadBackSeconds, o.ReadBackSeconds)
 	c := &r.Counts
 	c.Due += o.Counts.Due
 	c.Acknowledged += o.Counts.Acknowledged

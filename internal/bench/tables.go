@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/turntable-db/turntable/internal/bench/load"
 )
+
+func (c *Config) tableName(table int) string { return fmt.Sprintf("%s_%03d", c.TablePrefix, table) }
 
 type listedTable struct {
 	Name    string

@@ -44,14 +44,28 @@ func (r *run) injectFaults(ctx context.Context) error {
 }
 
 func (t target) Holder(ctx context.Context, failed []string) (string, error) {
+	return t.cluster.holder(ctx, t.Nodes, t.record.Tables[0], failed)
+}
+
+// HottestHolder returns the node that made the newest version of the hottest table of c's load.
+func (c *Config) HottestHolder(ctx context.Context) (string, error) {
+	cluster, err := newCluster(c.Nodes, c.Token, c.CAFile)
+	if err != nil {
+		return "", err
+	}
+	defer cluster.http.CloseIdleConnections()
+	return cluster.holder(ctx, c.Nodes, c.tableName(0), nil)
+}
+
+func (c *cluster) holder(ctx context.Context, nodes []Node, table string, failed []string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, history.StallLimit)
 	defer cancel()
-	for node := 0; ctx.Err() == nil; node = (node + 1) % len(t.Nodes) {
-		if slices.Contains(failed, t.Nodes[node].Name) {
+	for node := 0; ctx.Err() == nil; node = (node + 1) % len(nodes) {
+		if slices.Contains(failed, nodes[node].Name) {
 			continue
 		}
-		if version, err := t.cluster.version(ctx, node, t.record.Tables[0]); err == nil && version > 0 {
-			chain, err := t.cluster.chain(ctx, node, t.record.Tables[0], version-1, "")
+		if version, err := c.version(ctx, node, table); err == nil && version > 0 {
+			chain, err := c.chain(ctx, node, table, version-1, "")
 			if err == nil && len(chain) > 0 && !slices.Contains(failed, chain[len(chain)-1].Node) {
 				return chain[len(chain)-1].Node, nil
 			}
@@ -61,7 +75,7 @@ func (t target) Holder(ctx context.Context, failed []string) (string, error) {
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return "", ctx.Err()
 	}
-	return "", history.Violationf(history.Stalled, "no node but %v made a version of %s within %v", failed, t.record.Tables[0], history.StallLimit)
+	return "", history.Violationf(history.Stalled, "no node but %v made a version of %s within %v", failed, table, history.StallLimit)
 }
 
 func (t target) Uploader(ctx context.Context, failed []string) (string, error) {
@@ -109,9 +123,13 @@ func (t target) Owner(ctx context.Context, failed []string) (string, error) {
 }
 
 func (t target) Ready(ctx context.Context, node string) bool {
+	return t.cluster.ready(ctx, slices.Index(t.record.Nodes, node))
+}
+
+func (c *cluster) ready(ctx context.Context, node int) bool {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
-	return t.cluster.get(ctx, slices.Index(t.record.Nodes, node), "/readyz", discard) == nil
+	return c.get(ctx, node, "/readyz", discard) == nil
 }
 
 func (t target) Logf(format string, args ...any) {

@@ -6,29 +6,19 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/turntable-db/turntable/internal/bench/history"
-	"github.com/turntable-db/turntable/internal/bench/load"
-	"github.com/turntable-db/turntable/internal/sys/socket"
 )
 
 const (
 	// attemptTimeout is how long a client waits for one node before it turns to another.
 	attemptTimeout = 10 * time.Second
-	// maxOpen bounds the writes that are due and not over. Beyond it a write fails unsent.
-	maxOpen = 200_000
-	// DefaultConnections bounds the connections for writes, over all nodes. When it is reached
-	// the generator, not the cluster, is holding the load back, and the report says so.
-	DefaultConnections = 16_000
 	// quickRetries is how many nodes a write turns to before it starts to wait between attempts.
 	quickRetries = 3
 	retryGap     = 50 * time.Millisecond
@@ -36,109 +26,6 @@ const (
 	// refused attempt that lands late show for certain: a retry would hide it.
 	abandonEvery = 8
 )
-
-// link is the way to one node. Writes use fasthttp, at half of net/http's CPU, because
-// the generator shares its cores with the cluster that it measures.
-type link struct {
-	client *fasthttp.HostClient
-	tables string // the URL that a table's name is added to
-	slots  chan struct{}
-	// restUntil is when the node's last Retry-After runs out, on the run's clock.
-	restUntil atomic.Int64
-}
-
-func newLinks(c *cluster, connections int) []*link {
-	socket.ReserveDescriptors()
-	links := make([]*link, len(c.urls))
-	for i, u := range c.urls {
-		conns := max(connections/max(len(links), 3), 16)
-		links[i] = &link{
-			slots: make(chan struct{}, conns), tables: u.String() + "/v1/tables/",
-			client: &fasthttp.HostClient{
-				Addr: fasthttp.AddMissingPort(u.Host, u.Scheme == "https"), IsTLS: u.Scheme == "https",
-				MaxConns: 2 * conns, MaxIdleConnDuration: 30 * time.Second, ConnPoolStrategy: fasthttp.LIFO,
-				MaxIdemponentCallAttempts: 1, // every attempt must be in the record
-				NoDefaultUserAgentHeader:  true, DisablePathNormalizing: true, WriteBufferSize: 8 << 10,
-				DialTimeout: dial, TLSConfig: c.tls,
-			},
-		}
-	}
-	return links
-}
-
-var errNoConnection = errors.New("no connection")
-
-func dial(address string, timeout time.Duration) (net.Conn, error) {
-	conn, err := net.DialTimeout("tcp", address, timeout)
-	if err != nil {
-		return nil, errNoConnection
-	}
-	return socket.Quiet(conn), nil
-}
-
-// sendWrites starts each planned write when it is due, until loading ends, and returns
-// how many that were. Their attempts go on until ctx ends.
-func (r *run) sendWrites(ctx, loading context.Context) int {
-	// A goroutine that has finished its write takes another, because a new one would have to grow its stack again.
-	idle := make(chan int32)
-	defer close(idle)
-	for i := range r.plan.Writes {
-		if !r.await(loading, r.plan.Writes[i].Due) {
-			return i
-		}
-		if r.open.Load() >= maxOpen || r.plan.Writes[i].Spare {
-			continue
-		}
-		r.open.Add(1)
-		select {
-		case idle <- int32(i):
-		default:
-			r.busy.Go(func() {
-				for next, more := int32(i), true; more; next, more = <-idle {
-					r.write(ctx, next)
-					r.open.Add(-1)
-				}
-			})
-		}
-	}
-	return len(r.plan.Writes)
-}
-
-// write is one depot seeing one write through.
-func (r *run) write(ctx context.Context, i int32) {
-	w := &r.plan.Writes[i]
-	r.lateness[i] = r.now() - w.Due
-	if w.Repeat == load.Racing {
-		r.busy.Go(func() { r.attempt(i, r.otherNode(int(w.Node))) })
-	}
-	node := int(w.Node)
-	for attempts := 1; ctx.Err() == nil; attempts++ {
-		attempt, retryAfter := r.attempt(i, node)
-		if attempt.Outcome.Acknowledged() {
-			r.acknowledged(ctx, attempt)
-			return
-		}
-		if r.drops(attempt) {
-			return
-		}
-		// A 503 speaks for one node, so another is tried at once. A 429 may speak for all.
-		var rest time.Duration
-		if attempt.Status == http.StatusTooManyRequests || attempts >= quickRetries && !r.ranOutOfPatience(attempt) {
-			rest = max(retryAfter, retryGap)
-		}
-		if r.now()+rest > w.Due+r.GiveUp {
-			return
-		}
-		time.Sleep(rest)
-		if r.kafka != nil && !r.kafka.awaitLead(ctx, i) {
-			return
-		}
-		// A Kafka producer keeps to a node until that fails, or says that it is not the leader.
-		if r.kafka == nil || attempt.Status == 0 || attempt.Status == http.StatusServiceUnavailable {
-			node = r.otherNode(node)
-		}
-	}
-}
 
 func (r *run) patience() time.Duration { return cmp.Or(r.Impatience, attemptTimeout) }
 
@@ -164,84 +51,48 @@ func (r *run) acknowledged(ctx context.Context, attempt history.Attempt) {
 		r.removals.written[w.Table] = append(r.removals.written[w.Table], attempt.Write)
 	}
 	r.mu.Unlock()
+	if w.Reconnects {
+		r.keepTiming(classBack, timed{due: w.Due, wait: attempt.Answered - w.Due})
+	}
 	if r.readBackEvery > 0 && attempt.Write%r.readBackEvery == 0 {
 		r.probeReadBack(ctx, attempt)
 	}
-	if w.Repeat == load.Later {
-		r.attempt(attempt.Write, r.otherNode(int(attempt.Node)))
-	}
 }
 
-// otherNode picks a node at random, avoiding this one and those that asked for a rest.
-func (r *run) otherNode(node int) int {
-	other, now := node, int64(r.now())
-	for range min(len(r.links)-1, 8) {
-		other = (node + 1 + rand.IntN(len(r.links)-1)) % len(r.links)
-		if r.links[other].restUntil.Load() <= now {
-			break
-		}
-	}
-	return other
-}
-
-// attempt sends a write to one node and records what came of it.
-func (r *run) attempt(i int32, node int) (attempt history.Attempt, retryAfter time.Duration) {
-	attempt = history.Attempt{Write: i, Node: int16(node), Sent: r.now(), Outcome: history.NotSent}
-	l := r.links[node]
-	if r.depots != nil {
+// attempt sends a write to one node and records what came of it. It began at sent, with any wait for a connection.
+func (r *run) attempt(i int32, node int, sent time.Duration, reconnect bool) (attempt history.Attempt, retryAfter time.Duration) {
+	attempt = history.Attempt{Write: i, Node: int16(node), Sent: sent, Outcome: history.NotSent}
+	switch l := r.links[node]; {
+	case r.depots != nil:
 		retryAfter = r.tryAsDepot(&attempt)
-	} else if r.gateways != nil {
+	case r.gateways != nil:
 		retryAfter = r.tryByGateway(&attempt)
-	} else if r.acquire(l) {
-		if r.kafka != nil {
-			r.kafka.exchange(&attempt)
-		} else {
-			retryAfter = r.exchange(l.tables, r.cluster.bearer, &attempt, func(request *fasthttp.Request, response *fasthttp.Response) error {
-				return l.client.DoTimeout(request, response, r.patience())
-			})
-		}
-		<-l.slots
+	case r.kafka != nil:
+		r.kafka.exchange(&attempt)
+	default:
+		retryAfter = r.exchange(l.tables, &attempt, func(request *fasthttp.Request, response *fasthttp.Response) error {
+			return l.pool.do(request, response, r.patience(), reconnect)
+		})
 	}
 	attempt.Answered = r.now()
 	if retryAfter > 0 {
 		r.links[attempt.Node].restUntil.Store(int64(attempt.Answered + retryAfter))
 	}
-	r.mu.Lock()
-	r.record.Attempts = append(r.record.Attempts, attempt)
-	r.mu.Unlock()
+	r.noteAnswer(attempt)
+	r.keepAttempt(attempt)
 	return attempt, retryAfter
-}
-
-func (r *run) acquire(l *link) bool {
-	select {
-	case l.slots <- struct{}{}: // the usual case, without the cost of a timer
-		return true
-	default:
-	}
-	if r.now() >= r.Warmup { // a fast load begins with a rush of new connections
-		r.heldBack.Add(1)
-	}
-	if r.Overload {
-		return false
-	}
-	select {
-	case l.slots <- struct{}{}:
-		return true
-	case <-time.After(r.patience()):
-		return false
-	}
 }
 
 var bodies = sync.Pool{New: func() any { return new([]byte) }}
 
-func (r *run) exchange(tables, bearer string, attempt *history.Attempt, send func(*fasthttp.Request, *fasthttp.Response) error) (retryAfter time.Duration) {
+func (r *run) exchange(tables string, attempt *history.Attempt, send func(*fasthttp.Request, *fasthttp.Response) error) (retryAfter time.Duration) {
 	w := &r.plan.Writes[attempt.Write]
 	request, response, body := fasthttp.AcquireRequest(), fasthttp.AcquireResponse(), bodies.Get().(*[]byte)
 	defer bodies.Put(body)
 	defer fasthttp.ReleaseRequest(request)
 	defer fasthttp.ReleaseResponse(response)
 
-	address(request, tables+r.record.Tables[w.Table]+"/rows", bearer)
+	address(request, tables+r.record.Tables[w.Table]+"/rows", r.bearerOf(attempt.Write))
 	if w.Sequence == 0 {
 		request.Header.Set("Idempotency-Key", r.plan.Key(attempt.Write))
 	} else {
@@ -260,11 +111,11 @@ func (r *run) exchange(tables, bearer string, attempt *history.Attempt, send fun
 	return r.judge(attempt, response.StatusCode(), response.Body(), string(response.Header.Peek("Retry-After")))
 }
 
-func address(request *fasthttp.Request, url, bearer string) {
+func address(request *fasthttp.Request, url string, bearer []byte) {
 	request.SetRequestURI(url)
 	request.Header.SetMethod(http.MethodPost)
 	request.Header.SetContentType("application/x-ndjson")
-	request.Header.Set("Authorization", bearer)
+	request.Header.SetBytesV("Authorization", bearer)
 }
 
 // judge records the answer to an attempt, and returns how long the node has asked to be left alone.

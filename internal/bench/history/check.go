@@ -49,6 +49,7 @@ type Checker struct {
 	findings *Findings
 	attempts [][]int32 // by table
 	reads    [][]Read  // by table
+	landed   []bool    // by write
 	deletes  bool      // the record has some
 	owners   sync.Map  // incarnation → the name of its node
 }
@@ -57,7 +58,7 @@ type Checker struct {
 func NewChecker(r *Record, key func(write int32) string, findings *Findings) *Checker {
 	c := &Checker{
 		record: r, key: key, findings: findings,
-		attempts: make([][]int32, len(r.Tables)), reads: make([][]Read, len(r.Tables)),
+		attempts: make([][]int32, len(r.Tables)), reads: make([][]Read, len(r.Tables)), landed: make([]bool, len(r.Writes)),
 	}
 	c.deletes = slices.ContainsFunc(r.Writes, func(w Write) bool { return w.Deletes != nil })
 	for i, t := range r.Attempts {
@@ -74,36 +75,31 @@ func NewChecker(r *Record, key func(write int32) string, findings *Findings) *Ch
 // fetched after the last attempt ended, and readBack reads that together cover that chain.
 // Different tables may be checked at the same time.
 func (c *Checker) Check(table int, base uint64, chain []Version, readBack []Read) {
-	t := c.newTableCheck(table, base)
-	for _, i := range c.attempts[table] {
-		t.add(c.record.Attempts[i])
-	}
+	t := c.newTableCheck(table, base, newLandings(c.key, c.record.Attempts, c.attempts[table]))
 	if i := slices.IndexFunc(chain, Version.releasesName); i >= 0 {
 		t.report(Unasked, "version %d is a %s, which no one sent", chain[i].Version, chain[i].Kind)
 	}
 	t.check(chain, slices.Concat(c.reads[table], readBack))
 }
 
-func (c *Checker) newTableCheck(table int, base uint64) *tableCheck {
-	return &tableCheck{Checker: c, name: c.record.Tables[table], base: base, writes: map[string]*landing{}}
-}
+// Landed tells of each write whether a history that was checked has it.
+func (c *Checker) Landed() []bool { return c.landed }
 
-func (t *tableCheck) add(attempt Attempt) {
-	key := t.key(attempt.Write)
-	if t.writes[key] == nil {
-		t.writes[key] = &landing{write: attempt.Write}
-	}
-	t.writes[key].attempts = append(t.writes[key].attempts, attempt)
+func (c *Checker) newTableCheck(table int, base uint64, writes *landings) *tableCheck {
+	return &tableCheck{Checker: c, name: c.record.Tables[table], base: base, writes: writes}
 }
 
 func (t *tableCheck) check(chain []Version, reads []Read) {
 	if !t.checkChain(chain) {
 		return // versions cannot be told apart, so nothing else can be judged
 	}
-	var steps []step
-	for key, l := range t.writes {
-		t.checkAnswers(key, l)
-		if s, ok := l.step(); ok {
+	steps := make([]step, 0, len(t.writes.all)+len(reads))
+	var attempts []Attempt
+	for i := range t.writes.all {
+		l := &t.writes.all[i]
+		attempts = t.writes.appendAttempts(attempts[:0], l)
+		t.checkAnswers(l, attempts)
+		if s, ok := l.step(attempts); ok {
 			steps = append(steps, s)
 		}
 	}
@@ -126,16 +122,9 @@ type tableCheck struct {
 	*Checker
 	name   string
 	base   uint64
-	writes map[string]*landing
+	writes *landings
 	live   []liveWrite // in the order of the history, if the record has deletes
 	totals []Tally     // totals[i] is the rows of the i versions after base
-}
-
-// landing is one write's attempts, and the version that the history has it in, if any.
-type landing struct {
-	write    int32
-	attempts []Attempt
-	version  uint64
 }
 
 func (t *tableCheck) report(b Broken, format string, args ...any) {
@@ -186,7 +175,7 @@ func parseTicket(s string) (ticket [2]uint64, ok bool) {
 }
 
 func (t *tableCheck) checkEntry(v Version, e Entry, total *Tally) {
-	l := t.writes[e.Key]
+	l := t.writes.find(e.Key)
 	if l == nil {
 		total.Count += e.Rows // another client's
 		return
@@ -195,11 +184,11 @@ func (t *tableCheck) checkEntry(v Version, e Entry, total *Tally) {
 		t.report(Doubled, "write %s is in versions %d and %d", e.Key, l.version, v.Version)
 	}
 	if after := t.record.Writes[l.write].After; after != 0 {
-		if before := t.writes[t.key(after-1)]; before == nil || before.version == 0 {
+		if before := t.writes.find(t.key(after - 1)); before == nil || before.version == 0 {
 			t.report(Overtaken, "write %s is in version %d, and %s is not before it", e.Key, v.Version, t.key(after-1))
 		}
 	}
-	l.version = v.Version
+	l.version, t.landed[l.write] = v.Version, true
 	if t.deletes {
 		t.live = append(t.live, liveWrite{l, map[int32]bool{}})
 	}
@@ -213,29 +202,29 @@ func (t *tableCheck) checkEntry(v Version, e Entry, total *Tally) {
 }
 
 // checkAnswers holds what a write's attempts were told against where it is.
-func (t *tableCheck) checkAnswers(key string, l *landing) {
+func (t *tableCheck) checkAnswers(l *landing, attempts []Attempt) {
 	var first *Attempt // acknowledgment
 	fresh := 0
-	for i, attempt := range l.attempts {
+	for i, attempt := range attempts {
 		if !attempt.Outcome.Acknowledged() {
 			continue
 		}
 		if first == nil || attempt.Answered < first.Answered {
-			first = &l.attempts[i]
+			first = &attempts[i]
 		}
 		if attempt.Outcome == Landed {
 			fresh++
 		}
 		switch node := t.record.Nodes[attempt.Node]; {
 		case l.version == 0:
-			t.report(Lost, "%s acknowledged write %s as version %d at %v", node, key, attempt.Version, attempt.Answered)
+			t.report(Lost, "%s acknowledged write %s as version %d at %v", node, t.key(l.write), attempt.Version, attempt.Answered)
 		case l.version != attempt.Version:
-			t.report(Misplaced, "%s acknowledged write %s as version %d, but it is in %d", node, key, attempt.Version, l.version)
+			t.report(Misplaced, "%s acknowledged write %s as version %d, but it is in %d", node, t.key(l.write), attempt.Version, l.version)
 		}
 	}
 	// Only attempts sent before the first acknowledgment can have caused it.
 	causes := 0
-	for _, attempt := range l.attempts {
+	for _, attempt := range attempts {
 		if first != nil && attempt.Sent > first.Answered {
 			if attempt.Outcome == Landed {
 				fresh = max(fresh, 2)
@@ -246,18 +235,18 @@ func (t *tableCheck) checkAnswers(key string, l *landing) {
 	}
 	switch {
 	case fresh > 1:
-		t.report(Doubled, `a repeat of write %s was told "duplicate": false: %+v`, key, l.attempts)
+		t.report(Doubled, `a repeat of write %s was told "duplicate": false: %+v`, t.key(l.write), attempts)
 	case l.version != 0 && causes == 0:
-		t.report(RefusedLands, "write %s is in version %d, but every attempt was refused: %+v", key, l.version, l.attempts)
+		t.report(RefusedLands, "write %s is in version %d, but every attempt was refused: %+v", t.key(l.write), l.version, attempts)
 	case first != nil && first.Outcome == Duplicate && causes == 1:
-		t.report(RefusedLands, "write %s was called a duplicate, but no other attempt could have landed: %+v", key, l.attempts)
+		t.report(RefusedLands, "write %s was called a duplicate, but no other attempt could have landed: %+v", t.key(l.write), attempts)
 	}
 }
 
 // step returns the time within which a write that is in the history must have landed.
-func (l *landing) step() (step, bool) {
+func (l *landing) step(attempts []Attempt) (step, bool) {
 	s := step{begin: never, end: never, version: l.version, write: l.write}
-	for _, attempt := range l.attempts {
+	for _, attempt := range attempts {
 		if attempt.Outcome.MayLand() {
 			s.begin = min(s.begin, attempt.Sent)
 		}

@@ -16,7 +16,7 @@ type liveWrite struct {
 
 // checkDelete replays a version of kind delete. It must remove every matching row of the versions before its own.
 func (t *tableCheck) checkDelete(v Version, total *Tally) {
-	l := t.writes[v.Key]
+	l := t.writes.find(v.Key)
 	if l == nil || t.record.Writes[l.write].Deletes == nil {
 		if v.Removed > 0 {
 			t.report(Unasked, "version %d removes %d rows under the key %q, which no one sent", v.Version, v.Removed, v.Key)
@@ -27,7 +27,7 @@ func (t *tableCheck) checkDelete(v Version, total *Tally) {
 		t.report(Doubled, "delete %s is in versions %d and %d", v.Key, l.version, v.Version)
 	}
 	l.version = v.Version
-	for _, attempt := range l.attempts {
+	for _, attempt := range t.writes.appendAttempts(nil, l) {
 		if attempt.Outcome.Acknowledged() && attempt.Rows != v.Removed {
 			t.report(Miscounted, "delete %s was told %d rows, but version %d removes %d", v.Key, attempt.Rows, v.Version, v.Removed)
 		}

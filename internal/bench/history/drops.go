@@ -33,14 +33,13 @@ func (l *Life) lists(key string, version uint64) bool {
 // CheckLives is Check for a name that has passed from table to table. A table's write names go with
 // it, so a write that was sent again may be in several. Each is held against the attempts that can have reached it.
 func (c *Checker) CheckLives(table int, lives []Life) {
-	name := c.newTableCheck(table, 0)
+	name := c.newTableCheck(table, 0, newLandings(c.key, c.record.Attempts, c.attempts[table]))
 	checks := make([]*tableCheck, len(lives))
 	for i := range lives {
-		checks[i] = c.newTableCheck(table, 0)
+		checks[i] = c.newTableCheck(table, 0, newLandings(c.key, nil, nil))
 		checks[i].name += fmt.Sprint(" number ", i+1)
 	}
 	for _, i := range c.attempts[table] {
-		name.add(c.record.Attempts[i])
 		name.deal(c.record.Attempts[i], lives, checks)
 	}
 	landings := map[string]int{}
@@ -50,8 +49,8 @@ func (c *Checker) CheckLives(table int, lives []Life) {
 			released = released || v.releasesName()
 			for _, e := range v.Writes {
 				landings[e.Key]++
-				if name.writes[e.Key] != nil && (released || t.writes[e.Key] == nil) {
-					t.report(WrongTable, "write %s is in version %d, after these attempts: %+v", e.Key, v.Version, name.writes[e.Key].attempts)
+				if l := name.writes.find(e.Key); l != nil && (released || t.writes.find(e.Key) == nil) {
+					t.report(WrongTable, "write %s is in version %d, after these attempts: %+v", e.Key, v.Version, name.writes.appendAttempts(nil, l))
 				}
 			}
 		}
@@ -60,8 +59,9 @@ func (c *Checker) CheckLives(table int, lives []Life) {
 		}
 		t.check(life.Chain, life.ReadBack)
 	}
-	for key, l := range name.writes {
-		if landings[key] > max(len(slices.DeleteFunc(l.attempts, func(a Attempt) bool { return !a.Outcome.MayLand() })), 1) {
+	for _, l := range name.writes.all {
+		key, attempts := c.key(l.write), name.writes.appendAttempts(nil, &l)
+		if landings[key] > max(len(slices.DeleteFunc(attempts, func(a Attempt) bool { return !a.Outcome.MayLand() })), 1) {
 			name.report(Doubled, "write %s is in %d tables, which is more often than it was sent", key, landings[key])
 		}
 	}
@@ -86,6 +86,6 @@ func (t *tableCheck) deal(a Attempt, lives []Life, checks []*tableCheck) {
 		a.Outcome, a.Answered = Unknown, never // The answer does not say which of them it came from.
 	}
 	for _, check := range reached {
-		check.add(a)
+		check.writes.add(a)
 	}
 }

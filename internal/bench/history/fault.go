@@ -173,6 +173,7 @@ func (r *Record) waitsOfOthers(spans []span) (waits []delay) {
 			fates[t.Write].Ended = min(fates[t.Write].Ended, t.Sent)
 		}
 	}
+	waits = make([]delay, 0, len(fates))
 	for w, f := range fates {
 		if f.Ended > begins[w] {
 			waits = append(waits, delay{r.Writes[w].Due, f.Ended})
@@ -186,7 +187,9 @@ func (r *Record) waitsOfOthers(spans []span) (waits []delay) {
 // it, since a refused write soon turns to a victim if there are many.
 func (r *Record) refusalsOfOthers(spans []span) (refusals []delay) {
 	failing := make([]*delay, len(r.Nodes))
-	for _, t := range slices.SortedFunc(slices.Values(r.Attempts), func(a, b Attempt) int { return cmp.Compare(a.Answered, b.Answered) }) {
+	byAnswer := slices.Clone(r.Attempts)
+	slices.SortFunc(byAnswer, func(a, b Attempt) int { return cmp.Compare(a.Answered, b.Answered) })
+	for _, t := range byAnswer {
 		d := failing[t.Node]
 		switch acknowledged := t.Outcome.Acknowledged(); {
 		case toVictim(t, spans) || acknowledged && (d == nil || t.Sent < d.from):

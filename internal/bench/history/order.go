@@ -22,8 +22,9 @@ type step struct {
 // order: once version V was acknowledged or read, a new read must see V or later, and a new
 // write must land above V. A test holds it against Porcupine, which does search.
 func outOfOrder(steps []step) iter.Seq2[step, step] {
-	byBegin := slices.SortedFunc(slices.Values(steps), func(a, b step) int { return cmp.Compare(a.begin, b.begin) })
-	byEnd := slices.SortedFunc(slices.Values(steps), func(a, b step) int { return cmp.Compare(a.end, b.end) })
+	byBegin, byEnd := slices.Clone(steps), slices.Clone(steps)
+	slices.SortFunc(byBegin, func(a, b step) int { return cmp.Compare(a.begin, b.begin) })
+	slices.SortFunc(byEnd, func(a, b step) int { return cmp.Compare(a.end, b.end) })
 	return func(yield func(later, earlier step) bool) {
 		var newest *step // among those that have ended
 		ended := 0

@@ -87,6 +87,8 @@ type Shape struct {
 	Ramp time.Duration `json:"ramp,omitempty"`
 	// Surge, if set, is a time with another rate.
 	Surge Surge `json:"surge,omitzero"`
+	// Reconnect, if set, is a time in which a third of the depots make a new connection for a write.
+	Reconnect Span `json:"reconnect,omitzero"`
 	// OwnConnections, if set, gives each depot its own token and connection, and makes a tenth of
 	// them slow. It is the time in which they connect, each with one write besides the usual load.
 	OwnConnections time.Duration `json:"own_connections,omitempty"`
@@ -100,6 +102,12 @@ type Shape struct {
 // Surge is a time in which a load has another rate, over all shards.
 type Surge struct {
 	Rate float64       `json:"rate"`
+	From time.Duration `json:"from"`
+	To   time.Duration `json:"to"`
+}
+
+// Span is a stretch of a load's time.
+type Span struct {
 	From time.Duration `json:"from"`
 	To   time.Duration `json:"to"`
 }
@@ -156,6 +164,8 @@ type Write struct {
 	// Spare is set for a write that is not sent when due, but if its depot's connection breaks.
 	Spare bool
 	Slow  bool // its depot takes long to send a body
+	// Reconnects says that its depot has lost its connection, and makes a new one for it.
+	Reconnects bool
 }
 
 // Large reports whether w is one of Backlog's batches.
@@ -164,6 +174,7 @@ func (w *Write) Large() bool { return w.Rows == backlogRows }
 // Plan is every write of a run, in the order in which they are due.
 type Plan struct {
 	Writes []Write
+	shape  Shape
 	tag    uint64 // tells this plan's names and parcels from those of other runs and shards
 	start  int64  // Unix microseconds, for the rows' timestamps only
 
@@ -180,7 +191,7 @@ func NewPlan(s Shape, nodes int, length time.Duration) (*Plan, error) {
 	if expected > 1<<(writeBits-1) || nodes < 1 || nodes > maxNodes {
 		return nil, fmt.Errorf("cannot plan %.0f writes through %d nodes: split the run into shards", expected, nodes)
 	}
-	p := &Plan{Writes: make([]Write, 0, int(expected*1.02)), tag: rand.Uint64N(1 << tagBits), start: time.Now().UnixMicro()}
+	p := &Plan{shape: s, Writes: make([]Write, 0, int(expected*1.02)), tag: rand.Uint64N(1 << tagBits), start: time.Now().UnixMicro()}
 	p.spellSeconds(length)
 	random := rand.New(rand.NewPCG(s.Seed, uint64(s.Shard)))
 	shares, depots := s.CumulativeShares(), s.DepotCount()
@@ -220,6 +231,7 @@ func NewPlan(s Shape, nodes int, length time.Duration) (*Plan, error) {
 		slices.SortStableFunc(p.Writes, byDue)
 	}
 	s.address(p.Writes, nodes)
+	s.chooseReconnects(p.Writes, random)
 	return p, nil
 }
 
@@ -273,6 +285,49 @@ func (s Shape) address(writes []Write, nodes int) {
 			w.Sequence = sequences[stream]
 		}
 	}
+}
+
+// chooseReconnects marks one write for every three depots, at random among those that are due in that time.
+func (s Shape) chooseReconnects(writes []Write, random *rand.Rand) {
+	firstAt := func(t time.Duration) int {
+		return sort.Search(len(writes), func(i int) bool { return writes[i].Due >= t })
+	}
+	left := s.DepotCount() / s.Shards / 3
+	for i, end := firstAt(s.Reconnect.From), firstAt(s.Reconnect.To); i < end; i++ {
+		if random.IntN(end-i) < left {
+			writes[i].Reconnects = true
+			left--
+		}
+	}
+}
+
+// WritesTo returns how many writes go to a table.
+func (p *Plan) WritesTo(table int32) (n int) {
+	for i := range p.Writes {
+		if p.Writes[i].Table == table {
+			n++
+		}
+	}
+	return n
+}
+
+// TablesByDepot returns the tables of each of this shard's depots, by its number, and nil for the others.
+// A depot that has no write in the plan has the table that it would write to.
+func (p *Plan) TablesByDepot() [][]int32 {
+	s, depots := p.shape, p.shape.DepotCount()
+	tables := make([][]int32, max(depots, Depots)+s.Shards+1)
+	for i := range p.Writes {
+		if w := &p.Writes[i]; !slices.Contains(tables[w.Depot], w.Table) {
+			tables[w.Depot] = append(tables[w.Depot], w.Table)
+		}
+	}
+	shares := s.CumulativeShares()
+	for depot := s.Shard - 1; depot < depots; depot += s.Shards {
+		if tables[depot] == nil {
+			tables[depot] = []int32{int32(sort.SearchFloat64s(shares, float64(depot)/float64(depots)))}
+		}
+	}
+	return tables
 }
 
 // CumulativeShares returns, for each rank, the share of writes that go to it or a hotter table.

@@ -62,9 +62,15 @@ func (p *Plan) id(write, row int32) uint64 {
 }
 
 // Producer returns the name under which a write's depot numbers its writes.
-func (p *Plan) Producer(write int32) string {
-	return "depot-" + strconv.Itoa(int(p.Writes[write].Depot)) + "-" + strconv.FormatUint(p.tag, 36)
+func (p *Plan) Producer(write int32) string { return p.ProducerOf(p.Writes[write].Depot) }
+
+// ProducerOf is Producer for a depot.
+func (p *Plan) ProducerOf(depot int32) string {
+	return "depot-" + strconv.Itoa(int(depot)) + "-" + p.Tag()
 }
+
+// Tag tells this plan's names from those of other runs and shards.
+func (p *Plan) Tag() string { return strconv.FormatUint(p.tag, 36) }
 
 // Key returns a write's key in the history: its Idempotency-Key, or PRODUCER/SEQUENCE.
 func (p *Plan) Key(write int32) string {
@@ -102,9 +108,14 @@ func appendParcel(b []byte, id uint64) []byte {
 // AppendBody appends a write's rows as NDJSON.
 func (p *Plan) AppendBody(b []byte, write int32) []byte {
 	for row := range p.Writes[write].Rows {
-		b = append(p.appendRow(b, write, row), '\n')
+		b = p.AppendLine(b, write, row)
 	}
 	return b
+}
+
+// AppendLine appends one line of a write's body.
+func (p *Plan) AppendLine(b []byte, write, row int32) []byte {
+	return append(p.appendRow(b, write, row), '\n')
 }
 
 // appendRow never ends a fraction in 0. Most encoders then spell the row the same way,
