@@ -31,7 +31,7 @@ var errHungUp = errors.New("the node hung up")
 
 // handshakePlaces keeps thousands of handshakes, which real depots would compute on their own
 // machines, from queueing ahead of the other depots' writes in the generator.
-var handshakePlaces = make(chan struct{}, max(runtime.GOMAXPROCS(0)/6, 1))
+var handshakePlaces = make(chan struct{}, max(runtime.GOMAXPROCS(0)/6, 3))
 
 // pacedConn holds one of those places during a handshake, except while it waits for the node.
 type pacedConn struct {
