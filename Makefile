@@ -10,41 +10,55 @@ CI_TARGETS := lint
 COMMIT = $(shell git describe --always --dirty --abbrev=40 --exclude '*' 2>/dev/null)
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
+# tools/unpack-debian puts the programs that this machine lacks here.
+export PATH := $(PATH):$(CURDIR)/bin/debian/path
 # Followed by Debian packages. Targets run side by side, and apt fails beside itself, or after an interrupted run.
 APT_INSTALL := flock Makefile sh -c 'dpkg --configure --pending && apt-get update -qq && apt-get install -qq -y --no-install-recommends "$$@"' install
+ifdef TEST_WITHOUT_APT
+APT_INSTALL := sh -c 'echo "the merge tier may not install $$*" >&2; exit 1' install
+endif
 
-# The tests run as jobs of one queue. test/queue/README.md explains their names.
+# The tests run as jobs of one queue, in three tiers. test/queue/README.md explains their names, and what each tier is for.
 FAULT_JOBS := go/test/faults go/test/storefaults go/test/upgrade
 MEMORY_JOBS := go/test/memory go/test/neighbours
-QUICK_JOBS := go $(addprefix -,$(FAULT_JOBS) $(MEMORY_JOBS))
-CASE_JOBS := cases -cases/long/errands* -cases/long/joiners-*
-# The other histories have the same kinds of fault.
-CASE_JOBS += $(addprefix -cases/long/mixed-history-,moved-packs repeats replays)
-# These write billions of rows, or wait for over a quarter of an hour.
-CASE_JOBS += -cases/long/a-small-node-that-joins-after-* -cases/long/large-deletes-in-several-* -cases/long/*-after-a-long-stop
-# These depend on timing, or wait for minutes. Quick tests cover those that have fixes.
-CASE_JOBS += -cases/long/real-debezium-* -cases/long/a-full-disk-* -cases/long/a-waiting-rename-* -cases/long/a-table-that-was-left-out-*
-# The fault suites are among the jobs of race. Memory cannot be measured under the detector.
-ALL_JOBS := $(QUICK_JOBS) $(MEMORY_JOBS) race $(CASE_JOBS) make
+QUICK_JOBS := go -go/test go/test/docs go/test/guarantees go/test/queue go/test/e2e
+# These are state machines and encodings that start no goroutine, so the detector can find nothing in them.
+PURE := internal/write/machine internal/write/commit internal/write/upload internal/write/turn internal/cluster/member internal/format/pb
+MERGE_JOBS := go race -race/test $(addprefix -race/,$(PURE)) make/lint make/lint-python make/model make/test-cuts make/test-independent-short
+# So many seconds of one core go to the cases that are nearest to the change.
+MERGE_CASE_WORK := 5000
+RELEASE_JOBS := go race cases make
 # These assert no deadline and use every core that they get, so they are kept off the cores of the others.
 BUSY_JOBS := */test/sim make/lint* make/model make/sim
 JOBS ?= $(if $(filter true,$(RACE)),race,$(QUICK_JOBS))
-BASE ?= main
+# A change is what differs from main. On main itself, it is the commits of the day before the last.
+BASE ?= $(shell if git merge-base --is-ancestor HEAD main 2>/dev/null || ! git cat-file -e main 2>/dev/null; \
+	then git rev-list -1 --first-parent --before=$$(($$(git log -1 --format=%ct) - 86400)) HEAD | grep . || echo HEAD; else echo main; fi)
 TEST_FLAGS ?=
 QUEUE_FLAGS ?=
 QUEUE = MAKEFLAGS= go run ./test/queue -targets '$(CI_TARGETS)' -busy '$(BUSY_JOBS)' -test-flags '$(TEST_FLAGS)' $(QUEUE_FLAGS)
 quoted = $(foreach word,$(1),'$(word)')
 
-.PHONY: build test gate test-faults test-memory test-race neighbours crowd overload bulk lint bench clean
+.PHONY: build test release gate test-faults test-memory test-race neighbours crowd overload bulk lint bench clean
 
 build: ## Build bin/turntable
 	go build -ldflags '-X github.com/turntable-db/turntable/internal/cli.linkedCommit=$(COMMIT)' -o bin/turntable ./cmd/turntable
 
-test: ## Run the Go tests but for the long suites. JOBS chooses other jobs, and JOBS=all is what CI runs
-	@$(QUEUE) -- $(call quoted,$(patsubst all,$(ALL_JOBS),$(JOBS)))
+ifeq ($(JOBS),merge)
+# The merge tier installs no package: an interrupted dpkg fails every later run.
+test: export TEST_WITHOUT_APT = 1
+test:
+	@$(QUEUE) -base '$(BASE)' -work $(MERGE_CASE_WORK) -always '$(MERGE_JOBS)' -- $(call quoted,$(MERGE_JOBS) cases -cases/long)
+else
+test: ## Run the tests that a laptop finishes in ten minutes. JOBS chooses other jobs, and JOBS=merge is what CI runs
+	@$(QUEUE) -- $(call quoted,$(JOBS))
+endif
+
+release: ## Run every test, which a release needs
+	@$(QUEUE) -- $(RELEASE_JOBS)
 
 gate: ## Run about five minutes of the tests that are nearest to what differs from BASE
-	@$(QUEUE) -base '$(BASE)' -- $(call quoted,go $(CASE_JOBS) make)
+	@$(QUEUE) -base '$(BASE)' -- $(call quoted,go cases -cases/long make)
 
 test-faults: ## Kill, pause and upgrade real processes under load, and make their store fail
 	@$(QUEUE) $(FAULT_JOBS)

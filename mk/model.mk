@@ -12,4 +12,4 @@ model-whole: spin ## Check the largest of them without CUT_OFF, in 38 GB
 	MEMORY_MB=44000 spec/check --one shared holds DISSENTERS=1 EVICTIONS=1 PROMPT_ACKS=1 VICTIMS=2
 
 spin:
-	@command -v spin >/dev/null || $(APT_INSTALL) spin gcc libc6-dev
+	@tools/unpack-debian spin=spin

@@ -15,6 +15,4 @@ tools-test-readers: system-tools .venv-readers/installed bin/kit bin/reference
 
 .PHONY: system-tools
 system-tools:
-	@for tool in nft ip ss jq strace python3; do \
-		command -v $$tool >/dev/null || $(APT_INSTALL) nftables iproute2 jq strace python3 >&2 || exit; \
-	done
+	@tools/unpack-debian nft=nftables ip=iproute2 ss=iproute2 jq=jq strace=strace >&2

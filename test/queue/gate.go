@@ -18,14 +18,27 @@ const (
 	gateWork    = 4000 // in seconds of one core
 )
 
+// allowance says how much a gate lets through.
+type allowance struct {
+	work   float64 // in seconds of one core, for the jobs that are picked
+	always choice  // the jobs that need no picking
+}
+
 // gate ranks jobs by how near they are to a change.
 type gate struct {
+	allowance
 	changed  choice // the tests of changed packages, and changed cases
 	named    choice // what gate.txt names for the changed files
 	affected choice // the Go tests that import a changed package, or start a command that does
 }
 
-func (g *gate) all() choice { return slices.Concat(g.changed, g.named, g.affected) }
+// all returns the jobs that may run. A gate that is the whole check of a change spends its allowance even if few jobs are near.
+func (g *gate) all() choice {
+	if len(g.always) > 0 {
+		return choice{"*"}
+	}
+	return slices.Concat(g.changed, g.named, g.affected)
+}
 
 // changedFiles includes what is not committed, and leaves out what base has gained since the two parted.
 func changedFiles(ctx context.Context, base string) ([]string, error) {
@@ -38,7 +51,7 @@ func changedFiles(ctx context.Context, base string) ([]string, error) {
 }
 
 func newGate(files []string, packages map[string][]goPackage, rules string) *gate {
-	g := &gate{changed: choice{"make/lint*", "go/test/docs", "go/test/guarantees"}}
+	g := &gate{allowance: allowance{work: gateWork}, changed: choice{"make/lint*", "go/test/docs", "go/test/guarantees"}}
 	for _, rule := range lines(rules) {
 		if words := strings.Fields(rule); slices.ContainsFunc(files, choice(words[:1]).has) {
 			g.named = append(g.named, words[1:]...)
@@ -95,9 +108,12 @@ func (g *gate) trim(jobs []*job) (kept, left []*job) {
 	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(g.price(a), g.price(b)) })
 	var work float64
 	for _, j := range jobs {
-		if j.seconds > gateSeconds || work+j.work() > gateWork {
+		switch {
+		case g.always.has(j.name):
+			kept = append(kept, j)
+		case j.seconds > gateSeconds || work+j.work() > g.work:
 			left = append(left, j)
-		} else {
+		default:
 			kept, work = append(kept, j), work+j.work()
 		}
 	}

@@ -33,6 +33,7 @@ type queue struct {
 	run   func(*job, placement) result
 	move  func(*job, []int) // gives a running job other cores
 	done  func(result)
+	tick  func() // is called each second
 }
 
 type lane struct {
@@ -166,6 +167,7 @@ func (q queue) drain(ctx context.Context, jobs []*job) {
 			after := q.read()
 			timed.observe(before, after)
 			before = after
+			q.tick()
 			if timed.empty() {
 				for j := range busy.running { // each second, since a thread that was just starting may have been missed
 					q.move(j, q.cores)

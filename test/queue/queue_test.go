@@ -32,7 +32,7 @@ func play(t *testing.T, cores int, second ticks, jobs []*job, started func(at ti
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		began, running, runs := time.Now(), map[*job]placement{}, map[*job]int{}
-		q := queue{done: func(r result) { runs[r.job]++ }}
+		q := queue{done: func(r result) { runs[r.job]++ }, tick: func() {}}
 		for core := range cores {
 			q.cores = append(q.cores, core)
 		}
@@ -250,5 +250,32 @@ func TestTheGateKeepsTheNearestJobsThatFit(t *testing.T) {
 	})
 	if !slices.Equal(names(kept), []string{"go/test/e2e/TestUp", "go/leaf"}) || len(left) != 2 {
 		t.Errorf("it keeps %v, and leaves %v", names(kept), names(left))
+	}
+}
+
+func TestTheMergeTierKeepsItsFixedJobsAndFillsUpWithTheNearestCases(t *testing.T) {
+	g := newGate([]string{"test/cases/disks/rot.py"}, somePackages, "")
+	g.allowance = allowance{work: 25, always: choice{"go"}}
+	jobs := []*job{
+		{name: "cases/disks/far-and-long", cost: cost{12, 1}},
+		{name: "cases/disks/far", cost: cost{5, 1}},
+		{name: "cases/disks/rot", cost: cost{20, 1}},
+		{name: "go/apart", cost: cost{gateSeconds + 1, 9}},
+	}
+	if !g.all().has("cases/disks/far") {
+		t.Error("a case that is far from the change can't be picked")
+	}
+	if kept, _ := g.trim(jobs); !slices.Equal(names(kept), []string{"cases/disks/rot", "cases/disks/far", "go/apart"}) {
+		t.Errorf("it keeps %v", names(kept))
+	}
+}
+
+func TestTheForecastIsNearTheTimeThatARunTakes(t *testing.T) {
+	for _, cores := range []int{3, 8, 32} {
+		jobs := slices.Concat(someJobs(300, "short", cost{10, 1}, false), someJobs(4, "long", cost{100, 2}, false), someJobs(1, "cuts", cost{60, alone}, false))
+		took := play(t, cores, ticks{worked: 30, idle: 70}, jobs, func(time.Duration, map[*job]placement) {})
+		if told := (queue{cores: make([]int, cores)}).forecast(jobs); told < took*2/3 || told > took*3/2 {
+			t.Errorf("on %d cores the forecast is %v, and the run takes %v", cores, told, took)
+		}
 	}
 }

@@ -18,7 +18,13 @@ type report struct {
 	began   time.Time
 	sizes   map[string]int // of suites
 	results []result
+
+	left     []*job // that have not ended
+	forecast func([]*job) time.Duration
+	told     time.Time // when the progress was last printed
 }
+
+const progressEvery = 30 * time.Second
 
 func (r *report) printf(format string, args ...any) { _, _ = fmt.Fprintf(r.out, format, args...) }
 
@@ -38,13 +44,22 @@ func suiteSizes(jobs []*job) map[string]int {
 func (r *report) leftOut(jobs []*job) {
 	sizes := suiteSizes(jobs)
 	for _, suite := range slices.Sorted(maps.Keys(sizes)) {
-		r.printf("The gate has no time for %d of %s.\n", sizes[suite], suite)
+		r.printf("There is no time for %d of %s.\n", sizes[suite], suite)
 	}
 }
 
-func (r *report) expect(jobs []*job) {
-	r.sizes = suiteSizes(jobs)
-	r.printf("%s Running %d jobs. Each one's output goes to %s/NAME.log.\n", r.clock(), len(jobs), r.logs)
+func (r *report) expect(jobs []*job, forecast func([]*job) time.Duration) {
+	r.sizes, r.left, r.forecast, r.told = suiteSizes(jobs), slices.Clone(jobs), forecast, time.Now()
+	r.printf("%s Running %d jobs, which take %s. Each one's output goes to %s/NAME.log.\n", r.clock(), len(jobs), about(forecast(jobs)), r.logs)
+}
+
+func (r *report) progress() {
+	if time.Since(r.told) < progressEvery {
+		return
+	}
+	r.told = time.Now()
+	r.printf("%s %d of %d jobs have ended, and %d of them failed. The rest take %s.\n",
+		r.clock(), len(r.results), len(r.results)+len(r.left), len(r.where(failed)), about(r.forecast(r.left)))
 }
 
 func (r *report) where(keep func(result) bool) []result {
@@ -55,6 +70,7 @@ func failed(r result) bool { return r.err != nil }
 
 func (r *report) add(ended result) {
 	r.results = append(r.results, ended)
+	r.left = slices.DeleteFunc(r.left, func(j *job) bool { return j == ended.job })
 	if failed(ended) {
 		r.printf("%s FAIL %s (%.0f s): %s\n", r.clock(), ended.job.name, ended.wall.Seconds(), ended.job.log(r.logs))
 	}

@@ -42,8 +42,10 @@ const alone = 60
 var leastWeights = map[string]float64{
 	"*":                              0.4,
 	"make/test-cuts":                 alone, // its 28 clusters need about a core each
-	"make/test-independent-*":        6,     // four clusters and their clients
-	"cases/*/holds-every-consumer-*": 4,     // Spark and four other consumers start at once
+	"cases/long/joiners-*":           alone, // dozens of nodes must have certain cores to themselves
+	"cases/long/errands*":            3,
+	"make/test-independent-*":        6, // four clusters and their clients
+	"cases/*/holds-every-consumer-*": 4, // Spark and four other consumers start at once
 	"go/test/memory":                 2,
 	"cases/*/mixed-history-*":        3, // each begins with twelve Pythons and a JVM
 	"go/test/neighbours":             4, // a flood must find the four cores that each node is given
