@@ -33,7 +33,8 @@ func (h *handler) alter(r *http.Request, find func(*http.Request) (table.Snapsho
 			return table.Change{}, err
 		}
 		found = s.Head.Version
-		return plan(s)
+		change, err := plan(s)
+		return change, cmp.Or(err, checkMeant(r, s, &change))
 	})
 	if errors.Is(err, errNoColumn) {
 		err = h.alterer.AlreadyGone(r.Context(), snap.ID, err)
@@ -132,7 +133,7 @@ func (h *handler) patchTable(w http.ResponseWriter, r *http.Request) error {
 		case request.Publish != nil:
 			return h.planPublishing(r.Context(), request.Publish, s)
 		case request.SortBy != nil:
-			return h.planSorting(r.Context(), request.SortBy, &s.Root)
+			return h.planSorting(request.SortBy, &s.Root)
 		case request.Rescue != nil:
 			return planRescue(request.Rescue, &s.Root)
 		}
