@@ -24,7 +24,7 @@ MEMORY_JOBS := go/test/memory go/test/neighbours
 QUICK_JOBS := go -go/test go/test/docs go/test/guarantees go/test/queue go/test/e2e
 # These are state machines and encodings that start no goroutine, so the detector can find nothing in them.
 PURE := internal/write/machine internal/write/commit internal/write/upload internal/write/turn internal/cluster/member internal/format/pb
-MERGE_JOBS := go race -race/test $(addprefix -race/,$(PURE)) make/lint make/lint-python make/model make/test-cuts make/test-independent-short
+MERGE_JOBS := go -go/test/neighbours race -race/test $(addprefix -race/,$(PURE)) make/lint make/lint-python make/model make/test-cuts make/test-independent-short
 # So many seconds of one core go to the cases that are nearest to the change.
 MERGE_CASE_WORK := 5000
 RELEASE_JOBS := go race cases make
@@ -39,7 +39,7 @@ QUEUE_FLAGS ?=
 QUEUE = MAKEFLAGS= go run ./test/queue -targets '$(CI_TARGETS)' -busy '$(BUSY_JOBS)' -test-flags '$(TEST_FLAGS)' $(QUEUE_FLAGS)
 quoted = $(foreach word,$(1),'$(word)')
 
-.PHONY: build test release gate test-faults test-memory test-race neighbours crowd overload bulk lint bench clean
+.PHONY: build test release soak gate test-faults test-memory test-race neighbours crowd overload bulk lint bench clean
 
 build: ## Build bin/turntable
 	go build -ldflags '-X github.com/turntable-db/turntable/internal/cli.linkedCommit=$(COMMIT)' -o bin/turntable ./cmd/turntable
@@ -56,6 +56,9 @@ endif
 
 release: ## Run every test, which a release needs
 	@$(QUEUE) -- $(RELEASE_JOBS)
+
+soak: ## Run JOBS 50 times, side by side, as a new test on real processes must pass
+	@$(QUEUE) -repeat 50 -- $(call quoted,$(JOBS))
 
 gate: ## Run about five minutes of the tests that are nearest to what differs from BASE
 	@$(QUEUE) -base '$(BASE)' -- $(call quoted,go cases -cases/long make)

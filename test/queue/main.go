@@ -21,6 +21,7 @@ func main() {
 		base    = flag.String("base", "", "of the chosen jobs, run only a few minutes' worth, picked by what differs from this commit")
 		work    = flag.Float64("work", gateWork, "with -base, how many seconds of one core the picked jobs may take")
 		always  = flag.String("always", "", "with -base, the jobs that run whatever has changed; any other chosen job may then be picked")
+		repeat  = flag.Int("repeat", 1, "how often each job runs; the runs share the cores, and all must pass")
 		list    = flag.Bool("list", false, "print the jobs, and run none")
 		logs    = flag.String("logs", "bin/logs", "the folder for the jobs' output")
 		extra   = flag.String("test-flags", "", "flags for each Go test binary")
@@ -29,7 +30,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	p := plan{
 		chosen: flag.Args(), busy: strings.Fields(*busy), targets: strings.Fields(*targets),
-		testFlags: strings.Fields(*extra), cores: allowedCores(),
+		testFlags: strings.Fields(*extra), cores: allowedCores(), repeat: *repeat,
 	}
 	err := run(ctx, p, *base, allowance{work: *work, always: strings.Fields(*always)}, *logs, *list)
 	stop()

@@ -18,6 +18,7 @@ type plan struct {
 	targets      []string
 	testFlags    []string
 	cores        []int
+	repeat       int
 	packages     map[string][]goPackage
 	binaries     string // a folder
 }
@@ -60,7 +61,20 @@ func (p plan) jobs(ctx context.Context) ([]*job, error) {
 	for _, j := range jobs {
 		j.cost, j.busy = known.estimate(j), p.busy.has(j.name)
 	}
-	return jobs, err
+	return repeated(jobs, p.repeat), err
+}
+
+// repeated gives each run of a job a name below the job's own, and so a log of its own.
+func repeated(jobs []*job, times int) (runs []*job) {
+	if times <= 1 {
+		return jobs
+	}
+	for n := range times {
+		for _, j := range jobs {
+			runs = append(runs, &job{name: fmt.Sprint(j.name, "/", n+1), suite: j.name, cost: j.cost, busy: j.busy, args: j.args, dir: j.dir, env: j.env})
+		}
+	}
+	return runs
 }
 
 // targetJobs returns the Makefile's targets, and installs their tools.
