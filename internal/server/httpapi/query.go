@@ -30,6 +30,8 @@ var knownParameters = map[string][]string{
 	"GET /v1/consumers":                 {"after", "limit"},
 	"DELETE /v1/tokens/{name}":          {"made"},
 	"GET /v1/tables/{table}/versions":   historyParameters,
+
+	"DELETE /v1/tables/{table}/columns/{column}": {keepCopiesParameter},
 }
 
 // checkUnderstood refuses a request that says more than its route would hear. A filter that was silently

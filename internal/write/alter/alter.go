@@ -135,6 +135,9 @@ func (a Alterer) prepare(ctx context.Context, by string, before *table.Root, see
 		change.OldName = before.Name
 	}
 	root, err := a.try(ctx, before, change)
+	if err == nil {
+		err = checkCopies(ctx, *seen, &change, root)
+	}
 	return change, root, err
 }
 
@@ -234,6 +237,9 @@ func (a Alterer) try(ctx context.Context, before *table.Root, change table.Chang
 func Edit(root *table.Root, steps []table.Change) table.Change {
 	return table.Change{Kind: table.EditTable, Edit: &table.Edit{Steps: steps, Annotations: root.Annotations, Former: root.Annotations}}
 }
+
+// Nothing is the Plan of a request that only settles the earlier ones.
+func Nothing(*table.Snapshot) (table.Change, error) { return table.Change{}, nil }
 
 // Drop is the Plan that drops a table.
 func Drop(s *table.Snapshot) (table.Change, error) {
