@@ -267,7 +267,10 @@ func printRestored(w io.Writer, report *backup.Report) error {
 			fmt.Fprintf(columns, "\nNote: %s\n", e)
 		}
 		if !e.ResendFrom.IsZero() {
-			fmt.Fprintf(columns, "Nothing would show if the very last uploads were missing, so have clients send their writes since %s again, under the same names.\n", e.ResendFrom.Format(time.RFC3339))
+			fmt.Fprintf(columns, "\nHave clients send their writes since %s again, under the same names: all that were acknowledged after that time, or not at all.\n", e.ResendFrom.Format(time.RFC3339))
+		} else if e.ResendUnknown {
+			fmt.Fprintln(columns, "\nNo time is known from which clients should send their writes again. Those with a producer and a sequence can all be sent again.\n"+
+				"One with a key may land twice if it is over 15 minutes older than the failure, so look for its rows first.")
 		}
 	}
 	for _, loss := range report.Losses() {

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// Memory is a Store for tests. Its zero value is an empty bucket.
+// Memory is a Store for tests, and for objects that are not yet to be stored. Its zero value is an empty bucket.
 type Memory struct {
 	objects sync.Map // key → memoryObject
 }

@@ -116,3 +116,12 @@ func (a *Archive) spansBefore(ctx context.Context, m *Manifest, s Series, i int)
 	}
 	return nil, runs[i].First - 1, nil
 }
+
+// RebuildHistory uploads a segment that can replace a lost one of the history, given its records.
+func (a *Archive) RebuildHistory(ctx context.Context, lost *Segment, records []table.Record, newKey func() string) (Segment, error) {
+	var out []byte
+	p := Segment{First: lost.First, Last: lost.Last, Epoch: lost.Epoch, Final: lost.Final, Ends: lost.Ends}
+	writeHistory(&out, &p, records)
+	err := a.upload(ctx, &p, History, out, newKey)
+	return p, err
+}

@@ -103,6 +103,7 @@ func (t *rolled) surplusIn(vague, files []table.DataFile, stored table.RowSet) (
 		if n > 0 || slices.ContainsFunc(files, func(f table.DataFile) bool { return f.First >= v.First && f.Last <= v.Last }) {
 			t.lose("the store has lost %s, which alone said which rows of the versions %d to %d were erased. "+
 				"Up to %d erased rows may be back, and as many others lost", v.Object, v.First, v.Last, v.Holes)
+			t.lacksWritesFrom(unknownTime)
 		}
 		surplus += max(n, 0)
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,10 +46,27 @@ type damage struct {
 	// strays is the data files that a repair writes anew, each without some erased rows. A footer does not tell all that a manifest
 	// says of a file, and the inputs of a lost file were garbage, which a node that sleeps through the restore may yet delete.
 	strays map[string]table.RowSet
+
+	// needsLog says that it has lost a data file or history, which the version log may make up for.
+	needsLog bool
+	// These have the writes of lost data files. See lostfile.go.
+	remakes []remake
+	givenUp archive.GivenUp
+	// lostNames says that it has rows whose writes' names are lost.
+	lostNames bool
+	// endsEarly says that it may have had later versions. lacksFrom, unless it is zero, is at or before the landing of every other write that it lacks.
+	endsEarly bool
+	lacksFrom time.Time
 }
 
 func (d *damage) lose(format string, args ...any) {
 	d.losses = append(d.losses, fmt.Sprintf(format, args...))
+}
+
+// loseEnd is lose for versions after the table's last.
+func (d *damage) loseEnd(format string, args ...any) {
+	d.endsEarly = true
+	d.lose(format, args...)
 }
 
 // findDamage gives t a manifest that lists only what the store has, and notes what that costs.
@@ -91,8 +109,15 @@ func (r *roller) findDamage(ctx context.Context, t *rolled, from *state) error {
 			for _, c := range found.files {
 				t.strays[c.Object] = found.erased
 			}
-			files, t.needsRepair = append(files, found.files...), true
-			if n := f.Rows - found.rows(); n > 0 {
+			files, t.needsRepair, t.needsLog = append(files, found.files...), true, true
+			if found.rows() >= f.Rows {
+				continue
+			}
+			inPacks, err := r.accountFor(ctx, t, &f, content, found.files)
+			if err != nil {
+				return err
+			}
+			if n := f.Rows - found.rows() - inPacks; n > 0 {
 				t.lose("the store has lost %s, and with it %d rows of the versions %d to %d", f.Object, n, f.First, f.Last)
 			}
 		}
@@ -118,6 +143,10 @@ func (r *roller) findLostHistory(ctx context.Context, t *rolled) error {
 	}
 	lost := slices.DeleteFunc(slices.Concat(missing(m, t.stock), damaged), func(key string) bool { return path.Ext(key) == ".parquet" })
 	isLost := func(key string) bool { return slices.Contains(lost, key) }
+	if err := r.mendHistory(ctx, t, isLost); err != nil {
+		return err
+	}
+	names := namesIn(m)
 	changed := m.GiveUpHistory(isLost)
 	for _, content := range table.Contents {
 		lists, err := r.archive.GiveUpRowLists(ctx, m, content)
@@ -149,13 +178,20 @@ func (r *roller) findLostHistory(ctx context.Context, t *rolled) error {
 	} else if forgotten != 0 {
 		t.lose("both the dedup index and the history are damaged, so a repeat of a write up to version %d may land again", forgotten)
 	}
-	if changed || t.relisted || len(t.narrowed) > 0 {
+	if t.lostNames = namesIn(m) < names; changed || t.relisted || len(t.narrowed) > 0 {
 		slices.Sort(lost)
 		t.needsRepair = true
 		t.lose("the store has lost %s, or it is damaged. Its history now starts after version %d, "+withoutHistory,
 			strings.Join(slices.Compact(lost), ", "), m.Trimmed)
 	}
 	return nil
+}
+
+func namesIn(m *archive.Manifest) (n int64) {
+	for _, run := range slices.Concat(m.Segments[archive.Keys], m.Segments[archive.Producers]) {
+		n += run.Count
+	}
+	return n
 }
 
 // missing returns the objects of m that the store lacks.
@@ -241,6 +277,9 @@ func (r *roller) findLostWrites(ctx context.Context, t *rolled, tail []table.Rec
 			if !t.lostWrites[w.File] {
 				continue
 			}
+			if w.Rows+w.Rejects > 0 {
+				t.lacksWritesFrom(tail[i].Time)
+			}
 			switch t.needsRepair, named = true, named+1; {
 			case w.Rows+w.Rejects == 0:
 				t.lose("%s is lost or damaged, so the rows that version %d removed are back", w.File.Object, tail[i].Version)
@@ -322,12 +361,20 @@ func (r *roller) adoptFiles(ctx context.Context, t *rolled, earlier *archive.Man
 		if err != nil {
 			return err
 		}
+		for _, f := range earlier.Of(content).Files {
+			if content == table.OfRows && t.lacks(f.Object) {
+				t.giveUpTrimmed(&f, of.Files)
+			}
+		}
 		live -= t.surplusIn(vague, of.Files, stored)
 		// It is known how many other rows were deleted since the earlier manifest, but not which. So one that is back
 		// cancels one that is lost in the table's count, and the rows that no file has are counted by themselves.
 		absent, deleted := undeleted-live, undeleted-of.Head.Rows
 		if deleted > absent {
 			t.lose("at least %d rows that had been deleted are back", deleted-absent)
+		}
+		if absent > 0 {
+			t.lacksWritesFrom(earlier.Head.Time)
 		}
 		if absent > deleted {
 			t.lose("at least %d rows are in no data file, and rows that had been deleted may be back", absent-deleted)
@@ -409,6 +456,7 @@ func (r *roller) findAbandoned(ctx context.Context, t *rolled) error {
 			return err
 		} else if forks {
 			t.lose("a backup has versions up to %d which an earlier restore left out. Nodes have since given their numbers to others, which are kept", saved.Head.Version)
+			t.lacksWritesFrom(unknownTime)
 		}
 	}
 	if err := r.findFork(ctx, t); err != nil {
@@ -420,13 +468,16 @@ func (r *roller) findAbandoned(ctx context.Context, t *rolled) error {
 		// Unless a backup names it or its successor, only its epoch tells whether it came later.
 		if epoch, _ := table.EpochOf(key); epoch >= own && key != t.Root.Manifest && !r.knowsAllOf(t) &&
 			!slices.Contains(slices.Collect(t.manifest.Objects()), key) {
-			t.lose("%s is damaged, and may have had versions after %d", key, t.reached)
+			t.loseEnd("%s is damaged, and may have had versions after %d", key, t.reached)
 		}
 	}
 	files, err := r.unlisted(ctx, t, known...)
 	for _, f := range files {
 		if f.Last > t.reached && !r.mayBeAbandoned(t, f.Object) {
-			t.lose("%s has rows of the versions %d to %d, but no manifest lists it, and the table ends at version %d", f.Object, f.First, f.Last, t.reached)
+			t.loseEnd("%s has rows of the versions %d to %d, but no manifest lists it, and the table ends at version %d", f.Object, f.First, f.Last, t.reached)
+			if made := epochOf(f.Object); (made - min(made, leadEpochs)).ClosedAt(r.scanned.collected) { // and so older than any hole in the log
+				t.lacksWritesFrom(t.Head.Time)
+			}
 		}
 	}
 	// Only a table with a loss can need these, and then they are set aside before they are deleted.
@@ -439,7 +490,7 @@ func (r *roller) findAbandoned(ctx context.Context, t *rolled) error {
 
 // knowsAllOf reports whether the catalog that is being overwritten is up to date, and has t.
 func (r *roller) knowsAllOf(t *rolled) bool {
-	return r.sources.settled && r.sources.newest() == r.sources.present && !slices.Contains(r.sources.present.Unreadable, t.id)
+	return r.sources.upToDate() && !slices.Contains(r.sources.present.Unreadable, t.id)
 }
 
 // forks reports whether the last thing that a client did in a saved table is not in t's history.

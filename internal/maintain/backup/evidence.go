@@ -27,8 +27,10 @@ type Evidence struct {
 	Until time.Time `json:"until,omitzero"`
 	// Doubt, unless it is empty, says why later writes may be missing.
 	Doubt string `json:"doubt,omitempty"`
-	// ResendFrom, unless it is zero, is from when the store can have lost writes without a trace, since no catalog names them.
-	ResendFrom time.Time `json:"resend_from,omitzero"`
+	// Only the main store's has these. Every write that the restore lacks was acknowledged after ResendFrom, unless that is zero.
+	// ResendUnknown says that writes may be lacking, and that no such time can be given. See resend.go.
+	ResendFrom    time.Time `json:"resend_from,omitzero"`
+	ResendUnknown bool      `json:"resend_unknown,omitempty"`
 }
 
 func (e Evidence) String() string {
@@ -59,18 +61,16 @@ func (s *sources) weighEvidence(ctx context.Context, o Options) ([]Evidence, err
 	if err != nil {
 		return nil, fmt.Errorf("finding out how new the stores are: %w", err)
 	}
-	// A catalog that is up to date names whatever the stores lack.
-	upToDate := s.newest() == s.present && s.settled
-	vouched := o.OwnStores || upToDate
+	vouched := o.OwnStores || s.upToDate()
 	all := []Evidence{weigh("the main store", traces.Main, o.FailedAt, vouched)}
 	if traces.PackStores != nil {
 		all = append(all, weigh("the pack stores", *traces.PackStores, o.FailedAt, vouched))
 	}
-	if main := &all[0]; !upToDate && !main.Until.IsZero() { // Its markers name the version log's parts.
-		main.ResendFrom = main.Until.Add(-evidenceSlack)
-	}
 	return all, nil
 }
+
+// upToDate reports whether the catalog that is being overwritten is. It then names whatever the stores lack.
+func (s *sources) upToDate() bool { return s.newest() == s.present && s.settled }
 
 func weigh(name string, trace store.Trace, failedAt time.Time, vouched bool) Evidence {
 	e := Evidence{Store: name, Until: trace.Time.UTC().Truncate(time.Second)}

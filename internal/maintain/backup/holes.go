@@ -16,34 +16,43 @@ type extent struct {
 	restoredIn table.Epoch
 	after      table.Position
 	through    int64
+	// landed is the Time of one of its records, or 0.
+	landed int64
 }
 
 // addExtent passes over a part that is damaged, fills a gap or is a saved tail.
 func (l *logReader) addExtent(key string, log table.Log) {
-	if log.Through != 0 && log.Through == table.StampOf(key) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.extents = append(l.extents, extent{log.RestoredIn, log.After, log.Through})
+	if log.Through == 0 || log.Through != table.StampOf(key) {
+		return
 	}
+	part := extent{restoredIn: log.RestoredIn, after: log.After, through: log.Through}
+	for i := len(log.Entries) - 1; i >= 0 && part.landed == 0; i-- {
+		if record, err := table.Unmarshal(log.Entries[i].Record, table.RecordFromProto); err == nil {
+			part.landed = record.Time
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.extents = append(l.extents, part)
 }
 
-// describeHole names a pack without which the log is not whole, if there is one.
-func (r *roller) describeHole(parts []extent) string {
+// describeHole names a pack without which the log is not whole, if there is one. All that the log lacks has landed after the time wholeUntil.
+func (r *roller) describeHole(parts []extent) (hole string, wholeUntil int64) {
 	if !r.logWasOn {
-		return ""
+		return "", unknownTime
 	}
+	stamp, wholeUntil := r.sources.findHole(parts, r.scanned.collected)
 	if key := r.scanned.damaged.Load(); key != nil {
-		return *key
+		return *key, wholeUntil
+	} else if stamp != 0 {
+		return fmt.Sprintf("a pack whose name has the stamp .%x", stamp), wholeUntil
 	}
-	if stamp := r.sources.findHole(parts, r.scanned.collected); stamp != 0 {
-		return fmt.Sprintf("a pack whose name has the stamp .%x", stamp)
-	}
-	return ""
+	return "", wholeUntil
 }
 
-// findHole returns the stamp of a lost part that may have had anything which the newest source lacks, or 0.
-// Garbage collection may have taken those that are closed at the epoch collected.
-func (s *sources) findHole(parts []extent, collected table.Epoch) int64 {
+// findHole returns the stamp of a lost part that may have had anything which the newest source lacks, or 0, and the Time
+// of a late version before it. Garbage collection may have taken those that are closed at the epoch collected.
+func (s *sources) findHole(parts []extent, collected table.Epoch) (stamp, wholeUntil int64) {
 	for _, m := range s.markers {
 		restored := m.History.RestoredIn
 		if m.History == (table.History{}) { // which does not say
@@ -55,6 +64,9 @@ func (s *sources) findHole(parts []extent, collected table.Epoch) int64 {
 	}
 	newest := s.newest()
 	restored, reached := newest.RestoredIn, cmp.Or(newest.LastSwap, newest.Position.Revision)
+	for _, t := range newest.Tables {
+		wholeUntil = max(wholeUntil, t.Head.Time)
+	}
 	for _, p := range parts {
 		if p.restoredIn > restored {
 			restored, reached = p.restoredIn, 0
@@ -65,11 +77,11 @@ func (s *sources) findHole(parts []extent, collected table.Epoch) int64 {
 	for _, p := range parts {
 		// A part from before format 5 is named without its epoch.
 		if p.after.Revision > reached && p.after.Epoch != 0 && !p.after.Epoch.ClosedAt(collected) {
-			return p.after.Revision
+			return p.after.Revision, wholeUntil
 		}
-		reached = max(reached, p.through)
+		reached, wholeUntil = max(reached, p.through), max(wholeUntil, p.landed)
 	}
-	return 0
+	return 0, wholeUntil
 }
 
 // lastRestoreBy returns the epoch of the last restore up to an epoch, or 0.

@@ -292,6 +292,7 @@ func (r *roller) findFork(ctx context.Context, t *rolled) error {
 			same := sameTicket && sameVersion(own, other)
 			if !same && own.Version == other.Version && restoredIn(own.Ticket.Incarnation) == restoredIn(other.Ticket.Incarnation) {
 				t.lose("there are two versions %d, as when nodes have run on copies of both the catalog and the store. Only the longer history is kept", own.Version)
+				t.lacksWritesFrom(unknownTime)
 				return nil
 			}
 			break

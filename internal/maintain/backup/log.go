@@ -70,7 +70,7 @@ func (r *roller) readLog(ctx context.Context, objects map[table.ID]map[string]in
 	if err := r.scanPacks(ctx, add); err != nil {
 		return nil, err
 	}
-	r.hole = r.describeHole(all.extents)
+	r.hole, r.wholeUntil = r.describeHole(all.extents)
 	reads, reading := errgroup.WithContext(ctx)
 	for _, sizes := range objects {
 		for key, size := range sizes {
@@ -272,10 +272,10 @@ func (l *logged) findGap(t *rolled) {
 			switch {
 			case isRestore(record.Ticket.Incarnation) || at.compare(t.progress) <= 0:
 			case record.Kind != table.Checkpoint:
-				t.lose("the version log goes up to version %d, but a part of it is lost or damaged, so the table ends at version %d", record.Version, t.reached)
+				t.loseEnd("the version log goes up to version %d, but a part of it is lost or damaged, so the table ends at version %d", record.Version, t.reached)
 				return
 			case record.Change.Through > t.reached:
-				t.lose("the store has lost %s, which had the versions up to %d, so the table ends at version %d. Rows that were deleted in between are back",
+				t.loseEnd("the store has lost %s, which had the versions up to %d, so the table ends at version %d. Rows that were deleted in between are back",
 					record.Change.Manifest, record.Change.Through, t.reached)
 				return
 			}

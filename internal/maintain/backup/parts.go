@@ -41,7 +41,7 @@ func (r *roller) findLostParts(ctx context.Context, t *rolled) error {
 		}
 	}
 	if slices.ContainsFunc(suspect, func(e table.Epoch) bool { return stored.since(e) > landed.since(e) }) {
-		t.lose("an outside engine has stored rows that no version has. Its commit may have landed after version %d", t.reached)
+		t.loseEnd("an outside engine has stored rows that no version has. Its commit may have landed after version %d", t.reached)
 	}
 	return nil
 }

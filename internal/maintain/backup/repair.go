@@ -17,11 +17,23 @@ func (r *roller) namer(id table.ID, folder, extension string) func() string {
 	return func() string { return table.NewObjectKey(id, folder, r.epoch, extension) }
 }
 
+func (r *roller) segmentNamer(id table.ID) func(archive.Series) string {
+	return func(s archive.Series) string {
+		if s == archive.History {
+			return r.namer(id, "history", "history")()
+		}
+		return r.namer(id, "index", "index")()
+	}
+}
+
 // repair gives t a new manifest, which lists nothing that the store has lost.
 func (r *roller) repair(ctx context.Context, t *rolled) error {
 	m, snap := t.manifest, &t.Snapshot
 	m.Unchunk()
 	if err := r.rebuildNarrowed(ctx, t); err != nil {
+		return err
+	}
+	if err := r.archive.Forget(ctx, m, t.givenUp, r.segmentNamer(t.id)); err != nil {
 		return err
 	}
 	r.land(snap)
@@ -71,6 +83,9 @@ func (r *roller) repair(ctx context.Context, t *rolled) error {
 	if t.deletes != nil {
 		m.Removed.Settlement.Removals = t.deletes
 	}
+	if err := r.storeStaged(ctx, m); err != nil {
+		return err
+	}
 	key, err := r.archive.Save(ctx, m, r.namer(t.id, "manifests", "manifest"))
 	if err != nil {
 		return err
@@ -108,19 +123,22 @@ func forgetLostWrites(t *rolled) {
 	t.Tail = slices.Clone(t.Tail)
 	for i := range t.Tail {
 		record := &t.Tail[i]
-		record.Writes = slices.Clone(record.Writes)
+		var lost []int
 		for j := range record.Writes {
-			w := &record.Writes[j]
-			if !t.lostWrites[w.File] {
+			if !t.lostWrites[record.Writes[j].File] {
 				continue
 			}
-			w.Name = unusedName()
+			lost = withCommit(record, append(lost, j))
 			if d := record.Change.Removal; d != nil && j == 0 {
 				for later := i; later < len(t.Tail); later++ {
 					addRows(&t.Tail[later], d.Content, d.Count)
 				}
 				record.Change.Removal = &table.Removal{Content: d.Content, Seen: d.Seen}
 			}
+		}
+		record.Writes = slices.Clone(record.Writes)
+		for _, j := range lost {
+			record.Writes[j].Name = unusedName()
 		}
 	}
 	t.Head = t.Tail[len(t.Tail)-1].Head()
@@ -138,6 +156,9 @@ func (r *roller) archiveTail(ctx context.Context, t *rolled, m *archive.Manifest
 		if err != nil {
 			return 0, err
 		}
+	}
+	if err := r.remakeFiles(ctx, t, m, content); err != nil {
+		return 0, err
 	}
 	sound := slices.DeleteFunc(table.Apart(of.Tail), func(r table.Record) bool { return t.lostWrites[r.Writes[0].File] })
 	if len(sound) > 0 {

@@ -144,8 +144,11 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	r.sources, r.keepRetention = from, o.KeepRetention
 	r.hasLanes, r.logWasOn = report.Format.Allows(table.FormatLanes), !report.NoSettingsLog // which nodes store as soon as they run at that format
 	all, err := r.surveyAll(ctx, contents.LastTable)
-	// The log may still have the versions of a lost manifest. That is rare, and worth reading everything again.
-	if r.wholeLog = slices.ContainsFunc(all, func(t restored) bool { return t.table != nil && t.table.rebuilt }); r.wholeLog && err == nil {
+	// The older parts of the log may have the versions of a lost manifest or data file. That is rare, and worth reading everything again.
+	needsOlder := func(t restored) bool {
+		return t.table != nil && (t.table.rebuilt || t.table.needsLog && from.knownUntil() > 0)
+	}
+	if r.wholeLog = slices.ContainsFunc(all, needsOlder); r.wholeLog && err == nil {
 		all, err = r.surveyAll(ctx, contents.LastTable)
 	}
 	if err != nil {
@@ -165,6 +168,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	if len(report.Losses()) > 0 || slices.ContainsFunc(all, func(t restored) bool { return t.table != nil && t.table.replayed != nil }) {
 		report.LogHole = r.hole
 	}
+	r.adviseResending(report, all, contents.EpochLength())
 	losses := report.Losses()
 	if !o.AcceptLoss && report.FormatGuessed && report.FormatRaised { // It costs no data, so it is not among the losses.
 		return nil, &LossError{append(losses, fmt.Sprintf("the store has lost its note of the cluster's format, which was %[1]d in the backup. "+

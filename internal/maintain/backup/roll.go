@@ -28,6 +28,7 @@ const (
 // roller brings tables as far forward as the store allows.
 type roller struct {
 	store        store.Store
+	held         store.Memory // see staged
 	archive      *archive.Archive
 	scanner      *scan.Scanner
 	epoch        table.Epoch
@@ -43,7 +44,9 @@ type roller struct {
 	reading      *semaphore.Weighted      // of packBytesAtOnce
 
 	scanned scanned
-	hole    string // see describeHole
+	// See describeHole for these.
+	hole       string
+	wholeUntil int64
 
 	// wholeLog has the parts of the log read that are older than the newest source too.
 	wholeLog bool
@@ -52,12 +55,14 @@ type roller struct {
 }
 
 func newRoller(s store.Store, epoch table.Epoch) *roller {
-	a := archive.New(s)
-	return &roller{
-		store: s, archive: a, scanner: scan.New(scan.Config{Store: s, Archive: a}), reading: semaphore.NewWeighted(packBytesAtOnce),
+	r := &roller{
+		store: s, reading: semaphore.NewWeighted(packBytesAtOnce),
 		epoch: epoch, incarnation: table.Incarnation(epoch) * incarnationsPerEpoch, sources: &sources{all: []*Backup{{}}},
 		scanned: scanned{convoys: map[table.ID][]table.Convoy{}, sound: map[string][]fingerprint{}, indexed: map[string]bool{}},
 	}
+	r.archive = archive.New(staged{Store: s, held: &r.held})
+	r.scanner = scan.New(scan.Config{Store: s, Archive: r.archive})
+	return r
 }
 
 // stock is all that a restore has of one table.
@@ -163,22 +168,16 @@ func (r *roller) roll(ctx context.Context, s *stock) (*rolled, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The first will do unless it has lost something. Then another may reach as far by other objects.
-	var best *rolled
-	for _, candidate := range states {
-		if best != nil && (len(best.losses) == 0 || candidate.progress != best.progress) {
-			break
-		}
-		t, err := r.assemble(ctx, s, candidate)
-		if err != nil {
-			return nil, err
-		}
-		if best == nil || len(t.losses) == 0 {
-			best = t
-		}
+	best, others, err := r.choose(ctx, s, states)
+	if best == nil || err != nil {
+		return nil, err
 	}
-	if best == nil {
-		return nil, nil
+	if best.lostNames {
+		if earlier, from, err := r.fallBack(ctx, best, others); err != nil {
+			return nil, err
+		} else if earlier != nil {
+			best, states = earlier, from
+		}
 	}
 	foreseen, err := r.foreseen(ctx, s, states)
 	if err := r.addForeseen(best, foreseen, err); err != nil {
@@ -192,6 +191,54 @@ func (r *roller) roll(ctx context.Context, s *stock) (*rolled, error) {
 		return nil, err
 	}
 	return best, r.findAbandoned(ctx, best)
+}
+
+// choose takes the first of some states unless that has lost something, and another reaches as far without. It returns those that reach less far too.
+func (r *roller) choose(ctx context.Context, s *stock, states []*state) (best *rolled, earlier []*state, _ error) {
+	for i, candidate := range states {
+		if best != nil && candidate.progress != best.progress {
+			return best, states[i:], nil
+		}
+		if best != nil && len(best.losses) == 0 {
+			continue
+		}
+		t, err := r.assemble(ctx, s, candidate)
+		if err != nil {
+			return nil, nil, err
+		}
+		if best == nil || len(t.losses) == 0 {
+			best = t
+		}
+	}
+	return best, nil, nil
+}
+
+// fallBack returns the furthest of some earlier states that knows the names of its writes, and the states from that on.
+//
+// A copy of the store that lags may have a manifest, and lack both the one before it and a part of the log. Clients must then send their
+// last writes again, and those whose names were in that manifest would land twice. So the later manifest counts as not yet copied either.
+// The table goes back only as far as a hole in the log, from which on clients send everything again anyway, and never behind a source.
+func (r *roller) fallBack(ctx context.Context, furthest *rolled, states []*state) (*rolled, []*state, error) {
+	s := furthest.stock
+	for r.hole != "" && len(states) > 0 {
+		version, last := states[0].head().Version, s.headRecord(states[0])
+		nextIsLogged := r.scanned.collected == 0 || last != nil && !last.Epoch.ClosedAt(r.scanned.collected)
+		behindSource := slices.ContainsFunc(s.saved, func(saved *table.Snapshot) bool { return saved.Head.Version > version })
+		if !nextIsLogged || behindSource || states[0].progress.restoredIn != furthest.progress.restoredIn {
+			break
+		}
+		t, earlier, err := r.choose(ctx, s, states)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !t.lostNames {
+			t.loseEnd("%s reaches version %d, but the names of some of its writes are lost, so they would land again if they were repeated. "+
+				"The table goes on from version %d instead", furthest.Root.Manifest, furthest.manifest.Through, t.reached)
+			return t, states, nil
+		}
+		states = earlier
+	}
+	return nil, nil, nil
 }
 
 // states returns every state that the stock can make, the furthest first.

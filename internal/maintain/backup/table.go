@@ -57,10 +57,10 @@ func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapsho
 		return result, r.leaveOut(ctx, &result, s)
 	}
 	if whole := t.mended && r.reliesOnLog(); !whole && slices.Contains(r.sources.newest().Unreadable, id) {
-		t.lose("the catalog's copy of the table is damaged, so any version after %d is lost. If a replay has withheld the table, that node's log says why", t.reached)
+		t.loseEnd("the catalog's copy of the table is damaged, so any version after %d is lost. If a replay has withheld the table, that node's log says why", t.reached)
 	}
 	if len(saved) == 0 && t.reached == 0 && !r.reliesOnLog() {
-		t.lose("only its creation is known, so it comes back empty. That is right unless it had versions, and the store has lost all of its objects")
+		t.loseEnd("only its creation is known, so it comes back empty. That is right unless it had versions, and the store has lost all of its objects")
 	}
 	// Only an old copy of the store lacks the note of an erasure. A table that an earlier restore has left out looks the same there, so it is kept.
 	if _, gone := r.sources.noted(id); gone && t.Root.Dropped == 0 && r.sources.lastMarker().Epoch < r.sources.newest().position().Epoch {

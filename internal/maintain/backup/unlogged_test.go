@@ -54,14 +54,23 @@ func TestARestoreThatWasCutShortHasGivenUpNothing(t *testing.T) {
 			r.append(0)
 			r.crash()
 			key := objects[lost]
-			body, err := r.store.Get(ctx, key, 0, -1)
-			must(t, err)
-			r.lose(key)
+			missing := map[string][]byte{key: nil}
+			if lost == "a segment" { // which the log would make up for
+				missing[r.parts[0]] = nil
+			}
+			for key := range missing {
+				body, err := r.store.Get(ctx, key, 0, -1)
+				must(t, err)
+				missing[key] = body
+				r.lose(key)
+			}
 			if _, err := Restore(ctx, r.catalog, diesAfterRepair{r.store}, beforeTheTable, Options{AcceptLoss: true}); err == nil {
 				t.Fatal("it was not cut short")
 			}
 			r.refuses(beforeTheTable, key)
-			must(t, r.store.Put(ctx, key, body))
+			for key, body := range missing {
+				must(t, r.store.Put(ctx, key, body))
+			}
 			r.restore(beforeTheTable, false)
 			r.hasAllBut()
 

@@ -29,7 +29,7 @@ func (r *roller) findWitness(ctx context.Context, t *rolled) error {
 				return err
 			}
 		case version > t.reached:
-			t.lose("the store has lost the saved tail of which %s is the spare, or else a replay left that spare when it met damage. "+
+			t.loseEnd("the store has lost the saved tail of which %s is the spare, or else a replay left that spare when it met damage. "+
 				"It went up to version %d, and the table ends at version %d", key, version, t.reached)
 			return nil
 		}
@@ -42,7 +42,7 @@ func (r *roller) findWitness(ctx context.Context, t *rolled) error {
 	// A keyed table's head also counts the dead rows that are not yet settled.
 	rows, known, err := r.rowsShownBy(ctx, p.key)
 	if mayHaveExpired := rows < t.Head.Rows && (t.Root.Retention.Keep != 0 || t.Root.Keyed); known && rows != t.Head.Rows && !mayHaveExpired {
-		t.lose("an outside engine was shown version %d with %d rows, but the table ends at version %d with %d", p.version, rows, t.reached, t.Head.Rows)
+		t.loseEnd("an outside engine was shown version %d with %d rows, but the table ends at version %d with %d", p.version, rows, t.reached, t.Head.Rows)
 	}
 	return err
 }
@@ -57,7 +57,7 @@ func (r *roller) findNeededPacks(ctx context.Context, t *rolled, note string) er
 	}
 	lacking := slices.DeleteFunc(strings.Fields(string(list)), func(pack string) bool { return r.scanned.indexed[pack] })
 	if t.mended = len(lacking) == 0; !t.mended {
-		t.lose("a replay has withheld the table, and any writes after version %d are lost unless you put back %s and the other packs that %s lists",
+		t.loseEnd("a replay has withheld the table, and any writes after version %d are lost unless you put back %s and the other packs that %s lists",
 			t.reached, lacking[0], note)
 	}
 	return nil

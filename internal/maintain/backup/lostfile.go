@@ -1,0 +1,239 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+)
+
+// This file accounts for each write in a lost data file that no other file makes up for. If its pack is still there, its rows
+// are taken from that. Otherwise it is given up, and its name is forgotten, so that it lands if it is sent again.
+
+// remake is a data file that a repair makes from packs.
+type remake struct {
+	content table.Content
+	writes  []table.Record // as from table.Apart
+	without table.RowSet   // those of their rows that had been erased
+}
+
+// archivedWrite is one that had rows in a lost file.
+type archivedWrite struct {
+	table.Write // with its File, if a sound one has been found
+	record      *table.Record
+	index       int // in the record's writes
+	first       table.RowID
+	rows        int64 // of the file's content
+}
+
+// accountFor returns how many rows of a lost file, besides those in its substitutes, are to be taken from packs.
+func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile, content table.Content, substitutes []table.DataFile) (found int64, _ error) {
+	if content == table.OfRows {
+		t.giveUpTrimmed(lost, substitutes)
+	}
+	writes, err := r.writesIn(ctx, t, lost, content, substitutes)
+	if err != nil || len(writes) == 0 {
+		return 0, err
+	}
+	removed, erased, err := r.goneFrom(ctx, t, lost, content)
+	if err != nil {
+		return 0, err
+	}
+	if erased.Len() == lost.Holes { // Otherwise erased rows could come back.
+		if err := r.findInPacks(ctx, t, writes); err != nil {
+			return 0, err
+		}
+	}
+	remakes := make([]remake, len(substitutes)+1) // one for each stretch between them
+	for _, w := range writes {
+		all := table.RowRange(w.first, w.first+table.RowID(w.rows))
+		stored := all.Within(lost.FirstRow, lost.EndRow()).Without(erased)
+		// A write whose rejects alone are lost would double its rows.
+		switch keepsRows := content == table.OfRejects && w.Rows > 0; {
+		case w.File.Object != "" && !stored.IsEmpty():
+			i := slices.IndexFunc(substitutes, func(f table.DataFile) bool { return f.First > w.record.Version })
+			into := &remakes[i+1]
+			w.Rows, w.Rejects = w.rows, 0
+			into.writes = append(into.writes, table.Record{Version: w.record.Version, FirstRow: w.first, Writes: []table.Write{w.Write}})
+			into.content, into.without, found = content, into.without.Or(all.Without(stored)), found+stored.Len()
+		case !removed.Cover(stored) && !keepsRows:
+			t.giveUp(w.record, w.index)
+		}
+	}
+	t.remakes = append(t.remakes, slices.DeleteFunc(remakes, func(f remake) bool { return f.writes == nil })...)
+	return found, nil
+}
+
+func hasVersion(files []table.DataFile, version uint64) bool {
+	return slices.ContainsFunc(files, func(f table.DataFile) bool { return f.First <= version && version <= f.Last })
+}
+
+// giveUp notes an archived write whose rows are lost.
+func (t *rolled) giveUp(record *table.Record, index int) {
+	if t.givenUp.Writes == nil {
+		t.givenUp.Writes = map[uint64][]int{}
+	}
+	t.givenUp.Writes[record.Version] = withCommit(record, append(t.givenUp.Writes[record.Version], index))
+	t.lacksWritesFrom(record.Time)
+}
+
+// withCommit takes the places of a record's lost writes, in order. If the last completes the parts of an
+// engine's commit, it adds the write before those, which has the commit's name. See table.Name.Part.
+func withCommit(record *table.Record, lost []int) []int {
+	isPart := func(i int) bool { return i < len(record.Writes) && record.Writes[i].Name.Kind == table.ByPart }
+	i := lost[len(lost)-1]
+	if !isPart(i) || isPart(i+1) {
+		return lost
+	}
+	for ; i > 0 && isPart(i); i-- {
+		if !slices.Contains(lost, i) {
+			return lost
+		}
+	}
+	if slices.Contains(lost, i) {
+		return lost
+	}
+	return append(lost, i)
+}
+
+// giveUpTrimmed notes the versions of a lost file that neither the history nor some other files have.
+func (t *rolled) giveUpTrimmed(lost *table.DataFile, others []table.DataFile) {
+	first, last, earlier := lost.First, min(lost.Last, t.manifest.Trimmed), t.givenUp.Trimmed
+	if first > last || slices.ContainsFunc(others, func(f table.DataFile) bool { return f.First <= first && last <= f.Last }) {
+		return
+	}
+	t.givenUp.Trimmed = func(version uint64) bool {
+		return first <= version && version <= last && !hasVersion(others, version) || earlier != nil && earlier(version)
+	}
+	t.lacksWritesFrom(unknownTime)
+}
+
+// writesIn returns those of a lost file that the history has, and its substitutes lack.
+func (r *roller) writesIn(ctx context.Context, t *rolled, lost *table.DataFile, content table.Content, substitutes []table.DataFile) (writes []archivedWrite, _ error) {
+	for record, err := range r.archive.Archived(ctx, t.manifest, lost.First, lost.Last) {
+		if err != nil {
+			return nil, err
+		}
+		if hasVersion(substitutes, record.Version) {
+			continue
+		}
+		next := record.Of(content).FirstRow
+		for i, w := range record.Writes {
+			rows := w.Rows
+			if content == table.OfRejects {
+				rows = w.Rejects
+			}
+			if rows > 0 {
+				writes = append(writes, archivedWrite{w, &record, i, next, rows})
+			}
+			next += table.RowID(rows)
+		}
+	}
+	return writes, nil
+}
+
+// goneFrom returns the rows that are removed but not yet erased, and the holes of a lost file as far as the history names them.
+func (r *roller) goneFrom(ctx context.Context, t *rolled, lost *table.DataFile, content table.Content) (removed table.RowSets, erased table.RowSet, err error) {
+	if removed, err = r.archive.RemovedAt(ctx, t.manifest.Of(content), t.manifest.Through+1); err != nil {
+		return nil, erased, err
+	}
+	if lost.Holes > 0 {
+		var named table.RowSetBuilder
+		for record, err := range r.archive.Archived(ctx, t.manifest, lost.First, t.manifest.Through) {
+			if err != nil {
+				return nil, erased, err
+			}
+			if d := record.Change.Removal; d != nil && d.Content == content {
+				named.AddSet(d.Rows.Within(lost.FirstRow, lost.EndRow()))
+			}
+		}
+		erased = named.Finish().Without(removed.Within(lost.FirstRow, lost.EndRow()))
+	}
+	var later table.RowSetBuilder
+	for i := range t.Tail {
+		if d := t.Tail[i].Change.Removal; d != nil && d.Content == content {
+			later.AddSet(d.Rows)
+		}
+	}
+	return append(removed, later.Finish()), erased, nil
+}
+
+// findInPacks gives each write a sound File, if the version log, a source or the index of a pack leads to one.
+func (r *roller) findInPacks(ctx context.Context, t *rolled, writes []archivedWrite) error {
+	type identity struct {
+		table.Name
+		table.Attempt
+		digest uint64
+	}
+	places := map[identity][]table.File{}
+	note := func(found []table.Write) {
+		for _, w := range found {
+			id := identity{w.Name, w.Attempt, w.Digest}
+			places[id] = append(places[id], w.File)
+		}
+	}
+	var tails [][]table.Record
+	for _, run := range t.log.runs {
+		tails = append(tails, run.records)
+	}
+	for _, saved := range t.saved {
+		tails = append(tails, saved.Tail)
+	}
+	for _, record := range slices.Concat(tails...) {
+		note(record.Writes)
+	}
+	for _, c := range r.scanned.convoys[t.id] {
+		note(commit.WritesOf(&c))
+	}
+
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range writes {
+		w := &writes[i]
+		for _, f := range places[identity{w.Name, w.Attempt, w.Digest}] {
+			if r.scanned.hasSeen(f) {
+				mu.Lock()
+				w.File = f
+				mu.Unlock()
+				break
+			}
+			r.goRead(ctx, group, f.Length, func() error {
+				if lost, err := r.archive.IsLost(ctx, f); lost || err != nil {
+					return err
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				w.File = f
+				return nil
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// remakeFiles adds the files of one content that are made from packs to its part of a manifest.
+func (r *roller) remakeFiles(ctx context.Context, t *rolled, m *archive.Manifest, content table.Content) error {
+	root, newFile := t.Of(content).Root, r.namer(t.id, table.DataFolder, "parquet")
+	for _, each := range t.remakes {
+		if each.content != content {
+			continue
+		}
+		f, err := r.scanner.Compact(ctx, t.id, root, newFile, nil, each.writes)
+		if whole := f; err == nil && !each.without.IsEmpty() {
+			if f, err = r.scanner.Rewrite(ctx, t.id, root, newFile, []table.DataFile{whole}, each.without); err == nil {
+				err = r.store.Delete(ctx, []string{whole.Object})
+			}
+		}
+		if err != nil {
+			return err
+		}
+		m.Files = append(m.Files, f)
+		slices.SortFunc(m.Files, furthestFirst)
+	}
+	return nil
+}
