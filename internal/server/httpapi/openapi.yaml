@@ -40,9 +40,11 @@ paths:
                   tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
                   next: {type: string, description: "The `after` of the next page, if there is one."}
                   unreadable: {type: array, items: {type: integer}, description: The ids of tables that are missing here because the catalog's copy of them is damaged.}
+            application/vnd.turntable.envelope: {}
         "400": &refused {$ref: "#/components/responses/Refused"}
         "401": *refused
         "403": *refused
+        "406": *refused
         "503": &later {$ref: "#/components/responses/Later"}
 
   /v1/tables/{table}:
@@ -202,7 +204,7 @@ paths:
       summary: Drop a column (admin)
       description: >-
         No version shows it any more. One that is added later under its name starts empty.
-      parameters: *sameGeneration
+      parameters: [{$ref: "#/components/parameters/Generation"}, {$ref: "#/components/parameters/KeepCopies"}]
       responses:
         "204": {description: It is dropped.}
         "400": *refused
@@ -356,11 +358,18 @@ paths:
           required: true
           description: COLUMN.OP.VALUE, as for a read. All must hold.
           schema: {type: array, minItems: 1, items: {type: string}}
+        - name: remove_keys
+          in: query
+          description: >-
+            In a keyed table, a filter on _turntable_version, _turntable_writer or _turntable_arrived gets 400 without this.
+            Such a delete removes those rows' keys, and no earlier row comes back.
+          schema: {type: boolean, default: false}
         - name: Idempotency-Key
           in: header
           description: Remembered for at least 15 minutes.
           schema: *name
         - $ref: "#/components/parameters/Generation"
+        - $ref: "#/components/parameters/KeepCopies"
       responses:
         "200":
           description: The delete is durable. rows counts those that this version removed.
@@ -383,6 +392,7 @@ paths:
       description: >-
         Sees every write acknowledged before the request began. Accept chooses the format.
         A stream that fails part-way is broken off, never ended as if whole.
+        If Accept also names application/vnd.turntable.envelope, the body marks its own end.
       parameters:
         - {$ref: "#/components/parameters/Generation"}
         - name: version
@@ -449,10 +459,12 @@ paths:
             application/x-ndjson: {}
             text/csv: {}
             application/vnd.apache.arrow.stream: {}
+            application/vnd.turntable.envelope: {}
         "400": *refused
         "401": *refused
         "403": *refused
         "404": *refused
+        "406": *refused
         "409": *refused
         "410": *refused
         "429": *later
@@ -481,11 +493,13 @@ paths:
           headers: *versioned
           content:
             application/x-ndjson:
-              schema: {$ref: "#/components/schemas/Reject"}
+              schema: {type: array, items: {$ref: "#/components/schemas/Reject"}}
+            application/vnd.turntable.envelope: {}
         "400": *refused
         "401": *refused
         "403": *refused
         "404": *refused
+        "406": *refused
         "409": *refused
         "429": *later
         "503": *later
@@ -527,6 +541,7 @@ paths:
       operationId: history
       summary: Stream a table's history, oldest first
       parameters: [*after, *limit, {name: offsets, in: query, schema: {type: boolean}, description: "Show each Kafka batch's offset."},
+        {name: topic, in: query, schema: {type: string}, description: "The topic whose offsets to show. It is needed once a topic has moved to or from the table."},
         {$ref: "#/components/parameters/Generation"}]
       responses:
         "200":
@@ -535,10 +550,12 @@ paths:
           content:
             application/x-ndjson:
               schema: {type: array, items: {$ref: "#/components/schemas/Version"}}
+            application/vnd.turntable.envelope: {}
         "400": *refused
         "401": *refused
         "403": *refused
         "404": *refused
+        "406": *refused
         "409": *refused
         "410": *refused
         "429": *later
@@ -735,9 +752,11 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: *token}, next: {type: string}}}
+            application/vnd.turntable.envelope: {}
         "400": *refused
         "401": *refused
         "403": *refused
+        "406": *refused
         "503": *later
 
   /v1/tokens/{name}:
@@ -899,6 +918,11 @@ components:
         The value of this header in the answer to a read or a description. If the table has been replaced
         or altered since, the answer is 409 table_altered. A delete, a drop and a new retention rule need it, and get 428 without.
       schema: {type: string}
+    KeepCopies:
+      name: keep_copies
+      in: query
+      description: Go on although the same values may stay in the table's rejects or rescue column. Without it, that gets 409 copies_remain.
+      schema: {type: boolean}
     Epoch:
       name: Turntable-Epoch
       in: header
@@ -975,7 +999,8 @@ components:
         name: {type: string}
         table: {type: string}
         evolve: {type: boolean, description: "Records may create the table, and add and widen its columns."}
-        envelope: {type: string, enum: [debezium], description: "Records are its change events, for a keyed table."}
+        envelope: {type: string, enum: [debezium], description: "Records are its change events, for a keyed table. A table can have one such topic."}
+        source_table: {type: string, description: "The table that those events come from, as `TABLE` or `SCHEMA.TABLE`, if the topic's name does not end with it."}
     Column:
       type: object
       required: [name, type]
@@ -1157,7 +1182,7 @@ components:
           enum:
             [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
              method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
-             body_too_large, unsupported_media_type, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased, generation_required,
+             body_too_large, unsupported_media_type, needs_http_1_1, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased, generation_required, copies_remain,
              key_reused, version_expired, token_not_found, token_exists, topic_not_found, overloaded, quota_exceeded, unavailable, outcome_unknown]
           x-enumDescriptions:
             invalid_request: Correct the request. A bad row is named by its line or item, and its column. A path with `//`, `.` or `..` is refused, and never redirected.
@@ -1176,11 +1201,13 @@ components:
             token_exists: Revoke that token first, or choose another name.
             table_altered: The table has changed since the `Turntable-Generation` that you sent. Or you sent none, and the request may be meant for a former table of this name.
             generation_required: The request can remove rows or values, so it needs `Turntable-Generation`. The answer has that header for the table as it is now.
+            copies_remain: The values may also be in rejects or in the rescue column. Remove those first, or send `keep_copies=true`.
             overtaken: The name may have changed hands since the `Turntable-Revision` that you sent.
             table_erased: The table of this `Turntable-Generation` has been erased, so nobody can tell whether the write had landed in it.
             version_expired: Rows of that version have been erased, or retention has trimmed it. Ask for a later one, or read with `partial=true`.
             body_too_large: Split the write.
             unsupported_media_type: Set `Content-Type`. By itself, `curl -d` sends that of a form.
+            needs_http_1_1: The request came in HTTP/1.0, probably from a proxy, and is for a follower or for over 4 MiB. Have the proxy use HTTP/1.1, or ask for an envelope.
             key_reused: This name belongs to a write with another body. Give each new write a new name.
             quota_exceeded: The token is over its quota, on all nodes. Wait for `Retry-After`.
             overloaded: Try another node now, or this one after `Retry-After`.

@@ -112,6 +112,7 @@ type Node struct {
 
 	catalog    *catalog.Client
 	keyring    *auth.Keyring
+	migrated   bool // this node has raised the cluster to table.OldestFormat
 	kafkaKey   lastingKey
 	gravesKey  lastingKey
 	quotas     *quota.Meter
@@ -131,7 +132,6 @@ type Node struct {
 	account    *admission.Account
 	writes     *write.Service
 	peerCache  *peercache.Cache
-	reader     kafka.Reader
 	remover    *remove.Remover
 	maintainer *maintain.Maintainer
 	schedule   *iceberg.Schedule
@@ -241,7 +241,6 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 func (n *Node) start() {
 	n.background.Go(n.loadProducerKey)
 	n.background.Go(n.loadGraveKey)
-	n.background.Go(n.finishMigration)
 	n.background.Go(n.liveness.run)
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.tendCatalog)
@@ -386,8 +385,9 @@ func (n *Node) connect() (err error) {
 	n.vendor = n.bucket.Vendor(c.EngineRole)
 	n.keyring.OnRevoked = n.vendor.Revoke
 	alterer := alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes}
-	n.maintainer.Settle, n.reader = n.settler(alterer, c.MaxKeys), scanner
-	n.topics = topics.New(n.ctx, topics.Config{Catalog: n.catalog, Alterer: alterer, Epoch: n.writes.Epoch, AwaitSettings: n.settings.Await})
+	n.maintainer.Settle = n.settler(alterer, c.MaxKeys)
+	n.topics = topics.New(n.ctx, topics.Config{Catalog: n.catalog, Alterer: alterer, Epoch: n.writes.Epoch, AwaitSettings: n.settings.Await,
+		Format: func() table.Format { return n.writes.Status().View.Format }})
 	n.consumers = n.newDirectory(scanner, alterer)
 	exports = iceberg.New(iceberg.Config{
 		Alterer: alterer, EpochLength: c.EpochLength, EraseEpochs: n.maintainer.EraseEpochs(), MustErase: n.maintainer.MustErase, Outside: c.PublishCatalog,

@@ -40,7 +40,6 @@ type Scanner interface {
 	CheckGuards(ctx context.Context, id table.ID, name string, w *scan.Watch) (table.RowID, error)
 	FindUnsettled(ctx context.Context, id table.ID, name string) (scan.Unsettled, error)
 	Replaced(ctx context.Context, id table.ID, name string, gone table.RowSet) (bool, error)
-	GravesOfRejects(ctx context.Context, name string, found scan.Found) (table.Graves, error)
 }
 
 // Writes is what it needs of *write.Service.
@@ -123,6 +122,10 @@ type Request struct {
 	Generation string
 	Content    table.Content
 	Where      []string
+	// RemoveKeys allows what checkNoUndo refuses.
+	RemoveKeys bool
+	// KeepCopies lets the rows go although their values may stay elsewhere in the table.
+	KeepCopies bool
 	// If Name is not zero, a repeat gets the first answer.
 	Name table.Name
 	// Authorize is asked once the search is over, and returns the name of the token.
@@ -141,7 +144,7 @@ func (r *Remover) Delete(ctx context.Context, q Request) (Result, error) {
 	var first table.ID
 	find := r.Scanner.Find
 	for range maxAttempts {
-		found, err := find(ctx, q.Table, q.Generation, q.Content, func(*table.Root) ([]string, error) { return q.Where, nil })
+		found, err := find(ctx, q.Table, q.Generation, q.Content, func(root *table.Root) ([]string, error) { return q.Where, q.checkNoUndo(root) })
 		switch {
 		case errors.Is(err, scan.ErrAltered) && q.Generation == "":
 			continue
@@ -179,6 +182,13 @@ var removalDigest = table.Digest([]byte("a removal"))
 func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) (Result, error) {
 	if err := r.checkNotInFormer(ctx, q, found); err != nil {
 		return Result{}, err
+	}
+	if q.mustAsk() {
+		if err := r.checkCopies(ctx, found.Table); errors.Is(err, table.ErrInvalid) && q.Name != (table.Name{}) {
+			return r.repeatOfMisfit(ctx, q, found, err)
+		} else if err != nil {
+			return Result{}, err
+		}
 	}
 	key := []byte(rand.Text())
 	receipt, landed, err := r.commitMarked(ctx, q.Table, found, q.Where, key, q.Authorize, commit.Entry{
@@ -274,7 +284,7 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 		if d := e.Change.Removal; d != nil {
 			e.Change.Generation, d.Content, d.Rows, d.Seen = found.Generation, found.Content, found.Rows, found.Version
 		}
-		receipt, err := r.submit(ctx, tableName, found, e)
+		receipt, err := r.Writes.Commit(e)
 		if attempt == 1 && !errors.Is(err, write.ErrOutdated) || err == nil || errors.Is(err, table.ErrNameReused) || errors.Is(err, table.ErrStale) {
 			return receipt, err
 		}
