@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -42,19 +41,20 @@ const (
 )
 
 var (
-	errUpgrading = fmt.Errorf("%w: consumers need the cluster to be at format %d", table.ErrUnavailable, table.FormatConsumers)
-	errOddTime   = errors.New("an offset can be found only by a time, or at either end")
-	errOldFetch  = errors.New("consumers need record batches, which came with Kafka 0.11")
+	errOddTime  = errors.New("an offset can be found only by a time, or at either end")
+	errOldFetch = errors.New("consumers need record batches, which came with Kafka 0.11")
 )
 
 // readRoute is routeOf for a consumer.
 func (c *conn) readRoute(topic string) (topics.Route, error) {
 	if err := c.Writes.Ready(); err != nil { // It may be cut off, or about to stop.
 		return topics.Route{}, err
-	} else if !c.Writes.Status().View.Format.Allows(table.FormatConsumers) {
-		return topics.Route{}, errUpgrading
 	}
-	return c.routeFor(c.ctx, topic, auth.Read)
+	route, err := c.routeFor(c.ctx, topic, auth.Read)
+	if err == nil && c.isOneStream(&route) {
+		return c.eventsRoute(topic)
+	}
+	return route, err
 }
 
 // stillLeads comes after an answer has been found by a route. A topic that leaves a table raises its generation,
@@ -67,7 +67,7 @@ func (c *conn) stillLeads(topic string, route *topics.Route, g scan.Generation, 
 		}
 	}
 	now, err := c.Topics.RouteAt(c.on(route.Table), topic, g.Table, g.Number)
-	if err == nil && (now.Table != route.Table || now.Shift != route.Shift) {
+	if err == nil && (now.Table != route.Table || now.Shift != route.Shift || now.Debezium != route.Debezium) {
 		return errMoved
 	}
 	return cmp.Or(err, c.Auth.Authorize(c.token, auth.Read, route.Table))

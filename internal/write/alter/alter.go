@@ -135,6 +135,9 @@ func (a Alterer) prepare(ctx context.Context, by string, before *table.Root, see
 		change.OldName = before.Name
 	}
 	root, err := a.try(ctx, before, change)
+	if err == nil {
+		err = checkCopies(ctx, *seen, &change, root)
+	}
 	return change, root, err
 }
 
@@ -235,6 +238,9 @@ func Edit(root *table.Root, steps []table.Change) table.Change {
 	return table.Change{Kind: table.EditTable, Edit: &table.Edit{Steps: steps, Annotations: root.Annotations, Former: root.Annotations}}
 }
 
+// Nothing is the Plan of a request that only settles the earlier ones.
+func Nothing(*table.Snapshot) (table.Change, error) { return table.Change{}, nil }
+
 // Drop is the Plan that drops a table.
 func Drop(s *table.Snapshot) (table.Change, error) {
 	return table.Change{Kind: table.DropTable, Alteration: table.Alteration{Epoch: s.Epoch}}, nil
@@ -270,11 +276,6 @@ func (a Alterer) Name(ctx context.Context, name string, mayAdminister func(name 
 			return change, nil
 		}
 		change.Renumbering, err = a.arrival(ctx, s, change.Name)
-		if free == 0 && change.Renumbering != nil { // The name has given out no offset, or the cluster's offsets can't jump yet.
-			if err = a.Catalog.RequireFormat(ctx, table.FormatChecked, "marks"); errors.Is(err, table.ErrInvalid) {
-				change.Renumbering, err = nil, nil
-			}
-		}
 		return change, err
 	}
 }
