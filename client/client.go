@@ -179,6 +179,11 @@ type Node struct {
 	NewestFormat uint32 `json:"newest_format"`    // the highest that its release has
 }
 
+// WithProvenance returns columns followed by the two in which the nodes note who wrote each row, and when.
+func WithProvenance(columns []Column) []Column {
+	return append(columns[:len(columns):len(columns)], Column{Name: "_turntable_writer", Type: "string"}, Column{Name: "_turntable_arrived", Type: "timestamptz"})
+}
+
 // CreateTable succeeds also if the table is there already with these columns.
 func (c *Client) CreateTable(ctx context.Context, name string, columns []Column) (Table, error) {
 	return callOnName[Table](ctx, c, http.MethodPut, tablePath(name), map[string]any{"columns": columns})

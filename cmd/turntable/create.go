@@ -6,11 +6,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/turntable-db/turntable/internal/cli"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 func createCommand() *cobra.Command {
 	var key []string
 	var newestBy string
+	var provenance bool
 	cmd := withSession(&cobra.Command{
 		Use:   "create TABLE NAME:TYPE[:UNIT][:required]...",
 		Short: "Create a table",
@@ -21,9 +23,13 @@ func createCommand() *cobra.Command {
 		Example: "  turntable create scans parcel:string:required at:timestamptz grams:int 'charge:decimal(9,2)'",
 		Args:    arguments(2, -1),
 	}, func(ctx context.Context, s *cli.Session, args []string) error {
+		if provenance {
+			args = append(args, table.WriterColumn+":string", table.ArrivedColumn+":timestamptz")
+		}
 		return s.Create(ctx, args[0], args[1:], key, newestBy)
 	})
 	cmd.Flags().StringSliceVar(&key, "key", nil, "show one row for each value of these required `columns`")
 	cmd.Flags().StringVar(&newestBy, "newest-by", "", "the required `column` whose greatest value marks a key's row (default: the row that landed last)")
+	cmd.Flags().BoolVar(&provenance, "provenance", false, "add the columns _turntable_writer and _turntable_arrived, in which the nodes note who wrote each row, and when")
 	return cmd
 }

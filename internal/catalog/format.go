@@ -26,6 +26,9 @@ func putFormatsReached(reached table.Format) (puts []*pb.RequestOp) {
 
 // CheckColumns refuses columns that some node of the cluster may not understand yet.
 func (c *Client) CheckColumns(ctx context.Context, columns table.Schema) error {
+	if columns.HasFilled() {
+		return c.RequireFormat(ctx, table.FormatFilled, "filled columns")
+	}
 	return c.RequireFormat(ctx, columns.Format(), "keys, nested types and units")
 }
 

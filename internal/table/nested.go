@@ -165,6 +165,9 @@ func (s Schema) StructFields() (fields Schema) {
 
 // Format returns the lowest format at which a cluster may have a table with these columns.
 func (s Schema) Format() Format {
+	if s.HasFilled() {
+		return FormatFilled
+	}
 	if s.IsKeyed() {
 		return FormatKeys
 	}

@@ -52,14 +52,17 @@ class Client:
     def __exit__(self, *_):
         self.close()
 
-    def create_table(self, table, columns, required=(), units=None, *, key=(), newest_by=None):
+    def create_table(self, table, columns, required=(), units=None, *, key=(), newest_by=None, provenance=False):
         """Creates a table from {name: type}, a frame or a pyarrow.Schema, unless it is there already with these columns.
 
         Of a frame it takes the columns only. Use append for the rows. units is {name: unit}, as for set_unit.
         With key, which is a column or a list of them, the table shows one row for each key: that with the greatest
         newest_by, or else the last to land. Those columns are required. A row with "_turntable_deleted": True removes its key.
+        provenance adds the columns _turntable_writer and _turntable_arrived, in which the nodes note who wrote each row, and when.
         """
         columns = frames.columns_of(columns)
+        if provenance:
+            columns = {**columns, "_turntable_writer": "string", "_turntable_arrived": "timestamptz"}
         key = [key] if isinstance(key, str) else list(key)
         keyed = {name: value for name, value in {"key": key, "newest_by": newest_by}.items() if value}
         if unknown := set(required) - set(columns):

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 var (
@@ -72,10 +73,20 @@ func errJoined(firstName string) error {
 // checkNamesAColumn refuses a header that would fill no column, unless the table has only its rescue column.
 func (f *csvFile) checkNamesAColumn(t client.Table) error {
 	d := Dialect{table: t}
-	if onlyRescues := len(t.Columns) == 1 && t.Rescue != ""; onlyRescues || len(f.names) == 0 || d.namesColumns(f.names) {
+	if onlyRescues := len(ordinaryNames(t)) == 1 && t.Rescue != ""; onlyRescues || len(f.names) == 0 || d.namesColumns(f.names) {
 		return nil
 	}
 	return fmt.Errorf("its header, which begins with %.40q, names no column of %s. Correct the names, or give --no-header if this line is a row", f.names[0], t.Name)
+}
+
+// ordinaryNames returns those of the columns that the nodes don't fill.
+func ordinaryNames(t client.Table) (names []string) {
+	for _, c := range t.Columns {
+		if !table.IsFilledName(c.Name) {
+			names = append(names, c.Name)
+		}
+	}
+	return names
 }
 
 // namesFor names the columns of a file without a header: as the table's, in their order, or else by their places.
@@ -84,6 +95,9 @@ func (d *Dialect) namesFor(l layout, width int) ([]string, error) {
 	var names []string
 	for _, c := range d.table.Columns {
 		names = append(names, c.Name)
+	}
+	if width < len(names) { // Only a file that has all columns has the filled ones.
+		names = ordinaryNames(d.table)
 	}
 	own := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return d.partitionOf(name) >= 0 })
 	if len(own) == width {

@@ -184,7 +184,7 @@ func targetsOfHeader(b *rows.Builder, schema table.Schema, names []string) ([]ta
 		return nil, err
 	}
 	// A line that names none is more likely a row, or has another separator. Its rows would have only nulls.
-	onlyRescues := len(schema) == 1 && targets[0].column == rows.Rescued
+	onlyRescues := targets[0].column == rows.Rescued && len(schema.Ordinary()) == 1
 	if !onlyRescues && !slices.ContainsFunc(targets, func(t target) bool { return t.column >= 0 }) {
 		return nil, table.Invalidf("the header, which begins with %.60q, names none of the table's columns. It must name them, with commas between", names[0])
 	}

@@ -1,7 +1,6 @@
 package rows
 
 import (
-	"errors"
 	"slices"
 	"strings"
 )
@@ -42,7 +41,6 @@ func Reason(text string) string {
 }
 
 func (b *Builder) countBad(record []byte, cause error) {
-	b.unknownNames = b.unknownNames || errors.Is(cause, ErrUnknownColumn)
 	reason := Reason(cause.Error())
 	i := slices.IndexFunc(b.bad, func(bad BadRows) bool { return bad.Reason == reason })
 	if i < 0 && len(b.bad) >= maxReasons {

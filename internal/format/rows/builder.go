@@ -18,12 +18,14 @@ type File struct {
 	Rejects int64
 	// Bad says why they were bad. It is for operators, and is not stored.
 	Bad []BadRows
+	// Unfit counts the rows that have only their Kafka record's bytes. Tombstones are not among them.
+	Unfit int64
 	// DataSize is the total length of its strings and the size of what is in its nested values, or zero below minDataSize.
 	DataSize int64
 	// OtherNames says that some field had no column's name. The file is then right only if the schema
 	// was the newest, or else a column that has just been added under that name would lose its values.
 	OtherNames bool
-	// UnknownNames says that some record became a reject for a field that the table has no place for.
+	// UnknownNames says that some record became a reject, or an unfit row, for a field that the table has no place for.
 	UnknownNames bool
 	// ExtraLines is table.Write's.
 	ExtraLines int64
@@ -78,10 +80,11 @@ const smallWorkspace = 512 << 10
 // A Builder is spent after an error that Reject has not dealt with, and after File.
 type Builder struct {
 	*workspace
-	named      table.Schema // the columns that a field can name: all but the Kafka columns
-	kafka      *kafkaSource // nil unless there are those
-	keyed      *keyedRows   // nil unless the table has a key
-	rows, data int64
+	named             table.Schema   // the columns that a field can name: all but the Kafka columns
+	kafka             *kafkaSource   // nil unless there are those
+	keyed             *keyedRows     // nil unless the table has a key
+	filled            *filledColumns // nil unless the table has any
+	rows, unfit, data int64
 	// A row counts as width values, and each entry of a list or a map as its type's. rowValues is for the row being made.
 	width, innerValues int64
 	rowValues          int
@@ -99,7 +102,7 @@ func NewBuilder(s table.Schema, options ...Option) *Builder {
 	w := workspaces.Get().(*workspace)
 	w.batch.reset(s)
 	w.output = append(w.output[:0], compactFormat)
-	b := &Builder{workspace: w, named: s, width: int64(s.Width())}
+	b := &Builder{workspace: w, named: s, filled: findFilled(s), width: int64(s.Width())}
 	for i := range options {
 		b.options.add(&options[i])
 	}
@@ -135,6 +138,9 @@ func (b *Builder) EndRow() error {
 	}
 	if b.kafka != nil {
 		b.addKafka()
+	}
+	if b.filled != nil {
+		b.addFilled(1)
 	}
 	batch, row, data := &b.batch, b.batch.Rows, 0
 	for i := range batch.Columns {
@@ -213,7 +219,7 @@ func (b *Builder) File() (File, error) {
 		b.output, b.data, small = append(b.output, rejects.Bytes[1:]...), b.data+rejects.DataSize, small && len(rejects.Bytes) <= smallWorkspace
 	}
 	// A copy has no spare capacity, which caches and queues would hold without counting it.
-	f := File{Bytes: bytes.Clone(b.output), Rows: b.rows, Rejects: rejects.Rows, Bad: b.bad, OtherNames: b.otherNames, UnknownNames: b.unknownNames}
+	f := File{Bytes: bytes.Clone(b.output), Rows: b.rows, Rejects: rejects.Rows, Bad: b.bad, Unfit: b.unfit, OtherNames: b.otherNames, UnknownNames: b.unknownNames}
 	if b.keyed != nil {
 		f.Truncation = b.keyed.truncation
 	}

@@ -9,11 +9,11 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// KafkaRecord is what a record has besides its value. A nil slice is a null.
+// KafkaRecord is a record as it was sent. A nil slice is a null.
 type KafkaRecord struct {
-	Key       []byte
-	Headers   []Header
-	Timestamp int64 // in milliseconds since 1970
+	Key, Value []byte
+	Headers    []Header
+	Timestamp  int64 // in milliseconds since 1970
 }
 
 // Header is one of a KafkaRecord's.
@@ -37,6 +37,7 @@ type kafkaSource struct {
 	partition table.Partition
 	position  int64 // in its batch
 	frame     []byte
+	unfit     string // the row's table.ErrorColumn
 	// nanoseconds is the row's table.KafkaNanoseconds, which is needed only if hasNanoseconds is set.
 	nanoseconds    []byte
 	hasNanoseconds bool

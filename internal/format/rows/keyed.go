@@ -168,8 +168,8 @@ func (s *Selection) OfChanges() *Selection {
 	return with
 }
 
-// isOwn is false for the columns that Turntable adds to a table's.
-func isOwn(c *table.Column) bool { return !c.ID.IsHidden() && !isLineage(c.ID) }
+// isOwn is false for the columns that Turntable adds to a table's, or fills. A removal has real values in those.
+func isOwn(c *table.Column) bool { return !c.ID.IsHidden() && !isLineage(c.ID) && !c.IsFilled() }
 
 // isGiven returns the condition under which c has no made-up value. deleted is the position of table.ChangeSchema.
 func isGiven(c *table.Column, deleted int) condition {

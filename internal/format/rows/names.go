@@ -32,6 +32,9 @@ func (b *Builder) Names() (table.Schema, table.Intake) { return b.named, b.optio
 // Find returns the position of the column that a field's name means, Discarded, Rescued, or an error.
 // Most writers send columns in order, so guess is tried first.
 func (b *Builder) Find(name []byte, guess int) (int, error) {
+	if b.filled != nil && table.IsFilledName(string(name)) && b.named.Index(string(name)) >= 0 {
+		return Discarded, nil
+	}
 	if guess < len(b.named) && b.named[guess].Name == string(name) {
 		return guess, nil
 	}

@@ -97,7 +97,12 @@ func (p *parser) fields() error {
 			column = guess - 1
 			continue
 		case atValue:
-			column = guess
+			if column = guess; p.out.filled.has(column) {
+				if err := p.otherField([]byte(p.schema[column].Name), Discarded); err != nil {
+					return err
+				}
+				continue
+			}
 		case atName:
 			if column, err = p.key(guess); err != nil {
 				return err

@@ -11,7 +11,7 @@ import (
 // Records makes the file of one write from Kafka's records. It reads those in JSON, and the caller gives any other to the Builder.
 type Records struct {
 	*Builder
-	// SplitLines lets a record have an object on each line.
+	// SplitLines lets a record have an object on each line, unless the table KeepsValues.
 	SplitLines bool
 
 	parser     parser
@@ -42,7 +42,7 @@ func (r *Records) KeepKafka(partition table.Partition) {
 func (r *Records) Begin(record *KafkaRecord) {
 	s := &r.source
 	s.KafkaRecord, s.frame, s.nanoseconds, s.hasNanoseconds = *record, nil, s.nanoseconds[:0], false
-	s.position, s.rescuedFields, s.placeLength = s.position+1, 0, 0
+	s.position, s.rescuedFields, s.placeLength, s.unfit = s.position+1, 0, 0, ""
 	r.noteHeaderKeys(record.Headers)
 }
 
@@ -54,7 +54,7 @@ func (r *Records) SetFrame(frame []byte) { r.source.frame = frame }
 
 // JSON takes a record that is one object. If it has one on each line, each line is a row or a reject by itself.
 func (r *Records) JSON(record []byte) error {
-	if !r.SplitLines || !hasLines(record) {
+	if !r.SplitLines || r.KeepsValues() || !hasLines(record) {
 		return r.parser.row(record)
 	}
 	repeated := r.repeated + r.source.size()*int64(bytes.Count(record, []byte("\n")))

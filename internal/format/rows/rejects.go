@@ -15,9 +15,9 @@ type Option struct {
 	ignoreUnknown bool
 	onlyRemovals  bool
 
-	divert     bool
-	token      string
-	receivedAt int64
+	divert, stamps bool
+	token          string
+	receivedAt     int64
 }
 
 // WithIntake applies a table's earlier names and its rescue column. See File.OtherNames.
@@ -30,8 +30,8 @@ func (o *Option) add(other *Option) {
 		o.ignoreUnknown = true
 	case other.onlyRemovals:
 		o.onlyRemovals = true
-	case other.divert:
-		o.divert, o.token, o.receivedAt = true, other.token, other.receivedAt
+	case other.stamps:
+		o.divert, o.stamps, o.token, o.receivedAt = o.divert || other.divert, true, other.token, other.receivedAt
 	default:
 		o.intake = other.intake
 	}
@@ -40,9 +40,11 @@ func (o *Option) add(other *Option) {
 // IgnoreUnknown drops the fields that are no column, instead of refusing or rescuing them. See File.OtherNames.
 var IgnoreUnknown = Option{ignoreUnknown: true}
 
-// Divert keeps each bad row as a reject, instead of refusing the write. token is the name of the sender's.
+// Divert keeps each bad row as a reject, instead of refusing the write. It is a Stamp too.
 func Divert(token string, receivedAt time.Time) Option {
-	return Option{divert: true, token: token, receivedAt: receivedAt.UnixMicro()}
+	o := Stamp(token, receivedAt)
+	o.divert = true
+	return o
 }
 
 // overLimit is an error of a whole write, which no row is to blame for.
@@ -60,7 +62,8 @@ func (b *Builder) abandonRow() {
 }
 
 // Reject gives up the row that is being built, because of cause. If b diverts, it keeps the row's
-// bytes as a reject, and can go on. Otherwise it returns cause as a *BadRow. A nil record is kept as a null.
+// bytes as a reject, or as an unfit row if it KeepsValues, and can go on. Otherwise it returns cause as a *BadRow.
+// A nil record is kept as a null.
 func (b *Builder) Reject(record []byte, cause error) error {
 	return b.RejectWithNote(record, cause, "")
 }
@@ -70,8 +73,11 @@ func (b *Builder) RejectWithNote(record []byte, cause error, note string) error 
 	if !b.Diverts() || errors.As(cause, new(overLimit)) {
 		return badRow(record, cause)
 	}
+	b.unknownNames = b.unknownNames || errors.Is(cause, ErrUnknownColumn)
+	if b.abandonRow(); b.KeepsValues() {
+		return b.addUnfit(cause)
+	}
 	b.countBad(record, cause)
-	b.abandonRow()
 	if b.rejects == nil {
 		if b.rejects = NewBuilder(table.RejectSchema); b.kafka != nil {
 			b.rejects.keepKafka(b.kafka)

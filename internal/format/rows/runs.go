@@ -22,6 +22,9 @@ func (b *Builder) RunRows() int { return runValues/int(b.width+1) + 1 }
 // were taken. The other columns are null. If AddRun returns false it has added nothing. No row may be under way.
 func (b *Builder) AddRun(rows int, fill func() bool) bool {
 	batch, taken, data := &b.batch, b.kafka == nil && fill() && b.runIsPlain(), 0
+	if taken && b.filled != nil {
+		b.addFilled(rows)
+	}
 	end := batch.Rows + rows
 	for i := 0; taken && i < len(batch.Columns); i++ {
 		v := &batch.Columns[i]

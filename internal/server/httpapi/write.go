@@ -265,6 +265,13 @@ func (h *handler) parse(ctx context.Context, c limit.Client, f form, root *table
 	if !root.Intake.IsZero() { // This spares most writes an allocation.
 		f.options = append(slices.Clip(f.options), rows.WithIntake(root.Intake))
 	}
+	if root.Schema.HasFilled() {
+		sender, err := h.Auth.Identify(c.Token)
+		if err != nil {
+			return rows.File{}, err
+		}
+		f.options = append(slices.Clip(f.options), rows.Stamp(sender.TokenName(), h.Clock()))
+	}
 	if root.IsFull() {
 		f.options = append(slices.Clip(f.options), rows.OnlyRemovals)
 	}

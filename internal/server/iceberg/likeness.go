@@ -72,7 +72,7 @@ func (l *likeness) add(ctx context.Context, b *rows.Batch, wanted func(row int) 
 func (l *likeness) digest(digests []uint64, columns table.Schema, b *rows.Batch, row int) {
 	for i, c := range columns {
 		switch v := &b.Columns[i]; {
-		case v.IsNull(row):
+		case v.IsNull(row), c.IsFilled() && l.columns.Field(c.ID) >= 0: // The node fills that anew for each attempt.
 		case c.Type.IsNested():
 			entries, lo, hi := v.Entries(row)
 			for entry := lo; entry < hi; entry++ {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/iceberg/rebase"
@@ -283,7 +284,7 @@ func (y *try) parentOf(ctx context.Context, t *table.Snapshot) (_ rebase.Commit,
 	c := rebase.Commit{
 		Store: y.cfg.Statements.Store, IDs: y.cfg.Statements.IDs, SortedIDs: y.cfg.SortedIDs, Bucket: y.url(""), Table: t.ID,
 		Staging: y.stagingPrefix(ctx, t.ID), List: y.last().ManifestList, Steps: y.steps(), Refreshes: y.last().isJavas(),
-		Sparks: y.has((*snapshotMetadata).isSparks),
+		Sparks: y.has((*snapshotMetadata).isSparks), Stamp: rows.Stamp(callerOf(ctx).Name, time.Now()),
 	}
 	name := y.folder
 	if y.table != t.ID || !viewName.MatchString(name) {

@@ -115,8 +115,8 @@ type Server struct {
 	listing      limit.Fresh[struct{}, []string]
 	batches      *prometheus.CounterVec
 
-	fetchedBytes, outOfRange, failedReads prometheus.Counter
-	readWarnings                          rate.Sometimes
+	fetchedBytes, outOfRange, failedReads, unfit prometheus.Counter
+	readWarnings                                 rate.Sometimes
 
 	remembered  atomic.Int64 // streams, by all connections
 	connections atomic.Int64
@@ -136,6 +136,7 @@ func New(c Config) *Server {
 	s.fetchedBytes = metric.Counter(c.Registerer, "turntable_kafka_fetched_bytes_total", "Records sent to Kafka consumers.")
 	s.outOfRange = metric.Counter(c.Registerer, "turntable_kafka_offset_out_of_range_total", "Fetches of a partition at an offset whose records have expired, or that was never given out.")
 	s.failedReads = metric.Counter(c.Registerer, "turntable_kafka_failed_reads_total", "Requests about a partition that a consumer was told to try again.")
+	s.unfit = metric.Counter(c.Registerer, "turntable_kafka_unfit_records_total", "Kafka records that were kept as bytes, but could fill no ordinary column. Tombstones don't count.")
 	s.readWarnings.Interval = 10 * time.Second
 	s.joins.roster.Store(new(roster))
 	s.joins.absentAt.Store(new(time.Now()))

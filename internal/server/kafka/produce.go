@@ -177,6 +177,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		c.Account.Release(charge, err == nil)
 		if err == nil && !receipt.Duplicate {
 			c.Refusals.Diverted(limit.Client{Token: c.token, Table: name}, w.Bad)
+			c.unfit.Add(float64(w.Unfit))
 			if b.gap != "" {
 				c.Log.Warn("a Kafka producer has gone on past batches that no table has: a restore may have lost them",
 					"table", name, "stream", w.Name.Key, "missing_from", b.gap, "missing_before", w.Name.Place().String())

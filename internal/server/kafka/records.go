@@ -206,12 +206,12 @@ func (l recordList) values(yield func([]byte) bool) {
 	l.all(func(r *record) bool { return yield(r.value) })
 }
 
-// valuesFor is values, and tells out of the rest of each record first.
+// valuesFor is values, and tells out of each record first.
 func (l recordList) valuesFor(out *rows.Records, firstTimestamp int64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var rest rows.KafkaRecord
 		l.all(func(r *record) bool {
-			rest.Key, rest.Timestamp = r.key, firstTimestamp+r.sinceFirst
+			rest.Key, rest.Value, rest.Timestamp = r.key, r.value, firstTimestamp+r.sinceFirst
 			rest.Headers, _ = r.appendHeaders(rest.Headers[:0])
 			out.Begin(&rest)
 			return yield(r.value)

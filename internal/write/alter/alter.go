@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -128,6 +127,9 @@ func (a Alterer) prepare(ctx context.Context, by string, before *table.Root, see
 	if err != nil || change.Kind == 0 {
 		return change, table.Root{}, err
 	}
+	if change.Kind == table.AddColumn && change.Column.IsFilled() {
+		change = Edit(before, []table.Change{change}) // That ends the generation, so no write can land later with the column unfilled.
+	}
 	change.By, change.Generation = by, before.Generation
 	// With OldName, the nodes are told of a change before it is acknowledged. That spares a Kafka
 	// producer the error for a batch in which an added column's values had been rescued.
@@ -203,16 +205,15 @@ func (a Alterer) Created(ctx context.Context, name string) error {
 
 // try returns the root after a change. The holder checks again; this spares it the requests that are plainly wrong, and says why.
 func (a Alterer) try(ctx context.Context, before *table.Root, change table.Change) (table.Root, error) {
-	for _, step := range change.Steps() {
-		if slices.Contains([]table.Kind{table.AddColumn, table.RenameColumn}, step.Kind) {
-			if err := table.CheckColumnName(step.Column.Name); err != nil {
-				return table.Root{}, err
-			}
-		}
+	if err := change.CheckColumnNames(); err != nil {
+		return table.Root{}, err
 	}
 	root, err := before.Apply(change)
 	if errors.Is(err, table.ErrExists) {
 		return root, ErrColumnExists
+	}
+	if err == nil {
+		err = root.CheckFilled()
 	}
 	if err == nil && before.Schema.CheckTwins() == nil {
 		err = root.Schema.CheckTwins()

@@ -43,8 +43,15 @@ func (s *Service) Evolve(ctx context.Context, by, name string, needs *Needs) err
 }
 
 func (s *Service) create(ctx context.Context, name string, needs *Needs) error {
-	var columns table.Schema
-	for _, step := range stepsTo(table.NewRoot(name, nil), needs.Columns, table.MaxColumns) {
+	creating, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	columns, filled := table.Schema(nil), table.TopicColumns
+	if err := s.config.Alterer.Catalog.CheckColumns(creating, filled); errors.Is(err, table.ErrInvalid) {
+		filled = nil // The cluster's upgrade is not finished.
+	} else if err != nil {
+		return err
+	}
+	for _, step := range stepsTo(table.NewRoot(name, filled), needs.Columns, table.MaxColumns) {
 		if step.Kind == table.AddColumn {
 			columns = append(columns, step.Column)
 		}
@@ -52,9 +59,7 @@ func (s *Service) create(ctx context.Context, name string, needs *Needs) error {
 	if len(columns) == 0 {
 		columns = table.Schema{{Name: RescueColumn, Type: table.Type{Primitive: table.JSON}}}
 	}
-	creating, cancel := context.WithTimeout(ctx, catalogWait)
-	defer cancel()
-	if _, err := s.config.Catalog.CreateRoot(creating, table.NewRoot(name, columns)); err != nil && !errors.Is(err, table.ErrExists) {
+	if _, err := s.config.Catalog.CreateRoot(creating, table.NewRoot(name, append(columns, filled...))); err != nil && !errors.Is(err, table.ErrExists) {
 		return err
 	}
 	return s.config.Alterer.Created(ctx, name)

@@ -18,6 +18,7 @@ import (
 
 	spec "github.com/apache/iceberg-go"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -64,6 +65,9 @@ type Commit struct {
 	List   string // the URL of the engine's
 	// Steps are the engine's snapshots, in order. The last has List.
 	Steps []Step
+
+	// Stamp is the rows.Stamp of the rows that it adds.
+	Stamp rows.Option
 
 	// Refreshes says that the engine loads the table again before it commits, so that its files may have been
 	// written for an earlier view than Parent. The caller must then judge the commit by Change.Folders.

@@ -271,10 +271,10 @@ var errEnough = errors.New("no more batches are wanted")
 func (c *Change) batches(ctx context.Context, root *table.Root, deleted positions, survives func(added int, position table.RowID, row []interchange.Value) bool,
 ) iter.Seq2[rows.File, error] {
 	return func(yield func(rows.File, error) bool) {
-		b, size := rows.NewBuilder(root.Schema), 0
+		b, size := rows.NewBuilder(root.Schema, c.Stamp), 0
 		flush := func() error {
 			batch, err := b.File()
-			b, size = rows.NewBuilder(root.Schema), 0
+			b, size = rows.NewBuilder(root.Schema, c.Stamp), 0
 			if err == nil && !yield(batch, nil) {
 				return errEnough
 			}
