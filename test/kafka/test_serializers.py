@@ -35,6 +35,7 @@ from google.protobuf import (
 from random_records import Drawer
 
 AT, AT_TEXT = datetime.datetime(2027, 1, 5, 8, 15, tzinfo=datetime.timezone.utc), "2027-01-05T08:15:00.000000Z"
+FILLED = "_turntable_value", "_turntable_error", "_turntable_arrived"
 BY_TOPIC = {"subject.name.strategy": topic_subject_name_strategy}
 
 
@@ -66,14 +67,15 @@ def cluster(tmp_path_factory, registry_url):
 
 class Topic:
     def __init__(self, cluster):
-        self.cluster, self.table = cluster, "t" + uuid.uuid4().hex
+        self.cluster, self.table, self.sent = cluster, "t" + uuid.uuid4().hex, []
         self.name = f"depot.{self.table}-v1"
         cluster.cli("topic", "set", self.name, self.table, "--evolve")
 
     def send(self, serializer, *records):
         producer = Librdkafka(self.cluster, self.name, {"enable.idempotence": False, "retries": 0})
         for record in records:
-            producer.send(0, serializer(record, SerializationContext(self.name, MessageField.VALUE)))
+            self.sent.append(serializer(record, SerializationContext(self.name, MessageField.VALUE)))
+            producer.send(0, self.sent[-1])
         producer.close()
         assert not any(producer.answers.values())
 
@@ -82,20 +84,28 @@ class Topic:
         java.communicate("".join(f"{line}\n" for line in lines))
         assert java.returncode == 0
 
-    def consume(self, *deserializers):
+    def values(self, count):
         with confluent_kafka.Consumer(Librdkafka.settings(self.cluster) | {"group.id": self.name}) as consumer:
             consumer.assign([confluent_kafka.TopicPartition(self.name, 0, 0)])
-            return [read(consumer.poll(60).value(), SerializationContext(self.name, MessageField.VALUE)) for read in deserializers]
+            return [consumer.poll(60).value() for _ in range(count)]
+
+    def consume(self, *deserializers):
+        """Checks the bytes that are kept, and then drops them, so that the records are made again from their rows."""
+        assert self.values(len(self.sent)) == self.sent
+        for column in FILLED:
+            self.cluster.cli("drop-column", self.table, column, "--yes")
+        return [read(value, SerializationContext(self.name, MessageField.VALUE)) for read, value in zip(deserializers, self.values(len(deserializers)))]
 
     def get(self, path=""):
         return self.cluster.call("GET", f"/v1/tables/{self.table}{path}")
 
     def rows(self):
-        assert not self.get("/rejects")
-        return self.get("/rows")
+        rows = self.get("/rows")
+        assert not self.get("/rejects") and not any(row["_turntable_error"] for row in rows)
+        return [{name: value for name, value in row.items() if name not in FILLED} for row in rows]
 
     def columns(self):
-        return " ".join(f"{c['name']}:{c['type']}" for c in self.get()[0]["columns"])
+        return " ".join(f"{c['name']}:{c['type']}" for c in self.get()[0]["columns"] if c["name"] not in FILLED)
 
 
 @pytest.fixture
@@ -158,7 +168,10 @@ def test_json_schema(topic, registry):
     assert topic.consume(JSONDeserializer(None, schema_registry_client=registry, conf=BY_TOPIC)) == [{"to": {"zip": "LS1"}, "at": "2027-01-05T08:15:00Z", "undeclared": 1}]
 
 
-def test_a_schema_that_the_registry_lacks_makes_a_reject(topic):
+def test_a_schema_that_the_registry_lacks_makes_an_unfit_row_or_a_reject(topic):
+    topic.send(lambda value, _: value, b"\0\0\1\0\0\2")
+    assert ["does not have" in row["_turntable_error"] for row in topic.get("/rows")] == [True]
+    topic.consume()
     topic.send(lambda value, _: value, b"\0\0\1\0\0\2")
     assert [(base64.b64decode(r["record"]), "does not have" in r["error"]) for r in topic.get("/rejects")] == [(b"\0\0\1\0\0\2", True)]
 

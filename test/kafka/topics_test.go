@@ -124,11 +124,11 @@ func TestATopicThatEvolvesRescuesNewFieldsOfJSON(t *testing.T) {
 	b.Values = [][]byte{[]byte(`{"n":2,"colour":"red"}`)}
 	for table, want := range map[string]string{
 		"t":   `{"n":1,"_rescued":null} {"n":2,"_rescued":{"colour":"red"}}`,
-		"new": `{"_rescued":{"n":2,"colour":"red"}}`,
+		"new": `{"_rescued":{"n":2,"colour":"red"},"_turntable_error":null}`,
 	} {
 		s.call("PUT", "/v1/topics/"+table, `{"table": "`+table+`", "evolve": true}`)
 		c.send(to(table, b)).expect(ok)
-		s.expectText("/v1/tables/"+table+"/rows", want)
+		s.expectText("/v1/tables/"+table+"/rows"+map[string]string{"new": "?columns=_rescued,_turntable_error"}[table], want)
 	}
 }
 

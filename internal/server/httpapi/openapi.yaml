@@ -981,7 +981,13 @@ components:
       required: [name, type]
       additionalProperties: false
       properties:
-        name: {type: string, minLength: 1, maxLength: 255}
+        name:
+          type: string
+          minLength: 1
+          maxLength: 255
+          description: >-
+            The nodes fill the optional columns `_turntable_writer` (string), `_turntable_arrived` (timestamptz), `_turntable_value` (binary)
+            and `_turntable_error` (string), and discard what a write has for them.
         type:
           type: string
           pattern: '^(boolean|int|long|float|double|decimal\(\s*\d+\s*,\s*\d+\s*\)|date|timestamp|timestamptz|string|uuid|binary|json|(struct|list|map)<[\s\S]+>)$'

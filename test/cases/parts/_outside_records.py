@@ -10,6 +10,7 @@ import time
 
 import confluent_kafka
 import fastavro
+from _filled import drop_filled, errors, fit_rows
 from harness import Cluster
 
 _numbers = itertools.count()
@@ -81,15 +82,17 @@ class Topic:
         return [error.name() for error in answers if error]
 
     def rows(self):
-        return self.cluster.rows(self.name)
+        return fit_rows(self.cluster, self.name)
 
     def rejects(self):
-        return [reject["error"] for reject in self.cluster.call("GET", f"/v1/tables/{self.name}/rejects").ok().lines()]
+        return errors(self.cluster, self.name)
 
     def columns(self):
         return {column["name"]: column["type"] for column in self.cluster.call("GET", f"/v1/tables/{self.name}").ok().json()["columns"]}
 
     def consume(self, count, seconds=10):
+        """Returns values that are made again from their rows."""
+        drop_filled(self.cluster, self.name)
         consumer = confluent_kafka.Consumer(settings(self.cluster) | {"group.id": self.name, "enable.auto.commit": False, "fetch.wait.max.ms": 50})
         consumer.assign([confluent_kafka.TopicPartition(self.name, 0, 0)])
         values, end = [], time.monotonic() + seconds

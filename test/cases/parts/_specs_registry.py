@@ -4,6 +4,7 @@ import json
 import struct
 import threading
 
+import _filled
 from harness import Cluster
 
 
@@ -73,8 +74,7 @@ def evolving(cluster, name, *more):
 
 
 def errors(cluster, table):
-    """Those of the table's rejects."""
-    return [r["error"] for r in cluster.call("GET", f"/v1/tables/{table}/rejects").ok().lines()]
+    return _filled.errors(cluster, table)
 
 
 def avro(schema, record):

@@ -11,6 +11,7 @@ import warnings
 
 import avro.io
 import avro.schema
+from _filled import fit_rows
 from _specs_registry import errors, evolving, produce, record, start
 from harness import expect, main
 
@@ -25,7 +26,7 @@ def case():
         schema = record("Order", id="long", amount=["null", {"type": "bytes", "logicalType": "decimal", "precision": precision, "scale": scale}])
         assert avro.io.DatumReader(avro.schema.parse(json.dumps(schema))).read(avro.io.BinaryDecoder(io.BytesIO(BODY))) == {"id": 7, "amount": None}
         produce(c, evolving(c, table), registry.add(schema) + BODY)
-        if c.rows(table) != [{"id": 7, "amount": None}]:
+        if fit_rows(c, table) != [{"id": 7, "amount": None}]:
             assert table != "control"
             rejected += errors(c, table)
     expect(not rejected, f"the records were acknowledged, and gave the rejects {rejected}")
