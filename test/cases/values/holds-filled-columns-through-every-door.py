@@ -40,8 +40,8 @@ def every_door(c):
         for repeats in False, True:
             assert c.append("scans", body, f"k{n}", {"Content-Type": kind}, node=1, token=token).ok().json()["duplicate"] == repeats
     c.call("POST", "/v1/writes", [{"_turntable_write": {"table": "scans"}}, {"id": 9} | FORGED], token=token).ok()
-    for text, *flags in (csv({"id": 10} | FORGED),), (json.dumps({"id": 11} | FORGED),), ("12\n", "--no-header"):
-        (path := c.directory / ("rows.json" if text.startswith("{") else "rows.csv")).write_text(text)
+    for name, text, *flags in ("a.csv", csv({"id": 10} | FORGED)), ("b.json", json.dumps({"id": 11} | FORGED)), ("c.csv", "12\n", "--no-header"):
+        (path := c.directory / name).write_text(text)
         done = c.cli("load", path, "--table", "scans", "--url", c.url(), "--token", token, *flags)
         assert done.returncode == 0, done.stderr
     records = [{"id": 13} | FORGED, {"id": "fourteen"}]
