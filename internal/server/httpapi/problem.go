@@ -48,6 +48,7 @@ var problemKinds = []problemKind{
 	{table.ErrBusy, http.StatusTooManyRequests, "overloaded", "wait, or try another node"},
 	{table.ErrTooLate, http.StatusServiceUnavailable, "too_late", lateAdvice},
 	{table.ErrUnavailable, http.StatusServiceUnavailable, "unavailable", "wait, or try another node"},
+	{table.ErrCopiesRemain, http.StatusConflict, "copies_remain", ""},
 	{table.ErrInvalid, http.StatusBadRequest, "invalid_request", ""},
 	{errIncomplete, http.StatusBadRequest, "incomplete_body", "send it again"},
 	{auth.ErrUnauthenticated, http.StatusUnauthorized, "unauthorized", "send the header Authorization: Bearer TOKEN"},
@@ -70,6 +71,7 @@ var problemKinds = []problemKind{
 	{alter.ErrColumnExists, http.StatusConflict, "column_exists", "GET the table to see its columns"},
 	{interchange.ErrTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", "send the rows as several writes"},
 	{errTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", ""},
+	{errNoChunks, http.StatusNotAcceptable, "needs_http_1_1", noChunksAdvice},
 	{errMediaType, http.StatusUnsupportedMediaType, "unsupported_media_type", ""},
 	{table.ErrNameReused, http.StatusUnprocessableEntity, "key_reused", "give each new write a new name"},
 }

@@ -83,7 +83,7 @@ def retention(c):
     assert Connection(c).deliver("events", batch([{"at": "2001-01-01T00:00:00Z"}, {"at": "2999-01-01T00:00:00Z"}, {"at": None}, {"at": "soon"}])) == 0
     c.cli("retain", "events", "--column", "at", "--keep", "1s", "--yes").check_returncode()
     left = lambda: [(row["at"], row["_turntable_error"]) for row in c.rows("events")]
-    expect(wait_until(lambda: left() == [("2999-01-01T00:00:00Z", None), (None, None)], 90), f"the rule has left {left()}")
+    expect(wait_until(lambda: left() == [("2999-01-01T00:00:00.000000Z", None), (None, None)], 90), f"the rule has left {left()}")
     c.cli("retain", "events", "--column", "_turntable_arrived", "--keep", "1s", "--yes").check_returncode()
     expect(wait_until(lambda: not left(), 90), f"the rule by arrival has left {left()}")
 
