@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// Erasure takes only what a request has named: rows by their columns, or a column by its id. A reject or a rescued field may hold the
+// Erasure takes only what a request has named: rows by their columns, or a column by its id. A reject, a rescued field or a kept record may hold the
 // same values, and no node can tell whether its user wants those gone or wants them back. So a request that could leave such copies
 // behind is refused until its sender says that they may stay (journal/r7-erasure-asks-about-copies.md).
 
@@ -38,6 +38,12 @@ func (s *Snapshot) CopiesOfRows() error { return s.copiesInRejects() }
 func (s *Snapshot) CopiesOfColumn(c *Column) error {
 	if err := s.copiesInRejects(); err != nil {
 		return err
+	}
+	if c.IsFilled() {
+		return nil
+	}
+	if hasBytes := s.Root.Schema.KeepsValues() || s.Root.Schema.Index(ErrorColumn) >= 0; hasBytes && s.Head.Rows > 0 {
+		return CopiesError{"the Kafka records that the table keeps", "To remove them, first drop " + ValueColumn + " and " + ErrorColumn}
 	}
 	// Only unknown fields are rescued, so a column that is older than the rescue column has none there.
 	if rescue := s.Root.Intake.Rescue; rescue != 0 && rescue < c.ID && s.Head.Rows > 0 {

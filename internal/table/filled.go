@@ -77,6 +77,21 @@ func (s Schema) checkFilled() error {
 	return nil
 }
 
+// Unfit returns the conditions that pick a table's unfit rows but for tombstones, or nil if it can have none.
+func (s Schema) Unfit() (where []string) {
+	switch {
+	case len(s.Ordinary()) == 0: // Every row is then as good as unfit, and no filter can miss one.
+	case s.Index(ErrorColumn) >= 0:
+		where = []string{ErrorColumn + ".is_not.null", ErrorColumn + ".ne." + TombstoneError}
+	case s.KeepsValues():
+		for _, c := range s.Ordinary() {
+			where = append(where, c.Name+".is.null")
+		}
+		where = append(where, ValueColumn+".is_not.null")
+	}
+	return where
+}
+
 // ExpiresUnfit reports whether the table's retention rule needs a second search, for the unfit rows. Those have no value in
 // the rule's column, so they expire by their arrival, as rejects do.
 func (r *Root) ExpiresUnfit() bool {

@@ -173,7 +173,7 @@ func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error
 		return rows.File{}, err
 	}
 	defer done()
-	options := []rows.Option{rows.WithIntake(root.Intake)}
+	options := []rows.Option{rows.WithIntake(root.Intake), rows.Stamp(p.sender, p.Clock())}
 	if !route.Debezium { // A batch that failed for a bad record would make its producer lose or double good ones.
 		options = append(options, rows.Divert(p.sender, p.Clock()))
 	}

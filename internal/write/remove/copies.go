@@ -2,10 +2,12 @@ package remove
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -27,12 +29,28 @@ func deletesRows(removed table.RowSet, added []table.Write) bool {
 }
 
 // checkCopies reads the table anew, and so sees every reject that was acknowledged before the request began.
-func (r *Remover) checkCopies(ctx context.Context, id table.ID) error {
-	ctx, cancel := context.WithTimeout(ctx, answerWait)
+// where is nil for an engine's commit, whose conditions are not known.
+func (r *Remover) checkCopies(ctx context.Context, id table.ID, removed table.RowSet, where []string) error {
+	reading, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
-	t, err := r.Catalog.ReadID(ctx, id, catalog.NoTail)
+	t, err := r.Catalog.ReadID(reading, id, catalog.NoTail)
 	if err != nil || t.Root.KeepsCopies() {
 		return err
 	}
-	return t.CopiesOfRows()
+	byOrdinaryColumn := where == nil || slices.ContainsFunc(where, func(condition string) bool { return !strings.HasPrefix(condition, "_turntable_") })
+	if err := t.CopiesOfRows(); err != nil || !byOrdinaryColumn || t.Root.Schema.Unfit() == nil {
+		return err
+	}
+	return r.checkUnfit(ctx, &t, removed)
+}
+
+// checkUnfit refuses to leave unfit rows behind. Their values are only in their bytes, which a filter of an ordinary column does not search.
+func (r *Remover) checkUnfit(ctx context.Context, t *table.Snapshot, removed table.RowSet) error {
+	unfit, err := r.Scanner.Find(ctx, t.Root.Name, scan.GenerationOf(t).String(), table.OfRows, func(root *table.Root) ([]string, error) { return root.Schema.Unfit(), nil })
+	if errors.Is(err, scan.ErrAltered) {
+		return table.ErrStale
+	} else if err != nil || unfit.Rows.Without(removed).IsEmpty() && !unfit.Partial {
+		return err
+	}
+	return table.CopiesError{Where: "the table's unfit rows", Remedy: "To remove them, first delete the rows that have a " + table.ErrorColumn}
 }

@@ -148,7 +148,7 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, watch *scan.Watch,
 		return r.unlessLanded(&e, conflictOf(watch))
 	}
 	if deletesRows(edit.Remove, e.Parts) {
-		if err := r.checkCopies(ctx, edit.Table); errors.Is(err, table.ErrInvalid) {
+		if err := r.checkCopies(ctx, edit.Table, edit.Remove, nil); errors.Is(err, table.ErrInvalid) {
 			return r.unlessLanded(&e, err)
 		} else if err != nil {
 			return table.Receipt{}, err

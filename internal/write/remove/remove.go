@@ -184,7 +184,7 @@ func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) 
 		return Result{}, err
 	}
 	if q.mustAsk() {
-		if err := r.checkCopies(ctx, found.Table); errors.Is(err, table.ErrInvalid) && q.Name != (table.Name{}) {
+		if err := r.checkCopies(ctx, found.Table, found.Rows, q.Where); errors.Is(err, table.ErrInvalid) && q.Name != (table.Name{}) {
 			return r.repeatOfMisfit(ctx, q, found, err)
 		} else if err != nil {
 			return Result{}, err

@@ -1,6 +1,6 @@
 # needs: readers
 """docs/tables.md: the nodes fill `_turntable_writer` and `_turntable_arrived`, and discard whatever a writer sends for a filled column.
-Each door sends forged values, through a node that knew the table before it had those columns. The columns then meet a key, alterations and retention."""
+Each door sends forged values, through a node that knew the table before it had those columns. The columns then meet a key, alterations, deletes and retention."""
 import base64, datetime, io, json
 
 import pyarrow
@@ -88,9 +88,26 @@ def retention(c):
     expect(wait_until(lambda: not left(), 90), f"the rule by arrival has left {left()}")
 
 
+def copies(c):
+    """A record's bytes have its columns' values too, and an unfit row has them nowhere else."""
+    for table, filled in ("told", TYPES), ("untold", {"_turntable_value": "binary"}):
+        c.create(table, id="long", name="string", **filled)
+        assert Connection(c).deliver(table, batch([{"id": 1, "name": "Ann"}, {"id": 2, "name": "Bo"}, {"id": "one", "name": "Ann"}])) == 0
+        erasing = f"/v1/tables/{table}/rows?where=name.eq.Ann", f"/v1/tables/{table}/columns/name"
+        for path in erasing:
+            expect("copies_remain" in (reply := c.call("DELETE", path)).text and len(c.rows(table)) == 3, f"{path} has got {reply}")
+        c.call("DELETE", f"/v1/tables/{table}/rows?where=id.eq.2&keep_copies=true").ok()
+        c.call("DELETE", f"/v1/tables/{table}/rows?where={'_turntable_error.is_not.null' if table == 'told' else 'id.is.null'}").ok()
+        assert c.append(table, [{"id": 3}]).ok() and c.call("DELETE", erasing[0]).ok().json()["rows"] == 1
+        for column in filled:
+            c.call("DELETE", f"/v1/tables/{table}/columns/{column}").ok()
+        c.call("DELETE", erasing[1]).ok()
+        expect(c.rows(table) == [{"id": 3}], f"{table} has {c.rows(table)}")
+
+
 def case():
     c = Cluster("--nodes 2", epoch_length="250ms")
-    for part in every_door, keyed, refusals, retention:
+    for part in every_door, keyed, refusals, copies, retention:
         part(c)
 
 
