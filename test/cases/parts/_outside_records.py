@@ -10,6 +10,7 @@ import time
 
 import confluent_kafka
 import fastavro
+from _filled import drop_filled, errors, fit_rows
 from harness import Cluster, expect
 
 _numbers = itertools.count()
@@ -83,25 +84,27 @@ class Topic:
         assert producer.flush(40) == 0
         return [error.name() for error in answers if error]
 
-    def refusal(self, event, key=None):
+    def refusal(self, event, key=None, by=None):
         """Sends one of Debezium's events. If it is refused, that must be for good, and must change nothing."""
         before = self.cluster.rows(self.name, "?after=0")
-        errors = self.send(event, key=key)
+        codes = self.send(event, key=key, by=by)
         expect(not self.rejects(), f"an event has become a reject: {self.rejects()}")
-        if errors:
-            expect(errors == ["INVALID_RECORD"] and self.cluster.rows(self.name, "?after=0") == before, f"an event got {errors}, and the table has {self.rows()}")
-        return errors
+        if codes:
+            expect(codes == ["INVALID_RECORD"] and self.cluster.rows(self.name, "?after=0") == before, f"an event got {codes}, and the table has {self.rows()}")
+        return codes
 
     def rows(self):
-        return self.cluster.rows(self.name)
+        return fit_rows(self.cluster, self.name)
 
     def rejects(self):
-        return [reject["error"] for reject in self.cluster.call("GET", f"/v1/tables/{self.name}/rejects").ok().lines()]
+        return errors(self.cluster, self.name)
 
     def columns(self):
         return {column["name"]: column["type"] for column in self.cluster.call("GET", f"/v1/tables/{self.name}").ok().json()["columns"]}
 
     def consume(self, count, seconds=10):
+        """Returns values that are made again from their rows."""
+        drop_filled(self.cluster, self.name)
         consumer = confluent_kafka.Consumer(settings(self.cluster) | {"group.id": self.name, "enable.auto.commit": False, "fetch.wait.max.ms": 50})
         consumer.assign([confluent_kafka.TopicPartition(self.name, 0, 0)])
         values, end = [], time.monotonic() + seconds
