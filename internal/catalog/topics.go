@@ -26,8 +26,9 @@ type Topic struct {
 	Table    string `json:"table,omitempty"`
 	Evolve   bool   `json:"evolve,omitempty"`
 	Envelope string `json:"envelope,omitempty"`
-	// SourceTable needs table.FormatProducerSources.
+	// SourceTable and Producer need table.FormatProducerSources. Producer is the table.Source of the latest that has sent Debezium's events.
 	SourceTable string `json:"source_table,omitempty"`
+	Producer    []byte `json:"producer,omitempty"`
 	// Leaving is the table that the topic led to before, for as long as its batches may still land there.
 	Leaving string    `json:"leaving,omitempty"`
 	Changed time.Time `json:"changed"`

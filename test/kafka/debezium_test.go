@@ -86,7 +86,9 @@ func TestALaterProducerWinsWhicheverNodeGaveItsID(t *testing.T) {
 		ids = append(ids, s.connect(node).newID())
 		s.connect(node).insist(change(ids[len(ids)-1], 0, "notes", fmt.Sprint(len(ids))))
 		if len(ids) > 1 {
-			s.connect(node).insist(change(ids[len(ids)-2], 1, "notes", "late"))
+			late := change(ids[len(ids)-2], 1, "notes", "late")
+			_, err := s.connect((node + 1) % 3).conn.Produce(late.Request(patience)) // That node may not know of the later one yet.
+			s.must(err)
 		}
 		s.expectText("/v1/tables/notes/rows", fmt.Sprintf(`{"id":1,"a":"%d"}`, len(ids)))
 	}

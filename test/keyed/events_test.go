@@ -1,6 +1,7 @@
 package keyed
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -50,7 +51,7 @@ type connect struct {
 
 // newConnect gets its id at once, with a batch that changes nothing.
 func (s *site) newConnect() *connect {
-	c := &connect{s, producer.Batch{Topic: "events", ID: -1}}
+	c := &connect{s, producer.Batch{Topic: cmp.Or(s.topic, "events"), ID: -1}}
 	c.send("")
 	return c
 }
@@ -71,6 +72,21 @@ func (c *connect) offer(events ...string) error {
 func (c *connect) send(events ...string) {
 	c.t.Helper()
 	c.must(c.offer(events...))
+}
+
+// takeNewTopic gives the table another topic, which knows of no producer yet.
+func (c *connect) takeNewTopic() {
+	c.caller.Expect(c.t, http.StatusOK, http.MethodDelete, "/v1/topics/"+cmp.Or(c.topic, "events"), "")
+	c.topic = fmt.Sprint("events", eventsMade.Add(1))
+	c.caller.Expect(c.t, http.StatusCreated, http.MethodPut, "/v1/topics/"+c.topic, `{"table": "t", "envelope": "debezium"}`)
+	c.batch.Topic, c.batch.Sequence = c.topic, 0
+}
+
+// sendLate stands for a batch that a node had let in before a later producer's first, and that lands after it.
+func (c *connect) sendLate(events ...string) {
+	c.t.Helper()
+	c.takeNewTopic()
+	c.send(events...)
 }
 
 func (s *site) expectRefusal(err error, advice string) {

@@ -38,6 +38,7 @@ type site struct {
 	t      *testing.T
 	caller *cluster.Caller
 	writes int
+	topic  string // Debezium's, if it has changed
 }
 
 func start(t *testing.T, config up.Config, definition string) *site {

@@ -48,7 +48,7 @@ func TestALateEventUndoesNoLaterOne(t *testing.T) {
 				s.awaitSettled("checkpoint")
 			}
 			check()
-			dead.send(update(1, "late"), update(2, "late"), update(3, "late"), deletion(3))
+			dead.sendLate(update(1, "late"), update(2, "late"), update(3, "late"), deletion(3))
 			check()
 		}
 		s.expectNoRejects()
@@ -57,7 +57,7 @@ func TestALateEventUndoesNoLaterOne(t *testing.T) {
 		s.write(order(2, "by hand"))
 		s.call(http.MethodDelete, "/rows?where=id.eq.3", "")
 		s.expect("?after=0&where=id.eq.3&where=note.eq.late")
-		dead.send(update(3, "copied again"))
+		dead.sendLate(update(3, "copied again"))
 		s.expect("", order(1, "new"), order(2, "by hand"), order(3, "copied again"))
 	}
 }
@@ -66,18 +66,37 @@ func TestATruncationTakesADeadProducersLateRowsAndLosesToALaterProducers(t *test
 	t.Parallel()
 	for _, env := range [][]string{nil, {secondEpochs}} {
 		s := startEvents(t, orders, env...)
-		dead, live := s.newConnect(), s.newConnect()
+		dead := s.newConnect()
 		dead.send(update(1, "before"))
-		live.send(truncation(), update(2, "after"))
+		s.newConnect().send(truncation(), update(2, "after"))
 		for _, late := range []string{update(3, "late"), truncation()} {
 			if env != nil {
 				s.awaitSettled("checkpoint")
 			}
-			dead.send(late)
+			dead.sendLate(late)
 			s.expect("", order(2, "after"))
 			s.expect("?where=id.in.[1,2,3]", order(2, "after"))
 		}
 	}
+}
+
+func TestAProducerThatOutlivesALaterOneIsRefusedUntilItIsRestarted(t *testing.T) {
+	t.Parallel()
+	s := startEvents(t, orders)
+	first := s.newConnect()
+	first.send(update(1, "first"))
+	s.expectRefusal(s.produce("events", 0, "", "["), "none of Debezium's")
+	first.send(update(1, "a refused batch replaces no producer"))
+	s.newConnect().send(update(1, "second"))
+	s.expectRefusal(first.offer(update(1, "would lose")), "restart this one")
+	s.caller.Expect(t, http.StatusOK, http.MethodDelete, "/v1/topics/events", "")
+	s.caller.Expect(t, http.StatusCreated, http.MethodPut, "/v1/topics/events", `{"table": "t", "envelope": "debezium"}`)
+	s.restore(func() {})
+	s.AwaitReady(patience, "node-1")
+	s.expectRefusal(first.offer(update(1, "would lose")), "restart this one")
+	s.expect("", order(1, "second"))
+	s.newConnect().send(update(1, "restarted"))
+	s.expect("", order(1, "restarted"))
 }
 
 func TestAReplayFromAnyPlaceEndsInTheSameRows(t *testing.T) {
@@ -88,7 +107,7 @@ func TestAReplayFromAnyPlaceEndsInTheSameRows(t *testing.T) {
 		dead := s.newConnect()
 		s.newConnect().send(log[from:]...)
 		s.expect("", order(3, "A"), order(1, "B"))
-		dead.send(log[from])
+		dead.sendLate(log[from])
 		s.expect("?where=id.in.[2,3,9]", order(3, "A"))
 		s.expect("?where=id.eq.1", order(1, "B"))
 	}
@@ -103,14 +122,12 @@ func TestProducersKeepTheirOrderAcrossARestoreARenameAndAMoveOfTheTopic(t *testi
 	s.AwaitReady(patience, "node-1")
 	third := s.newConnect()
 	third.send(update(2, "third"))
-	dead.send(update(1, "late"), update(2, "late"))
-	second.send(update(2, "late"))
+	dead.sendLate(update(1, "late"), update(2, "late"))
+	second.sendLate(update(2, "late"))
 	s.expect("", order(1, "second"), order(2, "third"))
 
 	s.call(http.MethodPatch, "/columns/note", `{"name": "text"}`)
-	s.caller.Expect(t, http.StatusOK, http.MethodDelete, "/v1/topics/events", "")
-	s.caller.Expect(t, http.StatusCreated, http.MethodPut, "/v1/topics/renamed", `{"table": "t", "envelope": "debezium"}`)
-	third.batch.Topic, third.batch.Sequence = "renamed", 0
+	third.takeNewTopic()
 	third.send(truncation(), update(4, "after"))
 	s.expect("", `{"id":4,"text":"after"}`)
 }
@@ -122,7 +139,7 @@ func TestChangesLeaveOutALateEventWhoseEarlierWinnerIsDeleted(t *testing.T) {
 	s.newConnect().send(update(1, "new"))
 	after := s.try(http.MethodGet, "/rows", "").Header.Get("Turntable-Version")
 	s.write(order(2, "by hand"))
-	dead.send(update(1, "late"))
+	dead.sendLate(update(1, "late"))
 	s.call(http.MethodDelete, "/rows?where=id.eq.1", "")
 	s.expect("?where=note.eq.late&after=" + after)
 	if changes := s.call(http.MethodGet, "/rows?after="+after, ""); strings.Contains(changes, "late") || !strings.Contains(changes, "by hand") {

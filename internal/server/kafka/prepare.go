@@ -72,6 +72,7 @@ type parsing struct {
 	shift     int64
 	charge    *admission.Write
 	name      table.Name
+	source    table.Source // of its rows, if they are Debezium's events
 	// makesDo says that the table can't evolve now, so the records that it does not fit become rejects.
 	makesDo bool
 }
@@ -147,7 +148,9 @@ func (p *parsing) fit() (write.Write, error) {
 	case !now.TakesSame(&route):
 		return w, errMoved
 	case !lacks || !route.Evolve, route.Debezium && !errors.Is(err, errOutgrown): // Events can't make a keyed table.
-		w.Former, p.shift = now.Former, now.Shift
+		if w.Former, p.shift = now.Former, now.Shift; err == nil && p.source != "" {
+			err = p.Topics.NoteProducer(ctx, p.topic, p.source)
+		}
 		return w, err
 	}
 	err = p.Topics.Evolve(ctx, p.sender, route.Table, &p.needs)

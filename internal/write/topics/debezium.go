@@ -2,6 +2,7 @@ package topics
 
 import (
 	"context"
+	"fmt"
 	"unicode/utf8"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -65,4 +66,30 @@ func (s *Service) checkEnvelope(ctx context.Context, t Topic) error {
 		return TwoStreams(t.Table, other)
 	}
 	return nil
+}
+
+var errOutlived = table.Invalidf("a producer that started later has sent events to this topic, and this one's would lose to them: " +
+	"stop any other Connect that sends there, and restart this one")
+
+// NoteProducer comes before a batch of events is written, and after RouteAt. It refuses a producer that a later one has replaced.
+// If that one is dead, its events would lose anyway. But if it has outlived the other, it must learn that they no longer count.
+func (s *Service) NoteProducer(ctx context.Context, name string, producer table.Source) error {
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	for range maxAttempts {
+		t := s.known.Load().ByName[name]
+		switch latest := table.Source(t.Producer); {
+		case producer == latest, t.Envelope != Debezium:
+			return nil
+		case producer.Precedes(latest):
+			return errOutlived
+		}
+		t.Producer = []byte(producer)
+		if _, err := s.config.Catalog.SwapTopic(ctx, name, t, nil); err != nil {
+			return fmt.Errorf("%w: the topic's new producer could not be noted: %v", table.ErrUnavailable, err) //nolint:errorlint // the batch has not been written
+		} else if err := s.Refresh(ctx); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: topic %s is being changed by too many at once", table.ErrBusy, name)
 }

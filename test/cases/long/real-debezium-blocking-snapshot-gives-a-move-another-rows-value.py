@@ -1,5 +1,5 @@
 # takes: 40
-"""docs/reference/kafka.md: after an update of the primary key, a placeholder becomes the old key's last value. A blocking snapshot is ahead of a stream that lags.
+"""docs/kafka.md: Debezium keeps a keyed table equal to its source, also when a primary key is updated. A blocking snapshot is ahead of a stream that lags.
 The stream then moves key 1 to 2, and the move takes its large value from the snapshot's row 1, which is a later row of that key. Nothing is rejected.
 The control has the same statements without the snapshot. This needs Debian's postgresql and .venv-connect."""
 from _specs_debezium import Postgres, connect, mirror

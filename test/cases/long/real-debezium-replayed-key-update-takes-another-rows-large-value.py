@@ -1,6 +1,6 @@
 # takes: 120
 # seconds: 600
-"""docs/reference/kafka.md: after an update of the primary key, a placeholder gets the old key's value. A row moves from key 1 to 2, and a new row takes key 1.
+"""docs/kafka.md: Debezium keeps a keyed table equal to its source, also when a primary key is updated. A row moves from key 1 to 2, and a new row takes key 1.
 Kafka Connect is killed before it has saved its place, and the table gets 20,000 versions from another writer. Connect then sends those events again.
 The node no longer finds the move's first delete, and takes the repeated one for it. So row 2 gets the new row's value, for good and without a reject.
 The control is a table without those versions. This needs Debian's postgresql and .venv-connect."""

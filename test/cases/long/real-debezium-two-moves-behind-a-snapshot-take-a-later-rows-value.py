@@ -1,5 +1,5 @@
 # takes: 40
-"""docs/reference/kafka.md: after an update of the primary key, a placeholder becomes the old key's last value. A blocking snapshot is ahead of a stream that lags.
+"""docs/kafka.md: Debezium keeps a keyed table equal to its source, also when a primary key is updated. A blocking snapshot is ahead of a stream that lags.
 Ann's row moves from key 1 to 9, and on to 2, whose row was deleted. Key 9 then gets Carl's row. The first move takes Carl's essay from the snapshot, and the second carries it to key 2.
 The control has the same statements without the snapshot. This needs Debian's postgresql and .venv-connect."""
 from _specs_debezium import Postgres, connect, mirror

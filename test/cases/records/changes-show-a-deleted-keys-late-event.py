@@ -13,7 +13,7 @@ def case():
     dead = to.producer()
     assert not to.send(old, key=b"1", by=dead) and not to.send(old, new, key=b"1")
     version = c.call("GET", f"/v1/tables/{to.name}/rows").ok().headers["Turntable-Version"]
-    assert not to.send(old, key=b"1", by=dead)
+    to.refusal(old, key=b"1", by=dead)  # It may lose instead.
     assert c.call("DELETE", f"/v1/tables/{to.name}/rows?where=id.eq.1").ok().json()["rows"] == 1
     assert not to.rows() and not c.rows(to.name, "?after=0")
     got = [{name: row[name] for name in ("id", "address")} for row in c.rows(to.name, f"?after={version}")]

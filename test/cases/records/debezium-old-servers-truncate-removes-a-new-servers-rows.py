@@ -14,7 +14,8 @@ def ids_after(c, *events):
     assert not topic.send(None, by=old)  # It has its id.
     for id, second, lsn in events:
         source = {"ts_ms": 1799000000000 + 1000 * second, "lsn": lsn, "txId": lsn}
-        assert not topic.send({"before": None, "after": id and {"id": id}, "source": source, "op": "c" if id else "t"}, by=None if second else old)
+        refusal = topic.refusal({"before": None, "after": id and {"id": id}, "source": source, "op": "c" if id else "t"}, by=None if second else old)
+        assert not refusal or not second
     return [row["id"] for row in topic.rows()]
 
 

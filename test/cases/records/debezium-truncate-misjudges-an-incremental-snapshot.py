@@ -14,22 +14,21 @@ def read(n, row):
     return event("r", n, row) | {"source": {"ts_ms": 1799000000000 + 1000 * n, "snapshot": "incremental", "lsn": None, "txId": None}}
 
 
-def ids_after(c, again):
+def ids_after(c, again, late):
     to = Topic(c, "id:long:required --key id", "--envelope debezium")
     log = [event("c", 1, {"id": 1}), again(2, {"id": 1}), event("t", 3), event("c", 4, {"id": 2}), again(5, {"id": 2})]
     dead = to.producer()
-    assert not to.send(log[0], by=dead) and not to.send(*log[1:])
-    assert not to.send(log[1], by=dead)
-    expect([row["id"] for row in to.rows()] == [2], f"the late row has left {to.rows()}")
-    assert not to.send(log[2], by=dead)
+    assert not to.send(*log[:late], by=dead) and not to.send(*log[1:])
+    to.refusal(log[late], by=dead)  # It may lose instead.
     return [row["id"] for row in to.rows()]
 
 
 def case():
     c, _ = start()
-    assert ids_after(c, lambda n, row: event("u", n, row)) == [2]
-    got = ids_after(c, read)
-    expect(got == [2], f"with an incremental snapshot the table has {got}, and Postgres has [2]")
+    for late in 1, 2:
+        assert ids_after(c, lambda n, row: event("u", n, row), late) == [2]
+        got = ids_after(c, read, late)
+        expect(got == [2], f"with an incremental snapshot the table has {got}, and Postgres has [2]")
 
 
 main(case)

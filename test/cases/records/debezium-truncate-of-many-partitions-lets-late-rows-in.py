@@ -17,7 +17,7 @@ def ids_after(c, count):
     assert not to.send(*truncates[:32])
     assert wait_until(lambda: any(version["kind"] == "settle" for version in c.versions(to.name)), 60)
     assert not to.send(*truncates[32:])
-    assert not to.send(event("c", 1, row={"id": 1}), key=b"1", by=dead) and not to.rejects()
+    to.refusal(event("c", 1, row={"id": 1}), key=b"1", by=dead)  # It may lose instead.
     return [row["id"] for row in to.rows()]
 
 
