@@ -1,5 +1,5 @@
 # takes: 40
-"""docs/reference/kafka.md: after an update of the primary key, a placeholder becomes the old key's last value. A blocking snapshot is ahead of a stream that lags.
+"""docs/kafka.md: Debezium keeps a keyed table equal to its source, also when a primary key is updated. A blocking snapshot is ahead of a stream that lags.
 The stream then moves key 1 to 2, and the move takes its large value from the snapshot's row 1, which is a later row of that key. Nothing is rejected.
 The control has the same statements without the snapshot. This needs Debian's postgresql and .venv-connect."""
 from _specs_debezium import Postgres, connect, mirror
@@ -27,6 +27,7 @@ def case():
             source.sql(f"""create table {table} (id bigint primary key, essay text); alter table {table} alter essay set storage external;
                            insert into {table} values (1, repeat('Ann', 2000))""")
             mirror(c, table, "essay:string")
+        source.send_whole_rows()
         connect(c, source=["signal.data.collection=public.signals"])
         assert play(source, "control", "select 1", 4) == {1: "Bob", 2: "Ann"}
         got = play(source, "notes", SNAPSHOT, 6)

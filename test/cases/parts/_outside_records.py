@@ -10,7 +10,8 @@ import time
 
 import confluent_kafka
 import fastavro
-from harness import Cluster
+from _filled import drop_filled, errors, fit_rows
+from harness import Cluster, expect
 
 _numbers = itertools.count()
 
@@ -71,25 +72,39 @@ class Topic:
         for words in create and ["create", self.name, *create.split()], ["topic", "set", self.name, self.name, *topic.split()]:
             assert not words or (done := cluster.cli(*words)).returncode == 0, done.stderr
 
-    def send(self, *values, key=None):
-        """Returns the errors of the records that were not acknowledged."""
-        answers, producer = [], confluent_kafka.Producer(settings(self.cluster) | {"message.timeout.ms": 20000, "enable.idempotence": True})
+    def producer(self):
+        return confluent_kafka.Producer(settings(self.cluster) | {"message.timeout.ms": 20000, "enable.idempotence": True})
+
+    def send(self, *values, key=None, by=None, partition=0):
+        """Returns the errors of the records that were not acknowledged. They come from a new producer, unless one is given."""
+        answers, producer = [], self.producer() if by is None else by
         for value in values:
             value = json.dumps(value) if isinstance(value, dict) else value
-            producer.produce(self.name, value, key, partition=0, on_delivery=lambda error, _: answers.append(error))
+            producer.produce(self.name, value, key, partition=partition, on_delivery=lambda error, _: answers.append(error))
         assert producer.flush(40) == 0
         return [error.name() for error in answers if error]
 
+    def refusal(self, event, key=None, by=None):
+        """Sends one of Debezium's events. If it is refused, that must be for good, and must change nothing."""
+        before = self.cluster.rows(self.name, "?after=0")
+        codes = self.send(event, key=key, by=by)
+        expect(not self.rejects(), f"an event has become a reject: {self.rejects()}")
+        if codes:
+            expect(codes == ["INVALID_RECORD"] and self.cluster.rows(self.name, "?after=0") == before, f"an event got {codes}, and the table has {self.rows()}")
+        return codes
+
     def rows(self):
-        return self.cluster.rows(self.name)
+        return fit_rows(self.cluster, self.name)
 
     def rejects(self):
-        return [reject["error"] for reject in self.cluster.call("GET", f"/v1/tables/{self.name}/rejects").ok().lines()]
+        return errors(self.cluster, self.name)
 
     def columns(self):
         return {column["name"]: column["type"] for column in self.cluster.call("GET", f"/v1/tables/{self.name}").ok().json()["columns"]}
 
     def consume(self, count, seconds=10):
+        """Returns values that are made again from their rows."""
+        drop_filled(self.cluster, self.name)
         consumer = confluent_kafka.Consumer(settings(self.cluster) | {"group.id": self.name, "enable.auto.commit": False, "fetch.wait.max.ms": 50})
         consumer.assign([confluent_kafka.TopicPartition(self.name, 0, 0)])
         values, end = [], time.monotonic() + seconds
@@ -131,8 +146,9 @@ def avro_envelope(**fields):
 
 
 def landed(cluster, columns, *events, topic=""):
-    """Sends Debezium's events to a new table with the key id, one batch for each. Returns its rows and its rejects."""
+    """Sends Debezium's events to a new table with the key id, one batch for each. Returns its rows, and the errors of a batch that was refused, which is the last."""
     to = Topic(cluster, f"id:long:required {columns} --key id", f"--envelope debezium {topic}")
     for one in events:
-        assert not to.send(one, key=b'{"id":1}')
-    return to.rows(), to.rejects()
+        if refusal := to.refusal(one, key=b'{"id":1}'):
+            return to.rows(), refusal
+    return to.rows(), []
