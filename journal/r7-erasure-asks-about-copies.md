@@ -18,6 +18,8 @@
 - An engine's commit that adds as many rows as it removes. It may be an update, and upserts would stop at a table's first reject. So a transaction that deletes one row and inserts two is not asked either.
 - The drop of a column that is older than the rescue column. Only unknown fields are rescued.
 
+Turning the rescue column off leaves its fields in it, so a table remembers its former ones.
+
 A delete that matches no row is asked all the same, since its customer may be in a reject alone.
 
 **The tests** are `deleted-values-outlive-erasure-in-rejects-and-rescued-fields`, `an-engines-delete-leaves-values-in-rejects` and `TestARemovalAsksBeforeItLeavesCopiesBehind`.

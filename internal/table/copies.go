@@ -46,8 +46,10 @@ func (s *Snapshot) CopiesOfColumn(c *Column) error {
 		return CopiesError{"the Kafka records that the table keeps", "To remove them, first drop " + ValueColumn + " and " + ErrorColumn}
 	}
 	// Only unknown fields are rescued, so a column that is older than the rescue column has none there.
-	if rescue := s.Root.Intake.Rescue; rescue != 0 && rescue < c.ID && s.Head.Rows > 0 {
-		return CopiesError{"the rescue column " + s.Root.RescueColumn(), "To remove them, drop that column first"}
+	for _, rescue := range append([]FieldID{s.Root.Intake.Rescue}, s.Root.Intake.FormerRescues...) {
+		if i := s.Root.Schema.Field(rescue); i >= 0 && rescue < c.ID && s.Head.Rows > 0 {
+			return CopiesError{"the rescue column " + s.Root.Schema[i].Name, "To remove them, drop that column first"}
+		}
 	}
 	return nil
 }

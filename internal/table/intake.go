@@ -16,12 +16,17 @@ type Intake struct {
 	// It keeps rows that would be refused, a gain that was not measured. Off because a misspelt field then goes unnoticed. Set it if
 	// senders may get new fields before the table does (journal/r3-5-dirty-rows.md).
 	Rescue FieldID
+	// FormerRescues has the columns that have been the rescue column, and so may still hold rescued fields. See FormatFormerRescues.
+	FormerRescues []FieldID
 	// Renamed has the names that columns have had, and that no column has taken since.
 	Renamed []EarlierName
 	// Dropped has such names of dropped columns, oldest first. An evolving topic does not add them again.
 	// To a write they are unknown like any other name.
 	Dropped []string
 }
+
+// FormatFormerRescues lets a SetRescue name, as Was, the rescue column that it ends.
+const FormatFormerRescues = FormatContracts
 
 // EarlierName is a name by which writes may still mean a column.
 type EarlierName struct {
@@ -52,14 +57,18 @@ func (in Intake) droppedBytes() (n int) {
 	return n
 }
 
-// IsZero reports whether there is no rescue column and no earlier name.
-func (in Intake) IsZero() bool { return in.Rescue == 0 && len(in.Renamed)+len(in.Dropped) == 0 }
+// IsZero reports whether there is no rescue column, past or present, and no earlier name.
+func (in Intake) IsZero() bool {
+	return in.Rescue == 0 && len(in.FormerRescues)+len(in.Renamed)+len(in.Dropped) == 0
+}
 
 // After returns what a change that fits the table makes of in.
 func (in Intake) After(c *Change) Intake {
 	switch c.Kind {
 	case SetRescue:
-		in.Rescue = c.Column.ID
+		if in.Rescue = c.Column.ID; c.Was.ID != 0 && !slices.Contains(in.FormerRescues, c.Was.ID) {
+			in.FormerRescues = append(slices.Clip(in.FormerRescues), c.Was.ID)
+		}
 	case AddColumn:
 		in = in.without(c.Column.Name)
 	case RenameColumn:
@@ -74,7 +83,7 @@ func (in Intake) After(c *Change) Intake {
 
 // without forgets a name that a column has taken.
 func (in Intake) without(name string) Intake {
-	left := Intake{Rescue: in.Rescue}
+	left := Intake{Rescue: in.Rescue, FormerRescues: in.FormerRescues}
 	for _, earlier := range in.Renamed {
 		if earlier.Name != name {
 			left.Renamed = append(left.Renamed, earlier)
@@ -92,6 +101,11 @@ func (in Intake) afterDrop(c Column) Intake {
 	left := Intake{Dropped: slices.Clip(in.Dropped)}
 	if in.Rescue != c.ID {
 		left.Rescue = in.Rescue
+	}
+	for _, former := range in.FormerRescues {
+		if former != c.ID {
+			left.FormerRescues = append(left.FormerRescues, former)
+		}
 	}
 	for _, earlier := range in.Renamed {
 		if earlier.Field == c.ID {
@@ -132,6 +146,9 @@ func (in Intake) proto() *pb.Intake {
 		return nil
 	}
 	p := &pb.Intake{Rescue: int32(in.Rescue), Dropped: in.Dropped}
+	for _, former := range in.FormerRescues {
+		p.FormerRescues = append(p.FormerRescues, int32(former))
+	}
 	for _, earlier := range in.Renamed {
 		p.Renamed = append(p.Renamed, &pb.Column{Id: int32(earlier.Field), Name: earlier.Name})
 	}
@@ -140,6 +157,9 @@ func (in Intake) proto() *pb.Intake {
 
 func intakeFromProto(p *pb.Intake) Intake {
 	in := Intake{Rescue: FieldID(p.GetRescue()), Dropped: p.GetDropped()}
+	for _, former := range p.GetFormerRescues() {
+		in.FormerRescues = append(in.FormerRescues, FieldID(former))
+	}
 	for _, earlier := range p.GetRenamed() {
 		in.Renamed = append(in.Renamed, EarlierName{earlier.GetName(), FieldID(earlier.GetId())})
 	}

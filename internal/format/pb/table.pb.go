@@ -562,6 +562,7 @@ type Intake struct {
 	Rescue        int32                  `protobuf:"varint,1,opt,name=rescue,proto3" json:"rescue,omitempty"`
 	Renamed       []*Column              `protobuf:"bytes,2,rep,name=renamed,proto3" json:"renamed,omitempty"` // with only an id and a name
 	Dropped       []string               `protobuf:"bytes,3,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	FormerRescues []int32                `protobuf:"varint,4,rep,packed,name=former_rescues,json=formerRescues,proto3" json:"former_rescues,omitempty"` // from format 7 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +614,13 @@ func (x *Intake) GetRenamed() []*Column {
 func (x *Intake) GetDropped() []string {
 	if x != nil {
 		return x.Dropped
+	}
+	return nil
+}
+
+func (x *Intake) GetFormerRescues() []int32 {
+	if x != nil {
+		return x.FormerRescues
 	}
 	return nil
 }
@@ -2508,11 +2516,12 @@ const file_table_proto_rawDesc = "" +
 	"\x06starts\x18\x01 \x03(\x03R\x06starts\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x03R\x04ends\x12\x14\n" +
 	"\x05below\x18\x03 \x01(\x03R\x05below\x12\x14\n" +
-	"\x05ahead\x18\x04 \x01(\fR\x05ahead\"g\n" +
+	"\x05ahead\x18\x04 \x01(\fR\x05ahead\"\x8e\x01\n" +
 	"\x06Intake\x12\x16\n" +
 	"\x06rescue\x18\x01 \x01(\x05R\x06rescue\x12+\n" +
 	"\arenamed\x18\x02 \x03(\v2\x11.turntable.ColumnR\arenamed\x12\x18\n" +
-	"\adropped\x18\x03 \x03(\tR\adropped\"\x93\x02\n" +
+	"\adropped\x18\x03 \x03(\tR\adropped\x12%\n" +
+	"\x0eformer_rescues\x18\x04 \x03(\x05R\rformerRescues\"\x93\x02\n" +
 	"\vAnnotations\x12F\n" +
 	"\n" +
 	"properties\x18\x01 \x03(\v2&.turntable.Annotations.PropertiesEntryR\n" +

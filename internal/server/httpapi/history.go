@@ -48,7 +48,7 @@ func columnLineOf(c *table.Change) (line columnLine) {
 	if c.Column.Name != "" {
 		line.Column = &c.Column
 	}
-	if c.Was.Name != "" {
+	if c.Was.Name != "" && c.Kind != table.SetRescue { // There it is another column.
 		line.Was = &c.Was
 	}
 	return line

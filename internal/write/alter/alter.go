@@ -130,6 +130,9 @@ func (a Alterer) prepare(ctx context.Context, by string, before *table.Root, see
 	if change.Kind == table.AddColumn && change.Column.IsFilled() {
 		change = Edit(before, []table.Change{change}) // That ends the generation, so no write can land later with the column unfilled.
 	}
+	if err := a.noteFormerRescue(ctx, before, &change); err != nil {
+		return change, table.Root{}, err
+	}
 	change.By, change.Generation = by, before.Generation
 	// With OldName, the nodes are told of a change before it is acknowledged. That spares a Kafka
 	// producer the error for a batch in which an added column's values had been rescued.

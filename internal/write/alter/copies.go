@@ -2,6 +2,7 @@ package alter
 
 import (
 	"context"
+	"errors"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -25,6 +26,21 @@ func checkCopies(ctx context.Context, t table.Snapshot, change *table.Change, af
 		if err := t.CopiesOfColumn(&step.Was); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// noteFormerRescue has a change of the rescue column name the one that it ends, which keeps its fields.
+func (a Alterer) noteFormerRescue(ctx context.Context, before *table.Root, change *table.Change) error {
+	i := before.Schema.Field(before.Intake.Rescue)
+	if change.Kind != table.SetRescue || i < 0 {
+		return nil
+	}
+	switch err := a.Catalog.RequireFormat(ctx, table.FormatFormerRescues, "former rescue columns"); {
+	case err == nil:
+		change.Was = before.Schema[i]
+	case !errors.Is(err, table.ErrInvalid):
+		return err
 	}
 	return nil
 }

@@ -26,6 +26,8 @@ def case():
     c.call("DELETE", "/v1/tables/t/rejects?where=version.gt.0").ok()
     c.call("DELETE", delete).ok()
     is_refused(drop, "rescue column")
+    c.call("PATCH", "/v1/tables/t", {"rescue": None}).ok()
+    is_refused(drop, "rescue column")
     c.call("DELETE", "/v1/tables/t/columns/extra").ok()
     c.call("DELETE", drop).ok()
     time.sleep(24)
