@@ -198,22 +198,3 @@ func (all Schemas) Read(out *rows.Records, records iter.Seq[[]byte]) (rows.File,
 	}
 	return out.File()
 }
-
-// tombstone removes the key of a record that has no value.
-func (all Schemas) tombstone(t *tape, out *rows.Records) error {
-	out.Remove(table.LacksNewestBy)
-	id, framed := ID(out.Key())
-	if !framed {
-		return out.JSONOf(nil, out.Key())
-	}
-	r, body, bad := all.open(id, out.Key()[frameSize:])
-	if bad == nil && r.decode == nil {
-		return out.JSONOf(nil, body)
-	} else if bad == nil {
-		bad = t.row(out.Builder, r, body)
-	}
-	if bad != nil {
-		return out.Reject(nil, bad)
-	}
-	return nil
-}

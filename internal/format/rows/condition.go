@@ -29,8 +29,8 @@ var operators = map[string]operator{
 // outcome names the result of Vector.compare.
 func outcome(comparison int) operator { return less << (comparison + 1) }
 
-// maxListed is the most values that "in" takes.
-const maxListed = 1000
+// MaxListed is the most values that "in" takes.
+const MaxListed = 1000
 
 // condition tests one column. As in SQL, a null satisfies no comparison.
 type condition struct {
@@ -87,8 +87,8 @@ func parseCondition(s table.Schema, text string) (condition, error) {
 // parseList returns the text of each value in a JSON array. A string can spell a value of any type.
 func parseList(column table.Column, list []byte) (literals [][]byte, _ error) {
 	var items []json.RawMessage
-	if json.Unmarshal(list, &items) != nil || items == nil || len(items) > maxListed {
-		return nil, table.Invalidf(`in needs a JSON array of up to %d values, such as ["a","b"], not %s`, maxListed, excerpt(list))
+	if json.Unmarshal(list, &items) != nil || items == nil || len(items) > MaxListed {
+		return nil, table.Invalidf(`in needs a JSON array of up to %d values, such as ["a","b"], not %s`, MaxListed, excerpt(list))
 	}
 	for _, item := range items {
 		p := parser{rest: item}

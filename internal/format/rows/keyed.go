@@ -263,7 +263,7 @@ func (s *Selection) RemovalsFrom(source table.Source) *Selection {
 func (s *Selection) IsFiltered() bool { return len(s.conditions) > 0 }
 
 // NamesKeys reports whether each column of the key has a condition with "eq" or "in".
-func (s *Selection) NamesKeys() bool { return s.namesKeys(maxListed) }
+func (s *Selection) NamesKeys() bool { return s.namesKeys(MaxListed) }
 
 // NamesOneKey is NamesKeys for conditions with one value.
 func (s *Selection) NamesOneKey() bool { return s.namesKeys(1) }

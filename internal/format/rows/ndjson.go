@@ -64,6 +64,14 @@ func (p *parser) row(unit []byte) error { return p.rowIn(unit, unit) }
 
 // rowIn is row for a unit whose reject would keep all of record.
 func (p *parser) rowIn(record, unit []byte) error {
+	if err := p.object(unit); err != nil {
+		return p.out.Reject(record, err)
+	}
+	return nil
+}
+
+// object is row, but rejects nothing.
+func (p *parser) object(unit []byte) error {
 	p.rest = unit
 	err := p.fields()
 	if p.skipSpace(); err == nil && len(p.rest) > 0 {
@@ -72,10 +80,7 @@ func (p *parser) rowIn(record, unit []byte) error {
 	if err == nil {
 		err = p.out.EndRow()
 	}
-	if err != nil {
-		return p.out.Reject(record, err)
-	}
-	return nil
+	return err
 }
 
 // fields reads an object into the row that is being built.

@@ -13,6 +13,10 @@ type Records struct {
 	*Builder
 	// SplitLines lets a record have an object on each line, unless the table KeepsValues.
 	SplitLines bool
+	// RejectsTombstones makes a reject of a keyed table's tombstone whose key is no fitting object. Otherwise a plain key
+	// is read too, and added to PlainKeys, and one that can't be read fails the write.
+	RejectsTombstones bool
+	PlainKeys         [][]byte
 
 	parser     parser
 	extraLines int64
@@ -94,6 +98,9 @@ func (r *Records) FramedJSON(record []byte, frame int) error {
 
 // JSONOf takes the one object that stands for a record. Its reject keeps the record.
 func (r *Records) JSONOf(record, object []byte) error { return r.parser.rowIn(record, object) }
+
+// Object makes a row of one object. It leaves a bad one to the caller.
+func (r *Records) Object(object []byte) error { return r.parser.object(object) }
 
 // File is that of the Builder.
 func (r *Records) File() (File, error) {

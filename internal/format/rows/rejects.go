@@ -52,6 +52,11 @@ type overLimit struct{ error }
 
 func (e overLimit) Unwrap() error { return e.error }
 
+// IsOverLimit reports whether err refuses a write for how much it holds.
+func IsOverLimit(err error) bool {
+	return errors.As(err, new(overLimit)) && !errors.Is(err, table.ErrTooManyKeys)
+}
+
 // Diverts reports whether b was made with Divert.
 func (b *Builder) Diverts() bool { return b.options.divert }
 

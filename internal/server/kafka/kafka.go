@@ -68,6 +68,7 @@ type Config struct {
 	Auth     auth.Authorizer
 	Topics   *topics.Service
 	Logs     *consume.Logs
+	Reader   Reader
 	Registry *registry.Client // optional
 	// Groups and Directory serve consumer groups.
 	Groups    *coordinator.Service

@@ -131,12 +131,12 @@ func (p *parsing) fit() (write.Write, error) {
 	lacks := errors.Is(err, errOutgrown) || errors.Is(err, table.ErrNotFound)
 	if errors.Is(err, table.ErrTooManyKeys) {
 		return w, errTooManyKeys
-	} else if err != nil && !lacks && route.Debezium {
-		return w, p.refusalOfEvents(ctx, &route, err)
+	} else if breaksContract := err != nil && !lacks && route.Debezium; breaksContract || errors.Is(err, framed.ErrTombstone) {
+		return w, p.checkedRefusal(ctx, &route, err)
 	} else if err != nil && !lacks {
 		return w, err
 	}
-	if lacks || w.UnknownNames || w.Rejects > 0 { // Only the catalog can say whether the topic evolves, or has an envelope.
+	if mightEvolve := w.Unfit > 0 && !route.Evolve; mightEvolve || lacks || w.UnknownNames || w.Rejects > 0 { // Only the catalog can say whether the topic evolves, or has an envelope.
 		if err := p.Topics.Refresh(ctx); err != nil {
 			return w, err
 		}
@@ -159,18 +159,19 @@ func (p *parsing) fit() (write.Write, error) {
 	return w, errMoved
 }
 
-func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error) {
+// parseRecords also returns the plain keys of the tombstones that it has read. See rows.Records for rejectsTombstones.
+func (p *parsing) parseRecords(root *table.Root, route *topics.Route, rejectsTombstones bool) (_ rows.File, plainKeys [][]byte, _ error) {
 	evolves := route.Evolve && !p.makesDo
 	if p.needs.Rescue = false; evolves && !p.needs.MetBy(root) {
-		return rows.File{}, errOutgrown
+		return rows.File{}, nil, errOutgrown
 	}
 	read, err := p.reader(root, route)
 	if err != nil {
-		return rows.File{}, err
+		return rows.File{}, nil, err
 	}
 	done, err := p.Account.Parse(p.ctx, p.client, len(p.list), rows.ValuesIn(root.Schema, p.list, int64(p.batch.NumRecords)), p.schemas != nil)
 	if err != nil {
-		return rows.File{}, err
+		return rows.File{}, nil, err
 	}
 	defer done()
 	options := []rows.Option{rows.WithIntake(root.Intake), rows.Stamp(p.sender, p.Clock())}
@@ -181,12 +182,13 @@ func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error
 		options = append(options, rows.OnlyRemovals)
 	}
 	out := rows.NewRecords(root.Schema, options...)
-	out.SplitLines = true
+	out.SplitLines, out.RejectsTombstones = true, rejectsTombstones
 	out.KeepKafka(table.PartitionNumbered(p.partition))
 	out.TrustNotes()
 	file, err := read(out, p.list.valuesFor(out, p.batch.FirstTimestamp))
-	if p.needs.Rescue = file.UnknownNames; evolves && p.needs.Rescue && !p.needs.MetBy(root) {
-		return rows.File{}, errOutgrown
+	keyHasMore := errors.Is(err, framed.ErrTombstone) && errors.Is(err, rows.ErrUnknownColumn)
+	if p.needs.Rescue = file.UnknownNames || keyHasMore; evolves && p.needs.Rescue && !p.needs.MetBy(root) {
+		return rows.File{}, nil, errOutgrown
 	}
-	return file, err
+	return file, out.PlainKeys, err
 }
