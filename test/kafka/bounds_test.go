@@ -18,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/turntable-db/turntable/internal/bench/producer"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
@@ -70,6 +71,28 @@ func TestABatchIsBoundedBeforeAndAfterDecompression(t *testing.T) {
 	c.conn.Write(binary.BigEndian.AppendUint32(nil, 3_000_000))
 	c.expectClosed(5 * time.Second)
 	s.expectRows(1)
+}
+
+// Java's producer may make the same batch again when it splits one.
+func TestAProducerIsAskedOnceToSplitABatchThatHoldsTooMuch(t *testing.T) {
+	s := start(t, 1, "TURNTABLE_MAX_BODY=1000000")
+	c, split := s.connect(0), []*kerr.Error{kerr.MessageTooLarge}
+	encoder, _ := zstd.NewWriter(nil)
+	id := c.newID()
+	padded := func(sequence int32, values ...int) producer.Batch {
+		b := batch(id, 0, sequence, values...)
+		for i := range b.Values {
+			b.Values[i] = append(b.Values[i], bytes.Repeat([]byte(" "), 600_000)...)
+		}
+		b.Compress = func(records []byte) ([]byte, int16) { return encoder.EncodeAll(records, nil), 4 }
+		return b
+	}
+	first, second := padded(0, 1, 2), padded(2, 3, 4)
+	c.send(first, second).expect(split, sendAgain)
+	c.send(padded(0, 1), padded(1, 2), second).expect(ok, ok, split)
+	c.send(second).expect(sendAgain)
+	c.send(second).expect([]*kerr.Error{kerr.RecordListTooLarge})
+	s.expectRows(1, 2)
 }
 
 func TestMetadataSpreadsPartitionsOverTheLiveNodes(t *testing.T) {

@@ -74,6 +74,7 @@ type conn struct {
 	turnedAway  []uint32         // see contested.go
 	reserved    map[numbers]bool // see reserved.go
 	noStarts    failedStarts     // see watermarks.go
+	fetches     bool             // Its streams are those of keepFetched.
 	silent      bool             // The request that is being started has acks=0.
 
 	// See joins.go. Only the reading goroutine uses asksVersions and follows.
@@ -85,6 +86,7 @@ type conn struct {
 
 	ordering sync.Mutex // see batch
 	commits  openCommits
+	splits   splits
 
 	mu        sync.Mutex
 	replies   []*reply // the first is being answered

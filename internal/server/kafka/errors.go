@@ -24,9 +24,9 @@ var (
 
 // codes is searched in order. Any other error is a node's failure to reach the catalog or the store.
 //
-// Three of Kafka's codes are avoided. After OUT_OF_ORDER_SEQUENCE_NUMBER or UNKNOWN_PRODUCER_ID,
-// producers send the same records under new numbers, which could land them twice. After
-// MESSAGE_TOO_LARGE, Java's splits the batch, and may do so for ever.
+// Two of Kafka's codes are avoided. After OUT_OF_ORDER_SEQUENCE_NUMBER or UNKNOWN_PRODUCER_ID,
+// producers send the same records under new numbers, which could land them twice.
+// Only splits.go gives MESSAGE_TOO_LARGE, after which Java's producer splits the batch, and could do so for ever.
 var codes = []struct {
 	err  error
 	code *kerr.Error
@@ -59,7 +59,7 @@ func (c *conn) noteRefusal(topic string, err error) {
 	}
 }
 
-// codeOf is the only place where an error becomes a code.
+// codeOf is the only place where an error becomes a code, but see splits.go.
 func codeOf(err error) *kerr.Error {
 	for _, c := range codes {
 		if errors.Is(err, c.err) {

@@ -109,6 +109,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 	if err != nil {
 		return err
 	}
+	b.divisible, b.checksum = records.Attributes&codecMask != uncompressed && records.NumRecords > 1, uint32(records.CRC)
 	if records.ProducerID < 0 {
 		c.awaitHandover()
 	}
@@ -245,6 +246,9 @@ func (c *conn) settle(r *reply) (failure *kerr.Error) {
 				c.keeping.shed(c.client)
 			}
 			code := codeOf(err)
+			if !r.silent && c.splits.ask(b, err) {
+				code = kerr.MessageTooLarge
+			}
 			c.batches.WithLabelValues(code.Message).Inc()
 			c.noteRefusal(topic.Topic, err)
 			p.BaseOffset, p.ErrorCode = -1, code.Code

@@ -42,6 +42,10 @@ type batch struct {
 	offset  int64         // once it has landed
 	claims  bool          // see claim.go
 
+	// See splits.go. It is divisible if it is compressed, and has several records.
+	divisible bool
+	checksum  uint32
+
 	// See untold.go. If it has rejoined, write is an earlier try's.
 	write    *begun
 	rejoined bool
