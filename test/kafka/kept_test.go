@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -9,26 +10,28 @@ import (
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
+// isLedBy returns a check that the client is told of so many brokers, and of so many leaders of the topic t.
+func (c client) isLedBy(brokers, want int) func() error {
+	return func() error {
+		response, err := c.conn.Call(&kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: new("t")}}})
+		c.must(err)
+		m, leading := response.(*kmsg.MetadataResponse), map[int32]bool{}
+		for _, p := range m.Topics[0].Partitions {
+			leading[p.Leader] = true
+		}
+		if len(m.Brokers) != brokers || len(leading) != want {
+			return fmt.Errorf("%d of %d brokers lead", len(leading), len(m.Brokers))
+		}
+		return nil
+	}
+}
+
 // However long the first node takes over a batch, no later one can overtake it, since the producer is never sent elsewhere.
 func TestEveryNodeNamesTheLeadersThatAPlainProducerHas(t *testing.T) {
 	s := start(t, 2)
-	leaders := func(c client, brokers, want int) func() error {
-		return func() error {
-			response, err := c.conn.Call(&kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: new("t")}}})
-			s.must(err)
-			m, leading := response.(*kmsg.MetadataResponse), map[int32]bool{}
-			for _, p := range m.Topics[0].Partitions {
-				leading[p.Leader] = true
-			}
-			if len(m.Brokers) != brokers || len(leading) != want {
-				return fmt.Errorf("%d of %d brokers lead", len(leading), len(m.Brokers))
-			}
-			return nil
-		}
-	}
 	former, other := s.connect(0), s.connect(1)
-	cluster.Eventually(t, patience, leaders(other, 2, 2))
-	cluster.Eventually(t, patience, leaders(former, 2, 2))
+	cluster.Eventually(t, patience, other.isLedBy(2, 2))
+	cluster.Eventually(t, patience, former.isLedBy(2, 2))
 	// These go where a producer would send them that had asked before the second node joined.
 	cluster.Eventually(t, patience, func() error {
 		for p := range int32(16) {
@@ -36,10 +39,36 @@ func TestEveryNodeNamesTheLeadersThatAPlainProducerHas(t *testing.T) {
 			b.Partition = p
 			former.send(b).expect(ok)
 		}
-		return leaders(other, 2, 1)()
+		return other.isLedBy(2, 1)()
 	})
-	s.must(leaders(former, 2, 1)())
-	s.must(leaders(s.connectAs(1, s.newToken("another", "append")), 2, 2)())
+	s.must(former.isLedBy(2, 1)())
+	s.must(s.connectAs(1, s.newToken("another", "append")).isLedBy(2, 2)())
 	s.must(former.conn.Close())
-	cluster.Eventually(t, patience, leaders(other, 2, 2))
+	cluster.Eventually(t, patience, other.isLedBy(2, 2))
+}
+
+// If a partition moved from a healthy node, both leaders would answer the consumer's fetches, and it would yield those records twice.
+func TestKafkaPythonsConsumerIsNotSentAwayFromANodeThatItFetchesFrom(t *testing.T) {
+	s := start(t, 2)
+	connect := func(node int) client {
+		c := s.dial(node)
+		_, err := c.conn.Call(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "kafka-python", ClientSoftwareVersion: "3.0.12"})
+		s.must(cmp.Or(err, c.conn.SignIn(s.Info().Token)))
+		return c
+	}
+	cluster.Eventually(t, patience, func() error { return cmp.Or(s.connect(0).isLedBy(2, 2)(), s.connect(1).isLedBy(2, 2)()) })
+	former, other := connect(0), connect(1)
+	cluster.Eventually(t, patience, other.isLedBy(2, 2))
+	cluster.Eventually(t, patience, func() error {
+		for p := range int32(16) { // as a consumer does that has asked before the second node joined
+			if _, _, _, err := former.fetchOnce("t", p, 0, 1<<20); err != nil {
+				return err
+			}
+		}
+		return other.isLedBy(2, 1)()
+	})
+	s.must(s.connect(1).isLedBy(2, 2)())
+	other.send(batch(-1, -1, -1, 1)).expect(ok) // A producer of the same name has no rival in it.
+	s.must(former.conn.Close())
+	cluster.Eventually(t, patience, other.isLedBy(2, 2))
 }

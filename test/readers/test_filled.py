@@ -5,7 +5,6 @@ import json
 
 import pyarrow
 import pytest
-
 import writers
 from test_statements import cluster_with, new_table
 

@@ -191,13 +191,17 @@ func (c *conn) readTopic(t *fetchedTopic, asked *kmsg.FetchRequestTopic, version
 		} else if p.Err == nil {
 			t.Partitions = append(t.Partitions, p)
 		}
+		if p.Err == nil && c.kafkaPython.Load() {
+			c.keepFetched(asked.Topic, p.Number)
+		}
 	}
 }
 
 func (c *conn) fetchedTopic(name string, t *fetchedTopic, refresh func() error) kmsg.FetchResponseTopic {
 	var moved error
 	if len(t.Partitions) > 0 {
-		moved = c.stillLeads(name, &t.route, t.Generation, refresh)
+		// If the node has begun to refuse writes while the fetch waited, the client may have asked another by now.
+		moved = cmp.Or(c.stillLeads(name, &t.route, t.Generation, refresh), c.Writes.Ready())
 	}
 	topic := kmsg.NewFetchResponseTopic()
 	topic.Topic, topic.Partitions = name, make([]kmsg.FetchResponseTopicPartition, len(t.partitions))

@@ -3,7 +3,13 @@
 """docs/kafka.md: in a table with `_turntable_value`, consumers get each record's key, value, headers and timestamp as they were sent, at the offset that
 its producer was told. Java's client and librdkafka send random bytes, JSON, tombstones and empty values to a topic that makes its own table.
 Both read them back after a killed node, renames, a delete and its erasure, and a restore without the catalog."""
-import base64, json, os, random, shutil, subprocess, time
+import base64
+import json
+import os
+import random
+import shutil
+import subprocess
+import time
 
 from _kafka_clients import brokers, consumer, producer
 from confluent_kafka import OFFSET_BEGINNING, TopicPartition

@@ -1,8 +1,8 @@
 """docs/reference/tables.md: filled columns need format 7, since a node of the last release would store what writers send for them.
 Until the upgrade is finished they are refused, and a topic makes its table without them."""
+import harness
 from _ingest_kafka import Connection, batch
 from _known_builds import THIS, build, restart
-import harness
 from harness import Cluster, expect, main, wait_until
 
 

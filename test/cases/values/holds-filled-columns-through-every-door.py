@@ -1,7 +1,10 @@
 # needs: readers
 """docs/tables.md: the nodes fill `_turntable_writer` and `_turntable_arrived`, and discard whatever a writer sends for a filled column.
 Each door sends forged values, through a node that knew the table before it had those columns. The columns then meet a key, alterations, deletes and retention."""
-import base64, datetime, io, json
+import base64
+import datetime
+import io
+import json
 
 import pyarrow
 from _ingest_kafka import Connection, batch
@@ -9,7 +12,7 @@ from harness import Cluster, expect, main, wait_until
 
 TYPES = {"_turntable_writer": "string", "_turntable_arrived": "timestamptz", "_turntable_value": "binary", "_turntable_error": "string"}
 FORGED = {"_turntable_writer": "boss", "_turntable_arrived": "2001-01-01T00:00:00Z", "_turntable_value": "Zm9yZ2Vk", "_turntable_error": "forged"}
-ODD = dict.fromkeys(TYPES, [{"of": "no type"}])
+ODD = {name: [{"of": "no type"}] for name in TYPES}
 
 
 def now():

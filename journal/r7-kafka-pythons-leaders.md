@@ -1,0 +1,23 @@
+# kafka-python yielded records twice when a partition moved
+
+**How it showed.** In a rolling restart of four nodes, `for record in consumer` yielded an offset twice without a rebalance. The case `kafka-pythons-loop-gets-records-twice-when-a-node-returns` showed it in 5 runs of 5, after 2 to 9 restarts.
+
+**The cause.** A partition moved from a healthy node to one that had returned. The client asked the new leader while its fetch still waited at the former one, and both answered. Its iterator moves the position only as it yields, so it took both answers.
+A Kafka broker refuses a waiting fetch once it no longer leads. Apache's broker was not run, so this was not taken for the client's fault.
+
+| option | verdict |
+| --- | --- |
+| Refuse a fetch of a partition that the node does not lead | A node does not know what it leads. That depends on the client, and on what its peers keep for it. |
+| Leader epochs | The same, and all nodes would have to agree on them. |
+| The new leader gives no records until the former fetch must have ended | Every new consumer would wait half a second for nothing. |
+| Hang up on the client after each join | A wrong guess: partitions also move long after a join, when the client's oldest connection closes. |
+| **Don't move a partition away from a node that the client fetches it from** | Chosen. `kept.go` did that already for producers without an id, so there is no new message. |
+
+The fetched partitions are kept under another name than the topic's, so that a producer with the same `client.id` finds no rival in them.
+A node that has begun to refuse writes is no broker any more, so it now also refuses a fetch that was waiting then.
+
+**What it costs.** This client does not spread out to new nodes until it connects again.
+
+**What is left.** A node that is paused just as it answers may deliver that answer after the client has gone elsewhere.
+
+**The tests** are that case, and `TestKafkaPythonsConsumerIsNotSentAwayFromANodeThatItFetchesFrom`.
