@@ -2,9 +2,10 @@
 from typing import Any
 
 from _outside_records import Topic
-from harness import Cluster
+from harness import Cluster, expect
 
 Event = dict[str, Any]
+PLACEHOLDER = "__debezium_unavailable_value"
 
 
 def _event(op: str, second: int, lsn: int, **rows: Event) -> Event:
@@ -19,14 +20,19 @@ def insert(second: int, key: int, essay: str) -> Event:
     return _event("c", second, 1000 + second, after={"id": key, "essay": essay})
 
 
-def move(second: int, old: int, new: int) -> list[Event]:
-    return [_event("d", second, 1000 + second, before={"id": old}), insert(second, new, "__debezium_unavailable_value")]
+def move(second: int, old: int, new: int, essay: str) -> list[Event]:
+    """Under REPLICA IDENTITY FULL. An essay of PLACEHOLDER gives the events without it."""
+    return [_event("d", second, 1000 + second, before={"id": old, "essay": essay}), insert(second, new, essay)]
 
 
 def essays_after(cluster: Cluster, log: list[Event], together: bool = False) -> dict[int, str]:
-    """Sends the events to a new table, together or one by one."""
+    """Sends the events to a new table, together or one by one. Each move is first offered with a placeholder, which must be refused."""
     topic = Topic(cluster, "id:long:required essay:string --key id", "--envelope debezium")
-    for some in [log] if together else [[event] for event in log]:
-        assert not topic.send(*some)
+    producer = topic.producer()
+    for before, event in zip([None, *log], log, strict=False):
+        if before and before["op"] == "d":
+            expect(topic.refusal(event | {"after": event["after"] | {"essay": PLACEHOLDER}}), "a placeholder was taken")
+        assert together or not topic.send(event, by=producer)
+    assert not together or not topic.send(*log, by=producer)
     assert not topic.rejects()
     return {row["id"]: row["essay"] for row in sorted(topic.rows(), key=lambda row: row["id"])}
