@@ -83,7 +83,7 @@ func benchCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("tables", "single-table")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "faults")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "flood-cpu")
-	cmd.AddCommand(benchReportCommand())
+	cmd.AddCommand(benchReportCommand(), benchRigCommand())
 	return cmd
 }
 
