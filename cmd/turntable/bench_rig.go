@@ -166,7 +166,7 @@ var (
 	rehearsalLoad = []string{
 		"--scale=0.004", "--tables=50", "--depots=3000", "--connections=300", "--warmup=4s", "--duration=90s", "--node-env=TURNTABLE_MEMORY=1GiB",
 	}
-	rehearsalEvents = []string{"rolling-restart@2s+5s", "kill@22s+4s", "pause-zone@34s+12s", "reconnect@56s+5s", "burst@63s+5s", "lose-store@72s"}
+	rehearsalEvents = []string{"rolling-restart@2s+5s", "kill@22s+4s", "pause-zone@34s+12s", "lose-store@52s", "reconnect@68s+5s", "burst@76s+5s"}
 )
 
 func rigRehearseCommand() *cobra.Command {

@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http/httptest"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/iotest"
+	"time"
 
+	"github.com/turntable-db/turntable/internal/bench/spread"
 	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
 	"github.com/turntable-db/turntable/internal/store"
 )
@@ -30,6 +34,8 @@ func TestEveryStore(t *testing.T) {
 			put(t, objectstest.Client(t, url, objectstest.Keys), "some/prefix-of-another", nil)
 			return objectstest.Client(t, url+"/turntable/some/prefix", objectstest.Keys)
 		},
+		"spread over three":       func(t *testing.T) store.Store { return spreadStore(t, 1) },
+		"spread, with two copies": func(t *testing.T) store.Store { return spreadStore(t, 2) },
 	}
 	if url := os.Getenv("TEST_STORE_URL"); url != "" {
 		stores["foreign"] = func(t *testing.T) store.Store {
@@ -55,6 +61,20 @@ func TestEveryStore(t *testing.T) {
 			})
 		}
 	}
+}
+
+func spreadStore(t *testing.T, copies int) store.Store {
+	config := spread.Config{Keys: objectstest.Keys, Copies: copies, Silence: time.Hour}
+	for range 3 {
+		config.Shards = append(config.Shards, strings.TrimPrefix(objectstest.Start(t), "http://"))
+	}
+	front, err := spread.NewFront(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewServer(front)
+	t.Cleanup(server.Close)
+	return objectstest.Client(t, server.URL, objectstest.Keys)
 }
 
 func random(n int) []byte {

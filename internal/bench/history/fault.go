@@ -157,8 +157,14 @@ func (s span) blamedFor(d delay, all []span) time.Duration {
 	return d.to - d.from
 }
 
-func toVictim(t Attempt, spans []span) bool {
-	return slices.ContainsFunc(spans, func(s span) bool { return s.victim[t.Node] && t.Answered > s.start && t.Sent < s.until })
+// victimSpan returns the fault, if any, whose victim an attempt went to.
+func victimSpan(t Attempt, spans []span) (*span, bool) {
+	for i := range spans {
+		if s := &spans[i]; s.victim[t.Node] && t.Answered > s.start && t.Sent < s.until {
+			return s, true
+		}
+	}
+	return nil, false
 }
 
 // waitsOfOthers has, for each write that did not begin with a victim, the time until it
@@ -169,7 +175,7 @@ func (r *Record) waitsOfOthers(spans []span) (waits []delay) {
 		begins[t.Write] = min(begins[t.Write], t.Sent)
 	}
 	for _, t := range r.Attempts {
-		if toVictim(t, spans) {
+		if _, toVictim := victimSpan(t, spans); toVictim {
 			fates[t.Write].Ended = min(fates[t.Write].Ended, t.Sent)
 		}
 	}
@@ -191,8 +197,11 @@ func (r *Record) refusalsOfOthers(spans []span) (refusals []delay) {
 	slices.SortFunc(byAnswer, func(a, b Attempt) int { return cmp.Compare(a.Answered, b.Answered) })
 	for _, t := range byAnswer {
 		d := failing[t.Node]
+		fault, toVictim := victimSpan(t, spans)
 		switch acknowledged := t.Outcome.Acknowledged(); {
-		case toVictim(t, spans) || acknowledged && (d == nil || t.Sent < d.from):
+		case toVictim && d != nil && d.from < fault.start: // It was a healthy node only until then.
+			refusals, failing[t.Node] = append(refusals, delay{d.from, fault.start}), nil
+		case toVictim || acknowledged && (d == nil || t.Sent < d.from):
 		case acknowledged:
 			refusals, failing[t.Node] = append(refusals, delay{d.from, t.Answered}), nil
 		case d == nil:

@@ -60,6 +60,10 @@ func TestStalls(t *testing.T) {
 			[][]Attempt{{attempt(b, 10, 11, 503), attempt(a, 11, 30, 0), attempt(c, 30, 31, 200)}, {attempt(b, 20, 21, 503)}, {attempt(b, 26, 27, 200)}},
 			17000, []Broken{Stalled},
 		},
+		"a refusal just before a node becomes a victim does not last through the fault": {
+			Fault{Victims: []string{"a"}},
+			[][]Attempt{{attempt(a, 8, 9, 503), attempt(b, 9, 11, 200)}, {attempt(a, 12, 12, 503)}, {attempt(a, 31, 32, 200)}, {attempt(a, 46, 47, 200)}}, 3000, nil,
+		},
 		"an outage counts from its end": {
 			Fault{Outage: true}, [][]Attempt{{attempt(b, 10, 20, 0), attempt(c, 20, 32, 200)}}, 2000, nil,
 		},

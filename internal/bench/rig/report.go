@@ -41,6 +41,9 @@ func (m *machine) gather(ctx context.Context, own *bench.Report) (*Report, error
 	spoil := func(format string, args ...any) {
 		own.Violations = append(own.Violations, history.Violationf(history.Unproven, format, args...))
 	}
+	if end := m.lookout.endBy(); end != 0 && end < m.Load.Warmup+m.Load.Duration {
+		spoil("the cluster collapsed, so the load ended after %.0f of its %.0f s", own.Duration, m.Load.Duration.Seconds())
+	}
 	for _, other := range m.machines {
 		var last status
 		if err := m.lookout.read(ctx, other, statusPath, gatherTimeout, &last); err != nil {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -31,7 +32,7 @@ type sample struct {
 	// Part is the CPU of its node, catalog member or store. Rig is that of its generator, or of its node's way to the store.
 	Part float64 `json:"part"`
 	Rig  float64 `json:"rig"`
-	// These are bytes: of its busiest network interface but loopback, and those that its part has written to disk.
+	// These are bytes: of its busiest network interface but loopback, and those that it has written to its disks.
 	Sent     float64 `json:"sent"`
 	Received float64 `json:"received"`
 	Written  float64 `json:"written"`
@@ -88,21 +89,27 @@ func (m *machine) readTotals() (s sample) {
 	if memory, err := fs.Meminfo(); err == nil && memory.MemTotalBytes != nil && memory.MemAvailableBytes != nil {
 		s.Memory = float64(*memory.MemTotalBytes - *memory.MemAvailableBytes)
 	}
-	s.Rig, _ = readProcess(fs, os.Getpid())
+	s.Written, s.Rig = bytesWritten(), cpuSeconds(fs, os.Getpid())
 	if part := m.part.Load(); part != nil {
-		s.Part, s.Written = readProcess(fs, part.Info().Processes[0].PID)
+		s.Part = cpuSeconds(fs, part.Info().Processes[0].PID)
 	}
 	return s
 }
 
-func readProcess(fs procfs.FS, pid int) (cpuSeconds, written float64) {
+func cpuSeconds(fs procfs.FS, pid int) float64 {
 	process, err := fs.Proc(pid)
 	if err != nil {
-		return 0, 0
+		return 0
 	}
 	stat, _ := process.Stat()
-	io, _ := process.IO()
-	return stat.CPUTime(), float64(io.WriteBytes)
+	return stat.CPUTime()
+}
+
+func bytesWritten() (bytes float64) {
+	text, _ := os.ReadFile("/proc/vmstat")
+	_, kib, _ := strings.Cut(string(text), "\npgpgout ")
+	_, _ = fmt.Sscan(kib, &bytes)
+	return bytes * 1024
 }
 
 // freeDisk returns the bytes that are left where dir is, or will be.
