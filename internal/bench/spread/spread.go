@@ -215,7 +215,7 @@ func (f *Front) askAll(shards []*shard, requestFor func(*shard) request) ([]whol
 	}
 	asking.Wait()
 	if answers = slices.DeleteFunc(answers, func(a whole) bool { return a.shard == nil }); len(answers) == 0 {
-		failures = append(failures, errLost)
+		return nil, cmp.Or(cmp.Or(failures...), errLost)
 	}
 	slices.SortStableFunc(answers, func(a, b whole) int { return b.StatusCode - a.StatusCode })
 	return answers, cmp.Or(failures...)
