@@ -112,6 +112,8 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.IntVar(&c.Shape.Depots, "depots", 0, "how many depots, over all shards; 30,000 by default")
 	flags.DurationVar(&c.Duration, "duration", time.Minute, "how long to measure; with --faults, by default as long as they take")
 	flags.DurationVar(&c.Warmup, "warmup", 10*time.Second, "load before that, which is checked but not timed")
+	// To see in minutes what grows with time. Off because it takes minutes itself, and room in the store (journal/r7-ageing.md).
+	flags.DurationVar(&c.Age, "age", 0, "begin on tables that are as they would be after so long under this load, such as 1h")
 	flags.DurationVar(&c.GiveUp, "give-up", time.Minute, "how long after it was due a write is still retried")
 	// To measure a cluster that is offered more than it can take (journal/3-overload.md).
 	flags.BoolVar(&c.Overload, "overload", false, "do not retry a write that got 429, to measure goodput")
@@ -249,6 +251,9 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 	}
 	if c.Retention != 0 && (c.Retention < 0 || len(c.Probes) > 0 || c.Followers.Count+c.Consumers.Groups > 0 || c.Shape.Shards > 1) {
 		return errors.New("--retention must be above 0, and can't be checked beside probes, faults, followers, consumers or other shards")
+	}
+	if c.Age < 0 || c.Age > 0 && (c.Retention != 0 || c.Door == bench.Kafka || c.Consumers.Groups > 0) {
+		return errors.New("--age must be above 0, and can't be used with --retention, --door kafka or --consumers")
 	}
 	if !slices.Contains([]string{bench.HTTP, bench.Gateway, bench.Kafka}, c.Door) || c.KafkaProducers < 0 {
 		return errors.New("--door must be http, gateway or kafka, and --kafka-producers not below 0")

@@ -43,6 +43,8 @@ type Config struct {
 	// StartAt, if set, is when the warm-up begins: the same moment for all shards.
 	StartAt          time.Time
 	Warmup, Duration time.Duration
+	// Age, if set, is for how long the load is to seem to have gone on before the warm-up. The first shard needs Plain for that.
+	Age time.Duration
 	// GiveUp is how long after it was due a write is still retried.
 	GiveUp time.Duration
 	// Overload drops a write that gets a 429 or no connection, so that the offered load stays what was asked for.
@@ -97,6 +99,7 @@ type run struct {
 	gateways      []gateway  // one for each node; nil for the other doors
 	kafka         *kafkaDoor // nil for HTTP
 	plan          *load.Plan
+	past          *load.Past      // nil without an Age
 	depots        *depots         // nil unless they have their own connections
 	bases         []uint64        // each table's version before the run
 	lateness      []time.Duration // by write: how long after it was due its goroutine ran
@@ -156,6 +159,9 @@ func Run(ctx context.Context, c Config) (*Report, *history.Record, error) {
 	} else if err != nil {
 		r.findings.Add(history.Violationf(history.Unproven, "%v", err))
 	}
+	if err := r.checkPast(ctx); err != nil {
+		r.findings.Add(history.Violationf(history.Unproven, "%v", err))
+	}
 	if c.Shape.Shards == 1 { // other shards may still be writing
 		r.checkClaims(ctx)
 	}
@@ -205,6 +211,9 @@ func prepare(ctx context.Context, c Config) (*run, error) {
 		}
 	}
 	if err := r.createTables(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.ageTables(ctx); err != nil {
 		return nil, err
 	}
 	return r, r.setRetention(ctx, fmt.Sprintf(`{"column": "scanned_at", "keep": %q}`, c.Retention))
@@ -270,6 +279,7 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 	if r.busy.Wait(); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
+	state := r.survey(ctx)
 	r.depots.hangUp()
 	for i, w := range r.plan.Writes[:due] {
 		r.record.Writes = append(r.record.Writes, history.Write{Due: w.Due, Rows: w.Rows, Table: w.Table})
@@ -288,7 +298,7 @@ func (r *run) drive(ctx context.Context) (*Report, error) {
 	r.reportFollowers(report, end)
 	r.reportConsumers(ctx, report, end)
 	report.Counters, report.Samples, report.UncountedNodes, report.NodePeakMiB = m.totals, m.samples, len(m.missed), peakMiB
-	report.Minutes = m.minutes
+	report.Minutes, report.State = m.minutes, state
 	return report, nil
 }
 

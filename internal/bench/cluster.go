@@ -77,7 +77,7 @@ func (c *cluster) callWith(ctx context.Context, node int, method, path, body str
 	}
 	maps.Copy(request.Header, header)
 	request.Header.Set("Authorization", c.bearer)
-	if body != "" {
+	if body != "" && header["Content-Type"] == nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
 	response, err := c.http.Do(request)

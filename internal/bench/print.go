@@ -67,6 +67,9 @@ func (r *Report) peak() (peak Sample) {
 // Title says in one line what was run.
 func (r *Report) Title() string {
 	title := fmt.Sprintf("%.0f writes/s to %d tables through %d nodes for %.0f s", r.Shape.Rate, r.Shape.Tables, r.Nodes, r.Duration)
+	if r.Age > 0 {
+		title += fmt.Sprintf(", aged by %.0f s", r.Age)
+	}
 	if len(r.Shape.Traffic) > 0 {
 		title += fmt.Sprintf(", traffic %v", r.Shape.Traffic)
 	}
@@ -182,6 +185,9 @@ func (r *Report) printCosts(w io.Writer) {
 	fmt.Fprintf(w, "peak size\tnodes %.0f MiB on average, %.0f at most", peak.NodeRSSMeanMiB, peak.NodeRSSMaxMiB)
 	if peak.CatalogMiB > 0 {
 		fmt.Fprintf(w, "; catalog %.0f MiB", peak.CatalogMiB)
+	}
+	if s := r.State; s != nil {
+		fmt.Fprintf(w, "\nhottest table's archive\t%s\nall tables\t%d have an archive, and their tails have %d versions", s.Hottest(), s.Archived, s.TailVersions)
 	}
 	fmt.Fprintf(w, "\nattempts\t%d: %d got 429, %d got 503, %d had an unknown outcome\n", c.Attempts, c.Overloaded, c.Unavailable, c.Unknown)
 	if c.Backlog > 0 {

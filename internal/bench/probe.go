@@ -16,7 +16,7 @@ import (
 const (
 	// ReadBack reads a write through another node as soon as it is acknowledged.
 	ReadBack = "read_back"
-	// Parcel looks up one parcel, from any time of the run, in the first table.
+	// Parcel looks up one parcel, from any time of the run or of its past, in the first table.
 	Parcel = "parcel"
 	// Lookup is Parcel, but nine times in ten for a parcel of the last minute.
 	Lookup = "lookup"
@@ -125,6 +125,9 @@ func (r *run) awaitHotWrites(ctx context.Context) ([]hotWrite, error) {
 }
 
 func (r *run) probeParcel(ctx context.Context) error {
+	if r.drawsPast() {
+		return r.findPastParcel(ctx, rand.IntN(len(r.links)), 0)
+	}
 	writes, err := r.awaitHotWrites(ctx)
 	if err != nil {
 		return err
@@ -133,13 +136,15 @@ func (r *run) probeParcel(ctx context.Context) error {
 }
 
 func (r *run) probeLookup(ctx context.Context) error {
+	if rand.IntN(10) == 0 {
+		return r.probeParcel(ctx)
+	}
 	writes, err := r.awaitHotWrites(ctx)
 	if err != nil {
 		return err
 	}
-	if since := writes[len(writes)-1].answered - time.Minute; rand.IntN(10) > 0 {
-		writes = writes[sort.Search(len(writes)-1, func(i int) bool { return writes[i].answered >= since }):]
-	}
+	since := writes[len(writes)-1].answered - time.Minute
+	writes = writes[sort.Search(len(writes)-1, func(i int) bool { return writes[i].answered >= since }):]
 	return r.findParcel(ctx, writes[rand.IntN(len(writes))].write, "")
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/bench/age"
 	"github.com/turntable-db/turntable/internal/bench/history"
 	"github.com/turntable-db/turntable/internal/bench/load"
 )
@@ -38,6 +39,7 @@ type Report struct {
 	Start      time.Time  `json:"start"`
 	Warmup     float64    `json:"warmup_seconds"`
 	Duration   float64    `json:"duration_seconds"`
+	Age        float64    `json:"age_seconds,omitempty"`
 	// FloodSeconds, FloodAfter and BestRate are those of Config.Flood.
 	FloodSeconds float64 `json:"flood_seconds,omitempty"`
 	FloodAfter   float64 `json:"flood_after_seconds,omitempty"`
@@ -65,6 +67,8 @@ type Report struct {
 	Samples  []Sample             `json:"samples"`
 	// Minutes, like Counters, is of the whole cluster.
 	Minutes []Minute `json:"minutes"`
+	// State, unless it is nil, is the cluster's when the load ended.
+	State *age.State `json:"state,omitempty"`
 }
 
 // Counts is what the clients counted.
@@ -103,7 +107,7 @@ type Second struct {
 func (r *run) report(end time.Duration) *Report {
 	report := &Report{
 		Shape: r.Shape, Shards: []int{r.Shape.Shard}, Nodes: len(r.Nodes), Conditions: r.Conditions, Start: r.record.Start,
-		Warmup: r.Warmup.Seconds(), Duration: (end - r.Warmup).Seconds(),
+		Age: r.Age.Seconds(), Warmup: r.Warmup.Seconds(), Duration: (end - r.Warmup).Seconds(),
 		FloodSeconds: r.Flood.Length.Seconds(), FloodAfter: r.Flood.After.Seconds(), BestRate: r.Flood.BestRate,
 		Counts: Counts{HeldBack: r.heldBack.Load()}, SharedReadBack: r.ShareReadBack,
 		Waits: Classes{}, ByTable: Classes{}, ByNode: Classes{}, Versions: map[string][2]uint64{},
@@ -226,6 +230,7 @@ func (r *Report) Merge(o *Report) error {
 	r.Shards = append(r.Shards, o.Shards...)
 	r.Violations = append(r.Violations, o.Violations...)
 	r.MergeStalls(o.Stalls)
+	r.State = cmp.Or(r.State, o.State)
 	c := &r.Counts
 	c.Due += o.Counts.Due
 	c.Acknowledged += o.Counts.Acknowledged
