@@ -52,14 +52,17 @@ class Client:
     def __exit__(self, *_):
         self.close()
 
-    def create_table(self, table, columns, required=(), units=None, *, key=(), newest_by=None):
+    def create_table(self, table, columns, required=(), units=None, *, key=(), newest_by=None, provenance=False):
         """Creates a table from {name: type}, a frame or a pyarrow.Schema, unless it is there already with these columns.
 
         Of a frame it takes the columns only. Use append for the rows. units is {name: unit}, as for set_unit.
         With key, which is a column or a list of them, the table shows one row for each key: that with the greatest
         newest_by, or else the last to land. Those columns are required. A row with "_turntable_deleted": True removes its key.
+        provenance adds the columns _turntable_writer and _turntable_arrived, in which the nodes note who wrote each row, and when.
         """
         columns = frames.columns_of(columns)
+        if provenance:
+            columns = {**columns, "_turntable_writer": "string", "_turntable_arrived": "timestamptz"}
         key = [key] if isinstance(key, str) else list(key)
         keyed = {name: value for name, value in {"key": key, "newest_by": newest_by}.items() if value}
         if unknown := set(required) - set(columns):
@@ -123,9 +126,12 @@ class Client:
         """Has engines read sorted copies of the larger files. A term is a column, or one such as "day(at)". No terms turn that off."""
         return self._alter("PATCH", table, "", {"sort_by": list(terms)}).json()
 
-    def drop_column(self, table, column):
-        """Drops a column from every version. It can't be undone."""
-        self._alter("DELETE", table, _column_path(column))
+    def drop_column(self, table: str, column: str, *, keep_copies: bool = False) -> None:
+        """Drops a column from every version. It can't be undone.
+
+        If its values may also be in the table's rejects or rescue column, it is refused unless keep_copies lets those stay.
+        """
+        self._alter("DELETE", table, _column_path(column) + "?keep_copies=true" * keep_copies)
 
     def describe(self, table):
         """Returns the table's name, columns, version and number of rows."""
@@ -599,18 +605,20 @@ class Client:
         """Returns a dict for each Kafka consumer group whose topics the token may read, with its members, positions and lag_rows."""
         return self._json("GET", "/v1/consumers")["groups"]
 
-    def delete(self, table, where, *, key=None, generation=None, rejects=False, remove_keys=False):
+    def delete(self, table, where, *, key=None, generation=None, rejects=False, remove_keys=False, keep_copies=False):
         """Removes the rows that match all the filters in where, and returns a Receipt that counts them.
 
         It applies to the table of that generation, by default the present one, and never to one that
         takes the name later. If you save a key for a later repeat, save generation(table) with it.
         With rejects it removes those instead of rows, by version, token and received_at.
         In a keyed table, a filter on the version, writer or arrival needs remove_keys, since no earlier row of those keys comes back.
+        While the table has rejects, which may hold the same values, a delete of rows is refused unless keep_copies lets those stay.
         """
         name = {"key": key or uuid.uuid4().hex, "generation": generation or self.generation(table)}
         headers = {"Idempotency-Key": name["key"], "Turntable-Generation": name["generation"]}
         path = f"{_path(table)}/{'rejects' if rejects else 'rows'}?{urlencode({'where': where}, doseq=True)}"
         path += "&remove_keys=true" if remove_keys else ""
+        path += "&keep_copies=true" * (keep_copies and not rejects)
         answer = self._nodes.request("DELETE", path, headers, None, name).json()
         return Receipt(answer["table"], answer["version"], answer["rows"], answer["duplicate"], former=answer.get("former", False))
 
