@@ -84,6 +84,7 @@ func benchCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("tables", "single-table")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "faults")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "flood-cpu")
+	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "foreign-store")
 	cmd.AddCommand(benchReportCommand())
 	return cmd
 }
@@ -172,6 +173,9 @@ func (f *benchFlags) registerCluster(flags *pflag.FlagSet) {
 	// For this and --store-max-mib, see the store's --max-puts, in store.go.
 	flags.Float64Var(&f.up.StoreThrottle.PutsPerSecond, "store-max-puts", 0, "the store answers 503 SlowDown beyond this many PUTs a second")
 	flags.Float64Var(&f.up.StoreThrottle.MiBPerSecond, "store-max-mib", 0, "the same, beyond this many MiB a second")
+	flags.Float64Var(&f.up.StoreThrottle.GetsPerSecond, "store-max-gets", 0, "the same, beyond this many reads a second of one table or of the packs; inf is no limit (default: 5500 if the profile is of S3 Standard)")
+	// See the store's --foreign, in store.go.
+	flags.BoolVar(&f.up.ForeignStore, "foreign-store", false, "the nodes treat the bundled store as they would MinIO or Ceph")
 	flags.DurationVar(&f.up.CatalogLatency, "catalog-latency", 0, "as for up; with --catalog, added to a plain commit's swap")
 	flags.DurationVar(&f.up.PeerLatency, "peer-latency", 0, "as for up")
 	flags.StringVar(&f.up.Turns, "turns", "", "as for up")
@@ -391,6 +395,12 @@ func conditions(c up.Config) string {
 	}
 	if t := c.StoreThrottle; t.PutsPerSecond > 0 || t.MiBPerSecond > 0 {
 		text += fmt.Sprintf("; the store throttles above %v PUTs/s or %v MiB/s (0 is no limit)", t.PutsPerSecond, t.MiBPerSecond)
+	}
+	if gets := c.StoreThrottle.GetsPerSecond; gets != 0 {
+		text += fmt.Sprintf("; the store throttles above %v reads/s", gets)
+	}
+	if c.ForeignStore {
+		text += "; a foreign store"
 	}
 	if c.Binary != "" {
 		text += "; binary " + c.Binary

@@ -73,7 +73,7 @@ func storeCommand() *cobra.Command {
 	// This and --store-profile make a benchmark on one machine wait as it would for cloud storage. They are off because they only add
 	// delay, so there is no gain to measure. Set one for benchmarks and tests (journal/r2-3-measuring-cost.md).
 	flags.DurationVar(&config.Latency, "latency", 0, "imitate cloud storage: add this to each request at the median, and five times this at p99")
-	flags.StringVar(&config.Profile, "store-profile", "", "in place of --latency: s3 or s3-together imitates S3 Standard, and s3-express S3 Express One Zone")
+	flags.StringVar(&config.Profile, "store-profile", "", "in place of --latency: s3, s3-together or s3-long-tail imitates S3 Standard, and s3-express S3 Express One Zone")
 	// Lets a store with the s3-express profile be a main store, which is no gain to measure. Off because real directory buckets list in no
 	// order (journal/r3-3-pack-stores.md), and tests must meet that. Turn it on for such a main store. No journal entry covers the flag.
 	flags.BoolVar(&config.OrderedListings, "ordered-listings", false, "list in order even with s3-express, as a main store must")
@@ -81,6 +81,9 @@ func storeCommand() *cobra.Command {
 	// no gain to measure. Set them for tests of overload (journal/r2-4-overload.md).
 	flags.Float64Var(&config.Throttle.PutsPerSecond, "max-puts", 0, "imitate a store that throttles: answer 503 SlowDown beyond this many PUTs a second")
 	flags.Float64Var(&config.Throttle.MiBPerSecond, "max-mib", 0, "the same, beyond this many MiB a second")
+	flags.Float64Var(&config.Throttle.GetsPerSecond, "max-gets", 0, "the same, beyond this many reads a second of one table or of the packs; inf is no limit (default: 5500 if the profile is of S3 Standard)")
+	// Shows what nodes pay on MinIO or Ceph. Off because it only takes away shortcuts and checks. Set it for benchmarks (journal/r7-a-store-that-flatters-less.md).
+	flags.BoolVar(&config.Foreign, "foreign", false, "pass for any S3 server, so that nodes make all the checks that they make of one")
 	flags.StringVar(&config.Keys.Access, "access-key", "", "the access key that may read and write")
 	flags.StringVar(&config.Keys.Secret, "secret-key", "", "its secret; set it as TURNTABLE_SECRET_KEY, since other users can see a command line")
 	flags.StringVar(&config.ReadOnlyKeys.Access, "read-access-key", "", "an access key that may only read")

@@ -71,7 +71,7 @@ func upCommand() *cobra.Command {
 	flags.StringVar(&cfg.Turns, "turns", "", "how nodes take turns: classic or shared (default shared)")
 	// For this and --store-profile, see the store's --latency, in store.go.
 	flags.DurationVar(&cfg.StoreLatency, "store-latency", 0, "imitate cloud storage: the median added to a store request, with five times that at p99")
-	flags.StringVar(&cfg.StoreProfile, "store-profile", "", "in place of --store-latency: s3 or s3-together imitates S3 Standard, and s3-express the latency of S3 Express")
+	flags.StringVar(&cfg.StoreProfile, "store-profile", "", "in place of --store-latency: s3, s3-together or s3-long-tail imitates S3 Standard, and s3-express the latency of S3 Express")
 	// See the node's --pack-stores, in node.go. Here all stores share one machine, so turn it on only to try or to measure them.
 	flags.IntVar(&cfg.PackStores, "pack-stores", 0, "3 keeps the packs in three more stores, which imitate S3 Express if the main store has any latency")
 	// For this and --peer-latency, see the node's flags, in node.go.

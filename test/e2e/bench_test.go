@@ -66,3 +66,33 @@ func TestBenchChecksTablesUnderDeletesAndRetention(t *testing.T) {
 	shell{t, t.TempDir()}.prints("bench --nodes 2 --rate 50 --tables 1 --warmup 1s --duration 8s --plain-rate 0 --retention 2s "+
 		"--node-env TURNTABLE_EPOCH_LENGTH=1s", "Every promise held")
 }
+
+func TestBenchComparesAnAgedClusterWithANewOne(t *testing.T) {
+	t.Parallel()
+	sh := shell{t, t.TempDir()}
+	sh.prints("bench --nodes 2 --rate 40 --tables 8 --warmup 1s --duration 2s --plain-rate 0 --probes parcel=20 --age 10m --drift --json run.json", "Grown at p99: ")
+	var report struct {
+		State age.State
+		Young struct{ State age.State }
+	}
+	if b, err := os.ReadFile(filepath.Join(sh.dir, "run.json")); err != nil || json.Unmarshal(b, &report) != nil {
+		t.Fatalf("%v: %s", err, b)
+	}
+	// The hottest table takes 5.4 writes of 20 rows a second, and its tail is never two minutes long.
+	if report.State.Rows < 50_000 || report.Young.State.Rows > 1000 {
+		t.Errorf("the clusters' states are %+v", report)
+	}
+}
+
+func TestNodesCheckAForeignStoreAfterEachUpload(t *testing.T) {
+	t.Parallel()
+	sh := shell{t, t.TempDir()}
+	sh.prints("bench --nodes 2 --rate 50 --tables 4 --warmup 1s --duration 2s --plain-rate 0 --foreign-store --json run.json", "Every promise held")
+	var report struct{ Counters map[string]float64 }
+	if b, err := os.ReadFile(filepath.Join(sh.dir, "run.json")); err != nil || json.Unmarshal(b, &report) != nil {
+		t.Fatalf("%v: %s", err, b)
+	}
+	if report.Counters["gets"] < report.Counters["packs"]/2 {
+		t.Errorf("the nodes have made %v reads for %v packs", report.Counters["gets"], report.Counters["packs"])
+	}
+}

@@ -79,7 +79,7 @@ func Archive(ctx context.Context, c Config) ([]Archived, error) {
 	if a.sizes, err = tables[0].measure(); err != nil {
 		return nil, err
 	}
-	group, building := errgroup.WithContext(ctx)
+	group, building := errgroup.WithContext(store.Patient(ctx))
 	group.SetLimit(tablesAtOnce)
 	for _, t := range tables {
 		group.Go(func() error {

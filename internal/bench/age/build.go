@@ -12,11 +12,12 @@ import (
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/maintain"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // fewWrites take no time to encode, so a job of those does not wait for a core.
-const fewWrites = 4096
+const fewWrites = 512
 
 // jobs makes one table's objects side by side.
 type jobs struct {
@@ -45,8 +46,18 @@ func (j jobs) start(first, last uint64, job func(context.Context) error) {
 			return err
 		}
 		defer j.cores.Release(cores)
-		return job(j.ctx)
+		return retry(j.ctx, job)
 	})
+}
+
+// retry allows for a machine that the ageing itself keeps so busy that the store's answers come late.
+func retry(ctx context.Context, job func(context.Context) error) error {
+	const tries = 4
+	err := job(ctx)
+	for i := 1; i < tries && store.IsTimeout(err) && ctx.Err() == nil; i++ {
+		err = job(ctx)
+	}
+	return err
 }
 
 // namer names objects as a checkpoint at the end of the past would. Garbage collection spares them until the epoch has got there.
@@ -94,7 +105,7 @@ func (t *agedTable) build(ctx context.Context) error {
 	if err := t.index(ctx, m); err != nil {
 		return err
 	}
-	return t.save(ctx, m)
+	return retry(ctx, func(ctx context.Context) error { return t.save(ctx, m.Clone()) })
 }
 
 // segment is either final and stored, or goes into the manifest's object.
@@ -131,10 +142,12 @@ func (t *agedTable) uploadFile(ctx context.Context, first, last uint64) (table.D
 	}()
 	f, err := t.encodeFile(w, first, last, func(rows.File) {})
 	w.CloseWithError(err)
-	from, to := t.writesOf(first, last)
-	t.Done.Add(to - from)
+	if err = cmp.Or(<-uploaded, err); err == nil {
+		from, to := t.writesOf(first, last)
+		t.Done.Add(to - from)
+	}
 	f.Object = key
-	return f, cmp.Or(<-uploaded, err)
+	return f, err
 }
 
 // encodeFile writes the data file of some versions, and shows each write's batch to seen.

@@ -47,11 +47,13 @@ type Config struct {
 	// Latency imitates cloud storage: each request takes this much longer at the median,
 	// log-normal, and five times this at p99.
 	Latency time.Duration
-	// Profile, in place of Latency, imitates a real store. It is ProfileS3 or ProfileExpress.
+	// Profile, in place of Latency, imitates a real store. It is one of Profiles.
 	Profile string
 	// OrderedListings leaves ProfileExpress only its latency, so that it can be a main store.
 	OrderedListings bool
 	Throttle        Throttle
+	// Foreign has it pass for any S3 server. See foreign.go.
+	Foreign bool
 	// AcceptLoss gives up the objects whose records in the log are damaged.
 	AcceptLoss bool
 }
@@ -65,6 +67,7 @@ type Server struct {
 	latency    time.Duration
 	profile    string
 	throttle   throttle
+	foreign    bool
 	started    time.Time
 	start      string        // see store.StartHeader
 	phase      time.Duration // sets its slow moments apart from other stores'
@@ -79,7 +82,7 @@ func Open(c Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		latency: c.Latency, profile: c.Profile, throttle: newThrottle(c.Throttle), started: time.Now(), clientsBytes: clientsBytes,
+		latency: c.Latency, profile: c.Profile, throttle: newThrottle(c.Throttle, c.Profile), foreign: c.Foreign, started: time.Now(), clientsBytes: clientsBytes,
 		start: strconv.FormatUint(rand.Uint64(), 36), phase: rand.N(s3SlowEvery), unordered: c.Profile == ProfileExpress && !c.OrderedListings,
 		accounts: map[string]*account{c.Keys.Access: newAccount(c.Keys, nil)}, sessionKey: []byte("sessions " + c.Keys.Secret),
 	}
@@ -153,22 +156,24 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == HealthPath {
 		return
 	}
-	if r.URL.Path == "/" {
+	if r.URL.Path == "/" && !s.foreign {
 		w.Header().Set(store.BundledHeader, "true")
 	}
 	time.Sleep(s.delay(r))
-	c := &call{w: w, r: r, conn: connOf(r)}
+	c := &call{w: Paced(s.profile, w, r), r: r, conn: connOf(r)}
 	if r.URL.RawQuery != "" {
 		c.query = r.URL.Query()
 	}
 	err := s.authenticate(c)
-	if err == nil && c.policy == nil {
+	if err == nil && c.policy == nil && !s.foreign {
 		s.tellRoom(c)
 	}
 	if err == nil {
 		err = s.throttle.allow(r)
 	}
-	if err == nil {
+	if err == nil && s.foreign {
+		err = s.routeForeign(c)
+	} else if err == nil {
 		err = s.route(c)
 	}
 	if err != nil {

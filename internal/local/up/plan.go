@@ -38,6 +38,7 @@ type Config struct {
 	StoreProfile   string
 	PackStores     int // 0 or 3; by default as many as Dir has
 	StoreThrottle  objects.Throttle
+	ForeignStore   bool // as objects.Config.Foreign
 	CatalogLatency time.Duration
 	PeerLatency    time.Duration
 	OwnAddresses   bool
@@ -319,11 +320,17 @@ func (c *Config) plan(tr *trust.Trust, leash string) Info {
 	if t := c.StoreThrottle; t != (objects.Throttle{}) {
 		storeArgs = append(storeArgs, fmt.Sprint("--max-puts=", t.PutsPerSecond), fmt.Sprint("--max-mib=", t.MiBPerSecond))
 	}
-	add(RoleStore, RoleStore, "http", storeOffset, forStore, storeArgs...)
+	if gets := c.StoreThrottle.GetsPerSecond; gets != 0 {
+		storeArgs = append(storeArgs, fmt.Sprint("--max-gets=", gets))
+	}
 	var packArgs []string
 	if c.StoreProfile != "" || c.StoreLatency != 0 {
 		packArgs = []string{"--store-profile", objects.ProfileExpress}
 	}
+	if c.ForeignStore {
+		storeArgs, packArgs = append(storeArgs, "--foreign"), append(packArgs, "--foreign")
+	}
+	add(RoleStore, RoleStore, "http", storeOffset, forStore, storeArgs...)
 	for i := range c.PackStores {
 		add(RolePackStore, partName(RolePackStore, i), "http", storeOffset+1+i, forStore, packArgs...)
 	}
