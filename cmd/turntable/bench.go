@@ -17,6 +17,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/bench"
 	"github.com/turntable-db/turntable/internal/bench/fault"
+	"github.com/turntable-db/turntable/internal/bench/history"
 	"github.com/turntable-db/turntable/internal/bench/load"
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/local/up"
@@ -40,7 +41,7 @@ type benchFlags struct {
 	singleTable        bool
 	burst              time.Duration
 	reconnect          time.Duration
-	realDepots         bool
+	realDepots, drift  bool
 	traffic            []string
 	shard, startAt     string
 	faults             []string
@@ -84,6 +85,8 @@ func benchCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "faults")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "flood-cpu")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "foreign-store")
+	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "drift")
+	cmd.MarkFlagsMutuallyExclusive("dir", "drift")
 	cmd.AddCommand(benchReportCommand())
 	return cmd
 }
@@ -118,6 +121,7 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.Warmup, "warmup", 10*time.Second, "load before that, which is checked but not timed")
 	// To see in minutes what grows with time. Off because it takes minutes itself, and room in the store (journal/r7-ageing.md).
 	flags.DurationVar(&c.Age, "age", 0, "begin on tables that are as they would be after so long under this load, such as 1h")
+	flags.BoolVar(&f.drift, "drift", false, "with --age: run the load on a new cluster first, and show which stages of the wait have grown")
 	flags.DurationVar(&c.GiveUp, "give-up", time.Minute, "how long after it was due a write is still retried")
 	// To measure a cluster that is offered more than it can take (journal/3-overload.md).
 	flags.BoolVar(&c.Overload, "overload", false, "do not retry a write that got 429, to measure goodput")
@@ -267,6 +271,9 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 	if c.Retention != 0 && (c.Retention < 0 || len(c.Probes) > 0 || c.Followers.Count+c.Consumers.Groups > 0 || c.Shape.Shards > 1) {
 		return errors.New("--retention must be above 0, and can't be checked beside probes, faults, followers, consumers or other shards")
 	}
+	if f.drift && (c.Age == 0 || c.Shape.Shards > 1) {
+		return errors.New("--drift needs an --age, and no other shards")
+	}
 	if c.Age < 0 || c.Age > 0 && (c.Retention != 0 || c.Door == bench.Kafka || c.Consumers.Groups > 0) {
 		return errors.New("--age must be above 0, and can't be used with --retention, --door kafka or --consumers")
 	}
@@ -307,26 +314,50 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 	if err := f.settle(cmd.Flags()); err != nil {
 		return err
 	}
+	var young *bench.Report
+	if f.drift {
+		first := *f
+		first.config.Age = 0
+		var err error
+		if young, _, err = first.measure(cmd); err != nil {
+			return err
+		}
+	}
+	report, record, err := f.measure(cmd)
+	if err != nil {
+		return err
+	}
+	if young != nil {
+		report.CompareWith(young)
+	}
+	if f.record != "" {
+		err = bench.SaveRecord(f.record, record)
+	}
+	return errors.Join(err, f.output.write(cmd, report))
+}
+
+// measure makes one run, on a cluster of its own unless it was given one.
+func (f *benchFlags) measure(cmd *cobra.Command) (*bench.Report, *history.Record, error) {
 	ctx, c := cmd.Context(), &f.config
 	c.Progress, c.OwnProcess = cmd.ErrOrStderr(), true
 	switch {
 	case len(f.urls) > 0:
 		if err := f.aimAtURLs(ctx); err != nil {
-			return err
+			return nil, nil, err
 		}
 	case f.clusterFile != "":
 		info, err := up.ReadInfo(filepath.Clean(strings.TrimSuffix(f.clusterFile, "cluster.json")))
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		if err := f.aimAt(ctx, info); err != nil {
-			return err
+			return nil, nil, err
 		}
 	default:
 		stop, err := f.startCluster(ctx)
 		defer stop()
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 	}
 	report, record, err := bench.Run(ctx, *c)
@@ -335,13 +366,7 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 			cmd.PrintErrln("the plain commits' objects are left in the store, under bench/:", err)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	if f.record != "" {
-		err = bench.SaveRecord(f.record, record)
-	}
-	return errors.Join(err, f.output.write(cmd, report))
+	return report, record, err
 }
 
 // startCluster starts the run's own cluster. stop is to be called even after an error.

@@ -98,11 +98,12 @@ func (r *run) makePast(ctx context.Context) (err error) {
 	if r.past, err = load.NewPast(r.Shape, r.Age, note.Start); err != nil {
 		return err
 	}
-	if r.OwnProcess {
+	if r.OwnProcess { // Each core has 100 MB of names in hand.
+		defer debug.SetGCPercent(debug.SetGCPercent(100))
 		defer debug.FreeOSMemory()
 	}
 	var done atomic.Int64
-	stop := r.every(progressGap, func() {
+	stop := r.every(2*progressGap, func() {
 		r.progressf("ageing: %d of about %.0f writes", done.Load(), r.Shape.Rate*r.Age.Seconds())
 	})
 	defer stop()

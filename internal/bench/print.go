@@ -92,6 +92,7 @@ func (r *Report) WriteText(out io.Writer) error {
 	r.printWaits(&b)
 	r.printStages(&b)
 	r.printMinutes(&b)
+	r.printDrift(&b)
 	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 	r.printCosts(w)
 	if len(r.Stalls) > 0 {

@@ -138,7 +138,7 @@ func (r *run) awaitHotWrites(ctx context.Context) ([]hotWrite, error) {
 
 func (r *run) probeParcel(ctx context.Context) error {
 	if r.drawsPast() {
-		return r.findPastParcel(ctx, rand.IntN(len(r.links)), 0)
+		return r.findPastParcel(ctx, r.unlessShunned(rand.IntN(len(r.links))), 0)
 	}
 	writes, err := r.awaitHotWrites(ctx)
 	if err != nil {

@@ -73,6 +73,7 @@ type Report struct {
 	Minutes []Minute `json:"minutes"`
 	// State, unless it is nil, is the cluster's when the load ended.
 	State *age.State `json:"state,omitempty"`
+	Young *Young     `json:"young,omitempty"` // see CompareWith
 }
 
 // Counts is what the clients counted.

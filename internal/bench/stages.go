@@ -31,6 +31,10 @@ var stageTitles = [][2]string{
 	{"swap", "one catalog transaction"}, {stageCollector, "one garbage collection"},
 }
 
+func titleOf(name string) string {
+	return stageTitles[slices.IndexFunc(stageTitles, func(t [2]string) bool { return t[0] == name })][1]
+}
+
 // Stages has how far all the nodes' histograms of each stage have risen. An older node has only the coarse stages.
 type Stages map[string]*Histogram
 
@@ -134,7 +138,7 @@ func (r *Report) printStages(out io.Writer) {
 	}
 	fmt.Fprintf(out, "\n%-32s %9s %9s %9s %9s %9s\n", "stages in ms, by the nodes", "count", "mean", "p50", "p99", "p99.9")
 	for _, f := range all {
-		title := stageTitles[slices.IndexFunc(stageTitles, func(t [2]string) bool { return t[0] == f.Stage })][1]
+		title := titleOf(f.Stage)
 		if f.Stage == stageMessages {
 			fmt.Fprintf(out, "%-32s %9s %9.1f\n", title, "", f.Mean)
 		} else {

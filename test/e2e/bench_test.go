@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/bench"
+	"github.com/turntable-db/turntable/internal/bench/age"
 	"github.com/turntable-db/turntable/internal/write/stage"
 )
 

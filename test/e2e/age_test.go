@@ -1,4 +1,4 @@
-package age_test
+package e2e
 
 import (
 	"fmt"
@@ -21,30 +21,28 @@ import (
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
-func TestMain(m *testing.M) { cluster.Main(m) }
-
-func must(t *testing.T, err error) {
-	if t.Helper(); err != nil {
-		t.Fatal(err)
-	}
-}
-
 // The limits are shrunk, so that an hour at a low rate has final files and runs, chains, lookup indexes, a manifest chunk and expired keys.
 func TestAgedTablesAreAsIfWritten(t *testing.T) {
+	t.Parallel()
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
 	c := cluster.Start(t, up.Config{Nodes: 2})
 	info, ctx, api := c.Info(), t.Context(), c.Caller("node-1", time.Minute)
 	secrets, err := trust.New(info.Secret)
-	must(t, err)
+	must(err)
 	objects, err := store.Open(ctx, store.Config{URL: info.Store.Endpoint + "/" + info.Store.Bucket, AccessKey: info.Store.AccessKey, SecretKey: info.Store.SecretKey})
-	must(t, err)
+	must(err)
 	defer objects.Close()
 	client, err := catalog.Open(catalog.Config{Endpoints: info.Catalog.Endpoints, TLS: secrets.ClientTLS()})
-	must(t, err)
+	must(err)
 	defer client.Close()
 
 	shape := load.Shape{Rate: 30, Tables: 6, Depots: 600, Names: load.Mixed, PeakDay: true, Shard: 1, Shards: 1}
 	past, err := load.NewPast(shape, time.Hour, time.Now().Add(-time.Hour))
-	must(t, err)
+	must(err)
 	config := age.Config{Catalog: client, Store: objects, Past: past, Node: "ageing", Limits: maintain.DefaultLimits.WithFileBytes(256 << 10)}
 	config.Limits.RunNames, config.Limits.SegmentBytes, config.Limits.ChunkEntries = 2000, 128<<10, 32
 	for i := range shape.Tables {
@@ -52,12 +50,12 @@ func TestAgedTablesAreAsIfWritten(t *testing.T) {
 		api.Expect(t, http.StatusCreated, http.MethodPut, "/v1/tables/"+config.Tables[i], load.Schema)
 	}
 	archived, err := age.Archive(ctx, config)
-	must(t, err)
+	must(err)
 
 	hot, err := client.Read(ctx, "t0", 0)
-	must(t, err)
+	must(err)
 	m, err := archive.New(objects).Manifest(ctx, hot.Root)
-	must(t, err)
+	must(err)
 	chunked, _ := m.Chunked()
 	keys, producers := m.Segments[archive.Keys], m.Segments[archive.Producers]
 	if chunked == 0 || len(archive.LookupIndexes(m.Files)) < 2 || !producers[1].Chained || keys[0].First == 1 || hot.Epoch < 120 {

@@ -1,0 +1,1 @@
+# An hour of age in minutes
