@@ -39,7 +39,7 @@ func (f Forecast) TailLasts(rate float64, bytes int64, chance float64) time.Dura
 
 // Compact does to the lists of m what follows a checkpoint in an epoch. Its files and segments need only their versions and sizes.
 func (f Forecast) Compact(m *archive.Manifest, now table.Epoch) {
-	forget(m, now)
+	m.Segments[archive.Keys] = m.Segments[archive.Keys][m.ExpiredKeys(now):] // without the few epochs in which they lapse
 	small, large := f.compactions(m, 0)
 	all := slices.Concat(small, large)
 	slices.SortFunc(all, func(a, b *compaction) int { return b.from - a.from }) // so that none moves another's inputs
