@@ -25,8 +25,8 @@ var rigLoad = []string{"--peak-day", "--warmup=30s", "--zones=3", "--store-profi
 // notForRigs are the benchmark's flags that a rig would otherwise pass over in silence.
 var notForRigs = []string{
 	"shard", "start-at", "faults", "fault-length", "outside-faults", "fault-log", "flood-cpu", "retention", "plain-rate", "floor-rate",
-	"nodes", "cloud", "catalog-members", "store-latency", "pack-stores", "store-max-puts", "store-max-mib", "store-max-gets", "turns", "node-cores",
-	"own-addresses", "base-port", "dir", "cluster", "urls", "token", "ca-file", "catalog", "store", "secret", "secret-file", "age",
+	"nodes", "cloud", "catalog-members", "store-latency", "pack-stores", "store-max-puts", "store-max-mib", "turns", "node-cores",
+	"own-addresses", "base-port", "dir", "cluster", "urls", "token", "ca-file", "catalog", "store", "secret", "secret-file", "drift",
 }
 
 func benchRigCommand() *cobra.Command {

@@ -53,6 +53,12 @@ func (m *machine) generate(ctx context.Context) (*Report, error) {
 	if len(m.events) > 0 {
 		c.Faults = g
 	}
+	if m.place == 0 { // It ages the tables, if the plan says so, and notes the catalog's size.
+		var err error
+		if c.Plain, err = m.openBackends(ctx); err != nil {
+			return nil, err
+		}
+	}
 	report, _, err := bench.Run(ctx, c)
 	if err := g.saving.Wait(); err != nil {
 		m.note("could not save its record: %v", err)

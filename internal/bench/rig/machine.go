@@ -25,8 +25,6 @@ type Run struct {
 	// Load and Cluster are what the plan's Flags say.
 	Load    bench.Config
 	Cluster up.Config
-	// Foreign is spread.Config's.
-	Foreign bool
 
 	machines []Machine
 	events   []event

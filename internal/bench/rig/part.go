@@ -5,17 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/bench/history"
-	"github.com/turntable-db/turntable/internal/bench/spread"
 	"github.com/turntable-db/turntable/internal/local/up"
 )
 
@@ -26,12 +22,10 @@ func (m *machine) runPart(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if m.Role == up.RoleNode {
-		// With a heap of nothing but packs on their way, the front would collect garbage after every few. These bytes are never touched.
-		defer runtime.KeepAlive(make([]byte, 128<<20))
 		if err := m.awaitReady(ctx, up.RoleCatalog, up.RoleStore); err != nil {
 			return err
 		}
-		if err := m.serveFront(ctx); err != nil {
+		if err := m.serveNode(ctx); err != nil {
 			return err
 		}
 	}
@@ -68,36 +62,6 @@ func (m *machine) awaitPart(ctx context.Context, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	return m.part.Load().AwaitReady(ctx, m.Name)
-}
-
-// serveFront serves the whole store to this machine's node, until ctx ends.
-func (m *machine) serveFront(ctx context.Context) error {
-	config := spread.Config{
-		Copies: m.Copies, Silence: spread.DefaultSilence, Profile: m.Cluster.StoreProfile, Foreign: m.Foreign,
-		OnLoss: func(shard string) { m.note("gave up the store at %s, and went on with one copy of its objects", shard) },
-	}
-	config.Keys.Access, config.Keys.Secret = m.trust.StoreKeys()
-	for _, store := range m.withRole(up.RoleStore) {
-		config.Shards = append(config.Shards, store.address(servicePort))
-	}
-	front, err := spread.NewFront(ctx, config)
-	if err != nil {
-		return err
-	}
-	listener, err := net.Listen("tcp", m.local(frontPort))
-	if err != nil {
-		return err
-	}
-	server := &http.Server{Handler: front, ReadHeaderTimeout: time.Minute}
-	go func() { _ = server.Serve(listener) }() // It ends with Close.
-	go func() {
-		if start, err := m.awaitStart(ctx); err == nil {
-			front.CountFrom(start)
-		}
-		<-ctx.Done()
-		_ = server.Close() // Nothing is lost with it.
-	}()
-	return nil
 }
 
 // process returns the command of this machine's part.

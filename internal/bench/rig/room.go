@@ -27,7 +27,7 @@ func (r *Run) Needs() Needs {
 	c := r.Load
 	length, extra := c.Warmup+c.Duration, max(c.Flood.Rate-c.Shape.Rate, 0)*c.Flood.Length.Seconds()
 	writes, packed := c.Shape.Rate*length.Seconds()+extra, c.Shape.Rate*min(length, packLife).Seconds()+extra
-	stored := (packed*packBytes + writes*lastingBytes) * float64(r.Copies)
+	stored := (packed*packBytes + (writes+c.Shape.Rate*c.Age.Seconds())*lastingBytes) * float64(r.Copies)
 	if !c.Shape.PeakDay {
 		stored *= harrowgateFactor
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/bench/history"
+	"github.com/turntable-db/turntable/internal/bench/spread"
 )
 
 // phase is how far a machine has come. It only rises.
@@ -37,6 +38,8 @@ type status struct {
 	// EndBy, which counts from that start, is set by a generator that has seen the cluster collapse.
 	EndBy  time.Duration `json:"end_by,omitempty"`
 	Played []played      `json:"played,omitempty"`
+	// Reads is what its node has lately asked of the store.
+	Reads spread.Demand `json:"reads,omitempty"`
 	// Troubles spoil the run. Notes don't.
 	Troubles []history.Violation `json:"troubles,omitempty"`
 	Notes    []string            `json:"notes,omitempty"`

@@ -48,6 +48,8 @@ type Config struct {
 	Silence time.Duration
 	// Profile is one of the bundled store's, or empty. The shards' own time counts toward its latency.
 	Profile string
+	// ReadLimit is how many reads a second each partition takes, through all fronts that call ShareReads. Zero is no limit.
+	ReadLimit float64
 	// Foreign has the nodes check the store after each change, as they do with MinIO or Ceph. Otherwise they don't, as with Amazon S3.
 	Foreign bool
 	// OnLoss hears of the shard that is given up.
@@ -60,6 +62,7 @@ type Front struct {
 	shards    []*shard
 	transport *http.Transport
 	signer    *v4.Signer
+	throttle  *throttle
 	began     atomic.Pointer[time.Time]
 	lostOne   atomic.Bool
 }
@@ -70,7 +73,7 @@ func NewFront(ctx context.Context, c Config) (*Front, error) {
 		return nil, fmt.Errorf("a store of %d shards cannot keep %d copies: it keeps 1 or 2, on different shards", len(c.Shards), c.Copies)
 	}
 	f := &Front{
-		Config: c, signer: v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
+		Config: c, throttle: newThrottle(c.ReadLimit), signer: v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, DisableCompression: true, WriteBufferSize: 64 << 10},
 	}
 	f.CountFrom(time.Now())
@@ -122,6 +125,11 @@ func (f *Front) ServeHTTP(w http.ResponseWriter, client *http.Request) {
 		refuse(w, http.StatusBadRequest, "IncompleteBody", err)
 		return
 	}
+	if reads := r.Method == http.MethodGet || r.Method == http.MethodHead; reads && !f.throttle.allow(objects.Partition(client)) {
+		time.Sleep(time.Until(due))
+		refuse(w, http.StatusServiceUnavailable, "SlowDown", errors.New("please reduce your request rate"))
+		return
+	}
 	answer, err := f.route(r)
 	if err != nil {
 		refuse(w, http.StatusServiceUnavailable, "ServiceUnavailable", err)
@@ -134,7 +142,7 @@ func (f *Front) ServeHTTP(w http.ResponseWriter, client *http.Request) {
 		w.Header().Set(store.CheckedHeader, "true")
 	}
 	w.WriteHeader(answer.StatusCode)
-	if _, err := io.Copy(w, answer.Body); err != nil {
+	if _, err := io.Copy(objects.Paced(f.Profile, w, client), answer.Body); err != nil {
 		panic(http.ErrAbortHandler) // which breaks the connection, so that the client does not take a part for the whole
 	}
 }

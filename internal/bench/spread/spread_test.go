@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/local/objects"
@@ -143,6 +144,30 @@ func TestAFrontImitatesAmazonOrAForeignStore(t *testing.T) {
 			t.Errorf("a PUT took only %v", took)
 		}
 	}
+}
+
+func TestFrontsShareAPartitionsReads(t *testing.T) {
+	const limit = 10
+	allowed := func(f *Front, partition uint32) (n int) {
+		for range 10 * limit {
+			if f.throttle.allow(partition) {
+				n++
+			}
+		}
+		return n
+	}
+	synctest.Test(t, func(t *testing.T) {
+		fronts := []*Front{{throttle: newThrottle(limit)}, {throttle: newThrottle(limit)}}
+		demands := make([]Demand, 2)
+		for second := range 6 {
+			shared, own := allowed(fronts[0], 1)+allowed(fronts[1], 1), allowed(fronts[0], 2)
+			if own != limit || second > 3 && shared != limit {
+				t.Errorf("in second %d, two fronts took %d reads of one partition, and one took %d of another", second, shared, own)
+			}
+			time.Sleep(time.Second)
+			demands[0], demands[1] = fronts[0].ShareReads(demands[1]), fronts[1].ShareReads(demands[0])
+		}
+	})
 }
 
 func TestAFrontTakesOnlyTheNodesAccessKey(t *testing.T) {

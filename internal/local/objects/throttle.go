@@ -53,9 +53,7 @@ func newThrottle(c Throttle, profile string) throttle {
 		return rate.NewLimiter(rate.Limit(perSecond), max(int(perSecond), 1))
 	}
 	t := throttle{puts: limiter(c.PutsPerSecond), bytes: limiter(c.MiBPerSecond * (1 << 20))}
-	if c.GetsPerSecond == 0 && isStandard(profile) {
-		c.GetsPerSecond = s3GetsPerSecond
-	}
+	c.GetsPerSecond = c.ReadLimit(profile)
 	for len(t.gets) < partitions && c.GetsPerSecond > 0 && !math.IsInf(c.GetsPerSecond, 1) {
 		t.gets = append(t.gets, limiter(c.GetsPerSecond))
 	}
