@@ -165,8 +165,8 @@ func LeadOf(object string) Epoch {
 func SparedObjects(c *Change, writes []Write) (objects []string) {
 	if c.Manifest != "" {
 		return []string{c.Manifest}
-	} else if c.Removal != nil && c.Removal.Marker != "" {
-		return []string{c.Removal.Marker} // An update's parts are stored before it.
+	} else if c.Removal != nil && c.Removal.Marker != "" && !endsInTombstones(writes) {
+		return []string{c.Removal.Marker} // An update's parts are stored before it, and a delete's after it.
 	}
 	for i := range writes {
 		if writes[i].Name.Kind == ByPart && (i+1 == len(writes) || writes[i+1].Name.Kind != ByPart) {

@@ -60,7 +60,7 @@ func (e Epoch) ClosedAt(now Epoch) bool { return now >= e+OpenEpochs }
 // Kind is what a version did.
 type Kind uint8
 
-// The kinds of version. Only an Append and an Update add rows.
+// The kinds of version. Only an Append and an Update add rows, but for tombstones.go.
 const (
 	Append Kind = iota + 1
 	AddColumn
@@ -127,7 +127,7 @@ type Record struct {
 	Rejects   RejectCounts // after it
 	// Writes are in the order that their rows are read. A version that is no Append starts with
 	// one without rows, so that it too lands exactly once. See Removal for its file. Only an
-	// Update has more, which are that one's parts.
+	// Update and a removal with tombstones have more, which are that one's parts.
 	Writes []Write
 	Change Change // unless Kind is Append
 

@@ -434,7 +434,7 @@ func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
 			a.Rows, a.Write.File = ids, fileOf(ids)
 		}
 		// While there is room it shares a pack, which saves a request.
-		a.Frees = len(e.Parts) == 0 && store.Room(s.config.Store) < store.NearlyFull
+		a.Frees = e.Change.Kind != table.Update && store.Room(s.config.Store) < store.NearlyFull
 		if len(ids) > table.MaxRemovalBytes {
 			removal.Coarse, removal.Rows = true, table.RowRange(removal.Rows.Bounds())
 		}

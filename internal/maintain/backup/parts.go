@@ -18,7 +18,7 @@ func (r *roller) findLostParts(ctx context.Context, t *rolled) error {
 	var suspect []table.Epoch
 	for key := range t.objects {
 		named, ours := table.EpochOf(key)
-		if !ours || !table.IsPartKey(key) || placed[key] != nil {
+		if !ours || !table.IsPartKey(key) || table.IsTombstonesKey(key) || placed[key] != nil {
 			continue
 		}
 		began := named - min(named, table.PartLeadEpochs)
@@ -35,7 +35,7 @@ func (r *roller) findLostParts(ctx context.Context, t *rolled) error {
 			return err
 		}
 		for _, w := range record.Writes {
-			if w.Name.Kind == table.ByPart {
+			if w.Name.Kind == table.ByPart && record.Tombstones() == 0 {
 				landed[record.Epoch]++
 			}
 		}

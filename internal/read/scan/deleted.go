@@ -23,6 +23,7 @@ type updates struct {
 // A row that an update has removed counts as deleted too, unless that version brings a row which wins over it.
 func (r *Result) leaveOutDeleted(ctx context.Context) error {
 	var first table.RowID
+	var needless table.RowSetBuilder
 	var removals []usersRemoval
 	var settlements []table.RemovalAt // each with the id below which it has settled the rows
 	err := r.scanner.eachRecord(ctx, &r.source, max(r.after, r.source.manifest.Trimmed), r.Version, func(record *table.Record) (bool, error) {
@@ -34,9 +35,14 @@ func (r *Result) leaveOutDeleted(ctx context.Context) error {
 		} else if record.Removed() > 0 {
 			removals = append(removals, usersRemovalOf(record))
 		}
+		if r.after == 0 { // The reader has no key yet, and will get none of those that were deleted.
+			needless.AddRange(record.FirstRow, record.FirstRow+table.RowID(record.Tombstones()))
+		} else if !r.partial {
+			return true, checkTombstones(record)
+		}
 		return true, nil
 	})
-	if err != nil || len(removals) == 0 {
+	if r.leaveOut(needless.Finish()); err != nil || len(removals) == 0 {
 		return err
 	}
 	if !r.partial {
@@ -233,7 +239,7 @@ func (s *share) eachWithoutSuccessor(ctx context.Context, updates *updates, wait
 			return
 		}
 		old, id := &waiting[slot], k.ID(row)
-		if id >= old.goneAt && id < updates.ends[old.goneAt] && k.Rank(row) >= old.rank {
+		if id >= old.goneAt && id < updates.ends[old.goneAt] && !k.Removes(row) && k.Rank(row) >= old.rank {
 			*old = change{}
 		}
 		if updates.took.Has(id) {

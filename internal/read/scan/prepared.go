@@ -23,6 +23,7 @@ type Prepared struct {
 	scanner    *Scanner
 	name       string
 	generation Generation
+	keyed      bool
 	selection  *rows.Selection
 }
 
@@ -38,7 +39,7 @@ func (r *Result) Prepare(q Query) *Prepared {
 	return &Prepared{
 		Table: r.source.ID, Key: sha256.Sum256(fmt.Appendf(nil, "%q %q %#v %v", q.Where, q.Columns, schema, r.Generation)),
 		Bytes:   columnBytes*int64(schema.Width()) + r.selection.ConditionBytes(),
-		scanner: r.scanner, name: r.source.Root.Name, selection: selection, generation: r.Generation,
+		scanner: r.scanner, name: r.source.Root.Name, selection: selection, generation: r.Generation, keyed: r.source.isKeyed(),
 	}
 }
 
@@ -75,9 +76,13 @@ func (p *Prepared) InRecords(records []table.Record) Location {
 	return Location{source: source{Snapshot: snap, manifest: new(archive.Manifest)}}
 }
 
-// CheckNoGap returns a table.ErrExpired unless Read would find every row that was appended after a version.
+// CheckNoGap returns a table.ErrExpired unless Read would find every row that was appended after a version,
+// and in a keyed table a tombstone for every key that has gone.
 func (p *Prepared) CheckNoGap(ctx context.Context, in Location, after uint64) error {
-	return p.scanner.checkNoGap(ctx, &in.source, after, in.hidden)
+	if err := p.scanner.checkNoGap(ctx, &in.source, after, in.hidden); err != nil || !p.keyed || after >= in.Head.Version {
+		return err
+	}
+	return p.scanner.eachRecord(ctx, &in.source, after, in.Head.Version, func(r *table.Record) (bool, error) { return true, checkTombstones(r) })
 }
 
 // Read starts a read of the versions above after, up to through, which in must cover. With

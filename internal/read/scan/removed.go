@@ -237,6 +237,7 @@ func (s *Scanner) idsIn(ctx context.Context, files []table.DataFile, wanted func
 type Found struct {
 	Table      table.ID
 	Content    table.Content
+	Keyed      bool   // they are the rows of a keyed table
 	Generation uint64 // under which the conditions were read
 	Version    uint64
 	Epoch      table.Epoch
@@ -261,7 +262,7 @@ func (s *Scanner) Find(ctx context.Context, name, generation string, content tab
 }
 
 func (r *Result) nothingFound() Found {
-	return Found{Table: r.source.ID, Content: r.source.content, Generation: r.Generation.Number, Version: r.Version, Epoch: r.source.Epoch}
+	return Found{Table: r.source.ID, Content: r.source.content, Keyed: r.source.isKeyed(), Generation: r.Generation.Number, Version: r.Version, Epoch: r.source.Epoch}
 }
 
 const unboundedIDs = math.MaxInt

@@ -161,7 +161,7 @@ func (s *Scanner) FindWrites(ctx context.Context, name string, old Found) (Found
 			return found, err
 		}
 		if err = r.withSuperseded(ctx, false); err == nil {
-			err = r.eachKey(ctx, w.missesAll)
+			err = r.eachKeyButTombstones(ctx, w.missesAll)
 		}
 		if errors.Is(err, errEnough) || errors.Is(err, table.ErrExpired) {
 			w.Written, err = true, nil
@@ -193,7 +193,11 @@ func (s *Scanner) hasConflict(ctx context.Context, src *source, g *Guard) (found
 		return false, nil
 	}
 	err := s.eachRecord(ctx, src, g.After, src.Head.Version, func(r *table.Record) (bool, error) {
-		found = slices.ContainsFunc(r.Writes, func(w table.Write) bool { return g.Conflicts(r, &w) })
+		writes := r.Writes
+		if r.Tombstones() > 0 {
+			writes = writes[:1]
+		}
+		found = slices.ContainsFunc(writes, func(w table.Write) bool { return g.Conflicts(r, &w) })
 		return !found, nil
 	})
 	if errors.Is(err, table.ErrExpired) {

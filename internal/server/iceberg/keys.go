@@ -31,7 +31,7 @@ func (y *try) judgeKeys(ctx context.Context, t *table.Snapshot, change *rebase.C
 	if t.Root.IsFull() && change.AddedRows() > 0 {
 		return table.ErrTooManyKeys
 	}
-	if _, isMicroBatch := y.microBatch(); isMicroBatch {
+	if _, isMicroBatch := y.microBatch(); isMicroBatch && edit.Remove.IsEmpty() {
 		return nil
 	}
 	edit.Key, edit.Read = t.Root.Schema.Key(), y.versionRead(change)

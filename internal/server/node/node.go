@@ -359,7 +359,7 @@ func (n *Node) connect() (err error) {
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
-		Expiring: n.expiring,
+		Expiring: n.expiring, Format: func() table.Format { return n.writes.Status().View.Format },
 	})
 	crowded := func() bool { return n.catalog.Crowded() != nil }
 	var exports *iceberg.Server

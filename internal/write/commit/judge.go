@@ -301,12 +301,19 @@ func (j *judge) onRemoval(w *waiting) ruling {
 func (j *judge) onNewRows(w *waiting) ruling {
 	switch asked := w.Change.Removal; {
 	case w.Change.Kind != table.Delete && !w.ByConditions:
-	case w.ByConditions && w.SearchedBelow != j.head.Of(asked.Content).NextRow || j.index.removals.replaced(asked.Rows, asked.Seen):
+	case w.ByConditions && !j.hasSearchedAll(w) || j.index.removals.replaced(asked.Rows, asked.Seen):
 		return refuse(Outdated)
 	case w.ByConditions && j.updating || !asked.Rows.And(j.replacing).IsEmpty():
 		return ruling{action: postpone}
 	}
 	return ruling{}
+}
+
+func (j *judge) hasSearchedAll(w *waiting) bool {
+	if content := w.Change.Removal.Content; content != table.OfRows {
+		return w.SearchedBelow == j.head.Of(content).NextRow
+	}
+	return j.index.removals.onlyTombstones(w.SearchedBelow, j.head.NextRow)
 }
 
 func removalBytes(r *table.Removal) int { return len(r.Rows.Bytes()) + len(r.Except.Bytes()) }

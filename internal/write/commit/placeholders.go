@@ -41,7 +41,7 @@ func (e *Entry) isPlaceholder() bool {
 
 // mayTakePlace reports whether the entry's version adds no rows, leaves the root alone, and can have the placeholder's time.
 // An expiry can't, since some of its rows may have been too young then.
-func (e *Entry) mayTakePlace() bool { return e.Change.Kind == table.Delete }
+func (e *Entry) mayTakePlace() bool { return e.Change.Kind == table.Delete && len(e.Parts) == 0 }
 
 // standIn is a table's last anchor, if that has taken a placeholder's place.
 type standIn struct {

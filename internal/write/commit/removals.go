@@ -52,6 +52,9 @@ type landedRemoval struct {
 	known bool
 	// replaced says that it was an update, so its rows live on under other ids.
 	replaced bool
+	// It has brought so many tombstones, from the id firstRow on.
+	tombstones int64
+	firstRow   table.RowID
 }
 
 func (x *removals) remember(r *table.Record) {
@@ -61,8 +64,8 @@ func (x *removals) remember(r *table.Record) {
 	if r.Change.Removal != nil {
 		x.versions = append(x.versions, r.Version)
 	}
-	if d := r.Change.Removal; d != nil && d.Count > 0 {
-		x.list = append(x.list, landedRemoval{r.Version, d.Rows, !d.Large, r.Kind == table.Update})
+	if d := r.Change.Removal; d != nil && d.Count+r.Tombstones() > 0 {
+		x.list = append(x.list, landedRemoval{r.Version, d.Rows, !d.Large, r.Kind == table.Update, r.Tombstones(), r.FirstRow})
 		x.grow(d.Rows)
 	}
 }
@@ -102,6 +105,15 @@ func (x *removals) isAt(version uint64) bool {
 // replaced reports whether an update above seen is known to have removed any of rows.
 func (x *removals) replaced(rows table.RowSet, seen uint64) bool {
 	return slices.ContainsFunc(x.list, func(r landedRemoval) bool { return r.replaced && r.version > seen && !rows.And(r.rows).IsEmpty() })
+}
+
+// onlyTombstones reports whether the ids from first to end-1 are known to be those of other removals' tombstones, if there are any.
+// No removal needs to have searched those, so deletes in a keyed table do not outdate each other.
+func (x *removals) onlyTombstones(first, end table.RowID) bool {
+	for i := len(x.list) - 1; i >= 0 && first < end && x.list[i].firstRow >= first; i-- {
+		end -= table.RowID(x.list[i].tombstones)
+	}
+	return first == end
 }
 
 // taken returns those of rows that versions above seen have removed, if it can tell.

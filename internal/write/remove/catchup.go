@@ -23,21 +23,34 @@ const (
 func holdFor(attempt int) time.Duration { return min(firstHold<<max(attempt-2, 0), commit.MaxHold) }
 
 // closeIn brings a delete's rows nearly up to date before its first attempt.
-func (r *Remover) closeIn(ctx context.Context, tableName string, found scan.Found, where []string) (_ scan.Found, err error) {
+func (r *Remover) closeIn(ctx context.Context, tableName string, found scan.Found, where []string, t *tombstones, e *commit.Entry) (_ scan.Found, err error) {
 	for range maxRounds {
 		began := time.Now()
-		if found, err = r.catchUp(ctx, tableName, found, where); err != nil || time.Since(began) < briefRound {
+		if found, err = r.catchUp(ctx, tableName, found, where, t, e); err != nil || time.Since(began) < briefRound {
 			break
 		}
 	}
 	return found, err
 }
 
-// catchUp brings a removal's rows up to the newest version. With conditions, that includes the new rows which match them.
-func (r *Remover) catchUp(ctx context.Context, tableName string, old scan.Found, where []string) (scan.Found, error) {
-	if old.Watch != nil {
+// catchUp brings a removal's rows up to the newest version, and its tombstones with them.
+func (r *Remover) catchUp(ctx context.Context, tableName string, old scan.Found, where []string, t *tombstones, e *commit.Entry) (scan.Found, error) {
+	found, err := r.findSince(ctx, tableName, old, where, t)
+	if err != nil || found.Watch.IsOver() {
+		return found, err
+	}
+	return found, r.prepare(ctx, tableName, found, t, e, false)
+}
+
+// findSince returns the rows that a removal is to take now. With conditions, that includes the new rows which match them.
+func (r *Remover) findSince(ctx context.Context, tableName string, old scan.Found, where []string, t *tombstones) (scan.Found, error) {
+	switch {
+	case old.Watch != nil:
 		return r.Scanner.FindWrites(ctx, tableName, old)
-	} else if where == nil {
+	case where == nil && t != nil:
+		t.Noted = nil // Its rows only become fewer from now on.
+		return r.Scanner.FindUnwritten(ctx, tableName, old, t.ids)
+	case where == nil:
 		return r.Scanner.Refresh(ctx, tableName, old)
 	}
 	found, err := r.Scanner.FindNewer(ctx, tableName, old, where)

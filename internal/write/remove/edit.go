@@ -53,7 +53,7 @@ type Edit struct {
 	// next is asked for. An error from it fails the edit, and is returned as it is.
 	Add iter.Seq2[rows.File, error]
 
-	// Key is the table's table.Schema.Key, or empty if the edit may replace any row of its keys. Read is then the version that the engine read.
+	// Key is the table's table.Schema.Key, or empty if the edit removes no row, and may replace any row of its keys. Read is then the version that the engine read.
 	// ReadIsDoubtful says that it may have read an earlier one, so a row of Remove may have been superseded before Read.
 	Key            table.Schema
 	Read           uint64
@@ -104,33 +104,31 @@ func (r *Remover) Edit(ctx context.Context, edit Edit) (table.Receipt, error) {
 			return receipt, cmp.Or(err, conflictOf(watch))
 		}
 	}
-	var size int64
-	if edit.Add != nil {
-		if e.Parts, size, err = r.upload(ctx, &edit, watch, partsEpoch); err != nil {
-			return receipt, err
-		}
+	t, err := r.tombstonesOf(ctx, &edit, partsEpoch)
+	if err == nil && edit.Add != nil {
+		e.Parts, err = r.upload(ctx, &edit, watch, partsEpoch)
 	}
-	receipt, err = r.commitEdit(ctx, &edit, watch, e)
+	if err != nil {
+		return receipt, err
+	}
+	receipt, err = r.commitEdit(ctx, &edit, watch, t, e)
 	if errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrNotFound) {
 		receipt, err = r.unlessLanded(&e, table.ErrStale)
 	}
-	switch {
-	case (errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrConflict)) && partsEpoch.ClosedAt(r.Writes.Epoch()):
+	if refused := errors.Is(err, table.ErrStale) || errors.Is(err, table.ErrConflict); refused && partsEpoch.ClosedAt(r.Writes.Epoch()) {
 		return receipt, fmt.Errorf("%w: the commit took so long that a landing may have been forgotten", table.ErrOutcomeUnknown)
-	case err == nil && !receipt.Duplicate:
-		r.Share([]table.Copy{{Table: edit.Table, PartBytes: size}})
 	}
 	return receipt, err
 }
 
-func (r *Remover) commitEdit(ctx context.Context, edit *Edit, watch *scan.Watch, e commit.Entry) (table.Receipt, error) {
+func (r *Remover) commitEdit(ctx context.Context, edit *Edit, watch *scan.Watch, t *tombstones, e commit.Entry) (table.Receipt, error) {
 	found := scan.Found{Table: edit.Table, Generation: edit.Generation, Rows: edit.Remove, Watch: watch}
 	if addsBlindly := watch == nil || len(e.Parts) == 0; addsBlindly && edit.Remove.IsEmpty() {
 		if _, err := edit.Authorize(); err != nil {
 			return table.Receipt{}, err
 		}
 		e.Change.Kind, found.Watch = table.Append, nil
-		return r.commit(ctx, edit.TableName, found, nil, e)
+		return r.commit(ctx, edit.TableName, found, nil, nil, e)
 	}
 	e.Change = table.Change{Kind: table.Delete, Removal: &table.Removal{}}
 	if len(e.Parts) > 0 {
@@ -147,7 +145,13 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, watch *scan.Watch,
 	if conflict {
 		return r.unlessLanded(&e, conflictOf(watch))
 	}
-	receipt, _, err := r.commitMarked(ctx, edit.TableName, found, nil, nil, edit.Authorize, e)
+	if t != nil && e.Change.Kind == table.Update {
+		if err := r.attachToUpdate(ctx, edit.TableName, found, t, &e); err != nil {
+			return table.Receipt{}, err
+		}
+		t = nil
+	}
+	receipt, _, err := r.commitMarked(ctx, edit.TableName, found, nil, t, nil, edit.Authorize, e)
 	return receipt, err
 }
 
@@ -189,35 +193,36 @@ func (r *Remover) Reserve(w write.Write, length time.Duration) {
 	})
 }
 
-// upload makes an edit's new rows durable, one batch at a time, and returns them as parts with their size.
+// upload makes an edit's new rows durable, one batch at a time, and returns them as parts.
 // They go to the main store and share no object, so no other write waits behind their bytes. Their keys are added to watch, if the edit has a Key.
-func (r *Remover) upload(ctx context.Context, edit *Edit, watch *scan.Watch, epoch table.Epoch) (parts []table.Write, size int64, _ error) {
+func (r *Remover) upload(ctx context.Context, edit *Edit, watch *scan.Watch, epoch table.Epoch) (parts []table.Write, _ error) {
+	var size int64
 	for batch, err := range edit.Add {
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		if batch.Rows == 0 {
 			continue
 		}
-		file := table.File{Object: table.NewPartKey(edit.Table, epoch), Length: int64(len(batch.Bytes)), Checksum: table.Checksum(batch.Bytes)}
-		size += file.Length
+		part := partOf(batch, table.NewPartKey(edit.Table, epoch))
+		part.Name, size = edit.Name.Part(len(parts)), size+part.File.Length
 		if size > MaxEditBytes || len(parts) == MaxBatches {
-			return nil, 0, errTooLarge
+			return nil, errTooLarge
 		}
 		if epoch.ClosedAt(r.Writes.Epoch()) {
-			return nil, 0, errTooSlow
+			return nil, errTooSlow
 		}
 		if len(edit.Key) > 0 {
 			if err := watch.AddFile(edit.Key, batch.Bytes); err != nil {
-				return nil, 0, err
+				return nil, err
 			}
 		}
-		if err := r.Store.Put(ctx, file.Object, batch.Bytes); err != nil {
-			return nil, 0, errNotStored(err)
+		if err := r.Store.Put(ctx, part.File.Object, batch.Bytes); err != nil {
+			return nil, errNotStored(err)
 		}
-		parts = append(parts, table.Write{Name: edit.Name.Part(len(parts)), Rows: batch.Rows, DataSize: batch.DataSize, File: file})
+		parts = append(parts, part)
 	}
-	return parts, size, nil
+	return parts, nil
 }
 
 // unlessLanded refuses an edit at which no try can land any more, since it conflicts or

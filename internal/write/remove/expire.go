@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 )
@@ -37,13 +38,17 @@ func (r *Remover) expire(ctx context.Context, tableName string, content table.Co
 		if errors.Is(err, errNoRule) || err == nil && found.Rows.IsEmpty() {
 			return expired, nil
 		}
+		t := r.tombstonesFor(found, table.Expire)
+		if t != nil && found.Rows.Len() > scan.MaxKeyValues {
+			found.Rows, found.Partial = found.Rows.Within(0, found.Rows.At(scan.MaxKeyValues)), true
+		}
 		if err == nil && content == table.OfRows && r.Expiring != nil {
 			removal.Expired, err = r.Expiring(ctx, tableName, &found)
 		}
 		if err != nil {
 			return expired, err
 		}
-		_, err = r.commit(ctx, tableName, found, nil, commit.Entry{
+		_, err = r.commit(ctx, tableName, found, nil, t, commit.Entry{
 			Write: table.Write{Digest: removalDigest}, Change: table.Change{Kind: table.Expire, Removal: &removal}, SearchedBelow: found.NextRow,
 		})
 		expired = expired || err == nil

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -38,6 +39,8 @@ type Scanner interface {
 	WatchRows(ctx context.Context, name string, found scan.Found) error
 	FindWrites(ctx context.Context, name string, old scan.Found) (scan.Found, error)
 	CheckGuards(ctx context.Context, id table.ID, name string, w *scan.Watch) (table.RowID, error)
+	FindUnwritten(ctx context.Context, name string, old scan.Found, ids *scan.KeyValues) (scan.Found, error)
+	Tombstones(ctx context.Context, name string, q scan.TombstoneRequest, each func(rows.File, table.RowSet) error) error
 	FindUnsettled(ctx context.Context, id table.ID, name string) (scan.Unsettled, error)
 	Replaced(ctx context.Context, id table.ID, name string, gone table.RowSet) (bool, error)
 	GravesOfRejects(ctx context.Context, name string, found scan.Found) (table.Graves, error)
@@ -72,6 +75,8 @@ type Config struct {
 	Store   store.Store
 	// Share tells a table's owner of rows that have landed. It must not block.
 	Share func([]table.Copy)
+	// Format, if set, returns the cluster's.
+	Format func() table.Format
 	// LeaveSpare, if set, is that of *write.Service.
 	LeaveSpare func(context.Context, *table.Change, []table.Write) error
 	// Expiring, if set, returns the table.Removal.Expired of an expiry of some rows.
@@ -183,7 +188,11 @@ func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) 
 		return Result{}, err
 	}
 	key := []byte(rand.Text())
-	receipt, landed, err := r.commitMarked(ctx, q.Table, found, q.Where, key, q.Authorize, commit.Entry{
+	t := r.tombstonesFor(found, table.Delete)
+	if t != nil {
+		t.mayLack = q.RemoveKeys
+	}
+	receipt, landed, err := r.commitMarked(ctx, q.Table, found, q.Where, t, key, q.Authorize, commit.Entry{
 		Write:  table.Write{Name: q.Name, Digest: removalDigest},
 		Change: table.Change{Kind: table.Delete, Removal: &table.Removal{Predicate: digest(key, q.Where)}},
 	})
@@ -199,7 +208,7 @@ func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) 
 }
 
 // commitMarked is commit for a removal that a user has asked for. It also returns the record that has e's name.
-func (r *Remover) commitMarked(ctx context.Context, tableName string, found scan.Found, where []string, key []byte,
+func (r *Remover) commitMarked(ctx context.Context, tableName string, found scan.Found, where []string, t *tombstones, key []byte,
 	authorize func() (string, error), e commit.Entry,
 ) (receipt table.Receipt, landed table.Record, err error) {
 	// The marker also tells a restore that this removal was begun, so it comes before the commit.
@@ -210,7 +219,7 @@ func (r *Remover) commitMarked(ctx context.Context, tableName string, found scan
 	e.Change.Removal.Marker = marker
 	e.Change.By, err = authorize()
 	if err == nil {
-		receipt, err = r.commit(ctx, tableName, found, where, e)
+		receipt, err = r.commit(ctx, tableName, found, where, t, e)
 	}
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWait)
@@ -233,16 +242,15 @@ func errNotStored(cause error) error {
 
 // commit lands e, with a removal of those of the rows found that are still there. For an update, that must be all of them.
 // Unless where is nil, it also removes the rows that match it and have landed since. With found.Watch, it lands after none of the changes that are watched.
-func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, where []string, e commit.Entry) (table.Receipt, error) {
+// Unless t is nil, it brings the tombstones of the rows that it removes.
+func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found, where []string, t *tombstones, e commit.Entry) (table.Receipt, error) {
 	if e.Write.Name == (table.Name{}) {
 		e.Write.Name = table.Name{Kind: table.ByKey, Key: "auto-" + rand.Text()}
 	} else {
 		e.Began = table.StartOf(ctx).Epoch
 	}
-	if r.LeaveSpare != nil { // once, and not while a later attempt has new rows kept back
-		if err := r.LeaveSpare(ctx, &e.Change, e.Parts); err != nil {
-			return table.Receipt{}, err
-		}
+	if err := r.prepare(ctx, tableName, found, t, &e, true); err != nil {
+		return table.Receipt{}, err
 	}
 	sending, weight := r.sendingSmall, int64(min(found.Rows.Size()+table.PartsSize(e.Parts), table.MaxRemovalBytes))
 	if weight > table.MaxInlineRows {
@@ -253,10 +261,10 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 	}
 	defer sending.Release(weight)
 	e.Table, e.Generation = found.Table, found.Generation
-	if e.ByConditions = where != nil || found.Watch != nil; e.ByConditions {
+	if e.ByConditions = where != nil || found.Watch != nil || t != nil; e.ByConditions {
 		asked := found.Rows
 		var err error
-		if found, err = r.closeIn(ctx, tableName, found, where); err != nil {
+		if found, err = r.closeIn(ctx, tableName, found, where, t, &e); err != nil {
 			return table.Receipt{}, err
 		}
 		if found.Watch != nil {
@@ -277,11 +285,14 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 			e.Change.Generation, d.Content, d.Rows, d.Seen = found.Generation, found.Content, found.Rows, found.Version
 		}
 		receipt, err := r.submit(ctx, tableName, found, e)
+		if err == nil && !receipt.Duplicate && len(e.Parts) > 0 && r.Share != nil {
+			r.Share([]table.Copy{{Table: e.Table, PartBytes: partBytes(e.Parts)}})
+		}
 		if attempt == 1 && !errors.Is(err, write.ErrOutdated) || err == nil || errors.Is(err, table.ErrNameReused) || errors.Is(err, table.ErrStale) {
 			return receipt, err
 		}
 		if errors.Is(err, write.ErrOutdated) && attempt < maxAttempts {
-			found, err = r.catchUp(ctx, tableName, found, where)
+			found, err = r.catchUp(ctx, tableName, found, where, t, &e)
 		}
 		var conflict bool
 		if settles := e.Change.Removal != nil && e.Change.Removal.SettledBelow > 0; err == nil && where == nil && !settles {
@@ -295,6 +306,22 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 			return r.unlessLanded(&e, conflictOf(found.Watch))
 		}
 	}
+}
+
+// prepare stores what must be durable before e's swap. After the first time new rows may be kept back, so it then stores only what has changed.
+func (r *Remover) prepare(ctx context.Context, tableName string, found scan.Found, t *tombstones, e *commit.Entry, first bool) error {
+	changed, err := r.attach(ctx, tableName, found, t, e)
+	if err != nil || r.LeaveSpare == nil || !first && !changed {
+		return err
+	}
+	return r.LeaveSpare(ctx, &e.Change, e.Parts)
+}
+
+func partBytes(parts []table.Write) (size int64) {
+	for i := range parts {
+		size += parts[i].File.Length
+	}
+	return size
 }
 
 // landed returns the record of a removal.

@@ -20,7 +20,7 @@ func (r *Remover) Settle(ctx context.Context, id table.ID, tableName string) (ke
 		}
 		keys, goal = step.Keys, cmp.Or(goal, step.NextRow)
 		removal := table.Removal{SettledBelow: step.Below, SettledThrough: step.Through, Graves: string(step.Graves)}
-		_, err = r.commit(ctx, tableName, step.Found, nil, commit.Entry{
+		_, err = r.commit(ctx, tableName, step.Found, nil, nil, commit.Entry{
 			Write: table.Write{Digest: removalDigest}, Change: table.Change{Kind: table.Delete, Removal: &removal},
 		})
 		if err != nil || removal.SettledBelow >= goal {

@@ -1,0 +1,166 @@
+package remove
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/commit"
+)
+
+// A removal from a keyed table brings a tombstone for each key that it takes (table/tombstones.go).
+// A tombstone would also take any newer row of its key. So such a removal lands only if its origin has seen all of the table's rows.
+
+// tombstonesAtOnce is how many files of them are uploaded side by side.
+const tombstonesAtOnce = 8
+
+var errTooManyKeys = table.Invalidf("these keys are too many for one version. Remove a part of them at a time")
+
+// tombstones are those of one removal, as far as they have been stored.
+type tombstones struct {
+	scan.TombstoneRequest
+	// mayLack lets the removal do without them if its rows are damaged, so that those can be given up.
+	mayLack bool
+	// ids is set for an expiry. It has that removal's rows by their keys, once the first parts are stored.
+	ids   *scan.KeyValues
+	epoch table.Epoch // after which the parts are named
+	parts []*tombstonePart
+}
+
+type tombstonePart struct {
+	table.Write
+	of table.RowSet
+}
+
+func (r *Remover) mayWriteTombstones() bool {
+	return r.Format != nil && r.Format().Allows(table.FormatTombstones)
+}
+
+// tombstonesFor returns nil if a removal of the rows found needs none.
+func (r *Remover) tombstonesFor(found scan.Found, cause table.Kind) *tombstones {
+	if !found.Keyed || !r.mayWriteTombstones() {
+		return nil
+	}
+	t := &tombstones{TombstoneRequest: scan.TombstoneRequest{Cause: cause}}
+	if cause == table.Expire {
+		t.ids = new(scan.KeyValues)
+		t.Noted = t.ids
+	}
+	return t
+}
+
+// attach makes e's parts the tombstones of exactly the rows found, and stores what is not stored yet. t may be nil.
+func (r *Remover) attach(ctx context.Context, tableName string, found scan.Found, t *tombstones, e *commit.Entry) (changed bool, _ error) {
+	if t == nil {
+		return false, nil
+	} else if now := r.Writes.Epoch(); t.epoch < now {
+		t.epoch, t.parts = now+leadEpochs, nil
+	}
+	t.parts = slices.DeleteFunc(t.parts, func(p *tombstonePart) bool { return !p.of.Without(found.Rows).IsEmpty() })
+	var covered table.RowSetBuilder
+	for _, p := range t.parts {
+		covered.AddSet(p.of)
+	}
+	found.Rows = found.Rows.Without(covered.Finish())
+	err := r.store(store.WithPurpose(ctx, store.Freeing), tableName, found, t, table.NewTombstonesKey)
+	if t.mayLack && archive.IsDamage(err) {
+		t.parts, err = nil, nil
+	}
+	parts := t.before(e.Write.Name, nil)
+	changed, e.Parts = !slices.Equal(parts, e.Parts), parts
+	return changed, err
+}
+
+// store adds the parts for some rows.
+func (r *Remover) store(ctx context.Context, tableName string, found scan.Found, t *tombstones, newKey func(table.ID, table.Epoch) string) error {
+	uploads, uploading := contain.WithContext(ctx)
+	uploads.SetLimit(tombstonesAtOnce)
+	q := t.TombstoneRequest
+	q.Found = found
+	err := r.Scanner.Tombstones(ctx, tableName, q, func(f rows.File, of table.RowSet) error {
+		if len(t.parts) == MaxBatches {
+			return errTooManyKeys
+		}
+		part := &tombstonePart{partOf(f, newKey(found.Table, t.epoch)), of}
+		t.parts = append(t.parts, part)
+		uploads.Go(func() error {
+			if err := r.Store.Put(uploading, part.File.Object, f.Bytes); err != nil {
+				return errNotStored(err)
+			}
+			return nil
+		})
+		return uploading.Err()
+	})
+	if failed := uploads.Wait(); failed != nil {
+		return failed
+	}
+	return err
+}
+
+// partOf returns a part without its name.
+func partOf(f rows.File, object string) table.Write {
+	file := table.File{Object: object, Length: int64(len(f.Bytes)), Checksum: table.Checksum(f.Bytes)}
+	return table.Write{Rows: f.Rows, DataSize: f.DataSize, Partition: f.Partition, File: file}
+}
+
+// before returns t's parts followed by some others, all named in that order.
+func (t *tombstones) before(name table.Name, others []table.Write) (parts []table.Write) {
+	for _, p := range t.parts {
+		parts = append(parts, p.Write)
+	}
+	parts = append(parts, others...)
+	for i := range parts {
+		parts[i].Name = name.Part(i)
+	}
+	return parts
+}
+
+// tombstonesOf returns nil if an edit needs none. Otherwise it has the edit's new rows noted as they are read.
+func (r *Remover) tombstonesOf(ctx context.Context, edit *Edit, epoch table.Epoch) (*tombstones, error) {
+	if len(edit.Key) == 0 || edit.Remove.IsEmpty() || !r.mayWriteTombstones() {
+		return nil, nil //nolint:nilnil // nil is none
+	}
+	t := &tombstones{TombstoneRequest: scan.TombstoneRequest{Cause: table.Delete}, epoch: epoch}
+	if edit.Add == nil {
+		return t, nil
+	}
+	snap, err := r.Catalog.ReadID(ctx, edit.Table, catalog.NoTail)
+	if errors.Is(err, table.ErrNotFound) {
+		err = table.ErrStale
+	}
+	t.Successors = new(scan.KeyValues)
+	edit.Add = notingSuccessors(edit.Add, snap.Root.Schema, t.Successors)
+	return t, err
+}
+
+func notingSuccessors(files iter.Seq2[rows.File, error], schema table.Schema, successors *scan.KeyValues) iter.Seq2[rows.File, error] {
+	return func(yield func(rows.File, error) bool) {
+		for f, err := range files {
+			if err == nil && f.Rows > 0 {
+				err = successors.AddSuccessors(schema, f.Bytes)
+			}
+			if !yield(f, err) {
+				return
+			}
+		}
+	}
+}
+
+// attachToUpdate puts the tombstones before an update's new rows. It lands with all its rows or not at all, so they never change.
+func (r *Remover) attachToUpdate(ctx context.Context, tableName string, found scan.Found, t *tombstones, e *commit.Entry) error {
+	t.Cause = table.Update
+	if err := r.store(ctx, tableName, found, t, table.NewPartKey); err != nil {
+		return err
+	} else if e.Parts = t.before(e.Write.Name, e.Parts); len(e.Parts) > MaxBatches {
+		return errTooLarge
+	}
+	return nil
+}
