@@ -33,6 +33,8 @@ type Fetch struct {
 	Wait               time.Duration
 	// OnlyRecords is for a client that can get no control batch. Its position then stays short of the end after a reject or a deleted row.
 	OnlyRecords bool
+	// ByOffset is for a client that orders a key's changes by their offsets, whatever their partitions. See ErrMixed.
+	ByOffset bool
 	// Unserved is zero unless the connection's last fetches have given up waiting for their records. It is then when the first of those came.
 	// They count as one long fetch, or a stream of deletes could outdate each slow chunk before it is served. Logs.Fetch sets it for the next.
 	Unserved time.Time
@@ -202,7 +204,9 @@ func (l *log) check(a *attempt, p *Partition) {
 // answer never waits.
 func (l *log) answer(a *attempt, p *Partition, arrived int64) error {
 	v, jumps, client := l.view, l.view.Root.Jumps, limit.Client{Token: a.Token, Table: l.name}
-	if p.Offset > v.EndOffset() {
+	if v.placements.mixed() && !a.ByOffset {
+		return ErrMixed
+	} else if p.Offset > v.EndOffset() {
 		return ErrOutOfRange
 	}
 	// librdkafka knows that it is at the end only if the two are equal.

@@ -75,7 +75,6 @@ type conn struct {
 	reserved    map[numbers]bool // see reserved.go
 	noStarts    failedStarts     // see watermarks.go
 	silent      bool             // The request that is being started has acks=0.
-	started     startedBatches   // see twins.go
 
 	// See joins.go. Only the reading goroutine uses asksVersions and follows.
 	habits
@@ -83,6 +82,8 @@ type conn struct {
 	dismissed             atomic.Bool
 	// owedLeaders says that a batch with an id was told that this node does not lead, since the last Metadata request.
 	owedLeaders atomic.Bool
+	// byOffset says that the client's id ends with byOffsetSuffix.
+	byOffset atomic.Bool
 
 	ordering sync.Mutex // see batch
 	commits  openCommits

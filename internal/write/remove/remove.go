@@ -43,7 +43,6 @@ type Scanner interface {
 	Tombstones(ctx context.Context, name string, q scan.TombstoneRequest, each func(rows.File, table.RowSet) error) error
 	FindUnsettled(ctx context.Context, id table.ID, name string) (scan.Unsettled, error)
 	Replaced(ctx context.Context, id table.ID, name string, gone table.RowSet) (bool, error)
-	GravesOfRejects(ctx context.Context, name string, found scan.Found) (table.Graves, error)
 }
 
 // Writes is what it needs of *write.Service.
@@ -284,7 +283,7 @@ func (r *Remover) commit(ctx context.Context, tableName string, found scan.Found
 		if d := e.Change.Removal; d != nil {
 			e.Change.Generation, d.Content, d.Rows, d.Seen = found.Generation, found.Content, found.Rows, found.Version
 		}
-		receipt, err := r.submit(ctx, tableName, found, e)
+		receipt, err := r.Writes.Commit(e)
 		if err == nil && !receipt.Duplicate && len(e.Parts) > 0 && r.Share != nil {
 			r.Share([]table.Copy{{Table: e.Table, PartBytes: partBytes(e.Parts)}})
 		}
