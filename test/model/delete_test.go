@@ -37,7 +37,11 @@ func (r *run) drawDeletion() *deletion {
 	for range data.Pick(random, 1, 1, 2, 2, 3) {
 		d.where = append(d.where, drawCondition(random, data.Pick(random, s.readable()...), s.rows))
 	}
-	d.request = r.request("DELETE", r.path("/rows?"+query{where: d.where}.parameters().Encode()))
+	parameters := query{where: d.where}.parameters()
+	if r.keying != nil && slices.ContainsFunc(d.where, func(c condition) bool { return c.column == versionColumn }) {
+		parameters.Set("remove_keys", "true")
+	}
+	d.request = r.request("DELETE", r.path("/rows?"+parameters.Encode()))
 	r.writes++
 	d.header["Idempotency-Key"] = fmt.Sprint("delete-", r.writes)
 	r.note("DELETE %.300s", d.path)
@@ -97,11 +101,15 @@ func (r *run) removeRows(version uint64, kind string, matches func(row) bool) in
 			gone[row.key()] = true
 		}
 	}
+	history := historyLine{Kind: kind, Removed: len(gone)}
+	if r.keying != nil && len(gone) > 0 {
+		history.Writes = []historyWrite{{Rows: len(gone)}}
+	}
 	r.model = append(r.model, change{
-		version: version, history: historyLine{Kind: kind, Removed: len(gone)}, removes: gone,
+		version: version, history: history, removes: gone,
 		apply: func(s *state) {
 			if r.keying != nil {
-				s.forget(r.keying, gone)
+				s.forget(r.keying, version, gone)
 			}
 			s.rows = slices.DeleteFunc(s.rows, func(r row) bool { return gone[r.key()] })
 		},

@@ -35,6 +35,8 @@ func (r *run) history(node, parameters string) (lines []historyLine) {
 		r.must(json.Unmarshal(text, &line))
 		if len(line.Writes) == 0 {
 			line.Writes = nil
+		} else if line.Kind == "delete" || line.Kind == "expire" {
+			line.Writes[0].Key = "" // An expiry's is made up.
 		}
 		lines = append(lines, line)
 	}

@@ -23,7 +23,7 @@ func (r *run) produce() {
 		b.Values = append(b.Values, r.random.NDJSON(columns, rows[i:i+1]))
 		size += len(b.Values[i]) + 16
 	}
-	w := &write{rows: byID[:len(b.Values)]}
+	w := &write{rows: byID[:len(b.Values)], partition: b.Partition + 1}
 	if r.keying != nil {
 		keys := r.withTombstones(w, b.Values)
 		b.Rest = func(i int, record *kmsg.Record) { record.Key = keys[i] }

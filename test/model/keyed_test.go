@@ -123,14 +123,20 @@ func (s *state) upsert(k *keying, changes []row) {
 	s.changes = append(s.changes, changes...)
 }
 
-// forget takes the keys of some deleted rows out of the changes.
-func (s *state) forget(k *keying, gone map[rowKey]bool) {
+// forget takes the keys of some deleted rows out of the changes, and adds a tombstone for each.
+func (s *state) forget(k *keying, version uint64, gone map[rowKey]bool) {
 	keys := map[string]bool{}
+	var tombstones []row
 	for _, r := range s.rows {
 		if gone[r.key()] {
 			keys[k.of(r)] = true
+			tombstone := (&keying{key: k.key}).removal(version, r.values)
+			tombstone.brought, tombstone.partition = true, r.partition
+			tombstones = append(tombstones, tombstone)
 		}
 	}
+	slices.SortStableFunc(tombstones, func(a, b row) int { return int(a.partition - b.partition) })
+	s.changes = append(s.changes, tombstones...)
 	for i, r := range s.changes {
 		if keys[k.of(r)] && !r.removes {
 			s.changes[i].hidden = true
@@ -140,7 +146,7 @@ func (s *state) forget(k *keying, gone map[rowKey]bool) {
 
 // asChanges returns what a read with after is answered from, and the read with the columns that it gets.
 func (s state) asChanges(q query) (state, query) {
-	s.rows = slices.DeleteFunc(slices.Clone(s.changes), func(r row) bool { return r.hidden })
+	s.rows = slices.DeleteFunc(slices.Clone(s.changes), func(r row) bool { return r.hidden || r.brought && *q.after == 0 })
 	return s, s.withDeleted(q)
 }
 

@@ -46,6 +46,9 @@ type row struct {
 	removes bool     // its key
 	// hidden says that its key has been deleted since. A read of changes then lacks this row too.
 	hidden bool
+	// brought says that it is the tombstone of a delete or an expiry. partition is 0, or one more than that of its Kafka record.
+	brought   bool
+	partition int32
 }
 
 // rowKey tells a row from others with the same values.

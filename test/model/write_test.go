@@ -67,6 +67,8 @@ type write struct {
 	rejects [][]byte
 	removes []bool // whether each row removes its key; may be nil
 	version uint64 // once it has landed
+	// partition is as in a row.
+	partition int32
 }
 
 // drawRows draws up to most rows for some of the columns. The second result has them by column id.
@@ -195,7 +197,7 @@ func (r *run) appended(writes ...*write) {
 			r.rejects = append(r.rejects, reject{c.version, record})
 		}
 		for i, values := range w.rows {
-			if rows = append(rows, row{version: c.version, values: values}); w.removes != nil && w.removes[i] {
+			if rows = append(rows, row{version: c.version, values: values, partition: w.partition}); w.removes != nil && w.removes[i] {
 				rows[len(rows)-1] = r.keying.removal(c.version, values)
 			}
 		}

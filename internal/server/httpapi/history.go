@@ -91,6 +91,9 @@ func lineOf(record table.Record, jumps *table.Jumps) versionLine {
 
 		RemovedRejects: record.RemovedOf(table.OfRejects),
 	}
+	if record.Tombstones() > 0 {
+		line.Writes = writeEntries(&record, jumps)
+	}
 	switch record.Kind {
 	case table.Append:
 		line.Writes = writeEntries(&record, jumps)

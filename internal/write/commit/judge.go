@@ -253,7 +253,7 @@ func (j *judge) onChange(w *waiting) ruling {
 }
 
 // onRemoval leaves out of a delete or an expiry the rows that others have taken since its origin looked.
-// An update takes all its rows or none, so it goes back to its origin, which finds that they are gone.
+// An update takes all its rows or none, so it goes back to its origin, which finds that they are gone. So does a removal with tombstones.
 func (j *judge) onRemoval(w *waiting) ruling {
 	if r := j.onChange(w); r.action != admit {
 		return r
@@ -271,7 +271,7 @@ func (j *judge) onRemoval(w *waiting) ruling {
 		return r
 	}
 	taken, known := j.index.removals.taken(asked.Rows, asked.Seen)
-	pending, whole := asked.Rows.And(j.removing), w.Change.Kind == table.Update || asked.Coarse
+	pending, whole := asked.Rows.And(j.removing), w.Change.Kind == table.Update || asked.Coarse || len(w.Parts) > 0
 	switch {
 	case !asked.Rows.IsEmpty() && !known || whole && !taken.IsEmpty():
 		return refuse(Outdated)

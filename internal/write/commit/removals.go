@@ -64,7 +64,7 @@ func (x *removals) remember(r *table.Record) {
 	if r.Change.Removal != nil {
 		x.versions = append(x.versions, r.Version)
 	}
-	if d := r.Change.Removal; d != nil && d.Count+r.Tombstones() > 0 {
+	if d := r.Change.Removal; d != nil && d.Count > 0 {
 		x.list = append(x.list, landedRemoval{r.Version, d.Rows, !d.Large, r.Kind == table.Update, r.Tombstones(), r.FirstRow})
 		x.grow(d.Rows)
 	}

@@ -1,6 +1,7 @@
 package remove
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -64,7 +65,11 @@ func (r *Remover) attach(ctx context.Context, tableName string, found scan.Found
 	} else if now := r.Writes.Epoch(); t.epoch < now {
 		t.epoch, t.parts = now+leadEpochs, nil
 	}
-	t.parts = slices.DeleteFunc(t.parts, func(p *tombstonePart) bool { return !p.of.Without(found.Rows).IsEmpty() })
+	outdated := map[table.Partition]bool{} // A partition's later parts go too, so that tombstones stay in the order of their rows.
+	t.parts = slices.DeleteFunc(t.parts, func(p *tombstonePart) bool {
+		outdated[p.Partition] = outdated[p.Partition] || !p.of.Without(found.Rows).IsEmpty()
+		return outdated[p.Partition]
+	})
 	var covered table.RowSetBuilder
 	for _, p := range t.parts {
 		covered.AddSet(p.of)
@@ -111,8 +116,9 @@ func partOf(f rows.File, object string) table.Write {
 	return table.Write{Rows: f.Rows, DataSize: f.DataSize, Partition: f.Partition, File: file}
 }
 
-// before returns t's parts followed by some others, all named in that order.
+// before returns t's parts, by their partitions, followed by some others, all named in that order.
 func (t *tombstones) before(name table.Name, others []table.Write) (parts []table.Write) {
+	slices.SortStableFunc(t.parts, func(a, b *tombstonePart) int { return cmp.Compare(a.Partition, b.Partition) })
 	for _, p := range t.parts {
 		parts = append(parts, p.Write)
 	}

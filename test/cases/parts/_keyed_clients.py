@@ -146,7 +146,7 @@ def static_engine(client: Client) -> None:
 def new_consumer(client: Client, group: str) -> Any:
     from confluent_kafka import Consumer
     return Consumer({"bootstrap.servers": ",".join(brokers(client)), "security.protocol": "SASL_PLAINTEXT", "sasl.mechanism": "PLAIN", "sasl.username": "any",
-                     "sasl.password": client.cluster.token, "group.id": group, "auto.offset.reset": "earliest", "auto.commit.interval.ms": 500,
+                     "sasl.password": client.cluster.token, "group.id": group, "client.id": "by-offset", "auto.offset.reset": "earliest", "auto.commit.interval.ms": 500,
                      "session.timeout.ms": 6000, "heartbeat.interval.ms": 1000, "socket.timeout.ms": PATIENCE_MS,
                      "socket.connection.setup.timeout.ms": PATIENCE_MS, "topic.metadata.refresh.interval.ms": 3000, "log_level": 0})
 

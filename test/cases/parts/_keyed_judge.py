@@ -43,6 +43,7 @@ class Table:
         self.changes: list[tuple[int, int, Row]] = []  # version, offset and row
         self.places: list[tuple[int, int, Row] | None] = []  # the same, with None for each reject
         self.removed_at: dict[int, float] = collections.defaultdict(lambda: -math.inf)  # by key: its newest removal, which outlives a delete
+        self.shown_at: dict[int, tuple[int, int]] = {}  # by key: 0 or one more than the Kafka partition of its last winner, and that one's place
         self.deleted: dict[int, list[int]] = collections.defaultdict(list)  # by key: the versions that deleted its row
 
     def change(self, version: int, offset: int, row: Row) -> bool:
@@ -60,11 +61,14 @@ class Table:
             self.removed_at[row["id"]] = max(self.removed_at[row["id"]], row.get("at", newest))
         if self.name != DATED or row.get("at", newest) >= newest:
             self.rows[row["id"]].append((version, {"at": newest, **row}))
+            self.shown_at[row["id"]] = (1 + row["id"] % 4 if offset >= 0 else 0), len(self.places)
         return False
 
     def delete(self, version: int, where: str) -> int:
         gone = self.state(version, [where])
-        for row in gone:
+        for row in sorted(gone, key=lambda row: self.shown_at[row["id"]]):
+            self.changes.append((version, self.shown_at[row["id"]][0] - 1, {"id": row["id"], REMOVED: True, "of_a_delete": True}))
+            self.places.append(self.changes[-1])
             self.rows[row["id"]].append((version, {REMOVED: True, "at": self.removed_at[row["id"]]}))
             self.deleted[row["id"]].append(version)
         return len(gone)
@@ -82,9 +86,11 @@ class Table:
         return self.changes[first:last]
 
     def wrong_changes(self, got: list[Row], after: int, until: int, following: bool) -> str:
-        """A read leaves out the rows of keys that were deleted later. A follower may get them, and anyone a late row that never counted."""
+        """A read leaves out the rows of keys that were deleted later. A follower may get them, and anyone a late row that never counted.
+
+        A delete brings a tombstone for each key, which only a read from the very start does without."""
         places = {0}  # Removals can look alike, so there may be several ways to have come this far.
-        for version, _, row in self.between(after, until):
+        for version, _, row in [change for change in self.between(after, until) if following or after or "of_a_delete" not in change[2]]:
             deleted, furthest = self.is_deleted(version, row, until) and (version, row) in self.rows[row["id"]], max(places)
             taken = {n + 1 for n in places if n < len(got) and same_change(got[n], row) and (following or not deleted)}
             if not (places := taken | places if self.is_deleted(version, row, until) else taken):
@@ -131,7 +137,7 @@ class Judge:
         for entry in map(json.loads, history["answer"].splitlines()):
             self.check("P2 gap", table.head and entry["version"] != table.head + 1, entry)
             table.head = version = entry["version"]
-            for write in [write for write in entry["writes"] if write["rows"] or write.get("rejected")]:  # A placeholder has neither.
+            for write in [write for write in entry["writes"] if entry["kind"] != "delete" and (write["rows"] or write.get("rejected"))]:  # A placeholder has neither.
                 offsets = range(write.get("offset", -write["rows"]), write.get("offset", -write["rows"]) + write["rows"] + write.get("rejected", 0))
                 names = [records[offset] for offset in offsets if offset in records] if write["key"].startswith("kafka-") else [write["key"]]
                 rows = [row for w in names for row in writes[w]["rows"]]

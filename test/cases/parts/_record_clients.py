@@ -290,7 +290,7 @@ def follower(client):
 def kafka_settings(client):
     return {"bootstrap.servers": ",".join(client.cluster.parts[node]["kafka"] for node in client.cluster.nodes), "security.protocol": "SASL_PLAINTEXT", "sasl.mechanism": "PLAIN",
             "sasl.username": "any", "sasl.password": client.cluster.token, "socket.timeout.ms": 5000, "socket.connection.setup.timeout.ms": 2000, "log_level": 0,
-            "reconnect.backoff.max.ms": 1000, "topic.metadata.propagation.max.ms": 600_000, "topic.metadata.refresh.interval.ms": 3000}
+            "reconnect.backoff.max.ms": 1000, "client.id": "by-offset", "topic.metadata.propagation.max.ms": 600_000, "topic.metadata.refresh.interval.ms": 3000}
 
 
 def python_settings(client):
@@ -341,7 +341,7 @@ def kafka_python(client):
 
 
 def heard(client, topic, partition, offset, timestamp, key, headers, value):
-    return [topic, partition, offset, timestamp, key and key.decode(), int(headers[0][1]) if headers else None,
+    return [topic, partition, offset, timestamp, key and key.decode(), (-1 if headers[0][0] == "turntable-cause" else int(headers[0][1])) if headers else None,
             tokens(client, topic, [json.loads(line) for line in value.splitlines()], f"record {offset}")]
 
 
@@ -368,7 +368,7 @@ def member(client, life):
 
 def python_member(client):
     from kafka import KafkaConsumer
-    consumer = KafkaConsumer(*KEYED, **python_settings(client), group_id="python", auto_offset_reset="earliest", session_timeout_ms=6000, heartbeat_interval_ms=1000)
+    consumer = KafkaConsumer(*KEYED, **python_settings(client), client_id="by-offset", group_id="python", auto_offset_reset="earliest", session_timeout_ms=6000, heartbeat_interval_ms=1000)
     while not client.run.done.is_set():
         try:
             if got := [heard(client, one.topic, one.partition, one.offset, one.timestamp, one.key, one.headers, one.value) for some in consumer.poll(300, 5000).values() for one in some]:

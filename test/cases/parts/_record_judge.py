@@ -45,6 +45,7 @@ class Model:
         count = len(values)
         self.born, self.died, self.taken, self.expired = self.landed.copy(), np.full(count, NEVER), np.full(count, NEVER), np.full(count, NEVER)
         self.position, self.partition, self.timestamp, self.header = np.full(count, -1), np.full(count, -1), np.zeros(count, np.int64), np.zeros(count, np.int64)
+        self.brought = np.zeros(count, bool)  # the tombstones of deletes and expiries
         self.key = (self.columns["k"] * 1000 + self.columns["z"]).astype(np.int64)
         self.times = [micros(self.history[version]["time"]) / 1e6 for version in range(1, self.head + 1)]
         self.place(changes)
@@ -71,7 +72,9 @@ class Model:
             for write in entry["writes"]:
                 got, size, shown = self.token[row:row + write["rows"]].tolist(), write["rows"] + write.get("rejected", 0), lambda: f"{name} version {version} {write}"
                 self.position[row:row + len(got)], self.timestamp[row:row + len(got)] = range(position, position + len(got)), micros(entry["time"]) // 1000
-                if sent := writes.get(write["key"]):
+                if entry["kind"] in ("delete", "expire"):
+                    self.brought[row:row + len(got)] = True
+                elif sent := writes.get(write["key"]):
                     check("B1", "write-landed-twice", self.version_of.setdefault(write["key"], version) == version, shown)
                     check("W1", "write-has-other-rows", got == [token_of(name, rid, origin) for rid in range(sent["first"], sent["first"] + sent["count"])], shown)
                     check("W19", "rejects-miscounted", write.get("rejected", 0) == sent["bad"], shown)
@@ -158,7 +161,7 @@ class Model:
         check, deletes, audits = self.check, collections.defaultdict(list), {event["version"]: event["got"] for event in self.of("audit")}
         for event in self.of("delete"):
             deletes[event["key"]].append(event)
-        standing, floors, row, landed, self.unsure = {}, {}, 0, {}, NEVER
+        standing, floors, row, landed = {}, {}, 0, {}
         ranks = np.nan_to_num(self.columns["ts"], nan=-1e9) if self.name == DATED else np.zeros(len(self.token))
         for version in range(1, self.head + 1):
             entry, gone, statement = self.history[version], None, self.statement_at.get(version)
@@ -177,10 +180,10 @@ class Model:
                     check("E3", "update-added-other-rows", sorted(self.token[row:end].tolist()) == sorted((self.token[read] % TAG + statement["tag"] * TAG).tolist()), about)
                 else:
                     check("E5", "delete-passed-over-an-updated-row", not any(self.history[int(at)]["kind"] == "update" for at in self.died[read & ~before]), about)
-                    check("E9", "delete-added-rows", end == row, about)
+                    check("E9", "delete-added-rows", self.brought[row:end].all(), about)
                 if self.keyed:
                     removed_ranks = dict(zip(self.key[gone].tolist(), ranks[gone].tolist(), strict=True))
-                    written = np.flatnonzero((self.landed > load) & (self.landed < version) & np.isin(self.key, self.key[read]))
+                    written = np.flatnonzero((self.landed > load) & (self.landed < version) & ~self.brought & np.isin(self.key, self.key[read]))
                     have_lost = all(self.token[i] > 0 and ranks[i] < removed_ranks.get(self.key[i], -np.inf) for i in written)
                     check("Y9", "statement-missed-a-write", have_lost, about)
                 elif statement["engine"] in ("pyiceberg", "spark") and not self.judge.start.get("isolation"):
@@ -197,14 +200,17 @@ class Model:
                 if not self.keyed:
                     check("T17", "expired-more-than-were-old", gone.sum() >= removed, shown)
                     gone &= np.cumsum(gone) <= removed
-                elif version in audits:
-                    gone &= ~np.isin(self.token, audits[version])
-                    check("T17", "expiry-took-more-than-it-says", gone.sum() <= removed, lambda: f"{shown()} {gone.sum()}")
                 else:
-                    self.unsure = min(self.unsure, version)
+                    gone &= np.isin(self.key, self.key[row:end])
+                    check("T17", "expiry-took-other-rows-than-it-says", gone.sum() == removed and not np.isin(self.token[gone], audits.get(version, [])).any(), lambda: f"{shown()} {gone.sum()}")
                 self.expired[gone] = version
             elif removed and entry["kind"] != "settle":
                 check("T9", "removal-of-nobody", False, shown)
+            if gone is not None and self.keyed and entry["kind"] != "update":
+                check("P144", "tombstones-are-not-of-the-removed-keys", sorted(self.key[row:end]) == sorted(self.key[gone]) and (self.token[row:end] < 0).all(), shown)
+                for i in range(row, end):  # That of a Kafka record is in its partition, with a header and a time of its own.
+                    for former in np.flatnonzero(gone & (self.key == self.key[i]) & (self.partition >= 0)):
+                        self.partition[i], self.header[i] = self.partition[former], -1
             if gone is not None:
                 self.died[gone] = version
                 self.taken[gone] = version if entry["kind"] != "update" else NEVER
@@ -223,7 +229,7 @@ class Model:
                 else:
                     self.died[i] = version
             row = end
-        self.last = min(self.head, self.unsure - 1)
+        self.last = self.head
         for key, some in deletes.items():
             for event in some:
                 if event["status"] == 200 and event["answer"]["version"] <= self.head:
@@ -280,7 +286,7 @@ class Model:
             scope = self.matches(event["where"]) & (self.landed <= version) & (self.landed > (after or 0))
             scope[:event.get("q_from_row") or 0] = False
             if self.keyed and after is not None:
-                may = scope & (self.taken > version)
+                may = scope & (self.taken > version) & ~(self.brought & (after == 0))
                 struck = self.key[(self.taken <= version) & (self.taken > after)]
                 must = may & ((self.token < 0) | self.shown(version) | ~np.isin(self.key, struck) & (self.name != DATED))
                 kind = "Y6", "changes-differ"
@@ -342,7 +348,8 @@ class Model:
                 shown, first = lambda: f"{event['client']} at {event['end']}: {topic}/{partition}/{offset} {timestamp} {key} {header} {got}; wanted {self.token[rows]} {self.timestamp[rows]} {self.partition[rows]} died {self.died[rows]}", rows[0]
                 wanted = self.token[rows].tolist()
                 check("C1", "record-differs", got == wanted or [token for token in wanted if token in got] == got and all(self.died[i] < NEVER or self.doubted[i] < event["end"] or self.token[i] < 0 or self.last < self.head for i in rows if self.token[i] not in got), shown)
-                check("C1" if self.header[first] else "C3", "record-has-another-time-or-header", timestamp == self.timestamp[first] and (header or 0) == self.header[first], shown)
+                check("C1" if self.header[first] else "C3", "record-has-another-time-or-header",
+                      (timestamp == self.timestamp[first] or header == -1 and timestamp <= self.timestamp[first] + 1000) and (header or 0) == self.header[first], shown)
                 check("C1", "record-in-two-partitions", self.partition[first] in (-1, partition), shown)
                 if not self.keyed:
                     check("C4", "removed-row-delivered-late", all(self.died[self.index[token]] > lapsed for token in got if token in self.index), shown)
@@ -366,7 +373,7 @@ class Model:
                 check("C10", "end-before-a-record", event["high"] > self.position[mine & (self.landed <= low)].max(initial=-1), lambda: f"{brief}")
                 check("C10", "start-beyond-a-row", event["low"] <= self.position[there].min(initial=NEVER), lambda: f"{brief} {self.position[there].min()}")
             elif event["op"] == "by-time":
-                first, rows = self.position[there & (self.timestamp >= event["when"])].min(initial=NEVER), at.get(event["offset"])
+                first, rows = self.position[there & (self.header >= 0) & (self.timestamp >= event["when"])].min(initial=NEVER), at.get(event["offset"])
                 check("C10", "offset-by-time-too-late", (NEVER if event["offset"] < 0 else event["offset"]) <= first, lambda: f"{brief} wanted {first}")
                 check("C10", "offset-by-time-of-no-such-record", event["offset"] < 0 or -1 in at or rows and self.timestamp[rows[0]] >= event["when"] and self.partition[rows[0]] in (-1, event["partition"]),
                       lambda: f"{brief} {rows and (self.timestamp[rows], self.partition[rows])}")
