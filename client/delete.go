@@ -21,6 +21,8 @@ type Delete struct {
 	Rejects bool
 	// RemoveKeys lets Where name the version, writer or arrival of a keyed table's rows. Those keys go, and no earlier row of theirs comes back.
 	RemoveKeys bool
+	// KeepCopies lets rows go although the table has rejects, which may hold the same values. Without it, the error's Code is then copies_remain.
+	KeepCopies bool
 }
 
 // UnknownDeleteError means that the client gave up on a delete that may have landed. Any other
@@ -52,11 +54,12 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 		return Receipt{}, err
 	}
 	var receipt Receipt
-	content := "/rows?"
+	content, query := "/rows?", url.Values{"where": d.Where}
 	if d.Rejects {
 		content = "/rejects?"
+	} else if d.KeepCopies {
+		query.Set("keep_copies", "true")
 	}
-	query := url.Values{"where": d.Where}
 	if d.RemoveKeys {
 		query.Set("remove_keys", "true")
 	}

@@ -41,7 +41,7 @@ func (r *run) drawDeletion() *deletion {
 	if r.keying != nil && slices.ContainsFunc(d.where, func(c condition) bool { return c.column == versionColumn }) {
 		parameters.Set("remove_keys", "true")
 	}
-	d.request = r.request("DELETE", r.path("/rows?"+parameters.Encode()))
+	d.request = r.request("DELETE", r.path("/rows?keep_copies=true&"+parameters.Encode()))
 	r.writes++
 	d.header["Idempotency-Key"] = fmt.Sprint("delete-", r.writes)
 	r.note("DELETE %.300s", d.path)

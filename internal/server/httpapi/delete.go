@@ -10,7 +10,7 @@ import (
 	"github.com/turntable-db/turntable/internal/write/remove"
 )
 
-var deleteParameters, deleteRowsParameters = []string{"where"}, []string{"where", "remove_keys"}
+var deleteParameters, deleteRowsParameters = []string{"where"}, []string{"where", "remove_keys", keepCopiesParameter}
 
 type deleteReceipt struct {
 	Table     string `json:"table"`
@@ -50,6 +50,7 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 	// remove_keys=true has no gain to measure. Off because such a delete looks like an undo, and is none. Give it if those keys are to go
 	// (journal/r7-undoing-in-keyed-tables.md).
 	removeKeys := p.flag("remove_keys")
+	keepCopies := p.flag(keepCopiesParameter)
 	name, err := h.scopedName(r)
 	switch {
 	case p.err != nil:
@@ -69,7 +70,7 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 		where = rejectConditions(where)
 	}
 	result, err := h.deleteInRenewed(r.Context(), remove.Request{
-		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: name, RemoveKeys: removeKeys,
+		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: name, RemoveKeys: removeKeys, KeepCopies: keepCopies,
 		Authorize: func() (string, error) { return h.tokenName(r) }, // The token may be revoked during a long search.
 	})
 	// A search takes as long as the table needs. This fails only on a closed connection.

@@ -145,6 +145,13 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, watch *scan.Watch,
 	if conflict {
 		return r.unlessLanded(&e, conflictOf(watch))
 	}
+	if deletesRows(edit.Remove, e.Parts) {
+		if err := r.checkCopies(ctx, edit.Table); errors.Is(err, table.ErrInvalid) {
+			return r.unlessLanded(&e, err)
+		} else if err != nil {
+			return table.Receipt{}, err
+		}
+	}
 	if t != nil && e.Change.Kind == table.Update {
 		if err := r.attachToUpdate(ctx, edit.TableName, found, t, &e); err != nil {
 			return table.Receipt{}, err
