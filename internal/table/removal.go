@@ -99,8 +99,11 @@ func (r Retention) check(s Schema) error {
 // Removed returns how many rows r takes out of its table.
 func (r *Record) Removed() int64 { return r.RemovedOf(OfRows) }
 
-// Deletes reports whether r is a user's delete or an update that takes any rows.
-func (r *Record) Deletes() bool { return r.Removed() > 0 && !r.Settles() && r.Kind != Expire }
+// Deletes reports whether r is a user's delete or an update that takes any rows, or an expiry that has tombstones.
+// A keyed table's consumers do not get what those have taken. Without tombstones, only a partition's start could tell them of an expiry.
+func (r *Record) Deletes() bool {
+	return r.Removed() > 0 && !r.Settles() && (r.Kind != Expire || r.Tombstones() > 0)
+}
 
 // RemovedOf is Removed for any content.
 func (r *Record) RemovedOf(c Content) int64 {

@@ -35,8 +35,8 @@ CASES = {
 
 
 class Turntable(Cluster):
-    def __init__(self, directory, nodes, paused):
-        super().__init__(directory, "--nodes", str(nodes), "--store-latency", "10ms", "--catalog-latency", "5ms", TURNTABLE_MAX_BODY=str(LIMIT))
+    def __init__(self, directory, nodes, paused, env=None):
+        super().__init__(directory, "--nodes", str(nodes), "--store-latency", "10ms", "--catalog-latency", "5ms", TURNTABLE_MAX_BODY=str(LIMIT), **env or {})
         processes = json.loads((pathlib.Path(directory) / "cluster.json").read_text())["processes"]
         self.paused = [p["pid"] for p in processes if p["role"] == paused][-1]
 
@@ -77,12 +77,12 @@ class Kafka(contextlib.AbstractContextManager):
         return {"bootstrap.servers": ",".join(f"127.0.0.1:{port}" for port in self.ports), "log_level": 0,
                 "security.protocol": self.protocol, "sasl.mechanism": "PLAIN"}
 
-    def create(self):
+    def create(self, config=None):
         admin, name = confluent_kafka.admin.AdminClient(Librdkafka.settings(self) if self.token else self.settings()), f"t{self.topics or ''}"
         self.topics += 1
         while len(admin.list_topics(timeout=60).brokers) < len(self.brokers):
             time.sleep(0.5)
-        admin.create_topics([confluent_kafka.admin.NewTopic(name, 16, 1)])[name].result()
+        admin.create_topics([confluent_kafka.admin.NewTopic(name, 16, 1, config=config or {})])[name].result()
         return name
 
     def numbers(self, topic):

@@ -38,6 +38,13 @@ type message struct {
 	Headers           []kgo.RecordHeader
 }
 
+// connectByOffset returns a consumer that may read a keyed table with both Kafka records and other rows.
+func (s site) connectByOffset() client {
+	c := s.connect(0)
+	c.conn.SetClientID("test-by-offset")
+	return c
+}
+
 // fetchOnce returns one answer's records, and the offset to ask for next.
 func (c client) fetchOnce(topic string, partition int32, offset int64, maxBytes int32) (got []message, next, end int64, _ error) {
 	c.Helper()
@@ -388,7 +395,29 @@ func TestRecordsThatExpireOutOfOrderAllCountForTheStart(t *testing.T) {
 	s.expire("700000h", "1900", "plain", "keyed")
 	s.expire("1h", "2020", "plain", "keyed")
 	s.expectStart("plain", 3, 3, 3)
-	s.expectStart("keyed", 3, 3, 3)
+	s.expectStart("keyed", 3, 3, 3, 4, 1, 5, 2, 6, 0) // The last three are the expiries' tombstones.
+}
+
+func TestConsumersAreServedAgainOnceAKeyedTableHasOnlyOneKindOfRow(t *testing.T) {
+	s := start(t, 1, "TURNTABLE_EPOCH_LENGTH=200ms", "TURNTABLE_ERASE_WITHIN=24s")
+	s.sendYears("k", `, "key": ["n"]`, 2020)
+	c := s.connect(0)
+	c.expectLog("k", 0, 0, 0)
+	s.insist("POST", "/v1/tables/k/rows", `{"n":0}`, "over HTTP")
+	c.expectRefusal("k", 0, 1, kerr.PolicyViolation)
+	cluster.Eventually(t, 4*patience, func() error {
+		_, _, _, err := c.fetchOnce("k", 0, 0, 1<<20)
+		return err
+	})
+	var values []string
+	for partition := range int32(kafka.Partitions) {
+		for _, m := range c.fetch("k", partition, 0) {
+			values = append(values, m.Value)
+		}
+	}
+	if !slices.Equal(values, []string{`{"n":0,"at":null}`}) {
+		t.Errorf("a consumer was served %v", values)
+	}
 }
 
 func (s site) produceTo(topic string, n int) int64 {
@@ -617,7 +646,8 @@ func TestAKeyedTableGivesEveryChangeAndKeepsAKeyInOnePartition(t *testing.T) {
 	s.connect(0).send(tombstone).expect(ok)
 	want[`{"id": -1}`] = []string{`{"v":null,"id":-1,"_turntable_deleted":true}`}
 	read := func() (all [kafka.Partitions][]message) {
-		c, got := s.connect(0), map[string][]string{}
+		s.connect(0).expectRefusal("k", 0, 0, kerr.PolicyViolation)
+		c, got := s.connectByOffset(), map[string][]string{}
 		for partition := range int32(kafka.Partitions) {
 			own := map[string][]string{}
 			all[partition] = c.fetch("k", partition, 0)

@@ -1,4 +1,6 @@
-"""Plays the faults that docs/reference/kafka.md calls the clients' own, against Turntable and against Kafka itself. It fails if Kafka does not show one."""
+"""Plays the faults that docs/reference/kafka.md calls the clients' own, against Turntable and against Kafka itself. It fails if Kafka does not show one.
+
+Arguments, if any, name the functions to play."""
 
 import contextlib
 import json
@@ -10,6 +12,7 @@ import sys
 import tempfile
 import time
 
+import confluent_kafka
 from _ingest_kafka import Connection, batch
 from clients import Librdkafka, until
 from compare import Kafka, Turntable
@@ -74,9 +77,49 @@ def an_epoch_that_has_gone_round(server):
     return server.numbers(topic), [1, 1]
 
 
+def a_consumer_behind_compaction(server):
+    """A consumer has the key 1, and is away until that key's later value and its removal have both been cleaned up. Returns the keys of its copy, and of the topic."""
+    settings, is_kafka = Librdkafka.settings(server) if server.token else server.settings(), isinstance(server, Kafka)
+    if is_kafka:
+        topic = server.create({"cleanup.policy": "compact", "delete.retention.ms": "100", "segment.ms": "100", "min.cleanable.dirty.ratio": "0.01"})
+    else:
+        topic = "keyed"
+        server.call("PUT", f"/v1/tables/{topic}", {"columns": [{"name": "n", "type": "long", "required": True}], "key": ["n"]})
+    producer, copy = confluent_kafka.Producer(settings), set()
+
+    def send(n, removes=False):
+        producer.produce(topic, None if removes else json.dumps({"n": n}), json.dumps({"n": n}), partition=0)
+        assert producer.flush(60) == 0
+
+    def read(offset):
+        consumer = confluent_kafka.Consumer(settings | {"group.id": "g", "enable.auto.commit": False, "enable.partition.eof": True, "auto.offset.reset": "error"})
+        consumer.assign([confluent_kafka.TopicPartition(topic, 0, offset)])
+        records = []
+        while not (record := consumer.poll(60)).error():
+            records.append((json.loads(record.key())["n"], record.value() is None or b"_turntable_deleted" in record.value()))
+        consumer.close()
+        assert record.error().code() == confluent_kafka.KafkaError._PARTITION_EOF, record.error()
+        return records
+
+    def apply(records):
+        for n, removes in records:
+            (copy.discard if removes else copy.add)(n)
+
+    send(1)
+    apply(read(0))
+    send(1)
+    send(1, removes=True)
+    until("the key 1 is cleaned up", lambda: send(2) or time.sleep(1) or all(n != 1 for n, _ in read(0)), 180)
+    apply(read(1))
+    return sorted(copy), [2]
+
+
 if __name__ == "__main__":
-    for fault in kafkajs_after_a_lost_answer, librdkafka_after_a_timeout, an_epoch_that_has_gone_round:
-        for start, *arguments in (Turntable, 1, "catalog"), (Kafka, 1):
+    for fault in kafkajs_after_a_lost_answer, librdkafka_after_a_timeout, an_epoch_that_has_gone_round, a_consumer_behind_compaction:
+        if sys.argv[1:] and fault.__name__ not in sys.argv[1:]:
+            continue
+        erasure = {"TURNTABLE_EPOCH_LENGTH": "200ms", "TURNTABLE_ERASE_WITHIN": "24s"} if fault is a_consumer_behind_compaction else {}
+        for start, *arguments in (Turntable, 1, "catalog", erasure), (Kafka, 1):
             with tempfile.TemporaryDirectory() as directory, start(directory, *arguments) as server:
                 stored, sent = fault(server)
             print(f"{fault.__name__.replace('_', ' ')}: {start.__name__} has {stored} for {sent}", flush=True)

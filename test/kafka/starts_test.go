@@ -58,7 +58,7 @@ func newStartModel(s site, name, options string) *startModel {
 		})
 	}
 	s.insist("DELETE", "/v1/tables/"+name+"/rows?where=at.ge.4000-01-01T00:00:00Z", "", "delete")
-	c := s.connect(0)
+	c := s.connectByOffset()
 	for partition := range int32(kafka.Partitions) {
 		m.records[partition] = c.fetch(name, partition, 0)
 	}
@@ -67,7 +67,7 @@ func newStartModel(s site, name, options string) *startModel {
 
 // check takes the years that are left.
 func (m *startModel) check(years ...string) {
-	c := m.connect(0)
+	c := m.connectByOffset()
 	for partition := range int32(kafka.Partitions) {
 		start, first := int64(0), int64(-1)
 		for _, r := range m.records[partition] {
@@ -88,7 +88,8 @@ func (m *startModel) check(years ...string) {
 		} else if start > 0 {
 			c.expectRefusal(m.name, partition, start-1, kerr.OffsetOutOfRange)
 		}
-		if got := append(c.fetch(m.name, partition, start), message{Offset: -1}); got[0].Offset != first {
+		isTombstone := func(r message) bool { return strings.Contains(r.Value, "_turntable_deleted") }
+		if got := append(slices.DeleteFunc(c.fetch(m.name, partition, start), isTombstone), message{Offset: -1}); got[0].Offset != first {
 			m.Fatalf("with %v left, the first record of %s/%d is at %d, not at %d", years, m.name, partition, got[0].Offset, first)
 		}
 	}

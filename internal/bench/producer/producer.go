@@ -20,6 +20,7 @@ const maxResponse = 16 << 20
 
 // Conn is not safe for concurrent use.
 type Conn struct {
+	formatter kmsg.RequestFormatter
 	net.Conn
 	reader         *bufio.Reader
 	buffer         []byte
@@ -44,7 +45,7 @@ func (c *Conn) SignIn(token string) error {
 // Send does not wait for the answer.
 func (c *Conn) Send(q kmsg.Request) error {
 	c.sent++
-	c.buffer = new(kmsg.RequestFormatter).AppendRequest(c.buffer[:0], q, c.sent)
+	c.buffer = c.formatter.AppendRequest(c.buffer[:0], q, c.sent)
 	_, err := c.Write(c.buffer)
 	return err
 }
@@ -151,4 +152,9 @@ func (b Batch) Encode() []byte {
 	encoded := batch.AppendTo(make([]byte, 0, headerSize+len(batch.Records)))
 	binary.BigEndian.PutUint32(encoded[checksumAt:], table.Checksum(encoded[checksumAt+4:]))
 	return encoded
+}
+
+// SetClientID gives the next requests one.
+func (c *Conn) SetClientID(id string) {
+	c.formatter = *kmsg.NewRequestFormatter(kmsg.FormatterClientID(id))
 }

@@ -85,7 +85,7 @@ type timeSearch struct {
 	partitions   table.PartitionSet
 	// best starts at each partition's end, with no timestamp.
 	best [table.Partitions]place
-	// lost is set for a keyed table, whose expired rows are read until they are erased.
+	// lost is set for a keyed table, whose superseded rows are read until they are erased, even below a start.
 	lost table.Expired
 	// deleted has the other rows that such a table's consumers don't get.
 	deleted table.RowSets

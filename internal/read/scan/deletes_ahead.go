@@ -49,7 +49,7 @@ func newSurveys() *surveys {
 }
 
 // Deleted returns sets that have those of a keyed table's rows which deletes have removed, and the earlier rows of their keys.
-// They are whole only among some rows, which must have landed after a version. Expiries play no part: a partition's start tells of those.
+// They are whole only among some rows, which must have landed after a version. See table.Record.Deletes.
 // The manifest may be empty if the snapshot's tail has all versions after that one, and none of them deletes.
 func (s *Scanner) Deleted(ctx context.Context, snap *table.Snapshot, m *archive.Manifest, after uint64, among table.RowSet) (table.RowSets, error) {
 	var (

@@ -101,7 +101,7 @@ func lineOf(record table.Record, offsets *numbering) versionLine {
 		RemovedRejects: record.RemovedOf(table.OfRejects),
 	}
 	if record.Tombstones() > 0 {
-		line.Writes = writeEntries(&record, jumps)
+		line.Writes = writeEntries(&record, offsets)
 	}
 	switch record.Kind {
 	case table.Append:

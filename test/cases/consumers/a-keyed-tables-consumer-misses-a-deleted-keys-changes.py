@@ -1,5 +1,4 @@
 # needs: kafka
-# fails: the consumer got changes of the keys \[2\]
 """P147: consumers of a keyed table get every change. A key is written twice and then deleted, and a consumer that comes later gets no record of it at all.
 Records without the deleted values would do. The control deletes nothing."""
 from _kafka_clients import consumer, ids, producer, send, take
