@@ -57,7 +57,7 @@ func newStartModel(s site, name, options string) *startModel {
 			return cmp.Or(err, kerr.ErrorForCode(answer.ErrorCode))
 		})
 	}
-	s.insist("DELETE", "/v1/tables/"+name+"/rows?where=at.ge.4000-01-01T00:00:00Z", "", "delete")
+	s.insist("DELETE", "/v1/tables/"+name+"/rows?keep_copies=true&where=at.ge.4000-01-01T00:00:00Z", "", "delete")
 	c := s.connectByOffset()
 	for partition := range int32(kafka.Partitions) {
 		m.records[partition] = c.fetch(name, partition, 0)

@@ -7,7 +7,7 @@ import (
 )
 
 // ofWrites are the columns that tell of a row's write, and not of its key. A delete by one of them is meant to take writes back.
-var ofWrites = []string{table.VersionColumn, "_turntable_writer", "_turntable_arrived"}
+var ofWrites = []string{table.VersionColumn, table.WriterColumn, table.ArrivedColumn}
 
 // checkNoUndo refuses such a delete in a keyed table, where it would take the keys' good rows along with the bad ones.
 func (q *Request) checkNoUndo(root *table.Root) error {

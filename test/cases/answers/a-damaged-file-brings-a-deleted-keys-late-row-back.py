@@ -42,11 +42,12 @@ def case():
         c.start(*c.nodes)
         assert c.await_ready()
         return c.call("GET", f"/v1/tables/parcels/rows?after={after}")
-    assert [row["k"] for row in changes().ok().lines()] == [5000], "the control"
+    sound = changes().ok().lines()
+    assert [(row["k"], row.get("_turntable_deleted")) for row in sound] == [(5000, None), (1, True)], "the control"
     rotten.update(old)
     reply = changes()
     assert c.call("GET", "/v1/tables/parcels/rows").status != 200, "nothing was damaged"
-    expect(reply.status != 200 or [row["k"] for row in reply.lines()] == [5000], f"beside a damaged file, the changes have a row of a deleted key: {reply.text}")
+    expect(reply.status != 200 or reply.lines() == sound, f"beside a damaged file, the changes have a row of a deleted key: {reply.text}")
 
 
 harness.main(case)

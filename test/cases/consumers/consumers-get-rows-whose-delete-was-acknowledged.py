@@ -22,7 +22,8 @@ def case():
         return client
 
     def take(client):
-        return sorted(json.loads(record.value())["id"] for record in client.consume(2, 2))
+        rows = [json.loads(record.value()) for record in client.consume(3, 2)]
+        return sorted(row["id"] for row in rows if row != {"id": 1, "_turntable_deleted": True})
 
     late = {}
     for table, wait in ("plain", 0), ("keyed", 15):

@@ -31,7 +31,7 @@ def carry_on(cluster, topic, others):
     assert wait_until(lambda: len(cluster.rows(topic)) == 1, 90)
     reader = consumer(cluster, topic)
     reader.subscribe([topic])
-    return ids(take(reader, 1, 10)[0])
+    return ids([m for m in take(reader, 1 + len(others), 10)[0] if b"_turntable_deleted" not in m.value()])  # The others' tombstones come too.
 
 
 def case():

@@ -1,0 +1,50 @@
+# A copy of a keyed table went stale, with no error
+
+**The problem.** A delete, an expiry or an engine's statement names rows by their ids, and added no change. So followers, consumers and reads with `after` kept those keys for ever.
+And a key that was written through Kafka and then over HTTP had its changes in two partitions: 45 of 100 keys were stale in a consumer's copy. A review of the known issues found both. The manual only warned.
+
+## Keys that leave
+
+| option | why not |
+| --- | --- |
+| Give the reader an error at each such version | A fetch has no state, so a node can't tell a consumer that has the key from a new one. `OFFSET_OUT_OF_RANGE` makes most clients skip to the end. Retention would break every follower each hour. |
+| Refuse such deletes without a parameter | Retention and engines' DELETE would stop working, and with the parameter the copy is as wrong as before. |
+| Make tombstones up while reading | They need offsets, so records, replays and partitions' ends would change. Each reader would have to work out whether the row was still shown. |
+| Turn the delete into ordinary removals | Those are remembered. A row dated 2099 could no longer be taken back, and each expired key would leave a grave and count against `--max-keys` for ever. |
+| **Land a tombstone for each key, in the same version** | Chosen. |
+
+The tombstones are parts, as an update's rows are, and are the same rows as a Kafka producer's. They land when their keys have no row any more, so they change no read and leave no grave. Every reader of changes gets them by the code that it had.
+
+**A tombstone would take a newer row of its key,** which is a loss. So the removal lands only if its origin has seen all rows, as a delete by conditions always did.
+
+- An expiry did not work so. To search as a delete does would read all keys while writers wait. So it keeps a digest of each of its keys, reads only the new rows, and leaves out the keys that have been written. It takes four million keys at a time.
+- An engine's statement already watches its keys. A streaming sink did not, and now does if it removes rows.
+- Tombstones are new rows, so each delete would have outdated all others, and made engines' statements conflict. The holder and the watch pass over them.
+- The holder first trimmed overlapping deletes, as it does elsewhere. That left a second tombstone for some keys, which is harmless, but no model could predict it. Now such a delete goes back to its origin.
+- A delete with tombstones takes no placeholder, since a replay would give the rows behind it other ids.
+
+**A late row still brings a deleted key back,** in the table and in the copy alike. That is what SQL's DELETE means, and a removal is there for the other meaning.
+
+**Expired rows no longer reach consumers.** [That was tried before](r6-keyed-consumers-get-expired-rows.md), and given up because a consumer passed over them unwarned. The tombstone is the warning.
+
+**Without tombstones,** as before format 7 or when a damaged version is given up, followers and reads with `after` get 410. Consumers can't be told.
+
+**What it costs.** A delete in a keyed table reads its rows' keys, stores one object for each partition that they came from, and a spare. It is an anchor for the appends behind it. An expiry now holds writes back briefly. None of that was measured.
+
+## Keys in two partitions
+
+| option | why not |
+| --- | --- |
+| Place Kafka's records by their keys too | Producers are told a partition, and stored offsets rely on it. |
+| Leave out a change that another partition has superseded | A consumer may hold the older one in its buffer already. Each chunk would need a look at all later keys. |
+| Refuse the second kind of write | It would stop backfills and corrections of tables that no consumer reads. |
+| Refuse only if one key has both kinds | That takes all keys in each node's memory, or a lookup for each new row. |
+| **Refuse consumers of a table that stores both kinds** | Chosen. The manifest's counts of nulls and the tail tell it, so nothing new is stored, and it ends when one kind has been erased. |
+
+All partitions share one count of offsets, so a consumer that compares offsets is right. It says so in its `client.id`. A property of the table would have spoken for every consumer, and a fetch has no other field that all clients let a user set.
+
+## What stays
+
+A consumer that is behind erasure misses removals and replaced rows, with no error. `test/kafka/own_faults.py` shows the same with Kafka 4.1.0 and a compacted topic: on both, the copy had the keys 1 and 2, and the topic only 2.
+
+**The tests** are `holds-copies-of-a-keyed-table-stay-right`, the cases `a-consumers-copy-*` and `a-followers-copy-*`, `a-delete-during-the-upgrade-leaves-keys-in-a-copy` and `a-lost-pack-brings-a-deleted-keys-late-row-back`. The model-based test and both keyed histories demand each tombstone.
