@@ -36,6 +36,8 @@ const (
 	kafkaGoFetch, oldKafkaPythonFetch = 10, 4
 	// topicsAtOnce is how many of one ListOffsets are searched at a time.
 	topicsAtOnce = 8
+	// byOffsetSuffix ends the client.id of a consumer that is consume.Fetch.ByOffset.
+	byOffsetSuffix = "by-offset"
 	// What ListOffsets has in place of a time.
 	latest, earliest = -1, -2
 )
@@ -85,6 +87,12 @@ func (c *conn) readCode(topic string, route *topics.Route, err error) int16 {
 	case errors.Is(err, consume.ErrOutOfRange):
 		c.outOfRange.Inc()
 		return kerr.OffsetOutOfRange.Code
+	case errors.Is(err, consume.ErrMixed):
+		c.failedReads.Inc()
+		c.readWarnings.Do(func() {
+			c.Log.Warn("a Kafka consumer was refused. If it orders a key's changes by their offsets, end its client.id with "+byOffsetSuffix, "topic", topic, "reason", err)
+		})
+		return kerr.PolicyViolation.Code
 	case errors.Is(err, errOldFetch), errors.Is(err, errOddTime):
 		return kerr.UnsupportedVersion.Code
 	case errors.Is(err, table.ErrInvalid) && route.Table == "":
@@ -127,7 +135,7 @@ type fetchedTopic struct {
 func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
 	f := consume.Fetch{
 		Token: c.token, Unserved: c.unserved, MinBytes: int(q.MinBytes), MaxBytes: min(int(q.MaxBytes), maxFetchBytes),
-		Wait: min(time.Duration(q.MaxWaitMillis)*time.Millisecond, maxFetchWait), OnlyRecords: c.misreadsControlBatches(q),
+		Wait: min(time.Duration(q.MaxWaitMillis)*time.Millisecond, maxFetchWait), OnlyRecords: c.misreadsControlBatches(q), ByOffset: c.byOffset.Load(),
 	}
 	q.Topics = eachTopicOnce(q.Topics)
 	fetched := make([]fetchedTopic, len(q.Topics))
