@@ -4,7 +4,7 @@
 
 **The cause.** Such a snapshot has the first one's position and the parent's origin. So its rows passed for late twins, and lost to every event of the 10 s before.
 
-**The fix.** The 10 s now apply only to events [within 64 MiB of the snapshot's position](../internal/table/source.go). A first snapshot takes its time a moment after its position, while a blocking one's position falls further behind with all that the server logs.
+**The fix.** The 10 s now apply only to events [within 64 MiB of the snapshot's position](../internal/table/source_logged.go). A first snapshot takes its time a moment after its position, while a blocking one's position falls further behind with all that the server logs.
 
 **The tests** are `TestAnEventPrecedesAnotherOnlyIfThatIsCertain` and the control in `real-debezium-blocking-snapshot-of-a-parent-skips-recent-rows`. `real-debezium-snapshot-of-a-partitioned-table-undoes-changes` still holds.
 

@@ -4,7 +4,7 @@
 
 **The cause.** The rows that are read under the parent's name have the longest queue, so the partitions' first events overtake them. A snapshot's time is Connect's, a moment after its position, so those rows were not known to be earlier than the commits of that moment.
 
-**The fix.** A snapshot's row [also precedes](../internal/table/source.go) an event of another origin with a higher position, if its time is less than 10 s beyond that event's.
+**The fix.** A snapshot's row [also precedes](../internal/table/source_logged.go) an event of another origin with a higher position, if its time is less than 10 s beyond that event's.
 The position alone won't do: a blocking snapshot has [an old one](r6-snapshots-mislead-truncates-and-moves.md), and a new server starts again.
 
 **The tests** are `real-debezium-snapshot-of-a-partitioned-table-undoes-changes` and `TestAnEventPrecedesAnotherOnlyIfThatIsCertain`.

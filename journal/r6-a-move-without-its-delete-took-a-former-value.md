@@ -4,6 +4,6 @@
 
 **The cause.** A move without an old row took the snapshot's row of its new key. But there is also no old row once the wait for the delete has been given up.
 
-**The fix.** It [takes that row](../internal/format/framed/unavailable.go) only if the delete has come and found none. Otherwise it is a reject again.
+**The fix.** It takes that row only if the delete has come and found none. Otherwise it is a reject again.
 
 **The test** is `debezium-move-without-its-delete-takes-the-new-keys-former-value`. It costs no further read.

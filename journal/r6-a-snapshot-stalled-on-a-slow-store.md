@@ -4,7 +4,7 @@
 
 **The cause.** Once a request had shown two origins, each of its batches waited for all before it. Some 64 commits in a row outlasted Connect's 30 s.
 
-**The fix.** Twins have different origins, so a batch [does not wait](../internal/server/kafka/twins.go) for those of its request that have the same single origin. A topic's batches land together again.
+**The fix.** Twins have different origins, so a batch does not wait for those of its request that have the same single origin. A topic's batches land together again.
 
 **The tests** are `real-debezium-snapshot-of-a-partitioned-table-stalls-on-a-slow-store` and `TestASnapshotsBatchWaitsOnlyForThoseOfAnotherOrigin`. In one run on a busy machine all events landed in 73 s. Before the regression they had taken 67 s.
 

@@ -6,7 +6,7 @@
 
 **The cause.** Nothing but the reject told that the key's row was out of date.
 
-**The fix.** A removal of a keyed table's rejects brings [graves](../internal/read/scan/rejects_graves.go): for each Kafka key a digest, and its reject's version. A row that is not newer than its key's grave fills no placeholder, so that event is a reject.
+**The fix.** A removal of a keyed table's rejects brings graves: for each Kafka key a digest, and its reject's version. A row that is not newer than its key's grave fills no placeholder, so that event is a reject.
 Graves are stored as those of removed keys already were, so this does not wait for format 6. An older node that checkpoints such a removal drops them.
 
 | other options | why not |

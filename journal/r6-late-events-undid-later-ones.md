@@ -6,7 +6,7 @@
 
 **The cause.** Among a key's events the last to land won. A widened key has another Kafka key and so another partition, and a dead process has another producer id.
 
-**The fix.** In the contest of a key's rows, an event loses if it [certainly precedes](../internal/table/source.go) the last one that counted.
+**The fix.** In the contest of a key's rows, an event loses if it [certainly precedes](../internal/table/source_logged.go) the last one that counted.
 A delete that has been settled is [read again](../internal/read/scan/events.go) from the last 20,000 versions before the settlement, for keys that have no settled row.
 
 | ruled out, not built | why |

@@ -4,7 +4,7 @@
 
 **The cause.** A batch waited for a move's delete for 30 s by the clock, whether or not Connect was there, and however the delete's partition advanced. The node then let no batch of that table wait for five minutes.
 
-**The fix.** [At most 5 s count between two tries](../internal/server/kafka/moves.go). The wait begins anew whenever a batch of the table is let through that starts no later in the source's log than the move.
+**The fix.** At most 5 s count between two tries. The wait begins anew whenever a batch of the table is let through that starts no later in the source's log than the move.
 Later events don't count, or a delete that never comes would hold its partition for as long as the table is in use.
 
 **The tests** are `real-debezium-restart-of-connect-makes-rejects-of-key-updates`, `real-debezium-a-busy-row-makes-rejects-of-key-updates` and `TestAMoveWaitsWhileItsProducerIsAwayOrEarlierEventsLand`.

@@ -6,7 +6,7 @@
 
 **The cause.** The move's first delete was no longer looked for, so the repeated one counted.
 
-**The fix.** [An event that repeats its key's row](../internal/format/framed/unavailable.go) takes its values from that row, and one that precedes the key's last event is ignored.
+**The fix.** An event that repeats its key's row takes its values from that row, and one that precedes the key's last event is ignored.
 A delete never gives a move a row that is later than itself. If it has taken no row, the whole history is searched for an earlier one, and failing that the creation is a reject.
 
 **The cost.** One more read of the catalog for each batch with a placeholder, and one of recent removals if such a key has no row.

@@ -6,7 +6,7 @@
 
 **The cause.** Neither a row nor a truncation said which of the source's tables it came from.
 
-**The fix.** [A row's source](../internal/table/source.go) has an origin: a digest of the connector's, database's, schema's and table's names. A truncation leaves the rows of other origins, in any database's events.
+**The fix.** [A row's source](../internal/table/source_logged.go) has an origin: a digest of the connector's, database's, schema's and table's names. A truncation leaves the rows of other origins, in any database's events.
 A truncate of the parent comes as one event for each partition. So a write keeps the last truncation of each origin, [up to a limit](r6-truncate-of-many-partitions-left-rows.md), and a table forgets none before it is settled.
 
 **The cost.** 13 more bytes in each row from Postgres, and 29 from other databases, before compression. It needs format 6. Older rows have no origin, and any truncate still removes them.
