@@ -294,6 +294,13 @@ def test_topics(db):
     assert db.topics() == []
 
 
+def test_a_topic_of_debeziums_names_its_source_table(db):
+    db.create_table("mirror", {"id": "long"}, required=["id"], key=["id"])
+    topic = db.set_topic("changes", "mirror", envelope="debezium", source_table="public.orders")
+    assert topic["source_table"] == "public.orders" and topic in db.topics()
+    db.delete_topic("changes")
+
+
 def test_kafka_columns_are_null_for_what_came_by_http(db):
     db.create_table("unkeyed", {"n": "long"})
     db.append("unkeyed", [{"n": 1}, {"n": "heavy"}], divert=True)

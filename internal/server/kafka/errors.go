@@ -53,7 +53,7 @@ var codes = []struct {
 
 // noteRefusal leaves out the answers that only keep a stream in order, and those of a batch that may land.
 func (c *conn) noteRefusal(topic string, err error) {
-	if !errors.Is(err, order.ErrSendAgain) && !errors.Is(err, table.ErrOutcomeUnknown) {
+	if !errors.Is(err, order.ErrSendAgain) && !errors.Is(err, errLeftGap) && !errors.Is(err, table.ErrOutcomeUnknown) {
 		route, _ := c.Topics.Route(topic)
 		c.Refusals.Refused(limit.Client{Token: c.token, Table: cmp.Or(route.Table, topic)}, codeOf(err).Message, err)
 	}
