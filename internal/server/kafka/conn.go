@@ -82,6 +82,8 @@ type conn struct {
 	dismissed             atomic.Bool
 	// owedLeaders says that a batch with an id was told that this node does not lead, since the last Metadata request.
 	owedLeaders atomic.Bool
+	// byOffset says that the client's id ends with byOffsetSuffix.
+	byOffset atomic.Bool
 
 	ordering sync.Mutex // see batch
 	commits  openCommits
