@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/cli"
-	"github.com/turntable-db/turntable/internal/table"
 )
 
 func createCommand() *cobra.Command {
@@ -24,7 +24,9 @@ func createCommand() *cobra.Command {
 		Args:    arguments(2, -1),
 	}, func(ctx context.Context, s *cli.Session, args []string) error {
 		if provenance {
-			args = append(args, table.WriterColumn+":string", table.ArrivedColumn+":timestamptz")
+			for _, c := range client.WithProvenance(nil) {
+				args = append(args, c.Name+":"+c.Type)
+			}
 		}
 		return s.Create(ctx, args[0], args[1:], key, newestBy)
 	})

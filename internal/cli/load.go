@@ -74,11 +74,16 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 		Inferring: func(file string) { bar.print("Reading " + file + " to infer the columns") },
 		Created: func(t client.Table) {
 			bar.restart()
-			var columns []string
+			var columns, filled []string
 			for _, c := range t.Columns {
-				columns = append(columns, c.Name+":"+c.Type)
+				if columns = append(columns, c.Name+":"+c.Type); table.IsFilledName(c.Name) {
+					filled = append(filled, c.Name)
+				}
 			}
 			fmt.Fprintf(s.Err, "Created table %s with %s\n", t.Name, strings.Join(columns, " "))
+			if len(filled) > 0 {
+				fmt.Fprintf(s.Err, "The nodes fill %s anew. To keep the input's values, give those columns other names there\n", strings.Join(filled, ", "))
+			}
 		},
 		Progress: func(p load.Progress) {
 			if !p.Done {

@@ -42,6 +42,9 @@ func IsFilledName(name string) bool {
 	return strings.HasPrefix(name, "_turntable_") && filledColumns.Index(name) >= 0
 }
 
+// FilledType returns the type of the filled column with this name.
+func FilledType(name string) Type { return filledColumns[filledColumns.Index(name)].Type }
+
 // IsFilled reports whether the node supplies the values of c, which is a table's column and no field of one.
 func (c Column) IsFilled() bool { return IsFilledName(c.Name) }
 

@@ -287,6 +287,15 @@ def test_divert_changes_no_json_value_and_keeps_half_a_surrogate_pair(db):
     assert json.loads(db.read("texts")["doc"][0].as_py()) == "cut \ud83d"
 
 
+def test_provenance(db):
+    db.create_table("stamped", {"n": "long"}, provenance=True)
+    db.append("stamped", [{"n": 1, "_turntable_writer": "boss"}])
+    db.append("stamped", first := db.read("stamped"))
+    rows = db.read("stamped").to_pylist()
+    assert rows[:1] == first.to_pylist() and [row["_turntable_writer"] for row in rows] == ["first"] * 2
+    assert rows[0]["_turntable_arrived"] < rows[1]["_turntable_arrived"]
+
+
 def test_topics(db):
     topic = {"name": "depot.scans-v1", "table": "later", "evolve": True}
     assert [db.set_topic(topic["name"], "later", evolve=True)] == db.topics() == [topic]

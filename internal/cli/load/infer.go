@@ -85,6 +85,8 @@ func (g *inference) result() (columns []client.Column) {
 	for _, c := range g.columns {
 		kind := c.declared
 		switch {
+		case table.IsFilledName(c.name):
+			kind = table.FilledType(c.name).String()
 		case kind == "float" && c.seen:
 			kind = "double" // A float would round the numbers in the text files.
 		case kind == "" && c.seen && c.marker == "" && c.decorated == "":
@@ -107,7 +109,9 @@ func (c *guess) best() table.Type {
 // settle ends the inference, and reports why no table should have its result.
 func (g *inference) settle() error {
 	for _, c := range g.columns {
-		if err := table.CheckColumnName(c.name); err != nil {
+		if table.IsFilledName(c.name) { // Its type is fixed, and its values are discarded.
+			continue
+		} else if err := table.CheckColumnName(c.name); err != nil {
 			return fmt.Errorf("%w. Rename it in the input", err)
 		}
 		fitsDouble := slices.ContainsFunc(c.candidates, func(t candidate) bool { return t.kind == table.Double })
@@ -332,7 +336,7 @@ func (g *inference) columnFor(key []byte) *guess {
 	}
 	name := string(key)
 	alone := table.Schema{{Name: name, Type: table.Type{Primitive: table.JSON}}}
-	if len(g.columns) < table.MaxColumns && !g.folded[strings.ToLower(name)] && alone.Validate() == nil {
+	if len(g.columns) < table.MaxColumns && !g.folded[strings.ToLower(name)] && (alone.Validate() == nil || table.IsFilledName(name)) {
 		return g.column(name)
 	}
 	g.rescues = true

@@ -59,6 +59,15 @@ def every_door(c):
     expect(rows == wanted, f"the rows are {rows}")
 
 
+def read_and_loaded(c):
+    for name, kind in ("csv", "text/csv"), ("json", "application/x-ndjson"):
+        (path := c.directory / f"read.{name}").write_text(c.call("GET", "/v1/tables/scans/rows", headers={"Accept": kind}).ok().text)
+        done = c.cli("load", path, "--table", name)
+        expect(done.returncode == 0 and "fill _turntable_writer" in done.stderr, f"a load of what was read says: {done.stderr}")
+        copied = [(row["id"], row["_turntable_writer"], row["_turntable_value"]) for row in c.rows(name)]
+        expect(copied == [(n, "first", None) for n in [*range(14), None]], f"the copy has {copied}")
+
+
 def keyed(c):
     c.cli("create", "states", "id:long:required", "state:string", "--key", "id", "--provenance").check_returncode()
     after = c.append("states", [{"id": 1, "state": "out"}, {"id": 2, "state": "out"}]).ok().json()["version"]
@@ -110,7 +119,7 @@ def copies(c):
 
 def case():
     c = Cluster("--nodes 2", epoch_length="250ms")
-    for part in every_door, keyed, refusals, copies, retention:
+    for part in every_door, read_and_loaded, keyed, refusals, copies, retention:
         part(c)
 
 
