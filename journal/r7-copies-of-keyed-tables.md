@@ -21,6 +21,7 @@ The tombstones are parts, as an update's rows are, and are the same rows as a Ka
 - An engine's statement already watches its keys. A streaming sink did not, and now does if it removes rows.
 - Tombstones are new rows, so each delete would have outdated all others, and made engines' statements conflict. The holder and the watch pass over them.
 - The holder first trimmed overlapping deletes, as it does elsewhere. That left a second tombstone for some keys, which is harmless, but no model could predict it. Now such a delete goes back to its origin.
+- Beside a lost pack, a delete by version can't tell which of its rows are superseded. The first draft gave them all tombstones, which would have taken the newer rows. Such a delete now has none.
 - A delete with tombstones takes no placeholder, since a replay would give the rows behind it other ids.
 
 **A late row still brings a deleted key back,** in the table and in the copy alike. That is what SQL's DELETE means, and a removal is there for the other meaning.

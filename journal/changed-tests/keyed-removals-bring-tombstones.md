@@ -7,6 +7,7 @@ See [the entry](../r7-copies-of-keyed-tables.md). No limit, timing, workload or 
 - `changes-after-a-version-keep-a-deleted-keys-late-row` and `a-damaged-file-brings-a-deleted-keys-late-row-back` demand the tombstone.
 - `consumers-get-rows-whose-delete-was-acknowledged`, `a-keyed-tables-consumer-gets-an-expired-row` and `kafka-keyed-consumer-is-out-of-range-for-other-partitions-rows` pass over it, and wait for one more record.
 - `TestRecordsThatExpireOutOfOrderAllCountForTheStart` demands the three tombstones at their offsets. `TestAPartitionStartsAfterItsOwnExpiredRecordsAndNoOthers` passes over them when it looks for a partition's first record.
+- `a-large-delete-makes-a-keyed-tables-consumer-crawl` counts only the records before the tombstones.
 - `lost-live-copy-stops-a-keyed-table` took the one new data file for the live copy. The tombstones' file comes first, so it takes the next.
 
 **These models and judges now demand a tombstone for each removed key.**

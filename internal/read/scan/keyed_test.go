@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -83,6 +84,25 @@ func TestALookupThatGoesOnFromTheLastSeesEveryChange(t *testing.T) {
 			w.change(t, 3, 2) // These land before the settlement does.
 			w.settle(t, found)
 		}
+	}
+}
+
+// A tombstone would take the newer row too. One that has lost counts as well, since only the new rows are read.
+func TestAnExpiryLeavesTheKeysThatAreWrittenAfterItsSearch(t *testing.T) {
+	w := newKeyedWorld(t, scan.Config{})
+	w.write(t, `{"k":0,"at":5}`, `{"k":1,"at":5}`, `{"k":2,"at":5}`, `{"k":3,"at":9}`)
+	found, err := w.Find(t.Context(), "scans", "", table.OfRows, func(*table.Root) ([]string, error) { return []string{"at.lt.9"}, nil })
+	must(t, err)
+	var ids scan.KeyValues
+	var made int64
+	must(t, w.Tombstones(t.Context(), "scans", scan.TombstoneRequest{Found: found, Cause: table.Expire, Noted: &ids}, func(f rows.File, _ table.RowSet) error {
+		made += f.Rows
+		return nil
+	}))
+	w.write(t, `{"k":0,"at":6}`, `{"k":2,"at":1}`, `{"k":3,"at":9}`)
+	left, err := w.FindUnwritten(t.Context(), "scans", found, &ids)
+	if must(t, err); !found.Winners || made != 3 || left.Rows.Len() != 1 || !left.Rows.Has(1) || left.NextRow != 7 {
+		t.Errorf("of %d rows with %d tombstones, %d are left below the id %d", found.Rows.Len(), made, left.Rows.Len(), left.NextRow)
 	}
 }
 

@@ -237,7 +237,6 @@ func (s *Scanner) idsIn(ctx context.Context, files []table.DataFile, wanted func
 type Found struct {
 	Table      table.ID
 	Content    table.Content
-	Keyed      bool   // they are the rows of a keyed table
 	Generation uint64 // under which the conditions were read
 	Version    uint64
 	Epoch      table.Epoch
@@ -246,6 +245,8 @@ type Found struct {
 	NextRow table.RowID
 	// Partial means that the search stopped at table.MaxRemovalBytes of ids, and more rows may match.
 	Partial bool
+	// Winners says that the table is keyed, and that a search has found each row to be the one that its key shows.
+	Winners bool
 	// Watch is nil unless an engine's statement removes them from a keyed table.
 	Watch *Watch
 }
@@ -262,7 +263,7 @@ func (s *Scanner) Find(ctx context.Context, name, generation string, content tab
 }
 
 func (r *Result) nothingFound() Found {
-	return Found{Table: r.source.ID, Content: r.source.content, Keyed: r.source.isKeyed(), Generation: r.Generation.Number, Version: r.Version, Epoch: r.source.Epoch}
+	return Found{Table: r.source.ID, Content: r.source.content, Generation: r.Generation.Number, Version: r.Version, Epoch: r.source.Epoch}
 }
 
 const unboundedIDs = math.MaxInt
@@ -308,7 +309,7 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 		if err != nil {
 			return r.nothingFound(), err
 		}
-		removed := r.removed
+		removed, winners := r.removed, false
 		if r.source.isKeyed() {
 			dead, err := r.dead(ctx)
 			// A version whose pack is lost can still be deleted.
@@ -316,8 +317,10 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 				return Found{}, err
 			}
 			r.leaveOut(dead)
+			winners = err == nil
 		}
 		found, err := r.find(ctx, maxBytes)
+		found.Winners = winners
 		return found, cmp.Or(err, s.checkRoom(found.Rows, removed))
 	})
 }

@@ -45,9 +45,9 @@ func (r *Remover) mayWriteTombstones() bool {
 	return r.Format != nil && r.Format().Allows(table.FormatTombstones)
 }
 
-// tombstonesFor returns nil if a removal of the rows found needs none.
+// tombstonesFor returns nil if a removal of the rows found needs none, or can have none: that of a superseded row would take its key's newer one.
 func (r *Remover) tombstonesFor(found scan.Found, cause table.Kind) *tombstones {
-	if !found.Keyed || !r.mayWriteTombstones() {
+	if !found.Winners || !r.mayWriteTombstones() {
 		return nil
 	}
 	t := &tombstones{TombstoneRequest: scan.TombstoneRequest{Cause: cause}}

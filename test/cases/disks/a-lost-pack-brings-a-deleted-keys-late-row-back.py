@@ -14,6 +14,9 @@ def case() -> None:
     assert delete(c, "t", "id.eq.1")["rows"] == 1
     sound = c.rows("t", f"?after={first}")
     assert sound == [{"id": 1, "at": None, "_turntable_deleted": True}], sound
+    superseded = c.append("t", [{"id": 3, "at": 1}]).ok().json()["version"]
+    c.append("t", [{"id": 3, "at": 2}]).ok()
+    sound = c.rows("t", f"?after={first}")
     stop(c)
     for key in packs:
         lose(c, key)
@@ -21,12 +24,15 @@ def case() -> None:
     assert c.call("GET", "/v1/tables/t/rows").status != 200, "nothing was lost"
     reply = c.call("GET", f"/v1/tables/t/rows?after={first}")
     expect(reply.status != 200 or reply.lines() == sound, f"beside a lost pack, the changes have a row of a deleted key: {reply.text}")
-    expect(c.rows("t", f"?after={first}&partial=true")[-1] == sound[0], "partial=true does not rescue the changes")
+    expect(c.rows("t", f"?after={first}&partial=true")[-3:] == sound, "partial=true does not rescue the changes")
 
+    c.call("DELETE", f"/v1/tables/t/rows?where=_turntable_version.eq.{superseded}&remove_keys=true").ok()
     before = c.versions("t")[-1]["version"]
     c.call("DELETE", f"/v1/tables/t/rows?where=_turntable_version.eq.{first}&remove_keys=true").ok()
     reply = c.call("GET", f"/v1/tables/t/rows?after={before}")
     expect(reply.status == 410, f"the key 2 has been given up, and a reader of changes gets {reply.status} {reply.text}")
+    kept = c.rows("t", f"?after={superseded}&partial=true&where=id.eq.3")
+    expect(kept == [{"id": 3, "at": 2}], f"beside the lost pack, a delete of a superseded row has left its key the changes {kept}")
 
 
 main(case)

@@ -33,7 +33,7 @@ def case():
         wire, offsets, got, began = Wire(c), dict.fromkeys(range(16), OLD), 0, cpu_seconds()
         while got < NEW and cpu_seconds() - began < most:
             for partition, (_, _, records, offset) in wire.fetch("t", offsets).items():
-                offsets[partition], got = offset, got + len(records)
+                offsets[partition], got = offset, got + sum(record[0] < OLD + NEW for record in records)  # The tombstones follow.
         return got, cpu_seconds() - began
 
     got, before = catch_up(60)
