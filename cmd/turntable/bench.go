@@ -87,7 +87,7 @@ func benchCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "foreign-store")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "drift")
 	cmd.MarkFlagsMutuallyExclusive("dir", "drift")
-	cmd.AddCommand(benchReportCommand())
+	cmd.AddCommand(benchReportCommand(), benchRigCommand())
 	return cmd
 }
 
