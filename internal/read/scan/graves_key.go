@@ -9,20 +9,20 @@ import (
 
 var errNoGraveKey = errors.New("only a node can tell which keys a table has removed")
 
-// secretOf returns the secret of the graves in a run that stores this one. It reports false if a restore has lost their table.GraveKey.
-// The secret then matches none of them, so their keys are forgotten.
-func (s *Scanner) secretOf(ctx context.Context, stored table.GraveSecret) (_ table.GraveSecret, known bool, _ error) {
+// secretOf returns the secret of the graves in a run that stores this one.
+// If a restore has lost their table.GraveKey, the secret matches none of them, so their keys are forgotten.
+func (s *Scanner) secretOf(ctx context.Context, stored table.GraveSecret) (table.GraveSecret, error) {
 	if !stored.IsSalt() {
-		return stored, true, nil
+		return stored, nil
 	} else if s.graveKey == nil {
-		return stored, false, errNoGraveKey
+		return stored, errNoGraveKey
 	}
 	key, _, err := s.graveKey(ctx)
 	if err != nil {
-		return stored, false, err
+		return stored, err
 	}
-	secret, known := key.Secret(stored)
-	return secret, known, nil
+	secret, _ := key.Secret(stored)
+	return secret, nil
 }
 
 // nextSecret returns what a new run stores, and the secret of its graves. It keeps to the last run's if it may, so that the two can be merged.
@@ -35,6 +35,6 @@ func (s *Scanner) nextSecret(ctx context.Context, last table.GraveSecret) (store
 			stored = key.NewSalt()
 		}
 	}
-	secret, _, err := s.secretOf(ctx, stored)
+	secret, err := s.secretOf(ctx, stored)
 	return stored, secret, err
 }
