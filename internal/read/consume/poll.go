@@ -85,7 +85,7 @@ func (l *log) onNews(asked *view, news table.News, began time.Time, stamped func
 	records := news.Records
 	changesRoot := slices.ContainsFunc(records, func(r table.Record) bool { return r.Kind.Alters() || r.Kind == table.AddColumn })
 	switch {
-	case news.Incomplete || changesRoot || time.Since(l.checked) > lookAgainAfter:
+	case news.Incomplete || changesRoot || asked.mayEndMix(records) || time.Since(l.checked) > lookAgainAfter:
 		l.update(l.refresh)
 	case len(records) == 0 || l.outlivesCatalog(&records[len(records)-1]):
 		l.advance(asked.ID, &asked.Root, records, began)

@@ -245,6 +245,8 @@ type Found struct {
 	NextRow table.RowID
 	// Partial means that the search stopped at table.MaxRemovalBytes of ids, and more rows may match.
 	Partial bool
+	// Winners says that the table is keyed, and that a search has found each row to be the one that its key shows.
+	Winners bool
 	// Watch is nil unless an engine's statement removes them from a keyed table.
 	Watch *Watch
 }
@@ -307,7 +309,7 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 		if err != nil {
 			return r.nothingFound(), err
 		}
-		removed := r.removed
+		removed, winners := r.removed, false
 		if r.source.isKeyed() {
 			dead, err := r.dead(ctx)
 			// A version whose pack is lost can still be deleted.
@@ -315,8 +317,10 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 				return Found{}, err
 			}
 			r.leaveOut(dead)
+			winners = err == nil
 		}
 		found, err := r.find(ctx, maxBytes)
+		found.Winners = winners
 		return found, cmp.Or(err, s.checkRoom(found.Rows, removed))
 	})
 }

@@ -74,6 +74,7 @@ type conn struct {
 	turnedAway  []uint32         // see contested.go
 	reserved    map[numbers]bool // see reserved.go
 	noStarts    failedStarts     // see watermarks.go
+	fetches     bool             // Its streams are those of keepFetched.
 	silent      bool             // The request that is being started has acks=0.
 
 	// See joins.go. Only the reading goroutine uses asksVersions and follows.
@@ -82,9 +83,12 @@ type conn struct {
 	dismissed             atomic.Bool
 	// owedLeaders says that a batch with an id was told that this node does not lead, since the last Metadata request.
 	owedLeaders atomic.Bool
+	// byOffset says that the client's id ends with byOffsetSuffix.
+	byOffset atomic.Bool
 
 	ordering sync.Mutex // see batch
 	commits  openCommits
+	splits   splits
 
 	mu        sync.Mutex
 	replies   []*reply // the first is being answered
