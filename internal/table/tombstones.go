@@ -13,12 +13,23 @@ const FormatTombstones = FormatContracts
 // CauseHeader marks such a tombstone in the place of a Kafka record, since one from a producer does leave a grave. Its value is the version's Kind.
 const CauseHeader = "turntable-cause"
 
-// Tombstones returns how many rows a Delete or an Expire brings. An Update has its own before its new rows, and they count among those.
-func (r *Record) Tombstones() int64 {
-	if r.Kind != Delete && r.Kind != Expire {
-		return 0
+// firstTombstonesPart is the number of the first part that has them. It is far above that of any other part.
+const firstTombstonesPart = 1 << 20
+
+// TombstonesPart is Part for a file of tombstones. Those come before an update's new rows.
+func (n Name) TombstonesPart(i int) Name { return n.Part(firstTombstonesPart + i) }
+
+// HasTombstones reports whether w is such a part.
+func (w *Write) HasTombstones() bool {
+	return w.Name.Kind == ByPart && w.Name.Sequence >= firstTombstonesPart
+}
+
+// Tombstones returns how many r's removal brings. They are its first rows.
+func (r *Record) Tombstones() (n int64) {
+	for i := 1; r.Change.Removal != nil && i < len(r.Writes) && r.Writes[i].HasTombstones(); i++ {
+		n += r.Writes[i].Rows
 	}
-	return r.Rows()
+	return n
 }
 
 // LacksTombstones reports whether r, which must be a keyed table's, takes keys and does not say which.
@@ -29,7 +40,7 @@ func (r *Record) LacksTombstones() bool {
 
 const tombstonesExtension = "tombstones"
 
-// NewTombstonesKey is NewPartKey for a Delete or an Expire. Those leave unused parts behind whenever their rows change before they land.
+// NewTombstonesKey is NewPartKey for them. A removal leaves unused ones behind whenever its rows change before it lands.
 func NewTombstonesKey(id ID, e Epoch) string {
 	return NewObjectKey(id, partFolder, e, tombstonesExtension)
 }
@@ -38,5 +49,5 @@ func NewTombstonesKey(id ID, e Epoch) string {
 func IsTombstonesKey(key string) bool { return strings.HasSuffix(key, "."+tombstonesExtension) }
 
 func endsInTombstones(writes []Write) bool {
-	return len(writes) > 0 && IsTombstonesKey(writes[len(writes)-1].File.Object)
+	return len(writes) > 0 && writes[len(writes)-1].HasTombstones()
 }

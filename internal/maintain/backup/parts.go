@@ -35,7 +35,7 @@ func (r *roller) findLostParts(ctx context.Context, t *rolled) error {
 			return err
 		}
 		for _, w := range record.Writes {
-			if w.Name.Kind == table.ByPart && record.Tombstones() == 0 {
+			if w.Name.Kind == table.ByPart && !w.HasTombstones() {
 				landed[record.Epoch]++
 			}
 		}

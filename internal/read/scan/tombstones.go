@@ -222,7 +222,7 @@ func (s *Scanner) FindUnwritten(ctx context.Context, name string, old Found, ids
 	})
 }
 
-// eachKeyButTombstones is eachKey without the rows that deletes and expiries have brought, which are no one's writes.
+// eachKeyButTombstones is eachKey without the rows that removals have brought, which are no one's writes.
 // It reads the history for those only once f has wanted no more, and may show f the same rows twice.
 func (r *Result) eachKeyButTombstones(ctx context.Context, f func(*rows.KeyRows) (more bool)) error {
 	if err := r.eachKey(ctx, f); !errors.Is(err, errEnough) {

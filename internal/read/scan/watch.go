@@ -193,11 +193,7 @@ func (s *Scanner) hasConflict(ctx context.Context, src *source, g *Guard) (found
 		return false, nil
 	}
 	err := s.eachRecord(ctx, src, g.After, src.Head.Version, func(r *table.Record) (bool, error) {
-		writes := r.Writes
-		if r.Tombstones() > 0 {
-			writes = writes[:1]
-		}
-		found = slices.ContainsFunc(writes, func(w table.Write) bool { return g.Conflicts(r, &w) })
+		found = slices.ContainsFunc(r.Writes, func(w table.Write) bool { return !w.HasTombstones() && g.Conflicts(r, &w) })
 		return !found, nil
 	})
 	if errors.Is(err, table.ErrExpired) {

@@ -157,7 +157,7 @@ func (s *Server) batchBefore(ctx context.Context, snap table.Snapshot, name tabl
 		first := r.FirstRow
 		for _, w := range r.Writes {
 			end := first + table.RowID(w.Rows)
-			if w.Rows > 0 && w.Name.Kind == table.ByPart && strings.HasPrefix(w.Name.Key, query) {
+			if w.Rows > 0 && w.Name.Kind == table.ByPart && !w.HasTombstones() && strings.HasPrefix(w.Name.Key, query) {
 				if r.Version != found {
 					found, ids = r.Version, table.RowSet{}
 				}

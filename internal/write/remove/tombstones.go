@@ -75,17 +75,17 @@ func (r *Remover) attach(ctx context.Context, tableName string, found scan.Found
 		covered.AddSet(p.of)
 	}
 	found.Rows = found.Rows.Without(covered.Finish())
-	err := r.store(store.WithPurpose(ctx, store.Freeing), tableName, found, t, table.NewTombstonesKey)
+	err := r.store(store.WithPurpose(ctx, store.Freeing), tableName, found, t)
 	if t.mayLack && archive.IsDamage(err) {
 		t.parts, err = nil, nil
 	}
-	parts := t.before(e.Write.Name, nil)
+	parts := t.named(e.Write.Name)
 	changed, e.Parts = !slices.Equal(parts, e.Parts), parts
 	return changed, err
 }
 
 // store adds the parts for some rows.
-func (r *Remover) store(ctx context.Context, tableName string, found scan.Found, t *tombstones, newKey func(table.ID, table.Epoch) string) error {
+func (r *Remover) store(ctx context.Context, tableName string, found scan.Found, t *tombstones) error {
 	uploads, uploading := contain.WithContext(ctx)
 	uploads.SetLimit(tombstonesAtOnce)
 	q := t.TombstoneRequest
@@ -94,7 +94,7 @@ func (r *Remover) store(ctx context.Context, tableName string, found scan.Found,
 		if len(t.parts) == MaxBatches {
 			return errTooManyKeys
 		}
-		part := &tombstonePart{partOf(f, newKey(found.Table, t.epoch)), of}
+		part := &tombstonePart{partOf(f, table.NewTombstonesKey(found.Table, t.epoch)), of}
 		t.parts = append(t.parts, part)
 		uploads.Go(func() error {
 			if err := r.Store.Put(uploading, part.File.Object, f.Bytes); err != nil {
@@ -116,15 +116,12 @@ func partOf(f rows.File, object string) table.Write {
 	return table.Write{Rows: f.Rows, DataSize: f.DataSize, Partition: f.Partition, File: file}
 }
 
-// before returns t's parts, by their partitions, followed by some others, all named in that order.
-func (t *tombstones) before(name table.Name, others []table.Write) (parts []table.Write) {
+// named returns t's parts in the order of their partitions.
+func (t *tombstones) named(name table.Name) (parts []table.Write) {
 	slices.SortStableFunc(t.parts, func(a, b *tombstonePart) int { return cmp.Compare(a.Partition, b.Partition) })
-	for _, p := range t.parts {
+	for i, p := range t.parts {
+		p.Name = name.TombstonesPart(i)
 		parts = append(parts, p.Write)
-	}
-	parts = append(parts, others...)
-	for i := range parts {
-		parts[i].Name = name.Part(i)
 	}
 	return parts
 }
@@ -163,9 +160,9 @@ func notingSuccessors(files iter.Seq2[rows.File, error], schema table.Schema, su
 // attachToUpdate puts the tombstones before an update's new rows. It lands with all its rows or not at all, so they never change.
 func (r *Remover) attachToUpdate(ctx context.Context, tableName string, found scan.Found, t *tombstones, e *commit.Entry) error {
 	t.Cause = table.Update
-	if err := r.store(ctx, tableName, found, t, table.NewPartKey); err != nil {
+	if err := r.store(ctx, tableName, found, t); err != nil {
 		return err
-	} else if e.Parts = t.before(e.Write.Name, e.Parts); len(e.Parts) > MaxBatches {
+	} else if e.Parts = append(t.named(e.Write.Name), e.Parts...); len(e.Parts) > MaxBatches {
 		return errTooLarge
 	}
 	return nil
