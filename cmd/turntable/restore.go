@@ -39,7 +39,7 @@ func restoreCommand() *cobra.Command {
 			"goes on: it keeps every row that still has a copy and a known place, and copies what it leaves out to the\n" +
 			"store's set-aside/ folder. That is also how to give up a lost object, so that its table works again.\n\n" +
 			"It says how new the stores' evidence is. Without the catalog, an old snapshot of a store looks like the real one,\n" +
-			"so it asks for --failed-at unless the stores can show that they have been running since nodes used them.\n\n" +
+			"so it asks for --failed-at, unless the cluster is a local one or the catalog is up to date.\n\n" +
 			"Pack stores must all answer. Give --pack-stores if one is lost, or has another address.\n" +
 			"To rehearse, use a copy of the store, and copies of the pack stores.\n\n" +
 			"It names each retention rule, and turns it off until you confirm it with `turntable retain`.",

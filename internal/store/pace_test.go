@@ -26,9 +26,9 @@ func (fourTimesSlower) Slowness() float64 { return 4 }
 func TestASlowUploadIsNoCopy(t *testing.T) {
 	for s, longest := range map[Store]time.Duration{&Memory{}: copiedAfter, fourTimesSlower{}: 9 * time.Second} {
 		body := Dated(s)
-		date, _ := dateOfCopy(body, time.Time{})
+		date := whenStored(body, time.Now().Add(time.Hour))
 		for took, want := range map[time.Duration]bool{longest: false, longest + time.Second: true} {
-			if _, copied := dateOfCopy(body, date.Add(took)); copied != want {
+			if copied := whenStored(body, date.Add(took)).Equal(date); copied != want {
 				t.Errorf("%q, taken after %v, is a copy: %v", body, took, copied)
 			}
 		}

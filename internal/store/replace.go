@@ -3,8 +3,10 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
+	"strings"
 )
 
 // maxReplacements bounds how often Replace begins again because another has changed the object meanwhile.
@@ -12,7 +14,11 @@ const maxReplacements = 8
 
 // Replace puts a small object unless it is there and keeps says so of its bytes. The PUT names
 // the object that keeps has seen, so it replaces no other, however late it arrives. Only a store that has no conditional PUT is sent a plain one.
+//
+// Ceph's gateway and DigitalOcean Spaces give an ETag in quotes, and match only the bare one. So a tag that
+// has been refused, although the object still has it, is sent again without its quotes.
 func (s *S3) Replace(ctx context.Context, key string, body []byte, keeps func(old []byte) bool) (err error) {
+	var refusedTag string
 	for range maxReplacements {
 		condition, tag := "If-None-Match", "*"
 		var old []byte
@@ -27,6 +33,9 @@ func (s *S3) Replace(ctx context.Context, key string, body []byte, keeps func(ol
 		case err != nil || keeps(old):
 			return err
 		}
+		if tag == refusedTag {
+			tag = strings.Trim(tag, `"`)
+		}
 		header := http.Header{condition: {tag}}
 		maps.Copy(header, s.encryption.addTo(s.checksumOf(body)))
 		err = s.create(ctx, request{method: http.MethodPut, key: s.prefix + key, body: body, header: header})
@@ -35,12 +44,17 @@ func (s *S3) Replace(ctx context.Context, key string, body []byte, keeps func(ol
 			return err
 		}
 		switch refused.Status {
-		case http.StatusPreconditionFailed, http.StatusConflict, http.StatusNotFound:
+		case http.StatusPreconditionFailed:
+			refusedTag = tag
+		case http.StatusConflict, http.StatusNotFound:
 		case http.StatusNotImplemented, http.StatusBadRequest:
+			if refusedTag != "" { // It does have conditions.
+				return err
+			}
 			return s.Put(ctx, key, body)
 		default:
 			return err
 		}
 	}
-	return err
+	return fmt.Errorf("the store has refused %d conditional PUTs of %s in a row: %w", maxReplacements, key, err)
 }

@@ -3,23 +3,10 @@ package store
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
 )
-
-// SinceStartHeader asks with a GET whether the store has taken the object since it last started. If so, the bundled store sends it back.
-const SinceStartHeader = "Turntable-Since-Start"
-
-// Trace tells when a store last took an object of some kind.
-type Trace struct {
-	// Time is by this machine's clock, to a second or so. It is zero if the store has no such object.
-	Time time.Time
-	// Unbroken says that the store has been running ever since, so it is neither a copy nor back from a snapshot.
-	// Only the bundled store can tell.
-	Unbroken bool
-}
 
 // copiedAfter is how long after its own date a store must have taken an object, for that to count as a copy.
 // A slow store gets more time: see Dated.
@@ -43,48 +30,49 @@ func Dated(s Store) []byte {
 	return []byte(body)
 }
 
-// dateOfCopy returns the date in a Dated body, and whether a store that took it at some time must have got it as a copy.
-func dateOfCopy(body []byte, taken time.Time) (date time.Time, copied bool) {
+// whenStored returns when a Dated body was first stored, given when this store took it. It is zero for any other body.
+func whenStored(body []byte, taken time.Time) time.Time {
 	text, rest, _ := strings.Cut(string(body), " ")
 	longer, _ := time.ParseDuration(rest) // 0 if the store was quick
-	date, err := time.Parse(time.RFC3339, text)
-	return date, err == nil && taken.Sub(date) > copiedAfter+longer
+	switch date, err := time.Parse(time.RFC3339, text); {
+	case err != nil:
+		return time.Time{}
+	case taken.Sub(date) > copiedAfter+longer:
+		return date
+	}
+	return taken
 }
 
-// LastTrace looks for the youngest object under a prefix, except for some keys.
-// If the last in order of keys is Dated, and has been copied since, its date counts instead.
-func (s *S3) LastTrace(ctx context.Context, prefix string, except ...string) (trace Trace, _ error) {
+// LastTrace tells when the newest Dated object under a prefix was first stored, except for some keys. That is by this machine's clock,
+// to a second or so. It asks the youngest, and the last in order of keys. It is zero if neither has a date, since a copy renews the ages.
+func (s *S3) LastTrace(ctx context.Context, prefix string, except ...string) (newest time.Time, _ error) {
 	var youngest, last Object
-	var lastTaken time.Time
+	taken := map[string]time.Time{}
 	for o, err := range s.List(ctx, prefix, "") {
 		if err != nil {
-			return Trace{}, err
+			return time.Time{}, err
 		}
 		if slices.Contains(except, o.Key) {
 			continue
 		}
-		last, lastTaken = o, s.Now().Add(-o.Age)
-		if youngest.Key == "" || o.Age <= youngest.Age {
-			youngest, trace.Time = o, time.Now().Add(-o.Age)
+		if last, taken[o.Key] = o, s.Now().Add(-o.Age); youngest.Key == "" || o.Age <= youngest.Age {
+			youngest = o
 		}
 	}
-	if youngest.Key == "" {
-		return Trace{}, nil
+	if last.Key == "" {
+		return time.Time{}, nil
 	}
-	body, err := s.Get(ctx, last.Key, 0, -1)
-	if err != nil && !errors.Is(err, ErrDamaged) {
-		return Trace{}, err
+	for _, key := range slices.Compact([]string{last.Key, youngest.Key}) {
+		body, err := s.Get(ctx, key, 0, -1)
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return time.Time{}, err
+		}
+		if stored := whenStored(body, taken[key]); stored.After(newest) {
+			newest = stored
+		}
 	}
-	if date, copied := dateOfCopy(body, lastTaken); copied {
-		return Trace{Time: time.Now().Add(date.Sub(s.Now()))}, nil
+	if newest.IsZero() {
+		return newest, nil
 	}
-	question := http.Header{SinceStartHeader: {"true"}}
-	_, err = s.do(ctx, request{method: http.MethodGet, key: s.prefix + youngest.Key, header: question, check: func(header http.Header, _ []byte) error {
-		trace.Unbroken = header.Get(SinceStartHeader) != ""
-		return nil
-	}})
-	if errors.Is(err, ErrDamaged) {
-		return trace, nil
-	}
-	return trace, err
+	return time.Now().Add(newest.Sub(s.Now())), nil
 }

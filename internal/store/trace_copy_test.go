@@ -19,7 +19,10 @@ func TestACopyIsAsOldAsItsLastObjectSays(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if trace, err := s.LastTrace(t.Context(), "markers/"); err != nil || trace.Unbroken || trace.Time.Sub(then).Abs() > time.Minute {
-		t.Errorf("got %+v, %v", trace, err)
+	if trace, err := s.LastTrace(t.Context(), "markers/"); err != nil || trace.Sub(then).Abs() > time.Minute {
+		t.Errorf("got %v, %v", trace, err)
+	}
+	if trace, err := s.LastTrace(t.Context(), "markers/", "markers/2"); err != nil || !trace.IsZero() {
+		t.Errorf("an object without a date counts as of %v, %v", trace, err)
 	}
 }

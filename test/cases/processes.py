@@ -21,6 +21,7 @@ def stat(pid):
 class Processes:
     def __init__(self, directory):
         self.directory, self.parts, self.token, self._start_times = directory, {}, None, {}
+        self.began, self.started_since_nodes = time.time(), set()  # the parts that have started since a node last ran
 
     def adopt(self):
         """Takes over the parts that `up` has described."""
@@ -49,6 +50,8 @@ class Processes:
 
     def signal(self, number, *names):
         for name in filter(self.is_running, names):
+            if self.parts[name]["argv"][1:2] == ["node"]:
+                self.started_since_nodes.clear()
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.parts[name]["pid"], number)
 
@@ -56,6 +59,7 @@ class Processes:
         """Starts parts again with their own `argv` and `env`, which a test may have changed."""
         for name in names:
             part = self.parts[name]
+            self.started_since_nodes.add(name)
             with open(self.directory / "logs" / f"{name}.log", "a") as log:
                 # In our own group, a paused part would get SIGHUP when our shell exits.
                 part["pid"] = subprocess.Popen(part["argv"], env=dict(entry.split("=", 1) for entry in part["env"]),

@@ -447,7 +447,7 @@ func TestOffsetsJumpOnlyAfterARestoreThatLostRows(t *testing.T) {
 		if s.EmptyCatalog(); loses {
 			s.LoseVersionLog()
 		}
-		command("restore", backup, fmt.Sprint("--accept-loss=", loses), "--catalog", s.Info().Catalog.Endpoints[0], "--store", s.Info().Store.Endpoint,
+		command("restore", backup, "--failed-at", "1h", fmt.Sprint("--accept-loss=", loses), "--catalog", s.Info().Catalog.Endpoints[0], "--store", s.Info().Store.Endpoint,
 			"--secret-file", filepath.Join(s.Config().Dir, "secret"))
 		s.Restart("node-1")
 		s.AwaitReady(patience, "node-1")

@@ -270,7 +270,7 @@ func TestGroupsOutliveTheCatalogAndTheirLogStaysShort(t *testing.T) {
 	dir, info := s.Config().Dir, s.Info()
 	s.Kill("node-1", "node-2")
 	s.EmptyCatalog()
-	restore := exec.Command(cluster.Binary(t), "restore", "--dir", dir, "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint, "--secret-file", filepath.Join(dir, "secret"))
+	restore := exec.Command(cluster.Binary(t), "restore", "--failed-at", "1h", "--dir", dir, "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint, "--secret-file", filepath.Join(dir, "secret"))
 	if out, err := restore.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

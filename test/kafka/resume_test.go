@@ -28,7 +28,7 @@ func TestAProducerGoesOnAfterARestoreThatLostSomeOfItsBatches(t *testing.T) {
 	s.Kill("node-1")
 	s.EmptyCatalog()
 	s.LoseVersionLog()
-	command("restore", backup, "--accept-loss", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
+	command("restore", backup, "--failed-at", "1h", "--accept-loss", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
 		"--secret-file", filepath.Join(dir, "secret"))
 	s.Restart("node-1")
 	s.AwaitReady(patience, "node-1")

@@ -152,7 +152,7 @@ func (s *site) restore(damage func(), flags ...string) {
 	s.EmptyCatalog()
 	damage()
 	info := s.Info()
-	restore := exec.CommandContext(s.t.Context(), cluster.Binary(s.t), "restore", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
+	restore := exec.CommandContext(s.t.Context(), cluster.Binary(s.t), "restore", "--failed-at", "1h", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
 		"--secret-file", filepath.Join(s.Config().Dir, "secret"))
 	restore.Args = append(restore.Args, flags...)
 	restore.Env = []string{"AWS_ACCESS_KEY_ID=" + info.Store.AccessKey, "AWS_SECRET_ACCESS_KEY=" + info.Store.SecretKey, "AWS_EC2_METADATA_DISABLED=true"}

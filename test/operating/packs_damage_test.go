@@ -242,7 +242,7 @@ func TestAZoneAndTheCatalogAreLostTogether(t *testing.T) {
 	c.Restart("catalog-1")
 	c.AwaitReady(patience, "catalog-1")
 
-	env, restore := remotely(c, c.Info().Store.Endpoint, "restore", file)
+	env, restore := remotely(c, c.Info().Store.Endpoint, "restore", file, "--failed-at", "1h")
 	urls := c.Info().URLs(up.RolePackStore)
 	fails(t, "an empty store in its place", env, restore...)
 	urls[0] = spareStore(t, c)

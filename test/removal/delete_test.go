@@ -148,7 +148,7 @@ func TestARestoreSaysWhenItBringsDeletedRowsBack(t *testing.T) {
 	}{{after, 1}, {before, 2}} {
 		info := s.Info()
 		s.EmptyCatalog()
-		out, err := s.command("", "restore", c.file, fmt.Sprint("--accept-loss=", c.file == before), "--keep-retention", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
+		out, err := s.command("", "restore", c.file, "--failed-at", "1h", fmt.Sprint("--accept-loss=", c.file == before), "--keep-retention", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
 			"--secret-file", filepath.Join(s.dir, "secret"))
 		snap := s.snapshot()
 		if err != nil || snap.Head.Rows != c.rows || snap.Root.Retention.IsZero() || strings.Contains(out, "deleted rows back") != (c.file == before) {

@@ -124,7 +124,7 @@ func TestKafkaColumnsSurviveCompactionAndTheLossOfTheCatalog(t *testing.T) {
 	s.Kill("node-1")
 	s.EmptyCatalog()
 	info := s.Info()
-	if out, err := s.command("", "restore", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
+	if out, err := s.command("", "restore", "--failed-at", "1h", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
 		"--secret-file", filepath.Join(s.dir, "secret")); err != nil {
 		t.Fatal(out)
 	}

@@ -112,7 +112,7 @@ func TestRejectsSurviveCompactionCollectionAndARestore(t *testing.T) {
 	must(s.command("", "backup", backup))
 	s.Terminate("node-1")
 	s.EmptyCatalog()
-	out, err := s.command("", "restore", backup, "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
+	out, err := s.command("", "restore", backup, "--failed-at", "1h", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
 		"--secret-file", filepath.Join(s.dir, "secret"))
 	if err != nil {
 		t.Fatal(out)

@@ -19,7 +19,7 @@ func (s *site) restore(args ...string) string {
 	s.EmptyCatalog()
 	s.LoseVersionLog()
 	info := s.Info()
-	out, err := s.command("", append([]string{"restore", "--accept-loss", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
+	out, err := s.command("", append([]string{"restore", "--failed-at", "1h", "--accept-loss", "--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint,
 		"--secret-file", filepath.Join(s.dir, "secret")}, args...)...)
 	if err != nil {
 		s.t.Fatalf("restore: %v: %s", err, out)

@@ -120,9 +120,6 @@ func (s *Server) get(c *call) error {
 	o.Unchecked = c.policy == nil && c.r.Header[store.EvenIfDamagedHeader] != nil // Engines' keys never get such bytes.
 	header := c.w.Header()
 	header["ETag"] = []string{etag(o.Info)}
-	if c.r.Header[store.SinceStartHeader] != nil && o.Modified >= s.started.UnixNano() {
-		header.Set(store.SinceStartHeader, "true")
-	}
 	header["Last-Modified"] = []string{modified(o.Info).Format(http.TimeFormat)}
 	header["Content-Type"] = []string{"application/octet-stream"}
 	header["Accept-Ranges"] = []string{"bytes"}

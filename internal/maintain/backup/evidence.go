@@ -4,21 +4,15 @@ import (
 	"context"
 	"fmt"
 	"time"
-
-	"github.com/turntable-db/turntable/internal/store"
 )
 
 // Without its catalog, a snapshot of a store looks just like the store of a cluster that stopped when the snapshot was made.
 // What came later has left no trace in it. So a restore finds out until when nodes have used each store, and that must be
-// the time at which the cluster failed. The operator is asked for that time, unless the catalog or the store vouches for it.
+// the time at which the cluster failed. The operator is asked for that time, unless the catalog is up to date or the stores are a local cluster's own.
 
-const (
-	// evidenceSlack is how long before a failure the last trace may be. Nodes leave one every two seconds, and another node
-	// steps in after six. Ages are in whole seconds.
-	evidenceSlack = 10 * time.Second
-	// vouchesFor is how long a running store's word counts. One that no node has used for longer may be one that the cluster has left.
-	vouchesFor = time.Hour
-)
+// evidenceSlack is how long before a failure the last trace may be. Nodes leave one every two seconds, and another node
+// steps in after six. Ages are in whole seconds.
+const evidenceSlack = 10 * time.Second
 
 // Evidence says how new the main store is, or the pack stores.
 type Evidence struct {
@@ -40,10 +34,10 @@ func (e Evidence) String() string {
 	return fmt.Sprintf("the newest evidence in %s is from %s, %s ago.", e.Store, e.Until.Format(time.RFC3339), time.Since(e.Until).Truncate(time.Second))
 }
 
-// Traces are the last that nodes have left.
+// Traces are the last that nodes have left. Each is zero if it is of unknown age.
 type Traces struct {
-	Main       store.Trace
-	PackStores *store.Trace // nil if there are none
+	Main       time.Time
+	PackStores *time.Time // nil if there are none
 }
 
 // weighEvidence returns Report.Evidence.
@@ -72,17 +66,16 @@ func (s *sources) weighEvidence(ctx context.Context, o Options) ([]Evidence, err
 // upToDate reports whether the catalog that is being overwritten is. It then names whatever the stores lack.
 func (s *sources) upToDate() bool { return s.newest() == s.present && s.settled }
 
-func weigh(name string, trace store.Trace, failedAt time.Time, vouched bool) Evidence {
-	e := Evidence{Store: name, Until: trace.Time.UTC().Truncate(time.Second)}
-	vouchesForItself := trace.Unbroken && time.Since(trace.Time) < vouchesFor
+func weigh(name string, trace, failedAt time.Time, vouched bool) Evidence {
+	e := Evidence{Store: name, Until: trace.UTC().Truncate(time.Second)}
 	switch {
-	case failedAt.IsZero() && (vouched || vouchesForItself):
-	case trace.Time.IsZero():
-		e.Doubt = "They may be empty, or back from snapshots."
+	case failedAt.IsZero() && vouched:
+	case trace.IsZero():
+		e.Doubt = "They may be empty, or old copies, or have been full when the nodes stopped."
 	case failedAt.IsZero():
 		e.Doubt = "A snapshot or a copy from that time would look the same, and would lack all later writes and deletes. " +
 			"Say when the cluster failed or was stopped, with --failed-at."
-	case trace.Time.Before(failedAt.Add(-evidenceSlack)):
+	case trace.Before(failedAt.Add(-evidenceSlack)):
 		e.Doubt = fmt.Sprintf("That is %s before --failed-at, so the writes and deletes of that time are missing.", failedAt.Sub(e.Until).Truncate(time.Second))
 	}
 	return e

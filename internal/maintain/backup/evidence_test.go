@@ -6,27 +6,24 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/turntable-db/turntable/internal/store"
 )
 
 func TestStoresMustReachTheTimeOfTheFailure(t *testing.T) {
 	ago := func(d time.Duration) time.Time { return time.Now().Add(-d) }
-	running, restarted := store.Trace{Time: ago(time.Minute), Unbroken: true}, store.Trace{Time: ago(time.Minute)}
+	recent := ago(time.Minute)
 	c := openCatalog(t)
 	for name, test := range map[string]struct {
 		traces  Traces
 		options Options
 		refusal string
 	}{
-		"running":                {Traces{running, &running}, Options{}, ""},
-		"running, but long left": {Traces{Main: store.Trace{Time: ago(2 * time.Hour), Unbroken: true}}, Options{}, "with --failed-at"},
-		"restarted":              {Traces{Main: restarted}, Options{}, "with --failed-at"},
-		"pack stores restarted":  {Traces{running, &restarted}, Options{}, "in the pack stores"},
-		"local":                  {Traces{restarted, &restarted}, Options{OwnStores: true}, ""},
-		"as new as the failure":  {Traces{restarted, &restarted}, Options{FailedAt: ago(55 * time.Second)}, ""},
-		"older than the failure": {Traces{Main: running}, Options{FailedAt: ago(45 * time.Second), OwnStores: true}, "before --failed-at"},
-		"pack stores undated":    {Traces{running, &store.Trace{}}, Options{FailedAt: running.Time}, "nothing shows"},
+		"without a time":         {Traces{recent, &recent}, Options{}, "with --failed-at"},
+		"pack stores too":        {Traces{recent, &recent}, Options{}, "in the pack stores"},
+		"local":                  {Traces{recent, &recent}, Options{OwnStores: true}, ""},
+		"as new as the failure":  {Traces{recent, &recent}, Options{FailedAt: ago(55 * time.Second)}, ""},
+		"older than the failure": {Traces{Main: recent}, Options{FailedAt: ago(45 * time.Second), OwnStores: true}, "before --failed-at"},
+		"main store undated":     {Traces{}, Options{FailedAt: recent}, "nothing shows"},
+		"pack stores undated":    {Traces{recent, new(time.Time)}, Options{FailedAt: recent}, "nothing shows"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, c)
@@ -41,7 +38,7 @@ func TestStoresMustReachTheTimeOfTheFailure(t *testing.T) {
 				report, err = Restore(t.Context(), c, s.store, s.backup(), test.options)
 			}
 			must(t, err)
-			if until := report.Evidence[0].Until; !until.Equal(test.traces.Main.Time.Truncate(time.Second)) {
+			if until := report.Evidence[0].Until; !until.Equal(test.traces.Main.Truncate(time.Second)) {
 				t.Errorf("it says that its evidence is from %v", until)
 			}
 			// Readers may have seen versions that are lost.
@@ -55,7 +52,7 @@ func TestStoresMustReachTheTimeOfTheFailure(t *testing.T) {
 func TestOnlyARestoreWithoutTheCatalogAsksForTheLastWritesAgain(t *testing.T) {
 	s, last := newLogging(t, openCatalog(t)), time.Now().Truncate(time.Second)
 	options := Options{Overwrite: true, AcceptLoss: true, Traces: func(context.Context, string, []string) (Traces, error) {
-		return Traces{Main: store.Trace{Time: last, Unbroken: true}}, nil
+		return Traces{Main: last}, nil
 	}}
 	s.loseCatalog()
 	for _, want := range []time.Time{last.Add(-evidenceSlack), {}} {

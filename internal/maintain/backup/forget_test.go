@@ -11,7 +11,6 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/maintain/settingslog"
-	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -235,7 +234,7 @@ func TestTheTimeToSendAgainIsBeforeEveryLostWrite(t *testing.T) {
 				r.lose(r.parts[test.part])
 			}
 			report, err := Restore(t.Context(), c, r.store, nil, Options{AcceptLoss: true, FailedAt: now, SettingsKeys: []settingslog.Key{settingsKey},
-				Traces: func(context.Context, string, []string) (Traces, error) { return Traces{Main: store.Trace{Time: now}}, nil }})
+				Traces: func(context.Context, string, []string) (Traces, error) { return Traces{Main: now}, nil }})
 			must(t, err)
 			got, want := report.Evidence[0], now.Add(-test.want.Truncate(time.Second)-evidenceSlack)
 			if got.ResendUnknown != (test.want == 0) || got.ResendFrom.IsZero() != got.ResendUnknown || test.want != 0 && !got.ResendFrom.Equal(want) {

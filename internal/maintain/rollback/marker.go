@@ -104,6 +104,11 @@ func Leave(ctx context.Context, s store.Store, m Marker) error {
 	return s.Put(ctx, m.Key(), nil)
 }
 
+// LastTrace tells when nodes left their last marker in s, except for those with some keys. It is zero if that holds no time.
+func LastTrace(ctx context.Context, s *store.S3, except []string) (time.Time, error) {
+	return s.LastTrace(ctx, prefix, except...)
+}
+
 // findMarker fails with store.ErrNotFound if s lacks a marker. Only its name matters to nodes, so a damaged body must not stop them.
 func findMarker(ctx context.Context, s store.Store, key string) error {
 	if _, err := s.Get(ctx, key, 0, -1); !errors.Is(err, store.ErrDamaged) {

@@ -89,7 +89,7 @@ func (s *Stores) keepNoteFresh(ctx context.Context, i int, n Node) {
 
 // LastTrace follows Enlist, and tells until when the stores together have every pack. It returns nil if there are none.
 // Any two have a copy of each, so the oldest does not count. known is as for CountEmpty.
-func (s *Stores) LastTrace(ctx context.Context, known string) (*store.Trace, error) {
+func (s *Stores) LastTrace(ctx context.Context, known string) (*time.Time, error) {
 	zones := s.view.Load().zones
 	if len(zones) == 0 {
 		return nil, nil
@@ -97,24 +97,21 @@ func (s *Stores) LastTrace(ctx context.Context, known string) (*store.Trace, err
 	// Nodes go on leaving notes in stores that have come back old under them.
 	if last, _ := ParseList(known); last != nil && last[0].Missing != "" {
 		if _, err := s.Over(s.config.Main).Get(ctx, last[0].Missing, 0, 0); isGone(err) {
-			return &store.Trace{}, nil
+			return new(time.Time), nil
 		} else if err != nil {
 			return nil, err
 		}
 	}
 	var times []time.Time
-	unbroken := 0
 	for _, z := range zones {
 		trace, err := z.LastTrace(ctx, mainPrefix)
 		if err != nil {
 			return nil, err
 		}
-		if times = append(times, trace.Time); trace.Unbroken {
-			unbroken++
-		}
+		times = append(times, trace)
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	return &store.Trace{Time: times[Copies-1], Unbroken: unbroken > Zones-Copies}, nil
+	return &times[Copies-1], nil
 }
 
 func mainSetting(address string) string { return table.MainStoreSettings + nameFrom(address) }

@@ -70,20 +70,21 @@ func TestPackStoresKnowTheirMainStoreFromACopy(t *testing.T) {
 func TestTwoPackStoresVouchForAllUnlessNodesHaveMissedAPack(t *testing.T) {
 	s, urls, known := enlisted(t, &store.Memory{})
 	for i, url := range urls {
-		check(t, objectstest.Client(t, url, objectstest.Keys).Put(t.Context(), "main-store/note", nil))
+		zone := objectstest.Client(t, url, objectstest.Keys)
+		check(t, zone.Put(t.Context(), "main-store/note", store.Dated(zone)))
 		trace, err := s.LastTrace(t.Context(), known)
-		if want := i > 0; err != nil || trace.Unbroken != want || trace.Time.IsZero() == want {
+		if want := i > 0; err != nil || trace.IsZero() == want {
 			t.Errorf("with notes in %d stores: %+v, %v", i+1, trace, err)
 		}
 	}
 	list, err := packs.ParseList(known)
 	check(t, err)
 	list[0].Missing = key(0)
-	if trace, err := s.LastTrace(t.Context(), string(list.Setting())); err != nil || *trace != (store.Trace{}) {
+	if trace, err := s.LastTrace(t.Context(), string(list.Setting())); err != nil || !trace.IsZero() {
 		t.Errorf("while a pack is missing: %+v, %v", trace, err)
 	}
 	check(t, objectstest.Client(t, urls[0], objectstest.Keys).Put(t.Context(), key(0), nil))
-	if trace, err := s.LastTrace(t.Context(), string(list.Setting())); err != nil || !trace.Unbroken {
+	if trace, err := s.LastTrace(t.Context(), string(list.Setting())); err != nil || trace.IsZero() {
 		t.Errorf("once it is back: %+v, %v", trace, err)
 	}
 }

@@ -17,7 +17,7 @@ def play(late):
     stop(c)
     lose_catalog(c)
     markers = keys(c, "rollback-markers/")
-    first = subprocess.Popen([BINARY, "restore", "--catalog", c.info["catalog"]["endpoints"][0], "--store", c.parts["store"]["url"]],
+    first = subprocess.Popen([BINARY, "restore", "--failed-at", "1h", "--catalog", c.info["catalog"]["endpoints"][0], "--store", c.parts["store"]["url"]],
                              env={"TURNTABLE_SECRET": c.info["secret"]}, stdout=subprocess.PIPE, text=True)
     assert not late or wait_until(lambda: keys(c, "rollback-markers/") != markers, 30)
     time.sleep(0.5)

@@ -1,9 +1,9 @@
 # takes: 70
-"""docs/reference/restore.md: --failed-at is optional if "the stores are bundled ones, nodes have used them within the last hour, and they have not restarted since".
+"""docs/reference/restore.md: a main store counts as a loss only if its "evidence ends over ten seconds before `--failed-at`".
 docs/reference/stores.md: with a slow store, "writes, reads and maintenance go on as slowly as the store".
 
 Uploads take 4 s to reach the bundled store, and writes go on. The node and the catalog are then lost. The store has never restarted or been copied,
-but a restore without --failed-at is refused as one that would lose data. In the control, uploads take 1 s."""
+but a restore is refused as one that would lose data. In the control, uploads take 1 s."""
 import time
 
 import _durability_parts as parts
@@ -19,10 +19,11 @@ def play(delay):
     assert wait_until(lambda: c.append("scans", [{"id": 0}], key="first").status == 200, 60)
     proxy.on_answer = lambda request, _: request.command == "PUT" and "/rollback-markers/" in request.path and markers.add(request.path)
     assert wait_until(lambda: markers, 60)
+    failed_at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 7))  # which leaves less of the slack than an upload takes
     c.kill(*c.nodes)
     parts.lose_catalog(c)
-    time.sleep(delay)
-    done = parts.tool(c, "restore")
+    time.sleep(8)
+    done = parts.tool(c, "restore", "--failed-at", failed_at)
     c.down()
     return done
 
