@@ -136,6 +136,8 @@ type Publishing struct {
 	Keep  string `json:"keep"`
 	// Location is the folder in the bucket that engines can read without a node. The cluster chooses it.
 	Location string `json:"location,omitempty"`
+	// Failure says why publishing keeps failing, so that engines there read old rows. Only Client.Table sets it.
+	Failure string `json:"failure,omitempty"`
 }
 
 // SetPublishing sets that rule. nil turns it off, which deletes what was published.

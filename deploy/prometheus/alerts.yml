@@ -66,6 +66,14 @@ groups:
           summary: Removed values or a dropped table have outlived --erase-within.
           description: The nodes' logs name the tables, and say why their maintenance fails.
 
+      - alert: TurntablePublishingFails
+        expr: sum by (job) (increase(turntable_publish_failures_total[5m])) > 0
+        for: 15m
+        labels: {severity: warn}
+        annotations:
+          summary: A table's publishing keeps failing, so engines that read the bucket get old rows.
+          description: The nodes' logs have the table's id, and its description says why.
+
       - alert: TurntableNoCheckpoints
         expr: sum by (job) (increase(turntable_checkpoints_total[30m])) == 0 and sum by (job) (increase(turntable_writes_total[30m] offset 30m)) > 0 and sum by (job) (increase(turntable_writes_total[30m])) > 0
         labels: {severity: page}

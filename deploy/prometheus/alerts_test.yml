@@ -11,6 +11,7 @@ tests:
       - {series: 'turntable_checkpoints_total{job="turntable",instance="a"}', values: 0+5x90}
       - {series: 'turntable_evictions_total{job="turntable",instance="a"}', values: 0x80 1x10}
       - {series: 'turntable_maintenance_failures_total{job="turntable",instance="a"}', values: 0x80 1x10}
+      - {series: 'turntable_publish_failures_total{job="turntable",instance="a"}', values: 0x80 1x10}
       - {series: 'turntable_http_problems_total{job="turntable",instance="a",code="unavailable"}', values: 0+10x90}
       - {series: 'turntable_write_stage_seconds_bucket{job="turntable",instance="a",stage="total",le="0.1"}', values: 0+6000x90}
       - {series: 'turntable_write_stage_seconds_bucket{job="turntable",instance="a",stage="total",le="+Inf"}', values: 0+6000x90}
@@ -30,13 +31,14 @@ tests:
       - {series: 'turntable_checkpoints_total{job="turntable",instance="a"}', values: 3x90}
       - {series: 'turntable_evictions_total{job="turntable",instance="a"}', values: 0+1x90}
       - {series: 'turntable_maintenance_failures_total{job="turntable",instance="a"}', values: 0+1x90}
+      - {series: 'turntable_publish_failures_total{job="turntable",instance="a"}', values: 0+1x90}
       - {series: 'turntable_erasure_overdue_tables{job="turntable",instance="a"}', values: 1x90}
       - {series: 'turntable_http_problems_total{job="turntable",instance="a",code="unavailable"}', values: 0+600x90}
       - {series: 'turntable_http_problems_total{job="turntable",instance="a",code="overloaded"}', values: 0+600x90}
       - {series: 'turntable_write_stage_seconds_bucket{job="turntable",instance="a",stage="total",le="2"}', values: 0+6000x90}
       - {series: 'turntable_write_stage_seconds_bucket{job="turntable",instance="a",stage="total",le="+Inf"}', values: 0+6000x90}
     promql_expr_test:
-      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 90m, exp_samples: [{labels: "{}", value: 11}]}
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 90m, exp_samples: [{labels: "{}", value: 12}]}
       - {expr: 'count(ALERTS{alertname="TurntableNodeNotReady"})', eval_time: 90m, exp_samples: [{labels: "{}", value: 2}]}
 
   - name: with every node dead there is no turntable_ready, and still a page

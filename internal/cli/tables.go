@@ -82,6 +82,9 @@ func (s *Session) showTable(t client.Table, err error) error {
 		}
 		if p := t.Publish; p != nil {
 			fmt.Fprintf(s.Out, "A snapshot is published at %s every %s, and kept for %s.\n\n", p.Location, p.Every, p.Keep)
+			if p.Failure != "" {
+				fmt.Fprintf(s.Out, "Publishing keeps failing, so engines there read old rows: %q\n\n", p.Failure)
+			}
 		}
 		if t.SortBy != nil {
 			fmt.Fprintf(s.Out, "Its larger files are sorted by %s.", strings.Join(t.SortBy, ", "))

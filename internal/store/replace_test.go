@@ -2,6 +2,8 @@ package store_test
 
 import (
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
@@ -27,6 +29,32 @@ func TestALateReplacementUndoesNoOther(t *testing.T) {
 		raise(late, key, "2")
 		if got, err := other.Get(t.Context(), key, 0, -1); string(got) != "3" {
 			t.Errorf("%s has %q: %v", key, got, err)
+		}
+	}
+}
+
+// The gateway matches only tags without quotes. Another node raises the object just before each of the late one's PUTs in turn.
+func TestALateReplacementUndoesNoOtherWhereTagsMustBeBare(t *testing.T) {
+	url := objectstest.Start(t)
+	other := objectstest.Client(t, url, objectstest.Keys)
+	for overtakenAt, want := range []string{"2", "3", "3"} {
+		if err := other.Put(t.Context(), "hint", []byte("1")); err != nil {
+			t.Fatal(err)
+		}
+		var puts atomic.Int64
+		late, _ := behind(t, url, 100, func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if r.Method == http.MethodPut && puts.Add(1) == int64(overtakenAt) {
+				_ = other.Put(t.Context(), "hint", []byte("3")) // The check below would notice.
+			}
+			if strings.HasPrefix(r.Header.Get("If-Match"), `"`) {
+				w.WriteHeader(http.StatusPreconditionFailed)
+			} else {
+				next.ServeHTTP(w, r)
+			}
+		})
+		err := late.Replace(t.Context(), "hint", []byte("2"), func(old []byte) bool { return string(old) >= "2" })
+		if got, _ := other.Get(t.Context(), "hint", 0, -1); err != nil || string(got) != want {
+			t.Errorf("overtaken at PUT %d, it has %q: %v", overtakenAt, got, err)
 		}
 	}
 }

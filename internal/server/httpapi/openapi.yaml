@@ -1050,6 +1050,7 @@ components:
         every: {type: string, example: 1m, description: At least two epochs.}
         keep: {type: string, example: 7d}
         location: {type: string, readOnly: true, description: "The folder in the bucket whose metadata/version-hint.text leads to the newest snapshot."}
+        failure: {type: string, readOnly: true, description: "Only in a GET of one table. Why publishing keeps failing, so that engines which read that folder get old rows."}
     Retention:
       type: object
       nullable: true

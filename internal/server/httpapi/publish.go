@@ -13,6 +13,7 @@ import (
 type Publisher interface {
 	PrepareRule(context.Context, table.ID, table.Publishing) error
 	PublishedLocation(table.ID) string
+	PublishFailure(context.Context, table.ID) (string, error)
 }
 
 // publishRule is a table.Publishing as the API spells it.
@@ -24,6 +25,8 @@ type publishRule struct {
 type publishing struct {
 	publishRule
 	Location string `json:"location"`
+	// Failure is only for a GET of one table.
+	Failure string `json:"failure,omitempty"`
 }
 
 const publishExample = `{"publish": {"every": "1m", "keep": "7d"}}`
@@ -33,7 +36,7 @@ func (h *handler) publishingOf(snap *table.Snapshot) *publishing {
 	if rule == (table.Publishing{}) {
 		return nil
 	}
-	return &publishing{publishRule{spell(rule.Every), spell(rule.Keep)}, h.Publisher.PublishedLocation(snap.ID)}
+	return &publishing{publishRule: publishRule{spell(rule.Every), spell(rule.Keep)}, Location: h.Publisher.PublishedLocation(snap.ID)}
 }
 
 func parsePublishing(text json.RawMessage) (rule table.Publishing, _ error) {

@@ -224,6 +224,11 @@ func (h *handler) sendWholeDescription(w http.ResponseWriter, r *http.Request, s
 	if d.ExpiryHeld, err = h.expiryIsHeld(r.Context(), &snap); err != nil {
 		return err
 	}
+	if d.Publish != nil {
+		if d.Publish.Failure, err = h.Publisher.PublishFailure(r.Context(), snap.ID); err != nil {
+			return err
+		}
+	}
 	w.Header().Set(generationHeader, scan.StateOf(&snap))
 	sendJSON(w, http.StatusOK, jsonType, d)
 	return nil

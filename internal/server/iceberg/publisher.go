@@ -66,6 +66,8 @@ type publishedPointer struct {
 	Stem   string `json:"stem,omitempty"` // or "" while nothing is published
 	// Outside is the name under which the outside catalog may have the table.
 	Outside string `json:"outside,omitempty"`
+	// Failure says why the last rounds have failed. See failing.go.
+	Failure string `json:"failure,omitempty"`
 }
 
 func (p publishedPointer) marshal() []byte {
@@ -100,11 +102,9 @@ func (s *Server) getIfSound(ctx context.Context, key string) ([]byte, error) {
 }
 
 func (s *Server) findPublished(ctx context.Context, id table.ID) (p published, err error) {
-	p.id = id
-	if p.stored, err = s.cfg.Catalog.Setting(ctx, table.PublishedSetting(id)); p.stored == nil {
+	if p, err = s.readPointer(ctx, id); p.stored == nil {
 		return p, err
 	}
-	_ = json.Unmarshal(p.stored, &p.publishedPointer) // The hint makes up for a damaged one.
 	hint, err := s.getIfSound(ctx, metadataFolder(id)+hintFile)
 	p.hint, _ = strconv.Atoi(string(hint))
 	last := p.hint
@@ -155,7 +155,10 @@ func (s *Server) Publish(ctx context.Context, id table.ID) error {
 	if err == nil {
 		err = s.register(ctx, &p, snap.Root.Name)
 	}
-	return errors.Join(err, unloaded)
+	if err = errors.Join(err, unloaded); err != nil {
+		return err
+	}
+	return s.setFailure(ctx, &p, "")
 }
 
 // extendPublished takes the first two steps, unless there is nothing new.
@@ -195,7 +198,7 @@ func (s *Server) extendPublished(ctx context.Context, p *published, snap *table.
 		s.cfg.Renew(p.id)
 		return errOutdated
 	}
-	next := publishedPointer{max(p.Number+1, firstHint), d.Stem, p.Outside}
+	next := publishedPointer{max(p.Number+1, firstHint), d.Stem, p.Outside, p.Failure}
 	if won, err := d.swapLasting(ctx, table.PublishedSetting(p.id), p.stored, next.marshal()); !won {
 		return cmp.Or(err, errOvertaken)
 	}

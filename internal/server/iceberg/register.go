@@ -29,7 +29,7 @@ func (s *Server) register(ctx context.Context, p *published, name string) error 
 				return err
 			}
 		}
-		if err := s.point(ctx, p, publishedPointer{p.Number, p.Stem, name}); err != nil {
+		if err := s.point(ctx, p, publishedPointer{p.Number, p.Stem, name, p.Failure}); err != nil {
 			return err
 		}
 	}

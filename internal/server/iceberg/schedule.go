@@ -31,9 +31,10 @@ type Schedule struct {
 
 // scheduled is one table's last round. That round owns it while running is set.
 type scheduled struct {
-	running atomic.Bool
-	cause   cause
-	next    time.Time
+	running  atomic.Bool
+	cause    cause
+	next     time.Time
+	failures int // in a row
 }
 
 // cause is the part of a root whose change can't wait for the rule's next time.
@@ -104,8 +105,13 @@ func (s *Schedule) consider(ctx context.Context, id table.ID) {
 		if <-s.places; err != nil {
 			t.next = time.Now().Add(min(wait, 2*s.Server.cfg.EpochLength))
 		}
-		if ctx.Err() == nil && !errors.Is(err, errOvertaken) {
-			s.Done(id, err)
+		if ctx.Err() != nil || errors.Is(err, errOvertaken) {
+			return
+		}
+		if s.Done(id, err); err == nil {
+			t.failures = 0
+		} else if t.failures++; t.failures >= lastingFailures {
+			s.Server.noteFailure(ctx, id, err)
 		}
 	})
 }
