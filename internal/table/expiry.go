@@ -16,8 +16,6 @@ type ExpiryClock struct {
 	Epoch Epoch  `json:"epoch"`
 	Time  int64  `json:"time"` // Unix microseconds
 	Held  bool   `json:"held,omitempty"`
-	// Stepped says that a node has seen its clock set forward since. A gain is then no stop, and only MinClockJump is allowed.
-	Stepped bool `json:"stepped,omitempty"`
 }
 
 // ExpiryClockSettings starts the keys of the settings that hold these. Earlier releases pass over them.
@@ -40,24 +38,19 @@ func (c ExpiryClock) Setting() []byte {
 	return b
 }
 
-// MinClockJump lets all nodes restart, and ride out a short outage, however briefly a table keeps its rows.
-const MinClockJump = 15 * time.Minute
-
-// ClockJump is by how much the clocks may outrun the epochs, before expiry is held.
-func (r Retention) ClockJump() time.Duration { return max(r.Keep/10, MinClockJump) }
+// ClockJump is by how much the clocks may outrun the epochs, before expiry is held. It lets all nodes restart, and ride out a short outage.
+const ClockJump = 15 * time.Minute
 
 // Then returns what to keep after another reading, given the least and the most time that the epochs between the two can have taken.
-func (c ExpiryClock) Then(now ExpiryClock, least, most, jump time.Duration) ExpiryClock {
-	// Epochs seldom take the most that they can. That slack comes out of jump, or an older reading would excuse a larger one.
-	allowed := max(least+jump, most+jump/2)
-	if c.Stepped {
-		allowed = least + MinClockJump
-	} else if c.Held {
-		allowed = least + jump // The slack in most grows with every epoch, and would in the end excuse any jump.
+func (c ExpiryClock) Then(now ExpiryClock, least, most time.Duration) ExpiryClock {
+	// Epochs seldom take the most that they can. That slack comes out of ClockJump, or an older reading would excuse a larger one.
+	allowed := max(least+ClockJump, most+ClockJump/2)
+	if c.Held {
+		allowed = least + ClockJump // The slack in most grows with every epoch, and would in the end excuse any jump.
 	}
 	passed := time.UnixMicro(now.Time).Sub(time.UnixMicro(c.Time))
 	c.Held = passed > allowed
-	if recent := passed >= 0 && most < jump && !c.Stepped; c.Held || recent {
+	if recent := passed >= 0 && most < ClockJump; c.Held || recent {
 		return c
 	}
 	return now

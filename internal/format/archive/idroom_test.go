@@ -11,6 +11,42 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
+func emptyHeap(bool) int64 { return 0 }
+
+func TestIDsAreRefusedWhileTheHeapAndOtherWorkLeaveNoRoom(t *testing.T) {
+	const mib = 1 << 20
+	var live, garbage int64
+	room := NewIDRoom(1024*mib, func(collect bool) int64 {
+		if collect {
+			garbage = 0
+		}
+		return live + garbage
+	})
+	fits := func(stored int64) bool {
+		release, err := room.Take(t.Context(), stored)
+		if err == nil {
+			release()
+		} else if !errors.Is(err, table.ErrUnavailable) {
+			t.Fatal(err)
+		}
+		return err == nil
+	}
+	if live, garbage = 400*mib, 500*mib; !fits(200 * mib) {
+		t.Error("garbage has kept ids out")
+	}
+	if live = 890 * mib; fits(200*mib) || fits(4*mib) || !fits(mib/4) {
+		t.Error("with a full heap, just the smallest lists should be fetched")
+	}
+	live = 880 * mib
+	release := must(room.Take(t.Context(), 6*mib))
+	if fits(6 * mib) {
+		t.Error("two fetches have been promised the same room")
+	}
+	if release(); !fits(6 * mib) {
+		t.Error("the room has not come back")
+	}
+}
+
 func TestIDsThatANodeCannotHoldAreNotFetched(t *testing.T) {
 	f := newFixture(t)
 	var odd table.RowSetBuilder
@@ -22,7 +58,7 @@ func TestIDsThatANodeCannotHoldAreNotFetched(t *testing.T) {
 	stored := f.m.Removed.Deleted[0].Size
 	for memory, want := range map[int64]error{stored: table.ErrUnavailable, 4 * stored: nil} {
 		node, before := New(f.spy), f.spy.gets.Load()
-		node.IDRoom = NewIDRoom(memory)
+		node.IDRoom = NewIDRoom(memory, emptyHeap)
 		if _, err := node.RemovedAt(t.Context(), f.m, 1); !errors.Is(err, want) || err != nil && f.spy.gets.Load() != before {
 			t.Errorf("with %d bytes for a list of %d, it got %v after %d requests", memory, stored, err, f.spy.gets.Load()-before)
 		}
@@ -31,7 +67,7 @@ func TestIDsThatANodeCannotHoldAreNotFetched(t *testing.T) {
 
 func TestLargeFetchesOfIDsTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		room := NewIDRoom(1 << 30)
+		room := NewIDRoom(1<<30, emptyHeap)
 		release := must(room.Take(t.Context(), 200<<20))
 		must(room.Take(t.Context(), smallIDs))()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -51,7 +87,7 @@ func TestCheckpointsEncodeLargeRemovalsInTurnAndWithFewCopies(t *testing.T) {
 	}
 	removals := []Removal{{Kind: table.Delete, Version: 1, Rows: some.Finish()}}
 	f := newFixture(t)
-	f.IDRoom = NewIDRoom(64 << 20)
+	f.IDRoom = NewIDRoom(64<<20, emptyHeap)
 	add := func(ctx context.Context) error {
 		return f.AddRemovals(ctx, new(Manifest), new(Hidden), removals, Periods{Length: 10}, newKey)
 	}

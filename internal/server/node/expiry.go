@@ -83,11 +83,7 @@ func (n *Node) checkNoJump(ctx context.Context, tableName string, epoch table.Ep
 	least := n.catalog.Calendar().Guessed(length).Lasted(trusted.Epoch, snap.Epoch, length)
 	epochs := int64(least/length) + 1
 	most := time.Duration(epochs) * n.maintainer.LongestEpoch(length)
-	judged := trusted
-	if step := n.steps.look(time.Now(), uptime(), snap.Epoch); step != 0 && step >= trusted.Epoch {
-		judged.Stepped = true
-	}
-	next := judged.Then(reading, least, most, snap.Root.Retention.ClockJump())
+	next := trusted.Then(reading, least, most)
 	if !ok || next != trusted {
 		if swapped, err := n.catalog.SwapSetting(ctx, key, stored, next.Setting()); !swapped {
 			return cmp.Or(err, table.ErrSuperseded)

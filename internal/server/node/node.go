@@ -104,7 +104,6 @@ type Node struct {
 	log     *slog.Logger
 	metrics *metrics
 	started time.Time
-	steps   clockSteps
 
 	// ctx outlives the drain, which still needs the catalog, the store and the peers.
 	ctx        context.Context
@@ -320,9 +319,8 @@ func (n *Node) connect() (err error) {
 	})
 	bucket := store.Confirmed{S3: n.bucket}
 	objects, reader := n.packs.Over(bucket), n.packs.Over(store.Hedge(bucket))
-	n.steps.look(time.Now(), uptime(), 0)
 	n.archive = archive.New(reader)
-	n.archive.IDRoom = archive.NewIDRoom(tuning.Memory())
+	n.archive.IDRoom = archive.NewIDRoom(tuning.Memory(), tuning.HeapInUse)
 	n.guard = &rollback.Guard{
 		Catalog: n.catalog, Store: n.packs.Over(n.bucket), Packs: n.packs, Keeps: n.ownsClusterJobs, Log: n.log,
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
@@ -358,7 +356,7 @@ func (n *Node) connect() (err error) {
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
-		Expiring: n.expiring,
+		Expiring: n.expiring, IDRoom: n.archive.IDRoom,
 	})
 	crowded := func() bool { return n.catalog.Crowded() != nil }
 	var exports *iceberg.Server

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -75,6 +76,8 @@ type Config struct {
 	LeaveSpare func(context.Context, *table.Change, []table.Write) error
 	// Expiring, if set, returns the table.Removal.Expired of an expiry of some rows.
 	Expiring func(ctx context.Context, name string, found *scan.Found) (*table.Expired, error)
+	// IDRoom, if set, is the node's.
+	IDRoom *archive.IDRoom
 }
 
 // Remover is safe for concurrent use. Its errors are those of package table.
@@ -190,6 +193,11 @@ func (r *Remover) deleteFound(ctx context.Context, q Request, found scan.Found) 
 			return Result{}, err
 		}
 	}
+	release, err := r.IDRoom.TakeToSend(found.Rows)
+	if err != nil {
+		return Result{}, err
+	}
+	defer release()
 	key := []byte(rand.Text())
 	receipt, landed, err := r.commitMarked(ctx, q.Table, found, q.Where, key, q.Authorize, commit.Entry{
 		Write:  table.Write{Name: q.Name, Digest: removalDigest},

@@ -1,4 +1,3 @@
-# fails: the nodes of 1 GiB took
 # needs: readers
 # takes: 300
 # seconds: 900
