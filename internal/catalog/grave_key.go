@@ -19,6 +19,21 @@ func (c *Client) GraveKey(ctx context.Context, own table.GraveKey) (table.GraveK
 	return own, nil
 }
 
+// graveKeyLostSetting holds the epoch of the last restore that did not find the key. It comes with table.FormatKeyedDigests.
+const graveKeyLostSetting = "grave-key-lost"
+
+// GraveKeyLostIn returns that epoch, or 0.
+func (c *Client) GraveKeyLostIn(ctx context.Context) (table.Epoch, error) {
+	stored, err := c.Setting(ctx, graveKeyLostSetting)
+	if len(stored) == 0 {
+		return 0, err
+	}
+	return table.Epoch(numberAtEnd(stored)), err
+}
+
+// LoseGraveKey is for such a restore. It needs all.Epoch.
+func (all *Contents) LoseGraveKey() { all.Settings[graveKeyLostSetting] = number(uint64(all.Epoch)) }
+
 // KeepGraveKey makes the cluster's key outlive both a change of the secret and the catalog.
 func (c *Client) KeepGraveKey(ctx context.Context, key, own table.GraveKey) error {
 	sealed, err := c.Setting(ctx, SealedGraveKeySetting)

@@ -29,6 +29,7 @@ var loggedPrefixes = []string{
 	tokenPageKey, tokenNamePrefix, tokenRecordPrefix, namespacePrefix, declaredPrefix, topicPrefix,
 	groupsKey, raisedGroupsKey, settingPrefix + timingSetting, settingPrefix + calendarSetting,
 	tombstonePrefix, tokenBatchPrefix, settingPrefix + ProducerKeySetting, settingPrefix + SealedGraveKeySetting, erasedEndPrefix,
+	settingPrefix + graveKeyLostSetting,
 }
 
 func isLogged(key string) bool {

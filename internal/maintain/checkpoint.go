@@ -116,6 +116,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 			return nil, err
 		}
 	}
+	m.sealGraves(ctx, &snap, next)
 	next.TrimHistory()
 	m.note("checkpoint", id, m.noteFormerNames(ctx, &snap, base.Generation))
 	manifestKey := m.namer(&snap, 0, manifestFolder, "manifest")

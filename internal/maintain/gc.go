@@ -68,6 +68,7 @@ type collector struct {
 	trimmed map[table.ID]uint64
 	saved   sync.Map // by a table's id, the version up to which this node has saved its tail
 	logged  sync.Map // by versionOf, a searched for each damaged record
+	claims  sync.Map // the claim in each packOf a table with a lost record
 }
 
 func newCollector(m *Maintainer) *collector {
@@ -397,7 +398,7 @@ func (c *collector) unreached(ctx context.Context, m mark[map[table.ID]markedRoo
 	isLost := func(object string) bool { return Garbage(object, m.epoch, nil) && t.lacks(object) }
 	c.probeRuns(ctx, t.id, manifest, isLost)
 	c.replaceLost(ctx, t.id, root.Manifest, manifest, isLost)
-	if c.repairs(manifest) != nil || c.signings(manifest, root.Manifest) != nil {
+	if c.repairs(manifest) != nil || c.signings(ctx, manifest, root.Manifest) != nil {
 		c.Repair(t.id) // An earlier one may have failed, and lookups that have what they need do not ask again.
 	}
 	reached := objectSet(manifest)

@@ -85,6 +85,8 @@ type Config struct {
 	Archive   *archive.Archive
 	Compactor Compactor
 	Rows      Rows
+	// GraveKey, if set, waits for the cluster's.
+	GraveKey func(context.Context) ([]byte, error)
 	// Needs, if set, is that of *iceberg.Server.
 	Needs func(ctx context.Context, id table.ID, now table.Epoch) (func(key string) bool, error)
 	// Expire removes the rows of a table that have outlived its retention.

@@ -51,7 +51,7 @@ func (m *Maintainer) repair(ctx context.Context, t *tableState, lostDerived []st
 			m.Log.Warn("rebuilding runs of a table's dedup index from its history", "table", snap.Root.Name, "runs", len(batch))
 		}
 		if work = slices.Concat(batch, m.dropsOf(manifest, lostDerived)); len(work) == 0 { // Writes may be waiting for a repair.
-			work = m.signings(manifest, snap.Root.Manifest)
+			work = m.signings(ctx, manifest, snap.Root.Manifest)
 		}
 		return nil
 	})

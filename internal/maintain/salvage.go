@@ -57,6 +57,12 @@ func (c *collector) newReach(ctx context.Context, e table.Epoch) *reach {
 	return r
 }
 
+func (r *reach) keep(key string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.keys[key] = true
+}
+
 // add takes the file of a write in a tail.
 func (r *reach) add(f table.File) {
 	if !Garbage(f.Object, r.epoch, nil) {

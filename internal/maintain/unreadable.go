@@ -19,6 +19,7 @@ import (
 // The version log has a copy of the record, which tells. That repairs nothing: the table stays unreadable until a restore.
 //
 // Without a copy, all packs stay for a period of erasure. After that, only those stay which are old enough for the record to refer to.
+// After two periods they give up their other tables' writes: see lostrecord.go.
 
 const maxLogReadsAtOnce = 32
 
@@ -66,19 +67,21 @@ func (c *collector) tailOfUnreadable(ctx context.Context, id table.ID, r *reach)
 	if lostBy == nil {
 		return records, nil
 	}
-	if overdue, err := c.reachAllUntil(ctx, slices.Max(lostBy)+table.OpenEpochs, r); err != nil || !overdue {
+	if overdue, err := c.reachAllUntil(ctx, id, slices.Max(lostBy)+table.OpenEpochs, r); err != nil || !overdue {
 		return nil, cmp.Or(err, cause)
 	}
-	c.note("delete", id, cause) // Those packs still keep other tables' values.
+	c.note("delete", id, cause) // The table still needs a restore.
 	return records, nil
 }
 
-// reachAllUntil keeps the packs up to an epoch, and the copies that were made of their writes. It reports whether any pack is overdue.
-func (c *collector) reachAllUntil(ctx context.Context, last table.Epoch, r *reach) (overdue bool, _ error) {
+// reachAllUntil keeps what a table may have in the packs up to an epoch, and the copies that were made of their writes. It reports whether any pack is overdue.
+func (c *collector) reachAllUntil(ctx context.Context, id table.ID, last table.Epoch, r *reach) (overdue bool, _ error) {
+	reads, reading := contain.WithContext(ctx)
+	reads.SetLimit(maxLogReadsAtOnce)
 	for _, prefix := range []string{table.PackPrefix, table.SalvagePrefix} {
-		for o, err := range c.Store.List(ctx, prefix, "") {
+		for o, err := range c.Store.List(reading, prefix, "") {
 			if err != nil {
-				return false, err
+				return false, cmp.Or(reads.Wait(), err)
 			}
 			pack := o.Key
 			if f, isCopy := table.ParseSalvageKey(o.Key); isCopy {
@@ -91,16 +94,17 @@ func (c *collector) reachAllUntil(ctx context.Context, last table.Epoch, r *reac
 			if r.overdue > 0 && born+r.overdue <= r.epoch {
 				overdue = true
 			}
-			if born <= last {
-				r.mu.Lock()
-				r.keys[o.Key] = true
-				r.mu.Unlock()
-			} else if prefix == table.PackPrefix {
+			if born > last && prefix == table.PackPrefix {
 				break
+			}
+			if mustGo := prefix == table.PackPrefix && r.overdue > 0 && born+2*r.overdue <= r.epoch; mustGo {
+				reads.Go(func() error { return c.reachPartOf(reading, id, o.Key, o.Size, r) })
+			} else if born <= last {
+				r.keep(o.Key)
 			}
 		}
 	}
-	return overdue, nil
+	return overdue, reads.Wait()
 }
 
 // reachUnreplayed keeps the packs that a replay has listed when it withheld a table. No record refers to them yet, but a restore needs them.

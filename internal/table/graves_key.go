@@ -6,6 +6,8 @@ import (
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/subtle"
+	"slices"
 )
 
 // Whoever has the secret of a run of graves can test guesses at its keys, and for keys such as phone numbers that is as good as a list.
@@ -58,4 +60,48 @@ func (k GraveKey) Seal(other GraveKey) []byte { return k.cipher().Seal(nil, nil,
 func (k GraveKey) Open(sealed []byte) GraveKey {
 	other, _ := k.cipher().Open(nil, nil, sealed, nil)
 	return other
+}
+
+// A run from before FormatGraveKey has its secret in place of a salt, and no digest can be made again without the removed key. But the digests
+// are of no use without that secret, so it is enough to encrypt it. The run then starts with sealedMark, the GraveKey's id and a few bytes that
+// follow from the secret, so that runs with one secret can still be merged. The encrypted secret is in a first grave, whose digest
+// starts with zeros and whose rank is 0. It matches no key, and stays first through all that is done with runs.
+
+// FormatSealedGraves lets such runs be sealed.
+const FormatSealedGraves = FormatContracts
+
+const sealedMark, sealedHalf = "sealed", secretSize / 2
+
+// HasGuardedSecret reports whether some bytes have the start of a run that is of no use without a GraveKey.
+func HasGuardedSecret(b []byte) bool {
+	return bytes.Contains(b, []byte(saltMark)) || bytes.Contains(b, []byte(sealedMark))
+}
+
+// IsSealed reports whether a run that starts so is from SealRun.
+func (secret GraveSecret) IsSealed() bool { return bytes.HasPrefix(secret[:], []byte(sealedMark)) }
+
+func (k GraveKey) sealedStart(secret GraveSecret) GraveSecret {
+	return GraveSecret(slices.Concat([]byte(sealedMark), k.derive("id")[:graveKeyIDSize], k.derive("name of "+string(secret[:]))))
+}
+
+// encrypt is its own inverse.
+func (k GraveKey) encrypt(secret, start GraveSecret) (other GraveSecret) {
+	subtle.XORBytes(other[:], secret[:], k.derive("pad of "+string(start[:])))
+	return other
+}
+
+// SealRun returns a copy of a run that has its secret beside it.
+func (k GraveKey) SealRun(run Graves) Graves {
+	start := k.sealedStart(run.Secret())
+	hidden := k.encrypt(run.Secret(), start)
+	var first Grave
+	copy(first[digestSize-sealedHalf:], hidden[:sealedHalf])
+	copy(first[graveSize-sealedHalf:], hidden[sealedHalf:])
+	return slices.Concat(start[:], first[:], run[secretSize:])
+}
+
+// SecretOfSealed returns the secret of a run from SealRun. If that was another key's, it matches none of the graves.
+func (k GraveKey) SecretOfSealed(run Graves) GraveSecret {
+	first := run.at(0)
+	return k.encrypt(GraveSecret(slices.Concat(first[digestSize-sealedHalf:digestSize], first[graveSize-sealedHalf:])), run.Secret())
 }

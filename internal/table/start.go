@@ -23,7 +23,7 @@ var (
 	// ErrTooLate means that a request has been under way for more than RequestEpochs, and changes nothing.
 	ErrTooLate = fmt.Errorf("%w for this request: it may have been under way for too long, as in a node that was paused", ErrUnavailable)
 	// ErrForgotten is ErrTooLate for a request with a key, whose earlier attempts the table may have forgotten.
-	ErrForgotten = fmt.Errorf("%w: the request took so long that the table may have forgotten its key", ErrOutcomeUnknown)
+	ErrForgotten = fmt.Errorf("%w: the request took so long that the table may have forgotten its key, or a restore has lost what tells its repeats from other bodies", ErrOutcomeUnknown)
 	// ErrOvertaken means that the name in a request may have changed hands since Start.Revision, or that a later request was about it.
 	ErrOvertaken = errors.New("the name may have been given up, taken or used by another change since this request began")
 )

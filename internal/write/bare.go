@@ -255,7 +255,7 @@ type succession struct {
 type pastTable struct {
 	erased bool
 	root   table.Root
-	tail   map[table.Name]uint64 // the digests of the numbered writes that root's dedup index lacks
+	tail   map[table.Name]table.Landing // the digests of the numbered writes that root's dedup index lacks
 }
 
 // A pastTable takes about pastTableBytes, and formerBytes for each column and each write besides their names.
@@ -269,12 +269,12 @@ func (s *Service) past(ctx context.Context, key succession) (*pastTable, error) 
 	if err != nil && !errors.Is(err, ErrErased) {
 		return nil, err
 	}
-	past := &pastTable{erased: err != nil, root: snap.Root, tail: map[table.Name]uint64{}}
+	past := &pastTable{erased: err != nil, root: snap.Root, tail: map[table.Name]table.Landing{}}
 	size := pastTableBytes + snap.Root.Schema.Width()*formerBytes
 	for _, record := range snap.Tail {
 		for _, w := range record.Writes {
 			if w.Name.Kind == table.ByProducer {
-				past.tail[w.Name] = w.Digest
+				past.tail[w.Name] = table.Landing{Digest: w.Digest, Attempt: w.Attempt}
 				size += formerBytes + len(w.Name.Key)
 			}
 		}
@@ -292,12 +292,12 @@ func (s *Service) surelyLacks(ctx context.Context, w *Write, id table.ID) (bool,
 	if err != nil || past.erased {
 		return false, cmp.Or(err, ErrErased)
 	}
-	if digest, has := past.tail[w.Name]; has {
-		return digest != w.Digest, nil
+	if landing, has := past.tail[w.Name]; has {
+		return s.surelyDiffers(w, landing), nil
 	}
 	if names, err := s.config.Archive.Names(ctx, past.root); err == nil {
 		if landing, has, err := names.Lookup(ctx, w.Name); err == nil {
-			return !has || landing.Digest != w.Digest, nil
+			return !has || s.surelyDiffers(w, landing), nil
 		}
 	}
 	s.pasts.Remove(key) // Its files may have been replaced and collected.

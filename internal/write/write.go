@@ -73,6 +73,7 @@ type Service struct {
 	ctx     context.Context
 	started time.Time
 	metrics *metrics
+	digests *digestKey
 
 	schemas    *Schemas
 	notices    atomic.Uint64 // how many have been sent
@@ -105,8 +106,10 @@ type Service struct {
 // New returns a service that works until ctx ends, once Run has been called. It refuses writes until
 // SetStatus has made the node a member, and it has reached the store.
 func New(ctx context.Context, c Config) *Service {
+	digests := &digestKey{loaded: make(chan struct{})}
+	c.Commit.DigestKey = digests.Load
 	s := &Service{
-		config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
+		digests: digests, config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
 		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()}),
 		events:  make(chan machine.Event, maxEvents), Ticked: make(chan member.Tick, 1),
 		relays:  relays{preparing: make(chan struct{}, maxPreparing)},
@@ -270,7 +273,7 @@ func (s *Service) Submit(w *Write) Outcome {
 			DataSize: w.DataSize, Truncation: w.Truncation, File: fileOf(w.Bytes),
 		},
 	}}
-	if o.err = cmp.Or(s.crowdedOut(&o.attempt), s.admit(len(w.Bytes))); o.err == nil {
+	if o.err = cmp.Or(s.keyDigest(&o.attempt.Entry.Write), s.crowdedOut(&o.attempt), s.admit(len(w.Bytes))); o.err == nil {
 		o.done = s.begin(&o.attempt)
 	} else if errors.Is(o.err, store.ErrFull) {
 		s.post(machine.NoRoom{})
@@ -424,6 +427,11 @@ var ErrOutdated = errors.New("the holder cannot tell which of the rows are still
 func (s *Service) Commit(e commit.Entry) (table.Receipt, error) {
 	a := &machine.Attempt{Entry: e}
 	a.Epoch = s.Epoch()
+	if len(e.Parts) > 0 {
+		if err := s.keyDigest(&a.Write); err != nil {
+			return table.Receipt{}, err
+		}
+	}
 	if e.Change.Removal != nil {
 		removal, ids := *e.Change.Removal, e.Change.Removal.Rows.Bytes()
 		removal.Count, removal.Large, a.Change.Removal = removal.Rows.Len(), len(ids) > table.MaxInlineRows, &removal

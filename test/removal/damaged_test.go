@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -85,4 +86,54 @@ func TestARecordThatIsLostForGoodKeepsNoLaterPack(t *testing.T) {
 	if _, err := s.store.Get(ctx, itsPack, 0, -1); err != nil {
 		t.Errorf("the pack that the record may refer to: %v", err)
 	}
+}
+
+// Both tables' writes share their packs. The log's copy of one record is lost, and then the record is damaged.
+func TestARecordThatIsLostForGoodKeepsNoOtherTablesValuesOfItsTime(t *testing.T) {
+	const epoch, within, secret = 250 * time.Millisecond, 240, "a value that must be erased"
+	s := start(t, up.Config{Nodes: 1}, epoch, within)
+	ctx := t.Context()
+	must(s.client.CreateTable(ctx, "people", []client.Column{{Name: "name", Type: "string"}}))
+	s.append(scan{N: 0})
+	f := &finder{s, []byte(secret), map[string]bool{}}
+	var last table.Record
+	var written []int32
+	cluster.Eventually(t, patience, func() error {
+		var both sync.WaitGroup
+		for range 8 {
+			both.Go(func() {
+				must(s.client.Write(ctx, "people", client.Write{Body: fmt.Appendf(nil, `{"name":%q}`, secret)}))
+			})
+		}
+		written = append(written, int32(len(written)+1))
+		s.append(scan{N: int32(len(written))})
+		both.Wait()
+		tail := must(s.catalog.Read(ctx, scans, 0)).Tail
+		last = tail[len(tail)-1]
+		if pack, _ := s.store.Get(ctx, last.Writes[0].File.Object, 0, -1); !bytes.Contains(pack, []byte(secret)) {
+			return errors.New("the writes have shared no pack")
+		}
+		return nil
+	})
+
+	// No node has made this version, so the log has no copy of it. It could refer to any of those writes.
+	s.Kill("node-1")
+	key := string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(catalog.Prefix+"version/"), 1), ^(s.snapshot().Head.Version + 1)))
+	must(s.etcd.Put(ctx, key, "\xff"))
+	s.Restart("node-1")
+	s.AwaitReady(patience, "node-1")
+	must(s.client.Delete(ctx, "people", client.Delete{Where: []string{"name.is_not.null"}}))
+	cluster.Eventually(t, 2*within*epoch, func() error {
+		if places := f.places(); len(places) > 0 {
+			return fmt.Errorf("the value is still in %v", places)
+		}
+		return nil
+	})
+
+	if _, err := s.catalog.Read(ctx, scans, 0); !errors.Is(err, catalog.ErrUnreadable) {
+		t.Fatalf("the damage has not lasted: %v", err)
+	}
+	must(s.etcd.Delete(ctx, key))
+	s.verify()
+	s.expectRows(append([]int32{0}, written...)...)
 }

@@ -81,6 +81,7 @@ type Archive struct {
 	rowSets       *SharedSets // what reads need of those
 	unions        *SharedSets // of the full lists; apart, so that no small set pushes out one that is slow to make
 	damaged       *lru.Cache[place, struct{}]
+	guardedGraves *lru.Cache[string, struct{}] // the objects that ifBare need not read again
 
 	standIns     *cache[*standIn] // by the run's place
 	standInSlots *semaphore.Weighted
@@ -101,6 +102,7 @@ func New(s store.Store) *Archive {
 		chunks:        newCache[*Manifest](tuning.Grown[int64](chunkCacheBytes)),
 		summaries:     summaryCache{limit: summaryCacheBytes(), runs: map[place]weak.Pointer[run]{}},
 		sifting:       semaphore.NewWeighted(maxFiltersAtOnce),
+		guardedGraves: lru.New[string, struct{}](lru.Config{Bytes: maxGuardedGraves}),
 		damaged:       lru.New[place, struct{}](lru.Config{Bytes: maxDamagedRuns}),
 
 		standIns:     newCache[*standIn](standInCacheBytes),

@@ -44,6 +44,8 @@ type Report struct {
 	UnsignedSettings string `json:"unsigned_settings,omitempty"`
 	// LostGraveKey says that there are tables with newest_by, and that the table.GraveKey could not be found.
 	LostGraveKey bool `json:"forgets_removed_keys,omitempty"`
+	// LostDigestKey says that it could not be found, and that writes' digests depend on it.
+	LostDigestKey bool `json:"forgets_digests,omitempty"`
 }
 
 // Outcome tells what became of one table.
@@ -136,6 +138,10 @@ func (r *Report) Losses() (losses []string) {
 	if r.LostGraveKey {
 		losses = append(losses, "if the secret is not the cluster's first, tables with newest_by forget which keys have been removed, so an older row that comes late brings its key back. "+
 			"To keep them, give a backup, or the secret with which nodes last ran as --previous-secret-file.")
+	}
+	if r.LostDigestKey {
+		losses = append(losses, "if the secret is not the cluster's first, a repeat of a write from before this restore can't be told from another body under its name, "+
+			"so both get 504, and neither lands. To avoid that, give a backup, or the secret with which nodes last ran as --previous-secret-file.")
 	}
 	if r.StrayPacks > 0 {
 		losses = append(losses, fmt.Sprintf("the main store has %d packs that the pack stores lack, so it may be a copy from before the packs were moved. "+

@@ -162,6 +162,9 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 		return nil, err
 	}
 	report.LostPacks = len(packs)
+	if report.LostDigestKey = report.LostGraveKey && report.Format.Allows(table.FormatKeyedDigests); report.LostDigestKey {
+		contents.LoseGraveKey()
+	}
 	report.LostGraveKey = report.LostGraveKey && report.Format.Allows(table.FormatGraveKey) && slices.ContainsFunc(all, leavesGraves)
 	report.describe(all)
 	// A hole is harmless if nothing is left over. But a replay may have passed a lost anchor by.

@@ -399,7 +399,7 @@ func (r *Result) eachFloor(ctx context.Context, n int, key func(i int) []byte, f
 	)
 	err := r.eachRunOfGraves(ctx, func(_ int, run table.Graves) {
 		if sought == nil || run.Secret() != stored {
-			secret, _, err := r.scanner.secretOf(ctx, run.Secret())
+			secret, err := r.scanner.secretOf(ctx, run)
 			failed = cmp.Or(failed, err)
 			stored, sought = run.Secret(), slices.Grow(sought[:0], n)
 			for i := range n {

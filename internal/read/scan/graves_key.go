@@ -9,20 +9,22 @@ import (
 
 var errNoGraveKey = errors.New("only a node can tell which keys a table has removed")
 
-// secretOf returns the secret of the graves in a run that stores this one. It reports false if a restore has lost their table.GraveKey.
-// The secret then matches none of them, so their keys are forgotten.
-func (s *Scanner) secretOf(ctx context.Context, stored table.GraveSecret) (_ table.GraveSecret, known bool, _ error) {
-	if !stored.IsSalt() {
-		return stored, true, nil
+// secretOf returns the secret of a run's graves. If a restore has lost their table.GraveKey, it matches none of them, so their keys are forgotten.
+func (s *Scanner) secretOf(ctx context.Context, run table.Graves) (table.GraveSecret, error) {
+	stored := run.Secret()
+	if !stored.IsSalt() && !stored.IsSealed() {
+		return stored, nil
 	} else if s.graveKey == nil {
-		return stored, false, errNoGraveKey
+		return stored, errNoGraveKey
 	}
 	key, _, err := s.graveKey(ctx)
 	if err != nil {
-		return stored, false, err
+		return stored, err
+	} else if stored.IsSealed() {
+		return key.SecretOfSealed(run), nil
 	}
-	secret, known := key.Secret(stored)
-	return secret, known, nil
+	secret, _ := key.Secret(stored)
+	return secret, nil
 }
 
 // nextSecret returns what a new run stores, and the secret of its graves. It keeps to the last run's if it may, so that the two can be merged.
@@ -31,10 +33,10 @@ func (s *Scanner) nextSecret(ctx context.Context, last table.GraveSecret) (store
 		key, allowed, err := s.graveKey(ctx)
 		if err != nil {
 			return stored, secret, err
-		} else if _, fits := key.Secret(last); !fits && (allowed || last.IsSalt()) {
+		} else if _, fits := key.Secret(last); !fits && (allowed || last.IsSalt() || last.IsSealed()) {
 			stored = key.NewSalt()
 		}
 	}
-	secret, _, err := s.secretOf(ctx, stored)
+	secret, err := s.secretOf(ctx, stored[:])
 	return stored, secret, err
 }

@@ -1214,7 +1214,7 @@ components:
             overloaded: Try another node now, or this one after `Retry-After`.
             unavailable: This node cannot serve the request now. Try another, or this one after `Retry-After`.
             too_late: The request was under way for too long. Send it again if its first attempt was less than 15 minutes ago. Otherwise, check first whether that has landed.
-            key_forgotten: The write was under way for so long that its key may be forgotten, or the key was used for another body over half an hour ago. Act as for `too_late`.
+            key_forgotten: The write was under way for so long that its key may be forgotten, or the key was used for another body over half an hour ago, or a restore without the former secret can no longer tell its repeats. Act as for `too_late`.
             outcome_unknown: The request may or may not land. Send it again under the same name, to any node.
             revocation_not_noted: The catalog has the revocation but the store does not, so a rollback or a restore could undo it. List the tokens once the store is back, and revoke this one again if it is there.
         detail: {type: string}

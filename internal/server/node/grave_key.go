@@ -10,11 +10,16 @@ import (
 // loadGraveKey keeps trying until the catalog has the key. Reads go on meanwhile, since a full catalog would not take it.
 func (n *Node) loadGraveKey() {
 	own, k := n.config.Trust.GraveKey(), &n.gravesKey
-	n.persist(func() (err error) {
+	n.persist(func() error {
 		if k.key == nil {
+			since, err := n.catalog.GraveKeyLostIn(n.ctx)
+			if err != nil {
+				return err
+			}
 			if k.key, err = n.catalog.GraveKey(n.ctx, own); err != nil {
 				return err
 			}
+			n.writes.SetDigestKey(table.GraveKey(k.key).DigestKey(since))
 			close(k.loaded)
 		}
 		return n.catalog.KeepGraveKey(n.ctx, k.key, own)

@@ -374,7 +374,7 @@ func (n *Node) connect() (err error) {
 		},
 		Keeper: n.catalog, AwaitLog: n.writes.AwaitWholeLog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
 		Bucket: n.bucket, DropInPackStores: n.packs.DropSetAside, FirstUnlogged: n.catalog.FirstUnlogged, TrimDelay: n.catalog.TrimDelay,
-		LogEnd: n.logEnd,
+		LogEnd: n.logEnd, GraveKey: n.gravesKey.await,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
 	scanner.OnLost = n.maintainer.Lost

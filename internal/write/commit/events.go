@@ -240,7 +240,8 @@ const (
 	Outdated
 	// Blocked is no outcome yet. It tells the origin that the entry waits for its own table.
 	Blocked
-	// Forgotten is Unknown for an entry that began so long ago that its table may have forgotten an earlier attempt.
+	// Forgotten is Unknown for an entry that began so long ago that its table may have forgotten an earlier attempt,
+	// or whose name has a digest under a key that a restore has lost.
 	Forgotten
 	outcomes
 )

@@ -176,19 +176,30 @@ func (j *judge) onRepeat(w *waiting) ruling {
 
 // onTaken answers an entry whose name has a landing, or whose stream has got as far as end without it.
 func (j *judge) onTaken(w *waiting, landing, end table.Landing) ruling {
+	key, hasKey := j.digestKey()
 	switch name := w.Write.Name; {
 	case landing.Attempt == w.Write.Attempt:
 		return ruling{action: answer, outcome: Landed, version: landing.Version}
 	case w.Change.Kind == table.Append && !w.Inquiry && w.Generation < j.root.Generation:
 		return refuse(Stale) // The table's name may have passed to another, for which the write is new.
-	case landing.Version != 0 && w.Write.Repeats(landing, end.End()):
+	case landing.Version != 0 && key.Repeats(w.Write, landing, end.End()):
 		return ruling{action: answer, outcome: Duplicate, version: landing.Version}
+	case landing.Version != 0 && hasKey && !key.CanJudge(landing):
+		return refuse(Forgotten)
 	case name.Kind == table.ByStream && name.Place().Generation() != end.End().Generation():
 		return ruling{action: answer, outcome: Superseded, version: end.Version}
 	case j.mayLapse(w, landing):
 		return refuse(Forgotten)
 	}
 	return refuse(NameReused) // or else other writes have taken its place in its stream
+}
+
+// digestKey reports false for a replay, which skips a write whose name is taken whatever its body.
+func (j *judge) digestKey() (_ *table.DigestKey, hasOne bool) {
+	if j.replaying() || j.DigestKey == nil {
+		return nil, false
+	}
+	return j.DigestKey(), true
 }
 
 // ruleAfter is rule for an entry of a convoy, given the names that are in the swap already.

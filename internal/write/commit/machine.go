@@ -59,6 +59,8 @@ type Config struct {
 	Groups     int // until a view raises it
 	TurnLength time.Duration
 	MaxTail    TailSize
+	// DigestKey, unless it is nil, returns the cluster's, or nil while that is not known.
+	DigestKey func() *table.DigestKey
 	// Stages, unless it is nil, counts what writes wait for on their holder.
 	Stages *stage.Times
 }

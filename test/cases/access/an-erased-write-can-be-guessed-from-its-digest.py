@@ -1,4 +1,3 @@
-# fails: after erasure, guesses at the digests in the bucket give back
 """docs/tables.md: erasure takes the values of removed rows "out of every object in the store". Each write's digest stays, and has no key.
 So whoever can read the bucket gets a small write back by trying all bodies of its form. Short epochs only compress time."""
 import hashlib
