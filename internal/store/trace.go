@@ -44,7 +44,8 @@ func whenStored(body []byte, taken time.Time) time.Time {
 }
 
 // LastTrace tells when the newest Dated object under a prefix was first stored, except for some keys. That is by this machine's clock,
-// to a second or so. It asks the youngest, and the last in order of keys. It is zero if neither has a date, since a copy renews the ages.
+// to a second or so. Of those that are not empty, it asks the youngest, and the last in order of keys.
+// It is zero if neither has a date, since a copy renews the ages.
 func (s *S3) LastTrace(ctx context.Context, prefix string, except ...string) (newest time.Time, _ error) {
 	var youngest, last Object
 	taken := map[string]time.Time{}
@@ -52,7 +53,7 @@ func (s *S3) LastTrace(ctx context.Context, prefix string, except ...string) (ne
 		if err != nil {
 			return time.Time{}, err
 		}
-		if slices.Contains(except, o.Key) {
+		if o.Size == 0 || slices.Contains(except, o.Key) {
 			continue
 		}
 		if last, taken[o.Key] = o, s.Now().Add(-o.Age); youngest.Key == "" || o.Age <= youngest.Age {
