@@ -13,3 +13,4 @@
 
 **Why the heap is measured.** [Two attempts](r6-large-deletes-and-memory.md) kept accounts, and failed because reads and caches never say when they have done with a set. The size of the heap needs no such point.
 It includes garbage, so a request that would not fit first has a collection run, at most once a second. Work under way is counted both by its promise and by what it has allocated, which errs towards 503.
+In one run of `large-deletes-in-several-tables-do-not-count-each-other` at its full size, three of the six deletes got 503 and all 18 reads succeeded. The nodes of 1 GiB took 824 and 592 MiB, against 1,091 and 1,135 before.

@@ -6,6 +6,7 @@
   `restore-takes-a-store-that-was-just-left-for-the-latest` asks for none with `bare=True`, and no longer is expected to fail.
 - The Go tests in `test/keyed`, `kafka`, `removal` and `operating`, and `a-restore-cut-short-drops-the-retention-rules`, pass `--failed-at 1h` in the same situation.
 - `restore-takes-a-slow-store-for-a-copy` demanded success without the flag. It now gives a time 7 s after the last marker was stored, so the restore is still refused if it takes the upload's 4 s for a copy's delay.
+- `a-lost-format-note-lets-a-restore-finish-the-upgrade` demanded success without `--accept-loss` once the note is back. Its markers have no date, so it now demands that this is the only loss named.
 - In `TestStoresMustReachTheTimeOfTheFailure`, a running store without the flag must now be refused. It also has an undated main store.
 - `TestTwoPackStoresVouchForAllUnlessNodesHaveMissedAPack` stores dated notes, as nodes do, and asks for a time where it asked for `Unbroken`. `TestASlowUploadIsNoCopy` asks the same of the function that has replaced `dateOfCopy`.
 

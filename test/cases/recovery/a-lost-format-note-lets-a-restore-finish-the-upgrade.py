@@ -36,7 +36,9 @@ def play(accept):
         c.parts[c.nodes[0]]["argv"][0] = THIS
     else:
         put(c, "formats/5", b"")
-        must(tool(c, "restore", "backup"))
+        said = tool(c, "restore", "backup").said  # That release's markers have no date.
+        expect(said.count("\n  - ") == 1 and "nothing shows until when" in said, f"with the note back, the restore said: {said}")
+        expect("lost its note" not in must(tool(c, "restore", "backup", "--accept-loss")).said, "the restore has not used the note")
     start(c)
     expect(ids(c, "t") == [1], "the row is lost")
     c.down()
