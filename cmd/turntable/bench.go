@@ -3,13 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +17,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/bench"
 	"github.com/turntable-db/turntable/internal/bench/fault"
+	"github.com/turntable-db/turntable/internal/bench/history"
 	"github.com/turntable-db/turntable/internal/bench/load"
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/local/up"
@@ -42,7 +40,8 @@ type benchFlags struct {
 	scale              float64
 	singleTable        bool
 	burst              time.Duration
-	realDepots         bool
+	reconnect          time.Duration
+	realDepots, drift  bool
 	traffic            []string
 	shard, startAt     string
 	faults             []string
@@ -76,15 +75,19 @@ func benchCommand() *cobra.Command {
 	f.registerLoad(cmd.Flags())
 	f.registerCluster(cmd.Flags())
 	f.output.register(cmd.Flags())
-	cmd.Flags().StringVar(&f.record, "record", "", "write every attempt and read to this file, as JSON")
+	cmd.Flags().StringVar(&f.record, "record", "", "write every attempt and read to this file, as JSON; compressed if its name ends in .zst")
 	cmd.Flags().SortFlags = false
 	cmd.MarkFlagsMutuallyExclusive("scale", "rate")
 	cmd.MarkFlagsMutuallyExclusive("burst", "flood")
 	cmd.MarkFlagsMutuallyExclusive("door", "real-depots")
+	cmd.MarkFlagsMutuallyExclusive("reconnect", "real-depots")
 	cmd.MarkFlagsMutuallyExclusive("tables", "single-table")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "faults")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "flood-cpu")
-	cmd.AddCommand(benchReportCommand())
+	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "foreign-store")
+	cmd.MarkFlagsMutuallyExclusive("cluster", "urls", "drift")
+	cmd.MarkFlagsMutuallyExclusive("dir", "drift")
+	cmd.AddCommand(benchReportCommand(), benchRigCommand())
 	return cmd
 }
 
@@ -109,9 +112,16 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.traffic, "traffic", nil, fmt.Sprintf("make the load uneven, with any of %v", load.AllTraffic))
 	// To include the cost of a token and a TLS connection for each depot (journal/r2-5-connections.md).
 	flags.BoolVar(&f.realDepots, "real-depots", false, "give each depot its own token and connection; a tenth take a second to send each body")
+	// The peak day has it, since the target does. Turn it on elsewhere to see what many tokens cost (journal/r7-a-rig-for-separate-machines.md).
+	flags.BoolVar(&c.DepotTokens, "depot-tokens", false, "give each depot its own token; --peak-day and --real-depots imply it")
+	// To see what a wave of handshakes costs the other writes (journal/r7-a-rig-for-separate-machines.md).
+	flags.DurationVar(&f.reconnect, "reconnect", 0, "a third of the depots each make a new connection within so long after the warm-up")
 	flags.IntVar(&c.Shape.Depots, "depots", 0, "how many depots, over all shards; 30,000 by default")
 	flags.DurationVar(&c.Duration, "duration", time.Minute, "how long to measure; with --faults, by default as long as they take")
 	flags.DurationVar(&c.Warmup, "warmup", 10*time.Second, "load before that, which is checked but not timed")
+	// To see in minutes what grows with time. Off because it takes minutes itself, and room in the store (journal/r7-ageing.md).
+	flags.DurationVar(&c.Age, "age", 0, "begin on tables that are as they would be after so long under this load, such as 1h")
+	flags.BoolVar(&f.drift, "drift", false, "with --age: run the load on a new cluster first, and show which stages of the wait have grown")
 	flags.DurationVar(&c.GiveUp, "give-up", time.Minute, "how long after it was due a write is still retried")
 	// To measure a cluster that is offered more than it can take (journal/3-overload.md).
 	flags.BoolVar(&c.Overload, "overload", false, "do not retry a write that got 429, to measure goodput")
@@ -143,8 +153,8 @@ func (f *benchFlags) registerLoad(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.Consumers.Late, "late-consumers", false, "start those after the warm-up, and time their catching up")
 	flags.Uint64Var(&c.Shape.Seed, "seed", 1, "decides the schedule and random faults; the rows are new in every run")
 	flags.StringVar(&f.shard, "shard", "1/1", "send part I of N of the load, and check that part")
-	// For a load too large for each shard to read back. It compares fewer values, and the time that it saves was not measured. No journal
-	// entry covers it: see docs/reference/bench.md.
+	// For a load too large for each shard to read back. Off because most values are then compared only once all shards' reports
+	// are merged (journal/r7-a-rig-for-separate-machines.md).
 	flags.BoolVar(&f.config.ShareReadBack, "share-read-back", false, "with --shard: read back only a share of the rows, so that all shards together read each once")
 	flags.StringVar(&f.startAt, "start-at", "", "begin at this moment (RFC 3339), so that shards begin together")
 	// To check the promises, and time the stalls, while parts of the cluster fail (journal/3-stalls.md).
@@ -170,6 +180,9 @@ func (f *benchFlags) registerCluster(flags *pflag.FlagSet) {
 	// For this and --store-max-mib, see the store's --max-puts, in store.go.
 	flags.Float64Var(&f.up.StoreThrottle.PutsPerSecond, "store-max-puts", 0, "the store answers 503 SlowDown beyond this many PUTs a second")
 	flags.Float64Var(&f.up.StoreThrottle.MiBPerSecond, "store-max-mib", 0, "the same, beyond this many MiB a second")
+	flags.Float64Var(&f.up.StoreThrottle.GetsPerSecond, "store-max-gets", 0, "the same, beyond this many reads a second of one table or of the packs; inf is no limit (default: 5500 if the profile is of S3 Standard)")
+	// See the store's --foreign, in store.go.
+	flags.BoolVar(&f.up.ForeignStore, "foreign-store", false, "the nodes treat the bundled store as they would MinIO or Ceph")
 	flags.DurationVar(&f.up.CatalogLatency, "catalog-latency", 0, "as for up; with --catalog, added to a plain commit's swap")
 	flags.DurationVar(&f.up.PeerLatency, "peer-latency", 0, "as for up")
 	flags.StringVar(&f.up.Turns, "turns", "", "as for up")
@@ -214,6 +227,8 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 			"probes": fmt.Sprint(bench.Lookup, "=", scale*load.PeakLookups), "followers": fmt.Sprint(int(scale * load.PeakFollowers)),
 		})
 		imply(c.Door != bench.Kafka, map[string]string{"tls": "true"})
+		imply(c.Door == bench.HTTP, map[string]string{"depot-tokens": "true", "connections": fmt.Sprint(bench.MostConnections(max(len(f.urls), f.up.Nodes)))})
+		c.Followers.OnEachNode = c.Followers.Count > 0
 		tuning.FindMemory(0)
 		f.up.Memory = min(tuning.Memory(), int64(f.up.Nodes)*peakDayMemory)
 	}
@@ -229,6 +244,12 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 		if c.Shape.OwnConnections = c.Warmup * 4 / 5; c.Shape.OwnConnections <= 0 {
 			return errors.New("--real-depots needs a --warmup, in which they connect")
 		}
+	}
+	if f.reconnect > 0 {
+		c.Shape.Reconnect = load.Span{From: c.Warmup, To: c.Warmup + f.reconnect}
+	}
+	if c.Door != bench.HTTP && (c.DepotTokens || f.reconnect != 0) {
+		return errors.New("--depot-tokens and --reconnect are for --door http")
 	}
 	c.Shape.Rate = cmp.Or(c.Shape.Rate, f.scale*load.Rate)
 	if f.burst != 0 {
@@ -249,6 +270,12 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 	}
 	if c.Retention != 0 && (c.Retention < 0 || len(c.Probes) > 0 || c.Followers.Count+c.Consumers.Groups > 0 || c.Shape.Shards > 1) {
 		return errors.New("--retention must be above 0, and can't be checked beside probes, faults, followers, consumers or other shards")
+	}
+	if f.drift && (c.Age == 0 || c.Shape.Shards > 1) {
+		return errors.New("--drift needs an --age, and no other shards")
+	}
+	if c.Age < 0 || c.Age > 0 && (c.Retention != 0 || c.Door == bench.Kafka || c.Consumers.Groups > 0) {
+		return errors.New("--age must be above 0, and can't be used with --retention, --door kafka or --consumers")
 	}
 	if !slices.Contains([]string{bench.HTTP, bench.Gateway, bench.Kafka}, c.Door) || c.KafkaProducers < 0 {
 		return errors.New("--door must be http, gateway or kafka, and --kafka-producers not below 0")
@@ -287,41 +314,59 @@ func (f *benchFlags) run(cmd *cobra.Command) error {
 	if err := f.settle(cmd.Flags()); err != nil {
 		return err
 	}
+	var young *bench.Report
+	if f.drift {
+		first := *f
+		first.config.Age = 0
+		var err error
+		if young, _, err = first.measure(cmd); err != nil {
+			return err
+		}
+	}
+	report, record, err := f.measure(cmd)
+	if err != nil {
+		return err
+	}
+	if young != nil {
+		report.CompareWith(young)
+	}
+	if f.record != "" {
+		err = bench.SaveRecord(f.record, record)
+	}
+	return errors.Join(err, f.output.write(cmd, report))
+}
+
+// measure makes one run, on a cluster of its own unless it was given one.
+func (f *benchFlags) measure(cmd *cobra.Command) (*bench.Report, *history.Record, error) {
 	ctx, c := cmd.Context(), &f.config
 	c.Progress, c.OwnProcess = cmd.ErrOrStderr(), true
 	switch {
 	case len(f.urls) > 0:
 		if err := f.aimAtURLs(ctx); err != nil {
-			return err
+			return nil, nil, err
 		}
 	case f.clusterFile != "":
 		info, err := up.ReadInfo(filepath.Clean(strings.TrimSuffix(f.clusterFile, "cluster.json")))
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		if err := f.aimAt(ctx, info); err != nil {
-			return err
+			return nil, nil, err
 		}
 	default:
 		stop, err := f.startCluster(ctx)
 		defer stop()
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 	}
-	// The generator's heap is small, and its collections would show up as the cluster's latency.
-	debug.SetGCPercent(400)
 	report, record, err := bench.Run(ctx, *c)
 	if c.Plain != nil {
 		if err := c.Plain.Close(ctx); err != nil && ctx.Err() == nil {
 			cmd.PrintErrln("the plain commits' objects are left in the store, under bench/:", err)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	saved := writeFile(f.record, func(w io.Writer) error { return json.NewEncoder(w).Encode(record) })
-	return errors.Join(saved, f.output.write(cmd, report))
+	return report, record, err
 }
 
 // startCluster starts the run's own cluster. stop is to be called even after an error.
@@ -342,7 +387,7 @@ func (f *benchFlags) startCluster(ctx context.Context) (stop func(), err error) 
 		if temporary, err = os.MkdirTemp("", "turntable-bench-"); err != nil {
 			return stop, err
 		}
-		f.up.Dir = temporary
+		f.up.Dir, f.config.Disposable = temporary, true
 	}
 	c := &f.config
 	f.up.OwnAddresses = f.up.OwnAddresses || fault.NeedFirewall(specs)
@@ -386,6 +431,12 @@ func conditions(c up.Config) string {
 	}
 	if t := c.StoreThrottle; t.PutsPerSecond > 0 || t.MiBPerSecond > 0 {
 		text += fmt.Sprintf("; the store throttles above %v PUTs/s or %v MiB/s (0 is no limit)", t.PutsPerSecond, t.MiBPerSecond)
+	}
+	if gets := c.StoreThrottle.GetsPerSecond; gets != 0 {
+		text += fmt.Sprintf("; the store throttles above %v reads/s", gets)
+	}
+	if c.ForeignStore {
+		text += "; a foreign store"
 	}
 	if c.Binary != "" {
 		text += "; binary " + c.Binary

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/bench/age"
 	"github.com/turntable-db/turntable/internal/bench/history"
 	"github.com/turntable-db/turntable/internal/bench/load"
 )
@@ -38,12 +39,17 @@ type Report struct {
 	Start      time.Time  `json:"start"`
 	Warmup     float64    `json:"warmup_seconds"`
 	Duration   float64    `json:"duration_seconds"`
+	Age        float64    `json:"age_seconds,omitempty"`
 	// FloodSeconds, FloodAfter and BestRate are those of Config.Flood.
 	FloodSeconds float64 `json:"flood_seconds,omitempty"`
 	FloodAfter   float64 `json:"flood_after_seconds,omitempty"`
 	BestRate     float64 `json:"best_rate,omitempty"`
 	// SharedReadBack is Config.ShareReadBack.
 	SharedReadBack bool `json:"shared_read_back,omitempty"`
+	// Digests, by table, are kept with a shared read-back until all shards are merged.
+	Digests []Digest `json:"digests,omitempty"`
+	// ReadBackSeconds is how long it took to read back and check the tables.
+	ReadBackSeconds float64 `json:"read_back_seconds"`
 
 	Violations []history.Violation `json:"violations"`
 	Stalls     []history.Stall     `json:"stalls,omitempty"`
@@ -65,6 +71,9 @@ type Report struct {
 	Samples  []Sample             `json:"samples"`
 	// Minutes, like Counters, is of the whole cluster.
 	Minutes []Minute `json:"minutes"`
+	// State, unless it is nil, is the cluster's when the load ended.
+	State *age.State `json:"state,omitempty"`
+	Young *Young     `json:"young,omitempty"` // see CompareWith
 }
 
 // Counts is what the clients counted.
@@ -85,6 +94,8 @@ type Counts struct {
 	HeldBack     int64 `json:"held_back"`
 	FailedProbes int64 `json:"failed_probes"` // plain commits included
 	RowsChecked  int64 `json:"rows_checked"`
+	// RowsCompared is how many of those were compared by the Digests.
+	RowsCompared int64 `json:"rows_compared,omitempty"`
 	Followers    int64 `json:"followers,omitempty"`
 	Backlog      int64 `json:"backlog,omitempty"`
 	// BrokenFollows is how often a follower was refused or broken off, and resumed on another node.
@@ -103,7 +114,7 @@ type Second struct {
 func (r *run) report(end time.Duration) *Report {
 	report := &Report{
 		Shape: r.Shape, Shards: []int{r.Shape.Shard}, Nodes: len(r.Nodes), Conditions: r.Conditions, Start: r.record.Start,
-		Warmup: r.Warmup.Seconds(), Duration: (end - r.Warmup).Seconds(),
+		Age: r.Age.Seconds(), Warmup: r.Warmup.Seconds(), Duration: (end - r.Warmup).Seconds(),
 		FloodSeconds: r.Flood.Length.Seconds(), FloodAfter: r.Flood.After.Seconds(), BestRate: r.Flood.BestRate,
 		Counts: Counts{HeldBack: r.heldBack.Load()}, SharedReadBack: r.ShareReadBack,
 		Waits: Classes{}, ByTable: Classes{}, ByNode: Classes{}, Versions: map[string][2]uint64{},
@@ -226,6 +237,9 @@ func (r *Report) Merge(o *Report) error {
 	r.Shards = append(r.Shards, o.Shards...)
 	r.Violations = append(r.Violations, o.Violations...)
 	r.MergeStalls(o.Stalls)
+	r.State = cmp.Or(r.State, o.State)
+	r.mergeDigests(o.Digests)
+	r.ReadBackSeconds = max(r.ReadBackSeconds, o.ReadBackSeconds)
 	c := &r.Counts
 	c.Due += o.Counts.Due
 	c.Acknowledged += o.Counts.Acknowledged

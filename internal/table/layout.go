@@ -103,6 +103,9 @@ func DroppedPrefixOf(id ID) string { return fmt.Sprintf("%s%d/", DroppedPrefix, 
 // ErasedKey says that all of a table's objects are garbage. It stays for good, and has its FormerNames, or else is empty.
 func ErasedKey(id ID) string { return fmt.Sprintf("%s%d.erased", DroppedPrefix, id) }
 
+// ErasedEndsKey has where each of an erased table's streams ended. It stays for good too.
+func ErasedEndsKey(id ID) string { return fmt.Sprintf("%s%d.ends", DroppedPrefix, id) }
+
 // RevokedPrefix holds an empty object for each revocation that the settings log could not take, as on a full store or
 // before FormatHistories. It is named after the token's hash, so that no restore brings the token back.
 const RevokedPrefix = "revoked-tokens/"
@@ -165,8 +168,8 @@ func LeadOf(object string) Epoch {
 func SparedObjects(c *Change, writes []Write) (objects []string) {
 	if c.Manifest != "" {
 		return []string{c.Manifest}
-	} else if c.Removal != nil && c.Removal.Marker != "" {
-		return []string{c.Removal.Marker} // An update's parts are stored before it.
+	} else if c.Removal != nil && c.Removal.Marker != "" && !endsInTombstones(writes) {
+		return []string{c.Removal.Marker} // An update's parts are stored before it, and a delete's after it.
 	}
 	for i := range writes {
 		if writes[i].Name.Kind == ByPart && (i+1 == len(writes) || writes[i+1].Name.Kind != ByPart) {

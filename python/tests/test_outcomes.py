@@ -85,7 +85,7 @@ def test_a_correction_may_change_a_type_but_no_landed_value(db, t):
 def test_another_token_cannot_change_the_first_piece(db, bound, t):
     with pytest.raises(turntable.PartlyWritten):
         db.append(t, pa.table({"n": [0, 1, 2**40, 3, 4, 5]}), producer="p", sequence=1)
-    with pytest.raises(turntable.PartlyWritten, match="other rows have landed"):
+    with pytest.raises(turntable.Refused, match="other rows have landed"):
         bound.append(t, pa.table({"n": [9, 1, 2, 3, 4, 5]}), producer="p", sequence=1)
     bound.append(t, GOOD, producer="p", sequence=1)
     assert db.read(t).to_pydict() == GOOD.to_pydict()
@@ -121,9 +121,19 @@ def test_a_frames_gaps_are_null_within_json(db, t):
     assert list(map(json.loads, db.read(t)["v"].to_pylist())) == [{"a": [None, None]}, [1.5, None], [7]]
 
 
-def test_a_frame_that_did_not_hand_over_is_found_in_a_former_table(db, t):
+def test_a_producers_frame_is_known_to_every_token_and_to_dicts_from_its_first_piece_on(db, t):
+    own, rows = {"producer": "p", "sequence": 1}, pa.table({"n": range(frames.PIECE_ROWS + 5)})
+    bound = turntable.Client(db._nodes._urls, db.create_token(t, "append", producer="p"))
+    db._write(t, turntable.client.ARROW, frames.piece(rows, 0, frames.PIECE_ROWS), turntable.pieces.name_of(own, 1))
+    for client in db, bound:
+        with pytest.raises(turntable.Refused, match="give the frame"):
+            client.append(t, rows.to_pylist(), **own)
+    assert bound.append(t, rows, **own).rows == db.describe(t)["rows"] == rows.num_rows
+
+
+def test_a_frames_first_piece_is_found_in_a_former_table(db, t):
     own, generation = {"producer": "p", "sequence": 1}, db.generation(t)
-    db._write(t, turntable.client.ARROW, frames.piece(GOOD, 0, 2), turntable.pieces.name_of(own, 1, False))
+    db._write(t, turntable.client.ARROW, frames.piece(GOOD, 0, 2), turntable.pieces.name_of(own, 1))
     db.rename_table(t, t + "_old")
     db.create_table(t, {"n": "int"})
     with pytest.raises(turntable.PartlyWritten, match="in the former one"):

@@ -117,7 +117,7 @@ func TestARecordThatIsLostForGoodKeepsNoOtherTablesValuesOfItsTime(t *testing.T)
 	})
 
 	// No node has made this version, so the log has no copy of it. It could refer to any of those writes.
-	s.Kill("node-1")
+	s.Terminate("node-1")
 	key := string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(catalog.Prefix+"version/"), 1), ^(s.snapshot().Head.Version + 1)))
 	must(s.etcd.Put(ctx, key, "\xff"))
 	s.Restart("node-1")

@@ -153,6 +153,7 @@ type view struct {
 	// expiredAt is the version of the newest expiry. No record has expired from the position expiredBelow on.
 	expiredAt    uint64
 	expiredBelow int64
+	placements   placements // zero unless the table is keyed
 }
 
 // viewOf takes a snapshot whose tail is whole.
@@ -160,6 +161,9 @@ func viewOf(snap *table.Snapshot, m *archive.Manifest) *view {
 	v := &view{Snapshot: table.Snapshot{ID: snap.ID, Head: m.Head}, ends: m.KnownEnds(), endsBeforeTail: m.KnownEnds(), expiredAt: m.Removed.ExpiredAt}
 	if v.expiredAt > 0 || m.Trimmed > 0 {
 		v.expiredBelow = m.Head.Position()
+	}
+	if snap.Root.Keyed {
+		v.placements = placementsIn(m.Files)
 	}
 	return v.with(&snap.Root, snap.Tail)
 }
@@ -170,7 +174,9 @@ func (v view) with(root *table.Root, records []table.Record) *view {
 	v.Root.Manifest, v.Root.Through = "", 0
 	for i := range records {
 		r := &records[i]
-		v.addSpans(r)
+		if v.addSpans(r); v.Root.Keyed {
+			v.placements.add(r)
+		}
 		v.ends.Add(r, v.Root.Keyed)
 		if v.Head = r.Head(); r.Expires() {
 			v.expiredAt, v.expiredBelow = r.Version, r.Position()
@@ -243,6 +249,9 @@ func (l *log) advance(id table.ID, root *table.Root, records []table.Record, beg
 		return false
 	}
 	records = records[sort.Search(len(records), func(i int) bool { return records[i].Version > old.Head.Version }):]
+	if old.mayEndMix(records) {
+		return false
+	}
 	for i := range records {
 		if r := &records[i]; r.Removed() > 0 && !root.Keyed {
 			l.onRemoval(r.Change.Removal)

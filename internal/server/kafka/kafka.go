@@ -46,7 +46,7 @@ type Writes interface {
 	Submit(*write.Write) write.Outcome
 	FormerTables(ctx context.Context, w *write.Write, since table.Epoch) ([]table.ID, error)
 	Landing(ctx context.Context, w write.Write, former []table.ID) (version, head uint64, err error)
-	CheckNotLost(ctx context.Context, w *write.Write, since table.Epoch, made time.Time, epochLength time.Duration) error
+	CheckNotLost(ctx context.Context, w *write.Write, since table.Epoch) error
 	StreamEnd(ctx context.Context, w *write.Write, former []table.ID) (end table.Place, found bool, err error)
 	Status() *member.Status
 }
@@ -88,12 +88,11 @@ type Config struct {
 	// Secret, if set, returns the key that ties producer ids to tokens. It is the same on all nodes.
 	Secret func(context.Context) ([]byte, error)
 
-	EpochLength time.Duration
-	MaxBody     int64                 // of a batch, compressed or not
-	Clock       func() time.Time      // stamps rejects; optional
-	Refusals    *refusals.Log         // optional
-	Registerer  prometheus.Registerer // optional
-	Log         *slog.Logger          // optional
+	MaxBody    int64                 // of a batch, compressed or not
+	Clock      func() time.Time      // stamps rejects; optional
+	Refusals   *refusals.Log         // optional
+	Registerer prometheus.Registerer // optional
+	Log        *slog.Logger          // optional
 }
 
 // catalogWait leaves time to answer within the 5 s that a cut-off node has.
@@ -114,8 +113,8 @@ type Server struct {
 	listing      limit.Fresh[struct{}, []string]
 	batches      *prometheus.CounterVec
 
-	fetchedBytes, outOfRange, failedReads prometheus.Counter
-	readWarnings                          rate.Sometimes
+	fetchedBytes, outOfRange, failedReads, unfit prometheus.Counter
+	readWarnings                                 rate.Sometimes
 
 	remembered  atomic.Int64 // streams, by all connections
 	connections atomic.Int64
@@ -135,6 +134,7 @@ func New(c Config) *Server {
 	s.fetchedBytes = metric.Counter(c.Registerer, "turntable_kafka_fetched_bytes_total", "Records sent to Kafka consumers.")
 	s.outOfRange = metric.Counter(c.Registerer, "turntable_kafka_offset_out_of_range_total", "Fetches of a partition at an offset whose records have expired, or that was never given out.")
 	s.failedReads = metric.Counter(c.Registerer, "turntable_kafka_failed_reads_total", "Requests about a partition that a consumer was told to try again.")
+	s.unfit = metric.Counter(c.Registerer, "turntable_kafka_unfit_records_total", "Kafka records that were kept as bytes, but could fill no ordinary column. Tombstones don't count.")
 	s.readWarnings.Interval = 10 * time.Second
 	s.joins.roster.Store(new(roster))
 	s.joins.absentAt.Store(new(time.Now()))
