@@ -88,7 +88,7 @@ func TestARecordThatIsLostForGoodKeepsNoLaterPack(t *testing.T) {
 	}
 }
 
-// Both tables' writes share their packs. The log's copy of one record is lost, and then the record is damaged.
+// Both tables' writes share their packs.
 func TestARecordThatIsLostForGoodKeepsNoOtherTablesValuesOfItsTime(t *testing.T) {
 	const epoch, within, secret = 250 * time.Millisecond, 240, "a value that must be erased"
 	s := start(t, up.Config{Nodes: 1}, epoch, within)
@@ -117,11 +117,8 @@ func TestARecordThatIsLostForGoodKeepsNoOtherTablesValuesOfItsTime(t *testing.T)
 	})
 
 	// No node has made this version, so the log has no copy of it. It could refer to any of those writes.
-	s.Terminate("node-1")
 	key := string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(catalog.Prefix+"version/"), 1), ^(s.snapshot().Head.Version + 1)))
 	must(s.etcd.Put(ctx, key, "\xff"))
-	s.Restart("node-1")
-	s.AwaitReady(patience, "node-1")
 	must(s.client.Delete(ctx, "people", client.Delete{Where: []string{"name.is_not.null"}}))
 	cluster.Eventually(t, 2*within*epoch, func() error {
 		if places := f.places(); len(places) > 0 {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/maintain/settingslog"
 )
 
 func TestStoresMustReachTheTimeOfTheFailure(t *testing.T) {
@@ -51,14 +53,14 @@ func TestStoresMustReachTheTimeOfTheFailure(t *testing.T) {
 
 func TestOnlyARestoreWithoutTheCatalogAsksForTheLastWritesAgain(t *testing.T) {
 	s, last := newLogging(t, openCatalog(t)), time.Now().Truncate(time.Second)
-	options := Options{Overwrite: true, AcceptLoss: true, Traces: func(context.Context, string, []string) (Traces, error) {
+	options := Options{Overwrite: true, FailedAt: last, SettingsKeys: []settingslog.Key{settingsKey}, Traces: func(context.Context, string, []string) (Traces, error) {
 		return Traces{Main: last}, nil
 	}}
 	s.loseCatalog()
 	for _, want := range []time.Time{last.Add(-evidenceSlack), {}} {
 		report, err := Restore(t.Context(), s.catalog, s.store, nil, options)
 		if must(t, err); !report.Evidence[0].ResendFrom.Equal(want) {
-			t.Errorf("got %+v, want %v", report.Evidence[0], want)
+			t.Errorf("got %v, want %v, with the losses %q", report.Evidence[0].ResendFrom, want, report.Losses())
 		}
 	}
 }

@@ -359,7 +359,7 @@ func TestARestoreKeepsAnUpdateInItsTailAndWarnsOfALaterOne(t *testing.T) {
 	s.Terminate("node-1", "node-2")
 	s.EmptyCatalog()
 	s.LoseVersionLog()
-	out := s.command("restore", file, "--accept-loss", "--catalog", s.Info().Catalog.Endpoints[0], "--store", s.Info().Store.Endpoint,
+	out := s.command("restore", file, "--failed-at", "1h", "--accept-loss", "--catalog", s.Info().Catalog.Endpoints[0], "--store", s.Info().Store.Endpoint,
 		"--secret-file", filepath.Join(s.dir, "secret"))
 	if !strings.Contains(out, "are lost: 1.") {
 		t.Error(out)
