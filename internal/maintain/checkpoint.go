@@ -115,6 +115,7 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 			return nil, err
 		}
 	}
+	m.sealGraves(ctx, &snap, next)
 	open := m.forgetKeys(next, snap.Epoch)
 	next.TrimHistory()
 	m.note("checkpoint", id, m.noteFormerNames(ctx, &snap, base.Generation))
