@@ -376,6 +376,7 @@ func (f *benchFlags) startCluster(ctx context.Context) (stop func(), err error) 
 	stop = func() {
 		if cluster != nil {
 			cluster.Stop()
+			_ = cluster.BorrowNodeCores(true) // If that fails, so does the start of another cluster.
 		}
 		_ = os.RemoveAll(temporary) // nothing to be done about it
 	}
@@ -408,6 +409,7 @@ func (f *benchFlags) startCluster(ctx context.Context) (stop func(), err error) 
 	} else if c.Door == bench.Gateway {
 		c.Conditions += "; through gateways"
 	}
+	c.BorrowNodeCores = cluster.BorrowNodeCores
 	if f.floodCPU {
 		c.Flood.Squeeze = cluster.ShareNodeCores
 	}

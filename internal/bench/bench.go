@@ -45,6 +45,8 @@ type Config struct {
 	Warmup, Duration time.Duration
 	// Age, if set, is for how long the load is to seem to have gone on before the warm-up. The first shard needs Plain for that.
 	Age time.Duration
+	// BorrowNodeCores, if set, is the method of *up.Cluster. The nodes have little to do while the tables are aged.
+	BorrowNodeCores func(borrow bool) error
 	// GiveUp is how long after it was due a write is still retried.
 	GiveUp time.Duration
 	// Crew, if set, keeps this shard in step with the others, and says when they start.

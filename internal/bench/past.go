@@ -107,9 +107,7 @@ func (r *run) makePast(ctx context.Context) (err error) {
 		r.progressf("ageing: %d of about %.0f writes", done.Load(), r.Shape.Rate*r.Age.Seconds())
 	})
 	defer stop()
-	archived, err := age.Archive(ctx, age.Config{
-		Catalog: r.Plain.catalog, Store: r.Plain.store, Past: r.past, Tables: r.record.Tables, Node: "ageing", Done: &done,
-	})
+	archived, err := r.archivePast(ctx, &done)
 	if err != nil {
 		return err
 	}
@@ -129,6 +127,16 @@ func (r *run) makePast(ctx context.Context) (err error) {
 	}
 	r.progressf("aged by %v in %.0f s, %.0f of them for the archives", r.Age, time.Since(began).Seconds(), archivedAfter.Seconds())
 	return r.leaveNote(ctx, note)
+}
+
+func (r *run) archivePast(ctx context.Context, done *atomic.Int64) (_ []age.Archived, err error) {
+	if r.BorrowNodeCores != nil {
+		if err := r.BorrowNodeCores(true); err != nil {
+			return nil, err
+		}
+		defer func() { err = cmp.Or(err, r.BorrowNodeCores(false)) }()
+	}
+	return age.Archive(ctx, age.Config{Catalog: r.Plain.catalog, Store: r.Plain.store, Past: r.past, Tables: r.record.Tables, Node: "ageing", Done: done})
 }
 
 func (r *run) leaveNote(ctx context.Context, note pastNote) error {

@@ -71,7 +71,11 @@ func TestBenchChecksTablesUnderDeletesAndRetention(t *testing.T) {
 func TestBenchComparesAnAgedClusterWithANewOne(t *testing.T) {
 	t.Parallel()
 	sh := shell{t, t.TempDir()}
-	sh.prints("bench --nodes 2 --rate 40 --tables 8 --warmup 1s --duration 2s --plain-rate 0 --probes parcel=20 --age 10m --drift --json run.json", "Grown at p99: ")
+	command := "bench --nodes 2 --rate 40 --tables 8 --warmup 1s --duration 2s --plain-rate 0 --probes parcel=20 --age 10m --drift --json run.json"
+	if runtime.GOOS == "linux" && runtime.NumCPU() >= 3 { // The second cluster needs the cores that the first one had.
+		command += " --node-cores " + strconv.Itoa(runtime.NumCPU()/3)
+	}
+	sh.prints(command, "Grown at p99: ")
 	var report struct {
 		State age.State
 		Young struct{ State age.State }

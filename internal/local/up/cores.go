@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
+	"slices"
 )
 
 // cores says where each part may run when the nodes have cores of their own.
@@ -31,6 +33,22 @@ func (c *Cluster) KeepOffNodeCores() error {
 		return nil
 	}
 	return confineProcess(os.Getpid(), c.cfg.cores.rest)
+}
+
+// BorrowNodeCores lets this process use the nodes' cores too, or keeps it off them again. Go's runtime follows at once.
+func (c *Cluster) BorrowNodeCores(borrow bool) error {
+	if c.cfg.NodeCores == 0 {
+		return nil
+	}
+	allowed := c.cfg.cores.rest
+	if borrow {
+		allowed = append(slices.Concat(c.cfg.cores.nodes...), allowed...)
+	}
+	err := confineProcess(os.Getpid(), allowed)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.SetDefaultGOMAXPROCS()
+	}
+	return err
 }
 
 // ShareNodeCores makes all nodes share the first one's cores, or gives each its own back.
