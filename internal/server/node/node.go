@@ -104,7 +104,6 @@ type Node struct {
 	log     *slog.Logger
 	metrics *metrics
 	started time.Time
-	steps   clockSteps
 
 	// ctx outlives the drain, which still needs the catalog, the store and the peers.
 	ctx        context.Context
@@ -321,9 +320,8 @@ func (n *Node) connect() (err error) {
 	})
 	bucket := store.Confirmed{S3: n.bucket}
 	objects, reader := n.packs.Over(bucket), n.packs.Over(store.Hedge(bucket))
-	n.steps.look(time.Now(), uptime(), 0)
 	n.archive = archive.New(reader)
-	n.archive.IDRoom = archive.NewIDRoom(tuning.Memory())
+	n.archive.IDRoom = archive.NewIDRoom(tuning.Memory(), tuning.HeapInUse)
 	n.guard = &rollback.Guard{
 		Catalog: n.catalog, Store: n.packs.Over(n.bucket), Packs: n.packs, Keeps: n.ownsClusterJobs, Log: n.log,
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
@@ -359,7 +357,7 @@ func (n *Node) connect() (err error) {
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
-		Expiring: n.expiring, Format: func() table.Format { return n.writes.Status().View.Format },
+		Expiring: n.expiring, IDRoom: n.archive.IDRoom, Format: func() table.Format { return n.writes.Status().View.Format },
 	})
 	crowded := func() bool { return n.catalog.Crowded() != nil }
 	var exports *iceberg.Server
@@ -377,7 +375,7 @@ func (n *Node) connect() (err error) {
 		},
 		Keeper: n.catalog, AwaitLog: n.writes.AwaitWholeLog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
 		Bucket: n.bucket, DropInPackStores: n.packs.DropSetAside, FirstUnlogged: n.catalog.FirstUnlogged, TrimDelay: n.catalog.TrimDelay,
-		LogEnd: n.logEnd,
+		LogEnd: n.logEnd, GraveKey: n.gravesKey.await,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
 	scanner.OnLost = n.maintainer.Lost
