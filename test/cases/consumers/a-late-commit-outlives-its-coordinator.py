@@ -9,6 +9,8 @@ def case() -> None:
     cluster = Cluster("--nodes 3")
     cluster.create("t")
     links = {f"group-{n}": Client(cluster, 0) for n in range(16)}
+    for group, old in links.items():  # A cluster's first request about groups may be told to retry. A join of version 0 would then wait for its own first attempt's session.
+        assert old.commit(group, ["t"], 3) == 0
     places = {group: old.join(group, "t") for group, old in links.items()}
     for group, old in links.items():
         assert old.commit(group, ["t"], 4, places[group]) == 0
