@@ -176,6 +176,4 @@ func New(cfg Config) *Server {
 func (s *Server) url(key string) string { return s.cfg.Bucket.Location + "/" + key }
 
 // allows reports whether the cluster has reached a format.
-//
-//nolint:unparam // Each change has a constant of its own, though so far all came with one format.
 func (s *Server) allows(f table.Format) bool { return s.cfg.Format != nil && s.cfg.Format().Allows(f) }
