@@ -117,7 +117,7 @@ func (r Root) alterColumn(c Change) (Root, error) {
 			return r, Invalidf("column %q is the table's only one: drop the table instead", c.Was.Name)
 		}
 	case WidenColumn:
-		if !c.Was.Type.WidensTo(c.Column.Type) {
+		if !c.Was.Type.WidensTo(c.Column.Type) && !c.Loosens() {
 			return r, Invalidf("column %q can't go from %s to %s: only int to long, float to double, "+
 				"a decimal to more digits with the same scale, and a struct to more optional fields at its end", c.Was.Name, c.Was.Type, c.Column.Type)
 		}

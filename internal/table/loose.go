@@ -5,8 +5,33 @@ import "slices"
 // A required field is *loose* if it lies in an optional struct, and so is null wherever that is. PyIceberg takes a required field to be
 // never null, by the table's schema and again by each file's. Its filters would miss those rows, and its deletes take them.
 // So data files, and the schemas that PyIceberg is shown, call such fields optional. No filter reaches into a list or a map.
+//
+// PyIceberg then takes such a field to be optional already, and sends nothing when it is told to make it so.
+// Therefore no new one may be defined. Only tables of earlier releases have them.
 
-// LooseFields returns their ids.
+// FormatLoosening is the format from which a widening may make a column's loose fields optional.
+const FormatLoosening = FormatContracts
+
+// CheckLoose refuses a loose field that the columns before did not have.
+func (s Schema) CheckLoose(before Schema) error {
+	had := before.LooseFields()
+	for _, id := range s.LooseFields() {
+		if !slices.Contains(had, id) {
+			fields := s.StructFields()
+			at := slices.IndexFunc(fields, func(f Column) bool { return f.ID == id })
+			return Invalidf("the field %q can't be `not null`, since it is null wherever its optional struct is: "+
+				"make the field optional, or every struct around it required", fields[at].Name)
+		}
+	}
+	return nil
+}
+
+// Loosens reports whether c is a widening that makes all of a column's loose fields optional.
+func (c *Change) Loosens() bool {
+	return c.Kind == WidenColumn && !c.Was.Type.WidensTo(c.Column.Type) && Schema{c.Was}.Loosened()[0].Type.WidensTo(c.Column.Type)
+}
+
+// LooseFields returns the ids of the loose fields.
 func (s Schema) LooseFields() (ids []FieldID) {
 	s.loosen(false, &ids)
 	return ids

@@ -11,6 +11,7 @@ from typing import Any
 import engines
 import local
 import pytest
+import writers
 from py4j.protocol import Py4JJavaError
 from test_published import Published, numbers, register_in_spark, running
 from test_reference import Server, reference_server
@@ -18,8 +19,8 @@ from test_statements import cluster_with, new_table
 from writers import append
 
 pytestmark = pytest.mark.xdist_group("sinks")
-MISSING = "no-changelog-can-start-or-end|no-stream-can-start|no-snapshot-is-kept|NoSuchKeyException|Status Code: 404"
-DELETES = "Delete files are currently not supported"
+MISSING = "no-stream-can-start|no-snapshot-is-kept|NoSuchKeyException|Status Code: 404"
+NO_CHANGELOGS = "does not support Spark's changelogs"
 same_for_all = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bucket's metadata is the same for every engine")
 PLANS_AHEAD = {"async-micro-batch-planning-enabled": True, "streaming-max-rows-per-micro-batch": 1000}
 
@@ -64,83 +65,42 @@ def streamed(spark: engines.Spark, table: str, directory: pathlib.Path, options:
     return spark.streamed(directory)
 
 
-def test_a_changelog_fails_just_if_a_bound_lies_within_a_snapshots_writes(site: local.Cluster) -> None:
-    (table, node), spark = new_table(site, None), engines.Spark(site.token_only(), site.urls[0])
-    before, ids = [], []
+@pytest.mark.parametrize("base, cached", [("iceberg", False), ("iceberg/rw", False), ("iceberg/rw", True), ("iceberg/history", False), ("iceberg/published", False)])
+def test_every_changelog_is_refused_and_an_incremental_read_has_its_rows(site: local.Cluster, base: str, cached: bool) -> None:
+    table, node = new_table(site, None)
+    spark = writers.Spark(site, site.urls[0], cached=True) if cached else engines.Spark(site.token_only("write", [table]), site.urls[0], base)
+    before, ids, name = [], [], f"{spark.catalog}.default.{table}"
     for n in range(0, 8, 2):
         before += write(node, table, n, n + 1)
         ids.append(load(node, table))
-    assert changes(spark, table) == list(range(8))
-    assert changes(spark, table, start_snapshot_id=ids[0], end_snapshot_id=ids[2]) == [2, 3, 4, 5]
-    assert changes(spark, table, start_timestamp=before[2], end_timestamp=before[6]) == [2, 3, 4, 5]
-    assert changes(spark, table, end_timestamp=before[0]) == []
-    for start, end in (1, 4), (3, 6), (2, 5), (0, 1):
-        with pytest.raises(Exception, match=MISSING):
-            changes(spark, table, start_timestamp=before[start], end_timestamp=before[end])
-
-
-@pytest.mark.parametrize("loaded", [False, True])
-def test_a_changelog_up_to_a_time_between_two_deletes_fails(site: local.Cluster, loaded: bool) -> None:
-    (table, node), spark = new_table(site), engines.Spark(site.token_only(), site.urls[0])
-    if loaded:
-        load(node, table)
-    for n in 1, 2:
-        between = moment()
-        node.call("DELETE", f"/v1/tables/{table}/rows?where=n.eq.{n}")
-    with pytest.raises(Exception, match=f"{MISSING}|{DELETES}"):
-        changes(spark, table, end_timestamp=between)
+    if base != "iceberg/published":
+        between = spark.spark.read.option("start-snapshot-id", ids[0]).option("end-snapshot-id", ids[2])
+        assert sorted(row.n for row in between.table(name).collect()) == [2, 3, 4, 5]
+    for bounds in {}, {"start_snapshot_id": ids[0], "end_snapshot_id": ids[2]}, {"start_timestamp": before[2], "end_timestamp": before[3]}, {"end_timestamp": before[3]}:
+        with pytest.raises(Exception, match=NO_CHANGELOGS):
+            changes(spark, table, **bounds)
+    for other_way in (
+        lambda: spark.spark.sql(f"SELECT * FROM {name}.CHANGES").collect(),
+        lambda: spark.spark.read.format("iceberg").load(f"{name}.changes").collect(),
+        lambda: spark.spark.sql(f"CALL {spark.catalog}.system.create_changelog_view(table => 'default.{table}')").collect(),
+    ):
+        with pytest.raises(Exception, match=NO_CHANGELOGS):
+            other_way()
 
 
 @pytest.mark.parametrize("base", ["iceberg", "iceberg/rw"])
-def test_a_changelog_within_a_snapshots_writes_fails_and_other_reads_go_on(site: local.Cluster, tmp_path: pathlib.Path, base: str) -> None:
+def test_a_stream_from_within_a_snapshots_writes_fails_and_other_reads_go_on(site: local.Cluster, tmp_path: pathlib.Path, base: str) -> None:
     table, node = new_table(site, None)
     spark = engines.Spark(site.token_only("write", [table]), site.urls[0], base)
     before = write(node, table, 0, 1, 2, 3)
-    first = load(node, table)
+    load(node, table)
     before += write(node, table, 4, 5, 6, 7)
-    for start, end in (1, 2), (5, 7), (2, 6):
-        with pytest.raises(Exception, match=MISSING):
-            changes(spark, table, start_timestamp=before[start], end_timestamp=before[end])
-    assert changes(spark, table, start_timestamp=before[6], end_timestamp=before[6] + 1) == []
-    assert changes(spark, table, start_snapshot_id=first) == changes(spark, table, start_timestamp=before[4]) == [4, 5, 6, 7]
-    assert changes(spark, table) == streamed(spark, table, tmp_path / "new", {}) == list(range(8))
+    assert streamed(spark, table, tmp_path / "new", {}) == list(range(8))
+    assert streamed(spark, table, tmp_path / "later", {"stream-from-timestamp": before[4]}) == [4, 5, 6, 7]
     times = spark.spark.sql(f"SELECT unix_millis(committed_at) FROM {spark.catalog}.default.{table}.snapshots").collect()
     for start in {before[6], *(row[0] for row in times if before[6] < row[0] < before[7])}:
         with pytest.raises(Exception, match=MISSING):
             streamed(spark, table, tmp_path / str(start), {"stream-from-timestamp": start})
-
-
-@pytest.mark.parametrize("then", ["delete", "rename"])
-def test_a_changelog_within_the_oldest_snapshots_writes_fails(site: local.Cluster, then: str) -> None:
-    (table, node), spark = new_table(site, None), engines.Spark(site.token_only(), site.urls[0])
-    before = write(node, table, 0, 1, 2, 3)
-    if then == "delete":
-        node.call("DELETE", f"/v1/tables/{table}/rows?where=n.eq.0")
-    else:
-        load(node, table)
-        used, _ = new_table(site)
-        node.call("DELETE", f"/v1/tables/{used}")
-        node.call("PATCH", f"/v1/tables/{table}", json.dumps({"name": used}))
-        table = used
-    with pytest.raises(Exception, match=f"{MISSING}|{DELETES}"):
-        changes(spark, table, start_timestamp=before[1], end_timestamp=before[3])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/r6-changelog-within-a-gap.md")
-def test_a_short_changelog_from_many_versions_ago_is_not_wrongly_empty(site: local.Cluster) -> None:
-    """The three changelogs together are shorter than an eighth of their age, so only one of them can have a tick."""
-    (table, node), spark = new_table(site), engines.Spark(site.token_only(), site.urls[0])
-    for n in range(10, 14):
-        append(node, table, [(n, 0, n)])
-        time.sleep(0.002)
-    landed = [int(datetime.datetime.fromisoformat(v["time"]).timestamp() * 1000)
-              for v in map(json.loads, node.call("GET", f"/v1/tables/{table}/versions").splitlines()) if v["kind"] == "append"]
-    time.sleep(1 + 10 * (landed[-1] - landed[1]) / 1000)
-    for n in range(14, 300):
-        append(node, table, [(n, 0, n)])
-    for until in landed[2:]:
-        with contextlib.suppress(Py4JJavaError):
-            assert changes(spark, table, start_timestamp=until - 1, end_timestamp=until)
 
 
 def test_a_stream_that_plans_ahead_takes_no_row_from_a_replace(site: local.Cluster, tmp_path: pathlib.Path) -> None:
@@ -273,6 +233,20 @@ def test_on_apaches_server_a_stream_that_plans_ahead_starts_anew_once_its_snapsh
     with pytest.raises(Exception, match="expired or removed"):
         streamed(spark, table, tmp_path / "default", {})
     assert streamed(spark, table, tmp_path / "ahead", PLANS_AHEAD) == [*range(10), 11]
+
+
+def test_on_apaches_server_a_time_before_the_oldest_snapshot_fails_a_changelog_but_misleads_a_stream(reference: Server, tmp_path: pathlib.Path) -> None:
+    """In our bucket it is the other way round. See journal/r7-engines-limits.md."""
+    name, spark, start = reference.new_table(), engines.Spark(reference.cluster, reference.url, ""), moment()
+    table = name.removeprefix("default.")
+    for n in 10, 11:
+        reference.append(name, (n, 0, n))
+    assert changes(spark, table, start_timestamp=start) == streamed(spark, table, tmp_path / "control", {"stream-from-timestamp": start}) == [10, 11]
+    loaded = reference.catalog.load_table(name)
+    loaded.maintenance.expire_snapshots().by_ids([v.snapshot_id for v in loaded.snapshots() if v != loaded.current_snapshot()]).commit()
+    assert streamed(spark, table, tmp_path / "late", {"stream-from-timestamp": start}) == [11]
+    with pytest.raises(Exception, match="Cannot find snapshot older than"):
+        changes(spark, table, start_timestamp=start)
 
 
 def test_on_apaches_server_pyiceberg_filters_an_earlier_snapshot_by_the_column_that_has_the_name_now(reference: Server) -> None:

@@ -166,12 +166,11 @@ def test_time_travel_to_before_a_table_was_emptied_fails_if_no_snapshot_has_its_
 
 
 @pytest.mark.parametrize("first, end", [(20, 30), (0, 30), (8, 12)], ids=["one file", "all files", "part of a file"])
-def test_a_changelog_has_the_appends_and_fails_at_a_delete(patient, first, end):  # noqa: F811
+def test_a_changelog_is_refused_and_an_incremental_read_has_only_the_appends(patient, first, end):  # noqa: F811
     table, spark = Table(patient), spark_on(patient)
 
-    def changes(after, through):
-        rows = spark.read_between(f"{table.name}.changes", after, through).to_pylist()
-        return sorted((row["_change_type"], row["n"]) for row in rows)
+    def appended(after, through):
+        return numbers(spark.read_between(table.name, after, through))
 
     table.append(10)
     start = snapshot_id(table)
@@ -181,12 +180,12 @@ def test_a_changelog_has_the_appends_and_fails_at_a_delete(patient, first, end):
     delete(table, first, end)
     after = snapshot_id(table)
     table.append(5)
-    assert changes(start, before) == [("INSERT", n) for n in range(10, 20)]
-    for since in (start, before):
-        with pytest.raises(Exception, match="Delete files are currently not supported"):
-            print(changes(since, after))
-    if end - first >= 10:  # Otherwise later snapshots have position deletes too.
-        assert changes(after, snapshot_id(table)) == [("INSERT", n) for n in range(30, 35)]
+    for since, through in (start, before), (start, after), (before, after):
+        with pytest.raises(Exception, match="does not support Spark's changelogs"):
+            spark.read_between(f"{table.name}.changes", since, through)
+    assert appended(start, before) == list(range(10, 20))
+    assert appended(before, after) == list(range(20, 30))
+    assert appended(after, snapshot_id(table)) == list(range(30, 35))
 
 
 @pytest.mark.parametrize("engine", engines.ALL)

@@ -11,8 +11,10 @@ import engines
 import local
 import pyspark
 import pytest
+import writers
 
 pytestmark = pytest.mark.xdist_group("sinks")
+INEXACT = "turntable.allow-inexact-repeats"
 
 
 @pytest.fixture(scope="module")
@@ -53,6 +55,15 @@ def drain(query: Any) -> None:
         query.processAllAvailable()
     finally:
         query.stop()
+
+
+def repeat_inexactly(sink: Sink) -> Any:
+    """Restarts a query whose last batch now has other values. Returns the query that goes on once the table allows that."""
+    with pytest.raises(pyspark.errors.StreamingQueryException, match=f"which had other rows.*{INEXACT}=true"):
+        drain(sink.start())
+    writers.choose(sink.site.node(0), sink.name, {INEXACT: "true"})
+    drain(query := sink.start())
+    return query
 
 
 def test_a_micro_batch_that_spark_repeats_after_a_crash_lands_once(site: Any, tmp_path: pathlib.Path) -> None:
@@ -121,18 +132,36 @@ def test_a_micro_batch_with_as_many_other_rows_is_not_dropped(site: Any, tmp_pat
 
 
 @pytest.mark.parametrize("keyed", [False, True])
-def test_a_repeat_may_have_new_random_values_and_follow_a_delete_and_an_alteration(site: Any, tmp_path: pathlib.Path, keyed: bool) -> None:
-    sink = Sink(site, f"random{int(keyed)}", tmp_path, {"id": "uuid()", "s": "named_struct('n', n, 'id', uuid())"}, keyed)
-    sink.feed(1, 2, 3)
+@pytest.mark.parametrize("exact", [True, False])
+def test_a_repeat_may_follow_a_delete_and_an_alteration(site: Any, tmp_path: pathlib.Path, keyed: bool, exact: bool) -> None:
+    value = "string(n)" if exact else "uuid()"
+    sink = Sink(site, f"random{int(keyed)}{int(exact)}", tmp_path, {"id": value, "at": "string(current_timestamp())", "s": f"named_struct('n', n, 'id', {value})"}, keyed)
+    sink.feed(1, 2, 3, 3)
     drain(sink.start())
     site.node(0).call("DELETE", f"/v1/tables/{sink.name}/rows?where=n.eq.2")
     site.node(0).call("POST", f"/v1/tables/{sink.name}/columns", json.dumps({"name": "later", "type": "string"}))
     site.node(0).call("POST", f"/v1/tables/{sink.name}/columns", json.dumps({"name": "nested", "type": "struct<a:list<long>,b:map<string,long>>"}))
-    sink.more |= {"later": "'new'", "nested": "named_struct('a', array(n, 2), 'b', map('k', n))"}
     shutil.rmtree(tmp_path / "checkpoint" / "commits")
-    drain(query := sink.start())
+    if exact:
+        sink.more |= {"later": "string(null)", "nested": "cast(null AS struct<a:array<long>,b:map<string,long>>)"}
+        drain(query := sink.start())
+    else:
+        sink.more |= {"later": "'new'", "nested": "named_struct('a', array(n, 2), 'b', map('k', n))"}
+        query = repeat_inexactly(sink)
     assert [progress.batchId for progress in query.recentProgress if progress.numInputRows] == [0]
-    assert sink.rows() == [1, 3]
+    assert sink.rows() == ([1, 3] if keyed else [1, 3, 3])
+
+
+def test_a_micro_batch_with_as_many_other_rows_is_not_dropped_for_a_former_tables(site: Any, tmp_path: pathlib.Path) -> None:
+    sink, node = Sink(site, "rotated", tmp_path), site.node(0)
+    land(sink, [0], [1])
+    (tmp_path / "source" / "1.json").unlink()
+    sink.feed(2)
+    node.call("PATCH", f"/v1/tables/{sink.name}", json.dumps({"name": "rotated_old"}))
+    node.create(sink.name, [{"name": "n", "type": "long"}])
+    with pytest.raises(pyspark.errors.StreamingQueryException, match="which had other rows"):
+        drain(sink.start(checkpoint="copy"))
+    assert sink.rows() == []
 
 
 def test_a_micro_batch_whose_one_row_is_partly_the_same_is_not_dropped(site: Any, tmp_path: pathlib.Path) -> None:
@@ -155,8 +184,7 @@ def land(sink: Sink, *batches: list[int]) -> None:
 @pytest.mark.parametrize("name, landed", [
     ("same_sensors", [[0, 1], [2, 3]]),
     ("not_the_last", [[0, 2], [4, 5], [6, 7]]),
-    pytest.param("by_chance", [[0, 2], [4, 5]], marks=pytest.mark.xfail(
-        strict=True, raises=pytest.fail.Exception, reason="it looks like a repeat with a random column: journal/r6-micro-batch-with-other-rows.md")),
+    ("by_chance", [[0, 2], [4, 5]]),
 ], ids=["in every batch", "before the last batch", "by chance"])
 def test_a_micro_batch_with_other_rows_is_refused_though_a_column_agrees(site: Any, tmp_path: pathlib.Path, name: str, landed: list[list[int]]) -> None:
     sink = Sink(site, name, tmp_path, {"sensor": "string(n % 2)"})
@@ -174,13 +202,13 @@ def test_a_micro_batch_with_other_rows_is_refused_though_a_column_agrees(site: A
     ("random_numbers", [1, 2], {"lot": "string(rand())"}),
     ("only_the_id_is_new", [0], {"id": "uuid()"}),
 ])
-def test_the_last_micro_batch_may_be_repeated_with_other_random_values(site: Any, tmp_path: pathlib.Path, name: str, last: list[int], more: dict[str, str]) -> None:
+def test_the_last_micro_batch_is_repeated_with_other_random_values_only_if_the_table_allows_it(site: Any, tmp_path: pathlib.Path, name: str, last: list[int], more: dict[str, str]) -> None:
     sink = Sink(site, name, tmp_path, more)
     land(sink, [0])
     (tmp_path / "source" / "last.json").write_text("\n".join(json.dumps({"n": n}) for n in last))
     drain(sink.start())
     for note in "1", ".1.crc":
         (tmp_path / "checkpoint" / "commits" / note).unlink(missing_ok=True)
-    drain(query := sink.start())
+    query = repeat_inexactly(sink)
     assert [progress.batchId for progress in query.recentProgress if progress.numInputRows] == [1]
     assert sink.rows() == [0, *last]

@@ -154,19 +154,27 @@ def test_a_row_that_arrives_just_before_any_try_is_checked(site: local.Cluster, 
     assert rows_in(node, table, "lane.eq.0") == [row for row in TEN if not lands or row[0] != 1]
 
 
-@pytest.mark.parametrize("rows, lands", [
-    ([(1, 9, 5)], False), ([(1, 9, 5), (4, 9, 5), (5, 9, 5)], False), ([], False), ([(1, 9, 5), (3, 9, 5)], True),
+@pytest.mark.parametrize("rows", [
+    [(1, 9, 5)], [(1, 9, 5), (4, 9, 5), (5, 9, 5)], [], [(1, 9, 5), (3, 9, 5)],
 ], ids=["fewer rows", "more rows", "no rows", "a successor for each"])
-def test_an_overwrite_of_a_part_takes_no_depots_row_that_it_may_have_missed(site: local.Cluster, rows: list[Any], lands: bool) -> None:
-    table, node = new_table(site, [(1, 9, 0), (2, 8, 0)])
+def test_an_overwrite_of_a_part_takes_no_depots_row_that_it_may_have_missed(site: local.Cluster, rows: list[Any]) -> None:
+    (table, node), engine = new_table(site, [(1, 9, 0), (2, 8, 0)]), writers.PyIceberg(site, site.urls[0])
     append(node, table, [(3, 9, 0)])
-    loaded = writers.PyIceberg(site, site.urls[0]).load(table)
-    if lands:
-        loaded.overwrite(arrow(rows), "lane = 9")
-    else:
-        with pytest.raises(Exception, match=NOT_ALLOWED):
-            loaded.overwrite(arrow(rows), "lane = 9")
-    assert rows_in(node, table, "lane.eq.9") == (rows if lands else [(1, 9, 0), (3, 9, 0)])
+    with pytest.raises(Exception, match=NOT_ALLOWED):
+        engine.load(table).overwrite(arrow(rows), "lane = 9")
+    assert rows_in(node, table, "lane.eq.9") == [(1, 9, 0), (3, 9, 0)]
+    writers.choose(node, table, writers.OVERWRITABLE)
+    engine.load(table).overwrite(arrow(rows), "lane = 9")
+    assert rows_in(node, table, "lane.eq.9") == rows
+
+
+def test_an_upsert_needs_no_property_for_new_keys_or_an_engines_rows(site: local.Cluster) -> None:
+    (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
+    engine.merge(table, [(10, 0, 1), (11, 0, 1)])
+    engine.merge(table, [(10, 0, 2), (12, 0, 2)])
+    with pytest.raises(BadRequestError, match=NOT_ALLOWED):
+        engine.merge(table, [(0, 0, 3), (10, 0, 3)])
+    assert rows_in(node, table) == [*TEN, (10, 0, 2), (11, 0, 1), (12, 0, 2)]
 
 
 def test_an_overwrite_of_a_part_that_was_read_as_empty_takes_no_rows_without_successors(site: local.Cluster) -> None:
@@ -178,7 +186,6 @@ def test_an_overwrite_of_a_part_that_was_read_as_empty_takes_no_rows_without_suc
     assert rows_in(node, table) == TEN + arrived
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its commit is that of an upsert on lane: journal/r6-overwrite-of-a-part.md")
 def test_an_overwrite_of_a_part_that_was_read_as_empty_loses_no_row(site: local.Cluster) -> None:
     (table, node), engine = new_table(site), writers.PyIceberg(site, site.urls[0])
     read = engine.select(table, "lane = 9")
@@ -204,6 +211,7 @@ def test_a_transaction_of_upserts_lands_though_they_rewrite_each_other(site: loc
     dice, want = random.Random(seed), {row[0]: row for row in TEN}
     table, node = keyed_table(site, TEN[:5]) if keyed else new_table(site, TEN[:5])
     append(node, table, TEN[5:])
+    writers.choose(node, table, writers.OVERWRITABLE)
     with writers.PyIceberg(site, site.urls[0]).load(table).transaction() as transaction:
         for v in range(100, 104):
             rows = [(n, 0, v) for n in dice.sample(range(6, 13), dice.randint(1, 4))]
@@ -235,21 +243,21 @@ def test_a_client_that_still_waits_lands_the_same_rows_by_its_retry(site: local.
 
 
 def test_an_upsert_on_two_columns_replaces_depots_rows(site: local.Cluster) -> None:
-    table, node = new_table(site, [(1, 1, 0), (1, 2, 0), (3, 3, 0)])
+    table, node = new_table(site, [(1, 1, 0), (1, 2, 0), (3, 3, 0)], properties=writers.OVERWRITABLE)
     append(node, table, [(2, 1, 0), (2, 2, 7)])
     rows = [(1, 1, 7), (1, 2, 7), (2, 1, 7), (2, 2, 0), (4, 4, 0)]
     writers.PyIceberg(site, site.urls[0]).load(table).upsert(arrow(rows), ["n", "lane"])
     assert rows_in(node, table) == sorted([*rows, (3, 3, 0)])
 
 
-def test_a_required_field_is_null_for_pyiceberg_where_its_struct_is_and_nowhere_else(site: local.Cluster) -> None:
-    table, node = new_table(site, None, [{"name": "n", "type": "long"}, {"name": "s", "type": "struct<t:struct<g:long not null> not null>"}])
-    node.append(table, '{"n": 1, "s": {"t": {"g": 1}}}\n{"n": 2}\n{"n": 3, "s": {"t": {"g": 500}}}\n')
+def test_a_field_is_null_for_pyiceberg_where_its_struct_is_and_a_required_one_nowhere(site: local.Cluster) -> None:
+    table, node = new_table(site, None, [{"name": "n", "type": "long"}, {"name": "s", "type": "struct<t:struct<g:long>,r:long not null>", "required": True}])
+    node.append(table, '{"n": 1, "s": {"t": {"g": 1}, "r": 0}}\n{"n": 2, "s": {"r": 0}}\n{"n": 3, "s": {"t": {"g": 500}, "r": 0}}\n')
     loaded = writers.PyIceberg(site, site.urls[0]).load(table)
     loaded.update_schema().add_column(("s", "more"), LongType()).commit()
     assert [loaded.scan(f"s.t.g IS {what}").to_arrow()["n"].to_pylist() for what in ("NULL", "NOT NULL")] == [[2], [1, 3]]
     loaded.delete("s.t.g < 100")
-    with pytest.raises(Exception, match="BadRequest"):
+    with pytest.raises(Exception, match="BadRequest|non-nullable"):
         loaded.append(pyarrow.Table.from_pylist([{"n": 4, "s": {"t": {}}}], loaded.schema().as_arrow()))
     assert loaded.scan().to_arrow()["n"].to_pylist() == [2, 3]
     assert commits_in(node, table) == [("delete", 0, 1)]

@@ -131,6 +131,9 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	if request.Inferred {
 		root.MarkInferred()
 	}
+	if err := h.checkLoose(r, root.Schema); err != nil {
+		return err
+	}
 	found, err := h.ensureTable(r, root)
 	switch {
 	case errors.Is(err, table.ErrExists):
@@ -146,6 +149,21 @@ func (h *handler) createTable(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Location", r.URL.Path)
 	sendJSON(w, http.StatusCreated, jsonType, description{shape: shape{Name: name, Columns: request.Columns, Key: request.Key, NewestBy: request.NewestBy}})
 	return nil
+}
+
+// checkLoose refuses a required field of an optional struct, unless the table is there already with these columns.
+func (h *handler) checkLoose(r *http.Request, columns table.Schema) error {
+	refusal := columns.CheckLoose(nil)
+	if refusal == nil {
+		return nil
+	}
+	found, err := h.byName(r)
+	if errors.Is(err, table.ErrNotFound) {
+		return refusal
+	} else if err != nil || checkColumns(&found, columns) == nil {
+		return err
+	}
+	return refusal
 }
 
 // ensureTable returns the table that was there already, or the zero Snapshot if it has created one.

@@ -38,7 +38,8 @@ func (q *createRequest) root(name string) (table.Root, error) {
 	}
 	root := table.NewRoot(name, columns)
 	root.Annotations = table.Annotations{Properties: map[string]string{}, Comments: commentsByID(root.Schema, comments)}
-	return root, cmp.Or(checkLayout(q.Partitions, q.Order), columns.Validate(), setProperties(root.Annotations.Properties, q.Properties), root.Annotations.Check())
+	return root, cmp.Or(checkLayout(q.Partitions, q.Order), columns.Validate(), root.Schema.CheckLoose(nil),
+		setProperties(root.Annotations.Properties, q.Properties), root.Annotations.Check())
 }
 
 // newName returns the canonical name in r's path, if the caller may give it to a table.

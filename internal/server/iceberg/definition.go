@@ -79,7 +79,7 @@ func isHint(key string) bool {
 // choices has the properties by which users steer engines' statements, each with its values.
 var choices = map[string][]string{
 	deleteIsolation: {serializableLevel, snapshotLevel}, updateIsolation: {serializableLevel, snapshotLevel}, mergeIsolation: {serializableLevel, snapshotLevel},
-	allowOverwrite: {"true", "false"},
+	allowOverwrite: {"true", "false"}, allowInexactRepeats: {"true", "false"},
 }
 
 // reservedProperties are the prefixes of those by which Iceberg controls how a table is written and maintained.

@@ -39,8 +39,6 @@ type drafting struct {
 	keepFiles bool
 	// mend asks for a new base, as when the store has lost a part of the last snapshot.
 	mend bool
-	// first says that the table has never been loaded.
-	first bool
 }
 
 // draft continues parent, which may be nil and is at no later version, up to snap's head.
@@ -52,13 +50,6 @@ func (s *Server) draft(ctx context.Context, snap *table.Snapshot, parent *public
 		Removed: max(int64(snap.Head.NextRow)-snap.Head.Rows, 0), SortOrder: sortFieldsOf(&snap.Root),
 	}}
 	d.followRule()
-	switch {
-	case d.Lasting != nil: // Engines may read it in the bucket.
-	case parent != nil:
-		d.AlwaysShown = parent.AlwaysShown
-	case how.first:
-		d.AlwaysShown = snap.Head.NextRow
-	}
 	d.awaitDead = d.findDead(ctx)
 	if snap.Root.Generation >= table.RestoredGenerations {
 		id = drawID() // Engines may know its version as that of a lost snapshot.

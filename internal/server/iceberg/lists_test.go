@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
-	"path"
 	"slices"
 	"testing"
 
@@ -34,23 +33,19 @@ func (w *world) listOf(t *testing.T, s snapshotMetadata) []spec.ManifestFile {
 	return manifests
 }
 
-func TestAScanOfABracketFails(t *testing.T) {
-	w, brackets := newWorld(), 0
+func TestAChangelogIsRefusedAndOtherMetadataTablesAreLeftToSpark(t *testing.T) {
+	w := newWorld()
 	w.write()
-	w.write()
-	for _, s := range loadAs(t, w.node(), "Apache Iceberg").Metadata.Snapshots {
-		if s.Summary["operation"] != "append" || s.Summary[gapKey] == "" {
-			continue
+	for _, base := range Bases {
+		for name, want := range map[string]int{
+			"default%1Fscans/tables/changes": http.StatusBadRequest, "default%1Fscans/tables/CHANGES": http.StatusBadRequest,
+			"default%1Fscans/tables/snapshots": http.StatusNotFound,
+		} {
+			response := httptest.NewRecorder()
+			if w.node().ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, base+"/v1/namespaces/"+name, nil)); response.Code != want {
+				t.Errorf("%s of %s: got %d %s", name, base, response.Code, response.Body)
+			}
 		}
-		stops := func(m spec.ManifestFile) bool {
-			return m.HasAddedFiles() && path.Base(m.FilePath()) == path.Base(gapList)
-		}
-		if brackets++; !slices.ContainsFunc(w.listOf(t, s), stops) {
-			t.Errorf("a scan finds snapshot %d empty", s.ID)
-		}
-	}
-	if brackets != 2 {
-		t.Errorf("one gap has %d brackets", brackets)
 	}
 }
 

@@ -139,15 +139,13 @@ func (s *Server) metadataFor(p *publication, writers bool) tableMetadata {
 	return m
 }
 
-// barrier has the operations of the snapshots that addBarrier adds.
-var barrier = []string{"overwrite", "overwrite", "append"}
-
 // addBarrier adds ancestors for an oldest snapshot that has position deletes, and returns the id of its parent. That snapshot
 // is no append, so whoever reads appends from the start would pass over all its rows. They fail instead at an append that
 // cannot be read. The overwrites before it make a Spark stream stop with a better message. It looks at the second one first.
 func (m *tableMetadata) addBarrier(oldest snapshotMetadata) (parent *int64) {
-	for i, operation := range barrier {
-		s, before := oldest, int64(len(barrier)-i)
+	operations := []string{"overwrite", "overwrite", "append"}
+	for i, operation := range operations {
+		s, before := oldest, int64(len(operations)-i)
 		s.ID, s.Time, s.Parent = oldest.ID+drawnIDs>>before, oldest.Time-before, parent
 		s.Summary = map[string]string{"operation": operation, gapKey: "true"}
 		if operation == "append" {

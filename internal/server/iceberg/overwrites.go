@@ -24,7 +24,7 @@ import (
 // An UPDATE or a DELETE names each row that it changes, and needs none of this.
 //
 // The source may also be another engine's read, or one of any age. So an overwrite takes no depot's rows, unless the table allows that.
-// PyIceberg's upsert, and its transaction of a delete and an append, make the same requests. Those land if their rows show that none was missed.
+// PyIceberg's upsert, and its transaction of a delete and an append, make the same requests, and so need that too.
 
 // allowOverwrite is the table property that lets an engine overwrite depots' rows. Off because an overwrite from a stale read
 // would remove acknowledged rows unseen. Set it on a table that is meant to be replaced whole (journal/r5-engines-right-or-refused.md).
@@ -71,8 +71,8 @@ var errOverwriteOfAll = table.Invalidf("this statement replaces every row of a t
 	"To empty the table, delete its rows over HTTP, or set Spark up as docs/engines.md says, since its TRUNCATE otherwise looks like an overwrite", allowOverwrite)
 
 var errOverwriteOfPart = table.Invalidf("this statement replaces rows that were written over HTTP or by Kafka producers, and would lose any that have arrived "+
-	"since its source was read. Nothing has been changed. Use UPDATE, MERGE or upsert, or delete and insert in two commits. "+
-	"To allow it, set the table property %s=true", allowOverwrite)
+	"since its source was read. Nothing has been changed. Use UPDATE or MERGE, or delete and insert in two commits. "+
+	"PyIceberg's upsert looks like an overwrite, and in a keyed table an append does its job. To allow it, set the table property %s=true", allowOverwrite)
 
 func allowsOverwrite(t *table.Snapshot) bool {
 	return t.Root.Annotations.Properties[allowOverwrite] == "true"
@@ -96,39 +96,30 @@ func (y *try) checkOverwrite(ctx context.Context, t *table.Snapshot, view *publi
 	if mayOverwrite := y.bringsRows(change) || takesAll && mayBeSparks; !mayOverwrite {
 		return nil
 	}
-	depots, oneWrite, err := y.originOf(ctx, t, view, removed)
-	_, end := removed.Bounds()
-	switch {
+	switch depots, err := y.mayBeDepots(ctx, t, view, removed); {
 	case err != nil || !depots:
 		return err
 	case takesAll:
 		return errOverwriteOfAll
-	case change.Refreshes:
-		return errOverwriteOfPart
-	case oneWrite && change.AddedRows() >= removed.Len() && end <= view.AlwaysShown:
-		return nil // A read has all of a write or none, and no engine has read the table without this one.
-	}
-	if upserts, err := change.MayBeUpsert(ctx, &t.Root); err != nil || upserts {
-		return err
 	}
 	return errOverwriteOfPart
 }
 
-// originOf reports whether any of some rows may be a depot's, and whether they are all known to be from one write of a depot.
-func (y *try) originOf(ctx context.Context, t *table.Snapshot, view *publication, rows table.RowSet) (depots, oneWrite bool, _ error) {
+// mayBeDepots reports whether any of some rows may have been written by a depot.
+func (y *try) mayBeDepots(ctx context.Context, t *table.Snapshot, view *publication, rows table.RowSet) (bool, error) {
 	manifest, err := y.cfg.Archive.Manifest(ctx, t.Root)
 	if err != nil {
-		return false, false, err
+		return false, err
 	}
 	// The history may no longer reach back to the oldest rows, so this counts those that are known to be engines'.
 	var engines int64
 	_, end := rows.Bounds()
 	found, err := y.findWrite(ctx, t, manifest.Trimmed, view.Version, end, func(kind table.Kind, w *table.Write, first table.RowID) bool {
 		n := rows.Within(first, first+table.RowID(w.Rows)).Len()
-		engines, oneWrite = engines+n, n == rows.Len()
+		engines += n
 		return n > 0 && byDepot(kind, w.Name)
 	})
-	return found || engines < rows.Len(), found && oneWrite, err
+	return found || engines < rows.Len(), err
 }
 
 // checkSources refuses a commit from Java's client onto head that may have read other rows than its target has.

@@ -65,8 +65,6 @@ type publication struct {
 	BaseManifest string `json:"merged"`
 	// Removed is how many rows had ever left the table by Version.
 	Removed int64 `json:"removed,omitempty"`
-	// AlwaysShown is how many rows had arrived before any engine could read the table, or 0 if that is not known.
-	AlwaysShown table.RowID `json:"always_shown,omitempty"`
 	// Lasting is nil if its snapshots die of age.
 	Lasting *lasting `json:"lasting,omitempty"`
 }

@@ -120,7 +120,7 @@ func (s *Server) publish(ctx context.Context, id table.ID, wanted uint64, parent
 		if err != nil {
 			return nil, err
 		}
-		d, err := s.draft(ctx, &snap, parent, idFor(snap.Head.Version, pointer), drafting{keepFiles: keepFiles, first: pointer == nil})
+		d, err := s.draft(ctx, &snap, parent, idFor(snap.Head.Version, pointer), drafting{keepFiles: keepFiles})
 		if errors.Is(err, store.ErrNotFound) && redrafts < maxRedrafts {
 			redrafts++ // A checkpoint has overtaken a long copy, and the packs have been deleted.
 			continue

@@ -1,7 +1,6 @@
 package iceberg
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -191,10 +190,21 @@ type loadResult struct {
 	credentials
 }
 
+// Spark's changelog has the snapshots between two times, which no request shows. But one snapshot may have the writes of both sides of such a time.
+var errChangelog = unsupported("Spark's changelogs, whose bounds it cannot check: read incrementally with start-snapshot-id and end-snapshot-id, " +
+	"which gives the same rows, or stream the table")
+
+// asksForChangelog reports whether r is how Spark begins one: it asks for a table called "changes" inside the table.
+func asksForChangelog(r *http.Request) bool {
+	return strings.EqualFold(r.PathValue("table"), "changes") && table.CheckName(TableName(r)) == nil
+}
+
 func (s *Server) loadTable(r *http.Request) (any, error) {
 	name, err := tableName(r)
-	if err != nil {
-		return nil, cmp.Or(s.noteChangelog(r), err)
+	if err != nil && asksForChangelog(r) {
+		return nil, errChangelog
+	} else if err != nil {
+		return nil, err
 	}
 	t, err := s.cfg.Catalog.Read(r.Context(), name, noTail)
 	if err != nil {

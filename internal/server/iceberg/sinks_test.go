@@ -53,7 +53,7 @@ func TestAMicroBatchIsLookedForInTheTablesThatHadItsTablesName(t *testing.T) {
 			}
 			return nil, c.failure
 		}
-		if got, err := y.isInFormerTable(y.request.Context(), &e.snap); got != c.want || !errors.Is(err, c.wantErr) {
+		if got, err := y.inFormerTable(y.request.Context(), &e.snap); (err == nil && got.Table != 0) != c.want || !errors.Is(err, c.wantErr) {
 			t.Errorf("%s: got %v, %v", what, got, err)
 		}
 	}
@@ -70,13 +70,25 @@ func TestAMicroBatchKeepsItsOldDigestUntilTheUpgradeIsFinished(t *testing.T) {
 	}
 }
 
-func TestAMicroBatchWithAnOldDigestIsARepeatOnlyWithAsManyRows(t *testing.T) {
-	for rows, want := range map[int64]bool{2: true, 3: false} {
+func TestAMicroBatchIsNoRepeatUntilItsRowsHaveBeenCompared(t *testing.T) {
+	for _, c := range []struct {
+		landed  int64 // rows, where the repeat has 2
+		allowed string
+		want    error
+	}{{3, "", table.ErrNameReused}, {3, "true", table.ErrNameReused}, {2, "true", nil}, {0, "", errCannotCompare}, {0, "true", nil}} {
 		e := newEngine(t)
 		y, name := e.microBatch()
-		e.landed = e.land(table.Append, table.Write{Name: name.Part(0), Rows: rows})
-		if got, err := y.hasLanded(y.request.Context()); got != want || err != nil {
-			t.Errorf("after a batch of %d rows, one of 2 has landed: %v, %v", rows, got, err)
+		e.landed = e.land(table.Append, table.Write{Name: name.Part(0), Rows: c.landed})
+		if got, err := y.hasLanded(y.request.Context()); got || !errors.Is(err, errNotCompared) {
+			t.Errorf("%+v: after another failure, the batch has landed: %v, %v", c, got, err)
+		}
+		receipt, err := y.recallUncounted(y.write(y.request.Context(), &e.snap), table.ErrNameReused)
+		if err != nil {
+			t.Fatal(err)
+		}
+		e.snap.Root.Annotations.Properties = map[string]string{allowInexactRepeats: c.allowed}
+		if err := y.checkRepeat(y.request.Context(), &e.snap, write.Earlier{Table: e.snap.ID, Version: receipt.Version}, nil); !errors.Is(err, c.want) {
+			t.Errorf("%+v: got %v", c, err)
 		}
 	}
 }

@@ -128,7 +128,7 @@ const runAgain = "%v. Nothing has been changed: run the statement again"
 func (y *try) explain(err error) error {
 	reused := errors.Is(err, table.ErrNameReused)
 	if _, isMicroBatch := y.microBatch(); reused && isMicroBatch {
-		return errors.Join(errOtherMicroBatch, err)
+		return errors.Join(err, errOtherMicroBatch) // A refusal in err says more.
 	}
 	if reused && !y.fills() {
 		return errors.Join(refusal(http.StatusBadRequest, "another commit has had this snapshot's id"), err)
@@ -179,7 +179,8 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	if err := y.checkNotRefused(ctx, t); err != nil {
 		return err
 	}
-	if landed, err := y.isInFormerTable(ctx, t); landed || err != nil {
+	former, err := y.inFormerTable(ctx, t)
+	if err != nil {
 		return err
 	}
 	caller, w := callerOf(ctx), y.write(ctx, t)
@@ -214,6 +215,9 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	if err != nil {
 		return err
 	}
+	if former.Table != 0 {
+		return y.checkRepeat(ctx, t, former, added)
+	}
 	if removed, err = y.judge(ctx, t, view, change, removed); err != nil {
 		return err
 	}
@@ -234,12 +238,13 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 		}
 	}
 	receipt, err := y.cfg.Statements.Edit(ctx, edit)
+	if errors.Is(err, table.ErrNameReused) {
+		receipt, err = y.recallUncounted(w, err)
+	}
 	if err != nil || !receipt.Duplicate {
 		return err
 	}
-	err = y.checkRepeat(ctx, t, receipt.Version, added)
-	y.mayBeOtherBatch = err != nil
-	return err
+	return y.checkRepeat(ctx, t, write.Earlier{Table: t.ID, Version: receipt.Version}, added)
 }
 
 // judge refuses a statement that may have been misled about the table's rows. Of the rows that it would remove, it returns those that are to go.
@@ -332,7 +337,7 @@ func (st *statement) steps() []rebase.Step {
 	steps := make([]rebase.Step, len(st.Snapshots))
 	for i, v := range st.Snapshots {
 		operation := v.Summary["operation"]
-		steps[i] = rebase.Step{ID: v.ID, List: v.ManifestList, Rows: v.count("added-records"), Appends: operation == "append", Rewrites: operation == "overwrite" && !v.isJavas()}
+		steps[i] = rebase.Step{ID: v.ID, List: v.ManifestList, Appends: operation == "append", Rewrites: operation == "overwrite" && !v.isJavas()}
 	}
 	return steps
 }

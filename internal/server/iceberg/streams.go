@@ -26,26 +26,20 @@ const noStartFile = "no-stream-can-start-exactly-at-this-time.avro"
 func beforeID(snapshot int64) int64 { return snapshot + drawnIDs/4 }
 func insideID(snapshot int64) int64 { return snapshot + drawnIDs/2 }
 
-// guardTimes makes m, which shows p, safe for Java's streams and changelogs. The client may commit onto the version loaded, or a later one.
+// guardTimes makes m, which shows p, safe for Java's streams. The client may commit onto the version loaded, or a later one.
 func (s *Server) guardTimes(ctx context.Context, m *tableMetadata, p *publication, now table.Epoch, loaded uint64) error {
 	m.countOnlyAppendedFiles()
-	if err := s.guardStarts(ctx, m, p, now, loaded); err != nil {
-		return err
-	}
-	err := s.bracketGaps(ctx, m, p, now)
-	if err == nil && loaded == anyVersion {
-		err = s.addTicks(ctx, m, p, now)
-	}
+	err := s.guardStarts(ctx, m, p, now, loaded)
 	m.breakTies()
 	return err
 }
 
-// breakTies is for jobs that take the snapshot with the latest time for the newest. That must be no guard or bracket, which comes before its gap's rows.
+// breakTies is for jobs that take the snapshot with the latest time for the newest. That must be no guard, which comes before its gap's rows.
 func (m *tableMetadata) breakTies() {
 	for i := 1; i < len(m.Snapshots); i++ {
 		v, later := &m.Snapshots[i], m.Snapshots[i+1:]
 		switch {
-		case m.Snapshots[i-1].ID != closingID(v.ID):
+		case m.Snapshots[i-1].ID != insideID(v.ID):
 		case len(later) == 0: // Only the published chain ends so, and its times are not exact.
 			for j := i - 1; j >= 0 && m.Snapshots[j].Time == v.Time; j-- {
 				m.Snapshots[j].Time--
@@ -89,8 +83,8 @@ func (s *Server) guardStarts(ctx context.Context, m *tableMetadata, p *publicati
 		if i+1 < len(m.Snapshots) && m.Snapshots[i+1].Time == v.Time+1 {
 			m.Snapshots[i].Time++
 		}
-		m.insertParent(i, insideID(v.ID), v.Time, "replace", list)
-		m.insertParent(i, beforeID(v.ID), gaps[v.ID], "replace", v.ManifestList)
+		m.insertParent(i, insideID(v.ID), v.Time, list)
+		m.insertParent(i, beforeID(v.ID), gaps[v.ID], v.ManifestList)
 	}
 	return nil
 }
@@ -101,18 +95,18 @@ func (m *tableMetadata) guardOldest(p *publication) {
 	gaps := p.gaps()
 	if i := slices.IndexFunc(m.Snapshots, func(v snapshotMetadata) bool { return gaps[v.ID] != 0 && v.addsRows() }); i >= 0 {
 		v := m.Snapshots[i]
-		m.insertParent(i, insideID(v.ID), v.Time-1, "replace", m.noStartList())
-		m.insertParent(i, beforeID(v.ID), gaps[v.ID]-1, "replace", v.ManifestList)
+		m.insertParent(i, insideID(v.ID), v.Time-1, m.noStartList())
+		m.insertParent(i, beforeID(v.ID), gaps[v.ID]-1, v.ManifestList)
 	}
 }
 
 func (m *tableMetadata) noStartList() string { return m.Location + "/iceberg/" + noStartFile }
 
-// insertParent puts a snapshot that adds no file between the i-th and its parent.
-func (m *tableMetadata) insertParent(i int, id, time int64, operation, list string) {
+// insertParent puts a `replace` that adds no file between the i-th and its parent.
+func (m *tableMetadata) insertParent(i int, id, time int64, list string) {
 	parent := m.Snapshots[i]
 	parent.ID, parent.Time, parent.ManifestList = id, time, list
-	parent.Summary = map[string]string{"operation": operation, "added-data-files": "0", gapKey: "true"}
+	parent.Summary = map[string]string{"operation": "replace", "added-data-files": "0", gapKey: "true"}
 	m.Snapshots[i].Parent = &id
 	m.Snapshots = slices.Insert(m.Snapshots, i, parent)
 }

@@ -37,6 +37,7 @@ const (
 
 var (
 	errRefusedBefore = errors.New("another try at this commit has been refused")
+	errNotCompared   = errors.New("a micro-batch with this number has landed, whose rows may be others")
 	errForgotten     = fmt.Errorf("%w: this commit was made so long ago that the table may have forgotten its landing", table.ErrOutcomeUnknown)
 )
 
@@ -201,11 +202,11 @@ func (y *try) hasLanded(ctx context.Context) (bool, error) {
 	}
 	w := y.write(ctx, &t)
 	for _, w.Digest = range y.digests() {
-		if version, err := y.cfg.Statements.Recall(w); err != nil {
-			return false, err
-		} else if version != 0 {
-			other, err := y.hasOtherRows(ctx, &t, version)
-			return !other, err
+		version, err := y.cfg.Statements.Recall(w)
+		if _, isMicroBatch := y.microBatch(); isMicroBatch && version != 0 {
+			return false, errNotCompared
+		} else if err != nil || version != 0 {
+			return err == nil, err
 		}
 	}
 	return false, nil

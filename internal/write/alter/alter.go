@@ -209,10 +209,18 @@ func (a Alterer) try(ctx context.Context, before *table.Root, change table.Chang
 				return table.Root{}, err
 			}
 		}
+		if step.Loosens() {
+			if err := a.Catalog.RequireFormat(ctx, table.FormatLoosening, "widenings that make a field optional"); err != nil {
+				return table.Root{}, err
+			}
+		}
 	}
 	root, err := before.Apply(change)
 	if errors.Is(err, table.ErrExists) {
 		return root, ErrColumnExists
+	}
+	if err == nil {
+		err = root.Schema.CheckLoose(before.Schema)
 	}
 	if err == nil && before.Schema.CheckTwins() == nil {
 		err = root.Schema.CheckTwins()

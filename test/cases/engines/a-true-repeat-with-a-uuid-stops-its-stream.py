@@ -1,11 +1,11 @@
 # needs: readers
 """docs/engines.md: "Each micro-batch lands once, even if Spark repeats it after a restart".
 A stream gives 20 events from 3 depots an id by uuid(). Spark dies after the commit and before noting it, which the case plays by removing that note, as test_sinks.py does.
-The repeat has the very same source rows, but gets 400 at every restart, so later rows never land."""
+The repeat has the very same source rows, but other ids. It must be refused with advice, and go on once that is followed, so that later rows land."""
 import json
 import shutil
 
-from _engines_common import attempt, spark
+from _engines_common import repeat_inexactly, spark
 from harness import Cluster, expect, main
 
 
@@ -25,7 +25,7 @@ def case():
     run()
     shutil.rmtree(checkpoint / "commits")
     feed("b.json")
-    error = attempt(run) and attempt(run)
+    error = repeat_inexactly(c, "scans", run)
     expect(not error and len(c.rows("scans")) == 40, f"after two restarts the table has {len(c.rows('scans'))} of 40 rows: {error}")
 
 

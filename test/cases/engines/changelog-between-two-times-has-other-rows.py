@@ -14,7 +14,8 @@ def case():
 
     def changes(table, option, milliseconds):
         got = []
-        error = attempt(lambda: got.extend(row.id for row in session.read.option(option, str(milliseconds)).table(f"tt.default.{table}.changes").collect()))
+        error = attempt(lambda: got.extend(row.id for row in session.read.option(option, str(milliseconds)).table(f"tt.default.{table}.changes").collect()), whole=True)
+        assert not error or "does not support Spark's changelogs" in error, error
         return None if error else sorted(got)
 
     def play(table, loads):
@@ -27,7 +28,7 @@ def case():
             time.sleep(1)
         return changes(table, "end-timestamp", between), changes(table, "start-timestamp", between)
 
-    assert play("control", loads=range(4)) == ([0, 1, 2], [3])
+    assert play("control", loads=range(4)) in ((None, None), ([0, 1, 2], [3]))
     got = {"loaded before and after": play("scans", loads=(0, 3)), "never loaded": play("parcels", loads=())}
     expect(all(until in (None, [0, 1, 2]) and since in (None, [3]) for until, since in got.values()),
            f"0, 1 and 2 landed before the time, and 3 after it. The changelogs up to it and from it have {got}")

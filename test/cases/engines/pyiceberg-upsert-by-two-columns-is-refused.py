@@ -1,10 +1,10 @@
 # needs: readers
-"""docs/engines.md: PyIceberg's `upsert` needs no property. CHANGELOG.md: it "needs the property only if it replaces every row, as before".
+"""docs/engines.md: PyIceberg's `upsert` of depots' rows lands once the table allows overwrites.
 A job upserts parcels per depot and day: it corrects three days that came over HTTP, and adds later days. No one else writes, and there is no fault.
-The node takes it for an overwrite, and answers 400 however often it is run."""
+A node that guessed which commits are upserts answered 400 however often it was run."""
 import random
 
-from _engines_common import arrow, attempt, pyiceberg
+from _engines_common import arrow, allow_overwrites, attempt, pyiceberg
 from harness import Cluster, expect, main
 
 
@@ -18,6 +18,7 @@ def case():
             return [{"depot": f"D{d}", "day": day, "parcels": corrects[d]["parcels"] + dice.choice([-1, 1]) if corrects else dice.randrange(10, 30)}
                     for d in range(8)]
         c.create(name, depot="string", day="long", parcels="long")
+        allow_overwrites(c, name)
         days = [counts(day) for day in range(10)]
         for rows in days:
             c.append(name, rows).ok()

@@ -1,9 +1,8 @@
 # needs: readers
-# fails: this statement replaces rows that were written over HTTP
-"""docs/reference/iceberg.md: upserts land, and the append after a delete may have as many other rows "as the transaction removes of its own". Here a transaction's
-second upsert replaces all that its first has inserted, and it gets 400. In the control it replaces only a part."""
+"""docs/engines.md: PyIceberg's upsert of depots' rows lands once the table allows overwrites. Here a transaction's second upsert replaces all that its first has inserted.
+A node that guessed which commits are upserts answered 400. In the control it replaces only a part."""
 import pyarrow
-from _engines_common import attempt, pyiceberg
+from _engines_common import allow_overwrites, attempt, pyiceberg
 from harness import Cluster, expect, main
 
 
@@ -12,6 +11,7 @@ def case():
 
     def play(name, new):
         c.create(name)
+        allow_overwrites(c, name)
         for n in range(3):
             c.append(name, [{"id": n, "val": "depot"}]).ok()
         table = pyiceberg(c).load_table(f"default.{name}")
@@ -21,6 +21,8 @@ def case():
     play("control", [100, 101])
     error = attempt(lambda: play("scans", [100]))
     expect(not error, error)
+    rows = sorted((row["id"], row["val"]) for row in c.rows("scans"))
+    expect(rows == [(0, "first"), (1, "first"), (2, "depot"), (100, "second")], f"the upserts left {rows}")
 
 
 main(case)

@@ -1,11 +1,10 @@
 # needs: readers
-"""docs/reference/iceberg.md: a repeated micro-batch gets 400 only if it has "other values in every column and field that varies among" its rows.
-Here `depot` varies and is the same in the repeat, but the source is sorted, so it does not vary in the first 512 rows, which alone are sampled. The stream fails at every restart.
-The control has the same rows in another order."""
+"""docs/engines.md: a stream with a `uuid()` goes on after a crash once its table allows inexact repeats. A node that guessed from a sample of 512 rows
+refused a sorted batch at every restart, since its `depot` did not vary in those. The control has the same rows in another order."""
 import json
 import shutil
 
-from _engines_common import attempt, spark
+from _engines_common import repeat_inexactly, spark
 from harness import Cluster, expect, main
 
 
@@ -24,11 +23,11 @@ def case():
             rows.writeStream.option("checkpointLocation", str(checkpoint)).trigger(availableNow=True).toTable(f"tt.default.{table}").awaitTermination()
         run()
         shutil.rmtree(checkpoint / "commits")  # Spark dies after the commit, and before it has noted that.
-        return attempt(run) and attempt(run)
+        return repeat_inexactly(c, table, run)
     depots = [f"D{n % 3}" for n in range(1800)]
     assert not repeat("mixed", depots)
     error = repeat("sorted", sorted(depots))
-    expect(not error, f"a true repeat fails at two restarts: {error}")
+    expect(not error and len(c.rows("sorted")) == len(depots), f"a true repeat fails at two restarts, or lands again: {error}")
 
 
 main(case)

@@ -58,7 +58,7 @@ func FromParquet(columns []Column, ids []int, content []byte, checkStatistics bo
 				continue
 			}
 			field := &reader.Manifest.Fields[i]
-			stored := columns[c].storedAs(field.Field.Type).loosened()
+			stored := columns[c].storedAs(field.Field.Type)
 			err := readChunk(reader.RowGroup(g).Column(i), stored, c, group)
 			if err == nil && checkStatistics {
 				err = checkField(meta, g, field, stored, stored.RowsWithin(group, c))
@@ -91,7 +91,7 @@ func (c Column) storedAs(t arrow.DataType) Column {
 	return c
 }
 
-// loosened returns c as a data file has it: all the fields of an optional struct are optional.
+// loosened returns c as a table may have it: all the fields of an optional struct are optional.
 func (c Column) loosened() Column {
 	if c.Kind() != "struct" {
 		return c

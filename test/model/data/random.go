@@ -30,7 +30,10 @@ func (r Random) OneIn(n int) bool { return r.IntN(n) == 0 }
 func (r Random) UpTo(n int) int { return min(n, int(math.Pow(float64(n+1), r.Float64()))) }
 
 // Column draws an optional column. Columns with different numbers have different names.
-func (r Random) Column(number int) Column {
+func (r Random) Column(number int) Column { return r.anyColumn(number).loosened() }
+
+// anyColumn may have a required field in an optional struct, which no new column may.
+func (r Random) anyColumn(number int) Column {
 	c := Column{Name: fmt.Sprint("c", number), Type: Pick(r, "boolean", "int", "long", "float", "double", "decimal", "decimal",
 		"date", "timestamp", "timestamptz", "string", "string", "uuid", "binary", "json")}
 	if r.OneIn(6) {
@@ -70,8 +73,9 @@ func (r Random) Columns() []Column {
 		columns = make([]Column, 60+r.IntN(40)) // a write's Bloom filter covers only the first 64
 	}
 	for i := range columns {
-		columns[i] = r.Column(i)
+		columns[i] = r.anyColumn(i)
 		columns[i].Required = r.OneIn(5)
+		columns[i] = columns[i].loosened()
 	}
 	return columns
 }

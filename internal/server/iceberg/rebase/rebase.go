@@ -78,7 +78,6 @@ type Commit struct {
 type Step struct {
 	ID   int64
 	List string
-	Rows int64 // that its summary says it adds
 	// Appends says that its new files hold only the engine's own rows, and Rewrites that they may hold rows that have only survived a delete.
 	Appends, Rewrites bool
 }
@@ -111,8 +110,8 @@ type Change struct {
 	// They are not filled in for a plain append.
 	parent, dropped map[string]file
 
-	// Rows notes the positions of our rows that the commit removes, and of the rows in its own files that it deletes, or that have only survived.
-	removing, deleted, survived positions
+	// Rows notes the positions of the rows in the commit's own files that it deletes, or that have only survived.
+	deleted, survived positions
 }
 
 // Compare reads the manifests of c.

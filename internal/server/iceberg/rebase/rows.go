@@ -84,7 +84,7 @@ func (c *Change) Rows(ctx context.Context, root *table.Root) (removed table.RowS
 	} else if added, err = c.withoutSurvivors(ctx, root, deleted, removing); err != nil {
 		return removed, nil, err
 	}
-	c.deleted, c.removing = deleted, removing
+	c.deleted = deleted
 	removed, err = c.idsAt(ctx, removing)
 	return removed, added, err
 }

@@ -168,12 +168,6 @@ type digest [20]byte
 type digester struct{ text []byte }
 
 func (d *digester) of(row []interchange.Value) digest {
-	sum := sha256.Sum256(d.textOf(row))
-	return digest(sum[:])
-}
-
-// textOf returns bytes that only equal rows share. They last until the next call.
-func (d *digester) textOf(row []interchange.Value) []byte {
 	d.text = d.text[:0]
 	for i, v := range row {
 		if v.Blurred != nil { // Or the rows that PyIceberg keeps would be taken for new ones, and lose those nulls.
@@ -185,5 +179,6 @@ func (d *digester) textOf(row []interchange.Value) []byte {
 			d.text = append(binary.AppendUvarint(d.text, uint64(len(v.Bytes))), v.Bytes...)
 		}
 	}
-	return d.text
+	sum := sha256.Sum256(d.text)
+	return digest(sum[:])
 }
