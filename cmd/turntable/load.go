@@ -54,7 +54,14 @@ func loadCommand() *cobra.Command {
 		&d.NoHeader, "no-header", "a CSV file has only rows, with the table's columns in their order")
 	either(&d.DecimalComma, "decimal-comma", "numbers in CSV are written as in 1.234,5", &d.DecimalPoint, "decimal-point", "numbers in CSV are written as in 1,234.5")
 	either(&d.DayFirst, "day-first", "dates in CSV are written as in 31/01/2027", &d.MonthFirst, "month-first", "dates in CSV are written as in 01/31/2027")
-	either(&d.SkipTotals, "skip-totals", "leave out the rows of CSV that look like totals", &d.KeepTotals, "keep-totals", "load the rows of CSV that look like totals")
+	either(&d.SkipTotals, "skip-totals", "leave out the rows of CSV that look like totals, and are called just Total or the like, or nothing", &d.KeepTotals, "keep-totals", "load the rows of CSV that look like totals")
+	// Lets a report with subtotals load, which is no gain to measure. Off because only the user knows which names are customers'.
+	// Give it when `load` asks for it (journal/r7-load-reads-csv-as-others-do.md).
+	cmd.Flags().StringArrayVar(&options.TotalLabels, "total-label", nil, "--skip-totals, and also leave out the rows of CSV that have this field, such as 'Total for *'; repeatable")
+	cmd.MarkFlagsMutuallyExclusive("total-label", "keep-totals")
+	// Lets a value load whose lines all look like rows, which is no gain to measure. Off because two ditto marks would join the rows
+	// between them. Give it when `load` asks for it (journal/r7-load-reads-csv-as-others-do.md).
+	cmd.Flags().BoolVar(&d.Multiline, "multiline", false, "take quotes in CSV as quotes even where they look like ditto marks or inch marks")
 	cmd.Flags().StringVar(&options.Encoding, "encoding", "", "the encoding of text without a byte order mark, such as windows-1252 (default: UTF-8)")
 	// Shows the inferred types while they can still be chosen, which is no gain to measure. Off because it loads nothing. Give it before a
 	// first load into a new table. No journal entry covers it.

@@ -37,6 +37,8 @@ type LoadOptions struct {
 	Dialect                         load.Dialect // but for its Delimiter and Encoding
 	PartitionColumns, New, SameFile bool
 	AllowRounding, LastLineIsWhole  bool
+	// TotalLabels is what load.Dialect.SetTotalLabels takes.
+	TotalLabels []string
 	// DryRun only shows the columns that a new table would get, and so needs no Client.
 	DryRun bool
 }
@@ -48,6 +50,9 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 		return err
 	}
 	if o.Dialect.Encoding, err = load.ParseEncoding(o.Encoding); err != nil {
+		return err
+	}
+	if err := o.Dialect.SetTotalLabels(o.TotalLabels); err != nil {
 		return err
 	}
 	if !slices.Contains([]string{"", "refuse", "divert"}, o.BadRows) {

@@ -168,14 +168,9 @@ func (f *csvFile) review(body []byte) ([]byte, error) {
 			return false, nil
 		}
 		signs := f.signsOfTotal(own)
-		if signs.suffice(last) || signs.isNamed && signs.hasGap && f.sumsGroups(own) {
-			if !f.SkipTotals {
-				return false, fmt.Errorf("%.60q looks like a total of the rows above it. "+
-					"Give --skip-totals to leave such rows out, or --keep-totals to load them", bytes.Join(own, []byte(",")))
-			}
-			if err := signs.checkIsTotal(own); err != nil {
-				return false, err
-			}
+		if isTotal, err := f.isTotal(own, signs, last); err != nil {
+			return false, err
+		} else if isTotal {
 			f.totalRows++
 			for i := range f.sums {
 				f.sums[i].endGroup()

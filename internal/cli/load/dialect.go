@@ -3,7 +3,9 @@ package load
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
@@ -26,6 +28,10 @@ type Dialect struct {
 	DecimalComma, DecimalPoint bool
 	DayFirst, MonthFirst       bool
 	SkipTotals, KeepTotals     bool
+	// TotalLabels matches the fields by which the user has named rows to leave out. It may be nil.
+	TotalLabels *regexp.Regexp
+	// Multiline takes all quotes as CSV has them, even those that look like ditto marks.
+	Multiline bool
 
 	likely  byte         // the delimiter that the file's extension suggests
 	table   client.Table // that the file is for; it has no columns if it is yet to be created
@@ -65,6 +71,22 @@ func ParseDelimiter(s string) (byte, error) {
 		return s[0], nil
 	}
 	return 0, fmt.Errorf("the delimiter must be tab or one ASCII character, but no quote or line end: not %q", s)
+}
+
+// SetTotalLabels has the rows left out that have one of these fields, and other totals too. A * stands for any text.
+func (d *Dialect) SetTotalLabels(labels []string) error {
+	if len(labels) == 0 {
+		return nil
+	}
+	patterns := make([]string, len(labels))
+	for i, label := range labels {
+		if strings.Trim(label, "* ") == "" || !utf8.ValidString(label) {
+			return fmt.Errorf("--total-label needs a text such as 'Total for *', not %q", label)
+		}
+		patterns[i] = strings.ReplaceAll(regexp.QuoteMeta(strings.TrimSpace(label)), `\*`, ".*")
+	}
+	d.SkipTotals, d.TotalLabels = true, regexp.MustCompile("^(?:"+strings.Join(patterns, "|")+")$")
+	return nil
 }
 
 func (d Dialect) forFile(name string) Dialect {

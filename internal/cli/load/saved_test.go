@@ -52,6 +52,12 @@ func asSent(t *testing.T, name, text string, d Dialect) string {
 
 func TestTextAsPeopleSaveIt(t *testing.T) {
 	none := Dialect{}
+	labelled := func(labels ...string) (d Dialect) {
+		if err := d.SetTotalLabels(labels); err != nil {
+			t.Fatal(err)
+		}
+		return d
+	}
 	for _, c := range []struct {
 		Dialect
 		text, want string
@@ -98,7 +104,7 @@ func TestTextAsPeopleSaveIt(t *testing.T) {
 		{none, "to,n\nAl,5\nBo,7\nTotal,12\n", "line 4: \"Total,12\""},
 		{none, "to,n\nAl,5\nBo,7\nCy,8\n,20\n", "--skip-totals"},
 		{Dialect{SkipTotals: true}, "id,n\n1,5\n2,7\nSumme,12\n", "long long id,n\n1,5\n2,7\n\n$"},
-		{Dialect{SkipTotals: true}, "to,n\nAl,5\nBo,7\n2027 Total,12\n", "Bo,7\n\n$"},
+		{labelled("* Total"), "to,n\nAl,5\nBo,7\n2027 Total,12\n", "Bo,7\n\n$"},
 		{Dialect{SkipTotals: true}, "to,n,a,b\nAl,5,1 kg,0:10\nBo,7,2 kg,0:20\nTotal,12,3 kg,0:30\n", "0:20\n\n$"},
 		{Dialect{SkipTotals: true}, "to,n,a,b\nAl,5,1 kg,0:10\nTotal,5,3 kg,0:30\n", "0:30\n$"},
 		{none, "to,n\r\r\nAl,5\r\r\nBo,7\r\r\n\r\r\nPrinted on Monday,\r\r\n", "looks like a note"},
@@ -108,11 +114,18 @@ func TestTextAsPeopleSaveIt(t *testing.T) {
 		{Dialect{SkipTotals: true}, "to,by,n\nAl,x,5\nTotal Logistics,,7\n", "is no sum"},
 		{Dialect{SkipTotals: true}, "to,kg,n\nAl,1,5\nTotal Logistics,,7\n", "Total Logistics,,7\n$"},
 		{Dialect{SkipTotals: true}, "to,n\nAl,5\nTotal Logistics,5\n", "may be a row"},
-		{Dialect{SkipTotals: true}, "to,n\nAl,5\nBo,7\nTotal Leeds,12\n", "Bo,7\n\n$"},
+		{Dialect{SkipTotals: true}, "to,n\nAl,5\nBo,7\nTotal Logistics,12\n", "--total-label"},
+		{Dialect{SkipTotals: true}, "to,n\nAl,5\nBo,7\nColgate Total,12\n", "--total-label"},
+		{Dialect{SkipTotals: true}, "to,by,n\nAl,x,5\nBo,y,7\nTotal Logistics,,12\n", "--total-label"},
+		{Dialect{SkipTotals: true}, "to,by,n\nAl,x,5\nBo,y,7\nCy,z,8\nDi,,20\n", "--total-label"},
+		{Dialect{SkipTotals: true}, "to,n\nAl,5\nBo,7\nCy,8\n,20\n", "Cy,8\n\n$"},
+		{labelled("Total Leeds"), "to,n\nAl,5\nBo,7\nTotal Leeds,12\nCy,1\nDi,2\nTotal Logistics,3\n", "line 7: \"Total Logistics,3\" may be a row"},
+		{labelled("a.c", "All (*)"), "to,n\nabc,5\n\"All (2, \"\"x\"\")\",9\nBo,7\nTotal,12\n", "abc,5\n\nBo,7\n\n$"},
+		{labelled("Total Leeds"), "to,n\nAl,5\nBo,7\nTotal Leeds,12\n", "Bo,7\n\n$"},
 		{none, "to,by,n\nAl,x,5\nBo,y,7\nTotal weight,,13\n", "is no sum"},
-		{Dialect{SkipTotals: true}, "to,by,n\nAl,x,520\nBo,y,713\nTotal weight,,1234\n", "Bo,y,713\n\n$"},
-		{Dialect{SkipTotals: true}, "to,by,n\nAl,,5\nTotal A,,5\nBo,y,7\nTotal B,,7\nCy,z,2\nTotal C,,2\nTotal B and C,,9\n", "Cy,z,2\n\n\n$"},
-		{Dialect{SkipTotals: true}, "to,by,n\nAl,x,5\nTotal A,,5\nBo,y,7\nTotal B,,70\n", "is no sum"},
+		{labelled("Total weight"), "to,by,n\nAl,x,520\nBo,y,713\nTotal weight,,1234\n", "Bo,y,713\n\n$"},
+		{labelled("Total *"), "to,by,n\nAl,,5\nTotal A,,5\nBo,y,7\nTotal B,,7\nCy,z,2\nTotal C,,2\nTotal B and C,,9\n", "Cy,z,2\n\n\n$"},
+		{labelled("Total A"), "to,by,n\nAl,x,5\nTotal A,,5\nBo,y,7\nTotal B,,70\n", "is no sum"},
 		{Dialect{SkipTotals: true}, "bay,to,by\nA1,Hull,x\n7,York,y\n9,Ely,z\n3,Bath,\n", "3,Bath,\n$"},
 
 		{none, "at\n2027-01-05 9:00-11:30\n", "string at\n2027-01-05 9:00-11:30\n$"},
@@ -131,7 +144,8 @@ func TestTextAsPeopleSaveIt(t *testing.T) {
 		{none, "n, by\n1, x\n2, \"\n3, y\n4, \"\n", "ditto marks"},
 		{none, "by;n\nx;1\n\";2\n\";3\n", "ditto marks"},
 		{none, "n,by\n1,x\n2,\"\nAl, Bo\n\"\n3,\"a,\nb\"\n", "3,\"a,\nb\"\n$"},
-		{Dialect{KeepTotals: true}, "n,by\n1,x\n2,\"\n3,\"\n", "2,\"\n3,\"\n$"},
+		{Dialect{KeepTotals: true}, "n,by\n1,x\n2,\"\n3,\"\n", "--multiline"},
+		{Dialect{Multiline: true}, "n,by\n1,x\n2,\"\n3,\"\n", "2,\"\n3,\"\n$"},
 		{none, "to,n\nAl,5\nBo,7\n\ndepot,vans\nYork,2\n", "another table"},
 		{none, "to,n\nAl,5\n\nBo,\nNew York,\n", "New York,\n$"},
 		{none, "\"a\";\"b\"\nx;1\n\ufeff\"a\";\"b\"\nz;2\n", "joined"},

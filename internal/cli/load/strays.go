@@ -32,16 +32,16 @@ func (f *csvFile) checkIsRow(fields [][]byte, last bool) error {
 	before, lone := f.strays, filled == 1
 	f.strays = strays{hasRows: true, hasLone: before.hasLone || lone}
 	belowGap := before.gap > f.usualGap
-	if f.KeepTotals || len(fields) == 1 {
+	if len(fields) == 1 {
 		return nil
 	}
 	for i, field := range fields {
-		if f.joinsRows(i, field) {
+		if !f.Multiline && f.joinsRows(i, field) {
 			return fmt.Errorf(`column %q seems to have ditto marks or inch marks ("), which would join rows into one value. `+
-				"Write the values without them, or give --keep-totals to read the marks as quotes", f.names[i])
+				"Write the values without them, or give --multiline to read the marks as quotes", f.names[i])
 		}
 	}
-	if !before.hasRows {
+	if f.KeepTotals || !before.hasRows {
 		return nil
 	}
 	isText := belowGap && f.hasWordsForNumbers(fields)

@@ -199,16 +199,28 @@ func (s totalSigns) suffice(last bool) bool {
 	return last && s.breaks && hasLittleElse && s.sums.allMatch() && s.sums.addends >= beyondChance
 }
 
-// checkIsTotal stops at a row that --skip-totals would leave out, if it merely has a total's name and the numbers of one other row.
-// The customer "Total Logistics" then looks just like "Total Leeds" below a group of one.
-func (s totalSigns) checkIsTotal(fields [][]byte) error {
-	if !s.isNamed || s.isLabel || s.hasGap || s.breaks || s.sums.addends > 1 {
-		return nil
+// isTotal reports whether a row is to be left out. It stops at one that looks like a total, unless the user has said what to do with it.
+// --skip-totals does not say that of a row with a name of its own, since the customer "Total Logistics" can look just like "Total Leeds".
+func (f *csvFile) isTotal(fields [][]byte, s totalSigns, last bool) (bool, error) {
+	isLabelled := func(field []byte) bool { return f.TotalLabels.Match(bytes.TrimSpace(valueOf(field))) }
+	if f.TotalLabels != nil && slices.ContainsFunc(fields, isLabelled) {
+		return true, nil
 	}
-	return fmt.Errorf("%.60q may be a row, or the total of the one row above it. "+undecidedAdvice, bytes.Join(fields, []byte(",")))
+	namedSum := s.isNamed && s.hasGap && f.sumsGroups(fields)
+	switch hasOwnName := s.texts > 0 && !s.isBare; {
+	case !s.suffice(last) && !namedSum:
+		return false, nil
+	case hasOwnName:
+		return false, fmt.Errorf("%.60q may be a row, or a total of those above it. If it is a total, give --skip-totals and name it, "+
+			"as in --total-label 'Total for *'. If it is a row, remove any totals and give --keep-totals", bytes.Join(fields, []byte(",")))
+	case !f.SkipTotals:
+		return false, fmt.Errorf("%.60q looks like a total of the rows above it. "+
+			"Give --skip-totals to leave such rows out, or --keep-totals to load them", bytes.Join(fields, []byte(",")))
+	}
+	return true, nil
 }
 
-const undecidedAdvice = "Remove it if it is a total. If it is a row, remove any totals and give --keep-totals"
+const undecidedAdvice = "If it is a total, name it with --total-label. If it is a row, remove any totals and give --keep-totals"
 
 // checkIsNoTotal stops at a row with a total's name and a break, but no sum. With --skip-totals a totalPhrase that lacks only numbers is a row, unless totals have come before it.
 // After those a label is enough, since it may show that a row has been taken for a total.

@@ -7,7 +7,7 @@ REPORT = "depot,parcel,kg\nLeeds,P1,5\nYork,P2,7\nTotal weight,,{}\n"
 
 def case() -> None:
     c = Cluster("--nodes 1")
-    assert load(c, REPORT.format(12), "--skip-totals").values("depot") == ["Leeds", "York"]
+    assert load(c, REPORT.format(12), "--total-label", "Total weight").values("depot") == ["Leeds", "York"]
     got = load(c, REPORT.format(90), "--skip-totals")
     expect(got.values("depot") == ["Leeds", "York"] or got.stopped_naming("total"), f"the depots are {got.values('depot')}")
 

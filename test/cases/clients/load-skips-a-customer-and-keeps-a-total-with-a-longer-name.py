@@ -10,7 +10,7 @@ def case():
     c = Cluster("--nodes 1")
 
     def customers(count):
-        return load(c, f"customer,pallets\nAcme,2\nTotal Logistics,{count}\nRice,3\nTotal pallets,{5 + count}\n", "--skip-totals").values("customer")
+        return load(c, f"customer,pallets\nAcme,2\nTotal Logistics,{count}\nRice,3\nTotal pallets,{5 + count}\n", "--total-label", "Total pallets").values("customer")
 
     assert customers(4) == CUSTOMERS
     got = customers(2)

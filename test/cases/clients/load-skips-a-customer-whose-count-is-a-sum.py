@@ -1,4 +1,3 @@
-# fails: the customers are \['Acme', 'Bolt', 'Rice'\]
 """docs/reference/load.md: --skip-totals leaves only totals out. "Total Logistics" has the sum of the two rows above it. In the control it has another."""
 from _loading import load
 from harness import Cluster, expect, main
