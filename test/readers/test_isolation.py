@@ -58,7 +58,7 @@ def test_a_cached_merge_from_the_table_itself_doubles_no_row_of_another_thread(s
 
 @pytest.mark.parametrize("kind", writers.ALL)
 def test_of_two_merges_of_one_new_key_one_is_refused(site, proxy, kind):  # noqa: F811
-    table, node = new_table(site)
+    table, node = new_table(site, properties=writers.updatable_by(kind))
     proxy.before = lambda: writers.DuckDB(site, site.urls[1]).merge(table, [(2, 0, 2), (10, 0, 10)])
     with pytest.raises(Exception, match=f"{FOUND}|{REFUSED}"):
         kind(site, proxy.url).merge(table, [(1, 0, 99), (3, 0, 99), (10, 0, 99)])
@@ -105,7 +105,7 @@ def test_pyicebergs_delete_from_a_kept_table_leaves_no_row_from_before_it(site, 
     (lambda engine, table: engine.update(table, "n = 0", 5), [(0, 0, 5), *TEN[1:]]),
 ], ids=["part of a file", "a whole file", "update"])
 def test_pyiceberg_lands_beside_rows_that_cannot_match(site, proxy, statement, want):  # noqa: F811
-    table, node = new_table(site)
+    table, node = new_table(site, properties=OVERWRITABLE if (0, 0, 5) in want else None)
     node.load(table)
 
     def arrive(_, answer):

@@ -108,6 +108,7 @@ def test_engines_read_only_the_tables_columns(cluster: local.Cluster, tables: li
 def test_rows_that_a_statement_spares_keep_their_keys(cluster: local.Cluster, tables: list[str], kind: type) -> None:
     table, engine = tables[2 + writers.ALL.index(kind)], kind(cluster, cluster.urls[1])
     engine.delete(table, "n = 2")
+    writers.choose(cluster.node(0), table, writers.updatable_by(kind))
     engine.update(table, "n = 5", 1)
     rows = map(json.loads, cluster.node(0).call("GET", f"/v1/tables/{table}/rows?columns=n,v,_turntable_key").splitlines())
     want = {n: (v, base64.b64encode(b"k%d" % n).decode()) for n, _, v in OLD + NEW if n != 2} | {5: (51, None), 9: (90, None)}

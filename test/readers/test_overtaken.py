@@ -160,7 +160,7 @@ def test_a_commit_that_was_refused_does_not_follow_later(site: local.Cluster, dr
 ], ids=[*(f"{kind.__name__}'s condition" for kind in writers.ALL), "OR", "upsert"])
 def test_statements_that_must_end_differently_make_the_same_commit(site: local.Cluster, kind: Any, one: Any, other: Any) -> None:
     """That is why some known issues stay: see journal/r6-engines-still-open.md. Once a pair differs, its issue can be fixed."""
-    tables = [new_table(site, [(1, 9, 5), (2, 0, 6), (3, 0, None)]) for _ in range(2)]
+    tables = [new_table(site, [(1, 9, 5), (2, 0, 6), (3, 0, None)], properties=writers.updatable_by(kind)) for _ in range(2)]
     with Proxy(site.urls[0]) as proxy:
         engine = kind(site, proxy.url)
         one(engine, tables[0][0])

@@ -192,7 +192,7 @@ def test_of_two_overwrites_at_once_one_is_refused(site):
 
 def test_positions_in_a_live_copy_lead_to_the_right_rows(site):
     rows = [(n, n % 3, 0) for n in range(30000)]
-    table, node = new_table(site, rows)
+    table, node = new_table(site, rows, properties=OVERWRITABLE)
     connected = [kind(site, site.urls[0]) for kind in writers.ALL]
     connected[1].delete(table, "lane = 0")
 
@@ -244,7 +244,7 @@ def test_deleting_every_row_spares_those_that_came_meanwhile(site, writer):
 
 
 def test_two_updates_of_one_row_conflict_and_two_deletes_do_not(site, writer):
-    table, node = new_table(site, properties=SNAPSHOT)
+    table, node = new_table(site, properties=SNAPSHOT | writers.updatable_by(type(writer)))
     other = writers.DuckDB(site, site.urls[1])
     with Proxy(site.urls[0], before=lambda: other.update(table, "n = 4", 100)) as proxy:
         engine = type(writer)(site, proxy.url)
@@ -388,7 +388,7 @@ def objects_of(cluster, node, table):
 
 
 def test_a_lost_reply_lands_the_commit_once(site, writer):
-    table, node = new_table(site)
+    table, node = new_table(site, properties=writers.updatable_by(type(writer)))
     with Proxy(site.urls[0]) as proxy:
         engine = type(writer)(site, proxy.url)
         for statement in (lambda: engine.insert(table, [(10, 0, 10)]), lambda: engine.update(table, "n = 1", 100)):

@@ -163,7 +163,7 @@ def test_an_overwrite_of_a_part_takes_no_depots_row_that_it_may_have_missed(site
     with pytest.raises(Exception, match=NOT_ALLOWED):
         engine.load(table).overwrite(arrow(rows), "lane = 9")
     assert rows_in(node, table, "lane.eq.9") == [(1, 9, 0), (3, 9, 0)]
-    writers.choose(node, table, writers.OVERWRITABLE)
+    writers.choose(node, table, OVERWRITABLE)
     engine.load(table).overwrite(arrow(rows), "lane = 9")
     assert rows_in(node, table, "lane.eq.9") == rows
 
@@ -211,7 +211,7 @@ def test_a_transaction_of_upserts_lands_though_they_rewrite_each_other(site: loc
     dice, want = random.Random(seed), {row[0]: row for row in TEN}
     table, node = keyed_table(site, TEN[:5]) if keyed else new_table(site, TEN[:5])
     append(node, table, TEN[5:])
-    writers.choose(node, table, writers.OVERWRITABLE)
+    writers.choose(node, table, OVERWRITABLE)
     with writers.PyIceberg(site, site.urls[0]).load(table).transaction() as transaction:
         for v in range(100, 104):
             rows = [(n, 0, v) for n in dice.sample(range(6, 13), dice.randint(1, 4))]
@@ -242,8 +242,30 @@ def test_a_client_that_still_waits_lands_the_same_rows_by_its_retry(site: local.
     assert rows_in(node, table, "n.eq.10") == [(10, 0, 1)] * 2
 
 
+@pytest.mark.parametrize("kind", writers.ALL)
+def test_a_merge_that_only_inserts_sends_the_commit_of_an_insert(site: local.Cluster, kind: Any) -> None:
+    """journal/r7-engines-limits.md rests on this."""
+    def sent(statement: Any) -> Any:
+        table, _ = keyed_table(site, TEN)
+        statement(table)
+        commit = json.loads(proxy.commits[-1][1])
+        commit = commit.get("table-changes", [commit])[0]
+        summaries = [update["snapshot"]["summary"] for update in commit["updates"] if "snapshot" in update]
+        kinds = [part.get("action") or part["type"] for part in commit["requirements"] + commit["updates"]]
+        return kinds, [{key: value for key, value in summary.items() if "size" not in key} for summary in summaries]
+
+    with Proxy(site.urls[0]) as proxy:
+        engine, rows = kind(site, proxy.url), [(10, 0, 1)]
+        merge = "MERGE INTO {} t USING (SELECT 10 AS n, 0 AS lane, 1 AS v) s ON t.n = s.n WHEN NOT MATCHED THEN INSERT (n, lane, v) VALUES (s.n, s.lane, s.v)"
+        if kind is writers.PyIceberg:
+            merged = sent(lambda table: engine.load(table).upsert(arrow(rows), ["n"], when_matched_update_all=False))
+            assert merged == sent(lambda table: engine.load(table).append(arrow(rows)))
+        else:
+            assert sent(lambda table: engine.run(merge.format(engine.name(table)))) == sent(lambda table: engine.insert(table, rows))
+
+
 def test_an_upsert_on_two_columns_replaces_depots_rows(site: local.Cluster) -> None:
-    table, node = new_table(site, [(1, 1, 0), (1, 2, 0), (3, 3, 0)], properties=writers.OVERWRITABLE)
+    table, node = new_table(site, [(1, 1, 0), (1, 2, 0), (3, 3, 0)], properties=OVERWRITABLE)
     append(node, table, [(2, 1, 0), (2, 2, 7)])
     rows = [(1, 1, 7), (1, 2, 7), (2, 1, 7), (2, 2, 0), (4, 4, 0)]
     writers.PyIceberg(site, site.urls[0]).load(table).upsert(arrow(rows), ["n", "lane"])

@@ -116,3 +116,8 @@ class PyIceberg:
 
 
 ALL = [PyIceberg, DuckDB, Spark]
+
+
+def updatable_by(kind):
+    """Returns the properties with which an engine may update depots' rows. PyIceberg updates by overwriting."""
+    return OVERWRITABLE if kind is PyIceberg else {}

@@ -1,0 +1,44 @@
+# An engine's request is provably right, or is refused
+
+**The problem.** Four wrong answers to engines had outlived several fixes each. Each fix guessed what a request meant from how it looked, and each guess had a bug of its own, on one side or the other.
+We knew from the tests that were expected to fail, and from cases of true requests that the guesses refused.
+
+| the request | the guess | where it was wrong | the rule now |
+| --- | --- | --- | --- |
+| A micro-batch with a used number | [It is a repeat if a column that varies agrees](r6-micro-batch-with-other-rows.md), and tells it from the batch before. | Other rows were dropped if a column agreed by chance. Two kinds of true repeat were refused. | It has exactly the rows that have landed. |
+| PyIceberg's overwrite of depots' rows | [It is an upsert if each removed row has a successor](r6-overwrite-of-a-part.md), or if all are from one old write. | A row that had arrived since the read was lost. Three kinds of true upsert were refused. | It needs `turntable.allow-overwrite`. |
+| Spark's changelog | [Listed snapshots inside each gap](r6-changelog-within-a-gap.md) make it fail where it would be wrong. | A short, old changelog was empty, and so was one of a cached table. | It gets 400. |
+| A required field of an optional struct | PyIceberg is shown it as optional. | Making it optional succeeded without a request, and changed nothing. | No new one may be defined. |
+
+## Micro-batches
+
+A node reads the landed rows and the repeat's, and compares a sum of the rows' hashes, under a seed that it draws each time. It goes by the columns' names, so it can compare two tables.
+
+Reading the old code showed three more ways past the comparison, on each of which the number of rows was enough. The batch had landed in a former table of the name; its rows had been erased; or the try had failed for another reason, and then found its name in the dedup index.
+The first is now compared, the second is refused, and the third gets 504.
+
+| option | why, or why not |
+| --- | --- |
+| Make the write's digest that of its rows. | The holder would compare, even after erasure. But every batch would be read twice, the digest would outlive the values, and a renamed column would change it. |
+| Compare, and demand a new checkpoint after a refusal. | A stream with `uuid()` would lose its place at each unlucky crash, which is worse than the bug for those who never copy a checkpoint. |
+| **Compare, and let the table allow inexact repeats.** | Chosen. The default drops nothing, and only the user knows whether the checkpoint was put back. |
+
+`current_timestamp()` needs no property, since Spark keeps a batch's time in its checkpoint. A test shows that.
+
+## Changelogs
+
+Spark first asks for a table called `changes` inside the table, with its cache on or off, and that request gets the 400. Changelogs by snapshot ids were exact, but the request does not show the bounds, so they go too.
+Little is lost. Ours had only inserts, and failed at a delete, so an incremental read gives the same rows. Java's loads no longer list two more snapshots for each gap, or ask the store whether a changelog is coming.
+
+## Required fields
+
+Tables of earlier releases keep such a field, and its check. We first meant to make it optional in them too, wherever a schema is read.
+But a node at format 6 refuses a stored batch with a null there, so every door would have to check until the upgrade is finished. Altering the tables by ourselves would break off their followers.
+So at format 7 a widening may drop the `not null`. Until someone does that, PyIceberg's `make_column_optional` still does nothing on such a table. It sends no request that a node could refuse.
+
+## What it costs
+
+Streams with random values need a property after a crash, upserts of depots' rows need one always, and changelogs and some definitions are refused. Nothing was timed.
+
+**The tests.** `TestOnlyTheSameRowsHaveTheSameSum`, `TestAMicroBatchIsNoRepeatUntilItsRowsHaveBeenCompared` and `test_sinks.py`; `test_an_overwrite_of_a_part_that_was_read_as_empty_loses_no_row`;
+`test_every_changelog_is_refused_and_an_incremental_read_has_its_rows`; and the cases `pyiceberg-is-told-that-a-required-field-became-optional` and `pyiceberg-delete-removes-rows-whose-struct-is-null`.
