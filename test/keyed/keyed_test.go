@@ -4,7 +4,6 @@ package keyed
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -39,6 +38,7 @@ type site struct {
 	t      *testing.T
 	caller *cluster.Caller
 	writes int
+	topic  string // Debezium's, if it has changed
 }
 
 func start(t *testing.T, config up.Config, definition string) *site {
@@ -135,7 +135,7 @@ func (s *site) produceIn(b *producer.Batch, records ...string) error {
 		answer, err := conn.Produce(b.Request(patience))
 		if s.must(err); answer.ErrorCode == 0 {
 			return nil
-		} else if err := kerr.ErrorForCode(answer.ErrorCode); !errors.Is(err, kerr.NotLeaderForPartition) && !errors.Is(err, kerr.RequestTimedOut) {
+		} else if err := kerr.ErrorForCode(answer.ErrorCode); !slices.Contains([]error{kerr.NotLeaderForPartition, kerr.RequestTimedOut, kerr.KafkaStorageError}, err) {
 			return fmt.Errorf("%w: %s", err, *answer.ErrorMessage)
 		}
 	}

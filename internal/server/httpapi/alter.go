@@ -133,7 +133,7 @@ func (h *handler) patchTable(w http.ResponseWriter, r *http.Request) error {
 		case request.Publish != nil:
 			return h.planPublishing(r.Context(), request.Publish, s)
 		case request.SortBy != nil:
-			return h.planSorting(r.Context(), request.SortBy, &s.Root)
+			return h.planSorting(request.SortBy, &s.Root)
 		case request.Rescue != nil:
 			return planRescue(request.Rescue, &s.Root)
 		}
@@ -182,9 +182,31 @@ func (h *handler) undropTable(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
+	if err := h.settleDrop(r); err != nil {
+		return err
+	}
 	return h.alterAndDescribe(w, r, h.lastDropped, func(s *table.Snapshot) (table.Change, error) {
 		return h.name(r, cmp.Or(request.Name, s.Root.Name))(s)
 	})
+}
+
+// settleDrop is for an undrop that finds no dropped table. The drop that it is to undo may still wait in a node, and must not land
+// after the 404. A request about the live table that changes nothing waits for that drop, or stops it.
+func (h *handler) settleDrop(r *http.Request) error {
+	if table.StartOf(r.Context()).Revision == 0 {
+		return nil
+	}
+	if _, err := h.lastDropped(r); !errors.Is(err, table.ErrNotFound) {
+		return nil // The undrop looks for itself.
+	}
+	by, err := h.tokenName(r)
+	if err == nil {
+		_, err = h.alterer.Alter(r.Context(), by, func() (table.Snapshot, error) { return h.byName(r) }, alter.Nothing)
+	}
+	if errors.Is(err, table.ErrNotFound) {
+		return nil
+	}
+	return err
 }
 
 // columnChange plans a change of the column in the request's path. If it has to plan again, that
@@ -230,7 +252,15 @@ func (h *handler) patchColumn(w http.ResponseWriter, r *http.Request) error {
 	}))
 }
 
+// keepCopiesParameter lets a delete or a column's drop go on although the values may stay elsewhere. See table.CopiesError.
+const keepCopiesParameter = "keep_copies"
+
 func (h *handler) dropColumn(w http.ResponseWriter, r *http.Request) error {
+	if p := parseParameters(r); p.flag(keepCopiesParameter) && p.err == nil {
+		r = r.WithContext(alter.KeepingCopies(r.Context()))
+	} else if p.err != nil {
+		return p.err
+	}
 	_, err := h.alter(r, h.byName, columnChange(r, func(table.Column) table.Change { return table.Change{Kind: table.DropColumn} }))
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)

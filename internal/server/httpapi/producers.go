@@ -55,13 +55,18 @@ func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	holder, err := h.Auth.Identify(bearer(r))
+	if err != nil {
+		return err
+	}
 	w.Header().Set(generationHeader, scan.GenerationOf(&snap).String())
 	sendJSON(w, http.StatusOK, jsonType, struct {
 		shape
 		Version  uint64   `json:"version"`
 		Inferred []string `json:"inferred,omitempty"`
 		Landed   *bool    `json:"landed,omitempty"`
-	}{shapeOf(&snap.Root), snap.Head.Version, snap.Root.Inferred(), landed})
+		Producer string   `json:"producer,omitempty"`
+	}{shapeOf(&snap.Root), snap.Head.Version, snap.Root.Inferred(), landed, holder.Producer})
 	return nil
 }
 
@@ -70,11 +75,6 @@ func (h *handler) landed(r *http.Request, snap *table.Snapshot) (*bool, error) {
 	name, err := h.scopedName(r)
 	if err != nil || name == (table.Name{}) {
 		return nil, err
-	}
-	if r.Header["Turntable-Producer"] != nil && r.Header[seriesHeader] != nil { // The answer tells a client that it may use such a name.
-		if err := h.needFormat(r.Context(), "a series with a producer", formatProducerSeries); err != nil {
-			return nil, err
-		}
 	}
 	var taken bool
 	err = h.asWrite(r, maxNameSize, func() (err error) {

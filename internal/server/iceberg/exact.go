@@ -6,7 +6,6 @@ import (
 	"hash/maphash"
 	"iter"
 	"net/http"
-	"strings"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -145,8 +144,8 @@ func (s *rowSum) add(ctx context.Context, seed maphash.Seed, columns table.Schem
 		}
 		var values uint64
 		for i, c := range columns {
-			// A node fills the reserved columns anew for each attempt.
-			if v := &b.Columns[i]; !v.IsNull(row) && !strings.HasPrefix(c.Name, "_turntable_") {
+			// A node fills some columns anew for each attempt.
+			if v := &b.Columns[i]; !v.IsNull(row) && !c.IsFilled() {
 				hash.Reset()
 				text = spill(v.StreamJSON(rows.AppendString(text, []byte(c.Name)), row, spill))
 				values += hash.Sum64()

@@ -59,17 +59,6 @@ func TestAMicroBatchIsLookedForInTheTablesThatHadItsTablesName(t *testing.T) {
 	}
 }
 
-func TestAMicroBatchKeepsItsOldDigestUntilTheUpgradeIsFinished(t *testing.T) {
-	e := newEngine(t)
-	y, name := e.microBatch()
-	for format, want := range map[table.Format]uint64{FormatCountedBatches - 1: uncountedDigest(name), FormatCountedBatches: y.microBatchDigest(name)} {
-		y.cfg.Format = func() table.Format { return format }
-		if got := y.write(y.request.Context(), &e.snap).Digest; got != want {
-			t.Errorf("format %d: the digest is %x, want %x", format, got, want)
-		}
-	}
-}
-
 func TestAMicroBatchIsNoRepeatUntilItsRowsHaveBeenCompared(t *testing.T) {
 	for _, c := range []struct {
 		landed  int64 // rows, where the repeat has 2

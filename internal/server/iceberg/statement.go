@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/iceberg/rebase"
@@ -70,9 +71,7 @@ func (st *statement) parent() int64 { return *cmp.Or(st.Snapshots[0].Parent, new
 func (y *try) write(ctx context.Context, t *table.Snapshot) write.Write {
 	w := y.name().write(ctx, t)
 	if name, isMicroBatch := y.microBatch(); isMicroBatch {
-		if w.Name, w.Digest = name, uncountedDigest(name); y.allows(FormatCountedBatches) {
-			w.Digest = y.microBatchDigest(name)
-		}
+		w.Name, w.Digest = name, y.microBatchDigest(name)
 	} else if y.fills() {
 		w.Name = table.ProducerKey("", fmt.Sprint(fillPrefix, y.parent()))
 	}
@@ -288,7 +287,7 @@ func (y *try) parentOf(ctx context.Context, t *table.Snapshot) (_ rebase.Commit,
 	c := rebase.Commit{
 		Store: y.cfg.Statements.Store, IDs: y.cfg.Statements.IDs, SortedIDs: y.cfg.SortedIDs, Bucket: y.url(""), Table: t.ID,
 		Staging: y.stagingPrefix(ctx, t.ID), List: y.last().ManifestList, Steps: y.steps(), Refreshes: y.last().isJavas(),
-		Sparks: y.has((*snapshotMetadata).isSparks),
+		Sparks: y.has((*snapshotMetadata).isSparks), Stamp: rows.Stamp(callerOf(ctx).Name, time.Now()),
 	}
 	name := y.folder
 	if y.table != t.ID || !viewName.MatchString(name) {

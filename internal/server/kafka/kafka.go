@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/consume"
@@ -45,7 +46,7 @@ type Writes interface {
 	Submit(*write.Write) write.Outcome
 	FormerTables(ctx context.Context, w *write.Write, since table.Epoch) ([]table.ID, error)
 	Landing(ctx context.Context, w write.Write, former []table.ID) (version, head uint64, err error)
-	CheckNotLost(ctx context.Context, w *write.Write, since table.Epoch, made time.Time, epochLength time.Duration) error
+	CheckNotLost(ctx context.Context, w *write.Write, since table.Epoch) error
 	StreamEnd(ctx context.Context, w *write.Write, former []table.ID) (end table.Place, found bool, err error)
 	Status() *member.Status
 }
@@ -67,7 +68,6 @@ type Config struct {
 	Auth     auth.Authorizer
 	Topics   *topics.Service
 	Logs     *consume.Logs
-	Reader   Reader
 	Registry *registry.Client // optional
 	// Groups and Directory serve consumer groups.
 	Groups    *coordinator.Service
@@ -88,12 +88,11 @@ type Config struct {
 	// Secret, if set, returns the key that ties producer ids to tokens. It is the same on all nodes.
 	Secret func(context.Context) ([]byte, error)
 
-	EpochLength time.Duration
-	MaxBody     int64                 // of a batch, compressed or not
-	Clock       func() time.Time      // stamps rejects; optional
-	Refusals    *refusals.Log         // optional
-	Registerer  prometheus.Registerer // optional
-	Log         *slog.Logger          // optional
+	MaxBody    int64                 // of a batch, compressed or not
+	Clock      func() time.Time      // stamps rejects; optional
+	Refusals   *refusals.Log         // optional
+	Registerer prometheus.Registerer // optional
+	Log        *slog.Logger          // optional
 }
 
 // catalogWait leaves time to answer within the 5 s that a cut-off node has.
@@ -109,14 +108,13 @@ type Server struct {
 	joins        joins
 	keeping      keeping
 	reservations reservations
-	moves        moveWaits
-	snapshots    *lru.Cache[snapshotKey, *seenSnapshot]
+	transactions *lru.Cache[table.Name, framed.Transaction]
 	untold       *lru.Cache[writeKey, *begun]
 	listing      limit.Fresh[struct{}, []string]
 	batches      *prometheus.CounterVec
 
-	fetchedBytes, outOfRange, failedReads prometheus.Counter
-	readWarnings                          rate.Sometimes
+	fetchedBytes, outOfRange, failedReads, unfit prometheus.Counter
+	readWarnings                                 rate.Sometimes
 
 	remembered  atomic.Int64 // streams, by all connections
 	connections atomic.Int64
@@ -129,13 +127,14 @@ func New(c Config) *Server {
 		c.Clock = time.Now
 	}
 	s := &Server{
-		Config: c, ids: producerIDs{catalog: c.Catalog}, moves: newMoveWaits(), snapshots: newSeenSnapshots(),
+		Config: c, ids: producerIDs{catalog: c.Catalog}, transactions: newTransactions(),
 		untold:  lru.New[writeKey, *begun](lru.Config{Bytes: untoldCacheBytes, MaxIdle: untoldFor}),
 		batches: metric.Counters(c.Registerer, "turntable_kafka_batches_total", "Batches from Kafka producers, by the error code that they were answered with.", "code"),
 	}
 	s.fetchedBytes = metric.Counter(c.Registerer, "turntable_kafka_fetched_bytes_total", "Records sent to Kafka consumers.")
 	s.outOfRange = metric.Counter(c.Registerer, "turntable_kafka_offset_out_of_range_total", "Fetches of a partition at an offset whose records have expired, or that was never given out.")
 	s.failedReads = metric.Counter(c.Registerer, "turntable_kafka_failed_reads_total", "Requests about a partition that a consumer was told to try again.")
+	s.unfit = metric.Counter(c.Registerer, "turntable_kafka_unfit_records_total", "Kafka records that were kept as bytes, but could fill no ordinary column. Tombstones don't count.")
 	s.readWarnings.Interval = 10 * time.Second
 	s.joins.roster.Store(new(roster))
 	s.joins.absentAt.Store(new(time.Now()))

@@ -72,7 +72,7 @@ type parsing struct {
 	shift     int64
 	charge    *admission.Write
 	name      table.Name
-	isAhead   bool // see prepared
+	source    table.Source // of its rows, if they are Debezium's events
 	// makesDo says that the table can't evolve now, so the records that it does not fit become rejects.
 	makesDo bool
 }
@@ -101,7 +101,6 @@ func (c *conn) prepare(topic string, partition int32, name table.Name, records *
 		w.Write, err = p.fit()
 	}
 	w.Digest, w.jumps, w.shift = c.digestOf(p.list, records), p.jumps, p.shift
-	w.isAhead = p.isAhead
 	return w, err
 }
 
@@ -133,8 +132,8 @@ func (p *parsing) fit() (write.Write, error) {
 	lacks := errors.Is(err, errOutgrown) || errors.Is(err, table.ErrNotFound)
 	if errors.Is(err, table.ErrTooManyKeys) {
 		return w, errTooManyKeys
-	} else if errors.Is(err, errNoKey) {
-		return w, cmp.Or(p.Topics.Refresh(ctx), err)
+	} else if err != nil && !lacks && route.Debezium {
+		return w, p.refusalOfEvents(ctx, &route, err)
 	} else if err != nil && !lacks {
 		return w, err
 	}
@@ -146,10 +145,12 @@ func (p *parsing) fit() (write.Write, error) {
 	switch now, routeErr := p.Topics.RouteAt(ctx, p.topic, w.Table, w.Generation); {
 	case routeErr != nil:
 		return w, routeErr
-	case now.Table != route.Table || now.Evolve != route.Evolve || now.Debezium != route.Debezium:
+	case !now.TakesSame(&route):
 		return w, errMoved
 	case !lacks || !route.Evolve, route.Debezium && !errors.Is(err, errOutgrown): // Events can't make a keyed table.
-		w.Former, p.shift = now.Former, now.Shift
+		if w.Former, p.shift = now.Former, now.Shift; err == nil && p.source != "" {
+			err = p.Topics.NoteProducer(ctx, p.topic, p.source)
+		}
 		return w, err
 	}
 	err = p.Topics.Evolve(ctx, p.sender, route.Table, &p.needs)
@@ -166,7 +167,7 @@ func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error
 	if p.needs.Rescue = false; evolves && !p.needs.MetBy(root) {
 		return rows.File{}, errOutgrown
 	}
-	read, err := p.reader(root, route.Debezium)
+	read, err := p.reader(root, route)
 	if err != nil {
 		return rows.File{}, err
 	}
@@ -175,22 +176,18 @@ func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error
 		return rows.File{}, err
 	}
 	defer done()
-	// A batch that failed for a bad record would make its producer lose or double good ones.
-	options := []rows.Option{rows.Divert(p.sender, p.Clock()), rows.WithIntake(root.Intake)}
+	options := []rows.Option{rows.WithIntake(root.Intake), rows.Stamp(p.sender, p.Clock())}
+	if !route.Debezium { // A batch that failed for a bad record would make its producer lose or double good ones.
+		options = append(options, rows.Divert(p.sender, p.Clock()))
+	}
 	if root.IsFull() {
 		options = append(options, rows.OnlyRemovals)
 	}
 	out := rows.NewRecords(root.Schema, options...)
-	format, values := p.Writes.Status().View.Format, p.list.values
-	out.SplitLines = format.Allows(table.FormatHistories)
-	if format.Allows(table.FormatKafkaColumns) {
-		out.KeepKafka(table.PartitionNumbered(p.partition))
-		values = p.list.valuesFor(out, p.batch.FirstTimestamp)
-	}
-	if format.Allows(table.FormatNotes) {
-		out.TrustNotes()
-	}
-	file, err := read(out, values)
+	out.SplitLines = true
+	out.KeepKafka(table.PartitionNumbered(p.partition))
+	out.TrustNotes()
+	file, err := read(out, p.list.valuesFor(out, p.batch.FirstTimestamp))
 	if p.needs.Rescue = file.UnknownNames; evolves && p.needs.Rescue && !p.needs.MetBy(root) {
 		return rows.File{}, errOutgrown
 	}

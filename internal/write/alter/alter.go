@@ -128,6 +128,9 @@ func (a Alterer) prepare(ctx context.Context, by string, before *table.Root, see
 	if err != nil || change.Kind == 0 {
 		return change, table.Root{}, err
 	}
+	if change.Kind == table.AddColumn && change.Column.IsFilled() {
+		change = Edit(before, []table.Change{change}) // That ends the generation, so no write can land later with the column unfilled.
+	}
 	change.By, change.Generation = by, before.Generation
 	// With OldName, the nodes are told of a change before it is acknowledged. That spares a Kafka
 	// producer the error for a batch in which an added column's values had been rescued.
@@ -135,6 +138,9 @@ func (a Alterer) prepare(ctx context.Context, by string, before *table.Root, see
 		change.OldName = before.Name
 	}
 	root, err := a.try(ctx, before, change)
+	if err == nil {
+		err = checkCopies(ctx, *seen, &change, root)
+	}
 	return change, root, err
 }
 
@@ -203,16 +209,12 @@ func (a Alterer) Created(ctx context.Context, name string) error {
 
 // try returns the root after a change. The holder checks again; this spares it the requests that are plainly wrong, and says why.
 func (a Alterer) try(ctx context.Context, before *table.Root, change table.Change) (table.Root, error) {
-	for _, step := range change.Steps() {
-		if slices.Contains([]table.Kind{table.AddColumn, table.RenameColumn}, step.Kind) {
-			if err := table.CheckColumnName(step.Column.Name); err != nil {
-				return table.Root{}, err
-			}
-		}
-		if step.Loosens() {
-			if err := a.Catalog.RequireFormat(ctx, table.FormatLoosening, "widenings that make a field optional"); err != nil {
-				return table.Root{}, err
-			}
+	if err := change.CheckColumnNames(); err != nil {
+		return table.Root{}, err
+	}
+	if slices.ContainsFunc(change.Steps(), table.Change.Loosens) {
+		if err := a.Catalog.RequireFormat(ctx, table.FormatLoosening, "widenings that make a field optional"); err != nil {
+			return table.Root{}, err
 		}
 	}
 	root, err := before.Apply(change)
@@ -220,7 +222,7 @@ func (a Alterer) try(ctx context.Context, before *table.Root, change table.Chang
 		return root, ErrColumnExists
 	}
 	if err == nil {
-		err = root.Schema.CheckLoose(before.Schema)
+		err = cmp.Or(root.CheckFilled(), root.Schema.CheckLoose(before.Schema))
 	}
 	if err == nil && before.Schema.CheckTwins() == nil {
 		err = root.Schema.CheckTwins()
@@ -242,6 +244,9 @@ func (a Alterer) try(ctx context.Context, before *table.Root, change table.Chang
 func Edit(root *table.Root, steps []table.Change) table.Change {
 	return table.Change{Kind: table.EditTable, Edit: &table.Edit{Steps: steps, Annotations: root.Annotations, Former: root.Annotations}}
 }
+
+// Nothing is the Plan of a request that only settles the earlier ones.
+func Nothing(*table.Snapshot) (table.Change, error) { return table.Change{}, nil }
 
 // Drop is the Plan that drops a table.
 func Drop(s *table.Snapshot) (table.Change, error) {
@@ -278,11 +283,6 @@ func (a Alterer) Name(ctx context.Context, name string, mayAdminister func(name 
 			return change, nil
 		}
 		change.Renumbering, err = a.arrival(ctx, s, change.Name)
-		if free == 0 && change.Renumbering != nil { // The name has given out no offset, or the cluster's offsets can't jump yet.
-			if err = a.Catalog.RequireFormat(ctx, table.FormatChecked, "marks"); errors.Is(err, table.ErrInvalid) {
-				change.Renumbering, err = nil, nil
-			}
-		}
 		return change, err
 	}
 }
