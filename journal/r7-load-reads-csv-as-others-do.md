@@ -7,7 +7,7 @@
 | option for a first row of words, `1.200` between commas, and a quoted line break | why, or why not |
 | --- | --- |
 | Ask for a flag each time. | It was built once for the first two. Nearly every file of text has a header of words, and prices often have three decimals, so ordinary files would stop. |
-| Guess better. | The check for ditto marks had been mended three times, and still missed an empty line, a short row and a later inch mark. A real address of two lines looks like two rows. |
+| Guess better. | The check for ditto marks had been mended twice, and still missed an empty line, a short row and a later inch mark. A real address of two lines looks like two rows. |
 | **Take the format's meaning.** | Chosen. |
 
 We gave DuckDB and Python's `csv` each of those files. Both found just the columns and values that `load` does, in all seven. `holds-load-reads-csv-as-duckdb-and-python-do` keeps comparing them, and the reference says what each file means.

@@ -27,7 +27,7 @@ func (s Schema) CheckLoose(before Schema) error {
 }
 
 // Loosens reports whether c is a widening that makes all of a column's loose fields optional.
-func (c Change) Loosens() bool {
+func (c *Change) Loosens() bool {
 	return c.Kind == WidenColumn && !c.Was.Type.WidensTo(c.Column.Type) && Schema{c.Was}.Loosened()[0].Type.WidensTo(c.Column.Type)
 }
 

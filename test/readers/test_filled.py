@@ -21,7 +21,7 @@ def site(tmp_path_factory):
 
 @pytest.mark.parametrize("kind", writers.ALL)
 def test_an_engine_stamps_the_rows_that_it_changes_and_no_others(site, kind):
-    name, node = new_table(site, [(n, 0, n) for n in range(4)], writers.COLUMNS + FILLED, writers.SNAPSHOT)
+    name, node = new_table(site, [(n, 0, n) for n in range(4)], writers.COLUMNS + FILLED, writers.SNAPSHOT | writers.updatable_by(kind))
     writer = kind(site, site.urls[0])
 
     def stamps():

@@ -212,7 +212,7 @@ func (a Alterer) try(ctx context.Context, before *table.Root, change table.Chang
 	if err := change.CheckColumnNames(); err != nil {
 		return table.Root{}, err
 	}
-	if slices.ContainsFunc(change.Steps(), table.Change.Loosens) {
+	if slices.ContainsFunc(change.Steps(), func(step table.Change) bool { return step.Loosens() }) {
 		if err := a.Catalog.RequireFormat(ctx, table.FormatLoosening, "widenings that make a field optional"); err != nil {
 			return table.Root{}, err
 		}

@@ -4,7 +4,7 @@ A job upserts parcels per depot and day: it corrects three days that came over H
 A node that guessed which commits are upserts answered 400 however often it was run."""
 import random
 
-from _engines_common import arrow, allow_overwrites, attempt, pyiceberg
+from _engines_common import allow_overwrites, arrow, attempt, pyiceberg
 from harness import Cluster, expect, main
 
 
