@@ -255,7 +255,7 @@ func (j *judge) onChange(w *waiting) ruling {
 }
 
 // onRemoval leaves out of a delete or an expiry the rows that others have taken since its origin looked.
-// An update takes all its rows or none, so it goes back to its origin, which finds that they are gone.
+// An update takes all its rows or none, so it goes back to its origin, which finds that they are gone. So does a removal with tombstones.
 func (j *judge) onRemoval(w *waiting) ruling {
 	if r := j.onChange(w); r.action != admit {
 		return r
@@ -273,7 +273,7 @@ func (j *judge) onRemoval(w *waiting) ruling {
 		return r
 	}
 	taken, known := j.index.removals.taken(asked.Rows, asked.Seen)
-	pending, whole := asked.Rows.And(j.removing), w.Change.Kind == table.Update || asked.Coarse
+	pending, whole := asked.Rows.And(j.removing), w.Change.Kind == table.Update || asked.Coarse || len(w.Parts) > 0
 	switch {
 	case !asked.Rows.IsEmpty() && !known || whole && !taken.IsEmpty():
 		return refuse(Outdated)
@@ -303,12 +303,19 @@ func (j *judge) onRemoval(w *waiting) ruling {
 func (j *judge) onNewRows(w *waiting) ruling {
 	switch asked := w.Change.Removal; {
 	case w.Change.Kind != table.Delete && !w.ByConditions:
-	case w.ByConditions && w.SearchedBelow != j.head.Of(asked.Content).NextRow || j.index.removals.replaced(asked.Rows, asked.Seen):
+	case w.ByConditions && !j.hasSearchedAll(w) || j.index.removals.replaced(asked.Rows, asked.Seen):
 		return refuse(Outdated)
 	case w.ByConditions && j.updating || !asked.Rows.And(j.replacing).IsEmpty():
 		return ruling{action: postpone}
 	}
 	return ruling{}
+}
+
+func (j *judge) hasSearchedAll(w *waiting) bool {
+	if content := w.Change.Removal.Content; content != table.OfRows {
+		return w.SearchedBelow == j.head.Of(content).NextRow
+	}
+	return j.index.removals.onlyTombstones(w.SearchedBelow, j.head.NextRow)
 }
 
 func removalBytes(r *table.Removal) int { return len(r.Rows.Bytes()) + len(r.Except.Bytes()) }
