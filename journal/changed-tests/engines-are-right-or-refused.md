@@ -11,7 +11,7 @@
 
 **PyIceberg's upserts and updates of depots' rows.** These set `turntable.allow-overwrite`, and are otherwise the same. Where a test has one table for each engine, only PyIceberg's gets it.
 
-- The cases `pyiceberg-upsert-by-two-columns-is-refused`, `pyiceberg-upsert-with-an-unchanged-row-is-refused`, `holds-commits-across-retention-erasure-and-renames`, and `pyiceberg-upsert-of-a-transactions-own-row-is-refused`, which now holds and also checks its rows.
+- The cases `pyiceberg-upsert-by-two-columns-is-refused`, `pyiceberg-upsert-with-an-unchanged-row-is-refused`, `pyiceberg-transaction-rewrites-the-rows-that-it-spares`, `holds-commits-across-retention-erasure-and-renames`, and `pyiceberg-upsert-of-a-transactions-own-row-is-refused`, which now holds and also checks its rows.
 - `test_a_transaction_of_upserts_lands_though_they_rewrite_each_other`, `test_an_upsert_on_two_columns_replaces_depots_rows`, `test_of_two_merges_of_one_new_key_one_is_refused`, the update of `test_pyiceberg_lands_beside_rows_that_cannot_match`, `test_statements_that_must_end_differently_make_the_same_commit`,
   `test_two_updates_of_one_row_conflict_and_two_deletes_do_not`, `test_a_lost_reply_lands_the_commit_once`, `test_positions_in_a_live_copy_lead_to_the_right_rows`, `test_rows_that_a_statement_spares_keep_their_keys` and `test_an_engine_stamps_the_rows_that_it_changes_and_no_others`.
 - `test_an_overwrite_of_a_part_takes_no_depots_row_that_it_may_have_missed` let one of its four overwrites land. It demands that all are refused, and that all land with the property.

@@ -71,8 +71,8 @@ var errOverwriteOfAll = table.Invalidf("this statement replaces every row of a t
 	"To empty the table, delete its rows over HTTP, or set Spark up as docs/engines.md says, since its TRUNCATE otherwise looks like an overwrite", allowOverwrite)
 
 var errOverwriteOfPart = table.Invalidf("this statement replaces rows that were written over HTTP or by Kafka producers, and would lose any that have arrived "+
-	"since its source was read. Nothing has been changed. Use UPDATE or MERGE, or delete and insert in two commits. "+
-	"PyIceberg's upsert looks like an overwrite, and in a keyed table an append does its job. To allow it, set the table property %s=true", allowOverwrite)
+	"since its source was read. Nothing has been changed. To allow it, set the table property %s=true. "+
+	"Or use UPDATE or MERGE, or delete and insert in two commits. PyIceberg's upsert looks like an overwrite, and in a keyed table an append does its job", allowOverwrite)
 
 func allowsOverwrite(t *table.Snapshot) bool {
 	return t.Root.Annotations.Properties[allowOverwrite] == "true"

@@ -11,6 +11,7 @@ from harness import *
 def play(cluster, table, delete_first):
     """Returns the rows that the transaction has spared, and the ids that an incremental read and a read with `after` then get."""
     cluster.create(table, id="long", items="list<struct<grams:long>>")
+    allow_overwrites(cluster, table)
     for ids in ([1, 2, 3], [4]):
         version = cluster.append(table, [{"id": n} for n in ids]).ok().json()["version"]
         loaded = pyiceberg(cluster).load_table(f"default.{table}")
