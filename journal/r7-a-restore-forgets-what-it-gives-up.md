@@ -24,6 +24,7 @@ The restore had also said to send the last 11 s again, while 588 lost writes wer
 **A wrong turn.** The first version preferred any state with all its names among those that reach equally far. `TestARestoreThatWasCutShortHasGivenUpNothing` showed that this gave up rows of sound data files for the sake of their names, whenever their packs had been collected. Making the segments again from the log costs neither.
 
 **What can't be forgotten.** A run has only hashes, and its spans can't be made from those. So if the history is lost too, the entries get random digests, and a repeat gets 422, which is true.
+The reverse has a limit too. One copy lacked a manifest for good, while garbage collection had already taken the log of its time. Its rows were kept without their names, the restore said so, and sending them again doubled them. That takes a lag of minutes.
 A Kafka batch before one that survived is refused, since landing it would break its partition's order and move the stream's end back.
 
 **The time to send again** was the newest marker's, less 10 s. It is now the earliest of that, a version from the last part of the log before its first hole, and each loss's own time.
