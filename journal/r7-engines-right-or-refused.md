@@ -40,5 +40,5 @@ So at format 7 a widening may drop the `not null`. Until someone does that, PyIc
 
 Streams with random values need a property after a crash, upserts of depots' rows need one always, and changelogs and some definitions are refused. Nothing was timed.
 
-**The tests.** `TestOnlyTheSameRowsHaveTheSameSum`, `TestAMicroBatchIsNoRepeatUntilItsRowsHaveBeenCompared` and `test_sinks.py`; `test_an_overwrite_of_a_part_that_was_read_as_empty_loses_no_row`;
+**The tests.** `TestOnlyTheSameRowsHaveTheSameSum`, `TestAMicroBatchIsNoRepeatUntilItsRowsHaveBeenCompared`, `test_sinks.py` and the case `holds-a-repeated-micro-batch-is-compared-or-refused`; `test_an_overwrite_of_a_part_that_was_read_as_empty_loses_no_row`;
 `test_every_changelog_is_refused_and_an_incremental_read_has_its_rows`; and the cases `pyiceberg-is-told-that-a-required-field-became-optional` and `pyiceberg-delete-removes-rows-whose-struct-is-null`.
