@@ -97,8 +97,7 @@ func TestATombstoneRemovesItsRowOrIsRefused(t *testing.T) {
 		apart, together, c := fmt.Sprint("apart", i), fmt.Sprint("together", i), s.connect(0)
 		t.Logf("%+q", x.key)
 		s.createKeyed(apart, x.kind)
-		c.send(keyedBatch(apart, other, other, x.key, own)).expect(ok)
-		c.send(keyedBatch(apart, x.key, "")).expect(answer)
+		c.send(keyedBatch(apart, other, other, x.key, own), keyedBatch(apart, x.key, "")).expect(ok, answer)
 		s.expectText("/v1/tables/"+apart+"/rows", left)
 		s.expectText("/v1/tables/"+apart+"/rejects", "")
 

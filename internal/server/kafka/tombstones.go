@@ -50,6 +50,9 @@ func (p *parsing) checkPlainKeys(root *table.Root, file *rows.File, plainKeys []
 	} else if err := keys.add(own, len(columns)-1); err != nil {
 		return err
 	}
+	if !p.awaitEarlier() {
+		return fmt.Errorf("%w: the connection's earlier batches have not landed", errKeysUnread)
+	}
 	for some := range slices.Chunk(slices.Collect(maps.Keys(keys)), rows.MaxListed) {
 		if err := p.checkStoredKeys(root.Name, columns, some, keys); errors.Is(err, framed.ErrTombstone) {
 			return err
@@ -58,6 +61,27 @@ func (p *parsing) checkPlainKeys(root *table.Root, file *rows.File, plainKeys []
 		}
 	}
 	return nil
+}
+
+// awaitEarlier reports whether the batches of the connection's earlier requests have ended in time, since the rows may be in those.
+// A request has only one batch for each partition.
+func (c *conn) awaitEarlier() bool {
+	var earlier []*batch
+	c.mu.Lock()
+	for _, r := range c.replies {
+		earlier = append(earlier, r.batches...)
+	}
+	c.mu.Unlock()
+	ctx, cancel := context.WithTimeout(c.ctx, catalogWait)
+	defer cancel()
+	for _, b := range earlier {
+		select {
+		case <-b.done:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 // checkStoredKeys reads the table's key and the Kafka key, which are the columns, of the rows that came with some Kafka keys.
