@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 func TestWhatCanRemoveRowsOrValuesNeedsTheGeneration(t *testing.T) {
@@ -36,5 +39,26 @@ func TestWhatCanRemoveRowsOrValuesNeedsTheGeneration(t *testing.T) {
 		if got := caller.Call(method, path, body, "Turntable-Generation", shown); got.Status/100 != 2 {
 			t.Errorf("%s with the header that was shown got %v", request, got)
 		}
+	}
+}
+
+// The test stands in for a node that has paused with a drop, after leaving its intent.
+func TestAnUndropThatFindsNothingStopsADropThatWaits(t *testing.T) {
+	s := start(t)
+	s.create("t")
+	paused := must(catalog.Open(catalog.Config{Endpoints: s.Info().Catalog.Endpoints, TLS: s.Trust().ClientTLS()}))
+	defer paused.Close()
+	found := must(paused.Read(t.Context(), "t", catalog.NoTail))
+	began := table.WithStart(t.Context(), table.Start{Revision: paused.StartRevision()})
+	if !must(paused.Intend(began, &found, catalog.Precedence{})).Latest {
+		t.Fatal("the drop has left no intent")
+	}
+
+	revision := s.Caller("node-1", time.Minute).Expect(t, http.StatusOK, http.MethodGet, "/v1/cluster", "").Header.Get("Turntable-Revision")
+	if got := s.bare(http.MethodPost, "/v1/tables/t/undrop", "", "Turntable-Revision", revision); got.Code != "table_not_found" {
+		t.Errorf("the undrop got %+v", got)
+	}
+	if now := must(paused.Read(t.Context(), "t", catalog.NoTail)); now.Root.Generation == found.Root.Generation {
+		t.Error("the table is still in the generation in which the drop can land")
 	}
 }
