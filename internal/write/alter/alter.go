@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -214,12 +215,17 @@ func (a Alterer) try(ctx context.Context, before *table.Root, change table.Chang
 	if err := change.CheckColumnNames(); err != nil {
 		return table.Root{}, err
 	}
+	if slices.ContainsFunc(change.Steps(), func(step table.Change) bool { return step.Loosens() }) {
+		if err := a.Catalog.RequireFormat(ctx, table.FormatLoosening, "widenings that make a field optional"); err != nil {
+			return table.Root{}, err
+		}
+	}
 	root, err := before.Apply(change)
 	if errors.Is(err, table.ErrExists) {
 		return root, ErrColumnExists
 	}
 	if err == nil {
-		err = root.CheckFilled()
+		err = cmp.Or(root.CheckFilled(), root.Schema.CheckLoose(before.Schema))
 	}
 	if err == nil && before.Schema.CheckTwins() == nil {
 		err = root.Schema.CheckTwins()
