@@ -9,10 +9,10 @@ import (
 
 var errNoGraveKey = errors.New("only a node can tell which keys a table has removed")
 
-// secretOf returns the secret of the graves in a run that stores this one.
-// If a restore has lost their table.GraveKey, the secret matches none of them, so their keys are forgotten.
-func (s *Scanner) secretOf(ctx context.Context, stored table.GraveSecret) (table.GraveSecret, error) {
-	if !stored.IsSalt() {
+// secretOf returns the secret of a run's graves. If a restore has lost their table.GraveKey, it matches none of them, so their keys are forgotten.
+func (s *Scanner) secretOf(ctx context.Context, run table.Graves) (table.GraveSecret, error) {
+	stored := run.Secret()
+	if !stored.IsSalt() && !stored.IsSealed() {
 		return stored, nil
 	} else if s.graveKey == nil {
 		return stored, errNoGraveKey
@@ -20,6 +20,8 @@ func (s *Scanner) secretOf(ctx context.Context, stored table.GraveSecret) (table
 	key, _, err := s.graveKey(ctx)
 	if err != nil {
 		return stored, err
+	} else if stored.IsSealed() {
+		return key.SecretOfSealed(run), nil
 	}
 	secret, _ := key.Secret(stored)
 	return secret, nil
@@ -31,10 +33,10 @@ func (s *Scanner) nextSecret(ctx context.Context, last table.GraveSecret) (store
 		key, allowed, err := s.graveKey(ctx)
 		if err != nil {
 			return stored, secret, err
-		} else if _, fits := key.Secret(last); !fits && (allowed || last.IsSalt()) {
+		} else if _, fits := key.Secret(last); !fits && (allowed || last.IsSalt() || last.IsSealed()) {
 			stored = key.NewSalt()
 		}
 	}
-	secret, err := s.secretOf(ctx, stored)
+	secret, err := s.secretOf(ctx, stored[:])
 	return stored, secret, err
 }
