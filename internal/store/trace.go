@@ -56,7 +56,10 @@ func (s *S3) LastTrace(ctx context.Context, prefix string, except ...string) (ne
 		if o.Size == 0 || slices.Contains(except, o.Key) {
 			continue
 		}
-		if last, taken[o.Key] = o, s.Now().Add(-o.Age); youngest.Key == "" || o.Age <= youngest.Age {
+		if taken[o.Key] = s.Now().Add(-o.Age); o.Key > last.Key { // A directory bucket lists in no order.
+			last = o
+		}
+		if youngest.Key == "" || o.Age <= youngest.Age {
 			youngest = o
 		}
 	}

@@ -21,7 +21,7 @@ const noteEvery = 2 * time.Second
 // mainPrefix holds those notes. Each is named after the pack store's own address, so that it says nothing in a copy of that store.
 const mainPrefix = "main-store/"
 
-// dateKey says when the last of them was written. It comes after them in a listing, as store.S3.LastTrace needs.
+// dateKey says when the last of them was written. Its key sorts after theirs, as store.S3.LastTrace needs.
 const dateKey = mainPrefix + "~date"
 
 func addressOf(s *store.S3) string { return s.Endpoint() + " " + s.Location() }
