@@ -101,8 +101,13 @@ def restart(worker):
 
 def expect_equal(cluster, source, table, seconds=120):
     """For a table whose values Postgres and a read spell alike."""
-    wanted = json.loads(source.sql(f"select coalesce(json_agg(t order by id), '[]') from {table} t"))
+    wanted = {row["id"]: row for row in json.loads(source.sql(f"select coalesce(json_agg(t), '[]') from {table} t"))}
 
-    def got():
-        return sorted(cluster.rows(table), key=lambda row: row["id"])
-    expect(wait_until(lambda: got() == wanted, seconds, 0.5), f"{table} has {str(got())[:300]}, and the source {str(wanted)[:300]}")
+    def wrong():
+        got = {row["id"]: row for row in cluster.rows(table)}
+        return sorted(key for key in got.keys() | wanted.keys() if got.get(key) != wanted.get(key))
+    if not wait_until(lambda: not wrong(), seconds, 0.5):
+        print("refusals:", cluster.call("GET", "/v1/status").json()["refusals"])
+        print("Connect:", *(log.read_text()[:2000] for log in pathlib.Path(tempfile.gettempdir()).glob("*/log")))
+        print("changes:", *(str(row)[:60] + str(row)[-150:] for row in cluster.rows(table, f"?after=0&where=id.eq.{wrong()[0]}")[-5:]), sep="\n")
+        expect(False, f"{table} differs from the source in the keys {wrong()[:50]}")
