@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -130,6 +131,9 @@ func (a Alterer) prepare(ctx context.Context, by string, before *table.Root, see
 	if change.Kind == table.AddColumn && change.Column.IsFilled() {
 		change = Edit(before, []table.Change{change}) // That ends the generation, so no write can land later with the column unfilled.
 	}
+	if err := a.noteFormerRescue(ctx, before, &change); err != nil {
+		return change, table.Root{}, err
+	}
 	change.By, change.Generation = by, before.Generation
 	// With OldName, the nodes are told of a change before it is acknowledged. That spares a Kafka
 	// producer the error for a batch in which an added column's values had been rescued.
@@ -211,12 +215,17 @@ func (a Alterer) try(ctx context.Context, before *table.Root, change table.Chang
 	if err := change.CheckColumnNames(); err != nil {
 		return table.Root{}, err
 	}
+	if slices.ContainsFunc(change.Steps(), func(step table.Change) bool { return step.Loosens() }) {
+		if err := a.Catalog.RequireFormat(ctx, table.FormatLoosening, "widenings that make a field optional"); err != nil {
+			return table.Root{}, err
+		}
+	}
 	root, err := before.Apply(change)
 	if errors.Is(err, table.ErrExists) {
 		return root, ErrColumnExists
 	}
 	if err == nil {
-		err = root.CheckFilled()
+		err = cmp.Or(root.CheckFilled(), root.Schema.CheckLoose(before.Schema))
 	}
 	if err == nil && before.Schema.CheckTwins() == nil {
 		err = root.Schema.CheckTwins()
