@@ -58,3 +58,6 @@ From format 7 on, old sources rank lowest. That matters for a batch on partition
 
 **What is left.** A node that has not yet heard of format 7 writes an old source. If Connect moves to it in that moment, from a node that has, the event can lose. Stopping Connect for `finish-upgrade` rules that out.
 Postgres sends no truncate of one partition of a table that is published through its root.
+
+**A wrong guess.** The first form of `real-debezium-holds-through-a-rolling-upgrade` let `finish-upgrade` stop Connect, and failed in most runs with deleted rows that stayed. The new order looked guilty.
+But Connect was under a minute old, had saved no place, and took a second snapshot, so it never sent those deletes. The manual's setup now saves the place every second, and the case stops Connect as the changelog says.

@@ -8,11 +8,15 @@ An event that did not fit became a reject, which left one stale row in a table t
 | --- | --- |
 | Mend the three ways | Each earlier fix had brought the next bug, and none helps with the null. |
 | Make a reject of each such event | The stale row is a wrong answer. |
-| Refuse with an error that producers retry | The stream would go on by itself once a table is mended. But Connect would show a running task for ever, and most of these events can never land. |
-| **Refuse the batch for good** | Chosen. Connect stops, and its log has the setting to change. |
+| Refuse every such batch for good | Built first. Connect stops, and its log has the setting to change. But see below. |
+| **Do that, but have Postgres's events that only don't fit sent again** | Chosen. Connect goes on by itself once the table is altered. |
+
+**A stop lost rows.** One row of a `COPY` of 2,000 did not fit. After the column was widened and Connect restarted, 115 rows were missing.
+The rows of one page share a position in the log, and Debezium 3.1 resumes after the position that it has saved. That is [its own bug](https://github.com/debezium/debezium/pull/7531), but a stop for each new column would have made it common.
+The other refusals still stop Connect, since nearly all come at a mirror's start, or need a new copy anyway. The test is `real-debezium-loses-part-of-a-copy-after-a-refusal`.
 
 **A refusal alone is not enough.** A producer that is told of a failed batch starts a new epoch, and sends the batches behind it. So a topic of Debezium's takes only a producer's first epoch.
-Connect never goes on after a failed batch anyway. `real-debezium-mended-row-lacks-the-value-of-its-rejected-insert` shows that a restart then loses nothing, though Connect saves its place every 100 ms.
+Connect never goes on after a failed batch anyway.
 
 Those later refusals at first filled the status page, which has eight entries for a token, and hid the refusal that had caused them. They are no longer noted there.
 
@@ -32,4 +36,4 @@ Those later refusals at first filled the status page, which has eight entries fo
 **What no event shows.** A shift of rows that are equal but for their keys has the same events as one row that moves several times.
 Under the default identity, an update of the key sends the same events for a large `float8[]` as for a null one under `FULL`. The manual's setup rules out both, and nodes can't check that.
 
-**The cost.** Postgres logs each updated row twice. A column that is too narrow stops the whole connector, and not just one row.
+**The cost.** Postgres logs each updated row twice. A column that is too narrow holds up its table, and in the end the whole connector.

@@ -1,7 +1,7 @@
 # Debezium's tests under its contract
 
 Nodes now [refuse](../r7-debezium-sends-whole-rows.md) what they used to mend or keep as a reject, and take [one ordered stream](../r7-debezium-is-one-ordered-stream.md).
-Each history must end in the right rows, or in `INVALID_RECORD` with no change and no reject. No case was dropped. Sizes, waits and faults are as they were, unless this page says otherwise.
+Each history must end in the right rows, or in a refusal with no change and no reject. No case was dropped. Sizes, waits and faults are as they were, unless this page says otherwise.
 
 **Cases with real Debezium** now take Connect's settings from the manual, and call `send_whole_rows` where they relied on placeholders or on a topic for each partition.
 
@@ -11,7 +11,8 @@ Each history must end in the right rows, or in `INVALID_RECORD` with no change a
 | `truncate-leaves-a-partitioned-tables-snapshot` | The routed partitions must stop Connect and land nothing. The history then runs with the manual's setup. |
 | `truncate-after-a-rename-*`, `truncate-of-one-partition-*` | The second topic must be refused. The first then swaps topics, and the second uses a table for each partition. |
 | `restart-of-connect-*` | It kills Connect once the statement's first batch has landed, since no batch waits for a delete any more. |
-| `mended-row-*`, `value-that-does-not-fit-*` | Connect must stop, no later event may land, and a restart after the mending must bring every row. |
+| `mended-row-*`, `value-that-does-not-fit-*` | The event must be refused, no later one may land, and every row must come once the table is mended. |
+| `replayed-key-update-*` | It keeps Connect's default of a minute between saves, which its replay needs. |
 | `loses-rows-when-a-deferrable-*`, `deferred-replacement-*` | They also pass if Connect stops before a wrong removal. The first plays its control first, since nothing lands after a stop. |
 
 **Cases in `records`.**

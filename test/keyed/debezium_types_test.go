@@ -72,7 +72,7 @@ func TestDebeziumCopiesEachTypeRightOrIsRefused(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			s := start(t, up.Config{Nodes: 1}, orders)
 			port, sql := startPostgres(t)
-			refused, connectors := strings.Fields(test.refused), [][]string{nil} // A refusal stops its connector.
+			refused, connectors := strings.Fields(test.refused), [][]string{nil} // A refusal can hold up its connector.
 			for _, c := range copiedTypes {
 				if slices.Contains(refused, c.name) {
 					connectors = append(connectors, []string{c.name})
@@ -131,13 +131,15 @@ func (s *site) awaitCopy(name string, source []string) {
 	})
 }
 
-// awaitRefusal waits until the status page shows that a batch for a table has been refused for good. The reason is then a sentence, and not a code.
+// awaitRefusal waits until the status page shows that a batch for a table has been refused for one of its values.
 func (s *site) awaitRefusal(name string) {
-	type refusal struct{ Table, Reason string }
+	type refusal struct{ Table, Error string }
 	cluster.Eventually(s.t, patience, func() error {
 		var status struct{ Refusals []refusal }
 		s.must(json.Unmarshal([]byte(s.caller.Expect(s.t, http.StatusOK, http.MethodGet, "/v1/status", "").Body), &status))
-		if !slices.ContainsFunc(status.Refusals, func(r refusal) bool { return r.Table == name && strings.Contains(r.Reason, " ") }) {
+		if !slices.ContainsFunc(status.Refusals, func(r refusal) bool {
+			return r.Table == name && (strings.Contains(r.Error, `column "v"`) || strings.Contains(r.Error, "REPLICA IDENTITY"))
+		}) {
 			time.Sleep(100 * time.Millisecond)
 			return fmt.Errorf("%s is not among the refusals %v", name, status.Refusals)
 		}

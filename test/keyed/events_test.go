@@ -95,6 +95,12 @@ func (s *site) expectRefusal(err error, advice string) {
 	}
 }
 
+func (s *site) expectWait(err error, advice string) {
+	if s.t.Helper(); !errors.Is(err, kerr.NotEnoughReplicas) || !strings.Contains(err.Error(), advice) {
+		s.t.Errorf("got %v, and want to be told to try again, with %q", err, advice)
+	}
+}
+
 func (s *site) expectNoRejects() {
 	s.t.Helper()
 	if rejects := s.call(http.MethodGet, "/rejects", ""); rejects != "" {
@@ -117,11 +123,11 @@ func TestABatchWithAnEventThatIsNoWholeRowIsRefusedAndNothingPassesIt(t *testing
 	s := startEvents(t, orders)
 	s.newConnect().send(update(1, "large"))
 	for bad, advice := range map[string]string{
-		update(1, unavailable):                        "REPLICA IDENTITY FULL",
-		event("c", `"after":`+order(2, unavailable)):  "REPLICA IDENTITY FULL",
-		event("u", `"after":{"id":1,"note":null}`):    "REPLICA IDENTITY FULL",
-		event("c", `"after":{"id":1.5,"note":"x"}`):   `"id"`,
-		event("c", `"after":{"id":1,"unknown":true}`): "--evolve",
+		update(1, unavailable):                       "REPLICA IDENTITY FULL",
+		event("c", `"after":`+order(2, unavailable)): "REPLICA IDENTITY FULL",
+		event("u", `"after":{"id":1,"note":null}`):   "REPLICA IDENTITY FULL",
+		`{"op":"c","after":{"id":1.5,"note":"x"}}`:   `"id"`,
+		`{"op":"c","after":{"id":1,"unknown":true}}`: "--evolve",
 		"[": "none of Debezium's",
 	} {
 		c := s.newConnect()
@@ -129,19 +135,21 @@ func TestABatchWithAnEventThatIsNoWholeRowIsRefusedAndNothingPassesIt(t *testing
 		c.batch.Epoch, c.batch.Sequence = 1, 0 // as a producer goes on
 		s.expectRefusal(c.offer(update(9, "later")), "restart Connect")
 	}
+	c, wider := s.newConnect(), event("c", `"after":{"id":1,"unknown":true}`)
+	s.expectWait(c.offer(update(7, "before it"), wider), `no column "unknown"`)
 	s.expect("?after=0", order(1, "large"))
 	s.expectNoRejects()
 
 	s.call(http.MethodPost, "/columns", `{"name": "unknown", "type": "boolean"}`)
-	s.newConnect().send(event("c", `"after":{"id":1,"unknown":true}`))
-	s.expect("", `{"id":1,"note":null,"unknown":true}`)
+	c.send(update(7, "before it"), wider)
+	s.expect("?where=id.eq.1", `{"id":1,"note":null,"unknown":true}`)
 }
 
 func TestAFieldWithoutAColumnIsRescuedOnceTheTopicEvolvesButNeverAsAPlaceholder(t *testing.T) {
 	t.Parallel()
 	s := startEvents(t, `{"key": ["id"], "columns": [{"name": "id", "type": "long", "required": true}]}`)
 	c := s.newConnect()
-	s.expectRefusal(c.offer(update(1, "large")), "--evolve")
+	s.expectWait(c.offer(update(1, "large")), "--evolve")
 	s.caller.Expect(t, http.StatusOK, http.MethodPut, "/v1/topics/events", `{"table": "t", "envelope": "debezium", "evolve": true}`)
 	c.send(update(1, "large"))
 	s.expectRefusal(c.offer(update(1, unavailable)), "REPLICA IDENTITY FULL")
@@ -156,9 +164,9 @@ func TestEventsWithoutSchemasGoByTheColumnsTypes(t *testing.T) {
 		{"name": "any", "type": "decimal(9,3)"}, {"name": "at", "type": "timestamp"}, {"name": "ms", "type": "timestamptz", "unit": "ms"}, {"name": "doc", "type": "json"}]}`)
 	c := s.newConnect()
 	whole := event("r", `"after":{"day":19000,"price":-123.45,"any":{"scale":1,"value":"Dw=="},"at":1700000000000001,"ms":1700000000001,"doc":"{\"a\": 1}"}`)
-	s.expectRefusal(c.offer(whole), "give the column a unit")
+	s.expectWait(c.offer(whole), "give the column a unit")
 	s.call(http.MethodPatch, "/columns/at", `{"unit": "us"}`)
 	c.send(whole)
-	s.expectRefusal(c.offer(event("c", `"after":{"day":2,"price":"z8c="}`)), "schemas.enable=true") // That may have any scale.
+	s.expectWait(c.offer(event("c", `"after":{"day":2,"price":"z8c="}`)), "schemas.enable=true") // That may have any scale.
 	s.expect("", `{"day":"2022-01-08","price":"-123.45","any":"1.500","at":"2023-11-14T22:13:20.000001","ms":"2023-11-14T22:13:20.001000Z","doc":{"a":1}}`)
 }

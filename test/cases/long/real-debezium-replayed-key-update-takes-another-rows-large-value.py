@@ -32,7 +32,7 @@ def case():
                            insert into {table} values (1, repeat('A', 9000))""")
             mirror(c, table, "body:string")
         source.send_whole_rows()
-        worker = connect(c)
+        worker = connect(c, worker=["offset.flush.interval.ms=60000"])
         await_changes(1)
         source.sql("update control set id = id; update busy set id = id")
         await_changes(2)

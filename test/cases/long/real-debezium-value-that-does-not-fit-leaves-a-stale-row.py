@@ -3,7 +3,7 @@ Later events land, so reads give the key's old row beside newer ones, with no er
 goes no further, or fail the read. The control, which is played first, is an update that fits. This needs Debian's postgresql and .venv-connect."""
 import time
 
-from _specs_debezium import Postgres, connect, expect_equal, mirror, restart
+from _specs_debezium import Postgres, connect, expect_equal, mirror
 from harness import Cluster, expect, main, wait_until
 
 
@@ -17,7 +17,7 @@ def case():
     with Postgres() as source:
         source.sql("create table accounts (id bigint primary key, cents bigint); alter table accounts replica identity full; insert into accounts values (1, 5)")
         mirror(c, "accounts", "cents:int")
-        worker = connect(c)
+        connect(c)
         assert wait_until(shown, 120)
         source.sql("update accounts set cents = 7")
         assert wait_until(lambda: shown() == {1: 7}, 60), shown()
@@ -29,7 +29,6 @@ def case():
         rows = shown()
         expect(len(rows) == 1 or rows.get(1) == 3_000_000_000, f"the table has later inserts and looks current, but has {rows.get(1)} cents for 3000000000")
         assert c.cli("widen-column", "accounts", "cents", "long").returncode == 0
-        restart(worker)
         expect_equal(c, source, "accounts")
 
 

@@ -93,6 +93,11 @@ def expect_stop(worker, advice):
     expect(wait_until(lambda: has_stopped(worker, advice), 90), f"Connect has not stopped with {advice!r}: {log_of(worker)[:600]}")
 
 
+def is_waiting(cluster, advice):
+    """Whether the status page shows that events wait for their table to be altered."""
+    return any("events wait" in one["error"] and advice in one["error"] for one in cluster.call("GET", "/v1/status").ok().json()["refusals"])
+
+
 def restart(worker):
     worker.terminate()  # It saves its place.
     worker.wait()
