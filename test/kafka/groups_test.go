@@ -283,7 +283,8 @@ func TestGroupsOutliveTheCatalogAndTheirLogStaysShort(t *testing.T) {
 	for i := int64(1); i < idle; i++ {
 		c.expectCommitted(fmt.Sprint("idle-", i), i)
 	}
-	s.must(c.commit(at, commits+1))
+	// The member last committed on another connection, and c is older than the coordinator, so a commit on it could be a late one.
+	s.must(s.connect(1).commit(at, commits+1))
 }
 
 func TestAGroupCommitsAfterItsLogsKeysAreForgotten(t *testing.T) {

@@ -86,7 +86,7 @@ type Call struct {
 	Confirms uint64
 	// Connection is the same only for calls that came on one connection, and so in the order in which they were sent.
 	Connection uint64
-	// MayStoreVia says that the cluster's format allows Offset.Via.
+	// MayStoreVia says that the cluster's format allows Offset.By and Offset.Via.
 	MayStoreVia bool
 	// Caller is for whoever sends the replies.
 	Caller any
@@ -157,7 +157,7 @@ func (g *Group) Changed() bool {
 
 // ChangeSize is about how many bytes it takes to store what TakeChange would return.
 func (g *Group) ChangeSize() (size int) {
-	const storedOffsetBytes, viaBytes = 16, 27
+	const storedOffsetBytes, viaBytes = 16, 43
 	if g.change.Membership != nil {
 		size = g.Size() - g.sizeOfOffsets
 	}

@@ -3,6 +3,7 @@ package group
 import (
 	"cmp"
 	"encoding/binary"
+	"hash/crc32"
 	"hash/fnv"
 	"maps"
 	"slices"
@@ -16,7 +17,9 @@ import (
 type Offset struct {
 	Offset   int64  `json:"offset"`
 	Metadata []byte `json:"metadata,omitempty"`
-	// Via is the Call.Connection of a member's commit, or 0. It spares that member a challenge by the next coordinator.
+	// By is the digestOf its member's id, and Via that member's Call.Connection. They spare most commits a challenge by the next coordinator.
+	// Both are 0 without Call.MayStoreVia.
+	By  uint32 `json:"by,omitempty"`
 	Via uint64 `json:"via,omitempty"`
 
 	committed  time.Duration // or 0, if that was under an earlier coordinator
@@ -105,8 +108,8 @@ func (g *Group) commit(now time.Duration, c *Call, q *kmsg.OffsetCommitRequest) 
 	for _, t := range q.Topics {
 		for _, p := range t.Partitions {
 			o := offsetOf(now, &p)
-			if o.member, o.connection = q.MemberID, c.Connection; c.MayStoreVia && q.MemberID != "" {
-				o.Via = c.Connection
+			if o.member, o.connection = q.MemberID, c.Connection; c.MayStoreVia {
+				o.By, o.Via = digestOf(q.MemberID), c.Connection
 			}
 			g.setOffset(t.Topic, p.Partition, o)
 			g.change.Offsets.put(t.Topic, p.Partition, o)
@@ -125,13 +128,17 @@ func (o *Offset) mayBeNewerThan(c *Call, q *kmsg.OffsetCommitRequest, offset int
 }
 
 // cameAnotherWay reports whether q's member may have committed o on another connection.
-// An earlier coordinator has not stored who made a commit, so any member may have made one of those.
+// If an earlier coordinator has not stored who made a commit, any member may have.
 func (o *Offset) cameAnotherWay(c *Call, q *kmsg.OffsetCommitRequest) bool {
 	if o.committed == 0 {
-		return q.MemberID != "" && o.Via != c.Connection
+		mayBeOwn := o.By == 0 || o.By == digestOf(q.MemberID)
+		return q.MemberID != "" && mayBeOwn && o.Via != c.Connection
 	}
 	return q.MemberID != "" && o.member == q.MemberID && o.connection != c.Connection
 }
+
+// digestOf is never 0. A collision only costs a challenge.
+func digestOf(member string) uint32 { return crc32.ChecksumIEEE([]byte(member)) | 1 }
 
 func offsetOf(now time.Duration, p *kmsg.OffsetCommitRequestTopicPartition) *Offset {
 	o := &Offset{Offset: p.Offset, committed: now}
