@@ -90,7 +90,7 @@ func TestABatchOfAnEpochThatIsOverDoesNotLandLate(t *testing.T) {
 func TestAProducerIDBelongsToItsToken(t *testing.T) {
 	s := start(t, 2)
 	own, other := s.connectAs(0, s.newToken("own", "append")), s.connectAs(1, s.newToken("other", "append"))
-	// The check in an id lets one guess in 4,096 through, and then only the stream's name protects the owner.
+	// The check in an id lets one guess in 2,048 through, and then only the stream's name protects the owner.
 	refused, want := 0, []int(nil)
 	for i := range 3 {
 		id := own.newID()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"hash/maphash"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -110,6 +111,7 @@ type envelope struct {
 	op            string
 	before, after sentRow
 	source        members
+	schema        uint64 // a digest of its text, or of its id
 }
 
 // jsonEnvelope is one in JSON. Kafka Connect may wrap it into another, together with its schema.
@@ -144,7 +146,7 @@ func (e *Events) envelopeIn(t *tape, value []byte) (*envelope, error) {
 	}
 	if record.tape != nil {
 		parts := record.fields()
-		sent := &envelope{before: parts["before"].fields(), after: parts["after"].fields(), source: members{}}
+		sent := &envelope{before: parts["before"].fields(), after: parts["after"].fields(), source: members{}, schema: maphash.Bytes(seed, value[:frameSize])}
 		_ = json.Unmarshal(parts["op"].asJSON().json, &sent.op) // An event without one is refused.
 		source := parts["source"].fields()
 		for _, name := range sourceFields {
@@ -165,7 +167,11 @@ func (e *Events) envelopeIn(t *tape, value []byte) (*envelope, error) {
 	if err != nil {
 		return nil, table.Invalidf("the record is none of Debezium's change events: %.200v", err)
 	}
-	return &envelope{inner.Op, schema.field("before").row(inner.Before), schema.field("after").row(inner.After), inner.Source}, nil
+	described := outer.Schema
+	if _, framed := ID(value); framed {
+		described = value[:frameSize]
+	}
+	return &envelope{inner.Op, schema.field("before").row(inner.Before), schema.field("after").row(inner.After), inner.Source, maphash.Bytes(seed, described)}, nil
 }
 
 func (e *Events) schemaOf(text json.RawMessage) (schema *connectSchema, err error) {

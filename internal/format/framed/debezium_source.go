@@ -1,6 +1,7 @@
 package framed
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"hash/fnv"
@@ -26,6 +27,11 @@ const sendWholeRows = "give the source's table REPLICA IDENTITY FULL, and copy i
 
 func (v *envelope) isFromPostgres() bool { return string(v.source[sourceConnector]) == `"postgresql"` }
 
+// reallyHasPlaceholder is for a field that looks like one. Postgres leaves nothing out of a snapshot or of "before", so there it is the row's own value.
+func (v *envelope) reallyHasPlaceholder(field string) bool {
+	return v.isFromPostgres() && (v.op == opRead || v.before[field].isPlaceholder())
+}
+
 func (e *Events) check(sent *envelope) error {
 	hasRow := sent.op == opCreate || sent.op == opRead || sent.op == opUpdate
 	switch {
@@ -37,6 +43,32 @@ func (e *Events) check(sent *envelope) error {
 		return table.Invalidf(`an update has no "before", so it may leave out large values: %s`, sendWholeRows)
 	}
 	return e.SourceTable.check(sent.source)
+}
+
+// newKeyHeader marks the delete that is the first half of an update of the key.
+const newKeyHeader = "__debezium.newkey"
+
+var errBlankMove = table.Invalidf(`an update of the key has only the key in "before", so it may leave out large values: %s`, sendWholeRows)
+
+// blanks has the JSON that Debezium sends for a column that Postgres has not logged. Only one that may be null gets null.
+var blanks = []string{`null`, `0`, `0.0`, `false`, `""`, `[]`, `"{}"`, `"AA=="`, `{"scale":0,"value":"AA=="}`,
+	`"1970-01-01T00:00:00Z"`, `"1970-01-01T00:00:00.000000Z"`, `"00000000-0000-0000-0000-000000000000"`}
+
+// mayLoseValues is for an update of the key. Unless its "before" shows that whole rows are logged, the new row may have null
+// for a large array or bit string, for which Debezium has no placeholder.
+func (e *Events) mayLoseValues(sent *envelope) (atRisk bool) {
+	for name, value := range sent.before {
+		if e.isKey(name) {
+			continue
+		}
+		value = value.asJSON()
+		if isDefault := value.schema != nil && bytes.Equal(value.json, value.schema.Default); !isDefault && !slices.Contains(blanks, string(value.json)) {
+			return false
+		}
+		c := e.byName[name]
+		atRisk = atRisk || c != nil && (c.Type.Primitive == table.List || c.Type.Primitive == table.Binary)
+	}
+	return atRisk && sent.isFromPostgres()
 }
 
 // SourceTable is the name of a table in another database. It may be preceded by those of its schema or database, each with a dot.

@@ -226,17 +226,38 @@ func TestAnEventThatIsNoWholeRowFailsItsBatch(t *testing.T) {
 	}
 }
 
+func TestAPlaceholderIsARowsOwnValueOnlyWhereNothingIsLeftOut(t *testing.T) {
+	const row = `{"id":1,"a":"` + unavailable + `"}`
+	for record, want := range map[string]string{
+		string(fromPostgres(1, "r", "null", row)):              unavailable,
+		string(fromPostgres(1, "u", row, row)):                 unavailable,
+		string(fromPostgres(1, "u", `{"id":1,"a":null}`, row)): sendWholeRows,
+		string(fromPostgres(1, "c", "null", row)):              sendWholeRows,
+		`{"op":"r","after":` + row + `}`:                       sendWholeRows,
+	} {
+		expect(t, record, landed(t, nil, "string", []byte(record)), want)
+	}
+}
+
 func TestTwoRowsThatShareAKeyInATransactionAreRefused(t *testing.T) {
 	const hull, york, leeds = `{"id":1,"a":"Hull"}`, `{"id":1,"a":"York"}`, `{"id":1,"a":"Leeds"}`
 	root := rootOf(t, "id:long,a:string,b:int")
 	root.Schema[0].Required, root.Schema[0].KeyPart = true, 1
-	insert := fromPostgres(7, "c", "null", hull)
+	insert, update := fromPostgres(7, "c", "null", hull), fromPostgres(7, "u", hull, york)
+	at := func(position int, event []byte) []byte {
+		return fmt.Appendf(slices.Clone(event[:len(event)-2]), `,"lsn":%d}}`, position)
+	}
 	for name, test := range map[string]struct {
 		events  [][]byte
 		refused bool
 	}{
 		"a delete of the other row":  {[][]byte{insert, fromPostgres(7, "d", york, "null")}, true},
-		"an update of the other row": {[][]byte{insert, fromPostgres(7, "u", york, leeds)}, true},
+		"an update of the other row": {[][]byte{insert, fromPostgres(7, "u", york, leeds), fromPostgres(7, "d", leeds, "null")}, true},
+		"later positions":            {[][]byte{at(1, insert), at(2, fromPostgres(7, "d", york, "null"))}, true},
+		"a repeat after a reconnect": {[][]byte{at(1, insert), at(2, update), at(2, update), at(3, fromPostgres(7, "d", york, "null"))}, false},
+		"a row that it did not make": {[][]byte{update, fromPostgres(7, "d", leeds, "null")}, false},
+		"values that an ALTER gave":  {[][]byte{insert, fromPostgres(7, "u", york, leeds)}, false},
+		"another schema":             {[][]byte{insert, fmt.Appendf(nil, `{"schema":{},"payload":%s}`, fromPostgres(7, "d", york, "null"))}, false},
 		"one row's life":             {[][]byte{insert, fromPostgres(7, "u", hull, york), fromPostgres(7, "d", york, "null"), insert}, false},
 		"another key":                {[][]byte{insert, fromPostgres(7, "d", `{"id":2,"a":"York"}`, "null")}, false},
 		"a replay of an earlier one": {[][]byte{insert, fromPostgres(6, "d", york, "null")}, false},
@@ -269,7 +290,7 @@ func TestATransactionTakesOverOnlySoManyRows(t *testing.T) {
 			records = append(records, fromPostgres(1, "c", "null", fmt.Sprintf(`{"id":%d}`, batch*maxCarried+i)))
 		}
 		events := Schemas{}.Events(&root, stream)
-		if _, err := events.Read(rows.NewRecords(root.Schema), slices.Values(records)); err != nil || len(events.Open.rows) > maxCarried+len(records) {
+		if _, err := events.Read(rows.NewRecords(root.Schema), slices.Values(records)); err != nil || len(events.Open.rows) != min(batch*len(records), maxCarried)+len(records) {
 			t.Fatalf("it has %d rows, and the error %v", len(events.Open.rows), err)
 		}
 		stream.Open = events.Open

@@ -9,15 +9,24 @@ import (
 )
 
 // With a deferrable primary key, two of Postgres's rows can share a key inside a transaction, as in UPDATE t SET id = id + 1.
-// A delete of one of them would remove the other here. It shows by its "before", which is not the row that the transaction last gave that key.
+// That begins with a creation and ends with a delete, which would remove both rows here. It shows by a "before" that is not the created row.
+//
+// One row's "before" differs too after an ALTER TABLE, and when Debezium has reconnected and repeats events. Neither may stop Connect.
 
-// Transaction has the rows that a stream's last transaction has written. Its zero value has none.
+// Transaction has the rows that a stream's last transaction has created. Its zero value has none.
 type Transaction struct {
-	id   string
-	rows map[uint64]rowDigest // by the digests of their keys
+	id     string
+	schema uint64                // the digest of its events'
+	rows   map[uint64]createdRow // by the digests of their keys
 }
 
-// rowDigest has that of the names too, since a transaction may add or drop columns.
+type createdRow struct {
+	rowDigest
+	position uint64 // of its last event
+	shared   bool   // its key has had another row's event
+}
+
+// rowDigest has that of the names too, since events without a schema show a new column only by those.
 type rowDigest struct{ names, values uint64 }
 
 var seed = maphash.MakeSeed()
@@ -29,14 +38,13 @@ var errSharedKey = table.Invalidf(`an event's "before" is not the row that its t
 	"make the source's primary key NOT DEFERRABLE, %s", sendWholeRows)
 
 // Size is about how many bytes it takes. It is 0 if it has no rows.
-func (t *Transaction) Size() int64 { return 48 * int64(len(t.rows)) }
+func (t *Transaction) Size() int64 { return 64 * int64(len(t.rows)) }
 
-// carried returns a copy for the next batch.
+// carried returns a copy for the next batch. Any of the rows will do to notice that many are replaced.
 func (t *Transaction) carried() Transaction {
-	if len(t.rows) > maxCarried {
-		return Transaction{}
-	}
-	return Transaction{t.id, maps.Clone(t.rows)}
+	next := Transaction{t.id, t.schema, maps.Clone(t.rows)}
+	maps.DeleteFunc(next.rows, func(uint64, createdRow) bool { return len(next.rows) > maxCarried })
+	return next
 }
 
 // follow takes the next event, and its row as it has been spelt.
@@ -44,19 +52,28 @@ func (t *Transaction) follow(sent *envelope, isKey func(string) bool, row member
 	if !sent.isFromPostgres() || sent.op == opRead || !sent.source.has(sourceTransaction) {
 		return nil
 	}
-	if id := sent.source[sourceTransaction]; string(id) != t.id || sent.op == opTruncate {
-		*t = Transaction{id: string(id), rows: map[uint64]rowDigest{}}
+	if id := sent.source[sourceTransaction]; string(id) != t.id || sent.schema != t.schema || sent.op == opTruncate {
+		*t = Transaction{string(id), sent.schema, map[uint64]createdRow{}}
 	}
 	key := maps.Clone(row)
 	maps.DeleteFunc(key, func(name string, _ json.RawMessage) bool { return !isKey(name) })
 	at := maphash.Bytes(seed, key.text())
-	if last, written := t.rows[at]; written && sent.before != nil {
-		if before := sent.before.digest(); before.names == last.names && before.values != last.values {
-			return errSharedKey
-		}
+	var position uint64
+	_ = json.Unmarshal(sent.source[sourcePosition], &position) // Without one, no event counts as a repeat.
+	last, isCreated := t.rows[at]
+	delete(t.rows, at)
+	if isRepeat := position != 0 && position <= last.position; sent.op == opCreate {
+		t.rows[at] = createdRow{rowDigest: sent.after.digest(), position: position}
+		return nil
+	} else if !isCreated || isRepeat {
+		return nil
 	}
-	if delete(t.rows, at); sent.after != nil {
-		t.rows[at] = sent.after.digest()
+	before := sent.before.digest()
+	shared := last.shared || before.names == last.names && before.values != last.values
+	if sent.op == opUpdate {
+		t.rows[at] = createdRow{sent.after.digest(), position, shared}
+	} else if shared {
+		return errSharedKey
 	}
 	return nil
 }

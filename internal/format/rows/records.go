@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"iter"
+	"slices"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -52,6 +53,11 @@ func (r *Records) Begin(record *KafkaRecord) {
 
 // Key returns that of the record which has begun.
 func (r *Records) Key() []byte { return r.source.Key }
+
+// HasHeader is about that record too.
+func (r *Records) HasHeader(key string) bool {
+	return slices.ContainsFunc(r.source.Headers, func(h Header) bool { return string(h.Key) == key })
+}
 
 // SetFrame gives that record its table.KafkaFrame.
 func (r *Records) SetFrame(frame []byte) { r.source.frame = frame }

@@ -120,7 +120,7 @@ func (c *conn) numbered(q *kmsg.ProduceRequest) iter.Seq2[streamKey, *kmsg.Recor
 		for _, topic := range q.Topics {
 			for _, p := range topic.Partitions {
 				records, err := readBatch(p.Records)
-				if id := records.ProducerID; err == nil && id >= 0 && c.owner.sign(id) == id && !yield(streamKey{topic.Topic, p.Partition, id}, &records) {
+				if id := records.ProducerID; err == nil && id >= 0 && c.owner.has(id) && !yield(streamKey{topic.Topic, p.Partition, id}, &records) {
 					return
 				}
 			}

@@ -24,6 +24,8 @@ const (
 	epochBits, serialBits, checkBits = 24, 27, 12
 	// Each call yields a block of this many serial numbers.
 	idsAtOnce = 128
+	// oneStreamMark is flipped in the check of an id that is given out from table.FormatProducerSources on. See eventStream.
+	oneStreamMark = 1 << (checkBits - 1)
 )
 
 type producerIDs struct {
@@ -91,6 +93,9 @@ func (o owner) sign(id int64) int64 {
 	return id | int64(binary.BigEndian.Uint16(sum[:]))%(1<<checkBits)
 }
 
+// has reports whether an id is the owner's, with or without oneStreamMark.
+func (o owner) has(id int64) bool { return (o.sign(id)^id)&^oneStreamMark == 0 }
+
 // stream names a producer's stream to one partition. The check is short enough to guess, so it is
 // the owner in this name that keeps one token from using up another's numbers.
 //
@@ -113,10 +118,16 @@ func (c *conn) initProducerID(q *kmsg.InitProducerIDRequest) (kmsg.Response, err
 	ctx, cancel := context.WithTimeout(c.ctx, catalogWait)
 	defer cancel()
 	id, err := c.ids.issue(ctx)
+	refusal, mark := c.Writes.Ready(), int64(0)
+	if c.Writes.Status().View.Format.Allows(table.FormatProducerSources) {
+		mark = oneStreamMark
+	} else if err == nil {
+		err = refusal // The node may not know the format yet.
+	}
 	if err != nil {
 		response.ErrorCode = kerr.CoordinatorLoadInProgress.Code
 	} else {
-		response.ProducerID, response.ProducerEpoch = c.owner.sign(id), 0
+		response.ProducerID, response.ProducerEpoch = c.owner.sign(id)^mark, 0
 	}
 	return response, err
 }

@@ -54,7 +54,7 @@ type batch struct {
 // join puts a batch into its stream, and returns the name for its write.
 func (c *conn) join(b *batch, topic string, partition int32, records *kmsg.RecordBatch) (_ table.Name, err error) {
 	key := streamKey{topic, partition, max(records.ProducerID, -1)}
-	if key.producer >= 0 && c.owner.sign(key.producer) != key.producer {
+	if key.producer >= 0 && !c.owner.has(key.producer) {
 		return table.Name{}, errForeignID
 	}
 	b.mu.Lock()
