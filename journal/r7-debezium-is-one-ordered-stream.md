@@ -56,7 +56,7 @@ From format 7 on, old sources rank lowest. That matters for a batch on partition
 
 **The comparison of positions could not be deleted.** It decides which rows a stored version shows, and old nodes must agree with new ones. It is now in `source_logged.go`, and orders no event that format 7 takes.
 
-**What is left.** A node that has not yet heard of format 7 writes an old source. If Connect moves to it in that moment, from a node that has, the event can lose. Stopping Connect for `finish-upgrade` rules that out.
+**What is left.** A node that has not yet heard of format 7 writes an old source. If Connect moves to it in that moment, from a node that has, the event can lose. Stopping Connect for `finish-upgrade` rules that out, and [a mark in the id](r7-debezium-stops-only-for-a-breach.md) has since closed it.
 Postgres sends no truncate of one partition of a table that is published through its root.
 
 **A wrong guess.** The first form of `real-debezium-holds-through-a-rolling-upgrade` let `finish-upgrade` stop Connect, and failed in most runs with deleted rows that stayed. The new order looked guilty.

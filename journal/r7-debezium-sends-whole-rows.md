@@ -36,4 +36,6 @@ Those later refusals at first filled the status page, which has eight entries fo
 **What no event shows.** A shift of rows that are equal but for their keys has the same events as one row that moves several times.
 Under the default identity, an update of the key sends the same events for a large `float8[]` as for a null one under `FULL`. The manual's setup rules out both, and nodes can't check that.
 
+[A second test](r7-debezium-stops-only-for-a-breach.md) narrowed the check of shared keys, and added one for such updates.
+
 **The cost.** Postgres logs each updated row twice. A column that is too narrow holds up its table, and in the end the whole connector.

@@ -36,3 +36,6 @@ Each history must end in the right rows, or in a refusal with no change and no r
 - The tests of comparing positions are unchanged, in `source_logged_test.go`. Truncates of one of several source tables are now tested there, and in `holds-debeziums-stored-order-outlives-an-upgrade`.
 - `TestDebeziumLeavesATableEqualToItsSourceWhileNodesAreKilled` has the manual's setup, and now also updates the keys of rows with large values during the kills.
 - `TestDebeziumCopiesEachTypeRightOrMakesRejects` became `…OrIsRefused`. The listed types must be refused, where they might be rejected, and all others must be equal. Its run without schemas has whole rows.
+
+A second reading of the cases' and the types test's diffs, and of the names of the deleted Go tests, found no weaker replacement. It found no test of a Connect that runs through `finish-upgrade`, which left stale rows and now has a case.
+It also changed two tests: `TestTwoRowsThatShareAKeyInATransactionAreRefused` demands the refusal of an updated twin at its delete, and `TestATransactionTakesOverOnlySoManyRows` demands an exact count.

@@ -16,7 +16,7 @@ from harness import expect, in_time, main, wait_until
 
 sys.path.append("test/kafka")
 os.environ["KAFKA_BROKER_CLASSPATH"] = ".venv-kafka/broker/*"
-from compare import Kafka  # noqa: E402
+from compare import Kafka
 
 ROWS = 100_000
 
@@ -28,7 +28,7 @@ class Copy:
         self.consumer, self.ids = confluent_kafka.Consumer(settings | {"group.id": table}), set()
         self.consumer.assign([confluent_kafka.TopicPartition(f"shop.public.{table}", 0, 0)])
 
-    def keys(self):
+    def read(self):
         for record in self.consumer.consume(10_000, 0.5):
             if not record.error() and record.value():
                 event = json.loads(record.value())["payload"]
@@ -49,27 +49,27 @@ def case():
 
         orders = Copy(settings, "orders")
         worker = connect(broker, ["offset.flush.interval.ms=600000"], [only("orders"), "slot.name=orders"])
-        assert wait_until(lambda: orders.keys() == {1, 2}, 120), log_of(worker)
+        assert wait_until(lambda: orders.read() == {1, 2}, 120), log_of(worker)
         worker.kill()
         worker.wait()
         source.sql("delete from orders where id = 1; insert into orders values (3)")
         worker = restart(worker)
-        assert wait_until(lambda: 3 in orders.keys(), 120)
+        assert wait_until(lambda: 3 in orders.read(), 120)
         source.sql("insert into orders values (4)")
-        assert wait_until(lambda: 4 in orders.keys(), 60)
+        assert wait_until(lambda: 4 in orders.read(), 60)
         worker.kill()
-        expect(1 in orders.keys(), "the delete from between two snapshots has come")
+        expect(1 in orders.read(), "the delete from between two snapshots has come")
 
         notes = Copy(settings, "notes")
         worker = connect(broker, source=[only("notes")])
-        assert wait_until(lambda: notes.keys() == {0}, 120)
+        assert wait_until(lambda: notes.read() == {0}, 120)
         source.sql(f"copy (select n, '' from generate_series(1, {ROWS}) n) to '{source.directory}/rows'")
         source.sql(f"copy notes from '{source.directory}/rows'")
-        assert wait_until(lambda: len(notes.keys()) > 1, 60)
+        assert wait_until(lambda: len(notes.read()) > 1, 60)
         restart(worker)
         source.sql("insert into notes values (-1)")
-        assert wait_until(lambda: -1 in notes.keys(), 240), len(notes.keys())
-        missing = ROWS + 2 - len(notes.keys())
+        assert wait_until(lambda: -1 in notes.read(), 240), len(notes.read())
+        missing = ROWS + 2 - len(notes.read())
         in_time(missing, "Connect has not stopped between two rows with one position")
         return f"a deleted row has stayed, and {missing} rows of a COPY never came"
 
