@@ -69,7 +69,7 @@ type Guard struct {
 	Ended func([]member.Member) bool
 	// Self, if set, returns the node's incarnation, or 0 while it is no member.
 	Self func() table.Incarnation
-	// MakeRoom, if set, is called when the catalog is too full for a replay.
+	// MakeRoom, if set, is called when the catalog is too full for a replay or a migration.
 	MakeRoom func()
 	// Archive, if set, is the node's own, which a replay then warms.
 	Archive *archive.Archive
@@ -204,6 +204,9 @@ func (g *Guard) migrate(ctx context.Context, from table.Format, standing catalog
 		}
 	}
 	if err := g.Migrate(ctx); err != nil {
+		if catalog.IsFull(err) && g.MakeRoom != nil {
+			g.MakeRoom()
+		}
 		return err
 	}
 	return g.admit(ctx)
