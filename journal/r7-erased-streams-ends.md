@@ -17,4 +17,8 @@ The object is written after the version that erases the table, and before anythi
 **What is left.** Nothing is known of a table that was erased before format 7, or whose note has made room, or whose names a restore has lost. There a producer needs an end in a table that it can only have reached after the loss, or one from a clearly later epoch.
 Without one it is refused, even if its timestamps are new. Before, those let it through.
 
+**That went too far at first.** The mark for forgotten notes is shared by all names of one hash, and other tables' renames keep moving it on. So librdkafka's new records were refused by a table that had had its name since before the producer began.
+A table that has never given up a name now vouches for every stream that it has an end of, and for every producer that is younger than one of its versions (`renames-of-other-tables-stop-an-idle-producer`).
+A producer that began before that table's first versions, or within three epochs of them, is still refused for a partition that it has never used. Nothing stores the epoch of a table's creation.
+
 **The tests** are `TestAnErasedTableStillTellsIdleProducersRepeatsFromTheirNewBatches`, and four cases that were expected to fail: `kafka-batch-from-a-slightly-fast-clock-lands-again-after-erasure`, `a-batch-lands-again-after-a-swap-is-undone-and-its-topic-moves`, `kafka-backdated-batch-is-refused-after-erasure` and `a-producer-that-has-gone-on-is-refused-after-an-erasure`.

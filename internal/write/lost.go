@@ -14,6 +14,7 @@ import (
 //
 //   - The erased table has left its streams' ends behind, and this stream had not passed the write there.
 //   - Or the stream has gone on in another table since the loss. The write is not in that table, so it is newer still.
+//   - Or the stream began after the present table had got the name (kept_name.go).
 //
 // No clock is asked, since a record's timestamp may be anything (journal/r7-erased-streams-ends.md).
 
@@ -33,6 +34,9 @@ func (s *Service) CheckNotLost(ctx context.Context, w *Write, since table.Epoch)
 	goneOn := lost == 0
 	if err == nil && !goneOn {
 		goneOn, err = s.hasGoneOn(ctx, w, all, lost)
+	}
+	if err == nil && !goneOn {
+		goneOn, err = s.knowsOnlyItsTable(ctx, w, since)
 	}
 	switch {
 	case err != nil:
@@ -101,6 +105,24 @@ func (s *Service) hasGoneOn(ctx context.Context, w *Write, all catalog.Tenures, 
 		}
 	}
 	return false, nil
+}
+
+// knowsOnlyItsTable reports whether w's table has had its name ever since the stream began, or last wrote. It leaves topics that have moved to hasGoneOn.
+func (s *Service) knowsOnlyItsTable(ctx context.Context, w *Write, since table.Epoch) (bool, error) {
+	if len(w.Former.Tables) > 0 || !w.Former.Forgotten.At.IsZero() {
+		return false, nil
+	}
+	t, err := s.readID(ctx, w.Table, 0)
+	if err != nil {
+		return false, err
+	}
+	if kept, err := s.hasKeptName(ctx, &t); !kept {
+		return false, err
+	}
+	if end, err := s.endIn(ctx, &t, w.Name); err != nil || end.Version != 0 {
+		return err == nil, err
+	}
+	return s.namedBefore(ctx, &t, since)
 }
 
 // landedAfter reports whether a version is known to have landed once an epoch had closed.
