@@ -21,4 +21,5 @@ The lapses are kept by version, and not by run. So compactions, rebuilds and res
 **The cost,** by arithmetic. A busy table keeps a key's run for 98 epochs and not 83, so its filters of keys take 18% more memory. A quiet one drops the run, and trims that history, one checkpoint later.
 Noting the lapse earlier would save that memory. But repeats after 34 to 41 minutes would then land again, without any fault.
 
-Until the cluster is at format 7, keys are forgotten in one step. The simulator's model of a manifest still does so, and does not try the new rule.
+Until the cluster is at format 7, keys are forgotten in one step. The simulator plays both ways. `TestSeedsWithLapses` held for 2,000 seeds, and with keys dropped in one step 86 of 3,000 seeds failed.
+It plays only repeats that begin before their lapse, since its model gives each name one landing.

@@ -23,6 +23,7 @@ const (
 	GloomyTimeout    Bug = "an unknown outcome is answered as not written"
 	NoDuplicates     Bug = "a repeat is told that it is the first"
 	BlindFilter      Bug = "the filter of archived names misses some"
+	NoLapse          Bug = "a checkpoint drops old keys without letting them lapse first"
 	AnyAck           Bug = "an acknowledgment counts for any ticket"
 	DeafToClaims     Bug = "claims are dropped"
 	NeverIsolated    Bug = "a node takes writes without its peers"

@@ -90,6 +90,7 @@ var plants = []plant{
 	{AllKept, Outlives, Draw},
 	{HastyRefusal, Outlives, drawAltered},
 	{HastySkip, Outlives, drawWithRepeats},
+	{NoLapse, Outlives, drawWithLapses},
 	{FalseVoid, Outlives, drawWithRepeats},
 	{UndeclaredVoid, Outlives, drawWithRepeats},
 	{LostPlaceholder, Stamped, written("25-appends-wait-for-no-deletes-stamp")},

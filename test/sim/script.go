@@ -101,6 +101,8 @@ func (a *words) direct(verb string) bool {
 		a.stamps.ofGroup[table.MaxGroups-1] = a.stamps.revision
 	case "pack-stores":
 		a.usePackStores()
+	case "lapses":
+		a.store.lapses = true
 	case "budget":
 		a.budget = float64(a.number())
 	case "tail":

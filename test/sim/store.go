@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
@@ -31,6 +32,7 @@ type store struct {
 	objects     map[string]*object
 	uncollected []*object
 	manifests   map[string]*manifest
+	lapses      bool // see lapses.go
 
 	newest *object  // the pack with rows that was sent last
 	held   []func() // the ends of PUTs that a script keeps on their way
@@ -59,6 +61,8 @@ type manifest struct {
 	through uint64
 	epoch   table.Epoch // when it was written, which decides what it has forgotten
 	blind   bool        // a planted bug
+	// keys has only runs and lapses. It is nil if keys are forgotten in one step, as at format 6.
+	keys *archive.Manifest
 }
 
 func (m *manifest) find(name table.Name) (table.Landing, bool) {
@@ -73,7 +77,7 @@ func (m *manifest) find(name table.Name) (table.Landing, bool) {
 	if !ok || l.Version > m.through {
 		return table.Landing{}, false
 	}
-	if name.Kind.Expires() && m.epoch > m.history.records[l.Version-1].Epoch+table.KeyEpochs {
+	if name.Kind.Expires() && m.hasDropped(l.Version) {
 		return table.Landing{}, false
 	}
 	return l, true
@@ -212,6 +216,9 @@ func (s *store) checkpoint(t *history) (table.Change, bool) {
 		through -= s.rand.Uint64N(tail)
 	}
 	s.manifests[key] = &manifest{history: t, through: through, epoch: s.catalog.epoch, blind: s.Bug == BlindFilter}
+	if s.lapses && s.Bug != NoLapse {
+		s.manifests[key].lapseAfter(s.manifests[t.root.Manifest])
+	}
 	return table.Change{Kind: table.Checkpoint, Base: t.root.Manifest, Manifest: key, Through: through}, true
 }
 

@@ -47,11 +47,14 @@ func (m *Manifest) lapseOf(version uint64) table.Epoch {
 }
 
 // LapseOf is that of table.Aging.
-func (n *Names) LapseOf(version uint64) table.Epoch {
-	if runs := n.manifest.Segments[Keys]; len(runs) == 0 || version < runs[0].First {
-		return 1 // They have been dropped.
+func (n *Names) LapseOf(version uint64) table.Epoch { return n.manifest.KeysFreeFrom(version) }
+
+// KeysFreeFrom is lapseOf, but 1 for a version whose run has been dropped.
+func (m *Manifest) KeysFreeFrom(version uint64) table.Epoch {
+	if runs := m.Segments[Keys]; len(runs) == 0 || version < runs[0].First {
+		return 1
 	}
-	return n.manifest.lapseOf(version)
+	return m.lapseOf(version)
 }
 
 func lapsesProto(all []lapse) (p []*pb.Manifest_Lapse) {
