@@ -72,6 +72,7 @@ func (c *Client) Tokens(ctx context.Context) ([]Token, error) {
 }
 
 // RevokeToken ends a token on every node within five seconds. The tokens that it has made go on working.
+// If an answer is lost on the way, it fails with token_not_found.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	_, err := c.Revoke(ctx, Revocation{Name: name})
 	return err

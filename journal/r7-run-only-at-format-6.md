@@ -17,6 +17,7 @@ The commit path is about to change, and each change would have had to work at th
 - **Replay first.** At format 5 the packs may hold acknowledged writes that the catalog has forgotten. A node takes a catalog that has moved for one that another node has replayed, and the migration's new view is such a move.
   So the node proves the store and replays at the old format, migrates, and is then admitted again. `holds-a-stopped-clusters-packs-are-replayed-before-its-upgrade` plays that.
 - **Settle the producers' key first.** Only the last members of the old format show whether the stored key or the secret was in use, and the migration removes them.
+- **Make room.** Only a node lets a full catalog take writes again, and at first none got past the migration to do so (`a-full-catalog-stops-the-migration-for-good`).
 - **Log the key of removed keys afterwards,** which nodes used to do when they saw the format rise.
 
 The step that noted format 3's revocations again at each start has gone: the settings log now begins at once, and has them.

@@ -9,3 +9,5 @@ A request that has the header with an empty value goes bare. These tests were ab
 - `frozen-repeat-of-delete-removes-new-rows`, `TestBareChangesThatLayInAFrozenNodeAreRefused` and the late drop in `late_test.go` send the generation. Without it they would pass for the 428 alone.
 - `TestABareRepeatIsFoundInTheTableThatWasRenamed` demands 428 for the delete's bare repeat, and now also 422 for one with the present generation.
 - Two tests of `httpapi` only add the header.
+
+A second reading found each as strict. `repeated-delete-empties-the-next-table` has also lost an early exit.

@@ -15,3 +15,5 @@ Nodes [no longer run below format 6](../r7-run-only-at-format-6.md), so no test 
 These tested only that a node at format 4 or 5 holds a feature back, and have gone with that code: `TestRollingUpgradeFromFormat5UnderLoad`, `TestFormat4CanBePutBackUnderLoadAfterAHistoryHasBegun`,
 `TestKafkaColumnsWaitForTheirFormat`, `TestNestedColumnsAndUnitsWaitForTheirFormat`, `TestNoFileIsSortedBeforeAnUpgradeIsFinished`, `TestNoBatchShrinksWhileAnEarlierReleaseMayReadIt` and
 `TestAMicroBatchKeepsItsOldDigestUntilTheUpgradeIsFinished`. `test/formats` still repeats each old release's Kafka batch after the upgrade.
+
+A second reading found the ported cases as strict, and the mixed history stricter. The seven tests that have gone needed a node of this build at format 4 or 5.
