@@ -14,8 +14,16 @@ With `--evolve`, new fields came back inside `_rescued`. Kafka Streams lost its 
 | A second kind of topic, with only bytes | It leaves typed topics wrong. |
 | **Ordinary columns with reserved names, which the node fills** | Chosen. Filters, deletes, erasure, restores and engines needed no code, and the same rule gives the writer and the arrival. |
 
-A prototype measured a write of 20 JSON records, as medians of three runs on one busy core. With the bytes, parsing and checkpointing took 55 µs and not 27, and the data file 735 bytes and not 251.
-With the writer and the arrival, an HTTP write took 25 µs and not 19. So each filled column is a choice for each table, and only a table that a topic creates gets any by default.
+`BenchmarkFilledColumns` measures a write of 20 JSON rows. These are medians of three runs, on one core of a machine whose load average was about 32 on 32 cores.
+
+| write | CPU to parse, µs | to checkpoint, µs | bytes in a pack | bytes in a data file |
+| --- | --- | --- | --- | --- |
+| HTTP | 23 | 16 | 489 | 245 |
+| with the writer and the arrival | 28 | 19 | 525 | 263 |
+| Kafka | 31 | 18 | 530 | 251 |
+| with the bytes, the error and the arrival | 59 | 53 | 1,102 | 738 |
+
+So each filled column is a choice for each table, and only a table that a topic creates gets any by default.
 
 **The encoder stays** for rows without bytes. To delete it would have saved about 1,400 lines, but today's consumers of Avro would have got JSON.
 Rows with bytes still store their frames, so they can be made again after the column is dropped.
@@ -28,5 +36,8 @@ Rows with bytes still store their frames, so they can be made again after the co
 - *A CSV file without a header* is matched to the columns by position. In a table that has evolved, the filled ones are in the middle, and would have swallowed values. A file that is narrower than the table now passes over them.
 
 **What is refused.** A table with a key or a required column can't keep bytes, since an unfit row would have to make up values that engines would show.
+
+**Tried once each.** Kafka Streams 4.1 counted 3, 6 and 9 in three runs from an empty disk, with its changelog's topic defined beforehand.
+Java's consumer and librdkafka got the same 810 records from a cluster as from Apache's broker 4.1, with null and empty keys, values and headers, and values of up to 16 MB.
 
 **The tests** are `holds-consumers-get-the-bytes-that-were-sent`, `holds-filled-columns-through-every-door` and `test/readers/test_filled.py`.

@@ -14,4 +14,7 @@
 A batch whose answer was lost comes on a new connection, and so is asked again. The note is made when the code is sent, and not when the batch is refused, since one behind a failed batch is only told to come again.
 The limits on a write's rows and values get the same answer, because a well compressed batch of a wide table meets those first. No limit has changed, and so neither has a node's memory.
 
+**Other clients,** in one run each. Java's idempotent producer and kafka-python split, and landed every record once and in order through reset connections and a killed node.
+librdkafka, through the same faults, and kafkajs failed the large batches, landed nothing of them, and went on in order.
+
 **The tests** are that case, `TestAProducerIsAskedOnceToSplitABatchThatHoldsTooMuch`, and `holds-java-splits-what-it-can-and-fails-the-rest`, which kills a node during the splits, and then plays the loop.

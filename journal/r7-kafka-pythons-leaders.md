@@ -16,7 +16,8 @@ A Kafka broker refuses a waiting fetch once it no longer leads. Apache's broker 
 The fetched partitions are kept under another name than the topic's, so that a producer with the same `client.id` finds no rival in them.
 A node that has begun to refuse writes is no broker any more, so it now also refuses a fetch that was waiting then.
 
-**What it costs.** This client does not spread out to new nodes until it connects again.
+**What it costs.** This client does not spread out to new nodes until it connects again. Rolling restarts gather its partitions too: after three of four nodes had been restarted twice, the fourth led 15 of 16, where it had led 4.
+No record came twice in that run, nor in pauses of 1, 4 and 12 s. Consumers that share a token, a host and a `client.id` have the same leaders, so they spread out only once all of them have closed.
 
 **What is left.** A node that is paused just as it answers may deliver that answer after the client has gone elsewhere.
 

@@ -133,3 +133,43 @@ func TestWithoutAnswersABadTombstoneIsARejectAndItsBatchLands(t *testing.T) {
 	s.awaitBody("/v1/tables/k/rejects", func(body string) bool { return strings.Count(body, "\n") == 1 })
 	s.expectText("/v1/tables/k/rows", `{"k":"P1"} {"k":"P2"}`)
 }
+
+// A topic of orders that is keyed by customers' numbers. No row has come with the key 42, so none shows what that one means.
+func TestATombstoneForSomethingElseRemovesNoRow(t *testing.T) {
+	s := start(t, 1)
+	const order, otherOrder = `{"k":42}`, `{"k":43}`
+	var wellKeyed []string
+	for k := 1000; k < 1500; k++ {
+		wellKeyed = append(wellKeyed, fmt.Sprint(k), fmt.Sprintf(`{"k":%d}`, k))
+	}
+	for i, x := range []struct {
+		overHTTP      bool     // That is how order 42 comes.
+		before, along []string // the records of an earlier batch, and of the tombstone's own
+		removes       bool
+	}{
+		{false, []string{"7", order}, nil, false},
+		{false, append(wellKeyed, "7", order), nil, false},
+		{true, []string{"7", otherOrder}, nil, false},
+		{true, nil, []string{"7", otherOrder}, false},
+
+		{true, nil, nil, true},
+		{true, wellKeyed, []string{"", otherOrder}, true},
+		{false, []string{order, order, "no number", otherOrder}, nil, true},
+		{false, []string{"7", otherOrder, "42", order}, nil, true},
+	} {
+		name, c := fmt.Sprint("orders", i), s.connect(0)
+		t.Log(name)
+		if s.createKeyed(name, "long"); x.overHTTP {
+			s.call("POST", "/v1/tables/"+name+"/rows", order)
+		}
+		if x.before != nil {
+			c.send(keyedBatch(name, x.before...)).expect(ok)
+		}
+		answer, left := ok, ""
+		if !x.removes {
+			answer, left = invalid, order
+		}
+		c.send(keyedBatch(name, append(x.along, "42", "")...)).expect(answer)
+		s.expectText("/v1/tables/"+name+"/rows?where=k.eq.42", left)
+	}
+}
