@@ -11,3 +11,5 @@ Left alone, the tests below would have failed for the three new columns, would h
 - `TestATopicThatEvolvesRescuesNewFieldsOfJSON` names the columns that it reads of the new table, and also demands that its row has no error.
 
 No limit, timing, workload or seed has changed.
+
+A second reading found each replacement as strict, and one test that was missed: `TestRecordsLandOnceAndWholeWhileEverythingChanges` now demands that no row is unfit, and leaves the arrival out when it counts a row's fields.

@@ -164,9 +164,14 @@ func TestRecordsLandOnceAndWholeWhileEverythingChanges(t *testing.T) {
 		s.expectText("/v1/tables/"+table+"/rejects", "")
 		var last [producers * partitions]int
 		for line := range bytes.Lines(s.call("GET", "/v1/tables/"+table+"/rows", "")) {
-			var row struct{ N int }
+			var row struct {
+				N       int
+				Arrived string `json:"_turntable_arrived"`
+				Error   string `json:"_turntable_error"`
+			}
 			s.must(json.Unmarshal(line, &row))
-			if fields := bytes.Count(line, fmt.Append(nil, ":", row.N)); seen[row.N] || row.N < last[row.N%len(last)] || fields != 1+schemaOf(row.N) {
+			line = bytes.Replace(line, []byte(row.Arrived), nil, 1) // Its minutes and seconds would count as fields.
+			if fields := bytes.Count(line, fmt.Append(nil, ":", row.N)); row.Error != "" || seen[row.N] || row.N < last[row.N%len(last)] || fields != 1+schemaOf(row.N) {
 				t.Fatalf("this row of %s is doubled, out of order or not whole: %s", table, line)
 			}
 			seen[row.N], last[row.N%len(last)], newest[row.N%producers] = true, row.N, max(newest[row.N%producers], row.N/producers+1)
