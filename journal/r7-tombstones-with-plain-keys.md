@@ -21,6 +21,9 @@ or only some from HTTP, and so the order with that number went. Release 4b71e2c3
 A key that no stored row came with is now checked against the row that it would remove, and against 100 rows each of the table and of the batch. If one's Kafka key names another row, the batch fails.
 To refuse every such key would have been simpler, but a table that was loaded over HTTP could then not be kept up by tombstones, and nor could a tombstone be sent twice.
 
+**Large numbers look like text.** From 538,976,288 on, the four bytes of an integer can all be letters. Those were read as text and refused, which failed half of the records of a well keyed topic.
+Text that spells no number is now read as bytes. The check covers that reading like any other.
+
 **What it costs.** This is one run with 3,000,000 rows in random order, a store with 20 ms of latency, and a machine whose cores were all busy. librdkafka spread the tombstones over 16 partitions, and each had its row.
 
 | tombstones | objects, before the first checkpoint | plain, before it | plain, after it |
@@ -36,6 +39,7 @@ Keys without rows take up to twice the reads, and the sample took 0.04 s. To che
 With `acks=0` a refusal would lose the good records unseen, so there the tombstone is still a reject.
 
 **What is left.** If no row that the check reads shows another way of keying, as when all came over HTTP, the key is read by the stated order alone. The node then has nothing else to go by, so that is the contract.
+With a registry, 3,000 records took 75 s and not 2.5 s when their `long` keys looked like frames of 185 missing schemas, since a node doubts each such answer for 2 s.
 In a table where some rows do show it, the repeat of a batch that has landed can be refused, since the row that vouched for its key has gone.
 
-**The tests** are `TestATombstoneRemovesItsRowOrIsRefused`, with 38 pairs of a type and a key, and `TestATombstoneForSomethingElseRemovesNoRow`.
+**The tests** are `TestATombstoneRemovesItsRowOrIsRefused`, with 41 pairs of a type and a key, and `TestATombstoneForSomethingElseRemovesNoRow`.

@@ -68,6 +68,8 @@ func TestATombstoneRemovesItsRowOrIsRefused(t *testing.T) {
 		{"long", framed(3, "\x80\x80\x01"), "8192", "1", true},
 		{"int", "\x00\x00\x00\x2a", "42", "1", true},
 		{"int", "1234", "1234", "825373492", true},
+		{"int", "ABCD", "1094861636", "1", true},
+		{"long", "ABCDEFGH", "4702394921427289928", "1", true},
 		{"uuid", strings.Trim(uuid, `"`), uuid, otherUUID, true},
 		{"uuid", "0123456789abcdef", uuid, otherUUID, true},
 		{"binary", "\x00\xff\x00\xff\x00\xff", `"AP8A/wD/"`, `"AA=="`, true},
@@ -87,6 +89,7 @@ func TestATombstoneRemovesItsRowOrIsRefused(t *testing.T) {
 		{"long", framed(2, "\x80\x80\x01"), "41975809", "8192", false},
 		{"long", framed(3, "\x80\x80\x01"), "58753025", "8192", false},
 		{"int", "1234", "825373492", "1234", false},
+		{"int", "P123", "123", "1345401395", false},
 		{"int", long(1 << 40), "1", "0", false},
 	} {
 		own, other := `{"k":`+x.own+`}`, `{"k":`+x.other+`}`

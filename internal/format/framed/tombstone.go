@@ -100,8 +100,10 @@ func storePlainKey(s rows.Slot, key []byte) error {
 		var text string
 		_ = json.Unmarshal(key, &text) // It is a valid string.
 		return s.Text([]byte(text))
-	case isText:
+	case isText && (!isWhole || len(key) != intBytes && len(key) != longBytes):
 		return s.Text(key)
+	case isText && s.Text(key) == nil: // The bytes of a large number can be other text, and are read below.
+		return nil
 	case isWhole && len(key) == intBytes:
 		return s.Int(int64(int32(binary.BigEndian.Uint32(key))))
 	case isWhole && len(key) == longBytes:
