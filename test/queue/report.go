@@ -21,7 +21,9 @@ type report struct {
 
 	left     []*job // that have not ended
 	forecast func([]*job) time.Duration
-	told     time.Time // when the progress was last printed
+	started  time.Time     // the first of them
+	expected time.Duration // for them all
+	told     time.Time     // when the progress was last printed
 }
 
 const progressEvery = 30 * time.Second
@@ -50,7 +52,8 @@ func (r *report) leftOut(jobs []*job) {
 
 func (r *report) expect(jobs []*job, forecast func([]*job) time.Duration) {
 	r.sizes, r.left, r.forecast, r.told = suiteSizes(jobs), slices.Clone(jobs), forecast, time.Now()
-	r.printf("%s Running %d jobs, which take %s. Each one's output goes to %s/NAME.log.\n", r.clock(), len(jobs), about(forecast(jobs)), r.logs)
+	r.started, r.expected = r.told, forecast(jobs)
+	r.printf("%s Running %d jobs, which take %s. Each one's output goes to %s/NAME.log.\n", r.clock(), len(jobs), about(r.expected), r.logs)
 }
 
 func (r *report) progress() {
@@ -59,7 +62,16 @@ func (r *report) progress() {
 	}
 	r.told = time.Now()
 	r.printf("%s %d of %d jobs have ended, and %d of them failed. The rest take %s.\n",
-		r.clock(), len(r.results), len(r.results)+len(r.left), len(r.where(failed)), about(r.forecast(r.left)))
+		r.clock(), len(r.results), len(r.results)+len(r.left), len(r.where(failed)), about(r.timeLeft()))
+}
+
+// timeLeft goes by the pace so far once a tenth of the work is done, since the cores may be slower or busier than those of the forecast.
+func (r *report) timeLeft() time.Duration {
+	left := r.forecast(r.left)
+	if done := r.expected - left; done > r.expected/10 {
+		return time.Duration(float64(left) * float64(time.Since(r.started)) / float64(done))
+	}
+	return left
 }
 
 func (r *report) where(keep func(result) bool) []result {
