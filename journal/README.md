@@ -899,3 +899,31 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [What this round's fixes cost under faults](r6-what-the-fixes-cost-under-faults.md)
 - [What the later fixes cost](r6-what-the-later-fixes-cost.md)
 - [A frame whose columns were all to be rescued was refused](r6-wholly-rescued-frame.md)
+- [A 404 settles a change that waits in a node](r7-a-404-settles-a-waiting-change.md)
+- [A frame's pieces have one series](r7-a-frame-has-one-series.md)
+- [A lost record kept other tables' deleted values](r7-a-lost-record-kept-other-tables-values.md)
+- [A restore forgets the names of the writes that it gives up](r7-a-restore-forgets-what-it-gives-up.md)
+- [An hour of age in minutes](r7-ageing.md)
+- [A copy of a keyed table went stale, with no error](r7-copies-of-keyed-tables.md)
+- [A Debezium table is one ordered stream](r7-debezium-is-one-ordered-stream.md)
+- [Debezium must send whole rows, or its batch is refused](r7-debezium-sends-whole-rows.md)
+- [Which of engines' wrong answers are theirs, and which can't be fixed](r7-engines-limits.md)
+- [An engine's request is provably right, or is refused](r7-engines-right-or-refused.md)
+- [An erased table keeps its streams' ends](r7-erased-streams-ends.md)
+- [Erasure asks before it leaves copies behind](r7-erasure-asks-about-copies.md)
+- [Consumers did not get what was acknowledged](r7-filled-columns.md)
+- [Java's producer gave up a backlog that compressed well](r7-java-splits-a-batch.md)
+- [kafka-python yielded records twice when a partition moved](r7-kafka-pythons-leaders.md)
+- [Digests under the cluster's key](r7-keyed-digests.md)
+- [Keys lapse in two steps](r7-keys-lapse-in-two-steps.md)
+- [A late commit could outlive its coordinator](r7-late-commits-across-coordinators.md)
+- [`load` reads CSV as others do, and leaves out no row that has a name](r7-load-reads-csv-as-others-do.md)
+- [Missing evidence means a refusal](r7-missing-evidence-means-a-refusal.md)
+- [On Ceph, a published table stayed at its first snapshot](r7-publishing-on-ceph.md)
+- [Behind nginx, a broken read looked whole](r7-reads-through-proxies.md)
+- [A request that can remove rows or values names its generation](r7-removals-name-their-generation.md)
+- [Running only at format 6 and later](r7-run-only-at-format-6.md)
+- [A tombstone with a plain key removed nothing](r7-tombstones-with-plain-keys.md)
+- [Two ways to mend a keyed table made it worse](r7-undoing-in-keyed-tables.md)
+- [Four listed bugs that no design can fix](r7-what-cannot-be-known-after-a-loss.md)
+- [Where the time goes on the peak day](r7-where-the-time-goes.md)
