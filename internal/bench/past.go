@@ -69,7 +69,7 @@ func (r *run) ageTables(ctx context.Context) error {
 		return err
 	}
 	if note.Load != r.describePast() {
-		return fmt.Errorf("the tables have been aged by %s, and not by %s: choose another prefix", note.Load, r.describePast())
+		return fmt.Errorf("the tables have been aged by %s, and not by %s: begin with a new cluster", note.Load, r.describePast())
 	}
 	r.progressf("the tables have been aged already")
 	if r.past, err = load.NewPast(r.Shape, r.Age, note.Start); err != nil {

@@ -49,6 +49,11 @@ func TestAgedTablesAreAsIfWritten(t *testing.T) {
 		config.Tables = append(config.Tables, fmt.Sprint("t", i))
 		api.Expect(t, http.StatusCreated, http.MethodPut, "/v1/tables/"+config.Tables[i], load.Schema)
 	}
+	fewer := config
+	fewer.Tables = config.Tables[1:]
+	if _, err := age.Archive(ctx, fewer); err == nil || !strings.Contains(err.Error(), "no other tables") {
+		t.Errorf("ageing a cluster that has another table gave %v", err)
+	}
 	archived, err := age.Archive(ctx, config)
 	must(err)
 

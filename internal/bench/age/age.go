@@ -31,7 +31,7 @@ import (
 // tablesAtOnce is high because a quiet table only waits for the store.
 const tablesAtOnce = 192
 
-// Config says what to age. The cluster must be running, and nothing else may use it meanwhile.
+// Config says what to age. The cluster must be running, have no other tables, and have no other user meanwhile.
 type Config struct {
 	Catalog *catalog.Client
 	Store   store.Store
@@ -119,9 +119,13 @@ func (a *ageing) look(ctx context.Context) (_ []*agedTable, err error) {
 	a.ticket = table.Ticket{Incarnation: view.Members[0].Incarnation} // below every claim's
 	a.first, a.last = epoch, epoch+table.Epoch(a.Past.Age/a.timing.EpochLength)
 	a.forecast = maintain.NewForecast(maintain.Config{Limits: a.Limits, EpochLength: a.timing.EpochLength, EraseWithin: a.timing.EraseWithin}, int(lastID))
-	all, err := a.Catalog.Tables(ctx)
+	all, err := a.Catalog.AllTables(ctx)
 	if err != nil {
 		return nil, err
+	}
+	// Keys are forgotten, and deleted rows erased, by the epoch. Other tables must not have that happen early.
+	if len(all) > len(a.Tables) {
+		return nil, fmt.Errorf("only a cluster with no other tables can be aged, and this one has %d more", len(all)-len(a.Tables))
 	}
 	named := make(map[string]table.ID, len(all))
 	for i := range all {
@@ -140,7 +144,7 @@ func (a *ageing) look(ctx context.Context) (_ []*agedTable, err error) {
 		group.Go(func() error {
 			snap, err := a.Catalog.ReadID(ctx, id, catalog.NoTail)
 			if err == nil && snap.Head.Version != 0 {
-				err = fmt.Errorf("only new tables can be aged, and %s has %d versions: choose another prefix", snap.Root.Name, snap.Head.Version)
+				err = fmt.Errorf("only new tables can be aged, and %s has %d versions", snap.Root.Name, snap.Head.Version)
 			}
 			tables[i] = a.newTable(&a.Past.Tables[i], snap)
 			return err
