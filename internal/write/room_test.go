@@ -65,9 +65,14 @@ func TestAFullMainStoreRefusesRowsBeforeAnyUploadAndSaysSo(t *testing.T) {
 
 func TestAFullStoreTakesThePackOfARemovalThatBringsNoRows(t *testing.T) {
 	s, _ := onFullStore(t)
-	for parts, want := range []bool{true, false} {
+	for _, c := range []struct {
+		kind  table.Kind
+		parts int // those of a delete are its tombstones
+		want  bool
+	}{{table.Delete, 0, true}, {table.Delete, 1, true}, {table.Update, 1, false}} {
+		parts, want := c.parts, c.want
 		go func() {
-			_, _ = s.Commit(commit.Entry{Parts: make([]table.Write, parts), Change: table.Change{Removal: &table.Removal{Graves: "graves"}}})
+			_, _ = s.Commit(commit.Entry{Parts: make([]table.Write, parts), Change: table.Change{Kind: c.kind, Removal: &table.Removal{Graves: "graves"}}})
 		}()
 		a := (<-s.events).(*machine.Attempt)
 		s.putPack(upload.Put{Epoch: 1, Parts: [][]byte{a.Rows}, Frees: a.Frees}, table.History{})
