@@ -39,7 +39,7 @@ Keys without rows take up to twice the reads, and the sample took 0.04 s. To che
 With `acks=0` a refusal would lose the good records unseen, so there the tombstone is still a reject.
 
 **What is left.** If no row that the check reads shows another way of keying, as when all came over HTTP, the key is read by the stated order alone. The node then has nothing else to go by, so that is the contract.
-With a registry, 3,000 records took 75 s and not 2.5 s when their `long` keys looked like frames of 185 missing schemas, since a node doubts each such answer for 2 s.
+With a registry, 3,000 records took 75 s and not 2.5 s when their `long` keys looked like frames of 185 missing schemas, since a node doubts each such answer for 2 s. Without the check of other rows they took 31 s. To pass over such rows would have weakened it.
 In a table where some rows do show it, the repeat of a batch that has landed can be refused, since the row that vouched for its key has gone.
 
 **The tests** are `TestATombstoneRemovesItsRowOrIsRefused`, with 41 pairs of a type and a key, and `TestATombstoneForSomethingElseRemovesNoRow`.
