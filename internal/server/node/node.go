@@ -241,7 +241,10 @@ func (n *Node) run(ctx context.Context, c Config) (err error) {
 func (n *Node) start() {
 	n.background.Go(n.loadProducerKey)
 	n.background.Go(n.loadGraveKey)
-	n.background.Go(n.liveness.run)
+	// A restore can't tell the age of a pack store without a node's note, so that comes before the first write, unless it is slow.
+	noting, noted := context.WithTimeout(n.ctx, time.Second)
+	n.background.Go(func() { n.packs.NoteMain(n.ctx, n.bucket, noted) })
+	n.background.Go(func() { <-noting.Done(); n.liveness.run() })
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.tendCatalog)
 	n.background.Go(n.compactCatalog)
@@ -257,7 +260,6 @@ func (n *Node) start() {
 	n.background.Go(func() { n.maintainer.Run(store.Patient(n.ctx)) })
 	n.background.Go(func() { n.peerCache.Run(n.ctx) })
 	n.background.Go(func() { n.packs.NoteLists(n.ctx) })
-	n.background.Go(func() { n.packs.NoteMain(n.ctx, n.bucket) })
 	n.background.Go(func() {
 		n.packs.Run(n.ctx, packs.Node{Epoch: n.writes.Epoch, Keeps: n.ownsClusterJobs, AwaitCheckpoints: n.maintainer.AwaitCheckpoints})
 	})

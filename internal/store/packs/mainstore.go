@@ -29,7 +29,8 @@ func addressOf(s *store.S3) string { return s.Endpoint() + " " + s.Location() }
 func (z *zone) mainKey() string { return mainPrefix + nameFrom(addressOf(z.S3)) }
 
 // NoteMain tells each pack store, once, that it is used with main. It does so until ctx ends, since the list may change.
-func (s *Stores) NoteMain(ctx context.Context, main *store.S3) {
+// It calls tried after each round.
+func (s *Stores) NoteMain(ctx context.Context, main *store.S3, tried func()) {
 	var told []*zone
 	for recorded := false; ctx.Err() == nil; {
 		zones := s.view.Load().zones
@@ -41,6 +42,7 @@ func (s *Stores) NoteMain(ctx context.Context, main *store.S3) {
 				told = append(told, z)
 			}
 		}
+		tried()
 		select {
 		case <-time.After(lookEvery):
 		case <-ctx.Done():

@@ -57,7 +57,7 @@ func TestPackStoresKnowTheirMainStoreFromACopy(t *testing.T) {
 	check(t, s.CheckMain(t.Context(), other)) // No node has used them yet.
 	life, end := context.WithCancel(t.Context())
 	ended := make(chan struct{})
-	go func() { s.NoteMain(life, main); close(ended) }()
+	go func() { s.NoteMain(life, main, func() {}); close(ended) }()
 	defer func() { end(); <-ended }()
 	for began := time.Now(); !errors.Is(s.CheckMain(t.Context(), other), rollback.ErrMismatch); time.Sleep(10 * time.Millisecond) {
 		if time.Since(began) > time.Minute {
