@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 )
 
 // envelopeType is the media type of an answer that marks its own end, so that no proxy can make a part look whole.
@@ -20,7 +21,7 @@ func askForEnvelope(r *http.Request) {
 
 // openEnvelope replaces an envelope by its content.
 func openEnvelope(response *http.Response) {
-	if response.Header.Get("Content-Type") == envelopeType {
+	if strings.HasPrefix(response.Header.Get("Content-Type"), envelopeType) { // A proxy may have added a charset.
 		response.Body = &envelope{ReadCloser: response.Body}
 	}
 }

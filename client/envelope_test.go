@@ -16,7 +16,7 @@ func TestNoPartOfAnEnvelopePassesForTheWhole(t *testing.T) {
 			if accepted := strings.Join(r.Header["Accept"], ","); accepted != "text/csv,"+envelopeType {
 				t.Errorf("the client accepts %s", accepted)
 			}
-			w.Header().Set("Content-Type", envelopeType)
+			w.Header().Set("Content-Type", envelopeType+"; charset=utf-8") // as nginx's charset_types makes it
 			w.Header().Set("Turntable-Version", "1")
 			io.WriteString(w, whole[:length])
 		}))

@@ -25,7 +25,12 @@ None of the others was built.
 
 A follower's answer also says `X-Accel-Buffering: no`. Without that, nginx held a quiet table's rows back until it had 4 KiB.
 
-**What it costs.** Four bytes for each piece of up to 32 KiB, and in Python one more copy of a read's bytes. That was not timed. Behind a default nginx, curl and the clients of earlier releases can no longer read over 4 MiB or follow.
+**What it costs.** Four bytes for each piece of up to 32 KiB, and in Python one more copy of a read's bytes. Reading 3,000,000 rows five times each, alternately with the clients of 4b71e2c3 on a busy machine, the command took 0.99 to 1.33 s against 1.08 to 1.37 s in Arrow, and 1.08 to 1.51 s against 1.32 to 1.41 s in CSV.
+Python took 1.52 to 1.83 s against 1.25 to 1.77 s, with 0.70 s of CPU against 0.57 s and the same peak of memory. Behind a default nginx, curl and the clients of earlier releases can no longer read over 4 MiB or follow.
+
+**What a second test found.** The clients at first compared the whole `Content-Type`. With nginx's `charset_types *` that gains a charset, and the command wrote the lengths among its CSV and exited with 0.
+Behind a proxy that sends no chunks, Python's follower waited for 64 KiB, as it had before the envelope. Both are mended.
+400 gathers of 3.8 MB, 200 at a time, raised a node's peak from 170 to 414 MiB, and 116 of them got 429.
 
 **What is left.** A program without the envelope relies on HTTP's chunks. If a hop that the node can't see ends a broken answer properly, only the envelope shows it.
 

@@ -21,7 +21,7 @@ def proxy(answer):
         def do_GET(self):
             assert envelope.TYPE in self.headers["Accept"]
             self.send_response_only(200)
-            self.send_header("Content-Type", envelope.TYPE)
+            self.send_header("Content-Type", f"{envelope.TYPE}; charset=utf-8")  # as nginx's charset_types makes it
             self.send_header("Transfer-Encoding", "chunked")
             self.end_headers()
             self.wfile.write(b"".join(b"1\r\n%c\r\n" % byte for byte in answer) + b"0\r\n\r\n")
@@ -37,6 +37,25 @@ def test_no_part_of_an_envelope_passes_for_the_whole():
     for length in range(len(WHOLE)):
         with proxy(WHOLE[:length]) as db, pytest.raises(turntable.Unavailable, match="broke off"):
             db.rejects("scans")
+
+
+def test_a_follower_gets_each_row_at_once_from_a_proxy_that_sends_no_chunks():
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response_only(200)
+            self.send_header("Content-Type", envelope.TYPE)
+            self.end_headers()
+            self.wfile.write(WHOLE[:-4])
+            held_back.append(not followed.wait(20))
+
+    followed, held_back = threading.Event(), []
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        with turntable.Client(f"http://127.0.0.1:{server.server_port}", "token", try_timeout=60) as db:
+            assert list(itertools.islice(db.follow("scans", after=1, generation="1"), 2)) == [{"n": 1}, {"n": 2}]
+        assert not any(held_back)
+        followed.set()
+        server.shutdown()
 
 
 def test_a_follower_gets_lines_that_span_pieces_and_no_part_of_one():

@@ -10,6 +10,7 @@ import urllib3
 
 TYPE = "application/vnd.turntable.envelope"
 _LENGTH_BYTES = 4
+_PART_BYTES = 1 << 16
 
 
 def asking(headers: Mapping[str, str]) -> dict[str, str]:
@@ -19,7 +20,7 @@ def asking(headers: Mapping[str, str]) -> dict[str, str]:
 
 def opened(response: urllib3.BaseHTTPResponse) -> urllib3.BaseHTTPResponse:
     """Reads a response to its end, and returns one whose data is the content."""
-    if response.headers.get("Content-Type") != TYPE:
+    if not _is_envelope(response):
         _ = response.data
         return response
     content, headers = io.BytesIO(), response.headers.copy()
@@ -41,9 +42,14 @@ def lines(response: urllib3.BaseHTTPResponse) -> Iterator[bytes]:
         begun.append(rest)
 
 
+def _is_envelope(response: urllib3.BaseHTTPResponse) -> bool:
+    return response.headers.get("Content-Type", "").startswith(TYPE)  # A proxy may have added a charset.
+
+
 def _content(response: urllib3.BaseHTTPResponse) -> Iterator[bytes]:
-    parts = response.stream(decode_content=True)
-    return _pieces(parts) if response.headers.get("Content-Type") == TYPE else parts
+    # Without chunks, stream() waits for a full buffer, and so would hold a follower's rows back.
+    parts = response.stream(decode_content=True) if response.chunked else iter(lambda: response.read1(_PART_BYTES, decode_content=True), b"")
+    return _pieces(parts) if _is_envelope(response) else parts
 
 
 def _pieces(parts: Iterable[bytes]) -> Iterator[bytes]:

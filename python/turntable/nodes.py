@@ -203,7 +203,7 @@ class Nodes:
             self._epoch = max(self._epoch, int(epoch))  # A node that is cut off tells an old one.
         if response.status < 300:
             return response
-        is_problem = response.headers.get("Content-Type") == "application/problem+json"
+        is_problem = response.headers.get("Content-Type", "").startswith("application/problem+json")
         problem = _object_in(refusal) if is_problem else {}  # else a proxy answered
         failure = failure_of(response.status, {"detail": f"{url} answered {response.status}", **problem}, response.headers.get("Retry-After", ""))
         failure.may_land = failure.may_land or not is_problem  # A proxy may have passed the request on before it refused.

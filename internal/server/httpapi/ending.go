@@ -37,7 +37,7 @@ var (
 	errCannotFollow    = fmt.Errorf("%w, and a follower's answer has no length", errNoChunks)
 )
 
-const noChunksAdvice = "have your proxy use HTTP/1.1 (in nginx: proxy_http_version 1.1), or read with turntable's command or clients, which need no such setting"
+const noChunksAdvice = "have your proxy use HTTP/1.1 (in nginx: proxy_http_version 1.1), or read with the command or the clients of the nodes' release, which need no such setting"
 
 func endingFor(r *http.Request) ending {
 	switch {
