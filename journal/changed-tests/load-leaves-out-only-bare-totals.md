@@ -9,3 +9,5 @@
 
 **These were expected to fail, and are gone:** `load-takes-a-first-row-of-words-for-the-header`, `load-takes-thousands-for-a-fraction-between-commas` and `load-joins-rows-at-ditto-marks-around-an-empty-line`.
 `holds-load-reads-csv-as-duckdb-and-python-do` has their files and their controls. It demands what DuckDB and Python's `csv` read, where they demanded another reading or a stop. That is a change of the promise, and not a fix.
+
+A second reading found the labelled tests as strict. The three deleted cases have no replacement as strict, as is said above.

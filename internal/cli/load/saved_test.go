@@ -122,6 +122,7 @@ func TestTextAsPeopleSaveIt(t *testing.T) {
 		{labelled("Total Leeds"), "to,n\nAl,5\nBo,7\nTotal Leeds,12\nCy,1\nDi,2\nTotal Logistics,3\n", "line 7: \"Total Logistics,3\" may be a row"},
 		{labelled("a.c", "All (*)"), "to,n\nabc,5\n\"All (2, \"\"x\"\")\",9\nBo,7\nTotal,12\n", "abc,5\n\nBo,7\n\n$"},
 		{labelled("Total Leeds"), "to,n\nAl,5\nBo,7\nTotal Leeds,12\n", "Bo,7\n\n$"},
+		{labelled("Total Leeds"), "to\nAl\nTotal Leeds\nBo\n", "file of one column"},
 		{none, "to,by,n\nAl,x,5\nBo,y,7\nTotal weight,,13\n", "is no sum"},
 		{labelled("Total weight"), "to,by,n\nAl,x,520\nBo,y,713\nTotal weight,,1234\n", "Bo,y,713\n\n$"},
 		{labelled("Total *"), "to,by,n\nAl,,5\nTotal A,,5\nBo,y,7\nTotal B,,7\nCy,z,2\nTotal C,,2\nTotal B and C,,9\n", "Cy,z,2\n\n\n$"},

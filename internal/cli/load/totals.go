@@ -204,6 +204,9 @@ func (s totalSigns) suffice(last bool) bool {
 func (f *csvFile) isTotal(fields [][]byte, s totalSigns, last bool) (bool, error) {
 	isLabelled := func(field []byte) bool { return f.TotalLabels.Match(bytes.TrimSpace(valueOf(field))) }
 	if f.TotalLabels != nil && slices.ContainsFunc(fields, isLabelled) {
+		if len(f.names) == 1 { // A row is left out as an empty line, which would be a null there.
+			return false, fmt.Errorf("--total-label can't leave %.60q out of a file of one column: remove that line", fields[0])
+		}
 		return true, nil
 	}
 	namedSum := s.isNamed && s.hasGap && f.sumsGroups(fields)
