@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"mime"
 	"net/http"
 	"strconv"
@@ -125,14 +126,32 @@ func (h *handler) parseOptions(r *http.Request, f *form) (err error) {
 // httpZstdWindow is what RFC 9659 lets any sender use.
 const httpZstdWindow = 8 << 20
 
-// inflateZstd bounds the window, which a frame's header can set to terabytes.
+// inflateZstd bounds the window, which a frame's header can set to terabytes. `zstd --long` names 128 MiB for any pipe.
+// No match reaches back beyond the content's start, so the first frame is read with a window that just holds the limit.
 func inflateZstd(r io.Reader, limit int64) (io.ReadCloser, error) {
-	decoder, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true),
-		zstd.WithDecoderMaxWindow(uint64(max(limit, httpZstdWindow))))
+	const magic, flagsAt, windowAt, singleSegment = "\x28\xb5\x2f\xfd", 4, 5, 1 << 5
+	head := make([]byte, windowAt+1)
+	n, _ := io.ReadFull(r, head) // The decoder reports a body that is shorter.
+	descriptor, window := zstdWindowOf(max(limit, httpZstdWindow))
+	if string(head[:flagsAt]) == magic && head[flagsAt]&singleSegment == 0 {
+		head[windowAt] = min(head[windowAt], descriptor)
+	}
+	decoder, err := zstd.NewReader(io.MultiReader(bytes.NewReader(head[:n]), r),
+		zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxWindow(uint64(window)))
 	if err != nil {
 		return nil, err
 	}
 	return decoder.IOReadCloser(), nil
+}
+
+// zstdWindowOf returns the smallest window of at least a size that a header can name, and the byte that names it (RFC 8878, 3.1.1.1.2).
+func zstdWindowOf(size int64) (descriptor byte, window int64) {
+	for ; ; descriptor++ {
+		base := int64(1) << (10 + descriptor>>3)
+		if window = base + base/8*int64(descriptor&7); window >= size || descriptor == math.MaxUint8 {
+			return descriptor, window
+		}
+	}
 }
 
 // inflate replaces a compressed body by what it stands for, which is admitted and limited

@@ -43,11 +43,26 @@ func TestCompressedBodies(t *testing.T) {
 		send(strings.Repeat(compress(t, encoding, strings.Repeat(" ", testMaxBody)), 300)).expect(t, 413, "not_written")
 	}
 	const hugeWindow = "\x28\xb5\x2f\xfd\x00\xa0\x09\x00\x00x" // asks for 1 GiB to send one byte
-	f.send(t, postRows, hugeWindow, "Content-Encoding", "zstd").expect(t, 413, "window", "--long")
+	f.send(t, postRows, compress(t, "zstd", oneRow)+hugeWindow, "Content-Encoding", "zstd").expect(t, 413, "window", "--long")
 	f.send(t, postRows, oneRow, "Content-Encoding", "br").expect(t, 415, "not_written")
 	f.send(t, postRows, oneRow, "Content-Type", "application/x-www-form-urlencoded").expect(t, 415, ndjsonType)
 	f.send(t, "GET /v1/tables/scans", "").expect(t, 200, `"version":4`)
 	f.awaitAdmitted(t, func(n int64) bool { return n == 0 })
+}
+
+func TestZstdWithALongWindowIsTakenIfItsContentFits(t *testing.T) {
+	f := serve(t)
+	send := func(text string) answer {
+		var out bytes.Buffer
+		w, _ := zstd.NewWriter(&out, zstd.WithEncoderConcurrency(1))
+		if _, err := io.WriteString(w, text); errors.Join(err, w.Flush(), w.Close()) != nil { // A flush keeps the size out of the header.
+			t.Fatal(err)
+		}
+		out.Bytes()[5] = 0xff // the largest window, 3.75 TiB
+		return f.send(t, postRows, out.String(), "Content-Encoding", "zstd")
+	}
+	send(strings.Repeat(oneRow, 3000)).expect(t, 200, `"rows":3000`)
+	send(strings.Repeat(" ", 2*testMaxBody)).expect(t, 413, "not_written")
 }
 
 func TestWhatIsReadInAFormatCanBeWrittenInIt(t *testing.T) {
