@@ -34,11 +34,22 @@ Little is lost. Ours had only inserts, and failed at a delete, so an incremental
 
 Tables of earlier releases keep such a field, and its check. We first meant to make it optional in them too, wherever a schema is read.
 But a node at format 6 refuses a stored batch with a null there, so every door would have to check until the upgrade is finished. Altering the tables by ourselves would break off their followers.
-So at format 7 a widening may drop the `not null`. Until someone does that, PyIceberg's `make_column_optional` still does nothing on such a table. It sends no request that a node could refuse.
+So at format 7 a widening may drop the `not null`.
+
+That left PyIceberg's `make_column_optional` doing nothing on such a table. We took it that it sends no request, but it does if an earlier schema in the list equals the one that it wants.
+
+| option | why, or why not |
+| --- | --- |
+| Show PyIceberg the field as required. | Its deletes would again take the rows that have no struct. |
+| Have `finish-upgrade` widen every such table. | All would lose the check and their followers unasked, and a restore or an undrop would bring such tables back. |
+| List the schema twice, and refuse the choice of the twin. | A `union_by_name` that changes nothing sends the same request, so such jobs would stop until someone widened the column. |
+| **List it twice, and take each of PyIceberg's schemas as it is sent.** | Chosen. The table becomes what the client was shown and has committed. The code that put the `not null` back has gone. |
+
+So any `update_schema` by PyIceberg ends the check, and is refused on such a table before `finish-upgrade`.
 
 ## What it costs
 
 Streams with random values need a property after a crash, upserts of depots' rows need one always, and changelogs and some definitions are refused. Nothing was timed.
 
 **The tests.** `TestOnlyTheSameRowsHaveTheSameSum`, `TestAMicroBatchIsNoRepeatUntilItsRowsHaveBeenCompared`, `test_sinks.py` and the case `holds-a-repeated-micro-batch-is-compared-or-refused`; `test_an_overwrite_of_a_part_that_was_read_as_empty_loses_no_row`;
-`test_every_changelog_is_refused_and_an_incremental_read_has_its_rows`; and the cases `pyiceberg-is-told-that-a-required-field-became-optional` and `pyiceberg-delete-removes-rows-whose-struct-is-null`.
+`test_every_changelog_is_refused_and_an_incremental_read_has_its_rows`; and the cases `pyiceberg-is-told-that-a-required-field-became-optional`, `pyiceberg-makes-an-old-tables-field-optional-in-vain` and `pyiceberg-delete-removes-rows-whose-struct-is-null`.

@@ -6,7 +6,7 @@ import "slices"
 // never null, by the table's schema and again by each file's. Its filters would miss those rows, and its deletes take them.
 // So data files, and the schemas that PyIceberg is shown, call such fields optional. No filter reaches into a list or a map.
 //
-// PyIceberg then takes such a field to be optional already, and sends nothing when it is told to make it so.
+// PyIceberg then takes such a field to be optional already, and sends it so with each schema that it commits.
 // Therefore no new one may be defined. Only tables of earlier releases have them.
 
 // FormatLoosening is the format from which a widening may make a column's loose fields optional.

@@ -13,7 +13,7 @@
 
 - The cases `pyiceberg-upsert-by-two-columns-is-refused`, `pyiceberg-upsert-with-an-unchanged-row-is-refused`, `pyiceberg-transaction-rewrites-the-rows-that-it-spares`, `holds-commits-across-retention-erasure-and-renames`, and `pyiceberg-upsert-of-a-transactions-own-row-is-refused`, which now holds and also checks its rows.
 - `test_a_transaction_of_upserts_lands_though_they_rewrite_each_other`, `test_an_upsert_on_two_columns_replaces_depots_rows`, `test_of_two_merges_of_one_new_key_one_is_refused`, the update of `test_pyiceberg_lands_beside_rows_that_cannot_match`, `test_statements_that_must_end_differently_make_the_same_commit`,
-  `test_two_updates_of_one_row_conflict_and_two_deletes_do_not`, `test_a_lost_reply_lands_the_commit_once`, `test_positions_in_a_live_copy_lead_to_the_right_rows`, `test_rows_that_a_statement_spares_keep_their_keys` and `test_an_engine_stamps_the_rows_that_it_changes_and_no_others`.
+  `test_two_updates_of_one_row_conflict_and_two_deletes_do_not`, `test_a_lost_reply_lands_the_commit_once`, `test_positions_in_a_live_copy_lead_to_the_right_rows`, `test_rows_that_a_statement_spares_keep_their_keys`, `test_an_engine_stamps_the_rows_that_it_changes_and_no_others` and `test_an_engine_changes_only_its_own_rows_bytes_and_leaves_no_unfit_row_unseen`.
 - `test_an_overwrite_of_a_part_takes_no_depots_row_that_it_may_have_missed` let one of its four overwrites land. It demands that all are refused, and that all land with the property.
 
 **Changelogs.** These demanded exact rows or a failure on a missing file. The code that chose between those has gone.
@@ -31,3 +31,8 @@
 - `pyiceberg-delete-removes-rows-whose-struct-is-null` has `4b71e2c3` make its tables, and demands the same rows after an upgrade. It has taken over the alteration and the refused append of `test_a_required_field_is_null_for_pyiceberg_where_its_struct_is_and_nowhere_else`,
   which now has its required field in a required struct, as `test_a_field_is_null_for_pyiceberg_where_its_struct_is_and_a_required_one_nowhere`.
 - The model-based test draws as before, and then makes such fields optional.
+
+**Later,** `pyiceberg-delete-removes-rows-whose-struct-is-null` adds its field over HTTP, since PyIceberg's alteration of such a table is now refused at format 6. It demands the same rows and refusals.
+`pyiceberg-makes-an-old-tables-field-optional-in-vain` demands that refusal, and the alteration's effect at format 7.
+
+A second reading of all but that last paragraph found each replacement as strict, and the deleted tests' code gone. It added the property to one more test of filled columns, which failed without it.

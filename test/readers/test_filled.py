@@ -52,7 +52,7 @@ def test_an_engine_stamps_the_rows_that_it_changes_and_no_others(site, kind):
 @pytest.mark.parametrize("kind", writers.ALL)
 def test_an_engine_changes_only_its_own_rows_bytes_and_leaves_no_unfit_row_unseen(site, directory, kind):
     kept = [{"name": "_turntable_value", "type": "binary"}, {"name": "_turntable_error", "type": "string"}]
-    name, node = new_table(site, [], [column | {"required": False} for column in writers.COLUMNS] + kept, writers.SNAPSHOT)
+    name, node = new_table(site, [], [column | {"required": False} for column in writers.COLUMNS] + kept, writers.SNAPSHOT | writers.updatable_by(kind))
     produce(directory, name, [(1, 0, 1), (2, 0, 2), (3, 0, 3), (4, 0, "heavy")])
     writer = kind(site, site.urls[0])
 

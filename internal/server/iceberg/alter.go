@@ -22,8 +22,8 @@ func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (tab
 	if err != nil {
 		return table.Change{}, err
 	}
-	requirements := c.Requirements
-	if loaded != nil {
+	requirements, loosens := c.Requirements, fromPyIceberg(r) && c.choosesTwin()
+	if loaded != nil || loosens {
 		requirements = c.forAnyColumns().Requirements
 	}
 	if err := s.check(requirements, t); err != nil {
@@ -39,9 +39,10 @@ func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (tab
 		case addSnapshot, setSnapshotRef:
 		case "add-schema":
 			added[u.Schema.ID], added[lastAdded] = &u.Schema, &u.Schema
-		case "set-current-schema":
+		case setCurrentSchema:
 			wanted = added[u.SchemaID]
-			if wanted == nil && u.SchemaID != schemaID(t.Root.LastField, t.Root.Generation) {
+			isTwin := fromPyIceberg(r) && u.SchemaID == twinSchemaID
+			if wanted == nil && !isTwin && u.SchemaID != schemaID(t.Root.LastField, t.Root.Generation) {
 				err = conflict("Requirement failed: current schema changed: the table has no schema %d", u.SchemaID)
 			}
 		case "set-properties":
@@ -58,10 +59,12 @@ func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (tab
 	switch {
 	case wanted == nil && len(added) > 0:
 		err = unsupported("adding a schema without making it the current one")
+	case loosens:
+		edit.Steps, err = steps(&t.Root, t.Root.Schema.Loosened())
 	case loaded != nil:
 		err = s.evolveOvertaken(r, edit, t, loaded, wanted, c)
 	case wanted != nil:
-		err = evolve(r, edit, &t.Root, wanted, c)
+		err = evolve(edit, &t.Root, wanted, c)
 	}
 	switch {
 	case err != nil:
@@ -75,13 +78,10 @@ func (s *Server) plan(r *http.Request, t *table.Snapshot, c *commitRequest) (tab
 }
 
 // evolve adds to edit what takes root to the wanted schema.
-func evolve(r *http.Request, edit *table.Edit, root *table.Root, wanted *schemaRequest, c *commitRequest) error {
+func evolve(edit *table.Edit, root *table.Root, wanted *schemaRequest, c *commitRequest) error {
 	columns, comments, err := wanted.columns()
 	if err != nil {
 		return err
-	}
-	if fromPyIceberg(r) {
-		columns = tightened(columns, root.Schema, false)
 	}
 	edit.Annotations.Comments = commentsByID(columns, comments)
 	if maps.Equal(edit.Annotations.Comments, commentsOf(root)) {

@@ -75,6 +75,7 @@ const (
 	mainBranch = "main"
 
 	addSnapshot, setSnapshotRef = "add-snapshot", "set-snapshot-ref"
+	setCurrentSchema            = "set-current-schema"
 	assertCreate, assertSchema  = "assert-create", "assert-current-schema-id"
 	assertRef, assertLastField  = "assert-ref-snapshot-id", "assert-last-assigned-field-id"
 )

@@ -92,7 +92,7 @@ func (s *Server) evolveOvertaken(r *http.Request, edit *table.Edit, t *table.Sna
 		}
 	}
 	meant := &table.Edit{Former: base.Annotations}
-	if err := evolve(r, meant, &base, wanted, c); err != nil {
+	if err := evolve(meant, &base, wanted, c); err != nil {
 		return err
 	}
 	// With mergeSchema, Spark writes its files with the ids that it has asked for, and those may be other columns' by now.

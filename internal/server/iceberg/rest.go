@@ -227,7 +227,9 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 	if err != nil {
 		return loadResult{}, err
 	}
-	if p = s.awaitRenewal(r, p); fromPyIceberg(r) {
+	p = s.awaitRenewal(r, p)
+	loosens := fromPyIceberg(r) && hasLooseFields(p.Schema)
+	if fromPyIceberg(r) {
 		p = p.loosened()
 	}
 	result := loadResult{Location: s.url(p.Stem + metadataSuffix), Metadata: s.metadataFor(p, forWriter(r)), Config: map[string]string{}}
@@ -247,6 +249,9 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 		s.noteColumns(r, p, name, now)
 		result.Metadata.Location = s.stagingFor(r, id) + path.Base(p.Stem)
 		result.Metadata.keepOnlyCurrentSchema()
+		if loosens {
+			result.Metadata.addTwin()
+		}
 		maps.Copy(result.Metadata.Properties, writersProperties)
 		if !staged { // Its commit sends all properties back, as if the user had chosen them.
 			s.addIsolation(r, result.Metadata.Properties)

@@ -37,39 +37,6 @@ func typeOf(t table.Type) spec.Type {
 	}
 }
 
-// loosened returns p as PyIceberg is shown it: see table.Schema.Loosened. A commit that has a null in such a field is still refused.
-func (p *publication) loosened() *publication {
-	loosen := func(columns []column) []column {
-		columns = slices.Clone(columns)
-		for i, c := range tableSchema(columns).Loosened() {
-			columns[i].Type = c.Type
-		}
-		return columns
-	}
-	shown := *p
-	shown.Schema, shown.Earlier = loosen(p.Schema), map[uint64][]column{}
-	for generation, columns := range p.Earlier {
-		shown.Earlier[generation] = loosen(columns)
-	}
-	return &shown
-}
-
-// tightened undoes that in the columns that PyIceberg has sent back for those that a table has.
-func tightened(sent, has table.Schema, inOptional bool) table.Schema {
-	sent = slices.Clone(sent)
-	for i := range sent {
-		f := &sent[i]
-		if at := slices.IndexFunc(has, func(c table.Column) bool { return c.ID == f.ID }); at >= 0 {
-			was := has[at]
-			f.Required = f.Required || inOptional && was.Required
-			if f.Type.Primitive == table.Struct {
-				f.Type = f.Type.WithFields(tightened(f.Type.Fields(), was.Type.Fields(), inOptional || !was.Required))
-			}
-		}
-	}
-	return sent
-}
-
 // fieldRequest is a column, or a struct's field, as an engine sends it.
 type fieldRequest struct {
 	ID             table.FieldID   `json:"id"`

@@ -8,7 +8,6 @@ import pyarrow
 from _engines_common import *
 from _known_builds import THIS, build, restart
 from harness import *
-from pyiceberg.types import LongType
 
 TYPES = {"control": "struct<grams:long>", "scans": "struct<grams:long not null>"}
 
@@ -16,7 +15,7 @@ TYPES = {"control": "struct<grams:long>", "scans": "struct<grams:long not null>"
 def play(cluster, table):
     cluster.create(table, id="long", weight=TYPES[table])  # as a program does each time that it starts
     cluster.append(table, [{"id": 2}, {"id": 3, "weight": {"grams": 500}}]).ok()
-    pyiceberg(cluster).load_table(f"default.{table}").update_schema().add_column(("weight", "more"), LongType()).commit()
+    cluster.call("PATCH", f"/v1/tables/{table}/columns/weight", {"type": TYPES[table].replace(">", ",more:long>")}).ok()
     loaded = pyiceberg(cluster).load_table(f"default.{table}")
     nulls = loaded.scan("weight.grams IS NULL").to_arrow()["id"].to_pylist()
     error = attempt(lambda: loaded.delete("weight.grams < 100"))
