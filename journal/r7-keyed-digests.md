@@ -20,3 +20,8 @@ Short runs also lie in earlier manifests, so sealing one begins a round of erasu
 - Writes from before format 7 keep their plain digests. Nothing marks a digest as keyed, so a rewrite could not tell which to change.
 - `load`'s names are still hashes of a file's name and first row. A salt from the node would hide them. But a rerun knows its file only by those names, so whatever changes the salt makes every row land again, without an error: a restore without the secret, or an earlier `load` on a later one's table.
   Choosing the salt by a note has the same fault after a restore that lacks the note. That trades a leak which needs the bucket and a good guess for doubled rows.
+
+## A regression that the stored fixtures caught
+
+A Kafka batch from before format 6 has a digest without its keys, and is compared with a later try by the 16 bits that come from the values alone. The first design keyed all 32 bits at once,
+so after `finish-upgrade` the repeat of such a batch was refused. Those 16 bits are now keyed by themselves, for one more block of SHA-256. `test/formats` shows it.

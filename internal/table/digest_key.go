@@ -7,7 +7,7 @@ import (
 
 // A write's digest outlives its erased rows, and whoever can read the store could test guesses at a small body against it.
 // So the digest is stored under a key of the cluster's. That is worked out from the plain digest alone, which
-// costs one block of SHA-256 for a write of any size, and lets a holder compare one with the other across the upgrade.
+// costs one or two blocks of SHA-256 for a write of any size, and lets a holder compare one with the other across the upgrade.
 
 // FormatKeyedDigests lets writes be stored with a DigestKey.Keyed digest.
 const FormatKeyedDigests = FormatContracts
@@ -28,13 +28,18 @@ func (k *DigestKey) Keyed(name Name, digest uint64) uint64 {
 	if k == nil {
 		return digest
 	}
-	var kept uint64
-	if name.Kind == ByStream {
-		kept = 1<<32 - 1
+	if name.Kind != ByStream {
+		return k.hash(digest)
 	}
+	// The first 16 bits must still follow from the values alone, since only those can be compared with a digest that has no keys.
+	const values, stamp = 0xffff << 48, 1<<32 - 1
+	return k.hash(digest&values)&values | k.hash(digest&^stamp)&keysMask | digest&stamp
+}
+
+func (k *DigestKey) hash(n uint64) uint64 {
 	var block [sha256.Size + 8]byte
-	binary.BigEndian.PutUint64(block[copy(block[:], k.secret[:]):], digest&^kept)
-	return Digest(block[:])&^kept | digest&kept
+	binary.BigEndian.PutUint64(block[copy(block[:], k.secret[:]):], n)
+	return Digest(block[:])
 }
 
 // Repeats is Write.Repeats where either digest may be keyed, and the other plain.

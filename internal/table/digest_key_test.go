@@ -27,7 +27,7 @@ func TestARepeatIsKnownWhicheverDigestsAreKeyed(t *testing.T) {
 
 func TestTheStoredFormOfAKeyedDigest(t *testing.T) {
 	key := GraveKey("ours").DigestKey(0)
-	for name, want := range map[Name]uint64{{Kind: ByKey}: 0x5f90da8e1ac04231, {Kind: ByStream}: 0xa809a9db89abcdef} {
+	for name, want := range map[Name]uint64{{Kind: ByKey}: 0x5f90da8e1ac04231, {Kind: ByStream}: 0x38aaa9db89abcdef} {
 		if got := key.Keyed(name, 0x0123456789abcdef); got != want {
 			t.Errorf("kind %d has %#x", name.Kind, got)
 		}

@@ -21,3 +21,5 @@ See [the entry](../r7-copies-of-keyed-tables.md). No limit, timing, workload or 
 the consumers of both keyed histories, `TestAPartitionStartsAfterItsOwnExpiredRecordsAndNoOthers`, and `TestAKeyedTableGivesEveryChangeAndKeepsAKeyInOnePartition`, which also demands the refusal without it.
 
 `a-keyed-tables-consumer-gets-an-expired-row` and `a-keyed-tables-consumer-misses-a-deleted-keys-changes` are no longer expected to fail.
+
+`changes-show-a-deleted-keys-late-event` wanted no change after a delete. It now wants exactly the delete's tombstone, and still no row.

@@ -16,8 +16,8 @@ def case():
     to.refusal(old, key=b"1", by=dead)  # It may lose instead.
     assert c.call("DELETE", f"/v1/tables/{to.name}/rows?where=id.eq.1").ok().json()["rows"] == 1
     assert not to.rows() and not c.rows(to.name, "?after=0")
-    got = [{name: row[name] for name in ("id", "address")} for row in c.rows(to.name, f"?after={version}")]
-    expect(not got, f"after the delete, the changes still have {got}")
+    got = [(row["id"], row["address"], row["_turntable_deleted"]) for row in c.rows(to.name, f"?after={version}")]
+    expect(got == [(1, None, True)], f"after the delete, the changes have more or less than its tombstone: {got}")
 
 
 main(case)
