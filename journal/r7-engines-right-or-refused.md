@@ -23,6 +23,9 @@ The first is now compared, the second is refused, and the third gets 504.
 | Compare, and demand a new checkpoint after a refusal. | A stream with `uuid()` would lose its place at each unlucky crash, which is worse than the bug for those who never copy a checkpoint. |
 | **Compare, and let the table allow inexact repeats.** | Chosen. The default drops nothing, and only the user knows whether the checkpoint was put back. |
 
+A second test found a fourth. In a keyed table the comparison took the column that marks removals for the rows' ids, and so found no landed row unless the batch was the table's first write.
+4b71e2c3 took that for an erasure, and acknowledged any batch with as many rows. The new rule refused every true repeat instead. All our tests of keyed tables had repeated the first write (`test_a_later_batch_is_compared_with_its_own_rows`).
+
 `current_timestamp()` needs no property, since Spark keeps a batch's time in its checkpoint. A test shows that.
 
 ## Changelogs

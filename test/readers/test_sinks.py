@@ -152,6 +152,22 @@ def test_a_repeat_may_follow_a_delete_and_an_alteration(site: Any, tmp_path: pat
     assert sink.rows() == ([1, 3] if keyed else [1, 3, 3])
 
 
+@pytest.mark.parametrize("keyed", [False, True])
+def test_a_later_batch_is_compared_with_its_own_rows(site: Any, tmp_path: pathlib.Path, keyed: bool) -> None:
+    sink = Sink(site, f"later{int(keyed)}", tmp_path, {"id": "string(n)"}, keyed)
+    land(sink, [0], [1, 2])
+    site.node(0).append(sink.name, json.dumps({"n": 2, "id": "a depot's"}))
+    for name in "1", ".1.crc":
+        (tmp_path / "checkpoint" / "commits" / name).unlink()
+    drain(query := sink.start())
+    assert [progress.batchId for progress in query.recentProgress if progress.numInputRows] == [1]
+    (tmp_path / "source" / "1.json").unlink()
+    sink.feed(3, 4)
+    with pytest.raises(pyspark.errors.StreamingQueryException, match="which had other rows"):
+        drain(sink.start(checkpoint="copy"))
+    assert sink.rows() == ([0, 1, 2] if keyed else [0, 1, 2, 2])
+
+
 def test_a_micro_batch_with_as_many_other_rows_is_not_dropped_for_a_former_tables(site: Any, tmp_path: pathlib.Path) -> None:
     sink, node = Sink(site, "rotated", tmp_path), site.node(0)
     land(sink, [0], [1])

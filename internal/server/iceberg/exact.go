@@ -96,11 +96,12 @@ func (s *Server) sumLanded(ctx context.Context, t *table.Snapshot, in write.Earl
 	if selection = selection.WithRowID(); snap.Root.Keyed {
 		selection = selection.OfChanges()
 	}
+	idAt := len(selection.Schema()) - 1 // In a keyed table, table.DeletedColumn comes before it.
 	for batch, err := range s.cfg.Compactor.ReadRange(&snap, manifest, selection, scan.Range{After: in.Version - 1, Through: in.Version}).Batches(ctx) {
 		if err != nil {
 			return sum, err
 		}
-		sum.add(ctx, seed, columns, batch, func(row int) bool { return ids.Has(table.RowID(batch.Columns[len(columns)].Int(row))) })
+		sum.add(ctx, seed, columns, batch, func(row int) bool { return ids.Has(table.RowID(batch.Columns[idAt].Int(row))) })
 	}
 	return sum, nil
 }
