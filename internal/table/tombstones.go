@@ -13,6 +13,9 @@ const FormatTombstones = FormatContracts
 // CauseHeader marks such a tombstone in the place of a Kafka record, since one from a producer does leave a grave. Its value is the version's Kind.
 const CauseHeader = "turntable-cause"
 
+// KeyHeader has the table's key, as an object, if consumers get such a tombstone without a value. The Kafka key may be something else.
+const KeyHeader = "turntable-key"
+
 // firstTombstonesPart is the number of the first part that has them. It is far above that of any other part.
 const firstTombstonesPart = 1 << 20
 

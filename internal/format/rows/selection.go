@@ -33,12 +33,21 @@ const (
 // NewSelection takes conditions as COLUMN.OP.VALUE, which must all hold. No columns means
 // all of s. Both may name table.VersionColumn, and those of table.ShownKafkaSchema. Errors are table.ErrInvalid.
 func NewSelection(s table.Schema, where, columns []string) (*Selection, error) {
+	return newSelection(s, table.ShownKafkaSchema, where, columns)
+}
+
+// NewKafkaSelection is NewSelection for all rows, and may also name the Kafka columns that no read shows.
+func NewKafkaSelection(s table.Schema, columns []string) (*Selection, error) {
+	return newSelection(s, table.KafkaSchema, nil, columns)
+}
+
+func newSelection(s, kafka table.Schema, where, columns []string) (*Selection, error) {
 	if len(where) > maxConditions {
 		return nil, table.Invalidf("a read may have %d conditions, not %d", maxConditions, len(where))
 	}
 	sel, named := new(Selection), slices.Clip(s.Stored())
 	if table.MayNameKafka(columns, where) {
-		named = append(named, table.ShownKafkaSchema...)
+		named = append(named, kafka...)
 	}
 	for _, f := range s.StructFields() {
 		tested := slices.ContainsFunc(where, func(text string) bool { return strings.HasPrefix(text, f.Name) })

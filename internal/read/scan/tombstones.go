@@ -36,11 +36,11 @@ func (s *Scanner) Tombstones(ctx context.Context, name string, q TombstoneReques
 		return err
 	}
 	schema, kafka := r.source.Root.Schema, table.KafkaSchema
-	columns := []string{kafka[table.KafkaPartition].Name, kafka[table.KafkaKey].Name}
+	columns := []string{kafka[table.KafkaPartition].Name, kafka[table.KafkaKey].Name, kafka[table.KafkaFrame].Name}
 	for _, c := range keyAndRank(schema) {
 		columns = append(columns, c.Name)
 	}
-	selection, err := rows.NewSelection(schema, nil, columns)
+	selection, err := rows.NewKafkaSelection(schema, columns)
 	if err != nil {
 		return err
 	}
@@ -90,9 +90,10 @@ type tombstoneMaker struct {
 	}
 }
 
-// add takes a batch with the Kafka partition, the Kafka key, keyAndRank and the id.
+// add takes a batch with the Kafka partition, the Kafka key, the frame, keyAndRank and the id.
 func (m *tombstoneMaker) add(b *rows.Batch) error {
-	partitions, kafkaKeys, own, ids := &b.Columns[0], &b.Columns[1], b.Columns[2:len(b.Columns)-1], &b.Columns[len(b.Columns)-1]
+	partitions, kafkaKeys, frames := &b.Columns[0], &b.Columns[1], &b.Columns[2]
+	own, ids := b.Columns[3:len(b.Columns)-1], &b.Columns[len(b.Columns)-1]
 	key := own[:len(m.schema.Key())]
 	var text []byte
 	for row := range b.Rows {
@@ -115,7 +116,7 @@ func (m *tombstoneMaker) add(b *rows.Batch) error {
 			open.file = rows.NewTombstones(m.schema, partition)
 		}
 		open.ids.Add(table.RowID(ids.Int(row)))
-		err := open.file.Add(key, row, &m.record)
+		err := open.file.Add(key, row, &m.record, !frames.IsNull(row))
 		if err == nil && open.file.IsFull() {
 			err = m.finish(partition)
 		}
