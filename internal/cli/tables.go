@@ -204,7 +204,9 @@ func (s *Session) History(ctx context.Context, name string, after *uint64, gener
 func versionCells(v client.Version) []string {
 	rows := -v.Removed
 	for _, w := range v.Writes {
-		rows += w.Rows
+		if v.Kind != "delete" && v.Kind != "expire" { // Their writes are tombstones.
+			rows += w.Rows
+		}
 	}
 	kind := v.Kind
 	if v.Column != nil {
