@@ -30,7 +30,22 @@ The tombstones are parts, as an update's rows are, and are the same rows as a Ka
 
 **Without tombstones,** as before format 7 or when a damaged version is given up, followers and reads with `after` get 410. Consumers can't be told.
 
-**What it costs.** A delete in a keyed table reads its rows' keys, stores one object for each partition that they came from, and a spare. It is an anchor for the appends behind it. An expiry now holds writes back briefly. None of that was measured.
+**What it costs.** A delete in a keyed table reads its rows' keys, stores one object for each partition that they came from, and a spare. It is an anchor for the appends behind it. An expiry now holds writes back briefly.
+
+Three rounds took turns with 4b71e2c3, on three local nodes and tables of 1.1 million keys. The machine's load average was about 100 on 32 cores, so only large differences count.
+
+| seconds | 4b71e2c3 | with tombstones |
+| --- | --- | --- |
+| delete one key (median of 20) | 0.09, 0.11, 0.11 | 0.11, 0.11, 0.13 |
+| delete a million keys | 0.42, 0.49, 0.56 | 0.77, 1.25, 1.35 |
+| read the 99,980 keys that are left, at once | 0.95, 1.09, 1.36 | 3.03, 3.23, 5.03 |
+| delete a million keys while three writers change them | 7.0, 8.9, 10.2 | 8.4, 7.8, 10.2 |
+| the slowest write beside that delete | 0.19, 1.07, 1.05 | 0.60, 0.72, 0.89 |
+
+So a large delete takes about twice as long, and a read right after it three times. Until the tombstones are settled, `rows` in a description counts them, with `rows_at_most`.
+
+**A tombstone first came as JSON, whatever its row had come as.** A consumer with a registry's deserializer fails at that, so any delete or expiry stopped it.
+The row's schema has no form for a removal, and may require fields that are being erased. So the tombstone of a framed record has a null value, which deserializers pass, and a header with the table's key.
 
 ## Keys in two partitions
 
@@ -47,5 +62,7 @@ All partitions share one count of offsets, so a consumer that compares offsets i
 ## What stays
 
 A consumer that is behind erasure misses removals and replaced rows, with no error. `test/kafka/own_faults.py` shows the same with Kafka 4.1.0 and a compacted topic: on both, the copy had the keys 1 and 2, and the topic only 2.
+
+A copy that begins with a read of the table does not know the removals before it, and takes a late row that one of them keeps out. Changes would have to say whether they have lost, or reads show removals, of which only digests are kept.
 
 **The tests** are `holds-copies-of-a-keyed-table-stay-right`, the cases `a-consumers-copy-*` and `a-followers-copy-*`, `a-delete-during-the-upgrade-leaves-keys-in-a-copy` and `a-lost-pack-brings-a-deleted-keys-late-row-back`. The model-based test and both keyed histories demand each tombstone.

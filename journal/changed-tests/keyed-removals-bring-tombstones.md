@@ -21,3 +21,5 @@ See [the entry](../r7-copies-of-keyed-tables.md). No limit, timing, workload or 
 the consumers of both keyed histories, `TestAPartitionStartsAfterItsOwnExpiredRecordsAndNoOthers`, and `TestAKeyedTableGivesEveryChangeAndKeepsAKeyInOnePartition`, which also demands the refusal without it.
 
 `a-keyed-tables-consumer-gets-an-expired-row` and `a-keyed-tables-consumer-misses-a-deleted-keys-changes` are no longer expected to fail.
+
+A second reading found each replacement as strict. One is not listed above: `_record_judge.py` lets a search by time pass over the tombstone of a Kafka record, whose exact time it does not know.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/turntable-db/turntable/internal/read/consume"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/kafka/order"
 	"github.com/turntable-db/turntable/internal/server/kafka/registry"
@@ -49,6 +50,7 @@ var codes = []struct {
 	{auth.ErrForbidden, kerr.TopicAuthorizationFailed},
 	{auth.ErrUnauthenticated, kerr.TopicAuthorizationFailed},
 	{errForeignID, kerr.InvalidProducerIDMapping},
+	{consume.ErrMixed, kerr.PolicyViolation},
 }
 
 // noteRefusal leaves out the answers that only keep a stream in order, and those of a batch that may land.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -89,10 +90,10 @@ func (c *conn) readCode(topic string, route *topics.Route, err error) int16 {
 		return kerr.OffsetOutOfRange.Code
 	case errors.Is(err, consume.ErrMixed):
 		c.failedReads.Inc()
-		c.readWarnings.Do(func() {
-			c.Log.Warn("a Kafka consumer was refused. If it orders a key's changes by their offsets, end its client.id with "+byOffsetSuffix, "topic", topic, "reason", err)
-		})
-		return kerr.PolicyViolation.Code
+		err = fmt.Errorf("%w. If the consumer orders them by their offsets, end its client.id with %s", err, byOffsetSuffix)
+		c.readWarnings.Do(func() { c.Log.Warn("a Kafka consumer was refused", "topic", topic, "reason", err) })
+		c.noteRefusal(topic, err) // A Fetch's answer has no room for the reason.
+		return codeOf(err).Code
 	case errors.Is(err, errOldFetch), errors.Is(err, errOddTime):
 		return kerr.UnsupportedVersion.Code
 	case errors.Is(err, table.ErrInvalid) && route.Table == "":
