@@ -43,6 +43,7 @@ Three rounds took turns with 4b71e2c3, on three local nodes and tables of 1.1 mi
 | the slowest write beside that delete | 0.19, 1.07, 1.05 | 0.60, 0.72, 0.89 |
 
 So a large delete takes about twice as long, and a read right after it three times. Until the tombstones are settled, `rows` in a description counts them, with `rows_at_most`.
+In one run each, 4.5 million keys beside such writers had expired 74 s after their rule was set, against 17 s, and the slowest write took 0.96 s, against 0.07 s. Those times include the wait for maintenance.
 
 **A tombstone first came as JSON, whatever its row had come as.** A consumer with a registry's deserializer fails at that, so any delete or expiry stopped it.
 The row's schema has no form for a removal, and may require fields that are being erased. So the tombstone of a framed record has a null value, which deserializers pass, and a header with the table's key.
