@@ -270,7 +270,7 @@ func printRestored(w io.Writer, report *backup.Report) error {
 			fmt.Fprintf(columns, "\nHave clients send their writes since %s again, under the same names: all that were acknowledged after that time, or not at all.\n", e.ResendFrom.Format(time.RFC3339))
 		} else if e.ResendUnknown {
 			fmt.Fprintln(columns, "\nNo time is known from which clients should send their writes again. Those with a producer and a sequence can be sent again, unless a warning says that they may land again.\n"+
-				"One with a key may land twice if it is over 15 minutes older than the failure, so look for its rows first.")
+				"One with a key may also land twice if it is over 15 minutes older than the failure. Look for the rows of such writes first.")
 		}
 	}
 	for _, loss := range report.Losses() {

@@ -54,6 +54,8 @@ type damage struct {
 	givenUp archive.GivenUp
 	// lostNames says that it has rows whose writes' names are lost.
 	lostNames bool
+	// namelessUntil, unless it is zero, is at or after the landing of every such write. It is also set if the newest manifest is lost.
+	namelessUntil time.Time
 	// endsEarly says that it may have had later versions. lacksFrom, unless it is zero, is at or before the landing of every other write that it lacks.
 	endsEarly bool
 	lacksFrom time.Time
@@ -184,7 +186,20 @@ func (r *roller) findLostHistory(ctx context.Context, t *rolled) error {
 		t.lose("the store has lost %s, or it is damaged. Its history now starts after version %d, "+withoutHistory,
 			strings.Join(slices.Compact(lost), ", "), m.Trimmed)
 	}
+	if t.lostNames || t.rebuilt {
+		t.namelessUntil = r.historyBegins(ctx, m)
+	}
 	return nil
+}
+
+// historyBegins returns a time at or after that of m's last trimmed version.
+func (r *roller) historyBegins(ctx context.Context, m *archive.Manifest) time.Time {
+	for first, err := range r.archive.Archived(ctx, m, m.Trimmed+1, m.Trimmed+1) {
+		if err == nil {
+			return time.UnixMicro(first.Time)
+		}
+	}
+	return time.UnixMicro(m.Head.Time)
 }
 
 func namesIn(m *archive.Manifest) (n int64) {
@@ -277,12 +292,14 @@ func (r *roller) findLostWrites(ctx context.Context, t *rolled, tail []table.Rec
 			if !t.lostWrites[w.File] {
 				continue
 			}
-			if w.Rows+w.Rejects > 0 {
+			if w.Rows+w.Rejects > 0 && !w.HasTombstones() {
 				t.lacksWritesFrom(tail[i].Time)
 			}
 			switch t.needsRepair, named = true, named+1; {
 			case w.Rows+w.Rejects == 0:
 				t.lose("%s is lost or damaged, so the rows that version %d removed are back", w.File.Object, tail[i].Version)
+			case w.HasTombstones():
+				t.lose("%s is lost or damaged. The %d keys that version %d removed stay so, but a copy of the table is not told which", w.File.Object, w.Rows, tail[i].Version)
 			case named <= maxNamed:
 				t.lose("%s is lost or damaged, and with it the %d rows of the write %q in version %d", w.File.Object, w.Rows+w.Rejects, w.Name, tail[i].Version)
 			}

@@ -53,7 +53,7 @@ func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile
 	for _, w := range writes {
 		all := table.RowRange(w.first, w.first+table.RowID(w.rows))
 		stored := all.Within(lost.FirstRow, lost.EndRow()).Without(erased)
-		// A write whose rejects alone are lost would double its rows.
+		// A write whose rejects alone are lost would double its rows. A removal whose tombstones are would take its keys' later rows.
 		switch keepsRows := content == table.OfRejects && w.Rows > 0; {
 		case w.File.Object != "" && !stored.IsEmpty():
 			i := slices.IndexFunc(substitutes, func(f table.DataFile) bool { return f.First > w.record.Version })
@@ -61,7 +61,7 @@ func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile
 			w.Rows, w.Rejects = w.rows, 0
 			into.writes = append(into.writes, table.Record{Version: w.record.Version, FirstRow: w.first, Writes: []table.Write{w.Write}})
 			into.content, into.without, found = content, into.without.Or(all.Without(stored)), found+stored.Len()
-		case !removed.Cover(stored) && !keepsRows:
+		case !removed.Cover(stored) && !keepsRows && !w.HasTombstones():
 			t.giveUp(w.record, w.index)
 		}
 	}
@@ -91,7 +91,7 @@ func withCommit(record *table.Record, lost []int) []int {
 		return lost
 	}
 	for ; i > 0 && isPart(i); i-- {
-		if !slices.Contains(lost, i) {
+		if !slices.Contains(lost, i) && !record.Writes[i].HasTombstones() {
 			return lost
 		}
 	}
@@ -154,13 +154,21 @@ func (r *roller) goneFrom(ctx context.Context, t *rolled, lost *table.DataFile, 
 		}
 		erased = named.Finish().Without(removed.Within(lost.FirstRow, lost.EndRow()))
 	}
-	var later table.RowSetBuilder
-	for i := range t.Tail {
-		if d := t.Tail[i].Change.Removal; d != nil && d.Content == content {
-			later.AddSet(d.Rows)
+	later, err := r.removedInTail(ctx, t, content)
+	return append(removed, later), erased, err
+}
+
+// removedInTail passes over a removal whose ids are lost, since its rows are back.
+func (r *roller) removedInTail(ctx context.Context, t *rolled, content table.Content) (table.RowSet, error) {
+	var all []archive.Removal
+	for tail := t.Of(content).Tail; len(tail) > 0; tail = tail[1:] {
+		one, err := r.scanner.Removals(ctx, t.id, tail[:1])
+		if err != nil && !archive.IsDamage(err) {
+			return table.RowSet{}, err
 		}
+		all = append(all, one...)
 	}
-	return append(removed, later.Finish()), erased, nil
+	return archive.UnionOf(all), nil
 }
 
 // findInPacks gives each write a sound File, if the version log, a source or the index of a pack leads to one.

@@ -36,8 +36,12 @@ func (r *roller) repair(ctx context.Context, t *rolled) error {
 	if err := r.archive.Forget(ctx, m, t.givenUp, r.segmentNamer(t.id)); err != nil {
 		return err
 	}
+	deleted, err := r.removedInTail(ctx, t, table.OfRows)
+	if err != nil {
+		return err
+	}
 	r.land(snap)
-	forgetLostWrites(t)
+	forgetLostWrites(t, deleted)
 	live := map[table.Content]int64{}
 	// The first Extend makes the manifest's part for rejects. It is made again below, once the counts are known.
 	trial := m.Clone()
@@ -118,14 +122,16 @@ func addRows(r *table.Record, content table.Content, n int64) {
 }
 
 // forgetLostWrites takes the names from the tail's lost writes, so that they land if they are sent
-// again. A removal whose ids are lost is made to remove nothing.
-func forgetLostWrites(t *rolled) {
+// again, unless all their rows are deleted. A removal whose ids are lost is made to remove nothing.
+func forgetLostWrites(t *rolled, deleted table.RowSet) {
 	t.Tail = slices.Clone(t.Tail)
 	for i := range t.Tail {
 		record := &t.Tail[i]
 		var lost []int
-		for j := range record.Writes {
-			if !t.lostWrites[record.Writes[j].File] {
+		next := record.FirstRow
+		for j, w := range record.Writes {
+			rows := table.RowRange(next, next+table.RowID(w.Rows))
+			if next += table.RowID(w.Rows); !t.lostWrites[w.File] || w.HasTombstones() || w.Rows > 0 && rows.Without(deleted).IsEmpty() {
 				continue
 			}
 			lost = withCommit(record, append(lost, j))

@@ -33,18 +33,21 @@ func (r *roller) adviseResending(report *Report, all []restored, epochLength tim
 	if len(report.Evidence) == 0 {
 		return
 	}
-	from := r.lacksUnnamedFrom(report)
+	from, nameless := r.lacksUnnamedFrom(report), time.Time{}
 	for _, result := range all {
 		if result.table != nil {
 			from = earliest(from, r.lacksFrom(result.table))
+			if until := result.table.namelessUntil; until.After(nameless) {
+				nameless = until
+			}
 		}
 	}
 	if from.IsZero() {
 		return
 	}
 	main, resend := &report.Evidence[0], from.Add(-evidenceSlack)
-	// A write that has survived would land again if its key is forgotten.
-	forgotten := main.Until.Sub(resend) > table.NameEpochs*cmp.Or(epochLength, table.EpochLength)
+	// A write that has survived would land again if its key is forgotten, or its name is lost.
+	forgotten := main.Until.Sub(resend) > table.NameEpochs*cmp.Or(epochLength, table.EpochLength) || nameless.Add(evidenceSlack).After(resend)
 	if main.ResendUnknown = from.UnixMicro() == unknownTime || forgotten; !main.ResendUnknown {
 		main.ResendFrom = resend.UTC().Truncate(time.Second)
 	}

@@ -351,7 +351,7 @@ func (r *Remover) landed(ctx context.Context, id table.ID, version uint64) (tabl
 			return record, err
 		}
 		// A write whose body is what removalDigest was made from can have taken a delete's name.
-		if record.Version == version && slices.ContainsFunc(record.Writes, func(w table.Write) bool { return w.Digest == removalDigest }) {
+		if record.Version == version && record.Kind == table.Append {
 			return table.Record{}, table.ErrNameReused
 		}
 		break
