@@ -32,3 +32,13 @@ A table that ends early counts from the hole and not from its last version, or o
 
 **Shown by** `a-lost-region-costs-no-write-that-is-sent-again`. It makes six copies of one run with random lags, sends again only from the printed time, and counts each write by key, by sequence and by stream.
 In its first run the copies lacked 14 to 136 of 877 writes. Each was then there once, but for 3 to 36 Kafka batches that were refused for the reason above.
+
+**A second test** found three more faults, and each has a case.
+
+| the store loses | what the advice then did | now |
+| --- | --- | --- |
+| only the tombstones of a keyed table's delete | They counted as the delete's rows, so its name was forgotten. Its repeat ran anew, and took the key's next row. | Tombstones are never a reason to forget a name. |
+| the pack of a deleted write that had had no checkpoint | The write landed again, and the delete was a duplicate. | The tail follows the same rule as a data file. Both read a large delete's ids, and judge an engine's commit as a whole. |
+| a recent manifest and its log | The printed time covered writes without names, which doubled. | No time is given, unless the history begins before it. |
+
+Ten random copies with three nodes, a keyed table, deletes and expiries, each followed by a second restore, showed nothing else. Nor did filled columns, pack stores or a trimmed history, one run each.

@@ -19,4 +19,5 @@ Short runs also lie in earlier manifests, so sealing one begins a round of erasu
 
 - Writes from before format 7 keep their plain digests. Nothing marks a digest as keyed, so a rewrite could not tell which to change.
 - `load`'s names are still hashes of a file's name and first row. A salt from the node would hide them. But a rerun knows its file only by those names, so whatever changes the salt makes every row land again, without an error: a restore without the secret, or an earlier `load` on a later one's table.
-  Choosing the salt by a note has the same fault after a restore that lacks the note. That trades a leak which needs the bucket and a good guess for doubled rows.
+  Choosing the salt by a note has the same fault after a restore that lacks the note. Keying the names on the node, as digests are, is no better. A digest under a lost key still sits beside its name, so the node knows that it can't judge and answers 504. A name under a lost key is simply not found.
+  Clients also read those names back, and compare the notes' hashes of rows by themselves. All of these trade a leak which needs the bucket and a good guess for doubled rows.

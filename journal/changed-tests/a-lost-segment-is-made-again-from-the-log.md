@@ -5,3 +5,5 @@ For that object the test now also takes away one part of the log, and puts both 
 
 `TestOnlyARestoreWithoutTheCatalogAsksForTheLastWritesAgain` restored without the settings' key, and accepted that six unknown tables were left out. No time is known for the writes of such a table.
 It now gives the key and `--failed-at`, accepts no loss, and demands the same times.
+
+A second reading found each replacement as strict.

@@ -17,3 +17,5 @@
 
 **Digests are keyed.** `holds-a-repeat-is-known-after-a-restore-without-the-secret` demanded a duplicate and a 422 from the store alone, which would let its readers test guesses.
 `holds-a-repeat-is-known-or-refused-after-a-restore-with-a-new-secret` demands those with the former secret. Without it, it demands that the restore says so, that both bodies get 504 and neither lands, and that later writes get the usual answers. It then asks again after a second restore.
+
+A second reading found each replacement as strict, and the code of the three deleted tests gone.

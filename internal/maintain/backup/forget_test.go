@@ -245,3 +245,30 @@ func TestTheTimeToSendAgainIsBeforeEveryLostWrite(t *testing.T) {
 		})
 	}
 }
+
+// Both parts of an engine's commit are lost, and the rows of one or both had been deleted.
+func TestALostCommitIsRememberedOnlyIfAllItsPartsWereDeleted(t *testing.T) {
+	c := openCatalog(t)
+	for _, archived := range []bool{false, true} {
+		for _, deleted := range [][]table.RowID{{0}, {1}, {0, 1}} {
+			s, name := newSite(t, c), table.Name{Kind: table.ByKey, Key: "commit"}
+			lost := s.write(1, 1)
+			record := &s.snap.Tail[len(s.snap.Tail)-1]
+			for i := range record.Writes {
+				record.Writes[i].Name = name.Part(i)
+			}
+			record.Writes = slices.Insert(record.Writes, 0, table.Write{Name: name, Attempt: table.Attempt{Origin: 1, Serial: 1}})
+			for _, row := range deleted {
+				s.delete(row)
+			}
+			if archived {
+				lost = append(lost, s.checkpoint(0))
+			}
+			s.lose(lost...)
+			s.restore(s.backup(), true)
+			if _, remembered, err := s.restoredNames().Lookup(t.Context(), name); err != nil || remembered != (len(deleted) == 2) {
+				t.Errorf("archived: %v, without the rows %v it is remembered: %v (%v)", archived, deleted, remembered, err)
+			}
+		}
+	}
+}

@@ -53,6 +53,7 @@ func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile
 	for _, w := range writes {
 		all := table.RowRange(w.first, w.first+table.RowID(w.rows))
 		stored := all.Within(lost.FirstRow, lost.EndRow()).Without(erased)
+		sent := withOtherParts(w.record, w.index, all).Within(lost.FirstRow, lost.EndRow()).Without(erased)
 		// A write whose rejects alone are lost would double its rows. A removal whose tombstones are would take its keys' later rows.
 		switch keepsRows := content == table.OfRejects && w.Rows > 0; {
 		case w.File.Object != "" && !stored.IsEmpty():
@@ -61,7 +62,7 @@ func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile
 			w.Rows, w.Rejects = w.rows, 0
 			into.writes = append(into.writes, table.Record{Version: w.record.Version, FirstRow: w.first, Writes: []table.Write{w.Write}})
 			into.content, into.without, found = content, into.without.Or(all.Without(stored)), found+stored.Len()
-		case !removed.Cover(stored) && !keepsRows && !w.HasTombstones():
+		case !removed.Cover(sent) && !keepsRows && !w.HasTombstones():
 			t.giveUp(w.record, w.index)
 		}
 	}
@@ -99,6 +100,24 @@ func withCommit(record *table.Record, lost []int) []int {
 		return lost
 	}
 	return append(lost, i)
+}
+
+// withOtherParts takes the rows of a record's i-th write. If that is a part of an engine's commit, it returns those of the whole commit.
+func withOtherParts(record *table.Record, i int, rows table.RowSet) table.RowSet {
+	isPart := func(i int) bool {
+		return i < len(record.Writes) && record.Writes[i].Name.Kind == table.ByPart && !record.Writes[i].HasTombstones()
+	}
+	if !isPart(i) || rows.IsEmpty() {
+		return rows
+	}
+	first, end := rows.Bounds()
+	for j := i - 1; j > 0 && isPart(j); j-- {
+		first -= table.RowID(record.Writes[j].Rows)
+	}
+	for j := i + 1; isPart(j); j++ {
+		end += table.RowID(record.Writes[j].Rows)
+	}
+	return table.RowRange(first, end)
 }
 
 // giveUpTrimmed notes the versions of a lost file that neither the history nor some other files have.

@@ -130,7 +130,7 @@ func forgetLostWrites(t *rolled, deleted table.RowSet) {
 		var lost []int
 		next := record.FirstRow
 		for j, w := range record.Writes {
-			rows := table.RowRange(next, next+table.RowID(w.Rows))
+			rows := withOtherParts(record, j, table.RowRange(next, next+table.RowID(w.Rows)))
 			if next += table.RowID(w.Rows); !t.lostWrites[w.File] || w.HasTombstones() || w.Rows > 0 && rows.Without(deleted).IsEmpty() {
 				continue
 			}
