@@ -1,6 +1,17 @@
 """docs/recovery.md, after a restore: clients send their requests again under the same names, and those that survived are duplicates.
 The store loses only the tombstones of a keyed table's delete, before or after a checkpoint. The delete survives, so its repeat must not take the key's next row."""
-from _durability_parts import LONG, SHORT, await_checkpoint, keys, lose, must, restore_anyway, start, stop, tool
+from _durability_parts import (
+    LONG,
+    SHORT,
+    await_checkpoint,
+    keys,
+    lose,
+    must,
+    restore_anyway,
+    start,
+    stop,
+    tool,
+)
 from harness import Cluster, expect, main
 
 

@@ -1,5 +1,15 @@
 """docs/reference/restore.md: a lost write whose rows had all been deleted stays a duplicate. Here it has had no checkpoint yet."""
-from _durability_parts import ids, keys, lose, must, restore_anyway, start, stop, tool, write
+from _durability_parts import (
+    ids,
+    keys,
+    lose,
+    must,
+    restore_anyway,
+    start,
+    stop,
+    tool,
+    write,
+)
 from harness import Cluster, expect, main
 
 

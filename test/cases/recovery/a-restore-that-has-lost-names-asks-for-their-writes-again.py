@@ -4,7 +4,19 @@ import datetime
 import json
 import time
 
-from _durability_parts import LONG, SHORT, await_checkpoint, ids, keys, lose, must, restore_anyway, start, stop, write
+from _durability_parts import (
+    LONG,
+    SHORT,
+    await_checkpoint,
+    ids,
+    keys,
+    lose,
+    must,
+    restore_anyway,
+    start,
+    stop,
+    write,
+)
 from harness import Cluster, expect, main
 
 
