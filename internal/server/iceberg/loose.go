@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"net/http"
 	"slices"
 
 	spec "github.com/apache/iceberg-go"
@@ -31,14 +32,14 @@ func (p *publication) loosened() *publication {
 	return &shown
 }
 
-// addTwin is for metadata that has only its current schema.
-func (m *tableMetadata) addTwin() {
-	m.Schemas = slices.Insert(m.Schemas, 0, spec.NewSchema(twinSchemaID, m.Schemas[0].Fields()...))
+// addTwin adds it to m if r needs one. p has the table's true columns.
+func (m *tableMetadata) addTwin(r *http.Request, p *publication) {
+	if fromPyIceberg(r) && len(tableSchema(p.Schema).LooseFields()) > 0 {
+		m.Schemas = slices.Insert(m.Schemas, 0, spec.NewSchema(twinSchemaID, m.Schemas[len(m.Schemas)-1].Fields()...))
+	}
 }
 
 // choosesTwin reports whether that is all that c does to the columns. It then means the same whatever columns the table has, since none becomes loose.
 func (c *commitRequest) choosesTwin() bool {
 	return !c.changesColumns() && slices.ContainsFunc(c.Updates, func(u update) bool { return u.Action == setCurrentSchema && u.SchemaID == twinSchemaID })
 }
-
-func hasLooseFields(columns []column) bool { return len(tableSchema(columns).LooseFields()) > 0 }

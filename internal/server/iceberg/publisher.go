@@ -347,6 +347,7 @@ func (s *Server) loadPublished(r *http.Request, t *table.Snapshot, name string) 
 		result.Metadata, result.Location = s.unguardedMetadata(p.publication), s.url(s.unnumberedCopy(r.Context(), &p, t.Epoch))
 		err = s.guardTimes(r.Context(), &result.Metadata, p.publication, t.Epoch, anyVersion)
 	} else if result.Metadata = s.publishedMetadata(p.publication); fromPyIceberg(r) {
+		result.Metadata.addTwin(r, p.publication)
 		err = s.withholdPassedNames(r.Context(), &result.Metadata, p.publication, t.Epoch)
 	}
 	if err != nil {

@@ -228,7 +228,7 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 		return loadResult{}, err
 	}
 	p = s.awaitRenewal(r, p)
-	loosens := fromPyIceberg(r) && hasLooseFields(p.Schema)
+	stored := p
 	if fromPyIceberg(r) {
 		p = p.loosened()
 	}
@@ -246,17 +246,15 @@ func (s *Server) describe(r *http.Request, t table.Snapshot, name string) (loadR
 		return loadResult{}, err
 	}
 	if forWriter(r) {
-		s.noteColumns(r, p, name, now)
+		s.noteColumns(r, stored, name, now)
 		result.Metadata.Location = s.stagingFor(r, id) + path.Base(p.Stem)
 		result.Metadata.keepOnlyCurrentSchema()
-		if loosens {
-			result.Metadata.addTwin()
-		}
 		maps.Copy(result.Metadata.Properties, writersProperties)
 		if !staged { // Its commit sends all properties back, as if the user had chosen them.
 			s.addIsolation(r, result.Metadata.Properties)
 		}
 	}
+	result.Metadata.addTwin(r, stored)
 	s.withholdOutdated(r, &result.Metadata, p)
 	result.Metadata.dropTimesAfter(s.latestTime(r))
 	if fromDuckDB(r) {

@@ -4,16 +4,17 @@ which PyIceberg is shown as optional. Its make_column_optional succeeds, by itse
 import pyarrow
 from _engines_common import attempt, pyiceberg
 from _known_builds import THIS, build, restart
-from harness import Cluster, expect, main
+from harness import Cluster, expect, main, wait_until
 from pyiceberg.types import LongType
 
 CHANGES = {"alone": lambda u: u.make_column_optional(("weight", "grams")),
            "beside": lambda u: u.make_column_optional(("weight", "grams")).add_column("more", LongType())}
+CHANGES["overtaken"] = CHANGES["beside"]
 
 
 def case():
     build("4b71e2c3")
-    c = Cluster("--nodes 1")
+    c = Cluster("--nodes 1", epoch_length="1s")
     for table in CHANGES:
         c.create(table, id="long", weight="struct<grams:long not null,unit:string>")
         c.append(table, [{"id": 1, "weight": {"grams": 1}}, {"id": 2}]).ok()
@@ -27,8 +28,15 @@ def case():
         expect("finish-upgrade" in (error or "") and c.append(table, lacking).status == 400, f"{table}, before the upgrade was finished, it got: {error}")
 
     c.call("POST", "/v1/cluster/finish-upgrade").ok()
+    c.cli("publish", "alone", "--every", "2s", "--keep", "1h").check_returncode()
+    for base in "iceberg", "iceberg/published":
+        assert wait_until(lambda base=base: not attempt(lambda: pyiceberg(c, base).load_table("default.alone")), 60)
+        shown = pyiceberg(c, base).load_table("default.alone")
+        expect(alter(shown, CHANGES["alone"]) and len(shown.scan().to_arrow()) == 2, f"through /{base} it succeeded, or rows are missing")
     for table, change in CHANGES.items():
         stale, loaded = load(table), load(table)
+        if table == "overtaken":
+            c.call("POST", f"/v1/tables/{table}/columns", {"name": "other", "type": "long"}).ok()
         change(loaded.update_schema()).commit()
         expect((reply := c.append(table, lacking)).status == 200, f"{table}, it succeeded, and then a null got {reply.text}")
         generation = c.call("GET", f"/v1/tables/{table}").headers["Turntable-Generation"]
