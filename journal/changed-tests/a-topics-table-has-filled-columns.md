@@ -13,3 +13,5 @@ Left alone, the tests below would have failed for the three new columns, would h
 No limit, timing, workload or seed has changed.
 
 A second reading found each replacement as strict, and one test that was missed: `TestRecordsLandOnceAndWholeWhileEverythingChanges` now demands that no row is unfit, and leaves the arrival out when it counts a row's fields.
+
+`errands-of-gateways` compares an evolving table's rows without the kept bytes and the time of arrival. It still wants no `_turntable_error`, and every field as it was sent.

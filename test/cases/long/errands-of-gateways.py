@@ -252,7 +252,7 @@ def judge() -> dict[str, list[Any]]:
         for table, partition in itertools.product(TOPICS[k["topic"]], range(4)):
             check("P132 order", (own := [row["id"] for row in final[table] if row["id"] % 4 == partition]) == sorted(own), table, partition)
         for row in rows if k["topic"] == "evolving.v1" else []:
-            check("P132 fields", {name: value for name, value in row.items() if value is not None} == fields(row["id"]), row)
+            check("P132 fields", {name: value for name, value in row.items() if value is not None and name not in ("_turntable_value", "_turntable_arrived")} == fields(row["id"]), row)
     print(dict(checks), f"{len(deleted)} deletes, {len(vague)} vague; {1000 * len(final['greedy']) / seconds:.0f} bytes a second under the quota")
     return broken
 
