@@ -50,6 +50,9 @@ That left PyIceberg's `make_column_optional` doing nothing on such a table. We t
 
 So any `update_schema` by PyIceberg ends the check, and is refused on such a table before `finish-upgrade`.
 
+The widening itself had a bug. Files of `143dcc3b` call such a field required, and a node looked for those files only while the table's field was. Afterwards PyIceberg got them again, and `IS NULL` found nothing (`pyiceberg-misses-null-structs-once-an-old-field-is-optional`).
+Now a node reads the footers of any table that has been altered and has an optional struct. What that costs a large table was not timed.
+
 ## What it costs
 
 Streams with random values need a property after a crash, upserts of depots' rows need one always, and changelogs and some definitions are refused. Nothing was timed.

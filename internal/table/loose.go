@@ -37,6 +37,27 @@ func (s Schema) LooseFields() (ids []FieldID) {
 	return ids
 }
 
+// InOptionalStructs returns the ids of the fields that are loose, or would be if they were required.
+func (s Schema) InOptionalStructs() []FieldID { return s.appendInOptional(nil, false) }
+
+func (s Schema) appendInOptional(ids []FieldID, inOptional bool) []FieldID {
+	for _, c := range s {
+		if inOptional {
+			ids = append(ids, c.ID)
+		}
+		if c.Type.Primitive == Struct {
+			ids = c.Type.Fields().appendInOptional(ids, inOptional || !c.Required)
+		}
+	}
+	return ids
+}
+
+// MayHaveHadLooseFields reports whether the table has one, or a widening may have made one optional.
+// Earlier releases wrote those as required, which only a file's footer shows.
+func (r *Root) MayHaveHadLooseFields() bool {
+	return len(r.Schema.LooseFields()) > 0 || r.Generation > 0 && len(r.Schema.InOptionalStructs()) > 0
+}
+
 // Loosened returns s with those fields optional.
 func (s Schema) Loosened() Schema { return s.loosen(false, new([]FieldID)) }
 

@@ -35,16 +35,16 @@ type Footer struct {
 }
 
 // HasColumns reports whether the file has all these columns, under any names, and none with a narrower type.
-// Nor may it call one of their table.Schema.LooseFields required.
+// Nor may it call a field of an optional struct required.
 func (f *Footer) HasColumns(columns table.Schema) bool {
 	for _, c := range columns.Leaves() {
 		if stored := f.field(c.ID); stored == nil || stored.Type != inParquet(c.Type) {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(columns.LooseFields(), func(id table.FieldID) bool {
+	return !slices.ContainsFunc(columns.InOptionalStructs(), func(id table.FieldID) bool {
 		stored := f.field(id)
-		return stored == nil || stored.Required
+		return stored != nil && stored.Required
 	})
 }
 

@@ -22,7 +22,7 @@ type widthKey struct {
 // Where a file has a live copy, that counts instead.
 func (s *Scanner) Narrower(ctx context.Context, root *table.Root, files []table.DataFile) (map[string]bool, error) {
 	var mu sync.Mutex
-	found, hasLoose := map[string]bool{}, len(root.Schema.LooseFields()) > 0
+	found, hasLoose := map[string]bool{}, root.MayHaveHadLooseFields()
 	g, ctx := contain.WithContext(ctx)
 	g.SetLimit(footersAtOnce)
 	for i := range files {

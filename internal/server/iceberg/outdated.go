@@ -110,8 +110,8 @@ func (s *Server) withheld(id table.ID, base *snapshot) spec.ManifestFile {
 func (d *draft) mayBeOutdated(f *table.DataFile) bool {
 	if strings.HasPrefix(f.Object, table.IcebergPrefix(d.Table)) {
 		return false // It has just been copied.
-	} else if len(d.snap.Root.Schema.LooseFields()) > 0 {
-		return true // Earlier releases wrote those as required, which only the footer shows.
+	} else if d.snap.Root.MayHaveHadLooseFields() {
+		return true
 	}
 	leaves := d.snap.Root.Schema.Leaves()
 	return !(&file{DataFile: *f}).hasAll(leaves) || d.Generation > 0 && slices.ContainsFunc(f.Columns, func(c table.ColumnStats) bool {
