@@ -7,7 +7,7 @@ CI_TARGETS += lint-python
 .PHONY: lint-python
 lint-python: .venv-lint/installed ## Check new Python files with ruff, and those that are no tests with mypy too
 	@git cat-file -e $(LINTED_SINCE)
-	$(if $(NEW_PYTHON),.venv-lint/bin/ruff check --no-cache $(NEW_PYTHON))
+	@$(if $(NEW_PYTHON),.venv-lint/bin/ruff check --no-cache $(NEW_PYTHON))
 	$(if $(NEW_PYTHON_SOURCE),.venv-lint/bin/mypy --cache-dir=bin/mypy --disallow-untyped-defs --follow-imports=silent --ignore-missing-imports $(NEW_PYTHON_SOURCE))
 
 .venv-lint/installed: tools/requirements.txt

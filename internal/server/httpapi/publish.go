@@ -73,15 +73,3 @@ func (h *handler) prepareRule(ctx context.Context, id table.ID, rule table.Publi
 	defer cancel()
 	return h.Publisher.PrepareRule(ctx, id, rule)
 }
-
-// needFormat refuses a feature until the cluster's upgrade is finished.
-func (h *handler) needFormat(ctx context.Context, feature string, format table.Format) error {
-	ctx, cancel := context.WithTimeout(ctx, catalogWait)
-	defer cancel()
-	if view, err := h.View(ctx); err != nil {
-		return err
-	} else if !view.Format.Allows(format) {
-		return table.Invalidf("%s needs format %d: run `turntable finish-upgrade`", feature, format)
-	}
-	return nil
-}
