@@ -27,6 +27,11 @@ The restore had also said to send the last 11 s again, while 588 lost writes wer
 The reverse has a limit too. One copy lacked a manifest for good, while garbage collection had already taken the log of its time. Its rows were kept without their names, the restore said so, and sending them again doubled them. That takes a lag of minutes.
 A Kafka batch before one that survived is refused, since landing it would break its partition's order and move the stream's end back.
 
+**A write that is partly lost** at first stayed a duplicate, since landing it again would double what is left. So PyIceberg's repeat got 200 with 210 of its 300 rows in the table (`a-commit-that-has-lost-a-part-is-called-a-duplicate`).
+It now keeps its name and gets a random digest too, in the history as well as in the runs, so that a rebuilt run has it. That goes for an engine's commit that has lost a part or its removal's ids, and for a write that has lost only its rejects.
+A lost part counts only if some of its own rows were not deleted. A node can't tell this refusal from that of a reused name, so the messages name both reasons. An outcome of its own would have had to pass between nodes.
+A write that has lost its rows and kept its rejects still lands again. That doubles the rejects, but so would sending it under a new name.
+
 **The time to send again** was the newest marker's, less 10 s. It is now the earliest of that, a version from the last part of the log before its first hole, and each loss's own time.
 A table that ends early counts from the hole and not from its last version, or one quiet table would take the time back by days. If the time is further back than keys are remembered, none is given, because following it would double writes.
 

@@ -12,15 +12,21 @@ import (
 
 // A write whose rows are lost must land if it is sent again, so its name has to leave the dedup index. The index holds
 // nothing that the history does not, and is made again from it. So the write gets a name that no client has, in both.
+// One that may have lost only a part must neither land again nor be called a duplicate. It keeps its name, with an UnmatchedDigest.
 
 // GivenUp is the archived writes whose rows a restore has given up.
 type GivenUp struct {
 	// Writes has their places in Record.Writes, by version.
 	Writes map[uint64][]int
-	// Trimmed, if it is set, selects versions of which all rows are lost, and whose records are too. A run has only hashes,
-	// from which its spans can't be made again. So their names stay, but no body matches them, and a repeat is refused.
+	// Partly likewise has those that have lost something. Unless they are in Writes too, their names stay.
+	Partly map[uint64][]int
+	// Trimmed, if it is set, selects versions whose rows or rejects are lost, and whose records are too. A run has only hashes,
+	// from which its spans can't be made again. So their names stay as well.
 	Trimmed func(version uint64) bool
 }
+
+// UnmatchedDigest returns one that no body has, so that a repeat of its write is refused.
+func UnmatchedDigest() uint64 { return table.Digest([]byte(rand.Text())) }
 
 // Archived yields m's records of the versions first to last, but for those that are trimmed.
 func (a *Archive) Archived(ctx context.Context, m *Manifest, first, last uint64) iter.Seq2[table.Record, error] {
@@ -36,12 +42,13 @@ func (a *Archive) Archived(ctx context.Context, m *Manifest, first, last uint64)
 
 // Forget replaces those of m's segments that have the names of some writes. newKey names a new segment.
 func (a *Archive) Forget(ctx context.Context, m *Manifest, lost GivenUp, newKey func(Series) string) error {
-	if len(lost.Writes) == 0 && lost.Trimmed == nil {
+	if len(lost.Writes)+len(lost.Partly) == 0 && lost.Trimmed == nil {
 		return nil
 	}
 	m.Unchunk()
 	f := &forgetting{Archive: a, lost: lost, before: m.Clone(), after: m, newKey: newKey, producer: "lost-" + rand.Text()}
-	versions := slices.Sorted(maps.Keys(lost.Writes))
+	versions := slices.AppendSeq(slices.Collect(maps.Keys(lost.Writes)), maps.Keys(lost.Partly))
+	slices.Sort(versions)
 	for i, p := range f.before.Segments[History] {
 		if at, _ := slices.BinarySearch(versions, p.First); at < len(versions) && versions[at] <= p.Last {
 			if err := f.rewriteHistory(ctx, &m.Segments[History][i]); err != nil {
@@ -66,9 +73,11 @@ type forgetting struct {
 	renamed       []renaming
 }
 
+// renaming has the same name twice if only the digest has changed.
 type renaming struct {
 	version  uint64
 	old, new table.Name
+	digest   uint64
 }
 
 // rewriteHistory replaces p, and notes the names that it has changed.
@@ -82,7 +91,13 @@ func (f *forgetting) rewriteHistory(ctx context.Context, p *Segment) error {
 		for _, i := range f.lost.Writes[r.Version] {
 			old := r.Writes[i].Name
 			r.Writes[i].Name = f.nameInPlaceOf(old)
-			f.renamed = append(f.renamed, renaming{r.Version, old, r.Writes[i].Name})
+			f.renamed = append(f.renamed, renaming{r.Version, old, r.Writes[i].Name, r.Writes[i].Digest})
+		}
+		for _, i := range f.lost.Partly[r.Version] {
+			if kept := &r.Writes[i]; !slices.Contains(f.lost.Writes[r.Version], i) {
+				kept.Digest = UnmatchedDigest()
+				f.renamed = append(f.renamed, renaming{r.Version, kept.Name, kept.Name, kept.Digest})
+			}
 		}
 		encodeRecord(&w.raw, &r)
 		w.added(1)
@@ -152,17 +167,17 @@ func (f *forgetting) rename(entries []entry, renamed []renaming) []entry {
 		hash
 		version uint64
 	}
-	names := make(map[landing]hash, len(renamed))
+	names := make(map[landing]renaming, len(renamed))
 	for _, r := range renamed {
-		names[landing{hashOf(r.old), r.version}] = hashOf(r.new)
+		names[landing{hashOf(r.old), r.version}] = r
 	}
 	for i := range entries {
 		e := &entries[i]
 		isStreamsEnd := e.Attempt == table.Attempt{}
-		if h, ok := names[landing{e.hash, e.Version}]; ok {
-			e.hash = h
+		if r, ok := names[landing{e.hash, e.Version}]; ok {
+			e.hash, e.Digest = hashOf(r.new), r.digest
 		} else if f.lost.Trimmed != nil && e.Version <= f.before.Trimmed && f.lost.Trimmed(e.Version) && !isStreamsEnd {
-			e.Digest = table.Digest([]byte(rand.Text()))
+			e.Digest = UnmatchedDigest()
 		}
 	}
 	return entries
@@ -172,7 +187,7 @@ func (f *forgetting) rename(entries []entry, renamed []renaming) []entry {
 func (f *forgetting) moveEndsBack(ctx context.Context, p *Segment, entries []entry, renamed []renaming) ([]entry, error) {
 	ends, moved := streamEnds{}, map[hash]bool{}
 	for _, r := range slices.Backward(renamed) {
-		if r.old.Kind != table.ByStream {
+		if r.old.Kind != table.ByStream || r.old == r.new {
 			continue
 		}
 		if moved[hashOf(r.old.End())] = true; p.First <= f.before.Trimmed { // Its last write that is kept may be a trimmed one.

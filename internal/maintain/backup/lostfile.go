@@ -14,6 +14,7 @@ import (
 
 // This file accounts for each write in a lost data file that no other file makes up for. If its pack is still there, its rows
 // are taken from that. Otherwise it is given up, and its name is forgotten, so that it lands if it is sent again.
+// If that would double rows that are left, the name stays and its repeat is refused.
 
 // remake is a data file that a repair makes from packs.
 type remake struct {
@@ -28,14 +29,13 @@ type archivedWrite struct {
 	record      *table.Record
 	index       int // in the record's writes
 	first       table.RowID
-	rows        int64 // of the file's content
+	rows        int64       // of the file's content
+	firstRow    table.RowID // whatever that is
 }
 
 // accountFor returns how many rows of a lost file, besides those in its substitutes, are to be taken from packs.
 func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile, content table.Content, substitutes []table.DataFile) (found int64, _ error) {
-	if content == table.OfRows {
-		t.giveUpTrimmed(lost, substitutes)
-	}
+	t.giveUpTrimmed(lost, substitutes)
 	writes, err := r.writesIn(ctx, t, lost, content, substitutes)
 	if err != nil || len(writes) == 0 {
 		return 0, err
@@ -49,25 +49,49 @@ func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile
 			return 0, err
 		}
 	}
+	var withoutRejects []archivedWrite
 	remakes := make([]remake, len(substitutes)+1) // one for each stretch between them
 	for _, w := range writes {
 		all := table.RowRange(w.first, w.first+table.RowID(w.rows))
 		stored := all.Within(lost.FirstRow, lost.EndRow()).Without(erased)
 		sent := withOtherParts(w.record, w.index, all).Within(lost.FirstRow, lost.EndRow()).Without(erased)
-		// A write whose rejects alone are lost would double its rows. A removal whose tombstones are would take its keys' later rows.
-		switch keepsRows := content == table.OfRejects && w.Rows > 0; {
+		switch {
 		case w.File.Object != "" && !stored.IsEmpty():
 			i := slices.IndexFunc(substitutes, func(f table.DataFile) bool { return f.First > w.record.Version })
 			into := &remakes[i+1]
 			w.Rows, w.Rejects = w.rows, 0
 			into.writes = append(into.writes, table.Record{Version: w.record.Version, FirstRow: w.first, Writes: []table.Write{w.Write}})
 			into.content, into.without, found = content, into.without.Or(all.Without(stored)), found+stored.Len()
-		case !removed.Cover(sent) && !keepsRows && !w.HasTombstones():
-			t.giveUp(w.record, w.index)
+		case removed.Cover(sent), w.HasTombstones(): // The repeat of a removal would take its keys' later rows.
+		case content == table.OfRejects && w.Rows > 0:
+			withoutRejects = append(withoutRejects, w)
+		default:
+			if t.giveUp(w.record, w.index); !removed.Cover(stored) {
+				t.giveUpPartly(w.record, namedBy(w.record, w.index))
+			}
 		}
 	}
 	t.remakes = append(t.remakes, slices.DeleteFunc(remakes, func(f remake) bool { return f.writes == nil })...)
-	return found, nil
+	return found, r.giveUpRejects(ctx, t, withoutRejects)
+}
+
+// giveUpRejects takes writes that had rows and have lost their rejects, in order. One whose rows were all deleted stays a duplicate.
+func (r *roller) giveUpRejects(ctx context.Context, t *rolled, writes []archivedWrite) error {
+	if len(writes) == 0 {
+		return nil
+	}
+	first := writes[0].record
+	theirRows := &table.DataFile{First: first.Version, FirstRow: first.FirstRow, Holes: int64(t.manifest.Head.NextRow - first.FirstRow)}
+	removed, erased, err := r.goneFrom(ctx, t, theirRows, table.OfRows)
+	if err != nil {
+		return err
+	}
+	for _, w := range writes {
+		if !removed.Cover(table.RowRange(w.firstRow, w.firstRow+table.RowID(w.Rows)).Without(erased)) {
+			t.giveUpPartly(w.record, w.index)
+		}
+	}
+	return nil
 }
 
 func hasVersion(files []table.DataFile, version uint64) bool {
@@ -81,6 +105,38 @@ func (t *rolled) giveUp(record *table.Record, index int) {
 	}
 	t.givenUp.Writes[record.Version] = withCommit(record, append(t.givenUp.Writes[record.Version], index))
 	t.lacksWritesFrom(record.Time)
+}
+
+// giveUpPartly notes an archived write whose repeat must be no duplicate.
+func (t *rolled) giveUpPartly(record *table.Record, index int) {
+	if t.givenUp.Partly == nil {
+		t.givenUp.Partly = map[uint64][]int{}
+	}
+	if noted := t.givenUp.Partly[record.Version]; !slices.Contains(noted, index) {
+		t.givenUp.Partly[record.Version] = append(noted, index)
+	}
+	t.lacksWritesFrom(record.Time)
+}
+
+// namedBy returns the place of the write whose name a client repeats. That is i, unless the record's i-th write is a part.
+func namedBy(record *table.Record, i int) int {
+	for i > 0 && record.Writes[i].Name.Kind == table.ByPart {
+		i--
+	}
+	return i
+}
+
+// addsParts reports whether a record's i-th write is an engine's commit that adds rows.
+func addsParts(record *table.Record, i int) bool {
+	if namedBy(record, i) != i {
+		return false
+	}
+	for i++; i < len(record.Writes) && record.Writes[i].Name.Kind == table.ByPart; i++ {
+		if !record.Writes[i].HasTombstones() {
+			return true
+		}
+	}
+	return false
 }
 
 // withCommit takes the places of a record's lost writes, in order. If the last completes the parts of an
@@ -141,16 +197,16 @@ func (r *roller) writesIn(ctx context.Context, t *rolled, lost *table.DataFile, 
 		if hasVersion(substitutes, record.Version) {
 			continue
 		}
-		next := record.Of(content).FirstRow
+		next, nextRow := record.Of(content).FirstRow, record.FirstRow
 		for i, w := range record.Writes {
 			rows := w.Rows
 			if content == table.OfRejects {
 				rows = w.Rejects
 			}
 			if rows > 0 {
-				writes = append(writes, archivedWrite{w, &record, i, next, rows})
+				writes = append(writes, archivedWrite{w, &record, i, next, rows, nextRow})
 			}
-			next += table.RowID(rows)
+			next, nextRow = next+table.RowID(rows), nextRow+table.RowID(w.Rows)
 		}
 	}
 	return writes, nil

@@ -123,18 +123,26 @@ func addRows(r *table.Record, content table.Content, n int64) {
 
 // forgetLostWrites takes the names from the tail's lost writes, so that they land if they are sent
 // again, unless all their rows are deleted. A removal whose ids are lost is made to remove nothing.
+// An engine's commit that has lost only some of what it did keeps its name, and its repeat is refused.
 func forgetLostWrites(t *rolled, deleted table.RowSet) {
 	t.Tail = slices.Clone(t.Tail)
 	for i := range t.Tail {
 		record := &t.Tail[i]
+		record.Writes = slices.Clone(record.Writes)
 		var lost []int
 		next := record.FirstRow
 		for j, w := range record.Writes {
-			rows := withOtherParts(record, j, table.RowRange(next, next+table.RowID(w.Rows)))
+			own := table.RowRange(next, next+table.RowID(w.Rows))
+			rows := withOtherParts(record, j, own)
 			if next += table.RowID(w.Rows); !t.lostWrites[w.File] || w.HasTombstones() || w.Rows > 0 && rows.Without(deleted).IsEmpty() {
 				continue
 			}
-			lost = withCommit(record, append(lost, j))
+			if !addsParts(record, j) { // Otherwise it has lost its removal's ids, and its parts decide.
+				lost = withCommit(record, append(lost, j))
+			}
+			if commit := namedBy(record, j); addsParts(record, commit) && (commit == j || !own.Without(deleted).IsEmpty()) {
+				record.Writes[commit].Digest = archive.UnmatchedDigest()
+			}
 			if d := record.Change.Removal; d != nil && j == 0 {
 				for later := i; later < len(t.Tail); later++ {
 					addRows(&t.Tail[later], d.Content, d.Count)
@@ -142,7 +150,6 @@ func forgetLostWrites(t *rolled, deleted table.RowSet) {
 				record.Change.Removal = &table.Removal{Content: d.Content, Seen: d.Seen}
 			}
 		}
-		record.Writes = slices.Clone(record.Writes)
 		for _, j := range lost {
 			record.Writes[j].Name = unusedName()
 		}

@@ -1216,7 +1216,7 @@ components:
             body_too_large: Split the write.
             unsupported_media_type: Set `Content-Type`. By itself, `curl -d` sends that of a form.
             needs_http_1_1: The request came in HTTP/1.0, probably from a proxy, and is for a follower or for over 4 MiB. Have the proxy use HTTP/1.1, or ask for an envelope.
-            key_reused: This name belongs to a write with another body. Give each new write a new name.
+            key_reused: This name belongs to a write with another body, or to one that a restore has partly lost. Give each new write a new name.
             quota_exceeded: The token is over its quota, on all nodes. Wait for `Retry-After`.
             overloaded: Try another node now, or this one after `Retry-After`.
             unavailable: This node cannot serve the request now. Try another, or this one after `Retry-After`.

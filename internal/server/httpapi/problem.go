@@ -73,7 +73,7 @@ var problemKinds = []problemKind{
 	{errTooLarge, http.StatusRequestEntityTooLarge, "body_too_large", ""},
 	{errNoChunks, http.StatusNotAcceptable, "needs_http_1_1", noChunksAdvice},
 	{errMediaType, http.StatusUnsupportedMediaType, "unsupported_media_type", ""},
-	{table.ErrNameReused, http.StatusUnprocessableEntity, "key_reused", "give each new write a new name"},
+	{table.ErrNameReused, http.StatusUnprocessableEntity, "key_reused", "give each new write a new name. If this is a repeat, a restore has lost some or all of it, so look for its rows first"},
 }
 
 func kindOf(err error) (problemKind, bool) {

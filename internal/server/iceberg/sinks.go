@@ -111,7 +111,8 @@ var errReplayedMicroBatch = refusal(http.StatusBadRequest, "this query has alrea
 	"Its checkpoint may have been put back from an older copy. Nothing has been changed. To write those rows to this table too, start a query with a new checkpoint")
 
 var errOtherMicroBatch = refusal(http.StatusBadRequest, "this query has already landed a micro-batch with this number, which had other rows. "+
-	"Its checkpoint may have been put back from an older copy. Nothing has been changed. Start a query with a new checkpoint, from where the table's rows end")
+	"Its checkpoint may have been put back from an older copy, or a restore has lost a part of that micro-batch. "+
+	"Nothing has been changed. Start a query with a new checkpoint, from where the table's rows end")
 
 func (st *statement) checkSink() error {
 	if _, isMicroBatch := st.microBatch(); !isMicroBatch && st.has((*snapshotMetadata).isFromSink) {

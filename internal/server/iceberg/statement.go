@@ -130,7 +130,8 @@ func (y *try) explain(err error) error {
 		return errors.Join(err, errOtherMicroBatch) // A refusal in err says more.
 	}
 	if reused && !y.fills() {
-		return errors.Join(refusal(http.StatusBadRequest, "another commit has had this snapshot's id"), err)
+		return errors.Join(refusal(http.StatusBadRequest, "another commit has had this snapshot's id, or else a restore has lost a part of this one. "+
+			"After a restore, look for its rows before you add them again"), err)
 	}
 	why := err
 	if reused {
