@@ -39,6 +39,8 @@ var (
 	errRefusedBefore = errors.New("another try at this commit has been refused")
 	errNotCompared   = errors.New("a micro-batch with this number has landed, whose rows may be others")
 	errForgotten     = fmt.Errorf("%w: this commit was made so long ago that the table may have forgotten its landing", table.ErrOutcomeUnknown)
+	errLostSince     = fmt.Errorf("%w: a restore has lost data since this commit was first sent, so all, some or none of its rows may be in the table. "+
+		"This try has changed nothing. Look for its rows before you add them again", table.ErrOutcomeUnknown)
 )
 
 // try is one request's work on a commit of rows.
@@ -135,10 +137,15 @@ func (y *try) send(ctx context.Context, began table.Epoch) error {
 // A restore that gives up a part of the history may keep a commit's rows without its name.
 func (y *try) checkRemembered(ctx context.Context, since table.Epoch) error {
 	t, err := y.cfg.Catalog.ReadID(ctx, y.table, noTail)
-	if err == nil && (t.Epoch >= since+nameEpochs || t.Root.HasLostSince(since)) {
+	switch {
+	case err != nil:
+		return err
+	case t.Root.HasLostSince(since):
+		return errLostSince
+	case t.Epoch >= since+nameEpochs:
 		return errForgotten
 	}
-	return err
+	return nil
 }
 
 // settle turns this try's failure into the truth about the commit. That is nil if another try has landed,
