@@ -46,7 +46,7 @@ func (m *machine) generate(ctx context.Context) (*Report, error) {
 	c.Crew, c.Collapse, c.Disposable, c.OwnProcess, c.Progress = g, m.Collapse, true, true, m.Progress
 	m.lookout.each(func(node *sighting) { // A node that has too many connections closes some.
 		room := max(node.Descriptors-nodeDescriptors, node.Descriptors/4)
-		c.Connections = min(c.Connections, min(room, 1<<20)*len(m.Nodes)/len(m.Generators))
+		c.Connections = min(c.Connections, min(room*len(m.Nodes), c.Shape.DepotCount())/len(m.Generators))
 	}, up.RoleNode)
 	c.Conditions = fmt.Sprintf("%d machines; %d connections; a store over %d, with %d copies; %s",
 		len(m.machines), c.Connections*len(m.Generators), len(m.Stores), m.Copies, c.Conditions)
