@@ -8,3 +8,5 @@ One machine of 32 cores makes a third of the peak day, and the hot table's uploa
 It is also the first use of [the rig](r7-a-rig-for-separate-machines.md) on real machines.
 
 The plan is ten minutes with no fault, or until the cluster collapses, on the smallest cluster that carries the load: twelve nodes of eight cores.
+
+In the first run the host of one node withheld half of its CPU from the start. So the second asks the same, with the three worst machines replaced.
