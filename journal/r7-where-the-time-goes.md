@@ -10,3 +10,4 @@ It is also the first use of [the rig](r7-a-rig-for-separate-machines.md) on real
 The plan is ten minutes with no fault, or until the cluster collapses, on the smallest cluster that carries the load: twelve nodes of eight cores.
 
 In the first run the host of one node withheld half of its CPU from the start. So the second asks the same, with the three worst machines replaced.
+It gave way as early. So the third sends the writes alone, and asks how much of the wait is theirs, and how long the rig takes to read ten minutes of rows back.
