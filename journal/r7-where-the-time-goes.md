@@ -11,3 +11,4 @@ The plan is ten minutes with no fault, or until the cluster collapses, on the sm
 
 In the first run the host of one node withheld half of its CPU from the start. So the second asks the same, with the three worst machines replaced.
 It gave way as early. So the third sends the writes alone, and asks how much of the wait is theirs, and how long the rig takes to read ten minutes of rows back.
+The rig's own store refused its writes after five minutes, so the fourth repeats it with that mended.

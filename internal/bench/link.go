@@ -23,8 +23,8 @@ const (
 	maxUnderWay = 48_000
 	// otherDescriptors are left for probes, followers and the read-back.
 	otherDescriptors = 4000
-	// portsForANode keeps the connections to one node within the 28,000 ports that Linux has for them.
-	portsForANode = 20_000
+	// portsForANode keeps the connections to one node well within the ports that a machine has for them, which may be only 16,384.
+	portsForANode = 12_000
 	// watchGap is how often a node that is shunned is asked whether it is back.
 	watchGap = 250 * time.Millisecond
 )

@@ -45,6 +45,7 @@ func (m *machine) serveNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	m.front.Store(front)
 	go func() {
 		// With a heap of nothing but packs on their way, the front would collect garbage after every few. These bytes are never touched.
 		defer runtime.KeepAlive(make([]byte, 128<<20))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/bench"
 	"github.com/turntable-db/turntable/internal/bench/history"
+	"github.com/turntable-db/turntable/internal/bench/spread"
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/sys/socket"
@@ -59,7 +60,8 @@ type machine struct {
 	lookout *lookout
 	// start is when the warm-up begins, on its clock, or 0 while that is not known.
 	start atomic.Int64
-	part  atomic.Pointer[up.Cluster] // nil on a generator
+	part  atomic.Pointer[up.Cluster]   // nil on a generator
+	front atomic.Pointer[spread.Front] // its node's, if it has one
 }
 
 var errElsewhere = errors.New("another machine has failed")

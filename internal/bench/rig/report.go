@@ -136,11 +136,13 @@ func (r *Report) WriteMachines(out io.Writer) error {
 	if err := w.Flush(); err != nil {
 		return err
 	}
+	var throttled float64
 	for _, m := range r.Machines {
+		throttled += r.usage(m).Throttled
 		for _, note := range m.Notes {
 			fmt.Fprintln(out, m.Name, note)
 		}
 	}
-	_, err := fmt.Fprintf(out, "The read-back and its checks took %.0f s.\n", r.Bench.ReadBackSeconds)
+	_, err := fmt.Fprintf(out, "The store refused %.0f reads for its limit. The read-back and its checks took %.0f s.\n", throttled, r.Bench.ReadBackSeconds)
 	return err
 }

@@ -36,13 +36,15 @@ type sample struct {
 	Sent     float64 `json:"sent"`
 	Received float64 `json:"received"`
 	Written  float64 `json:"written"`
+	// Throttled is how many of its node's reads the store has refused for the limit on those.
+	Throttled float64 `json:"throttled"`
 	// These are the bytes in use at that moment. Disk has only those taken since the rig began.
 	Memory float64 `json:"memory"`
 	Disk   float64 `json:"disk"`
 }
 
 func (s *sample) counters() []*float64 {
-	return []*float64{&s.User, &s.Kernel, &s.OnDisk, &s.Idle, &s.Withheld, &s.Part, &s.Rig, &s.Sent, &s.Received, &s.Written}
+	return []*float64{&s.User, &s.Kernel, &s.OnDisk, &s.Idle, &s.Withheld, &s.Part, &s.Rig, &s.Sent, &s.Received, &s.Written, &s.Throttled}
 }
 
 // add adds a sample that covers so many seconds.
@@ -73,6 +75,9 @@ func (m *machine) takeSamples(ctx context.Context) {
 // readTotals returns a sample of all the time since the machine, or its part, started. What cannot be read stays 0.
 func (m *machine) readTotals() (s sample) {
 	s.Second = m.clock().Seconds()
+	if front := m.front.Load(); front != nil {
+		s.Throttled = float64(front.Throttled())
+	}
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
 		return s

@@ -34,6 +34,9 @@ const (
 	maxBody = 256 << 20
 	// changeTimeout bounds a change, which goes on when its client has left so that the copies stay alike.
 	changeTimeout = 2 * time.Minute
+	// A bundled store keeps a reserve that is larger than its packs, and has the nodes refuse writes as it nears that. A bucket has no such
+	// end. So a front says that there is always room, and lets every upload use the reserve. A shard that is really full still refuses.
+	endlessRoom = "1000000000000000"
 	// DefaultSilence is for Config.Silence.
 	DefaultSilence = 10 * time.Second
 )
@@ -138,7 +141,8 @@ func (f *Front) ServeHTTP(w http.ResponseWriter, client *http.Request) {
 	defer answer.Body.Close()
 	time.Sleep(time.Until(due))
 	maps.Copy(w.Header(), answer.Header)
-	if !f.Foreign {
+	w.Header().Set(store.RoomHeader, endlessRoom)
+	if w.Header().Del(store.PacksHeader); !f.Foreign {
 		w.Header().Set(store.CheckedHeader, "true")
 	}
 	w.WriteHeader(answer.StatusCode)
@@ -247,6 +251,7 @@ func (f *Front) ask(ctx context.Context, s *shard, r request) (*http.Response, e
 		for _, name := range []string{"Authorization", "Content-Length", store.RequiresHeader, store.StartHeader} {
 			out.Header.Del(name)
 		}
+		out.Header.Set(store.PurposeHeader, string(store.Freeing))
 		keys := aws.Credentials{AccessKeyID: f.Keys.Access, SecretAccessKey: f.Keys.Secret}
 		err = f.signer.SignHTTP(ctx, keys, out, r.Header.Get("X-Amz-Content-Sha256"), "s3", store.DefaultRegion, time.Now())
 	}

@@ -167,6 +167,9 @@ func TestFrontsShareAPartitionsReads(t *testing.T) {
 			time.Sleep(time.Second)
 			demands[0], demands[1] = fronts[0].ShareReads(demands[1]), fronts[1].ShareReads(demands[0])
 		}
+		if refused := fronts[1].Throttled(); refused < 6*9*limit {
+			t.Errorf("a front counted only %d refusals", refused)
+		}
 	})
 }
 

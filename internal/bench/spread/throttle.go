@@ -3,6 +3,7 @@ package spread
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,7 +19,8 @@ type Demand map[uint32]float64
 const busyShare = 0.002
 
 type throttle struct {
-	limit float64
+	limit   float64
+	refused atomic.Int64
 
 	mu       sync.Mutex
 	since    time.Time
@@ -39,8 +41,15 @@ func (t *throttle) allow(partition uint32) bool {
 	if t.asked[partition]++; t.limiters[partition] == nil {
 		t.limiters[partition] = rate.NewLimiter(rate.Limit(t.limit), max(int(t.limit), 1))
 	}
-	return t.limiters[partition].Allow()
+	allowed := t.limiters[partition].Allow()
+	if !allowed {
+		t.refused.Add(1)
+	}
+	return allowed
 }
+
+// Throttled returns how many reads it has refused for the limit.
+func (f *Front) Throttled() int64 { return f.throttle.refused.Load() }
 
 // ShareReads takes the sum of the other fronts' demand, and returns this one's since the last call.
 func (f *Front) ShareReads(others Demand) Demand {
