@@ -39,7 +39,7 @@ func restoreCommand() *cobra.Command {
 			"goes on: it keeps every row that still has a copy and a known place, and copies what it leaves out to the\n" +
 			"store's set-aside/ folder. That is also how to give up a lost object, so that its table works again.\n\n" +
 			"It says how new the stores' evidence is. Without the catalog, an old snapshot of a store looks like the real one,\n" +
-			"so it asks for --failed-at unless the stores can show that they have been running since nodes used them.\n\n" +
+			"so it asks for --failed-at, unless the cluster is a local one or the catalog is up to date.\n\n" +
 			"Pack stores must all answer. Give --pack-stores if one is lost, or has another address.\n" +
 			"To rehearse, use a copy of the store, and copies of the pack stores.\n\n" +
 			"It names each retention rule, and turns it off until you confirm it with `turntable retain`.",
@@ -269,7 +269,7 @@ func printRestored(w io.Writer, report *backup.Report) error {
 		if !e.ResendFrom.IsZero() {
 			fmt.Fprintf(columns, "\nHave clients send their writes since %s again, under the same names: all that were acknowledged after that time, or not at all.\n", e.ResendFrom.Format(time.RFC3339))
 		} else if e.ResendUnknown {
-			fmt.Fprintln(columns, "\nNo time is known from which clients should send their writes again. Those with a producer and a sequence can all be sent again.\n"+
+			fmt.Fprintln(columns, "\nNo time is known from which clients should send their writes again. Those with a producer and a sequence can be sent again, unless a warning says that they may land again.\n"+
 				"One with a key may land twice if it is over 15 minutes older than the failure, so look for its rows first.")
 		}
 	}

@@ -37,6 +37,8 @@ type LoadOptions struct {
 	Dialect                         load.Dialect // but for its Delimiter and Encoding
 	PartitionColumns, New, SameFile bool
 	AllowRounding, LastLineIsWhole  bool
+	// TotalLabels is what load.Dialect.SetTotalLabels takes.
+	TotalLabels []string
 	// DryRun only shows the columns that a new table would get, and so needs no Client.
 	DryRun bool
 }
@@ -48,6 +50,9 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 		return err
 	}
 	if o.Dialect.Encoding, err = load.ParseEncoding(o.Encoding); err != nil {
+		return err
+	}
+	if err := o.Dialect.SetTotalLabels(o.TotalLabels); err != nil {
 		return err
 	}
 	if !slices.Contains([]string{"", "refuse", "divert"}, o.BadRows) {
@@ -74,11 +79,16 @@ func (s *Session) Load(ctx context.Context, o LoadOptions, paths []string, stdin
 		Inferring: func(file string) { bar.print("Reading " + file + " to infer the columns") },
 		Created: func(t client.Table) {
 			bar.restart()
-			var columns []string
+			var columns, filled []string
 			for _, c := range t.Columns {
-				columns = append(columns, c.Name+":"+c.Type)
+				if columns = append(columns, c.Name+":"+c.Type); table.IsFilledName(c.Name) {
+					filled = append(filled, c.Name)
+				}
 			}
 			fmt.Fprintf(s.Err, "Created table %s with %s\n", t.Name, strings.Join(columns, " "))
+			if len(filled) > 0 {
+				fmt.Fprintf(s.Err, "The nodes fill %s anew. To keep the input's values, give those columns other names there\n", strings.Join(filled, ", "))
+			}
 		},
 		Progress: func(p load.Progress) {
 			if !p.Done {

@@ -1,7 +1,10 @@
 # needs: readers
 """docs/tables.md: the nodes fill `_turntable_writer` and `_turntable_arrived`, and discard whatever a writer sends for a filled column.
 Each door sends forged values, through a node that knew the table before it had those columns. The columns then meet a key, alterations, deletes and retention."""
-import base64, datetime, io, json
+import base64
+import datetime
+import io
+import json
 
 import pyarrow
 from _ingest_kafka import Connection, batch
@@ -9,7 +12,7 @@ from harness import Cluster, expect, main, wait_until
 
 TYPES = {"_turntable_writer": "string", "_turntable_arrived": "timestamptz", "_turntable_value": "binary", "_turntable_error": "string"}
 FORGED = {"_turntable_writer": "boss", "_turntable_arrived": "2001-01-01T00:00:00Z", "_turntable_value": "Zm9yZ2Vk", "_turntable_error": "forged"}
-ODD = dict.fromkeys(TYPES, [{"of": "no type"}])
+ODD = {name: [{"of": "no type"}] for name in TYPES}
 
 
 def now():
@@ -54,6 +57,15 @@ def every_door(c):
     wanted = [{"id": n, "_turntable_writer": "york", "_turntable_value": None, "_turntable_error": None} for n in range(1, 13)]
     wanted += [{"id": 13, "_turntable_writer": "first", "_turntable_value": sent[0], "_turntable_error": None}, {"id": None, "_turntable_writer": "first", "_turntable_value": sent[1]}]
     expect(rows == wanted, f"the rows are {rows}")
+
+
+def read_and_loaded(c):
+    for name, kind in ("csv", "text/csv"), ("json", "application/x-ndjson"):
+        (path := c.directory / f"read.{name}").write_text(c.call("GET", "/v1/tables/scans/rows", headers={"Accept": kind}).ok().text)
+        done = c.cli("load", path, "--table", name)
+        expect(done.returncode == 0 and "fill _turntable_writer" in done.stderr, f"a load of what was read says: {done.stderr}")
+        copied = [(row["id"], row["_turntable_writer"], row["_turntable_value"]) for row in c.rows(name)]
+        expect(copied == [(n, "first", None) for n in [*range(14), None]], f"the copy has {copied}")
 
 
 def keyed(c):
@@ -107,7 +119,7 @@ def copies(c):
 
 def case():
     c = Cluster("--nodes 2", epoch_length="250ms")
-    for part in every_door, keyed, refusals, copies, retention:
+    for part in every_door, read_and_loaded, keyed, refusals, copies, retention:
         part(c)
 
 
