@@ -6,18 +6,37 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// tokensAtOnce is the most that one request may make.
-const tokensAtOnce = 1000
+const (
+	// tokensAtOnce is the most that one request may make.
+	tokensAtOnce = 1000
+	// tokenRequests are under way at once, over all shards. Arrays land one at a time, but each then waits for the store.
+	tokenRequests = 8
+)
 
 // depotTokens has a token for each of a shard's depots, which may only append to that depot's tables, as its producer.
 // The secrets are in one array, since a million strings would slow every collection.
 type depotTokens struct {
 	maker   string // the name of the token that made them all
+	adding  sync.Mutex
 	secrets []byte
 	spans   [][2]int32 // in secrets, by depot
+}
+
+func (t *depotTokens) add(depots []int32, secrets []string) {
+	t.adding.Lock()
+	defer t.adding.Unlock()
+	for i, secret := range secrets {
+		from := len(t.secrets)
+		t.secrets = append(append(t.secrets, "Bearer "...), secret...)
+		t.spans[depots[i]] = [2]int32{int32(from), int32(len(t.secrets))}
+	}
 }
 
 // bearerOf returns the Authorization of a write.
@@ -64,22 +83,24 @@ func (r *run) makeTokens(ctx context.Context) error {
 			depots = append(depots, int32(depot))
 		}
 	}
+	requests, making := errgroup.WithContext(ctx)
+	requests.SetLimit(max(tokenRequests/r.Shape.Shards, 1))
 	for batch := range slices.Chunk(depots, tokensAtOnce) {
-		asked = make([]askedToken, len(batch))
+		asked := make([]askedToken, len(batch))
 		for i, depot := range batch {
 			asked[i] = askedToken{Right: "append", Producer: r.plan.ProducerOf(depot)}
 			for _, table := range tables[depot] {
 				asked[i].Tables = append(asked[i].Tables, r.record.Tables[table])
 			}
 		}
-		if secrets, err = maker.makeTokens(ctx, names, asked); err != nil {
+		requests.Go(func() error {
+			secrets, err := maker.makeTokens(making, names, asked)
+			r.tokens.add(batch, secrets)
 			return err
-		}
-		for i, depot := range batch {
-			from := len(r.tokens.secrets)
-			r.tokens.secrets = append(append(r.tokens.secrets, "Bearer "...), secrets[i]...)
-			r.tokens.spans[depot] = [2]int32{int32(from), int32(len(r.tokens.secrets))}
-		}
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return err
 	}
 	r.progressf("made %d depots' tokens in %.1f s", len(depots), time.Since(began).Seconds())
 	return nil
@@ -88,16 +109,16 @@ func (r *run) makeTokens(ctx context.Context) error {
 // tokenNames gives out names that sort in the order in which they were given out.
 type tokenNames struct {
 	prefix string
-	given  int
+	given  atomic.Int64
 }
 
 // makeTokens names the tokens anew for each attempt, since one whose answer was lost may have taken its names.
 func (c *cluster) makeTokens(ctx context.Context, names *tokenNames, asked []askedToken) (secrets []string, _ error) {
 	var made []struct{ Token string }
 	err := c.persist(ctx, attemptTimeout, func(ctx context.Context, node int) error {
+		first := int(names.given.Add(int64(len(asked)))) - len(asked)
 		for i := range asked {
-			asked[i].Name = fmt.Sprintf("%s-%07d", names.prefix, names.given)
-			names.given++
+			asked[i].Name = fmt.Sprintf("%s-%07d", names.prefix, first+i)
 		}
 		body, _ := json.Marshal(asked) // only strings
 		return c.call(ctx, node, http.MethodPost, "/v1/tokens", string(body), func(response *http.Response) error {

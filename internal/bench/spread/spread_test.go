@@ -17,6 +17,7 @@ import (
 	"github.com/turntable-db/turntable/internal/local/objects"
 	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // The contract that every store keeps is tested in package store.
@@ -25,6 +26,8 @@ import (
 type testShard struct {
 	direct *store.S3
 	silent atomic.Bool
+	// purpose is that of the last upload that it got.
+	purpose atomic.Value
 }
 
 func start(t *testing.T, c Config, shards int) (client *store.S3, all []*testShard) {
@@ -37,6 +40,9 @@ func start(t *testing.T, c Config, shards int) (client *store.S3, all []*testSha
 			if s.silent.Load() {
 				<-t.Context().Done()
 				return
+			}
+			if r.Method == http.MethodPut {
+				s.purpose.Store(r.Header.Get(store.PurposeHeader))
 			}
 			proxy.ServeHTTP(w, r)
 		}))
@@ -143,6 +149,20 @@ func TestAFrontImitatesAmazonOrAForeignStore(t *testing.T) {
 		if took := time.Since(began); took < 10*time.Millisecond {
 			t.Errorf("a PUT took only %v", took)
 		}
+	}
+}
+
+// With their reserves, shards whose disks were half full had the nodes refuse every write.
+func TestShardsKeepNoReserveAndNodesHearOfNoEnd(t *testing.T) {
+	t.Parallel()
+	client, shards := start(t, Config{Copies: 1}, 1)
+	for range 2 {
+		if err := client.Put(t.Context(), table.PackPrefix+"pack", []byte("rows")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if purpose := shards[0].purpose.Load(); purpose != string(store.Freeing) || client.Room() < 1e15 || client.PackBytes() != 0 {
+		t.Errorf("a pack was put as %q, and the node heard of %d bytes of room and %d of packs", purpose, client.Room(), client.PackBytes())
 	}
 }
 
