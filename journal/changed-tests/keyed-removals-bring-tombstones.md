@@ -22,4 +22,6 @@ the consumers of both keyed histories, `TestAPartitionStartsAfterItsOwnExpiredRe
 
 `a-keyed-tables-consumer-gets-an-expired-row` and `a-keyed-tables-consumer-misses-a-deleted-keys-changes` are no longer expected to fail.
 
+A second reading found each replacement as strict. One is not listed above: `_record_judge.py` lets a search by time pass over the tombstone of a Kafka record, whose exact time it does not know.
+
 `changes-show-a-deleted-keys-late-event` wanted no change after a delete. It now wants exactly the delete's tombstone, and still no row.
