@@ -53,6 +53,8 @@ type Config struct {
 	Crew Crew
 	// Collapse, with a Crew, ends the load early once most writes have waited over a second for so long.
 	Collapse time.Duration
+	// Patience, if set, is for how long each request of the set-up and the read-back is retried, in place of a minute.
+	Patience time.Duration
 	// DepotTokens gives each depot a token of its own. Depots with their own connections always have one.
 	DepotTokens bool
 	// Disposable says that the cluster ends with the run, so those tokens need not be revoked.
@@ -224,6 +226,7 @@ func prepare(ctx context.Context, c Config) (*run, error) {
 	if r.cluster, err = newCluster(c.Nodes, c.Token, c.CAFile); err != nil {
 		return nil, err
 	}
+	r.cluster.patience = cmp.Or(c.Patience, r.cluster.patience)
 	for _, n := range c.Nodes {
 		r.record.Nodes = append(r.record.Nodes, n.Name)
 	}

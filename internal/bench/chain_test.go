@@ -2,9 +2,12 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/bench/history"
 )
@@ -45,6 +48,29 @@ func TestALongHistoryKeepsAShardsOwnWritesAndCountsTheOthers(t *testing.T) {
 			if v.Version != uint64(i+1) || !slices.Equal(v.Writes, []history.Entry{own(i), {Rows: 30}}) {
 				t.Fatalf("version %d is %+v", i+1, v)
 			}
+		}
+	}
+}
+
+func TestTheReadBackIsAsPatientAsItIsTold(t *testing.T) {
+	t.Parallel()
+	const refusals = 8
+	for patience, outlasts := range map[time.Duration]bool{time.Nanosecond: false, time.Hour: true} {
+		c := config(startFake(t, "none"))
+		c.Patience = patience
+		r, err := prepare(t.Context(), c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		attempts := 0
+		err = r.cluster.persist(t.Context(), time.Second, func(context.Context, int) error {
+			if attempts++; attempts <= refusals {
+				return &statusError{http.StatusServiceUnavailable, "the catalog did not answer"}
+			}
+			return nil
+		})
+		if r.hangUp(); outlasts != (err == nil) {
+			t.Errorf("with a patience of %v: %v after %d attempts", patience, err, attempts)
 		}
 	}
 }

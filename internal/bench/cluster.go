@@ -28,6 +28,8 @@ type cluster struct {
 	bearer string
 	tls    *tls.Config
 	http   *http.Client
+	// patience is for how long persist goes on trying.
+	patience time.Duration
 }
 
 func newCluster(nodes []Node, token, caFile string) (*cluster, error) {
@@ -35,7 +37,7 @@ func newCluster(nodes []Node, token, caFile string) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{bearer: "Bearer " + token, tls: config, http: &http.Client{Transport: &http.Transport{
+	c := &cluster{patience: time.Minute, bearer: "Bearer " + token, tls: config, http: &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
 		MaxIdleConnsPerHost: maxProbes, IdleConnTimeout: 90 * time.Second, DisableCompression: true, ReadBufferSize: 64 << 10,
 		// A machine that is gone sends no refusal, and would hold each attempt for all of its limit.
@@ -105,15 +107,15 @@ func discard(r *http.Response) error {
 	return err
 }
 
-// persist tries one node after another until attempt succeeds within limit, for a minute at least.
+// persist tries one node after another until attempt succeeds within limit, for its patience at least.
 func (c *cluster) persist(ctx context.Context, limit time.Duration, attempt func(ctx context.Context, node int) error) error {
-	const patience, leastAttempts = time.Minute, 5
+	const leastAttempts = 5
 	began, first := time.Now(), rand.IntN(len(c.urls))
 	for attempts := 0; ; attempts++ {
 		limited, cancel := context.WithTimeout(ctx, limit)
 		err := attempt(limited, (first+attempts)%len(c.urls))
 		cancel()
-		if err == nil || ctx.Err() != nil || !passing(err) || attempts >= leastAttempts && time.Since(began) > patience {
+		if err == nil || ctx.Err() != nil || !passing(err) || attempts >= leastAttempts && time.Since(began) > c.patience {
 			return err
 		}
 		time.Sleep(min(time.Duration(attempts)*retryGap, time.Second))

@@ -24,7 +24,9 @@ const (
 	startLead = 5 * time.Second
 	// nodeDescriptors are what a node needs for itself, and for the probes' and the followers' connections.
 	nodeDescriptors = 4096 + 3000
-	recordFile      = "record.json.zst"
+	// patience lets a cluster that has collapsed recover before its read-back is given up. One took over a minute to answer again.
+	patience   = 10 * time.Minute
+	recordFile = "record.json.zst"
 )
 
 // generator is one shard of the benchmark. It is that shard's bench.Crew and bench.Faults.
@@ -43,12 +45,12 @@ func (m *machine) generate(ctx context.Context) (*Report, error) {
 	}
 	g, c := &generator{machine: m}, m.Load
 	c.Shape.Shard, c.Shape.Shards = m.place+1, len(m.Generators)
-	c.Crew, c.Collapse, c.Disposable, c.OwnProcess, c.Progress = g, m.Collapse, true, true, m.Progress
+	c.Crew, c.Collapse, c.Patience, c.Disposable, c.OwnProcess, c.Progress = g, m.Collapse, patience, true, true, m.Progress
 	m.lookout.each(func(node *sighting) { // A node that has too many connections closes some.
 		room := max(node.Descriptors-nodeDescriptors, node.Descriptors/4)
 		c.Connections = min(c.Connections, min(room*len(m.Nodes), c.Shape.DepotCount())/len(m.Generators))
 	}, up.RoleNode)
-	c.Conditions = fmt.Sprintf("%d machines; %d connections; a store over %d, with %d copies; %s",
+	c.Conditions = fmt.Sprintf("%d machines; %d connections; %d stores, each object on %d; %s",
 		len(m.machines), c.Connections*len(m.Generators), len(m.Stores), m.Copies, c.Conditions)
 	if len(m.events) > 0 {
 		c.Faults = g
