@@ -902,11 +902,14 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A 404 settles a change that waits in a node](r7-a-404-settles-a-waiting-change.md)
 - [A frame's pieces have one series](r7-a-frame-has-one-series.md)
 - [A lost record kept other tables' deleted values](r7-a-lost-record-kept-other-tables-values.md)
+- [A pack store's first note raced the first writes](r7-a-pack-stores-first-note.md)
 - [A restore forgets the names of the writes that it gives up](r7-a-restore-forgets-what-it-gives-up.md)
+- [A store that flatters less](r7-a-store-that-flatters-less.md)
 - [An hour of age in minutes](r7-ageing.md)
 - [A copy of a keyed table went stale, with no error](r7-copies-of-keyed-tables.md)
 - [A Debezium table is one ordered stream](r7-debezium-is-one-ordered-stream.md)
 - [Debezium must send whole rows, or its batch is refused](r7-debezium-sends-whole-rows.md)
+- [Debezium's refusals stopped healthy Connects, and missed two breaches](r7-debezium-stops-only-for-a-breach.md)
 - [Which of engines' wrong answers are theirs, and which can't be fixed](r7-engines-limits.md)
 - [An engine's request is provably right, or is refused](r7-engines-right-or-refused.md)
 - [An erased table keeps its streams' ends](r7-erased-streams-ends.md)
