@@ -11,8 +11,10 @@ import (
 
 // What one write of the peak day takes, in bytes (journal/r7-a-rig-for-separate-machines.md).
 const (
-	// Its copies in packs stay for packLife. Its rows, name and record stay for good.
-	packBytes, packLife, lastingBytes = 1500, 7 * time.Minute, 400
+	// Its copies in packs stay for packLife, and those in files that compactions replace for replacedLife. The last copy stays for good.
+	packBytes, packLife         = 1500, 11 * time.Minute
+	replacedBytes, replacedLife = 700, 28 * time.Minute
+	lastingBytes                = 250
 	// A generator has it in its plan, its record and its checks, and saves it.
 	memoryBytes, recordBytes = 500, 50
 	// A write of the Harrowgate load has so many times the rows.
@@ -26,8 +28,9 @@ type Needs struct{ StoreDisk, GeneratorMemory, GeneratorDisk float64 }
 func (r *Run) Needs() Needs {
 	c := r.Load
 	length, extra := c.Warmup+c.Duration, max(c.Flood.Rate-c.Shape.Rate, 0)*c.Flood.Length.Seconds()
-	writes, packed := c.Shape.Rate*length.Seconds()+extra, c.Shape.Rate*min(length, packLife).Seconds()+extra
-	stored := (packed*packBytes + (writes+c.Shape.Rate*c.Age.Seconds())*lastingBytes) * float64(r.Copies)
+	within := func(life time.Duration) float64 { return c.Shape.Rate*min(length, life).Seconds() + extra }
+	writes, past := within(length), c.Shape.Rate*c.Age.Seconds()
+	stored := (within(packLife)*packBytes + within(replacedLife)*replacedBytes + (writes+past)*lastingBytes) * float64(r.Copies)
 	if !c.Shape.PeakDay {
 		stored *= harrowgateFactor
 	}
