@@ -15,6 +15,8 @@ def case():
         await_checkpoint(c, "t")
         files += set(keys(c, "tables/1/data/")) - set(files)
     stop(c)
+    for key in keys(c, "packs/"):  # Garbage collection may not have got to them, and a restore would make the file again.
+        lose(c, key)
     start(c, LONG)
     write(c, "t", 30)
     before = keys(c, "packs/")

@@ -18,6 +18,7 @@ class Table:
         self.rows, self.deleted, self.next_id, self.sequence, self.columns = set(), set(), 0, 0, []
         self.packs, self.last_write = {}, None  # the ids that each pack adds or deletes
         self.writes, self.may_forget = [], False
+        self.rejects_files, self.lost_rejects, self.lost_history = set(), set(), False  # those that were harmed, and the versions that a restore has named for them
         c.create(self.name, id="long", odd="boolean", at="date")
         if number % 3 == 0:
             self.call("PATCH", "", {"retention": {"column": "at", "keep": "1d"}}).ok()
@@ -29,6 +30,7 @@ class Table:
         before, reply = set(self.uploads()), send()
         expect(reply is None or 200 <= reply.status < 300, reply and f"{what} on {self.name} got {reply.status} {reply.text[:300]}")
         self.packs.update({key: set(ids) for key in set(self.uploads()) - before if ids})
+        return reply
 
     def uploads(self):
         return keys(self.c, "packs/") + keys(self.c, self.prefix + "parts/")
@@ -51,8 +53,8 @@ class Table:
         if count < LARGE and self.dice.random() < 0.3:
             rows.append({"id": "no number"})
         self.last_write = lambda: self.c.call("POST", f"/v1/tables/{self.name}/rows?bad_rows=divert", rows, headers=headers)
-        self.do("a write", self.last_write, new)
-        self.writes += [self.last_write] if "Turntable-Producer" in headers else []  # Keys are forgotten with the epochs.
+        version = self.do("a write", self.last_write, new).json()["version"]
+        self.writes += [(self.last_write, version, rows[-1] == {"id": "no number"})] if "Turntable-Producer" in headers else []  # Keys are forgotten with the epochs.
         self.rows |= set(new)
         return rows
 
@@ -98,6 +100,8 @@ class Table:
         body, held = get(self.c, key), self.packs.get(key, set())
         if kind == "data" and "id" in (found := pyarrow.parquet.read_table(io.BytesIO(body))).column_names:
             held = set(found["id"].to_pylist())
+        elif kind == "data":
+            self.rejects_files.add(key)
         if damage := damage and body:
             put(self.c, key, bytes(len(body)))
         else:
@@ -204,6 +208,9 @@ class History:
             expect(fault == "objects" or t.columns == columns, f"after {fault}, {t.name} has the columns {t.columns}, and had {columns}")
             t.last_write = None if refused else t.last_write
             t.may_forget |= fault == "objects" and f"in {t.name}," in refused
+            t.lost_history |= bool(re.search(f"in {t.name}, .*history now starts", refused))
+            for key, first, last in re.findall(r"has lost (\S+), and with it \d+ rows of the versions (\d+) to (\d+)", refused):
+                t.lost_rejects.update(range(int(first), int(last) + 1) if key in t.rejects_files else ())
         if refused:
             self.verify(f"after {fault}")
 
@@ -225,8 +232,11 @@ class History:
             expect(sorted(seen) == sorted(t.rows), f"an engine reads {len(seen)} rows of {t.name}, which has {len(t.rows)}")
         self.verify("after garbage collection")
         for t in self.tables:
-            for repeat in t.writes:
+            for repeat, version, has_reject in t.writes:
                 reply = repeat()
+                if reply.status == 422 and version in t.lost_rejects and (has_reject or t.lost_history):
+                    print(f"the repeat of version {version} of {t.name} is refused, since its rejects are lost")
+                    continue
                 expect(reply.status == 200 and (t.may_forget or reply.json()["duplicate"]), f"a repeat on {t.name} gets {reply.status} {reply.text[:300]}")
 
 
