@@ -34,7 +34,7 @@ A proxy beside each node deals the keys out among unchanged bundled stores, and 
 ## The generator
 
 - An attempt that waits is 24 bytes in a heap, and only one under way has a goroutine. The record grows in chunks, since one append to 2.5 GB would stop every write.
-  On real machines it drained a backlog of 98,000 writes in 15 s, and with 800,000 waiting its lateness was 6 ms at p99. We did not time its collections, nor run the old one beside it.
+  On real machines one took its backlog from 98,000 writes to 17,000 in 15 s. In a run whose backlogs reached 800,000 each, their lateness was 6 ms at p99. We did not time its collections, nor run the old one beside it.
 - Its own pool replaces fasthttp's, which could not be kept full or replace one connection.
 - Depots leave a node after the first attempt that it fails in silence. A real depot waits 10 s once and writes every 10 s, so a fleet loses as many writes that way.
 - One array of tokens at a time took 292 s for the million, and eight at a time 78 s, on other machines.

@@ -10,12 +10,12 @@ One machine of 32 cores makes a third of the peak day, and the hot table's uploa
 ## The runs
 
 [The rig](r7-a-rig-for-separate-machines.md) ran on 35 virtual machines: twelve nodes of eight cores in three zones, three catalog members and eight generators of eight cores, and twelve stores of two. Nodes had default settings, and so 8 GiB.
-The build was `4e78ee6a`, and for the last run `a22a20de`, which differs only in the rig. Neither has any work on speed since `4b71e2c3`. No fault was played. **Each row is one run,** after 30 s of warm-up.
+The build was `4e78ee6a`, and for the last run `a22a20de`, which differs only in the rig. Neither has any work on speed since `4b71e2c3`. No fault was played. **Each row is one run,** after 30 s of warm-up. Seconds count from the start of that, and minutes from its end.
 
 | run | load | measured for | p50 / p99 of all that time | what ended it | check |
 | --- | --- | --- | --- | --- | --- |
-| 1 | whole | 183 s | 10 s / 69 s | Behind for good from about the 60th second. One node's host withheld half of its CPU throughout. | No write was wrong. Three followers had not caught up 15 s after the end. |
-| 2 | whole, with the three worst machines replaced | 173 s | 10 s / 67 s | Behind for good from about the 50th second. | held, for 86 million rows |
+| 1 | whole | 183 s | 10 s / 69 s | Behind for good from about the 90th second. One node's host withheld half of its CPU throughout. | No write was wrong. Three followers had not caught up 15 s after the end. |
+| 2 | whole, with the three worst machines replaced | 173 s | 10 s / 67 s | Behind for good from about the 80th second. | held, for 86 million rows |
 | 3 | writes alone | 429 s | 217 ms / 70 s | **The rig's store** refused writes after five minutes. Until then: 170 / 901 ms. | held, for 164 million rows |
 | 4 | writes alone, with one copy in the store | 720 s | 277 ms / 62 s | The catalog, in the eleventh minute. | **Not finished:** two of eight generators found nothing wrong, and six gave up on the catalog's 503s. |
 
@@ -28,7 +28,7 @@ Pairs are the typical request and the slowest 1%, in ms. The left column is the 
 | | limit | whole load, run 2, first minute | writes alone, first two minutes | writes alone, ten minutes |
 | --- | --- | --- | --- | --- |
 | **a write's wait** | **70 / 98** | **1,237 / 14,287** | **143 / 541** | **223 / 8,716** |
-| the same at 90% | 82 | 4,522 | 252 | 1,368 |
+| the same at 90% | 85 | 4,522 | 252 | 1,368 |
 | of it, inside the cluster | 68 / 96 | 424 / 4,627 | 138 / 559 | 210 / 2,015 |
 | origin's queue | 0 | 2 / 96 | 1 / 7 | 1 / 14 |
 | wait for a pack | 0 | 5 / 150 | 4 / 10 | 4 / 12 |
@@ -46,7 +46,7 @@ Pairs are the typical request and the slowest 1%, in ms. The left column is the 
 **The limit** is one PUT, one swap and four hops. The PUT is the quickest of three copies sent at once: the profile's 60 ms and σ of 0.29 give 47 / 75, and half a MiB adds 10. The swap is the 5 ms that we imitate and two round trips of 2 ms. A hop is 1 ms.
 It takes CPU to be free, and the copies' times to be independent. The clients' waits also have their retries, and their waits for admission and for a connection.
 
-In run 2, 56% of the lookups failed, and the median one took over 10 s. Followers were 38 s behind at the median.
+In run 2, 56% of the lookups failed. Followers were 38 s behind at the median.
 
 ## What the machines were doing
 
@@ -68,7 +68,7 @@ These are readings of metrics, profiles and one dump of goroutines. None was tes
 
 1. **They waited for the hot group's one swap at a time.** A swap takes up to 768 KiB, which was about 6,600 of these writes. Keys are longer with tokens, since they begin with the producer.
    In run 2 the group had some 70,000 writes a second. From the 80th to the 110th second its holder made 11 full swaps a second, each of 55 ms in etcd and 35 more on the holder. That is no more than arrived, so writes waited 0.6 s for a place, and a backlog never drained.
-2. **The catalog slowed as it grew.** In run 4 it went from 264 MiB to 1.7 GiB, and a transaction's mean by minute was 18, 18, 30, 24, 36, 39, 38, 41, 49, 48, 105 and 248 ms. The hot group's 56,000 writes a second need a full swap every 118 ms, which it stopped making at about the 620th second.
+2. **The catalog slowed as it grew.** In run 4 it went from 264 MiB to 1.7 GiB, and a transaction's mean by minute was 18, 18, 30, 24, 36, 39, 38, 41, 49, 48, 105 and 248 ms. The hot group's 56,000 writes a second need a full swap every 118 ms, which it stopped making at about the 650th second.
    The leader used 2.1 cores and sent 115 MB a second all along, with no reader in the load. Its host withheld only 0.1 to 0.3 cores in the four minutes before. After the load, requests got 503 for about a minute more. We did not find why its database kept growing.
 3. **Readers slowed everything else.** By the tenth second of run 2's warm-up, at two thirds of the writes, all 251 places for reads were taken on every node. In one node's dump, 139 lookups waited for the one fill of the hot table's tail, and 110 for the catalog's tail.
    Each node had grown to about 5.5 GB by the 40th second, and a collection marked for 0.6 s. GETs rose to 16,000 a second in run 2 and 32,000 in run 1, with retries. The store allows a table 5,500, and we did not yet count its refusals. In run 1 dedup lookups then took 8 s at p99, and the commonest refusal at the end was that checkpoints were behind.
