@@ -28,7 +28,7 @@ The tombstones are parts, as an update's rows are, and are the same rows as a Ka
 
 **Expired rows no longer reach consumers.** [That was tried before](r6-keyed-consumers-get-expired-rows.md), and given up because a consumer passed over them unwarned. The tombstone is the warning.
 
-**Without tombstones,** as before format 7 or when a damaged version is given up, followers and reads with `after` get 410. Consumers can't be told.
+**Without tombstones,** as before format 7 or when a damaged version is given up, followers and reads with `after` get 410. Consumers [can't be told](#a-consumer-at-a-removal-without-tombstones).
 
 **What it costs.** A delete in a keyed table reads its rows' keys, stores one object for each partition that they came from, and a spare. It is an anchor for the appends behind it. An expiry now holds writes back briefly.
 
@@ -64,6 +64,33 @@ All partitions share one count of offsets, so a consumer that compares offsets i
 
 A consumer that is behind erasure misses removals and replaced rows, with no error. `test/kafka/own_faults.py` shows the same with Kafka 4.1.0 and a compacted topic: on both, the copy had the keys 1 and 2, and the topic only 2.
 
-A copy that begins with a read of the table does not know the removals before it, and takes a late row that one of them keeps out. Changes would have to say whether they have lost, or reads show removals, of which only digests are kept.
+### A consumer at a removal without tombstones
+
+Take a partition with the keys 1, 2 and 3 at the offsets 0 to 2. Consumer A reads them. Key 1 is deleted without a tombstone. Consumer B then starts, and gets the keys 2 and 3.
+Both now fetch offset 3, and the requests can be the same byte for byte, on new connections to a node that has served neither. A's copy is stale, and B's is right. So any error for A also stops B, at each new start, for as long as the table has rows from before the delete.
+Only an answer that is right for both would do, which is the tombstone. But the version has taken no offset for it, and the next ones have been given out.
+
+| option | why not |
+| --- | --- |
+| Move the partition's start past the removal | New consumers would lack the live rows before it. |
+| Remember what a connection was served | A client connects anew after an error, and a rolling upgrade ends every connection. A consumer that resumes from a stored offset has no past there. |
+| Note when a group's offset was committed | A fetch names no group, and Spark and Flink keep their own offsets. |
+| Let the client carry the state, as a leader epoch | Only a client without `auto.offset.reset` reports a truncation (KIP-320). The others seek and go on, with their copies as they were. Records that were served so far have no epoch. |
+| Refuse consumers of such a table, as of a mixed one | One delete or expiry before the upgrade would stop the consumers whose copies are right, too. |
+| Refuse such deletes at format 6 | Nodes of 4b71e2c3 still make them and still serve fetches, and all earlier ones are in the history. A lost pack could not be given up. |
+| Land the tombstones later, at format 7 | Earlier deletes' keys have been erased, and a damaged version's can't be read. |
+
+So the changelog asks consumers to build their copies anew once, which must be after `finish-upgrade`. The same is needed after a damaged version is given up. `a-delete-during-the-upgrade-leaves-keys-in-a-consumers-copy` shows the bug, with B as its control.
+
+### A late row in a copy that began with a read
+
+Such a copy does not know the removals before it, and takes a late row that one of them keeps out (`a-new-copy-of-a-keyed-table-takes-a-removed-keys-late-row`). No option was small and safe, so none was built or measured.
+
+| option | why not |
+| --- | --- |
+| Leave out or mark a row that has lost when it lands | Nothing knows that then, since an append reads no keys. Followers and consumers are served from the new records alone, and would need a lookup among all earlier rows and graves for each new row. It must also give the same answer once the winner is erased. The reference promises every change, even one that has lost, so leaving it out breaks programs that keep a history. |
+| Go by the settlements, which do find the losers | They come later, so readers would wait for maintenance. They also don't say whether a row lost on landing or was replaced afterwards. |
+| Let a read show the removals | After erasure only their digests are left. |
+| Let a settlement bring a tombstone for a row that lost to a removal | The most promising, since readers need not change, and the copy is wrong only until then. But a tombstone would take a newer row of its key, so each settlement would have to hold writes back as an expiry does. |
 
 **The tests** are `holds-copies-of-a-keyed-table-stay-right`, the cases `a-consumers-copy-*` and `a-followers-copy-*`, `a-delete-during-the-upgrade-leaves-keys-in-a-copy` and `a-lost-pack-brings-a-deleted-keys-late-row-back`. The model-based test and both keyed histories demand each tombstone.
