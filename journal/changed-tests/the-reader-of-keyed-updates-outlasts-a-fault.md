@@ -1,6 +1,6 @@
 # The reader of `errands-of-keyed-updates` outlasts a node's fault
 
-**The problem.** The case often could not be played, with 4b71e2c3 too, because its one reader got 410 for erased rows. [That had been seen before](eased-tests-put-back.md), and put down to a crowded machine.
+**The problem.** The case often could not be played, with 4b71e2c3 too, because its one reader got 410 for erased rows. [That had been seen before](eased-tests-put-back.md).
 
 **The cause is in the test.** The errands erase within 75 s, with epochs of 0.5 s. That is 120 epochs, of which a period has (120 - 100) / 3 = 6. So a replaced row is promised to stay for only 3 s.
 The reader asked a random node and waited 5 s for it, and a node's fault lasts for up to 18 s. A few unlucky choices in a row put it behind erasure, and 410 is the promised answer.
