@@ -4,3 +4,5 @@
 
 `TestCompressedBodies` demanded 413 for a frame that asks for 1 GiB. It demands the same of that frame behind another one.
 `TestZstdWithALongWindowIsTakenIfItsContentFits` gives a first frame the largest window, which no node could allocate, and demands its rows, or 413 if they are too many.
+
+A second reading found the pair as strict about memory and size.
