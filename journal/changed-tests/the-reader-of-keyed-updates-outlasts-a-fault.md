@@ -12,5 +12,5 @@ The reader asked a random node and waited 5 s for it, and a node's fault lasts f
 - A 410 is a bug if the reader was less than a period behind. The case can't be played if gaps add up to a quarter of the load's time, or if no update was judged.
 - It now reads until the last statement has ended. Without a gap, it must have judged at least as many updates as DuckDB has reported.
 
-**Runs,** at load averages of 50 to 150 on 32 cores: the old case got 410 in one of one. With a reader for each node it held in three of three, with no gap, and judged 26 to 33 updates. Only the last of those had the check of DuckDB's count.
+**Runs,** at load averages of 50 to 150 on 32 cores: the old case got 410 in one of one. With a reader for each node it held in four of four (three with seed 1, one with seed 3), with no gap, and judged 26 to 58 updates. Only the last two had the check of DuckDB's count.
 A copy whose readers all stopped for 15 s got the 410, went on, and held.
