@@ -20,3 +20,16 @@ Every figure "with S3 latency" comes from the bundled store with `--store-profil
 
 The time until a request's first byte is drawn as before in the older profiles, so runs with few or small reads compare with earlier ones. `--store-max-gets inf` takes the throttle away.
 No cloud store was measured for this. The figures for GETs and for the throttle are Amazon's guidance, and the shape of the tail is a guess between two points.
+
+## What it changes
+
+Three nodes took 3,000 writes a second for 12 s, with `--cloud`, on a quiet machine of 32 cores. Each line is three runs, made in turn. They end before the store's first slow moment.
+
+| | p50, ms | p99, ms | GETs and HEADs for each PUT |
+| --- | --- | --- | --- |
+| `s3` | 70 to 71 | 92 to 93 | 0.03 |
+| `s3-together` | 72 to 74 | 112 to 114 | 0.03 |
+| `s3-long-tail` | 73 | 133 to 136 | 0.03 |
+| `s3` with `--foreign-store` | 143 to 145 | 183 to 187 | 7.5 to 7.8 |
+
+So any store but Amazon's or ours doubles the wait. The throttle matters only on [an aged table](r7-ageing.md#the-drift-of-an-hour), where it took the writes' p99 from 775 to 4,809 ms in one run of each.
