@@ -904,6 +904,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A lost record kept other tables' deleted values](r7-a-lost-record-kept-other-tables-values.md)
 - [A pack store's first note raced the first writes](r7-a-pack-stores-first-note.md)
 - [A restore forgets the names of the writes that it gives up](r7-a-restore-forgets-what-it-gives-up.md)
+- [A rig for separate machines](r7-a-rig-for-separate-machines.md)
 - [A store that flatters less](r7-a-store-that-flatters-less.md)
 - [An hour of age in minutes](r7-ageing.md)
 - [A copy of a keyed table went stale, with no error](r7-copies-of-keyed-tables.md)
@@ -926,6 +927,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Behind nginx, a broken read looked whole](r7-reads-through-proxies.md)
 - [A request that can remove rows or values names its generation](r7-removals-name-their-generation.md)
 - [Running only at format 6 and later](r7-run-only-at-format-6.md)
+- [The stages of the wait](r7-stages-of-the-wait.md)
 - [A tombstone with a plain key removed nothing](r7-tombstones-with-plain-keys.md)
 - [Two ways to mend a keyed table made it worse](r7-undoing-in-keyed-tables.md)
 - [Four listed bugs that no design can fix](r7-what-cannot-be-known-after-a-loss.md)

@@ -14,3 +14,5 @@ The reader asked a random node and waited 5 s for it, and a node's fault lasts f
 
 **Runs,** at load averages of 50 to 150 on 32 cores: the old case got 410 in one of one. With a reader for each node it held in four of four (three with seed 1, one with seed 3), with no gap, and judged 26 to 58 updates. Only the last two had the check of DuckDB's count.
 A copy whose readers all stopped for 15 s got the 410, went on, and held.
+
+A second reading found the check of each update unchanged, and two checks added. It is looser only in a gap, where the old case could not be played at all.
