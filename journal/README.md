@@ -928,7 +928,9 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A request that can remove rows or values names its generation](r7-removals-name-their-generation.md)
 - [Running only at format 6 and later](r7-run-only-at-format-6.md)
 - [The stages of the wait](r7-stages-of-the-wait.md)
+- [Three tiers of tests](r7-tiers-of-tests.md)
 - [A tombstone with a plain key removed nothing](r7-tombstones-with-plain-keys.md)
 - [Two ways to mend a keyed table made it worse](r7-undoing-in-keyed-tables.md)
 - [Four listed bugs that no design can fix](r7-what-cannot-be-known-after-a-loss.md)
+- [What the rules cost a write](r7-what-the-rules-cost-a-write.md)
 - [Where the time goes on the peak day](r7-where-the-time-goes.md)

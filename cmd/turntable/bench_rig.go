@@ -155,7 +155,7 @@ func rigRunCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().IntVar(&local.Number, "machine", 0, "this machine's number, from 0: first the nodes, then the catalog, the stores and the generators")
-	cmd.Flags().StringVar(&local.Work, "work", os.TempDir(), "where a store or a catalog member keeps its data until the end, and a generator saves its record")
+	cmd.Flags().StringVar(&local.Work, "work", "/var/tmp", "where a store or a catalog member keeps its data until the end, and a generator saves its record")
 	cmd.Flags().StringVar(&local.Out, "out", ".", "where logs, metrics and reports go")
 	_ = cmd.MarkFlagRequired("machine") // it exists
 	return cmd
