@@ -27,9 +27,10 @@ Each is a fresh clone on 32 cores, with the dependencies in Go's cache. The merg
 | --- | --- | --- | --- | --- |
 | merge | beside other work, at a load average of 40 to 70 | 4:34 | 18:53 | 5 jobs failed |
 | merge | on 29 cores | 2:07 | 16:42 | 2 jobs failed |
+| merge | on all cores, at `d1e9b8ce` | 2:08 | 15:38 | passed. The forecast for its jobs was 18 minutes, and they took 13:28. |
 | quick | on 3 cores, after the README's first command, which took 2:17 | 2:03 | 9:44 | 485 passed. The forecast for its jobs was 8 minutes, and they took 7:41. |
 
 None of those failures was chance. Two were a data race in the new timing of the garbage collector, and one a missing page.
 The other four were the commands' reference. We took it for stale and wrote it again, which cost the second run: a new flag's default was the temporary folder, which CI sets.
 
-The release tier has not run as one command. Most of its parts ran by themselves while the code was changing, and found five faults that the packages' own tests had not.
+The release tier has not run as one command. Most of its parts ran by themselves while the code was changing, and found tests that had not been ported, and faults where two changes met, such as [the refused repeats of old Kafka batches](r7-keyed-digests.md).
