@@ -8,7 +8,7 @@
 //
 // A group is made of parts that do not know of each other, and group.go connects them:
 //
-//   - outbox.go has this node's own writes, until they are answered.
+//   - outbox.go has this node's own writes, until they are answered. overtaken.go has the results that came before their writes.
 //   - turns.go has its claims. roles.go says who should claim, and trial.go who may.
 //   - queue.go has the writes that wait for its next swap, and lookups.go their reads of the store.
 //   - copies.go has what it knows of each table.
@@ -88,6 +88,8 @@ type env struct {
 
 	membership membership
 	changed    time.Duration // when membership last did
+
+	overtaken overtaken
 
 	effects []Effect
 	answers []Result
@@ -178,6 +180,7 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		m.roles.unfit = e.Unfit
 		m.each((*group).relieve)
 	case HistoryBegan:
+		m.overtaken = overtaken{}
 		m.each((*group).onNewHistory)
 	case EpochSeen:
 		m.epoch = max(m.epoch, e.Epoch)
@@ -214,9 +217,12 @@ func (m *Machine) submit(entries []Entry) {
 	var taken [table.MaxGroups][]*attempt
 	for i := range entries {
 		e := &entries[i]
+		result, landed := m.overtaken.landed(e)
 		switch id := e.Table.Group(m.Groups); {
 		case m.membership != active:
 			m.answers = append(m.answers, Result{Attempt: e.Write.Attempt, Outcome: NotWritten})
+		case landed:
+			m.answers = append(m.answers, result)
 		case e.LengthensTail() && !e.InLane && m.Backlogged(e.Table):
 			m.answers = append(m.answers, Result{Attempt: e.Write.Attempt, Outcome: Backlogged})
 		default:

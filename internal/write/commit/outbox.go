@@ -142,7 +142,8 @@ func (o *outbox) leaveToRelays(attempts []*attempt) (others []*attempt) {
 		return attempts
 	}
 	for i, a := range attempts {
-		if a.sent, a.leftToRelay = o.now, a.Relayed && i > 0; !a.leftToRelay { // The first shows whether the holder answers.
+		_, judged := o.overtaken.find(&a.Entry)
+		if a.sent, a.leftToRelay = o.now, a.Relayed && i > 0 && !judged; !a.leftToRelay { // The first shows whether the holder answers.
 			others = append(others, a)
 		}
 	}
@@ -179,6 +180,8 @@ func (o *outbox) hear(from table.Incarnation, results []Result) {
 	}
 	for _, r := range results {
 		switch a := o.find(r.Attempt); {
+		case a == nil && r.Attempt.Origin == o.Self:
+			o.overtaken.keep(r)
 		case a == nil || a.state == unexposed && from != o.Self:
 		case r.Outcome == Blocked:
 			a.blocked = true
