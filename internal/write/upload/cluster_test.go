@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // This file runs machines in virtual time, with the network, the store and the part of package
@@ -207,7 +208,13 @@ func (c *cluster) run(d time.Duration) {
 // Rows are told apart by where they start in this.
 var allRows = make([]byte, 24<<20)
 
-func (c *cluster) submit(n *node, size int) {
+func (c *cluster) submit(n *node, size int) { c.submitTo(n, size, 0) }
+
+// description stands for any write's.
+var description = make([]byte, 64)
+
+// submitTo lets the write ride in a lane, unless its table is 0.
+func (c *cluster) submitTo(n *node, size int, to table.ID) {
 	if n == c.elsewhere || n.dead || n.troubled || n.draining || c.now < n.pausedUntil {
 		c.turnedAway++
 		return
@@ -216,7 +223,11 @@ func (c *cluster) submit(n *node, size int) {
 	rows := allRows[c.lastID%(8<<20):][:size]
 	c.pending[c.lastID] = submitted{on: n, at: c.now, rows: rows}
 	c.writes, c.rowBytes = c.writes+1, c.rowBytes+size
-	c.step(n, Submit{ID: c.lastID, Rows: rows})
+	e := Submit{ID: c.lastID, Rows: rows, Table: to}
+	if to != 0 {
+		e.Description = description
+	}
+	c.step(n, e)
 }
 
 func (c *cluster) step(n *node, event Event) {
@@ -229,6 +240,12 @@ func (c *cluster) step(n *node, event Event) {
 		case Done:
 			for _, r := range e.Results {
 				c.check(n, r)
+			}
+		case LaneWanted:
+			for g := range table.Group(n.Groups) {
+				if n.Leads(g) && n.Lane(g) == (table.Lane{}) {
+					n.SetLane(g, table.Lane{Revision: int64(c.now)})
+				}
 			}
 		case OverBudget:
 			c.confessed += e.Requests

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // harrowgate is the writes a second of the load that the targets are for.
@@ -15,6 +17,8 @@ type load struct {
 	times  float64 // of the Harrowgate load
 	uneven bool    // most writes are small, but most bytes are in writes of up to 1 MB
 	sticky bool    // half of the writes go through one node, a quarter through the next, and so on
+	// lanes has the writes ride in convoys, over 400 tables. peak has them be the peak day's instead: small, and half of them for one table.
+	lanes, peak bool
 	// maintenance is the other requests a second, which come 15 at a time from any one node.
 	maintenance float64
 }
@@ -89,7 +93,16 @@ func (c *cluster) measure(l load, length time.Duration) *figures {
 		if l.uneven {
 			size = int(min(200/math.Pow(c.random.Float64(), 1.25), 1e6))
 		}
-		c.submit(c.nodes[at], size)
+		var to table.ID
+		switch {
+		case l.peak && c.random.IntN(2) == 0:
+			size, to = 253, 1
+		case l.peak:
+			size, to = 253, 1+table.ID(min(math.Pow(c.random.Float64(), -2.3), 9999))
+		case l.lanes:
+			to = 1 + table.ID(c.random.IntN(400))
+		}
+		c.submitTo(c.nodes[at], size, to)
 	})
 	const burst = 15
 	c.poisson(l.maintenance/burst, end, func() {
