@@ -2,126 +2,146 @@ package peercache
 
 import (
 	"context"
-	"math/rand/v2"
-	"time"
+	"sync"
 
-	"github.com/turntable-db/turntable/internal/cluster/placement"
-	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-const (
-	// An owner that takes longer than patience to answer, or refuses, is avoided for a while.
-	patience     = 50 * time.Millisecond
-	longPatience = 250 * time.Millisecond // see Patiently
-	avoidFor     = time.Second
-	avoidedBytes = 128 // about what it takes to remember that
+const maxRequestWrites = 4096
 
-	// The store may take a request for each write. So a fetch of manyWrites or more outwaits an owner that is only busy, as all
-	// are while a backlog drains. Otherwise that moment would bring thousands of requests, which keep the backlog from draining.
-	manyWrites, patienceForMany = 8, time.Second
-
-	// An owner's heartbeats and commits queue behind what it serves. So it serves so many
-	// bytes a second, and a request counts as some.
-	serveRate   = 64 << 20
-	requestCost = 16 << 10
-
-	maxRequestWrites = 4096
-)
-
-// tooSlow names an owner that has not answered within some time.
-type tooSlow struct {
-	owner    table.Incarnation
-	patience time.Duration
-}
-
-type patientKey struct{}
-
-// Patiently returns a context with which Fetch waits longer for the owner. It is for reads that
-// many nodes make of every write. If those turned to the store whenever the cluster was a little
-// slow, they would send it several requests for each write, and slow it further.
-func Patiently(ctx context.Context) context.Context {
-	return context.WithValue(ctx, patientKey{}, true)
+// HasCopies reports whether a write is one of those that the peer cache is for. A removal's parts have no attempt, and so no copies.
+func HasCopies(w *table.Write) bool {
+	return w.File.Length <= MaxCopyBytes && w.Attempt != table.Attempt{}
 }
 
 func isCopy(rows []byte, w *table.Write) bool {
 	return len(rows) > 0 && int64(len(rows)) == w.File.Length && table.Checksum(rows) == w.File.Checksum
 }
 
-// Fetch fills what it can of the nil elements of data with the rows of the same elements of
-// writes, from this node's memory and then from the owner's, in at most one exchange of up to
-// 2 MiB. The bytes have been checked, and must not be changed.
-func (c *Cache) Fetch(ctx context.Context, id table.ID, writes []*table.Write, data [][]byte) {
-	request := &pb.CacheMessage_Request{Id: rand.Uint64(), Table: uint64(id)}
-	var gaps []int
-	for i, w := range writes {
-		if data[i] == nil && w.File.Length <= MaxCopyBytes && len(gaps) < maxRequestWrites {
-			gaps = append(gaps, i)
-			request.Origins, request.Serials = append(request.Origins, uint64(w.Attempt.Origin)), append(request.Serials, w.Attempt.Serial)
+// wanted is the writes that a fetch still lacks.
+type wanted struct {
+	table  table.ID
+	writes []*table.Write // all of the fetch's
+	data   [][]byte       // likewise
+
+	gaps             []int // positions in those
+	origins, serials []uint64
+}
+
+func (w *wanted) add(i int) {
+	a := w.writes[i].Attempt
+	w.gaps, w.origins, w.serials = append(w.gaps, i), append(w.origins, uint64(a.Origin)), append(w.serials, a.Serial)
+}
+
+// take takes those of found that are right, which has an element for each of the first gaps. If keep is not nil, it gets them too.
+func (w *wanted) take(found [][]byte, keep *recent) {
+	right := make([][]byte, min(len(found), len(w.gaps)))
+	for n := range right {
+		if isCopy(found[n], w.writes[w.gaps[n]]) {
+			right[n], w.data[w.gaps[n]] = found[n], found[n]
 		}
 	}
-	// fill leaves in the request only what is still missing.
-	fill := func(found [][]byte) {
-		left := 0
-		for n, i := range gaps {
-			if n < len(found) && isCopy(found[n], writes[i]) {
-				data[i] = found[n]
-				continue
-			}
-			gaps[left], request.Origins[left], request.Serials[left] = i, request.Origins[n], request.Serials[n]
-			left++
-		}
-		gaps, request.Origins, request.Serials = gaps[:left], request.Origins[:left], request.Serials[:left]
+	if keep != nil {
+		keep.add(w.table, w.origins, w.serials, right)
 	}
-	if fill(c.copies.get(id, request.Origins, request.Serials)); len(gaps) > 0 {
-		fill(c.ask(ctx, request))
+	gaps := w.gaps
+	w.gaps, w.origins, w.serials = gaps[:0], w.origins[:0], w.serials[:0]
+	for _, i := range gaps {
+		if w.data[i] == nil {
+			w.add(i)
+		}
 	}
 }
 
-// ask returns the owner's answer, or nil.
-func (c *Cache) ask(ctx context.Context, request *pb.CacheMessage_Request) (found [][]byte) {
-	view, self, _ := c.config.Standing()
-	if view == nil || len(view.Members) == 0 {
-		return nil
+// Fetch fills what it can of the nil elements of data with the rows of the same elements of
+// writes, from this node's memory and then from other nodes'. An exchange with another node brings up to
+// 2 MiB. The bytes have been checked. They must not be changed, and may be a small part of a large buffer.
+func (c *Cache) Fetch(ctx context.Context, id table.ID, writes []*table.Write, data [][]byte) {
+	w := &wanted{table: id, writes: writes, data: data}
+	for i := range writes {
+		if data[i] == nil && HasCopies(writes[i]) && len(w.gaps) < maxRequestWrites {
+			w.add(i)
+		}
 	}
-	owner := placement.Owner(view, table.ID(request.Table), c.Hot()...)
-	key := tooSlow{owner.Incarnation, patience}
-	if len(request.Serials) >= manyWrites {
-		key.patience = patienceForMany
-	} else if ctx.Value(patientKey{}) != nil {
-		key.patience = longPatience
+	if w.take(c.find(id, w.origins, w.serials), nil); len(w.gaps) == 0 {
+		return
 	}
-	if until, _ := c.avoided.Get(key); owner.Incarnation == self || time.Now().Before(until) {
-		return nil
+	own, others, land := c.flights.join(w)
+	func() {
+		defer land()
+		c.askPeers(ctx, own)
+	}()
+	if len(others) > 0 {
+		await(ctx, patienceOf(ctx, len(w.gaps)), others)
+		// It asks for what the others have not brought, since they may have been less patient.
+		w.leaveOut(own)
+		w.take(c.find(id, w.origins, w.serials), nil)
+		c.askPeers(ctx, w)
 	}
-	answer := make(chan [][]byte, 1)
-	c.requests.Store(request.Id, answer)
-	defer c.requests.Delete(request.Id)
-	c.config.Send(owner.Address, &pb.CacheMessage{Kind: &pb.CacheMessage_Request_{Request: request}})
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-time.After(key.patience):
-	case found = <-answer:
+}
+
+// leaveOut drops the gaps that a part of w has filled, or has asked for in vain.
+func (w *wanted) leaveOut(part *wanted) {
+	gaps, inVain := w.gaps, part.gaps
+	w.gaps, w.origins, w.serials = gaps[:0], w.origins[:0], w.serials[:0]
+	for _, i := range gaps {
+		if len(inVain) > 0 && inVain[0] == i {
+			inVain = inVain[1:]
+		} else if w.data[i] == nil {
+			w.add(i)
+		}
 	}
-	if found == nil {
-		c.avoided.Add(key, time.Now().Add(avoidFor), avoidedBytes)
-	}
+}
+
+// find returns a list as long as serials, with nil for each write of which this node has no copy.
+func (c *Cache) find(id table.ID, origins, serials []uint64) [][]byte {
+	found := c.copies.get(id, origins, serials)
+	c.recent.fill(id, origins, serials, found)
 	return found
 }
 
-func (c *Cache) serve(to string, request *pb.CacheMessage_Request) {
-	answer := &pb.CacheMessage_Answer{Id: request.Id}
-	found, size := c.copies.get(table.ID(request.Table), request.Origins, request.Serials), 0
-	for i := range found {
-		if size >= messageBytes {
-			found = found[:i]
-			break
+// Keep takes the checked rows of writes that had to be read from the store, for this node's other readers.
+func (c *Cache) Keep(id table.ID, writes []*table.Write, data [][]byte) {
+	w := &wanted{table: id, writes: writes}
+	var rows [][]byte
+	for i := range writes {
+		if HasCopies(writes[i]) {
+			w.add(i)
+			rows = append(rows, data[i])
 		}
-		size += len(found[i])
 	}
-	if c.allowance.AllowN(time.Now(), requestCost+size) {
-		answer.Rows = found
+	c.recent.add(id, w.origins, w.serials, rows)
+}
+
+// flights is the writes that this node is asking other nodes for.
+type flights struct {
+	mu     sync.Mutex
+	landed map[table.Attempt]chan struct{} // closed once the answer is among the recent copies, or has failed to come
+}
+
+// join returns the part of w that no other fetch is asking for, and the flights that bring the rest.
+// The caller must ask for that part, and then call land.
+func (f *flights) join(w *wanted) (own *wanted, others map[chan struct{}]bool, land func()) {
+	own, others = &wanted{table: w.table, writes: w.writes, data: w.data}, map[chan struct{}]bool{}
+	landed := make(chan struct{})
+	var asked []table.Attempt
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, i := range w.gaps {
+		key := w.writes[i].Attempt
+		if other := f.landed[key]; other != nil {
+			others[other] = true
+			continue
+		}
+		f.landed[key], asked = landed, append(asked, key)
+		own.add(i)
 	}
-	c.config.Send(to, &pb.CacheMessage{Kind: &pb.CacheMessage_Answer_{Answer: answer}})
+	return own, others, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for _, key := range asked {
+			delete(f.landed, key)
+		}
+		close(landed)
+	}
 }

@@ -9,7 +9,6 @@
 package peercache
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"sync"
@@ -21,6 +20,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/sys/lru"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -28,8 +28,6 @@ const (
 	// MaxCopyBytes is the largest write whose rows are cached. For a larger one, a request to
 	// the store is a small part of the cost of reading it.
 	MaxCopyBytes = 32 << 10
-	// DefaultBytes holds over two seconds of one table at 60,000 writes a second.
-	DefaultBytes = 192 << 20
 
 	// A message ends once it has this many bytes, well within what the mesh carries.
 	messageBytes = 2 << 20
@@ -38,6 +36,9 @@ const (
 	// maxAgeEpochs is longer than any tail waits for its checkpoint.
 	maxAgeEpochs = 8
 )
+
+// BytesFor returns Config.Bytes for a node with so much memory. Each GiB holds over two seconds of one table at 60,000 writes a second.
+func BytesFor(memory int64) int64 { return memory / 16 * 3 }
 
 // Config holds a Cache's parts. Its functions must not block.
 type Config struct {
@@ -48,6 +49,8 @@ type Config struct {
 	Send func(address string, m *pb.CacheMessage)
 	// OnWrites, if set, is told of the writes that are shared with this node, cached or not.
 	OnWrites func(id table.ID, writes int, bytes int64)
+	// RecentBytes bounds the copies that the node keeps for its readers. Zero turns them off.
+	RecentBytes int64
 	// Zero means the default for each of these.
 	Bytes       int64
 	EpochLength time.Duration
@@ -58,8 +61,10 @@ type Config struct {
 type Cache struct {
 	config Config
 	copies copies
+	recent recent
 	heat   heat
 
+	flights   flights
 	allowance *rate.Limiter                  // of bytes served to others
 	requests  sync.Map                       // a request's id → chan [][]byte
 	avoided   *lru.Cache[tooSlow, time.Time] // until when
@@ -73,7 +78,9 @@ func New(c Config) *Cache {
 	}
 	return &Cache{
 		config:    c,
-		copies:    copies{limit: cmp.Or(c.Bytes, DefaultBytes), tables: map[table.ID]*tableCopies{}},
+		copies:    copies{limit: cmp.Or(c.Bytes, BytesFor(tuning.LeastMemory)), tables: map[table.ID]*shelf{}},
+		recent:    recent{limit: c.RecentBytes},
+		flights:   flights{landed: map[table.Attempt]chan struct{}{}},
 		heat:      heat{bytes: map[table.ID]int64{}, age: map[table.ID]int{}},
 		allowance: rate.NewLimiter(serveRate, serveRate/4),
 		avoided:   lru.New[tooSlow, time.Time](lru.Config{Bytes: 256 * avoidedBytes}),
@@ -85,19 +92,24 @@ func New(c Config) *Cache {
 func (c *Cache) Run(ctx context.Context) {
 	ticker := time.NewTicker(c.config.EpochLength)
 	defer ticker.Stop()
-	for heat := time.Tick(heatEvery); ; {
+	for heat, generation := time.Tick(heatEvery), time.Tick(c.config.EpochLength/generations); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-heat:
 			c.announceHot()
+		case <-generation:
+			c.recent.age()
 		case <-ticker.C:
-			c.copies.age(int(maxAgeEpochs * c.config.Slowdown()))
+			c.copies.age(uint32(maxAgeEpochs * c.config.Slowdown()))
 		}
 	}
 }
 
-// Bytes returns about how much memory the copies take.
+// RecentBytes returns about how much memory the copies for this node's readers take.
+func (c *Cache) RecentBytes() int64 { return c.recent.bytes() }
+
+// Bytes returns about how much memory the copies take that this node holds as an owner.
 func (c *Cache) Bytes() int64 {
 	c.copies.mu.Lock()
 	defer c.copies.mu.Unlock()
@@ -138,8 +150,6 @@ func (c *Cache) Share(copies []table.Copy) {
 		rows := w.Rows
 		if len(rows) > MaxCopyBytes {
 			rows = nil
-		} else if o.to.Incarnation == self {
-			rows = bytes.Clone(rows) // it may be a small part of a large buffer
 		}
 		if o.message == nil {
 			o.message = new(pb.CacheMessage_Copies)
@@ -180,9 +190,10 @@ func (c *Cache) Release(id table.ID, records []table.Record) {
 	for i := range records {
 		c.copies.remove(id, records[i].Writes)
 	}
+	c.copies.tidy(id, 0)
 }
 
-// Receive takes a message from another node's Cache, and keeps its bytes. It does not block.
+// Receive takes a message from another node's Cache, and may keep its bytes. It does not block.
 func (c *Cache) Receive(from string, message *pb.CacheMessage) error {
 	if m := message.GetCopies(); m != nil {
 		if n := len(m.Tables); len(m.Origins) != n || len(m.Serials) != n || len(m.Lengths) != n || len(m.Rows) != n {

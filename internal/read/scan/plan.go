@@ -9,7 +9,6 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/rowcache"
-	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
@@ -292,45 +291,6 @@ func (p *plan) writes(yield func(rows.Place, *table.Write) bool) {
 			place.FirstRow = end
 		}
 	}
-}
-
-// fetchWrites asks the store for what is in neither this node's cache nor the peer cache, for
-// many packs at once. Writes that share a pack may share a request.
-func (s *Scanner) fetchWrites(ctx context.Context, id table.ID, writes []*table.Write, cached bool, requests int) ([][]byte, error) {
-	data := make([][]byte, len(writes))
-	for i := 0; cached && i < len(writes); i++ {
-		data[i] = s.fetcher.cache.get(keyOf(&writes[i].File))
-	}
-	if s.peers != nil {
-		s.peers.Fetch(ctx, id, writes, data)
-	}
-	byPack := map[string][]int{}
-	for i, w := range writes {
-		if data[i] == nil {
-			byPack[w.File.Object] = append(byPack[w.File.Object], i)
-		} else if cached {
-			s.fetcher.cache.add(keyOf(&w.File), data[i])
-		}
-	}
-	group, ctx := contain.WithContext(ctx)
-	group.SetLimit(requests)
-	for pack, positions := range byPack {
-		group.Go(func() error {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			extents := make([]table.Extent, len(positions))
-			for i, at := range positions {
-				extents[i] = extentOf(&writes[at].File)
-			}
-			fetched, err := s.fetcher.fetch(ctx, pack, extents, cached)
-			for i, file := range fetched {
-				data[positions[i]] = file
-			}
-			return err
-		})
-	}
-	return data, group.Wait()
 }
 
 func extentOf(f *table.File) table.Extent {

@@ -343,19 +343,20 @@ func (n *Node) connect() (err error) {
 		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
 		OnEpoch: n.door.SetEpoch, OnReleased: n.logNamespace, Registerer: n.metrics.registry, Log: n.log,
 	})
-	peerBytes := tuning.Grown[int64](peercache.DefaultBytes)
+	peerBytes, recentBytes := peercache.BytesFor(tuning.Memory()), c.CacheBytes/8
 	n.peerCache = peercache.New(peercache.Config{
-		Standing: n.writes.Standing, EpochLength: c.EpochLength, Bytes: peerBytes, Slowdown: func() float64 { return n.maintainer.Slowdown() },
+		Standing: n.writes.Standing, EpochLength: c.EpochLength, Bytes: peerBytes, RecentBytes: recentBytes, Slowdown: func() float64 { return n.maintainer.Slowdown() },
 		Send:     func(address string, m *pb.CacheMessage) { n.mesh.Send(address, mesh.Cache, m) },
 		OnWrites: func(id table.ID, writes int, bytes int64) { n.maintainer.Notice(id, writes, bytes) },
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
 	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
 	scanner := scan.New(scan.Config{
-		Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes, Memory: n.leastMemory, IDRoom: n.archive.IDRoom,
+		Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes - recentBytes, Memory: n.leastMemory, IDRoom: n.archive.IDRoom,
 		ReadID: n.catalog.ReadID, GraveKey: n.graveKey,
 	})
-	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
+	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.",
+		func() int64 { return scanner.CachedBytes() + n.peerCache.RecentBytes() })
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,

@@ -1,0 +1,116 @@
+package peercache
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
+	"github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// A peer that takes longer than patience to answer, or refuses, is avoided for a while.
+	patience     = 50 * time.Millisecond
+	longPatience = 250 * time.Millisecond // see Patiently
+	avoidFor     = time.Second
+	avoidedBytes = 128 // about what it takes to remember that
+
+	// The store may take a request for each write. So a fetch of manyWrites or more outwaits an owner that is only busy, as all
+	// are while a backlog drains. Otherwise that moment would bring thousands of requests, which keep the backlog from draining.
+	manyWrites, patienceForMany = 8, time.Second
+
+	// An owner's heartbeats and commits queue behind what it serves. So it serves so many
+	// bytes a second, and a request counts as some.
+	serveRate   = 64 << 20
+	requestCost = 16 << 10
+)
+
+// tooSlow names a peer that has not answered within some time.
+type tooSlow struct {
+	peer     table.Incarnation
+	patience time.Duration
+}
+
+type patientKey struct{}
+
+// Patiently returns a context with which Fetch waits longer for the owner. It is for reads that
+// many nodes make of every write. If those turned to the store whenever the cluster was a little
+// slow, they would send it several requests for each write, and slow it further.
+func Patiently(ctx context.Context) context.Context {
+	return context.WithValue(ctx, patientKey{}, true)
+}
+
+// patienceOf returns how long a fetch of so many writes waits for the owner.
+func patienceOf(ctx context.Context, writes int) time.Duration {
+	switch {
+	case writes >= manyWrites:
+		return patienceForMany
+	case ctx.Value(patientKey{}) != nil:
+		return longPatience
+	}
+	return patience
+}
+
+func await(ctx context.Context, patience time.Duration, flights map[chan struct{}]bool) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for landed := range flights {
+		select {
+		case <-ctx.Done():
+		case <-landed:
+		}
+	}
+}
+
+func (c *Cache) askPeers(ctx context.Context, w *wanted) {
+	view, self, _ := c.config.Standing()
+	if len(w.gaps) == 0 || view == nil || len(view.Members) == 0 {
+		return
+	}
+	if owner := placement.Owner(view, w.table, c.Hot()...); owner.Incarnation != self {
+		c.ask(ctx, owner, patienceOf(ctx, len(w.gaps)), w)
+	}
+}
+
+// ask gives w what one exchange with a peer brings.
+func (c *Cache) ask(ctx context.Context, peer member.Member, patience time.Duration, w *wanted) {
+	key := tooSlow{peer.Incarnation, patience}
+	if until, _ := c.avoided.Get(key); len(w.gaps) == 0 || time.Now().Before(until) {
+		return
+	}
+	request := &pb.CacheMessage_Request{Id: rand.Uint64(), Table: uint64(w.table), Origins: w.origins, Serials: w.serials}
+	answer := make(chan [][]byte, 1)
+	c.requests.Store(request.Id, answer)
+	defer c.requests.Delete(request.Id)
+	c.config.Send(peer.Address, &pb.CacheMessage{Kind: &pb.CacheMessage_Request_{Request: request}})
+	var found [][]byte
+	select {
+	case <-ctx.Done():
+		return
+	case <-time.After(patience):
+	case found = <-answer:
+	}
+	if found == nil {
+		c.avoided.Add(key, time.Now().Add(avoidFor), avoidedBytes)
+	}
+	w.take(found, &c.recent)
+}
+
+func (c *Cache) serve(to string, request *pb.CacheMessage_Request) {
+	answer := &pb.CacheMessage_Answer{Id: request.Id}
+	found, size := c.find(table.ID(request.Table), request.Origins, request.Serials), 0
+	for i := range found {
+		if size >= messageBytes {
+			found = found[:i]
+			break
+		}
+		size += len(found[i])
+	}
+	if c.allowance.AllowN(time.Now(), requestCost+size) {
+		answer.Rows = found
+	}
+	c.config.Send(to, &pb.CacheMessage{Kind: &pb.CacheMessage_Answer_{Answer: answer}})
+}

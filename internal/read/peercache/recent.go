@@ -1,0 +1,93 @@
+package peercache
+
+import (
+	"sync"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// generations is how many parts the recent copies are in. The oldest part is dropped whole.
+const generations = 4
+
+// recent is the copies that a node holds for its readers. Followers, Kafka's consumers and lookups
+// all want each new write at about the same time, and only the first of them has to fetch it.
+//
+// Only a table's owner hears of its checkpoints. So these copies go by their age alone, however often they are used:
+// after at most generations calls of age, and sooner if newer ones need the room.
+type recent struct {
+	limit int64
+
+	mu    sync.Mutex
+	parts [generations]generation // the newest first
+}
+
+type generation struct {
+	bytes  int64
+	tables map[table.ID]*shelf
+}
+
+// add leaves out the empty elements of rows.
+func (r *recent) add(id table.ID, origins, serials []uint64, rows [][]byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	g, room := &r.parts[0], r.limit/generations
+	for i := range rows {
+		if len(rows[i]) == 0 || int64(len(rows[i])) > room/2 {
+			continue
+		}
+		s := g.shelf(id)
+		if g.bytes+s.cost(len(rows[i])) > room {
+			r.ageLocked()
+			s = g.shelf(id)
+		}
+		before := s.bytes
+		s.put(attempt(origins[i], serials[i]), rows[i], 0)
+		g.bytes += s.bytes - before
+	}
+}
+
+func (g *generation) shelf(id table.ID) *shelf {
+	s := g.tables[id]
+	if s == nil {
+		if g.tables == nil {
+			g.tables = map[table.ID]*shelf{}
+		}
+		s = newShelf()
+		g.tables[id], g.bytes = s, g.bytes+s.bytes
+	}
+	return s
+}
+
+// fill fills what it can of the nil elements of found.
+func (r *recent) fill(id table.ID, origins, serials []uint64, found [][]byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, g := range r.parts {
+		s := g.tables[id]
+		for i := 0; s != nil && i < len(found); i++ {
+			if found[i] == nil {
+				found[i] = s.get(attempt(origins[i], serials[i]))
+			}
+		}
+	}
+}
+
+func (r *recent) age() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ageLocked()
+}
+
+func (r *recent) ageLocked() {
+	copy(r.parts[1:], r.parts[:])
+	r.parts[0] = generation{}
+}
+
+func (r *recent) bytes() (n int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, g := range r.parts {
+		n += g.bytes
+	}
+	return n
+}
