@@ -22,7 +22,7 @@ import (
 // It is no setting, so a restore removes it.
 const loggedKey = Prefix + "logged"
 
-// A catch-up takes four calls one after another, and reads and keeps only so much, however far the log is behind.
+// A catch-up takes a few calls one after another, and reads and keeps only so much, however far the log is behind.
 const (
 	catchUpBytes, catchUpReadBytes = 1 << 20, 4 << 20
 	catchUpRecords                 = 128 // of one table
@@ -71,24 +71,14 @@ func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) er
 	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
 	silent := time.AfterFunc(callTimeout, cancel)
 	defer silent.Stop()
-	stream, err := pb.NewWatchClient(c.router.current().conn).Watch(watching)
-	if err != nil {
+	stream, present, err := c.watchAll(watching, 0)
+	if silent.Stop(); err != nil {
 		return err
-	}
-	// One watch of all keys, since only an event tells how far a watch has come.
-	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
-		Key: []byte(Prefix), RangeEnd: []byte(endOf(Prefix)),
-	}}}); err != nil {
-		return err
-	}
-	resp, err := stream.Recv()
-	if silent.Stop(); err != nil || resp.Canceled {
-		return cmp.Or(err, errWatchEnded)
 	}
 	// etcd soon forgets old revisions, so the watch starts at the present, and what came before it is read.
 	// Those reads also show that this is the catalog which the client knows.
 	// They go on if the watch breaks meanwhile.
-	changes, gaps, err := c.catchUp(ctx, after, resp.Header.Revision)
+	changes, gaps, err := c.catchUp(ctx, after, present)
 	if err != nil {
 		return err
 	}
@@ -101,7 +91,8 @@ func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) er
 		}
 		changes.Gaps, changes.History = len(gaps.keys) > 0, history.lineage.Current()
 		seen(changes)
-		if resp, err = stream.Recv(); err != nil || resp.Canceled {
+		resp, err := stream.Recv()
+		if err != nil || resp.Canceled {
 			return cmp.Or(err, errWatchEnded)
 		}
 		changes = Changes{Through: changes.Through, RestoredIn: changes.RestoredIn}
@@ -206,10 +197,8 @@ func (t *newest) between(after, through int64) (landings, before []Landing, byte
 // catchUp reads the tables at different moments. That misses nothing but what is archived meanwhile, since a record never changes.
 // It opens a gap for each table of which the log lacks much, so that the others need not wait for it.
 func (c *Client) catchUp(ctx context.Context, after, through int64) (changes Changes, gaps gapKeys, _ error) {
-	roots := getAll(rootPrefix)
-	roots.GetRequestRange().KeysOnly = true
 	resp, err := c.persist(ctx, func(int) []*pb.RequestOp {
-		return []*pb.RequestOp{get(loggedKey), get(epochKey), get(restoreKey), roots, getAll(gapPrefix), getAll(groupPrefix), get(changeKey)}
+		return []*pb.RequestOp{get(loggedKey), get(epochKey), get(restoreKey), getRootKeys(fewTables), getAll(gapPrefix), getAll(groupPrefix), get(changeKey)}
 	})
 	if err != nil {
 		return changes, gaps, err
@@ -218,11 +207,14 @@ func (c *Client) catchUp(ctx context.Context, after, through int64) (changes Cha
 	changes = Changes{Through: min(through, lastSwap), Logged: decodeLogged(valueOf(resp, 0)), Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1)))}
 	changes.RestoredIn, after = epochOfRestore(valueOf(resp, 2)), max(after, changes.Logged.Revision)
 	gaps.read(resp, 4)
+	// A version lands in a swap or in a restore, which ends by writing the epoch.
+	ids, err := c.tablesToRead(ctx, resp.Responses[3].GetResponseRange(), after, max(lastSwap, lastChange(resp, 1)))
+	if err != nil {
+		return changes, gaps, err
+	}
 	var tables []*newest
-	for _, kv := range found(resp, 3) {
-		if id := tableOfRoot(kv); len(tables) == 0 || tables[len(tables)-1].id != id {
-			tables = append(tables, &newest{id: id, limit: 1})
-		}
+	for _, id := range ids {
+		tables = append(tables, &newest{id: id, limit: 1})
 	}
 	if err := c.readNewest(ctx, tables); err != nil {
 		return changes, gaps, err
