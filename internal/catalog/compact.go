@@ -18,6 +18,8 @@ const (
 	passBytes = 64 << 20
 	// smallBytes are compacted in a moment.
 	smallBytes = 16 << 20
+	// longestCompaction bounds the wait for one, in case its member hangs.
+	longestCompaction = time.Minute
 )
 
 // UntilCompaction returns how long it is until the next may begin.
@@ -36,20 +38,42 @@ func (c *Client) TrimDelay() time.Duration {
 	return pass // and not just what is left of it, or all would come at once
 }
 
-// Compact lets etcd forget the revisions before this one. Turntable never reads an old one.
+// Compact lets etcd forget the revisions before this one, and returns once it has.
+//
+// etcd queues compactions, and each passes over every key, however few it frees. A caller who did not wait could ask for them more
+// quickly than they end. The catalog would then keep its garbage for ever longer, and each pass would take longer still.
 func (c *Client) Compact(ctx context.Context, revision int64) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	return c.compact(ctx, longestCompaction, &pb.CompactionRequest{Revision: revision, Physical: true})
+}
+
+func (c *Client) compact(ctx context.Context, timeout time.Duration, req *pb.CompactionRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	c.room.leastUsed.Store(math.MaxInt64)
-	_, err := c.router.current().kv.Compact(ctx, &pb.CompactionRequest{Revision: revision})
+	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
+	defer c.room.leastUsed.Store(math.MaxInt64)
+	_, err := c.router.current().kv.Compact(ctx, req)
 	return err
 }
 
 // WorthCompacting reports whether the catalog is small, or has doubled in size since the last compaction. It is for one caller, who asks every few seconds.
-// A compaction passes over every key and value, however few it frees, and holds swaps up for a third of that time. It needs WatchRoom to be running.
+// A compaction holds swaps up for a third of its time. It needs WatchRoom to be running.
 func (c *Client) WorthCompacting() bool {
-	used := c.room.last.Load().GetDbSizeInUse()
-	least := min(used, c.room.leastUsed.Load())
-	c.room.leastUsed.Store(least)
+	used, least := c.usedAndLeast()
 	return used < smallBytes || used >= 2*least
+}
+
+// NeedsCompacting reports whether the quota is too near to wait for that, or for a quiet moment. The nearer it is, the less garbage is enough.
+func (c *Client) NeedsCompacting() bool {
+	used, least := c.usedAndLeast()
+	quota := quotaOf(c.room.last.Load())
+	muchToGain := used <= passBytes || used-least >= used/4
+	return used >= quota/2 || used >= quota/8 && muchToGain
+}
+
+// usedAndLeast returns the bytes in use, and the fewest that it has found since the last compaction.
+func (c *Client) usedAndLeast() (used, least int64) {
+	used = c.room.last.Load().GetDbSizeInUse()
+	least = min(used, c.room.leastUsed.Load())
+	c.room.leastUsed.Store(least)
+	return used, least
 }

@@ -2,11 +2,14 @@ package catalog
 
 import (
 	"math"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 func TestNoTrimOfALargeCatalogFallsIntoTheFirstSecondOfACompaction(t *testing.T) {
@@ -32,5 +35,36 @@ func TestALargeCatalogIsWorthCompactingOnceItHasDoubled(t *testing.T) {
 		if c.room.last.Store(&pb.StatusResponse{DbSizeInUse: mib << 20}); c.WorthCompacting() != (mib == 120 || mib == 10) {
 			t.Errorf("at %d MiB it says %v", mib, c.WorthCompacting())
 		}
+	}
+}
+
+func TestOnlyGarbageOrANearQuotaMakesACompactionUrgent(t *testing.T) {
+	for _, want := range []struct {
+		quota, least, used int64 // in MiB
+		needed             bool
+	}{{8192, 300, 550, false}, {8192, 1000, 1100, false}, {8192, 800, 1100, true}, {8192, 4100, 4100, true}, {2048, 200, 300, true}, {128, 20, 20, true}} {
+		var c Client
+		c.room.leastUsed.Store(want.least << 20)
+		if c.room.last.Store(&pb.StatusResponse{DbSizeInUse: want.used << 20, DbSizeQuota: want.quota << 20}); c.NeedsCompacting() != want.needed {
+			t.Errorf("%+v, but it says otherwise", want)
+		}
+	}
+}
+
+// etcd takes over 10 ms for each thousand keys, and would answer long before that if it were not asked to wait.
+func TestACompactionHasFreedItsGarbageWhenItReturns(t *testing.T) {
+	c, ctx := openAt(t, table.NewestFormat()), t.Context()
+	for range 40 {
+		var puts []*pb.RequestOp
+		for i := range 1000 {
+			puts = append(puts, put(scratchPrefix+strconv.Itoa(i), make([]byte, 200)))
+		}
+		c.must(c.do(ctx, nested(puts)...))
+	}
+	before, err := c.measure(ctx)
+	c.must(nil, err)
+	c.must(nil, c.Compact(ctx, c.Revision()))
+	if after, err := c.measure(ctx); err != nil || after.DbSizeInUse > before.DbSizeInUse/4 {
+		t.Errorf("%d bytes were in use, and now %d are (%v)", before.DbSizeInUse, after.GetDbSizeInUse(), err)
 	}
 }

@@ -221,7 +221,7 @@ func (c *Client) reclaim(ctx context.Context, compact bool) error {
 		return err
 	}
 	if compact {
-		_ = c.Compact(ctx, c.Revision()) // It fails if another node was first.
+		_ = c.compact(ctx, callTimeout, &pb.CompactionRequest{Revision: c.Revision()}) // It fails if another node was first.
 	}
 	// Nodes that have waited for the same member go on at the same moment. The one that has shrunk it needs no pause, and so stays ahead.
 	pause := roomInterval/4 + rand.N(roomInterval)

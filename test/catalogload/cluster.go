@@ -111,7 +111,7 @@ func (c *cluster) start(ctx context.Context) {
 
 func compact(ctx context.Context, node *catalog.Client) {
 	for revision := int64(1); sleep(ctx, catalog.UntilCompaction()); revision = node.Revision() {
-		if node.RoomUsed() >= 0.5 || node.WorthCompacting() {
+		if node.NeedsCompacting() || node.WorthCompacting() {
 			_ = node.Compact(ctx, revision)
 		}
 	}

@@ -18,7 +18,7 @@ const (
 func (n *Node) ownsClusterJobs() bool { return maintain.OwnsClusterJobs(n.writes) }
 
 func (n *Node) mustCompact(last time.Time) bool {
-	return time.Since(last) >= longestUncompacted || n.catalog.RoomUsed() >= 0.5
+	return time.Since(last) >= longestUncompacted || n.catalog.NeedsCompacting()
 }
 
 // catalogIsQuick puts other compactions off, since one holds every call up for a dozen syncs of the catalog's disk.
