@@ -33,6 +33,8 @@ type CacheMessage struct {
 	//	*CacheMessage_Request_
 	//	*CacheMessage_Answer_
 	//	*CacheMessage_Hot_
+	//	*CacheMessage_Reading_
+	//	*CacheMessage_Relayed
 	Kind          isCacheMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -111,6 +113,24 @@ func (x *CacheMessage) GetHot() *CacheMessage_Hot {
 	return nil
 }
 
+func (x *CacheMessage) GetReading() *CacheMessage_Reading {
+	if x != nil {
+		if x, ok := x.Kind.(*CacheMessage_Reading_); ok {
+			return x.Reading
+		}
+	}
+	return nil
+}
+
+func (x *CacheMessage) GetRelayed() *CacheMessage_Copies {
+	if x != nil {
+		if x, ok := x.Kind.(*CacheMessage_Relayed); ok {
+			return x.Relayed
+		}
+	}
+	return nil
+}
+
 type isCacheMessage_Kind interface {
 	isCacheMessage_Kind()
 }
@@ -131,6 +151,15 @@ type CacheMessage_Hot_ struct {
 	Hot *CacheMessage_Hot `protobuf:"bytes,4,opt,name=hot,proto3,oneof"`
 }
 
+type CacheMessage_Reading_ struct {
+	// These two are sent from format 7 on.
+	Reading *CacheMessage_Reading `protobuf:"bytes,5,opt,name=reading,proto3,oneof"`
+}
+
+type CacheMessage_Relayed struct {
+	Relayed *CacheMessage_Copies `protobuf:"bytes,6,opt,name=relayed,proto3,oneof"` // for the relay of a zone, which does not own their tables
+}
+
 func (*CacheMessage_Copies_) isCacheMessage_Kind() {}
 
 func (*CacheMessage_Request_) isCacheMessage_Kind() {}
@@ -138,6 +167,55 @@ func (*CacheMessage_Request_) isCacheMessage_Kind() {}
 func (*CacheMessage_Answer_) isCacheMessage_Kind() {}
 
 func (*CacheMessage_Hot_) isCacheMessage_Kind() {}
+
+func (*CacheMessage_Reading_) isCacheMessage_Kind() {}
+
+func (*CacheMessage_Relayed) isCacheMessage_Kind() {}
+
+// Reading lists the tables of whose new rows the sender keeps reading many.
+type CacheMessage_Reading struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tables        []uint64               `protobuf:"varint,1,rep,packed,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheMessage_Reading) Reset() {
+	*x = CacheMessage_Reading{}
+	mi := &file_cache_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheMessage_Reading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheMessage_Reading) ProtoMessage() {}
+
+func (x *CacheMessage_Reading) ProtoReflect() protoreflect.Message {
+	mi := &file_cache_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheMessage_Reading.ProtoReflect.Descriptor instead.
+func (*CacheMessage_Reading) Descriptor() ([]byte, []int) {
+	return file_cache_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *CacheMessage_Reading) GetTables() []uint64 {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
 
 // Hot lists the sender's tables that get so many rows that each should have an owner to itself.
 type CacheMessage_Hot struct {
@@ -149,7 +227,7 @@ type CacheMessage_Hot struct {
 
 func (x *CacheMessage_Hot) Reset() {
 	*x = CacheMessage_Hot{}
-	mi := &file_cache_proto_msgTypes[1]
+	mi := &file_cache_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +239,7 @@ func (x *CacheMessage_Hot) String() string {
 func (*CacheMessage_Hot) ProtoMessage() {}
 
 func (x *CacheMessage_Hot) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[1]
+	mi := &file_cache_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +252,7 @@ func (x *CacheMessage_Hot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheMessage_Hot.ProtoReflect.Descriptor instead.
 func (*CacheMessage_Hot) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{0, 0}
+	return file_cache_proto_rawDescGZIP(), []int{0, 1}
 }
 
 func (x *CacheMessage_Hot) GetTables() []uint64 {
@@ -197,7 +275,7 @@ type CacheMessage_Copies struct {
 
 func (x *CacheMessage_Copies) Reset() {
 	*x = CacheMessage_Copies{}
-	mi := &file_cache_proto_msgTypes[2]
+	mi := &file_cache_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +287,7 @@ func (x *CacheMessage_Copies) String() string {
 func (*CacheMessage_Copies) ProtoMessage() {}
 
 func (x *CacheMessage_Copies) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[2]
+	mi := &file_cache_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +300,7 @@ func (x *CacheMessage_Copies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheMessage_Copies.ProtoReflect.Descriptor instead.
 func (*CacheMessage_Copies) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{0, 1}
+	return file_cache_proto_rawDescGZIP(), []int{0, 2}
 }
 
 func (x *CacheMessage_Copies) GetTables() []uint64 {
@@ -272,7 +350,7 @@ type CacheMessage_Request struct {
 
 func (x *CacheMessage_Request) Reset() {
 	*x = CacheMessage_Request{}
-	mi := &file_cache_proto_msgTypes[3]
+	mi := &file_cache_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +362,7 @@ func (x *CacheMessage_Request) String() string {
 func (*CacheMessage_Request) ProtoMessage() {}
 
 func (x *CacheMessage_Request) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[3]
+	mi := &file_cache_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +375,7 @@ func (x *CacheMessage_Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheMessage_Request.ProtoReflect.Descriptor instead.
 func (*CacheMessage_Request) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{0, 2}
+	return file_cache_proto_rawDescGZIP(), []int{0, 3}
 }
 
 func (x *CacheMessage_Request) GetId() uint64 {
@@ -338,7 +416,7 @@ type CacheMessage_Answer struct {
 
 func (x *CacheMessage_Answer) Reset() {
 	*x = CacheMessage_Answer{}
-	mi := &file_cache_proto_msgTypes[4]
+	mi := &file_cache_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +428,7 @@ func (x *CacheMessage_Answer) String() string {
 func (*CacheMessage_Answer) ProtoMessage() {}
 
 func (x *CacheMessage_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[4]
+	mi := &file_cache_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +441,7 @@ func (x *CacheMessage_Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheMessage_Answer.ProtoReflect.Descriptor instead.
 func (*CacheMessage_Answer) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{0, 3}
+	return file_cache_proto_rawDescGZIP(), []int{0, 4}
 }
 
 func (x *CacheMessage_Answer) GetId() uint64 {
@@ -384,12 +462,16 @@ var File_cache_proto protoreflect.FileDescriptor
 
 const file_cache_proto_rawDesc = "" +
 	"\n" +
-	"\vcache.proto\x12\tturntable\"\xaf\x04\n" +
+	"\vcache.proto\x12\tturntable\"\xcb\x05\n" +
 	"\fCacheMessage\x128\n" +
 	"\x06copies\x18\x01 \x01(\v2\x1e.turntable.CacheMessage.CopiesH\x00R\x06copies\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2\x1f.turntable.CacheMessage.RequestH\x00R\arequest\x128\n" +
 	"\x06answer\x18\x03 \x01(\v2\x1e.turntable.CacheMessage.AnswerH\x00R\x06answer\x12/\n" +
-	"\x03hot\x18\x04 \x01(\v2\x1b.turntable.CacheMessage.HotH\x00R\x03hot\x1a\x1d\n" +
+	"\x03hot\x18\x04 \x01(\v2\x1b.turntable.CacheMessage.HotH\x00R\x03hot\x12;\n" +
+	"\areading\x18\x05 \x01(\v2\x1f.turntable.CacheMessage.ReadingH\x00R\areading\x12:\n" +
+	"\arelayed\x18\x06 \x01(\v2\x1e.turntable.CacheMessage.CopiesH\x00R\arelayed\x1a!\n" +
+	"\aReading\x12\x16\n" +
+	"\x06tables\x18\x01 \x03(\x04R\x06tables\x1a\x1d\n" +
 	"\x03Hot\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\x04R\x06tables\x1a\x82\x01\n" +
 	"\x06Copies\x12\x16\n" +
@@ -420,24 +502,27 @@ func file_cache_proto_rawDescGZIP() []byte {
 	return file_cache_proto_rawDescData
 }
 
-var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cache_proto_goTypes = []any{
 	(*CacheMessage)(nil),         // 0: turntable.CacheMessage
-	(*CacheMessage_Hot)(nil),     // 1: turntable.CacheMessage.Hot
-	(*CacheMessage_Copies)(nil),  // 2: turntable.CacheMessage.Copies
-	(*CacheMessage_Request)(nil), // 3: turntable.CacheMessage.Request
-	(*CacheMessage_Answer)(nil),  // 4: turntable.CacheMessage.Answer
+	(*CacheMessage_Reading)(nil), // 1: turntable.CacheMessage.Reading
+	(*CacheMessage_Hot)(nil),     // 2: turntable.CacheMessage.Hot
+	(*CacheMessage_Copies)(nil),  // 3: turntable.CacheMessage.Copies
+	(*CacheMessage_Request)(nil), // 4: turntable.CacheMessage.Request
+	(*CacheMessage_Answer)(nil),  // 5: turntable.CacheMessage.Answer
 }
 var file_cache_proto_depIdxs = []int32{
-	2, // 0: turntable.CacheMessage.copies:type_name -> turntable.CacheMessage.Copies
-	3, // 1: turntable.CacheMessage.request:type_name -> turntable.CacheMessage.Request
-	4, // 2: turntable.CacheMessage.answer:type_name -> turntable.CacheMessage.Answer
-	1, // 3: turntable.CacheMessage.hot:type_name -> turntable.CacheMessage.Hot
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 0: turntable.CacheMessage.copies:type_name -> turntable.CacheMessage.Copies
+	4, // 1: turntable.CacheMessage.request:type_name -> turntable.CacheMessage.Request
+	5, // 2: turntable.CacheMessage.answer:type_name -> turntable.CacheMessage.Answer
+	2, // 3: turntable.CacheMessage.hot:type_name -> turntable.CacheMessage.Hot
+	1, // 4: turntable.CacheMessage.reading:type_name -> turntable.CacheMessage.Reading
+	3, // 5: turntable.CacheMessage.relayed:type_name -> turntable.CacheMessage.Copies
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cache_proto_init() }
@@ -450,6 +535,8 @@ func file_cache_proto_init() {
 		(*CacheMessage_Request_)(nil),
 		(*CacheMessage_Answer_)(nil),
 		(*CacheMessage_Hot_)(nil),
+		(*CacheMessage_Reading_)(nil),
+		(*CacheMessage_Relayed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -457,7 +544,7 @@ func file_cache_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cache_proto_rawDesc), len(file_cache_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,10 +22,10 @@ const (
 	// are while a backlog drains. Otherwise that moment would bring thousands of requests, which keep the backlog from draining.
 	manyWrites, patienceForMany = 8, time.Second
 
-	// An owner's heartbeats and commits queue behind what it serves. So it serves so many
-	// bytes a second, and a request counts as some.
-	serveRate   = 64 << 20
-	requestCost = 16 << 10
+	// A node's writes share its cores and its connections with what it serves. So it serves so many
+	// bytes a second for each core, and a request counts as some.
+	servedByCore, leastCores = 32 << 20, 2
+	requestCost              = 16 << 10
 )
 
 // tooSlow names a peer that has not answered within some time.
@@ -70,7 +70,11 @@ func (c *Cache) askPeers(ctx context.Context, w *wanted) {
 	if len(w.gaps) == 0 || view == nil || len(view.Members) == 0 {
 		return
 	}
-	if owner := placement.Owner(view, w.table, c.Hot()...); owner.Incarnation != self {
+	owner := placement.Owner(view, w.table, c.Hot()...)
+	if relay, ok := c.relayFor(view, self, w.table, owner); ok {
+		c.ask(ctx, relay, min(patienceOf(ctx, len(w.gaps)), relayPatience), w)
+	}
+	if owner.Incarnation != self {
 		c.ask(ctx, owner, patienceOf(ctx, len(w.gaps)), w)
 	}
 }
@@ -78,14 +82,14 @@ func (c *Cache) askPeers(ctx context.Context, w *wanted) {
 // ask gives w what one exchange with a peer brings.
 func (c *Cache) ask(ctx context.Context, peer member.Member, patience time.Duration, w *wanted) {
 	key := tooSlow{peer.Incarnation, patience}
-	if until, _ := c.avoided.Get(key); len(w.gaps) == 0 || time.Now().Before(until) {
+	if until, _ := c.avoided.Get(key); len(w.gaps) == 0 || ctx.Err() != nil || time.Now().Before(until) {
 		return
 	}
 	request := &pb.CacheMessage_Request{Id: rand.Uint64(), Table: uint64(w.table), Origins: w.origins, Serials: w.serials}
 	answer := make(chan [][]byte, 1)
 	c.requests.Store(request.Id, answer)
 	defer c.requests.Delete(request.Id)
-	c.config.Send(peer.Address, &pb.CacheMessage{Kind: &pb.CacheMessage_Request_{Request: request}})
+	c.send(peer.Address, &pb.CacheMessage{Kind: &pb.CacheMessage_Request_{Request: request}})
 	var found [][]byte
 	select {
 	case <-ctx.Done():
@@ -112,5 +116,5 @@ func (c *Cache) serve(to string, request *pb.CacheMessage_Request) {
 	if c.allowance.AllowN(time.Now(), requestCost+size) {
 		answer.Rows = found
 	}
-	c.config.Send(to, &pb.CacheMessage{Kind: &pb.CacheMessage_Answer_{Answer: answer}})
+	c.send(to, &pb.CacheMessage{Kind: &pb.CacheMessage_Answer_{Answer: answer}})
 }

@@ -58,11 +58,14 @@ func (w *wanted) take(found [][]byte, keep *recent) {
 // 2 MiB. The bytes have been checked. They must not be changed, and may be a small part of a large buffer.
 func (c *Cache) Fetch(ctx context.Context, id table.ID, writes []*table.Write, data [][]byte) {
 	w := &wanted{table: id, writes: writes, data: data}
+	var bytes int64
 	for i := range writes {
 		if data[i] == nil && HasCopies(writes[i]) && len(w.gaps) < maxRequestWrites {
 			w.add(i)
+			bytes += writes[i].File.Length
 		}
 	}
+	c.readers.count(id, bytes)
 	if w.take(c.find(id, w.origins, w.serials), nil); len(w.gaps) == 0 {
 		return
 	}
@@ -77,7 +80,9 @@ func (c *Cache) Fetch(ctx context.Context, id table.ID, writes []*table.Write, d
 		w.leaveOut(own)
 		w.take(c.find(id, w.origins, w.serials), nil)
 		c.askPeers(ctx, w)
+		c.missed.Add(float64(len(w.gaps)))
 	}
+	c.missed.Add(float64(len(own.gaps)))
 }
 
 // leaveOut drops the gaps that a part of w has filled, or has asked for in vain.

@@ -48,7 +48,7 @@ func (c *Cache) announceHot() {
 	c.heat.hear(tables)
 	for _, m := range view.Members {
 		if m.Incarnation != self {
-			c.config.Send(m.Address, &pb.CacheMessage{Kind: &pb.CacheMessage_Hot_{Hot: &pb.CacheMessage_Hot{Tables: tables}}})
+			c.send(m.Address, &pb.CacheMessage{Kind: &pb.CacheMessage_Hot_{Hot: &pb.CacheMessage_Hot{Tables: tables}}})
 		}
 	}
 }

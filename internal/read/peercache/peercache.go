@@ -2,7 +2,8 @@
 //
 // The rows of a tail lie in as many packs as it has writes, so fetching them from the store
 // takes a request for each. Instead a write's origin sends a copy to the owner, which makes
-// its checkpoints from those copies and serves them to reads on other nodes.
+// its checkpoints from those copies and serves them to reads on other nodes. Those keep what
+// they have fetched for a moment (recent.go), and in each other zone one of them serves the rest (relay.go).
 //
 // It is only a cache. The catalog says which writes to read, a copy counts only if it has the
 // checksum recorded there, and whatever is missing comes from the store.
@@ -11,15 +12,18 @@ package peercache
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
-	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/sys/lru"
+	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -31,8 +35,6 @@ const (
 
 	// A message ends once it has this many bytes, well within what the mesh carries.
 	messageBytes = 2 << 20
-	// copyFraming is at least what a message spends on one copy besides its rows.
-	copyFraming = 40
 	// maxAgeEpochs is longer than any tail waits for its checkpoint.
 	maxAgeEpochs = 8
 )
@@ -51,6 +53,9 @@ type Config struct {
 	OnWrites func(id table.ID, writes int, bytes int64)
 	// RecentBytes bounds the copies that the node keeps for its readers. Zero turns them off.
 	RecentBytes int64
+	// Cores is how many the node has. It may serve more to its peers with more.
+	Cores      int
+	Registerer prometheus.Registerer // optional
 	// Zero means the default for each of these.
 	Bytes       int64
 	EpochLength time.Duration
@@ -64,7 +69,10 @@ type Cache struct {
 	recent recent
 	heat   heat
 
-	flights   flights
+	flights         flights
+	readers         readers
+	crossed, missed prometheus.Counter
+
 	allowance *rate.Limiter                  // of bytes served to others
 	requests  sync.Map                       // a request's id → chan [][]byte
 	avoided   *lru.Cache[tooSlow, time.Time] // until when
@@ -76,19 +84,23 @@ func New(c Config) *Cache {
 	if c.Slowdown == nil {
 		c.Slowdown = func() float64 { return 1 }
 	}
+	serveRate := max(c.Cores, leastCores) * servedByCore
 	return &Cache{
 		config:    c,
 		copies:    copies{limit: cmp.Or(c.Bytes, BytesFor(tuning.LeastMemory)), tables: map[table.ID]*shelf{}},
 		recent:    recent{limit: c.RecentBytes},
 		flights:   flights{landed: map[table.Attempt]chan struct{}{}},
 		heat:      heat{bytes: map[table.ID]int64{}, age: map[table.ID]int{}},
-		allowance: rate.NewLimiter(serveRate, serveRate/4),
+		readers:   readers{heard: map[string]*reading{}},
+		crossed:   metric.Counter(c.Registerer, "turntable_peer_cache_cross_zone_bytes_total", "Copies of new rows, and requests for them, that this node has sent to other zones."),
+		missed:    metric.Counter(c.Registerer, "turntable_peer_cache_misses_total", "Small writes of which this node found no copy on any node, and so read from the store."),
+		allowance: rate.NewLimiter(rate.Limit(serveRate), serveRate/4),
 		avoided:   lru.New[tooSlow, time.Time](lru.Config{Bytes: 256 * avoidedBytes}),
 	}
 }
 
 // Run drops old copies until ctx ends: those of writes that never landed, or that another
-// node has archived. It also tells the other nodes which of this one's tables are hot.
+// node has archived. It also tells the other nodes which of this one's tables are hot, and which it reads.
 func (c *Cache) Run(ctx context.Context) {
 	ticker := time.NewTicker(c.config.EpochLength)
 	defer ticker.Stop()
@@ -98,6 +110,7 @@ func (c *Cache) Run(ctx context.Context) {
 			return
 		case <-heat:
 			c.announceHot()
+			c.announceReading()
 		case <-generation:
 			c.recent.age()
 		case <-ticker.C:
@@ -116,75 +129,6 @@ func (c *Cache) Bytes() int64 {
 	return c.copies.bytes
 }
 
-// Share sends copies of durable writes to their tables' owners. It does not block, and keeps
-// nothing of its argument.
-func (c *Cache) Share(copies []table.Copy) {
-	view, self, _ := c.config.Standing()
-	if view == nil || len(view.Members) == 0 {
-		return
-	}
-	type outbox struct {
-		to      member.Member
-		message *pb.CacheMessage_Copies
-		bytes   int
-	}
-	flush := func(o *outbox) {
-		if o.to.Incarnation == self {
-			c.keep(o.message)
-		} else {
-			c.config.Send(o.to.Address, &pb.CacheMessage{Kind: &pb.CacheMessage_Copies_{Copies: o.message}})
-		}
-		o.message, o.bytes = nil, 0
-	}
-	outboxes := map[table.Incarnation]*outbox{}
-	var o *outbox
-	hot := c.Hot()
-	for i, w := range copies {
-		if i == 0 || w.Table != copies[i-1].Table {
-			owner := placement.Owner(view, w.Table, hot...)
-			if o = outboxes[owner.Incarnation]; o == nil {
-				o = &outbox{to: owner}
-				outboxes[owner.Incarnation] = o
-			}
-		}
-		rows := w.Rows
-		if len(rows) > MaxCopyBytes {
-			rows = nil
-		}
-		if o.message == nil {
-			o.message = new(pb.CacheMessage_Copies)
-		}
-		m := o.message
-		m.Tables, m.Lengths, m.Rows = append(m.Tables, uint64(w.Table)), append(m.Lengths, uint32(int64(len(w.Rows))+w.PartBytes)), append(m.Rows, rows)
-		m.Origins, m.Serials = append(m.Origins, uint64(w.Attempt.Origin)), append(m.Serials, w.Attempt.Serial)
-		if o.bytes += len(rows) + copyFraming; o.bytes >= messageBytes {
-			flush(o)
-		}
-	}
-	for _, o := range outboxes {
-		if o.message != nil {
-			flush(o)
-		}
-	}
-}
-
-// keep takes copies whether or not this node thinks that it owns their tables: the sender's
-// view may be the newer one.
-func (c *Cache) keep(m *pb.CacheMessage_Copies) {
-	for from, to := 0, 0; from < len(m.Tables); from = to {
-		var size int64
-		for ; to < len(m.Tables) && m.Tables[to] == m.Tables[from]; to++ {
-			size += int64(m.Lengths[to])
-		}
-		id := table.ID(m.Tables[from])
-		c.copies.add(id, m.Origins[from:to], m.Serials[from:to], m.Rows[from:to])
-		c.heat.count(id, size)
-		if c.config.OnWrites != nil {
-			c.config.OnWrites(id, to-from, size)
-		}
-	}
-}
-
 // Release drops the copies of records that a checkpoint has archived.
 func (c *Cache) Release(id table.ID, records []table.Record) {
 	for i := range records {
@@ -195,11 +139,17 @@ func (c *Cache) Release(id table.ID, records []table.Record) {
 
 // Receive takes a message from another node's Cache, and may keep its bytes. It does not block.
 func (c *Cache) Receive(from string, message *pb.CacheMessage) error {
-	if m := message.GetCopies(); m != nil {
+	if m := cmp.Or(message.GetCopies(), message.GetRelayed()); m != nil {
 		if n := len(m.Tables); len(m.Origins) != n || len(m.Serials) != n || len(m.Lengths) != n || len(m.Rows) != n {
 			return table.ErrMalformed
 		}
-		c.keep(m)
+		c.keep(m, message.GetRelayed() != nil)
+	}
+	if m := message.GetReading(); m != nil {
+		if len(m.Tables) > maxReading {
+			return table.ErrMalformed
+		}
+		c.readers.hear(from, m.Tables)
 	}
 	if m := message.GetHot(); m != nil {
 		c.heat.hear(m.Tables)
@@ -216,4 +166,16 @@ func (c *Cache) Receive(from string, message *pb.CacheMessage) error {
 		}
 	}
 	return nil
+}
+
+func (c *Cache) send(address string, m *pb.CacheMessage) {
+	c.config.Send(address, m)
+	view, self, _ := c.config.Standing()
+	if view == nil {
+		return
+	}
+	me, _ := view.Find(self)
+	if slices.ContainsFunc(view.Members, func(to member.Member) bool { return to.Address == address && to.Zone != me.Zone }) {
+		c.crossed.Add(float64(proto.Size(m)))
+	}
 }

@@ -197,6 +197,8 @@ func FuzzMessage(f *testing.F) {
 	for _, m := range []*pb.CacheMessage{
 		{Kind: &pb.CacheMessage_Copies_{Copies: &pb.CacheMessage_Copies{Tables: one, Origins: one, Serials: one, Lengths: []uint32{1}, Rows: [][]byte{{1}}}}},
 		{Kind: &pb.CacheMessage_Copies_{Copies: &pb.CacheMessage_Copies{Tables: one}}},
+		{Kind: &pb.CacheMessage_Relayed{Relayed: &pb.CacheMessage_Copies{Tables: one, Rows: [][]byte{{1}}}}},
+		{Kind: &pb.CacheMessage_Reading_{Reading: &pb.CacheMessage_Reading{Tables: one}}},
 		{Kind: &pb.CacheMessage_Request_{Request: &pb.CacheMessage_Request{Table: 1, Serials: one}}},
 		{Kind: &pb.CacheMessage_Answer_{Answer: &pb.CacheMessage_Answer{Id: 1, Rows: [][]byte{nil, {1}}}}},
 	} {

@@ -346,6 +346,7 @@ func (n *Node) connect() (err error) {
 	peerBytes, recentBytes := peercache.BytesFor(tuning.Memory()), c.CacheBytes/8
 	n.peerCache = peercache.New(peercache.Config{
 		Standing: n.writes.Standing, EpochLength: c.EpochLength, Bytes: peerBytes, RecentBytes: recentBytes, Slowdown: func() float64 { return n.maintainer.Slowdown() },
+		Cores: tuning.Cores, Registerer: n.metrics.registry,
 		Send:     func(address string, m *pb.CacheMessage) { n.mesh.Send(address, mesh.Cache, m) },
 		OnWrites: func(id table.ID, writes int, bytes int64) { n.maintainer.Notice(id, writes, bytes) },
 	})
