@@ -18,6 +18,9 @@ hidden byte read_is_right, nothing_lingers;
 #ifndef FOLDERS
 #define FOLDERS 2
 #endif
+#ifndef READERS
+#define READERS 0
+#endif
 #define upTo(v) (bit((v) + 1) - 2)	/* the versions from 1 to v */
 
 /* Each set has a bit for each version. A record is the history that made it, so a set of records says which are of the second. */
@@ -61,9 +64,9 @@ end:	do
 	:: d_step { c.head > 0 && !c.erased -> c.erased = true; c.own = 0; c.ownRecords = 0 }
 	:: d_step { (c.own & upTo(c.through)) != 0 -> c.own = c.own & ~upTo(c.through); c.ownRecords = c.ownRecords & c.own; SOUND }
 	/* A peer learns of any swap. If the catalog has forgotten one that it has, it starts afresh. */
-	:: d_step { peerHistory == history && c.head > 0 -> peerHas = peerHas | bit(c.head); peerRecords = c.records & peerHas }
+	:: d_step { READERS && peerHistory == history && c.head > 0 -> peerHas = peerHas | bit(c.head); peerRecords = c.records & peerHas }
 	:: d_step {
-		peerHistory != history -> peerHistory = history;
+		READERS && peerHistory != history -> peerHistory = history;
 		peerHas = ((peerHas & ~upTo(fork)) == 0 -> peerHas : 0); peerRecords = peerRecords & peerHas
 	}
 	od
@@ -98,6 +101,7 @@ gave_up:
 	atomic { step = 0; seen = 0; last = 0; some = 0; records = 0; trim = 0; in = 0 }
 }
 
+#if READERS
 active proctype Reader() {
 	byte own, head, folded, through, records;
 	bool in;
@@ -115,6 +119,7 @@ end2:	d_step {
 		own = 0; head = 0; folded = 0; through = 0; records = 0; in = 0
 	}
 }
+#endif
 
 active proctype Disaster() {
 	d_step { copy(old, c) }

@@ -70,6 +70,10 @@ type Config struct {
 	// Held makes calls fail until Release: a node must not act on a catalog that it has not
 	// yet compared with the store.
 	Held bool
+	// Peers, if set, is asked for records before the catalog is. Receive must then be given their messages.
+	Peers *Peers
+	// WindowBytes bounds the unfolded swaps that the client keeps. Zero means the default.
+	WindowBytes int
 }
 
 // Client is safe for concurrent use.
@@ -98,6 +102,13 @@ type Client struct {
 	lastRestore   atomic.Pointer[[]byte]
 	restored      chan struct{}
 	closeRestored func()
+
+	// listsSwaps is a guess, which each swap checks, at whether the cluster has reached tail.Format.
+	listsSwaps atomic.Bool
+	unfolded   unfolded
+	peers      peerCalls
+	open       context.Context // until Close
+	close      context.CancelFunc
 }
 
 // Open returns a client without waiting for the catalog to answer.
@@ -111,6 +122,9 @@ func Open(c Config) (*Client, error) {
 		return nil, err
 	}
 	client.history.known.Store(new(knownHistory))
+	client.open, client.close = context.WithCancel(context.Background())
+	client.unfolded.init(c.WindowBytes, client.followed)
+	client.peers.resting = map[string]time.Time{}
 	client.restored = make(chan struct{})
 	client.closeRestored = sync.OnceFunc(func() { close(client.restored) })
 	client.room.creating, client.room.busySince = make(chan struct{}, maxCreations), map[string]time.Time{}
@@ -124,12 +138,15 @@ func Open(c Config) (*Client, error) {
 // Reopen returns another client of the same catalog, which knows nothing of what this one has seen, and is not held.
 func (c *Client) Reopen() (*Client, error) {
 	config := c.config
-	config.Held = false
+	config.Held, config.Peers = false, nil
 	return Open(config)
 }
 
 // Close ends every call in flight.
-func (c *Client) Close() { c.router.close() }
+func (c *Client) Close() {
+	c.close()
+	c.router.close()
+}
 
 // Revision returns the highest revision that the catalog has shown.
 func (c *Client) Revision() int64 { return c.revision.Load() }

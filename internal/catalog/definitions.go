@@ -124,7 +124,7 @@ func (c *Client) weigh(ctx context.Context) (bytes int64, known bool, err error)
 		return 0, false, err
 	}
 	enough := growthLimit(quotaOf(c.room.last.Load()))
-	for _, span := range [][2]string{{Prefix, landedPrefix}, {endOf(landedPrefix), versionPrefix}, {endOf(versionPrefix), endOf(Prefix)}} {
+	for _, span := range [][2]string{{Prefix, landedPrefix}, {endOf(landedPrefix), versionPrefix}, {endOf(swapPrefix), endOf(Prefix)}} {
 		for from, keys := span[0], int64(fewestWeighed); bytes <= enough; {
 			page := getRange(from, span[1])
 			page.GetRequestRange().Limit = keys

@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -111,7 +113,7 @@ type Gap struct {
 func (c *Client) ClaimGap(ctx context.Context, id table.ID, claim int64) (*Gap, error) {
 	req := &pb.TxnRequest{
 		Compare: []*pb.Compare{changedAt(gapKey(id), pb.Compare_GREATER, 0)},
-		Success: []*pb.RequestOp{put(fillingKey(id), nil), get(gapKey(id)), getRoot(id), getRecords(id, NoTail, 0, 1), get(epochKey), get(restoreKey)},
+		Success: andPosition(put(fillingKey(id), nil), get(gapKey(id)), getRoot(id), getRecords(id, NoTail, 0, 1), get(epochKey), get(restoreKey)),
 	}
 	if claim != AnyClaim {
 		req.Compare = append(req.Compare, changedAt(fillingKey(id), pb.Compare_EQUAL, claim))
@@ -120,40 +122,35 @@ func (c *Client) ClaimGap(ctx context.Context, id table.ID, claim int64) (*Gap, 
 	if err != nil || !resp.Succeeded {
 		return nil, err
 	}
-	history := c.history.known.Load()
+	history, head := c.history.known.Load(), readOf(wantAfter(id, NoTail), found(resp, 3))
+	if err := c.complete(ctx, c.positionIn(resp), false, head); err != nil || head.lost != nil {
+		return nil, cmp.Or(err, head.lost)
+	}
 	if err := c.noteHistory(ctx, history); err != nil {
 		return nil, err
 	}
 	g := &Gap{
-		After: int64(numberAtEnd(valueOf(resp, 1))), Revision: resp.Header.Revision,
+		After: int64(numberAtEnd(valueOf(resp, 1))), Revision: resp.Header.Revision, Head: head.head(),
 		Epoch: table.Epoch(numberAtEnd(valueOf(resp, 4))), RestoredIn: epochOfRestore(valueOf(resp, 5)), History: history.lineage.Current(),
 	}
 	if root, err := decodeRoot(id, found(resp, 2)); err == nil {
 		g.Root = root
-	}
-	for _, kv := range found(resp, 3) {
-		g.Head = landingOf(kv)
 	}
 	return g, nil
 }
 
 // Landings returns a table's records above after and up to newest, newest first, except for those that are trimmed. It tries once.
 func (c *Client) Landings(ctx context.Context, id table.ID, newest, after uint64) (landings []Landing, _ error) {
-	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{getRecords(id, newest, after, 0)}})
+	reads, err := c.readBetween(ctx, []between{{id, after, newest}})
 	if err != nil {
 		return nil, err
 	}
-	for _, kv := range found(resp, 0) {
-		landings = append(landings, landingOf(kv))
-	}
-	return landings, nil
+	return reads[0].records, reads[0].lost
 }
 
 // FirstUnlogged returns the oldest of a table's untrimmed versions that the log may lack, or 0 if it has them all.
 func (c *Client) FirstUnlogged(ctx context.Context, id table.ID) (version uint64, _ error) {
-	records := getRecords(id, NoTail, 0, 0)
-	records.GetRequestRange().KeysOnly = true
-	resp, err := c.do(ctx, get(loggedKey), get(gapKey(id)), records)
+	resp, err := c.do(ctx, andPosition(get(loggedKey), get(gapKey(id)), keysOnly(getRecords(id, NoTail, 0, 0)))...)
 	if err != nil {
 		return 0, err
 	}
@@ -161,9 +158,28 @@ func (c *Client) FirstUnlogged(ctx context.Context, id table.ID) (version uint64
 	if gap := valueOf(resp, 1); gap != nil {
 		logged = min(logged, int64(numberAtEnd(gap)))
 	}
+	// A list is written after its records have landed, so only their own revisions tell.
+	read, lists := &tailRead{Want: tail.Want{Table: id}}, getRecords(id, NoTail, 0, 0)
 	for _, kv := range found(resp, 2) {
-		if kv.ModRevision > logged {
-			version = versionOf(kv)
+		if isRecordKey(kv.Key) {
+			read.addOwn([]*mvccpb.KeyValue{kv})
+		} else if kv.ModRevision > logged {
+			lists.GetRequestRange().RangeEnd, lists.GetRequestRange().Revision = append(kv.Key, 0), resp.Header.Revision
+		}
+	}
+	p := c.positionIn(resp)
+	if lists.GetRequestRange().Revision != 0 {
+		if resp, err = c.do(ctx, lists); err != nil {
+			return 0, err
+		}
+		read.addOwn(found(resp, 0))
+	}
+	if err := c.complete(ctx, p, false, read); err != nil || read.lost != nil {
+		return 0, cmp.Or(err, read.lost)
+	}
+	for _, l := range read.records {
+		if l.Revision > logged {
+			version = l.Version
 		}
 	}
 	return version, nil

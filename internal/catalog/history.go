@@ -40,7 +40,7 @@ func isRemembered(key []byte) bool {
 	case changeKey, viewKey, epochKey, markerKey, tokenPageKey:
 		return true
 	}
-	return bytes.HasPrefix(key, []byte(versionPrefix)) || bytes.HasPrefix(key, []byte(groupPrefix)) || bytes.HasPrefix(key, []byte(rootPrefix))
+	return isRecordKey(key) || bytes.HasPrefix(key, []byte(groupPrefix)) || bytes.HasPrefix(key, []byte(rootPrefix))
 }
 
 // history is what a node's client knows of the catalog's past.

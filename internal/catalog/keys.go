@@ -64,11 +64,6 @@ func numberAtEnd(b []byte) uint64 {
 
 func groupKey(g table.Group) string { return groupPrefix + string(number(uint64(g))) }
 
-// versionKey sorts a table's records newest first, so that its head is a read with a limit of one.
-func versionKey(id table.ID, version uint64) string {
-	return versionPrefix + string(number(uint64(id))) + string(number(^version))
-}
-
 func heartbeatKey(inc table.Incarnation) string { return heartbeatPrefix + string(number(uint64(inc))) }
 
 // endOf returns the first key above all that start with prefix.
@@ -95,6 +90,16 @@ func remove(from, to string) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{
 		RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(from), RangeEnd: []byte(to)},
 	}}
+}
+
+// when applies some operations only if a condition holds, within a transaction that goes on either way.
+func when(condition *pb.Compare, operations ...*pb.RequestOp) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Compare: []*pb.Compare{condition}, Success: operations}}}
+}
+
+func keysOnly(keys *pb.RequestOp) *pb.RequestOp {
+	keys.GetRequestRange().KeysOnly = true
+	return keys
 }
 
 func compare(key string, how pb.Compare_CompareResult, value []byte) *pb.Compare {

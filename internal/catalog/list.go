@@ -13,7 +13,7 @@ import (
 )
 
 // tablesAtOnce is how many tables Describe reads before it yields them. They take one round of calls.
-const tablesAtOnce = catchUpCalls * (maxOperations / 2)
+const tablesAtOnce = catchUpCalls * (tailsInCall / 2)
 
 // Named is a table that is not dropped.
 type Named struct {

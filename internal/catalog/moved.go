@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -27,8 +28,8 @@ const (
 // block is what the passes over some tables' records have found.
 type block struct {
 	first table.ID
-	// revision is that of the newest record. It is not the catalog's own at the time: a node starts afresh if the catalog forgets a record
-	// that it has seen, so any other record that ever lands here has a higher one.
+	// revision is that of the newest key. A node starts afresh if the catalog's revision falls below one that it has seen,
+	// so any other key that is ever written here has a higher one.
 	revision int64
 	heads    [blockTables]uint64
 	rests    int
@@ -41,17 +42,31 @@ type blocks struct {
 }
 
 // Moved returns those of the tables that have a version above the given one, and the epoch at its last look, or 0 if it was given none.
-// etcd answers from its index, and reads no value. A table that has been erased and forgotten may count as not moved.
+// etcd answers from its index, and reads no record. A table that has been erased and forgotten may count as not moved.
 func (c *Client) Moved(ctx context.Context, tables []table.TailAfter) (moved []table.ID, epoch table.Epoch, _ error) {
-	ask := func(n, perCall int, question func(i int) *pb.RequestOp, answer func(i int, r *pb.RangeResponse)) error {
+	// Each call also looks into the unfolded swaps. A table's own keys may all have been trimmed since an earlier one.
+	ask := func(n, perCall int, question func(i int) (*pb.RequestOp, []table.TailAfter), answer func(i int, r *pb.RangeResponse)) error {
 		for first := 0; first < n; first += perCall {
 			operations := []*pb.RequestOp{get(epochKey)}
+			var reads []*tailRead
 			for i := first; i < min(first+perCall, n); i++ {
-				operations = append(operations, question(i))
+				operation, about := question(i)
+				operations = append(operations, operation)
+				for _, t := range about {
+					reads = append(reads, &tailRead{Want: tail.Want{Table: t.Table, After: t.Version, Limit: 1}})
+				}
 			}
-			resp, err := c.do(ctx, operations...)
+			resp, err := c.do(ctx, andPosition(slices.Clip(operations)...)...)
+			if err == nil {
+				err = c.complete(ctx, c.positionIn(resp), false, reads...)
+			}
 			if err != nil {
 				return err
+			}
+			for _, r := range reads {
+				if len(r.records) > 0 || r.lost != nil {
+					moved = append(moved, r.Table)
+				}
 			}
 			epoch = table.Epoch(numberAtEnd(valueOf(resp, 0)))
 			for i, r := range resp.Responses[1:len(operations)] {
@@ -64,7 +79,8 @@ func (c *Client) Moved(ctx context.Context, tables []table.TailAfter) (moved []t
 	asked, others := c.blocks.sort(tables)
 	all := slices.Collect(maps.Keys(asked))
 	var sparse []*block
-	err := ask(len(all), blocksPerCall, func(i int) *pb.RequestOp { return counting(all[i].getRecords()) }, func(i int, r *pb.RangeResponse) {
+	count := func(i int) (*pb.RequestOp, []table.TailAfter) { return counting(all[i].getRecords()), asked[all[i]] }
+	err := ask(len(all), blocksPerCall, count, func(i int, r *pb.RangeResponse) {
 		if b := all[i]; r.Count > int64(keysPerQuestion*len(asked[b])) {
 			others = append(others, asked[b]...)
 			c.blocks.rest(b)
@@ -75,19 +91,23 @@ func (c *Client) Moved(ctx context.Context, tables []table.TailAfter) (moved []t
 	if err != nil {
 		return nil, 0, err
 	}
-	err = ask(len(sparse), blocksPerCall, func(i int) *pb.RequestOp { return c.blocks.getNew(sparse[i]) }, func(i int, r *pb.RangeResponse) {
+	fresh := func(i int) (*pb.RequestOp, []table.TailAfter) { return c.blocks.getNew(sparse[i]), asked[sparse[i]] }
+	err = ask(len(sparse), blocksPerCall, fresh, func(i int, r *pb.RangeResponse) {
 		moved = append(moved, c.blocks.update(sparse[i], r, asked[sparse[i]])...)
 	})
 	if err != nil {
 		return nil, 0, err
 	}
-	above := func(i int) *pb.RequestOp { return counting(getRecords(others[i].Table, NoTail, others[i].Version, 0)) }
-	err = ask(len(others), maxOperations-1, above, func(i int, r *pb.RangeResponse) {
+	above := func(i int) (*pb.RequestOp, []table.TailAfter) {
+		return counting(getRecords(others[i].Table, NoTail, others[i].Version, 0)), others[i : i+1]
+	}
+	err = ask(len(others), tailsInCall, above, func(i int, r *pb.RangeResponse) {
 		if r.Count > 0 {
 			moved = append(moved, others[i].Table)
 		}
 	})
-	return moved, epoch, err
+	slices.Sort(moved)
+	return slices.Compact(moved), epoch, err
 }
 
 func counting(keys *pb.RequestOp) *pb.RequestOp {
@@ -145,9 +165,9 @@ func (s *blocks) update(b *block, r *pb.RangeResponse, tables []table.TailAfter)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, kv := range r.Kvs {
-		record := landingOf(kv)
-		head := &b.heads[record.Table%blockTables]
-		*head, b.revision = max(*head, record.Version), max(b.revision, record.Revision)
+		_, newest := versionsOf(kv)
+		head := &b.heads[tableOfRecords(kv)%blockTables]
+		*head, b.revision = max(*head, newest), max(b.revision, kv.ModRevision)
 	}
 	for _, t := range tables {
 		if b.heads[t.Table%blockTables] > t.Version {

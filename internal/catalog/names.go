@@ -61,7 +61,7 @@ func (c *Client) Forget(ctx context.Context, id table.ID) error {
 	if err := c.NoteEnd(ctx, id); err != nil {
 		return err
 	}
-	_, err := c.do(ctx, remove(rootKey(id), rootKey(id+1)), remove(versionKey(id, NoTail), versionKey(id, 0)), remove(keptKey(id), ""),
+	_, err := c.do(ctx, remove(rootKey(id), rootKey(id+1)), removeThrough(id, NoTail), remove(keptKey(id), ""),
 		remove(settingPrefix+table.PublicationSetting(id), ""), remove(settingPrefix+table.RenewalSetting(id), ""),
 		remove(settingPrefix+table.PublishedSetting(id), ""),
 		remove(settingPrefix+table.AncestrySetting(id), ""), remove(settingPrefix+table.ExpiryClockSetting(id), ""))

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -17,36 +17,43 @@ const (
 )
 
 // News returns what has landed in each of these tables above a version, with one call for
-// every 126 tables. A table that has not moved costs etcd only a look at its index.
+// every 120 tables. A table that has not moved costs etcd only a look at its index.
 func (c *Client) News(ctx context.Context, tables []table.TailAfter) ([]table.News, error) {
 	news := make([]table.News, len(tables))
 	calls, ctx := errgroup.WithContext(forReaders(ctx))
 	calls.SetLimit(newsCalls)
-	for first := 0; first < len(tables); first += maxOperations {
-		some := tables[first:min(first+maxOperations, len(tables))]
+	for first := 0; first < len(tables); first += tailsInCall {
+		wants := make([]tail.Want, min(tailsInCall, len(tables)-first))
+		for i := range wants {
+			wants[i] = tail.Want{Table: tables[first+i].Table, After: tables[first+i].Version, Limit: newsRecords}
+		}
 		calls.Go(func() error {
-			operations := make([]*pb.RequestOp, len(some))
-			for i, t := range some {
-				operations[i] = getRecords(t.Table, NoTail, t.Version, newsRecords)
+			reads, _, err := c.readTails(ctx, wants)
+			for i := 0; err == nil && i < len(reads); i++ {
+				news[first+i] = reads[i].news()
 			}
-			resp, err := c.do(ctx, operations...)
-			if err != nil {
-				return err
-			}
-			for i, t := range some {
-				news[first+i] = decodeNews(resp, i, t.Version)
-			}
-			return nil
+			return err
 		})
 	}
 	return news, calls.Wait()
 }
 
+func (r *tailRead) news() table.News {
+	if r.lost != nil {
+		return table.News{Incomplete: true}
+	}
+	oldestFirst := slices.Clone(r.records)
+	slices.Reverse(oldestFirst)
+	return decodeNews(oldestFirst, r.After)
+}
+
 // decodeNews leaves a damaged record for Read to report, so that it fails only its own table.
-func decodeNews(resp *pb.TxnResponse, i int, after uint64) (news table.News) {
-	for _, kv := range slices.Backward(found(resp, i)) {
-		r, err := table.Unmarshal(kv.Value, table.RecordFromProto)
-		if after++; err != nil || r.Version != after {
+// It returns no records that a checkpoint among them has archived, since their packs may have gone.
+func decodeNews(landings []Landing, after uint64) (news table.News) {
+	for i := range landings {
+		r, err := table.Unmarshal(landings[i].Record, table.RecordFromProto)
+		archives := r.Kind == table.Checkpoint && r.Change.Through > after
+		if err != nil || r.Version != after+1+uint64(i) || archives {
 			return table.News{Incomplete: true}
 		}
 		news.Records = append(news.Records, r)

@@ -10,9 +10,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -20,15 +20,17 @@ import (
 const NoTail = math.MaxUint64
 
 const (
-	// pageRecords bounds one request for a tail. etcd applies no swap while it copies a range,
+	// pageKeys bounds one request for a tail. etcd applies no swap while it copies a range,
 	// so a very long tail is read in pages.
-	pageRecords = 2048
+	pageKeys = 2048
 	// pagesDecodedAtOnce bounds the cores that one read of a tail takes.
 	pagesDecodedAtOnce = 8
 	// pageRoots bounds the keys in one request for roots. The root of a wide table takes up to 280 KB.
 	pageRoots = 64
 	// maxOperations is within etcd's default limit on one transaction.
 	maxOperations = 126
+	// tailsInCall leaves room for a position, the epoch and one more.
+	tailsInCall = maxOperations - positionOperations - 2
 )
 
 // Read returns a table with the records above after that are not yet archived.
@@ -86,81 +88,65 @@ func orOnlyHead(after uint64, read func(after uint64) (table.Snapshot, error)) (
 // readTable asks for the record of version after too, which is the head if the table has not moved.
 // Asking for the head by itself would cost more: etcd visits every key of a range, whatever the limit, and trimmed ones too.
 func readTable(id table.ID, after uint64) []*pb.RequestOp {
-	records := getRecords(id, NoTail, 0, 1)
-	if after != NoTail {
-		records = getRecords(id, NoTail, below(after), pageRecords)
+	w := wantAfter(id, after)
+	return andPosition(get(epochKey), getRoot(id), getRecords(id, NoTail, w.After, cmp.Or(w.Limit, pageKeys)))
+}
+
+func wantAfter(id table.ID, after uint64) tail.Want {
+	if after == NoTail {
+		return tail.Want{Table: id, Limit: 1}
 	}
-	return []*pb.RequestOp{get(epochKey), getRoot(id), records}
+	return tail.Want{Table: id, After: below(after)}
 }
 
 func below(version uint64) uint64 { return max(version, 1) - 1 }
 
 func (c *Client) finishRead(ctx context.Context, resp *pb.TxnResponse, id table.ID, after uint64) (s table.Snapshot, err error) {
-	records := found(resp, 2)
+	t := tableIn(resp, 1, wantAfter(id, after))
 	if after != NoTail {
-		if len(records) == 0 && below(after) > 0 {
-			return s, errNotReached
-		}
-		if records, err = c.allPages(ctx, resp, 2, found(resp, 1), id, below(after)); err != nil {
+		if err := c.addPages(ctx, t.tailRead, resp, 2, found(resp, 1)); err != nil {
 			return s, err
 		}
 	}
-	if err := c.showTable(ctx, resp, 1); err != nil {
+	if err := c.complete(ctx, c.positionIn(resp), false, t.tailRead); err != nil {
 		return s, err
 	}
-	s, err = decodeSnapshot(id, valueOf(resp, 0), found(resp, 1), records, after)
-	s.Changed = anchorOf(resp, 1)
-	return s, err
-}
-
-// getRecords reads up to limit records, newest first, from version newest down to the one above after.
-func getRecords(id table.ID, newest, after uint64, limit int64) *pb.RequestOp {
-	operation := getRange(versionKey(id, newest), versionKey(id, after))
-	operation.GetRequestRange().Limit = limit
-	return operation
-}
-
-var errOvertaken = fmt.Errorf("%w: the table changed while its long tail was being read", table.ErrUnavailable)
-
-// allPages returns the records that the i-th operation of a transaction read, and the rest of them. That transaction also read root.
-//
-// On a slow catalog, etcd compacts the first page's revision away before the last is read. The newest revision will
-// do then, if the root is still the same: a record never changes, and is trimmed only once the root has passed it.
-func (c *Client) allPages(ctx context.Context, resp *pb.TxnResponse, i int, root []*mvccpb.KeyValue, id table.ID, after uint64) ([]*mvccpb.KeyValue, error) {
-	page, revision := resp.Responses[i].GetResponseRange(), resp.Header.Revision
-	records := page.GetKvs()
-	for page.GetMore() {
-		next, rootNow := getRecords(id, versionOf(records[len(records)-1])-1, after, pageRecords), getRoot(id)
-		next.GetRequestRange().Revision = revision
-		rootNow.GetRequestRange().Revision, rootNow.GetRequestRange().KeysOnly = revision, true
-		resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{next, rootNow}})
-		switch {
-		case revision != 0 && errors.Is(err, rpctypes.ErrGRPCCompacted):
-			revision = 0
-			continue
-		case err != nil:
-			return nil, err
-		case !slices.EqualFunc(root, found(resp, 1), func(a, b *mvccpb.KeyValue) bool { return a.ModRevision == b.ModRevision }):
-			return nil, errOvertaken
-		}
-		page = resp.Responses[0].GetResponseRange()
-		records = append(records, page.GetKvs()...)
+	if after != NoTail && len(t.records) == 0 && below(after) > 0 {
+		return s, errNotReached
 	}
-	return records, nil
-}
-
-func versionOf(record *mvccpb.KeyValue) uint64 { return ^numberAtEnd(record.Key) }
-
-// decodeSnapshot takes records newest first. The first must be the head's.
-func decodeSnapshot(id table.ID, epoch []byte, root, records []*mvccpb.KeyValue, after uint64) (s table.Snapshot, err error) {
-	s = table.Snapshot{ID: id, Epoch: table.Epoch(numberAtEnd(epoch))}
-	if s.Root, err = decodeRoot(id, root); err != nil {
+	if err := c.showTable(ctx, t); err != nil {
 		return s, err
 	}
-	last := max(after, s.Root.Through)
-	for i, kv := range records {
-		if i > 0 && versionOf(kv) <= last {
-			records = records[:i] // The others are archived, and not trimmed yet.
+	return t.snapshot(valueOf(resp, 0), after)
+}
+
+// tableRead is a table's root, and some of the records that it has not archived.
+type tableRead struct {
+	*tailRead
+	root        table.Root
+	rootErr     error
+	rootChanged int64
+}
+
+// tableIn takes the root from the i-th operation, and the table's own keys from the next.
+func tableIn(resp *pb.TxnResponse, i int, want tail.Want) *tableRead {
+	t := &tableRead{tailRead: readOf(want, found(resp, i+1)), rootChanged: lastChange(resp, i)}
+	if t.root, t.rootErr = decodeRoot(want.Table, found(resp, i)); t.rootErr == nil {
+		t.After = max(t.After, t.root.Through)
+	}
+	return t
+}
+
+// snapshot has the records above after. Its tailRead must be complete.
+func (t *tableRead) snapshot(epoch []byte, after uint64) (s table.Snapshot, err error) {
+	s = table.Snapshot{ID: t.Table, Root: t.root, Epoch: table.Epoch(numberAtEnd(epoch)), Changed: t.changed(t.rootChanged)}
+	if err := cmp.Or(t.rootErr, t.lost); err != nil {
+		return s, err
+	}
+	last, records := max(after, s.Root.Through), t.records
+	for i := range records {
+		if i > 0 && records[i].Version <= last {
+			records = records[:i]
 			break
 		}
 	}
@@ -192,12 +178,12 @@ func decodeSnapshot(id table.ID, epoch []byte, root, records []*mvccpb.KeyValue,
 
 // decodeRecords decodes the pages of a long tail side by side. Writes wait for a new holder
 // to do this.
-func decodeRecords(tableName string, records []*mvccpb.KeyValue) ([]table.Record, error) {
+func decodeRecords(tableName string, records []Landing) ([]table.Record, error) {
 	decoded := make([]table.Record, len(records))
 	decode := func(from, to int) (err error) {
 		for i := from; i < to; i++ {
-			if decoded[i], err = table.Unmarshal(records[i].Value, table.RecordFromProto); err != nil {
-				return damaged(fmt.Sprintf("version %d of table %s", versionOf(records[i]), tableName), err)
+			if decoded[i], err = table.Unmarshal(records[i].Record, table.RecordFromProto); err != nil {
+				return damaged(fmt.Sprintf("version %d of table %s", records[i].Version, tableName), err)
 			}
 		}
 		return nil
@@ -206,12 +192,12 @@ func decodeRecords(tableName string, records []*mvccpb.KeyValue) ([]table.Record
 	var pages errgroup.Group
 	pages.SetLimit(pagesDecodedAtOnce)
 	first, size := 0, 0
-	for i, kv := range records {
-		if from := first; i-from == pageRecords || size >= pageBytes {
+	for i := range records {
+		if from := first; i-from == pageKeys || size >= pageBytes {
 			pages.Go(func() error { return decode(from, i) })
 			first, size = i, 0
 		}
-		size += len(kv.Value)
+		size += len(records[i].Record)
 	}
 	err := decode(first, len(records))
 	return decoded, cmp.Or(pages.Wait(), err)
@@ -285,8 +271,8 @@ func (c *Client) heads(ctx context.Context, ids []table.ID, atOnce int, withColu
 	all, failures := make([]table.Snapshot, len(ids)), make([]error, len(ids))
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(atOnce)
-	for first := 0; first < len(ids); first += maxOperations / 2 {
-		chunk := ids[first:min(first+maxOperations/2, len(ids))]
+	for first := 0; first < len(ids); first += tailsInCall / 2 {
+		chunk := ids[first:min(first+tailsInCall/2, len(ids))]
 		calls.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return fmt.Errorf("%w: the catalog did not answer: %w", table.ErrUnavailable, err)
@@ -295,16 +281,22 @@ func (c *Client) heads(ctx context.Context, ids []table.ID, atOnce int, withColu
 			for _, id := range chunk {
 				operations = append(operations, getRoot(id), getRecords(id, NoTail, 0, 1))
 			}
-			resp, err := c.do(ctx, operations...)
+			resp, err := c.do(ctx, andPosition(operations...)...)
 			if err != nil {
 				return err
 			}
+			tables, reads := make([]*tableRead, len(chunk)), make([]*tailRead, len(chunk))
 			for i, id := range chunk {
-				s, err := decodeSnapshot(id, valueOf(resp, 0), found(resp, 1+2*i), found(resp, 2+2*i), NoTail)
-				if !withColumns(&s.Root) {
-					s.Root.ShedColumns()
+				t := tableIn(resp, 1+2*i, wantAfter(id, NoTail))
+				if tables[i], reads[i] = t, t.tailRead; !withColumns(&t.root) {
+					t.root.ShedColumns()
 				}
-				s.Changed = anchorOf(resp, 1+2*i)
+			}
+			if err := c.complete(ctx, c.positionIn(resp), false, reads...); err != nil {
+				return err
+			}
+			for i, t := range tables {
+				s, err := t.snapshot(valueOf(resp, 0), NoTail)
 				all[first+i], failures[first+i] = s, err
 			}
 			return nil

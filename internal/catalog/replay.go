@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -172,24 +173,24 @@ func (c *Client) EndReplay(ctx context.Context, claim ReplayClaim) (bool, error)
 // For a damaged one it returns a Record with only its Version, which comes before all convoys.
 func (c *Client) HeadRecords(ctx context.Context, ids []table.ID) (map[table.ID]table.Record, error) {
 	heads := map[table.ID]table.Record{}
-	for some := range slices.Chunk(ids, maxOperations/2) {
-		var operations []*pb.RequestOp
-		for _, id := range some {
-			operations = append(operations, getRecords(id, NoTail, 0, 1), get(keptKey(id)))
+	for some := range slices.Chunk(ids, tailsInCall/2) {
+		kept, wants := make([]*pb.RequestOp, len(some)), make([]tail.Want, len(some))
+		for i, id := range some {
+			kept[i], wants[i] = get(keptKey(id)), wantAfter(id, NoTail)
 		}
-		resp, err := c.do(ctx, operations...)
+		reads, resp, err := c.readTails(ctx, wants, kept...)
 		if err != nil {
 			return nil, err
 		}
-		for i, id := range some {
-			stored := valueOf(resp, 2*i)
+		for i, read := range reads {
+			stored := read.head().Record
 			if stored == nil {
-				stored = valueOf(resp, 2*i+1)
+				stored = valueOf(resp, i)
 			}
-			if r, ok := decodeKept(stored); ok {
-				heads[id] = r
-			} else if len(found(resp, 2*i)) > 0 {
-				heads[id] = table.Record{Version: versionOf(found(resp, 2*i)[0])}
+			if r, ok := decodeKept(stored); ok && read.lost == nil {
+				heads[read.Table] = r
+			} else if len(read.records) > 0 || read.lost != nil {
+				heads[read.Table] = table.Record{Version: read.head().Version}
 			}
 		}
 	}

@@ -20,10 +20,11 @@ import (
 // is checked and taken off on their way back. The rest of this package never sees one.
 //
 // A group's head, the view's id and the like have none. Swaps only compare those, so damage to one refuses swaps, and misleads no reader.
+// Nor has a list of records, since each record in it has a checksum.
 
-// isMessage reports whether a key's value is a tagged message whose readers cope with one that is unreadable.
+// isMessage reports whether a key's value is a tagged message, or a fold mark, whose readers cope with one that is unreadable.
 func isMessage(key []byte) bool {
-	return bytes.HasPrefix(key, []byte(versionPrefix)) || bytes.HasPrefix(key, []byte(rootPrefix)) ||
+	return isRecordKey(key) || bytes.HasPrefix(key, []byte(rootPrefix)) || bytes.HasPrefix(key, []byte(foldMarkPrefix)) ||
 		bytes.HasPrefix(key, []byte(keptPrefix)) || string(key) == viewKey
 }
 

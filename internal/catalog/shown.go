@@ -1,12 +1,9 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/turntable-db/turntable/internal/table"
 )
 
 type showingKey struct{}
@@ -38,18 +35,12 @@ func (c *Client) show(ctx context.Context, resp *pb.TxnResponse, operations ...i
 	return c.showChange(ctx, revision)
 }
 
-// anchorOf returns table.Snapshot.Changed for a table whose root and newest records were read by the i-th operation and the next.
-func anchorOf(resp *pb.TxnResponse, i int) int64 {
-	head := lastChange(resp, i+1)
-	return max(lastChange(resp, i), min(cmp.Or(table.StoredAnchor(valueOf(resp, i+1)), head), head))
-}
-
-// showTable is show for such a table.
-func (c *Client) showTable(ctx context.Context, resp *pb.TxnResponse, i int) error {
+// showTable is show for a table.
+func (c *Client) showTable(ctx context.Context, t *tableRead) error {
 	if IsArchiving(ctx) {
-		return c.show(ctx, resp, i, i+1)
+		return c.showChange(ctx, max(t.rootChanged, t.head().Revision))
 	}
-	return c.showChange(ctx, anchorOf(resp, i))
+	return c.showChange(ctx, t.changed(t.rootChanged))
 }
 
 func (c *Client) showChange(ctx context.Context, revision int64) error {

@@ -12,6 +12,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -43,6 +44,37 @@ func decodeGroupHead(g table.Group, b []byte) (h table.GroupHead, err error) {
 // Swap sends a swap once, and returns the group's head afterwards. After an error its outcome
 // is unknown.
 func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.GroupHead, error) {
+	for {
+		if refusal, head, err := c.trySwap(ctx, s, c.listsSwaps.Load()); !errors.Is(err, errOtherFormat) {
+			return refusal, head, err
+		}
+	}
+}
+
+var (
+	errOtherFormat = errors.New("the cluster is at another format")
+	listsSwapsKey  = formatReachedKey(tail.Format)
+)
+
+// putRecords returns the operations that store a swap's records, as one list or else each by itself.
+func putRecords(s *table.Swap, asList bool) (operations []*pb.RequestOp, list []byte) {
+	if !asList {
+		for _, v := range s.Versions {
+			operations = append(operations, putRecord(v.Table, v.Record))
+		}
+		return operations, nil
+	}
+	list, directory := tail.EncodeSwap(s)
+	firstMark := when(is(foldMarkKey(s.Group), nil), putFoldMark(s.Group, s.Parent.Sequence, 0))
+	return []*pb.RequestOp{put(swapKey(s.Group, s.Head().Sequence)+string(directory), list), firstMark}, list
+}
+
+func (c *Client) trySwap(ctx context.Context, s *table.Swap, asList bool) (table.Refusal, table.GroupHead, error) {
+	records, list := putRecords(s, asList)
+	inFormat := is(listsSwapsKey, nil)
+	if asList {
+		inFormat = exists(listsSwapsKey)
+	}
 	headKey := groupKey(s.Group)
 	req := &pb.TxnRequest{
 		Compare: []*pb.Compare{
@@ -50,9 +82,12 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 			is(headKey, encodeGroupHead(s.Parent)),
 			compare(epochKey, pb.Compare_LESS, number(uint64(s.Oldest+table.OpenEpochs))),
 			storeStartsAtMost(s.StoreRestarts + 1),
+			inFormat,
 		},
-		Success: append(make([]*pb.RequestOp, 0, 1+len(s.Versions)), put(headKey, encodeGroupHead(s.Head()))),
-		Failure: []*pb.RequestOp{get(viewIDKey), get(headKey), get(epochKey), get(storeStartKey), get(laneKey(s.Group)), get(historyKey), getAll(groupPrefix)},
+		Success: append([]*pb.RequestOp{put(headKey, encodeGroupHead(s.Head()))}, records...),
+		Failure: []*pb.RequestOp{
+			get(viewIDKey), get(headKey), get(epochKey), get(storeStartKey), get(laneKey(s.Group)), get(historyKey), getAll(groupPrefix), get(listsSwapsKey),
+		},
 	}
 	req.Compare = append(req.Compare, inLane(s)...)
 	if s.Parent.Sequence > 0 {
@@ -60,7 +95,7 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 		req.Compare = append(req.Compare, compare(headKey, pb.Compare_LESS, encodeTicket(above)))
 	}
 	for _, v := range s.Versions {
-		if req.Success = append(req.Success, putRecord(v.Table, v.Record)); v.Root != nil {
+		if v.Root != nil {
 			req.Success = append(req.Success, putChangedRoot(v))
 			addNaming(req, v)
 		}
@@ -71,8 +106,14 @@ func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.
 		return table.NotRefused, s.Head(), err
 	}
 	if resp.Succeeded {
-		c.sawSwap(resp.Header.Revision)
+		if c.sawSwap(resp.Header.Revision); asList {
+			c.unfolded.keepOwn(tail.DecodeSwap(s.Group, s.Head().Sequence, resp.Header.Revision, list, nil), s.Ticket.Incarnation)
+		}
 		return table.NotRefused, s.Head(), nil
+	}
+	if reached := len(found(resp, 7)) > 0; reached != asList {
+		c.listsSwaps.Store(reached)
+		return table.NotRefused, s.Head(), errOtherFormat
 	}
 	lane, lastSwap := max(lastChange(resp, 4), lastChange(resp, 5)), lastChange(resp, 6)
 	c.sawSwap(lastSwap)
@@ -177,50 +218,55 @@ func (c *Client) TrialSwap(ctx context.Context) error {
 // A node that waits long for such a load is evicted. So its tables share one page of records, and longBytes of decoding.
 func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAfter, whole bool) (loaded table.GroupSnapshot, err error) {
 	// Each range starts one record early, which is the head if the table has not moved.
-	operations := []*pb.RequestOp{get(groupKey(g)), get(epochKey)}
+	operations := []*pb.RequestOp{get(groupKey(g)), get(epochKey), get(laneKey(g)), get(changeKey)}
+	first := len(operations)
 	for _, t := range tables {
-		operations = append(operations, getRoot(t.Table), getRecords(t.Table, NoTail, below(t.Version), int64(pageRecords/len(tables))))
+		operations = append(operations, getRoot(t.Table), getRecords(t.Table, NoTail, below(t.Version), pageKeys/len(tables)), get(keptKey(t.Table)))
 	}
-	firstKept := len(operations)
-	for _, t := range tables {
-		operations = append(operations, get(keptKey(t.Table)))
-	}
-	resp, err := c.do(ctx, append(operations, get(laneKey(g)), get(historyKey), get(raisedGroupsKey), get(changeKey))...)
+	resp, err := c.do(ctx, andPosition(operations...)...)
 	if err != nil {
 		return loaded, err
 	}
-	loaded.Lane = max(lastChange(resp, len(operations)), lastChange(resp, len(operations)+1))
-	c.sawSwap(lastChange(resp, 0))
-	if loaded.Groups = int(numberAtEnd(valueOf(resp, len(operations)+2))); loaded.Groups != 0 {
-		c.sawSwap(lastChange(resp, len(operations)+3)) // A table may have had its last swap in its former group.
+	p := c.positionIn(resp)
+	loaded.Lane = max(lastChange(resp, 2), p.historyBegan)
+	if c.sawSwap(lastChange(resp, 0)); p.raised != 0 {
+		loaded.Groups = p.groups
+		c.sawSwap(lastChange(resp, 3)) // A table may have had its last swap in its former group.
 	}
 	if loaded.Head, err = decodeGroupHead(g, valueOf(resp, 0)); err != nil {
 		return loaded, err
 	}
-	room := longBytes
+	reads, tails := make([]*tableRead, len(tables)), make([]*tailRead, len(tables))
 	for i, t := range tables {
-		tail := resp.Responses[3+2*i].GetResponseRange()
-		if !whole && isLong(tail, room) {
+		reads[i] = tableIn(resp, first+3*i, wantAfter(t.Table, t.Version))
+		if tails[i] = reads[i].tailRead; !whole {
+			continue
+		}
+		if err := c.addPages(ctx, tails[i], resp, first+3*i+1, found(resp, first+3*i)); errors.Is(err, errOvertaken) {
+			tails[i].lost = err
+		} else if err != nil {
+			return loaded, err // The fault is not the table's, and another node might do better.
+		}
+	}
+	if err := c.complete(ctx, p, true, tails...); err != nil {
+		return loaded, err
+	}
+	room := longBytes
+	for i, t := range reads {
+		isLong := resp.Responses[first+3*i+1].GetResponseRange().GetMore() || len(t.records) > pageKeys || tail.Size(t.records) > room
+		if !whole && isLong {
 			loaded.TooLong = append(loaded.TooLong, t.Table)
 			continue
 		}
-		room -= bytesOf(tail)
-		var s table.Snapshot
-		records, err := c.allPages(ctx, resp, 3+2*i, found(resp, 2+2*i), t.Table, below(t.Version))
-		if err != nil && !errors.Is(err, errOvertaken) {
-			return loaded, err // The fault is not the table's, and another node might do better.
-		}
-		if err == nil {
-			s, err = decodeSnapshot(t.Table, valueOf(resp, 1), found(resp, 2+2*i), records, t.Version)
-		}
+		room -= tail.Size(t.records)
+		s, err := t.snapshot(valueOf(resp, 1), tables[i].Version)
 		if errors.Is(err, table.ErrNotFound) {
-			s = table.Forgotten(t.Table, table.Epoch(numberAtEnd(valueOf(resp, 1))))
+			s = table.Forgotten(t.Table, s.Epoch)
 		} else if err != nil {
 			slog.Warn("could not load a table", "id", t.Table, "error", err)
 			continue
 		}
-		s.Changed = anchorOf(resp, 2+2*i)
-		if kept, ok := decodeKept(valueOf(resp, firstKept+i)); ok && kept.Version == s.Head.Version {
+		if kept, ok := decodeKept(valueOf(resp, first+3*i+2)); ok && kept.Version == s.Head.Version {
 			loaded.Kept = append(loaded.Kept, t.Table)
 		}
 		loaded.Tables = append(loaded.Tables, s)
@@ -231,11 +277,8 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 // longBytes of records take so long to decode that the node could seem to be stuck on the catalog.
 const longBytes = 4 << 20
 
-// isLong reports whether a tail has more records than were asked for, or more bytes than there is room for.
-func isLong(tail *pb.RangeResponse, room int) bool { return tail.GetMore() || bytesOf(tail) > room }
-
-func bytesOf(tail *pb.RangeResponse) (size int) {
-	for _, kv := range tail.GetKvs() {
+func bytesOf(r *pb.RangeResponse) (size int) {
+	for _, kv := range r.GetKvs() {
 		size += len(kv.Value)
 	}
 	return size

@@ -116,13 +116,9 @@ func putTable(id table.ID, root *table.Root) []*pb.RequestOp {
 	return append(putName(id, root.Name), putRoot(id, root))
 }
 
-func putRecord(id table.ID, r *table.Record) *pb.RequestOp {
-	return put(versionKey(id, r.Version), table.Marshal(r.CatalogProto()))
-}
-
 // Trim deletes the records up to through, which a landed checkpoint must have archived. The
-// checkpoint's own record is newer, so a table always keeps the record of its head.
+// checkpoint's own record is newer, so a table always keeps the record of its head. Those in unfolded swaps go with their fold.
 func (c *Client) Trim(ctx context.Context, id table.ID, through uint64) error {
-	_, err := c.do(ctx, remove(versionKey(id, through), versionKey(id, 0)))
+	_, err := c.do(ctx, removeThrough(id, through))
 	return err
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
+	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -135,7 +136,7 @@ func (t *Tails) dispatch() {
 			}
 		}
 		round, endRound := context.WithTimeout(context.Background(), longestRound)
-		for some := range slices.Chunk(together, maxOperations/2-1) {
+		for some := range slices.Chunk(together, tailsInCall/2) {
 			go func() {
 				defer endRound()
 				t.readTogether(some)
@@ -186,16 +187,15 @@ func chargedTo(name string) context.Context {
 
 // readTogether continues some kept tails in one call. A name leads to the same table for as long as that table's root is unchanged.
 func (t *Tails) readTogether(reads []*sharedRead) {
-	operations := []*pb.RequestOp{get(epochKey)}
-	for _, r := range reads {
-		root := getRoot(r.kept.ID)
-		root.GetRequestRange().KeysOnly = true
-		operations = append(operations, root, getRecords(r.kept.ID, NoTail, r.kept.Head.Version, sharedRecords))
+	roots, wants := []*pb.RequestOp{get(epochKey)}, make([]tail.Want, len(reads))
+	for i, r := range reads {
+		roots = append(roots, keysOnly(getRoot(r.kept.ID)))
+		wants[i] = tail.Want{Table: r.kept.ID, After: r.kept.Head.Version, Limit: sharedRecords}
 	}
 	const anyTable = "*"
-	resp, err := t.client.do(chargedTo(anyTable), operations...)
+	tails, resp, err := t.client.readTails(chargedTo(anyTable), wants, roots...)
 	for i, r := range reads {
-		if err != nil || r.kept.continueWith(resp, 1+2*i) {
+		if err != nil || r.kept.continueWith(tails[i], lastChange(resp, 1+i), table.Epoch(numberAtEnd(valueOf(resp, 0)))) {
 			t.end(r, err)
 		} else {
 			go t.readAlone(r)
@@ -203,18 +203,18 @@ func (t *Tails) readTogether(reads []*sharedRead) {
 	}
 }
 
-// continueWith takes the root's keys from the i-th operation, and records from the next. It reports whether those were enough.
-func (k *keptTail) continueWith(resp *pb.TxnResponse, i int) bool {
-	if rootChanged := lastChange(resp, i); rootChanged == 0 || rootChanged > k.Changed {
+// continueWith takes a table's newest records, and the revision of its root. It reports whether those were enough.
+func (k *keptTail) continueWith(read *tailRead, rootChanged int64, epoch table.Epoch) bool {
+	if rootChanged == 0 || rootChanged > k.Changed {
 		return false
 	}
-	news := decodeNews(resp, i+1, k.Head.Version)
+	news := read.news()
 	if news.Incomplete {
 		return false
 	}
 	s := k.Snapshot
-	if s.Tail, s.Epoch = news.Records, table.Epoch(numberAtEnd(valueOf(resp, 0))); len(s.Tail) > 0 {
-		s.Head, s.Changed = s.Tail[len(s.Tail)-1].Head(), anchorOf(resp, i)
+	if s.Tail, s.Epoch = news.Records, epoch; len(s.Tail) > 0 {
+		s.Head, s.Changed = s.Tail[len(s.Tail)-1].Head(), read.changed(rootChanged)
 	}
 	k.add(s)
 	return true

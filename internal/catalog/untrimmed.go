@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
+	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -21,19 +23,22 @@ const maxDamagedVersions = 4096
 // Untrimmed returns the records that the catalog still has of a table which is unreadable, newest first. They include its tail.
 // If it fails with DamagedVersions, it still returns all the others.
 func (c *Client) Untrimmed(ctx context.Context, id table.ID) (records []table.Record, _ error) {
-	resp, err := c.do(ctx, getRecords(id, NoTail, 0, pageRecords), getRoot(id))
+	resp, err := c.do(ctx, andPosition(getRecords(id, NoTail, 0, pageKeys), getRoot(id))...)
 	if err != nil {
 		return nil, err
 	}
-	what := fmt.Sprint("table ", id)
+	what, read := fmt.Sprint("table ", id), readOf(tail.Want{Table: id}, found(resp, 0))
 	root, rootErr := decodeRoot(id, found(resp, 1))
-	stored, err := c.allPages(ctx, resp, 0, found(resp, 1), id, 0)
-	if err != nil {
+	if err = c.addPages(ctx, read, resp, 0, found(resp, 1)); err == nil {
+		err = c.complete(ctx, c.positionIn(resp), false, read)
+	}
+	if err := cmp.Or(err, read.lost); err != nil {
 		return nil, err
 	}
+	stored := read.records
 	var newest, archived uint64
 	if n := len(stored); n > 0 {
-		newest, archived = versionOf(stored[0]), versionOf(stored[n-1])-1
+		newest, archived = stored[0].Version, stored[n-1].Version-1
 	}
 	if rootErr == nil {
 		archived = root.Through
@@ -41,8 +46,8 @@ func (c *Client) Untrimmed(ctx context.Context, id table.ID) (records []table.Re
 	var lacking DamagedVersions
 	for version := newest; version > archived && len(lacking) <= maxDamagedVersions; version-- {
 		var record table.Record
-		if len(stored) > 0 && versionOf(stored[0]) == version {
-			record, err = table.Unmarshal(stored[0].Value, table.RecordFromProto)
+		if len(stored) > 0 && stored[0].Version == version {
+			record, err = table.Unmarshal(stored[0].Record, table.RecordFromProto)
 			stored = stored[1:]
 		}
 		if err != nil || record.Version != version {

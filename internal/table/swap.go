@@ -36,6 +36,8 @@ type Version struct {
 	Table  ID
 	Record *Record
 	Root   *Root // the new root, if the version changes it
+	// AfterAppend, which is only a hint, says that the table's version before it is an append.
+	AfterAppend bool
 }
 
 // RecordsOf returns copies of some versions' records.

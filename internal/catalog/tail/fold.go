@@ -82,7 +82,7 @@ func (m *Move) Join(lists [][]Landing, archived uint64) {
 		size, own := Size(older), Size(m.Records)
 		adjacent := older[len(older)-1].Version+1 == m.Records[0].Version
 		fits := size+own <= maxListBytes && len(older)+len(m.Records) <= MaxListRecords
-		if !adjacent || !fits || size > max(shortBytes, own) {
+		if !adjacent || !fits || !AreSound(older) || size > max(shortBytes, own) {
 			break
 		}
 		m.Records, m.Joined = slices.Concat(older, m.Records), m.Joined+1

@@ -32,7 +32,10 @@ type Landing struct {
 // Damaged takes the place of a record that fails its checksum. It is no message, so only its own table fails.
 var Damaged = []byte{0}
 
-func (l *Landing) isDamaged() bool { return bytes.Equal(l.Record, Damaged) }
+// AreSound reports whether none of some records is Damaged.
+func AreSound(landings []Landing) bool {
+	return !slices.ContainsFunc(landings, func(l Landing) bool { return bytes.Equal(l.Record, Damaged) })
+}
 
 // A list is a directory, and then the records in its order, each followed by a checksum.
 //

@@ -1,8 +1,6 @@
 package tail
 
 import (
-	"slices"
-
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -41,7 +39,3 @@ func DecodeSwap(g table.Group, sequence uint64, revision int64, list, directory 
 	return &Swap{Group: g, Sequence: sequence, Revision: revision, Landings: landings, List: list}
 }
 
-// IsSound reports whether none of its records is damaged.
-func (s *Swap) IsSound() bool {
-	return !slices.ContainsFunc(s.Landings, func(l Landing) bool { return l.isDamaged() })
-}

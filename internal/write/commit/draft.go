@@ -212,9 +212,11 @@ func (d *draft) swap(ticket table.Ticket) *table.Swap {
 	}
 	for i, v := range d.versions {
 		parent, cursor, anchor := v.table.head, v.table.cursor.Or(table.Cursor{Lane: c.lane()}), v.table.anchor
+		afterAppend := v.table.kind == table.Append
 		if i > 0 && d.versions[i-1].table == v.table {
 			before := s.Versions[i-1].Record
 			parent, cursor, anchor = before.Head(), before.Cursor, before.Anchor // After an anchor, the swap's other versions are anchors too.
+			afterAppend = before.Kind == table.Append
 		}
 		base := table.Record{Time: c.wall, Ticket: ticket, Node: c.Name, Epoch: c.epoch, Future: c.view.Format.Future()}
 		switch {
@@ -236,7 +238,7 @@ func (d *draft) swap(ticket table.Ticket) *table.Swap {
 		for _, w := range v.entries {
 			s.Oldest = min(s.Oldest, w.Epoch)
 		}
-		s.Versions[i] = table.Version{Table: v.table.id, Record: r}
+		s.Versions[i] = table.Version{Table: v.table.id, Record: r, AfterAppend: afterAppend}
 		if r.Kind != table.Append && v.change.Removal == nil {
 			root, err := v.table.root.Apply(r.Change)
 			assert(err == nil, "an admitted change fits the root")
