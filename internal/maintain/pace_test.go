@@ -2,7 +2,6 @@ package maintain
 
 import (
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
@@ -19,20 +18,20 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
-	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/peercache"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-var paceFor = flag.Duration("pace-for", 30*time.Second, "how long BenchmarkPace runs")
+var paceFor = flag.Duration("pace-for", 30*time.Second, "how long BenchmarkPace and BenchmarkPeakDay run")
 
 // distant is one table whose catalog is 5 ms away, and whose store is 25 ms away at the
 // median and 125 ms at p99.
 type distant struct {
 	store.Memory
 	pack       []byte // what every pack holds
+	writes     []table.Write
 	puts, gets atomic.Int64
 
 	mu   sync.Mutex
@@ -102,7 +101,7 @@ func (*distant) Heads(context.Context, []table.ID) ([]table.Snapshot, error) { r
 func (*distant) Trim(context.Context, table.ID, uint64) error                { return nil }
 func (*distant) Epoch() table.Epoch                                          { return 1 }
 func (*distant) Standing() (*member.View, table.Incarnation, bool) {
-	return &member.View{Members: []member.Member{{Incarnation: 1}}}, 1, true
+	return &member.View{Format: table.NewestFormat(), Members: []member.Member{{Incarnation: 1}}}, 1, true
 }
 
 // BenchmarkPace shows how long one table's tail gets while its owner works on it,
@@ -116,20 +115,8 @@ func BenchmarkPace(b *testing.B) {
 }
 
 func pace(b *testing.B, rate, perPack int, cached bool) {
-	d := &distant{snap: table.Snapshot{ID: 1}}
-	var columns struct{ Columns *table.Schema }
-	columns.Columns = &d.snap.Root.Schema
-	plan, err := load.NewPlan(load.Shape{Rate: 4000, Tables: 1, Shard: 1, Shards: 1, Names: "key"}, 1, time.Second)
-	if err != nil || json.Unmarshal([]byte(load.Schema), &columns) != nil {
-		b.Fatal(err)
-	}
-	d.snap.Root.Schema = table.NewRoot("t", d.snap.Root.Schema).Schema
-	var writes []table.Write
-	for i := range plan.Writes {
-		f, _ := rows.FromNDJSON(d.snap.Root.Schema, plan.AppendBody(nil, int32(i)))
-		file := table.File{Offset: int64(len(d.pack)), Length: int64(len(f.Bytes)), Checksum: table.Checksum(f.Bytes)}
-		d.pack, writes = append(d.pack, f.Bytes...), append(writes, table.Write{Rows: f.Rows, File: file})
-	}
+	d := newDistant(b, load.Shape{Rate: 4000})
+	writes := d.writes
 	var m *Maintainer
 	cache := peercache.New(peercache.Config{Standing: d.Standing, OnWrites: func(id table.ID, n int, size int64) { m.Notice(id, n, size) }})
 	a, scanner := archive.New(d), scan.New(scan.Config{Store: d, Peers: cache})
@@ -158,11 +145,7 @@ func pace(b *testing.B, rate, perPack int, cached bool) {
 		_ = d.commit(r)
 	}
 	running.Wait()
-	var peaks []int
-	for some := range slices.Chunk(tails, len(tails)/30+1) {
-		peaks = append(peaks, slices.Max(some))
-	}
-	b.Log("the longest tail in each thirtieth of the run:", peaks)
+	b.Log("the longest tail in each thirtieth of the run:", peaks(tails))
 	slices.Sort(tails)
 	manifest, _ := a.Manifest(b.Context(), d.snap.Root)
 	for unit, v := range map[string]float64{
