@@ -180,7 +180,7 @@ func (m *Maintainer) archiveTail(ctx context.Context, snap *table.Snapshot, extr
 			})
 		}
 	}
-	addition := archive.NewAddition(snap.Tail[:taken])
+	addition := archive.NewAdditionAt(m.format(), snap.Tail[:taken])
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -188,6 +188,14 @@ func (m *Maintainer) archiveTail(ctx context.Context, snap *table.Snapshot, extr
 	rejects := next.Of(table.OfRejects)
 	rejects.Files = append(rejects.Files, files[table.OfRejects]...)
 	return nil
+}
+
+// format returns one that the cluster has reached.
+func (m *Maintainer) format() table.Format {
+	if view, _, _ := m.Node.Standing(); view != nil {
+		return view.Format
+	}
+	return table.OldestFormat
 }
 
 // compactRows makes one file, and checks that it has as many rows as its inputs:

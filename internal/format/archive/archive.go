@@ -54,7 +54,7 @@ const (
 	maxDamagedRuns  = 1 << 12
 )
 
-// summaryCacheBytes holds the filters of 85 million names for each GiB of the node.
+// summaryCacheBytes holds the filters of 59 million names for each GiB of the node.
 func summaryCacheBytes() int64 { return tuning.Memory() / 4 }
 
 // Archive reads and writes the archives of all tables in one store. It is safe for

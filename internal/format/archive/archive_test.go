@@ -42,13 +42,14 @@ type fixture struct {
 	*Archive
 	spy     *spy
 	m       *Manifest
+	format  table.Format
 	records []table.Record
 	landed  map[table.Name]table.Landing
 }
 
 func newFixture(t testing.TB) *fixture {
 	s := &spy{Store: &store.Memory{}}
-	return &fixture{TB: t, Archive: New(s), spy: s, m: &Manifest{}, landed: map[table.Name]table.Landing{}}
+	return &fixture{TB: t, Archive: New(s), spy: s, m: &Manifest{}, format: table.NewestFormat(), landed: map[table.Name]table.Landing{}}
 }
 
 func newKey() string { return table.NewObjectKey(1, "index", 1, "index") }
@@ -77,7 +78,7 @@ func (f *fixture) add(versions ...[]table.Name) {
 		}
 		f.records = append(f.records, r)
 	}
-	f.m.Extend(&table.Snapshot{ID: 1, Tail: f.records[start:]}, len(versions), nil, NewAddition(f.records[start:]))
+	f.m.Extend(&table.Snapshot{ID: 1, Tail: f.records[start:]}, len(versions), nil, NewAdditionAt(f.format, f.records[start:]))
 	must(f.Save(f.Context(), f.m, newKey))
 	f.m = f.m.Clone()
 }
@@ -127,6 +128,7 @@ func randomName(rng *rand.Rand) table.Name {
 // grow adds and compacts at random, with sequence numbers arriving in any order.
 func (f *fixture) grow(rng *rand.Rand, steps int) {
 	for range steps {
+		f.format = FormatThirdLine - table.Format(len(f.records)%2) // so that both kinds of filter meet
 		versions, seen := make([][]table.Name, 1+rng.IntN(6)), map[table.Name]bool{}
 		for i := range versions {
 			for range 1 + rng.IntN(8) {
@@ -227,11 +229,11 @@ func TestLargeRunsAndSegments(t *testing.T) {
 	names := must(f.Names(t.Context(), snap.Root))
 	expectGets("the first load", 1)
 	names.Prefetch(t.Context())
-	expectGets("the prefetch", 1+len(f.m.Segments[Keys]))
+	expectGets("the prefetch", 1+len(f.m.Segments[Keys])) // one for each filter, and the large run's index
 	if got, _, err := names.Lookup(t.Context(), key(5)); err != nil || got != f.landed[key(5)] {
 		t.Errorf("lookup: %v, %v", got, err)
 	}
-	expectGets("a run's first lookup", 2)
+	expectGets("a run's first lookup", 1)
 	if got, _, err := names.Lookup(t.Context(), key(6)); err != nil || got != f.landed[key(6)] {
 		t.Errorf("lookup: %v, %v", got, err)
 	}

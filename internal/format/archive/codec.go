@@ -36,7 +36,7 @@ func (m *Manifest) proto() *pb.Manifest {
 			*list = append(*list, &pb.Segment{
 				Object: g.Object, Offset: g.Offset, Size: g.Size, IndexSize: g.IndexSize, Index: g.Index,
 				First: g.First, Last: g.Last, Count: g.Count, Epoch: uint64(g.Epoch), Final: g.Final,
-				Filter: g.Filter, Spans: g.Spans, Chained: g.Chained, Ends: g.Ends.Proto(),
+				Filter: g.Filter, ThirdLine: g.ThirdLine, Spans: g.Spans, Chained: g.Chained, Ends: g.Ends.Proto(),
 			})
 		}
 	}
@@ -113,7 +113,7 @@ func manifestFromProto(p *pb.Manifest) (*Manifest, error) {
 			m.Segments[s] = append(m.Segments[s], Segment{
 				Object: g.Object, Offset: g.Offset, Size: g.Size, IndexSize: g.IndexSize, Index: g.Index,
 				First: g.First, Last: g.Last, Count: g.Count, Epoch: table.Epoch(g.Epoch), Final: g.Final,
-				Filter: g.Filter, Spans: g.Spans, Chained: g.Chained, Ends: endsOfSegment(g),
+				Filter: g.Filter, ThirdLine: g.ThirdLine, Spans: g.Spans, Chained: g.Chained, Ends: endsOfSegment(g),
 			})
 			if Series(s) != History && !m.Segments[s][len(m.Segments[s])-1].isRun() {
 				return nil, table.ErrMalformed

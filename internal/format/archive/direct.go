@@ -15,7 +15,7 @@ import (
 
 var wideCompressor = sync.OnceValue(func() *zstd.Encoder { return newCompressor(runtime.GOMAXPROCS(0)) })
 
-// NewSeriesAddition is NewAddition for one series. The records need only have the writes that belong in it.
+// NewSeriesAddition is NewAddition for one series, at the newest format. The records need only have the writes that belong in it.
 //
 // before is for a final run of Producers that follows another. It has the last earlier name of each producer, none of
 // which may have left a gap since sequence 1. The run then carries on their chain.
@@ -25,7 +25,7 @@ func NewSeriesAddition(s Series, records []table.Record, before []table.Name) (a
 	case s == History:
 		(&historyWriter{out: &a.bytes, compressor: wideCompressor()}).write(&p, records)
 	case len(before) == 0:
-		a.bytes = encodeSeries(s, &p, records)
+		a.bytes = encodeSeries(table.NewestFormat(), s, &p, records)
 	default:
 		entries, landed := namesOf(s, records)
 		chain := append(make([]span, 0, len(landed)+len(before)), landed...)
@@ -35,6 +35,7 @@ func NewSeriesAddition(s Series, records []table.Record, before []table.Name) (a
 		if chain = joinSpans(chain); len(chain) <= maxChainSpans {
 			landed, p.Chained = chain, true
 		}
+		p.ThirdLine = true
 		writeRun(&a.bytes, &p, entries, joinSpans(landed))
 	}
 	if a.bytes != nil {

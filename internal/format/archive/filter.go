@@ -33,32 +33,46 @@ func scale(x uint64, n int) int {
 	return int(i)
 }
 
-// A run's Bloom filter is partitioned by hash into blocks that are fetched one by one. Within its
-// block, a name sets one bit in each word of two cache lines. The first line rules out over 99%
-// of other names, so asking a run costs one cache miss. Both are wrong about 20 times in a million.
+// FormatThirdLine lets a run's filter take three cache lines for a name. See journal/r7-dedup-without-lookups.md.
+const FormatThirdLine = table.FormatContracts
+
+// A run's Bloom filter is partitioned by hash into blocks that are fetched one by one. Within its block, a name
+// sets one bit in each word of three cache lines. The first line rules out over 99% of other names, so asking a run costs one
+// cache miss. All three are wrong about once in ten million. Older runs have two lines, which are wrong 18 times in a million.
 const (
-	bloomBitsPerName = 24
+	bloomBitsPerLine = 12 // for each name
 	lineBytes        = 64
 	// summaryBlockBytes is the most that a block of a filter, or of spans, holds.
 	summaryBlockBytes = 64 << 10
 )
 
-// bloomShape returns how many blocks the filter of so many names has, and the size of each.
-func bloomShape(names int64) (blocks, size int64) {
-	lines := 1 + names*bloomBitsPerName/8/lineBytes
+// lines returns in how many lines of p's filter a name sets bits.
+func (p *Segment) lines() int {
+	if p.ThirdLine {
+		return 3
+	}
+	return 2
+}
+
+// bloomShape returns how many blocks p's filter has, and the size of each.
+func (p *Segment) bloomShape() (blocks, size int64) {
+	lines := 1 + p.Count*int64(p.lines())*bloomBitsPerLine/8/lineBytes
 	blocks = ceilDiv(lines*lineBytes, summaryBlockBytes)
 	return blocks, ceilDiv(lines, blocks) * lineBytes
 }
 
 func ceilDiv(a, b int64) int64 { return (a + b - 1) / b }
 
-// probe is one of a name's two lines, in a block of any size.
+// probe is one of a name's lines, in a block of any size.
 type probe struct {
 	line uint64
 	bits [lineBytes / 8]uint64
 }
 
-type probes [2]probe
+type probes [3]probe
+
+// in returns those that count in a run's filter.
+func (p *probes) in(run *Segment) []probe { return p[:run.lines()] }
 
 func probesOf(h hash) (p probes) {
 	scramble := func(i int) uint64 {
@@ -84,7 +98,7 @@ func (b bloom) line(p *probe) *[lineBytes]byte {
 	return (*[lineBytes]byte)(b[lineBytes*scale(p.line, len(b)/lineBytes):])
 }
 
-func (b bloom) add(p *probes) {
+func (b bloom) add(p []probe) {
 	for i := range p {
 		line := b.line(&p[i])
 		for w, bit := range p[i].bits {
@@ -93,7 +107,14 @@ func (b bloom) add(p *probes) {
 	}
 }
 
-func (b bloom) mayHold(p *probes) bool { return b.has(&p[0]) && b.has(&p[1]) }
+func (b bloom) mayHold(p []probe) bool {
+	for i := range p {
+		if !b.has(&p[i]) {
+			return false
+		}
+	}
+	return true
+}
 
 // has is one expression, because a branch for each word would be mispredicted half the time.
 func (b bloom) has(p *probe) bool {
@@ -102,15 +123,15 @@ func (b bloom) has(p *probe) bool {
 		p.bits[4]&^le.Uint64(line[32:])|p.bits[5]&^le.Uint64(line[40:])|p.bits[6]&^le.Uint64(line[48:])|p.bits[7]&^le.Uint64(line[56:]) == 0
 }
 
-// writeBloom appends the filter of entries, which are sorted, to out.
-func writeBloom(out *[]byte, entries []entry) {
-	blocks, size := bloomShape(int64(len(entries)))
+// writeBloom appends the filter of a run's entries, which are sorted, to out.
+func writeBloom(out *[]byte, run *Segment, entries []entry) {
+	blocks, size := run.bloomShape()
 	for block := range int(blocks) {
 		start := len(*out)
 		*out = append(*out, make([]byte, size)...)
 		for ; len(entries) > 0 && scale(entries[0].hash.hi, int(blocks)) == block; entries = entries[1:] {
 			p := probesOf(entries[0].hash)
-			bloom((*out)[start:]).add(&p)
+			bloom((*out)[start:]).add(p.in(run))
 		}
 		seal(out, start)
 	}

@@ -140,7 +140,7 @@ func (f *forgetting) rewriteRuns(ctx context.Context, s Series) error {
 			landed = renameInSpans(landed, inChain)
 		}
 		var out []byte
-		next := Segment{First: p.First, Last: p.Last, Epoch: p.Epoch, Final: p.Final, Chained: p.Chained}
+		next := Segment{First: p.First, Last: p.Last, Epoch: p.Epoch, Final: p.Final, Chained: p.Chained, ThirdLine: p.ThirdLine}
 		writeRun(&out, &next, entries, landed)
 		if err := f.upload(ctx, &next, s, out, func() string { return f.newKey(s) }); err != nil {
 			return err

@@ -10,12 +10,9 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-const (
-	// maxParallelBlocks is above the number of runs that ten million names have, so that a
-	// lookup fetches its block of each in one round trip.
-	maxParallelBlocks   = 64
-	maxParallelPrefetch = 8
-)
+// maxParallelBlocks is above the number of runs that a busy table has, so that a
+// lookup fetches its block of each in one round trip.
+const maxParallelBlocks = 64
 
 // Names is the archived part of a dedup index. It knows the names of the writes in the
 // versions up to one root's Through. It is safe for concurrent use.
@@ -51,7 +48,7 @@ func (a *Archive) Names(ctx context.Context, root table.Root) (*Names, error) {
 			for ; length < len(rest) && rest[length].Chained; length++ {
 				bloomBytes += rest[length].bloomBytes()
 			}
-			// Spans cost 32 bytes for a producer or a gap, and filters 3 for a write. Whichever
+			// Spans cost 32 bytes for a producer or a gap, and filters 4.5 for a write. Whichever
 			// is smaller is used.
 			chain, last := rest[:length], &rest[length-1]
 			if rest = rest[length:]; last.Spans > 0 && last.spanBytes() < bloomBytes && (length > 1 || last.Filter == nil) {
@@ -99,10 +96,10 @@ func (q *query) asSpan() span {
 func (p *part) rulesOut(q *query) bool {
 	if p.chain == nil {
 		if p.Filter != nil {
-			return !bloom(p.Filter).mayHold(&q.probes)
+			return !bloom(p.Filter).mayHold(q.probes.in(&p.Segment))
 		}
 		block := p.bloom[scale(q.hash.hi, len(p.bloom))].get()
-		return block != nil && !bloom(*block).mayHold(&q.probes)
+		return block != nil && !bloom(*block).mayHold(q.probes.in(&p.Segment))
 	}
 	i := 0
 	if len(p.spans) > 1 {
@@ -141,10 +138,10 @@ func (r *run) spansAround(ctx context.Context, s span) (spans, error) {
 // filterHolds reports whether r's Bloom filter may hold a name, and loads what it needs for that.
 func (r *run) filterHolds(ctx context.Context, q *query) (bool, error) {
 	if r.Filter != nil {
-		return bloom(r.Filter).mayHold(&q.probes), nil
+		return bloom(r.Filter).mayHold(q.probes.in(&r.Segment)), nil
 	}
 	block, err := r.loadBloom(ctx, scale(q.hash.hi, len(r.bloom)))
-	return err == nil && block.mayHold(&q.probes), err
+	return err == nil && block.mayHold(q.probes.in(&r.Segment)), err
 }
 
 // MayHold is false only if no archived write has this name. It does no I/O, so it is also true
@@ -264,36 +261,4 @@ func (p *part) lookupNewest(ctx context.Context, q *query) (landing table.Landin
 		}
 	}
 	return landing, ok, err
-}
-
-// Prefetch loads the summaries, newest first, so that new names need no request. It takes at
-// most three quarters of the cache, and leaves what it cannot load to the lookups.
-func (n *Names) Prefetch(ctx context.Context) {
-	var group contain.Group
-	group.SetLimit(maxParallelPrefetch)
-	budget := n.archive.summaries.limit / 4 * 3
-	for _, parts := range n.parts {
-		for _, p := range slices.Backward(parts) {
-			slots, size := p.bloom, p.bloomBytes()
-			if p.chain != nil {
-				slots, size = p.spans, p.spanBytes()
-			}
-			if budget -= size; budget < 0 || p.chain == nil && p.Filter != nil || p.spilled.Load() || n.archive.Damaged(&p.Segment) {
-				continue
-			}
-			if p.chain != nil && len(slots) > 1 && p.index.get() == nil {
-				group.Go(func() error { _, err := p.loadIndex(ctx); return err })
-			}
-			for i := 0; i < len(slots) && ctx.Err() == nil; i++ {
-				switch {
-				case slots[i].get() != nil:
-				case p.chain != nil:
-					group.Go(func() error { _, err := p.loadSpans(ctx, i); return err })
-				default:
-					group.Go(func() error { _, err := p.loadBloom(ctx, i); return err })
-				}
-			}
-		}
-	}
-	_ = group.Wait() // A lookup that needs the block tries again, and reports the failure.
 }

@@ -61,7 +61,7 @@ func (a *Archive) rebuild(ctx context.Context, m *Manifest, s Series, i int) (Se
 		return Segment{}, nil, fmt.Errorf("rebuilding the dedup index of versions %d to %d from the history: %w", old.First, old.Last, err)
 	}
 	var out []byte
-	p := Segment{First: old.First, Last: old.Last, Epoch: old.Epoch, Final: old.Final, Chained: old.Chained}
+	p := Segment{First: old.First, Last: old.Last, Epoch: old.Epoch, Final: old.Final, Chained: old.Chained, ThirdLine: old.ThirdLine}
 	writeRun(&out, &p, entries, joinSpans(landed))
 	return p, out, nil
 }

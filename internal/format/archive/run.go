@@ -78,7 +78,7 @@ func decodeBucket(into []entry, block []byte) ([]entry, error) {
 
 // bloomBytes and spanBytes are the stored sizes of a run's summaries.
 func (p *Segment) bloomBytes() int64 {
-	blocks, size := bloomShape(p.Count)
+	blocks, size := p.bloomShape()
 	return blocks * (size + checksumSize)
 }
 
@@ -133,16 +133,7 @@ func (r *run) allSpans(ctx context.Context, into []span) ([]span, error) {
 	if r.Spans == 0 {
 		return into, nil
 	}
-	lengths := make([]int64, len(r.spans))
-	for i := range lengths {
-		_, lengths[i] = r.spanBlock(i)
-	}
-	checksums, err := r.spanChecksums(ctx)
-	if err != nil {
-		return nil, err
-	}
-	offset, _ := r.spanBlock(0)
-	blocks, err := r.archive.readListed(ctx, &r.Segment, checksums, 0, offset, lengths...)
+	blocks, err := r.readSpans(ctx, 0, len(r.spans))
 	into = slices.Grow(into, len(blocks)*int(min(r.Spans, spansPerBlock)))
 	for _, block := range blocks {
 		for i := range spans(block).len() {
@@ -177,7 +168,7 @@ func writeRun(out *[]byte, p *Segment, entries []entry, joined []span) {
 		lengths[i] = int64(len(*out) - start)
 	}
 	filter := len(*out)
-	writeBloom(out, entries)
+	writeBloom(out, p, entries)
 	start := len(*out)
 	index := &pb.SegmentIndex{Lengths: lengths, Fences: writeSpans(out, joined)}
 	for block := range slices.Chunk((*out)[start:], summaryBlockBytes+checksumSize) {
@@ -188,7 +179,7 @@ func writeRun(out *[]byte, p *Segment, entries []entry, joined []span) {
 		p.Filter = slices.Clone((*out)[filter : start-checksumSize])
 		return
 	}
-	_, size := bloomShape(p.Count)
+	_, size := p.bloomShape()
 	signature := p.signature()
 	for block := range slices.Chunk((*out)[filter:start], int(size)+checksumSize) {
 		bloom(block[:size]).add(signature)
@@ -198,12 +189,12 @@ func writeRun(out *[]byte, p *Segment, entries []entry, joined []span) {
 
 // signature returns the probes of a name that is in every block of p's filter, and that no write has. By it a block shows
 // whose it is, without a request for the index. It is nil if the manifest has the filter, or an earlier release wrote it.
-func (p *Segment) signature() *probes {
+func (p *Segment) signature() []probe {
 	checksum, known := p.indexChecksum()
 	if !known || p.Filter != nil {
 		return nil
 	}
-	return new(probesOf(hashOf(table.Name{Sequence: uint64(checksum)})))
+	return new(probesOf(hashOf(table.Name{Sequence: uint64(checksum)}))).in(p)
 }
 
 // compactRuns appends the union of inputs to out. If it is given the final run before them, it
@@ -212,6 +203,7 @@ func (a *Archive) compactRuns(ctx context.Context, out *[]byte, id table.ID, p *
 	var count int64
 	for i := range inputs {
 		count += min(inputs[i].Count, inputs[i].Size)
+		p.ThirdLine = p.ThirdLine || inputs[i].ThirdLine // which shows that the cluster's format allows it
 	}
 	entries := make([]entry, 0, count)
 	var landed []span

@@ -38,6 +38,8 @@ type Segment struct {
 	// Filter is a copy of a run's Bloom filter if that is small. It saves a new holder of a
 	// quiet table every request but the one for the manifest.
 	Filter []byte
+	// ThirdLine says that the filter has the shape of FormatThirdLine.
+	ThirdLine bool
 
 	First, Last uint64      // the versions that it covers
 	Count       int64       // of records, or of names

@@ -113,6 +113,6 @@ func (p *part) sift(ctx context.Context, s Series, queries []query) (held []int,
 	}
 	return slices.DeleteFunc(held, func(i int) bool {
 		at := blockOf(i)
-		return at >= from && at < to && !bloom(blocks[at-from]).mayHold(&queries[i].probes)
+		return at >= from && at < to && !bloom(blocks[at-from]).mayHold(queries[i].probes.in(&p.Segment))
 	}), nil
 }

@@ -8,7 +8,7 @@ import (
 
 const siftedRuns, siftedRunSize = 20, 30_000
 
-// overflowed returns names whose filters take 1.8 MB, in a cache of so many bytes, and keys of which some have landed.
+// overflowed returns names whose filters take 2.7 MB, in a cache of so many bytes, and keys of which some have landed.
 func overflowed(t *testing.T, limit int64) (f *fixture, names *Names, asked []table.Name) {
 	f = newFixture(t)
 	for i := range siftedRuns {
@@ -31,7 +31,7 @@ func TestAPassReadsOnlyWhatTheCacheLacksAndMissesNoName(t *testing.T) {
 	}
 	f.spy.bytes.Store(0)
 	narrowed := names.Sift(t.Context(), asked)
-	if read := f.spy.bytes.Load(); !names.Overflows() || read > 3*siftedRuns*siftedRunSize-limit/2 || f.summaries.bytes > limit {
+	if read := f.spy.bytes.Load(); !names.Overflows() || read > siftedRuns*siftedRunSize*9/2-limit/2 || f.summaries.bytes > limit {
 		t.Errorf("a pass read %d KiB, beside %d in the cache", read>>10, f.summaries.bytes>>10)
 	}
 	needless := 0

@@ -112,14 +112,21 @@ func (r *run) readBloom(ctx context.Context, from, to int) ([][]byte, error) {
 }
 
 func (r *run) loadSpans(ctx context.Context, i int) (spans, error) {
+	return r.loadBlock(ctx, &r.spans[i], false, func(ctx context.Context) ([][]byte, error) { return r.readSpans(ctx, i, i+1) })
+}
+
+// readSpans fetches the blocks from … to-1 of r's spans.
+func (r *run) readSpans(ctx context.Context, from, to int) ([][]byte, error) {
 	checksums, err := r.spanChecksums(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return r.loadBlock(ctx, &r.spans[i], false, func(ctx context.Context) ([][]byte, error) {
-		offset, length := r.spanBlock(i)
-		return r.read(ctx, checksums, i, offset, length)
-	})
+	lengths := make([]int64, to-from)
+	for i := range lengths {
+		_, lengths[i] = r.spanBlock(from + i)
+	}
+	offset, _ := r.spanBlock(from)
+	return r.read(ctx, checksums, from, offset, lengths...)
 }
 
 // spanChecksums returns none unless the manifest has the index or its checksum. Otherwise it would be of whatever is under that key.
@@ -181,7 +188,7 @@ func (a *Archive) run(id table.ID, p *Segment) *run {
 	if len(c.runs) >= 2*c.swept+1024 {
 		c.count()
 	}
-	blocks, _ := bloomShape(p.Count)
+	blocks, _ := p.bloomShape()
 	r := &run{Segment: *p, archive: a, table: id, bloom: make([]slot[[]byte], blocks), spans: make([]slot[[]byte], ceilDiv(p.Spans, spansPerBlock))}
 	c.runs[at] = weak.Make(r)
 	return r

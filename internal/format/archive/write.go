@@ -15,8 +15,11 @@ type Addition struct {
 	bytes    []byte
 }
 
-// NewAddition encodes records, which must be consecutive versions.
-func NewAddition(records []table.Record) Addition {
+// NewAddition encodes records, which must be consecutive versions, in a form that every format allows.
+func NewAddition(records []table.Record) Addition { return NewAdditionAt(table.OldestFormat, records) }
+
+// NewAdditionAt is NewAddition for a cluster whose format is known.
+func NewAdditionAt(f table.Format, records []table.Record) Addition {
 	whole := segmentOf(records)
 	// A table has one checkpoint at a time, so this bounds its rate of writes.
 	var (
@@ -27,7 +30,7 @@ func NewAddition(records []table.Record) Addition {
 	for _, s := range AllSeries {
 		segments[s] = whole
 		encoding.Go(func() error {
-			encoded[s] = encodeSeries(s, &segments[s], records)
+			encoded[s] = encodeSeries(f, s, &segments[s], records)
 			return nil
 		})
 	}
@@ -57,12 +60,13 @@ func segmentOf(records []table.Record) Segment {
 }
 
 // encodeSeries completes p with what some records add to a series, and returns its bytes. They are nil if that is nothing.
-func encodeSeries(s Series, p *Segment, records []table.Record) (out []byte) {
+func encodeSeries(f table.Format, s Series, p *Segment, records []table.Record) (out []byte) {
 	if s == History {
 		writeHistory(&out, p, records)
 		return out
 	}
 	if entries, landed := namesOf(s, records); len(entries) > 0 {
+		p.ThirdLine = f.Allows(FormatThirdLine)
 		writeRun(&out, p, entries, joinSpans(landed))
 	}
 	return out

@@ -493,6 +493,7 @@ type Segment struct {
 	Spans         int64                  `protobuf:"varint,12,opt,name=spans,proto3" json:"spans,omitempty"`
 	Chained       bool                   `protobuf:"varint,13,opt,name=chained,proto3" json:"chained,omitempty"`
 	Ends          *Ends                  `protobuf:"bytes,14,opt,name=ends,proto3" json:"ends,omitempty"`
+	ThirdLine     bool                   `protobuf:"varint,15,opt,name=third_line,json=thirdLine,proto3" json:"third_line,omitempty"` // runs, from format 7: a name sets bits in three lines of the filter, and not in two
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +624,13 @@ func (x *Segment) GetEnds() *Ends {
 		return x.Ends
 	}
 	return nil
+}
+
+func (x *Segment) GetThirdLine() bool {
+	if x != nil {
+		return x.ThirdLine
+	}
+	return false
 }
 
 type SegmentIndex struct {
@@ -1355,7 +1363,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x05files\x18\x02 \x01(\x05R\x05files\x12\x18\n" +
 	"\astripes\x18\x03 \x01(\x05R\astripes\x12\x1f\n" +
 	"\vstripe_size\x18\x04 \x01(\x03R\n" +
-	"stripeSize\"\xdb\x02\n" +
+	"stripeSize\"\xfa\x02\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
@@ -1372,7 +1380,9 @@ const file_archive_proto_rawDesc = "" +
 	"\x06filter\x18\v \x01(\fR\x06filter\x12\x14\n" +
 	"\x05spans\x18\f \x01(\x03R\x05spans\x12\x18\n" +
 	"\achained\x18\r \x01(\bR\achained\x12#\n" +
-	"\x04ends\x18\x0e \x01(\v2\x0f.turntable.EndsR\x04ends\"\xa9\x01\n" +
+	"\x04ends\x18\x0e \x01(\v2\x0f.turntable.EndsR\x04ends\x12\x1d\n" +
+	"\n" +
+	"third_line\x18\x0f \x01(\bR\tthirdLine\"\xa9\x01\n" +
 	"\fSegmentIndex\x12\x18\n" +
 	"\alengths\x18\x01 \x03(\x03R\alengths\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x03R\x06counts\x12\x16\n" +
