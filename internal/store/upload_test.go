@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"path"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/local/objects"
 	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
 )
 
@@ -47,4 +50,49 @@ func TestAnUploadNeverSendsAnothersBytes(t *testing.T) {
 		})
 	}
 	uploads.Wait()
+}
+
+func TestPartsGoSideBySideWithinTheNodesBudget(t *testing.T) {
+	const uploads, spare = 3, 3
+	bundled, err := objects.Open(objects.Config{Dir: t.TempDir(), Keys: objectstest.Keys})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var open atomic.Int64
+	full := make(chan struct{})
+	filled := sync.OnceFunc(func() { close(full) })
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if number := r.URL.Query().Get("partNumber"); number != "" {
+			if n := open.Add(1); n > uploads+spare {
+				t.Errorf("%d parts at once", n)
+			} else if n == uploads+spare {
+				filled()
+			}
+			<-full
+			time.Sleep(rand.N(30 * time.Millisecond)) // so that they end in any order
+			open.Add(-1)
+			if path.Base(r.URL.Path) == "0" && number == "3" {
+				w.WriteHeader(http.StatusBadRequest)
+				return
+			}
+		}
+		bundled.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	s, body := objectstest.Client(t, server.URL, objectstest.Keys), make([]byte, 26<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(body)
+	var all sync.WaitGroup
+	for n := range uploads {
+		all.Go(func() {
+			key := strconv.Itoa(n)
+			failed := s.Upload(t.Context(), key, bytes.NewReader(body[n:]))
+			got, err := s.Get(t.Context(), key, 0, -1)
+			if n == 0 && (failed == nil || err == nil) {
+				t.Errorf("an upload with a refused part: %v; reading it: %v", failed, err)
+			} else if n > 0 && !bytes.Equal(got, body[n:]) {
+				t.Errorf("upload %d has other bytes: %v, %v", n, failed, err)
+			}
+		})
+	}
+	all.Wait()
 }
