@@ -20,8 +20,8 @@ type Limits struct {
 	TailWrites      int
 	TailBytes       int64
 	slowdown        float64 // see quiet.go
-	// A checkpoint takes at most Parts parts of the tail. Each becomes one file, and
-	// ends with the version that brings it to PartWrites writes or PartBytes bytes.
+	// A checkpoint takes at most Parts parts of the tail. Each becomes one file, and ends with the version that brings it
+	// to PartBytes bytes, or to PartWrites writes. Small writes make longer parts: see partWrites.
 	Parts, PartWrites int
 	PartBytes         int64
 	// If the tail is too long for that, parts have up to LongPartWrites. A checkpoint reads
@@ -101,17 +101,28 @@ func (l *Limits) atOnce(parts []part) int {
 	return l.Parts
 }
 
+// partWrites returns how many writes a part should have, of a tail with so many and this weight. A part that is nearly
+// full has whole row groups, so its rows are never encoded again, and its file is large enough to wait for a final compaction.
+func (l *Limits) partWrites(writes int, weight int64) int {
+	filling := int64(writes) * (l.PartBytes * 3 / 4) / max(weight, 1)
+	return max(l.PartWrites, int(min(filling, int64(l.LongPartWrites))))
+}
+
 // parts cuts up as much of tail as one checkpoint takes, and tells how many records that is.
 func (l *Limits) parts(tail []table.Record, columns int) (parts []part, taken int) {
-	left := 0
+	left, weight := 0, int64(0)
 	for i := range tail {
 		left += len(tail[i].Writes)
+		for j := range tail[i].Writes {
+			weight += tail[i].Writes[j].Weight(columns)
+		}
 	}
+	wanted := l.partWrites(left, weight)
 	for slow := 0; taken < len(tail) && len(parts) < l.Parts && slow < maxSlowParts; {
 		var c part
 		start := taken
 		// Parts of equal length leave no small file, whose rows a compaction would have to encode again.
-		most := l.PartWrites
+		most := wanted
 		if left > most {
 			count := min((left+most-1)/most, l.Parts-len(parts))
 			most = min((left+count-1)/count, max(l.LongPartWrites, most))
@@ -152,7 +163,10 @@ func (l *Limits) windows(sizes []int64, from int, target int64, mayFinish bool) 
 		var total, largest int64
 		for to := from + 1; to <= min(len(sizes), from+l.MaxInputs) && total < target; to++ {
 			total, largest = total+sizes[to-1], max(largest, sizes[to-1])
-			if to-from >= l.MinInputs && total >= l.Growth*largest || to-from == l.MaxInputs {
+			// Of neighbours this large, MaxInputs are about enough for a final one. So they are written only once more.
+			canWait := total/int64(to-from) >= target*3/4/int64(l.MaxInputs)
+			grows := to-from >= l.MinInputs && total >= l.Growth*largest
+			if grows && !canWait || to-from == l.MaxInputs {
 				best = to
 			}
 		}

@@ -38,11 +38,13 @@ func TestTiersKeepFilesFewAndRewritesRare(t *testing.T) {
 	for name, size := range map[string]func() int64{
 		"a hot table":    func() int64 { return 180<<10 + rng.Int64N(40<<10) },
 		"a bulk load":    func() int64 { return 4 << 20 },
+		"the peak day":   func() int64 { return 2<<20 + rng.Int64N(2<<20) },
+		"large and tiny": func() int64 { return []int64{1000, 1000, 6 << 20}[rng.IntN(3)] },
 		"wildly varying": func() int64 { return 1 << (10 + rng.IntN(14)) },
 	} {
 		rewrites, most, m := tiers(DefaultLimits, size)
 		t.Logf("%s: %.1f rewrites, at most %d unfinished files", name, rewrites, most)
-		if rewrites > 3.5 || most > 50 {
+		if rewrites > 3.5 || most > 50 || name == "the peak day" && rewrites > 1 {
 			t.Errorf("%s: too many", name)
 		}
 		finals := DefaultLimits.finalFiles(m.Files)
@@ -114,7 +116,7 @@ func TestNoFileGetsAHugeFooter(t *testing.T) {
 func TestACheckpointLeavesNoSmallLastPart(t *testing.T) {
 	tail := make([]table.Record, 2*DefaultLimits.PartWrites+10)
 	for i := range tail {
-		tail[i].Writes = []table.Write{{Rows: 1, File: table.File{Length: 100}}}
+		tail[i].Writes = []table.Write{{Rows: 1, File: table.File{Length: 1600}}}
 	}
 	parts, taken := DefaultLimits.parts(tail, 1)
 	if last := len(parts[len(parts)-1].records); taken != len(tail) || len(parts) != 3 || last != len(tail)/3 {
@@ -159,5 +161,15 @@ func TestOneCheckpointTakesTheLongestTailOfSmallWrites(t *testing.T) {
 	tail := slices.Repeat([]table.Record{{Writes: make([]table.Write, 500)}}, 2000)
 	if parts, taken := DefaultLimits.parts(tail, 1); taken != len(tail) || len(parts) > DefaultLimits.Parts {
 		t.Errorf("it takes %d versions, in %d parts", taken, len(parts))
+	}
+}
+
+func TestSmallWritesFillAPart(t *testing.T) {
+	tail := slices.Repeat([]table.Record{{Writes: slices.Repeat([]table.Write{{Rows: 5, File: table.File{Length: 250}}}, 100)}}, 700)
+	parts, _ := DefaultLimits.parts(tail, 1)
+	for _, c := range parts {
+		if c.bytes < DefaultLimits.PartBytes/2 || c.bytes > DefaultLimits.PartBytes {
+			t.Errorf("one of %d parts has %d KiB", len(parts), c.bytes>>10)
+		}
 	}
 }
