@@ -18,7 +18,7 @@ import (
 const (
 	dataFolder     = table.DataFolder
 	indexFolder    = "index"   // compacted runs, which can all be rebuilt from the history
-	historyFolder  = "history" // compacted segments of the history
+	historyFolder  = "history" // compacted segments of the history, and the pieces of long checkpoints
 	removedFolder  = table.RemovedFolder
 	manifestFolder = "manifests" // each with the segments of its own checkpoint
 )
@@ -157,12 +157,38 @@ func (m *Maintainer) checkpoint(ctx context.Context, id table.ID, results []*com
 	return done, nil
 }
 
-// archiveTail uploads the files of the first taken records, side by side, and adds them to
-// next with the records' history and names.
+// archiveTail uploads the files of the first taken records, and encodes their history and names, all side by side. It adds them to next.
 func (m *Maintainer) archiveTail(ctx context.Context, snap *table.Snapshot, extraLead table.Epoch, parts []part, taken int, next *archive.Manifest) error {
 	group, ctx := contain.WithContext(ctx)
-	group.SetLimit(m.Limits.atOnce(parts))
 	var files [len(table.Contents)][]table.DataFile
+	group.Go(func() error { return m.uploadParts(ctx, snap, extraLead, parts, &files) })
+	pieces := m.Limits.pieces(snap.Tail[:taken])
+	additions := make([]archive.Addition, len(pieces))
+	for i, records := range pieces {
+		group.Go(func() (err error) {
+			additions[i], err = m.makeAddition(ctx, snap, extraLead, records, len(pieces) > 1)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	rest := *snap
+	for i, records := range pieces {
+		next.Extend(&rest, len(records), nil, additions[i])
+		rest.Tail = rest.Tail[len(records):]
+	}
+	for _, content := range table.Contents {
+		of := next.Of(content)
+		of.Files = append(of.Files, files[content]...)
+	}
+	return nil
+}
+
+// uploadParts fills files.
+func (m *Maintainer) uploadParts(ctx context.Context, snap *table.Snapshot, extraLead table.Epoch, parts []part, files *[len(table.Contents)][]table.DataFile) error {
+	group, ctx := contain.WithContext(ctx)
+	group.SetLimit(m.Limits.atOnce(parts))
 	for _, content := range table.Contents {
 		parts := slices.DeleteFunc(slices.Clone(parts), func(c part) bool { return c.counts[content] == 0 })
 		files[content] = make([]table.DataFile, len(parts))
@@ -180,14 +206,21 @@ func (m *Maintainer) archiveTail(ctx context.Context, snap *table.Snapshot, extr
 			})
 		}
 	}
-	addition := archive.NewAdditionAt(m.format(), snap.Tail[:taken])
-	if err := group.Wait(); err != nil {
-		return err
+	return group.Wait()
+}
+
+// makeAddition encodes the history and the names of some records, and uploads them if they are to have an object of their own.
+func (m *Maintainer) makeAddition(ctx context.Context, snap *table.Snapshot, extraLead table.Epoch, records []table.Record, apart bool) (archive.Addition, error) {
+	if !apart {
+		return archive.NewAdditionAt(m.format(), records), nil
 	}
-	next.Extend(snap, taken, files[table.OfRows], addition)
-	rejects := next.Of(table.OfRejects)
-	rejects.Files = append(rejects.Files, files[table.OfRejects]...)
-	return nil
+	if err := m.pieceSlots.Acquire(ctx, 1); err != nil {
+		return archive.Addition{}, err
+	}
+	defer m.pieceSlots.Release(1)
+	addition := archive.NewAdditionAt(m.format(), records)
+	err := m.Archive.UploadAddition(ctx, &addition, m.namer(snap, extraLead, historyFolder, "history"))
+	return addition, err
 }
 
 // format returns one that the cluster has reached.

@@ -37,6 +37,11 @@ func (f Forecast) TailLasts(rate float64, bytes int64, chance float64) time.Dura
 	}))
 }
 
+// PartWritesOf returns how many writes of so many bytes each go into one file of a checkpoint that takes a tail of those.
+func (f Forecast) PartWritesOf(tail int, bytes int64) int {
+	return evenShare(tail, f.partWrites(tail, int64(tail)*bytes), f.Parts)
+}
+
 // Compact does to the lists of m what follows a checkpoint in an epoch. Its files and segments need only their versions and sizes.
 func (f Forecast) Compact(m *archive.Manifest, now table.Epoch) {
 	m.Segments[archive.Keys] = m.Segments[archive.Keys][m.ExpiredKeys(now):] // without the few epochs in which they lapse

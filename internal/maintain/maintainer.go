@@ -39,8 +39,8 @@ const (
 	maxSmallCompactionsAtOnce = 2
 	maxRepairsAtOnce          = 2
 	maxLargeCompactionsAtOnce = 4 // and at most one for every eight cores
-	// maxFullPartsAtOnce is set by memory, not by cores: a compaction takes about five times its input.
-	maxFullPartsAtOnce = 6
+	// These two grow with the node's memory, up to one for each core. A compaction takes about five times its input.
+	fullPartsAtOnce, piecesAtOnce = 6, 2
 	// ticksPerEpoch is how often a Maintainer looks for checkpoints that are due.
 	ticksPerEpoch = 300
 	// tablesPerTick is how many it looks at in each, on average, besides those that are stirred.
@@ -150,7 +150,7 @@ type Maintainer struct {
 	partBudget                                                 int64 // bytes of writes being turned into files
 	partBytes, smallCompactions, largeCompactions, repairSlots *semaphore.Weighted
 	expiries, settlingSlots                                    *semaphore.Weighted
-	indexSlots                                                 *semaphore.Weighted
+	indexSlots, pieceSlots                                     *semaphore.Weighted
 	jobs                                                       sync.WaitGroup
 	expiryFailed                                               atomic.Bool // see tendRemovalsOnJoining
 
@@ -247,7 +247,7 @@ func New(c Config) *Maintainer {
 	if c.Calendar == nil {
 		c.Calendar = func() table.Calendar { return nil }
 	}
-	partBudget := maxFullPartsAtOnce * c.Limits.PartBytes
+	partBudget := grown(fullPartsAtOnce) * c.Limits.PartBytes
 	return &Maintainer{
 		Config:           c,
 		metrics:          newMetrics(c.Registerer),
@@ -258,12 +258,16 @@ func New(c Config) *Maintainer {
 		expiries:         semaphore.NewWeighted(maxExpiriesAtOnce),
 		settlingSlots:    semaphore.NewWeighted(maxSettlingAtOnce),
 		repairSlots:      semaphore.NewWeighted(maxRepairsAtOnce),
+		pieceSlots:       semaphore.NewWeighted(grown(piecesAtOnce)),
 		indexSlots:       semaphore.NewWeighted(1),
 		tables:           map[table.ID]*tableState{},
 		stirred:          map[table.ID]*tableState{},
 		idleAt:           map[table.ID]uint64{},
 	}
 }
+
+// grown takes how many jobs of some kind the smallest node may do at once, and returns how many this one may.
+func grown(jobs int) int64 { return int64(min(tuning.Grown(jobs), max(tuning.Cores, jobs))) }
 
 // Run works until ctx ends, and returns when all its work has stopped.
 func (m *Maintainer) Run(ctx context.Context) {

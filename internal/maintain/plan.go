@@ -108,6 +108,12 @@ func (l *Limits) partWrites(writes int, weight int64) int {
 	return max(l.PartWrites, int(min(filling, int64(l.LongPartWrites))))
 }
 
+// evenShare returns the length of the fewest equal parts that each have at most the wanted writes, or else of as many as are allowed.
+func evenShare(writes, wanted, allowed int) int {
+	count := max(min((writes+wanted-1)/wanted, allowed), 1)
+	return (writes + count - 1) / count
+}
+
 // parts cuts up as much of tail as one checkpoint takes, and tells how many records that is.
 func (l *Limits) parts(tail []table.Record, columns int) (parts []part, taken int) {
 	left, weight := 0, int64(0)
@@ -124,8 +130,7 @@ func (l *Limits) parts(tail []table.Record, columns int) (parts []part, taken in
 		// Parts of equal length leave no small file, whose rows a compaction would have to encode again.
 		most := wanted
 		if left > most {
-			count := min((left+most-1)/most, l.Parts-len(parts))
-			most = min((left+count-1)/count, max(l.LongPartWrites, most))
+			most = min(evenShare(left, most, l.Parts-len(parts)), max(l.LongPartWrites, most))
 		}
 		for writes := 0; taken < len(tail) && writes < most && c.weight < l.PartBytes; taken++ {
 			left -= len(tail[taken].Writes)
@@ -141,6 +146,23 @@ func (l *Limits) parts(tail []table.Record, columns int) (parts []part, taken in
 		}
 	}
 	return parts, taken
+}
+
+// pieces cuts up the records of a checkpoint for its history and names. Each piece has about TailWrites, and all are made side by side.
+// So a checkpoint takes hardly longer for having fallen behind, which would make the next one longer still.
+func (l *Limits) pieces(records []table.Record) (pieces [][]table.Record) {
+	left := 0
+	for i := range records {
+		left += len(records[i].Writes)
+	}
+	for count := min((left+l.TailWrites/2)/max(l.TailWrites, 1), l.Parts); count > 1 && len(records) > 1; count-- {
+		n, writes := 0, 0
+		for ; n == 0 || n < len(records)-1 && writes < left/count; n++ {
+			writes += len(records[n].Writes)
+		}
+		pieces, records, left = append(pieces, records[:n]), records[n:], left-writes
+	}
+	return append(pieces, records)
 }
 
 // window is the neighbours from … to-1 of a list. A final one reaches the target size.

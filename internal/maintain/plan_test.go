@@ -173,3 +173,18 @@ func TestSmallWritesFillAPart(t *testing.T) {
 		}
 	}
 }
+
+func TestALongTailIsCutIntoEvenPieces(t *testing.T) {
+	for versions, want := range map[int]int{1: 1, 90: 1, 130: 2, 400: 6, 9000: DefaultLimits.Parts} {
+		tail := slices.Repeat([]table.Record{{Writes: make([]table.Write, 500)}}, versions)
+		pieces, taken := DefaultLimits.pieces(tail), 0
+		for _, piece := range pieces {
+			if taken += len(piece); len(piece) > versions/want+1 {
+				t.Errorf("a piece has %d of %d versions", len(piece), versions)
+			}
+		}
+		if len(pieces) != want || taken != versions {
+			t.Errorf("%d of %d versions went into %d pieces", taken, versions, len(pieces))
+		}
+	}
+}

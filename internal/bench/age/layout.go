@@ -60,14 +60,14 @@ func (t *agedTable) checkpoint(m *archive.Manifest, last uint64) {
 	if last < first {
 		return
 	}
-	inPart := uint64(max(int64(t.forecast.PartWrites)/t.perVersion, 1))
+	from, to := t.writesOf(first, last)
+	inPart := uint64((int64(t.forecast.PartWritesOf(int(to-from), int64(t.sizes.batch))) + t.perVersion - 1) / t.perVersion)
 	for v := first; v <= last; v += inPart {
 		file := table.DataFile{First: v, Last: min(v+inPart-1, last), Footer: table.Extent{Length: t.sizes.footer}}
 		from, to := t.writesOf(file.First, file.Last)
 		file.Size = int64(float64(to-from) * t.sizes.file)
 		m.Files = append(m.Files, file)
 	}
-	from, to := t.writesOf(first, last)
 	var counts [len(archive.AllSeries)]int64
 	for i := from; i < to; i++ {
 		if _, sequence := t.Sender(i); sequence == 0 {

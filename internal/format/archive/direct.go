@@ -2,10 +2,6 @@ package archive
 
 import (
 	"context"
-	"runtime"
-	"sync"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -13,20 +9,15 @@ import (
 // This file makes a segment straight from its records, as checkpoints and compactions would have made it in the end.
 // None depends on another, so the benchmark can make an hour's side by side (package bench/age).
 
-var wideCompressor = sync.OnceValue(func() *zstd.Encoder { return newCompressor(runtime.GOMAXPROCS(0)) })
-
 // NewSeriesAddition is NewAddition for one series, at the newest format. The records need only have the writes that belong in it.
 //
 // before is for a final run of Producers that follows another. It has the last earlier name of each producer, none of
 // which may have left a gap since sequence 1. The run then carries on their chain.
 func NewSeriesAddition(s Series, records []table.Record, before []table.Name) (a Addition) {
 	p := segmentOf(records)
-	switch {
-	case s == History:
-		(&historyWriter{out: &a.bytes, compressor: wideCompressor()}).write(&p, records)
-	case len(before) == 0:
+	if len(before) == 0 {
 		a.bytes = encodeSeries(table.NewestFormat(), s, &p, records)
-	default:
+	} else {
 		entries, landed := namesOf(s, records)
 		chain := append(make([]span, 0, len(landed)+len(before)), landed...)
 		for _, name := range before {

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -11,6 +10,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -26,19 +26,16 @@ const (
 )
 
 var (
-	compressor   = sync.OnceValue(func() *zstd.Encoder { return newCompressor(1) })
+	compressor = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(max(tuning.Cores/2, 1)),
+			zstd.WithWindowSize(2*blockBytes), zstd.WithEncoderCRC(false)) // It fails only on bad options.
+		return e
+	})
 	decompressor = sync.OnceValue(func() *zstd.Decoder {
 		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBlockBytes)) // It fails only on bad options.
 		return d
 	})
 )
-
-// newCompressor returns one for so many blocks at once.
-func newCompressor(atOnce int) *zstd.Encoder {
-	e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(atOnce),
-		zstd.WithWindowSize(2*blockBytes), zstd.WithEncoderCRC(false)) // It fails only on bad options.
-	return e
-}
 
 // History yields the records above after, oldest first, up to snap's head: the archived
 // ones and then snap.Tail, which must have been read from after or earlier.
@@ -172,7 +169,6 @@ func decodeBlock(block []byte, first uint64, count int64) ([]table.Record, error
 // historyWriter appends one segment to out.
 type historyWriter struct {
 	out             *[]byte
-	compressor      *zstd.Encoder // if not the shared one
 	lengths, counts []int64
 
 	raw     []byte // the block being filled
@@ -188,7 +184,7 @@ func (s *historyWriter) added(count int64) {
 
 func (s *historyWriter) flush() {
 	if s.pending > 0 {
-		s.block(cmp.Or(s.compressor, compressor()).EncodeAll(s.raw, nil), s.pending)
+		s.block(compressor().EncodeAll(s.raw, nil), s.pending)
 		s.raw, s.pending = s.raw[:0], 0
 	}
 }
@@ -207,10 +203,7 @@ func (s *historyWriter) finish(p *Segment) {
 }
 
 func writeHistory(out *[]byte, p *Segment, records []table.Record) {
-	(&historyWriter{out: out}).write(p, records)
-}
-
-func (s *historyWriter) write(p *Segment, records []table.Record) {
+	s := historyWriter{out: out}
 	for i := range records {
 		encodeRecord(&s.raw, &records[i])
 		s.added(1)

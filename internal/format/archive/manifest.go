@@ -128,7 +128,9 @@ func (m *Manifest) Extend(snap *table.Snapshot, taken int, files []table.DataFil
 	}
 	for s, segments := range addition.segments {
 		for _, segment := range segments {
-			segment.Offset += int64(len(m.unsaved))
+			if segment.Object == "" {
+				segment.Offset += int64(len(m.unsaved))
+			}
 			if Series(s) == History && m.ends.Through == segment.Last {
 				segment.Ends = new(m.ends)
 			}

@@ -3,13 +3,14 @@ package archive
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// Addition is the history and the names of some versions, encoded but not yet uploaded. They
-// go into the same object as the manifest that first lists them, which saves a PUT.
+// Addition is the history and the names of some versions, encoded. Unless UploadAddition is called,
+// they go into the same object as the manifest that first lists them, which saves a PUT.
 type Addition struct {
 	segments Segments // at most one in each series
 	bytes    []byte
@@ -37,13 +38,25 @@ func NewAdditionAt(f table.Format, records []table.Record) Addition {
 	if err := encoding.Wait(); err != nil {
 		panic(err) // on the goroutine of the caller's job, which then fails
 	}
-	var a Addition
+	a, offset := Addition{bytes: slices.Concat(encoded[:]...)}, 0
 	for _, s := range AllSeries {
-		if segments[s].Offset = int64(len(a.bytes)); encoded[s] != nil {
-			a.segments[s], a.bytes = []Segment{segments[s]}, append(a.bytes, encoded[s]...)
+		if segments[s].Offset = int64(offset); encoded[s] != nil {
+			a.segments[s], offset = []Segment{segments[s]}, offset+len(encoded[s])
 		}
 	}
 	return a
+}
+
+// UploadAddition gives an addition an object of its own. Several can then be sent side by side, and the manifest after them is small.
+func (a *Archive) UploadAddition(ctx context.Context, addition *Addition, newKey func() string) error {
+	key, bytes := newKey(), addition.bytes
+	for _, segments := range addition.segments {
+		for i := range segments {
+			segments[i].Object = key
+		}
+	}
+	addition.bytes = nil
+	return a.store.Put(ctx, key, bytes)
 }
 
 // segmentOf returns what all series' segments of some records have in common.
