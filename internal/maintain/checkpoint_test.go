@@ -31,7 +31,7 @@ func TestMoreCoresDoNotMakeCheckpointsTakeMoreMemory(t *testing.T) {
 	tuning.Cores = 64
 	synctest.Test(t, func(t *testing.T) {
 		compactor, snap := new(hungCompactor), table.Snapshot{ID: 1}
-		m := New(Config{Compactor: compactor, Registerer: prometheus.NewRegistry()})
+		m := New(Config{Node: new(distant), Compactor: compactor, Registerer: prometheus.NewRegistry()})
 		for version := range uint64(32) {
 			write := table.Write{Rows: 1, File: table.File{Length: m.Limits.PartBytes}}
 			snap.Tail = append(snap.Tail, table.Record{Version: version + 1, Kind: table.Append, Writes: []table.Write{write}})
@@ -53,7 +53,7 @@ func TestMoreCoresDoNotMakeCheckpointsTakeMoreMemory(t *testing.T) {
 func TestAVeryLargeVersionLeavesRoomForOtherTablesCheckpoints(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		compactor := new(hungCompactor)
-		m := New(Config{Compactor: compactor, Registerer: prometheus.NewRegistry()})
+		m := New(Config{Node: new(distant), Compactor: compactor, Registerer: prometheus.NewRegistry()})
 		for _, size := range []int64{1 << 30, 1} {
 			snap := table.Snapshot{Tail: []table.Record{{Version: 1, Writes: []table.Write{{Rows: 1, File: table.File{Length: size}}}}}}
 			parts, taken := m.Limits.parts(snap.Tail, 1)
