@@ -1,16 +1,21 @@
 package member
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestJitter(t *testing.T) {
-	ownWait := func(r *rig) {
-		r.tick.Late = 150 * ms
+	waits := func(r *rig, late time.Duration) {
+		r.tick.Late = late
 		r.run(TickInterval)
 		r.tick.Late = 0
 		r.run(5 * sec)
 	}
+	ownWait := func(r *rig) { waits(r, 150*ms) }
+	longWait := func(r *rig) { waits(r, 300*ms) }
 	peersWait := func(r *rig, node int) {
-		r.nodes[node].pong.Pace.Lag = 40 * ms
+		r.nodes[node].pong.Pace.Lag = 75 * ms
 		r.run(pingEvery)
 		r.nodes[node].pong.Pace.Lag = 0
 		r.run(5 * sec)
@@ -30,14 +35,29 @@ func TestJitter(t *testing.T) {
 		r.evicts(2, Silent, 800*ms)
 	}
 	rules{
-		"own-waits":           func(r *rig) { ownWait(r); ownWait(r); goesLate(r) },
+		"own-waits":           func(r *rig) { longWait(r); ownWait(r); goesLate(r) },
 		"the-peers-waits":     func(r *rig) { peersWait(r, 2); peersWait(r, 2); goesLate(r) },
 		"another-peers-waits": func(r *rig) { peersWait(r, 3); peersWait(r, 3); goesSoon(r) },
-		"one-wait":            func(r *rig) { ownWait(r); goesSoon(r) },
-		"old-waits":           func(r *rig) { ownWait(r); ownWait(r); r.run(jitterKept); goesSoon(r) },
+		"one-wait":            func(r *rig) { longWait(r); goesSoon(r) },
+		"old-waits":           func(r *rig) { longWait(r); longWait(r); r.run(jitterKept); goesSoon(r) },
+		"short-waits":         func(r *rig) { waits(r, 110*ms); waits(r, 110*ms); goesSoon(r) },
+		"middling-waits": func(r *rig) {
+			waits(r, 200*ms)
+			waits(r, 200*ms)
+			holderFallsSilent(r)
+			r.proposesNothing(900 * ms)
+			r.evicts(2, Silent, 500*ms)
+		},
+		"a-long-wait-is-forgotten-among-short-ones": func(r *rig) {
+			longWait(r)
+			for range 14 {
+				waits(r, 110*ms)
+			}
+			goesSoon(r)
+		},
 		"a-silent-link": func(r *rig) {
-			ownWait(r)
-			ownWait(r)
+			longWait(r)
+			longWait(r)
 			r.await(2)
 			r.silence(2)
 			r.proposesNothing(1400 * ms)

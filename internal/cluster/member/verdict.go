@@ -185,7 +185,7 @@ func (m *Machine) leftBehind(p *peer) bool {
 // The better they do, the sooner writes stop waiting.
 func (m *Machine) cannotCommit(p *peer) bool {
 	switch t := &p.trouble; {
-	case !m.answeredWithin(p, freshFor) || m.stuck() || m.mayBeRecovering(p):
+	case !m.answeredWithin(p, freshFor) || m.stuck() || m.mayBeRecovering(p) || m.starvesAsWeDo(p):
 		return false
 	case !p.awaited || !m.storeIsWell():
 		return t.stuckAlone >= recoveryTakes
