@@ -131,7 +131,7 @@ func (a *Account) Admit(w *Write, bytes int64) (err error) {
 }
 
 // Begin is called once, when w has its full size. If its client dominates the node, it waits for its turn.
-// It is refused only if another client has written during that wait. Otherwise it waits on, until it has its turn or is alone.
+// It is refused only if another client has written during that wait, and writes are not stalled. Otherwise it waits on, until it has its turn or is alone.
 func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
 	now := time.Now()
 	a.mu.Lock()
@@ -141,7 +141,8 @@ func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
 		w.endTurn, err = a.paced.of(w.bytes).TakeWithin(ctx, &limit.Hold{Client: w.Client}, w.bytes, patience)
 		now = time.Now()
 		a.mu.Lock()
-		if othersWrote := a.gate.pace.aloneFrom().After(aloneFrom); othersWrote || !errors.Is(err, table.ErrBusy) {
+		slowsOthers := a.gate.pace.aloneFrom().After(aloneFrom) && !a.gate.queue.stalled(now)
+		if slowsOthers || !errors.Is(err, table.ErrBusy) {
 			break
 		}
 		err = nil

@@ -171,6 +171,23 @@ func TestAStallOfASecondIsRiddenOut(t *testing.T) {
 	}
 }
 
+func TestAHandoverIsRiddenOutButNoLongerStall(t *testing.T) {
+	for _, left := range []int{0, 1} { // Other groups' writes may go on finishing.
+		m := newModel(20, 50*ms)
+		m.run(5*sec, flood(3))
+		m.capacity = left
+		stall := m.run(3*sec, flood(4)) // A lost node's clients come too.
+		m.capacity = 20
+		if after := m.run(5*sec, flood(4)); len(stall.refused)+len(after.refused) > 0 {
+			t.Errorf("with %d: %+v, then %+v", left, stall, after)
+		}
+		m.capacity = left
+		if m.run(5*sec, flood(3)); len(m.run(sec, flood(3)).refused) == 0 || m.writes >= maxWrites {
+			t.Errorf("with %d: none was refused after a stall of 5 s, or only for want of room", left)
+		}
+	}
+}
+
 func TestOnlyTheTokenThatFloodsIsRefused(t *testing.T) {
 	for _, unread := range []time.Duration{0, 200 * ms} {
 		m, depot := newModel(5, 50*ms), 0

@@ -239,3 +239,24 @@ func TestAPacedClientIsRefusedOnlyWhileOthersWrite(t *testing.T) {
 		})
 	}
 }
+
+func TestAHotTableIsNotRefusedDuringAHandover(t *testing.T) {
+	inTown(t, func(_ context.Context, w *town) {
+		var refused atomic.Int64
+		for i := range 16000 {
+			if time.Sleep(ms / 2); i == 6000 {
+				w.link.mu.Lock()
+				w.free = time.Now().Add(2500 * ms)
+				w.link.mu.Unlock()
+			}
+			w.Go(func() {
+				if !w.write("depot"+strconv.Itoa(i)+"/"+strconv.Itoa(i%2*(i%400)), 1000, func() { w.send(1000) }) {
+					refused.Add(1)
+				}
+			})
+		}
+		if w.Wait(); refused.Load() > 0 {
+			w.t.Errorf("%d writes were refused", refused.Load())
+		}
+	})
+}

@@ -12,9 +12,11 @@ const (
 	minQueue  = 192
 	// It may be exceeded for burstTime, which is also how often the node measures.
 	burstTime = 250 * time.Millisecond
-	// If no more writes come than before, the excess is a stall and may last stallTime longer.
-	// That is enough to replace a dead holder.
+	// If not many more writes come than finish, the excess grows slowly, and may last stallTime longer.
 	stallTime = time.Second
+	// If it is there because fewer finish than before, it is a stall, as in a handover, and may last handoverTime. A refusal would
+	// not shorten that, and only add its Retry-After. This is enough to replace a silent zone with the catalog's leader in it.
+	handoverTime = 4 * time.Second
 	// A wait above maxUsual is never usual, or else a slight overload could push it up without end.
 	maxUsual = 1500 * time.Millisecond
 	// Refusals with no longer break than shortRest are one spell. A refused client is usually told to stay away for a second.
@@ -32,6 +34,8 @@ type queue struct {
 	throttled    bool
 	storeWait    time.Duration // what a write spends in a store that is slow even for an empty object, or 0
 	excess       standing
+	before       float64 // the rate when that excess began
+	stall        bool    // far fewer writes have finished for some of its time
 	refusals     standing
 }
 
@@ -72,11 +76,14 @@ func (q *queue) offer(now time.Time, writes int) bool {
 	q.current.offered++
 	inTheStore := int(q.coming * q.storeWait.Seconds()) // Refusing others would not hurry these.
 	lasted := q.excess.lasted(now, writes-inTheStore >= max(minQueue, int(q.rate*(queueTime+q.usual+q.slack).Seconds())))
-	if lasted < burstTime+q.grace() {
+	if q.excess.since.Equal(now) {
+		q.before, q.stall = q.rate, false
+	}
+	q.stall = q.stall || lasted > 0 && q.finishing(now) < q.before*2/3
+	if lasted < burstTime+q.grace() || q.stalled(now) {
 		return false
 	}
-	coming := max(q.coming, float64(q.current.offered)/max(now.Sub(q.current.began), burstTime).Seconds())
-	if coming <= 2*q.rate && !q.throttled && lasted < burstTime+q.grace()+stallTime {
+	if q.comingNow(now) <= 2*q.rate && !q.throttled && lasted < burstTime+q.grace()+stallTime {
 		return false
 	}
 	// Refusals make breaks, since clients rest. An excess after one is no new burst, or all who have been refused would be let in at once.
@@ -88,6 +95,22 @@ func (q *queue) offer(now time.Time, writes int) bool {
 	}
 	q.excess.extend(now.Add(min(max(spell/2, stallTime), longestRest+stallTime)))
 	return true
+}
+
+// stalled reports whether the excess is that of a stall which may yet pass by itself.
+func (q *queue) stalled(now time.Time) bool {
+	young := !now.After(q.excess.until) && now.Sub(q.excess.since) < handoverTime+q.slack
+	return q.stall && young && !q.throttled && now.After(q.refusals.until) && q.comingNow(now) <= 2*q.before
+}
+
+// comingNow is how many writes are offered a second, and shows a rise before the window ends.
+func (q *queue) comingNow(now time.Time) float64 {
+	return max(q.coming, float64(q.current.offered)/max(now.Sub(q.current.began), burstTime).Seconds())
+}
+
+// finishing is how many writes a second have finished in the last two windows, the current one included.
+func (q *queue) finishing(now time.Time) float64 {
+	return float64(q.last.finished.n+q.current.finished.n) / max(now.Sub(q.last.began), burstTime).Seconds()
 }
 
 // grace is how long it may take to see the first writes of a rise in the load finish, on an uneven store.
