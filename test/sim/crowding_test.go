@@ -60,6 +60,15 @@ func TestARestartedClusterFormsAgainQuickly(t *testing.T) {
 	runSeeds(t, script+"expect all ready within 1s")
 }
 
+func TestVeryStarvedNodesEvictNoOne(t *testing.T) {
+	t.Parallel()
+	for _, script := range []string{"nodes 3; load 200; wait 3s; starve all 1s; wait 10s", "nodes 6; load 20; wait 3s; starve all 700ms; wait 20s"} {
+		if breach := firstBreach(t, Expected, 1, 20, cloud+script+"; expect evictions = 0"); breach != nil {
+			t.Errorf("%s: %v", script, breach)
+		}
+	}
+}
+
 func TestVeryStarvedNodesComeBack(t *testing.T) {
 	t.Parallel()
 	for name, script := range map[string]string{

@@ -43,7 +43,3 @@ func TestTwoSlowNodesOfThreeAreExpectedToKeepTheirRoles(t *testing.T) {
 		})
 	}
 }
-
-func TestVeryStarvedNodesAreExpectedToEvictEachOther(t *testing.T) {
-	skipIfBroken(t, Expected, 20, cloud+"nodes 3; load 200; wait 3s; starve all 1s; wait 10s; expect evictions = 0")
-}

@@ -36,6 +36,8 @@ type faults struct {
 	slowStore time.Duration // added to each request to the store
 	lag       time.Duration // how long whatever arrives waits for a CPU
 	starved   time.Duration // likewise, at most: each wait is drawn anew, and ticks wait too
+	busy      bool          // its process fills a core
+	withheld  uint32        // as in member.Tick
 	// These are added each way to its messages, and to its calls to the catalog.
 	farPeers, farCatalog time.Duration
 	drops                float64 // the chance that a packet to or from it is lost, and TCP sends it again
@@ -239,7 +241,7 @@ func (p *process) tickWhenScheduled() {
 func (p *process) tick() {
 	p.step(upload.Tick{Requests: p.requests})
 	report := p.writes.Report()
-	report.Late = p.late
+	report.Late, report.Busy, report.Withheld = p.late, p.host.busy, p.host.withheld
 	p.account.gate.Observe(report.Early, report.Throttled)
 	p.tellMember(report.Tick)
 	switch waited := p.now - p.drainStep; {

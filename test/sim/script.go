@@ -351,6 +351,11 @@ func (a *words) disturb(verb string) {
 		}
 	case "lag", "starve", "move":
 		a.delayHosts(verb, a.hosts(), a.duration())
+	case "withhold":
+		hosts, share := a.hosts(), a.percent()
+		for _, h := range hosts {
+			h.busy, h.withheld = true, uint32(100*share)
+		}
 	case "drop":
 		hosts, chance := a.hosts(), a.percent()
 		for _, h := range hosts {

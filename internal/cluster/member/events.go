@@ -13,9 +13,11 @@ type (
 	// Tick comes every TickInterval, with what package commit has to report.
 	Tick struct {
 		// Busy says that the process has lately used a whole core or more.
-		Busy    bool
-		Awaited []table.Incarnation // peers that writes are waiting for, in order
-		Watched []table.Incarnation // peers that owe an answer for which no write waits yet
+		Busy bool
+		// Withheld is how many per cent of the CPU time that its machine has lately asked for its host has kept back.
+		Withheld uint32
+		Awaited  []table.Incarnation // peers that writes are waiting for, in order
+		Watched  []table.Incarnation // peers that owe an answer for which no write waits yet
 		// CatalogWait is for how long this node's oldest swap or load has gone unanswered.
 		CatalogWait time.Duration
 		// HungFor is the same for its trial swap, or for how long a late swap has held up other writes.
@@ -102,6 +104,8 @@ type Status struct {
 	Slow bool
 	// Starved means that its work queues for a CPU, while that of many peers does not.
 	Starved bool
+	// BadHost means that it waits for a CPU because its host withholds them, while many peers' hosts do not.
+	BadHost bool
 	// SlowCatalog means that the catalog answers it, but slowly. It is only for operators.
 	SlowCatalog bool
 	// MayHang means that it was lately evicted because its commits hung, and should have no role either.

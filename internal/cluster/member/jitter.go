@@ -41,6 +41,8 @@ func (j *jitter) note(now, lag time.Duration) {
 	j.latest, j.worst[0] = now, max(j.worst[0], lag)
 }
 
+func (j *jitter) isFresh(now time.Duration) bool { return now-j.latest < recursAfter }
+
 // lag is the worst recent Lag, or 0 unless waits recur.
 func (j *jitter) lag(now time.Duration) time.Duration {
 	if j.latest-j.began < recursAfter || now-j.latest >= jitterKept {
@@ -49,11 +51,12 @@ func (j *jitter) lag(now time.Duration) time.Duration {
 	return max(j.worst[0], j.worst[1])
 }
 
-// jitterWith is the worse jitter of the two ends of the exchanges with a peer. If both lag just now, that is no one pause either.
+// jitterWith is the worse jitter of the two ends of the exchanges with a peer.
+// If both have just begun to lag, that is no one pause either, and there is no telling yet how long the waits will get.
 func (m *Machine) jitterWith(p *peer) time.Duration {
 	worst := max(m.jitter.lag(m.now), p.jitter.lag(m.now))
-	if both := min(m.pace.Lag, p.pace.Lag); starvation(both) > 0 {
-		return max(worst, both)
+	if worst == 0 && m.jitter.isFresh(m.now) && p.jitter.isFresh(m.now) {
+		return jitteryAllowance / jitterFactor
 	}
 	return worst
 }

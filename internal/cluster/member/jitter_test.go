@@ -41,6 +41,12 @@ func TestJitter(t *testing.T) {
 		"one-wait":            func(r *rig) { longWait(r); goesSoon(r) },
 		"old-waits":           func(r *rig) { longWait(r); longWait(r); r.run(jitterKept); goesSoon(r) },
 		"short-waits":         func(r *rig) { waits(r, 110*ms); waits(r, 110*ms); goesSoon(r) },
+		"both-have-begun-to-wait": func(r *rig) {
+			r.nodes[2].pong.Pace.Lag, r.tick.Late = 30*ms, 40*ms
+			r.run(600 * ms)
+			r.tick.Late = 0
+			goesLate(r)
+		},
 		"middling-waits": func(r *rig) {
 			waits(r, 200*ms)
 			waits(r, 200*ms)

@@ -10,7 +10,7 @@
 // outside.go and sides.go give the view to a larger side that is locked out of it.
 // crowding.go and sponsor.go keep a large cluster from being swamped by its own probes and joins.
 // jitter.go puts the quick verdicts off on a machine that is crowded by other work.
-// slow.go tells a node that it is alive, but should leave the work to others.
+// slow.go tells a node that it is alive, but should leave the work to others. host.go does so if its host withholds CPU.
 package member
 
 import (
@@ -103,6 +103,7 @@ type Machine struct {
 	jitter     jitter
 	behindFor  time.Duration // rises at each tick at which it is slower than its peers, and falls at every other
 	starvedFor time.Duration // see judgeLag
+	badHostFor time.Duration // see judgeHost
 	usualLag   time.Duration // like pace.Lag, but over several seconds
 	slowUntil  time.Duration
 }
@@ -302,12 +303,12 @@ func (m *Machine) report() {
 	s := Status{
 		Self: m.me.Incarnation, View: m.view,
 		Isolated: m.isolated != never, NoCatalog: m.now-m.catalog.answered > noCatalogAfter+m.ownStarvation(),
-		Slow: m.isSlow(), Starved: m.starvedFor >= slowAfter, SlowCatalog: m.now < m.catalog.slowUntil,
+		Slow: m.isSlow(), Starved: m.starvedFor >= slowAfter, BadHost: m.badHostFor >= badHostAfter, SlowCatalog: m.now < m.catalog.slowUntil,
 	}
 	s.MayHang = m.join.mayHang && m.now-m.join.fenced < forgiveAfter
 	old := m.status
 	if s.View.ID != old.View.ID || s.Isolated != old.Isolated || s.NoCatalog != old.NoCatalog || s.Slow != old.Slow || s.MayHang != old.MayHang ||
-		s.SlowCatalog != old.SlowCatalog || s.Starved != old.Starved {
+		s.SlowCatalog != old.SlowCatalog || s.Starved != old.Starved || s.BadHost != old.BadHost {
 		m.status = s
 		m.effects = append(m.effects, Changed{Status: s})
 	}

@@ -208,6 +208,7 @@ type Probe struct {
 	Lag              int64                  `protobuf:"varint,11,opt,name=lag,proto3" json:"lag,omitempty"`
 	Applicant        *View_Member           `protobuf:"bytes,12,opt,name=applicant,proto3" json:"applicant,omitempty"`
 	Sponsor          uint64                 `protobuf:"fixed64,13,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
+	Withheld         uint32                 `protobuf:"varint,14,opt,name=withheld,proto3" json:"withheld,omitempty"` // in per cent; from format 7 on
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -329,6 +330,13 @@ func (x *Probe) GetApplicant() *View_Member {
 func (x *Probe) GetSponsor() uint64 {
 	if x != nil {
 		return x.Sponsor
+	}
+	return 0
+}
+
+func (x *Probe) GetWithheld() uint32 {
+	if x != nil {
+		return x.Withheld
 	}
 	return 0
 }
@@ -608,7 +616,7 @@ const file_member_proto_rawDesc = "" +
 	"\bno_store\x18\x03 \x01(\bR\anoStore\x12\x16\n" +
 	"\x06misses\x18\x04 \x03(\aR\x06misses\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05hears\x18\x06 \x03(\aR\x05hears\"\x84\x03\n" +
+	"\x05hears\x18\x06 \x03(\aR\x05hears\"\xa0\x03\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04pong\x18\x01 \x01(\bR\x04pong\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x12\n" +
@@ -623,7 +631,8 @@ const file_member_proto_rawDesc = "" +
 	" \x01(\bR\x05wrote\x12\x10\n" +
 	"\x03lag\x18\v \x01(\x03R\x03lag\x124\n" +
 	"\tapplicant\x18\f \x01(\v2\x16.turntable.View.MemberR\tapplicant\x12\x18\n" +
-	"\asponsor\x18\r \x01(\x06R\asponsor\"\x98\x01\n" +
+	"\asponsor\x18\r \x01(\x06R\asponsor\x12\x1a\n" +
+	"\bwithheld\x18\x0e \x01(\rR\bwithheld\"\x98\x01\n" +
 	"\vQuotaReport\x12I\n" +
 	"\vnanoseconds\x18\x01 \x03(\v2'.turntable.QuotaReport.NanosecondsEntryR\vnanoseconds\x1a>\n" +
 	"\x10NanosecondsEntry\x12\x10\n" +

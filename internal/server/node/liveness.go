@@ -71,7 +71,7 @@ func tickWithoutWaiting(ctx context.Context, ask func(), reports <-chan member.T
 		case <-time.After(reportPatience):
 			last.Late = time.Since(asked)
 		}
-		last.Busy = tuning.FillsACore()
+		last.Busy, last.Withheld = tuning.FillsACore(), tuning.Withheld()
 		step(last)
 		select {
 		case <-ctx.Done():
@@ -143,6 +143,9 @@ func (l *liveness) onChanged(status member.Status) {
 	}
 	if status.Slow != l.writes.Status().Slow {
 		l.log.Warn("compared its round trips with its peers'; a slow node leaves its turns and uploads to them", "slow", status.Slow)
+	}
+	if status.BadHost && !l.writes.Status().BadHost {
+		l.log.Warn("its host is withholding most of its CPU, so it leaves its turns and uploads to its peers for a minute", "percent", tuning.Withheld())
 	}
 	switch was := l.writes.Status().SlowCatalog; {
 	case status.SlowCatalog && !was:

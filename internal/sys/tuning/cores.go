@@ -124,6 +124,7 @@ func Run(ctx context.Context) { run(ctx, cpuTime) }
 
 func run(ctx context.Context, cpuTime func() time.Duration) {
 	var heap collector
+	var machine host
 	var strain, appetite float64
 	var crowdedUntil time.Time
 	ticker := time.NewTicker(lookEvery)
@@ -155,6 +156,7 @@ func run(ctx context.Context, cpuTime func() time.Duration) {
 		state.Unlock()
 		strain += (min(share, 1) - strain) / strainLooks
 		fillsACore.Store(share > fullAbove)
+		machine.look(now, ReadMachineCPU)
 		strained.Store(strain > strainedAbove)
 		appetite += (float64(writes.Swap(0))/lookEvery.Seconds() - appetite) / strainLooks
 		heap.hungry = appetite > hungryAbove || now.UnixNano() < overloadedUntil.Load()

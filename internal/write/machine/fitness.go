@@ -21,6 +21,7 @@ const noticeEvery, noticeLasts = 500 * time.Millisecond, 2 * time.Second
 
 // A starved node rests for restFor. But the want of CPU may come with the role, and a handover only adds to the work.
 // So none begins to rest within restsApart of a peer's becoming unfit. See journal/r5-starved-holders.md.
+// A bad host does not come with the role. Its node rests at once, unless half of the members are unfit already.
 const restFor, restsApart = time.Minute, 20 * time.Second
 
 // Fitness is what a node is good for. The numbers are part of the peer protocol.
@@ -79,8 +80,11 @@ func (f *fitness) hear(n *Notice, now time.Duration) bool {
 }
 
 // rests reports whether this node should leave roles to others because it has lately been starved.
-func (f *fitness) rests(starved bool, now time.Duration) bool {
-	if allowed := now < f.restUntil || now >= f.mayRest; starved && allowed {
+func (f *fitness) rests(s *member.Status, now time.Duration) bool {
+	resting := now < f.restUntil
+	starved := s.Starved && (resting || now >= f.mayRest)
+	badHost := s.BadHost && (resting || 2*len(f.peers) < len(s.View.Members))
+	if starved || badHost {
 		f.restUntil = now + restFor
 	}
 	return now < f.restUntil

@@ -200,7 +200,7 @@ func (m *Machine) settle() {
 	} else if state == late || m.status.Slow || spared {
 		own = Unfit
 	}
-	if rests := m.fitness.rests(m.status.Starved, m.now.Monotonic) && m.anyPeerIsFit(); rests || m.reads.unfit > 0 {
+	if rests := m.fitness.rests(&m.status, m.now.Monotonic) && m.anyPeerIsFit(); rests || m.reads.unfit > 0 {
 		own = max(own, Unfit)
 	}
 	if s := m.current; s != nil {

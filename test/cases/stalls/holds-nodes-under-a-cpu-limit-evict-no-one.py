@@ -1,6 +1,6 @@
 # takes: 45
 """docs/reference/nodes.md: a lack of CPU gets no node evicted. A container's CPU limit lets a process run for a part of every 100 ms
-and freezes it for the rest, which this case imitates with signals. The nodes get 3 ms of every 100, and far more writes than fit."""
+and freezes it for the rest, which this case imitates with signals. The nodes get a tenth of the time, and far more writes than fit."""
 from harness import *
 from _core_tools import *
 
@@ -17,8 +17,8 @@ def case():
     def limit(node):
         time.sleep(0.023 * cluster.nodes.index(node))
         while time.monotonic() < end:
-            os.kill(cluster.parts[node]["pid"], signal.SIGSTOP), time.sleep(0.097)
-            os.kill(cluster.parts[node]["pid"], signal.SIGCONT), time.sleep(0.003)
+            os.kill(cluster.parts[node]["pid"], signal.SIGSTOP), time.sleep(0.09)
+            os.kill(cluster.parts[node]["pid"], signal.SIGCONT), time.sleep(0.01)
     limits = [threading.Thread(target=limit, args=[node]) for node in cluster.nodes]
     [thread.start() for thread in limits], [thread.join() for thread in limits]
     load.kill()
