@@ -47,7 +47,9 @@ func (m *Machine) onStatus(status member.Status) {
 			m.stepSession(s, commit.ViewChanged{Groups: status.View.Groups})
 		}
 	}
-	m.status = status
+	if m.status = status; status.View.Format.Allows(upload.FormatRoom) {
+		m.uploads.SetMemory(status.View.LeastMemory())
+	}
 	m.uploads.Forget(func(origin table.Incarnation) bool {
 		_, isMember := status.View.Find(origin)
 		return !isMember && origin <= status.View.Issued

@@ -15,13 +15,25 @@ import (
 //
 // Each split doubles the gap between an uploader's packs, so one too many is dear (journal/r5-ten-times.md). The load that
 // counts is therefore one that has lasted a second, and uploaders join as soon as they would together be below splitAbove.
+//
+// A second split is dearer still, and under an uneven load it takes little off the busiest uploader. So nodes that are large enough
+// stay with two uploaders for up to mostRoom times that load (journal/r7-two-uploaders.md).
 
-const joinAfter, joinBelow = 3 * time.Second, splitAbove * 15 / 32
+const (
+	joinAfter = 3 * time.Second
+	mostRoom  = 4
+	// An uploader has one room for each roomMemory. The view does not tell of cores, but such a share of memory usually comes with two.
+	roomMemory = 2 << 30
+)
+
+// FormatRoom is the format from which all nodes split as SetMemory says. Any that split sooner would undo the others' choice.
+const FormatRoom = table.FormatContracts
 
 type spread struct {
 	inUse bool // this node has seen a described write
 	round uint64
 	heard time.Duration // when that last rose
+	room  int64         // see SetMemory
 	// bytes is what each group has sent this uploader since its load was last counted.
 	bytes [table.MaxGroups]int64
 	// earlier is the two loads before that one.
@@ -30,6 +42,17 @@ type spread struct {
 
 // IsSplit reports whether the cluster's load is too high for one uploader.
 func (m *Machine) IsSplit() bool { return m.origin.splits > 0 }
+
+// SetMemory takes the memory of the cluster's smallest node, by which all judge how much an uploader can carry.
+func (m *Machine) SetMemory(least int64) { m.spread.room = min(least/roomMemory, mostRoom) }
+
+// limit returns the bytes a second above which an uploader splits, after so many splits.
+func (s *spread) limit(splits int) int64 {
+	if splits == 0 {
+		return splitAbove
+	}
+	return splitAbove * max(s.room, 1)
+}
 
 // hearSplits takes a peer's choice if it is newer.
 func (m *Machine) hearSplits(msg *Message) {
@@ -52,11 +75,11 @@ func (m *Machine) chooseSplits(load int64) {
 	switch quiet := m.now - s.heard; {
 	case sides == [2]int64{} || quiet < recent:
 		return
-	case load > splitAbove && o.splits < o.mostSplits() && min(sides[0], sides[1]) > max(sides[0], sides[1])/8:
+	case load > s.limit(o.splits) && o.splits < o.mostSplits() && min(sides[0], sides[1]) > max(sides[0], sides[1])/8:
 		o.splits++
 	case o.splits == 0:
 		return
-	case load >= joinBelow:
+	case load >= s.limit(o.splits-1)*15/32:
 	case quiet < joinAfter:
 		return
 	default:

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,9 @@ const (
 	// burst packs may go without a gap between them, so that at a light load no write waits.
 	burst        = 2
 	maxPackBytes = 4 << 20
+	// A PUT takes longer the more bytes it has. So an uploader that carries more than splitAbove sends a pack for each
+	// busyRows of new rows, and packs that are as full as that have only busyCopies of each write.
+	busyRows, busyCopies = 160 << 10, 3
 	// The packs in flight are bounded, so a store that cannot keep up gets fewer and fuller ones.
 	// With many more, they would queue in it until every one timed out. As in TCP, the bound
 	// starts low, grows with each pack that is stored, and halves with each that fails.
@@ -139,7 +143,23 @@ func (u *uploader) gap() time.Duration {
 		forSpeed += forSpeed / 2
 	}
 	alone := min(u.m.Gap, max(forSpeed, u.m.LeastGap))
-	return max(alone*time.Duration(min(u.sharers, maxStretch)), u.lateAfter()/maxPacks, u.m.gap(u.m.budget.balance, u.sharers))
+	shared := alone * time.Duration(min(u.sharers, maxStretch))
+	if u.load > splitAbove {
+		shared = min(shared, max(alone, busyRows*time.Second/time.Duration(u.load)))
+	}
+	return max(shared, u.lateAfter()/maxPacks, u.m.gap(u.m.budget.balance, u.sharers))
+}
+
+// earlyCopies returns in how many more packs a block goes without waiting to be late. The fewer bytes there are to spare, the fewer, down to none.
+func (u *uploader) earlyCopies() int {
+	n := int(max(u.spare.bytes, 0) / copyRate * float64(u.copies))
+	if u.crowded() {
+		return min(n, 1)
+	}
+	if rows := float64(u.load) * u.gap().Seconds(); rows > 0 {
+		n = int(min(float64(n), max(math.Round(busyCopies*busyRows/rows), busyCopies)-1))
+	}
+	return n
 }
 
 // crowded reports whether bulk writes are queueing, which shows that the link has no bytes to spare.
@@ -213,11 +233,7 @@ func (u *uploader) sendPack() {
 			continue
 		case b.flying == 0 && (!b.small() || u.isQuick()): // it goes, and gets no early copies
 		case b.flying == 0:
-			// The fewer bytes there are to spare, the fewer early copies, down to none.
-			b.early = int(max(u.spare.bytes, 0) / copyRate * float64(u.copies))
-			if u.crowded() {
-				b.early = min(b.early, 1)
-			}
+			b.early = u.earlyCopies()
 		case b.early > 0 && b.copies < u.copies || now >= u.dueAt(b):
 			b.early, u.spare.bytes = b.early-1, u.spare.bytes-float64(b.bytes)
 		default:
