@@ -150,6 +150,7 @@ func (m *Machine) observe(event Event) {
 		m.stepSessions(e)
 	case Throttled:
 		m.store.onThrottled(m.now.Monotonic)
+		m.stepUploads(upload.SlowDown{})
 	case Drain:
 		m.draining = true
 	case Probed:
@@ -406,7 +407,7 @@ type Report struct {
 	Refusing []table.Incarnation
 	// Drained says that the node has been told to drain, and no write depends on it any more.
 	Drained bool
-	// Throttled says that the store has lately asked for fewer requests.
+	// Throttled says that the store has lately refused many requests, and asked for fewer.
 	Throttled bool
 	// StoreWait is how long a write may spend in the store while even probes are slow there, and otherwise 0.
 	StoreWait time.Duration
@@ -414,7 +415,7 @@ type Report struct {
 
 // Report reports as of the last Step.
 func (m *Machine) Report() Report {
-	r := Report{Refusing: m.fitness.refusing(), Throttled: m.now.Monotonic < m.store.throttledUntil}
+	r := Report{Refusing: m.fitness.refusing(), Throttled: m.uploads.IsHeldBack()}
 	if s := m.current; s != nil {
 		r.Health = s.Health()
 		for g := range table.Group(s.Groups) {

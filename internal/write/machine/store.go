@@ -23,7 +23,7 @@ const (
 	lostAfter = 2500 * time.Millisecond
 	// A probe that takes slowAfter is slow. Its direction is then probed at rest for slowFor, and is late after slowStreak in a row.
 	slowAfter, slowFor, slowStreak = lostAfter / 2, 10 * time.Second, 3
-	// throttledFor is how long after the store last asked for it a node goes on holding back.
+	// throttledFor is how long after the store last asked for it a node takes it to be throttling. How far it holds back is up to package upload.
 	throttledFor = 3 * time.Second
 )
 

@@ -72,6 +72,16 @@ func throttled(perSecond float64) store {
 	}
 }
 
+// refusing is the s3 store, but tells a share of all PUTs to slow down, however few they are.
+func refusing(share float64) store {
+	return func(c *cluster, bytes int) (time.Duration, bool) {
+		if c.random.Float64() < share {
+			return 5 * ms, false
+		}
+		return s3(c, bytes)
+	}
+}
+
 // hungUntil is the cloud store, but answers nothing before a time.
 func hungUntil(at time.Duration) store {
 	return func(c *cluster, bytes int) (time.Duration, bool) {
@@ -96,6 +106,8 @@ type cluster struct {
 	// link, unless it is 0, is the bytes a second that all PUTs share.
 	link     float64
 	linkFree time.Duration
+	// saysSlowDown has the store give that answer to each PUT that it fails.
+	saysSlowDown bool
 	// elsewhere is a node that clients keep away from.
 	elsewhere *node
 
@@ -114,7 +126,7 @@ type node struct {
 	succeeded time.Duration
 
 	dead, draining, troubled, storeless bool
-	pausedUntil                         time.Duration
+	pausedUntil, throttledUntil         time.Duration
 	lag                                 time.Duration // added to every message to or from it
 }
 
@@ -146,7 +158,7 @@ func newClusterWith(t testing.TB, nodes int, config Config, s store) *cluster {
 		c.nodes, c.byAddress[n.Self] = append(c.nodes, n), n
 		var tick func()
 		tick = func() {
-			c.step(n, HealthChanged{Fit: !n.troubled && !n.draining})
+			c.tellHealth(n)
 			c.step(n, Tick{Requests: n.requests})
 			c.on(n, member.TickInterval, tick)
 		}
@@ -155,6 +167,10 @@ func newClusterWith(t testing.TB, nodes int, config Config, s store) *cluster {
 	c.announce()
 	c.run(sec)
 	return c
+}
+
+func (c *cluster) tellHealth(n *node) {
+	c.step(n, HealthChanged{Fit: !n.troubled && !n.draining, Throttled: c.now < n.throttledUntil})
 }
 
 // announce tells the living nodes that they are the members.
@@ -327,6 +343,13 @@ func (c *cluster) transfer(left int, deadline time.Duration, done func(inTime bo
 
 func (c *cluster) serve(n *node, size, attempt int, inTime bool, done func(ok bool)) {
 	d, ok := c.store(c, size)
+	if !ok && c.saysSlowDown {
+		c.on(n, d, func() {
+			n.throttledUntil = c.now + 3*sec
+			c.step(n, SlowDown{})
+			c.tellHealth(n)
+		})
+	}
 	switch timedOut := d > attemptTimeout || n.storeless || !inTime; {
 	case timedOut && attempt < 2:
 		c.on(n, attemptTimeout, func() { c.put(n, size, attempt+1, done) })

@@ -47,6 +47,8 @@ type (
 	MembersChanged struct{ Addresses []string }
 	// HealthChanged says whether the node should upload for others, and whether the store is telling it to slow down.
 	HealthChanged struct{ Fit, Throttled bool }
+	// SlowDown says that the store has refused one PUT of this node's, for any purpose, with that answer.
+	SlowDown struct{}
 	// Abandon fails every write that this node has submitted.
 	Abandon struct{}
 	// Tick comes several times a second, with how many PUT-priced requests this process has made in all.

@@ -69,6 +69,7 @@ type Machine struct {
 	stored       time.Duration // when either last stored a pack
 	lastPack     uint64
 	budget       budget
+	refusals     refusals
 	spread       spread
 	described    map[string]described // by address
 	lanes        [table.MaxGroups]lane
@@ -112,8 +113,10 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 		m.health = e
 	case Abandon:
 		m.origin.abandon()
+	case SlowDown:
+		m.refusals.onSlowDown(now)
 	case Tick:
-		if m.Budget > 0 {
+		if m.refusals.onTick(now, e.Requests); m.Budget > 0 {
 			m.budget.onTick(e.Requests)
 		}
 	}

@@ -205,7 +205,7 @@ func (o *origin) excusedUntil(w *write) time.Duration {
 // for every node, so another uploader would only spend its scarce bytes again.
 func (o *origin) patience() time.Duration {
 	least := o.m.MinLate
-	if o.m.health.Throttled {
+	if o.m.IsHeldBack() {
 		least = lostAfter
 	}
 	return max(least, lateFactor*o.wait.value, 2*o.m.gap(0, 1<<o.splits))

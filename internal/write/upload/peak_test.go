@@ -15,7 +15,7 @@ func TestTwoUploadersCarryThePeakDayAndItsBurst(t *testing.T) {
 			for _, n := range c.nodes {
 				n.SetMemory(8 << 30)
 			}
-			c.measure(load{times: peakDay / 3, peak: true}, 5*sec)
+			c.measure(load{times: 10, lanes: true}, 10*sec)
 			c.measure(l, 3*sec)
 			f := c.measure(l, 3*sec)
 			c.expect(f, f.uploaders() == 2 && f.waitInOrder(0.99) <= 105*ms && f.packRate() <= want.packs && f.copies() <= 4)

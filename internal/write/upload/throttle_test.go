@@ -64,3 +64,32 @@ func TestAThrottledNodeWaitsLongerBeforeItAsksAnotherUploader(t *testing.T) {
 	s.run(3 * sec)
 	s.wantAsked("a")
 }
+
+func TestAFewRefusalsDoNotStopHedging(t *testing.T) {
+	for _, l := range []load{{times: 0.01}, once, {times: 10}} {
+		measure := func(share float64) (*cluster, *figures) {
+			c := newCluster(t, 12, 0, refusing(share))
+			c.saysSlowDown = true
+			c.measure(l, 10*sec)
+			return c, c.measure(l, time.Duration(min(18, 50/l.times))*sec)
+		}
+		_, usual := measure(0)
+		for share, percent := range map[float64]time.Duration{0.01: 105, 0.1: 115} {
+			c, f := measure(share)
+			t.Logf("%v times the load, %v refused: p99 %v, and usually %v", l.times, share, f.wait(0.99), usual.wait(0.99))
+			c.expect(f, f.wait(0.99) <= usual.wait(0.99)*percent/100)
+		}
+	}
+}
+
+func TestManyRefusalsSoonStopHedgingUntilTheyEnd(t *testing.T) {
+	c := warm(t, 12, 0, s3, once)
+	c.store, c.saysSlowDown = refusing(0.5), true
+	c.measure(once, 300*ms)
+	f := c.measure(once, 2*sec)
+	c.expect(f, f.copies() < 1.2 && c.nodes[0].IsHeldBack())
+	c.store = s3
+	c.measure(once, 5*sec)
+	f = c.measure(once, 2*sec)
+	c.expect(f, f.copies() > 4 && !c.nodes[0].IsHeldBack())
+}

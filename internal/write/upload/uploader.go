@@ -2,7 +2,6 @@ package upload
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -21,8 +20,7 @@ const (
 	// burst packs may go without a gap between them, so that at a light load no write waits.
 	burst        = 2
 	maxPackBytes = 4 << 20
-	// A PUT takes longer the more bytes it has. So an uploader that carries more than splitAbove sends a pack for each
-	// busyRows of new rows, and packs that are as full as that have only busyCopies of each write.
+	// A PUT takes longer the more bytes it has. So a busy uploader sends a pack for each busyRows of new rows, with only busyCopies of each write.
 	busyRows, busyCopies = 160 << 10, 3
 	// The packs in flight are bounded, so a store that cannot keep up gets fewer and fuller ones.
 	// With many more, they would queue in it until every one timed out. As in TCP, the bound
@@ -135,6 +133,9 @@ func (u *uploader) lateAfter() time.Duration { return max(u.latency.value*3/2, b
 // isQuick reports whether the store is such a one.
 func (u *uploader) isQuick() bool { return u.latency.value > 0 && u.lateAfter() == burst*u.m.Gap }
 
+// isBusy reports whether it carries a load for which smaller nodes would split.
+func (u *uploader) isBusy() bool { return u.m.spread.room > 1 && u.load > splitAbove }
+
 // gap returns the time between packs. A quick store gets two in the time that it takes for one.
 // However slow the store, they are spread over its latency and don't go in one bunch.
 func (u *uploader) gap() time.Duration {
@@ -144,7 +145,7 @@ func (u *uploader) gap() time.Duration {
 	}
 	alone := min(u.m.Gap, max(forSpeed, u.m.LeastGap))
 	shared := alone * time.Duration(min(u.sharers, maxStretch))
-	if u.load > splitAbove {
+	if u.isBusy() {
 		shared = min(shared, max(alone, busyRows*time.Second/time.Duration(u.load)))
 	}
 	return max(shared, u.lateAfter()/maxPacks, u.m.gap(u.m.budget.balance, u.sharers))
@@ -156,8 +157,8 @@ func (u *uploader) earlyCopies() int {
 	if u.crowded() {
 		return min(n, 1)
 	}
-	if rows := float64(u.load) * u.gap().Seconds(); rows > 0 {
-		n = int(min(float64(n), max(math.Round(busyCopies*busyRows/rows), busyCopies)-1))
+	if u.isBusy() {
+		return min(n, busyCopies-1)
 	}
 	return n
 }
@@ -216,7 +217,7 @@ func (u *uploader) advance() {
 		}
 	}
 	if u.spare.refill(now, u.sharers); u.m.health.Throttled {
-		u.spare.bytes = 0
+		u.spare.bytes = min(u.spare.bytes, u.m.room()*copyRate)
 	}
 	for u.next() <= now {
 		u.sendPack()
