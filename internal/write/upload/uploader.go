@@ -20,6 +20,8 @@ const (
 	// burst packs may go without a gap between them, so that at a light load no write waits.
 	burst        = 2
 	maxPackBytes = 4 << 20
+	// A PUT takes longer the more bytes it has. So a busy uploader sends a pack for each busyRows of new rows, with only busyCopies of each write.
+	busyRows, busyCopies = 160 << 10, 3
 	// The packs in flight are bounded, so a store that cannot keep up gets fewer and fuller ones.
 	// With many more, they would queue in it until every one timed out. As in TCP, the bound
 	// starts low, grows with each pack that is stored, and halves with each that fails.
@@ -131,6 +133,9 @@ func (u *uploader) lateAfter() time.Duration { return max(u.latency.value*3/2, b
 // isQuick reports whether the store is such a one.
 func (u *uploader) isQuick() bool { return u.latency.value > 0 && u.lateAfter() == burst*u.m.Gap }
 
+// isBusy reports whether it carries a load for which smaller nodes would split.
+func (u *uploader) isBusy() bool { return u.m.spread.room > 1 && u.load > splitAbove }
+
 // gap returns the time between packs. A quick store gets two in the time that it takes for one.
 // However slow the store, they are spread over its latency and don't go in one bunch.
 func (u *uploader) gap() time.Duration {
@@ -139,7 +144,23 @@ func (u *uploader) gap() time.Duration {
 		forSpeed += forSpeed / 2
 	}
 	alone := min(u.m.Gap, max(forSpeed, u.m.LeastGap))
-	return max(alone*time.Duration(min(u.sharers, maxStretch)), u.lateAfter()/maxPacks, u.m.gap(u.m.budget.balance, u.sharers))
+	shared := alone * time.Duration(min(u.sharers, maxStretch))
+	if u.isBusy() {
+		shared = min(shared, max(alone, busyRows*time.Second/time.Duration(u.load)))
+	}
+	return max(shared, u.lateAfter()/maxPacks, u.m.gap(u.m.budget.balance, u.sharers))
+}
+
+// earlyCopies returns in how many more packs a block goes without waiting to be late. The fewer bytes there are to spare, the fewer, down to none.
+func (u *uploader) earlyCopies() int {
+	n := int(max(u.spare.bytes, 0) / copyRate * float64(u.copies))
+	if u.crowded() {
+		return min(n, 1)
+	}
+	if u.isBusy() {
+		return min(n, busyCopies-1)
+	}
+	return n
 }
 
 // crowded reports whether bulk writes are queueing, which shows that the link has no bytes to spare.
@@ -196,7 +217,7 @@ func (u *uploader) advance() {
 		}
 	}
 	if u.spare.refill(now, u.sharers); u.m.health.Throttled {
-		u.spare.bytes = 0
+		u.spare.bytes = min(u.spare.bytes, u.m.room()*copyRate)
 	}
 	for u.next() <= now {
 		u.sendPack()
@@ -213,11 +234,7 @@ func (u *uploader) sendPack() {
 			continue
 		case b.flying == 0 && (!b.small() || u.isQuick()): // it goes, and gets no early copies
 		case b.flying == 0:
-			// The fewer bytes there are to spare, the fewer early copies, down to none.
-			b.early = int(max(u.spare.bytes, 0) / copyRate * float64(u.copies))
-			if u.crowded() {
-				b.early = min(b.early, 1)
-			}
+			b.early = u.earlyCopies()
 		case b.early > 0 && b.copies < u.copies || now >= u.dueAt(b):
 			b.early, u.spare.bytes = b.early-1, u.spare.bytes-float64(b.bytes)
 		default:
