@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -30,18 +30,6 @@ const (
 )
 
 var errWatchEnded = errors.New("the catalog has ended the watch")
-
-// Landing is a version's record in its stored form, with the revision at which it was written.
-type Landing struct {
-	Revision int64
-	Table    table.ID
-	Version  uint64
-	Record   []byte
-}
-
-func landingOf(kv *mvccpb.KeyValue) Landing {
-	return Landing{kv.ModRevision, table.ID(binary.BigEndian.Uint64(kv.Key[len(versionPrefix):])), versionOf(kv), kv.Value}
-}
 
 // Changes is what the catalog has done since the last Changes, up to the revision Through, which is never above its last swap.
 type Changes struct {
@@ -66,22 +54,32 @@ func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) er
 	if err := c.noteHistory(ctx, history); err != nil {
 		return err
 	}
+	// Once swaps are lists, the watch leaves the records out. It shows each group's head, and the swap comes from its holder.
+	listed, err := c.swapsAreLists(ctx)
+	if err != nil {
+		return err
+	}
+	end := endOf(Prefix)
+	if listed {
+		end = versionPrefix
+	}
 	watching, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.router.reign.Load().over, cancel)()
 	silent := time.AfterFunc(callTimeout, cancel)
 	defer silent.Stop()
-	stream, present, err := c.watchAll(watching, 0)
+	stream, present, err := c.watchKeys(watching, end, 0)
 	if silent.Stop(); err != nil {
 		return err
 	}
 	// etcd soon forgets old revisions, so the watch starts at the present, and what came before it is read.
 	// Those reads also show that this is the catalog which the client knows.
 	// They go on if the watch breaks meanwhile.
-	changes, gaps, err := c.catchUp(ctx, after, present)
+	changes, gaps, err := c.catchUp(ctx, after, present, listed)
 	if err != nil {
 		return err
 	}
+	in := c.unfolded.currentHistory() // or else a later one, which ends the watch
 	for remembered := int64(0); ; {
 		if c.history.known.Load() != history {
 			return errNewHistory
@@ -96,12 +94,15 @@ func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) er
 			return cmp.Or(err, errWatchEnded)
 		}
 		changes = Changes{Through: changes.Through, RestoredIn: changes.RestoredIn}
+		var swaps []span
 		for _, e := range resp.Events {
 			switch key := string(e.Kv.Key); {
 			case key == restoreKey:
 				return ErrRestored
 			case key == historyKey:
 				return errNewHistory
+			case key == listsSwapsKey && !listed:
+				return errOtherFormat
 			case strings.HasPrefix(key, gapPrefix):
 				gaps.see(e)
 			case e.Type == mvccpb.DELETE:
@@ -110,12 +111,24 @@ func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) er
 				changes.Epoch = table.Epoch(numberAtEnd(e.Kv.Value))
 			case key == loggedKey:
 				changes.Logged = decodeLogged(e.Kv.Value)
-			case strings.HasPrefix(key, versionPrefix):
-				changes.Landings = append(changes.Landings, landingOf(e.Kv))
-			case key == changeKey, strings.HasPrefix(key, groupPrefix):
+			case isRecordKey(e.Kv.Key):
+				changes.Landings = append(changes.Landings, recordsIn(e.Kv)...)
+			case key == changeKey:
 				changes.Through = e.Kv.ModRevision
+			case strings.HasPrefix(key, groupPrefix):
+				if changes.Through = e.Kv.ModRevision; listed {
+					swaps = append(swaps, swapOfHead(e.Kv, in))
+				}
 			}
 			remembered = laterRemembered(remembered, e.Kv)
+		}
+		if swaps != nil {
+			if err := c.sawChange(history, remembered); err != nil {
+				return err
+			}
+			if changes.Landings, err = c.landingsOf(watching, swaps); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -152,82 +165,117 @@ func inChunks[T any](ctx context.Context, items []T, n int, do func(context.Cont
 	return calls.Wait()
 }
 
-// newest is a table's last records, newest first. They have no contents if the catalog did not deliver those in time.
+// newest is a table's last records, newest first. The last has no contents if the catalog did not deliver those in time.
 type newest struct {
 	id      table.ID
 	limit   int
-	records []*mvccpb.KeyValue
+	records []Landing
 	more    bool
+	lost    bool // as in tailRead
 }
 
 func (c *Client) readNewest(ctx context.Context, tables []*newest) error {
-	return inChunks(ctx, tables, maxOperations/2, func(ctx context.Context, some []*newest) error {
+	return inChunks(ctx, tables, tailsInCall/2, func(ctx context.Context, some []*newest) error {
 		resp, err := c.persist(ctx, func(timeouts int) (operations []*pb.RequestOp) {
 			for _, t := range some {
-				page := getRecords(t.id, NoTail, 0, int64(t.limit))
+				page := getRecords(t.id, NoTail, 0, t.limit)
 				if timeouts > 1 { // The answer may be too large for the time that a call has.
-					page.GetRequestRange().Limit, page.GetRequestRange().KeysOnly = 1, true
+					page = keysOnly(getRecords(t.id, NoTail, 0, 1))
 				}
 				operations = append(operations, page)
 			}
-			return operations
+			return andPosition(operations...)
 		})
-		for i := range resp.GetResponses() {
-			some[i].records, some[i].more = found(resp, i), resp.Responses[i].GetResponseRange().GetMore()
+		if err != nil {
+			return err
 		}
-		return err
+		reads := make([]*tailRead, len(some))
+		for i, t := range some {
+			reads[i] = &tailRead{Want: tail.Want{Table: t.id, Limit: t.limit}}
+			for _, kv := range found(resp, i) {
+				if _, version := versionsOf(kv); len(kv.Value) == 0 { // It landed no later than its key was written.
+					reads[i].records = []Landing{{Revision: kv.ModRevision, Table: t.id, Version: version}}
+				} else {
+					reads[i].records = append(reads[i].records, recordsIn(kv)...)
+				}
+			}
+		}
+		if err := c.complete(ctx, c.positionIn(resp), false, reads...); err != nil {
+			return err
+		}
+		for i, t := range some {
+			t.records, t.lost = reads[i].records, reads[i].lost != nil
+			cut := len(t.records) == t.limit && t.records[t.limit-1].Version > 1
+			t.more = resp.Responses[i].GetResponseRange().GetMore() || cut
+		}
+		return nil
 	})
 }
 
 // between returns the landings between two revisions, and the record before them if there is one. ok is false if it lacks any of them.
 func (t *newest) between(after, through int64) (landings, before []Landing, bytes int, ok bool) {
-	for _, kv := range t.records {
+	if t.lost {
+		return nil, nil, 0, false
+	}
+	for _, l := range t.records {
 		switch {
-		case len(kv.Value) == 0:
-			return nil, nil, 0, kv.ModRevision <= after
-		case kv.ModRevision <= after:
-			return landings, []Landing{landingOf(kv)}, bytes, true
-		case kv.ModRevision <= through:
-			landings, bytes = append(landings, landingOf(kv)), bytes+len(kv.Value)
+		case len(l.Record) == 0:
+			return nil, nil, 0, l.Revision <= after && landings == nil
+		case l.Revision != 0 && l.Revision <= after: // A damaged list has no revisions.
+			return landings, []Landing{l}, bytes, true
+		case l.Revision == 0:
+			return nil, nil, 0, false
+		case l.Revision <= through:
+			landings, bytes = append(landings, l), bytes+len(l.Record)
 		}
 	}
 	return landings, nil, bytes, !t.more
 }
 
+// newestOf reads some tables far enough back for between, unless that is much.
+func (c *Client) newestOf(ctx context.Context, ids []table.ID, after, through int64) (tables []*newest, _ error) {
+	for _, id := range ids {
+		tables = append(tables, &newest{id: id, limit: 1})
+	}
+	if err := c.readNewest(ctx, tables); err != nil {
+		return nil, err
+	}
+	changed := slices.DeleteFunc(slices.Clone(tables), func(t *newest) bool {
+		_, _, _, ok := t.between(after, through)
+		return ok || t.lost
+	})
+	for _, t := range changed {
+		t.limit = min(max(catchUpReadBytes/len(changed)/max(len(t.records[0].Record), 1), 2), catchUpRecords)
+	}
+	return tables, c.readNewest(ctx, changed)
+}
+
 // catchUp reads the tables at different moments. That misses nothing but what is archived meanwhile, since a record never changes.
 // It opens a gap for each table of which the log lacks much, so that the others need not wait for it.
-func (c *Client) catchUp(ctx context.Context, after, through int64) (changes Changes, gaps gapKeys, _ error) {
+func (c *Client) catchUp(ctx context.Context, after, through int64, listed bool) (changes Changes, gaps gapKeys, _ error) {
 	resp, err := c.persist(ctx, func(int) []*pb.RequestOp {
-		return []*pb.RequestOp{get(loggedKey), get(epochKey), get(restoreKey), getRootKeys(fewTables), getAll(gapPrefix), getAll(groupPrefix), get(changeKey)}
+		return andPosition(get(loggedKey), get(epochKey), get(restoreKey), getRootKeys(fewTables), getAll(gapPrefix), getAll(groupPrefix), get(changeKey), get(listsSwapsKey))
 	})
 	if err != nil {
 		return changes, gaps, err
+	} else if reached := len(found(resp, 7)) > 0; reached != listed {
+		c.listsSwaps.Store(reached)
+		return changes, gaps, errOtherFormat
 	}
 	lastSwap := max(lastChange(resp, 5), lastChange(resp, 6))
 	changes = Changes{Through: min(through, lastSwap), Logged: decodeLogged(valueOf(resp, 0)), Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1)))}
 	changes.RestoredIn, after = epochOfRestore(valueOf(resp, 2)), max(after, changes.Logged.Revision)
 	gaps.read(resp, 4)
-	// A version lands in a swap or in a restore, which ends by writing the epoch.
-	ids, err := c.tablesToRead(ctx, resp.Responses[3].GetResponseRange(), after, max(lastSwap, lastChange(resp, 1)))
-	if err != nil {
-		return changes, gaps, err
-	}
-	var tables []*newest
-	for _, id := range ids {
-		tables = append(tables, &newest{id: id, limit: 1})
-	}
-	if err := c.readNewest(ctx, tables); err != nil {
-		return changes, gaps, err
-	}
-	changed := slices.DeleteFunc(slices.Clone(tables), func(t *newest) bool {
-		_, _, _, ok := t.between(after, through)
-		return ok
-	})
-	for _, t := range changed {
-		t.limit = min(max(catchUpReadBytes/len(changed)/max(len(t.records[0].Value), 1), 2), catchUpRecords)
-	}
-	if err := c.readNewest(ctx, changed); err != nil {
-		return changes, gaps, err
+	tables, ok := c.newestInSwaps(ctx, c.positionIn(resp), after)
+	if !ok {
+		// A version lands in a swap or in a restore, which ends by writing the epoch.
+		ids, err := c.tablesToRead(ctx, resp.Responses[3].GetResponseRange(), after, max(lastSwap, lastChange(resp, 1)))
+		if err == nil {
+			tables, err = c.newestOf(ctx, ids, after, through)
+		}
+		if err != nil {
+			return changes, gaps, err
+		}
 	}
 	size := func(t *newest) int {
 		_, _, bytes, _ := t.between(after, through)
@@ -258,40 +306,59 @@ func (c *Client) catchUp(ctx context.Context, after, through int64) (changes Cha
 // The entry is zero if a checkpoint has made that needless, or if the table is damaged.
 func (c *Client) Parents(ctx context.Context, versions []Landing) ([]table.LogEntry, error) {
 	parents, places := make([]table.LogEntry, len(versions)), make([]int, len(versions))
-	for i := range places {
-		places[i] = i
+	for i, v := range versions {
+		places[i], parents[i].Table = i, v.Table
 	}
-	return parents, inChunks(ctx, places, maxOperations/2, func(ctx context.Context, some []int) error {
-		var operations []*pb.RequestOp
+	return parents, inChunks(ctx, places, tailsInCall/2, func(ctx context.Context, some []int) error {
+		var firsts, others []int
+		var ranges []between
 		for _, at := range some {
 			if v := versions[at]; v.Version == 1 {
-				operations = append(operations, getRoot(v.Table), getRecords(v.Table, NoTail, 0, pageRecords))
+				firsts = append(firsts, at)
 			} else {
-				operations = append(operations, get(versionKey(v.Table, v.Version-1)))
+				others, ranges = append(others, at), append(ranges, between{v.Table, v.Version - 2, v.Version - 1})
 			}
 		}
-		resp, err := c.do(ctx, operations...)
-		if err != nil {
+		var both errgroup.Group
+		both.Go(func() error { return c.readFirstRoots(ctx, parents, firsts) })
+		reads, err := c.readBetween(ctx, ranges)
+		for i, r := range reads {
+			parents[others[i]].Record = r.head().Record
+		}
+		return cmp.Or(both.Wait(), err)
+	})
+}
+
+// readFirstRoots fills in the entries at some places, whose tables are set.
+func (c *Client) readFirstRoots(ctx context.Context, entries []table.LogEntry, places []int) error {
+	if len(places) == 0 {
+		return nil
+	}
+	var operations []*pb.RequestOp
+	for _, at := range places {
+		operations = append(operations, getRoot(entries[at].Table), getRecords(entries[at].Table, NoTail, 0, pageKeys))
+	}
+	resp, err := c.do(ctx, andPosition(operations...)...)
+	if err != nil {
+		return err
+	}
+	tables, reads := make([]*tableRead, len(places)), make([]*tailRead, len(places))
+	for i, at := range places {
+		tables[i] = tableIn(resp, 2*i, wantAfter(entries[at].Table, 0))
+		reads[i] = tables[i].tailRead
+		if err := c.addPages(ctx, reads[i], resp, 2*i+1, found(resp, 2*i)); err != nil {
 			return err
 		}
-		i := 0
-		for _, at := range some {
-			v, parent := versions[at], &parents[at]
-			if parent.Table = v.Table; v.Version > 1 {
-				parent.Record, i = valueOf(resp, i), i+1
-				continue
-			}
-			records, err := c.allPages(ctx, resp, i+1, found(resp, i), v.Table, 0)
-			if err != nil {
-				return err
-			}
-			if s, err := decodeSnapshot(v.Table, nil, found(resp, i), records, 0); err == nil && s.Root.Manifest == "" {
-				*parent = s.FirstRootEntry()
-			}
-			i += 2
+	}
+	if err := c.complete(ctx, c.positionIn(resp), false, reads...); err != nil {
+		return err
+	}
+	for i, t := range tables {
+		if s, err := t.snapshot(nil, 0); err == nil && s.Root.Manifest == "" {
+			entries[places[i]] = s.FirstRootEntry()
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // NoteLogged tells other nodes that the log is whole up to a part. A late note only makes them log some versions again.

@@ -151,11 +151,11 @@ var errLostSwap = errors.New("one of its last swaps is missing, and may have had
 
 func lostSwap(g table.Group) error { return damaged(fmt.Sprint("group ", g), errLostSwap) }
 
-// recount finds a group's unfolded swaps by their keys, so that damage to its head or its mark fails no read.
+// findUnfolded finds a group's unfolded swaps by their keys, so that damage to its head or its mark fails no read.
 // The head's revision still shows whether the last is there.
-func (c *Client) recount(ctx context.Context, p *groupPosition) (span, error) {
-	keys := getRange(swapKey(p.group, 0), swapKey(p.group+1, 0))
-	keys.GetRequestRange().KeysOnly, keys.GetRequestRange().Revision = true, p.readAt
+func (c *Client) findUnfolded(ctx context.Context, p *groupPosition) (span, error) {
+	keys := keysOnly(getRange(swapKey(p.group, 0), swapKey(p.group+1, 0)))
+	keys.GetRequestRange().Revision = p.readAt
 	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{keys}})
 	if err != nil {
 		return p.span, err

@@ -59,7 +59,7 @@ func (c *Client) changedBetween(ctx context.Context, after, last int64) ([]table
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	stream, _, err := c.watchAll(ctx, after+1)
+	stream, _, err := c.watchKeys(ctx, endOf(Prefix), after+1)
 	if err != nil {
 		return nil, err
 	}
@@ -73,22 +73,33 @@ func (c *Client) changedBetween(ctx context.Context, after, last int64) ([]table
 			return nil, cmp.Or(err, errWatchEnded)
 		}
 		for _, e := range resp.Events { // An answer has whole revisions.
-			if seen = e.Kv.ModRevision; e.Type == mvccpb.PUT && strings.HasPrefix(string(e.Kv.Key), versionPrefix) {
-				changed[landingOf(e.Kv).Table] = true
+			switch seen = e.Kv.ModRevision; {
+			case e.Type != mvccpb.PUT:
+			case isRecordKey(e.Kv.Key):
+				changed[tableOfRecords(e.Kv)] = true
+			case strings.HasPrefix(string(e.Kv.Key), swapPrefix):
+				swap := swapIn(e.Kv)
+				if swap == nil {
+					return nil, errLostSwap
+				}
+				for _, l := range swap.Landings {
+					changed[l.Table] = true
+				}
 			}
 		}
 	}
 	return slices.Sorted(maps.Keys(changed)), nil
 }
 
-// watchAll watches every key, since only an event tells how far a watch has come. It begins at a revision, or with 0 after the present one, which it returns.
-func (c *Client) watchAll(ctx context.Context, from int64) (_ pb.Watch_WatchClient, present int64, _ error) {
+// watchKeys watches all keys below end at once, since only an event tells how far a watch has come.
+// It begins at a revision, or with 0 after the present one, which it returns.
+func (c *Client) watchKeys(ctx context.Context, end string, from int64) (_ pb.Watch_WatchClient, present int64, _ error) {
 	stream, err := pb.NewWatchClient(c.router.current().conn).Watch(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
 	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
-		Key: []byte(Prefix), RangeEnd: []byte(endOf(Prefix)), StartRevision: from,
+		Key: []byte(Prefix), RangeEnd: []byte(end), StartRevision: from,
 	}}}); err != nil {
 		return nil, 0, err
 	}

@@ -178,12 +178,14 @@ type between struct {
 // operations returns the two that read them. The second finds a list that goes on beyond them, without its value.
 func (b between) operations() []*pb.RequestOp {
 	beyond := getRecords(b.id, b.newest+min(tail.MaxListRecords, math.MaxUint64-b.newest), b.newest, 0)
-	beyond.GetRequestRange().KeysOnly = true
-	return []*pb.RequestOp{getRecords(b.id, b.newest, b.after, 0), beyond}
+	return []*pb.RequestOp{getRecords(b.id, b.newest, b.after, 0), keysOnly(beyond)}
 }
 
 // readBetween returns the records of some ranges, in one call if it can. It tries once.
 func (c *Client) readBetween(ctx context.Context, ranges []between) ([]*tailRead, error) {
+	if len(ranges) == 0 {
+		return nil, nil
+	}
 	var operations, lists []*pb.RequestOp
 	for _, b := range ranges {
 		operations = append(operations, b.operations()...)

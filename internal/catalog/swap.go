@@ -253,8 +253,7 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 	}
 	room := longBytes
 	for i, t := range reads {
-		isLong := resp.Responses[first+3*i+1].GetResponseRange().GetMore() || len(t.records) > pageKeys || tail.Size(t.records) > room
-		if !whole && isLong {
+		if !whole && isLong(resp.Responses[first+3*i+1].GetResponseRange(), t.records, room) {
 			loaded.TooLong = append(loaded.TooLong, t.Table)
 			continue
 		}
@@ -276,6 +275,11 @@ func (c *Client) Load(ctx context.Context, g table.Group, tables []table.TailAft
 
 // longBytes of records take so long to decode that the node could seem to be stuck on the catalog.
 const longBytes = 4 << 20
+
+// isLong reports whether a tail has more keys than were asked for, or more records than there is room for.
+func isLong(own *pb.RangeResponse, records []Landing, room int) bool {
+	return own.GetMore() || len(records) > pageKeys || tail.Size(records) > room
+}
 
 func bytesOf(r *pb.RangeResponse) (size int) {
 	for _, kv := range r.GetKvs() {

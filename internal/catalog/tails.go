@@ -13,9 +13,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
-	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/table"
 )
 

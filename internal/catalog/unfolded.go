@@ -44,13 +44,14 @@ type unfolded struct {
 	grown   chan struct{} // is closed and replaced whenever the window gets a swap
 	history string        // of a command's window
 	groups  int           // as in the last position
+	listed  bool          // some swap has been stored as a list
 	of      [table.MaxGroups]groupState
 }
 
 type groupState struct {
 	// holder has made the swap head, which is the newest that the client has heard of. own is the last that it has made itself.
-	head, own uint64
-	holder    table.Incarnation
+	head, own     uint64
+	holder, ownBy table.Incarnation
 	// The swaps up to folded were found to be so at foldedSince.
 	folded      uint64
 	foldedSince time.Time
@@ -81,6 +82,12 @@ func (u *unfolded) enter(history string) string {
 	return u.historyLocked()
 }
 
+func (u *unfolded) currentHistory() string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.historyLocked()
+}
+
 // historyLocked names a history that has every swap in the window.
 func (u *unfolded) historyLocked() string {
 	if known := u.followsHistory(); known != nil {
@@ -99,6 +106,7 @@ func (u *unfolded) notice(p *position) {
 		if at.marked == 0 || at.damaged {
 			continue
 		}
+		u.listed = true
 		if s.noticeHead(at.through, at.holder); time.Since(s.foldedSince) < keptFolded {
 			continue
 		}
@@ -124,7 +132,7 @@ func (u *unfolded) keepOwn(s *tail.Swap, holder table.Incarnation) {
 	defer u.mu.Unlock()
 	state := &u.of[s.Group]
 	state.noticeHead(s.Sequence, holder)
-	state.own = max(state.own, s.Sequence)
+	state.own, state.ownBy = max(state.own, s.Sequence), holder
 	u.keepLocked(s)
 }
 
@@ -299,7 +307,7 @@ func (c *Client) haulGroup(ctx context.Context, p *groupPosition, empty haul) (_
 		}
 	}
 	h = empty
-	if h.rest, err = c.recount(ctx, p); err != nil {
+	if h.rest, err = c.findUnfolded(ctx, p); err != nil {
 		return nil, err
 	}
 	return &h, c.haul(ctx, &h)

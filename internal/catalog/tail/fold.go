@@ -17,17 +17,17 @@ const (
 	// Each record is then written only a few times, and a tail of n records has about log n keys.
 	JoinEvery  = 8
 	shortBytes = 2 << 10
+	// MostJoined lists are worth reading for that.
+	MostJoined = JoinEvery + 3
 )
 
-// Move is what a fold does to one table's own keys. It must be applied in this order, and before the swaps' keys are deleted.
+// Move is what a fold does to one table's own keys. It must be applied before the swaps' keys are deleted.
 type Move struct {
 	Table table.ID
 	// Archived, unless it is 0, is a version up to which a checkpoint that has landed covers the table. Lists that end there go.
 	Archived uint64
 	// Records are to be stored. They are in order, and above Archived.
 	Records []Landing
-	// Joined is how many of the table's newest lists are among Records. Those go once Records are stored.
-	Joined int
 }
 
 // Fold returns the moves that make a group's swaps up to one needless, in order of table. It takes all that are unfolded,
@@ -76,7 +76,8 @@ func (m *Move) MayJoin() bool {
 }
 
 // Join takes the table's newest lists below Records, newest first, and the last version that its root has archived.
-func (m *Move) Join(lists [][]Landing, archived uint64) {
+// It returns how many of them it has added to Records. Those should go once Records are stored.
+func (m *Move) Join(lists [][]Landing, archived uint64) (joined int) {
 	m.Archived = max(m.Archived, min(archived, m.Records[0].Version-1))
 	for _, older := range lists {
 		size, own := Size(older), Size(m.Records)
@@ -85,12 +86,13 @@ func (m *Move) Join(lists [][]Landing, archived uint64) {
 		if !adjacent || !fits || !AreSound(older) || size > max(shortBytes, own) {
 			break
 		}
-		m.Records, m.Joined = slices.Concat(older, m.Records), m.Joined+1
+		m.Records, joined = slices.Concat(older, m.Records), joined+1
 	}
 	m.leaveOut(m.Archived)
+	return joined
 }
 
-// Lists divides Records into the table's new lists. There is only one if any lists were joined and Records were consecutive.
+// Lists divides Records into the table's new lists.
 func (m *Move) Lists() (lists [][]Landing) {
 	for rest := m.Records; len(rest) > 0; {
 		n, size := 1, len(rest[0].Record)

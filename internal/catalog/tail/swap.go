@@ -38,4 +38,3 @@ func DecodeSwap(g table.Group, sequence uint64, revision int64, list, directory 
 	}
 	return &Swap{Group: g, Sequence: sequence, Revision: revision, Landings: landings, List: list}
 }
-

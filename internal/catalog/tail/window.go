@@ -139,12 +139,12 @@ func Pick(picked []Landing, run []*Swap, wants []Want) []Landing {
 	return w.Pick(picked, run, wants)
 }
 
-// After returns the records that it has of a table from the one after a version on, in order, up to the first that it lacks.
+// After returns up to limit records of a table from the one after a version on, in order, up to the first that it lacks.
 // more says that it has later ones too.
-func (w *Window) After(id table.ID, version uint64) (landings []Landing, more bool) {
+func (w *Window) After(id table.ID, version uint64, limit int) (landings []Landing, more bool) {
 	entries := w.byTable[id]
 	for _, e := range entries[entriesAbove(entries, version):] {
-		if version++; e.Version != version {
+		if version++; e.Version != version || len(landings) == limit {
 			return landings, true
 		}
 		landings = append(landings, *e.Landing)

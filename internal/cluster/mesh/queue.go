@@ -10,6 +10,7 @@ const (
 	probeLane lane = iota
 	commitLane
 	uploadLane
+	tailLane
 	spareLane // what no write waits for
 	lanes
 )
@@ -22,6 +23,8 @@ func (c Channel) lane() lane {
 		return commitLane
 	case Uploads:
 		return uploadLane
+	case Tails:
+		return tailLane
 	}
 	return spareLane
 }

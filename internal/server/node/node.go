@@ -248,6 +248,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.tendCatalog)
 	n.background.Go(n.compactCatalog)
+	n.background.Go(func() { n.catalog.KeepFolding(n.ctx, n.ownsClusterJobs, n.log) })
 	n.background.Go(func() { n.schedule.Run(n.ctx) })
 	n.background.Go(func() { relayEpochs(n.ctx, n.catalog, n.config.EpochLength, n.writes.Epoch, n.relaysEpochs) })
 	n.guard.MakeRoom()
@@ -299,6 +300,10 @@ func (n *Node) connect() (err error) {
 	c.Catalog.Groups, c.Catalog.OnSent, c.Catalog.OnReceived = c.Groups, n.metrics.toCatalog, n.metrics.fromCatalog
 	c.Catalog.Timing, c.Catalog.BeforeShowing = c.timing(), n.beforeShowing
 	c.Catalog.NoteHistory = func(ctx context.Context, l table.Lineage) error { return n.guard.NoteHistory(ctx, l) }
+	c.Catalog.WindowBytes, c.Catalog.Peers = int(tuning.Memory()/32), &catalog.Peers{
+		Standing: func() (*member.View, table.Incarnation) { status := n.writes.Status(); return &status.View, status.Self },
+		Send:     func(address string, m *pb.TailMessage) { n.mesh.Send(address, mesh.Tails, m) },
+	}
 	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
 		return err
@@ -310,6 +315,7 @@ func (n *Node) connect() (err error) {
 		LocalIP: c.DialFrom, Latency: c.PeerLatency, Log: n.log, OnMessage: n.metrics.peerMessages.Inc, OnSent: n.metrics.toPeers,
 		Refused: func(address string) { n.liveness.step(member.Refused{Address: address}) },
 	})
+	mesh.Handle(n.mesh, mesh.Tails, n.catalog.Receive)
 	n.liveness = newLiveness(n)
 	n.packs = packs.New(packs.Config{
 		URLs: c.PackStores, Main: n.bucket, Catalog: n.catalog, Settings: n.catalog, Log: n.log, Eager: c.PutBudget == 0,

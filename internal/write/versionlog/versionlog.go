@@ -405,7 +405,7 @@ func (l *Log) onChanges(w *watch, c catalog.Changes) {
 		if landing.Revision <= l.seen {
 			continue
 		}
-		l.pending = append(l.pending, &version{Landing: landing, parent: table.LogEntry{Table: landing.Table, Record: parent}, orphan: !known})
+		l.pending = append(l.pending, &version{Landing: landing, parent: table.LogEntry{Table: landing.Table, Record: parent}, orphan: !known && !landing.AfterAppend})
 		if !w.heard.IsZero() {
 			w.bytes += max(len(landing.Record), leastBytes)
 		}
