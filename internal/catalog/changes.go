@@ -50,15 +50,21 @@ type Changes struct {
 // Follow calls seen with all changes after a revision, until ctx ends or the watch fails. The first call catches up with the present.
 // The log must be whole up to that revision, but for its gaps.
 func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) error {
+	for {
+		err := c.follow(ctx, after, c.listsSwaps.Load(), seen)
+		if !errors.Is(err, errOtherFormat) {
+			return err
+		}
+	}
+}
+
+// follow fails with errOtherFormat, before it calls seen, unless listed is right.
+func (c *Client) follow(ctx context.Context, after int64, listed bool, seen func(Changes)) error {
 	history := c.history.known.Load()
 	if err := c.noteHistory(ctx, history); err != nil {
 		return err
 	}
 	// Once swaps are lists, the watch leaves the records out. It shows each group's head, and the swap comes from its holder.
-	listed, err := c.swapsAreLists(ctx)
-	if err != nil {
-		return err
-	}
 	end := endOf(Prefix)
 	if listed {
 		end = versionPrefix
@@ -102,7 +108,8 @@ func (c *Client) Follow(ctx context.Context, after int64, seen func(Changes)) er
 			case key == historyKey:
 				return errNewHistory
 			case key == listsSwapsKey && !listed:
-				return errOtherFormat
+				c.listsSwaps.Store(true)
+				return errWatchEnded
 			case strings.HasPrefix(key, gapPrefix):
 				gaps.see(e)
 			case e.Type == mvccpb.DELETE:
@@ -254,7 +261,8 @@ func (c *Client) newestOf(ctx context.Context, ids []table.ID, after, through in
 // It opens a gap for each table of which the log lacks much, so that the others need not wait for it.
 func (c *Client) catchUp(ctx context.Context, after, through int64, listed bool) (changes Changes, gaps gapKeys, _ error) {
 	resp, err := c.persist(ctx, func(int) []*pb.RequestOp {
-		return andPosition(get(loggedKey), get(epochKey), get(restoreKey), getRootKeys(fewTables), getAll(gapPrefix), getAll(groupPrefix), get(changeKey), get(listsSwapsKey))
+		return andPosition(get(loggedKey), get(epochKey), get(restoreKey), getRootKeys(fewTables), getAll(gapPrefix), getAll(groupPrefix), get(changeKey),
+			get(listsSwapsKey), get(clusterKey))
 	})
 	if err != nil {
 		return changes, gaps, err
@@ -266,7 +274,11 @@ func (c *Client) catchUp(ctx context.Context, after, through int64, listed bool)
 	changes = Changes{Through: min(through, lastSwap), Logged: decodeLogged(valueOf(resp, 0)), Epoch: table.Epoch(numberAtEnd(valueOf(resp, 1)))}
 	changes.RestoredIn, after = epochOfRestore(valueOf(resp, 2)), max(after, changes.Logged.Revision)
 	gaps.read(resp, 4)
-	tables, ok := c.newestInSwaps(ctx, c.positionIn(resp), after)
+	var tables []*newest
+	ok := listed && after > lastChange(resp, 8) // A restore writes versions without a swap, and then the cluster's id.
+	if ok {
+		tables, ok = c.newestInSwaps(ctx, c.positionIn(resp), after)
+	}
 	if !ok {
 		// A version lands in a swap or in a restore, which ends by writing the epoch.
 		ids, err := c.tablesToRead(ctx, resp.Responses[3].GetResponseRange(), after, max(lastSwap, lastChange(resp, 1)))

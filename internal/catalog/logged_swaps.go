@@ -14,19 +14,6 @@ import (
 
 // This file gives the version log the records of swaps that are lists. The catalog says only which swaps have landed, in their order.
 
-// swapsAreLists may be out of date if it says no.
-func (c *Client) swapsAreLists(ctx context.Context) (bool, error) {
-	if c.listsSwaps.Load() {
-		return true, nil
-	}
-	resp, err := c.do(ctx, get(listsSwapsKey))
-	if err != nil || len(found(resp, 0)) == 0 {
-		return false, err
-	}
-	c.listsSwaps.Store(true)
-	return true, nil
-}
-
 // swapOfHead returns the swap that has written a group's head.
 func swapOfHead(kv *mvccpb.KeyValue, history string) span {
 	g := table.Group(numberAtEnd(kv.Key) % table.MaxGroups)
@@ -63,7 +50,7 @@ func (c *Client) newestInSwaps(ctx context.Context, p *position, after int64) (_
 	var later []*pb.RequestOp
 	var spans []span
 	for _, at := range &p.of {
-		if at.damaged || at.folded > after || after == 0 { // A restore writes versions without a swap, and leaves no note of the log.
+		if at.damaged || at.folded > after {
 			return nil, false
 		}
 		if at.last > after {

@@ -44,6 +44,7 @@ type blocks struct {
 // Moved returns those of the tables that have a version above the given one, and the epoch at its last look, or 0 if it was given none.
 // etcd answers from its index, and reads no record. A table that has been erased and forgotten may count as not moved.
 func (c *Client) Moved(ctx context.Context, tables []table.TailAfter) (moved []table.ID, epoch table.Epoch, _ error) {
+	hasMoved := map[table.TailAfter]bool{}
 	// Each call also looks into the unfolded swaps. A table's own keys may all have been trimmed since an earlier one.
 	ask := func(n, perCall int, question func(i int) (*pb.RequestOp, []table.TailAfter), answer func(i int, r *pb.RangeResponse)) error {
 		for first := 0; first < n; first += perCall {
@@ -65,7 +66,7 @@ func (c *Client) Moved(ctx context.Context, tables []table.TailAfter) (moved []t
 			}
 			for _, r := range reads {
 				if len(r.records) > 0 || r.lost != nil {
-					moved = append(moved, r.Table)
+					hasMoved[table.TailAfter{Table: r.Table, Version: r.After}] = true
 				}
 			}
 			epoch = table.Epoch(numberAtEnd(valueOf(resp, 0)))
@@ -93,7 +94,7 @@ func (c *Client) Moved(ctx context.Context, tables []table.TailAfter) (moved []t
 	}
 	fresh := func(i int) (*pb.RequestOp, []table.TailAfter) { return c.blocks.getNew(sparse[i]), asked[sparse[i]] }
 	err = ask(len(sparse), blocksPerCall, fresh, func(i int, r *pb.RangeResponse) {
-		moved = append(moved, c.blocks.update(sparse[i], r, asked[sparse[i]])...)
+		c.blocks.update(sparse[i], r, asked[sparse[i]], hasMoved)
 	})
 	if err != nil {
 		return nil, 0, err
@@ -103,11 +104,15 @@ func (c *Client) Moved(ctx context.Context, tables []table.TailAfter) (moved []t
 	}
 	err = ask(len(others), tailsInCall, above, func(i int, r *pb.RangeResponse) {
 		if r.Count > 0 {
-			moved = append(moved, others[i].Table)
+			hasMoved[others[i]] = true
 		}
 	})
-	slices.Sort(moved)
-	return slices.Compact(moved), epoch, err
+	for _, t := range tables {
+		if hasMoved[t] {
+			moved = append(moved, t.Table)
+		}
+	}
+	return moved, epoch, err
 }
 
 func counting(keys *pb.RequestOp) *pb.RequestOp {
@@ -160,8 +165,8 @@ func (s *blocks) getNew(b *block) *pb.RequestOp {
 	return records
 }
 
-// update takes the answer to that, and returns which of some of the block's tables have moved.
-func (s *blocks) update(b *block, r *pb.RangeResponse, tables []table.TailAfter) (moved []table.ID) {
+// update takes the answer to that, and notes which of some of the block's tables have moved.
+func (s *blocks) update(b *block, r *pb.RangeResponse, tables []table.TailAfter, moved map[table.TailAfter]bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, kv := range r.Kvs {
@@ -171,8 +176,7 @@ func (s *blocks) update(b *block, r *pb.RangeResponse, tables []table.TailAfter)
 	}
 	for _, t := range tables {
 		if b.heads[t.Table%blockTables] > t.Version {
-			moved = append(moved, t.Table)
+			moved[t] = true
 		}
 	}
-	return moved
 }

@@ -104,6 +104,7 @@ func (c *Client) positionIn(resp *pb.TxnResponse) *position {
 			heads[g] = kv
 		case strings.HasPrefix(key, foldMarkPrefix):
 			marks[g] = kv
+			c.listsSwaps.Store(true)
 		}
 	}
 	for g := range table.Group(table.MaxGroups) {

@@ -44,7 +44,6 @@ type unfolded struct {
 	grown   chan struct{} // is closed and replaced whenever the window gets a swap
 	history string        // of a command's window
 	groups  int           // as in the last position
-	listed  bool          // some swap has been stored as a list
 	of      [table.MaxGroups]groupState
 }
 
@@ -106,7 +105,6 @@ func (u *unfolded) notice(p *position) {
 		if at.marked == 0 || at.damaged {
 			continue
 		}
-		u.listed = true
 		if s.noticeHead(at.through, at.holder); time.Since(s.foldedSince) < keptFolded {
 			continue
 		}

@@ -67,7 +67,7 @@ func (w *Watch) look(tables []table.TailAfter) (pushed map[int][]Landing, every 
 	c, u := w.tails.client, &w.tails.client.unfolded
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if c.config.Peers == nil || !u.listed || u.groups == 0 {
+	if c.config.Peers == nil || !c.listsSwaps.Load() || u.groups == 0 {
 		return nil, w.poll, nil
 	}
 	every = checkEvery

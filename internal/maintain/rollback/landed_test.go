@@ -29,7 +29,7 @@ func lander(t *testing.T, c *catalog.Client) func(...table.Record) {
 	var version uint64
 	return func(records ...table.Record) {
 		t.Helper()
-		swap := &table.Swap{View: 1, Parent: head, Ticket: table.Ticket{Counter: 1, Incarnation: 1}, Oldest: 1}
+		swap := &table.Swap{Group: 1, View: 1, Parent: head, Ticket: table.Ticket{Counter: 1, Incarnation: 1}, Oldest: 1}
 		for _, r := range records {
 			version++
 			r.Version = version
