@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// keptBytes bounds the updates of all of a node's feeds. The oldest are dropped first.
-	keptBytes = 64 << 20
+	// The updates of all of a node's feeds take one in keptShare of its memory, or keptBytes if that is more. The oldest are dropped first.
+	keptShare, keptBytes = 32, 64 << 20
 	// keepFor is how far a follower may fall behind before it has to read by itself.
 	keepFor = 5 * time.Second
 	// maxUpdateBytes has room for the largest ordinary write.
@@ -165,7 +165,7 @@ func (h *Hub) charge(u *update, bytes int64) error {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for h.bytes+bytes > keptBytes {
+	for h.bytes+bytes > h.room {
 		if len(h.kept) == 0 {
 			return errTooLarge
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/metric"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -74,9 +75,11 @@ type Config struct {
 type Hub struct {
 	config                       Config
 	memory, catchUps, feedMemory *limit.Limit
-	advancing                    *semaphore.Weighted
+	advancing, spareCores        *semaphore.Weighted
 	followers                    prometheus.Gauge
 	encoded, caughtUp            prometheus.Counter
+
+	room int64 // for updates
 
 	// mu also guards every followedTable, feed and update.
 	mu      sync.Mutex
@@ -97,10 +100,11 @@ type followedTable struct {
 // New returns a Hub.
 func New(c Config) *Hub {
 	h := &Hub{
-		config: c, tables: map[table.ID]*followedTable{},
+		config: c, tables: map[table.ID]*followedTable{}, room: max(keptBytes, tuning.Memory()/keptShare),
 		memory:     limit.New(followersBytes, followerWait, errTooMany).SetSize(followersBytes, followersBytes/16),
 		catchUps:   limit.New(maxCatchingUp, 0, nil),
 		advancing:  semaphore.NewWeighted(maxAdvancing),
+		spareCores: semaphore.NewWeighted(int64(tuning.Cores / 2)),
 		feedMemory: limit.New(feedsBytes, 0, errTooMany).SetSize(feedsBytes, feedsBytes/8),
 		followers:  promauto.With(c.Registerer).NewGauge(prometheus.GaugeOpts{Name: "turntable_followers", Help: "Open reads with follow=true."}),
 		encoded:    metric.Counter(c.Registerer, "turntable_follow_encoded_bytes_total", "New rows as text, made once for all followers that ask for the same."),

@@ -2,7 +2,6 @@ package follow
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -28,8 +27,8 @@ const (
 	// The work that a poll finds is started in so many steps, a millisecond apart. Started all
 	// at once, it would fill the scheduler's queues, and writes would wait behind it.
 	spreadSteps = 70
-	// A step has at least so many tables to read, or followers to wake.
-	tablesInStep, followersInStep = 1, 2
+	// A step has at least so many tables to read.
+	tablesInStep = 1
 )
 
 // job is a table's feeds as a poll found them. A feed that starts later is left to the next poll.
@@ -124,8 +123,7 @@ func (h *Hub) failLocked(feeds []*feed, err error) {
 	}
 }
 
-// advanceTable brings a table's feeds up to date one after another. So all but the first find
-// the stored rows in the scanner's cache, and a table takes one core however many feeds it has.
+// advanceTable brings a table's feeds up to date.
 func (h *Hub) advanceTable(j *job) {
 	ctx := context.Background()
 	var in scan.Location
@@ -138,8 +136,8 @@ func (h *Hub) advanceTable(j *job) {
 	if err == nil {
 		in, err = contain.Value(func() (scan.Location, error) { return j.locate(ctx) })
 	}
-	for i := 0; err == nil && i < len(j.feeds); i++ {
-		h.advance(j.feeds[i], in)
+	if err == nil {
+		h.advanceFeeds(j.feeds, in)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -155,48 +153,6 @@ func (j *job) locate(ctx context.Context) (scan.Location, error) {
 		return j.feeds[0].query.Locate(catalog.Showing(ctx), j.after)
 	}
 	return j.feeds[0].query.InRecords(j.news.Records), nil
-}
-
-// advance adds the versions that a feed lacks to it, and wakes its followers.
-func (h *Hub) advance(f *feed, in scan.Location) {
-	// Only the table's one job changes f.version, so it needs no lock to read it.
-	if f.version >= in.Head.Version || f.ctx.Err() != nil {
-		return
-	}
-	u := &update{feed: f, after: f.version, through: in.Head.Version}
-	err := contain.Run(func() error {
-		if err := f.query.CheckNoGap(f.ctx, in, u.after); err != nil {
-			return err
-		}
-		return h.fill(u, f.query.Read(in, u.after, u.through, true))
-	})
-
-	h.mu.Lock()
-	if err == nil && f.ctx.Err() == nil {
-		u.made = time.Now()
-		f.updates, h.kept = append(f.updates, u), append(h.kept, u)
-		h.encoded.Add(float64(u.size))
-	} else {
-		h.bytes -= u.charged
-	}
-	// An update that is too large leaves a gap, which each follower fills by itself.
-	if err == nil || errors.Is(err, errTooLarge) {
-		f.version = u.through
-	} else {
-		h.endLocked(f, err)
-	}
-	waiting := make([]*follower, 0, len(f.waiting))
-	for one := range f.waiting {
-		waiting = append(waiting, one)
-	}
-	clear(f.waiting)
-	h.mu.Unlock()
-
-	if len(waiting) <= followersInStep {
-		spread(waiting, followersInStep, (*follower).wake)
-	} else {
-		go spread(waiting, followersInStep, (*follower).wake)
-	}
 }
 
 // spread calls start for each item, for at least so many in each step.

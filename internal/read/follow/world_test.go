@@ -98,8 +98,13 @@ func (w *world) News(_ context.Context, tables []table.TailAfter) (news []table.
 
 // write lands a version of so many rows, each with so much text.
 func (w *world) write(id table.ID, count, size int) {
-	w.lock.Lock()
-	defer w.lock.Unlock()
+	w.together(func() { w.writeLocked(id, count, size) })
+}
+
+// together has the hub learn of some writes at once.
+func (w *world) together(writes func()) { w.with(writes) }
+
+func (w *world) writeLocked(id table.ID, count, size int) {
 	snap := &w.snaps[id]
 	var text strings.Builder
 	for i := range int64(count) {
