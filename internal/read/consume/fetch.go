@@ -192,12 +192,19 @@ func (all *Logs) try(a *attempt) {
 	}
 }
 
-// check has the view brought up to date for a fetch. A poll does that for all tables in one call, and is hurried if records are waiting.
+// check has the view brought up to date for a fetch. The watch does that for all tables in one call, and sooner if records are waiting.
 func (l *log) check(a *attempt, p *Partition) {
 	if l.err != nil || a.overdue || a.came.Sub(l.checked) > lookAgainAfter {
 		l.update(l.refresh)
-	} else if l.awaited = true; p.Offset < l.view.end(p.Number) {
-		signal(l.hurry)
+		return
+	}
+	if l.awaited = true; !l.watched && !l.updating {
+		l.relist()
+	}
+	if p.Offset < l.view.end(p.Number) {
+		l.checks.askAfter(hurriedCheck)
+	} else {
+		l.checks.askAfter(PollEvery)
 	}
 }
 

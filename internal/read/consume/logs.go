@@ -1,8 +1,8 @@
 // Package consume serves tables as Kafka's logs. table/offsets.go says what an offset is.
 //
-// A node has a log for each table that its consumers read. The log's view says where each partition ends, and one poll of the catalog
-// keeps all views up to date (poll.go). Records are encoded a stretch at a time, in chunks that all consumers share (chunk.go, encode.go).
-// At the head a chunk is the last poll's writes, whose rows the peer cache has. Further back it is some megabytes from data files, found
+// A node has a log for each table that its consumers read. The log's view says where each partition ends, and one watch
+// keeps all views up to date (watch.go). Records are encoded a stretch at a time, in chunks that all consumers share (chunk.go, encode.go).
+// At the head a chunk is the newest writes, whose rows the peer cache has. Further back it is some megabytes from data files, found
 // through the history (source.go), and read ahead. A fetch only copies from chunks, and starts the work for those that it lacks (fetch.go).
 //
 // All of this is a cache, so any node gives the same answers. journal/r5-kafka-fetch.md has the options and the measurements.
@@ -19,6 +19,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/framed"
+	"github.com/turntable-db/turntable/internal/read/follow"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/metric"
@@ -35,8 +36,7 @@ const (
 // Config is what Logs stand on.
 type Config struct {
 	Catalog scan.Catalog
-	// News has one element for each table.
-	News    func(ctx context.Context, tables []table.TailAfter) ([]table.News, error)
+	Watch   follow.Watch
 	Archive scan.Archive
 	Scanner *scan.Scanner
 	// Schema returns the registry's schema for a frame, or nil if there is no registry.
@@ -56,21 +56,24 @@ type Logs struct {
 	atHead, behind *limit.Limit
 	encoded        *prometheus.CounterVec
 	unframed       prometheus.Counter
-	hurry          chan struct{} // cuts the wait for the next poll short
+	stamps         *follow.Stamps
 
 	// mu also guards every log and chunk.
 	mu     sync.Mutex
-	byName map[string]*log // poll runs while there are any
+	byName map[string]*log // watch runs while there are any
 	kept   []*chunk        // the finished ones of all logs, oldest first
 	// bytes is the size of those. unread is that of the chunks which have been read ahead, finished or not, and not yet used.
 	bytes, unread int64
 	sending       int // the size of the unsent answers
+	checks        checks
+	relist        func() // has the watch list the logs again
 }
 
 // New returns Logs that work until ctx ends.
 func New(ctx context.Context, c Config) *Logs {
 	all := &Logs{
-		config: c, ctx: ctx, byName: map[string]*log{}, hurry: make(chan struct{}, 1),
+		config: c, ctx: ctx, byName: map[string]*log{}, checks: checks{hurry: make(chan struct{}, 1)}, relist: func() {},
+		stamps: &follow.Stamps{AwaitStamp: c.AwaitStamp, Stamped: c.Stamped, Every: PollEvery},
 		atHead: limit.New(maxAtHead, 0, nil), behind: limit.New(maxBehind, 0, nil),
 		encoded:  metric.Counters(c.Registerer, "turntable_kafka_encoded_bytes_total", "Records that were made once for all of a node's consumers, at the head or behind it.", "at"),
 		unframed: metric.Counter(c.Registerer, "turntable_kafka_unframed_records_total", "Records that could not be put back into their registry's frame, and went out as JSON."),
@@ -93,10 +96,12 @@ type log struct {
 	// checked is when the call began that last showed the view to be whole. failed is when err, which no success has followed, came.
 	checked, failed time.Time
 	err             error
-	// updating says that work on the view is under way. Polls leave the table out meanwhile, so it holds up no other.
+	// updating says that work on the view is under way. Rounds leave the table out meanwhile, so it holds up no other.
 	updating bool
-	// moved is when the view last changed, and keysDeleted when that was for a delete in a keyed table.
-	moved, keysDeleted time.Time
+	// keysDeleted is when the view last changed for a delete in a keyed table.
+	keysDeleted time.Time
+	// watched says that the current round waits for its news.
+	watched bool
 	// awaited says that a fetch waits for checked to rise.
 	awaited bool
 
@@ -114,7 +119,7 @@ func (all *Logs) logLocked(name string) *log {
 	l := all.byName[name]
 	if l == nil {
 		if len(all.byName) == 0 {
-			go all.poll()
+			go all.watch()
 		}
 		l = &log{Logs: all, name: name, waiting: map[chan struct{}]table.PartitionSet{}, span: firstSpan}
 		all.byName[name] = l
@@ -241,7 +246,7 @@ func (v *view) addSpans(r *table.Record) {
 	}
 }
 
-// advance takes consecutive records that end at the table's head, as a call that began at a time found it, and the root there.
+// advance takes consecutive records, and the root at the last. Unless began is zero, they end at the table's head as a call that began then found it.
 // It reports false if they do not continue the view.
 func (l *log) advance(id table.ID, root *table.Root, records []table.Record, began time.Time) bool {
 	old := l.view
@@ -279,7 +284,7 @@ func (l *log) replace(v *view, began time.Time) {
 
 func (l *log) setView(v *view) {
 	old := l.view
-	l.view, l.moved = v, time.Now()
+	l.view = v
 	if old == nil || old.Shape() != v.Shape() {
 		l.drop(func(*chunk) bool { return true })
 		l.start = nil

@@ -29,7 +29,7 @@ func TestTheWorkDoesNotGrowWithTheFollowers(t *testing.T) {
 				w.expectAll(c)
 			}
 		}
-		if polls := int64(time.Since(began) / pollEvery); w.calls.Load() > polls || w.gets.Load() != 20 {
+		if polls := int64(time.Since(began) / PollEvery); w.calls.Load() > polls || w.gets.Load() != 20 {
 			t.Errorf("%d calls in %d polls, and %d GETs for 20 writes", w.calls.Load(), polls, w.gets.Load())
 		}
 	})

@@ -86,7 +86,7 @@ func (h *Hub) Follow(ctx context.Context, r Request, out Output) error {
 	return err
 }
 
-// start asks the catalog for the first answer's version, because a feed may be a poll behind
+// start asks the catalog for the first answer's version, because a feed may be behind
 // the table. It sends that answer too, unless the feed reaches back far enough to do so.
 func (f *follower) start(ctx context.Context, r Request) error {
 	release, err := f.hub.config.Reads.Take(ctx, 1)

@@ -1,13 +1,13 @@
 // Package follow sends a table's new rows to the clients that follow it, at a cost to the rest
 // of the cluster that does not grow with their number.
 //
-// A node polls the catalog for all its followed tables together (poll.go). Followers that ask
-// for the same rows and columns share a feed, which reads and encodes each new version once,
+// A node waits for new versions of all its followed tables together (watch.go). Followers that ask
+// for the same rows and columns share a feed, which reads and encodes each new version once (advance.go),
 // and keeps the text for a few seconds (feed.go). Each follower copies from its feed to its
 // client at the client's own pace. One that needs text which the feed no longer has reads
 // those versions by itself, like any other read (follower.go).
 //
-// journal/r2-4-followers.md compares this with watching the catalog and with asking peers.
+// journal/r2-4-followers.md and journal/r7-pushing-to-followers.md have the options and the measurements.
 package follow
 
 import (
@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -41,16 +42,16 @@ const (
 
 	// maxCatchingUp is how many of the places for reads the followers that fell behind may have.
 	maxCatchingUp = 8
-	// maxAdvancing bounds the tables whose new rows are being read at once.
+	// maxAdvancing bounds the tables whose new rows are being read at once. It grows with the memory.
 	maxAdvancing = 16
 )
 
 var errTooMany = fmt.Errorf("%w: it has as many followers as it has memory for", table.ErrBusy)
 
-// Catalog is what following needs of the catalog, besides what a read does.
-type Catalog interface {
-	// News has one element for each table.
-	News(ctx context.Context, tables []table.TailAfter) ([]table.News, error)
+// Watch is what following needs of *catalog.Watch.
+type Watch interface {
+	// Next has one element for each table. It returns when there is news, and at least ten times a second with an asOf that is not zero.
+	Next(ctx context.Context, tables []table.TailAfter, hurry <-chan struct{}) (news []table.News, asOf time.Time, _ error)
 }
 
 // Scanner is what following needs of *scan.Scanner.
@@ -60,12 +61,11 @@ type Scanner interface {
 
 // Config holds a Hub's parts.
 type Config struct {
-	Catalog Catalog
+	Watch   Watch
 	Scanner Scanner
-	// AwaitStamp, if set, must succeed between learning of versions and sending their rows. It is write.Service's.
+	// AwaitStamp and Stamped are optional. See Stamps.
 	AwaitStamp func(context.Context) error
-	// Stamped, if set, is write.Service's too. Foreseen versions whose anchor it covers need no other stamp.
-	Stamped func() int64
+	Stamped    func() int64
 	// Reads is the node's places for reads. A follower has one only while it reads by itself.
 	Reads      *limit.Limit
 	Registerer prometheus.Registerer // optional
@@ -79,31 +79,37 @@ type Hub struct {
 	followers                    prometheus.Gauge
 	encoded, caughtUp            prometheus.Counter
 
-	room int64 // for updates
+	room   int64 // for updates
+	stamps *Stamps
+	wakes  *rate.Limiter
 
 	// mu also guards every followedTable, feed and update.
-	mu      sync.Mutex
-	tables  map[table.ID]*followedTable
-	polling bool
-	kept    []*update // of all feeds, oldest first
-	bytes   int64     // of those, and of the ones being made
+	mu       sync.Mutex
+	tables   map[table.ID]*followedTable
+	watching bool
+	relist   func()    // has the watch list the tables again
+	kept     []*update // of all feeds, oldest first
+	bytes    int64     // of those, and of the ones being made
 }
 
 type followedTable struct {
 	feeds map[[sha256.Size]byte]*feed
-	// busy says that its feeds are being advanced. Polls leave it out meanwhile, so a table
+	// busy says that its feeds are being advanced. Rounds leave it out meanwhile, so a table
 	// whose rows are slow to read holds up no other.
-	busy   bool
-	polled time.Time // when the last poll for it began
+	busy    bool
+	checked time.Time // when the catalog was last asked about it
 }
 
 // New returns a Hub.
 func New(c Config) *Hub {
+	wakes := wakesPerCore * tuning.Cores
 	h := &Hub{
 		config: c, tables: map[table.ID]*followedTable{}, room: max(keptBytes, tuning.Memory()/keptShare),
+		stamps: &Stamps{AwaitStamp: c.AwaitStamp, Stamped: c.Stamped, Every: PollEvery}, relist: func() {},
+		wakes:      rate.NewLimiter(rate.Limit(wakes), wakes/10),
 		memory:     limit.New(followersBytes, followerWait, errTooMany).SetSize(followersBytes, followersBytes/16),
 		catchUps:   limit.New(maxCatchingUp, 0, nil),
-		advancing:  semaphore.NewWeighted(maxAdvancing),
+		advancing:  semaphore.NewWeighted(tuning.Grown[int64](maxAdvancing)),
 		spareCores: semaphore.NewWeighted(int64(tuning.Cores / 2)),
 		feedMemory: limit.New(feedsBytes, 0, errTooMany).SetSize(feedsBytes, feedsBytes/8),
 		followers:  promauto.With(c.Registerer).NewGauge(prometheus.GaugeOpts{Name: "turntable_followers", Help: "Open reads with follow=true."}),
@@ -125,7 +131,7 @@ func (h *Hub) join(client limit.Client, query *scan.Prepared, version uint64, be
 	defer h.mu.Unlock()
 	t := h.tables[query.Table]
 	if t == nil {
-		t = &followedTable{feeds: map[[sha256.Size]byte]*feed{}, polled: began}
+		t = &followedTable{feeds: map[[sha256.Size]byte]*feed{}, checked: began}
 	}
 	f := t.feeds[query.Key]
 	if f == nil {
@@ -135,12 +141,13 @@ func (h *Hub) join(client limit.Client, query *scan.Prepared, version uint64, be
 		}
 		f.ctx, f.cancel = context.WithCancelCause(context.Background())
 		h.tables[query.Table], t.feeds[query.Key] = t, f
+		h.relist()
 	}
 	f.followers++
 	h.followers.Inc()
-	if !h.polling {
-		h.polling = true
-		go h.poll()
+	if !h.watching {
+		h.watching = true
+		go h.watch()
 	}
 	return f, nil
 }

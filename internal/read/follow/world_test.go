@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,8 @@ type world struct {
 	ctx         context.Context
 	clients     sync.WaitGroup
 	calls, gets atomic.Int64
+	pushed      chan struct{} // nil unless holders tell of their swaps
+	asked       time.Time
 
 	lock       sync.Mutex
 	snaps      []table.Snapshot
@@ -39,22 +42,31 @@ type world struct {
 	onGet      func(ctx context.Context, key string) error
 }
 
+// inWorld runs a test with a Watch that only polls, and with one that is also told of each version.
 func inWorld(t *testing.T, test func(w *world)) {
+	t.Run("polled", func(t *testing.T) { inOneWorld(t, false, test) })
+	t.Run("pushed", func(t *testing.T) { inOneWorld(t, true, test) })
+}
+
+func inOneWorld(t *testing.T, pushes bool, test func(w *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		w := &world{t: t, ctx: ctx, texts: make([][]string, len(names))}
+		w := &world{t: t, ctx: ctx, texts: make([][]string, len(names)), asked: time.Now()}
+		if pushes {
+			w.pushed = make(chan struct{}, 1)
+		}
 		for id, name := range names {
 			w.snaps = append(w.snaps, table.Snapshot{ID: table.ID(id), Root: table.NewRoot(name, schema)})
 		}
-		w.Hub = New(Config{Catalog: w, Scanner: scan.New(scan.Config{Catalog: w, Store: w}), Reads: limit.New(2, time.Minute, table.ErrBusy)})
+		w.Hub = New(Config{Watch: w, Scanner: scan.New(scan.Config{Catalog: w, Store: w}), Reads: limit.New(2, time.Minute, table.ErrBusy)})
 		defer func() {
 			cancel()
 			w.clients.Wait()
 			time.Sleep(2 * time.Minute)
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			if w.bytes != 0 || len(w.tables) > 0 || w.polling || w.feedMemory.Held() != 0 {
-				t.Errorf("%d bytes and %d tables are left, and polling is %v", w.bytes, len(w.tables), w.polling)
+			if w.bytes != 0 || len(w.tables) > 0 || w.watching || w.feedMemory.Held() != 0 {
+				t.Errorf("%d bytes and %d tables are left, and watching is %v", w.bytes, len(w.tables), w.watching)
 			}
 		}()
 		test(w)
@@ -85,8 +97,25 @@ func (w *world) Read(_ context.Context, name string, after uint64) (snap table.S
 	return snap, err
 }
 
-func (w *world) News(_ context.Context, tables []table.TailAfter) (news []table.News, err error) {
-	w.calls.Add(1)
+func (w *world) Next(ctx context.Context, tables []table.TailAfter, _ <-chan struct{}) ([]table.News, time.Time, error) {
+	for {
+		if news, err := w.news(tables); w.pushed != nil && err == nil && slices.ContainsFunc(news, func(n table.News) bool { return len(n.Records) > 0 }) {
+			return news, time.Time{}, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, time.Time{}, ctx.Err()
+		case <-w.pushed:
+		case <-time.After(time.Until(w.asked.Add(PollEvery))):
+			w.calls.Add(1)
+			w.asked = time.Now()
+			news, err := w.news(tables)
+			return news, w.asked, err
+		}
+	}
+}
+
+func (w *world) news(tables []table.TailAfter) (news []table.News, err error) {
 	w.with(func() {
 		for _, t := range tables {
 			news = append(news, table.News{Records: w.snaps[t.Table].Tail[t.Version:]})
@@ -102,7 +131,13 @@ func (w *world) write(id table.ID, count, size int) {
 }
 
 // together has the hub learn of some writes at once.
-func (w *world) together(writes func()) { w.with(writes) }
+func (w *world) together(writes func()) {
+	w.with(writes)
+	select {
+	case w.pushed <- struct{}{}:
+	default:
+	}
+}
 
 func (w *world) writeLocked(id table.ID, count, size int) {
 	snap := &w.snaps[id]

@@ -15,15 +15,15 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-func (w *world) News(ctx context.Context, tables []table.TailAfter) ([]table.News, error) {
-	if len(tables) == 0 {
-		return nil, nil
+func (w *world) Next(ctx context.Context, tables []table.TailAfter, _ <-chan struct{}) ([]table.News, time.Time, error) {
+	if time.Sleep(follow.PollEvery); len(tables) == 0 {
+		return nil, time.Now(), nil
 	}
 	snap, err := w.Read(ctx, "", tables[0].Version)
 	if snap.Root.Through > tables[0].Version {
-		return []table.News{{Incomplete: true}}, err
+		return []table.News{{Incomplete: true}}, time.Now(), err
 	}
-	return []table.News{{Records: snap.Tail}}, err
+	return []table.News{{Records: snap.Tail}}, time.Now(), err
 }
 
 // listener calls idle whenever its follower has had everything.
@@ -39,7 +39,7 @@ func (l *listener) Flush() error                        { l.idle(); return nil }
 func TestFollowYieldsEveryRowOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(scans, scan.Config{})
-		hub := follow.New(follow.Config{Catalog: w, Scanner: w, Reads: limit.New(1, 0, nil)})
+		hub := follow.New(follow.Config{Watch: w, Scanner: w, Reads: limit.New(1, 0, nil)})
 		w.fill(t, 2, 10)
 		got := &listener{idle: func() {
 			// A follower keeps its columns, and finds its rows even if they are compacted before it looks.

@@ -74,7 +74,6 @@ type Catalog interface {
 	DroppedAs(ctx context.Context, name string) ([]table.Snapshot, error)
 	LastReleased(ctx context.Context, name string) (map[table.ID]int64, error)
 	alter.Catalog
-	follow.Catalog
 }
 
 // Scanner reads rows.
@@ -112,7 +111,7 @@ type Config struct {
 	Account Account
 	Quotas  *quota.Meter // optional
 	Catalog Catalog
-	News    follow.Catalog // if set, followers poll it in place of Catalog
+	Watch   follow.Watch // for followers
 	Scanner Scanner
 	Archive Archive
 	Remover Remover
@@ -205,7 +204,7 @@ func newHandler(c Config) *handler {
 		problems: metric.Counters(c.Registerer, "turntable_http_problems_total", "Requests answered with an error, by the error's code.", "code"),
 	}
 	h.followers = follow.New(follow.Config{
-		Catalog: cmp.Or[follow.Catalog](c.News, c.Catalog), Scanner: c.Scanner, Reads: h.reads, Registerer: c.Registerer,
+		Watch: c.Watch, Scanner: c.Scanner, Reads: h.reads, Registerer: c.Registerer,
 		AwaitStamp: func(ctx context.Context) error { return c.Writes.AwaitStamp(ctx) }, Stamped: c.Stamped,
 	})
 	h.gaveWay = metric.Counter(c.Registerer, "turntable_stalled_reads_total", "Reads that were broken off because their client had stopped reading while others waited.")

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -81,7 +82,7 @@ func newFake() (*fake, Config) {
 	return f, Config{
 		Notes: noNotes{},
 
-		Writes: f, Account: f, Catalog: f, Archive: history, Auth: testTokens{}, MaxBody: testMaxBody, Log: slog.New(slog.DiscardHandler),
+		Writes: f, Account: f, Catalog: f, Watch: f, Archive: history, Auth: testTokens{}, MaxBody: testMaxBody, Log: slog.New(slog.DiscardHandler),
 		Scanner:       scan.New(scan.Config{Catalog: f, Store: f.store, Archive: history, CacheBytes: 1}),
 		View:          func(context.Context) (member.View, error) { return member.View{ID: 1}, nil },
 		RaiseGroups:   func(context.Context, int) error { return nil },
@@ -227,13 +228,14 @@ func (f *fake) Read(_ context.Context, name string, after uint64) (table.Snapsho
 	return snap, nil
 }
 
-func (f *fake) News(_ context.Context, tables []table.TailAfter) (news []table.News, _ error) {
+func (f *fake) Next(_ context.Context, tables []table.TailAfter, _ <-chan struct{}) (news []table.News, asOf time.Time, _ error) {
+	time.Sleep(20 * time.Millisecond)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, t := range tables {
 		news = append(news, table.News{Records: f.tables[f.nameOf(t.Table)].Tail[t.Version:]})
 	}
-	return news, f.readErr
+	return news, time.Now(), f.readErr
 }
 
 func (f *fake) NamesAfter(context.Context, string, int) (all []catalog.Named, _ error) {

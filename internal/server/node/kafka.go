@@ -19,12 +19,12 @@ import (
 )
 
 // openLogs prepares what Kafka's consumers read.
-func (n *Node) openLogs(tails scan.Catalog, scanner *scan.Scanner) {
+func (n *Node) openLogs(tails *catalog.Tails, scanner *scan.Scanner) {
 	if address := n.config.SchemaRegistry; address != nil {
 		n.schemas = registry.New(n.ctx, address, n.metrics.registry)
 	}
 	n.logs = consume.New(n.ctx, consume.Config{
-		Catalog: tails, News: n.catalog.News, Archive: n.archive, Scanner: scanner, Schema: n.schemas.Schema,
+		Catalog: tails, Watch: tails.Watch(consume.PollEvery), Archive: n.archive, Scanner: scanner, Schema: n.schemas.Schema,
 		AwaitStamp: n.writes.AwaitStamp, Stamped: n.writes.Stamped, Bytes: tuning.Memory() / 16, Registerer: n.metrics.registry,
 	})
 }

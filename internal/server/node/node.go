@@ -29,6 +29,7 @@ import (
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/maintain/settingslog"
 	"github.com/turntable-db/turntable/internal/read/consume"
+	"github.com/turntable-db/turntable/internal/read/follow"
 	"github.com/turntable-db/turntable/internal/read/peercache"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -413,7 +414,7 @@ func (n *Node) connect() (err error) {
 	n.schedule = n.newSchedule(exports)
 	n.monitor, n.quotas = n.newMonitor(), n.newMeter()
 	n.handler = httpapi.New(httpapi.Config{
-		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: n.catalog, News: tails, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
+		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: n.catalog, Watch: tails.Watch(follow.PollEvery), Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FirstGroups: n.config.Groups, RaiseGroups: n.raiseGroups, Publisher: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
