@@ -60,6 +60,8 @@ func newMetrics(n *Node) *metrics {
 		func() float64 { return n.catalog.RoomUsed() })
 	metric.Gauge(r, "turntable_peer_cache_bytes", "Memory that holds the newest rows of the tables that this node owns.",
 		func() float64 { return float64(n.peerCache.Bytes()) })
+	metric.Gauge(r, "turntable_peer_cache_recent_bytes", "Memory that holds the newest rows which this node reads, or relays to its zone.",
+		func() int64 { return n.peerCache.RecentBytes() })
 	ofMachine := func(part func(tuning.MachineCPU) float64) func() int64 {
 		return func() int64 { return int64(part(tuning.ReadMachineCPU())) }
 	}

@@ -357,8 +357,7 @@ func (n *Node) connect() (err error) {
 		Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes - recentBytes, Memory: n.leastMemory, IDRoom: n.archive.IDRoom,
 		ReadID: n.catalog.ReadID, GraveKey: n.graveKey,
 	})
-	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.",
-		func() int64 { return scanner.CachedBytes() + n.peerCache.RecentBytes() })
+	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
