@@ -37,6 +37,7 @@ type exchange struct {
 	began   time.Time
 	work    atomic.Int64 // the time.Duration that its patience and its bytes, both ways, earn it
 	pace    *pace
+	gateway *gateway
 	loan    *loan // nil if the body was copied
 	hangUp  context.CancelFunc
 	lingers bool
@@ -44,7 +45,8 @@ type exchange struct {
 	awaitsTurn atomic.Bool // to dial, so it has nothing to linger for
 
 	done   chan struct{} // is closed once the fields below are set
-	header http.Header   // nil if the store did not answer
+	ended  time.Time
+	header http.Header // nil if the store did not answer
 	body   []byte
 	err    error
 }
@@ -55,6 +57,7 @@ type attempts struct {
 	request
 	payloadHash string
 	late        *exchange // an earlier one that lingers, or nil
+	last        *gateway  // of the last attempt
 }
 
 // next sends the request once more. It returns the first answer, to this attempt or to the late one.
@@ -62,7 +65,8 @@ func (a *attempts) next(ctx context.Context, fallenBack bool) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	sent := a.send(ctx, fallenBack)
+	a.last = a.gateways.choose(a.last)
+	sent := a.send(ctx, a.last, fallenBack)
 	answered, err := a.await(ctx, sent)
 	if answered != sent && !errors.Is(err, context.Canceled) && !sent.awaitsTurn.Load() {
 		a.linger(sent)
@@ -77,6 +81,9 @@ func (a *attempts) next(ctx context.Context, fallenBack bool) ([]byte, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if a.answer != nil {
+		*a.answer = answered
 	}
 	if a.checked != nil && answered.header != nil {
 		*a.checked = answered.header.Get(CheckedHeader)
@@ -125,8 +132,8 @@ func (e *exchange) isConclusive() bool {
 	return e.err == nil || ok && !refused.passing()
 }
 
-func (a *attempts) send(ctx context.Context, fallenBack bool) *exchange {
-	e := &exchange{began: time.Now(), pace: &a.readPace, done: make(chan struct{})}
+func (a *attempts) send(ctx context.Context, g *gateway, fallenBack bool) *exchange {
+	e := &exchange{began: time.Now(), pace: &a.readPace, gateway: g, done: make(chan struct{})}
 	if a.changes() {
 		e.pace = &a.changePace
 	}
@@ -134,11 +141,14 @@ func (a *attempts) send(ctx context.Context, fallenBack bool) *exchange {
 	ctx, e.hangUp = context.WithCancel(context.WithoutCancel(ctx))
 	var body io.ReadCloser
 	body, e.loan = lend(a.body)
+	a.gateways.sent(g)
 	go func() {
 		defer close(e.done)
-		if e.body, e.err = a.roundTrip(ctx, e, body, fallenBack); e.isConclusive() {
-			a.learn(e, time.Since(e.began))
+		e.body, e.err = a.roundTrip(ctx, e, body, fallenBack)
+		if e.ended = time.Now(); e.isConclusive() {
+			a.learn(e, e.ended.Sub(e.began))
 		}
+		a.gateways.ended(g, e, ctx.Err() != nil)
 	}()
 	return e
 }
@@ -155,7 +165,7 @@ func (a *attempts) roundTrip(ctx context.Context, e *exchange, body io.ReadClose
 	if req.Body = body; a.onRequest != nil {
 		a.onRequest(a.countedAs(), len(a.body))
 	}
-	resp, err := a.transmit(e, req)
+	resp, err := e.transmit(req)
 	if err != nil {
 		return nil, err
 	}

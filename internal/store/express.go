@@ -24,7 +24,9 @@ const (
 func isDirectoryBucket(name string) bool { return strings.HasSuffix(name, "--x-s3") }
 
 func (s *S3) signInToDirectoryBucket(chain aws.Config) {
-	sdk := s3.NewFromConfig(chain, func(o *s3.Options) { o.Credentials, o.HTTPClient = s.keys, &http.Client{Transport: s.transport} })
+	sdk := s3.NewFromConfig(chain, func(o *s3.Options) {
+		o.Credentials, o.HTTPClient = s.keys, &http.Client{Transport: s.gateways.byName.transport}
+	})
 	s.service = expressService
 	s.keys = &renewer{life: sessionLife, fetch: func(ctx context.Context) (aws.Credentials, error) {
 		session, err := sdk.CreateSession(ctx, &s3.CreateSessionInput{Bucket: &s.bucket})

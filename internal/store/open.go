@@ -83,8 +83,8 @@ type S3 struct {
 	room           atomic.Pointer[int64]    // see Room
 	packBytes      atomic.Int64             // see PackBytes
 	signer         *v4.Signer
-	transport      *http.Transport
-	silence        silence
+	gateways       gateways
+	vouching       vouching
 	onRequest      func(method string, bodyBytes int)
 	onThrottled    func()
 	waitingOut     chan struct{}       // held by the patient request that is being repeated
@@ -125,15 +125,19 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		waitingOut:  make(chan struct{}, 1),
 		reads:       semaphore.NewWeighted(maxReads),
 	}
-	s.transport = newTransport(c.LocalIP, &s.silence)
 	s.open, s.close = context.WithCancel(context.Background())
+	s.vouching.check = func(decided func()) error { return s.checkStore(s.open, decided) }
+	var authorities *tls.Config
 	// The SDK has put the authorities of AWS_CA_BUNDLE into a client of its own.
 	if sdk, ok := chain.HTTPClient.(*awshttp.BuildableClient); ok && sdk.GetTransport().TLSClientConfig.RootCAs != nil {
-		s.transport.TLSClientConfig = &tls.Config{RootCAs: sdk.GetTransport().TLSClientConfig.RootCAs}
+		authorities = &tls.Config{RootCAs: sdk.GetTransport().TLSClientConfig.RootCAs}
 	}
 	if err := s.locate(ctx, u, chain); err != nil {
 		return nil, fmt.Errorf("the store's endpoint: %w", err)
 	}
+	s.gateways.open = gatewayOpener(c.LocalIP, authorities)
+	s.gateways.byName = s.gateways.open("")
+	s.findGateways(c.LocalIP)
 	if s.encryption, err = parseEncryption(u.RawQuery); err != nil {
 		return nil, err
 	}
@@ -163,5 +167,5 @@ func (s *S3) Region() string { return s.region }
 // Close hangs up idle connections, and the requests that linger.
 func (s *S3) Close() {
 	s.close()
-	s.transport.CloseIdleConnections()
+	s.gateways.closeIdle()
 }

@@ -49,6 +49,8 @@ type request struct {
 	check func(http.Header, []byte) error
 	// checked, if set, makes a read name the required object too, and is given the last answer's CheckedHeader.
 	checked *string
+	// answer, if set, is given the exchange whose answer counts.
+	answer **exchange
 }
 
 // A sender is do, or something built on it.
@@ -117,13 +119,12 @@ func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
 		}
 		defer s.reads.Release(1)
 	}
-	sum := sha256.Sum256(r.body)
 	timedOut, changes := false, r.changes()
 	if changes {
 		r.checked = new(string)
 	}
 	turnedDown := r.method == http.MethodPut && ctx.Value(patientKey{}) == nil // by every attempt so far
-	tries := &attempts{S3: s, request: r, payloadHash: hex.EncodeToString(sum[:])}
+	tries := &attempts{S3: s, request: r, payloadHash: hashOf(r.body)}
 	for attempt := 1; ; attempt++ {
 		fallenBack := s.fallenBack.Load()
 		body, err := tries.next(ctx, fallenBack)
@@ -168,6 +169,11 @@ func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
 		}
 		return nil, err
 	}
+}
+
+func hashOf(body []byte) string {
+	sum := sha256.Sum256(body)
+	return hex.EncodeToString(sum[:])
 }
 
 func (s *S3) credentials(ctx context.Context, fallenBack bool) (aws.Credentials, error) {

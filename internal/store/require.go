@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +8,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // An address may come to lead to the wrong data at any moment: an empty volume, a snapshot, another cluster's
@@ -49,27 +46,32 @@ func (s *S3) requirementOf(r request) *requirement {
 	return required
 }
 
-// create sends the request that makes an object appear. Unless the store says that it has checked, it then asks
-// for the required object. Asking earlier, or once for each connection, would miss a swap behind a load balancer.
+// create sends the request that makes an object appear. Unless the store says that it has checked, it is then asked:
+// see vouch.go. Asking only beforehand, or once for each connection, would miss a swap behind a load balancer.
 func (s *S3) create(ctx context.Context, r request) error {
-	check, checked := r.check, false
-	r.check = func(header http.Header, body []byte) error {
-		if checked = header.Get(CheckedHeader) != ""; check != nil {
-			return check(header, body)
-		}
-		return nil
-	}
-	if _, err := s.do(ctx, r); err != nil || checked || s.amazon || s.requirementOf(r) == nil {
+	if s.amazon || s.requirementOf(r) == nil {
+		_, err := s.do(ctx, r)
 		return err
 	}
+	var answer *exchange
+	r.answer = &answer
+	awaited, end := ctx.Value(awaitedKey{}) != nil, func() {}
+	if awaited {
+		end = s.vouching.overlap()
+	}
+	_, err := s.do(ctx, r)
+	switch end(); {
+	case err != nil:
+		return err
+	case answer.header.Get(CheckedHeader) != "":
+		s.vouching.spare()
+		return nil
+	case ctx.Value(probingKey{}) != nil:
+		return s.checkStore(ctx, func() {})
+	case awaited:
+		return s.vouching.await(ctx, answer.began, answer.ended)
+	}
 	return s.askInstead(ctx)
-}
-
-// askInstead finds out what the bundled store would have said with its answer.
-func (s *S3) askInstead(ctx context.Context) error {
-	var both errgroup.Group
-	both.Go(func() error { return s.restarts.suspect(ctx) })
-	return cmp.Or(s.findRequired(ctx), both.Wait())
 }
 
 func (s *S3) findRequired(ctx context.Context) error {

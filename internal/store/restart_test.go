@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
 	"github.com/turntable-db/turntable/internal/store"
@@ -68,5 +70,42 @@ func TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChangeCounts(t *testing.T) 
 			verdict = nil
 			put(t, s, "third", nil)
 		})
+	}
+}
+
+// The checks beside the upload all pass, since the right store answers them.
+func TestAnUploadThatAProxySendsOnToASnapshotDoesNotCount(t *testing.T) {
+	var behindProxy atomic.Pointer[httputil.ReverseProxy]
+	start := func() *httputil.ReverseProxy {
+		address := objectstest.Start(t)
+		put(t, objectstest.Client(t, address, objectstest.Keys), "marker", nil)
+		target, _ := url.Parse(address)
+		return httputil.NewSingleHostReverseProxy(target)
+	}
+	behindProxy.Store(start())
+	snapshot, passed := start(), make(chan struct{}, 1000)
+	s, _ := behind(t, "http://unused", math.MaxInt64, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		if strings.HasSuffix(r.URL.Path, "/held") {
+			select {
+			case <-passed:
+			case <-time.After(time.Second): // On a very busy machine no check overlaps.
+			}
+			behindProxy.Store(snapshot)
+		}
+		plainS3(w, r, behindProxy.Load())
+	})
+	s.Require("marker")
+	s.CheckAfterRestarts(func(ctx context.Context, _ bool) error {
+		time.Sleep(20 * time.Millisecond)
+		if behindProxy.Load() == snapshot {
+			return store.ErrWrongStore
+		}
+		passed <- struct{}{}
+		return ctx.Err()
+	})
+	put(t, s, "first", nil)
+	<-passed
+	if err := s.Put(store.Awaited(t.Context()), "held", nil); !errors.Is(err, store.ErrWrongStore) {
+		t.Errorf("the upload gave %v", err)
 	}
 }

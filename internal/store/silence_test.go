@@ -69,7 +69,7 @@ func afterOutage(t *testing.T, lasts time.Duration, fault dialFault, check func(
 			t.Fatal(err)
 		}
 		o := &outage{S3: s, over: make(chan struct{})}
-		s.transport.DialContext = inTurn(&s.silence, func(context.Context, string, string) (net.Conn, error) {
+		s.gateways.byName.transport.DialContext = inTurn(&s.gateways.byName.silence, func(context.Context, string, string) (net.Conn, error) {
 			o.dials.Add(1)
 			select {
 			case <-o.over:
@@ -121,7 +121,7 @@ func TestUploadsResumeSoonAfterAnOutage(t *testing.T) {
 					t.Errorf("nothing was stored within %v", c.within)
 				}
 				for range 2 {
-					if left, _ := o.silence.takeTurn(attemptTimeout); left > 0 {
+					if left, _ := o.gateways.byName.silence.takeTurn(attemptTimeout); left > 0 {
 						t.Errorf("a dial still waits %v", left)
 					}
 				}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -22,16 +23,16 @@ type dialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 type turnKey struct{}
 
 // transmit sends an exchange's request, and has it wait for its turn if it needs a connection to a silent store.
-func (s *S3) transmit(e *exchange, req *http.Request) (*http.Response, error) {
+func (e *exchange) transmit(req *http.Request) (*http.Response, error) {
 	ctx := req.Context()
-	resp, err := s.transport.RoundTrip(req.WithContext(context.WithValue(ctx, turnKey{}, func() error {
+	resp, err := e.gateway.transport.RoundTrip(req.WithContext(context.WithValue(ctx, turnKey{}, func() error {
 		e.awaitsTurn.Store(true)
 		defer e.awaitsTurn.Store(false)
-		return s.silence.awaitTurn(ctx, e.pace.allowance(0))
+		return e.gateway.silence.awaitTurn(ctx, e.pace.allowance(0))
 	})))
 	// To refuse or close a connection is an answer too.
 	if failure, ok := errors.AsType[net.Error](err); err == nil || ctx.Err() == nil && (!ok || !failure.Timeout()) {
-		s.silence.end()
+		e.gateway.silence.end()
 	}
 	return resp, err
 }
@@ -54,18 +55,37 @@ func inTurn(silence *silence, dial dialFunc) dialFunc {
 	}
 }
 
-func newTransport(localIP net.IP, silence *silence) *http.Transport {
+// gatewayOpener returns a function that makes gateways, which share one bound on patient dials.
+func gatewayOpener(localIP net.IP, authorities *tls.Config) func(address string) *gateway {
 	patient, hasty := socket.NewDialer(localIP, connectWait), socket.NewDialer(localIP, attemptTimeout)
 	dials := semaphore.NewWeighted(patientDials)
-	return &http.Transport{
-		Proxy: http.ProxyFromEnvironment,
-		DialContext: inTurn(silence, func(ctx context.Context, network, address string) (net.Conn, error) {
-			if !dials.TryAcquire(1) {
-				return hasty.DialContext(ctx, network, address)
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if !dials.TryAcquire(1) {
+			return hasty.DialContext(ctx, network, address)
+		}
+		defer dials.Release(1)
+		return patient.DialContext(ctx, network, address)
+	}
+	return func(address string) *gateway {
+		g := &gateway{address: address}
+		g.transport = newTransport(authorities.Clone(), inTurn(&g.silence, func(ctx context.Context, network, name string) (net.Conn, error) {
+			if _, port, _ := net.SplitHostPort(name); address != "" {
+				conn, err := dial(ctx, network, net.JoinHostPort(address, port))
+				if failure, ok := errors.AsType[net.Error](err); err == nil || ok && failure.Timeout() {
+					return conn, err
+				}
 			}
-			defer dials.Release(1)
-			return patient.DialContext(ctx, network, address)
-		}),
+			return dial(ctx, network, name) // Nothing has been sent, so any address that takes the connection will do.
+		}))
+		return g
+	}
+}
+
+func newTransport(authorities *tls.Config, dial dialFunc) *http.Transport {
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         dial,
+		TLSClientConfig:     authorities,
 		TLSHandshakeTimeout: connectWait,
 		MaxIdleConnsPerHost: 1024,
 		IdleConnTimeout:     15 * time.Second, // Amazon hangs up after about 20.

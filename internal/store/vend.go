@@ -67,7 +67,7 @@ func (s *S3) Vendor(role string) *Vendor {
 	return &Vendor{
 		store: s, role: role, made: lru.New[string, vended](lru.Config{Bytes: cachedKeyBytes}), revoked: make(chan struct{}, 1),
 		sts: sts.New(sts.Options{
-			Region: s.region, BaseEndpoint: endpoint, EndpointOptions: s.sts.EndpointOptions, HTTPClient: &http.Client{Transport: s.transport},
+			Region: s.region, BaseEndpoint: endpoint, EndpointOptions: s.sts.EndpointOptions, HTTPClient: &http.Client{Transport: s.gateways.byName.transport},
 			RetryMaxAttempts: 1, // The engine tries its load again. SeaweedFS answers 503 for good, which must not take seconds.
 			Credentials: aws.CredentialsProviderFunc(func(ctx context.Context) (aws.Credentials, error) {
 				return s.credentials(ctx, s.fallenBack.Load())

@@ -175,7 +175,7 @@ func (s *Service) putPack(p upload.Put, askedIn table.History) {
 		part, _ = s.log.Part(ctx, p.Stamp)
 		cancel()
 	}
-	ctx := s.ctx
+	ctx := store.Awaited(s.ctx)
 	if p.Frees {
 		ctx = store.WithPurpose(ctx, store.Freeing)
 	}

@@ -157,7 +157,8 @@ func TestNoHistoryBeginsOnACatalogThatHasMovedOrRestartedSinceTheLook(t *testing
 		meanwhile()
 		await(t, "the catalog", func() bool { return c.Confirm(t.Context()) == nil })
 		_ = c.BeginHistory(life, standing)
-		if must(t, c.Confirm(t.Context())); c.Lineage() != nil {
+		await(t, "the catalog", func() bool { return c.Confirm(t.Context()) == nil }) // News of its new leader may cancel a call.
+		if c.Lineage() != nil {
 			t.Fatalf("one has begun after %s", what)
 		}
 	}

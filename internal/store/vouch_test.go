@@ -1,0 +1,119 @@
+package store
+
+import (
+	"errors"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// distant is a store that is swapped for an old one at some moment. A check's answer comes from whichever is there as it ends.
+type distant struct {
+	vouching
+	swapped atomic.Bool
+	checks  atomic.Int64
+}
+
+func newDistant(t *testing.T, checkTakes time.Duration) *distant {
+	d := &distant{}
+	d.check = func(decided func()) error {
+		d.checks.Add(1)
+		time.Sleep(checkTakes)
+		if decided(); d.swapped.Load() {
+			return ErrWrongStore
+		}
+		return nil
+	}
+	if _, err := d.upload(t, time.Millisecond); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { time.Sleep(time.Minute) })
+	return d
+}
+
+func (d *distant) upload(t *testing.T, takes time.Duration) (extra time.Duration, _ error) {
+	end, sent := d.overlap(), time.Now()
+	time.Sleep(takes)
+	end()
+	answered := time.Now()
+	err := d.await(t.Context(), sent, answered)
+	return time.Since(answered), err
+}
+
+func TestTheCheckOfADistantStoreRunsBesideAnUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDistant(t, 40*time.Millisecond)
+		for takes := 41 * time.Millisecond; takes < 400*time.Millisecond; takes += 7 * time.Millisecond {
+			if extra, err := d.upload(t, takes); err != nil || extra > checkGap {
+				t.Errorf("an upload of %v waited %v more: %v", takes, extra, err)
+			}
+		}
+		if extra, _ := d.upload(t, maxOverlap); extra < 40*time.Millisecond {
+			t.Errorf("a late upload waited only %v, so no whole check followed it", extra)
+		}
+		time.Sleep(time.Second)
+		before := d.checks.Load()
+		if time.Sleep(time.Minute); d.checks.Load() != before {
+			t.Error("an idle client goes on checking")
+		}
+	})
+}
+
+func TestNoUploadCountsIfTheStoreGoesBackBeforeItsAnswer(t *testing.T) {
+	for _, checkTakes := range []time.Duration{time.Millisecond, 20 * time.Millisecond, 70 * time.Millisecond, time.Second} {
+		for at := time.Duration(0); at < 60*time.Millisecond; at += 3 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				d := newDistant(t, checkTakes)
+				time.AfterFunc(at, func() { d.swapped.Store(true) })
+				if _, err := d.upload(t, 60*time.Millisecond); !errors.Is(err, ErrWrongStore) {
+					t.Errorf("with checks of %v and a swap after %v, the upload gave %v", checkTakes, at, err)
+				}
+			})
+		}
+	}
+}
+
+func TestACheckFromBeforeAnUploadDoesNotJudgeIt(t *testing.T) {
+	now := time.Now()
+	if u := (unvouched{sent: now, answered: now.Add(time.Millisecond)}); u.isJudgedBy(now.Add(-1), now.Add(2*time.Millisecond)) {
+		t.Error("it does")
+	}
+}
+
+func TestUploadsShareChecks(t *testing.T) {
+	for _, checkTakes := range []time.Duration{3 * time.Millisecond, 40 * time.Millisecond, 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDistant(t, checkTakes)
+			var all sync.WaitGroup
+			for range 1000 {
+				all.Go(func() {
+					if _, err := d.upload(t, 50*time.Millisecond); err != nil {
+						t.Error(err)
+					}
+				})
+				time.Sleep(time.Millisecond)
+			}
+			if all.Wait(); d.checks.Load() > 350 {
+				t.Errorf("1,000 uploads in a second took %d checks of %v", d.checks.Load(), checkTakes)
+			}
+		})
+	}
+}
+
+func TestAmazonIsKnownByItsOwnNamesOnly(t *testing.T) {
+	for host, want := range map[string]bool{
+		"s3.amazonaws.com": true, "S3.eu-west-2.amazonaws.com:443": true, "b.s3.us-gov-west-1.amazonaws.com": true, "s3-us-west-2.amazonaws.com": true,
+		"s3-fips.dualstack.us-east-1.amazonaws.com": true, "s3.cn-north-1.amazonaws.com.cn": true,
+		"bucket.vpce-1a2b3c4d-5e6f.s3.us-east-1.vpce.amazonaws.com":    true,
+		"b--use1-az4--x-s3.s3express-use1-az4.us-east-1.amazonaws.com": true,
+		"s3-123456.us-east-1.elb.amazonaws.com":                        false, "ec2-1-2-3-4.compute-1.amazonaws.com": false,
+		"s3.amazonaws.com.example.test": false, "mys3.amazonaws.com": false, "s3.example.test": false, "127.0.0.1:9000": false,
+	} {
+		if isAmazon(&url.URL{Host: host}) != want {
+			t.Errorf("%s: want %v", host, want)
+		}
+	}
+}
