@@ -84,6 +84,7 @@ type S3 struct {
 	packBytes      atomic.Int64             // see PackBytes
 	signer         *v4.Signer
 	gateways       gateways
+	sightings      sightings
 	vouching       vouching
 	onRequest      func(method string, bodyBytes int)
 	onThrottled    func()
@@ -126,7 +127,7 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		reads:       semaphore.NewWeighted(maxReads),
 	}
 	s.open, s.close = context.WithCancel(context.Background())
-	s.vouching.check = func(decided func()) error { return s.checkStore(s.open, decided) }
+	s.vouching.check = func(decided func()) error { return s.checkStore(context.WithValue(s.open, sharedKey{}, true), decided) }
 	var authorities *tls.Config
 	// The SDK has put the authorities of AWS_CA_BUNDLE into a client of its own.
 	if sdk, ok := chain.HTTPClient.(*awshttp.BuildableClient); ok && sdk.GetTransport().TLSClientConfig.RootCAs != nil {

@@ -79,7 +79,7 @@ func (s *S3) findRequired(ctx context.Context) error {
 	if required == nil {
 		return nil
 	}
-	_, err := s.do(ctx, request{method: http.MethodHead, key: required.key})
+	err := s.head(ctx, s.do, request{method: http.MethodHead, key: required.key})
 	if errors.Is(err, ErrNotFound) {
 		return required.unmet()
 	}

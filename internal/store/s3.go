@@ -83,7 +83,10 @@ func (s *S3) get(ctx context.Context, do sender, key string, offset, length int6
 		return nil, fmt.Errorf("%s: no object has bytes at %d", key, offset)
 	case length == 0:
 		r.method = http.MethodHead // HTTP has no empty range.
-		return do(ctx, r)
+		if err := s.head(ctx, do, r); err != nil {
+			return nil, err
+		}
+		return []byte{}, nil
 	}
 	span := strconv.FormatInt(offset, 10) + "-" + strconv.FormatInt(offset+length-1, 10)
 	r.header = http.Header{"Range": {"bytes=" + span}}

@@ -117,3 +117,33 @@ func TestAmazonIsKnownByItsOwnNamesOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALaterHeadThatFindsItsObjectAnswersAnEarlierOne(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		first, second       time.Duration // the second is sent 10 ms after the first
+		firstErr, secondErr error
+		want                [2]time.Duration
+	}{
+		{90 * ms, 20 * ms, nil, nil, [2]time.Duration{30 * ms, 20 * ms}},
+		{20 * ms, 90 * ms, nil, ErrNotFound, [2]time.Duration{20 * ms, 90 * ms}},
+		{90 * ms, 20 * ms, nil, ErrNotFound, [2]time.Duration{90 * ms, 20 * ms}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var s sightings
+			ask := func(takes time.Duration, answer error, want time.Duration) {
+				began := time.Now()
+				err := s.look(t.Context(), "key", func() error { time.Sleep(takes); return answer })
+				if !errors.Is(err, answer) || time.Since(began) != want {
+					t.Errorf("%+v: got %v after %v", c, err, time.Since(began))
+				}
+			}
+			go ask(c.first, c.firstErr, c.want[0])
+			time.Sleep(10 * ms)
+			ask(c.second, c.secondErr, c.want[1])
+			if time.Sleep(time.Second); len(s.asking) != 0 {
+				t.Error("a key is kept")
+			}
+		})
+	}
+}
