@@ -3,20 +3,24 @@ package archive
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// Addition is the history and the names of some versions, encoded but not yet uploaded. They
-// go into the same object as the manifest that first lists them, which saves a PUT.
+// Addition is the history and the names of some versions, encoded. Unless UploadAddition is called,
+// they go into the same object as the manifest that first lists them, which saves a PUT.
 type Addition struct {
 	segments Segments // at most one in each series
 	bytes    []byte
 }
 
-// NewAddition encodes records, which must be consecutive versions.
-func NewAddition(records []table.Record) Addition {
+// NewAddition encodes records, which must be consecutive versions, in a form that every format allows.
+func NewAddition(records []table.Record) Addition { return NewAdditionAt(table.OldestFormat, records) }
+
+// NewAdditionAt is NewAddition for a cluster whose format is known.
+func NewAdditionAt(f table.Format, records []table.Record) Addition {
 	whole := segmentOf(records)
 	// A table has one checkpoint at a time, so this bounds its rate of writes.
 	var (
@@ -27,20 +31,32 @@ func NewAddition(records []table.Record) Addition {
 	for _, s := range AllSeries {
 		segments[s] = whole
 		encoding.Go(func() error {
-			encoded[s] = encodeSeries(s, &segments[s], records)
+			encoded[s] = encodeSeries(f, s, &segments[s], records)
 			return nil
 		})
 	}
 	if err := encoding.Wait(); err != nil {
 		panic(err) // on the goroutine of the caller's job, which then fails
 	}
-	var a Addition
+	a, offset := Addition{bytes: slices.Concat(encoded[:]...)}, 0
 	for _, s := range AllSeries {
-		if segments[s].Offset = int64(len(a.bytes)); encoded[s] != nil {
-			a.segments[s], a.bytes = []Segment{segments[s]}, append(a.bytes, encoded[s]...)
+		if segments[s].Offset = int64(offset); encoded[s] != nil {
+			a.segments[s], offset = []Segment{segments[s]}, offset+len(encoded[s])
 		}
 	}
 	return a
+}
+
+// UploadAddition gives an addition an object of its own. Several can then be sent side by side, and the manifest after them is small.
+func (a *Archive) UploadAddition(ctx context.Context, addition *Addition, newKey func() string) error {
+	key, bytes := newKey(), addition.bytes
+	for _, segments := range addition.segments {
+		for i := range segments {
+			segments[i].Object = key
+		}
+	}
+	addition.bytes = nil
+	return a.store.Put(ctx, key, bytes)
 }
 
 // segmentOf returns what all series' segments of some records have in common.
@@ -57,12 +73,13 @@ func segmentOf(records []table.Record) Segment {
 }
 
 // encodeSeries completes p with what some records add to a series, and returns its bytes. They are nil if that is nothing.
-func encodeSeries(s Series, p *Segment, records []table.Record) (out []byte) {
+func encodeSeries(f table.Format, s Series, p *Segment, records []table.Record) (out []byte) {
 	if s == History {
 		writeHistory(&out, p, records)
 		return out
 	}
 	if entries, landed := namesOf(s, records); len(entries) > 0 {
+		p.ThirdLine = f.Allows(FormatThirdLine)
 		writeRun(&out, p, entries, joinSpans(landed))
 	}
 	return out
