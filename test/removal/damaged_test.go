@@ -5,12 +5,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -24,9 +28,15 @@ func TestADamagedRecordKeepsNoOtherTablesValues(t *testing.T) {
 	must(s.client.CreateTable(ctx, "people", []client.Column{{Name: "name", Type: "string"}}))
 	first := s.append(scan{N: 1}).Version
 	s.append(scan{N: 2})
-	key := string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(catalog.Prefix+"version/"), 1), ^first))
-	sound := must(s.etcd.Get(ctx, key)).Kvs[0].Value
-	must(s.etcd.Put(ctx, key, "\xff"))
+	cluster.Eventually(t, patience, func() error { return s.catalog.Fold(ctx, 1, math.MaxInt64) })
+	own := must(s.etcd.Get(ctx, string(binary.BigEndian.AppendUint64([]byte(catalog.Prefix+"version/"), 1)), clientv3.WithPrefix())).Kvs
+	key, sound := string(own[len(own)-1].Key), own[len(own)-1].Value
+	rotten := bytes.Clone(sound)
+	records, _ := tail.Decode(rotten)
+	if records[0].Record[0] ^= 0xff; records[0].Version != first {
+		t.Fatalf("the oldest record is of version %d", records[0].Version)
+	}
+	must(s.etcd.Put(ctx, key, string(rotten)))
 
 	must(s.client.Write(ctx, "people", client.Write{Body: fmt.Appendf(nil, `{"name":%q}`, secret)}))
 	noPackHasIt := func() error {
@@ -108,8 +118,8 @@ func TestARecordThatIsLostForGoodKeepsNoOtherTablesValuesOfItsTime(t *testing.T)
 		written = append(written, int32(len(written)+1))
 		s.append(scan{N: int32(len(written))})
 		both.Wait()
-		tail := must(s.catalog.Read(ctx, scans, 0)).Tail
-		last = tail[len(tail)-1]
+		records := must(s.catalog.Read(ctx, scans, 0)).Tail
+		last = records[len(records)-1]
 		if pack, _ := s.store.Get(ctx, last.Writes[0].File.Object, 0, -1); !bytes.Contains(pack, []byte(secret)) {
 			return errors.New("the writes have shared no pack")
 		}

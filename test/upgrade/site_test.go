@@ -1,7 +1,9 @@
 package upgrade
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,6 +21,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/bench/history"
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/store"
@@ -157,22 +160,35 @@ func (s *site) refuses(binary, words string, args ...string) error {
 
 // newFormatWriters names the nodes that made the catalog's records with a field from the future.
 func (s *site) newFormatWriters() map[string]bool {
-	resp, err := s.kv.Range(s.t.Context(), &etcd.RangeRequest{Key: []byte(catalog.Prefix + "version/"), RangeEnd: []byte(catalog.Prefix + "version0")})
+	resp, err := s.kv.Range(s.t.Context(), &etcd.RangeRequest{Key: []byte(catalog.Prefix + "version/"), RangeEnd: []byte(catalog.Prefix + "versions0")})
 	if err != nil || len(resp.Kvs) == 0 {
 		s.t.Errorf("found no records: %v", err)
 	}
 	writers := map[string]bool{}
 	for _, kv := range resp.GetKvs() {
-		var r pb.Record
-		value, _, _ := table.Unseal(kv.Key, kv.Value)
-		if err := proto.Unmarshal(value, &r); err != nil {
-			s.t.Error(err)
-		}
-		if len(r.ProtoReflect().GetUnknown()) > 0 {
-			writers[r.Node] = true
+		for _, l := range recordsUnder(kv.Key, kv.Value) {
+			var r pb.Record
+			if err := proto.Unmarshal(l.Record, &r); err != nil {
+				s.t.Error(err)
+			}
+			if len(r.ProtoReflect().GetUnknown()) > 0 {
+				writers[r.Node] = true
+			}
 		}
 	}
 	return writers
+}
+
+// recordsUnder takes a swap's key, or one of a table's own.
+func recordsUnder(key, value []byte) []tail.Landing {
+	if name, isSwap := bytes.CutPrefix(key, []byte(catalog.Prefix+"versions/")); isSwap {
+		return tail.DecodeSwap(table.Group(binary.BigEndian.Uint64(name)), binary.BigEndian.Uint64(name[8:]), 0, value, nil).Landings
+	}
+	if list, ok := tail.Decode(value); ok {
+		return list
+	}
+	value, _, _ = table.Unseal(key, value)
+	return []tail.Landing{{Record: value}}
 }
 
 func (s *site) loseCatalog() {
