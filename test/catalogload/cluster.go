@@ -6,12 +6,17 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sort"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/turntable-db/turntable/internal/bench/load"
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/local/etcd"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -21,6 +26,7 @@ const (
 	latency        = 5 * time.Millisecond // as with --cloud
 	markEvery      = 2 * time.Second
 	pollEvery      = 100 * time.Millisecond
+	zones, hop     = 3, 500 * time.Microsecond
 )
 
 // cluster stands in for the nodes. The first ones are the holders, and the next ones the uploaders.
@@ -30,8 +36,11 @@ type cluster struct {
 	shares []float64    // of the writes that go to each table or a hotter one
 	fail   func(error)
 
-	versions, calls, received atomic.Int64
-	commits, reads            waits
+	view member.View
+
+	versions, calls, received, fromPeers atomic.Int64
+	// A follower's wait begins when the holder makes the record, and so includes its swap.
+	commits, reads, follows waits
 }
 
 func newCluster(ctx context.Context, m *members, fail func(error)) (_ *cluster, err error) {
@@ -46,12 +55,27 @@ func newCluster(ctx context.Context, m *members, fail func(error)) (_ *cluster, 
 		}
 		config.Endpoints = append(config.Endpoints, "https://"+address)
 	}
+	c.view = member.View{ID: 1, Format: table.Format(*format)}
 	for i := range c.nodes {
+		c.view.Members = append(c.view.Members, member.Member{Incarnation: table.Incarnation(i + 1), Address: strconv.Itoa(i), Zone: strconv.Itoa(i % zones)})
+		config.Peers = c.peersOf(i)
 		if c.nodes[i], err = catalog.Open(config); err != nil {
 			return nil, err
 		}
 	}
 	return c, c.createTables(ctx)
+}
+
+func (c *cluster) peersOf(node int) *catalog.Peers {
+	return &catalog.Peers{
+		Standing: func() (*member.View, table.Incarnation) { return &c.view, table.Incarnation(node + 1) },
+		Send: func(address string, m *pb.TailMessage) {
+			to, _ := strconv.Atoi(address)
+			c.fromPeers.Add(int64(proto.Size(m)))
+			m = proto.CloneOf(m)
+			time.AfterFunc(hop, func() { c.check(c.nodes[to].Receive(strconv.Itoa(node), m)) })
+		},
+	}
 }
 
 func (c *cluster) createTables(ctx context.Context) error {
@@ -66,7 +90,7 @@ func (c *cluster) createTables(ctx context.Context) error {
 		t.root = table.NewRoot(t.name, schema)
 		all = append(all, table.Snapshot{ID: t.id, Root: t.root})
 	}
-	return c.nodes[0].Overwrite(ctx, catalog.Contents{Tables: all, View: member.View{ID: 1}, Epoch: 1})
+	return c.nodes[0].Overwrite(ctx, catalog.Contents{Tables: all, View: c.view, Epoch: 1})
 }
 
 func (c *cluster) pick() *tableState { return &c.tables[sort.SearchFloat64s(c.shares, rand.Float64())] }
@@ -84,15 +108,29 @@ func (c *cluster) size(ctx context.Context) int64 {
 }
 
 func (c *cluster) start(ctx context.Context) {
+	var holders []*holder
+	var aging sync.WaitGroup
+	for _, node := range c.nodes {
+		_, err := node.View(ctx) // which tells it to seal values
+		c.check(err)
+	}
 	for g := range table.Group(table.DefaultGroups) {
 		h := &holder{cluster: c, group: g, packs: make(chan pack, 1024), checkpoints: make(chan checkpoint, *tables)}
+		if holders = append(holders, h); *aged {
+			aging.Go(func() { h.age(ctx) })
+		}
+	}
+	aging.Wait()
+	c.check(c.nodes[0].ForgetLanded(ctx, c.nodes[0].Revision()))
+	began := c.nodes[0].Revision()
+	for _, h := range holders {
 		go h.upload(ctx)
 		go h.commit(ctx)
 	}
 	// An uploader makes a pack every 4 ms if it is alone.
 	for _, uploader := range c.nodes[table.DefaultGroups:][:*gap/(4*time.Millisecond)] {
 		go func() {
-			for seen := int64(0); ctx.Err() == nil; {
+			for seen := began; ctx.Err() == nil; {
 				_ = uploader.Follow(ctx, seen, func(c catalog.Changes) { seen = c.Through })
 			}
 		}()
@@ -101,10 +139,11 @@ func (c *cluster) start(ctx context.Context) {
 	go c.mark(ctx, c.nodes[0])
 	for _, node := range c.nodes {
 		go node.WatchRoom(ctx, true, slog.Default())
+		go node.KeepFolding(ctx, func() bool { return false }, slog.Default())
 		if *peakDay && *lookups > 0 {
 			tails := node.Tails(512<<20, func(table.Root) {})
 			go c.lookUp(ctx, tails)
-			go c.follow(ctx, node)
+			go c.follow(ctx, node, tails.Watch(pollEvery))
 		}
 	}
 }
@@ -137,19 +176,21 @@ func (c *cluster) lookUp(ctx context.Context, tails *catalog.Tails) {
 	}
 }
 
-// follow polls for one node's followers, each of which has a table of its own.
-func (c *cluster) follow(ctx context.Context, node *catalog.Client) {
+// follow stands for one node's followers, each of which has a table of its own, and for its one follower of the hottest.
+func (c *cluster) follow(ctx context.Context, node *catalog.Client, watch *catalog.Watch) {
 	var followed []table.TailAfter
 	for i := range min(load.PeakFollowers, len(c.tables)) {
-		if c.nodes[i%nodes] == node {
-			followed = append(followed, table.TailAfter{Table: c.tables[i].id})
+		if i == 0 || c.nodes[i%nodes] == node {
+			followed = append(followed, table.TailAfter{Table: c.tables[i].id, Version: c.tables[i].landed.Load()})
 		}
 	}
-	for sleep(ctx, pollEvery) {
-		news, err := node.News(ctx, followed)
+	for sleep(ctx, 2*time.Millisecond) {
+		news, _, err := watch.Next(ctx, followed, nil)
 		for i := 0; c.check(err) && i < len(news); i++ {
 			if followed[i].Version += uint64(len(news[i].Records)); news[i].Incomplete {
 				followed[i].Version = c.tables[followed[i].Table-1].landed.Load()
+			} else if len(news[i].Records) > 0 {
+				c.follows.add(time.UnixMicro(news[i].Records[0].Time))
 			}
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // These are as in packages commit and maintain.
 const (
 	swapVersions, swapWrites = 500, 7000
-	quietWrites, slowdown    = 256, 10
+	quietWrites              = 256
 )
 
 // tableState belongs to its group's holder, but for id, name and landed.
@@ -36,7 +36,7 @@ type tableState struct {
 func (t *tableState) isDue() bool {
 	age := float64(time.Since(t.since)) / float64(table.EpochLength) / t.patience
 	if *peakDay && t.writes < quietWrites {
-		age /= slowdown
+		age /= *slowdown
 	}
 	return t.writes >= maintain.DefaultLimits.TailWrites || float64(t.writes)*age >= maintain.DefaultLimits.TailWriteEpochs
 }
@@ -75,7 +75,7 @@ func (h *holder) upload(ctx context.Context) {
 
 func (h *holder) commit(ctx context.Context) {
 	for ctx.Err() == nil {
-		s := &table.Swap{Group: h.group, View: 1, Parent: h.head, Ticket: table.Ticket{Counter: 1, Incarnation: 1}, Oldest: 1}
+		s := h.newSwap()
 		var packs []pack
 		for n := 0; packs == nil || len(h.packs) > 0 && len(s.Versions) < swapVersions && n < swapWrites; {
 			packs = append(packs, <-h.packs)
@@ -87,16 +87,12 @@ func (h *holder) commit(ctx context.Context) {
 			add(s, c.table, change, []table.Write{{}})
 			c.table.archiving = false
 		}
-		refusal, head, err := h.nodes[h.group].Swap(ctx, s)
-		if h.head = head; h.check(err) && refusal != table.NotRefused {
-			h.fail(fmt.Errorf("a swap was refused: %s", refusal))
-		}
-		h.versions.Add(int64(len(s.Versions)))
+		h.send(ctx, s)
 		for _, p := range packs {
 			h.commits.add(p.durable)
 		}
 		for _, v := range s.Versions {
-			if h.tables[v.Table-1].landed.Store(v.Record.Version); v.Root != nil {
+			if v.Root != nil {
 				node := h.nodes[v.Table%nodes]
 				time.AfterFunc(node.TrimDelay(), func() { h.check(node.Trim(ctx, v.Table, v.Root.Through)) })
 			}
@@ -104,19 +100,41 @@ func (h *holder) commit(ctx context.Context) {
 	}
 }
 
+func (h *holder) newSwap() *table.Swap {
+	return &table.Swap{Group: h.group, View: 1, Parent: h.head, Ticket: table.Ticket{Counter: 1, Incarnation: table.Incarnation(h.group + 1)}, Oldest: 1}
+}
+
+func (h *holder) send(ctx context.Context, s *table.Swap) {
+	refusal, head, err := h.nodes[h.group].Swap(ctx, s)
+	if h.head = head; h.check(err) && refusal != table.NotRefused {
+		h.fail(fmt.Errorf("a swap was refused: %s", refusal))
+	}
+	h.versions.Add(int64(len(s.Versions)))
+	for _, v := range s.Versions {
+		h.tables[v.Table-1].landed.Store(v.Record.Version)
+	}
+}
+
+func newPack() string { return fmt.Sprintf("%s%060d", table.PackPrefix, rand.Uint64()) }
+
+// newConvoy returns n writes that follow so many others in a pack.
+func newConvoy(pack string, before, n int) []table.Write {
+	convoy := make([]table.Write, n)
+	for i := range convoy {
+		convoy[i] = table.Write{
+			Name: newName(), Digest: rand.Uint64(), Rows: 5,
+			Attempt: table.Attempt{Origin: 1, Serial: 1<<24 + rand.N[uint64](1<<12)},
+			File:    table.File{Object: pack, Offset: int64(before+i) * 300, Length: 300, Checksum: rand.Uint32()},
+		}
+	}
+	return convoy
+}
+
 // addPack returns how many writes it has added.
 func (h *holder) addPack(ctx context.Context, s *table.Swap, p pack) (total int) {
-	object := fmt.Sprintf("%s%060d", table.PackPrefix, rand.Uint64())
+	object := newPack()
 	for t, n := range p.convoys {
-		convoy := make([]table.Write, n)
-		for i := range convoy {
-			convoy[i] = table.Write{
-				Name: newName(), Digest: rand.Uint64(), Rows: 5,
-				Attempt: table.Attempt{Origin: 1, Serial: 1<<24 + rand.N[uint64](1<<12)},
-				File:    table.File{Object: object, Offset: int64(total+i) * 300, Length: 300, Checksum: rand.Uint32()},
-			}
-		}
-		add(s, t, table.Change{Kind: table.Append}, convoy)
+		add(s, t, table.Change{Kind: table.Append}, newConvoy(object, total, n))
 		if t.writes == 0 {
 			t.since, t.patience = time.Now(), 0.6+0.8*rand.Float64()
 		}

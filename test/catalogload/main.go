@@ -1,7 +1,8 @@
-// Command catalogload sends a catalog the calls that a large cluster would, without that cluster: swaps, the version log's
-// watches, checkpoints, lookups and followers' polls. So one machine can show what the peak day's burst costs the catalog.
+// Command catalogload sends a catalog the calls that a large cluster would, without that cluster: swaps, folds, the version log's
+// watches, checkpoints, lookups and followers. So one machine can show what the peak day's burst costs the catalog.
 // It checks every read, and prints the members' CPU and the waits. It runs on Linux.
 //
+//	go run ./test/catalogload -aged -gap 8ms                                        # the peak day after an hour
 //	go run ./test/catalogload -writes 200000                                        # the peak day's burst
 //	go run ./test/catalogload -writes 30000 -peak-day=false -tables 400 -gap 8ms    # ten times Harrowgate
 package main
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/bench/load"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 var (
@@ -25,6 +27,9 @@ var (
 	peakDay  = flag.Bool("peak-day", true, "deal the writes out as the peak day does, and add its lookups and followers")
 	lookups  = flag.Float64("lookups", load.PeakLookups, "lookups a second, on the peak day")
 	gap      = flag.Duration("gap", 16*time.Millisecond, "the time between two packs of one uploader")
+	aged     = flag.Bool("aged", false, "begin with the tails that an hour of this load leaves")
+	slowdown = flag.Float64("slowdown", 10, "how many times more slowly short tails age, on the peak day")
+	format   = flag.Uint("format", uint(table.NewestFormat()), "the cluster's format; at 6, each record has a key of its own")
 	warmup   = flag.Duration("warmup", 10*time.Second, "load before the measurement")
 	duration = flag.Duration("duration", 20*time.Second, "how long to measure")
 )
@@ -55,6 +60,8 @@ func run() error {
 	sleep(ctx, *warmup)
 	c.commits.reset()
 	c.reads.reset()
+	c.follows.reset()
+	fromPeers := c.fromPeers.Load()
 	versions, calls, received, before := c.versions.Load(), c.calls.Load(), c.received.Load(), members.cpuSeconds()
 	if !sleep(ctx, *duration) {
 		return context.Cause(ctx)
@@ -63,9 +70,10 @@ func run() error {
 	for i := range cores {
 		cores[i] = (cores[i] - before[i]) / seconds
 	}
-	fmt.Printf("leader_cores=%.2f follower_cores=%.2f versions_per_s=%.0f calls_per_s=%.0f mb_per_s_out=%.0f %s %s mib=%d\n",
+	fmt.Printf("leader_cores=%.2f follower_cores=%.2f versions_per_s=%.0f calls_per_s=%.0f mb_per_s_out=%.0f mb_per_s_peers=%.0f\n%s %s %s mib=%d\n",
 		slices.Max(cores), slices.Min(cores), float64(c.versions.Load()-versions)/seconds, float64(c.calls.Load()-calls)/seconds,
-		float64(c.received.Load()-received)/seconds/1e6, c.commits.summary("commit"), c.reads.summary("read"), c.size(ctx)>>20)
+		float64(c.received.Load()-received)/seconds/1e6, float64(c.fromPeers.Load()-fromPeers)/seconds/1e6,
+		c.commits.summary("commit"), c.reads.summary("read"), c.follows.summary("follow"), c.size(ctx)>>20)
 	return nil
 }
 
