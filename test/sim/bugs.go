@@ -72,6 +72,8 @@ const (
 	LostPlaceholder Bug = "a pack lacks the placeholder that a holder was told of"
 	HastyDelete     Bug = "a delete that has taken a placeholder's place is acknowledged without its stamp"
 
+	HastyFold Bug = "a fold deletes its swaps before it has copied them"
+
 	TicketOfNewGroup Bug = "a holder overlooks the ticket that a table has from its former group"
 )
 

@@ -33,6 +33,7 @@ type catalog struct {
 	groups   [table.MaxGroups]group
 	raises   []snapshot // of the number of groups
 	tables   []*history
+	lists    lists
 	names
 	past
 	// page is the most records that a load brings of one table, unless it asks for them all.
@@ -111,6 +112,7 @@ func newCatalog(w *world) catalog {
 		names: names{released: map[string]int64{}, former: map[string][]*history{}},
 		page:  2048 >> (3 * w.rand.IntN(4)), // short ones make long tails common
 	}
+	c.lists = newLists(uint64(c.latency))
 	c.addTable(0)
 	c.noteMoment()
 	return c
@@ -303,7 +305,7 @@ func (c *catalog) load(by *incarnation, e commit.Load) {
 				c.counts[TooLong]++
 				reply.TooLong = append(reply.TooLong, t.id)
 			default:
-				if reply.Tables = append(reply.Tables, c.snapshot(t, asked.Version)); c.isKept(t, t.head.Version) || c.Bug == AllKept {
+				if reply.Tables = append(reply.Tables, c.stored(c.snapshot(t, asked.Version))); c.isKept(t, t.head.Version) || c.Bug == AllKept {
 					reply.Kept = append(reply.Kept, t.id)
 				}
 			}
@@ -406,4 +408,5 @@ func (c *catalog) apply(by string, s *table.Swap) {
 		}
 		c.watch.noteTail(t)
 	}
+	c.storeSwap(s)
 }

@@ -41,6 +41,9 @@ var plants = []plant{
 	// A table has one chain, though it moves to another group.
 	{TicketOfNewGroup, OneChain, drawWithMoreGroups},
 
+	// A record is always under its table's keys or a swap's.
+	{HastyFold, Readable, Draw},
+
 	// A file is deleted only once it can no longer be committed.
 	{NoEpochCompare, Readable, Draw},
 	{OriginsEpoch, Readable, Draw},

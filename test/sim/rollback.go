@@ -136,6 +136,7 @@ func (c *catalog) forget(t *history, s *table.Snapshot) {
 	}
 	t.head, t.root, t.records, t.roots, t.kept = s.Head, s.Root, slices.Clone(t.records[:n]), t.roots[:n], n
 	c.stamps.ofTable[t.id] = c.stamps.ofTable[t.id][:n]
+	c.restoreLists(t)
 }
 
 func (c *catalog) landReplayed(t *history, versions []table.Version) {
