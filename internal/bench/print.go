@@ -196,6 +196,9 @@ func (r *Report) printCosts(w io.Writer) {
 	}
 	if c.Followers > 0 {
 		fmt.Fprintf(w, "followers\t%d: %.0f times one read by itself, and %d streams were refused or broken off\n", c.Followers, r.Counters["follow_catch_ups"], c.BrokenFollows)
+		if misses, ok := r.Counters["peer_cache_misses"]; ok {
+			fmt.Fprintf(w, "peer cache\t%.0f bytes a write between zones, and %.0f writes were read from packs\n", r.perWrite("cross_zone_row_bytes"), misses)
+		}
 	}
 	if c.HeldBack > 0 {
 		fmt.Fprintf(w, "held back\t%d attempts found all of this generator's connections in use: add shards to send them\n", c.HeldBack)
