@@ -43,12 +43,14 @@ func Patiently(ctx context.Context) context.Context {
 	return context.WithValue(ctx, patientKey{}, true)
 }
 
+func isPatient(ctx context.Context) bool { return ctx.Value(patientKey{}) != nil }
+
 // patienceOf returns how long a fetch of so many writes waits for the owner.
 func patienceOf(ctx context.Context, writes int) time.Duration {
 	switch {
 	case writes >= manyWrites:
 		return patienceForMany
-	case ctx.Value(patientKey{}) != nil:
+	case isPatient(ctx):
 		return longPatience
 	}
 	return patience
@@ -65,25 +67,40 @@ func await(ctx context.Context, patience time.Duration, flights map[chan struct{
 	}
 }
 
+// lateCopyWaits are the pauses after which a patient fetch asks again for what the owner lacked. A write may land before
+// its origin has sent the copies, since the uploader tells the holder itself. Together they take about as long as a GET.
+var lateCopyWaits = []time.Duration{2 * time.Millisecond, 8 * time.Millisecond, 30 * time.Millisecond}
+
 func (c *Cache) askPeers(ctx context.Context, w *wanted) {
+	answered := c.askOnce(ctx, w)
+	for _, pause := range lateCopyWaits {
+		if len(w.gaps) == 0 || !answered || !isPatient(ctx) || ctx.Err() != nil {
+			return
+		}
+		time.Sleep(pause)
+		w.take(c.find(w.table, w.origins, w.serials), nil)
+		answered = c.askOnce(ctx, w)
+	}
+}
+
+// askOnce reports whether the owner has said what it has, or is this node.
+func (c *Cache) askOnce(ctx context.Context, w *wanted) bool {
 	view, self, _ := c.config.Standing()
 	if len(w.gaps) == 0 || view == nil || len(view.Members) == 0 {
-		return
+		return false
 	}
 	owner := placement.Owner(view, w.table, c.Hot()...)
 	if relay, ok := c.relayFor(view, self, w.table, owner); ok {
 		c.ask(ctx, relay, min(patienceOf(ctx, len(w.gaps)), relayPatience), w)
 	}
-	if owner.Incarnation != self {
-		c.ask(ctx, owner, patienceOf(ctx, len(w.gaps)), w)
-	}
+	return owner.Incarnation == self || c.ask(ctx, owner, patienceOf(ctx, len(w.gaps)), w)
 }
 
-// ask gives w what one exchange with a peer brings.
-func (c *Cache) ask(ctx context.Context, peer member.Member, patience time.Duration, w *wanted) {
+// ask gives w what one exchange with a peer brings, and reports whether the peer has answered.
+func (c *Cache) ask(ctx context.Context, peer member.Member, patience time.Duration, w *wanted) bool {
 	key := tooSlow{peer.Incarnation, patience}
 	if until, _ := c.avoided.Get(key); len(w.gaps) == 0 || ctx.Err() != nil || time.Now().Before(until) {
-		return
+		return false
 	}
 	request := &pb.CacheMessage_Request{Id: rand.Uint64(), Table: uint64(w.table), Origins: w.origins, Serials: w.serials}
 	answer := make(chan [][]byte, 1)
@@ -93,7 +110,7 @@ func (c *Cache) ask(ctx context.Context, peer member.Member, patience time.Durat
 	var found [][]byte
 	select {
 	case <-ctx.Done():
-		return
+		return false
 	case <-time.After(patience):
 	case found = <-answer:
 	}
@@ -101,6 +118,7 @@ func (c *Cache) ask(ctx context.Context, peer member.Member, patience time.Durat
 		c.avoided.Add(key, time.Now().Add(avoidFor), avoidedBytes)
 	}
 	w.take(found, &c.recent)
+	return found != nil
 }
 
 func (c *Cache) serve(to string, request *pb.CacheMessage_Request) {

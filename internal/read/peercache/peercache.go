@@ -35,6 +35,7 @@ const (
 
 	// A message ends once it has this many bytes, well within what the mesh carries.
 	messageBytes = 2 << 20
+	releaseAfter = time.Second
 	// maxAgeEpochs is longer than any tail waits for its checkpoint.
 	maxAgeEpochs = 8
 )
@@ -127,6 +128,11 @@ func (c *Cache) Bytes() int64 {
 	c.copies.mu.Lock()
 	defer c.copies.mu.Unlock()
 	return c.copies.bytes
+}
+
+// ReleaseSoon is Release after a moment, for the sake of the readers that have got those records just before the checkpoint.
+func (c *Cache) ReleaseSoon(id table.ID, records []table.Record) {
+	time.AfterFunc(releaseAfter, func() { c.Release(id, records) })
 }
 
 // Release drops the copies of records that a checkpoint has archived.

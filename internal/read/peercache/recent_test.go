@@ -187,3 +187,40 @@ func TestCopiesAgreeWithAMap(t *testing.T) {
 		t.Errorf("%d bytes are left", c.bytes)
 	}
 }
+
+func TestAPatientFetchWaitsForACopyThatIsOnItsWay(t *testing.T) {
+	for _, node := range []string{"0", "1"} {
+		synctest.Test(t, func(t *testing.T) {
+			c, origin, id := withReader(1 << 20)
+			send := origin.config.Send
+			origin.config.Send = func(to string, m *pb.CacheMessage) {
+				if m = proto.CloneOf(m); m.GetCopies() == nil {
+					send(to, m)
+				} else {
+					time.AfterFunc(15*time.Millisecond, func() { _ = c.nodes[to].Receive("0", m) })
+				}
+			}
+			writes, data := c.write(100, id), make([][]byte, 1)
+			if c.nodes[node].count(t, id, writes...) != 0 {
+				t.Error("an ordinary fetch waited for it")
+			}
+			if c.nodes[node].Fetch(Patiently(t.Context()), id, []*table.Write{&writes[0]}, data); data[0] == nil {
+				t.Errorf("node %s did not get it", node)
+			}
+		})
+	}
+}
+
+func TestCopiesOutlastTheirCheckpointForAMoment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(1, 0)
+		node, writes := c.nodes["0"], c.write(100, 1, 1)
+		node.ReleaseSoon(1, []table.Record{{Writes: writes}})
+		if time.Sleep(releaseAfter / 2); node.count(t, 1, writes...) != 2 {
+			t.Error("they have gone at once")
+		}
+		if time.Sleep(releaseAfter); node.Bytes() != 0 {
+			t.Errorf("%d bytes are left", node.Bytes())
+		}
+	})
+}
