@@ -68,3 +68,15 @@ func TestACompactionHasFreedItsGarbageWhenItReturns(t *testing.T) {
 		t.Errorf("%d bytes were in use, and now %d are (%v)", before.DbSizeInUse, after.GetDbSizeInUse(), err)
 	}
 }
+
+func TestGarbageThatComesAndGoesDoesNotCountAsKept(t *testing.T) {
+	var w lowWater
+	began := time.Now()
+	for second := range int64(600) {
+		kept := 100 + max(second-300, 0)
+		w.note(kept+10*(second%30), began.Add(time.Duration(second)*time.Second))
+		if least := w.least(); least > kept || least < max(kept-120, 100) {
+			t.Fatalf("in second %d it keeps %d, and says %d", second, kept, least)
+		}
+	}
+}

@@ -333,6 +333,25 @@ func TestReadersGetRecordsFromTheHolderAndElseFromTheCatalog(t *testing.T) {
 	}
 }
 
+func TestWithoutTheHolderAQuietTablesReaderFetchesFewSwaps(t *testing.T) {
+	f := newFleet(t, tail.Format, 3)
+	busy, quiet := f.tables[0], f.tables[2]
+	for i := range 100 {
+		if f.swap(0, next{modelTable: busy, writes: 500}); i%40 == 0 {
+			f.swap(0, next{modelTable: quiet, writes: 1})
+		}
+	}
+	f.nodes[2].StandBy(t.Context(), []table.Group{1})
+	f.loses.Store(new(func(int, int) bool { return true }))
+	for node, m := range map[int]*modelTable{1: quiet, 2: busy} {
+		before := f.received[node].Load()
+		s, err := f.nodes[node].ReadID(t.Context(), m.id, 0)
+		if f.expectSnapshot("a read", m, 0, s, err); f.received[node].Load()-before > 32<<10 {
+			t.Errorf("the catalog sent node %d %d bytes", node, f.received[node].Load()-before)
+		}
+	}
+}
+
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
 	for began := time.Now(); !holds(); time.Sleep(time.Millisecond) {

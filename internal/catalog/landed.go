@@ -32,12 +32,12 @@ type Landed struct {
 	Swap int64
 }
 
-// broughtIn returns the packs and the table.SparedObjects of some versions. A pack comes once for each of its writes.
+// broughtIn returns the packs and the table.SparedObjects of some versions. A pack may come many times.
 func broughtIn(versions []table.Version) (packs, objects []string) {
 	for _, v := range versions {
 		objects = append(objects, table.SparedObjects(&v.Record.Change, v.Record.Writes)...)
 		for i := range v.Record.Writes {
-			if object := v.Record.Writes[i].File.Object; table.IsPack(object) {
+			if object := v.Record.Writes[i].File.Object; table.IsPack(object) && (packs == nil || packs[len(packs)-1] != object) {
 				packs = append(packs, object)
 			}
 		}

@@ -153,14 +153,7 @@ func (c *Client) swapsFromHolder(ctx context.Context, s span) []*tail.Swap {
 	return run
 }
 
-// pickFromHolder gets the wanted records in the first of some swaps that h lacks, unless the window should have those. It reports whether it has.
 func (c *Client) pickFromHolder(ctx context.Context, h *haul, s span) bool {
-	c.unfolded.mu.Lock()
-	followed := c.isOnItsWayLocked(s)
-	c.unfolded.mu.Unlock()
-	if h.wants == nil || h.keeps || followed {
-		return false
-	}
 	m := askFor(s)
 	for _, w := range h.wants {
 		m.Tables, m.Versions, m.Limits = append(m.Tables, uint64(w.Table)), append(m.Versions, w.After), append(m.Limits, uint32(w.Limit))

@@ -67,6 +67,7 @@ type room struct {
 	last      atomic.Pointer[pb.StatusResponse]
 	full      atomic.Bool
 	leastUsed atomic.Int64 // see WorthCompacting
+	settled   lowWater
 	creating  chan struct{}
 	scraper   scraper
 	scales    scales
@@ -101,6 +102,7 @@ func (c *Client) measureWithin(ctx context.Context, timeout time.Duration) (stat
 	}
 	if err == nil {
 		c.room.last.Store(status)
+		c.room.settled.note(status.DbSizeInUse, time.Now())
 	}
 	return status, refused, err
 }
@@ -134,6 +136,36 @@ func growthLimit(quota int64) int64 { return min(quota/4, max(quota/16, 512<<20)
 func (c *Client) RoomUsed() float64 {
 	last := c.room.last.Load()
 	return float64(last.GetDbSizeInUse()) / float64(growthLimit(quotaOf(last)))
+}
+
+// RoomKept is RoomUsed without the garbage that comes and goes between two compactions. It needs WatchRoom to be running.
+func (c *Client) RoomKept() float64 {
+	return float64(c.room.settled.least()) / float64(growthLimit(quotaOf(c.room.last.Load())))
+}
+
+// lowWater is the least size in the last one or two periods of lowWaterPeriod.
+type lowWater struct {
+	mu          sync.Mutex
+	now, before int64
+	began       time.Time
+}
+
+// lowWaterPeriod has a compaction in it, if the catalog is busy.
+const lowWaterPeriod = time.Minute
+
+func (w *lowWater) note(size int64, at time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if at.Sub(w.began) >= lowWaterPeriod {
+		w.now, w.before, w.began = size, cmp.Or(w.now, size), at
+	}
+	w.now = min(w.now, size)
+}
+
+func (w *lowWater) least() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return min(w.now, w.before)
 }
 
 // CheckRoom returns table.ErrNoRoom if the catalog should take no more tables, columns or tokens.

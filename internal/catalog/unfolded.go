@@ -222,7 +222,7 @@ func (c *Client) haul(ctx context.Context, h *haul) error {
 			return nil
 		}
 		lacking := c.takeFromWindow(ctx, h, !waited)
-		if waited = lacking.through == h.rest.through; lacking.after == lacking.through || c.pickFromHolder(ctx, h, lacking) {
+		if waited = lacking.through == h.rest.through; lacking.after == lacking.through || c.pick(ctx, h, lacking) {
 			continue
 		}
 		if err := c.fetchMore(ctx, h); err != nil {
@@ -233,6 +233,68 @@ func (c *Client) haul(ctx context.Context, h *haul) error {
 		return lostSwap(h.rest.group)
 	}
 	return nil
+}
+
+// pick gets the wanted records in the first of some swaps that h lacks, unless the window should have those. It reports whether it has.
+func (c *Client) pick(ctx context.Context, h *haul, s span) bool {
+	c.unfolded.mu.Lock()
+	followed := c.isOnItsWayLocked(s)
+	c.unfolded.mu.Unlock()
+	if h.wants == nil || h.keeps || followed || c.config.Peers == nil { // A command is likely to read all tables.
+		return false
+	}
+	return c.pickFromHolder(ctx, h, s) || c.pickFromCatalog(ctx, h, s)
+}
+
+// pickFromCatalog reads only the swaps whose keys show a wanted record, if those are few of many.
+// Otherwise the loss of a busy holder would have every node fetch all of its swaps, just when its successor needs the catalog.
+func (c *Client) pickFromCatalog(ctx context.Context, h *haul, s span) bool {
+	const fewest = 4 * firstSwapPage
+	if s.through-s.after < fewest || s.through-s.after > pageKeys {
+		return false
+	}
+	read := func(operations ...*pb.RequestOp) (swaps []*tail.Swap) {
+		for _, operation := range operations {
+			operation.GetRequestRange().Revision = s.readAt
+		}
+		resp, _ := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: operations})
+		for i := range resp.GetResponses() {
+			for _, kv := range found(resp, i) {
+				swaps = append(swaps, swapIn(kv))
+			}
+		}
+		return swaps
+	}
+	all := read(keysOnly(getSwaps(s.group, s.after, s.through)))
+	for i, swap := range all {
+		if swap == nil || swap.Sequence != s.after+1+uint64(i) {
+			return false
+		}
+	}
+	if uint64(len(all)) != s.through-s.after {
+		return false
+	}
+	wanted, gets := map[int64]bool{}, []*pb.RequestOp{}
+	for _, l := range tail.Pick(nil, all, h.wants) {
+		wanted[l.Revision] = true
+	}
+	for _, swap := range all {
+		if wanted[swap.Revision] {
+			gets = append(gets, getSwaps(s.group, swap.Sequence-1, swap.Sequence))
+		}
+	}
+	if len(gets) > min(len(all)/4, fewest) {
+		return false
+	}
+	if len(gets) > 0 {
+		some := read(gets...)
+		if len(some) != len(gets) || slices.Contains(some, nil) {
+			return false
+		}
+		h.landings = tail.Pick(h.landings, some, h.wants)
+	}
+	h.rest.after, h.last = s.through, all[len(all)-1].Revision
+	return true
 }
 
 // fetchMore gets at least the next swap of h's span, and keeps what it fetches.
@@ -362,4 +424,17 @@ func (c *Client) complete(ctx context.Context, p *position, keeps bool, reads ..
 		r.records = tail.Merge(r.Want, slices.Concat(byTable[r.Table], r.records))
 	}
 	return nil
+}
+
+// StandBy brings the window up to date for some groups, so that this node has little to fetch if it gets their turns.
+func (c *Client) StandBy(ctx context.Context, groups []table.Group) {
+	if len(groups) == 0 || !c.listsSwaps.Load() {
+		return
+	}
+	p, err := c.readPosition(ctx)
+	for _, g := range groups {
+		if err == nil && p.of[g].hasUnfolded() {
+			_, err = c.haulGroup(ctx, &p.of[g], haul{most: cmp.Or(c.config.WindowBytes, defaultWindowBytes) / 2})
+		}
+	}
 }

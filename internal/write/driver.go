@@ -110,6 +110,7 @@ func (s *Service) step(now commit.Now, event machine.Event) {
 	case upload.Tick:
 		s.report.Store(new(s.machine.Report()))
 		s.metrics.stages.show(s.machine.Stages())
+		s.standBy(now.Monotonic)
 		s.Ticked <- s.Report().Tick
 	}
 }

@@ -92,7 +92,8 @@ type Service struct {
 	process string // keeps this process's keys apart from all others
 	packs   atomic.Uint64
 
-	looks [table.MaxGroups]look // that of each group's last swap; only Run touches them
+	looks   [table.MaxGroups]look // that of each group's last swap; only Run touches them
+	standby standby
 
 	// These show other goroutines what the machine was last told, and what it last said.
 	status   atomic.Pointer[member.Status]

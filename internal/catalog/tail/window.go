@@ -130,7 +130,7 @@ func (w *Window) Pick(picked []Landing, run []*Swap, wants []Want) []Landing {
 	return picked
 }
 
-// Pick is Window.Pick for swaps that are in no window.
+// Pick is Window.Pick for some of a group's swaps, in order, that are in no window.
 func Pick(picked []Landing, run []*Swap, wants []Want) []Landing {
 	var w Window
 	for _, s := range run {
