@@ -428,9 +428,6 @@ func (c *Client) complete(ctx context.Context, p *position, keeps bool, reads ..
 
 // StandBy brings the window up to date for some groups, so that this node has little to fetch if it gets their turns.
 func (c *Client) StandBy(ctx context.Context, groups []table.Group) {
-	if len(groups) == 0 || !c.listsSwaps.Load() {
-		return
-	}
 	p, err := c.readPosition(ctx)
 	for _, g := range groups {
 		if err == nil && p.of[g].hasUnfolded() {
