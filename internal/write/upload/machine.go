@@ -9,7 +9,8 @@
 // Hedging needs packs to follow each other closely, and each pack costs a request. So the
 // cluster uses as few uploaders as its bytes need, which at a light load is one. Every node
 // plays both parts: origin.go sends its own clients' writes to an uploader, and uploader.go
-// puts whatever it is sent into packs. budget.go keeps the whole cluster within --put-budget.
+// puts whatever it is sent into packs. budget.go keeps the whole cluster within --put-budget,
+// and without one purse.go keeps a light load cheap.
 //
 // Nothing here is needed for safety, except that a write is reported durable only once a pack
 // that holds it is, and that no two convoys (lanes.go) get one number. Any node may upload any write, any number of times.
@@ -44,7 +45,9 @@ const (
 type Config struct {
 	Self string // this node's peer address
 	// Budget is how many PUT-priced requests a second the cluster may make, or 0 for any number.
-	Budget          float64
+	Budget float64
+	// Sparing has the packs follow the load, on a store that seems to charge for them. It is for a cluster without a Budget.
+	Sparing         bool
 	RequestsPerPack int
 	Groups          int           // of tables
 	Gap             time.Duration // between packs, while the cluster has one uploader

@@ -47,6 +47,7 @@ type uploader struct {
 	latency                   median        // of the store
 
 	spare       spare
+	purse       purse
 	counted     time.Duration
 	load, taken int64 // bytes a second before counted, and bytes since
 }
@@ -98,7 +99,8 @@ func (u *uploader) take(origin string, msg *Message, first, mayRide bool) {
 		m.send(origin, &Message{Ids: msg.Ids, Refused: true, Load: m.shared.load, LeftOut: slices.Repeat([]bool{first}, len(msg.Descriptions))})
 		return
 	}
-	u.taken += msg.Load
+	u.purse.refill(m.now)
+	u.taken, u.purse.writes = u.taken+msg.Load, u.purse.writes+float64(len(msg.Ids))
 	for i, id := range msg.Ids {
 		size := len(msg.Rows[i])
 		b := u.blockFor(size, id == msg.Unhurried && size == 0)
@@ -184,7 +186,7 @@ func (u *uploader) dueAt(b *block) time.Duration {
 		return Never
 	}
 	if b.early > 0 && b.copies < u.ownPacks() && b.bytes > 0 {
-		return b.sent
+		return min(max(b.sent, u.affordsAt(keptForNew+1)), b.sent+u.lateAfter())
 	}
 	return b.sent + u.lateAfter()
 }
@@ -204,7 +206,7 @@ func (u *uploader) next() time.Duration {
 	if unsent >= maxPackBytes {
 		return 0
 	}
-	return max(at, u.free)
+	return max(at, u.free, u.affordsAt(1))
 }
 
 func (u *uploader) advance() {
@@ -219,6 +221,7 @@ func (u *uploader) advance() {
 	if u.spare.refill(now, u.sharers); u.m.health.Throttled {
 		u.spare.bytes = min(u.spare.bytes, u.m.room()*copyRate)
 	}
+	u.purse.refill(now)
 	for u.next() <= now {
 		u.sendPack()
 	}
@@ -266,6 +269,7 @@ func (u *uploader) sendPack() {
 	u.free = u.paced - (burst-1)*gap
 	u.packs, u.flyingBytes = append(u.packs, p), u.flyingBytes+p.bytes
 	u.m.budget.spend()
+	u.purse.spend()
 	u.m.emit(Put{Pack: p.id, Parts: parts, Tag: cmp.Or(table.ListTagOf(convoys), table.TagOf(convoys)), Frees: frees})
 }
 
