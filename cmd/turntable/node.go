@@ -53,6 +53,7 @@ func nodeCommand() *cobra.Command {
 			if !(config.PutBudget >= 0 && config.PutBudget <= 1e6) {
 				return errors.New("--put-budget must be a number of requests a second, up to a million")
 			}
+			config.SparePuts = !cmd.Flags().Changed("put-budget")
 			if n := len(config.PackStores); n != 0 && n != packs.Zones {
 				return errors.New("--pack-stores must name three stores")
 			}
@@ -169,10 +170,10 @@ func nodeCommand() *cobra.Command {
 	flags.StringVar(&turns, "turns", string(commit.Shared), "how nodes take turns, the same on all: shared, or classic")
 	registerGroups(flags, &config.Groups)
 	flags.DurationVar(&config.TurnLength, "turn-length", commit.DefaultTurnLength, "how long a shared turn lasts on one ticket")
-	// With imitated S3, a budget of 60 cuts the bill to about a third, and adds about 35 ms to a write's p99 (docs/performance.md has the
-	// runs). Off because writes wait longer. Set it on a store that charges by the request (journal/r2-3-uploads.md).
+	// With imitated S3 and 3,000 writes a second, a budget of 60 cuts the bill to about a third, and adds about 35 ms to a write's p99
+	// (docs/performance.md has the runs). Set it if that wait is worth less than the requests (journal/r7-the-bill-follows-the-load.md).
 	flags.Float64Var(&config.PutBudget, "put-budget", 0,
-		"the most PUT-priced requests a second for the whole cluster, the same on all nodes; writes wait longer instead (default: no limit)")
+		"the most PUT-priced requests a second for the whole cluster, the same on all nodes; writes wait longer instead; 0 is no limit (default: packs follow the load)")
 	flags.Int64Var(&config.MaxBody, "max-body", httpapi.DefaultMaxBody, "the largest body of a write, in bytes")
 	flags.StringVar(&memory, "memory", "", "how much the node may use, such as 8GiB (default: GOMEMLIMIT, or its container's limit, or a quarter of the machine's)")
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", 256<<20, "the most memory for rows, indexes and footers that reads have fetched; the default is for 1 GiB of --memory, and grows with that")

@@ -134,6 +134,8 @@ type Config struct {
 	Crowded func() bool
 	// Clock, if set, returns the time that most nodes agree on, or the zero time if that is not known.
 	Clock func(context.Context) time.Time
+	// PutBudget is the cluster's, or 0 if it has none.
+	PutBudget float64
 	// Calendar, if set, says how long the epochs were before the settings were last changed.
 	Calendar    func() table.Calendar
 	Limits      Limits
@@ -162,6 +164,7 @@ type Maintainer struct {
 	mu          sync.Mutex
 	tables      map[table.ID]*tableState
 	checkpoints int // running
+	allowance   allowance
 	// stirred is the tables that the next tick must look at. The others can only become due with age, which is seen a little later.
 	stirred map[table.ID]*tableState
 	ticks   int
@@ -232,6 +235,7 @@ func (b *backoff) after(err error, epochLength time.Duration) {
 // New returns a Maintainer. It does no I/O until Run.
 func New(c Config) *Maintainer {
 	c.Limits = cmp.Or(c.Limits, DefaultLimits)
+	c.Limits.thrift = thriftFor(c.PutBudget)
 	c.EpochLength = cmp.Or(c.EpochLength, table.EpochLength)
 	c.EraseWithin = cmp.Or(c.EraseWithin, DefaultEraseWithin)
 	c.Log = cmp.Or(c.Log, slog.Default())
@@ -278,7 +282,8 @@ func (m *Maintainer) Run(ctx context.Context) {
 		m.jobs.Go(func() { m.watchRoom(ctx) })
 	}
 	for sleep(ctx, m.tick()) {
-		if _, _, active := m.Node.Standing(); active {
+		if view, _, active := m.Node.Standing(); active {
+			m.spendAllowance(time.Now(), view)
 			m.startDue(ctx, m.Node.Epoch())
 		}
 	}
@@ -380,6 +385,7 @@ func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 		taken, extraLead, renews, sorts := t.backlog, t.lead.extra, !t.renewalAsked.IsZero(), t.sorting.asked
 		t.backlog, t.checkpointing, t.lead.began = backlog{}, true, epoch
 		m.checkpoints++
+		m.allowance.checkpoints--
 		m.start(func() {
 			done, err := contain.Value(func() (*outcome, error) {
 				done, err := m.checkpoint(ctx, t.id, results, extraLead)

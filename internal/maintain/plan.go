@@ -20,6 +20,7 @@ type Limits struct {
 	TailWrites      int
 	TailBytes       int64
 	slowdown        float64 // see quiet.go
+	thrift          float64 // see allowance.go
 	// A checkpoint takes at most Parts parts of the tail. Each becomes one file, and
 	// ends with the version that brings it to PartWrites writes or PartBytes bytes.
 	Parts, PartWrites int

@@ -29,7 +29,11 @@ const (
 // slowdown returns the most by which any node lets short tails age more slowly.
 func (m *Maintainer) slowdown() table.Epoch {
 	allowed := m.periods(0).Length / partsOfPeriod / m.Limits.TailEpochs
-	return max(min(table.Epoch((max(m.lastID.Load(), fewTables)-fewTables)/slowdownTables), maxSlowdown, allowed), 1)
+	return max(min(max(m.slowdownForTables(), table.Epoch(m.Limits.thrift)), allowed), 1)
+}
+
+func (m *Maintainer) slowdownForTables() table.Epoch {
+	return min(table.Epoch((max(m.lastID.Load(), fewTables)-fewTables)/slowdownTables), maxSlowdown)
 }
 
 // Slowdown returns how many times more slowly this node lets short tails age just now.

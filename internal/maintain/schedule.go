@@ -64,10 +64,13 @@ func (l *Limits) due(b *backlog, now time.Time, epochLength time.Duration) bool 
 
 // exceeded reports whether a tail of this size, and this age in epochs, should be archived.
 func (l *Limits) exceeded(writes int, bytes int64, age float64) bool {
+	thrift := max(min(l.thrift, l.slowdown), 1)
 	if writes < quietWrites {
 		age /= max(l.slowdown, 1)
+	} else {
+		age /= thrift
 	}
-	return writes >= l.TailWrites || bytes >= l.TailBytes || age >= float64(l.TailEpochs) || float64(writes)*age >= l.TailWriteEpochs
+	return writes >= l.TailWrites || bytes >= l.TailBytes || age >= float64(l.TailEpochs) || float64(writes)*age >= l.TailWriteEpochs*thrift
 }
 
 // settled reports whether a table has nothing to archive. A checkpoint cannot cover the

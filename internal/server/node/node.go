@@ -85,6 +85,7 @@ type Config struct {
 	TurnLength     time.Duration
 	Groups         int
 	PutBudget      float64
+	SparePuts      bool // no budget was given, not even 0
 	EpochLength    time.Duration
 	EraseWithin    time.Duration
 	ChangeSettings bool // make those two the cluster's, if it has others
@@ -272,7 +273,7 @@ func advertised(host string, l net.Listener) string {
 // connect makes the node's parts. None of them waits for anything outside.
 func (n *Node) connect() (err error) {
 	c := n.config
-	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget}
+	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget, Sparing: c.SparePuts && len(c.PackStores) == 0}
 	if len(c.PackStores) > 0 { // the third store does the hedging
 		uploads.Copies, uploads.RequestsPerPack, uploads.Gap = 1, packs.Copies, packs.Gap
 		uploads.LeastGap = packs.LeastGap(c.PackStores, upload.DefaultLeastGap)
@@ -379,7 +380,7 @@ func (n *Node) connect() (err error) {
 		},
 		Keeper: n.catalog, AwaitLog: n.writes.AwaitWholeLog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
 		Bucket: n.bucket, DropInPackStores: n.packs.DropSetAside, FirstUnlogged: n.catalog.FirstUnlogged, TrimDelay: n.catalog.TrimDelay,
-		LogEnd: n.logEnd, GraveKey: n.gravesKey.await,
+		PutBudget: c.PutBudget, LogEnd: n.logEnd, GraveKey: n.gravesKey.await,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
 	scanner.OnLost = n.maintainer.Lost
