@@ -135,7 +135,7 @@ func (w *world) host(name string) *host {
 
 func (w *world) start(h *host, name string) {
 	p := &process{world: w, host: h, id: w.rand.Uint64(), history: w.catalog.histories, timerAt: upload.Never}
-	uploads := upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget), Sparing: w.budget == 0}
+	uploads := upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget), Sparing: !w.budgetGiven}
 	p.account.gate = admission.NewGate(2 * uploads.SlowestGap())
 	p.writes = machine.New(machine.Config{
 		Commit: commit.Config{Name: h.name, Mode: w.Mode, Groups: w.groupCount, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)},

@@ -51,7 +51,7 @@ func TestSeedsWithAViewAndAnEpochThatGoBack(t *testing.T) {
 	var joins, epochs atomic.Int64
 	onEveryCore(max(*seeds/4, 1), func(n uint64) {
 		o := options(*firstSeed + n)
-		result, err := Run(drawWithForgottenChanges(o.Seed), o)
+		result, err := Run("budget 0; "+drawWithForgottenChanges(o.Seed), o)
 		joins.Add(int64(result.Counts[ForgottenJoins]))
 		if epochs.Add(int64(result.Counts[ForgottenEpochs])); err != nil {
 			t.Errorf("seed %d, %s: %v", o.Seed, o.Mode, err)

@@ -104,7 +104,7 @@ func (a *words) direct(verb string) bool {
 	case "lapses":
 		a.store.lapses = true
 	case "budget":
-		a.budget = float64(a.number())
+		a.budget, a.budgetGiven = float64(a.number()), true
 	case "tail":
 		a.maxTail = commit.TailSize{Writes: a.number(), Versions: a.number()}
 		a.clients.maintain()

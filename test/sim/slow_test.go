@@ -11,6 +11,9 @@ import (
 
 const cloud = "turns shared 10s; latency 1ms 5ms 25ms; tables 8 apart; "
 
+// unlimited is for scripts whose limits leave no time to wait for a pack, as writes at a light load do by default.
+const unlimited = "budget 0; " + cloud
+
 func runSeeds(t *testing.T, script string) {
 	t.Parallel()
 	for n := range max(*seeds/1000, 2) {
@@ -28,7 +31,7 @@ func TestASlowNodeLosesItsRoles(t *testing.T) {
 					continue // Both ends of the one link are equally far from each other.
 				}
 				t.Run(fmt.Sprint(nodes, " ", role, " ", fault), func(t *testing.T) {
-					runSeeds(t, cloud+fmt.Sprintf("nodes %d; load 200; wait 3s; let victim %s; move victim %s; ", nodes, role, fault)+
+					runSeeds(t, unlimited+fmt.Sprintf("nodes %d; load 200; wait 3s; let victim %s; move victim %s; ", nodes, role, fault)+
 						"wait 4s; expect victim relieved; wait 1s; expect slow-nodes = 1; expect evictions = 0; reset; "+
 						"wait 30s; expect victim relieved; expect all,-victim stall <= 100ms; expect slow-nodes = 0; expect evictions = 0; "+
 						"heal; expect victim quick within 12s")
@@ -65,7 +68,7 @@ func TestManySlowNodesLoseTheirRoles(t *testing.T) {
 	for _, c := range []struct{ nodes, slow int }{{3, 2}, {7, 3}, {9, 6}, {48, 16}, {24, 12}} {
 		for _, fault := range []string{"100ms", "100ms catalog"} {
 			t.Run(fmt.Sprint(c.slow, " of ", c.nodes, " ", fault), func(t *testing.T) {
-				runSeeds(t, cloud+fmt.Sprintf("nodes %d; load 200; wait 3s; let victims n1..n%d; move victims %s; ", c.nodes, c.slow, fault)+
+				runSeeds(t, unlimited+fmt.Sprintf("nodes %d; load 200; wait 3s; let victims n1..n%d; move victims %s; ", c.nodes, c.slow, fault)+
 					"wait 5s; expect victims relieved; reset; wait 30s; expect victims slow; expect all,-victims quick; "+
 					"expect all,-victims stall <= 100ms; expect slow-nodes = 0; expect evictions = 0")
 			})
@@ -96,7 +99,7 @@ func TestNoNodeIsSlowUnlessItIsAlone(t *testing.T) {
 // is first 40 ms away, and as many again later.
 func TestAnUploaderThatIsALittleFarAwayIsLeft(t *testing.T) {
 	t.Parallel()
-	result, err := Run(cloud+"nodes 12; load 750; wait 2s; let victim uploader; reset; move victim 40ms peers; wait 5s; expect victim relieved; "+
+	result, err := Run(unlimited+"nodes 12; load 750; wait 2s; let victim uploader; reset; move victim 40ms peers; wait 5s; expect victim relieved; "+
 		"wait 16s; reset; wait 21s; expect victim relieved; expect evictions = 0; reset; heal; expect victim quick within 12s", options(*firstSeed))
 	if err != nil {
 		t.Fatal(err)

@@ -86,6 +86,7 @@ type world struct {
 	turnLength     time.Duration
 	maxTail        commit.TailSize
 	budget         float64
+	budgetGiven    bool
 
 	hosts   []*host
 	network network

@@ -62,10 +62,10 @@ func TestThePutBudgetHolds(t *testing.T) {
 	}
 }
 
-// The checkpoints of so many tables cannot fit. It is then the budget that gives way, and not in silence.
+// The checkpoints of so many tables cannot fit, and the deadline for erasure does not let them wait. It is then the budget that gives way, and not in silence.
 func TestAPutBudgetThatCannotHoldIsReported(t *testing.T) {
 	const budget = 2
-	r := start(t, "TURNTABLE_PUT_BUDGET="+strconv.Itoa(budget), "TURNTABLE_EPOCH_LENGTH=1s")
+	r := start(t, "TURNTABLE_PUT_BUDGET="+strconv.Itoa(budget), "TURNTABLE_EPOCH_LENGTH=1s", "TURNTABLE_ERASE_WITHIN=5m")
 	report := r.run(steadyLoad(50, 40, 15*time.Second))
 	over := report.Counters["puts"] - budget*report.Duration
 	requests, lines := r.complaints()
