@@ -141,16 +141,49 @@ const IndexHeaderBytes = len(indexTag) + 4
 
 // MarshalIndex returns what a pack with some convoys begins with, or nil if there are none. Their Start counts from the end of that.
 func MarshalIndex(convoys []Convoy) []byte {
+	encoded := make([][]byte, len(convoys))
+	for i := range convoys {
+		encoded[i] = convoys[i].Encode()
+	}
+	return JoinIndex(convoys, encoded)
+}
+
+// Encode returns the stored form of the fields before Start. That is nearly all of a convoy, and the same in each of its packs.
+func (c *Convoy) Encode() []byte {
+	p := c.Proto()
+	p.Start, p.Pointer, p.Voids = 0, false, 0
+	return Marshal(p)
+}
+
+// appendRest appends the fields that Encode leaves out.
+func (c *Convoy) appendRest(b []byte) []byte {
+	const startField = 6 // The others follow it.
+	for i, value := range [...]uint64{uint64(c.Start), protowire.EncodeBool(c.Pointer), c.Voids} {
+		if value != 0 {
+			b = protowire.AppendVarint(protowire.AppendTag(b, protowire.Number(startField+i), protowire.VarintType), value)
+		}
+	}
+	return b
+}
+
+// JoinIndex is MarshalIndex for convoys that have been through Encode. It spares an uploader encoding them for each pack.
+func JoinIndex(convoys []Convoy, encoded [][]byte) []byte {
+	const convoysField, mostAdded = 1, 32
 	if len(convoys) == 0 {
 		return nil
 	}
-	p := &pb.PackIndex{Convoys: make([]*pb.Convoy, len(convoys))}
-	for i := range convoys {
-		p.Convoys[i] = convoys[i].Proto()
+	room := IndexHeaderBytes + 4
+	for _, e := range encoded {
+		room += len(e) + mostAdded
 	}
-	body := Marshal(p)
-	length := IndexHeaderBytes + len(body) + 4
-	b := append(binary.BigEndian.AppendUint32(append(make([]byte, 0, length), indexTag...), uint32(length)), body...)
+	b := append(make([]byte, 0, room), indexTag...)[:IndexHeaderBytes]
+	for i, e := range encoded {
+		var buffer [mostAdded]byte
+		rest := convoys[i].appendRest(buffer[:0])
+		b = protowire.AppendVarint(protowire.AppendTag(b, convoysField, protowire.BytesType), uint64(len(e)+len(rest)))
+		b = append(append(b, e...), rest...)
+	}
+	binary.BigEndian.PutUint32(b[len(indexTag):], uint32(len(b)+4))
 	return binary.BigEndian.AppendUint32(b, Checksum(b))
 }
 

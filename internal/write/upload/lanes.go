@@ -3,7 +3,6 @@ package upload
 import (
 	"cmp"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -28,6 +27,7 @@ type lane struct {
 type tally struct {
 	all, voids uint64
 	at         time.Duration // of the last
+	place      int           // of that among its block's
 }
 
 // Leads reports whether origins send a group's writes to this node first, if they see the cluster as it does.
@@ -47,7 +47,8 @@ func (m *Machine) SetLane(g table.Group, id table.Lane) {
 func (m *Machine) NoteVoid(v table.Void) {
 	l := &m.lanes[v.Table.Group(m.Groups)]
 	if had, ok := l.convoys[v.Table]; ok && v.Last == (table.Cursor{Lane: l.id, Convoy: had.all}) {
-		l.convoys[v.Table] = tally{had.all, v.Count, had.at}
+		had.voids = v.Count
+		l.convoys[v.Table] = had
 	}
 }
 
@@ -99,6 +100,10 @@ func (m *Machine) formConvoys(b *block) {
 		}
 		offset += int64(len(w.rows))
 	}
+	b.encoded = make([][]byte, len(b.convoys))
+	for i := range b.convoys {
+		b.encoded[i] = b.convoys[i].Encode()
+	}
 }
 
 func (m *Machine) seat(b *block, w *request, offset int64) {
@@ -118,10 +123,13 @@ func (m *Machine) seat(b *block, w *request, offset int64) {
 	}
 	had := l.convoys[w.table]
 	last := table.Cursor{Lane: l.id, Convoy: had.all}
-	i := slices.IndexFunc(b.convoys, func(c table.Convoy) bool { return c.Table == w.table && c.Cursor == last })
+	i := had.place
+	if i >= len(b.convoys) || b.convoys[i].Table != w.table || b.convoys[i].Cursor != last {
+		i = -1
+	}
 	if pointer := len(w.rows) == 0; i < 0 || pointer || b.convoys[i].Pointer || len(b.convoys[i].Entries) == table.MaxConvoyWrites {
 		last.Convoy++
-		l.convoys[w.table] = tally{all: last.Convoy, at: m.now}
+		l.convoys[w.table] = tally{all: last.Convoy, at: m.now, place: len(b.convoys)}
 		if had.all == 0 || m.now-had.at > quietAfter {
 			m.emit(Woken{w.table})
 		}
@@ -132,7 +140,12 @@ func (m *Machine) seat(b *block, w *request, offset int64) {
 }
 
 // convoysOf returns the convoys of blocks that lie side by side in an object, from an offset on.
-func convoysOf(blocks []*block, object string, start int64) (convoys []table.Convoy) {
+func convoysOf(blocks []*block, object string, start int64) []table.Convoy {
+	n := 0
+	for _, b := range blocks {
+		n += len(b.convoys)
+	}
+	convoys := make([]table.Convoy, 0, n)
 	for _, b := range blocks {
 		for _, c := range b.convoys {
 			c.Object, c.Start = object, start

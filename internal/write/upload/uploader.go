@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -48,6 +47,7 @@ type uploader struct {
 
 	spare       spare
 	purse       purse
+	lastBlock   int // how many writes the last one to go had
 	counted     time.Duration
 	load, taken int64 // bytes a second before counted, and bytes since
 }
@@ -55,6 +55,7 @@ type uploader struct {
 type block struct {
 	writes  []request
 	convoys []table.Convoy // once it has been in a pack
+	encoded [][]byte       // each of those, for its packs' indexes
 	bytes   int
 	// It has been put in copies packs, of which flying are in flight, and is to go in early
 	// more without waiting to be late.
@@ -125,8 +126,12 @@ func (u *uploader) blockFor(size int, unhurried bool) *block {
 	case isOpen && size <= smallRows:
 		return u.blocks[at-1]
 	}
-	u.blocks = slices.Insert(u.blocks, at, &block{began: u.m.now, unhurried: unhurried})
-	return u.blocks[at]
+	b := &block{began: u.m.now, unhurried: unhurried}
+	if !unhurried && size <= smallRows {
+		b.writes = make([]request, 0, u.lastBlock*9/8)
+	}
+	u.blocks = slices.Insert(u.blocks, at, b)
+	return b
 }
 
 // lateAfter is how long a pack may take. A store that answers within a few gaps has no tail worth a request.
@@ -230,7 +235,7 @@ func (u *uploader) advance() {
 func (u *uploader) sendPack() {
 	now := u.m.now
 	u.m.lastPack++
-	p, parts, frees := pack{id: u.m.lastPack, sent: now}, [][]byte(nil), false
+	p := pack{id: u.m.lastPack, sent: now}
 	for _, b := range u.blocks {
 		switch {
 		case p.bytes >= min(maxPackBytes, u.maxFlying-u.flyingBytes):
@@ -244,33 +249,49 @@ func (u *uploader) sendPack() {
 			continue
 		}
 		if b.copies == 0 {
-			b.firstSent = now
+			b.firstSent, u.lastBlock = now, len(b.writes)
 			u.m.formConvoys(b)
 		}
 		b.copies, b.flying, b.perhaps, b.sent = b.copies+1, b.flying+1, b.perhaps+1, now
 		p.blocks, p.bytes = append(p.blocks, b), p.bytes+b.bytes
-		for i := range b.writes {
-			// An empty part asks for the version log. A pointer needs none, and takes it along only while it is small.
-			if w := &b.writes[i]; len(w.rows) > 0 || !w.riding || !u.m.IsSplit() {
-				parts = append(parts, w.rows)
-			}
-			if u == &u.m.bulk && u.m.origin.frees(&b.writes[i]) {
-				frees = true
-			}
-		}
 	}
-	convoys := convoysOf(p.blocks, "", 0)
-	if index := table.MarshalIndex(convoys); index != nil {
-		p.index, parts = len(index), slices.Insert(parts, 0, index)
-	}
-	assert(len(parts) > 0, "a pack that is due is not empty")
+	put := u.fill(&p)
 	gap := u.gap()
 	u.paced = min(max(u.paced, now)+gap, now+burst*gap)
 	u.free = u.paced - (burst-1)*gap
 	u.packs, u.flyingBytes = append(u.packs, p), u.flyingBytes+p.bytes
 	u.m.budget.spend()
 	u.purse.spend()
-	u.m.emit(Put{Pack: p.id, Parts: parts, Tag: cmp.Or(table.ListTagOf(convoys), table.TagOf(convoys)), Frees: frees})
+	u.m.emit(put)
+}
+
+// fill returns the request that stores a pack's blocks, and notes the length of its index.
+func (u *uploader) fill(p *pack) Put {
+	convoys, writes := convoysOf(p.blocks, "", 0), 0
+	encoded := make([][]byte, 0, len(convoys))
+	for _, b := range p.blocks {
+		encoded, writes = append(encoded, b.encoded...), writes+len(b.writes)
+	}
+	put := Put{Pack: p.id, Parts: make([][]byte, 0, 1+writes)}
+	if put.Tag = table.ListTagOf(convoys); put.Tag == "" {
+		put.Tag = table.TagOf(convoys)
+	}
+	if index := table.JoinIndex(convoys, encoded); index != nil {
+		p.index, put.Parts = len(index), append(put.Parts, index)
+	}
+	for _, b := range p.blocks {
+		for i := range b.writes {
+			// An empty part asks for the version log. A pointer needs none, and takes it along only while it is small.
+			if w := &b.writes[i]; len(w.rows) > 0 || !w.riding || !u.m.IsSplit() {
+				put.Parts = append(put.Parts, w.rows)
+			}
+			if u == &u.m.bulk && u.m.origin.frees(&b.writes[i]) {
+				put.Frees = true
+			}
+		}
+	}
+	assert(len(put.Parts) > 0, "a pack that is due is not empty")
+	return put
 }
 
 // onStored reports whether the pack was this uploader's.
@@ -339,7 +360,7 @@ func (u *uploader) settle(blocks []*block, object string, start int64) {
 			}
 			offset, u.waitingBytes = offset+int64(len(w.rows)), u.waitingBytes-len(w.rows)
 		}
-		b.settled, b.writes, b.convoys, start = true, nil, nil, start+int64(b.bytes)
+		b.settled, b.writes, b.convoys, b.encoded, start = true, nil, nil, nil, start+int64(b.bytes)
 	}
 	u.blocks = slices.DeleteFunc(u.blocks, func(b *block) bool { return b.settled })
 	assert(len(u.blocks) > 0 || u.waitingBytes == 0, "only blocks wait")
