@@ -74,10 +74,10 @@ func TestAFewRefusalsDoNotStopHedging(t *testing.T) {
 			return c, c.measure(l, time.Duration(min(18, 50/l.times))*sec)
 		}
 		_, usual := measure(0)
-		for share, percent := range map[float64]time.Duration{0.01: 105, 0.1: 115} {
+		for share, most := range map[float64]float64{0.01: 1.05, 0.1: 1.15} {
 			c, f := measure(share)
 			t.Logf("%v times the load, %v refused: p99 %v, and usually %v", l.times, share, f.wait(0.99), usual.wait(0.99))
-			c.expect(f, f.wait(0.99) <= usual.wait(0.99)*percent/100)
+			c.expect(f, f.wait(0.99).Seconds() <= usual.wait(0.99).Seconds()*most)
 		}
 	}
 }
