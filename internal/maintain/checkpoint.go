@@ -44,6 +44,8 @@ type outcome struct {
 	sorted   bool                                // it lacks no sorted copy
 	narrower map[string]bool                     // see findNarrower
 	behind   bool                                // the tail was too long for one checkpoint
+
+	leastMemory int64 // of any member, or 0
 }
 
 // checkpoint archives a table's tail and brings in the results of compactions, in one version.

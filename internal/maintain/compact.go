@@ -82,7 +82,7 @@ func (m *Maintainer) startCompactions(ctx context.Context, t *tableState, done *
 	}
 	var small, large []*compaction
 	for _, content := range table.Contents {
-		moreSmall, moreLarge := m.Limits.compactionsHiding(done.manifest.Of(content), &done.hidden[content], t.large.through)
+		moreSmall, moreLarge := m.Limits.forMemory(done.leastMemory).compactionsHiding(done.manifest.Of(content), &done.hidden[content], t.large.through)
 		for _, c := range slices.Concat(moreSmall, moreLarge) {
 			c.content = content
 		}

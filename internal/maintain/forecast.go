@@ -19,10 +19,11 @@ type Forecast struct {
 }
 
 // NewForecast takes the Limits, EpochLength and EraseWithin of c, for a cluster with so many tables and with room in its catalog.
-func NewForecast(c Config, tables int) Forecast {
+// Its smallest member has so much memory.
+func NewForecast(c Config, tables int, memory int64) Forecast {
 	m := New(c)
 	m.lastID.Store(uint64(tables))
-	return Forecast{m.Limits.slowedBy(m.Slowdown()), m.EpochLength}
+	return Forecast{m.Limits.forMemory(memory).slowedBy(m.Slowdown()), m.EpochLength}
 }
 
 // TailLasts returns the time from a tail's first write until its checkpoint, for so many writes a second of so many bytes each.

@@ -428,7 +428,9 @@ func (m *Maintainer) finish(ctx context.Context, t *tableState, taken backlog, d
 		}
 		t.dropStranded()
 	case done != nil:
-		t.through = done.manifest.Through
+		if t.through = done.manifest.Through; view != nil {
+			done.leastMemory = view.LeastMemory()
+		}
 		t.sorting.note(done)
 		if done.behind {
 			t.backlog.hurry(t.id, time.Now())

@@ -21,6 +21,7 @@ import (
 	"github.com/turntable-db/turntable/internal/read/peercache"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -101,7 +102,7 @@ func (*distant) Heads(context.Context, []table.ID) ([]table.Snapshot, error) { r
 func (*distant) Trim(context.Context, table.ID, uint64) error                { return nil }
 func (*distant) Epoch() table.Epoch                                          { return 1 }
 func (*distant) Standing() (*member.View, table.Incarnation, bool) {
-	return &member.View{Format: table.NewestFormat(), Members: []member.Member{{Incarnation: 1}}}, 1, true
+	return &member.View{Format: table.NewestFormat(), Members: []member.Member{{Incarnation: 1, Memory: tuning.Memory()}}}, 1, true
 }
 
 // BenchmarkPace shows how long one table's tail gets while its owner works on it,

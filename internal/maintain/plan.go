@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -35,6 +36,8 @@ type Limits struct {
 	Growth               int64
 	// FileBytes, SegmentBytes and RunNames are the sizes at which compaction ends.
 	FileBytes, SegmentBytes, RunNames int64
+	// runGrowth is how many times RunNames a busy table's runs may have. See runNames.
+	runGrowth int64
 	// LargeBytes is the size from which a compaction of files runs apart, so that the small
 	// ones of the same table need not wait for it.
 	LargeBytes int64
@@ -273,7 +276,7 @@ func (l *Limits) compactions(m *archive.Manifest, busy uint64) (small, large []*
 		}
 	}
 	for _, s := range archive.AllSeries {
-		sizes, target := make([]int64, len(m.Segments[s])), l.RunNames
+		sizes, target := make([]int64, len(m.Segments[s])), l.runNames(s, m.Segments[s])
 		for i, p := range m.Segments[s] {
 			if sizes[i] = p.Count; s == archive.History {
 				sizes[i], target = p.Size, l.SegmentBytes
@@ -284,6 +287,33 @@ func (l *Limits) compactions(m *archive.Manifest, busy uint64) (small, large []*
 		}
 	}
 	return small, large
+}
+
+// runEpochs is how long a busy table's final run of keys takes to fill. Its first keys are kept that much longer.
+const runEpochs = 4
+
+// forMemory returns the limits for a cluster whose smallest member has so many bytes. Any member may have to make a lost run again, in memory.
+func (l Limits) forMemory(bytes int64) *Limits {
+	const mostGrowth = 16
+	l.runGrowth = min(bytes/tuning.LeastMemory, mostGrowth)
+	return &l
+}
+
+// runNames returns the size at which the compaction of a series of runs ends. Every new name is tried against each run, so a busier
+// table gets larger runs, and not more. Producers' names never expire, and the larger their runs, the more producers fit into one chain.
+func (l *Limits) runNames(s archive.Series, runs []archive.Segment) int64 {
+	most := l.RunNames * max(l.runGrowth, 1)
+	if s != archive.Keys {
+		return most
+	}
+	var recent int64
+	var newest table.Epoch
+	for i := range slices.Backward(runs) {
+		if newest = max(newest, runs[i].Epoch); runs[i].Epoch+runEpochs > newest {
+			recent += runs[i].Count
+		}
+	}
+	return min(max(recent, l.RunNames), most)
 }
 
 // apply puts m's result in the place of its inputs, if they are all still in next.

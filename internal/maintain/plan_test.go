@@ -188,3 +188,23 @@ func TestALongTailIsCutIntoEvenPieces(t *testing.T) {
 		}
 	}
 }
+
+func TestABusierTableGetsLargerRunsAndNotMore(t *testing.T) {
+	const checkpoint = 16 << 10
+	for keysASecond, most := range map[int64]int{500: 30, 2500: 45, 25_000: 50, 50_000: 60} {
+		f, m := NewForecast(Config{}, 1, 16<<30), new(archive.Manifest)
+		var runs int
+		var oldest time.Duration
+		for n := int64(1); n*checkpoint < 2*3600*keysASecond; n++ {
+			at := time.Duration(n*checkpoint) * time.Second / time.Duration(keysASecond)
+			now := table.Epoch(at / table.EpochLength)
+			m.Segments[archive.Keys] = append(m.Segments[archive.Keys], archive.Segment{First: uint64(at), Count: checkpoint, Epoch: now})
+			f.Compact(m, now)
+			runs, oldest = max(runs, len(m.Segments[archive.Keys])), max(oldest, at-time.Duration(m.Segments[archive.Keys][0].First))
+		}
+		t.Logf("%d keys a second: up to %d runs, and keys of %v", keysASecond, runs, oldest.Round(time.Minute))
+		if runs > most || oldest > 50*time.Minute {
+			t.Errorf("%d keys a second: too many, or too old", keysASecond)
+		}
+	}
+}

@@ -118,7 +118,8 @@ func (a *ageing) look(ctx context.Context) (_ []*agedTable, err error) {
 	}
 	a.ticket = table.Ticket{Incarnation: view.Members[0].Incarnation} // below every claim's
 	a.first, a.last = epoch, epoch+table.Epoch(a.Past.Age/a.timing.EpochLength)
-	a.forecast = maintain.NewForecast(maintain.Config{Limits: a.Limits, EpochLength: a.timing.EpochLength, EraseWithin: a.timing.EraseWithin}, int(lastID))
+	settings := maintain.Config{Limits: a.Limits, EpochLength: a.timing.EpochLength, EraseWithin: a.timing.EraseWithin}
+	a.forecast = maintain.NewForecast(settings, int(lastID), view.LeastMemory())
 	all, err := a.Catalog.AllTables(ctx)
 	if err != nil {
 		return nil, err

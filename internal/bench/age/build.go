@@ -119,7 +119,7 @@ func (t *agedTable) makeSegment(ctx context.Context, s archive.Series, p archive
 	if s == archive.Producers && p.Final {
 		before = t.producersBefore(p.First)
 	}
-	addition := archive.NewSeriesAddition(s, t.records(s, p.First, p.Last), before)
+	addition := archive.NewSeriesAddition(s, t.stretches(s, p.First, p.Last), before)
 	if !p.Final {
 		return segment{unsaved: addition}, nil
 	}

@@ -32,7 +32,7 @@ func (t *agedTable) measure() (s sizes, _ error) {
 	t.mark(1)
 	var batches int
 	file, err := t.encodeFile(io.Discard, 1, last, func(batch rows.File) { batches += len(batch.Bytes) })
-	history := archive.NewSeriesAddition(archive.History, t.records(archive.History, 1, last), nil).Size()
+	history := archive.NewSeriesAddition(archive.History, t.stretches(archive.History, 1, last), nil).Size()
 	each := func(bytes int64) float64 { return float64(bytes) / float64(writes) }
 	return sizes{each(int64(batches)), each(file.Size), each(int64(history)), file.Footer.Length}, err
 }

@@ -1,6 +1,7 @@
 package age
 
 import (
+	"iter"
 	"math"
 	"time"
 
@@ -94,6 +95,17 @@ func (t *agedTable) records(s archive.Series, first, last uint64) []table.Record
 		records, head = append(records, r), r.Head()
 	}
 	return records
+}
+
+// stretches yields the same records a few at a time, since those of a large run would take gigabytes.
+func (t *agedTable) stretches(s archive.Series, first, last uint64) iter.Seq[[]table.Record] {
+	return func(yield func([]table.Record) bool) {
+		for from, to := first, uint64(0); from <= last; from = to + 1 {
+			if to = min(from+markEvery-1-(from-1)%markEvery, last); !yield(t.records(s, from, to)) {
+				return
+			}
+		}
+	}
 }
 
 func (t *agedTable) nameOf(w *load.PastWrite) table.Name {

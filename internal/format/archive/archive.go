@@ -72,7 +72,7 @@ type Archive struct {
 	manifests *cache[*Manifest] // by key
 	chunks    *cache[*Manifest]
 	summaries summaryCache
-	sifting   *semaphore.Weighted // filters that are being read past that cache
+	sifting   *semaphore.Weighted // bytes of filters that are being read past that cache
 	buckets   *cache[bucket]
 	rowLists  *cache[*rowList] // by object
 	graves    *cache[*rowList] // likewise
@@ -103,11 +103,11 @@ func New(s store.Store) *Archive {
 		buckets:       newCache[bucket](tuning.Grown[int64](bucketCacheBytes)),
 		chunks:        newCache[*Manifest](tuning.Grown[int64](chunkCacheBytes)),
 		summaries:     summaryCache{limit: summaryCacheBytes(), runs: map[place]weak.Pointer[run]{}},
-		sifting:       semaphore.NewWeighted(maxFiltersAtOnce),
+		sifting:       semaphore.NewWeighted(tuning.Grown[int64](siftingBytes)),
 		guardedGraves: lru.New[string, struct{}](lru.Config{Bytes: maxGuardedGraves}),
 		damaged:       lru.New[place, struct{}](lru.Config{Bytes: maxDamagedRuns}),
 
-		standIns:     newCache[*standIn](standInCacheBytes),
+		standIns:     newCache[*standIn](tuning.Grown[int64](standInCacheBytes)),
 		standInSlots: semaphore.NewWeighted(maxStandInsAtOnce),
 	}
 }

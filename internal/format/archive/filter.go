@@ -123,14 +123,14 @@ func (b bloom) has(p *probe) bool {
 		p.bits[4]&^le.Uint64(line[32:])|p.bits[5]&^le.Uint64(line[40:])|p.bits[6]&^le.Uint64(line[48:])|p.bits[7]&^le.Uint64(line[56:]) == 0
 }
 
-// writeBloom appends the filter of a run's entries, which are sorted, to out.
-func writeBloom(out *[]byte, run *Segment, entries []entry) {
+// writeBloom appends the filter of a run's entries, which are sorted and encoded, to out.
+func writeBloom(out *[]byte, run *Segment, entries []byte) {
 	blocks, size := run.bloomShape()
 	for block := range int(blocks) {
 		start := len(*out)
 		*out = append(*out, make([]byte, size)...)
-		for ; len(entries) > 0 && scale(entries[0].hash.hi, int(blocks)) == block; entries = entries[1:] {
-			p := probesOf(entries[0].hash)
+		for ; len(entries) > 0 && scale(word(entries, 0), int(blocks)) == block; entries = entries[entrySize:] {
+			p := probesOf(hash{word(entries, 0), word(entries, 1)})
 			bloom((*out)[start:]).add(p.in(run))
 		}
 		seal(out, start)

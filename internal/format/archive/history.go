@@ -204,11 +204,15 @@ func (s *historyWriter) finish(p *Segment) {
 
 func writeHistory(out *[]byte, p *Segment, records []table.Record) {
 	s := historyWriter{out: out}
+	s.add(records)
+	s.finish(p)
+}
+
+func (s *historyWriter) add(records []table.Record) {
 	for i := range records {
 		encodeRecord(&s.raw, &records[i])
 		s.added(1)
 	}
-	s.finish(p)
 }
 
 func (a *Archive) compactHistory(ctx context.Context, out *[]byte, p *Segment, inputs []Segment) error {

@@ -73,7 +73,7 @@ func (a *Archive) namesInHistory(ctx context.Context, m *Manifest, s Series, i i
 	if err != nil {
 		return nil, nil, err
 	}
-	entries, joinAt := make([]entry, 0, min(old.Count, old.Size)), 2*maxChainSpans
+	entries, joinAt := make([]entry, 0, min(old.Count, old.Size)), 2*chainSpans
 	ends := streamEnds{}
 	err = a.archived(ctx, m, after, func(r table.Record) bool {
 		if r.Version != after+1 {
@@ -94,7 +94,7 @@ func (a *Archive) namesInHistory(ctx context.Context, m *Manifest, s Series, i i
 		}
 		if len(landed) >= joinAt {
 			landed = joinSpans(landed)
-			joinAt = len(landed) + maxChainSpans
+			joinAt = len(landed) + chainSpans
 		}
 		after++
 		return after < old.Last

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/table"
@@ -21,10 +22,12 @@ import (
 // The filter and the spans are its summaries. Where their blocks lie follows from the manifest alone.
 const namesPerBucket = 256
 
-// maxChainSpans bounds the spans that a final run takes over from the one before it, and so
-// the cost of a compaction. Runs that build on each other in this way are a chain. The last one's
-// spans cover the whole chain, which for steady producers is all of the table's life.
-const maxChainSpans = 1 << 19
+// A final run may take over the spans of the one before it. Runs that build on each other in this way are a chain.
+// The last one's spans cover the whole chain, which for steady producers is all of the table's life.
+const chainSpans = 1 << 19
+
+// maxChainSpans bounds the spans of a chained run with so many names, and so the cost of its compaction.
+func maxChainSpans(names int) int { return max(chainSpans, names) }
 
 func seriesOf(n table.Name) Series {
 	if n.Kind.Expires() {
@@ -143,32 +146,56 @@ func (r *run) allSpans(ctx context.Context, into []span) ([]span, error) {
 	return into, r.failed(err)
 }
 
-// writeRun appends a run to out. It sorts entries. joined is empty for Keys.
+// runSize is at least the size of a run with so many names and spans.
+func runSize(names, spans int64) int {
+	p := Segment{Count: names, Spans: spans, ThirdLine: true}
+	return int(names*entrySize + p.bloomBytes() + p.spanBytes() + 12*bucketsFor(names) + spans/spansPerBlock*(spanSize+checksumSize) + 128)
+}
+
+// writeRun makes out, which must be empty, a run. joined is empty for Keys.
 func writeRun(out *[]byte, p *Segment, entries []entry, joined []span) {
-	slices.SortFunc(entries, func(a, b entry) int {
-		if c := a.hash.compare(b.hash); c != 0 {
-			return c
-		}
-		return cmp.Compare(b.Version, a.Version)
+	*out = slices.Grow(*out, runSize(int64(len(entries)), int64(len(joined))))
+	appendSorted(out, entries)
+	completeRun(out, p, joined)
+}
+
+// appendSorted appends entries to out in the order of their hashes. Of a stream's ends, which are the entries with no attempt, it takes only the newest.
+func appendSorted(out *[]byte, entries []entry) {
+	order := sortedOrder(entries, func(e *entry) uint64 { return e.hash.hi }, func(a, b *entry) int {
+		return cmp.Or(a.hash.compare(b.hash), cmp.Compare(b.Version, a.Version))
 	})
-	// Of a stream's ends only the newest is kept. They are the entries with no attempt.
-	entries = slices.CompactFunc(entries, func(a, b entry) bool {
-		return a.hash == b.hash && a.Attempt == table.Attempt{} && b.Attempt == a.Attempt
-	})
-	p.Count, p.Spans = int64(len(entries)), int64(len(joined))
-	lengths := make([]int64, bucketsFor(p.Count))
-	*out = slices.Grow(*out, int(p.Count*entrySize+p.bloomBytes()+p.spanBytes())+8*len(lengths)+len(joined)/spansPerBlock*spanSize+64)
-	rest := entries
-	for i := range lengths {
-		start := len(*out)
-		for ; len(rest) > 0 && scale(rest[0].hash.hi, len(lengths)) == i; rest = rest[1:] {
-			rest[0].encode(out)
+	var last *entry
+	for _, i := range order {
+		e := &entries[i]
+		if bothEnds := last != nil && last.Attempt == (table.Attempt{}) && e.Attempt == last.Attempt; !bothEnds || e.hash != last.hash {
+			e.encode(out)
+			last = e
 		}
-		seal(out, start)
-		lengths[i] = int64(len(*out) - start)
 	}
+}
+
+// cutIntoBuckets takes sorted entries that are followed by room for their buckets' checksums. It moves each bucket to its place, and returns their lengths.
+func cutIntoBuckets(b []byte, names int) []int64 {
+	lengths := make([]int64, bucketsFor(int64(names)))
+	for i := range slices.Backward(lengths) {
+		end := names * entrySize
+		names = sort.Search(names, func(n int) bool { return scale(word(b[n*entrySize:], 0), len(lengths)) >= i })
+		start := names*entrySize + i*checksumSize
+		bucket := b[:start+copy(b[start:], b[names*entrySize:end])]
+		seal(&bucket, start)
+		lengths[i] = int64(len(bucket) - start)
+	}
+	return lengths
+}
+
+// completeRun makes a run of out, which has nothing but what appendSorted has put there.
+func completeRun(out *[]byte, p *Segment, joined []span) {
+	sorted := len(*out)
+	p.Count, p.Spans = int64(sorted/entrySize), int64(len(joined))
+	*out = append(*out, make([]byte, bucketsFor(p.Count)*checksumSize)...)
 	filter := len(*out)
-	writeBloom(out, p, entries)
+	writeBloom(out, p, (*out)[:sorted])
+	lengths := cutIntoBuckets((*out)[:filter], int(p.Count))
 	start := len(*out)
 	index := &pb.SegmentIndex{Lengths: lengths, Fences: writeSpans(out, joined)}
 	for block := range slices.Chunk((*out)[start:], summaryBlockBytes+checksumSize) {
@@ -195,39 +222,4 @@ func (p *Segment) signature() []probe {
 		return nil
 	}
 	return new(probesOf(hashOf(table.Name{Sequence: uint64(checksum)}))).in(p)
-}
-
-// compactRuns appends the union of inputs to out. If it is given the final run before them, it
-// carries on that one's chain unless the spans would be too many.
-func (a *Archive) compactRuns(ctx context.Context, out *[]byte, id table.ID, p *Segment, inputs []Segment, before *Segment) (err error) {
-	var count int64
-	for i := range inputs {
-		count += min(inputs[i].Count, inputs[i].Size)
-		p.ThirdLine = p.ThirdLine || inputs[i].ThirdLine // which shows that the cluster's format allows it
-	}
-	entries := make([]entry, 0, count)
-	var landed []span
-	for i := range inputs {
-		r := a.run(id, &inputs[i])
-		if entries, err = r.entries(ctx, entries, 0, -1); err != nil {
-			return err
-		}
-		if landed, err = r.allSpans(ctx, landed); err != nil {
-			return err
-		}
-	}
-	if int64(len(entries)) != count {
-		return fmt.Errorf("%w: the runs from %s on hold %d names, not %d", ErrDamaged, inputs[0].Object, len(entries), count)
-	}
-	if landed = joinSpans(landed); before != nil && before.Spans <= maxChainSpans {
-		chain, err := a.run(id, before).allSpans(ctx, slices.Clone(landed))
-		if err != nil {
-			return err
-		}
-		if chain = joinSpans(chain); len(chain) <= maxChainSpans {
-			landed, p.Chained = chain, true
-		}
-	}
-	writeRun(out, p, entries, landed)
-	return nil
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -91,10 +92,16 @@ func (p *Segment) finish(out *[]byte, index *pb.SegmentIndex) {
 	p.IndexSize, p.Size = int64(len(*out)-start), int64(len(*out))-p.Offset
 }
 
+// largestPut is the size above which an object is quicker to send in parts.
+const largestPut = 32 << 20
+
 // upload stores a finished segment in an object of its own. A large one may be listed for ever, so the manifest does not keep its index.
 func (a *Archive) upload(ctx context.Context, p *Segment, s Series, out []byte, newKey func() string) error {
 	if p.Object = newKey(); len(p.Index) > maxInline || s != History && p.Filter == nil {
 		p.Object, p.Index = withChecksum(p.Object, out), nil
+	}
+	if len(out) > largestPut {
+		return a.store.Upload(ctx, p.Object, bytes.NewReader(out))
 	}
 	return a.store.Put(ctx, p.Object, out)
 }

@@ -14,8 +14,9 @@ import (
 // in one pass over those filters. A pass costs the same for any number of names, so writes wait longer but are no fewer.
 
 const (
-	// maxFiltersAtOnce bounds the memory of a node's passes, at 768 KiB for a final run's filter.
 	maxFiltersAtOnce = 32
+	// siftingBytes bounds the filters that the passes of the smallest node hold.
+	siftingBytes = 32 << 20
 	// maxCandidates bounds what a pass notes for one name. It has more only if filters can't be read.
 	maxCandidates = 8
 )
@@ -98,10 +99,11 @@ func (p *part) sift(ctx context.Context, s Series, queries []query) (held []int,
 	if from >= to {
 		return held, nil
 	}
-	if err := p.archive.sifting.Acquire(ctx, 1); err != nil {
+	weight := min(max(int64(to-from)*summaryBlockBytes, siftingBytes/maxFiltersAtOnce), siftingBytes)
+	if err := p.archive.sifting.Acquire(ctx, weight); err != nil {
 		return held, err
 	}
-	defer p.archive.sifting.Release(1)
+	defer p.archive.sifting.Release(weight)
 	blocks, err := p.readBloom(ctx, from, to)
 	if err != nil {
 		return held, p.failed(err)

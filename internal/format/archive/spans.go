@@ -30,18 +30,35 @@ func (s span) compare(t span) int {
 	return cmp.Compare(s.first, t.first)
 }
 
-// joinSpans sorts and joins any spans, in place. The result never touch each other, so a
+// joinSpans returns any spans sorted and joined. The result never touch each other, so a
 // producer that leaves no gaps takes one span however long it has been writing.
 func joinSpans(all []span) []span {
-	slices.SortFunc(all, span.compare)
-	joined := all[:0]
-	for _, s := range all {
-		if n := len(joined) - 1; n >= 0 && joined[n].producer == s.producer &&
-			(s.first <= joined[n].last || s.first-1 == joined[n].last) {
+	joined := make([]span, 0, len(all))
+	for _, i := range sortedOrder(all, func(s *span) uint64 { return s.producer.hi }, func(a, b *span) int { return a.compare(*b) }) {
+		joined = join(joined, all[i])
+	}
+	return joined
+}
+
+// join adds s to some joined spans, none of which comes after it.
+func join(joined []span, s span) []span {
+	if n := len(joined) - 1; n >= 0 && joined[n].producer == s.producer {
+		if touches := s.first <= joined[n].last || s.first-1 == joined[n].last; touches {
 			joined[n].last = max(joined[n].last, s.last)
-		} else {
-			joined = append(joined, s)
+			return joined
 		}
+	}
+	return append(joined, s)
+}
+
+// unionOfSpans returns the union of two lists of joined spans. It may use the memory of spare.
+func unionOfSpans(spare, a, b []span) []span {
+	joined := slices.Grow(spare[:0], max(len(a), len(b)))
+	for len(a)+len(b) > 0 {
+		if len(a) == 0 || len(b) > 0 && b[0].compare(a[0]) < 0 {
+			a, b = b, a
+		}
+		joined, a = join(joined, a[0]), a[1:]
 	}
 	return joined
 }

@@ -87,7 +87,17 @@ func encodeSeries(f table.Format, s Series, p *Segment, records []table.Record) 
 
 // namesOf returns what some records add to a series of runs.
 func namesOf(s Series, records []table.Record) (entries []entry, landed []span) {
-	ends := streamEnds{}
+	ends, count := streamEnds{}, 0
+	for i := range records {
+		for j := range records[i].Writes {
+			if seriesOf(records[i].Writes[j].Name) == s {
+				count++
+			}
+		}
+	}
+	if entries = make([]entry, 0, count); s == Producers {
+		landed = make([]span, 0, count)
+	}
 	for i := range records {
 		r := &records[i]
 		for j := range r.Writes {

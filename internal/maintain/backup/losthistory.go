@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"io"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
@@ -32,6 +33,13 @@ func (s staged) Put(ctx context.Context, key string, body []byte) error {
 		return s.held.Put(ctx, key, body)
 	}
 	return s.Store.Put(ctx, key, body)
+}
+
+func (s staged) Upload(ctx context.Context, key string, body io.Reader) error {
+	if s.holdsPuts {
+		return s.held.Upload(ctx, key, body)
+	}
+	return s.Store.Upload(ctx, key, body)
 }
 
 // mendHistory replaces the segments in some lost objects, as far as the log has their versions.
