@@ -135,7 +135,7 @@ func pace(b *testing.B, rate, perPack int, cached bool) {
 		for ; written < int(time.Since(began).Seconds()*float64(rate)); written++ {
 			w := writes[written%len(writes)]
 			w.Name, w.File.Object = table.Name{Kind: table.ByKey, Key: fmt.Sprint(written)}, fmt.Sprint("packs/", written/perPack)
-			w.Attempt.Serial = uint64(written)
+			w.Attempt = table.Attempt{Origin: 1, Serial: uint64(written)}
 			if r.Writes = append(r.Writes, w); cached {
 				cache.Share([]table.Copy{{Table: 1, Attempt: w.Attempt, Rows: d.pack[w.File.Offset:][:w.File.Length]}})
 			} else {

@@ -109,7 +109,7 @@ func (p *peakDay) write(ctx context.Context) {
 				} else {
 					w.Name = table.Name{Kind: table.ByKey, Key: fmt.Sprintf("%x-%x", rand.Uint64(), rand.Uint64())}
 				}
-				w.File.Object, w.Attempt.Serial, w.Digest = "packs/1", uint64(written), rand.Uint64()
+				w.File.Object, w.Attempt, w.Digest = "packs/1", table.Attempt{Origin: 1, Serial: uint64(written)}, rand.Uint64()
 				r.Writes, copies = append(r.Writes, w), append(copies, table.Copy{Table: 1, Attempt: w.Attempt, Rows: p.pack[w.File.Offset:][:w.File.Length]})
 			}
 		})
