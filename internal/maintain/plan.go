@@ -175,12 +175,12 @@ type window struct {
 }
 
 // windows picks what to compact among sizes[from:]. None of its windows overlap.
-// A final window is picked only if mayFinish, and starts at from.
-func (l *Limits) windows(sizes []int64, from int, target int64, mayFinish bool) []window {
+// A final window is picked only if mayFinish, and starts at from. Neighbours whose mean size is at least waiting wait for that.
+func (l *Limits) windows(sizes []int64, from int, target, waiting int64, mayFinish bool) []window {
 	var total int64
 	for to := from + 1; mayFinish && to <= min(len(sizes), from+l.MaxInputs); to++ {
 		if total += sizes[to-1]; total >= target {
-			return append([]window{{from, to, true}}, l.windows(sizes, to, target, false)...)
+			return append([]window{{from, to, true}}, l.windows(sizes, to, target, waiting, false)...)
 		}
 	}
 	for ; from < len(sizes); from++ {
@@ -188,19 +188,21 @@ func (l *Limits) windows(sizes []int64, from int, target int64, mayFinish bool) 
 		var total, largest int64
 		for to := from + 1; to <= min(len(sizes), from+l.MaxInputs) && total < target; to++ {
 			total, largest = total+sizes[to-1], max(largest, sizes[to-1])
-			// Of neighbours this large, MaxInputs are about enough for a final one. So they are written only once more.
-			canWait := total/int64(to-from) >= target*3/4/int64(l.MaxInputs)
+			canWait := total/int64(to-from) >= waiting
 			grows := to-from >= l.MinInputs && total >= l.Growth*largest
 			if grows && !canWait || to-from == l.MaxInputs {
 				best = to
 			}
 		}
 		if best > 0 {
-			return append([]window{{from, best, false}}, l.windows(sizes, best, target, false)...)
+			return append([]window{{from, best, false}}, l.windows(sizes, best, target, waiting, false)...)
 		}
 	}
 	return nil
 }
+
+// waitingSize is the size of which MaxInputs neighbours are about enough for a final one. So those need be written only once more.
+func (l *Limits) waitingSize(target int64) int64 { return target * 3 / 4 / int64(l.MaxInputs) }
 
 // finalFiles returns how many of the first files are never compacted again. Three quarters
 // of the target is enough: a compaction's result is smaller than its inputs, and a second
@@ -268,7 +270,7 @@ func (l *Limits) compactions(m *archive.Manifest, busy uint64) (small, large []*
 			from = max(from, i+1)
 		}
 	}
-	for _, w := range l.windows(sizes, from, l.FileBytes, busy == 0) {
+	for _, w := range l.windows(sizes, from, l.FileBytes, l.waitingSize(l.FileBytes), busy == 0) {
 		if next := (&compaction{base: m, window: w, ofFiles: true}); next.bytes() < l.LargeBytes {
 			small = append(small, next)
 		} else if len(large) < maxLargeCompactionsAtOnce && busy == 0 {
@@ -282,7 +284,11 @@ func (l *Limits) compactions(m *archive.Manifest, busy uint64) (small, large []*
 				sizes[i], target = p.Size, l.SegmentBytes
 			}
 		}
-		for _, w := range l.windows(sizes, archive.CountFinal(m.Segments[s]), target, true) {
+		waiting := target // Runs don't wait, since each costs every write some time.
+		if s == archive.History {
+			waiting = l.waitingSize(target)
+		}
+		for _, w := range l.windows(sizes, archive.CountFinal(m.Segments[s]), target, waiting, true) {
 			small = append(small, &compaction{base: m, window: w, series: s})
 		}
 	}
