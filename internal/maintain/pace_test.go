@@ -21,6 +21,7 @@ import (
 	"github.com/turntable-db/turntable/internal/read/peercache"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -101,7 +102,7 @@ func (*distant) Heads(context.Context, []table.ID) ([]table.Snapshot, error) { r
 func (*distant) Trim(context.Context, table.ID, uint64) error                { return nil }
 func (*distant) Epoch() table.Epoch                                          { return 1 }
 func (*distant) Standing() (*member.View, table.Incarnation, bool) {
-	return &member.View{Format: table.NewestFormat(), Members: []member.Member{{Incarnation: 1}}}, 1, true
+	return &member.View{Format: table.NewestFormat(), Members: []member.Member{{Incarnation: 1, Memory: tuning.Memory()}}}, 1, true
 }
 
 // BenchmarkPace shows how long one table's tail gets while its owner works on it,
@@ -134,7 +135,7 @@ func pace(b *testing.B, rate, perPack int, cached bool) {
 		for ; written < int(time.Since(began).Seconds()*float64(rate)); written++ {
 			w := writes[written%len(writes)]
 			w.Name, w.File.Object = table.Name{Kind: table.ByKey, Key: fmt.Sprint(written)}, fmt.Sprint("packs/", written/perPack)
-			w.Attempt.Serial = uint64(written)
+			w.Attempt = table.Attempt{Origin: 1, Serial: uint64(written)}
 			if r.Writes = append(r.Writes, w); cached {
 				cache.Share([]table.Copy{{Table: 1, Attempt: w.Attempt, Rows: d.pack[w.File.Offset:][:w.File.Length]}})
 			} else {
