@@ -88,7 +88,10 @@ func nodeCommand() *cobra.Command {
 				return err
 			}
 			if !cmd.Flags().Changed("cache-bytes") {
-				config.CacheBytes = tuning.Grown(config.CacheBytes)
+				config.CacheBytes = tuning.Memory() / 4
+			}
+			if !cmd.Flags().Changed("index-bytes") {
+				config.IndexBytes = indexBytesFor(tuning.Memory())
 			}
 			least := maintain.MinEraseEpochs * config.EpochLength
 			if config.EraseWithin == maintain.DefaultEraseWithin {
@@ -175,6 +178,7 @@ func nodeCommand() *cobra.Command {
 		"the most PUT-priced requests a second for the whole cluster, the same on all nodes; writes wait longer instead (default: no limit)")
 	flags.Int64Var(&config.MaxBody, "max-body", httpapi.DefaultMaxBody, "the largest body of a write, in bytes")
 	flags.StringVar(&memory, "memory", "", "how much the node may use, such as 8GiB (default: GOMEMLIMIT, or its container's limit, or a quarter of the machine's)")
+	flags.Int64Var(&config.IndexBytes, "index-bytes", indexBytesFor(tuning.LeastMemory), "the most memory for the index that spares lookups the store, at 3.3 bytes a row; the default is for 1 GiB of --memory, and grows by 40% of any more")
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", 256<<20, "the most memory for rows, indexes and footers that reads have fetched; the default is for 1 GiB of --memory, and grows with that")
 	flags.Int64Var(&config.MaxKeys, "max-keys", table.MaxKeys, "the most keys that a keyed table may have, the same on all nodes")
 	flags.Int64Var(&config.FileBytes, "file-bytes", maintain.DefaultLimits.FileBytes, "the size of a data file at which compaction ends, the same on all nodes")
@@ -223,3 +227,6 @@ func checkKafkaAdvertise(c *node.Config) error {
 	}
 	return nil
 }
+
+// indexBytesFor leaves alone the half GiB that every node needs for its other work.
+func indexBytesFor(memory int64) int64 { return (memory - tuning.LeastMemory/2) * 2 / 5 }

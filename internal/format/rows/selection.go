@@ -194,13 +194,15 @@ func (s *Selection) Stripes(f *table.DataFile) (stripes []table.Extent) {
 	return stripes
 }
 
-// NeedsGroup is false only if no row of g can match.
+// NeedsGroup is false only if no row of g can match. Without stripes it goes by the bounds alone.
 func (s *Selection) NeedsGroup(g *Group, stripes [][]byte) bool {
 	for _, c := range s.conditions {
-		if !c.anyKey(stripes, g.mayHold) {
-			return false
+		if len(stripes) > 0 {
+			if !c.anyKey(stripes, g.mayHold) {
+				return false
+			}
+			stripes = stripes[len(c.keys):]
 		}
-		stripes = stripes[len(c.keys):]
 		t, f := s.source[c.column].Type, g.footer.field(s.source[c.column].ID)
 		if f == nil && !c.holdsForNull() {
 			return false
@@ -241,8 +243,8 @@ type Reader struct {
 	// Removed is rows to leave out. Found, if set, is told the id of each row that matches.
 	Removed table.RowSets
 	Found   func(table.RowID)
-	// RuledOut, unless it is nil, marks the pages of the next row group that are to be passed over.
-	RuledOut []bool
+	// Among, unless it is nil, has all rows of the next row group that may match.
+	Among table.RowSpans
 
 	after, through uint64
 	pageIDs        Vector // of a page's rows, if they are needed
@@ -269,7 +271,7 @@ func (r *Reader) FromGroup(g *Group, chunks [][]byte, each func(*Batch) error) e
 	conditions := slices.Concat(r.conditions, r.versionConditions(g))
 	removed := r.Removed.Within(g.FirstRow, g.EndRow)
 	for lo := 0; lo < g.Rows; lo += pageRows {
-		if r.RuledOut != nil && r.RuledOut[lo/pageRows] {
+		if r.Among != nil && !g.pageMayMeet(lo, r.Among) {
 			continue
 		}
 		if err := r.wantPage(g, chunks, lo, removed); err != nil {
@@ -300,12 +302,15 @@ func (r *Reader) FromGroup(g *Group, chunks [][]byte, each func(*Batch) error) e
 // wantPage sets r.wanted to those of a page's rows, from lo on, that are not removed.
 func (r *Reader) wantPage(g *Group, chunks [][]byte, lo int, removed table.RowSet) error {
 	r.wanted = g.appendPageRows(r.wanted[:0], lo)
-	if removed.IsEmpty() && r.Found == nil {
+	if removed.IsEmpty() && r.Found == nil && r.Among == nil {
 		return nil
 	}
-	r.pageIDs.reset(r.source[r.ids()].Type)
-	if err := g.appendChunk(&r.pageIDs, g.idChunk(), chunks, r.wanted); err != nil {
+	if err := g.pageIDs(&r.pageIDs, chunks, r.wanted); err != nil {
 		return err
+	}
+	if r.Among != nil {
+		r.wantAmong(lo, removed)
+		return nil
 	}
 	// Both lists rise. To ask the set about each row would take as long as to decode a key.
 	ids, kept, i := r.pageIDs.nums, r.wanted[:0], 0
@@ -321,6 +326,19 @@ func (r *Reader) wantPage(g *Group, chunks [][]byte, lo int, removed table.RowSe
 	}
 	r.wanted = append(kept, r.wanted[i:]...) //nolint:gocritic // kept is its beginning
 	return nil
+}
+
+// wantAmong is the rest of wantPage if r.Among is set.
+func (r *Reader) wantAmong(lo int, removed table.RowSet) {
+	ids := r.pageIDs.nums
+	r.wanted = r.wanted[:0]
+	for _, span := range r.Among.Overlapping(table.RowSpan{First: table.RowID(ids[0]), End: table.RowID(ids[len(ids)-1] + 1)}) {
+		for i, _ := slices.BinarySearch(ids, int64(span.First)); i < len(ids) && ids[i] < int64(span.End); i++ {
+			if !removed.Has(table.RowID(ids[i])) {
+				r.wanted = append(r.wanted, int32(lo+i))
+			}
+		}
+	}
 }
 
 func (r *Reader) findChunks(g *Group) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 const (
@@ -18,14 +19,17 @@ const (
 
 // Found is what the cache has said about some rows. The zero value says nothing about any.
 type Found struct {
-	searched []Range      // in order, and apart from each other
-	pieces   []rows.Piece // all of those rows that may match, and their neighbours
+	asked    bool
+	uncached table.RowSpans // the rows that may match, and that it could not search
+	pieces   []rows.Piece   // all of the others that may match, and their neighbours
 }
+
+// Lacks reports whether any of some rows may match, and could not be searched.
+func (f *Found) Lacks(r Range) bool { return !f.asked || f.uncached.Meet(r) }
 
 // In returns the pieces with all of the rows r that may match, and with no rows outside r. It is false if the cache can't tell.
 func (f *Found) In(r Range) (pieces []rows.Piece, ok bool) {
-	i := sort.Search(len(f.searched), func(i int) bool { return f.searched[i].End >= r.End })
-	if i == len(f.searched) || f.searched[i].First > r.First {
+	if f.Lacks(r) {
 		return nil, false
 	}
 	pieces = f.pieces[:sort.Search(len(f.pieces), func(i int) bool { return f.pieces[i].FirstRow >= r.End })]
@@ -36,11 +40,20 @@ func (f *Found) In(r Range) (pieces []rows.Piece, ok bool) {
 	return pieces, pieces[0].FirstRow >= r.First && pieces[len(pieces)-1].EndRow() <= r.End
 }
 
-// Find searches what is cached of the rows r for those that have one of the keys of every Sought. There must be at least one.
+// Find searches what is cached for the rows that have one of the keys of every Sought, of which there must be at least one.
+// The caller knows that only the rows among some may match, or wants no others.
 // Once it has had to index so many rows, it passes over the stretches that would need more.
-func (c *Cache) Find(ctx context.Context, key Key, r Range, sought []rows.Sought, mayIndex int) (f Found) {
-	size := 0
-	for _, s := range c.within(key, r) {
+func (c *Cache) Find(ctx context.Context, key Key, among table.RowSpans, sought []rows.Sought, mayIndex int) Found {
+	f, size := Found{asked: true}, 0
+	if len(among) == 0 {
+		return f
+	}
+	var searched table.RowSpans
+stretches:
+	for _, s := range c.within(key, Range{First: among[0].First, End: among[len(among)-1].End}) {
+		if !among.Meet(Range{First: s.first, End: s.now().end()}) {
+			continue
+		}
 		before := mayIndex
 		in, numbers, ok := s.search(sought, &mayIndex)
 		if indexed := mayIndex < before; indexed || len(numbers) > 0 {
@@ -51,20 +64,17 @@ func (c *Cache) Find(ctx context.Context, key Key, r Range, sought []rows.Sought
 			continue
 		}
 		for _, i := range numbers {
-			if p := in.piece(i); p.EndRow() > r.First && p.FirstRow < r.End {
+			if p := in.piece(i); among.Meet(Range{First: p.FirstRow, End: p.EndRow()}) {
 				if size += len(p.File) + pieceOverhead; size > maxFoundBytes {
-					return f
+					break stretches
 				}
 				p.File = bytes.Clone(p.File) // or a slow client would keep all of an evicted stretch
 				f.pieces = append(f.pieces, p)
 			}
 		}
-		if n := len(f.searched); n > 0 && f.searched[n-1].End == in.first {
-			f.searched[n-1].End = in.end()
-		} else {
-			f.searched = append(f.searched, Range{in.first, in.end()})
-		}
+		searched = searched.Append(Range{First: in.first, End: in.end()})
 	}
+	f.uncached = among.Without(searched)
 	return f
 }
 
@@ -83,9 +93,6 @@ func (s *stretch) search(sought []rows.Sought, mayIndex *int) (in *contents, num
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	in = s.now()
-	if only := &sought[0]; only.End != 0 && (in.end() <= only.First || in.first >= only.End) {
-		return in, nil, true
-	}
 	for i := range sought {
 		x := s.indexOf(sought[i].Column.ID)
 		if behind := in.rows - x.rows(); behind > 0 {

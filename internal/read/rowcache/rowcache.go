@@ -1,4 +1,4 @@
-// Package rowcache keeps the rows that lookups want in a node's memory, and finds them by the value of a column.
+// Package rowcache keeps the newest rows of the tables that lookups want in a node's memory, and finds them by the value of a column.
 //
 // It knows rows by their ids, which no checkpoint or compaction changes. So a row that has come in from the tail
 // is never fetched or indexed again, into whatever files it moves.
@@ -27,11 +27,11 @@ const (
 	sweepEvery = IdleLife / 8
 )
 
-// Key is the shape that rows were cut into pieces for.
-type Key = table.Shape
+// Key names a table. A write's file has its columns' ids and types, so it stays good through alterations.
+type Key = table.RowSpace
 
 // Range is the rows with the ids from First to End-1.
-type Range struct{ First, End table.RowID }
+type Range = table.RowSpan
 
 // Cache is safe for concurrent use.
 type Cache struct {
@@ -57,16 +57,6 @@ func (c *Cache) Bytes() int64 {
 	return c.bytes
 }
 
-// Displaces returns how long the rows have been idle that would make room for so many bytes. It is false if there is room.
-func (c *Cache) Displaces(bytes int64) (idle time.Duration, full bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if oldest := c.byUse.Back(); oldest != nil {
-		idle = time.Since(oldest.Value.(*stretch).used)
-	}
-	return idle, c.bytes+bytes > c.limit
-}
-
 // within returns the stretches that have any of the rows r.
 func (c *Cache) within(key Key, r Range) []*stretch {
 	c.mu.Lock()
@@ -77,10 +67,10 @@ func (c *Cache) within(key Key, r Range) []*stretch {
 }
 
 // Missing returns the parts of r that are not cached, in order.
-func (c *Cache) Missing(key Key, r Range) (missing []Range) {
+func (c *Cache) Missing(key Key, r Range) (missing table.RowSpans) {
 	for _, s := range c.within(key, r) {
 		if s.first > r.First {
-			missing = append(missing, Range{r.First, s.first})
+			missing = append(missing, Range{First: r.First, End: s.first})
 		}
 		r.First = s.now().end()
 	}
@@ -124,7 +114,7 @@ func (c *Cache) addSome(key Key, pieces []rows.Piece) (n int) {
 		return 1
 	}
 	if s == nil || s.now().isFull() {
-		s = newStretch(key, first)
+		s = newStretch(key, first, s)
 		s.element, c.tables[key] = c.byUse.PushFront(s), slices.Concat(all[:i], []*stretch{s}, all[i:])
 	}
 	n = s.extend(pieces)

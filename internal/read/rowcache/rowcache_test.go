@@ -39,7 +39,7 @@ func find(t *testing.T, c *rowcache.Cache, value table.RowID) *rowcache.Found {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return new(c.Find(t.Context(), key, rowcache.Range{End: math.MaxInt64}, s.Sought(), 40_000))
+	return new(c.Find(t.Context(), key, table.RowSpans{{End: math.MaxInt64}}, s.Sought(), 40_000))
 }
 
 func TestWhateverIsAddedOrEvictedNoMatchIsHidden(t *testing.T) {

@@ -17,14 +17,16 @@ const (
 	stretchRows, stretchBytes = 64 << 10, 3 << 20
 	stretchOverhead           = 512
 	markSize                  = 16
+	// After a stretch that has filled within quickFill, the next begins with its size, and one part in spareShare more.
+	quickFill, spareShare = 5 * time.Second, 32
 )
 
 // stretch is pieces with consecutive ids. It is the unit of indexing and of eviction.
 type stretch struct {
-	key      Key
-	first    table.RowID
-	expires  time.Time
-	contents atomic.Pointer[contents]
+	key           Key
+	first         table.RowID
+	born, expires time.Time
+	contents      atomic.Pointer[contents]
 
 	// Cache.mu guards these, and is held to extend the contents.
 	element *list.Element // nil once it has been evicted
@@ -51,10 +53,17 @@ type mark struct {
 	rows, bytes uint32
 }
 
-func newStretch(key Key, first table.RowID) *stretch {
+// newStretch takes the full stretch that it follows, if there is one. It will probably grow as large, and then needs no copies.
+func newStretch(key Key, first table.RowID, before *stretch) *stretch {
 	// Stretches that have come together must not all have to be fetched again together.
-	s := &stretch{key: key, first: first, expires: time.Now().Add(MaxAge - rand.N(MaxAge/2))}
-	s.contents.Store(&contents{first: first})
+	s := &stretch{key: key, first: first, born: time.Now()}
+	s.expires = s.born.Add(MaxAge - rand.N(MaxAge/2))
+	c := &contents{first: first}
+	if before != nil && s.born.Sub(before.born) < quickFill {
+		like := before.now()
+		c.data, c.marks = make([]byte, 0, len(like.data)+len(like.data)/spareShare), make([]mark, 0, len(like.marks)+len(like.marks)/spareShare)
+	}
+	s.contents.Store(c)
 	return s
 }
 
@@ -73,7 +82,7 @@ func (s *stretch) extend(pieces []rows.Piece) (n int) {
 		c.data, c.rows = append(c.data, p.File...), c.rows+int(p.Rows)
 		c.marks = append(c.marks, mark{p.Version, uint32(c.rows), uint32(len(c.data))})
 	}
-	if c.isFull() {
+	if c.isFull() && cap(c.data)-len(c.data) > 2*len(c.data)/spareShare {
 		c.data, c.marks = slices.Clone(c.data), slices.Clone(c.marks) // without the room to grow
 	}
 	s.contents.Store(&c)

@@ -2,41 +2,31 @@ package scan
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
 	"sort"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/rowcache"
-	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
 // A lookup is a read with "eq" or "in" on a column that has keys. It goes through the table's files, their row groups and
-// the tail like any read, but asks the row cache about each of those first. If that has all its rows, nothing is fetched.
+// the tail like any read, but asks the index and the row cache about each of those first. If they can tell all its rows, nothing is fetched.
 
 const (
 	// A write is cached if it has at most so many bytes, and about so many once one column is decoded.
 	maxCachedWrite, maxCachedColumn = 512 << 10, 2 << 20
-	// fillRequests is as many as a node has in flight to the store, which has the tail if the table's owner is new.
-	fillRequests = 256
-	// The tail is fetched in rounds, each of which the peer cache can answer at once.
-	fillWrites, fillBytes = 4096, 2 << 20
-	// A lookup waits for at most so many fills of others before it does without the cache.
-	maxFillsAwaited = 4
 	// indexedRows bounds the work of the first lookups in a column, which find no index for it.
 	indexedRows = 256 << 10
 )
 
-// lookup is a read's dealings with the row cache.
+// lookup is a read's dealings with the row cache and the index.
 type lookup struct {
 	key    rowcache.Key
-	schema table.Schema
 	sought []rows.Sought
 	filled chan struct{} // closed once the cache has been given the tail; nil if it had that already
-	misses int           // row groups that it has had to fetch
 }
 
 // beginLookup returns nil unless the read is one. It starts to bring the tail into the cache, which then overlaps with the waits for files.
@@ -44,14 +34,14 @@ func (s *Scanner) beginLookup(ctx context.Context, snap *table.Snapshot, q *Quer
 	if len(q.Where) == 0 || q.Version != nil || q.AsOf != nil || q.Content != table.OfRows || s.rows.Limit() == 0 {
 		return nil
 	}
-	if table.MayNameKafka(q.Columns, q.Where) { // The cache's pieces of row groups lack those columns.
+	if table.MayNameKafka(q.Columns, q.Where) {
 		return nil
 	}
 	selection, err := rows.NewSelection(snap.Root.Schema, q.Where, nil)
 	if err != nil {
 		return nil
 	}
-	l := &lookup{key: snap.Shape(), schema: snap.Root.Schema.Stored(), sought: selection.Sought()}
+	l := &lookup{key: snap.RowSpace(), sought: selection.Sought()}
 	if len(l.sought) == 0 {
 		return nil
 	}
@@ -59,65 +49,10 @@ func (s *Scanner) beginLookup(ctx context.Context, snap *table.Snapshot, q *Quer
 		l.filled = make(chan struct{})
 		contain.Go(func() {
 			defer close(l.filled)
-			s.fillInTurn(ctx, l.key, tail)
+			s.fillTail(ctx, l.key, tail)
 		})
 	}
 	return l
-}
-
-// fillInTurn lets one lookup of a table at a time fetch what the cache lacks of its tail. The others then mostly find nothing left to do.
-func (s *Scanner) fillInTurn(ctx context.Context, key rowcache.Key, p *plan) {
-	for range maxFillsAwaited {
-		result := s.fills.DoChan(fmt.Sprint(key), func() (any, error) {
-			ctx, cancel := store.WithTimeout(context.WithoutCancel(ctx), s.fetcher.store, requestTimeout)
-			defer cancel()
-			return p, contain.Run(func() error { return s.fill(ctx, key, p) })
-		})
-		select {
-		case <-ctx.Done():
-			return
-		case r := <-result:
-			if r.Val == p || r.Err != nil || len(s.rows.Missing(key, p.tailRows())) == 0 {
-				return // The read fetches what is still missing by itself, and so meets any error.
-			}
-		}
-	}
-}
-
-// fill stops at half of the cache, since a longer tail would only push out its own beginning.
-func (s *Scanner) fill(ctx context.Context, key rowcache.Key, p *plan) error {
-	var pieces []rows.Piece
-	var writes []*table.Write
-	var bytes, total int64
-	flush := func() error {
-		files, err := s.fetchWrites(ctx, key.Table, writes, false, fillRequests)
-		if err != nil {
-			return err
-		}
-		for i := range pieces {
-			pieces[i].File = files[i]
-		}
-		s.rows.Add(key, pieces)
-		pieces, writes, bytes = nil, nil, 0
-		return nil
-	}
-	for _, gap := range s.rows.Missing(key, p.tailRows()) {
-		for place, w := range p.around(gap).writes {
-			if place.FirstRow < gap.First || place.FirstRow >= gap.End || !isCacheable(w) {
-				continue
-			}
-			if total += w.File.Length; total > s.rows.Limit()/2 {
-				return flush()
-			}
-			pieces, writes, bytes = append(pieces, rows.Piece{Place: place, Rows: w.Rows}), append(writes, w), bytes+w.File.Length
-			if len(writes) == fillWrites || bytes >= fillBytes {
-				if err := flush(); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	return flush()
 }
 
 func isCacheable(w *table.Write) bool {
@@ -147,17 +82,31 @@ func (p *plan) sought() []rows.Sought {
 		return p.lookup.sought
 	}
 	sought := slices.Clone(p.lookup.sought)
-	sought[0].Without, sought[0].First, sought[0].End = p.removed, p.within.First, p.within.End
+	sought[0].Without = p.removed
 	return sought
 }
 
-// findInFiles asks the cache about the wanted files.
-func (s *Scanner) findInFiles(ctx context.Context, p *plan) rowcache.Found {
-	files := p.files[sort.Search(len(p.files), func(i int) bool { return p.files[i].Last > p.after }):]
-	if p.lookup == nil || len(files) == 0 {
-		return rowcache.Found{}
+// narrowed returns those of some rows that p may want.
+func (p *plan) narrowed(r rowcache.Range) rowcache.Range {
+	if p.within.End != 0 {
+		return r.And(p.within)
 	}
-	return s.rows.Find(ctx, p.lookup.key, rowcache.Range{First: files[0].FirstRow, End: files[len(files)-1].EndRow()}, p.sought(), indexedRows)
+	return r
+}
+
+// findInFiles asks the index about the wanted files, and then the cache about the rows that are left.
+func (s *Scanner) findInFiles(ctx context.Context, p *plan) {
+	if p.lookup == nil {
+		return
+	}
+	span := rowcache.Range{First: never}
+	for i := range p.files {
+		if f := &p.files[i]; p.overlaps(f.First, f.Last) {
+			span = rowcache.Range{First: min(span.First, f.FirstRow), End: max(span.End, f.EndRow())}
+		}
+	}
+	p.places = s.findPlaces(ctx, p, p.narrowed(span))
+	p.inFiles = s.rows.Find(ctx, p.lookup.key, p.places.rows, p.sought(), indexedRows)
 }
 
 // findInTail asks the cache about the tail, once it has been given that.
@@ -173,17 +122,14 @@ func (s *Scanner) findInTail(ctx context.Context, p *plan) rowcache.Found {
 	}
 	// The tail has no filters in the store, so every lookup needs it whether or not it matches.
 	s.rows.Touch(p.lookup.key, p.tailRows())
-	return s.rows.Find(ctx, p.lookup.key, p.tailRows(), p.sought(), math.MaxInt) // To index a write costs less than to read it.
+	return s.rows.Find(ctx, p.lookup.key, table.SpansOf(p.narrowed(p.tailRows())), p.sought(), math.MaxInt) // To index a write costs less than to read it.
 }
 
 // cachedPart returns all that may match of the rows from first to end-1, or nil if none does. It is false if they must be fetched.
-// The table has only so many of them left. If any have been erased, the cache can't tell which, and is not believed.
+// The table has only so many of them left. If any have been erased, the cache can't tell which, and is believed only if it has no match.
 func (p *plan) cachedPart(found *rowcache.Found, first, end table.RowID, left int64) (cached *part, ok bool) {
-	if left != int64(end-first) {
-		return nil, false
-	}
 	pieces, ok := found.In(rowcache.Range{First: first, End: end})
-	if !ok {
+	if mayBeErased := left != int64(end-first) && len(pieces) > 0; !ok || mayBeErased {
 		return nil, false
 	}
 	for _, piece := range pieces {

@@ -20,7 +20,7 @@ func lookupOf(n int) scan.Query {
 // untilCached repeats a read until it fetches nothing.
 func (w *world) untilCached(t *testing.T, q scan.Query, want string) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(20*time.Second); ; time.Sleep(time.Millisecond) {
 		w.gets.Store(0)
 		if w.expect(t, q, want); w.gets.Load() == 0 {
 			return
@@ -77,7 +77,7 @@ func TestAnErasedRowDoesNotComeBackFromTheCache(t *testing.T) {
 func TestARowGroupThatIsOftenWantedIsCachedWithinTheBound(t *testing.T) {
 	t.Parallel()
 	const bound = 8 << 20
-	w := newWorld(scans, scan.Config{CacheBytes: bound, GroupBytes: 3 << 19})
+	w := newWorld(scans, scan.Config{CacheBytes: bound, IndexBytes: bound, GroupBytes: 3 << 19})
 	total := w.fill(t, 150, 2000)
 	w.checkpoint(t, 0, 150)
 	for n := 0; n < total; n += total / 12 {
@@ -110,7 +110,7 @@ func TestALookupFindsRowsBesideAWriteThatIsTooLargeToCache(t *testing.T) {
 	}
 }
 
-func TestACachedRowGroupKeepsValuesOfEveryKind(t *testing.T) {
+func TestCachedRowsKeepValuesOfEveryKind(t *testing.T) {
 	t.Parallel()
 	kinds := maps.Clone(values)
 	kinds["json"] = []string{`{"a":[1.10]}`, `7`}
@@ -124,16 +124,13 @@ func TestACachedRowGroupKeepsValuesOfEveryKind(t *testing.T) {
 			all += fmt.Sprintf(`{"v":%s,"n":7}`+"\n", append(slices.Clip(some), "null")[n%(len(some)+1)])
 		}
 		w.write(t, all)
-		w.checkpoint(t, 0, 1)
 		q := scan.Query{Where: []string{"n.eq.7"}, Limit: -1}
+		w.expect(t, q, all)
 		// Only the row cache can answer for a new file without a request.
-		for deadline := time.Now().Add(time.Minute); w.gets.Load() > 0 && time.Now().Before(deadline); {
-			w.checkpoint(t, 1, 0)
-			w.gets.Store(0)
-			w.expect(t, q, all)
-		}
-		if w.gets.Load() > 0 {
-			t.Errorf("a row group with a column of %s is never cached", kind)
+		w.checkpoint(t, 0, 1)
+		w.gets.Store(0)
+		if w.expect(t, q, all); w.gets.Load() > 0 {
+			t.Errorf("a write with a column of %s is not cached", kind)
 		}
 	}
 }

@@ -82,7 +82,7 @@ func (r *Result) reading(selection *rows.Selection) *Result {
 	other.selection, other.Schema, other.left, other.window = selection, selection.Schema(), -1, readWindow
 	other.source.previewed, other.lookup = nil, nil
 	if sought := selection.Sought(); r.lookup != nil && len(sought) > 0 {
-		other.lookup = &lookup{key: r.lookup.key, schema: r.lookup.schema, filled: r.lookup.filled, sought: sought}
+		other.lookup = &lookup{key: r.lookup.key, filled: r.lookup.filled, sought: sought}
 	}
 	return &other
 }

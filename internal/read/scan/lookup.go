@@ -32,7 +32,7 @@ type wanted struct {
 	cached *part                   // set if there is no need to
 }
 
-// wantedFiles returns the files that neither the row cache, their bounds nor a lookup index rule out.
+// wantedFiles returns the files that neither the index in memory, the row cache, their bounds nor a lookup index rule out.
 func (s *Scanner) wantedFiles(ctx context.Context, p *plan) ([]wanted, error) {
 	var files []wanted
 	byIndex, indexed, keys := map[string][]int{}, 0, p.selection.LookupKeys()
@@ -48,12 +48,13 @@ func (s *Scanner) wantedFiles(ctx context.Context, p *plan) ([]wanted, error) {
 		if known || !p.selection.NeedsFile(f) {
 			continue
 		}
-		if keys > 0 && rows.HasFilter(f) {
+		if keys > 0 && rows.HasFilter(f) && !p.isLocatedIn(f) {
 			byIndex[f.Filter.Object()], indexed = append(byIndex[f.Filter.Object()], len(files)), indexed+1
 		}
 		files = append(files, wanted{DataFile: f})
 	}
-	if indexed < minFilesForIndex {
+	// The lookups of a column that has runs are many, so that their requests matter more than one wait.
+	if savesRequests := indexed > 2*len(byIndex); indexed < minFilesForIndex && (!p.places.hasRuns || !savesRequests) {
 		return files, nil
 	}
 	s.openEarly(ctx, p, files)
@@ -96,7 +97,7 @@ func (s *Scanner) openEarly(ctx context.Context, p *plan, files []wanted) {
 		if files[i].cached != nil {
 			continue
 		}
-		extents := append(p.selection.Stripes(f), f.Footer)
+		extents := append(p.stripes(f), f.Footer)
 		if bytes += max(length(extents), requestWeight/2); bytes > ownBytes || parsedSize(f) > 0 {
 			return
 		}

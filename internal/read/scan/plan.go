@@ -31,6 +31,8 @@ type plan struct {
 	large          *limit.Limit   // likewise
 	previewed      *previewed     // may be nil
 	lookup         *lookup        // nil unless it is one
+	removedBy      uint64         // as in a Result
+	places         places         // what the index has said about the files
 	inFiles        rowcache.Found // what the row cache has said about the files
 }
 
@@ -54,11 +56,11 @@ func (p *plan) allRemoved(first, end table.RowID) bool {
 // part is checked bytes: of one row group, or else of the files of some consecutive writes.
 type part struct {
 	*opened
-	group    *rows.Group
-	ruledOut []bool       // see rows.Reader
-	places   []rows.Place // of the writes
-	next     table.RowID  // the id after their last row's
-	data     [][]byte     // the group's chunks, or the writes' files
+	group  *rows.Group
+	among  table.RowSpans // see rows.Reader
+	places []rows.Place   // of the writes
+	next   table.RowID    // the id after their last row's
+	data   [][]byte       // the group's chunks, or the writes' files
 }
 
 // opened is a data file with what it takes to choose among its row groups.
@@ -91,7 +93,7 @@ func (s *Scanner) parts(ctx context.Context, p plan) iter.Seq2[*part, error] {
 		return s.planTail(ctx, &p, add)
 	})
 	return func(yield func(*part, error) bool) {
-		p.inFiles = s.findInFiles(ctx, &p)
+		s.findInFiles(ctx, &p)
 		if cached, ok := s.allCached(ctx, &p); ok {
 			for _, next := range cached {
 				if !yield(next, nil) {
@@ -145,11 +147,7 @@ func (s *Scanner) open(ctx context.Context, p *plan) iter.Seq2[*opened, error] {
 				continue
 			}
 			f := w.DataFile
-			extents := p.selection.Stripes(f)
-			if p.wholeIndex {
-				extents = rows.Index(f)
-			}
-			extents = append(extents, f.Footer)
+			extents := append(p.stripes(f), f.Footer)
 			err := add(job[*opened]{bytes: length(extents) + parsedSize(f), requests: 2, run: func(ctx context.Context) (*opened, error) {
 				if w.early != nil {
 					return w.early()
@@ -162,6 +160,17 @@ func (s *Scanner) open(ctx context.Context, p *plan) iter.Seq2[*opened, error] {
 		}
 		return nil
 	})
+}
+
+// stripes returns the parts of a file's own index that p needs.
+func (p *plan) stripes(f *table.DataFile) []table.Extent {
+	switch {
+	case p.wholeIndex:
+		return rows.Index(f)
+	case p.isLocatedIn(f):
+		return nil
+	}
+	return p.selection.Stripes(f)
 }
 
 // parsedSize is about what f's footer takes once it is parsed, or zero if that is too little to count.
@@ -200,7 +209,9 @@ func (s *Scanner) planGroups(p *plan, o *opened, add func(job[*part]) error) err
 	}
 	for i := range o.footer.Groups {
 		g := &o.footer.Groups[i]
-		if !p.overlaps(g.First, g.Last) || !p.selection.NeedsGroup(g, o.stripes) || p.allRemoved(g.FirstRow, g.EndRow) {
+		among := p.places.rows.Overlapping(g.Span())
+		ruledOut := p.places.asked && len(among) == 0
+		if ruledOut || !p.overlaps(g.First, g.Last) || !p.selection.NeedsGroup(g, o.stripes) || p.allRemoved(g.FirstRow, g.EndRow) {
 			continue
 		}
 		if cached, ok := p.cachedPart(&p.inFiles, g.FirstRow, g.EndRow, int64(g.Rows)); ok {
@@ -209,21 +220,16 @@ func (s *Scanner) planGroups(p *plan, o *opened, add func(job[*part]) error) err
 			}
 			continue
 		}
-		ruledOut, unfiltered := s.ruledOut(p.lookup, o.file.Object, g)
-		if ruledOut != nil && !slices.Contains(ruledOut, false) {
-			continue
-		}
-		s.missed(p.lookup, o.file.Object, g)
 		extents := p.selection.Chunks(g)
-		// Large groups stay out of the cache: one scan would push out all that lookups need.
+		// Large groups stay out of the cache, unless lookups keep coming back to them: one scan would push out all that those need.
 		cached := p.cached && length(extents) <= maxCachedSize
+		often := !cached && p.isLocatedIn(o.file) && s.isWantedAgain(o.file.Object, g, extents)
 		err := add(job[*part]{bytes: length(extents), requests: 1, run: func(ctx context.Context) (*part, error) {
 			data, err := s.fetcher.fetch(ctx, o.file.Object, extents, cached)
-			if err != nil {
-				return nil, err
+			if often && err == nil {
+				s.keepChunks(o.file.Object, extents, data)
 			}
-			next := &part{opened: o, group: g, ruledOut: ruledOut, data: data}
-			return next, s.filterPages(ctx, next, unfiltered)
+			return &part{opened: o, group: g, among: among, data: data}, err
 		}})
 		if err != nil {
 			return err

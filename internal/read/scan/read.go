@@ -106,7 +106,7 @@ func (c *cursor) read(ctx context.Context) error {
 	p := plan{
 		table: c.source.ID, files: c.withLiveCopies(), tail: c.source.Tail, previewed: c.source.previewed,
 		after: c.version - 1, through: c.Version, selection: c.selection, window: c.window, large: c.scanner.fetched, cached: true,
-		removed: c.skip, lookup: c.lookup, within: c.within,
+		removed: c.skip, removedBy: c.removedBy, lookup: c.lookup, within: c.within,
 	}
 	if c.within.End != 0 {
 		p.tail = p.around(c.within).tail
@@ -145,7 +145,7 @@ func (p *part) decode(reader *rows.Reader, each func(*rows.Batch) error) error {
 	if p.group == nil {
 		return reader.FromFiles(p.places, p.data, each)
 	}
-	reader.RuledOut = p.ruledOut
+	reader.Among = p.among
 	if err := reader.FromGroup(p.group, p.data, each); err != nil {
 		return fmt.Errorf("%s: %w", p.file.Object, err)
 	}

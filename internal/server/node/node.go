@@ -93,6 +93,7 @@ type Config struct {
 	CompactCatalog bool
 	MaxBody        int64
 	CacheBytes     int64
+	IndexBytes     int64
 
 	CatalogLatency, PeerLatency time.Duration
 }
@@ -353,10 +354,11 @@ func (n *Node) connect() (err error) {
 	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
 	scanner := scan.New(scan.Config{
 		Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes - recentBytes, Memory: n.leastMemory, IDRoom: n.archive.IDRoom,
-		ReadID: n.catalog.ReadID, GraveKey: n.graveKey,
+		ReadID: n.catalog.ReadID, GraveKey: n.graveKey, IndexBytes: c.IndexBytes,
 	})
 	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.",
 		func() int64 { return scanner.CachedBytes() + n.peerCache.RecentBytes() })
+	metric.Gauge(n.metrics.registry, "turntable_lookup_index_bytes", "Memory that the index for lookups takes, of --index-bytes.", scanner.IndexBytes)
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,

@@ -1,0 +1,71 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/rowindex"
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// This file has lookups ask the index in memory. runs.go makes that.
+
+// places is what the index has said about a lookup's files. The zero value says nothing.
+type places struct {
+	asked, hasRuns bool
+	rows           table.RowSpans // all that may match
+	unindexed      table.RowSpans // those of which the files' own filters may know more
+}
+
+func (l *lookup) keyOf(sought *rows.Sought) rowindex.Key {
+	return rowindex.Key{RowSpace: l.key, Field: sought.Column.ID}
+}
+
+func (s *Scanner) findPlaces(ctx context.Context, p *plan, span table.RowSpan) places {
+	found, keys := places{asked: true, rows: table.SpansOf(span)}, 0
+	for i := range p.lookup.sought {
+		sought := &p.lookup.sought[i]
+		runs := s.indexer.index.Runs(p.lookup.keyOf(sought))
+		some, unknown := runs.Find(span, sought.Keys, p.removedBy, func() { limit.Yield(ctx) })
+		found.rows, found.unindexed = found.rows.And(some), table.SpansOf(append(found.unindexed, unknown...)...)
+		found.hasRuns, keys = found.hasRuns || len(runs) > 0, keys+len(sought.Keys)
+	}
+	if keys < p.selection.LookupKeys() { // The filters also have the fields of structs.
+		found.unindexed = found.rows
+	}
+	found.unindexed = found.unindexed.And(found.rows)
+	return found
+}
+
+// isLocatedIn reports whether the index and the row cache leave nothing for a file's filters to tell.
+func (p *plan) isLocatedIn(f *table.DataFile) bool {
+	for _, span := range p.places.unindexed.Overlapping(f.Span()) {
+		if p.inFiles.Lacks(span.And(f.Span())) {
+			return false
+		}
+	}
+	return p.places.asked
+}
+
+// isWantedAgain notes that a lookup needs some chunks of a row group. It reports whether another has, so lately that they would still be cached.
+func (s *Scanner) isWantedAgain(object string, g *rows.Group, chunks []table.Extent) bool {
+	key := cacheKey{object, g.Chunks[0]}
+	_, again := s.indexer.wanted.Get(key)
+	if size := length(chunks); size <= s.indexer.largestKept {
+		s.indexer.wanted.Add(key, struct{}{}, size)
+	}
+	return again
+}
+
+func (s *Scanner) keepChunks(object string, chunks []table.Extent, data [][]byte) {
+	for i, chunk := range chunks {
+		if key := (cacheKey{object, chunk}); chunk.Length > 0 && s.fetcher.cache.get(key) == nil {
+			s.fetcher.cache.keep(key, bytes.Clone(data[i]))
+		}
+	}
+}
+
+// IndexBytes returns about how much memory the index takes.
+func (s *Scanner) IndexBytes() int64 { return s.indexer.index.Bytes() }
