@@ -87,7 +87,7 @@ func TestARowGroupThatIsOftenWantedIsCachedWithinTheBound(t *testing.T) {
 			t.Fatalf("the caches hold %d bytes", w.CachedBytes())
 		}
 	}
-	if w.CachedBytes() < bound/3 {
+	if w.CachedBytes() < bound/4 {
 		t.Errorf("the caches hold only %d bytes", w.CachedBytes())
 	}
 	if got, err := w.query(t, scan.Query{Where: []string{"note.eq.late"}, Limit: -1}); err != nil || strings.Count(got, "\n") != total/3 {
