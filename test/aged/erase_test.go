@@ -20,7 +20,7 @@ func (n *node) delete(t *testing.T, w *world, where ...string) {
 	}
 	_, err = w.land(table.Record{
 		Kind: table.Delete, Writes: []table.Write{{Name: table.Name{Kind: table.ByKey, Key: where[0]}}},
-		Change: table.Change{Kind: table.Delete, Removal: &table.Removal{Rows: found.Rows, Count: found.Rows.Len()}},
+		Change: table.Change{Kind: table.Delete, Generation: w.snap.Root.Generation, Removal: &table.Removal{Rows: found.Rows, Count: found.Rows.Len()}},
 	})
 	must(t, err)
 }

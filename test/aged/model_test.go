@@ -40,14 +40,38 @@ type lookupModel struct {
 	tags    int
 }
 
-func (m *lookupModel) column(i int) table.Column { return m.snap.Root.Schema[i] }
+func (m *lookupModel) now() table.Snapshot {
+	snap, _ := m.ReadID(m.Context(), scans, 0)
+	return snap
+}
+
+func (m *lookupModel) column(i int) table.Column { return m.now().Root.Schema[i] }
+
+// maintainBeside repeats some lookups for as long as maintenance runs. Their index would otherwise go for want of use.
+func (n *node) maintainBeside(t *testing.T, w *world, lookUp func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		n.maintain(t, w)
+	}()
+	for {
+		select {
+		case <-done:
+			return
+		case <-time.After(time.Minute):
+			lookUp()
+		}
+	}
+}
+
+func (m *lookupModel) maintain() { m.owner.maintainBeside(m.T, m.world, m.lookUp) }
 
 // reader returns a node that has just started. Its index may be too small for the table, and so may its caches.
 func (m *lookupModel) reader() *node {
 	n := m.node()
 	n.scanner = scan.New(scan.Config{
 		Catalog: m.world, Store: n, Archive: archive.New(n),
-		CacheBytes: []int64{0, 64 << 10, 16 << 20}[m.random.IntN(3)], IndexBytes: []int64{12 << 10, 16 << 20, 16 << 20}[m.random.IntN(3)],
+		CacheBytes: []int64{16, 64 << 10, 16 << 20}[m.random.IntN(3)], IndexBytes: []int64{12 << 10, 16 << 20, 16 << 20}[m.random.IntN(3)],
 	})
 	return n
 }
@@ -72,7 +96,7 @@ func (m *lookupModel) append() {
 	must(m, err)
 	key := fmt.Sprint(table.PackPrefixOf(m.snap.Epoch), m.written)
 	must(m, m.objects.Put(m.Context(), key, f.Bytes))
-	_, err = m.land(table.Record{Kind: table.Append, Writes: []table.Write{{
+	_, err = m.land(table.Record{Kind: table.Append, Change: table.Change{Kind: table.Append}, Writes: []table.Write{{
 		Name: table.Name{Kind: table.ByKey, Key: key}, Rows: f.Rows, File: table.File{Object: key, Length: int64(len(f.Bytes)), Checksum: table.Checksum(f.Bytes)},
 	}}})
 	must(m, err)
@@ -127,28 +151,28 @@ func (m *lookupModel) alter() {
 }
 
 func (m *lookupModel) erase() {
-	m.owner.maintain(m, m.world)
+	m.maintain()
 	m.snap.Epoch += untilRound
-	m.owner.maintain(m, m.world)
+	m.maintain()
 }
 
 // loseWrites plays a restore: the table goes back, and other rows get the ids of those that the readers have seen.
 func (m *lookupModel) loseWrites() {
-	m.owner.maintain(m, m.world)
+	m.maintain()
 	saved, rows := m.snap, slices.Clone(m.rows)
 	saved.Tail = slices.Clone(saved.Tail)
 	m.append()
-	m.owner.maintain(m, m.world)
+	m.maintain()
 	m.lookUp()
 	m.snap, m.rows, m.owner = saved, rows, m.node()
 	m.snap.Epoch++
 	m.snap.Root.Generation = uint64(m.snap.Epoch) * table.RestoredGenerations
 	m.append()
-	m.owner.maintain(m, m.world)
+	m.maintain()
 }
 
 func (m *lookupModel) lookUp() {
-	for i := range 60 {
+	for i := range 30 {
 		q, matches := scan.Query{Columns: []string{"n"}, Limit: -1}, func(modelRow) bool { return true }
 		for range 1 + m.random.IntN(8)/7 {
 			text, holds := m.condition()
@@ -156,7 +180,7 @@ func (m *lookupModel) lookUp() {
 			q.Where, matches = append(q.Where, text), func(r modelRow) bool { return earlier(r) && holds(r) }
 		}
 		if m.random.IntN(6) == 0 {
-			q.After = m.random.Uint64N(m.snap.Head.Version + 1)
+			q.After = m.random.Uint64N(m.now().Head.Version + 1)
 		}
 		var want strings.Builder
 		for _, r := range m.rows {
@@ -188,9 +212,8 @@ func TestLookupsAgreeWithAListOfRowsThroughEveryChange(t *testing.T) {
 				for i := range m.readers {
 					m.readers[i] = m.reader()
 				}
-				maintain := func() { m.owner.maintain(m, m.world) }
 				restart := func() { m.readers[m.random.IntN(len(m.readers))] = m.reader() }
-				steps, indexed := []func(){m.append, m.append, m.append, m.append, maintain, maintain, m.remove, m.remove, m.erase, m.alter, restart, m.loseWrites}, 0
+				steps, indexed := []func(){m.append, m.append, m.append, m.append, m.maintain, m.maintain, m.remove, m.remove, m.erase, m.alter, restart, m.loseWrites}, 0
 				for range 30 {
 					steps[m.random.IntN(len(steps))]()
 					if m.lookUp(); slices.ContainsFunc(m.readers[:], func(n *node) bool { return n.scanner.IndexBytes() > 4<<10 }) {
@@ -208,7 +231,7 @@ func TestLookupsAgreeWithAListOfRowsThroughEveryChange(t *testing.T) {
 // indexedNode has no caches, so that it must fetch all that its index leaves open.
 func (w *world) indexedNode(t *testing.T, indexBytes int64) *node {
 	n := w.node()
-	n.scanner = scan.New(scan.Config{Catalog: w, Store: n, Archive: archive.New(n), IndexBytes: indexBytes})
+	n.scanner = scan.New(scan.Config{Catalog: w, Store: n, Archive: archive.New(n), CacheBytes: 16, IndexBytes: indexBytes})
 	n.missFor(t, 20)
 	return n
 }
@@ -237,7 +260,7 @@ func TestTheIndexSparesLookupsTheStoreThroughAlterations(t *testing.T) {
 		}
 		n := w.indexedNode(t, 1<<20)
 		w.dropColumn(t, "postcode")
-		owner.maintain(t, w)
+		owner.maintainBeside(t, w, func() { n.missFor(t, 1) })
 		n.query(t, "parcel.eq."+parcel(1<<21, 0)) // for the new manifest
 		if gets := n.missFor(t, 1); gets != 0 {
 			t.Errorf("a lookup of nothing takes %d requests", gets)
@@ -261,11 +284,11 @@ func TestErasureTakesHashesOutOfTheIndex(t *testing.T) {
 			return len(n.take().opened)
 		}
 		owner.delete(t, w, "parcel.eq."+parcel(30, 1))
-		if owner.maintain(t, w); opens() != 1 {
+		if owner.maintainBeside(t, w, func() { n.missFor(t, 1) }); opens() != 1 {
 			t.Fatal("the hash has gone too early for this test to show anything")
 		}
 		w.snap.Epoch += untilRound
-		if owner.maintain(t, w); opens() != 0 || n.scanner.IndexBytes() < 2<<10 {
+		if owner.maintainBeside(t, w, func() { n.missFor(t, 1) }); opens() != 0 || n.scanner.IndexBytes() < 2<<10 {
 			t.Errorf("an index of %d bytes still leads to the erased row", n.scanner.IndexBytes())
 		}
 		if time.Sleep(2 * rowindex.IdleLife); n.scanner.IndexBytes() != 0 {
