@@ -22,8 +22,8 @@ const (
 	maxFillWaits = 4
 	// A fill goes in rounds, each of which the peer cache can answer at once. Those in flight have at most fillWindow.
 	fillWrites, fillBytes, fillWindow = 4096, 1 << 20, 4 << 20
-	// fillRequests bounds a round's requests to the store, which has the tail if the table's owner is new.
-	fillRequests = 128
+	// fillRequests is as many as a node has in flight to the store, which has the tail if the table's owner is new.
+	fillRequests = 256
 	// A lookup with "after" reads its rows by itself, rather than wait for a fill that has so many earlier ones.
 	maxUnwantedRows = 32 << 10
 )
