@@ -29,6 +29,7 @@ import (
 	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/maintain/settingslog"
 	"github.com/turntable-db/turntable/internal/read/consume"
+	"github.com/turntable-db/turntable/internal/read/follow"
 	"github.com/turntable-db/turntable/internal/read/peercache"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -357,9 +358,8 @@ func (n *Node) connect() (err error) {
 		Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes - recentBytes, Memory: n.leastMemory, IDRoom: n.archive.IDRoom,
 		ReadID: n.catalog.ReadID, GraveKey: n.graveKey, IndexBytes: c.IndexBytes,
 	})
-	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.",
-		func() int64 { return scanner.CachedBytes() + n.peerCache.RecentBytes() })
 	metric.Gauge(n.metrics.registry, "turntable_lookup_index_bytes", "Memory that the index for lookups takes, of --index-bytes.", scanner.IndexBytes)
+	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
@@ -373,7 +373,7 @@ func (n *Node) connect() (err error) {
 		},
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Marks: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Crowded: crowded, Pressed: func() bool { return n.packs.Degraded() > 0 || crowded() },
-		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
+		Indexer: scanner, OnArchived: n.peerCache.ReleaseSoon, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 		Narrower: scanner.Narrower, Sort: scanner.Sort,
 		Moved: n.catalog.Moved, RoomUsed: func() float64 { return max(n.catalog.RoomUsed(), float64(n.peerCache.Bytes())/float64(peerBytes)) },
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
@@ -415,7 +415,7 @@ func (n *Node) connect() (err error) {
 	n.schedule = n.newSchedule(exports)
 	n.monitor, n.quotas = n.newMonitor(), n.newMeter()
 	n.handler = httpapi.New(httpapi.Config{
-		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: n.catalog, News: tails, Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
+		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: n.catalog, Watch: tails.Watch(follow.PollEvery), Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
 		FirstGroups: n.config.Groups, RaiseGroups: n.raiseGroups, Publisher: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
