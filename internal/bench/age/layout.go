@@ -29,7 +29,7 @@ func (t *agedTable) measure() (s sizes, _ error) {
 			return s, nil
 		}
 	}
-	t.mark(1)
+	t.mark(last)
 	var batches int
 	file, err := t.encodeFile(io.Discard, 1, last, func(batch rows.File) { batches += len(batch.Bytes) })
 	history := archive.NewSeriesAddition(archive.History, t.stretches(archive.History, 1, last), nil).Size()
