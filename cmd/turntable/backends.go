@@ -56,15 +56,9 @@ func (b *backends) describePacks(w io.Writer) {
 // open returns clients that the caller must close.
 func (b *backendFlags) open(ctx context.Context) (*backends, error) {
 	if b.catalog.urls == nil {
-		if b.store != "" {
-			return nil, errors.New("--store needs --catalog too. For a local cluster, give only --dir")
-		}
-		if err := up.CheckFormat(b.dir); err != nil {
-			return nil, err
-		}
-		info, err := up.FindInfo(b.dir)
+		info, err := b.local()
 		if err != nil {
-			return nil, fmt.Errorf("found no local cluster, so give --dir, or --catalog, --store and the secret: %w", err)
+			return nil, err
 		}
 		return openLocal(ctx, info)
 	}
@@ -72,6 +66,20 @@ func (b *backendFlags) open(ctx context.Context) (*backends, error) {
 		return nil, errors.New("--catalog needs --store too")
 	}
 	return b.connect(ctx, store.Config{URL: b.store})
+}
+
+// local is for flags without a catalog.
+func (b *backendFlags) local() (info up.Info, err error) {
+	if b.store != "" {
+		return info, errors.New("--store needs --catalog too. For a local cluster, give only --dir")
+	}
+	if err := up.CheckFormat(b.dir); err != nil {
+		return info, err
+	}
+	if info, err = up.FindInfo(b.dir); err != nil {
+		return info, fmt.Errorf("found no local cluster, so give --dir, or --catalog, --store and the secret: %w", err)
+	}
+	return info, nil
 }
 
 func openLocal(ctx context.Context, info up.Info) (*backends, error) {

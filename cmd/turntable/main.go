@@ -51,7 +51,7 @@ func rootCommand() *cobra.Command {
 	group("Use it:", createCommand(), addColumnCommand(), loadCommand(), readCommand(), sqlCommand(), deleteCommand(), retainCommand(),
 		tablesCommand(), describeCommand(), historyCommand(), rejectsCommand(), lastSequenceCommand(), statusCommand())
 	group("Change a table:", alterCommands()...)
-	group("Look after it:", tokenCommand(), topicCommand(), consumersCommand(), certsCommand(), verifyCommand(), backupCommand(), restoreCommand(),
+	group("Look after it:", tokenCommand(), topicCommand(), consumersCommand(), certsCommand(), verifyCommand(), backupCommand(), restoreCommand(), mirrorCommand(),
 		packStoresCommand(), groupsCommand(), finishUpgradeCommand(), benchCommand())
 	root.AddCommand(versionCommand())
 	allowDays(root)

@@ -21,16 +21,17 @@ import (
 
 func restoreCommand() *cobra.Command {
 	var (
-		flags    backendFlags
-		options  backup.Options
-		asJSON   bool
-		take     bool
-		failedAt string
-		previous secretFlags
+		flags     backendFlags
+		options   backup.Options
+		asJSON    bool
+		take      bool
+		failedAt  string
+		previous  secretFlags
+		promotion promotionFlags
 	)
 	cmd := &cobra.Command{
 		Use:   "restore [FILE]",
-		Short: "Bring back a lost catalog",
+		Short: "Bring back a lost catalog, or promote a mirror",
 		Long: "Bring back a lost catalog, from a backup and the store. Stop every node first, and a local cluster as a whole.\n\n" +
 			"Each table comes back as of the backup, the catalog that is overwritten, or its last checkpoint in the store,\n" +
 			"whichever is latest, and then gets its later versions from the log that the packs have.\n" +
@@ -42,12 +43,18 @@ func restoreCommand() *cobra.Command {
 			"so it asks for --failed-at, unless the cluster is a local one or the catalog is up to date.\n\n" +
 			"Pack stores must all answer. Give --pack-stores if one is lost, or has another address.\n" +
 			"To rehearse, use a copy of the store, and copies of the pack stores.\n\n" +
+			"With --promote it makes a new cluster of a mirror, which is given as --store, in an empty catalog. That needs nothing from\n" +
+			"the first region but the secret, and ends the mirror for good. --rehearse does the same on a copy, and leaves the mirror alone.\n\n" +
 			"It names each retention rule, and turns it off until you confirm it with `turntable retain`.",
 		Example: "  turntable restore catalog.backup --dir ./turntable-data\n" +
-			"  turntable restore catalog.backup --failed-at 2027-01-08T14:05:00Z --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
+			"  turntable restore catalog.backup --failed-at 2027-01-08T14:05:00Z --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret\n" +
+			"  turntable restore --promote --catalog https://10.1.0.5:7800 --store s3://freight-copy --secret-file /etc/turntable/secret",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if options.FailedAt, err = parseFailedAt(failedAt, time.Now()); err != nil {
+				return err
+			}
+			if err := promotion.check(&flags, args); err != nil {
 				return err
 			}
 			if previous.file != "" {
@@ -82,9 +89,22 @@ func restoreCommand() *cobra.Command {
 				return err
 			}
 			defer at.close()
-			options.PackStores, options.EmptyPackStores = at.enlistPackStores, at.countEmptyPackStores
 			options.SettingsKeys = append(options.SettingsKeys, at.trust.SettingsKey())
 			options.GraveKeys = append(options.GraveKeys, at.trust.GraveKey())
+			printReport := func(report *backup.Report) error {
+				if asJSON {
+					return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+				}
+				return printRestored(cmd.OutOrStdout(), report)
+			}
+			if promotion.isWanted() {
+				report, err := promotion.run(cmd.Context(), at, options)
+				if err != nil {
+					return err
+				}
+				return printReport(report)
+			}
+			options.PackStores, options.EmptyPackStores = at.enlistPackStores, at.countEmptyPackStores
 			options.Traces, options.OwnStores = at.lastTraces, isLocal
 			if !isLocal { // A local cluster's stores are all in its directory, and have other ports each time.
 				options.PackStores = func(ctx context.Context, cluster, setting string) ([]byte, error) {
@@ -97,15 +117,11 @@ func restoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if asJSON {
-				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
-			} else {
-				err = printRestored(cmd.OutOrStdout(), report)
-			}
-			return errors.Join(err, strays.DeleteOriginals(cmd.Context()))
+			return errors.Join(printReport(report), strays.DeleteOriginals(cmd.Context()))
 		},
 	}
 	flags.register(cmd.Flags())
+	promotion.register(cmd.Flags())
 	// Mends a catalog in place, which is no gain to measure. Off so that a mistaken address changes no catalog that has data. Give it when
 	// the catalog and the store no longer agree, with every node stopped (journal/r4-30-restore-destroys-live-catalog.md).
 	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "restore into a catalog that is not empty, and keep what is newer there")
@@ -272,6 +288,13 @@ func printRestored(w io.Writer, report *backup.Report) error {
 			fmt.Fprintln(columns, "\nNo time is known from which clients should send their writes again. Those with a producer and a sequence can be sent again, unless a warning says that they may land again.\n"+
 				"One with a key may also land twice if it is over 15 minutes older than the failure. Look for the rows of such writes first.")
 		}
+	}
+	if report.Promoted && !report.ResendFrom.IsZero() {
+		fmt.Fprintf(columns, "\nresend_from: %s\n", report.ResendFrom.Format(time.RFC3339))
+	}
+	if report.KeysForgotten {
+		fmt.Fprintln(columns, "\nWARNING: some tables of the mirror had fallen far behind the others, which may have forgotten the keys of that time.\n"+
+			"Writes with a producer and a sequence can be sent again. For one with a key that is over 15 minutes older than the mirror's newest evidence, look for its rows first.")
 	}
 	for _, loss := range report.Losses() {
 		fmt.Fprintf(columns, "\nWARNING: %s\n", loss)

@@ -160,6 +160,7 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 		c.roots = append(c.roots, mark[map[table.ID]markedRoot]{began, ended + c.Limits.GraceEpochs, roots})
 		c.note("mark", 0, c.saveRoots(ctx, c.roots[len(c.roots)-1]))
 		c.note("delete", 0, c.delete(ctx, c.garbageSetAside(ctx, began)))
+		c.note("delete", 0, c.delete(ctx, c.garbageOfMirror(ctx)))
 	}
 
 	for i := range c.pending {

@@ -56,6 +56,8 @@ type Config struct {
 	OnRequest func(method string, bodyBytes int)
 	// OnThrottled, if set, is called whenever the store tells a PUT to slow down, even if a retry succeeds.
 	OnThrottled func()
+	// BeforeSending, if set, is called before any bytes go to the store. It may wait, and its error fails the request.
+	BeforeSending func() error
 }
 
 // S3 is a Store in any server that speaks Amazon's S3 protocol.
@@ -126,6 +128,7 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		reads:       semaphore.NewWeighted(maxReads),
 	}
 	s.transport = newTransport(c.LocalIP, &s.silence)
+	s.transport.DialContext = gated(s.transport.DialContext, c.BeforeSending)
 	s.open, s.close = context.WithCancel(context.Background())
 	// The SDK has put the authorities of AWS_CA_BUNDLE into a client of its own.
 	if sdk, ok := chain.HTTPClient.(*awshttp.BuildableClient); ok && sdk.GetTransport().TLSClientConfig.RootCAs != nil {

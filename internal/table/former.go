@@ -8,8 +8,11 @@ import (
 	"strings"
 )
 
+// FormerNamesPrefix starts each FormerNamesKey.
+const FormerNamesPrefix = "former-names/"
+
 // FormerNamesKey has the FormerNames of a table that has been altered, until it is erased. Unlike most objects, it is overwritten.
-func FormerNamesKey(id ID) string { return fmt.Sprintf("former-names/%d.names", id) }
+func FormerNamesKey(id ID) string { return fmt.Sprintf("%s%d.names", FormerNamesPrefix, id) }
 
 // FormerNames is the names that a table has given up, each with the epoch in which it last did. It is the content of an ErasedKey.
 type FormerNames map[string]Epoch

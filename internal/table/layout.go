@@ -79,8 +79,11 @@ const CreatedPrefix = "created-tables/"
 // CreatedPrefixOf starts that key for one table.
 func CreatedPrefixOf(id ID) string { return fmt.Sprintf("%s%d/", CreatedPrefix, id) }
 
+// LoadNotesPrefix starts each LoadNotesPrefixOf.
+const LoadNotesPrefix = "load-notes/"
+
 // LoadNotesPrefixOf holds what `turntable load` has noted about one table's inputs, until the table is erased.
-func LoadNotesPrefixOf(id ID) string { return fmt.Sprintf("load-notes/%d/", id) }
+func LoadNotesPrefixOf(id ID) string { return fmt.Sprintf("%s%d/", LoadNotesPrefix, id) }
 
 // LoadNoteKey names one such note. Unlike other objects, it is overwritten.
 func LoadNoteKey(id ID, name string) string {
@@ -195,6 +198,9 @@ const markerFolder = "deletes"
 func NewMarkerKey(id ID, e Epoch, version uint64) string {
 	return NewObjectKey(id, markerFolder, e, strconv.FormatUint(version, 10))
 }
+
+// MarkersPrefix starts the keys of a table's markers.
+func MarkersPrefix(id ID) string { return Prefix(id) + markerFolder + "/" }
 
 // MarkedVersion returns the version in a key from NewMarkerKey.
 func MarkedVersion(key string) (version uint64, ok bool) { return versionIn(markerFolder, key) }

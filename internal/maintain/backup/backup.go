@@ -17,9 +17,12 @@ package backup
 import (
 	"context"
 	"errors"
+	"maps"
+	"strings"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -83,21 +86,10 @@ func Take(ctx context.Context, c *catalog.Client) (*Backup, error) {
 	if b.Settings, b.SettingsRevision, err = c.SettingsAndRevision(ctx, ""); err != nil {
 		return nil, err
 	}
-	if b.Traces, err = c.Traces(ctx); err != nil {
-		return nil, err
-	}
-	if err := c.AddNameSets(ctx, b.Settings); err != nil {
-		return nil, err
-	}
-	if b.Groups, err = c.Groups(ctx); err != nil {
-		return nil, err
-	}
-	// Read last, so that nothing in the backup is newer.
-	view, err := c.View(ctx)
+	view, err := b.takeTheRest(ctx, c)
 	if err != nil {
 		return nil, err
 	}
-	b.Format, b.RestoredIn = view.Format, restoredIn(view.Issued)
 	last, err := c.LastSwap(ctx)
 	if err != nil {
 		return nil, err
@@ -106,6 +98,42 @@ func Take(ctx context.Context, c *catalog.Client) (*Backup, error) {
 	after, err := c.State(ctx)
 	b.Quiet = len(view.Members) == 0 && after.Position == state.Position
 	return b, err
+}
+
+// TakeSettings reads a backup of a cluster without its tables and tokens, and without anything that says when it was taken.
+// It has only what a cluster in another store can use, and what that store may hold.
+func TakeSettings(ctx context.Context, c *catalog.Client, cluster string) (b *Backup, err error) {
+	b = &Backup{Cluster: cluster, Time: time.UnixMicro(0)}
+	if b.Settings, err = c.SettingsButTokens(ctx); err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(b.Settings, func(key string, _ []byte) bool {
+		return key == catalog.GraveKeySetting || key == table.PackStoresSetting || isOfOneStore(key)
+	})
+	_, err = b.takeTheRest(ctx, c)
+	return b, err
+}
+
+// isOfOneStore reports whether no restore keeps a setting, because it tells of the store as it was before.
+func isOfOneStore(setting string) bool {
+	return strings.HasPrefix(setting, publicationSettings) || strings.HasPrefix(setting, table.MainStoreSettings)
+}
+
+// takeTheRest follows the tables and the settings.
+func (b *Backup) takeTheRest(ctx context.Context, c *catalog.Client) (view member.View, err error) {
+	if b.Traces, err = c.Traces(ctx); err != nil {
+		return view, err
+	}
+	if err := c.AddNameSets(ctx, b.Settings); err != nil {
+		return view, err
+	}
+	if b.Groups, err = c.Groups(ctx); err != nil {
+		return view, err
+	}
+	// Read last, so that nothing in the backup is newer.
+	view, err = c.View(ctx)
+	b.Format, b.RestoredIn = view.Format, restoredIn(view.Issued)
+	return view, err
 }
 
 // position is Position, or for a backup of an earlier release the start of the epoch in which it was taken.

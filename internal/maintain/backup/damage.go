@@ -268,7 +268,7 @@ func (r *roller) findLostWrites(ctx context.Context, t *rolled, tail []table.Rec
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range tail {
 		for _, w := range tail[i].Writes {
-			if w.File.Length == 0 || r.scanned.hasSeen(w.File) {
+			if w.File.Length == 0 || r.scanned.hasSeen(w.File) || r.sources.hasChecked(w.File) {
 				continue
 			}
 			r.goRead(ctx, group, w.File.Length, func() error {

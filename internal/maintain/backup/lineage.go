@@ -39,8 +39,8 @@ const (
 	restoresSetting = "restores"
 )
 
-// restores returns the names in restoresSetting. An earlier release puts every note's name there, even one that ends in begunSuffix.
-func (b *Backup) restores() []string {
+// Restores returns the names in restoresSetting. An earlier release puts every note's name there, even one that ends in begunSuffix.
+func (b *Backup) Restores() []string {
 	return slices.DeleteFunc(strings.Fields(string(b.Settings[restoresSetting])), func(name string) bool { return strings.HasSuffix(name, begunSuffix) })
 }
 
@@ -70,10 +70,15 @@ func (s *sources) listRestores(ctx context.Context, objects store.Store, state c
 			s.restores[name] = true
 		}
 	}
+	if s.cut != nil { // A mirror shares the history of the store that it has copied.
+		for _, name := range s.given.Restores() {
+			s.restores[name] = true
+		}
+	}
 	// The store in which the catalog's nodes have left their last marker is the catalog's own, even if it has lost notes.
 	recorded := slices.ContainsFunc(s.markers, func(m rollback.Marker) bool { return m.Count > 0 && m.Key() == state.Marker })
 	if s.present != nil && recorded && !rollback.Behind(state, s.markers) {
-		for _, name := range s.present.restores() {
+		for _, name := range s.present.Restores() {
 			s.restores[name] = true
 		}
 	}
@@ -124,7 +129,7 @@ func (s *sources) lastLoss(names []string) (last table.Epoch) {
 
 // elsewhere returns those of b's restores that were made on another copy of the store, or have not finished.
 func (s *sources) elsewhere(b *Backup) []string {
-	return slices.DeleteFunc(b.restores(), func(name string) bool { return s.restores[name] })
+	return slices.DeleteFunc(b.Restores(), func(name string) bool { return s.restores[name] })
 }
 
 func (s *sources) isForeign(b *Backup) bool {
@@ -229,7 +234,7 @@ func lastPack(ctx context.Context, s store.Store, from table.Position, before ta
 func (s *sources) noteBegun(ctx context.Context, objects store.Store, epoch table.Epoch, report *Report) ([]string, error) {
 	losses := len(report.Losses())
 	// Unless this restore keeps all that the sources have, a better copy of the store may have more of it.
-	lossless := losses == len(report.doubts())
+	lossless := losses == len(report.doubts()) && !report.Promoted
 	seen, marker, newest := s.lastPack, s.lastMarker(), s.newest().position()
 	if lossless && seen.Less(newest) {
 		seen = newest
@@ -239,7 +244,7 @@ func (s *sources) noteBegun(ctx context.Context, objects store.Store, epoch tabl
 	}
 	names := slices.Collect(maps.Keys(s.restores))
 	for _, b := range s.all {
-		names = append(names, b.restores()...)
+		names = append(names, b.Restores()...)
 	}
 	slices.Sort(names)
 	names = append(slices.Compact(names), fmt.Sprintf("%s-%s-%s-%s", table.Position{Epoch: epoch}, seen, marker, rand.Text()[:12]))

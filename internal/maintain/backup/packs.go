@@ -86,6 +86,9 @@ func (p pack) isFilledBy(files []table.File) bool {
 
 // lostPacks returns all such packs that known writes do not fill, unless the restored tables account for every row in them.
 func (r *roller) lostPacks(ctx context.Context, all []restored) ([]pack, error) {
+	if r.sources.cut != nil { // whose packs have only its own writes
+		return nil, nil
+	}
 	if r.reliesOnLog() && !slices.ContainsFunc(all, func(t restored) bool { return t.leftOut != "" && !t.already || len(t.Losses) > 0 }) {
 		return nil, nil
 	}

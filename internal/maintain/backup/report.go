@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -15,6 +16,14 @@ type Report struct {
 	Format  table.Format `json:"format"`
 	// Evidence says how new the stores are.
 	Evidence []Evidence `json:"evidence,omitempty"`
+	// ResendFrom repeats that of the first Evidence.
+	ResendFrom time.Time `json:"resend_from,omitzero"`
+	// Promoted says that the store was a mirror. See Cut.
+	Promoted bool `json:"promoted,omitempty"`
+	// LostOfCut is Cut.Losses.
+	LostOfCut []string `json:"lost_of_the_mirror,omitempty"`
+	// KeysForgotten says that some tables of the mirror are so far past ResendFrom that they may have forgotten the keys of that time.
+	KeysForgotten bool `json:"keys_forgotten,omitempty"`
 	// FormatRaised says that only the store knew of that format, so the release before is now refused.
 	FormatRaised bool `json:"format_raised,omitempty"`
 	// FormatGuessed says that the store had lost its note of the format, so the newest was taken.
@@ -108,7 +117,7 @@ func (f Foreign) String() string {
 
 // Losses describes all that clients may have been told was saved, and that the restore leaves out or undoes.
 func (r *Report) Losses() (losses []string) {
-	losses = r.doubts()
+	losses = append(r.doubts(), r.LostOfCut...)
 	for _, f := range r.Foreign {
 		if f.Used {
 			losses = append(losses, f.String()+" Whatever clients did with that copy is left out, and this store's own history is kept. Check --store.")

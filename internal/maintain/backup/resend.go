@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -47,9 +46,10 @@ func (r *roller) adviseResending(report *Report, all []restored, epochLength tim
 	}
 	main, resend := &report.Evidence[0], from.Add(-evidenceSlack)
 	// A write that has survived would land again if its key is forgotten, or its name is lost.
-	forgotten := main.Until.Sub(resend) > table.NameEpochs*cmp.Or(epochLength, table.EpochLength) || nameless.Add(evidenceSlack).After(resend)
+	forgotten := main.Until.Sub(resend) > table.NameEpochs*epochLength || nameless.Add(evidenceSlack).After(resend)
 	if main.ResendUnknown = from.UnixMicro() == unknownTime || forgotten; !main.ResendUnknown {
 		main.ResendFrom = resend.UTC().Truncate(time.Second)
+		report.ResendFrom = main.ResendFrom
 	}
 }
 

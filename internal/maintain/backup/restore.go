@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type Options struct {
 	FailedAt time.Time
 	// OwnStores says that the stores are taken for the cluster's latest without FailedAt, as those in a local cluster's directory are.
 	OwnStores bool
+	// Cut, if set, makes the restore a promotion.
+	Cut *Cut
 	// Groups, unless it is zero, replaces the number that the cluster had. Nothing in the store depends on it.
 	Groups int
 	// SettingsKeys are those with which the settings log may be signed.
@@ -76,6 +79,11 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	if err != nil {
 		return nil, err
 	}
+	if o.Cut == nil {
+		if err := rollback.CheckNotMirror(ctx, s, markers); err != nil {
+			return nil, err
+		}
+	}
 	if len(markers) == 0 {
 		return nil, errors.New("no cluster has used this store: check --store")
 	}
@@ -105,20 +113,19 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	if !report.Format.Allows(table.FormatGuarded) { // which a restore's marker needs. The first node raises it further.
 		report.Format, report.FormatRaised, report.Migrated = table.FormatGuarded, false, true
 	}
-	switch {
-	case b.Cluster != last.Cluster:
+	if b.Cluster != last.Cluster {
 		return nil, fmt.Errorf("the backup is of cluster %s, but the store holds cluster %s", b.Cluster, last.Cluster)
-	case state.Cluster == "":
-	case state.Cluster != last.Cluster:
-		return nil, fmt.Errorf("the catalog belongs to another cluster, %s: check --catalog", state.Cluster)
-	case !o.Overwrite:
-		return nil, errors.New("the catalog is not empty: take a backup of it, and then pass --overwrite")
 	}
-	from, err := gather(ctx, c, s, given, markers)
+	if err := CheckTarget(state, last.Cluster, o.Overwrite); err != nil {
+		return nil, err
+	}
+	from, err := gather(ctx, c, s, given, o.Cut, markers)
 	if err != nil {
 		return nil, err
 	}
-	report.Foreign = from.foreign
+	if report.Foreign = from.foreign; o.Cut != nil {
+		report.Promoted, report.LostOfCut = true, o.Cut.Losses
+	}
 	if report.OtherCopy, err = from.doubt(given); err != nil {
 		return nil, err
 	}
@@ -171,7 +178,11 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	if len(report.Losses()) > 0 || slices.ContainsFunc(all, func(t restored) bool { return t.table != nil && t.table.replayed != nil }) {
 		report.LogHole = r.hole
 	}
-	r.adviseResending(report, all, contents.EpochLength())
+	if epochLength := cmp.Or(contents.EpochLength(), table.EpochLength); o.Cut != nil {
+		adviseResendingAfterCut(report, o.Cut, all, epochLength)
+	} else {
+		r.adviseResending(report, all, epochLength)
+	}
 	losses := report.Losses()
 	if !o.AcceptLoss && report.FormatGuessed && report.FormatRaised { // It costs no data, so it is not among the losses.
 		return nil, &LossError{append(losses, fmt.Sprintf("the store has lost its note of the cluster's format, which was %[1]d in the backup. "+
@@ -203,7 +214,7 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 			contents.Settings[key] = parseAncestry(contents.Settings[key]).then(r.epoch, t.table.Head)
 		}
 	}
-	lostWrites := len(packs) > 0 || report.LogHole != "" || report.EmptyPackStores > 0 || report.StrayPacks > 0 || len(report.doubts()) > 0 ||
+	lostWrites := report.Promoted || len(packs) > 0 || report.LogHole != "" || report.EmptyPackStores > 0 || report.StrayPacks > 0 || len(report.doubts()) > 0 ||
 		slices.ContainsFunc(report.Foreign, func(f Foreign) bool { return f.Used })
 	if err := eachTable(ctx, all, repairsAtOnce, func(ctx context.Context, t *restored) error { return r.finish(ctx, t, lostWrites) }); err != nil {
 		return nil, err
@@ -239,6 +250,18 @@ func Restore(ctx context.Context, c *catalog.Client, s store.Store, b *Backup, o
 	}
 	_ = s.Delete(ctx, undone) // If those notes stay, a later restore asks for --accept-loss without cause.
 	return report, nil
+}
+
+// CheckTarget fails unless a restore of a cluster may fill a catalog in some state.
+func CheckTarget(state catalog.State, cluster string, overwrite bool) error {
+	switch {
+	case state.Cluster == "":
+	case state.Cluster != cluster:
+		return fmt.Errorf("the catalog belongs to another cluster, %s: check --catalog", state.Cluster)
+	case !overwrite:
+		return errors.New("the catalog is not empty: take a backup of it, and then pass --overwrite")
+	}
+	return nil
 }
 
 // dropOtherRenewals removes each note of a generation that its table does not have. A restore may go back on an earlier

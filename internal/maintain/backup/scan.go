@@ -35,6 +35,9 @@ type scanned struct {
 
 // scanPacks reads the packs that may have something newer than the sources.
 func (r *roller) scanPacks(ctx context.Context, addLog func(key string, _ table.Log)) error {
+	if r.sources.hasAllRecords() {
+		return nil
+	}
 	since := r.sources.knownUntil()
 	reads, reading := errgroup.WithContext(ctx)
 	var lists errgroup.Group

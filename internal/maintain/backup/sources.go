@@ -36,6 +36,9 @@ type sources struct {
 	// settled says that no write or change was under way when the newest was taken, or else none has landed since.
 	settled bool
 
+	given *Backup // by the operator or a promotion, if any
+	cut   *Cut    // if this is a promotion
+
 	present *Backup  // the catalog that is to be overwritten, if it is not empty
 	since   int64    // the revision at which that was read
 	kept    []string // the keys of those under overwrittenPrefix
@@ -76,8 +79,8 @@ func (s *sources) wentOn() bool {
 // mayLackVersions reports whether readers may have seen versions that the newest lacks. They see none without a stamp or a marker.
 func (s *sources) mayLackVersions() bool { return s.wentOn() || s.newest() == s.present && !s.settled }
 
-// gather makes sure that no node runs, and collects the sources. given may be nil.
-func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup, markers []rollback.Marker) (*sources, error) {
+// gather makes sure that no node runs, and collects the sources. given and cut may be nil.
+func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup, cut *Cut, markers []rollback.Marker) (*sources, error) {
 	if err := CheckNoNodeRuns(ctx, c); err != nil {
 		return nil, err
 	}
@@ -85,7 +88,7 @@ func gather(ctx context.Context, c *catalog.Client, s store.Store, given *Backup
 	if err != nil {
 		return nil, err
 	}
-	from := &sources{since: state.Revision, markers: markers}
+	from := &sources{since: state.Revision, markers: markers, given: given, cut: cut}
 	if state.Cluster != "" {
 		if from.present, err = Take(ctx, c); err != nil {
 			return nil, fmt.Errorf("reading the catalog that is to be overwritten: %w", err)
@@ -267,7 +270,7 @@ func (s *sources) contents(ctx context.Context, objects store.Store, o Options, 
 	}
 	maps.DeleteFunc(all.Settings, func(key string, value []byte) bool {
 		noPackStores := len(value) == 0 && key == table.PackStoresSetting
-		return noPackStores || strings.HasPrefix(key, publicationSettings) || strings.HasPrefix(key, table.MainStoreSettings)
+		return noPackStores || isOfOneStore(key)
 	})
 	all.Epoch, err = unusedEpoch(ctx, objects, all.Epoch)
 	all.EndEras(known)

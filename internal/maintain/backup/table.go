@@ -66,7 +66,7 @@ func (r *roller) survey(ctx context.Context, id table.ID, saved []*table.Snapsho
 	if _, gone := r.sources.noted(id); gone && t.Root.Dropped == 0 && r.sources.lastMarker().Epoch < r.sources.newest().position().Epoch {
 		t.lose("the table itself comes back, although the newest backup or catalog no longer had it. If it had been dropped and erased, drop it again")
 	}
-	if !r.reliesOnLog() || len(t.losses) > 0 {
+	if mayLackRequests := !r.reliesOnLog() || len(t.losses) > 0; mayLackRequests && r.sources.cut == nil { // What follows a cut is sent again.
 		if err := r.findUnlanded(ctx, t, &result); err != nil {
 			return result, err
 		}

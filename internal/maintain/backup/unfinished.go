@@ -23,10 +23,10 @@ const begunSuffix = ".begun"
 // unfinishedRestore returns the name of the restore that has made b, if that has not finished. b may be nil.
 // The present catalog says so itself, whichever store the restore was begun on. Of a backup, only that store can tell.
 func (s *sources) unfinishedRestore(b *Backup) (name string, unfinished bool) {
-	if b == nil || len(b.restores()) == 0 {
+	if b == nil || len(b.Restores()) == 0 {
 		return "", false
 	}
-	names := b.restores()
+	names := b.Restores()
 	name = names[len(names)-1]
 	if b == s.present {
 		return name, s.presentUnfinished

@@ -260,6 +260,9 @@ func (g *Guard) compare(ctx context.Context, seen table.Position) ([]Marker, cat
 	if err != nil {
 		return nil, catalog.State{}, err
 	}
+	if err := CheckNotMirror(ctx, g.Store, markers); err != nil {
+		return nil, catalog.State{}, err
+	}
 	state, err := g.Catalog.State(ctx)
 	if err != nil {
 		return nil, state, err

@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// Cut says that the backup is the last cut of a mirror, which package mirror has unpacked into the store.
+//
+// The store then has exactly what the backup refers to, and every write's bytes have just been checked. But the cluster
+// has gone on elsewhere for an unknown time, so readers of any table may have seen versions that are lost.
+type Cut struct {
+	// Each table has all that was acknowledged before WholeBefore, and none has anything from after Until.
+	WholeBefore, Until time.Time
+	// Losses describes what the mirror's store has lost of the cut.
+	Losses []string
+}
+
+// cutSlackEpochs keeps the allowance for clocks well within the time for which keys are remembered, even if epochs are short.
+const cutSlackEpochs = 8
+
+// hasAllRecords reports whether the backup is a cut that lacks no table's records, so that the packs can add nothing.
+func (s *sources) hasAllRecords() bool { return s.cut != nil && s.given.Unreadable == nil }
+
+// hasChecked reports whether a write's bytes are known to be sound.
+func (s *sources) hasChecked(f table.File) bool { return s.cut != nil && table.IsPack(f.Object) }
+
+// adviseResendingAfterCut is adviseResending for a cut. Its time holds even if some tables are far ahead of it, so it is always given.
+func adviseResendingAfterCut(report *Report, cut *Cut, all []restored, epochLength time.Duration) {
+	from := cut.WholeBefore
+	for _, result := range all {
+		if t := result.table; t != nil {
+			if from = earliest(from, t.lacksFrom); t.endsEarly {
+				from = earliest(from, time.UnixMicro(t.Head.Time))
+			}
+		} else if result.leftOut != "" {
+			from = time.UnixMicro(unknownTime)
+		}
+	}
+	evidence := Evidence{Store: "the mirror", Until: cut.Until.UTC().Truncate(time.Second), ResendUnknown: from.UnixMicro() == unknownTime}
+	if !evidence.ResendUnknown {
+		evidence.ResendFrom = from.Add(-min(evidenceSlack, cutSlackEpochs*epochLength)).UTC().Truncate(time.Second)
+		report.KeysForgotten = cut.Until.Sub(evidence.ResendFrom) > table.NameEpochs*epochLength
+	}
+	report.Evidence, report.ResendFrom = []Evidence{evidence}, evidence.ResendFrom
+}

@@ -1,0 +1,22 @@
+package rollback
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// CheckNotMirror fails with ErrMismatch if a store with these markers is a mirror that has not been promoted.
+// Such a store has no marker but the cluster's id, so a cluster that is in use pays no request.
+func CheckNotMirror(ctx context.Context, s store.Store, markers []Marker) error {
+	if len(markers) > 1 {
+		return nil
+	}
+	if isMirror, err := exists(ctx, s, table.MirrorHeadKey); !isMirror || err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: the store is a mirror that has not been promoted. Check --store. "+
+		"If the first region is lost, run `turntable restore --promote`, which ends the mirror for good", ErrMismatch)
+}
