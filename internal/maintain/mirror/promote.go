@@ -119,7 +119,7 @@ func promoteSealed(ctx context.Context, c *catalog.Client, s *store.S3, h *head,
 	if err := deleteStrays(ctx, s, h, &last); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(rollback.Leave(ctx, s, rollback.Marker{Cluster: h.Cluster}), rollback.LeaveFormat(ctx, s, h.Format)); err != nil {
+	if err := errors.Join(rollback.LeaveFormat(ctx, s, h.Format), rollback.Leave(ctx, s, rollback.Marker{Cluster: h.Cluster})); err != nil {
 		return nil, err
 	}
 	return backup.Restore(ctx, c, s, b, o)

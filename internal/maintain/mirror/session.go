@@ -137,6 +137,9 @@ func (s *session) load(ctx context.Context) (err error) {
 	if err := s.writer.Put(ctx, table.MirrorOpenKey, nil); err != nil {
 		return err
 	}
+	if err := rollback.LeaveFormat(ctx, s.writer, s.head.Format); err != nil {
+		return err
+	}
 	// By this marker even the nodes of an earlier release refuse the store.
 	if err := rollback.Leave(ctx, s.writer, rollback.Marker{Cluster: s.head.Cluster}); err != nil {
 		return err
