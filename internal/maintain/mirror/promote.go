@@ -16,6 +16,9 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
+// skippedIDs are left for the tables that were made after the cut. A reader of such a table could take a new one with its name and id for the same.
+const skippedIDs = 100
+
 // maxSeals is how often a promotion begins again because a mirror has just moved the head.
 const maxSeals = 10
 
@@ -131,7 +134,7 @@ func unpackSettings(ctx context.Context, s store.Store, h *head, c *cut, promote
 	if err != nil {
 		return nil, err
 	}
-	b.Time, b.LastTable, b.Position = h.Began, h.LastTable, table.Position{Epoch: h.Epoch, Revision: h.Revision}
+	b.Time, b.LastTable, b.Position = h.Began, h.LastTable+skippedIDs, table.Position{Epoch: h.Epoch, Revision: h.Revision}
 	switch file, err := c.tokens.get(ctx, s); {
 	case isLost(err):
 		promoted.Losses = append(promoted.Losses, "the mirror's store has lost "+c.tokens.Object+", so only the tokens that the settings log has are kept.")

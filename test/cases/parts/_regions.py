@@ -48,7 +48,7 @@ def await_copy_of(c: Cluster, moment: float, part: str = "copy") -> None:
 def gauge(port: int, name: str) -> float | None:
     try:
         with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=5) as reply:
-            found = re.search(rf"^{name} (\S+)$", reply.read().decode(), re.M)
+            found = re.search(rf"^{name} (\S+)$", reply.read().decode(), re.MULTILINE)
     except OSError:
         return None
     return float(found[1]) if found else None

@@ -1,5 +1,14 @@
 """docs/guarantees.md: the store alone gives back each write. That holds for a promoted mirror before any node has run on it, and a promotion names what the mirror's own store has lost."""
-from _durability_parts import add_copy, add_part, ids, lose, must, restore_anyway, tool, write
+from _durability_parts import (
+    add_copy,
+    add_part,
+    ids,
+    lose,
+    must,
+    restore_anyway,
+    tool,
+    write,
+)
 from _regions import listing, lose_the_region, mirror_once, move_nodes, promote, verify
 from harness import Cluster, expect, main
 
