@@ -6,6 +6,7 @@ import itertools
 import math
 import os
 import random
+import struct
 import threading
 import time
 from collections.abc import Callable
@@ -59,7 +60,7 @@ def sender(c: Cluster) -> Callable[[Write], bool]:
             try:
                 links[:] = links or [Connection(c, random.randrange(len(c.nodes)))]
                 return not links[0].send(w.table, w.records)
-            except Exception:
+            except (OSError, AssertionError, struct.error):
                 links.clear()
                 return False
         row = {"k": w.key, "id": w.id} if w.way == "keyed" else {"id": w.id}

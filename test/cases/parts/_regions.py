@@ -6,7 +6,7 @@ import subprocess
 import urllib.request
 from typing import Any
 
-from _durability_parts import add_part, get, must, s3, set_flag, start, tool
+from _durability_parts import add_part, get, s3, set_flag, start, tool
 from harness import BINARY, Cluster, expect, wait_until
 
 
@@ -105,6 +105,6 @@ def fail_over(c: Cluster, store: str, *flags: str, epoch_length: str | None = No
 
 def cli(c: Cluster, *words: str) -> str:
     """Runs a client's command against the first node, wherever that runs."""
-    done = subprocess.run([BINARY, *words, "--url", c.url()], env={"TURNTABLE_TOKEN": c.token}, capture_output=True, text=True, timeout=120)
-    done.said = done.stdout + done.stderr  # type: ignore[attr-defined]
-    return str(must(done).stdout)
+    done = subprocess.run([BINARY, *words, "--url", c.url()], env={"TURNTABLE_TOKEN": c.token}, capture_output=True, text=True, timeout=120, check=False)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
