@@ -86,6 +86,7 @@ type Config struct {
 	TurnLength     time.Duration
 	Groups         int
 	PutBudget      float64
+	SparePuts      bool // no budget was given, not even 0
 	EpochLength    time.Duration
 	EraseWithin    time.Duration
 	ChangeSettings bool // make those two the cluster's, if it has others
@@ -94,6 +95,7 @@ type Config struct {
 	CompactCatalog bool
 	MaxBody        int64
 	CacheBytes     int64
+	IndexBytes     int64
 
 	CatalogLatency, PeerLatency time.Duration
 }
@@ -273,7 +275,7 @@ func advertised(host string, l net.Listener) string {
 // connect makes the node's parts. None of them waits for anything outside.
 func (n *Node) connect() (err error) {
 	c := n.config
-	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget}
+	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget, Sparing: c.SparePuts && len(c.PackStores) == 0}
 	if len(c.PackStores) > 0 { // the third store does the hedging
 		uploads.Copies, uploads.RequestsPerPack, uploads.Gap = 1, packs.Copies, packs.Gap
 		uploads.LeastGap = packs.LeastGap(c.PackStores, upload.DefaultLeastGap)
@@ -355,8 +357,9 @@ func (n *Node) connect() (err error) {
 	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
 	scanner := scan.New(scan.Config{
 		Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes - recentBytes, Memory: n.leastMemory, IDRoom: n.archive.IDRoom,
-		ReadID: n.catalog.ReadID, GraveKey: n.graveKey,
+		ReadID: n.catalog.ReadID, GraveKey: n.graveKey, IndexBytes: c.IndexBytes,
 	})
+	metric.Gauge(n.metrics.registry, "turntable_lookup_index_bytes", "Memory that the index for lookups takes, of --index-bytes.", scanner.IndexBytes)
 	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
@@ -379,7 +382,7 @@ func (n *Node) connect() (err error) {
 		},
 		Keeper: n.catalog, AwaitLog: n.writes.AwaitWholeLog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
 		Bucket: n.bucket, DropInPackStores: n.packs.DropSetAside, FirstUnlogged: n.catalog.FirstUnlogged, TrimDelay: n.catalog.TrimDelay,
-		LogEnd: n.logEnd, GraveKey: n.gravesKey.await,
+		PutBudget: c.PutBudget, LogEnd: n.logEnd, GraveKey: n.gravesKey.await,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
 	scanner.OnLost = n.maintainer.Lost
