@@ -56,6 +56,8 @@ type Config struct {
 	OnRequest func(method string, bodyBytes int)
 	// OnThrottled, if set, is called whenever the store tells a PUT to slow down, even if a retry succeeds.
 	OnThrottled func()
+	// BeforeSending, if set, is called before any bytes go to the store. It may wait, and its error fails the request.
+	BeforeSending func() error
 }
 
 // S3 is a Store in any server that speaks Amazon's S3 protocol.
@@ -136,7 +138,7 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 	if err := s.locate(ctx, u, chain); err != nil {
 		return nil, fmt.Errorf("the store's endpoint: %w", err)
 	}
-	s.gateways.open = gatewayOpener(c.LocalIP, authorities)
+	s.gateways.open = gatewayOpener(c.LocalIP, authorities, c.BeforeSending)
 	s.gateways.byName = s.gateways.open("")
 	s.findGateways(c.LocalIP)
 	if s.encryption, err = parseEncryption(u.RawQuery); err != nil {
