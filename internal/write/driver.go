@@ -13,6 +13,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/machine"
@@ -32,6 +33,8 @@ const (
 	storeWait = 10 * time.Second
 	// summariesWait bounds how long a holder keeps names in memory that a checkpoint has archived.
 	summariesWait = time.Second
+	// coldSummariesWait is how long writes wait for all of them, before each fetches the blocks that it needs.
+	coldSummariesWait = 300 * time.Millisecond
 	// logWait bounds how long a pack waits for its part of the version log.
 	logWait = time.Second
 )
@@ -282,17 +285,22 @@ func (s *Service) loadNames(l commit.LoadNames) (table.OlderNames, error) {
 		}
 		return nil, err
 	}
-	fetchSummaries := func(limit time.Duration) {
-		ctx, cancel := store.WithTimeout(s.ctx, s.config.Store, limit)
+	fetched := make(chan struct{})
+	contain.Go(func() {
+		defer close(fetched)
+		ctx, cancel := store.WithTimeout(s.ctx, s.config.Store, storeWait)
 		defer cancel()
 		names.Prefetch(ctx)
-	}
-	// After a checkpoint the holder goes on with the index that it has until the new one's
-	// summaries are in memory. After a takeover each write fetches the blocks that it needs.
+	})
+	// After a checkpoint the holder goes on with the index that it has until the new one's summaries are in memory. After a
+	// takeover a busy table's writes need all blocks, which come far sooner in large pieces than in a request for each.
+	wait := summariesWait
 	if l.Urgent {
-		go fetchSummaries(storeWait)
-	} else {
-		fetchSummaries(summariesWait)
+		wait = coldSummariesWait
+	}
+	select {
+	case <-fetched:
+	case <-time.After(wait):
 	}
 	return names, nil
 }

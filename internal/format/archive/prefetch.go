@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
@@ -12,15 +14,16 @@ import (
 const (
 	// blocksPerPrefetch make 2 MiB, which take a store about as long to send as its answer takes to begin.
 	blocksPerPrefetch = 32
-	// maxParallelPrefetch grows with the node's memory, as the summaries that it may have to load do.
-	maxParallelPrefetch = 4
+	// prefetchBytes bounds what one Prefetch has asked for on the smallest node. It grows as the summaries may.
+	prefetchBytes = 16 << 20
 )
 
 // Prefetch loads the summaries, newest first, and the runs' indexes, so that a new name needs no request and a repeat
 // only one. It takes at most three quarters of the cache, and leaves what it cannot load to the lookups.
 func (n *Names) Prefetch(ctx context.Context) {
 	var group contain.Group
-	group.SetLimit(max(tuning.Grown(maxParallelPrefetch), 2*maxParallelPrefetch))
+	group.SetLimit(maxParallelBlocks)
+	room := semaphore.NewWeighted(tuning.Grown[int64](prefetchBytes))
 	budget := n.archive.summaries.limit / 4 * 3
 	for _, parts := range n.parts {
 		for _, p := range slices.Backward(parts) {
@@ -32,9 +35,15 @@ func (n *Names) Prefetch(ctx context.Context) {
 				group.Go(func() error { _, err := p.loadIndex(ctx); return err })
 			}
 			for from := 0; from < len(slots) && ctx.Err() == nil; from += blocksPerPrefetch {
-				if to := min(from+blocksPerPrefetch, len(slots)); !allLoaded(slots[from:to]) {
-					group.Go(func() error { return p.loadBlocks(ctx, from, to) })
+				to := min(from+blocksPerPrefetch, len(slots))
+				bytes := int64(to-from) * summaryBlockBytes
+				if allLoaded(slots[from:to]) || room.Acquire(ctx, bytes) != nil {
+					continue
 				}
+				group.Go(func() error {
+					defer room.Release(bytes)
+					return p.loadBlocks(ctx, from, to)
+				})
 			}
 		}
 	}
