@@ -25,6 +25,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/contain"
@@ -118,8 +119,8 @@ type Config struct {
 	Sort func(ctx context.Context, id table.ID, root table.Root, key func() string, f table.DataFile) (table.DataFile, error)
 	// Marks, if set, lets the marks of garbage collection outlive this node.
 	Marks MarkCatalog
-	// Hot, if set, returns the tables that placement.Owner keeps apart.
-	Hot func() []table.ID
+	// Hot, if set, is the method of *peercache.Cache.
+	Hot func() placement.Hot
 	// LongTails, if set, returns the tables whose tails this node sees filling as their holder, and those whose writes are refused for it.
 	LongTails func() (held, refused []table.ID)
 	// Pressed, if set, reports whether some packs have a single copy, or the catalog is nearly full. Checkpoints then come sooner.
@@ -240,7 +241,7 @@ func New(c Config) *Maintainer {
 	c.EraseWithin = cmp.Or(c.EraseWithin, DefaultEraseWithin)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.Hot == nil {
-		c.Hot = func() []table.ID { return nil }
+		c.Hot = func() placement.Hot { return placement.Hot{} }
 	}
 	if c.TrimDelay == nil {
 		c.TrimDelay = func() time.Duration { return 0 }
@@ -429,7 +430,7 @@ func (m *Maintainer) finish(ctx context.Context, t *tableState, taken backlog, d
 		// Only the owner tries again. Others would keep superseding its checkpoints.
 		// A repair is the exception, since the owner may know nothing of the damage.
 		// So is a renewal that another's checkpoint has overtaken, since engines wait for it.
-		if !active || owns(view, self, t.id, hot...) || t.repairs.state == waiting || !t.renewalAsked.IsZero() && errors.Is(err, table.ErrSuperseded) {
+		if !active || owns(view, self, t.id, hot) || t.repairs.state == waiting || !t.renewalAsked.IsZero() && errors.Is(err, table.ErrSuperseded) {
 			t.backlog.add(taken)
 		}
 		t.dropStranded()

@@ -21,14 +21,14 @@ const (
 	standbyJob = 1 << 62
 )
 
-func owns(view *member.View, self table.Incarnation, id table.ID, hot ...table.ID) bool {
-	return placement.Owner(view, id, hot...).Incarnation == self
+func owns(view *member.View, self table.Incarnation, id table.ID, hot placement.Hot) bool {
+	return hot.Owner(view, id).Incarnation == self
 }
 
 // standby returns who takes a table's job if its owner makes no progress, as when the owner
 // alone gets no large object from the store. It is another member in every epoch, and never the owner.
-func standby(view *member.View, id table.ID, e table.Epoch, hot ...table.ID) table.Incarnation {
-	return placement.Pick(view, standbyJob^uint64(e)<<32^uint64(id), placement.Owner(view, id, hot...).Incarnation).Incarnation
+func standby(view *member.View, id table.ID, e table.Epoch, hot placement.Hot) table.Incarnation {
+	return placement.Pick(view, standbyJob^uint64(e)<<32^uint64(id), hot.Owner(view, id).Incarnation).Incarnation
 }
 
 func clusterJobOwner(view *member.View, e table.Epoch) table.Incarnation {
@@ -56,9 +56,9 @@ func (m *Maintainer) poll(ctx context.Context) error {
 	var ids []table.ID
 	owned, hot := map[table.ID]bool{}, m.Hot()
 	for id := table.ID(1); id <= last; id++ {
-		if owns(view, self, id, hot...) {
+		if owns(view, self, id, hot) {
 			ids, owned[id] = append(ids, id), true
-		} else if standby(view, id, epoch, hot...) == self {
+		} else if standby(view, id, epoch, hot) == self {
 			ids = append(ids, id)
 		}
 	}

@@ -31,7 +31,7 @@ func TestAStandbyIsAnyoneButTheOwner(t *testing.T) {
 	view := &member.View{Members: []member.Member{{Incarnation: 1}, {Incarnation: 2}, {Incarnation: 3}}}
 	picked := map[table.Incarnation]int{}
 	for epoch := range table.Epoch(100) {
-		picked[standby(view, 7, epoch)]++
+		picked[standby(view, 7, epoch, placement.Hot{})]++
 	}
 	for inc, times := range picked {
 		if inc == placement.Owner(view, 7).Incarnation || times < 25 || len(picked) != 2 {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
-	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -68,7 +67,7 @@ func (m *Maintainer) relieve(ctx context.Context, tails map[table.ID]*longTail, 
 	for _, id := range long {
 		place := 0
 		if !slices.Contains(held, id) {
-			place = placeAfterOwner(view, self, placement.Owner(view, id, hot...).Incarnation)
+			place = placeAfterOwner(view, self, hot.Owner(view, id).Incarnation)
 		}
 		if l := tails[id]; l == nil || l.due(now, place, len(view.Members)) {
 			ids = append(ids, id)
@@ -117,7 +116,7 @@ func (m *Maintainer) makeRoom(ctx context.Context) error {
 	var ids []table.ID
 	hot := m.Hot()
 	for id := table.ID(1); id <= last; id++ {
-		if owns(view, self, id, hot...) {
+		if owns(view, self, id, hot) {
 			ids = append(ids, id)
 		}
 	}

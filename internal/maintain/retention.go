@@ -85,7 +85,7 @@ func (m *Maintainer) tendOwnRemovals(ctx context.Context, view *member.View, sel
 	}
 	var ids []table.ID
 	for id, hot := table.ID(1), m.Hot(); id <= last; id++ {
-		if owns(view, self, id, hot...) {
+		if owns(view, self, id, hot) {
 			ids = append(ids, id)
 		}
 	}

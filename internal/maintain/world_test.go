@@ -16,6 +16,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -350,7 +351,7 @@ func (l *link) Epoch() (e table.Epoch) {
 var rivalView = sync.OnceValue(func() *member.View {
 	for other := table.Incarnation(2); ; other++ {
 		v := &member.View{Members: []member.Member{{Incarnation: 1}, {Incarnation: other}}}
-		ok := !owns(v, 1, cold) && owns(v, 1, hot) && owns(v, 1, hotToo)
+		ok := !owns(v, 1, cold, placement.Hot{}) && owns(v, 1, hot, placement.Hot{}) && owns(v, 1, hotToo, placement.Hot{})
 		for e := range table.Epoch(2 * stormyEpochs) {
 			ok = ok && clusterJobOwner(v, e) == 1
 		}

@@ -34,21 +34,8 @@ func spared(members int) int {
 	return min(table.DefaultGroups+members/4, members/3)
 }
 
-// Owner returns the member that does a table's maintenance, and caches its newest rows. The hot
-// tables, which must be in order, get different owners for as long as there are enough: by
-// chance alone, two of five would share one of 32 members in more than a quarter of all views.
-func Owner(v *member.View, id table.ID, hot ...table.ID) member.Member {
-	at, isHot := slices.BinarySearch(hot, id)
-	if !isHot || len(v.Members) == 0 {
-		return Pick(v, uint64(id))
-	}
-	owners := len(v.Members) - spared(len(v.Members))
-	taken := make([]table.Incarnation, 0, 32)
-	for _, before := range hot[at-at%owners : at] {
-		taken = append(taken, Pick(v, uint64(before), taken...).Incarnation)
-	}
-	return Pick(v, uint64(id), taken...)
-}
+// Owner returns the member that does a table's maintenance, and caches its newest rows, unless the table is hot. See Hot.Owner.
+func Owner(v *member.View, id table.ID) member.Member { return Pick(v, uint64(id)) }
 
 func mix(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9

@@ -53,8 +53,8 @@ func TestHotTablesGetDifferentOwnersWhileThereAreEnough(t *testing.T) {
 			hot = append(hot, 2*i)
 		}
 		for _, id := range hot {
-			owned[Owner(v, id, hot...).Incarnation]++
-			if Owner(v, id+1, hot...) != Owner(v, id+1) {
+			owned[Hot{Tables: hot}.Owner(v, id).Incarnation]++
+			if (Hot{Tables: hot}).Owner(v, id+1) != Owner(v, id+1) {
 				t.Errorf("table %d is not hot, and has moved", id+1)
 			}
 		}
@@ -62,6 +62,33 @@ func TestHotTablesGetDifferentOwnersWhileThereAreEnough(t *testing.T) {
 			if n != 2 || owner == 0 {
 				t.Errorf("of %d members, %d owns %d of %d hot tables", members, owner, n, len(hot))
 			}
+		}
+	}
+}
+
+func TestAHotTablesOwnerKeepsAwayFromAsManyRolesAsItCan(t *testing.T) {
+	for members, allowed := range map[int][]table.Incarnation{1: {1}, 2: {1}, 3: {3}, 6: {5}, 12: {7, 8, 9, 10, 11, 12}} {
+		v, roles := viewOf(members), Roles{Holders: []table.Incarnation{2, 3, 4, 5}, Uploaders: []table.Incarnation{1, 6}}
+		moved := 0
+		for id := table.ID(4); id < 400; id += 4 {
+			hot := Hot{Tables: []table.ID{id}, Roles: roles}
+			if v.Format = FormatRoles - 1; hot.Owner(v, id) != Owner(v, id) {
+				t.Fatalf("of %d members, the last release would choose another owner", members)
+			}
+			v.Format = FormatRoles
+			owner := hot.Owner(v, id)
+			if !slices.Contains(allowed, owner.Incarnation) {
+				t.Fatalf("of %d members, %d owns table %d", members, owner.Incarnation, id)
+			}
+			if owner != Owner(v, id) && slices.Contains(allowed, Owner(v, id).Incarnation) {
+				moved++
+			}
+			if hot.Tables = []table.ID{id, id + 4}; members > 1 && hot.Owner(v, id) == hot.Owner(v, id+4) {
+				t.Fatalf("of %d members, one owns two hot tables", members)
+			}
+		}
+		if moved > 0 {
+			t.Errorf("of %d members, %d tables have left an owner without a role", members, moved)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
-	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -89,7 +88,7 @@ func (c *Cache) askOnce(ctx context.Context, w *wanted) bool {
 	if len(w.gaps) == 0 || view == nil || len(view.Members) == 0 {
 		return false
 	}
-	owner := placement.Owner(view, w.table, c.Hot()...)
+	owner := c.Hot().Owner(view, w.table)
 	if relay, ok := c.relayFor(view, self, w.table, owner); ok {
 		c.ask(ctx, relay, min(patienceOf(ctx, len(w.gaps)), relayPatience), w)
 	}

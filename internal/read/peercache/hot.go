@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -32,11 +33,15 @@ type heat struct {
 	hot   []table.ID         // the keys of age, in order; never changed in place
 }
 
-// Hot returns the tables that placement.Owner should keep apart. The caller must not change them.
-func (c *Cache) Hot() []table.ID {
+// Hot returns what decides the tables' owners besides the view. The caller must not change it.
+func (c *Cache) Hot() (hot placement.Hot) {
+	if c.config.Roles != nil {
+		hot.Roles = c.config.Roles()
+	}
 	c.heat.mu.Lock()
 	defer c.heat.mu.Unlock()
-	return c.heat.hot
+	hot.Tables = c.heat.hot
+	return hot
 }
 
 func (c *Cache) announceHot() {

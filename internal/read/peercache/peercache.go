@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/sys/metric"
@@ -48,6 +49,8 @@ type Config struct {
 	// Standing returns the current view, which is nil or empty before the node has joined,
 	// and this node's incarnation. The cache works whether or not the node is active.
 	Standing func() (view *member.View, self table.Incarnation, active bool)
+	// Roles, if set, returns the members that hot tables' owners should keep away from.
+	Roles func() placement.Roles
 	// Send may lose the message, and does not keep it.
 	Send func(address string, m *pb.CacheMessage)
 	// OnWrites, if set, is told of the writes that are shared with this node, cached or not.

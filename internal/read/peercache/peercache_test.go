@@ -263,7 +263,7 @@ func TestTwoHotTablesDoNotKeepOneOwner(t *testing.T) {
 		tick(hotBytes / 4)
 	}
 	for name, node := range c.nodes {
-		if len(node.Hot()) > 0 {
+		if len(node.Hot().Tables) > 0 {
 			t.Errorf("node %s still takes %v for hot", name, node.Hot())
 		}
 	}

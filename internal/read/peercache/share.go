@@ -2,7 +2,6 @@ package peercache
 
 import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
-	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -44,7 +43,7 @@ func (c *Cache) Share(copies []table.Copy) {
 	for i := range copies {
 		w := &copies[i]
 		if i == 0 || w.Table != copies[i-1].Table {
-			owner := placement.Owner(view, w.Table, hot...)
+			owner := hot.Owner(view, w.Table)
 			ofTable = append(ofTable[:0], outboxOf(owner, false))
 			for _, relay := range relays[w.Table] {
 				if relay.Zone != owner.Zone {

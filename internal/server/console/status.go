@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/table"
@@ -40,7 +41,7 @@ type Config struct {
 	Tail     func(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 	Manifest func(context.Context, table.Root) (*archive.Manifest, error)
 	Settings func(ctx context.Context, prefix string) (map[string][]byte, error) // optional
-	Hot      func() []table.ID                                                   // those that placement.Owner keeps apart
+	Hot      func() placement.Hot
 	// Evident, if set, waits briefly for the store to have evidence of the catalog's changes up to a revision, and returns how far it has.
 	Evident func(revision int64) int64
 }

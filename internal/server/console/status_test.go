@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
@@ -41,7 +42,7 @@ func newWorld() *world {
 	for _, me := range view.Members {
 		w.monitors[me.Name] = New(Config{
 			Groups: table.DefaultGroups,
-			Hot:    func() []table.ID { return nil },
+			Hot:    func() placement.Hot { return placement.Hot{} },
 			Self:   me, View: func() member.View { return view },
 			Report: func() Report {
 				waits := []Bucket{{0.01, sofar()}, {0.1, 0}, {0.2, 0}}

@@ -208,7 +208,7 @@ func (w *watched) measure(ctx context.Context, c *Config) {
 }
 
 // addTurns puts together what each node knows of each turn.
-func addTurns(tables []Table, view member.View, reports map[string]*Report, hot []table.ID, groups int) {
+func addTurns(tables []Table, view member.View, reports map[string]*Report, hot placement.Hot, groups int) {
 	turns := map[table.Group][]commit.Turn{}
 	for _, r := range reports {
 		for _, t := range r.Turns {
@@ -217,7 +217,7 @@ func addTurns(tables []Table, view member.View, reports map[string]*Report, hot 
 	}
 	for i := range tables {
 		t := &tables[i]
-		t.Owner = placement.Owner(&view, t.id, hot...).Name
+		t.Owner = hot.Owner(&view, t.id).Name
 		var held table.Ticket
 		var claims []table.Ticket
 		for _, part := range turns[t.id.Group(groups)] {

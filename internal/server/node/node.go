@@ -21,6 +21,7 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/pb"
@@ -304,8 +305,11 @@ func (n *Node) connect() (err error) {
 	c.Catalog.Timing, c.Catalog.BeforeShowing = c.timing(), n.beforeShowing
 	c.Catalog.NoteHistory = func(ctx context.Context, l table.Lineage) error { return n.guard.NoteHistory(ctx, l) }
 	c.Catalog.WindowBytes, c.Catalog.Peers = int(tuning.Memory()/32), &catalog.Peers{
-		Standing: func() (*member.View, table.Incarnation) { status := n.writes.Status(); return &status.View, status.Self },
-		Send:     func(address string, m *pb.TailMessage) { n.mesh.Send(address, mesh.Tails, m) },
+		Standing: func() (*member.View, table.Incarnation) {
+			status := n.writes.Status()
+			return &status.View, status.Self
+		},
+		Send: func(address string, m *pb.TailMessage) { n.mesh.Send(address, mesh.Tails, m) },
 	}
 	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
@@ -355,6 +359,7 @@ func (n *Node) connect() (err error) {
 	peerBytes, recentBytes := peercache.BytesFor(tuning.Memory()), c.CacheBytes/8
 	n.peerCache = peercache.New(peercache.Config{
 		Standing: n.writes.Standing, EpochLength: c.EpochLength, Bytes: peerBytes, RecentBytes: recentBytes, Slowdown: func() float64 { return n.maintainer.Slowdown() },
+		Roles: func() placement.Roles { return n.writes.Report().Roles },
 		Cores: tuning.Cores, Registerer: n.metrics.registry,
 		Send:     func(address string, m *pb.CacheMessage) { n.mesh.Send(address, mesh.Cache, m) },
 		OnWrites: func(id table.ID, writes int, bytes int64) { n.maintainer.Notice(id, writes, bytes) },

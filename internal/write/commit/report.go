@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -16,12 +17,13 @@ type Health struct {
 	Keeping    int // turns that this node has although it is unfit
 	// HalfFull is the tables of this node's shared turns whose tails are half way to the bound. Backlogged is all that have reached it.
 	HalfFull, Backlogged []table.ID
+	Roles                placement.Roles
 }
 
 // Health reports as of the last Step. A peer that has kept this node waiting for a tick is worth a ping.
 func (m *Machine) Health() Health {
 	h := Health{Tick: member.Tick{CatalogWait: m.age(m.trial.asked), HungFor: m.age(m.trial.asked)}}
-	h.Unanswered = len(m.briefing.held)
+	h.Unanswered, h.Roles = len(m.briefing.held), m.roles.lasting()
 	m.each(func(g *group) {
 		h.OpenClaims += len(g.turns.Deferred()) + min(len(g.turns.Missing()), 1)
 		h.Unanswered += g.outbox.open
@@ -48,6 +50,21 @@ func (m *Machine) Health() Health {
 	slices.Sort(h.Awaited)
 	h.Awaited = slices.Compact(h.Awaited)
 	return h
+}
+
+// lasting returns who has the roles, as far as all nodes agree and it rarely changes. So it ignores who is unfit.
+func (r *roles) lasting() (all placement.Roles) {
+	const uploaders = 2 // Only the heaviest loads have more.
+	if r.Mode != Shared {
+		return all
+	}
+	for g := range table.Group(r.Groups) {
+		all.Holders = append(all.Holders, r.holder(g))
+	}
+	others := slices.DeleteFunc(slices.Clone(r.view.Members), func(p table.Incarnation) bool { return slices.Contains(all.Holders, p) })
+	r.view.Zones.Alternate(others)
+	all.Uploaders = others[:min(len(others), uploaders)]
+	return all
 }
 
 // Turn is the line for one group's turn as this node sees it. Nodes send it to each other as JSON, for the status page.

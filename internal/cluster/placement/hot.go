@@ -1,0 +1,62 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// FormatRoles is the format from which hot tables' owners keep away from Roles. Earlier releases would choose other owners.
+const FormatRoles = table.FormatContracts
+
+// Roles is the members that writes wait for. It may be empty.
+type Roles struct {
+	// Holders has one for each group, or 0.
+	Holders []table.Incarnation
+	// Uploaders is the first choices for that, whether or not they are fit just now.
+	Uploaders []table.Incarnation
+}
+
+// shunnedBy returns the members that should not own a hot table, those that matter most to it first.
+func (r Roles) shunnedBy(id table.ID) []table.Incarnation {
+	if len(r.Holders) == 0 {
+		return nil
+	}
+	own := r.Holders[id.Group(len(r.Holders))]
+	return slices.Concat([]table.Incarnation{own}, r.Uploaders, r.Holders)
+}
+
+// Hot is the tables whose checkpoints take a good part of a node, and what their owners should keep away from.
+type Hot struct {
+	Tables []table.ID // in order
+	Roles  Roles
+}
+
+// Owner is the function of that name for any table. The hot ones get different owners for as long as there are enough: by
+// chance alone, two of five would share one of 32 members in more than a quarter of all views. Next they keep away from the roles.
+func (h Hot) Owner(v *member.View, id table.ID) member.Member {
+	at, isHot := slices.BinarySearch(h.Tables, id)
+	if !isHot || len(v.Members) == 0 {
+		return Owner(v, id)
+	}
+	owners := len(v.Members) - spared(len(v.Members))
+	taken := make([]table.Incarnation, 0, 32)
+	for _, before := range h.Tables[at-at%owners : at] {
+		taken = append(taken, h.pick(v, before, taken).Incarnation)
+	}
+	return h.pick(v, id, taken)
+}
+
+// pick leaves out the members that are taken, and as many of the roles as it can.
+func (h Hot) pick(v *member.View, id table.ID, taken []table.Incarnation) member.Member {
+	except := slices.Clip(taken)
+	if v.Format.Allows(FormatRoles) {
+		except = append(except, h.Roles.shunnedBy(id)...)
+	}
+	for ; ; except = except[:len(except)-1] {
+		if picked := Pick(v, uint64(id), except...); picked.Incarnation != 0 || len(except) == 0 {
+			return picked
+		}
+	}
+}
