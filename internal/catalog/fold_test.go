@@ -416,6 +416,28 @@ func TestWatchesAreToldOfSwapsThatEnterAZoneOnce(t *testing.T) {
 	})
 }
 
+// Each Next is given up at once, and is for other tables than the one before it.
+func TestAWatchDeliversAHurriedCheckToALaterCall(t *testing.T) {
+	f := newFleet(t, tail.Format-1, 3)
+	w, hurry := f.nodes[1].Tails(1<<20, nil).Watch(time.Hour), make(chan struct{}, 1)
+	ended, end := context.WithCancel(t.Context())
+	end()
+	for round := range 20 {
+		f.swap(0, next{modelTable: f.tables[round%3], writes: 1})
+		landed := time.Now()
+		hurry <- struct{}{}
+		eventually(t, "the catalog's answer", func() bool {
+			m := f.tables[rand.N(3)]
+			after := rand.N(uint64(len(m.records) + 1))
+			news, asOf, err := w.Next(ended, []table.TailAfter{{Table: m.id, Version: after}}, hurry)
+			if asOf.After(landed) && (err != nil || !sameRecords(news[0].Records, m.records[after:])) {
+				t.Fatalf("the news of table %d after %d of %d: %+v (%v)", m.id, after, len(m.records), news, err)
+			}
+			return asOf.After(landed)
+		})
+	}
+}
+
 func TestTheVersionLogIsGivenEveryRecordInOrder(t *testing.T) {
 	f := newFleet(t, tail.Format-1, 4)
 	var (
