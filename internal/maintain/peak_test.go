@@ -98,7 +98,7 @@ func (p *peakDay) write(ctx context.Context) {
 		producers[i] = fmt.Sprint("depot-", i, "-k3x9")
 	}
 	for written, began := 0, time.Now(); sleep(ctx, 15*time.Millisecond); p.tails = append(p.tails, p.tail()) {
-		r := table.Record{Kind: table.Append}
+		r := table.Record{Kind: table.Append, MadeIn: 1}
 		var copies []table.Copy
 		asOther(ctx, "writers", func() {
 			for due := int(time.Since(began).Seconds() * float64(*peakRate)); written < due; written++ {

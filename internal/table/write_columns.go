@@ -30,7 +30,7 @@ var (
 	})
 )
 
-// CatalogProto is Proto for the catalog, from which the version log copies it.
+// CatalogProto is Proto for the history, and for the catalog, from which the version log copies it.
 func (r *Record) CatalogProto() *pb.Record {
 	beforeFormatLanes := r.MadeIn == 0
 	if beforeFormatLanes || len(r.Writes) < minColumnWrites || slices.ContainsFunc(r.Writes, Write.lacksColumn) {

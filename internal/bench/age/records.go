@@ -101,7 +101,12 @@ func (t *agedTable) records(s archive.Series, first, last uint64) []table.Record
 func (t *agedTable) stretches(s archive.Series, first, last uint64) iter.Seq[[]table.Record] {
 	return func(yield func([]table.Record) bool) {
 		for from, to := first, uint64(0); from <= last; from = to + 1 {
-			if to = min(from+markEvery-1-(from-1)%markEvery, last); !yield(t.records(s, from, to)) {
+			to = min(from+markEvery-1-(from-1)%markEvery, last)
+			records := t.records(s, from, to)
+			for i := range records {
+				records[i].MadeIn = records[i].Epoch // without which the history would have its oldest form
+			}
+			if !yield(records) {
 				return
 			}
 		}

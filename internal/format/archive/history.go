@@ -135,14 +135,19 @@ func (a *Archive) records(ctx context.Context, s *historySegment, after uint64, 
 
 // encodeRecord appends a block of one record. Blocks can be joined without being decoded.
 func encodeRecord(out *[]byte, r *table.Record) {
+	writes := scratchWrites.Get().(*[]table.Write)
+	defer scratchWrites.Put(writes)
+	*writes = append((*writes)[:0], r.Writes...)
+	defer clear(*writes)
 	archived := *r
-	archived.Writes = make([]table.Write, len(r.Writes))
-	for i := range r.Writes {
-		archived.Writes[i] = r.Writes[i]
+	archived.Writes = *writes
+	for i := range archived.Writes {
 		archived.Writes[i].File = table.File{}
 	}
-	*out = append(*out, table.Marshal(&pb.HistoryBlock{Records: []*pb.Record{archived.Proto()}})...)
+	*out = append(*out, table.Marshal(&pb.HistoryBlock{Records: []*pb.Record{archived.CatalogProto()}})...)
 }
+
+var scratchWrites = sync.Pool{New: func() any { return new([]table.Write) }}
 
 func decodeBlock(block []byte, first uint64, count int64) ([]table.Record, error) {
 	raw, err := decompressor().DecodeAll(block, nil)
