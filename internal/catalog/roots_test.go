@@ -20,6 +20,7 @@ type changer struct {
 	t      *testing.T
 	heads  [table.DefaultGroups]table.GroupHead
 	tables []table.Snapshot
+	anchor int64 // of the versions that it lands
 }
 
 func newChanger(t *testing.T, c *catalog.Client, tables int, columns table.Schema) *changer {
@@ -46,7 +47,7 @@ func (c *changer) try(s *table.Snapshot, change table.Change, writes ...table.Wr
 	root, err := s.Root.Apply(change)
 	must(c.t, err)
 	ticket, group := table.Ticket{Counter: 1, Incarnation: 1}, s.ID.Group(table.DefaultGroups)
-	r := &table.Record{Kind: change.Kind, Change: change, Ticket: ticket, Writes: append([]table.Write{{}}, writes...)}
+	r := &table.Record{Kind: change.Kind, Change: change, Ticket: ticket, Anchor: c.anchor, Writes: append([]table.Write{{}}, writes...)}
 	r.Follow(s.Head)
 	v := table.Version{Table: s.ID, Record: r}
 	if change.Kind != table.Append {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -43,6 +44,8 @@ type Tails struct {
 	kept     *lru.Cache[string, keptTail] // An entry is changed only by its name's read.
 	names    *lru.Cache[table.ID, string] // under which each table was last kept
 
+	earlierReads atomic.Int64
+
 	mu          sync.Mutex
 	waiting     map[string]*sharedRead // not begun
 	begun       map[string]bool
@@ -62,8 +65,9 @@ type sharedRead struct {
 type keptTail struct {
 	table.Snapshot // Its tail may begin anywhere.
 	bytes          int64
-	manifest       string // the last that was prefetched
-	bulky          bool   // see sharedRecords
+	manifest       string       // the last that was prefetched
+	bulky          bool         // see sharedRecords
+	earlier        *earlierRoot // may be nil
 }
 
 // serves reports whether it has the records above after that a reader needs, as of its head.
@@ -87,6 +91,10 @@ func (c *Client) Tails(bytes int64, prefetch func(table.Root)) *Tails {
 
 // Read is Client.Read. With a context from Showing the result is shared, and must not be changed.
 func (t *Tails) Read(ctx context.Context, name string, after uint64) (table.Snapshot, error) {
+	return t.read(ctx, name, after, false)
+}
+
+func (t *Tails) read(ctx context.Context, name string, after uint64, promptly bool) (table.Snapshot, error) {
 	if ctx.Value(showingKey{}) != true {
 		return t.client.Read(ctx, name, after)
 	}
@@ -102,6 +110,9 @@ func (t *Tails) Read(ctx context.Context, name string, after uint64) (table.Snap
 		return table.Snapshot{}, read.err
 	}
 	s := read.kept.Snapshot
+	if promptly {
+		s = t.promptSnapshot(&read.kept, after)
+	}
 	s.Tail = slices.Clip(recordsAfter(s.Tail, after))
 	return s, t.show(ctx, s.Changed)
 }
@@ -165,11 +176,8 @@ func (t *Tails) begin() (reads []*sharedRead, more bool) {
 // end answers a read's readers from r.kept, unless it has failed.
 func (t *Tails) end(r *sharedRead, err error) {
 	if r.err = err; err == nil {
-		if root := &r.kept.Root; r.after < root.Through && root.Manifest != r.kept.manifest {
-			r.kept.manifest = root.Manifest
-			go t.prefetch(*root)
-		}
-		t.kept.Add(r.name, r.kept, r.kept.bytes+2*int64(r.kept.Root.Size())+int64(unsafe.Sizeof(r.kept))+rememberedIDBytes)
+		t.prepareRoot(&r.kept, r.after)
+		t.kept.Add(r.name, r.kept, r.kept.heldBytes()+2*int64(r.kept.Root.Size())+int64(unsafe.Sizeof(r.kept))+rememberedIDBytes)
 	} else if errors.Is(err, table.ErrNotFound) {
 		t.kept.Remove(r.name)
 	}
@@ -240,6 +248,7 @@ func (t *Tails) readAlone(r *sharedRead) {
 
 // add takes a later snapshot. It keeps its own records too, if the snapshot's follow them.
 func (k *keptTail) add(s table.Snapshot) {
+	k.earlier = k.earlierRootAt(&s)
 	older := recordsAfter(k.Tail, s.Root.Through)
 	if k.ID != s.ID || s.Head.Version-uint64(len(s.Tail)) != k.Head.Version {
 		older = nil
