@@ -86,6 +86,7 @@ type Config struct {
 	TurnLength     time.Duration
 	Groups         int
 	PutBudget      float64
+	SparePuts      bool // no budget was given, not even 0
 	EpochLength    time.Duration
 	EraseWithin    time.Duration
 	ChangeSettings bool // make those two the cluster's, if it has others
@@ -94,6 +95,7 @@ type Config struct {
 	CompactCatalog bool
 	MaxBody        int64
 	CacheBytes     int64
+	IndexBytes     int64
 
 	CatalogLatency, PeerLatency time.Duration
 }
@@ -249,6 +251,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.tendCatalog)
 	n.background.Go(n.compactCatalog)
+	n.background.Go(func() { n.catalog.KeepFolding(n.ctx, n.ownsClusterJobs, n.log) })
 	n.background.Go(func() { n.schedule.Run(n.ctx) })
 	n.background.Go(func() { relayEpochs(n.ctx, n.catalog, n.config.EpochLength, n.writes.Epoch, n.relaysEpochs) })
 	n.guard.MakeRoom()
@@ -273,7 +276,7 @@ func advertised(host string, l net.Listener) string {
 // connect makes the node's parts. None of them waits for anything outside.
 func (n *Node) connect() (err error) {
 	c := n.config
-	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget}
+	uploads := upload.Config{Self: n.me.Address, Budget: c.PutBudget, Sparing: c.SparePuts && len(c.PackStores) == 0}
 	if len(c.PackStores) > 0 { // the third store does the hedging
 		uploads.Copies, uploads.RequestsPerPack, uploads.Gap = 1, packs.Copies, packs.Gap
 		uploads.LeastGap = packs.LeastGap(c.PackStores, upload.DefaultLeastGap)
@@ -300,6 +303,10 @@ func (n *Node) connect() (err error) {
 	c.Catalog.Groups, c.Catalog.OnSent, c.Catalog.OnReceived = c.Groups, n.metrics.toCatalog, n.metrics.fromCatalog
 	c.Catalog.Timing, c.Catalog.BeforeShowing = c.timing(), n.beforeShowing
 	c.Catalog.NoteHistory = func(ctx context.Context, l table.Lineage) error { return n.guard.NoteHistory(ctx, l) }
+	c.Catalog.WindowBytes, c.Catalog.Peers = int(tuning.Memory()/32), &catalog.Peers{
+		Standing: func() (*member.View, table.Incarnation) { status := n.writes.Status(); return &status.View, status.Self },
+		Send:     func(address string, m *pb.TailMessage) { n.mesh.Send(address, mesh.Tails, m) },
+	}
 	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
 		return err
@@ -311,6 +318,7 @@ func (n *Node) connect() (err error) {
 		LocalIP: c.DialFrom, Latency: c.PeerLatency, Log: n.log, OnMessage: n.metrics.peerMessages.Inc, OnSent: n.metrics.toPeers,
 		Refused: func(address string) { n.liveness.step(member.Refused{Address: address}) },
 	})
+	mesh.Handle(n.mesh, mesh.Tails, n.catalog.Receive)
 	n.liveness = newLiveness(n)
 	n.packs = packs.New(packs.Config{
 		URLs: c.PackStores, Main: n.bucket, Catalog: n.catalog, Settings: n.catalog, Log: n.log, Eager: c.PutBudget == 0,
@@ -355,8 +363,9 @@ func (n *Node) connect() (err error) {
 	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
 	scanner := scan.New(scan.Config{
 		Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes - recentBytes, Memory: n.leastMemory, IDRoom: n.archive.IDRoom,
-		ReadID: n.catalog.ReadID, ReadPromptly: tails.ReadPromptly, GraveKey: n.graveKey,
+		ReadID: n.catalog.ReadID, ReadPromptly: tails.ReadPromptly, GraveKey: n.graveKey, IndexBytes: c.IndexBytes,
 	})
+	metric.Gauge(n.metrics.registry, "turntable_lookup_index_bytes", "Memory that the index for lookups takes, of --index-bytes.", scanner.IndexBytes)
 	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
 	metric.Total(n.metrics.registry, "turntable_earlier_root_reads_total", "Reads that did not wait for a new checkpoint, and used the files from before it.", tails.EarlierRootReads)
 	n.openLogs(tails, scanner)
@@ -374,13 +383,13 @@ func (n *Node) connect() (err error) {
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Crowded: crowded, Pressed: func() bool { return n.packs.Degraded() > 0 || crowded() },
 		Indexer: scanner, OnArchived: n.peerCache.ReleaseSoon, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 		Narrower: scanner.Narrower, Sort: scanner.Sort,
-		Moved: n.catalog.Moved, RoomUsed: func() float64 { return max(n.catalog.RoomUsed(), float64(n.peerCache.Bytes())/float64(peerBytes)) },
+		Moved: n.catalog.Moved, RoomUsed: func() float64 { return max(n.catalog.RoomKept(), float64(n.peerCache.Bytes())/float64(peerBytes)) },
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
 		Keeper: n.catalog, AwaitLog: n.writes.AwaitWholeLog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
 		Bucket: n.bucket, DropInPackStores: n.packs.DropSetAside, FirstUnlogged: n.catalog.FirstUnlogged, TrimDelay: n.catalog.TrimDelay,
-		LogEnd: n.logEnd, GraveKey: n.gravesKey.await,
+		PutBudget: c.PutBudget, LogEnd: n.logEnd, GraveKey: n.gravesKey.await,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true
 	scanner.OnLost = n.maintainer.Lost
