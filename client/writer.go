@@ -18,6 +18,12 @@ type WriterConfig struct {
 	Linger time.Duration
 	// MaxBytes bounds the writes that have not ended yet. Beyond it, Write waits. The default is 32 MiB.
 	MaxBytes int
+	// Keep is for how long acknowledged writes are kept for Resend. Pauses count for a second at most, so an outage ends none.
+	// With it a lost region costs no write, a gain that was not measured. It is off because it holds each body in memory. Set it
+	// to some minutes if the cluster has a mirror (journal/r7-a-second-region.md).
+	Keep time.Duration
+	// KeepBytes bounds those writes. Beyond it, the oldest are dropped. The default is 256 MiB.
+	KeepBytes int
 }
 
 // Each write counts as writeCost besides its body, and a request is sent once it has bundleBytes.
@@ -47,6 +53,9 @@ type Writer struct {
 	unreported []*failures
 	ever       failures
 	untold     untold
+
+	kept      kept
+	resending int // calls of Resend, for which new writes wait
 }
 
 // failures counts the failed ones among some writes.
@@ -72,6 +81,8 @@ type Pending struct {
 	writer  *Writer
 	period  *failures
 	maker   goroutineID
+	taken   time.Time
+	epoch   uint64 // that the client had heard of by then
 	ended   chan struct{}
 	mayLand bool
 	receipt Receipt
@@ -81,6 +92,7 @@ type Pending struct {
 // NewWriter returns an empty Writer.
 func (c *Client) NewWriter(config WriterConfig) *Writer {
 	config.Linger, config.MaxBytes = cmp.Or(config.Linger, 5*time.Millisecond), cmp.Or(config.MaxBytes, 32<<20)
+	config.KeepBytes = cmp.Or(config.KeepBytes, 256<<20)
 	return &Writer{client: c, config: config, places: make(chan struct{}, bundlesAtOnce), open: map[*Pending]struct{}{}}
 }
 
@@ -100,6 +112,10 @@ func (w *Writer) Write(ctx context.Context, table string, write Write) (*Pending
 	if err != nil {
 		return nil, err
 	}
+	return w.take(ctx, out)
+}
+
+func (w *Writer) take(ctx context.Context, out outgoing) (*Pending, error) {
 	p := &Pending{outgoing: out, writer: w, maker: thisGoroutine(), ended: make(chan struct{})}
 	alone := !canShare(&out)
 	w.mu.Lock()
@@ -111,7 +127,9 @@ func (w *Writer) Write(ctx context.Context, table string, write Write) (*Pending
 		w.period = &failures{}
 		w.unreported = append(w.unreported, w.period)
 	}
-	p.period = w.period
+	if p.period = w.period; w.config.Keep > 0 {
+		p.taken, p.epoch = time.Now(), w.client.lastEpoch()
+	}
 	w.open[p], w.bytes = struct{}{}, w.bytes+p.cost()
 	if alone {
 		go func() { p.end(w.client.send(context.WithoutCancel(ctx), out)) }()
@@ -131,7 +149,11 @@ func (w *Writer) Write(ctx context.Context, table string, write Write) (*Pending
 
 // awaitRoom needs mu, and lets go of it while it waits.
 func (w *Writer) awaitRoom(ctx context.Context, bytes int) error {
-	for ctx.Err() == nil && !w.closed && w.bytes > 0 && w.bytes+bytes > w.config.MaxBytes {
+	mustWait := func() bool {
+		isFull := w.bytes > 0 && w.bytes+bytes > w.config.MaxBytes
+		return isFull || w.resending > 0
+	}
+	for ctx.Err() == nil && !w.closed && mustWait() {
 		w.dispatch()
 		if w.freed == nil {
 			w.freed = make(chan struct{})
@@ -148,6 +170,14 @@ func (w *Writer) awaitRoom(ctx context.Context, bytes int) error {
 		return ErrWriterClosed
 	}
 	return ctx.Err()
+}
+
+// wake has those in awaitRoom look again. It needs mu.
+func (w *Writer) wake() {
+	if w.freed != nil {
+		close(w.freed)
+		w.freed = nil
+	}
 }
 
 // sendLingering waits for a place. Meanwhile b may be sent without one, since it is full or flushed.
@@ -231,11 +261,9 @@ func (p *Pending) end(receipt Receipt, err error) {
 	defer w.mu.Unlock()
 	delete(w.open, p)
 	w.bytes -= p.cost()
-	if w.freed != nil {
-		close(w.freed)
-		w.freed = nil
-	}
-	if err != nil {
+	if w.wake(); err == nil {
+		w.keep(p)
+	} else {
 		p.period.add(failures{1, err})
 		w.ever.add(failures{1, err})
 		w.untold.add(p.maker, failures{1, err})

@@ -1,5 +1,6 @@
 """Many writes in few requests."""
 
+import datetime
 import json
 import threading
 import time
@@ -60,3 +61,24 @@ def test_an_outage_does_not_cost_a_request_for_each_write(db, monkeypatch):
             time.sleep(0.002)
         over.set()
     assert len(bundles) <= 17 and sorted(db.read("gathered_d")["n"].to_pylist()) == list(range(100))
+
+
+def test_resend_says_when_it_lacks_writes(db):
+    db.create_table("resent", {"n": "long"})
+    since = datetime.datetime.now(datetime.timezone.utc)
+    with db.writer(keep=300) as whole, db.writer(keep=300, keep_bytes=3000) as small, db.writer() as none:
+        for n in range(5):
+            for writer in whole, small:
+                writer.append("resent", {"n": n}).result()
+    assert whole.resend(since) == turntable.Resent(landed=0, duplicates=5)
+    assert whole.resend("2999-01-01T00:00:00Z") == turntable.Resent()
+    with pytest.raises(turntable.NotKept):
+        small.resend(since)
+    with pytest.raises(ValueError, match="keeps no writes"):
+        none.resend(since)
+    with pytest.raises(ValueError, match="needs its zone"):
+        whole.resend("2027-01-01T00:00:00")
+    db._nodes._epoch += 100
+    with pytest.raises(turntable.NotKept):
+        whole.resend(since)
+    assert db.read("resent").num_rows == 10

@@ -5,8 +5,9 @@ whenever it is unsure, and the rows still land once.
 """
 
 from .client import Client
-from .errors import ChangeUnknown, OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
+from .errors import ChangeUnknown, NotKept, OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
 from .receipt import Receipt
+from .resend import Resent
 from .writer import Writer
 
-__all__ = ["ChangeUnknown", "Client", "OutcomeUnknown", "PartlyWritten", "Receipt", "Refused", "TurntableError", "Unavailable", "Writer"]
+__all__ = ["ChangeUnknown", "Client", "NotKept", "OutcomeUnknown", "PartlyWritten", "Receipt", "Refused", "Resent", "TurntableError", "Unavailable", "Writer"]

@@ -3,6 +3,7 @@
 import concurrent.futures
 import dataclasses
 import json
+import time
 from typing import TYPE_CHECKING, Any
 
 from .encode import NDJSON, as_json
@@ -24,7 +25,16 @@ class Pending:
     made_up: bool
     future: concurrent.futures.Future[Receipt] = dataclasses.field(default_factory=concurrent.futures.Future)
     repeat: bool = False  # its caller gave the generation
+    recent: bool = False  # it was acknowledged so lately that a cluster which does not know its table has lost that, and not erased it
     may_land: bool = False
+    epoch: int = 0  # that the client had heard of when the write was taken
+    taken: float = 0
+    acknowledged: float = 0
+
+    def acknowledge(self, receipt: Receipt) -> None:
+        """Notes the time first, since a future wakes its waiters before it calls back."""
+        self.acknowledged = time.monotonic()
+        self.future.set_result(receipt)
 
     def section(self) -> bytes:
         heading = {"table": str(self.table)} | {part: value.decode() if part == "generation" and isinstance(value, bytes) else str(value) for part, value in self.name.items()}
@@ -87,7 +97,7 @@ class Bundle:
         if write.may_land:
             cause, error = error, OutcomeUnknown(write.name, error)
             error.__cause__ = cause
-        if self._client._goes_anew(write.table, error, write.repeat, write.name.get("generation")):
+        if self._client._goes_anew(write.table, error, write.repeat and not write.recent, write.name.get("generation")):
             write.name.pop("generation", None)
             self._anew.append(write)
         else:
@@ -113,7 +123,7 @@ class Bundle:
         self._writes, passing = [], []
         for write, line, status in answered:
             if status == 200:
-                write.future.set_result(receipt_of(line))
+                write.acknowledge(receipt_of(line))
                 continue
             failure = failure_of(status, line, str(line.get("retry_after", "")))
             write.may_land = write.may_land or failure.may_land

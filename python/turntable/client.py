@@ -209,9 +209,14 @@ class Client:
             self._check_unbound(table)
         return self._write_pieces(table, frame, forms, name, generation, made_up, sent)
 
-    def writer(self, *, linger: float = 0.005, max_bytes: int = 32 << 20) -> Writer:
-        """Returns a Writer, in which a write waits linger seconds for others to share its request."""
-        return Writer(self, linger, max_bytes)
+    def writer(self, *, linger: float = 0.005, max_bytes: int = 32 << 20, keep: float = 0, keep_bytes: int = 256 << 20) -> Writer:
+        """Returns a Writer, in which a write waits linger seconds for others to share its request.
+
+        It keeps the acknowledged writes of the last keep seconds for Writer.resend, but at most keep_bytes. Pauses count for a second at most.
+        """
+        # With keep a lost region costs no write, a gain that was not measured. It is off because it holds each body in memory.
+        # Set it to some minutes if the cluster has a mirror (journal/r7-a-second-region.md).
+        return Writer(self, linger, max_bytes, keep, keep_bytes)
 
     def _progress(self, table: str, own: dict, generation: str | None, made_up: bool, in_pieces: bool, text: str | None) -> tuple[bool | None, pieces.Progress]:
         """Returns whether a frame's first piece has landed, or None if that can't be told, and what is known of its pieces."""

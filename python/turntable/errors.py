@@ -53,5 +53,9 @@ class PartlyWritten(TurntableError):
         self.code = refusal.code
 
 
+class NotKept(TurntableError):
+    """Writer.resend has sent what it could, but not every write that it was asked for. Look for the others' rows, and send those that are missing."""
+
+
 def _shown(name: dict) -> dict:
     return {part: value for part, value in name.items() if part != "progress"}  # which is long, and says nothing to a reader

@@ -1,15 +1,20 @@
 """Sends many small writes in few requests."""
 
 import concurrent.futures
+import contextlib
 import dataclasses
+import datetime
 import os
 import threading
+import time
 import uuid
 from typing import TYPE_CHECKING, Any
 
 from .bundle import Bundle, Pending
 from .encode import NDJSON, listed
+from .errors import NotKept, Refused, TurntableError
 from .receipt import Receipt
+from .resend import Kept, KeptWrite, Resent, seconds_of, waves
 
 if TYPE_CHECKING:
     from .client import Client
@@ -34,7 +39,7 @@ class Writer:
     Threads may share a writer, but a forked process needs its own.
     """
 
-    def __init__(self, client: "Client", linger: float, max_bytes: int) -> None:
+    def __init__(self, client: "Client", linger: float, max_bytes: int, keep: float = 0, keep_bytes: int = 0) -> None:
         self._client, self._linger, self._max_bytes = client, linger, max_bytes
         self._process = os.getpid()
         self._places = threading.Semaphore(_REQUESTS_AT_ONCE)
@@ -47,6 +52,8 @@ class Writer:
         self._failed = 0
         self._of_thread = threading.local()
         self._closed = False
+        self._kept = Kept(keep, keep_bytes)
+        self._resending = 0  # calls of resend, for which new writes wait
 
     def append(
         self, table: str, rows: Any, *, key: str | None = None, producer: str | None = None, sequence: int | None = None, generation: str | None = None
@@ -62,17 +69,21 @@ class Writer:
         rows = listed(rows)
         given = {"key": key, "producer": producer, "sequence": sequence}
         name: dict[str, Any] = {part: value for part, value in given.items() if value is not None}
-        write = Pending(table, self._client._encode(table, rows, name, generation), (name or {"key": uuid.uuid4().hex}) | ({"generation": generation} if generation else {}), made_up=not name)
+        body = self._client._encode(table, rows, name, generation)
+        return self._take(Pending(table, body, (name or {"key": uuid.uuid4().hex}) | ({"generation": generation} if generation else {}), made_up=not name))
+
+    def _take(self, write: Pending) -> concurrent.futures.Future[Receipt]:
         write.future.set_running_or_notify_cancel()  # It can't be taken back.
         caller = self._caller()
         write.future.add_done_callback(lambda _: self._ended(write, caller))
         cost = len(write.body) + _WRITE_COST
         with self._changed:
-            while not self._closed and self._open and self._open_bytes + cost > self._max_bytes:
+            while not self._closed and (self._resending or self._open and self._open_bytes + cost > self._max_bytes):
                 self._dispatch()
                 self._changed.wait()
             if self._closed:
                 raise ValueError("the writer is closed")
+            write.taken, write.epoch = time.monotonic(), self._client._nodes._epoch
             self._open.add(write)
             self._open_bytes += cost
             if cost > _BUNDLE_BYTES or b"_turntable_write" in write.body:  # Such a row could pass for the start of another write.
@@ -104,6 +115,49 @@ class Writer:
         self.flush()
         if self._last_failure and self._caller().told < self._failed:
             raise self._last_failure
+
+    def resend(self, since: datetime.datetime | str, to: "Client | None" = None) -> Resent:
+        """Sends the writes that were acknowledged at or after a time again, under the same names, to this client's cluster or another's.
+
+        That time is the resend_from which a restore or a promotion has printed. A write that was made after another's acknowledgment
+        lands after it, and new writes wait meanwhile. It needs keep, works after close too, and may be called again.
+        It goes on after a write that is refused, and then raises that error. It raises NotKept if it could not send them all.
+        """
+        if self._kept.seconds <= 0:
+            raise ValueError("the writer keeps no writes, since it was made without keep")
+        with self._changed:
+            writes, whole = self._kept.since(seconds_of(since))
+            self._resending += 1
+        try:
+            return Writer(to or self._client, linger=60, max_bytes=self._max_bytes)._send_again(writes, whole)
+        finally:
+            with self._changed:
+                self._resending -= 1
+                self._changed.notify_all()
+
+    def _send_again(self, writes: list[KeptWrite], whole: bool) -> Resent:
+        if writes:
+            with contextlib.suppress(Refused):  # Any answer tells the cluster's epoch.
+                self._client._generation_to_write(writes[0].table, False)
+        landed, duplicates, refusal = 0, 0, None
+        for wave in waves(writes):
+            epoch = self._client._nodes._epoch
+            known = [write for write in wave if "key" not in write.name or write.is_recent(epoch)]
+            whole = whole and len(known) == len(wave)
+            futures = [self._take(Pending(write.table, write.body, dict(write.name), made_up=False, recent=write.is_recent(epoch))) for write in known]
+            with contextlib.suppress(TurntableError):  # Each future has its own.
+                self.flush()
+            for future in futures:
+                try:  # Any other error ends the call, since later writes must not overtake one that may yet land.
+                    duplicate = future.result().duplicate
+                    landed, duplicates = landed + (not duplicate), duplicates + duplicate
+                except Refused as error:
+                    refusal = refusal or error
+        if not whole:
+            raise NotKept(f"{landed} writes have landed, but others are no longer kept, or the cluster may have forgotten their keys") from refusal
+        if refusal:
+            raise refusal
+        return Resent(landed, duplicates)
 
     def __enter__(self) -> "Writer":  # noqa: PYI034 - Self needs Python 3.11
         return self
@@ -139,17 +193,30 @@ class Writer:
             Bundle(self._client, writes).send()
 
     def _send_alone(self, write: Pending) -> None:
+        def send() -> Receipt:
+            return self._client._write(write.table, NDJSON, write.body, write.name, made_up=write.made_up)
+
         try:
-            write.future.set_result(self._client._write(write.table, NDJSON, write.body, write.name, made_up=write.made_up))
+            try:
+                receipt = send()
+            except Refused as refusal:
+                if not write.recent or refusal.code != "table_erased":
+                    raise
+                del write.name["generation"]
+                receipt = send()
+            write.acknowledge(receipt)
         except Exception as error:  # noqa: BLE001 - a future raises it
             write.future.set_exception(error)
 
     def _ended(self, write: Pending, caller: _Caller) -> None:
         with self._changed:
             self._open.remove(write)
-            self._open_bytes -= len(write.body) + _WRITE_COST
-            write.body = b""
+            body, cost, write.body = write.body, len(write.body) + _WRITE_COST, b""
+            self._open_bytes -= cost
             if failure := write.future.exception():
                 self._failure, caller.failure = self._failure or failure, caller.failure or failure
                 self._last_failure, self._failed = failure, self._failed + 1
+            elif self._kept.seconds > 0:
+                epoch = write.epoch or self._client._nodes._epoch
+                self._kept.add(KeptWrite(write.table, body, write.name, cost, epoch, write.taken, write.acknowledged, time.time()))
             self._changed.notify_all()

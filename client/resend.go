@@ -1,0 +1,163 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// longestPause is the most that the time between two acknowledgments counts toward WriterConfig.Keep.
+	// Otherwise the outage itself would use that up.
+	longestPause = time.Second
+	// keyEpochs is how long a kept key is sent again. A cluster knows one for at least 82 of its epochs, and a call may retry for 20.
+	// No table is erased sooner after its drop.
+	keyEpochs = 60
+)
+
+// ErrNotKept is in the error of a Resend that could not send all the writes which it was asked for.
+var ErrNotKept = errors.New("some of those writes are no longer kept, or the cluster may have forgotten their keys")
+
+// Resent counts the writes of a Resend.
+type Resent struct {
+	// Landed were missing from the cluster, and Duplicates were not.
+	Landed, Duplicates int
+}
+
+// keptWrite is a write that has been acknowledged.
+type keptWrite struct {
+	table               string
+	write               Write // with its name and its generation
+	taken, acknowledged time.Time
+	epoch               uint64 // that the client had heard of when the write was taken, or else acknowledged
+	at                  time.Duration
+}
+
+func (k *keptWrite) cost() int { return len(k.write.Body) + writeCost }
+
+// kept holds a Writer's last acknowledged writes, oldest first.
+type kept struct {
+	writes []keptWrite
+	bytes  int
+	// at is the time for which writes have been acknowledged, and last is when the last was.
+	at   time.Duration
+	last time.Time
+	// droppedUntil is when the last write that is not kept was acknowledged.
+	droppedUntil time.Time
+}
+
+func (k *kept) add(w keptWrite, config *WriterConfig) {
+	k.at, k.last = k.at+min(w.acknowledged.Sub(k.last), longestPause), w.acknowledged
+	w.at = k.at
+	k.writes, k.bytes = append(k.writes, w), k.bytes+w.cost()
+	for len(k.writes) > 0 && (k.bytes > config.KeepBytes || k.at-k.writes[0].at > config.Keep) {
+		k.bytes, k.droppedUntil = k.bytes-k.writes[0].cost(), k.writes[0].acknowledged
+		k.writes[0], k.writes = keptWrite{}, k.writes[1:]
+	}
+}
+
+// keep takes a write that has just been acknowledged. It needs mu.
+func (w *Writer) keep(p *Pending) {
+	if w.config.Keep > 0 {
+		w.kept.add(keptWrite{table: p.table, write: p.write, taken: p.taken, acknowledged: time.Now(), epoch: cmp.Or(p.epoch, w.client.lastEpoch())}, &w.config)
+	}
+}
+
+func (c *Client) lastEpoch() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.epoch
+}
+
+// Resend sends the writes that were acknowledged at or after a time again, under the same names. That time is the resend_from
+// which a restore or a promotion has printed. They go to the cluster of the client to, or of the Writer's own if that is nil.
+//
+// A write that was made after another's acknowledgment lands after it, and new writes wait until Resend returns.
+// It needs WriterConfig.Keep, works after Close too, and may be called again. It goes on after a write that is refused, and then fails.
+func (w *Writer) Resend(ctx context.Context, from time.Time, to *Client) (sent Resent, _ error) {
+	if w.config.Keep <= 0 {
+		return sent, errors.New("the writer keeps no writes, since WriterConfig.Keep is not set")
+	}
+	w.mu.Lock()
+	writes := slices.DeleteFunc(slices.Clone(w.kept.writes), func(k keptWrite) bool { return k.acknowledged.Before(from) })
+	isWhole := w.kept.droppedUntil.IsZero() || w.kept.droppedUntil.Before(from)
+	w.resending++
+	w.mu.Unlock()
+	defer func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.resending--
+		w.wake()
+	}()
+
+	again := cmp.Or(to, w.client).NewWriter(WriterConfig{Linger: time.Hour, MaxBytes: w.config.MaxBytes})
+	if len(writes) > 0 { // Any answer tells the cluster's epoch.
+		if _, err := again.client.Columns(ctx, writes[0].table); err != nil && !isRefusal(err) {
+			return sent, err
+		}
+	}
+	slices.SortStableFunc(writes, func(a, b keptWrite) int { return a.taken.Compare(b.taken) })
+	var refused failures
+	for len(writes) > 0 {
+		var wave []*Pending
+		n := concurrent(writes)
+		for _, k := range writes[:n] {
+			isRecent := k.epoch == 0 || again.client.lastEpoch() <= k.epoch+keyEpochs
+			if k.write.Key != "" && !isRecent {
+				isWhole = false
+				continue
+			}
+			p, err := again.take(ctx, outgoing{table: k.table, write: k.write, callersName: true, isRecent: isRecent})
+			if err != nil {
+				return sent, err
+			}
+			wave = append(wave, p)
+		}
+		if _ = again.Flush(ctx); ctx.Err() != nil { // Each write has its own error.
+			return sent, ctx.Err()
+		}
+		if err := sent.count(wave, &refused); err != nil {
+			return sent, err
+		}
+		writes = writes[n:]
+	}
+	if !isWhole {
+		return sent, errors.Join(ErrNotKept, refused.err())
+	}
+	return sent, refused.err()
+}
+
+// concurrent returns how many of some writes, which are in the order that they were taken, were taken before any of them was acknowledged.
+func concurrent(writes []keptWrite) (n int) {
+	for first := writes[0].acknowledged; n == 0 || n < len(writes) && writes[n].taken.Before(first); n++ {
+		if writes[n].acknowledged.Before(first) {
+			first = writes[n].acknowledged
+		}
+	}
+	return n
+}
+
+// count fails if a write may land on a later try, which the writes after it must not overtake.
+func (r *Resent) count(wave []*Pending, refused *failures) (failure error) {
+	for _, p := range wave {
+		switch receipt, err := p.Wait(); {
+		case err == nil && receipt.Duplicate:
+			r.Duplicates++
+		case err == nil:
+			r.Landed++
+		case isRefusal(err):
+			refused.add(failures{1, fmt.Errorf("a write to %s: %w", p.table, err)})
+		default:
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return failure
+}
+
+func isRefusal(err error) bool {
+	_, mayLand := errors.AsType[*UnknownOutcomeError](err)
+	return !mayLand && Code(err) != "" && !passing(err)
+}

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// landing returns a client of a cluster in some epoch, which lands every request's one write.
+func landing(t *testing.T, epoch int) *Client {
+	c, err := New(Config{URLs: []string{"http://node"}, HTTPClient: &http.Client{Transport: answering(func(w http.ResponseWriter) {
+		w.Header().Set(epochHeader, fmt.Sprint(epoch))
+		w.Header().Set(generationHeader, "1.0")
+		fmt.Fprintln(w, landedLine)
+	})}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+type answering func(http.ResponseWriter)
+
+func (a answering) RoundTrip(r *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	a(recorder)
+	answer := recorder.Result()
+	answer.Request = r
+	return answer, nil
+}
+
+// writeEach makes n writes, each a pause after the one before.
+func writeEach(t *testing.T, w *Writer, n int, pause time.Duration, write Write) {
+	for range n {
+		time.Sleep(pause)
+		write.Body = []byte("{}\n")
+		if _, err := w.Write(t.Context(), "t", write); err != nil || w.Flush(t.Context()) != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestResendSaysWhenItLacksWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		config WriterConfig
+		write  Write
+		epoch  int // of the second cluster
+		landed int
+		err    error
+	}{
+		"all are kept":         {WriterConfig{Keep: time.Minute}, Write{}, 1, 30, nil},
+		"too old":              {WriterConfig{Keep: 10 * time.Second}, Write{}, 1, 11, ErrNotKept},
+		"too many bytes":       {WriterConfig{Keep: time.Minute, KeepBytes: 5 * (writeCost + 3)}, Write{}, 1, 5, ErrNotKept},
+		"keys are forgotten":   {WriterConfig{Keep: time.Minute}, Write{}, 2 + keyEpochs, 0, ErrNotKept},
+		"sequences never are ": {WriterConfig{Keep: time.Minute}, Write{Producer: "p", Sequence: 1}, 2 + keyEpochs, 30, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w, from := landing(t, 1).NewWriter(test.config), time.Now()
+				writeEach(t, w, 30, time.Second, test.write)
+				if sent, err := w.Resend(t.Context(), from, landing(t, test.epoch)); sent.Landed != test.landed || !errors.Is(err, test.err) {
+					t.Errorf("got %+v and %v, want %d and %v", sent, err, test.landed, test.err)
+				}
+				time.Sleep(2 * time.Hour) // for the writers' timers
+			})
+		})
+	}
+}
+
+func TestAnOutageDropsNoKeptWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := landing(t, 1).NewWriter(WriterConfig{Keep: time.Minute})
+		writeEach(t, w, 100, time.Second, Write{})
+		from := time.Now().Add(-19 * time.Second)
+		writeEach(t, w, 1, 15*time.Minute, Write{})
+		if sent, err := w.Resend(t.Context(), from, nil); sent.Landed != 21 || err != nil {
+			t.Errorf("got %+v and %v, want the 20 writes from before the outage, and the one after it", sent, err)
+		}
+		time.Sleep(2 * time.Hour)
+	})
+}
