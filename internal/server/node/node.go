@@ -21,6 +21,7 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/pb"
@@ -251,6 +252,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.catalog.WatchView(n.ctx, n.liveness.onView) })
 	n.background.Go(n.tendCatalog)
 	n.background.Go(n.compactCatalog)
+	n.background.Go(func() { n.catalog.KeepFolding(n.ctx, n.ownsClusterJobs, n.log) })
 	n.background.Go(func() { n.schedule.Run(n.ctx) })
 	n.background.Go(func() { relayEpochs(n.ctx, n.catalog, n.config.EpochLength, n.writes.Epoch, n.relaysEpochs) })
 	n.guard.MakeRoom()
@@ -302,6 +304,13 @@ func (n *Node) connect() (err error) {
 	c.Catalog.Groups, c.Catalog.OnSent, c.Catalog.OnReceived = c.Groups, n.metrics.toCatalog, n.metrics.fromCatalog
 	c.Catalog.Timing, c.Catalog.BeforeShowing = c.timing(), n.beforeShowing
 	c.Catalog.NoteHistory = func(ctx context.Context, l table.Lineage) error { return n.guard.NoteHistory(ctx, l) }
+	c.Catalog.WindowBytes, c.Catalog.Peers = int(tuning.Memory()/32), &catalog.Peers{
+		Standing: func() (*member.View, table.Incarnation) {
+			status := n.writes.Status()
+			return &status.View, status.Self
+		},
+		Send: func(address string, m *pb.TailMessage) { n.mesh.Send(address, mesh.Tails, m) },
+	}
 	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
 		return err
@@ -313,6 +322,7 @@ func (n *Node) connect() (err error) {
 		LocalIP: c.DialFrom, Latency: c.PeerLatency, Log: n.log, OnMessage: n.metrics.peerMessages.Inc, OnSent: n.metrics.toPeers,
 		Refused: func(address string) { n.liveness.step(member.Refused{Address: address}) },
 	})
+	mesh.Handle(n.mesh, mesh.Tails, n.catalog.Receive)
 	n.liveness = newLiveness(n)
 	n.packs = packs.New(packs.Config{
 		URLs: c.PackStores, Main: n.bucket, Catalog: n.catalog, Settings: n.catalog, Log: n.log, Eager: c.PutBudget == 0,
@@ -349,6 +359,7 @@ func (n *Node) connect() (err error) {
 	peerBytes, recentBytes := peercache.BytesFor(tuning.Memory()), c.CacheBytes/8
 	n.peerCache = peercache.New(peercache.Config{
 		Standing: n.writes.Standing, EpochLength: c.EpochLength, Bytes: peerBytes, RecentBytes: recentBytes, Slowdown: func() float64 { return n.maintainer.Slowdown() },
+		Roles: func() placement.Roles { return n.writes.Report().Roles },
 		Cores: tuning.Cores, Registerer: n.metrics.registry,
 		Send:     func(address string, m *pb.CacheMessage) { n.mesh.Send(address, mesh.Cache, m) },
 		OnWrites: func(id table.ID, writes int, bytes int64) { n.maintainer.Notice(id, writes, bytes) },
@@ -376,7 +387,7 @@ func (n *Node) connect() (err error) {
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Crowded: crowded, Pressed: func() bool { return n.packs.Degraded() > 0 || crowded() },
 		Indexer: scanner, OnArchived: n.peerCache.ReleaseSoon, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 		Narrower: scanner.Narrower, Sort: scanner.Sort,
-		Moved: n.catalog.Moved, RoomUsed: func() float64 { return max(n.catalog.RoomUsed(), float64(n.peerCache.Bytes())/float64(peerBytes)) },
+		Moved: n.catalog.Moved, RoomUsed: func() float64 { return max(n.catalog.RoomKept(), float64(n.peerCache.Bytes())/float64(peerBytes)) },
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
