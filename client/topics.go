@@ -17,6 +17,9 @@ type Topic struct {
 	Envelope string `json:"envelope,omitempty"`
 	// SourceTable is the table that those events come from, as TABLE or SCHEMA.TABLE, if the topic's name does not end with it.
 	SourceTable string `json:"source_table,omitempty"`
+	// Only a topic that Kafka's tools have made has Partitions, and the Config that is not at its defaults. Those tools change them.
+	Partitions int32             `json:"partitions,omitempty"`
+	Config     map[string]string `json:"config,omitempty"`
 }
 
 func topicPath(name string) string { return "/v1/topics/" + url.PathEscape(name) }

@@ -50,7 +50,7 @@ func (c *Client) CreateRoot(ctx context.Context, root table.Root) (table.ID, err
 	if err := c.CheckRoom(ctx); err != nil && root.Name != table.ConsumerGroups {
 		return 0, err
 	}
-	if err := c.CheckColumns(ctx, root.Schema); err != nil {
+	if err := cmp.Or(root.CheckManaged(), c.CheckColumns(ctx, root.Schema)); err != nil {
 		return 0, err
 	}
 	if err := c.checkShare(ctx); err != nil {

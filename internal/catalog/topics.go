@@ -29,6 +29,8 @@ type Topic struct {
 	// SourceTable and Producer need table.FormatProducerSources. Producer is the table.Source of the latest that has sent Debezium's events.
 	SourceTable string `json:"source_table,omitempty"`
 	Producer    []byte `json:"producer,omitempty"`
+	// Managed stays when the topic is deleted, for as long as that may be defined again as it was.
+	Managed *Managed `json:"managed,omitempty"`
 	// Leaving is the table that the topic led to before, for as long as its batches may still land there.
 	Leaving string    `json:"leaving,omitempty"`
 	Changed time.Time `json:"changed"`
@@ -50,6 +52,9 @@ type Topic struct {
 
 	revision int64 // 0 if it is not stored
 }
+
+// IsManaged reports whether Kafka's tools have made the topic, and it has not been deleted.
+func (t *Topic) IsManaged() bool { return t.Managed != nil && table.IsManaged(t.Table) }
 
 // FormerShift is a topic's Shift for the versions of a table up to Through.
 type FormerShift struct {

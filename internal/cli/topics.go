@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/turntable-db/turntable/client"
@@ -28,9 +30,20 @@ func (s *Session) Topics(ctx context.Context) error {
 	}
 	return s.show(map[string]any{"topics": topics}, func() error {
 		return printGrid(s.Out, topics, func(t client.Topic) []string {
-			return []string{t.Name, t.Table, strconv.FormatBool(t.Evolve)}
-		}, "TOPIC", "TABLE", "EVOLVE")
+			return []string{t.Name, t.Table, strconv.FormatBool(t.Evolve), settingsOf(t)}
+		}, "TOPIC", "TABLE", "EVOLVE", "SETTINGS")
 	})
+}
+
+// settingsOf is empty unless Kafka's tools have made the topic.
+func settingsOf(t client.Topic) (text string) {
+	if t.Partitions > 0 {
+		text = fmt.Sprint("partitions=", t.Partitions)
+	}
+	for _, name := range slices.Sorted(maps.Keys(t.Config)) {
+		text += " " + name + "=" + t.Config[name]
+	}
+	return text
 }
 
 // DeleteTopic deletes one.

@@ -12,7 +12,7 @@ func TestAWriteBesideAProducerIsInItsPartition(t *testing.T) {
 		producer := fmt.Sprint("depot-", i)
 		own := table.Write{Name: table.Name{Kind: table.ByProducer, Key: producer, Sequence: 1}}
 		piece := table.Write{Name: table.Name{Kind: table.ByProducer, Key: "frame", Sequence: 1}, Partition: table.PartitionBeside(producer)}
-		if piece.Partitions(false) != own.Partitions(false) || piece.Partitions(true) != table.AllPartitions || piece.Partition.FromKafka() {
+		if piece.Partitions(false) != own.Partitions(false) || piece.Partitions(true) != table.KeyPartitions || piece.Partition.FromKafka() {
 			t.Fatalf("%s is in %016b, and the piece in %016b", producer, own.Partitions(false), piece.Partitions(false))
 		}
 	}

@@ -104,6 +104,9 @@ func (r *Root) ExpiresUnfit() bool {
 
 // CheckFilled reports why a change may not lead to r.
 func (r *Root) CheckFilled() error {
+	if IsManaged(r.Name) { // No record of its topic is unfit, so it may have a key.
+		return nil
+	}
 	i := r.Schema.Field(r.Retention.Field)
 	if missesUnfit := i >= 0 && r.Schema[i].Name != ArrivedColumn && !r.ExpiresUnfit(); missesUnfit && r.Schema.KeepsValues() {
 		return Invalidf("a table with %s and a retention rule on %q needs %s and %s too, or records that do not fit would never expire. "+

@@ -79,7 +79,12 @@ func (f *DataFile) HasKafka() bool {
 }
 
 // Partition is the Kafka partition of a write that has the Kafka columns. It is zero for any other write, unless that has a PartitionBeside.
+//
+// The values 1 to 16 are the partitions 0 to 15, and 17 to 32 are those of PartitionBeside. From 33 on come the partitions from 16 on.
 type Partition uint32
+
+// lastBeside is the highest value of PartitionBeside. LastPartition is the highest of all.
+const lastBeside, LastPartition Partition = 2 * Partitions, Partitions + MaxPartitions
 
 // PartitionBeside returns what puts a write without the Kafka columns into the partition of a producer's writes, whatever its own name is.
 func PartitionBeside(producer string) Partition {
@@ -89,10 +94,20 @@ func PartitionBeside(producer string) Partition {
 func partitionOfProducer(producer string) uint32 { return Checksum([]byte(producer)) % Partitions }
 
 // FromKafka reports whether p's write has the Kafka columns.
-func (p Partition) FromKafka() bool { return p != 0 && p <= Partitions }
+func (p Partition) FromKafka() bool { return p != 0 && p <= Partitions || p > lastBeside }
 
 // PartitionNumbered returns the one to which Kafka's clients give this number.
-func PartitionNumbered(n int32) Partition { return Partition(n + 1) }
+func PartitionNumbered(n int32) Partition {
+	if n >= Partitions {
+		n += Partitions
+	}
+	return Partition(n + 1)
+}
 
 // Number is the inverse of PartitionNumbered.
-func (p Partition) Number() int32 { return int32(p) - 1 }
+func (p Partition) Number() int32 {
+	if p > lastBeside {
+		p -= Partitions
+	}
+	return int32(p) - 1
+}

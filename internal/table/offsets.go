@@ -14,8 +14,8 @@ import (
 // before, and the write's records count up from there. All partitions share that count, so each sees gaps where the others' records are.
 // A record's offset is its position, unless the table has Jumps. journal/r5-kafka-offsets.md has the reasons.
 
-// Partitions is how many each table has. It cannot change without reordering keys.
-const Partitions = 16
+// Partitions is how many an ordinary table has. It cannot change without reordering keys. A managed topic's has up to MaxPartitions.
+const Partitions, MaxPartitions = 16, 64
 
 // Position returns that of the next write.
 func (h Head) Position() int64 { return int64(h.NextRow) + h.Rejects.Received }
@@ -50,23 +50,21 @@ func (r *Record) Placed() iter.Seq[Placed] {
 }
 
 // PartitionSet has one bit for each partition.
-type PartitionSet uint16
+type PartitionSet uint64
 
-// AllPartitions is the full set.
-const AllPartitions PartitionSet = 1<<Partitions - 1
+// AllPartitions is the full set. KeyPartitions is that of a write whose rows get their partitions from their keys.
+const AllPartitions, KeyPartitions PartitionSet = 1<<MaxPartitions - 1, 1<<Partitions - 1
 
 // Has reports whether a partition is in s.
 func (s PartitionSet) Has(partition int32) bool { return s>>partition&1 != 0 }
 
 // First returns the lowest partition in s.
-func (s PartitionSet) First() int32 { return int32(bits.TrailingZeros16(uint16(s))) }
+func (s PartitionSet) First() int32 { return int32(bits.TrailingZeros64(uint64(s))) }
 
 // All yields the partitions in s.
 func (s PartitionSet) All(yield func(int32) bool) {
-	for partition := range int32(Partitions) {
-		if s.Has(partition) && !yield(partition) {
-			return
-		}
+	for s != 0 && yield(s.First()) {
+		s &= s - 1
 	}
 }
 
@@ -83,7 +81,7 @@ func (w *Write) Partitions(keyed bool) PartitionSet {
 		}
 	}
 	if keyed {
-		return AllPartitions
+		return KeyPartitions
 	} else if w.Partition != 0 {
 		return 1 << (w.Partition.Number() % Partitions)
 	}
@@ -95,7 +93,7 @@ func (w *Write) Partitions(keyed bool) PartitionSet {
 // It is the lowest such position wherever the history could tell.
 type Ends struct {
 	Through   uint64
-	Positions [Partitions]int64
+	Positions [MaxPartitions]int64
 }
 
 // Add takes a later version. If some in between are left out, they are taken to have had records in every partition.
@@ -119,17 +117,36 @@ func (e *Ends) Skip(through uint64, position int64) {
 	}
 }
 
+// Used returns the partitions that may have had records.
+func (e *Ends) Used() (used PartitionSet) {
+	for partition, end := range &e.Positions {
+		if end > 0 {
+			used |= 1 << partition
+		}
+	}
+	return used
+}
+
+// storedPositions leaves out the zeros at the end, but never those of an ordinary table's partitions.
+func storedPositions(all *[MaxPartitions]int64) []int64 {
+	n := MaxPartitions
+	for n > Partitions && all[n-1] == 0 {
+		n--
+	}
+	return all[:n]
+}
+
 // Proto returns e's stored form. e may be nil.
 func (e *Ends) Proto() *pb.Ends {
 	if e == nil || e.Through == 0 {
 		return nil
 	}
-	return &pb.Ends{Through: e.Through, Positions: e.Positions[:]}
+	return &pb.Ends{Through: e.Through, Positions: storedPositions(&e.Positions)}
 }
 
 // EndsFromProto is the inverse of Ends.Proto.
 func EndsFromProto(p *pb.Ends) (e Ends) {
-	if copy(e.Positions[:], p.GetPositions()) != Partitions || p.GetThrough() == 0 {
+	if copy(e.Positions[:], p.GetPositions()) < Partitions || p.GetThrough() == 0 {
 		return Ends{}
 	}
 	e.Through = p.GetThrough()

@@ -304,7 +304,7 @@ func (r Root) Apply(c Change) (Root, error) {
 		r.Retention, r.Rules = c.Retention, max(r.Rules, c.Rules)
 		return r, c.Retention.check(r.Schema)
 	case Expire:
-		if r.Retention.IsZero() || c.Removal.Rule != r.Retention {
+		if byRule := !r.Retention.IsZero() && c.Removal.Rule == r.Retention; !byRule && !c.IsPurge() {
 			return r, ErrSuperseded // the rule has changed, and may now keep these rows
 		}
 	case Append, Delete, Update:

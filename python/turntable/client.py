@@ -585,7 +585,7 @@ class Client:
         return self._on_name("PUT", "/v1/topics/" + quote(name, safe=""), topic)
 
     def topics(self) -> list[dict]:
-        """Returns a dict for each topic, in the order of their names."""
+        """Returns a dict for each topic, in the order of their names. One that Kafka's tools have made has partitions, and perhaps config."""
         return self._json("GET", "/v1/topics")["topics"]
 
     def delete_topic(self, name: str) -> None:

@@ -251,8 +251,8 @@ func (m *Manifest) prepend(chunk *Manifest) {
 }
 
 func (m *Manifest) weight() int {
-	const perEntry, perColumn = 200, 80
-	n := perEntry + perColumn*m.Schema.Width()
+	const perEntry, perColumn, perEnds = 200, 80, 8 * table.MaxPartitions
+	n := perEntry + 2*perEnds + perColumn*m.Schema.Width()
 	if m.rejects != nil {
 		n += m.rejects.weight()
 	}
@@ -267,7 +267,9 @@ func (m *Manifest) weight() int {
 	}
 	for _, segments := range m.Segments {
 		for i := range segments {
-			n += perEntry + len(segments[i].Index) + len(segments[i].Filter)
+			if n += perEntry + len(segments[i].Index) + len(segments[i].Filter); segments[i].Ends != nil {
+				n += perEnds
+			}
 		}
 	}
 	return n

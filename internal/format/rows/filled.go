@@ -72,6 +72,22 @@ func (b *Builder) addUnfit(cause error) error {
 	return b.EndRow()
 }
 
+// AsSent makes a row of a managed topic's record, which fills no ordinary column but a compacted topic's key.
+func (b *Builder) AsSent() error {
+	r := b.kafka
+	if r.Value == nil {
+		r.unfit = table.TombstoneError
+		b.Note(TombstoneNote, 0)
+	}
+	if b.IsKeyed() {
+		b.batch.Columns[table.ManagedPartition].addInt(int64(r.partition.Number()))
+		if b.batch.Columns[table.ManagedKey].addBytes(r.Key); r.Value == nil {
+			b.Remove(table.LacksNewestBy)
+		}
+	}
+	return b.EndRow()
+}
+
 // IsTombstone reports whether a row's notes say that its record had no value. A null in table.ValueColumn does not,
 // since rows from other doors have one too, and so do those from before that column.
 func IsTombstone(notes []byte) bool {

@@ -27,6 +27,7 @@ func NewTombstones(s table.Schema, partition table.Partition) *Tombstones {
 
 // Add takes a row's key from the vectors of its columns. record is ignored without a partition.
 // If the row came in a registry's frame, consumers get no value: their deserializer would fail at JSON, and the schema has no form for a removal.
+// Nor do they in a compacted topic.
 func (t *Tombstones) Add(key []Vector, row int, record *KafkaRecord, wasFramed bool) error {
 	for i, column := range t.key {
 		if t.out.batch.Columns[column].addFrom(&key[i], row); hasBytes(key[i].Type) {
@@ -34,7 +35,7 @@ func (t *Tombstones) Add(key []Vector, row int, record *KafkaRecord, wasFramed b
 		}
 	}
 	t.source.KafkaRecord, t.source.position, t.bytes = *record, t.out.rows, t.bytes+len(record.Key)
-	if t.source.nanoseconds, t.source.hasNanoseconds = t.source.nanoseconds[:0], false; wasFramed {
+	if t.source.nanoseconds, t.source.hasNanoseconds = t.source.nanoseconds[:0], false; wasFramed || t.out.KeepsValues() {
 		t.out.Note(TombstoneNote, 0)
 	}
 	t.out.Remove(table.LacksNewestBy)

@@ -50,7 +50,7 @@ type chunk struct {
 
 // contents never change.
 type contents struct {
-	batches          [table.Partitions][]Batch
+	batches          [table.MaxPartitions][]Batch
 	bytes            int64
 	firstRow, endRow table.RowID
 }

@@ -18,7 +18,7 @@ type edge struct {
 // edges are those of a few rows.
 type edges struct {
 	found       table.PartitionSet
-	first, last [table.Partitions]edge
+	first, last [table.MaxPartitions]edge
 	// from is a position that none of the rows is below.
 	from int64
 	// unplacedEnd is the position after the last erased row whose partition followed from its key, or 0.
@@ -135,7 +135,7 @@ func (s *source) edgesOf(ctx context.Context, ids table.RowSet, wanted table.Par
 			}
 			switch first, end := ids.Within(w.FirstRow, w.EndRow()).Bounds(); {
 			case first == end:
-			case partitions == table.AllPartitions || w.Rejects+w.ExtraLines > 0:
+			case partitions == table.KeyPartitions || w.Rejects+w.ExtraLines > 0:
 				unsure = append(unsure, w)
 				p.add(&r, w, partitions)
 			default:
@@ -171,7 +171,7 @@ func (s *source) readEdges(ctx context.Context, e *edges, p *plan, ids table.Row
 	erased := p.rows.Without(seen.Finish())
 	for _, w := range writes {
 		first, end := erased.Within(w.FirstRow, w.EndRow()).Bounds()
-		if partitions := w.Partitions(s.Root.Keyed); first < end && partitions == table.AllPartitions {
+		if partitions := w.Partitions(s.Root.Keyed); first < end && partitions == table.KeyPartitions {
 			e.unplacedEnd = earliestEdge(w, end-1).position + 1
 		} else if first < end {
 			e.noteErased(w, partitions.First(), first, end-1)

@@ -69,7 +69,11 @@ func (s *source) expired(ctx context.Context, more table.RowSet) (e table.Expire
 }
 
 func (s *source) raiseEnds(ctx context.Context, e *table.Expired, expired table.RowSet) error {
-	_, err := s.walk(ctx, expired, backward, table.AllPartitions, func(of *edges, wanted table.PartitionSet) table.PartitionSet {
+	used := viewOf(&s.Snapshot, s.manifest).ends.Used() // A walk for any other would go through all the rows.
+	if !table.IsManaged(s.Root.Name) {
+		used &= table.KeyPartitions
+	}
+	_, err := s.walk(ctx, expired, backward, used, func(of *edges, wanted table.PartitionSet) table.PartitionSet {
 		for partition := range wanted.All {
 			if e.Ends[partition] = max(e.Ends[partition], of.unplacedEnd); of.found.Has(partition) {
 				e.Ends[partition] = max(e.Ends[partition], of.last[partition].position+1)
@@ -84,7 +88,7 @@ func (s *source) raiseEnds(ctx context.Context, e *table.Expired, expired table.
 }
 
 // raiseStarts also raises e.Below. A start may have been given out at one of the earlier ends, whose row e.Ahead need not have.
-func (s *source) raiseStarts(ctx context.Context, e *table.Expired, earlierEnds *[table.Partitions]int64) error {
+func (s *source) raiseStarts(ctx context.Context, e *table.Expired, earlierEnds *[table.MaxPartitions]int64) error {
 	left, err := s.firstLeft(ctx, e)
 	if err != nil {
 		return err

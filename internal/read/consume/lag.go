@@ -28,7 +28,7 @@ func (all *Logs) Lag(ctx context.Context, name string, offsets map[int32]int64) 
 	lags = map[int32]int64{}
 	for partition, offset := range offsets {
 		lags[partition] = 0
-		if position := v.Root.Jumps.Position(max(offset, 0)); uint32(partition) < table.Partitions && position < v.ends.Positions[partition] {
+		if position := v.Root.Jumps.Position(max(offset, 0)); uint32(partition) < table.MaxPartitions && position < v.ends.Positions[partition] {
 			c.behind, c.positions[partition] = c.behind|1<<partition, position
 			c.from, c.to = min(c.from, position), max(c.to, v.ends.Positions[partition])
 		}
@@ -49,10 +49,10 @@ func (all *Logs) Lag(ctx context.Context, name string, offsets map[int32]int64) 
 // lagCount counts rows in the history between two positions, as far as reached.
 type lagCount struct {
 	behind            table.PartitionSet
-	positions         [table.Partitions]int64
+	positions         [table.MaxPartitions]int64
 	from, to, reached int64
 	// rows has each partition's, and lags those from its position on. all has those of all partitions.
-	rows, lags [table.Partitions]float64
+	rows, lags [table.MaxPartitions]float64
 	all        float64
 	// candidates is the rows of the writes that count for any lag.
 	candidates int64
@@ -69,7 +69,7 @@ func (c *lagCount) count(ctx context.Context, s *source) error {
 		}
 		for w := range r.Placed() {
 			partitions, share := w.Partitions(s.Root.Keyed), 1.0
-			if partitions == table.AllPartitions {
+			if partitions == table.KeyPartitions {
 				share, most, goByKeys = share/table.Partitions, maxLagKeys, true
 			}
 			if c.all += float64(w.Rows); partitions&c.behindAt(w.EndPosition()-1) != 0 {
@@ -150,7 +150,7 @@ func (c *lagCount) sampleRows(ctx context.Context, s *source) error {
 }
 
 // unreadIn counts the rows of some stretches that consumers have yet to get.
-func (c *lagCount) unreadIn(ctx context.Context, s *source, stretches ...span) (lags [table.Partitions]float64, _ error) {
+func (c *lagCount) unreadIn(ctx context.Context, s *source, stretches ...span) (lags [table.MaxPartitions]float64, _ error) {
 	for len(stretches) > 0 {
 		stretch := stretches[0]
 		p, err := s.plan(ctx, stretch.from, stretch.to, func(w table.Placed) table.PartitionSet { return c.behindAt(w.EndPosition() - 1) })

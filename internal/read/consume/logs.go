@@ -101,13 +101,13 @@ type log struct {
 	awaited bool
 
 	used    time.Time
-	asked   [table.Partitions]time.Time
+	asked   [table.MaxPartitions]time.Time
 	waiting map[chan struct{}]table.PartitionSet
 
 	chunks []*chunk // in the order of their ends
 	span   int64    // of the next one
 	start  *start
-	gaps   [table.Partitions]gaps
+	gaps   [table.MaxPartitions]gaps
 }
 
 func (all *Logs) logLocked(name string) *log {
@@ -149,7 +149,7 @@ type view struct {
 	// The Tail is only the recent records, and may reach back beyond the last checkpoint.
 	table.Snapshot
 	ends, endsBeforeTail table.Ends
-	spans                [table.Partitions][]span // of the tail's writes
+	spans                [table.MaxPartitions][]span // of the tail's writes
 	// expiredAt is the version of the newest expiry. No record has expired from the position expiredBelow on.
 	expiredAt    uint64
 	expiredBelow int64
@@ -159,7 +159,7 @@ type view struct {
 // viewOf takes a snapshot whose tail is whole.
 func viewOf(snap *table.Snapshot, m *archive.Manifest) *view {
 	v := &view{Snapshot: table.Snapshot{ID: snap.ID, Head: m.Head}, ends: m.KnownEnds(), endsBeforeTail: m.KnownEnds(), expiredAt: m.Removed.ExpiredAt}
-	if v.expiredAt > 0 || m.Trimmed > 0 {
+	if v.expiredAt > 0 || m.LastExpiry != nil || m.Trimmed > 0 {
 		v.expiredBelow = m.Head.Position()
 	}
 	if snap.Root.Keyed {

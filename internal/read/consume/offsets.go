@@ -18,7 +18,7 @@ type Found struct{ Offset, Timestamp int64 }
 // Offsets has one answer for each partition.
 type Offsets struct {
 	Generation scan.Generation
-	Found      [table.Partitions]Found
+	Found      [table.MaxPartitions]Found
 }
 
 func offsetsOf(snap *table.Snapshot, offset func(partition int32) int64) Offsets {
@@ -57,10 +57,10 @@ func (all *Logs) Ends(ctx context.Context, name string) (Offsets, error) {
 }
 
 // EndsOf is Ends for a table that need have no name. The snapshot must have all of its tail.
-func (all *Logs) EndsOf(ctx context.Context, snap *table.Snapshot) ([table.Partitions]Found, error) {
+func (all *Logs) EndsOf(ctx context.Context, snap *table.Snapshot) ([table.MaxPartitions]Found, error) {
 	m, err := all.config.Archive.Manifest(ctx, snap.Root)
 	if err != nil {
-		return [table.Partitions]Found{}, err
+		return [table.MaxPartitions]Found{}, err
 	}
 	return offsetsOf(snap, viewOf(snap, m).end).Found, nil
 }
@@ -84,7 +84,7 @@ type timeSearch struct {
 	milliseconds int64
 	partitions   table.PartitionSet
 	// best starts at each partition's end, with no timestamp.
-	best [table.Partitions]place
+	best [table.MaxPartitions]place
 	// lost is set for a keyed table, whose superseded rows are read until they are erased, even below a start.
 	lost table.Expired
 	// deleted has the other rows that such a table's consumers don't get.

@@ -201,7 +201,9 @@ func (s *source) plan(ctx context.Context, from, to int64, wanted func(table.Pla
 			if len(p.pieces) == maxPieces {
 				p.to = min(p.to, w.Position)
 			}
-			if w.Rows == 0 || w.EndPosition() <= from || w.Position >= p.to {
+			// Kafka tells nobody of what has expired, and a consumer would take a tombstone for its producer's.
+			untold := r.Kind == table.Expire && table.IsManaged(s.Root.Name)
+			if untold || w.Rows == 0 || w.EndPosition() <= from || w.Position >= p.to {
 				continue
 			}
 			partitions, first, end := w.Partitions(s.Root.Keyed), w.FirstRow, w.EndRow()
@@ -333,7 +335,7 @@ func (b *placedRows) place(pieces []piece) []piece {
 		} else if !rawTimes.IsNull(i) {
 			at.timestamp = rawTimes.Int(i)
 		}
-		if p.partitions == table.AllPartitions {
+		if p.partitions == table.KeyPartitions {
 			text = rows.AppendKey(text[:0], b.key.Columns, i)
 			at.partition = int32(table.Checksum(text) % table.Partitions)
 		}

@@ -18,7 +18,7 @@ type start struct {
 
 	// The rest is set when done is closed.
 	made      time.Time
-	positions [table.Partitions]int64
+	positions [table.MaxPartitions]int64
 	// skipTo is a position below which the table has no record.
 	skipTo int64
 	err    error

@@ -84,7 +84,7 @@ type tombstoneMaker struct {
 	schema table.Schema
 	record rows.KafkaRecord
 	each   func(rows.File, table.RowSet) error
-	open   [table.Partitions + 1]struct { // by table.Partition
+	open   [table.LastPartition + 1]struct { // by table.Partition
 		file *rows.Tombstones
 		ids  table.RowSetBuilder
 	}

@@ -27,6 +27,8 @@ const (
 	Admin
 	// Any is no token's right. It is what a request needs that any token for its table may make.
 	Any
+	// Produce is no token's right either. It is Append through Kafka's door, which alone adds rows to a managed topic's table.
+	Produce
 )
 
 var rightNames = []string{Read: "read", Append: "append", Write: "write", Admin: "admin"}

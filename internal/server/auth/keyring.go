@@ -110,6 +110,12 @@ func (k *Keyring) Authorize(secret string, right Right, tbl string) error {
 		_, err := k.Identify(secret)
 		return cmp.Or(err, fmt.Errorf("%w: only the nodes change %s", ErrForbidden, tbl))
 	}
+	if right == Produce {
+		right = Append
+	} else if (right == Append || right == Write) && table.IsManaged(tbl) {
+		_, err := k.Identify(secret)
+		return cmp.Or(err, fmt.Errorf("%w: %s has a Kafka topic's records, and only that topic's producers write to it", ErrForbidden, tbl))
+	}
 	if k.admin.Authorize(secret, right, tbl) == nil {
 		return nil
 	}

@@ -122,6 +122,9 @@ func lineOf(record table.Record, offsets *numbering) versionLine {
 	case table.Expire:
 		removal := record.Change.Removal
 		line.Removed, line.OlderThan = new(record.Removed()), removal.Rule.OlderThan(table.Timestamptz, time.UnixMicro(removal.Due))
+		if record.Change.IsPurge() {
+			line.OlderThan = ""
+		}
 	case table.RenameTable, table.UndropTable:
 		line.Name, line.OldName = record.Change.Name, record.Change.OldName
 	case table.Checkpoint, table.DropTable, table.EraseTable, table.SetRetention:

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
-	"github.com/turntable-db/turntable/internal/table"
 )
 
 // kept.go makes it rare that a partition moves, but can't rule it out: its node may have been paused, or have refused writes.
@@ -32,10 +31,11 @@ func (c *conn) claim(key streamKey) error {
 }
 
 func (c *conn) hasRival(key streamKey) bool {
-	kept, sum := c.ask(c.rivals, c.client, keptWait), table.Checksum([]byte(key.topic))
+	kept := c.ask(c.rivals, c.client, keptWait)
+	sum, bit := keptAs(key.topic, key.partition)
 	return slices.ContainsFunc(c.rivals(), func(m member.Member) bool {
 		answer := kept[m.Address]
-		return answer == nil || answer.Partitions[sum]>>key.partition&1 != 0
+		return answer == nil || answer.Partitions[sum]>>bit&1 != 0
 	})
 }
 

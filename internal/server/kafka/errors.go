@@ -56,12 +56,16 @@ var codes = []struct {
 // noteRefusal leaves out the answers that only keep a stream in order, and those of a batch that may land.
 func (c *conn) noteRefusal(topic string, err error) {
 	if !errors.Is(err, order.ErrSendAgain) && !errors.Is(err, errLeftGap) && !errors.Is(err, table.ErrOutcomeUnknown) {
-		route, _ := c.Topics.Route(topic)
-		c.Refusals.Refused(limit.Client{Token: c.token, Table: cmp.Or(route.Table, topic)}, codeOf(err).Message, err)
+		c.noteRefusalAs(topic, codeOf(err), err)
 	}
 }
 
-// codeOf is the only place where an error becomes a code, but see splits.go.
+func (c *conn) noteRefusalAs(topic string, code *kerr.Error, err error) {
+	route, _ := c.Topics.Route(topic)
+	c.Refusals.Refused(limit.Client{Token: c.token, Table: cmp.Or(route.Table, topic)}, code.Message, err)
+}
+
+// codeOf is the only place where an error becomes a code, but see splits.go and admin.go.
 func codeOf(err error) *kerr.Error {
 	for _, c := range codes {
 		if errors.Is(err, c.err) {

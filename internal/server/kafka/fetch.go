@@ -108,13 +108,6 @@ func (c *conn) readCode(topic string, route *topics.Route, err error) int16 {
 	return kerr.NotLeaderForPartition.Code
 }
 
-func checkPartition(partition int32) error {
-	if partition < 0 || partition >= Partitions {
-		return errNoPartition
-	}
-	return nil
-}
-
 // shifted returns a topic's offset for its table's. A partition of which nothing has expired starts at 0 in any topic.
 func shifted(offset, shift int64, isStart bool) int64 {
 	if offset == consume.Unknown {
@@ -139,10 +132,10 @@ func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
 		Wait: min(time.Duration(q.MaxWaitMillis)*time.Millisecond, maxFetchWait), OnlyRecords: c.misreadsControlBatches(q), ByOffset: c.byOffset.Load(),
 	}
 	q.Topics = eachTopicOnce(q.Topics)
-	fetched := make([]fetchedTopic, len(q.Topics))
+	fetched, refreshFirst := make([]fetchedTopic, len(q.Topics)), c.refreshOnce()
 	for i := range fetched {
 		t := &fetched[i]
-		if c.readTopic(t, &q.Topics[i], q.Version); len(t.Partitions) > 0 {
+		if c.readTopic(t, &q.Topics[i], q.Version, refreshFirst); len(t.Partitions) > 0 {
 			f.Tables = append(f.Tables, &t.Table)
 		}
 		if len(t.Partitions) < len(t.partitions) {
@@ -184,7 +177,7 @@ func (c *conn) sendsElsewhere() error {
 	return nil
 }
 
-func (c *conn) readTopic(t *fetchedTopic, asked *kmsg.FetchRequestTopic, version int16) {
+func (c *conn) readTopic(t *fetchedTopic, asked *kmsg.FetchRequestTopic, version int16, refresh func() error) {
 	var err error
 	if t.route, err = c.readRoute(asked.Topic); version < firstFetchOfBatches {
 		err = errOldFetch
@@ -195,7 +188,10 @@ func (c *conn) readTopic(t *fetchedTopic, asked *kmsg.FetchRequestTopic, version
 		p := &t.partitions[i]
 		// An offset from before the topic's move lies in a gap before the table's first record.
 		p.Number, p.Offset, p.MaxBytes = from.Partition, max(from.FetchOffset, 0)-t.route.Shift, int(from.PartitionMaxBytes)
-		if p.Err = cmp.Or(err, checkPartition(p.Number)); p.Err == nil && from.FetchOffset < 0 {
+		if p.Err = err; err == nil {
+			p.Err = c.checkPartition(asked.Topic, &t.route, p.Number, refresh)
+		}
+		if p.Err == nil && from.FetchOffset < 0 {
 			p.Err = consume.ErrOutOfRange
 		} else if p.Err == nil {
 			t.Partitions = append(t.Partitions, p)
@@ -258,8 +254,11 @@ func (c *conn) listTopic(asked *kmsg.ListOffsetsRequestTopic, deadline time.Time
 	topic, byTime := kmsg.NewListOffsetsResponseTopic(), map[int64][]int{}
 	topic.Topic = asked.Topic
 	for i, p := range asked.Partitions {
-		answer := kmsg.NewListOffsetsResponseTopicPartition()
-		answer.Partition, answer.ErrorCode = p.Partition, c.readCode(asked.Topic, &route, cmp.Or(refusal, checkPartition(p.Partition)))
+		answer, err := kmsg.NewListOffsetsResponseTopicPartition(), refusal
+		if err == nil {
+			err = c.checkPartition(asked.Topic, &route, p.Partition, refresh)
+		}
+		answer.Partition, answer.ErrorCode = p.Partition, c.readCode(asked.Topic, &route, err)
 		if topic.Partitions = append(topic.Partitions, answer); answer.ErrorCode == 0 {
 			byTime[p.Timestamp] = append(byTime[p.Timestamp], i)
 		}

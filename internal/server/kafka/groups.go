@@ -117,12 +117,16 @@ func (c *conn) commit(q coordinator.Request, asked *kmsg.OffsetCommitRequest) fu
 	var open []*int16
 	for i, t := range asked.Topics {
 		code, kept := c.checkCommitted(ctx, t.Topic, refresh), kmsg.OffsetCommitRequestTopic{Topic: t.Topic}
+		route, _ := c.Topics.Route(t.Topic)
 		for j, p := range t.Partitions {
 			result := &response.Topics[i].Partitions[j].ErrorCode
 			if *result = code; code != 0 {
 				continue
-			} else if p.Partition < 0 || p.Partition >= Partitions {
+			} else if err := c.checkPartition(t.Topic, &route, p.Partition, refresh); errors.Is(err, errNoPartition) {
 				*result = kerr.UnknownTopicOrPartition.Code
+				continue
+			} else if err != nil {
+				*result = coordinator.CodeOf(err).Code
 				continue
 			}
 			kept.Partitions, open = append(kept.Partitions, p), append(open, result)

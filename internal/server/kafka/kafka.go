@@ -69,6 +69,7 @@ type Config struct {
 	Topics   *topics.Service
 	Logs     *consume.Logs
 	Reader   Reader
+	Purger   Purger
 	Registry *registry.Client // optional
 	// Groups and Directory serve consumer groups.
 	Groups    *coordinator.Service
@@ -142,7 +143,7 @@ func New(c Config) *Server {
 	s.joins.noneServedAt.Store(new(time.Time))
 	s.joins.conns = map[*conn]*roster{}
 	s.keeping.asking.Gap, s.keeping.mute = keptGap, map[string]bool{}
-	s.keeping.clients, s.keeping.questions = map[clientKey]map[uint32]*[Partitions]keptPartition{}, map[uint64]*question{}
+	s.keeping.clients, s.keeping.questions = map[clientKey]map[uint32][]keptPartition{}, map[uint64]*question{}
 	s.keeping.conns, s.keeping.landing = map[clientKey]map[*conn]table.Incarnation{}, map[clientKey]int{}
 	s.reservations.all = map[numbers]chan struct{}{}
 	s.ctx, s.stop = context.WithCancel(context.Background())

@@ -54,8 +54,13 @@ type clientKey uint64
 // group is one of 1,024 for each token. So made-up client ids neither fill the memory nor touch another token's clients.
 func (k clientKey) group() uint64 { return uint64(k >> 22) }
 
-// partitionSet has, for the checksum of each topic, one bit for each partition.
+// partitionSet has one bit for each partition, where keptAs says.
 type partitionSet = map[uint32]uint32
+
+// keptAs goes by the topic's checksum. Its partitions from 32 on count as another topic.
+func keptAs(topic string, partition int32) (sum uint32, bit int32) {
+	return table.Checksum([]byte(topic)) + uint32(partition/32), partition % 32
+}
 
 // keptPartition counts the connections that keep a partition. since is when the last of them began to.
 type keptPartition struct {
@@ -69,7 +74,7 @@ type keeping struct {
 	shedUntil sync.Map // a time for each group of clients that has been refused
 
 	mu        sync.Mutex
-	clients   map[clientKey]map[uint32]*[Partitions]keptPartition
+	clients   map[clientKey]map[uint32][]keptPartition
 	conns     map[clientKey]map[*conn]table.Incarnation // each with its horizon: the newest broker when it signed in
 	landing   map[clientKey]int                         // see claim.go
 	questions map[uint64]*question
@@ -118,9 +123,9 @@ func (c *conn) keepFetched(topic string, partition int32) {
 // among returns the members that keep a partition, or else those in known. With anyPartition, each counts that keeps one.
 func (k keepers) among(all, known *member.View, topic string, partition int32, anyPartition bool) *member.View {
 	var some []member.Member
-	sum := table.Checksum([]byte(topic))
+	sum, bit := keptAs(topic, partition)
 	for _, m := range all.Members {
-		if kept := k[m.Address].GetPartitions(); kept[sum]>>partition&1 != 0 || anyPartition && len(kept) > 0 {
+		if kept := k[m.Address].GetPartitions(); kept[sum]>>bit&1 != 0 || anyPartition && len(kept) > 0 {
 			some = append(some, m)
 		}
 	}
@@ -166,21 +171,22 @@ func (c *conn) keep(key streamKey, s *stream) (begins bool, _ error) {
 		return false, nil
 	}
 	leadsAll := c.mayBeKafkajs() && len(c.keptFor(c.client)) > 0 // see dealtBy
-	k, sum := &c.keeping, table.Checksum([]byte(key.topic))
+	k := &c.keeping
+	sum, bit := keptAs(key.topic, key.partition)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	topics := k.clients[c.client]
 	if topics == nil {
-		topics = map[uint32]*[Partitions]keptPartition{}
+		topics = map[uint32][]keptPartition{}
 		k.clients[c.client] = topics
 	}
-	if topics[sum] == nil {
-		if len(topics) >= maxKeptTopics {
-			return false, errManyKept
-		}
-		topics[sum] = new([Partitions]keptPartition)
+	if topics[sum] == nil && len(topics) >= maxKeptTopics {
+		return false, errManyKept
 	}
-	p := &topics[sum][key.partition]
+	if lacks := int(bit) + 1 - len(topics[sum]); lacks > 0 {
+		topics[sum] = append(topics[sum], make([]keptPartition, lacks)...)
+	}
+	p := &topics[sum][bit]
 	leads := leadsAll || p.conns > 0 && p.since.After(from)
 	if s.keptSince.IsZero() {
 		p.conns++
@@ -199,12 +205,12 @@ func (c *conn) stopKeeping(key streamKey, s *stream) {
 
 // letGo is for a kept stream that its connection forgets.
 func (k *keeping) letGo(client clientKey, key streamKey) {
-	sum := table.Checksum([]byte(key.topic))
+	sum, bit := keptAs(key.topic, key.partition)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	topics := k.clients[client]
-	topics[sum][key.partition].conns--
-	if !slices.ContainsFunc(topics[sum][:], func(p keptPartition) bool { return p.conns > 0 }) {
+	topics[sum][bit].conns--
+	if !slices.ContainsFunc(topics[sum], func(p keptPartition) bool { return p.conns > 0 }) {
 		delete(topics, sum)
 	}
 	if len(topics) == 0 {

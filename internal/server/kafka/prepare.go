@@ -12,6 +12,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
+	"github.com/turntable-db/turntable/internal/server/kafka/order"
 	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
@@ -84,7 +85,7 @@ func (c *conn) prepare(topic string, partition int32, name table.Name, records *
 	if err != nil {
 		return w, err
 	}
-	if p.list, err = checkRecords(body, records.NumRecords); err == nil {
+	if p.list, err = checkRecords(body, records.NumRecords); err == nil && !table.IsManaged(charge.Client.Table) {
 		p.schemas, err = p.schemasOf(p.list.values)
 	}
 	// Only now, or the registry's time would count as the node's. A batch that has failed is paced too.
@@ -125,6 +126,9 @@ func (p *parsing) fit() (write.Write, error) {
 		}
 	}
 	ctx := p.on(route.Table)
+	if table.IsManaged(route.Table) != table.IsManaged(p.client.Table) { // The batch's schemas were looked up for the other kind.
+		return write.Write{}, errMoved
+	}
 	w, err := p.Writes.Prepare(ctx, route.Table, func(root table.Root) (rows.File, error) {
 		p.jumps = root.Jumps
 		return p.parse(&root, &route)
@@ -147,6 +151,10 @@ func (p *parsing) fit() (write.Write, error) {
 		return w, routeErr
 	case !now.TakesSame(&route):
 		return w, errMoved
+	case !now.Has(p.partition):
+		return w, errNoPartition
+	case now.MaxBatch > 0 && batchOverhead+int64(len(p.batch.Records)) > now.MaxBatch:
+		return w, fmt.Errorf("%w: the topic's max.message.bytes is %d", order.ErrTooLarge, now.MaxBatch)
 	case !lacks || !route.Evolve, route.Debezium && !errors.Is(err, errOutgrown): // Events can't make a keyed table.
 		if w.Former, p.shift = now.Former, now.Shift; err == nil && p.source != "" {
 			err = p.Topics.NoteProducer(ctx, p.topic, p.source)

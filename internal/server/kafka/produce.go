@@ -102,8 +102,12 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		return err
 	}
 	name, refusal := route.Table, cmp.Or(refusal, err)
-	if partition < 0 || partition >= Partitions {
+	if partition < 0 || partition >= table.MaxPartitions {
 		return errNoPartition
+	} else if refusal == nil && !route.Has(partition) {
+		if refusal = c.checkPartition(topic, &route, partition, c.refreshOnce()); errors.Is(refusal, errNoPartition) {
+			return refusal
+		}
 	}
 	records, err := readBatch(raw)
 	if err != nil {

@@ -20,6 +20,11 @@ const loneEpochs = 60
 
 // expire applies a table's retention rule. No single clock may decide what is too old.
 func (n *Node) expire(ctx context.Context, tableName string, now time.Time) (bool, error) {
+	if table.IsManaged(tableName) { // A node may have died between changing the topic's settings and this rule.
+		if err := n.topics.FollowSettings(ctx, "", tableName); err != nil {
+			return false, err
+		}
+	}
 	epoch := n.writes.Epoch()
 	agreed, voters, err := n.monitor.AgreedClock(ctx)
 	if err != nil {

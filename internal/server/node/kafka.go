@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -16,6 +17,7 @@ import (
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
+	"github.com/turntable-db/turntable/internal/write/topics"
 )
 
 // openLogs prepares what Kafka's consumers read.
@@ -29,13 +31,19 @@ func (n *Node) openLogs(tails scan.Catalog, scanner *scan.Scanner) {
 	})
 }
 
+func (n *Node) topicLimits() topics.Limits {
+	const periods = 3 // A removed row is left alone for one of those into which erasure divides its time.
+	stays := time.Duration(n.maintainer.EraseEpochs()/periods) * n.maintainer.EpochLength
+	return topics.Limits{Stays: stays, EraseWithin: n.maintainer.EraseWithin, MaxBatch: n.config.MaxBody}
+}
+
 func (n *Node) serveKafka(l net.Listener) *kafka.Server {
 	c := n.config
 	server := kafka.New(kafka.Config{
 		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: stampedSerials{n.catalog, n.writes}, Auth: n.keyring, Secret: n.kafkaKey.await, Brokers: n.brokers, Clock: n.receivedAt,
 		Door: n.door, Watchlist: n.watchlist, Refusals: n.refusals, Proxied: c.KafkaAdvertise != "", MaxBody: c.MaxBody,
 		Stopped: &n.stopped, Registerer: n.metrics.registry, Log: n.log,
-		Topics: n.topics, Logs: n.logs, Reader: n.reader, Registry: n.schemas, Members: func() []member.Member { return n.writes.Status().View.Members },
+		Topics: n.topics, Logs: n.logs, Reader: n.reader, Purger: n.remover, Registry: n.schemas, Members: func() []member.Member { return n.writes.Status().View.Members },
 		Address: n.me.Address, Send: func(address string, m *pb.KeptMessage) { n.mesh.Send(address, mesh.Kafka, m) },
 		Groups: n.coordinate(), Directory: n.consumers,
 	})

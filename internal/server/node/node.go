@@ -388,7 +388,7 @@ func (n *Node) connect() (err error) {
 	alterer := alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes}
 	n.maintainer.Settle, n.reader = n.settler(alterer, c.MaxKeys), scanner
 	n.topics = topics.New(n.ctx, topics.Config{Catalog: n.catalog, Alterer: alterer, Epoch: n.writes.Epoch, AwaitSettings: n.settings.Await,
-		Format: func() table.Format { return n.writes.Status().View.Format }})
+		Format: func() table.Format { return n.writes.Status().View.Format }, Limits: n.topicLimits()})
 	n.consumers = n.newDirectory(scanner, alterer)
 	exports = iceberg.New(iceberg.Config{
 		Alterer: alterer, EpochLength: c.EpochLength, EraseEpochs: n.maintainer.EraseEpochs(), MustErase: n.maintainer.MustErase, Outside: c.PublishCatalog,

@@ -225,6 +225,9 @@ func (a Alterer) try(ctx context.Context, before *table.Root, change table.Chang
 		return root, ErrColumnExists
 	}
 	if err == nil {
+		err = a.checkManaged(ctx, before, &root, &change)
+	}
+	if err == nil {
 		err = cmp.Or(root.CheckFilled(), root.Schema.CheckLoose(before.Schema))
 	}
 	if err == nil && before.Schema.CheckTwins() == nil {

@@ -106,7 +106,7 @@ func (m *Machine) answer(a *Attempt) {
 	}
 	landed := a.Result.Outcome == commit.Landed || a.Result.Outcome == commit.Duplicate
 	refusedInLane := a.InLane && a.Result.Outcome != commit.Unknown && a.Result.Outcome != commit.Forgotten
-	maintenance := kind == table.Checkpoint || kind == table.Expire || kind == table.EraseTable
+	maintenance := kind == table.Checkpoint || kind == table.Expire && !a.Change.IsPurge() || kind == table.EraseTable
 	streamOver := a.Result.Outcome == commit.Superseded && kind == table.Append
 	nameTaken := a.Result.Outcome == commit.NameReused || streamOver // It tells of another write, which must not be forgotten then.
 	switch anchor := min(cmp.Or(a.Result.Anchor, e.swap), e.swap); {

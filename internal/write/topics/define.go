@@ -11,7 +11,6 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/table"
-	"github.com/turntable-db/turntable/internal/write/alter"
 )
 
 const (
@@ -34,10 +33,22 @@ type Topic struct {
 	Envelope string `json:"envelope,omitempty"`
 	// SourceTable names the table that Debezium's events come from, if the topic's name does not.
 	SourceTable string `json:"source_table,omitempty"`
+	// Only a managed topic has Partitions, and the Config that is not at its defaults.
+	Partitions int32             `json:"partitions,omitempty"`
+	Config     map[string]string `json:"config,omitempty"`
 }
 
 func defined(name string, t *catalog.Topic) Topic {
-	return Topic{name, t.Table, t.Evolve, t.Envelope, t.SourceTable}
+	topic := Topic{Name: name, Table: t.Table, Evolve: t.Evolve, Envelope: t.Envelope, SourceTable: t.SourceTable}
+	if t.IsManaged() {
+		topic.Partitions, topic.Config = t.Managed.Partitions, t.Managed.Config
+	}
+	return topic
+}
+
+// isStoredIn leaves out what only Kafka's tools set.
+func (w *Topic) isStoredIn(t *catalog.Topic) bool {
+	return w.Table == t.Table && w.Evolve == t.Evolve && w.Envelope == t.Envelope && w.SourceTable == t.SourceTable
 }
 
 // List returns them in the order of their names.
@@ -93,6 +104,11 @@ func (s *Service) check(ctx context.Context, t Topic) error {
 	if err := s.checkEnvelope(ctx, t); err != nil {
 		return err
 	}
+	if all, err := s.read(ctx); err != nil {
+		return err
+	} else if err := s.checkSet(ctx, t, new(all.ByName[t.Name])); err != nil {
+		return err
+	}
 	if !t.Evolve || t.Envelope != "" { // A misspelt name would otherwise show only as producers that wait.
 		if snap, err := s.readTable(ctx, t.Table); err != nil {
 			return err
@@ -127,7 +143,7 @@ func (s *Service) change(ctx context.Context, by string, wanted Topic) (existed 
 			_, known = all.ByName[wanted.Name]
 			existed = t.Table != ""
 		}
-		switch asWanted := defined(wanted.Name, &t) == wanted; {
+		switch asWanted := wanted.isStoredIn(&t); {
 		case attempt == maxAttempts:
 			err = fmt.Errorf("%w: topic %s is being changed by too many at once", table.ErrBusy, wanted.Name)
 		case t.Leaving != "":
@@ -148,11 +164,25 @@ func (s *Service) change(ctx context.Context, by string, wanted Topic) (existed 
 
 // store is the first step of a move, and all of any other change.
 func (s *Service) store(ctx context.Context, all map[string]catalog.Topic, wanted Topic) (bool, error) {
+	t, forget, err := redefined(all, wanted)
+	if err = cmp.Or(err, s.checkSet(ctx, wanted, new(all[wanted.Name]))); err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	return s.config.Catalog.SwapTopic(ctx, wanted.Name, t, forget)
+}
+
+// redefined returns what that step stores, and the deleted topic that must make room for it, if any.
+func redefined(all map[string]catalog.Topic, wanted Topic) (_ catalog.Topic, forget map[string]catalog.Topic, _ error) {
 	t, known := all[wanted.Name]
-	var forget map[string]catalog.Topic
+	if t.Managed != nil {
+		t.Managed = new(*t.Managed)
+		t.Managed.Drops = false // If its table is there, it has been brought back.
+	}
 	if !known && len(all) >= MaxTopics {
 		if forget = oldestDeleted(all); forget == nil {
-			return false, table.Invalidf("a cluster may have %d topics", MaxTopics)
+			return t, nil, table.Invalidf("a cluster may have %d topics", MaxTopics)
 		}
 		t.Floor = highestShift(all)
 	}
@@ -169,9 +199,7 @@ func (s *Service) store(ctx context.Context, all map[string]catalog.Topic, wante
 	if !known && from != leadsTo(wanted.Name, &t) {
 		t.Shift = t.Floor // It may have had offsets before it was forgotten.
 	}
-	ctx, cancel := context.WithTimeout(ctx, catalogWait)
-	defer cancel()
-	return s.config.Catalog.SwapTopic(ctx, wanted.Name, t, forget)
+	return t, forget, nil
 }
 
 func oldestDeleted(all map[string]catalog.Topic) (one map[string]catalog.Topic) {
@@ -187,7 +215,7 @@ func oldestDeleted(all map[string]catalog.Topic) (one map[string]catalog.Topic) 
 // finishMove takes the second and the third step. If another node is quicker with the third, that is as good.
 func (s *Service) finishMove(ctx context.Context, by, name string, t catalog.Topic, isNew bool) error {
 	ctx = table.WithStart(ctx, table.Start{}) // These steps are right whenever they come.
-	left, err := s.alter(ctx, by, t.Leaving, func(snap *table.Snapshot) (table.Change, error) { return alter.Edit(&snap.Root, nil), nil })
+	left, err := s.alter(ctx, by, t.Leaving, func(snap *table.Snapshot) (table.Change, error) { return leave(&t, snap) })
 	if errors.Is(err, table.ErrNotFound) {
 		left.ID = 0 // A drop or a rename has raised the generation too.
 	} else if err != nil {

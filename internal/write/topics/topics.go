@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +59,7 @@ type Config struct {
 	Alterer alter.Alterer
 	Epoch   func() table.Epoch
 	Format  func() table.Format
+	Limits  Limits
 	// AwaitSettings returns once all changes to topics would outlive the catalog.
 	AwaitSettings func(context.Context) error
 }
@@ -96,6 +98,10 @@ type Route struct {
 	Table    string // a canonical name, though no table may have it
 	Evolve   bool
 	Debezium bool
+	// Partitions is how many it has. MaxBatch is its own limit in bytes, or 0. OnlyCompacts says that its cleanup.policy lacks delete.
+	Partitions   int32
+	MaxBatch     int64
+	OnlyCompacts bool
 	// SourceTable is Topic's. OtherDebezium is a second topic of Debezium's that leads to the table, if this is one too.
 	SourceTable, OtherDebezium string
 	Moving                     bool
@@ -106,6 +112,9 @@ type Route struct {
 	Shift, Arrived int64
 	formerShifts   []catalog.FormerShift
 }
+
+// Has reports whether the topic has a partition.
+func (r *Route) Has(partition int32) bool { return 0 <= partition && partition < r.Partitions }
 
 // TakesSame reports whether a batch that was prepared for one route suits the other.
 func (r *Route) TakesSame(other *Route) bool {
@@ -121,9 +130,9 @@ func checkName(name string) error {
 	return nil
 }
 
-// leadsTo returns nothing for a topic that is not defined, and whose name no table could have.
+// leadsTo returns nothing for a topic that is not defined, and whose name no table could have but another topic's.
 func leadsTo(name string, t *catalog.Topic) string {
-	if own := table.CanonicalName(name); t.Table == "" && table.CheckName(own) == nil {
+	if own := table.CanonicalName(name); t.Table == "" && table.CheckName(own) == nil && !table.IsManaged(own) {
 		return own
 	}
 	return t.Table
@@ -160,7 +169,14 @@ func (s *Service) Route(name string) (Route, error) {
 	t := known.ByName[name]
 	route := Route{
 		Table: leadsTo(name, &t), Evolve: t.Evolve, Debezium: t.Envelope == Debezium, Moving: t.Leaving != "",
-		Former: t.Former, Shift: t.Shift, Arrived: t.Arrived, formerShifts: t.FormerShifts,
+		Former: t.Former, Shift: t.Shift, Arrived: t.Arrived, formerShifts: t.FormerShifts, Partitions: table.Partitions,
+	}
+	if t.IsManaged() {
+		route.Partitions, route.OnlyCompacts = t.Managed.Partitions, t.Managed.Config[catalog.CleanupPolicy] == "compact"
+		if limit, isSet := t.Managed.Config[maxBatch]; isSet {
+			route.MaxBatch, _ = strconv.ParseInt(limit, 10, 64) // It was checked when it was set.
+			route.MaxBatch = max(route.MaxBatch, 1)
+		}
 	}
 	if route.Debezium {
 		route.SourceTable, route.OtherDebezium = t.SourceTable, known.debezium.besides(name, t.Table)
@@ -177,7 +193,7 @@ func (s *Service) Route(name string) (Route, error) {
 	case checkName(name) != nil:
 		return route, checkName(name)
 	}
-	return route, fmt.Errorf("%w: topic %s leads to none; define it with turntable topic set", table.ErrNotFound, name)
+	return route, fmt.Errorf("%w: topic %s leads to none; create it with kafka-topics, or define it with turntable topic set", table.ErrNotFound, name)
 }
 
 // Names returns those of the defined topics, by the node's copy.
@@ -185,6 +201,8 @@ func (s *Service) Names() (names []string) {
 	for name, t := range s.known.Load().ByName {
 		if t.Table != "" {
 			names = append(names, name)
+		} else if t.Leaving != "" { // Nobody may ask for it by name again, and its table may be still to drop.
+			s.finishIfAbandoned(name, t)
 		}
 	}
 	return names
