@@ -34,7 +34,7 @@ const (
 	// maxOtherRequest bounds a request that has no bound of its own, since kmsg's structs are far larger than their bytes.
 	maxOtherRequest = 128 << 10
 
-	// A connection may have so many requests and batches unanswered. Then it is no longer read.
+	// A connection may have so many requests and batches unanswered, or one request with more. Then it is no longer read.
 	maxOpenRequests = 64
 	maxOpenBatches  = 8192
 )

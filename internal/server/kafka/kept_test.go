@@ -186,15 +186,15 @@ func TestABatchWhoseOrderCannotBeKeptIsRefused(t *testing.T) {
 		_, err := c.join(&batch{mu: &c.ordering}, fmt.Sprint("t", topic), 0, &kmsg.RecordBatch{ProducerID: -1, NumRecords: 1})
 		return err
 	}
-	for topic := range 4097 {
-		if err := join(topic); (err != nil) != (topic == 4096) {
+	for topic := range maxKeptTopics + 1 {
+		if err := join(topic); (err != nil) != (topic == maxKeptTopics) {
 			t.Fatalf("topic %d gets %v", topic, err)
 		}
 	}
 	if err := join(0); err != nil {
 		t.Errorf("a topic that is kept gets %v", err)
 	}
-	if c.silent = true; join(5000) != nil {
+	if c.silent = true; join(-1) != nil {
 		t.Error("a batch with acks=0 is lost")
 	}
 }

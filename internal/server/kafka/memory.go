@@ -14,8 +14,7 @@ const (
 	itemBytes = 1024 // twice the most that one of them takes, so that items fill half of the room at most
 	freeItems = 128
 
-	smallestItem  = 16 // in bytes of a request other than Produce
-	itemsPerTopic = 6  // in an answer to Metadata
+	smallestItem = 16 // in bytes of a request other than Produce
 )
 
 // newHold returns a hold that closes the connection if it has to give way.

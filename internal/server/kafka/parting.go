@@ -125,7 +125,7 @@ func (s *Server) others(all []member.Member) []member.Member {
 func (c *conn) parting(request kmsg.Request) kmsg.Response {
 	members := slices.DeleteFunc(slices.Clone(c.Members()), func(m member.Member) bool { return m.Kafka == "" })
 	q, isMetadata := request.(*kmsg.MetadataRequest)
-	if !isMetadata || len(members) == 0 || q.Topics == nil || len(q.Topics) > maxTopics {
+	if !isMetadata || len(members) == 0 || q.Topics == nil {
 		return nil
 	}
 	leaders := member.View{Members: members}

@@ -27,7 +27,7 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 	if !ok {
 		return errMalformed
 	}
-	r, err := c.reserve(correlation, count)
+	r, err := c.reserve(correlation, min(count, maxOpenBatches))
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func countBatches(version int16, body []byte) (count int, ok bool) {
 	r.Span(6) // acks and the timeout
 	for topics := r.ArrayLen(); topics > 0 && r.Ok(); topics-- {
 		name, partitions := r.UnsafeString(), r.ArrayLen()
-		if count += max(int(partitions), 1); count > maxOpenBatches || len(name) > 255 {
+		if count += max(int(partitions), 1); count > maxTopics || len(name) > 255 {
 			return 0, false
 		}
 		for ; partitions > 0; partitions-- {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
@@ -22,6 +23,43 @@ func TestReadRequestsAreBoundedByThePartitionsThatTheyName(t *testing.T) {
 				q.SetVersion(version)
 				if items, err := itemsOf(key, version, q.AppendTo(nil)); !errors.Is(err, want) || err == nil && items < count/2 {
 					t.Errorf("%s %d of %d partitions is charged %d items: %v", key.Name(), version, count, items, err)
+				}
+			}
+		}
+	}
+}
+
+func TestRequestsThatListTopicsAreBoundedByTheirNumber(t *testing.T) {
+	name, value := strings.Repeat("t", 249), new("value")
+	for count, want := range map[int]error{maxTopics: nil, maxTopics + 1: errLongRequest} {
+		for elements, requests := range map[int][]kmsg.Request{
+			1: {
+				&kmsg.MetadataRequest{Topics: slices.Repeat([]kmsg.MetadataRequestTopic{{Topic: &name}}, count)},
+				&kmsg.DeleteTopicsRequest{TopicNames: slices.Repeat([]string{name}, count)},
+			},
+			2: {
+				&kmsg.DeleteRecordsRequest{Topics: slices.Repeat([]kmsg.DeleteRecordsRequestTopic{{Partitions: make([]kmsg.DeleteRecordsRequestTopicPartition, 1)}}, count)},
+				&kmsg.DescribeConfigsRequest{Resources: slices.Repeat([]kmsg.DescribeConfigsRequestResource{{ConfigNames: []string{name}}}, count)},
+				&kmsg.AlterConfigsRequest{Resources: slices.Repeat([]kmsg.AlterConfigsRequestResource{{Configs: []kmsg.AlterConfigsRequestResourceConfig{{Value: value}}}}, count)},
+				&kmsg.IncrementalAlterConfigsRequest{Resources: slices.Repeat([]kmsg.IncrementalAlterConfigsRequestResource{{
+					Configs: []kmsg.IncrementalAlterConfigsRequestResourceConfig{{Name: name}},
+				}}, count)},
+			},
+			3: {&kmsg.CreatePartitionsRequest{Topics: slices.Repeat([]kmsg.CreatePartitionsRequestTopic{{
+				Assignment: []kmsg.CreatePartitionsRequestTopicAssignment{{Replicas: []int32{1}}},
+			}}, count)}},
+			4: {&kmsg.CreateTopicsRequest{Topics: slices.Repeat([]kmsg.CreateTopicsRequestTopic{{
+				ReplicaAssignment: []kmsg.CreateTopicsRequestTopicReplicaAssignment{{Replicas: []int32{1}}}, Configs: []kmsg.CreateTopicsRequestTopicConfig{{Value: value}},
+			}}, count)}},
+		} {
+			for _, q := range requests {
+				key := kmsg.Key(q.Key())
+				for version := range offered[key] + 1 {
+					q.SetVersion(version)
+					body := q.AppendTo(nil)
+					if _, err := itemsOf(key, version, body); !errors.Is(err, want) || countElements(&kbin.Reader{Src: body}, shapes[key]) != elements*count {
+						t.Errorf("%s %d of %d topics is miscounted: %v", key.Name(), version, count, err)
+					}
 				}
 			}
 		}
