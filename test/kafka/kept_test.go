@@ -3,8 +3,10 @@ package kafka
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/turntable-db/turntable/test/cluster"
@@ -47,8 +49,8 @@ func TestEveryNodeNamesTheLeadersThatAPlainProducerHas(t *testing.T) {
 	cluster.Eventually(t, patience, other.isLedBy(2, 2))
 }
 
-// If a partition moved from a healthy node, both leaders would answer the consumer's fetches, and it would yield those records twice.
-func TestKafkaPythonsConsumerIsNotSentAwayFromANodeThatItFetchesFrom(t *testing.T) {
+// If a partition's leader got another id, two nodes could answer the consumer's fetches, and it would yield those records twice.
+func TestKafkaPythonsConsumerHasOneLeaderAndLeavesItOnlyWithItsConnection(t *testing.T) {
 	s := start(t, 2)
 	connect := func(node int) client {
 		c := s.dial(node)
@@ -56,19 +58,33 @@ func TestKafkaPythonsConsumerIsNotSentAwayFromANodeThatItFetchesFrom(t *testing.
 		s.must(cmp.Or(err, c.conn.SignIn(s.Info().Token)))
 		return c
 	}
-	cluster.Eventually(t, patience, func() error { return cmp.Or(s.connect(0).isLedBy(2, 2)(), s.connect(1).isLedBy(2, 2)()) })
-	former, other := connect(0), connect(1)
-	cluster.Eventually(t, patience, other.isLedBy(2, 2))
-	cluster.Eventually(t, patience, func() error {
-		for p := range int32(16) { // as a consumer does that has asked before the second node joined
-			if _, _, _, err := former.fetchOnce("t", p, 0, 1<<20); err != nil {
-				return err
-			}
+	ids, ports := map[int32]bool{}, map[int32]bool{}
+	ask := func(node int) {
+		c := connect(node)
+		defer c.conn.Close()
+		m := ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: new("t")}}})
+		for _, p := range m.Topics[0].Partitions {
+			ids[p.Leader] = true
+			ports[m.Brokers[slices.IndexFunc(m.Brokers, func(b kmsg.MetadataResponseBroker) bool { return b.NodeID == p.Leader })].Port] = true
 		}
-		return other.isLedBy(2, 1)()
-	})
-	s.must(s.connect(1).isLedBy(2, 2)())
-	other.send(batch(-1, -1, -1, 1)).expect(ok) // A producer of the same name has no rival in it.
-	s.must(former.conn.Close())
-	cluster.Eventually(t, patience, other.isLedBy(2, 2))
+	}
+	s.Kill("node-2")
+	cluster.Eventually(t, patience, s.connect(0).isLedBy(1, 1))
+	ask(0)
+	store := s.restartBehindAStoreProxy("node-2")
+	cluster.Eventually(t, patience, s.connect(0).isLedBy(2, 2))
+	for i := range 60 {
+		ask(i % 2)
+	}
+	if len(ids) != 1 || len(ports) != 2 {
+		t.Fatalf("the leaders have had the ids %v and the ports %v", ids, ports)
+	}
+	former, producing := connect(1), connect(1)
+	former.expectLog("t", 0)
+	store.Close()
+	cluster.Eventually(t, patience, s.connect(0).isLedBy(1, 1))
+	s.must(former.conn.Send(&kmsg.FetchRequest{Version: 11}))
+	former.expectClosed(patience)
+	producing.send(batch(-1, -1, -1, 1)).expect([]*kerr.Error{kerr.NotLeaderForPartition})
+	producing.expectClosed(patience)
 }

@@ -74,7 +74,6 @@ type conn struct {
 	turnedAway  []uint32         // see contested.go
 	reserved    map[numbers]bool // see reserved.go
 	noStarts    failedStarts     // see watermarks.go
-	fetches     bool             // Its streams are those of keepFetched.
 	silent      bool             // The request that is being started has acks=0.
 
 	// See joins.go. Only the reading goroutine uses asksVersions and follows.
@@ -290,6 +289,9 @@ func (c *conn) answer(r *reply) {
 		}
 		if failure = c.settle(r); failure == kerr.NotLeaderForPartition && c.idempotent.Load() {
 			c.owedLeaders.Store(true)
+		}
+		if failure == kerr.NotLeaderForPartition && c.kafkaPython.Load() && c.Writes.Ready() != nil && !c.isInOutage() {
+			c.dismiss() // It would stay on this connection, whatever it hears of the leaders. See onefetch.go.
 		}
 		if r.silent && failure != nil || !r.silent && c.send(r) != nil {
 			c.close() // which is how a broker tells a producer that asked for no answers

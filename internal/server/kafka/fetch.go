@@ -196,9 +196,6 @@ func (c *conn) readTopic(t *fetchedTopic, asked *kmsg.FetchRequestTopic, version
 		} else if p.Err == nil {
 			t.Partitions = append(t.Partitions, p)
 		}
-		if p.Err == nil && c.kafkaPython.Load() {
-			c.keepFetched(asked.Topic, p.Number)
-		}
 	}
 }
 

@@ -192,7 +192,7 @@ func (c *conn) dismiss() {
 // linger leaves it to the producer to close. A request that met a closed socket would reset the connection, and with it
 // would go the answers that are still on their way, so that batches which have landed would be sent again.
 func (c *conn) linger() {
-	if len(c.streams) == 0 || c.fetches || c.unanswered.Load() { // It is owed no answers, and may never read.
+	if len(c.streams) == 0 || c.unanswered.Load() { // It is owed no answers, and may never read.
 		return
 	}
 	c.unfollow() // or the next join would cut this short

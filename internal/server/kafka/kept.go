@@ -24,9 +24,6 @@ import (
 //
 // A first batch may still be on its way. So the client's other partitions stay too, with the brokers that there were when it
 // connected, unless it is seen to have an id. Nothing is stored. claim.go guards the order where a partition moves all the same.
-//
-// A node keeps the partitions that kafka-python's consumer fetches in the same way. Told of a new leader, that client asks there while its
-// fetch still waits at the former one. Both would answer, where a Kafka broker refuses what it no longer leads, and its iterator would yield both answers.
 
 const (
 	// keptWait is how long a peer's answer is waited for. One that is paused is usually evicted sooner.
@@ -106,18 +103,6 @@ func (k keepers) known(all *member.View) *member.View {
 		return all
 	}
 	return &member.View{Members: old}
-}
-
-// fetchedAs is the name under which a topic's partitions are kept for consumers. No topic has it, so a producer's claims never meet them.
-func fetchedAs(topic string) string { return topic + " fetched" }
-
-// keepFetched is for each partition that kafka-python's consumer asks for.
-func (c *conn) keepFetched(topic string, partition int32) {
-	c.ordering.Lock()
-	defer c.ordering.Unlock()
-	key := streamKey{fetchedAs(topic), partition, -1}
-	_, _ = c.keep(key, c.streamOf(key)) // Beyond maxKeptTopics, partitions may move.
-	c.fetches = true
 }
 
 // among returns the members that keep a partition, or else those in known. With anyPartition, each counts that keeps one.

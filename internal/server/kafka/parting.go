@@ -45,6 +45,9 @@ func isKafkaPython(software []byte) bool {
 
 // respondPatiently is respond, but for that client's sake.
 func (c *conn) respondPatiently(request kmsg.Request, r *reply) (kmsg.Response, error) {
+	if err := c.release(request); err != nil {
+		return nil, err
+	}
 	var noneServed time.Time
 	for began := time.Now(); ; {
 		response, err := c.respond(request, r)
@@ -146,5 +149,6 @@ func (c *conn) parting(request kmsg.Request) kmsg.Response {
 		}
 		response.Topics = append(response.Topics, topic)
 	}
+	leadByOneID(response)
 	return response
 }
