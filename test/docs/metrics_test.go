@@ -34,7 +34,7 @@ var (
 	// metricTypes has each function and each struct by which the code declares a metric.
 	metricTypes = map[string]string{
 		"metric.Counter": "counter", "metric.Counters": "counter", "metric.Total": "counter", "prometheus.CounterOpts": "counter",
-		"metric.Gauge": "gauge", "metric.Flag": "gauge", "prometheus.GaugeOpts": "gauge",
+		"metric.Gauge": "gauge", "metric.Gauges": "gauge", "metric.Flag": "gauge", "prometheus.GaugeOpts": "gauge",
 		"prometheus.HistogramOpts": "histogram",
 	}
 )

@@ -317,6 +317,9 @@ func TestADeletedTopicComesBackEmptyAndItsOldOneOnlyIfAsked(t *testing.T) {
 			_, err = old.admin.DeleteTopic(t.Context(), name)
 			s.must(err)
 			s.Caller("node-1", patience).Expect(t, http.StatusNotFound, "GET", path, "")
+			if n := s.partitionsOf(1, name); n != 0 {
+				t.Fatalf("the deleted topic has %d partitions", n)
+			}
 			s.connect(1).expectRefusal(name, 0, 0, kerr.UnknownTopicOrPartition)
 			s.call("POST", path+"/undrop", "{}")
 			s.call("PUT", "/v1/topics/"+name, definition)

@@ -16,6 +16,9 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
+// The lags of so many groups are counted at once, and those of all within describeWait.
+const describedAtOnce, describeWait = 8, time.Minute
+
 // Directory shows all groups. It reads their logs, so it works on any node and needs no coordinator.
 type Directory struct {
 	Logs   *Logs
@@ -35,7 +38,7 @@ type Named struct {
 // List returns the groups that belong to a token, in the order of their names.
 func (d *Directory) List(ctx context.Context, token string) (own []Named, _ error) {
 	came := time.Now()
-	all, err := d.reads.Get(ctx, struct{}{}, func() ([]Named, error) { return d.readAll(context.WithoutCancel(ctx)) })
+	all, err := d.all(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -47,6 +50,11 @@ func (d *Directory) List(ctx context.Context, token string) (own []Named, _ erro
 		}
 	}
 	return own, nil
+}
+
+// all returns a list that is shared.
+func (d *Directory) all(ctx context.Context) ([]Named, error) {
+	return d.reads.Get(ctx, struct{}{}, func() ([]Named, error) { return d.readAll(context.WithoutCancel(ctx)) })
 }
 
 func (d *Directory) readAll(ctx context.Context) ([]Named, error) {
@@ -94,8 +102,7 @@ type Position struct {
 
 // Describe returns the first of a token's groups whose names sort after a text, and whether there are more. A negative number means all.
 func (d *Directory) Describe(ctx context.Context, token, after string, most int) (page []Description, more bool, _ error) {
-	const atOnce, wait = 8, time.Minute
-	ctx, cancel := context.WithTimeout(ctx, wait)
+	ctx, cancel := context.WithTimeout(ctx, describeWait)
 	defer cancel()
 	if err := d.Access.refresh(ctx, time.Now()); err != nil { // A lag in a topic's former table may be 0.
 		return nil, false, err
@@ -110,7 +117,7 @@ func (d *Directory) Describe(ctx context.Context, token, after string, most int)
 	}
 	page = make([]Description, len(groups))
 	describing, ctx := errgroup.WithContext(ctx)
-	describing.SetLimit(atOnce)
+	describing.SetLimit(describedAtOnce)
 	for i, g := range groups {
 		describing.Go(func() (err error) {
 			page[i], err = d.describe(ctx, g)
