@@ -29,8 +29,8 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// formatVia lets a stored offset say on which connection it was committed.
-const formatVia = table.FormatContracts
+// formatMore lets a stored offset say on which connection it was committed, and a member that it may not know its id.
+const formatMore = table.FormatContracts
 
 // shards is part of the stored form.
 const shards = 16
@@ -141,7 +141,7 @@ func (c *call) refuse(why *kerr.Error) {
 func (s *Service) serve(q Request, size int, done func(group.Reply)) {
 	c := &call{name: q.Group, token: q.Token, came: time.Now(), done: done}
 	c.Call = group.Call{Request: q.Body, ClientID: q.ClientID, Host: q.Host, Unique: rand.Text(), Confirms: q.Confirms, Connection: q.Connection, Caller: c}
-	c.MayStoreVia = s.Format != nil && s.Format().Allows(formatVia)
+	c.MayStoreMore = s.Format != nil && s.Format().Allows(formatMore)
 	weight := int64(requestBytes + size + len(q.ClientID))
 	if !s.room.TryAcquire(weight) {
 		c.refuse(kerr.CoordinatorNotAvailable)

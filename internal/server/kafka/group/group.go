@@ -86,8 +86,8 @@ type Call struct {
 	Confirms uint64
 	// Connection is the same only for calls that came on one connection, and so in the order in which they were sent.
 	Connection uint64
-	// MayStoreVia says that the cluster's format allows Offset.By and Offset.Via.
-	MayStoreVia bool
+	// MayStoreMore says that the cluster's format allows Offset.By, Offset.Via and Member.Untold.
+	MayStoreMore bool
 	// Caller is for whoever sends the replies.
 	Caller any
 }
@@ -140,11 +140,13 @@ func (g *Group) Apply(c Change) {
 }
 
 // Resume gives every member its whole timeouts again, in which to find the new coordinator.
+// One that is Untold would come back under another id, and the group would wait out a session for the first. So it is removed.
 func (g *Group) Resume(now time.Duration) {
 	for _, m := range g.Members {
 		m.heard = now
 	}
 	g.deadline, g.resumed = now+g.rebalanceTimeout(), now
+	g.remove(now, func(m *Member) bool { return m.Untold })
 }
 
 // Whole returns the one change that rebuilds the group. It is valid until the next call or tick.

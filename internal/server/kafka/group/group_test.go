@@ -23,6 +23,7 @@ type consumer struct {
 	generation int32
 	next       kmsg.Key
 	waits      bool
+	isOld      bool // It joins at version 0.
 }
 
 // world is a group, what has been stored of it, and its consumers.
@@ -56,8 +57,12 @@ func (c *consumer) request() kmsg.Request {
 		return &kmsg.HeartbeatRequest{MemberID: c.id, InstanceID: c.instance, Generation: c.generation}
 	default:
 		subscription := kmsg.ConsumerMemberMetadata{Topics: []string{"t"}}
+		version := int16(5)
+		if c.isOld {
+			version = 0
+		}
 		return &kmsg.JoinGroupRequest{
-			Version: 5, MemberID: c.id, InstanceID: c.instance, ProtocolType: "consumer",
+			Version: version, MemberID: c.id, InstanceID: c.instance, ProtocolType: "consumer",
 			SessionTimeoutMillis: int32(session.Milliseconds()), RebalanceTimeoutMillis: int32(rebalance.Milliseconds()),
 			Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range", Metadata: subscription.AppendTo(nil)}},
 		}
@@ -74,7 +79,7 @@ func (w *world) send(call group.Call) []group.Reply {
 func (w *world) act(c *consumer) {
 	if !c.waits {
 		c.waits = true
-		w.send(group.Call{Request: c.request(), Caller: c})
+		w.send(group.Call{Request: c.request(), Caller: c, MayStoreMore: c.isOld})
 	}
 }
 
@@ -154,16 +159,19 @@ func (w *world) failOver() {
 // Consumers join, leave, restart and fall silent, and the coordinator changes. Every member that ever had the partition keeps trying to commit.
 func TestOnlyAPartitionsLastOwnerCommitsAndTheGroupSettles(t *testing.T) {
 	var commits int64
-	for seed := range uint64(300) {
+	for seed := range uint64(500) {
 		random, w, owners := rand.New(rand.NewPCG(seed, 0)), newWorld(t), map[string]bool{}
 		consumers := []*consumer{{}, {}, {instance: new("a")}, {instance: new("b")}}
+		if seed >= 300 {
+			consumers[0].isOld, consumers[1].isOld = true, true
+		}
 		for range 400 {
 			i := random.IntN(len(consumers))
 			switch c := consumers[i]; random.IntN(40) {
 			case 0:
 				w.send(group.Call{Request: &kmsg.LeaveGroupRequest{MemberID: c.id}})
 			case 1:
-				consumers[i] = &consumer{instance: c.instance}
+				consumers[i] = &consumer{instance: c.instance, isOld: c.isOld}
 			case 2:
 				w.failOver()
 			case 3, 4, 5:
@@ -248,7 +256,7 @@ func TestANewCoordinatorChallengesACommitFromAnotherConnection(t *testing.T) {
 		commit := func(offset int64, connection uint64) group.Reply {
 			q := commitOf(member.id, member.generation, offset)
 			q.InstanceID = member.instance
-			return w.send(group.Call{Request: q, Connection: connection, MayStoreVia: stores})[0]
+			return w.send(group.Call{Request: q, Connection: connection, MayStoreMore: stores})[0]
 		}
 		if codeOf(commit(500, 2)) != 0 {
 			t.Fatal("the first commit was refused")
@@ -297,5 +305,19 @@ func TestAnOffsetIsDeletedOnlyWhileNoMemberReadsItsTopic(t *testing.T) {
 	code := remove()
 	if w.failOver(); code != 0 || w.Exists() {
 		t.Fatalf("the delete got %d, and left %v", code, w.Offsets)
+	}
+}
+
+func TestANewCoordinatorWaitsOnlyForMembersThatKnowTheirIDs(t *testing.T) {
+	w, c := newWorld(t), &consumer{isOld: true}
+	w.act(c)
+	w.failOver()
+	w.act(c)
+	if w.pass(time.Second); c.waits || len(w.Members) != 1 {
+		t.Fatalf("the consumer waits for its own first try, among %d members", len(w.Members))
+	}
+	w.act(c)
+	if w.failOver(); w.State != group.Stable || len(w.Members) != 1 {
+		t.Errorf("a member with partitions has left a group that is %s", w.State)
 	}
 }

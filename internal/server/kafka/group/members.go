@@ -29,6 +29,9 @@ type Member struct {
 	Protocols  []Protocol    `json:"protocols"` // its favourite first
 	Topics     []string      `json:"topics"`
 	Assignment []byte        `json:"assignment,omitempty"`
+	// Untold says that its client may not know its id. Before version 4, only the answer to the first JoinGroup tells it.
+	// Such a member has no partitions yet, since it has sent no SyncGroup.
+	Untold bool `json:"untold,omitempty"`
 
 	heard time.Duration
 	// waiting is its JoinGroup while the group is Joining, or its SyncGroup while it is Syncing. Its session can't end meanwhile.
@@ -89,7 +92,7 @@ func applicant(c *Call, q *kmsg.JoinGroupRequest) (*Member, *kerr.Error) {
 		m.Rebalance = m.Session
 	}
 	if m.ID == "" {
-		m.ID = m.ClientID + "-" + c.Unique
+		m.ID, m.Untold = m.ClientID+"-"+c.Unique, m.Instance == nil && c.MayStoreMore
 	}
 	for _, p := range q.Protocols {
 		if !IsName(p.Name) {
@@ -165,7 +168,10 @@ func (g *Group) hear(now time.Duration, id string, instance *string, generation 
 	} else if generation != g.Generation {
 		return nil, kerr.IllegalGeneration
 	}
-	m.heard = now
+	if m.heard = now; m.Untold {
+		m.Untold = false
+		g.membershipChanged()
+	}
 	return m, nil
 }
 

@@ -18,7 +18,7 @@ type Offset struct {
 	Offset   int64  `json:"offset"`
 	Metadata []byte `json:"metadata,omitempty"`
 	// By is the digestOf its member's id, and Via that member's Call.Connection. They spare most commits a challenge by the next coordinator.
-	// Both are 0 without Call.MayStoreVia.
+	// Both are 0 without Call.MayStoreMore.
 	By  uint32 `json:"by,omitempty"`
 	Via uint64 `json:"via,omitempty"`
 
@@ -108,7 +108,7 @@ func (g *Group) commit(now time.Duration, c *Call, q *kmsg.OffsetCommitRequest) 
 	for _, t := range q.Topics {
 		for _, p := range t.Partitions {
 			o := offsetOf(now, &p)
-			if o.member, o.connection = q.MemberID, c.Connection; c.MayStoreVia {
+			if o.member, o.connection = q.MemberID, c.Connection; c.MayStoreMore {
 				o.By, o.Via = digestOf(q.MemberID), c.Connection
 			}
 			g.setOffset(t.Topic, p.Partition, o)
