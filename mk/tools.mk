@@ -8,6 +8,7 @@ tools-model: spin
 tools-test-alerts: bin/promtool
 tools-test-cuts tools-test-independent-short: system-tools
 tools-test-kafka: .venv-kafka/Client.class .venv-kafka/bin/kafkago .venv-kafka/rsyslog .venv-kafka/registry .venv-kafka/consumers
+tools-test-kafka-programs: .venv-kafka/installed .venv-kafka-programs/installed
 tools-test-kit: bin/kit
 tools-test-debezium: .venv-connect/installed
 tools-test-python: .venv-python/installed

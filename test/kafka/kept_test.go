@@ -68,23 +68,61 @@ func TestKafkaPythonsConsumerHasOneLeaderAndLeavesItOnlyWithItsConnection(t *tes
 			ports[m.Brokers[slices.IndexFunc(m.Brokers, func(b kmsg.MetadataResponseBroker) bool { return b.NodeID == p.Leader })].Port] = true
 		}
 	}
+	awaitLeaders := func(n int) {
+		cluster.Eventually(t, patience, func() error {
+			c := s.connect(0)
+			defer c.conn.Close() // or its client would keep the leaders that there are now
+			if c.isLedBy(n, n)() == nil {
+				return nil
+			}
+			return c.isLedBy(2, n)() // A node that is alone lists those that have stopped.
+		})
+	}
 	s.Kill("node-2")
-	cluster.Eventually(t, patience, s.connect(0).isLedBy(1, 1))
+	awaitLeaders(1)
 	ask(0)
 	store := s.restartBehindAStoreProxy("node-2")
-	cluster.Eventually(t, patience, s.connect(0).isLedBy(2, 2))
-	for i := range 60 {
-		ask(i % 2)
-	}
-	if len(ids) != 1 || len(ports) != 2 {
-		t.Fatalf("the leaders have had the ids %v and the ports %v", ids, ports)
+	awaitLeaders(2)
+	cluster.Eventually(t, patience, func() error {
+		if ask(0); len(ports) < 2 {
+			return fmt.Errorf("the leaders have had only the ports %v", ports)
+		}
+		return nil
+	})
+	if ask(1); len(ids) != 1 {
+		t.Fatalf("the leaders have had the ids %v", ids)
 	}
 	former, producing := connect(1), connect(1)
 	former.expectLog("t", 0)
 	store.Close()
-	cluster.Eventually(t, patience, s.connect(0).isLedBy(1, 1))
+	awaitLeaders(1)
 	s.must(former.conn.Send(&kmsg.FetchRequest{Version: 11}))
 	former.expectClosed(patience)
 	producing.send(batch(-1, -1, -1, 1)).expect([]*kerr.Error{kerr.NotLeaderForPartition})
 	producing.expectClosed(patience)
+}
+
+func TestJavasAdminClientFindsALiveNodeUnderALostLeadersID(t *testing.T) {
+	s := start(t, 3)
+	expect := func(c client, wantIDs, wantPorts int) {
+		t.Helper()
+		cluster.Eventually(t, patience, func() error {
+			ids, ports := map[int32]bool{}, map[int32]bool{}
+			for _, b := range ask[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{}}).Brokers {
+				ids[b.NodeID], ports[b.Port] = true, true
+			}
+			if len(ids) != wantIDs || len(ports) != wantPorts {
+				return fmt.Errorf("the brokers have the ids %v and the ports %v", ids, ports)
+			}
+			return nil
+		})
+	}
+	s.AwaitReady(patience, "node-1", "node-2", "node-3")
+	expect(s.connect(0), 3, 3)
+	java := s.dial(0)
+	_, err := java.conn.Call(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "apache-kafka-java", ClientSoftwareVersion: "4.1.0"})
+	s.must(cmp.Or(err, java.conn.SignIn(s.Info().Token)))
+	s.Kill("node-3")
+	expect(java, 3, 2)
+	expect(s.connect(0), 2, 2)
 }

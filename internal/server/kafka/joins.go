@@ -54,6 +54,7 @@ type roster struct {
 	// join, and until then librdkafka is not told that the address leads. A node often joins twice, as it refuses writes at first.
 	sortsUntil time.Time
 	leadsFrom  map[string]time.Time
+	former     []int32 // see former.go
 }
 
 // outgrows reports whether a producer that was told of the brokers in known should hear of r's.
@@ -90,6 +91,8 @@ type habits struct {
 	dated atomic.Bool
 	// librdkafka: it has said so, in its ApiVersions request.
 	librdkafka atomic.Bool
+	// java: it has said that it is Apache's own client.
+	java atomic.Bool
 	// unfamiliar: it may be librdkafka under another name.
 	unfamiliar atomic.Bool
 	// forgetsBootstrap: it is kafka-python, which never goes back to the addresses that it was given.
@@ -123,6 +126,7 @@ func (s *Server) brokers() *roster {
 			r.leadsFrom[address] = r.sortsUntil
 		}
 	}
+	r.former = old.formerAfter(r)
 	s.joins.roster.Store(r)
 	return r
 }

@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -51,8 +53,13 @@ func TestKafkaPythonsConsumerLosesNoMetadataRequestInAnOutage(t *testing.T) {
 			t.Error("the end of the outage has dismissed it")
 		}
 		response, err := ask(c, all, kmsg.MetadataRequestTopic{Topic: new("t")})
-		if err != nil || response.(*kmsg.MetadataResponse).Topics[0].Partitions[0].Leader != brokerID(all[1]) {
-			t.Errorf("it is not sent to the node that serves: %v, %v", response, err)
+		if err != nil {
+			t.Fatal(err)
+		}
+		m := response.(*kmsg.MetadataResponse)
+		leads := func(b kmsg.MetadataResponseBroker) bool { return b.NodeID == m.Topics[0].Partitions[0].Leader }
+		if i := slices.IndexFunc(m.Brokers, leads); i < 0 || fmt.Sprint(m.Brokers[i].Host, ":", m.Brokers[i].Port) != all[1].Kafka {
+			t.Errorf("it is not sent to the node that serves: %v", response)
 		}
 		time.Sleep(2 * partingTime)
 		if _, err := ask(c, all); err == nil {
