@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -35,6 +36,8 @@ type Limits struct {
 	Growth               int64
 	// FileBytes, SegmentBytes and RunNames are the sizes at which compaction ends.
 	FileBytes, SegmentBytes, RunNames int64
+	// runGrowth is how many times RunNames a busy table's runs may have. See runNames.
+	runGrowth int64
 	// LargeBytes is the size from which a compaction of files runs apart, so that the small
 	// ones of the same table need not wait for it.
 	LargeBytes int64
@@ -172,12 +175,12 @@ type window struct {
 }
 
 // windows picks what to compact among sizes[from:]. None of its windows overlap.
-// A final window is picked only if mayFinish, and starts at from.
-func (l *Limits) windows(sizes []int64, from int, target int64, mayFinish bool) []window {
+// A final window is picked only if mayFinish, and starts at from. Neighbours whose mean size is at least waiting wait for that.
+func (l *Limits) windows(sizes []int64, from int, target, waiting int64, mayFinish bool) []window {
 	var total int64
 	for to := from + 1; mayFinish && to <= min(len(sizes), from+l.MaxInputs); to++ {
 		if total += sizes[to-1]; total >= target {
-			return append([]window{{from, to, true}}, l.windows(sizes, to, target, false)...)
+			return append([]window{{from, to, true}}, l.windows(sizes, to, target, waiting, false)...)
 		}
 	}
 	for ; from < len(sizes); from++ {
@@ -185,19 +188,21 @@ func (l *Limits) windows(sizes []int64, from int, target int64, mayFinish bool) 
 		var total, largest int64
 		for to := from + 1; to <= min(len(sizes), from+l.MaxInputs) && total < target; to++ {
 			total, largest = total+sizes[to-1], max(largest, sizes[to-1])
-			// Of neighbours this large, MaxInputs are about enough for a final one. So they are written only once more.
-			canWait := total/int64(to-from) >= target*3/4/int64(l.MaxInputs)
+			canWait := total/int64(to-from) >= waiting
 			grows := to-from >= l.MinInputs && total >= l.Growth*largest
 			if grows && !canWait || to-from == l.MaxInputs {
 				best = to
 			}
 		}
 		if best > 0 {
-			return append([]window{{from, best, false}}, l.windows(sizes, best, target, false)...)
+			return append([]window{{from, best, false}}, l.windows(sizes, best, target, waiting, false)...)
 		}
 	}
 	return nil
 }
+
+// waitingSize is the size of which MaxInputs neighbours are about enough for a final one. So those need be written only once more.
+func (l *Limits) waitingSize(target int64) int64 { return target * 3 / 4 / int64(l.MaxInputs) }
 
 // finalFiles returns how many of the first files are never compacted again. Three quarters
 // of the target is enough: a compaction's result is smaller than its inputs, and a second
@@ -265,7 +270,7 @@ func (l *Limits) compactions(m *archive.Manifest, busy uint64) (small, large []*
 			from = max(from, i+1)
 		}
 	}
-	for _, w := range l.windows(sizes, from, l.FileBytes, busy == 0) {
+	for _, w := range l.windows(sizes, from, l.FileBytes, l.waitingSize(l.FileBytes), busy == 0) {
 		if next := (&compaction{base: m, window: w, ofFiles: true}); next.bytes() < l.LargeBytes {
 			small = append(small, next)
 		} else if len(large) < maxLargeCompactionsAtOnce && busy == 0 {
@@ -273,17 +278,48 @@ func (l *Limits) compactions(m *archive.Manifest, busy uint64) (small, large []*
 		}
 	}
 	for _, s := range archive.AllSeries {
-		sizes, target := make([]int64, len(m.Segments[s])), l.RunNames
+		sizes, target := make([]int64, len(m.Segments[s])), l.runNames(s, m.Segments[s])
 		for i, p := range m.Segments[s] {
 			if sizes[i] = p.Count; s == archive.History {
 				sizes[i], target = p.Size, l.SegmentBytes
 			}
 		}
-		for _, w := range l.windows(sizes, archive.CountFinal(m.Segments[s]), target, true) {
+		waiting := target // Runs don't wait, since each costs every write some time.
+		if s == archive.History {
+			waiting = l.waitingSize(target)
+		}
+		for _, w := range l.windows(sizes, archive.CountFinal(m.Segments[s]), target, waiting, true) {
 			small = append(small, &compaction{base: m, window: w, series: s})
 		}
 	}
 	return small, large
+}
+
+// runEpochs is how long a busy table's final run of keys takes to fill. Its first keys are kept that much longer.
+const runEpochs = 4
+
+// forMemory returns the limits for a cluster whose smallest member has so many bytes. Any member may have to make a lost run again, in memory.
+func (l Limits) forMemory(bytes int64) *Limits {
+	const mostGrowth = 16
+	l.runGrowth = min(bytes/tuning.LeastMemory, mostGrowth)
+	return &l
+}
+
+// runNames returns the size at which the compaction of a series of runs ends. Every new name is tried against each run, so a busier
+// table gets larger runs, and not more. Producers' names never expire, and the larger their runs, the more producers fit into one chain.
+func (l *Limits) runNames(s archive.Series, runs []archive.Segment) int64 {
+	most := l.RunNames * max(l.runGrowth, 1)
+	if s != archive.Keys {
+		return most
+	}
+	var recent int64
+	var newest table.Epoch
+	for i := range slices.Backward(runs) {
+		if newest = max(newest, runs[i].Epoch); runs[i].Epoch+runEpochs > newest {
+			recent += runs[i].Count
+		}
+	}
+	return min(max(recent, l.RunNames), most)
 }
 
 // apply puts m's result in the place of its inputs, if they are all still in next.

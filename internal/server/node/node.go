@@ -94,6 +94,7 @@ type Config struct {
 	CompactCatalog bool
 	MaxBody        int64
 	CacheBytes     int64
+	IndexBytes     int64
 
 	CatalogLatency, PeerLatency time.Duration
 }
@@ -355,8 +356,9 @@ func (n *Node) connect() (err error) {
 	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
 	scanner := scan.New(scan.Config{
 		Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes - recentBytes, Memory: n.leastMemory, IDRoom: n.archive.IDRoom,
-		ReadID: n.catalog.ReadID, GraveKey: n.graveKey,
+		ReadID: n.catalog.ReadID, GraveKey: n.graveKey, IndexBytes: c.IndexBytes,
 	})
+	metric.Gauge(n.metrics.registry, "turntable_lookup_index_bytes", "Memory that the index for lookups takes, of --index-bytes.", scanner.IndexBytes)
 	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
@@ -371,7 +373,7 @@ func (n *Node) connect() (err error) {
 		},
 		Name: n.me.Name, Node: n.writes, Catalog: n.catalog, Marks: n.catalog, Store: objects, Archive: n.archive, Compactor: scanner, Limits: maintain.DefaultLimits.WithFileBytes(c.FileBytes),
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Crowded: crowded, Pressed: func() bool { return n.packs.Degraded() > 0 || crowded() },
-		Indexer: scanner, OnArchived: n.peerCache.Release, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
+		Indexer: scanner, OnArchived: n.peerCache.ReleaseSoon, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 		Narrower: scanner.Narrower, Sort: scanner.Sort,
 		Moved: n.catalog.Moved, RoomUsed: func() float64 { return max(n.catalog.RoomUsed(), float64(n.peerCache.Bytes())/float64(peerBytes)) },
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
