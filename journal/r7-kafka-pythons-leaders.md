@@ -22,3 +22,19 @@ No record came twice in that run, nor in pauses of 1, 4 and 12 s. Consumers that
 **What is left.** A node that is paused just as it answers may deliver that answer after the client has gone elsewhere.
 
 **The tests** are that case, and `TestKafkaPythonsConsumerIsNotSentAwayFromANodeThatItFetchesFrom`.
+
+## It came back
+
+On a machine at a load of 100, that case showed one record twice after 37 restarts. Which gap it took is not known, since the nodes' logs were gone. Reading found several, and all depend on timing:
+a first fetch that has not reached its node yet, a peer that says too late what it keeps, a node that has refused writes for a moment, and an answer that is on its way from a node which has just begun to drain.
+
+The client's code has a rule that needs none. It has one fetch under way for each broker's *id*, and keeps a connection when that id's address changes.
+
+| option | verdict |
+| --- | --- |
+| An id for each partition | Up to 64 connections for each consumer. |
+| **One id for all partitions, with any node's address** | Chosen, in place of keeping fetched partitions. It also closes what was left above. |
+
+The client would stay with a node that refuses writes, so that node hangs up at its next fetch, unless no other serves. The node is listed under its own id too, so that Metadata, whose loss can end this client, takes another connection.
+**The cost** is that one consumer reads through one node, as behind a balancer. If that node is paused, all its partitions wait for the request's timeout, where before some did in every such pause.
+`TestKafkaPythonsConsumerHasOneLeaderAndLeavesItOnlyWithItsConnection` replaces the test above.

@@ -30,7 +30,7 @@ func TestOneNodeExportsEachGroupsLagInRecords(t *testing.T) {
 		cluster.Eventually(t, patience, func() error {
 			var got []string
 			for _, node := range nodes {
-				for line := range strings.Lines(string(s.Caller(node, patience).Call("GET", "/metrics", "").Body)) {
+				for line := range strings.Lines(s.Caller(node, patience).Call("GET", "/metrics", "").Body) {
 					if sample, is := strings.CutPrefix(strings.TrimSpace(line), "turntable_consumer_lag_records"); is {
 						got = append(got, sample)
 					}

@@ -1,0 +1,9 @@
+# kafka-python's consumer has one leader
+
+`TestKafkaPythonsConsumerIsNotSentAwayFromANodeThatItFetchesFrom` checked that nodes keep the partitions which that client has fetched. [That code has gone](../r7-kafka-pythons-leaders.md#it-came-back).
+`TestKafkaPythonsConsumerHasOneLeaderAndLeavesItOnlyWithItsConnection` checks that no partition's leader ever gets another id, fetched or not, and that a node which refuses writes hangs up.
+
+`TestKafkaPythonsConsumerLosesNoMetadataRequestInAnOutage` compared the leader's id with the serving node's. It now compares that id's address.
+The case `kafka-pythons-loop-gets-records-twice-when-a-node-returns` is unchanged.
+
+`TestABatchWhoseOrderCannotBeKeptIsRefused` had the limit of 4,096 topics as a number. It now takes the constant, which is 32,768.
