@@ -45,6 +45,9 @@ func isKafkaPython(software []byte) bool {
 
 // respondPatiently is respond, but for that client's sake.
 func (c *conn) respondPatiently(request kmsg.Request, r *reply) (kmsg.Response, error) {
+	if err := c.release(request); err != nil {
+		return nil, err
+	}
 	var noneServed time.Time
 	for began := time.Now(); ; {
 		response, err := c.respond(request, r)
@@ -125,7 +128,7 @@ func (s *Server) others(all []member.Member) []member.Member {
 func (c *conn) parting(request kmsg.Request) kmsg.Response {
 	members := slices.DeleteFunc(slices.Clone(c.Members()), func(m member.Member) bool { return m.Kafka == "" })
 	q, isMetadata := request.(*kmsg.MetadataRequest)
-	if !isMetadata || len(members) == 0 || q.Topics == nil || len(q.Topics) > maxTopics {
+	if !isMetadata || len(members) == 0 || q.Topics == nil {
 		return nil
 	}
 	leaders := member.View{Members: members}
@@ -146,5 +149,6 @@ func (c *conn) parting(request kmsg.Request) kmsg.Response {
 		}
 		response.Topics = append(response.Topics, topic)
 	}
+	leadByOneID(response)
 	return response
 }

@@ -368,10 +368,11 @@ func (n *Node) connect() (err error) {
 	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
 	scanner := scan.New(scan.Config{
 		Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes - recentBytes, Memory: n.leastMemory, IDRoom: n.archive.IDRoom,
-		ReadID: n.catalog.ReadID, GraveKey: n.graveKey, IndexBytes: c.IndexBytes,
+		ReadID: n.catalog.ReadID, ReadPromptly: tails.ReadPromptly, GraveKey: n.graveKey, IndexBytes: c.IndexBytes,
 	})
 	metric.Gauge(n.metrics.registry, "turntable_lookup_index_bytes", "Memory that the index for lookups takes, of --index-bytes.", scanner.IndexBytes)
 	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
+	metric.Total(n.metrics.registry, "turntable_earlier_root_reads_total", "Reads that did not wait for a new checkpoint, and used the files from before it.", tails.EarlierRootReads)
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
@@ -404,7 +405,7 @@ func (n *Node) connect() (err error) {
 	alterer := alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes}
 	n.maintainer.Settle, n.reader = n.settler(alterer, c.MaxKeys), scanner
 	n.topics = topics.New(n.ctx, topics.Config{Catalog: n.catalog, Alterer: alterer, Epoch: n.writes.Epoch, AwaitSettings: n.settings.Await,
-		Format: func() table.Format { return n.writes.Status().View.Format }})
+		Format: func() table.Format { return n.writes.Status().View.Format }, Limits: n.topicLimits()})
 	n.consumers = n.newDirectory(scanner, alterer)
 	exports = iceberg.New(iceberg.Config{
 		Alterer: alterer, EpochLength: c.EpochLength, EraseEpochs: n.maintainer.EraseEpochs(), MustErase: n.maintainer.MustErase, Outside: c.PublishCatalog,
