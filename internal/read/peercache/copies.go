@@ -36,6 +36,7 @@ func (c *copies) add(id table.ID, origins, serials []uint64, rows [][]byte) {
 	}
 	c.changeLocked(id, func(s *shelf) {
 		others := c.bytes - s.bytes
+		s.places.prefetch(len(rows), func(i int) table.Attempt { return attempt(origins[i], serials[i]) })
 		for i := range rows {
 			room := c.limit - others
 			if s.bytes > c.limit/16 {
@@ -52,6 +53,7 @@ func (c *copies) add(id table.ID, origins, serials []uint64, rows [][]byte) {
 func (c *copies) get(id table.ID, origins, serials []uint64) [][]byte {
 	found := make([][]byte, len(serials))
 	c.change(id, func(s *shelf) {
+		s.places.prefetch(len(found), func(i int) table.Attempt { return attempt(origins[i], serials[i]) })
 		for i := range found {
 			found[i] = s.get(attempt(origins[i], serials[i]))
 		}
@@ -61,6 +63,7 @@ func (c *copies) get(id table.ID, origins, serials []uint64) [][]byte {
 
 func (c *copies) remove(id table.ID, writes []table.Write) {
 	c.change(id, func(s *shelf) {
+		s.places.prefetch(len(writes), func(i int) table.Attempt { return writes[i].Attempt })
 		for i := range writes {
 			s.drop(writes[i].Attempt)
 		}
@@ -102,7 +105,7 @@ func (c *copies) changeLocked(id table.ID, f func(*shelf)) {
 	}
 	before := s.bytes
 	f(s)
-	if c.bytes += s.bytes - before; len(s.places) == 0 {
+	if c.bytes += s.bytes - before; s.places.count == 0 {
 		delete(c.tables, id)
 		c.bytes -= s.bytes
 	}

@@ -16,7 +16,7 @@ const (
 // a pointer for each copy. So the time that Go's collector takes does not grow with their number.
 type shelf struct {
 	bytes  int64
-	places map[table.Attempt]place
+	places places
 	blocks map[uint32]*block
 	last   uint32 // the block that is being filled
 }
@@ -33,7 +33,7 @@ type block struct {
 }
 
 func newShelf() *shelf {
-	return &shelf{bytes: shelfOverhead, places: map[table.Attempt]place{}, blocks: map[uint32]*block{}}
+	return &shelf{bytes: shelfOverhead, blocks: map[uint32]*block{}}
 }
 
 // get returns nil if the copy is not there. s may be nil.
@@ -41,7 +41,7 @@ func (s *shelf) get(key table.Attempt) []byte {
 	if s == nil {
 		return nil
 	}
-	p, ok := s.places[key]
+	p, ok := s.places.get(key)
 	if !ok {
 		return nil
 	}
@@ -63,7 +63,7 @@ func (s *shelf) cost(length int) int64 {
 
 // put copies rows, unless it has a copy of that write.
 func (s *shelf) put(key table.Attempt, rows []byte, added uint32) {
-	if _, ok := s.places[key]; ok {
+	if _, ok := s.places.get(key); ok || len(rows) == 0 {
 		return
 	}
 	if size := s.newBlockBytes(len(rows)); size > 0 {
@@ -72,7 +72,7 @@ func (s *shelf) put(key table.Attempt, rows []byte, added uint32) {
 		s.bytes += int64(size) + blockOverhead
 	}
 	b := s.blocks[s.last]
-	s.places[key] = place{s.last, uint32(len(b.data)), uint32(len(rows)), added}
+	s.places.add(key, place{s.last, uint32(len(b.data)), uint32(len(rows)), added})
 	b.data, b.attempts = append(b.data, rows...), append(b.attempts, key)
 	b.live, b.oldest = b.live+len(rows), min(b.oldest, added)
 	s.bytes += copyOverhead
@@ -80,11 +80,11 @@ func (s *shelf) put(key table.Attempt, rows []byte, added uint32) {
 
 // drop forgets a copy. Its bytes stay until its block is empty, or is cleared.
 func (s *shelf) drop(key table.Attempt) {
-	p, ok := s.places[key]
+	p, ok := s.places.get(key)
 	if !ok {
 		return
 	}
-	delete(s.places, key)
+	s.places.remove(key)
 	s.bytes -= copyOverhead
 	if b := s.blocks[p.block]; b.live > int(p.length) {
 		b.live -= int(p.length)
@@ -106,8 +106,8 @@ func (s *shelf) clear(number, from uint32) {
 	}
 	s.free(number)
 	for _, key := range b.attempts {
-		if p, ok := s.places[key]; ok && p.block == number {
-			delete(s.places, key)
+		if p, ok := s.places.get(key); ok && p.block == number {
+			s.places.remove(key)
 			if s.bytes -= copyOverhead; p.added >= from {
 				s.put(key, b.data[p.offset:][:p.length], p.added)
 			}
