@@ -19,6 +19,7 @@ const (
 	Kafka
 	Quotas
 	Consumers
+	Lookups
 	channels
 )
 

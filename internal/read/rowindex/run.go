@@ -148,3 +148,29 @@ func (r *Run) appendGranule(places []table.RowSpan, granule int) []table.RowSpan
 	}
 	return append(places, place)
 }
+
+// Data returns what ParseRun needs besides r.About. It must not be changed.
+func (r *Run) Data() []byte { return r.data }
+
+// ParseRun takes another node's run, and keeps data.
+func ParseRun(about About, data []byte) (*Run, error) {
+	if len(data) < offsetSize || about.Len() == 0 || about.First/BlockRows != (about.End-1)/BlockRows {
+		return nil, table.ErrMalformed
+	}
+	last := int(binary.LittleEndian.Uint32(data))
+	r := &Run{About: about, buckets: last/offsetSize - 1, data: data}
+	if r.buckets < 1 || last > len(data) {
+		return nil, table.ErrMalformed
+	}
+	for n := 1; n <= r.buckets; n++ {
+		next := int(binary.LittleEndian.Uint32(data[offsetSize*n:]))
+		if next < last+bucketSlots/8 {
+			return nil, table.ErrMalformed
+		}
+		last = next
+	}
+	if last+padding != len(data) {
+		return nil, table.ErrMalformed
+	}
+	return r, nil
+}

@@ -19,6 +19,7 @@ const (
 type tending struct {
 	credit   int64 // in rows
 	underWay bool
+	growing  bool // no look has found it complete, or out of room, since the last new run
 	restTill time.Time
 }
 
@@ -32,7 +33,7 @@ func (x *Index) Use(key Key, lookups int64) (credit int64, mustTend bool) {
 		if len(x.columns) == maxColumns || x.limit == 0 {
 			return 0, false
 		}
-		c = &column{tending: tending{credit: -unpaidLookups * rowsPerLookup}}
+		c = &column{tending: tending{growing: true, credit: -unpaidLookups * rowsPerLookup}}
 		x.columns[key] = c
 		x.set(c, nil)
 		x.sweepLater()
@@ -50,8 +51,16 @@ func (x *Index) Tended(key Key, rows int64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if c := x.columns[key]; c != nil {
-		if c.underWay, c.credit = false, c.credit-rows; rows == 0 {
+		if c.underWay, c.growing, c.credit = false, rows > 0, c.credit-rows; rows == 0 {
 			c.restTill = time.Now().Add(restFor)
 		}
 	}
+}
+
+// IsBusy reports whether a column has had lookups enough to pay for all of its runs, and is getting them.
+func (x *Index) IsBusy(key Key) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	c := x.columns[key]
+	return c != nil && c.growing && c.credit > mostCredit/2
 }

@@ -20,7 +20,7 @@ func lookupOf(n int) scan.Query {
 // untilCached repeats a read until it fetches nothing.
 func (w *world) untilCached(t *testing.T, q scan.Query, want string) {
 	t.Helper()
-	for deadline := time.Now().Add(20*time.Second); ; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(time.Millisecond) {
 		w.gets.Store(0)
 		if w.expect(t, q, want); w.gets.Load() == 0 {
 			return

@@ -57,6 +57,13 @@ func (s *Scanner) wantedFiles(ctx context.Context, p *plan) ([]wanted, error) {
 	if savesRequests := indexed > 2*len(byIndex); indexed < minFilesForIndex && (!p.places.hasRuns || !savesRequests) {
 		return files, nil
 	}
+	if len(byIndex) > 1 && p.lookup != nil && s.indexer.index.IsBusy(p.lookup.keyOf(&p.lookup.sought[0])) {
+		release, err := s.indexer.asking.Take(ctx, int64(min(len(byIndex), maxAsking/4)))
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
 	s.openEarly(ctx, p, files)
 	group, ctx := contain.WithContext(ctx)
 	group.SetLimit(indexesAtOnce(keys))

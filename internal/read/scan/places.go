@@ -3,6 +3,7 @@ package scan
 import (
 	"bytes"
 	"context"
+	"math"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/rowindex"
@@ -69,3 +70,37 @@ func (s *Scanner) keepChunks(object string, chunks []table.Extent, data [][]byte
 
 // IndexBytes returns about how much memory the index takes.
 func (s *Scanner) IndexBytes() int64 { return s.indexer.index.Bytes() }
+
+// Runs returns those that the index has of a column.
+func (s *Scanner) Runs(key rowindex.Key) rowindex.Runs { return s.indexer.index.Runs(key) }
+
+// LookupFields returns the columns in which r looks values up, if it is a lookup, and how many rows its table has.
+func (r *Result) LookupFields() (fields []table.FieldID, tableRows int64) {
+	for i := 0; r.lookup != nil && i < len(r.lookup.sought); i++ {
+		fields = append(fields, r.lookup.sought[i].Column.ID)
+	}
+	return fields, r.source.Head.Rows
+}
+
+// PrepareLookups does for the row cache and the index what so many lookups in each of some columns would.
+// It returns how many rows the index has of the table, over all of its columns.
+func (s *Scanner) PrepareLookups(ctx context.Context, name string, byField map[table.FieldID]int64) (indexedRows int64, err error) {
+	src, err := s.locate(ctx, name, 0, func(*table.Snapshot) {})
+	if err != nil || s.rows.Limit() == 0 {
+		return 0, err
+	}
+	key, tail := src.RowSpace(), &plan{tail: src.Tail, through: src.Head.Version}
+	s.fillTail(ctx, key, tail)
+	s.rows.Touch(key, tail.tailRows())
+	for _, c := range src.Root.Schema {
+		if lookups, wanted := byField[c.ID]; wanted {
+			l := &lookup{key: key, sought: []rows.Sought{{Column: c}}}
+			s.tendIndex(&src, l, lookups)
+			s.rows.Find(ctx, key, table.SpansOf(tail.tailRows()), l.sought, math.MaxInt) // which indexes those rows
+		}
+		for _, run := range s.Runs(rowindex.Key{RowSpace: key, Field: c.ID}) {
+			indexedRows += run.Len()
+		}
+	}
+	return indexedRows, nil
+}

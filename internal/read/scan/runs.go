@@ -6,6 +6,7 @@ import (
 	"hash/fnv"
 	"slices"
 	"sort"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -31,7 +32,12 @@ const (
 	// The making of a run takes up to so much memory, and all of them together a tenth of the node's.
 	makingBytes, makingShare = 64 << 20, 10
 	runWindow                = 8 << 20
+	// Thousands of lookups a second in a table without runs would use up all reads that the store allows it. Neither its runs
+	// nor its checkpoints could then be made. So they have maxAsking requests in flight at most, which is about 1,000 a second.
+	maxAsking, askingWait = 64, time.Second
 )
+
+var errBeingIndexed = fmt.Errorf("%w: it is still indexing this table, and has too many lookups to do without that", table.ErrBusy)
 
 type indexer struct {
 	index *rowindex.Index
@@ -41,12 +47,15 @@ type indexer struct {
 	// wanted is the row groups that lookups have needed last, as many as half of the cache of stored bytes could hold.
 	wanted      *lru.Cache[cacheKey, struct{}]
 	largestKept int64
+	// asking bounds the requests to lookup indexes for rows that are about to get runs.
+	asking *limit.Limit
 }
 
 func newIndexer(index *rowindex.Index, extentBytes int64) *indexer {
 	atOnce := max(min(tuning.Cores/2, int(tuning.Memory()/makingShare/makingBytes)), 1)
 	return &indexer{
 		index: index, atOnce: atOnce, making: semaphore.NewWeighted(int64(atOnce)), largestKept: extentBytes / 8,
+		asking: limit.New(maxAsking, askingWait, errBeingIndexed),
 		wanted: lru.New[cacheKey, struct{}](lru.Config{Bytes: extentBytes / 2, MaxIdle: idleLife, Sweeps: true}),
 	}
 }
@@ -59,7 +68,7 @@ func (s *Scanner) tendIndex(src *source, l *lookup, lookups int64) {
 		if !mustTend {
 			continue
 		}
-		t := &tender{Scanner: s, key: key, column: l.sought[i].Column, manifest: src.manifest}
+		t := &tender{Scanner: s, name: src.Root.Name, key: key, column: l.sought[i].Column, manifest: src.manifest}
 		contain.Go(func() {
 			var indexed int64
 			defer func() { s.indexer.index.Tended(key, indexed) }()
@@ -73,6 +82,7 @@ func (s *Scanner) tendIndex(src *source, l *lookup, lookups int64) {
 // tender brings the runs of one column a step nearer to one manifest.
 type tender struct {
 	*Scanner
+	name     string
 	key      rowindex.Key
 	column   table.Column
 	manifest *archive.Manifest
@@ -205,6 +215,11 @@ func (t *tender) makeRun(ctx context.Context, span table.RowSpan) (*rowindex.Run
 		return nil, err
 	}
 	defer t.indexer.making.Release(1)
+	if t.CopyRun != nil && span.End%rowindex.BlockRows == 0 {
+		if run := t.CopyRun(ctx, t.name, t.key, span.End); run != nil && run.First <= span.First && !t.isStale(run) {
+			return run, nil
+		}
+	}
 	defer tuning.Busy()()
 	about := rowindex.About{RowSpan: span, Through: t.manifest.Through, Removed: t.removed.CountWithin(span.First, span.End), Erased: t.erasedIn(span)}
 	builder := rowindex.NewBuilder(about, t.rowsIn(span))

@@ -20,6 +20,7 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/finders"
 	"github.com/turntable-db/turntable/internal/read/follow"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -113,6 +114,7 @@ type Config struct {
 	Catalog Catalog
 	Watch   follow.Watch // for followers
 	Scanner Scanner
+	Finders *finders.Service // optional
 	Archive Archive
 	Remover Remover
 	Notes   alter.Notes

@@ -416,7 +416,7 @@ func (n *Node) connect() (err error) {
 	n.monitor, n.quotas = n.newMonitor(), n.newMeter()
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: n.catalog, Watch: tails.Watch(follow.PollEvery), Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
-		FirstGroups: n.config.Groups, RaiseGroups: n.raiseGroups, Publisher: exports,
+		Finders: n.newFinders(scanner), FirstGroups: n.config.Groups, RaiseGroups: n.raiseGroups, Publisher: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,

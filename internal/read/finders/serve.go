@@ -1,0 +1,89 @@
+package finders
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/sys/contain"
+	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+const (
+	// A finder runs maxServed lookups at once for each GiB. So many more for each of those wait, for up to placeWait.
+	maxServed, waitingPerPlace = 32, 8
+	placeWait                  = time.Second
+	// The client's own node runs a read with a longer answer, since that can stream it.
+	maxAnswerBytes = 256 << 10
+)
+
+var errTooLong = errors.New("the answer is too long to send to a peer")
+
+func (s *Service) serve(from string, q *pb.LookupMessage_Question) {
+	reply := func(a *pb.LookupMessage_Answer) {
+		a.Id = q.Id
+		s.config.Send(from, &pb.LookupMessage{Kind: &pb.LookupMessage_Answer_{Answer: a}})
+	}
+	if q.GetLookup() == nil {
+		reply(s.partOfRun(q.GetRunPart()))
+		return
+	}
+	select {
+	case s.waiting <- struct{}{}:
+	default:
+		reply(&pb.LookupMessage_Answer{Outcome: pb.LookupMessage_BUSY})
+		return
+	}
+	go func() {
+		defer func() { <-s.waiting }()
+		a, err := contain.Value(func() (*pb.LookupMessage_Answer, error) { return s.run(q.GetLookup()) })
+		if errors.Is(err, table.ErrBusy) {
+			a = &pb.LookupMessage_Answer{Outcome: pb.LookupMessage_BUSY}
+		} else if err != nil {
+			a = new(pb.LookupMessage_Answer)
+		}
+		reply(a)
+	}()
+}
+
+func (s *Service) run(l *pb.LookupMessage_Lookup) (*pb.LookupMessage_Answer, error) {
+	if err := table.CheckKnown(l); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(s.config.Showing(s.ctx), longestWait)
+	defer cancel()
+	ctx = limit.WithRequest(ctx, limit.Client{Token: strconv.FormatUint(l.Client, 36), Table: l.Table}, nil)
+	release, err := s.places.Take(ctx, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	r, err := s.config.Scanner.Open(ctx, l.Table, queryOf(l))
+	if err != nil {
+		return nil, err
+	}
+	if fields, _ := r.LookupFields(); len(fields) == 0 {
+		return new(pb.LookupMessage_Answer), nil
+	}
+	s.Count(l.Table, r)
+	var body boundedBody
+	if err := s.config.Write(ctx, &body, l.MediaType, r); err != nil {
+		return nil, err
+	}
+	return &pb.LookupMessage_Answer{
+		Outcome: pb.LookupMessage_DONE, Body: body, Table: uint64(r.Generation.Table), Generation: r.Generation.Number, Version: r.Version,
+	}, nil
+}
+
+type boundedBody []byte
+
+func (b *boundedBody) Write(p []byte) (int, error) {
+	if len(*b)+len(p) > maxAnswerBytes {
+		return 0, errTooLong
+	}
+	*b = append(*b, p...)
+	return len(p), nil
+}
