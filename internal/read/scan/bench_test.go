@@ -9,12 +9,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/bench/load"
 	"github.com/turntable-db/turntable/internal/local/objects"
 	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
+	"github.com/turntable-db/turntable/internal/read/rowindex"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -110,12 +112,49 @@ func BenchmarkLookupCPU(b *testing.B) {
 	}
 	h.send(b, 4000, 1)
 	for _, mib := range []int64{0, 48, 256} {
-		s := scan.New(scan.Config{Catalog: h, Store: h, Archive: h, CacheBytes: mib << 20})
+		s := scan.New(scan.Config{Catalog: h, Store: h, Archive: h, CacheBytes: mib << 20, IndexBytes: mib << 20})
 		for range 40 * mib {
 			h.lookUpOne(b, s)
 		}
 		b.Run(fmt.Sprint(mib, " MiB"), func(b *testing.B) { h.lookUp(b, s) })
 	}
+}
+
+// BenchmarkIndex makes the index of a block of rows, and then finds parcels there with next to no cache. Both are in CPU time.
+func BenchmarkIndex(b *testing.B) {
+	h := newHotTable(b)
+	for h.snap.Head.NextRow < rowindex.BlockRows {
+		h.addFile(b, 280)
+	}
+	cpu := func() time.Duration {
+		var usage syscall.Rusage
+		must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	var s *scan.Scanner
+	b.Run("making", func(b *testing.B) {
+		began, gets, got := cpu(), h.gets.Load(), h.bytesGot.Load()
+		for b.Loop() {
+			s = scan.New(scan.Config{Catalog: h, Store: h, Archive: h, CacheBytes: 16 << 20, IndexBytes: 1 << 30})
+			for indexed, err := int64(0), error(nil); indexed < h.snap.Head.Rows; time.Sleep(5 * time.Millisecond) {
+				indexed, err = s.PrepareLookups(b.Context(), "scans", map[table.FieldID]int64{1: 100})
+				must(b, err)
+			}
+		}
+		rows := float64(b.N) * float64(h.snap.Head.Rows)
+		b.ReportMetric(float64(cpu()-began)/rows, "cpu-ns/row")
+		b.ReportMetric(float64(h.bytesGot.Load()-got)/rows, "fetched-bytes/row")
+		b.ReportMetric(rows/float64(h.gets.Load()-gets), "rows/GET")
+	})
+	b.Run("old row", func(b *testing.B) {
+		began, gets, got := cpu(), h.gets.Load(), h.bytesGot.Load()
+		for b.Loop() {
+			h.lookUpOne(b, s)
+		}
+		b.ReportMetric(float64(cpu()-began)/float64(b.N), "cpu-ns/op")
+		b.ReportMetric(float64(h.bytesGot.Load()-got)/float64(b.N), "fetched-bytes/op")
+		b.ReportMetric(float64(h.gets.Load()-gets)/float64(b.N), "GETs/op")
+	})
 }
 
 func (h *hotTable) lookUpOne(b *testing.B, s *scan.Scanner) {
