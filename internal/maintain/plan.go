@@ -21,6 +21,7 @@ type Limits struct {
 	TailWrites      int
 	TailBytes       int64
 	slowdown        float64 // see quiet.go
+	thrift          float64 // see allowance.go
 	// A checkpoint takes at most Parts parts of the tail. Each becomes one file, and ends with the version that brings it
 	// to PartBytes bytes, or to PartWrites writes. Small writes make longer parts: see partWrites.
 	Parts, PartWrites int

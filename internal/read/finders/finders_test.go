@@ -332,14 +332,14 @@ func TestANewFinderCopiesRuns(t *testing.T) {
 			finder.runs = rowindex.Runs{run}
 		}
 		n := slices.DeleteFunc(c.members(), (*node).finds)[0]
-		if got := n.CopyRun(t.Context(), name, rowindex.Key{}, run.End); got == nil || got.About != run.About || !bytes.Equal(got.Data(), run.Data()) {
+		if got := n.Service.CopyRun(t.Context(), name, rowindex.Key{}, run.End); got == nil || got.About != run.About || !bytes.Equal(got.Data(), run.Data()) {
 			t.Fatal("the copy differs")
 		}
-		if n.CopyRun(t.Context(), name, rowindex.Key{}, run.End-1) != nil || n.CopyRun(t.Context(), name, rowindex.Key{}, 2*run.End) != nil {
+		if n.Service.CopyRun(t.Context(), name, rowindex.Key{}, run.End-1) != nil || n.Service.CopyRun(t.Context(), name, rowindex.Key{}, 2*run.End) != nil {
 			t.Error("it has got a run of other rows")
 		}
 		time.AfterFunc(3*hop, func() { n.silent.Store(true) })
-		if n.CopyRun(t.Context(), name, rowindex.Key{}, run.End) != nil {
+		if n.Service.CopyRun(t.Context(), name, rowindex.Key{}, run.End) != nil {
 			t.Error("it has taken a part of a run for the whole")
 		}
 	})
