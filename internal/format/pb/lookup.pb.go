@@ -224,7 +224,7 @@ type LookupMessage_Table struct {
 	// The rest is only from a finder of the table.
 	Finds         bool  `protobuf:"varint,4,opt,name=finds,proto3" json:"finds,omitempty"`
 	IndexedRows   int64 `protobuf:"varint,5,opt,name=indexed_rows,json=indexedRows,proto3" json:"indexed_rows,omitempty"`
-	HasRecentRows bool  `protobuf:"varint,6,opt,name=has_recent_rows,json=hasRecentRows,proto3" json:"has_recent_rows,omitempty"`
+	Quick         bool  `protobuf:"varint,6,opt,name=quick,proto3" json:"quick,omitempty"` // It has the recent rows, and its machine is not slow.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,9 +294,9 @@ func (x *LookupMessage_Table) GetIndexedRows() int64 {
 	return 0
 }
 
-func (x *LookupMessage_Table) GetHasRecentRows() bool {
+func (x *LookupMessage_Table) GetQuick() bool {
 	if x != nil {
-		return x.HasRecentRows
+		return x.Quick
 	}
 	return false
 }
@@ -774,20 +774,20 @@ var File_lookup_proto protoreflect.FileDescriptor
 
 const file_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\flookup.proto\x12\tturntable\"\xa4\f\n" +
+	"\flookup.proto\x12\tturntable\"\x92\f\n" +
 	"\rLookupMessage\x129\n" +
 	"\x06report\x18\x01 \x01(\v2\x1f.turntable.LookupMessage.ReportH\x00R\x06report\x12?\n" +
 	"\bquestion\x18\x02 \x01(\v2!.turntable.LookupMessage.QuestionH\x00R\bquestion\x129\n" +
 	"\x06answer\x18\x03 \x01(\v2\x1f.turntable.LookupMessage.AnswerH\x00R\x06answer\x1a@\n" +
 	"\x06Report\x126\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1e.turntable.LookupMessage.TableR\x06tables\x1a\x9a\x02\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1e.turntable.LookupMessage.TableR\x06tables\x1a\x88\x02\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\alookups\x18\x02 \x01(\x03R\alookups\x12F\n" +
 	"\bby_field\x18\x03 \x03(\v2+.turntable.LookupMessage.Table.ByFieldEntryR\abyField\x12\x14\n" +
 	"\x05finds\x18\x04 \x01(\bR\x05finds\x12!\n" +
-	"\findexed_rows\x18\x05 \x01(\x03R\vindexedRows\x12&\n" +
-	"\x0fhas_recent_rows\x18\x06 \x01(\bR\rhasRecentRows\x1a:\n" +
+	"\findexed_rows\x18\x05 \x01(\x03R\vindexedRows\x12\x14\n" +
+	"\x05quick\x18\x06 \x01(\bR\x05quick\x1a:\n" +
 	"\fByFieldEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a\x9c\x01\n" +

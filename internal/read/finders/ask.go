@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// A second finder is asked if the first has not answered after hedgeAfter. Nearly all lookups that need the store take less.
-	hedgeAfter, mostAsked = 100 * time.Millisecond, 2
+	// A second finder is asked once the first has answered nothing for silentAfter. Nearly all lookups that need the store take less.
+	// One that still answers others is only slow, and to ask twice would slow them all. It gets lostAfter, since a message can be lost.
+	silentAfter, lostAfter, mostAsked = 100 * time.Millisecond, 1500 * time.Millisecond, 2
+	lookEvery                         = silentAfter / 4
 	// A node waits so long for finders that it still hears.
 	longestWait = 5 * time.Second
 	// A larger query stays with its node. It would hardly be a lookup.
@@ -67,32 +69,40 @@ func (s *Service) Ask(ctx context.Context, name string, q scan.Query, mediaType 
 
 // race asks the finders one after another, and returns the first answer that settles the matter, or nil.
 func (s *Service) race(ctx context.Context, lookup *pb.LookupMessage_Lookup, finders []string) *pb.LookupMessage_Answer {
-	answers, asked, busy := make(chan *pb.LookupMessage_Answer, len(finders)), 0, 0
+	answers, busy := make(chan *pb.LookupMessage_Answer, len(finders)), 0
 	var ids []uint64
 	defer func() {
 		for _, id := range ids {
 			s.questions.Delete(id)
 		}
 	}()
-	ticker := time.NewTicker(hedgeAfter)
-	defer ticker.Stop()
+	timer := time.NewTimer(silentAfter)
+	defer timer.Stop()
 	for began := time.Now(); ; {
-		if asked < len(finders) {
-			ids = append(ids, s.send(finders[asked], &pb.LookupMessage_Question{Kind: &pb.LookupMessage_Question_Lookup{Lookup: lookup}}, answers))
-			asked++
-		} else if time.Since(began) > longestWait || !s.isHeard(lookup.Table, finders) {
+		waited := time.Since(began)
+		overdue := waited >= lostAfter || waited >= silentAfter && !s.hasAnswered(finders[0])
+		if len(ids) < len(finders) && (busy == len(ids) || overdue) {
+			ids = append(ids, s.send(finders[len(ids)], &pb.LookupMessage_Question{Kind: &pb.LookupMessage_Question_Lookup{Lookup: lookup}}, answers))
+		} else if waited > longestWait || !s.isHeard(lookup.Table, finders) {
 			return nil
 		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(lookEvery)
 		case a := <-answers:
 			if busy++; a.Outcome != pb.LookupMessage_BUSY || busy == len(finders) {
 				return a
 			}
 		}
 	}
+}
+
+// hasAnswered reports whether a node has answered anything lately.
+func (s *Service) hasAnswered(address string) bool {
+	last, _ := s.answered.Get(address)
+	return time.Since(last) < silentAfter
 }
 
 // send returns the question's id, which the caller must delete from s.questions. answers must have room for the answer.

@@ -108,7 +108,7 @@ func (s *Service) choose(name string) (addresses []string) {
 	ready := slices.DeleteFunc(t.candidates(view, me, time.Now(), staleAfter), func(c candidate) bool { return !c.ready })
 	rand.Shuffle(len(ready), func(i, j int) { ready[i], ready[j] = ready[j], ready[i] })
 	slices.SortStableFunc(ready, func(a, b candidate) int {
-		return cmp.Or(before(a.recent, b.recent), before(a.Address == me.Address, b.Address == me.Address), before(a.Zone == me.Zone, b.Zone == me.Zone))
+		return cmp.Or(before(a.quick, b.quick), before(a.Address == me.Address, b.Address == me.Address), before(a.Zone == me.Zone, b.Zone == me.Zone))
 	})
 	for _, c := range ready {
 		if c.Address == me.Address {

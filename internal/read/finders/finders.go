@@ -23,6 +23,7 @@ import (
 	"github.com/turntable-db/turntable/internal/read/rowindex"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/sys/metric"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
@@ -42,6 +43,8 @@ type Scanner interface {
 type Config struct {
 	// Standing returns the members that can take jobs, and whether this node can. It must not block.
 	Standing func() (view *member.View, self table.Incarnation, active bool)
+	// Slow, if set, reports whether this node is clearly slower than its peers. As a finder, it then gets lookups only if no other is ready.
+	Slow func() bool
 	// Send may lose the message, and must not block.
 	Send    func(address string, m *pb.LookupMessage)
 	Scanner Scanner
@@ -58,8 +61,9 @@ type Config struct {
 type Service struct {
 	config    Config
 	ctx       context.Context
-	places    *limit.Limit // for peers' lookups
-	questions sync.Map     // an id → chan *pb.LookupMessage_Answer
+	places    *limit.Limit                  // for peers' lookups
+	questions sync.Map                      // an id → chan *pb.LookupMessage_Answer
+	answered  *lru.Cache[string, time.Time] // when each address last did; each counts as one
 	copying   chan struct{}
 	waiting   chan struct{}
 	lookups   *prometheus.CounterVec
@@ -75,7 +79,8 @@ func New(ctx context.Context, c Config) *Service {
 	most := tuning.Grown[int64](maxServed)
 	s := &Service{
 		config: c, ctx: ctx, tables: map[string]*busyTable{}, copying: make(chan struct{}, partsAtOnce), waiting: make(chan struct{}, waitingPerPlace*most),
-		places: limit.New(most, placeWait, errBusy).SetSize(most, 1+most/8),
+		answered: lru.New[string, time.Time](lru.Config{Bytes: maxTables}),
+		places:   limit.New(most, placeWait, errBusy).SetSize(most, 1+most/8),
 		lookups: metric.Counters(c.Registerer, "turntable_forwarded_lookups_total",
 			"Lookups that this node has sent to a finder, by whether one answered, all were busy, or it ran them itself after all.", "result"),
 	}
@@ -104,6 +109,7 @@ func (s *Service) Receive(from string, m *pb.LookupMessage) error {
 	case m.GetQuestion() != nil:
 		s.serve(from, m.GetQuestion())
 	case m.GetAnswer() != nil:
+		s.answered.Add(from, time.Now(), 1)
 		if answers, ok := s.questions.LoadAndDelete(m.GetAnswer().Id); ok {
 			answers.(chan *pb.LookupMessage_Answer) <- m.GetAnswer()
 		}

@@ -50,11 +50,12 @@ type node struct {
 	*finders.Service
 	*scan.Scanner
 	member.Member
-	stop           context.CancelFunc
-	silent, stuck  atomic.Bool
-	ran            atomic.Int64
-	prepared, last atomic.Pointer[time.Time]
-	runs           rowindex.Runs
+	stop                context.CancelFunc
+	silent, stuck, slow atomic.Bool
+	delay               atomic.Int64
+	ran                 atomic.Int64
+	prepared, last      atomic.Pointer[time.Time]
+	runs                rowindex.Runs
 }
 
 func (c *cluster) Read(context.Context, string, uint64) (table.Snapshot, error) { return c.snap, nil }
@@ -63,6 +64,7 @@ func (n *node) Open(ctx context.Context, name string, q scan.Query) (*scan.Resul
 	if n.ran.Add(1); n.stuck.Load() {
 		return nil, table.ErrBusy
 	}
+	time.Sleep(time.Duration(n.delay.Load()))
 	return n.Scanner.Open(ctx, name, q)
 }
 
@@ -100,7 +102,7 @@ func (c *cluster) start(address, zone string) {
 	n.Scanner = scan.New(scan.Config{Catalog: c, Store: c.objects, CacheBytes: 1 << 20})
 	ctx, stop := context.WithCancel(c.Context())
 	n.stop, n.Service = stop, finders.New(ctx, finders.Config{
-		Scanner: n, LargeRows: 1, Showing: func(ctx context.Context) context.Context { return ctx },
+		Scanner: n, LargeRows: 1, Slow: n.slow.Load, Showing: func(ctx context.Context) context.Context { return ctx },
 		Standing: func() (*member.View, table.Incarnation, bool) { return c.view.Load(), n.Incarnation, true },
 		Send:     func(to string, m *pb.LookupMessage) { c.send(n, to, proto.CloneOf(m)) },
 		Write: func(ctx context.Context, to io.Writer, _ string, r *scan.Result) error {
@@ -217,7 +219,7 @@ func TestALostFinderCostsOneHedgeAndIsReplacedInItsZone(t *testing.T) {
 		c.expectOneInEachZone()
 		lost := c.finders()[0]
 		lost.silent.Store(true)
-		if longest := c.load(100, 2*time.Second); longest > 110*time.Millisecond {
+		if longest := c.load(100, 2*time.Second); longest > 130*time.Millisecond {
 			t.Errorf("a lookup waited %v for a silent finder", longest)
 		}
 		c.evict(lost)
@@ -229,6 +231,30 @@ func TestALostFinderCostsOneHedgeAndIsReplacedInItsZone(t *testing.T) {
 		c.load(100, time.Minute)
 		if c.expectOneInEachZone(); c.node(lost.Address).finds() {
 			t.Error("the role has gone back to a node without the index")
+		}
+	})
+}
+
+func TestSlowFindersAreNotAskedTwiceAndOneOnABadMachineIsSpared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 6, 3, finders.FormatFinders)
+		c.load(50, time.Minute)
+		for _, finder := range c.finders() {
+			finder.delay.Store(int64(300 * time.Millisecond))
+		}
+		c.crossed.Store(0)
+		if c.load(100, 10*time.Second); c.crossed.Load() > 30 {
+			t.Errorf("%d of 500 forwarded lookups were sent twice", c.crossed.Load())
+		}
+		for _, finder := range c.finders() {
+			finder.delay.Store(0)
+		}
+		bad := c.finders()[0]
+		bad.slow.Store(true)
+		c.load(100, time.Second)
+		c.runners()
+		if c.load(100, time.Second); !bad.finds() || bad.ran.Load() > 0 {
+			t.Errorf("a finder on a bad machine has lost its role, or has run %d lookups", bad.ran.Load())
 		}
 	})
 }

@@ -37,10 +37,10 @@ type busyTable struct {
 	offers map[string]offer // by the address of each other finder
 
 	// The rest is only set in a finder.
-	since     time.Time
-	indexed   int64
-	unspent   demand // the others' lookups, which pay for its index too
-	preparing bool
+	since           time.Time
+	indexed         int64
+	unspent         demand // the others' lookups, which pay for its index too
+	preparing, slow bool
 }
 
 type demand struct {
@@ -61,13 +61,13 @@ func (d *demand) add(field table.FieldID, lookups int64) {
 type offer struct {
 	heard   time.Time
 	indexed int64
-	recent  bool
+	quick   bool // it has the recent rows, and is not slow
 }
 
 func (t *busyTable) finds() bool { return !t.since.IsZero() }
 
 func (t *busyTable) ownOffer(now time.Time) offer {
-	return offer{heard: now, indexed: t.indexed, recent: now.Sub(t.since) >= recentAfter}
+	return offer{heard: now, indexed: t.indexed, quick: now.Sub(t.since) >= recentAfter && !t.slow}
 }
 
 // tableNamed needs s.mu. It is nil if there are too many.
@@ -110,14 +110,14 @@ func (s *Service) hear(from string, report *pb.LookupMessage_Report) {
 			t.unspent.add(table.FieldID(field), lookups)
 		}
 		if told.Finds {
-			t.offers[from] = offer{heard: time.Now(), indexed: told.IndexedRows, recent: told.HasRecentRows}
+			t.offers[from] = offer{heard: time.Now(), indexed: told.IndexedRows, quick: told.Quick}
 		}
 	}
 }
 
 func (s *Service) report(hasListened bool) {
 	view, me, active := s.standing()
-	report, now := new(pb.LookupMessage_Report), time.Now()
+	report, now, slow := new(pb.LookupMessage_Report), time.Now(), s.config.Slow != nil && s.config.Slow()
 	s.mu.Lock()
 	for name, t := range s.tables {
 		t.age(now)
@@ -132,7 +132,8 @@ func (s *Service) report(hasListened bool) {
 		}
 		if wanted := active && hasListened && now.Sub(t.wasBusy) < quietAfter; wanted && t.shouldFind(name, view, me, now) {
 			s.prepare(name, t, now)
-			told.Finds, told.IndexedRows, told.HasRecentRows = true, t.indexed, t.ownOffer(now).recent
+			t.slow = slow
+			told.Finds, told.IndexedRows, told.Quick = true, t.indexed, t.ownOffer(now).quick
 		} else {
 			t.since, t.indexed, t.unspent = time.Time{}, 0, demand{}
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/fnv"
+	"runtime"
 	"slices"
 	"sort"
 	"time"
@@ -72,7 +73,7 @@ func (s *Scanner) tendIndex(src *source, l *lookup, lookups int64) {
 		contain.Go(func() {
 			var indexed int64
 			defer func() { s.indexer.index.Tended(key, indexed) }()
-			ctx, cancel := store.WithTimeout(limit.WithRequest(context.Background(), limit.Client{}, nil), s.fetcher.store, requestTimeout) // so that it yields
+			ctx, cancel := store.WithTimeout(context.Background(), s.fetcher.store, requestTimeout)
 			defer cancel()
 			indexed = t.tend(ctx, credit)
 		})
@@ -210,6 +211,7 @@ func (t *tender) isStale(r *rowindex.Run) bool {
 	return t.hasErased(r) || len(t.removed) > 0 && t.removed.CountWithin(r.First, r.End)-r.Removed > r.Rows/worstDeadShare
 }
 
+// makeRun does not take turns with reads, as by limit.Yield. Hundreds of lookups that are slow for want of the run would leave it no time.
 func (t *tender) makeRun(ctx context.Context, span table.RowSpan) (*rowindex.Run, error) {
 	if err := t.indexer.making.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -231,14 +233,14 @@ func (t *tender) makeRun(ctx context.Context, span table.RowSpan) (*rowindex.Run
 		if err == nil {
 			err = keys.EachKey(p.group, p.data, func(keys []uint64, ids []int64) {
 				builder.Add(keys, ids)
-				limit.Yield(ctx)
+				runtime.Gosched()
 			})
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	return builder.Finish(func() { limit.Yield(ctx) }), nil
+	return builder.Finish(runtime.Gosched), nil
 }
 
 func (t *tender) planRun(ctx context.Context, span table.RowSpan, fromLiveCopies bool, add func(job[*part]) error) error {

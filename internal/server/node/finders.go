@@ -13,6 +13,7 @@ import (
 func (n *Node) newFinders(scanner *scan.Scanner) *finders.Service {
 	service := finders.New(n.ctx, finders.Config{
 		Standing: n.writes.Standing, Scanner: scanner, Showing: catalog.Showing, Write: httpapi.WriteRows, Registerer: n.metrics.registry,
+		Slow: func() bool { return n.writes.Status().Slow || n.writes.Status().BadHost },
 		Send: func(address string, m *pb.LookupMessage) { n.mesh.Send(address, mesh.Lookups, m) },
 	})
 	scanner.CopyRun = service.CopyRun

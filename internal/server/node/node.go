@@ -304,8 +304,11 @@ func (n *Node) connect() (err error) {
 	c.Catalog.Timing, c.Catalog.BeforeShowing = c.timing(), n.beforeShowing
 	c.Catalog.NoteHistory = func(ctx context.Context, l table.Lineage) error { return n.guard.NoteHistory(ctx, l) }
 	c.Catalog.WindowBytes, c.Catalog.Peers = int(tuning.Memory()/32), &catalog.Peers{
-		Standing: func() (*member.View, table.Incarnation) { status := n.writes.Status(); return &status.View, status.Self },
-		Send:     func(address string, m *pb.TailMessage) { n.mesh.Send(address, mesh.Tails, m) },
+		Standing: func() (*member.View, table.Incarnation) {
+			status := n.writes.Status()
+			return &status.View, status.Self
+		},
+		Send: func(address string, m *pb.TailMessage) { n.mesh.Send(address, mesh.Tails, m) },
 	}
 	n.catalog, err = catalog.Open(c.Catalog)
 	if err != nil {
