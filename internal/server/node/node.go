@@ -21,6 +21,7 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/pb"
@@ -358,6 +359,7 @@ func (n *Node) connect() (err error) {
 	peerBytes, recentBytes := peercache.BytesFor(tuning.Memory()), c.CacheBytes/8
 	n.peerCache = peercache.New(peercache.Config{
 		Standing: n.writes.Standing, EpochLength: c.EpochLength, Bytes: peerBytes, RecentBytes: recentBytes, Slowdown: func() float64 { return n.maintainer.Slowdown() },
+		Roles: func() placement.Roles { return n.writes.Report().Roles },
 		Cores: tuning.Cores, Registerer: n.metrics.registry,
 		Send:     func(address string, m *pb.CacheMessage) { n.mesh.Send(address, mesh.Cache, m) },
 		OnWrites: func(id table.ID, writes int, bytes int64) { n.maintainer.Notice(id, writes, bytes) },
@@ -366,10 +368,11 @@ func (n *Node) connect() (err error) {
 	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
 	scanner := scan.New(scan.Config{
 		Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes - recentBytes, Memory: n.leastMemory, IDRoom: n.archive.IDRoom,
-		ReadID: n.catalog.ReadID, GraveKey: n.graveKey, IndexBytes: c.IndexBytes,
+		ReadID: n.catalog.ReadID, ReadPromptly: tails.ReadPromptly, GraveKey: n.graveKey, IndexBytes: c.IndexBytes,
 	})
 	metric.Gauge(n.metrics.registry, "turntable_lookup_index_bytes", "Memory that the index for lookups takes, of --index-bytes.", scanner.IndexBytes)
 	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
+	metric.Total(n.metrics.registry, "turntable_earlier_root_reads_total", "Reads that did not wait for a new checkpoint, and used the files from before it.", tails.EarlierRootReads)
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
@@ -402,7 +405,7 @@ func (n *Node) connect() (err error) {
 	alterer := alter.Alterer{Writes: n.writes, Catalog: n.catalog, Notes: notes}
 	n.maintainer.Settle, n.reader = n.settler(alterer, c.MaxKeys), scanner
 	n.topics = topics.New(n.ctx, topics.Config{Catalog: n.catalog, Alterer: alterer, Epoch: n.writes.Epoch, AwaitSettings: n.settings.Await,
-		Format: func() table.Format { return n.writes.Status().View.Format }})
+		Format: func() table.Format { return n.writes.Status().View.Format }, Limits: n.topicLimits()})
 	n.consumers = n.newDirectory(scanner, alterer)
 	exports = iceberg.New(iceberg.Config{
 		Alterer: alterer, EpochLength: c.EpochLength, EraseEpochs: n.maintainer.EraseEpochs(), MustErase: n.maintainer.MustErase, Outside: c.PublishCatalog,
