@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -27,8 +26,8 @@ const (
 	neglectedRounds = 2
 	// etcd applies no swap while it applies a step, which has at most so many tables, and is full at so many keys or bytes.
 	stepTables, stepKeys, stepBytes = 24, 48, 192 << 10
-	// foldBytes of swaps are folded at a time.
-	foldBytes = 64 << 20
+	// A fold looks at foldBytes of swaps at a time. Its copies need room, so it takes at most one part in foldShare of the quota.
+	foldBytes, foldShare = 64 << 20, 64
 )
 
 var errFoldedMeanwhile = errors.New("another node is folding the group")
@@ -40,10 +39,7 @@ func (c *Client) KeepFolding(ctx context.Context, helps func() bool, log *slog.L
 		rounds [table.MaxGroups]int // in which that mark has stood, with swaps to fold
 	)
 	for sleep(ctx, UntilCompaction()) {
-		c.unfolded.mu.Lock()
-		hasSwaps := c.unfolded.window.Bytes() > 0
-		c.unfolded.mu.Unlock()
-		if !hasSwaps && !helps() {
+		if known := c.Unfolded(); known.Swaps == 0 && known.Bytes == 0 && !helps() {
 			continue
 		}
 		p, err := c.readPosition(ctx)
@@ -98,7 +94,10 @@ func (c *Client) Fold(ctx context.Context, g table.Group, revision int64) error 
 		if err != nil {
 			return err
 		}
-		due := sort.Search(len(h.swaps), func(i int) bool { return h.swaps[i].Revision > revision })
+		due, room := 0, quotaOf(c.room.last.Load())/foldShare
+		for ; due < len(h.swaps) && h.swaps[due].Revision <= revision && room > 0; due++ {
+			room -= int64(len(h.swaps[due].List))
+		}
 		if due == 0 {
 			return nil
 		}
@@ -106,7 +105,7 @@ func (c *Client) Fold(ctx context.Context, g table.Group, revision int64) error 
 		if at.damaged {
 			f.folded = h.swaps[0].Revision - 1
 		}
-		if err := f.run(ctx, h.swaps, due); err != nil || due < len(h.swaps) || h.rest.after == h.rest.through {
+		if err := f.run(ctx, h.swaps, due); err != nil || f.folded >= min(revision, at.last) {
 			return err
 		}
 	}

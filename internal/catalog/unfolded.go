@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -45,6 +46,24 @@ type unfolded struct {
 	history string        // of a command's window
 	groups  int           // as in the last position
 	of      [table.MaxGroups]groupState
+	swaps   uint64 // that the last position had
+
+	fromCatalog atomic.Int64
+}
+
+// Unfolded is for metrics.
+type Unfolded struct {
+	Swaps       uint64 // in the catalog, at the last look
+	Bytes       int    // in the window
+	FromCatalog int64  // how many swaps the client has fetched from there
+}
+
+// Unfolded returns them.
+func (c *Client) Unfolded() Unfolded {
+	u := &c.unfolded
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return Unfolded{u.swaps, u.window.Bytes(), u.fromCatalog.Load()}
 }
 
 type groupState struct {
@@ -99,12 +118,13 @@ func (u *unfolded) historyLocked() string {
 func (u *unfolded) notice(p *position) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.groups = p.groups
+	u.groups, u.swaps = p.groups, 0
 	for g := range table.Group(table.MaxGroups) {
 		at, s := &p.of[g], &u.of[g]
 		if at.marked == 0 || at.damaged {
 			continue
 		}
+		u.swaps += at.through - at.after
 		if s.noticeHead(at.through, at.holder); time.Since(s.foldedSince) < keptFolded {
 			continue
 		}
@@ -353,6 +373,7 @@ func (c *Client) swapsFromCatalog(ctx context.Context, s span) (run []*tail.Swap
 	case run == nil:
 		return nil, lostSwap(s.group)
 	}
+	c.unfolded.fromCatalog.Add(int64(len(run)))
 	fitting := asked * swapPageBytes / uint64(max(bytesOf(resp.Responses[0].GetResponseRange()), 1))
 	*page = min(max(fitting, 1), max(*page, 8*asked), largestSwapPage)
 	return run, nil

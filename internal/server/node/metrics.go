@@ -58,6 +58,12 @@ func newMetrics(n *Node) *metrics {
 		func() float64 { return float64(n.me.NewestFormat) })
 	metric.Gauge(r, "turntable_catalog_room_used_ratio", "The catalog's size, with its recent writes, as a share of its room for tables, columns and tokens.",
 		func() float64 { return n.catalog.RoomUsed() })
+	metric.Gauge(r, "turntable_unfolded_swaps", "Swaps whose records are not yet under their tables' keys, as this node last found. Usually those of the last 8 s at most.",
+		func() uint64 { return n.catalog.Unfolded().Swaps })
+	metric.Gauge(r, "turntable_unfolded_bytes", "Memory that holds the unfolded swaps which this node has made or fetched.",
+		func() int { return n.catalog.Unfolded().Bytes })
+	metric.Total(r, "turntable_unfolded_from_catalog_total", "Swaps that this node has fetched from the catalog, since their holder did not give them.",
+		func() int64 { return n.catalog.Unfolded().FromCatalog })
 	metric.Gauge(r, "turntable_peer_cache_bytes", "Memory that holds the newest rows of the tables that this node owns.",
 		func() float64 { return float64(n.peerCache.Bytes()) })
 	metric.Gauge(r, "turntable_peer_cache_recent_bytes", "Memory that holds the newest rows which this node reads, or relays to its zone.",
