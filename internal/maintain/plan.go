@@ -202,6 +202,23 @@ func (l *Limits) windows(sizes []int64, from int, target, waiting int64, mayFini
 	return nil
 }
 
+// thinning picks small compactions that leave fewer files for few bytes. Without them, small
+// files that lie between large ones would pile up for as long as a large compaction takes.
+func (l *Limits) thinning(sizes []int64, from int) (windows []window) {
+	for from < len(sizes) {
+		to, total := from+1, sizes[from]
+		for ; to < min(len(sizes), from+l.MaxInputs) && total+sizes[to] < l.LargeBytes; to++ {
+			total += sizes[to]
+		}
+		if saved := int64(to - from - 1); saved > 0 && total <= saved*2*l.waitingSize(l.FileBytes) {
+			windows, from = append(windows, window{from, to, false}), to
+		} else {
+			from++
+		}
+	}
+	return windows
+}
+
 // waitingSize is the size of which MaxInputs neighbours are about enough for a final one. So those need be written only once more.
 func (l *Limits) waitingSize(target int64) int64 { return target * 3 / 4 / int64(l.MaxInputs) }
 
@@ -271,7 +288,11 @@ func (l *Limits) compactions(m *archive.Manifest, busy uint64) (small, large []*
 			from = max(from, i+1)
 		}
 	}
-	for _, w := range l.windows(sizes, from, l.FileBytes, l.waitingSize(l.FileBytes), busy == 0) {
+	windows := l.windows(sizes, from, l.FileBytes, l.waitingSize(l.FileBytes), busy == 0)
+	if crowded := len(sizes)-l.finalFiles(m.Files) > l.MaxInputs; crowded && busy != 0 {
+		windows = l.thinning(sizes, from)
+	}
+	for _, w := range windows {
 		if next := (&compaction{base: m, window: w, ofFiles: true}); next.bytes() < l.LargeBytes {
 			small = append(small, next)
 		} else if len(large) < maxLargeCompactionsAtOnce && busy == 0 {

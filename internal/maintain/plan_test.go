@@ -22,13 +22,7 @@ func tiers(l Limits, size func() int64) (rewrites float64, most int, m *archive.
 		m.Files, added = append(m.Files, f), added+f.Size
 		most = max(most, len(m.Files)-l.finalFiles(m.Files))
 		compactions, large := l.compactions(m.Clone(), 0)
-		compactions = append(compactions, large...)
-		for _, next := range compactions {
-			inputs := next.files()
-			next.file = table.DataFile{Object: inputs[0].Object + "'", Size: next.bytes(), First: inputs[0].First, Last: inputs[len(inputs)-1].Last}
-			next.apply(m)
-			rewritten += next.file.Size
-		}
+		rewritten += pretend(m, append(compactions, large...))
 	}
 	return float64(rewritten) / float64(added), most, m
 }
@@ -207,4 +201,56 @@ func TestABusierTableGetsLargerRunsAndNotMore(t *testing.T) {
 			t.Errorf("%d keys a second: too many, or too old", keysASecond)
 		}
 	}
+}
+
+// A large compaction here takes as long as the table takes to grow by half of its bytes, and the table's small ones go on meanwhile.
+func TestUnfinishedFilesStayFewWhileLargeCompactionsTakeTime(t *testing.T) {
+	rng, l := rand.New(rand.NewPCG(2, 0)), DefaultLimits
+	for name, size := range map[string]func(v uint64) int64{
+		"the peak day":   func(uint64) int64 { return 2<<20 + rng.Int64N(2<<20) },
+		"just too small": func(uint64) int64 { return 1900 << 10 },
+		"just enough":    func(uint64) int64 { return 2100 << 10 },
+		"wildly varying": func(uint64) int64 { return 1 << (10 + rng.IntN(14)) },
+		"large and tiny": func(uint64) int64 { return []int64{1000, 1000, 6 << 20}[rng.IntN(3)] },
+		"in spells":      func(v uint64) int64 { return []int64{2000, 3 << 20, 400 << 10}[v/37%3] },
+	} {
+		var (
+			m         archive.Manifest
+			running   []*compaction
+			busy      uint64
+			remaining int64
+			most      int
+		)
+		for v := uint64(1); v < 20_000; v++ {
+			f := table.DataFile{Object: fmt.Sprint(v), Size: size(v), First: v, Last: v}
+			m.Files = append(m.Files, f)
+			most = max(most, len(m.Files)-l.finalFiles(m.Files))
+			if remaining -= f.Size; remaining <= 0 {
+				pretend(&m, running)
+				running, busy = nil, 0
+			}
+			m.Files = m.Files[max(l.finalFiles(m.Files)-1, 0):]
+			small, large := l.compactions(m.Clone(), busy)
+			if pretend(&m, small); large != nil {
+				running, remaining = large, 0
+			}
+			for _, c := range large {
+				busy, remaining = c.files()[c.to-c.from-1].Last, remaining+c.bytes()/2
+			}
+		}
+		if t.Logf("%s: at most %d unfinished files", name, most); most >= 100 {
+			t.Errorf("%s: too many", name)
+		}
+	}
+}
+
+// pretend applies some compactions of files, and returns the bytes that they would have written.
+func pretend(m *archive.Manifest, compactions []*compaction) (written int64) {
+	for _, next := range compactions {
+		inputs := next.files()
+		next.file = table.DataFile{Object: inputs[0].Object + "'", Size: next.bytes(), First: inputs[0].First, Last: inputs[len(inputs)-1].Last}
+		next.apply(m)
+		written += next.file.Size
+	}
+	return written
 }
