@@ -86,7 +86,7 @@ func TestAMillionProducersStayInOneChain(t *testing.T) {
 			t.Fatalf("it is wrong about producer %d", i)
 		}
 	}
-	if gets := f.spy.gets.Load(); gets > 20 || f.summaries.bytes > producers*(spanSize+1) {
+	if gets := f.spy.gets.Load(); gets > 40 || f.summaries.bytes > producers*(spanSize+1) {
 		t.Errorf("%d requests have loaded %d MiB", gets, f.summaries.bytes>>20)
 	}
 }

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// blocksPerPrefetch make 2 MiB, which take a store about as long to send as its answer takes to begin.
-	blocksPerPrefetch = 32
+	// blocksPerPrefetch make just under 1 MiB, which is the most that store.Hedge asks for twice.
+	blocksPerPrefetch = 15
 	// prefetchBytes bounds what one Prefetch has asked for on the smallest node. It grows as the summaries may.
 	prefetchBytes = 16 << 20
 )
