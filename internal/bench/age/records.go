@@ -100,9 +100,9 @@ func (t *agedTable) records(s archive.Series, first, last uint64) []table.Record
 // stretches yields the same records a few at a time, since those of a large run would take gigabytes.
 func (t *agedTable) stretches(s archive.Series, first, last uint64) iter.Seq[[]table.Record] {
 	return func(yield func([]table.Record) bool) {
-		for from, to := first, uint64(0); from <= last; from = to + 1 {
-			to = min(from+markEvery-1-(from-1)%markEvery, last)
-			records := t.records(s, from, to)
+		for from := first; from <= last; {
+			records := t.records(s, from, min(from+markEvery-1-(from-1)%markEvery, last))
+			from += uint64(len(records))
 			for i := range records {
 				records[i].MadeIn = records[i].Epoch // without which the history would have its oldest form
 			}
