@@ -56,16 +56,16 @@ func inTurn(silence *silence, dial dialFunc) dialFunc {
 }
 
 // gatewayOpener returns a function that makes gateways, which share one bound on patient dials.
-func gatewayOpener(localIP net.IP, authorities *tls.Config) func(address string) *gateway {
+func gatewayOpener(localIP net.IP, authorities *tls.Config, beforeSending func() error) func(address string) *gateway {
 	patient, hasty := socket.NewDialer(localIP, connectWait), socket.NewDialer(localIP, attemptTimeout)
 	dials := semaphore.NewWeighted(patientDials)
-	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+	dial := gated(func(ctx context.Context, network, address string) (net.Conn, error) {
 		if !dials.TryAcquire(1) {
 			return hasty.DialContext(ctx, network, address)
 		}
 		defer dials.Release(1)
 		return patient.DialContext(ctx, network, address)
-	}
+	}, beforeSending)
 	return func(address string) *gateway {
 		g := &gateway{address: address}
 		g.transport = newTransport(authorities.Clone(), inTurn(&g.silence, func(ctx context.Context, network, name string) (net.Conn, error) {
