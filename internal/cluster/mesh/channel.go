@@ -20,6 +20,7 @@ const (
 	Quotas
 	Consumers
 	Tails
+	Lookups
 	channels
 )
 
