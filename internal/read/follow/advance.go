@@ -54,7 +54,7 @@ func cut(feeds []*feed, in scan.Location) (pieces []*piece, rows int64) {
 				after = last[i].through
 			}
 			if after < through {
-				last[i] = &piece{&update{feed: f, after: after, through: through}, last[i], make(chan struct{})}
+				last[i] = &piece{&update{feed: f, after: after, through: through, senders: new(atomic.Int32)}, last[i], make(chan struct{})}
 				pieces, rows = append(pieces, last[i]), rows+count
 			}
 		}

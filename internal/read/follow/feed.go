@@ -5,6 +5,8 @@ import (
 	"errors"
 	"iter"
 	"sort"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/format/interchange"
@@ -29,6 +31,9 @@ const (
 )
 
 var errTooLarge = errors.New("the new rows are too large to keep")
+
+// spareBlocks has the full blocks of dropped updates. A busy table's text would otherwise be a tenth of all that a node allocates.
+var spareBlocks = sync.Pool{New: func() any { return new([blockBytes]byte) }}
 
 // feed is the newest rows of one query, as text.
 type feed struct {
@@ -55,6 +60,8 @@ type update struct {
 	size    int64
 	ends    []end // of the versions that have rows
 	charged int64
+	// senders counts the followers that are using its text. It rises only under Hub.mu, while the update is in its feed.
+	senders *atomic.Int32
 }
 
 // end is where a version's rows end in an update's text.
@@ -150,12 +157,19 @@ func (f filler) Write(text []byte) (int, error) {
 			if err := f.hub.charge(f.update, int64(room-cap(*block))); err != nil {
 				return 0, err
 			}
-			*block = append(make([]byte, 0, room), *block...)
+			*block = append(newBlock(room), *block...)
 		}
 		*block, rest = append(*block, rest[:n]...), rest[n:]
 		f.size += int64(n)
 	}
 	return len(text), nil
+}
+
+func newBlock(room int) []byte {
+	if room == blockBytes {
+		return spareBlocks.Get().(*[blockBytes]byte)[:0]
+	}
+	return make([]byte, 0, room)
 }
 
 // charge makes room for more of an update that is being made.
@@ -181,5 +195,13 @@ func (h *Hub) dropOldestLocked() {
 	h.bytes -= u.charged
 	if f := u.feed; f != nil {
 		f.updates[0], f.updates = nil, f.updates[1:] // The oldest of all is its own feed's oldest.
+	}
+	if u.senders.Load() > 0 {
+		return
+	}
+	for _, block := range u.blocks {
+		if cap(block) == blockBytes {
+			spareBlocks.Put((*[blockBytes]byte)(block[:blockBytes]))
+		}
 	}
 }

@@ -152,10 +152,14 @@ func (f *follower) step(ctx context.Context) error {
 		return f.await(ctx)
 	}
 	u := f.feed.find(f.version)
-	f.hub.mu.Unlock()
 	if u == nil {
+		f.hub.mu.Unlock()
 		return f.catchUp(ctx)
 	}
+	senders := u.senders
+	senders.Add(1)
+	defer senders.Add(-1)
+	f.hub.mu.Unlock()
 	// Nothing below may use u, or a client that stalls would keep all of it in memory.
 	text, last := u.textAfter(f.version, f.sent)
 	f.through = u.through

@@ -28,6 +28,11 @@ type wanted struct {
 	origins, serials []uint64
 }
 
+// newWanted returns one with room for so many gaps.
+func newWanted(id table.ID, writes []*table.Write, data [][]byte, gaps int) *wanted {
+	return &wanted{id, writes, data, make([]int, 0, gaps), make([]uint64, 0, gaps), make([]uint64, 0, gaps)}
+}
+
 func (w *wanted) add(i int) {
 	a := w.writes[i].Attempt
 	w.gaps, w.origins, w.serials = append(w.gaps, i), append(w.origins, uint64(a.Origin)), append(w.serials, a.Serial)
@@ -57,7 +62,7 @@ func (w *wanted) take(found [][]byte, keep *recent) {
 // writes, from this node's memory and then from other nodes'. An exchange with another node brings up to
 // 2 MiB. The bytes have been checked. They must not be changed, and may be a small part of a large buffer.
 func (c *Cache) Fetch(ctx context.Context, id table.ID, writes []*table.Write, data [][]byte) {
-	w := &wanted{table: id, writes: writes, data: data}
+	w := newWanted(id, writes, data, min(len(writes), maxRequestWrites))
 	var bytes int64
 	for i := range writes {
 		if data[i] == nil && HasCopies(writes[i]) && len(w.gaps) < maxRequestWrites {
@@ -107,7 +112,7 @@ func (c *Cache) find(id table.ID, origins, serials []uint64) [][]byte {
 
 // Keep takes the checked rows of writes that had to be read from the store, for this node's other readers.
 func (c *Cache) Keep(id table.ID, writes []*table.Write, data [][]byte) {
-	w := &wanted{table: id, writes: writes}
+	w := newWanted(id, writes, nil, len(writes))
 	var rows [][]byte
 	for i := range writes {
 		if HasCopies(writes[i]) {
@@ -127,9 +132,9 @@ type flights struct {
 // join returns the part of w that no other fetch is asking for, and the flights that bring the rest.
 // The caller must ask for that part, and then call land.
 func (f *flights) join(w *wanted) (own *wanted, others map[chan struct{}]bool, land func()) {
-	own, others = &wanted{table: w.table, writes: w.writes, data: w.data}, map[chan struct{}]bool{}
+	own, others = newWanted(w.table, w.writes, w.data, len(w.gaps)), map[chan struct{}]bool{}
 	landed := make(chan struct{})
-	var asked []table.Attempt
+	asked := make([]table.Attempt, 0, len(w.gaps))
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, i := range w.gaps {

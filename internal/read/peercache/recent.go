@@ -24,6 +24,8 @@ type recent struct {
 type generation struct {
 	bytes  int64
 	tables map[table.ID]*shelf
+	// highest has the highest serial of each origin. Most writes that are asked for are newer than that, which spares a search of the shelf.
+	highest map[uint64]uint64
 }
 
 // add leaves out the empty elements of rows.
@@ -42,7 +44,7 @@ func (r *recent) add(id table.ID, origins, serials []uint64, rows [][]byte) {
 		}
 		before := s.bytes
 		s.put(attempt(origins[i], serials[i]), rows[i], 0)
-		g.bytes += s.bytes - before
+		g.bytes, g.highest[origins[i]] = g.bytes+s.bytes-before, max(g.highest[origins[i]], serials[i])
 	}
 }
 
@@ -50,7 +52,7 @@ func (g *generation) shelf(id table.ID) *shelf {
 	s := g.tables[id]
 	if s == nil {
 		if g.tables == nil {
-			g.tables = map[table.ID]*shelf{}
+			g.tables, g.highest = map[table.ID]*shelf{}, map[uint64]uint64{}
 		}
 		s = newShelf()
 		g.tables[id], g.bytes = s, g.bytes+s.bytes
@@ -65,7 +67,7 @@ func (r *recent) fill(id table.ID, origins, serials []uint64, found [][]byte) {
 	for _, g := range r.parts {
 		s := g.tables[id]
 		for i := 0; s != nil && i < len(found); i++ {
-			if found[i] == nil {
+			if found[i] == nil && serials[i] <= g.highest[origins[i]] {
 				found[i] = s.get(attempt(origins[i], serials[i]))
 			}
 		}

@@ -89,11 +89,12 @@ func (p *Prepared) CheckNoGap(ctx context.Context, in Location, after uint64) er
 // versions set, each batch has one more column at its end, with each row's version.
 //
 // A follower receives appends only, so this shows deleted rows too, until they are erased.
+// No batch may be used once the iteration has ended.
 func (p *Prepared) Read(in Location, after, through uint64, versions bool) *Result {
 	r := &Result{
 		Version: through, Schema: p.selection.Schema(),
 		scanner: p.scanner, selection: p.selection, window: readWindow, source: in.source, after: after, left: -1,
-		removed: in.hidden, removedBy: after,
+		removed: in.hidden, removedBy: after, borrows: true,
 	}
 	r.Generation, r.altered = p.generation, in.generation() > p.generation.Number
 	if versions {

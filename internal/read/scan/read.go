@@ -112,6 +112,9 @@ func (c *cursor) read(ctx context.Context) error {
 		p.tail = p.around(c.within).tail
 	}
 	reader := c.selection.Reader(p.after, p.through)
+	if c.borrows {
+		defer reader.BorrowMemory()()
+	}
 	reader.Removed, reader.Found = c.skip, c.found
 	reader.Reserve = func(bytes int64) (func(), error) { return c.scanner.decoded.Take(ctx, bytes) }
 	for part, err := range c.scanner.parts(ctx, p) {
