@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"hash/fnv"
+	"runtime"
 	"slices"
 	"sort"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -31,7 +33,12 @@ const (
 	// The making of a run takes up to so much memory, and all of them together a tenth of the node's.
 	makingBytes, makingShare = 64 << 20, 10
 	runWindow                = 8 << 20
+	// Thousands of lookups a second in a table without runs would use up all reads that the store allows it. Neither its runs
+	// nor its checkpoints could then be made. So they have maxAsking requests in flight at most, which is about 1,000 a second.
+	maxAsking, askingWait = 64, time.Second
 )
+
+var errBeingIndexed = fmt.Errorf("%w: it is still indexing this table, and has too many lookups to do without that", table.ErrBusy)
 
 type indexer struct {
 	index *rowindex.Index
@@ -41,12 +48,15 @@ type indexer struct {
 	// wanted is the row groups that lookups have needed last, as many as half of the cache of stored bytes could hold.
 	wanted      *lru.Cache[cacheKey, struct{}]
 	largestKept int64
+	// asking bounds the requests to lookup indexes for rows that are about to get runs.
+	asking *limit.Limit
 }
 
 func newIndexer(index *rowindex.Index, extentBytes int64) *indexer {
 	atOnce := max(min(tuning.Cores/2, int(tuning.Memory()/makingShare/makingBytes)), 1)
 	return &indexer{
 		index: index, atOnce: atOnce, making: semaphore.NewWeighted(int64(atOnce)), largestKept: extentBytes / 8,
+		asking: limit.New(maxAsking, askingWait, errBeingIndexed),
 		wanted: lru.New[cacheKey, struct{}](lru.Config{Bytes: extentBytes / 2, MaxIdle: idleLife, Sweeps: true}),
 	}
 }
@@ -59,11 +69,11 @@ func (s *Scanner) tendIndex(src *source, l *lookup, lookups int64) {
 		if !mustTend {
 			continue
 		}
-		t := &tender{Scanner: s, key: key, column: l.sought[i].Column, manifest: src.manifest}
+		t := &tender{Scanner: s, name: src.Root.Name, key: key, column: l.sought[i].Column, manifest: src.manifest}
 		contain.Go(func() {
 			var indexed int64
 			defer func() { s.indexer.index.Tended(key, indexed) }()
-			ctx, cancel := store.WithTimeout(limit.WithRequest(context.Background(), limit.Client{}, nil), s.fetcher.store, requestTimeout) // so that it yields
+			ctx, cancel := store.WithTimeout(context.Background(), s.fetcher.store, requestTimeout)
 			defer cancel()
 			indexed = t.tend(ctx, credit)
 		})
@@ -73,6 +83,7 @@ func (s *Scanner) tendIndex(src *source, l *lookup, lookups int64) {
 // tender brings the runs of one column a step nearer to one manifest.
 type tender struct {
 	*Scanner
+	name     string
 	key      rowindex.Key
 	column   table.Column
 	manifest *archive.Manifest
@@ -200,11 +211,17 @@ func (t *tender) isStale(r *rowindex.Run) bool {
 	return t.hasErased(r) || len(t.removed) > 0 && t.removed.CountWithin(r.First, r.End)-r.Removed > r.Rows/worstDeadShare
 }
 
+// makeRun does not take turns with reads, as by limit.Yield. Hundreds of lookups that are slow for want of the run would leave it no time.
 func (t *tender) makeRun(ctx context.Context, span table.RowSpan) (*rowindex.Run, error) {
 	if err := t.indexer.making.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer t.indexer.making.Release(1)
+	if t.CopyRun != nil && span.End%rowindex.BlockRows == 0 {
+		if run := t.CopyRun(ctx, t.name, t.key, span.End); run != nil && run.First <= span.First && !t.isStale(run) {
+			return run, nil
+		}
+	}
 	defer tuning.Busy()()
 	about := rowindex.About{RowSpan: span, Through: t.manifest.Through, Removed: t.removed.CountWithin(span.First, span.End), Erased: t.erasedIn(span)}
 	builder := rowindex.NewBuilder(about, t.rowsIn(span))
@@ -216,14 +233,14 @@ func (t *tender) makeRun(ctx context.Context, span table.RowSpan) (*rowindex.Run
 		if err == nil {
 			err = keys.EachKey(p.group, p.data, func(keys []uint64, ids []int64) {
 				builder.Add(keys, ids)
-				limit.Yield(ctx)
+				runtime.Gosched()
 			})
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	return builder.Finish(func() { limit.Yield(ctx) }), nil
+	return builder.Finish(runtime.Gosched), nil
 }
 
 func (t *tender) planRun(ctx context.Context, span table.RowSpan, fromLiveCopies bool, add func(job[*part]) error) error {
