@@ -51,6 +51,7 @@ type heartbeats struct {
 	slowBeats  int           // how many answers in a row have taken slowCatalogTakes
 	slowUntil  time.Duration // the catalog is called slow until then
 	crawlUntil time.Duration // and it crawls until then
+	jitter     jitter        // of their round trips
 	count      uint64
 	view       uint64 // that the last one named
 	vets       bool   // the last one does
@@ -114,6 +115,7 @@ func (m *Machine) noteCatalogPace(took time.Duration, answered bool) {
 	if paused := c.sent < m.paused; paused || !answered {
 		return
 	}
+	c.jitter.noteWait(m.now, took)
 	if again := c.took >= heartbeatTimeout || m.now < c.crawlUntil; again && took >= heartbeatTimeout {
 		c.crawlUntil = m.now + slowestKept
 	}

@@ -15,6 +15,8 @@ const (
 	jitteryAllowance = 3 * answerWithin
 	// jitteryRecovery takes the place of recoveryTakes. It leaves time to evict a peer that stays stuck, within the promised 15 s.
 	jitteryRecovery = 2 * recoveryTakes
+	// longestScatter does so too. It bounds the like allowance for heartbeats that keep taking over 100 ms.
+	longestScatter = 2500 * time.Millisecond
 	// starvedStuckFor does so too. It is the longest that a peer may be stuck while both ends are starved.
 	starvedStuckFor = 10 * time.Second
 )
@@ -40,6 +42,9 @@ func (j *jitter) note(now, lag time.Duration) {
 	}
 	j.latest, j.worst[0] = now, max(j.worst[0], lag)
 }
+
+// noteWait takes one wait, such as a round trip, in place of an average.
+func (j *jitter) noteWait(now, wait time.Duration) { j.note(now, wait/4) }
 
 func (j *jitter) isFresh(now time.Duration) bool { return now-j.latest < recursAfter }
 
@@ -67,6 +72,11 @@ func (m *Machine) jittery(p *peer) bool { return m.jitterWith(p) > 0 }
 // mayBeHeldUp reports whether jitter can explain a peer's silence so far.
 func (m *Machine) mayBeHeldUp(p *peer) bool {
 	return m.age(p.unanswered) < min(jitterFactor*m.jitterWith(p), jitteryAllowance)
+}
+
+// catalogScatter is how much longer a peer may wait for a busy catalog. Its answers scatter too, and one of ours that is prompt says little about the peer's.
+func (m *Machine) catalogScatter(p *peer) time.Duration {
+	return min(jitterFactor*max(m.catalog.jitter.lag(m.now), p.catalogJitter.lag(m.now)), longestScatter)
 }
 
 // starvesAsWeDo reports whether a stuck peer may only be as short of CPU as this node is, as when all have one CPU limit and too much load.

@@ -78,6 +78,18 @@ func TestJitter(t *testing.T) {
 			r.proposesNothing(8 * sec)
 			r.evicts(2, CannotCommit, 3*sec)
 		},
+		"a-busy-catalog": func(r *rig) {
+			for range 2 {
+				r.catalog = 300 * ms
+				r.run(sec)
+				r.catalog = 5 * ms
+				r.run(5 * sec)
+			}
+			r.await(2)
+			r.nodes[2].lost = r.now
+			r.proposesNothing(1900 * ms)
+			r.evicts(2, LostCatalog, sec)
+		},
 		"a-late-heartbeat": func(r *rig) {
 			ownWait(r)
 			ownWait(r)

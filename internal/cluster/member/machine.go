@@ -112,7 +112,7 @@ type Machine struct {
 func New(me Member, now time.Duration) *Machine {
 	return &Machine{
 		me: me, now: now, woke: never, paused: never, isolated: never, hasStore: never, census: newCensus(),
-		catalog:   heartbeats{sent: never, answered: never, unanswered: never, overran: never, unstuck: never, returned: never, slowUntil: never, crawlUntil: never, flowing: now, prompt: now},
+		catalog:   heartbeats{sent: never, answered: never, unanswered: never, overran: never, unstuck: never, returned: never, slowUntil: never, crawlUntil: never, flowing: now, prompt: now, jitter: noJitter},
 		join:      admission{reachable: never, mostly: never, lapsed: never, fenced: never},
 		candidacy: candidacy{applied: never},
 		slowUntil: never, jitter: noJitter,

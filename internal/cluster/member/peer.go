@@ -40,8 +40,8 @@ type peer struct {
 	accused    time.Duration       // when another's indirect probe last asked about it
 	unheard    []table.Incarnation // its testimony, as of heard
 
-	pace   Pace // as it last said
-	jitter jitter
+	pace                  Pace   // as it last said
+	jitter, catalogJitter jitter // of its ticks, and of its heartbeats
 
 	trouble trouble
 	record  seenRecord
@@ -81,7 +81,7 @@ func (m *Machine) newPeer(member Member) *peer {
 	return &peer{
 		Member: member, known: m.now, replaced: member.Address == m.me.Address,
 		pinged: never, unanswered: never, heard: never, refused: never, accused: never, missed: never, flapped: never,
-		took: freshFor, trouble: noTrouble, record: noRecord, jitter: noJitter,
+		took: freshFor, trouble: noTrouble, record: noRecord, jitter: noJitter, catalogJitter: noJitter,
 	}
 }
 
@@ -114,7 +114,7 @@ func (m *Machine) allowance(p *peer) time.Duration {
 // catalogAllowance is how long its heartbeats may take. A peer that is short of CPU is slow with
 // its pongs, and slower still with a call to the catalog, which passes through several goroutines.
 func (m *Machine) catalogAllowance(p *peer) time.Duration {
-	return answerWithin + slowestFactor*m.slowest(p)
+	return answerWithin + slowestFactor*m.slowest(p) + m.catalogScatter(p)
 }
 
 // starvation allows for a peer that is short of CPU before any of its pongs has been slow, and for

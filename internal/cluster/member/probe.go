@@ -147,6 +147,7 @@ func (m *Machine) onProbe(address string, probe Probe) {
 	if p != nil {
 		p.pace = probe.Pace.bounded()
 		p.jitter.note(m.now, p.pace.Lag)
+		p.catalogJitter.noteWait(m.now, p.pace.Catalog)
 	}
 	if probe.Application != nil {
 		m.onApplication(address, probe)

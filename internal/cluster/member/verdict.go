@@ -156,7 +156,7 @@ func (m *Machine) convictions() verdicts {
 	}
 	// Each change of the view has the swaps in flight refused, so peers that hang together go together.
 	for _, p := range m.peers {
-		if anyStuck && gone[p.Incarnation] == "" && m.hears(p) && p.trouble.stuckAlone > stuckFor {
+		if anyStuck && gone[p.Incarnation] == "" && m.hears(p) && p.trouble.stuckAlone > stuckFor+m.catalogScatter(p) {
 			gone[p.Incarnation] = CannotCommit
 		}
 	}
@@ -190,7 +190,7 @@ func (m *Machine) cannotCommit(p *peer) bool {
 	case !p.awaited || !m.storeIsWell():
 		return t.stuckAlone >= recoveryTakes
 	case m.catalogIsWell():
-		return m.age(t.stuck) >= stuckFor+m.starvation(p)
+		return m.age(t.stuck) >= stuckFor+m.starvation(p)+m.catalogScatter(p)
 	case m.age(m.catalog.flowing) >= recoveryTakes:
 		return t.stuckAlone >= sluggishStuckFor
 	default:

@@ -145,7 +145,7 @@ func (l *liveness) onChanged(status member.Status) {
 		l.log.Warn("compared its round trips with its peers'; a slow node leaves its turns and uploads to them", "slow", status.Slow)
 	}
 	if status.BadHost && !l.writes.Status().BadHost {
-		l.log.Warn("its host is withholding most of its CPU, so it leaves its turns and uploads to its peers for a minute", "percent", tuning.Withheld())
+		l.log.Warn("its host is withholding most of its CPU; such a node leaves its turns and uploads to its peers for a minute", "percent", tuning.Withheld())
 	}
 	switch was := l.writes.Status().SlowCatalog; {
 	case status.SlowCatalog && !was:
