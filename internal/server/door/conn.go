@@ -175,7 +175,7 @@ func (c *Conn) Rest() {
 // but yields no byte, so only a few thousand connections may wait on with a reader.
 func (c *Conn) Await() error {
 	if c.In != nil && c.In.Buffered() > 0 {
-		return c.wire.queue(1) // Otherwise one read could bring hundreds of requests in.
+		return c.wire.queue(1, true) // Otherwise one read could bring hundreds of requests in.
 	}
 	c.Rest()
 	c.bare, c.rested = false, false
@@ -322,15 +322,15 @@ func (w *wire) Read(p []byte) (int, error) {
 	}
 	n, err := w.receive(p)
 	// A long read counts as several.
-	if n > 0 && w.queue(1+n/admission.SmallBody) != nil {
+	if n > 0 && w.queue(1+n/admission.SmallBody, true) != nil {
 		return 0, errClosed
 	}
 	w.add(n * byteCost)
 	return n, err
 }
 
-// queue uses up so many free reads, and waits for the connection's turn if there were fewer.
-func (w *wire) queue(reads int) error {
+// queue uses up so many free reads, and waits for the connection's turn if there were fewer. begun is as in Listener.Pass.
+func (w *wire) queue(reads int, begun bool) error {
 	if w.reads.Add(-int32(reads)) >= 0 {
 		return nil
 	}
@@ -338,7 +338,7 @@ func (w *wire) queue(reads int) error {
 	w.mu.Lock()
 	client := w.place.Client
 	w.mu.Unlock()
-	if !w.door.listener.Pass(w.ctx, client, func() bool { return socket.HungUp(w.Conn) }) {
+	if !w.door.listener.Pass(w.ctx, client, begun, func() bool { return socket.HungUp(w.Conn) }) {
 		w.cancel()
 		return errClosed
 	}
@@ -352,7 +352,7 @@ func (w *wire) queueUnread() {
 	if w.reads.Load() <= 0 && w.door.listener.Busy() && socket.HungUp(w.Conn) {
 		limit.GiveWay(w.ctx) // Closing is in no hurry, and thousands may have gone at once.
 	}
-	_ = w.queue(1) // If that fails, so does the next read.
+	_ = w.queue(1, false) // If that fails, so does the next read.
 	w.excuse(began)
 }
 

@@ -1,6 +1,7 @@
 package limit
 
 import (
+	"container/heap"
 	"slices"
 	"sort"
 	"time"
@@ -24,8 +25,9 @@ type Room struct {
 	Ledger
 	used      int64
 	revocable map[*Hold]struct{}
-	waiting   []*Hold // by turn
-	turn      int64   // of the last waiter that was served
+	waiting   waiters
+	asked     int64 // how many have had to wait
+	turn      int64 // of the last waiter that was served
 }
 
 // Hold is one client's part of a room. It must be resized to 0 in the end.
@@ -36,6 +38,8 @@ type Hold struct {
 
 	n       int64
 	turn    int64
+	asked   int64 // orders those with the same turn
+	place   int   // among the waiters, counted from 1, or 0
 	waited  time.Duration
 	granted chan struct{}
 }
@@ -147,8 +151,9 @@ func (r *Room) ask(h *Hold, n int64) (granted bool) {
 	if large {
 		h.turn = r.turn + r.Token(h.Client.Token)
 	}
-	behind := sort.Search(len(r.waiting), func(i int) bool { return r.waiting[i].turn > h.turn })
-	r.waiting = slices.Insert(r.waiting, behind, h)
+	r.asked++
+	h.asked = r.asked
+	heap.Push(&r.waiting, h)
 	return false
 }
 
@@ -157,8 +162,7 @@ func (r *Room) next() *Hold {
 	if len(r.waiting) == 0 || !r.fits(r.waiting[0].Client, r.waiting[0].n, 0, r.Size, r.most(r.waiting[0])) {
 		return nil
 	}
-	h := r.waiting[0]
-	r.waiting[0], r.waiting = nil, r.waiting[1:]
+	h := heap.Pop(&r.waiting).(*Hold)
 	r.used, r.turn = r.used+h.n, h.turn
 	r.track(h)
 	return h
@@ -166,30 +170,32 @@ func (r *Room) next() *Hold {
 
 // giveUp takes h out of the queue, unless it has been granted meanwhile.
 func (r *Room) giveUp(h *Hold) (waited bool) {
-	i := slices.Index(r.waiting, h)
-	if i >= 0 {
-		r.waiting = slices.Delete(r.waiting, i, i+1)
-		r.Add(h.Client, -h.n)
+	if h.place == 0 {
+		return false
 	}
-	return i >= 0
+	heap.Remove(&r.waiting, h.place-1)
+	r.Add(h.Client, -h.n)
+	return true
 }
 
 // stalled is called every lookEvery. It returns as many requests whose clients have stalled as the waiters need,
 // the longest stalled first. It also lets the first small holder that fits pass those that do not.
 func (r *Room) stalled(now time.Time) (stalled []*Request) {
 	var wanted int64
+	var first *Hold // that fits
 	for _, h := range r.waiting {
 		h.waited += lookEvery
 		// A read fetches ahead. If its own client is not reading, it loses nothing by waiting.
 		if h.Request.silence(now) < lookEvery {
 			wanted += h.n
 		}
+		if (first == nil || h.before(first)) && r.fits(h.Client, h.n, 0, 0, r.most(h)) {
+			first = h
+		}
 	}
-	if i := slices.IndexFunc(r.waiting, func(h *Hold) bool { return r.fits(h.Client, h.n, 0, 0, r.most(h)) }); i > 0 {
-		h := r.waiting[i]
-		h.turn = r.waiting[0].turn
-		copy(r.waiting[1:], r.waiting[:i])
-		r.waiting[0] = h
+	if first != nil && first != r.waiting[0] {
+		first.turn, first.asked = r.waiting[0].turn, r.waiting[0].asked-1
+		heap.Fix(&r.waiting, first.place-1)
 	}
 	var holds []*Hold
 	for h := range r.revocable {

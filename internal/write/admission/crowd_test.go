@@ -27,6 +27,7 @@ func TestOnlyACrowdIsRefusedBeforeItsWaitIsLong(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			l, leave := blocked(t)
+			l.impatientAt = time.Now()
 			// One passes at a time, and the others stay behind it.
 			l.inside.SetSize(1, 0)
 			others, giveUp := context.WithCancel(t.Context())
@@ -38,7 +39,7 @@ func TestOnlyACrowdIsRefusedBeforeItsWaitIsLong(t *testing.T) {
 				}
 			}()
 			time.AfterFunc(c.wait, leave)
-			l.Pass(t.Context(), limit.Client{Token: "first"}, patient)
+			l.Pass(t.Context(), limit.Client{Token: "first"}, false, patient)
 			if long := l.Wait() >= longWait; long != c.long || l.swamped.Load() != c.swamped {
 				t.Errorf("%+v: long is %v, and swamped %v", c, long, l.swamped.Load())
 			}

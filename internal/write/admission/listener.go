@@ -16,12 +16,15 @@ const (
 	// before it, up to longestBatch, so that a compaction or a busy holder leaves the clients about half the time.
 	batchPerCore = 16
 	longestBatch = 10 * time.Millisecond
-	// manyWaiting connections hold about 400 MiB, if each is in mid-request.
+	// manyWaiting connections hold about 400 MiB if each is in mid-request. A node may have so many for each GiB.
 	manyWaiting = 8192
 	// A crowd is more tokens than a slow machine keeps waiting when its writers are ordinary. If thousands timed out
-	// together, each would come back with a handshake. So a crowd's wait is long from crowdWait on, and too long from swampWait.
+	// together, each would come back with a handshake. So an impatient crowd's wait is long from crowdWait on, and too long from swampWait.
 	// That leaves time to answer clients that give up after a second (journal/r5-impatient-crowds.md).
 	crowd, crowdWait, swampWait = 2048, 400 * time.Millisecond, 500 * time.Millisecond
+	// Clients count as impatient for impatientFor after so many have given up in quick succession. Any others are best left to wait,
+	// since refusals take the CPU from writes (journal/r7-overload.md).
+	manyGone, impatientFor = 16, time.Minute
 )
 
 // Listener keeps a flood of clients from starving the node's own traffic, or other clients.
@@ -39,6 +42,7 @@ type Listener struct {
 	longest atomic.Int64
 	passed  atomic.Int64
 	waiting atomic.Int64
+	begun   atomic.Int64 // those of them that are in mid-request
 	// swamped says that a crowd waits far too long, and no one passes quickly. Refusing large holders has not been enough then.
 	swamped atomic.Bool
 
@@ -52,6 +56,9 @@ type Listener struct {
 	// For a while after a client has given up, a wait that is near its own counts as long.
 	goneAt  time.Time
 	tooLong time.Duration
+	// So many have given up with less than burstTime between them, and that last came to manyGone at impatientAt.
+	goneInARow  int
+	impatientAt time.Time
 }
 
 // NewListener returns a listener with no one waiting.
@@ -60,7 +67,8 @@ func NewListener() *Listener { return &Listener{inside: limit.New(int64(tuning.C
 // Pass returns when it is c's turn to be heard. A door calls it when a request's first bytes have come.
 // It reports false if ctx has ended, or if the wait was long and hungUp says that the client has given up.
 // Working for clients that have gone would keep the queue long, and so make the next ones give up too.
-func (l *Listener) Pass(ctx context.Context, c limit.Client, hungUp func() bool) bool {
+// begun says that some of the request has been read, and takes memory.
+func (l *Listener) Pass(ctx context.Context, c limit.Client, begun bool, hungUp func() bool) bool {
 	if !l.Busy() {
 		l.longest.Store(0)
 		l.swamped.Store(false)
@@ -68,6 +76,10 @@ func (l *Listener) Pass(ctx context.Context, c limit.Client, hungUp func() bool)
 		return true
 	}
 	began := time.Now()
+	if begun {
+		l.begun.Add(1)
+		defer l.begun.Add(-1)
+	}
 	l.waiting.Add(1)
 	leave, err := l.inside.TakeFor(ctx, c, 1)
 	l.waiting.Add(-1)
@@ -80,10 +92,13 @@ func (l *Listener) Pass(ctx context.Context, c limit.Client, hungUp func() bool)
 	waited := now.Sub(began)
 	gone := waited > burstTime && hungUp()
 	if gone {
-		l.goneAt, l.tooLong = now, waited*2/3 // A write needs the rest to land.
+		l.noteGone(now, waited)
 	}
 	nearToGivingUp := waited > l.tooLong && now.Sub(l.goneAt) < longWait
-	crowded := waited > crowdWait && l.inside.Tokens() > crowd
+	crowded := waited > crowdWait && now.Sub(l.impatientAt) < impatientFor && l.inside.Tokens() > crowd
+	if crowded { // None gives up while the refusals last.
+		l.impatientAt = now
+	}
 	if waited < burstTime {
 		l.quickAt = now
 	}
@@ -98,6 +113,16 @@ func (l *Listener) Pass(ctx context.Context, c limit.Client, hungUp func() bool)
 	l.pause.Unlock()
 	l.count(waited)
 	return !gone
+}
+
+func (l *Listener) noteGone(now time.Time, waited time.Duration) {
+	if now.Sub(l.goneAt) > burstTime {
+		l.goneInARow = 0
+	}
+	if l.goneInARow++; l.goneInARow >= manyGone {
+		l.impatientAt = now
+	}
+	l.goneAt, l.tooLong = now, waited*2/3 // A write needs the rest to land.
 }
 
 // Busy reports whether a client that came now would have to queue.
@@ -128,10 +153,10 @@ func (l *Listener) count(waited time.Duration) {
 }
 
 // Wait returns how long clients are queueing before the node even reads their requests.
-// A queue of very many counts as long however quickly it moves, because of its memory.
+// A queue of very many unfinished requests counts as long however quickly it moves, because of its memory.
 func (l *Listener) Wait() time.Duration {
 	waited := time.Duration(l.longest.Load())
-	if l.waiting.Load() > manyWaiting {
+	if l.begun.Load() > tuning.Grown[int64](manyWaiting) {
 		return max(waited, longWait)
 	}
 	return waited

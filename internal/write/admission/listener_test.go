@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,7 +30,7 @@ func TestAClosedConnectionLeavesTheQueueAtOnce(t *testing.T) {
 			synctest.Wait()
 			closeIt()
 		}()
-		if l.Pass(conn, limit.Client{}, patient) {
+		if l.Pass(conn, limit.Client{}, true, patient) {
 			t.Error("it passed")
 		}
 	})
@@ -40,7 +41,7 @@ func TestAQueueOfVeryManyCountsAsLong(t *testing.T) {
 		l, _ := blocked(t)
 		conns, closeAll := context.WithCancel(t.Context())
 		for range manyWaiting + 1 {
-			go l.Pass(conns, limit.Client{}, patient)
+			go l.Pass(conns, limit.Client{}, true, patient)
 		}
 		synctest.Wait()
 		crowded := l.Wait()
@@ -60,7 +61,7 @@ func TestAClientThatGaveUpWhileItQueuedIsNotServedAndCountsAsALongWait(t *testin
 			time.AfterFunc(wait, leave)
 			// After a short wait it has more likely closed only its own side.
 			short := wait < burstTime
-			if passed := l.Pass(t.Context(), limit.Client{}, func() bool { return true }); passed != short || short == (l.Wait() == longWait) {
+			if passed := l.Pass(t.Context(), limit.Client{}, true, func() bool { return true }); passed != short || short == (l.Wait() == longWait) {
 				t.Errorf("after %v: %v, and the wait counts as %v", wait, passed, l.Wait())
 			}
 		})
@@ -77,7 +78,7 @@ func TestAWaitNearThatOfAClientThatGaveUpCountsAsLongForAWhile(t *testing.T) {
 				t.Fatal(err)
 			}
 			time.AfterFunc(wait, leave)
-			l.Pass(t.Context(), limit.Client{}, func() bool { return hungUp })
+			l.Pass(t.Context(), limit.Client{}, true, func() bool { return hungUp })
 			return l.Wait() >= longWait
 		}
 		if long(700*ms, false) || !long(900*ms, true) || !long(700*ms, false) || long(500*ms, false) {
@@ -86,6 +87,52 @@ func TestAWaitNearThatOfAClientThatGaveUpCountsAsLongForAWhile(t *testing.T) {
 		time.Sleep(longWait)
 		if long(700*ms, false) {
 			t.Error("that client is never forgotten")
+		}
+	})
+}
+
+func TestRequestsThatAreStillInTheKernelMayBeVeryMany(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, _ := blocked(t)
+		for range 2 * manyWaiting {
+			go l.Pass(t.Context(), limit.Client{}, false, patient)
+		}
+		if synctest.Wait(); l.Wait() != 0 {
+			t.Errorf("the wait is %v", l.Wait())
+		}
+	})
+}
+
+func TestACrowdIsRefusedEarlyOnlyOnceManyHaveGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := NewListener()
+		l.paused.Store(true)
+		// In each wave a crowd waits for a second, and so many of it give up.
+		refused := func(gone int) (long bool) {
+			leave, err := l.inside.Take(t.Context(), int64(tuning.Cores))
+			if err != nil {
+				t.Fatal(err)
+			}
+			waits := make(chan time.Duration)
+			for i := range 2 * crowd {
+				go func() {
+					l.Pass(t.Context(), limit.Client{Token: strconv.Itoa(i)}, false, func() bool { return i < gone })
+					waits <- l.Wait()
+				}()
+			}
+			time.Sleep(sec)
+			leave()
+			for range 2 * crowd {
+				long = <-waits >= longWait || long
+			}
+			time.Sleep(2 * longWait)
+			return long
+		}
+		if refused(0) || !refused(1) || refused(0) || !refused(100) || !refused(0) {
+			t.Error("one client that gives up counts for a moment, and many for longer")
+		}
+		if time.Sleep(impatientFor); refused(0) {
+			t.Error("those are never forgotten")
 		}
 	})
 }
