@@ -191,6 +191,9 @@ func (g *Guard) awaitFreshMarker(ctx context.Context, members []member.Member) (
 			return true, err
 		}
 		if g.Ended != nil && g.Ended(members) {
+			if err == nil && g.OnAllEnded != nil {
+				g.OnAllEnded(state.Epoch)
+			}
 			break
 		}
 	}

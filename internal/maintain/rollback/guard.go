@@ -67,6 +67,8 @@ type Guard struct {
 	Address string
 	// Ended, if set, reports whether these members are all known to have ended. It is asked again and again, and must not wait.
 	Ended func([]member.Member) bool
+	// OnAllEnded, if set, is told the epoch when they have, and the catalog has passed the comparisons. No node then takes writes for a moment.
+	OnAllEnded func(table.Epoch)
 	// Self, if set, returns the node's incarnation, or 0 while it is no member.
 	Self func() table.Incarnation
 	// MakeRoom, if set, is called when the catalog is too full for a replay or a migration.

@@ -105,6 +105,8 @@ type Cluster struct {
 
 // Config is what the handler stands on.
 type Config struct {
+	// AwaitCluster, if set, holds a write up while the whole cluster is starting.
+	AwaitCluster func(context.Context)
 	// Stamped, if set, is write.Service's.
 	Stamped func() int64
 

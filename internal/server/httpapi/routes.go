@@ -235,6 +235,9 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 	if name == table.ConsumerGroups && givesUpVersion(r) {
 		name = auth.AllTables
 	}
+	if r.Method == http.MethodPost && (rt.path == rowsPath || rt.path == writesPath) {
+		h.awaitCluster(r)
+	}
 	if err := h.Auth.Authorize(bearer(r), rt.right, name); err != nil {
 		return err
 	}

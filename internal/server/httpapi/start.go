@@ -45,6 +45,20 @@ func started(ctx context.Context, w http.ResponseWriter, r *http.Request) (conte
 	return table.WithStart(ctx, start), err
 }
 
+// awaitCluster lets a write wait for a cluster that is about to be back. It must know in which epoch it began, since the node may pause meanwhile.
+func (h *handler) awaitCluster(r *http.Request) {
+	c := connOf(r)
+	if c == nil || h.AwaitCluster == nil {
+		return
+	}
+	if c.epoch == 0 && c.server.door.Epoch() == 1 { // There is no earlier one.
+		c.epoch = 1
+	}
+	if c.epoch != 0 {
+		h.AwaitCluster(r.Context())
+	}
+}
+
 // numberIn returns 0 for a header that is absent.
 func numberIn(r *http.Request, header string) (int64, error) {
 	text := r.Header.Get(header)

@@ -145,6 +145,7 @@ type Node struct {
 	schemas    *registry.Client // optional
 	logs       *consume.Logs
 	solitude   solitude
+	lobby      lobby
 
 	awaitingEvidence sync.Mutex // see evident
 }
@@ -342,7 +343,11 @@ func (n *Node) connect() (err error) {
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 		Ended:    n.liveness.rollCall.allReplaced,
-		Migrate:  n.migrate, Archive: n.archive, Self: func() table.Incarnation { return n.writes.Status().Self },
+		OnAllEnded: func(epoch table.Epoch) {
+			n.door.SetEpoch(epoch)
+			n.lobby.open(n.ctx, func() bool { return n.writes.Ready() == nil })
+		},
+		Migrate: n.migrate, Archive: n.archive, Self: func() table.Incarnation { return n.writes.Status().Self },
 		MakeRoom: sync.OnceFunc(func() {
 			n.background.Go(func() { n.catalog.WatchRoom(catalog.EvenIfHeld(n.ctx), c.CompactCatalog, n.log) })
 		}),
@@ -429,7 +434,7 @@ func (n *Node) connect() (err error) {
 	n.monitor, n.quotas = n.newMonitor(), n.newMeter()
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: n.catalog, Watch: tails.Watch(follow.PollEvery), Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
-		Finders: n.newFinders(scanner), FirstGroups: n.config.Groups, RaiseGroups: n.raiseGroups, Publisher: exports,
+		Finders: n.newFinders(scanner), AwaitCluster: n.lobby.Wait, FirstGroups: n.config.Groups, RaiseGroups: n.raiseGroups, Publisher: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,
