@@ -33,7 +33,7 @@ type result struct {
 	FirstFailure   string
 }
 
-func startDepots(t *testing.T) func(order) result {
+func startDepots(t *testing.T) (ask func(order) result, pid int) {
 	must := func(err error) {
 		if err != nil {
 			t.Fatal("the depots' process: ", err)
@@ -54,7 +54,7 @@ func startDepots(t *testing.T) func(order) result {
 		must(json.NewEncoder(orders).Encode(o))
 		must(decoder.Decode(&r))
 		return r
-	}
+	}, cmd.Process.Pid
 }
 
 // serveDepots is that process. The depots keep their connections from one order to the next.

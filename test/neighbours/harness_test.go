@@ -36,7 +36,8 @@ func TestMain(m *testing.M) {
 }
 
 var (
-	timed  = flag.Bool("timed", false, "fail if the depots' p99 more than doubles")
+	timed  = flag.Bool("timed", false, "give each node and the neighbour cores of their own, and fail if the depots' p99 more than doubles")
+	cores  = flag.Int("cores", 4, "of each node, and of the neighbour; -timed needs two more than four times as many")
 	length = flag.Duration("length", 5*time.Second, "how long the depots are measured alone, and again beside the other client")
 )
 
@@ -76,9 +77,20 @@ func start(t *testing.T, config up.Config) *street {
 		t.Skip("peak memory is read from /proc, and the race detector multiplies it")
 	}
 	config.StoreLatency, config.CatalogLatency, config.PeerLatency = 25*time.Millisecond, 5*time.Millisecond, time.Millisecond
-	// Nodes of four cores, so that a large machine does not hide a shortage.
-	config.NodeEnv = append(config.NodeEnv, "GOMAXPROCS=4")
-	s := &street{Cluster: cluster.Start(t, config), t: t, ask: startDepots(t), got: map[string]int{}}
+	// Nodes of few cores, so that a large machine does not hide a shortage.
+	config.NodeEnv = append(config.NodeEnv, fmt.Sprint("GOMAXPROCS=", *cores))
+	if *timed {
+		config.NodeCores = *cores
+	}
+	ask, depotsPID := startDepots(t)
+	s := &street{Cluster: cluster.Start(t, config), t: t, ask: ask, got: map[string]int{}}
+	if *timed { // A real neighbour takes no CPU from the nodes, the catalog, the store or the depots.
+		undo, err := s.SetCoresAside(*cores, depotsPID)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = undo() }) // If that fails, so does the next start.
+	}
 	s.neighbour = s.caller(s.Info().Token)
 	for i := range depots {
 		name := fmt.Sprint("depot", i)

@@ -27,6 +27,23 @@ func dealCores(allowed []int, nodes, each int) (c cores, err error) {
 	return c, nil
 }
 
+// SetCoresAside takes so many of the cores that no node has from the other parts, and from some more processes, and confines this one to them.
+// undo lets this process run anywhere again.
+func (c *Cluster) SetCoresAside(n int, others ...int) (undo func() error, err error) {
+	rest := c.cfg.cores.rest
+	if n >= len(rest) {
+		return nil, fmt.Errorf("%d cores cannot be set aside, since the nodes leave only %d", n, len(rest))
+	}
+	for _, p := range c.Info().Role(RoleCatalog, RoleStore, RolePackStore) {
+		others = append(others, p.PID)
+	}
+	for _, pid := range others {
+		err = errors.Join(err, confineProcess(pid, rest[n:]))
+	}
+	undo = func() error { return c.BorrowNodeCores(true) }
+	return undo, errors.Join(err, confineProcess(os.Getpid(), rest[:n]))
+}
+
 // KeepOffNodeCores confines this process to the cores that no node has, if Config.NodeCores is set.
 func (c *Cluster) KeepOffNodeCores() error {
 	if c.cfg.NodeCores == 0 {
