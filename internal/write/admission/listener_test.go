@@ -106,9 +106,9 @@ func TestRequestsThatAreStillInTheKernelMayBeVeryMany(t *testing.T) {
 func TestACrowdIsRefusedEarlyOnlyOnceManyHaveGivenUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := NewListener()
-		l.paused.Store(true)
 		// In each wave a crowd waits for a second, and so many of it give up.
 		refused := func(gone int) (long bool) {
+			l.paused.Store(true)
 			leave, err := l.inside.Take(t.Context(), int64(tuning.Cores))
 			if err != nil {
 				t.Fatal(err)
