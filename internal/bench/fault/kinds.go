@@ -26,7 +26,7 @@ type kind struct {
 	length     time.Duration // in place of the run's, if set
 }
 
-const blip, halfPause = 1500 * time.Millisecond, 2 * time.Second
+const blip, halfPause, hostPause = 1500 * time.Millisecond, 2 * time.Second, 5 * time.Second
 
 type action func(ctx context.Context, s *strike, nodes []string) error
 
@@ -45,6 +45,8 @@ var kinds = []kind{
 	{name: "kill-zone", help: "kill a node's whole zone, with its catalog members and pack store", do: onZone((*strike).kill), needs: needZones},
 	{name: "pause-zone", help: "freeze that zone, so that it is silent", do: onZone((*strike).pause), needs: needZones},
 	{name: "kill-all", help: "kill -9 every part, and start all again after 1.5 s; stalls count from then", do: outage((*strike).killTogether, allRoles...), length: blip},
+	{name: "pause-all", help: "freeze every part for 5 s, as a host may; stalls count from the end", do: outage((*strike).pause, allRoles...), length: hostPause},
+	{name: "pause-disks", help: "freeze the catalog and the stores for 5 s, as their disk may; likewise", do: outage((*strike).pause, diskRoles...), length: hostPause},
 	{name: "slow-catalog-leader", help: "add 500 ms to each sync of the catalog leader's disk, with strace", do: slowCatalogLeader, needs: needStrace},
 	{name: "pause-catalog", help: "freeze the whole catalog; stalls count from when it wakes", do: outage((*strike).pause, up.RoleCatalog)},
 	{name: "pause-store", help: "freeze the store; likewise", do: outage((*strike).pause, up.RoleStore)},
@@ -103,7 +105,10 @@ func some(count func(int) int, how func(*strike, []string) error) action {
 	return func(_ context.Context, s *strike, nodes []string) error { return how(s, nodes[:count(len(nodes))]) }
 }
 
-var allRoles = []string{up.RoleCatalog, up.RoleStore, up.RolePackStore, up.RoleNode}
+var (
+	diskRoles = []string{up.RoleCatalog, up.RoleStore, up.RolePackStore}
+	allRoles  = append(diskRoles, up.RoleNode)
+)
 
 func outage(how func(*strike, []string) error, roles ...string) action {
 	return func(_ context.Context, s *strike, _ []string) error {
