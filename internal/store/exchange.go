@@ -182,6 +182,8 @@ func (a *attempts) roundTrip(ctx context.Context, e *exchange, body io.ReadClose
 		}
 		if isThrottled(err) && a.method == http.MethodPut && a.onThrottled != nil {
 			a.onThrottled()
+		} else if isThrottled(err) && a.method == http.MethodGet && a.onGetThrottled != nil {
+			a.onGetThrottled()
 		}
 		return nil, err
 	}

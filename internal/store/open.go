@@ -56,6 +56,8 @@ type Config struct {
 	OnRequest func(method string, bodyBytes int)
 	// OnThrottled, if set, is called whenever the store tells a PUT to slow down, even if a retry succeeds.
 	OnThrottled func()
+	// OnGetThrottled is the same for a GET.
+	OnGetThrottled func()
 	// BeforeSending, if set, is called before any bytes go to the store. It may wait, and its error fails the request.
 	BeforeSending func() error
 }
@@ -90,6 +92,7 @@ type S3 struct {
 	vouching       vouching
 	onRequest      func(method string, bodyBytes int)
 	onThrottled    func()
+	onGetThrottled func()
 	waitingOut     chan struct{}       // held by the patient request that is being repeated
 	reads          *semaphore.Weighted // of maxReads
 
@@ -124,9 +127,9 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		signer:      v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		lastWait:    c.LastWait,
 		onRequest:   c.OnRequest,
-		onThrottled: c.OnThrottled,
-		waitingOut:  make(chan struct{}, 1),
-		reads:       semaphore.NewWeighted(maxReads),
+		onThrottled: c.OnThrottled, onGetThrottled: c.OnGetThrottled,
+		waitingOut: make(chan struct{}, 1),
+		reads:      semaphore.NewWeighted(maxReads),
 	}
 	s.open, s.close = context.WithCancel(context.Background())
 	s.vouching.check = func(decided func()) error { return s.checkStore(context.WithValue(s.open, sharedKey{}, true), decided) }

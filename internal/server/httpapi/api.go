@@ -57,6 +57,7 @@ type Account interface {
 	Screen(limit.Client) error
 	Screener() func(limit.Client) error
 	Arriving() *limit.Limit
+	ReadPlaces() *limit.Limit
 	Admit(w *admission.Write, bytes int64) error
 	Begin(context.Context, *admission.Write) error
 	Parse(ctx context.Context, c limit.Client, size int, values int64, expands bool) (done func(), err error)
@@ -162,8 +163,6 @@ const DefaultMaxBody = 16 << 20
 const (
 	// catalogWait leaves time to answer 503 within the 5 s that a cut-off node has.
 	catalogWait = 4 * time.Second
-	// maxReads, for each GiB, bounds the memory that streams hold. A follower counts only while it reads by itself.
-	maxReads = 32
 	// maxDeletes bounds the memory that searches hold.
 	maxDeletes = 16
 )
@@ -198,7 +197,7 @@ func newHandler(c Config) *handler {
 	h := &handler{
 		Config:   c,
 		alterer:  alter.Alterer{Writes: c.Writes, Catalog: c.Catalog, Notes: c.Notes},
-		reads:    admission.Places("reads", tuning.Grown[int64](maxReads)),
+		reads:    c.Account.ReadPlaces(),
 		lists:    admission.Places("lists of tables", maxLists),
 		deletes:  admission.Places("deletes", maxDeletes),
 		pages:    admission.Places("requests for metrics or pages", 1),

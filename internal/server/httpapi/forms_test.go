@@ -17,6 +17,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 func compress(t *testing.T, encoding, text string) string {
@@ -160,14 +161,14 @@ func TestAFollowerThatResumesMayAskForEarlyMarks(t *testing.T) {
 
 func TestReadsBeyondTheBoundAreRefusedAndWritesAreNot(t *testing.T) {
 	t.Parallel()
-	expectRoomForReads(t, maxReads)
+	expectRoomForReads(t, admission.MaxReads)
 }
 
 // It is not parallel, because the memory is the whole process's.
 func TestALargerNodeTakesMoreReadsAtOnce(t *testing.T) {
 	tuning.FindMemory(2 * tuning.LeastMemory)
 	defer tuning.FindMemory(tuning.LeastMemory)
-	expectRoomForReads(t, 2*maxReads)
+	expectRoomForReads(t, 2*admission.MaxReads)
 }
 
 func expectRoomForReads(t *testing.T, reads int) {

@@ -289,9 +289,16 @@ func (n *Node) connect() (err error) {
 	n.metrics = newMetrics(n)
 	access, secret := c.Trust.StoreKeys()
 	open := func(url, label string, onThrottled func()) (*store.S3, error) {
+		count := n.metrics.storeRequests(label)
+		onRequest := func(method string, bodyBytes int) {
+			if count(method, bodyBytes); method == http.MethodGet {
+				n.account.Reads.Sent()
+			}
+		}
 		return store.Open(n.ctx, store.Config{
 			URL: url, LocalIP: c.DialFrom, FallbackAccessKey: access, FallbackSecretKey: secret,
-			OnRequest: n.metrics.storeRequests(label), OnThrottled: onThrottled, ShortLived: []string{table.PackPrefix, table.StampPrefix},
+			OnRequest: onRequest, OnThrottled: onThrottled, OnGetThrottled: n.account.Reads.Throttled,
+			ShortLived: []string{table.PackPrefix, table.StampPrefix},
 		})
 	}
 	n.bucket, err = open(c.Store, "main", func() { n.writes.Throttled() })

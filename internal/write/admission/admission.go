@@ -34,6 +34,7 @@ const (
 // Account is safe for concurrent use.
 type Account struct {
 	Listener  *Listener // for the doors
+	Reads     *Reads
 	arriving  *limit.Limit
 	expanding *limit.Limit // places for decoders, whose memory cannot be told from a body's size
 	cores     *limit.Limit // for parsing
@@ -53,7 +54,7 @@ func New(maxBody int64, slack time.Duration) *Account {
 		expanding: Places("compressed, Arrow or mostly null bodies", 2),
 		cores:     Places("large bodies", int64(max(tuning.Cores-1, 1))), // One core is left for small writes.
 		paced:     newSizeQueues(),
-		Listener:  NewListener(), gate: NewGate(slack),
+		Listener:  NewListener(), Reads: newReads(), gate: NewGate(slack),
 	}
 }
 
@@ -62,8 +63,13 @@ func busy(why string) error { return fmt.Errorf("%w: %s", table.ErrBusy, why) }
 // Places lets only so many requests do one thing at once. A few more places are spare for those
 // that hold little, so that they need not wait for a long request of a large holder to end.
 func Places(what string, most int64) *limit.Limit {
-	return limit.New(most, placeWait, busy(fmt.Sprintf("it takes only %d %s at once", most, what))).SetSize(most, 1+most/8)
+	return limit.New(most, placeWait, busy(fmt.Sprintf("it takes only %d %s at once", most, what))).SetSize(most, sparePlaces(most))
 }
+
+func sparePlaces(most int64) int64 { return 1 + most/8 }
+
+// ReadPlaces returns those of Reads.
+func (a *Account) ReadPlaces() *limit.Limit { return a.Reads.Limit }
 
 // Arriving is the memory whose use lasts as long as a client likes: unfinished bodies and unsent answers.
 func (a *Account) Arriving() *limit.Limit { return a.arriving }
@@ -187,6 +193,7 @@ func (a *Account) release(w *Write, landed bool) {
 
 // Observe is that of Gate. storeWait is how long a slow store makes each write wait, which is no overload.
 func (a *Account) Observe(early int, throttled bool, storeWait time.Duration) {
+	a.Reads.fit(time.Now())
 	a.locked(func() {
 		a.gate.Observe(early, throttled)
 		a.gate.queue.storeWait = storeWait
