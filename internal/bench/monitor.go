@@ -39,7 +39,6 @@ var counters = map[string]string{
 	"turntable_catalog_sent_bytes_total":              "catalog_bytes",
 	"turntable_catalog_received_bytes_total":          "catalog_bytes",
 	"turntable_peer_cache_cross_zone_bytes_total":     "cross_zone_row_bytes",
-	"turntable_lookup_cross_zone_bytes_total":         "cross_zone_row_bytes",
 	"turntable_peer_cache_misses_total":               "peer_cache_misses",
 	"turntable_follow_catch_ups_total":                "follow_catch_ups",
 	"go_cpu_classes_gc_total_cpu_seconds_total":       "collector_cpu_seconds",

@@ -222,10 +222,9 @@ type LookupMessage_Table struct {
 	Lookups int64           `protobuf:"varint,2,opt,name=lookups,proto3" json:"lookups,omitempty"`
 	ByField map[int32]int64 `protobuf:"bytes,3,rep,name=by_field,json=byField,proto3" json:"by_field,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The rest is only from a finder of the table.
-	Id            uint64 `protobuf:"varint,15,opt,name=id,proto3" json:"id,omitempty"`
-	Finds         bool   `protobuf:"varint,4,opt,name=finds,proto3" json:"finds,omitempty"`
-	IndexedRows   int64  `protobuf:"varint,5,opt,name=indexed_rows,json=indexedRows,proto3" json:"indexed_rows,omitempty"`
-	Quick         bool   `protobuf:"varint,6,opt,name=quick,proto3" json:"quick,omitempty"` // It has the recent rows, and its machine is not slow.
+	Finds         bool  `protobuf:"varint,4,opt,name=finds,proto3" json:"finds,omitempty"`
+	IndexedRows   int64 `protobuf:"varint,5,opt,name=indexed_rows,json=indexedRows,proto3" json:"indexed_rows,omitempty"`
+	Quick         bool  `protobuf:"varint,6,opt,name=quick,proto3" json:"quick,omitempty"` // It has the recent rows, and its machine is not slow.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,13 +278,6 @@ func (x *LookupMessage_Table) GetByField() map[int32]int64 {
 		return x.ByField
 	}
 	return nil
-}
-
-func (x *LookupMessage_Table) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
 }
 
 func (x *LookupMessage_Table) GetFinds() bool {
@@ -782,18 +774,17 @@ var File_lookup_proto protoreflect.FileDescriptor
 
 const file_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\flookup.proto\x12\tturntable\"\xa2\f\n" +
+	"\flookup.proto\x12\tturntable\"\x92\f\n" +
 	"\rLookupMessage\x129\n" +
 	"\x06report\x18\x01 \x01(\v2\x1f.turntable.LookupMessage.ReportH\x00R\x06report\x12?\n" +
 	"\bquestion\x18\x02 \x01(\v2!.turntable.LookupMessage.QuestionH\x00R\bquestion\x129\n" +
 	"\x06answer\x18\x03 \x01(\v2\x1f.turntable.LookupMessage.AnswerH\x00R\x06answer\x1a@\n" +
 	"\x06Report\x126\n" +
-	"\x06tables\x18\x01 \x03(\v2\x1e.turntable.LookupMessage.TableR\x06tables\x1a\x98\x02\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1e.turntable.LookupMessage.TableR\x06tables\x1a\x88\x02\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\alookups\x18\x02 \x01(\x03R\alookups\x12F\n" +
-	"\bby_field\x18\x03 \x03(\v2+.turntable.LookupMessage.Table.ByFieldEntryR\abyField\x12\x0e\n" +
-	"\x02id\x18\x0f \x01(\x04R\x02id\x12\x14\n" +
+	"\bby_field\x18\x03 \x03(\v2+.turntable.LookupMessage.Table.ByFieldEntryR\abyField\x12\x14\n" +
 	"\x05finds\x18\x04 \x01(\bR\x05finds\x12!\n" +
 	"\findexed_rows\x18\x05 \x01(\x03R\vindexedRows\x12\x14\n" +
 	"\x05quick\x18\x06 \x01(\bR\x05quick\x1a:\n" +

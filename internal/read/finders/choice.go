@@ -5,12 +5,10 @@ import (
 	"hash/fnv"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
-	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/read/rowindex"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
@@ -72,13 +70,6 @@ func before(a, b bool) int {
 // shouldFind reports whether this node is among the first of a list that takes one member from each zone in turn.
 // Finders come first in their zones, so that the role moves only when one leaves. The others are in the order of a hash.
 func (t *busyTable) shouldFind(name string, view *member.View, me member.Member, now time.Time) bool {
-	switch os.Getenv("TURNTABLE_FINDERS") {
-	case "all":
-		return true
-	case "owner":
-		owner := placement.Owner(view, t.id).Incarnation
-		return me.Incarnation == owner || me.Incarnation == placement.Pick(view, uint64(t.id), owner).Incarnation
-	}
 	score := func(c candidate) uint64 {
 		h := fnv.New64a()
 		_, _ = h.Write([]byte(c.Name + "/" + name))

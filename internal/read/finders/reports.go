@@ -28,7 +28,6 @@ const (
 
 // busyTable is what a node knows of a large table that has had lookups lately. Service.mu guards it.
 type busyTable struct {
-	id      table.ID
 	own     demand    // the lookups that this node has run since its last report
 	others  demand    // those that it has heard of since then
 	rate    float64   // of all nodes' lookups, a second
@@ -88,7 +87,6 @@ func (s *Service) Count(name string, r *scan.Result) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if t := s.tableNamed(name); t != nil {
-		t.id = r.Generation.Table
 		t.own.lookups++
 		for _, field := range fields {
 			t.own.add(field, 1)
@@ -107,7 +105,6 @@ func (s *Service) hear(from string, report *pb.LookupMessage_Report) {
 		if t == nil {
 			continue
 		}
-		t.id = table.ID(told.Id)
 		t.others.lookups += told.Lookups
 		for field, lookups := range told.ByField {
 			t.unspent.add(table.FieldID(field), lookups)
@@ -128,7 +125,7 @@ func (s *Service) report(hasListened bool) {
 			delete(s.tables, name)
 			continue
 		}
-		told := &pb.LookupMessage_Table{Id: uint64(t.id), Name: name, Lookups: t.own.lookups, ByField: map[int32]int64{}}
+		told := &pb.LookupMessage_Table{Name: name, Lookups: t.own.lookups, ByField: map[int32]int64{}}
 		for field, lookups := range t.own.byField {
 			told.ByField[int32(field)] = lookups
 			t.unspent.add(field, 0) // They have paid already.
