@@ -136,9 +136,11 @@ func BenchmarkIndex(b *testing.B) {
 		began, gets, got := cpu(), h.gets.Load(), h.bytesGot.Load()
 		for b.Loop() {
 			s = scan.New(scan.Config{Catalog: h, Store: h, Archive: h, CacheBytes: 16 << 20, IndexBytes: 1 << 30})
-			for indexed, err := int64(0), error(nil); indexed < h.snap.Head.Rows; time.Sleep(5 * time.Millisecond) {
-				indexed, err = s.PrepareLookups(b.Context(), "scans", map[table.FieldID]int64{1: 100})
-				must(b, err)
+			for ; ; time.Sleep(5 * time.Millisecond) {
+				indexed, err := s.PrepareLookups(b.Context(), "scans", map[table.FieldID]int64{1: 100})
+				if must(b, err); indexed == h.snap.Head.Rows {
+					break
+				}
 			}
 		}
 		rows := float64(b.N) * float64(h.snap.Head.Rows)
