@@ -2,11 +2,14 @@ package aged_test
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -293,6 +296,66 @@ func TestErasureTakesHashesOutOfTheIndex(t *testing.T) {
 		}
 		if time.Sleep(2 * rowindex.IdleLife); n.scanner.IndexBytes() != 0 {
 			t.Error("the index outlasts its lookups")
+		}
+	})
+}
+
+func TestAnIndexThatLacksMemoryCostsOneRequestForEachLookupIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.add(t, 1, 1)
+		w.node().maintain(t, w)
+		for range 4 { // Each has a block of ids to itself, and so a run of its own.
+			w.snap.Head.NextRow += rowindex.BlockRows
+			w.grow(t, 128, 0)
+		}
+		var gets []int
+		for _, kib := range []int64{1024, 48, 32, 16, 1} {
+			n := w.indexedNode(t, kib<<10)
+			n.find(t, 5, 0)
+			n.find(t, w.files-1, 0)
+			if gets = append(gets, n.missFor(t, 1)); n.scanner.IndexBytes() > kib<<10 {
+				t.Errorf("an index of %d KiB has %d bytes", kib, n.scanner.IndexBytes())
+			}
+		}
+		if indexes := len(archive.LookupIndexes(w.manifest(t).Files)); gets[0] != 0 || !slices.IsSorted(gets) || len(slices.Compact(slices.Clone(gets))) < 4 || gets[4] > indexes+2 {
+			t.Errorf("with less and less memory, a lookup in %d indexes takes %v requests", indexes, gets)
+		}
+	})
+}
+
+func TestLookupsLeaveTheStoreToTheMakingOfTheirIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.grow(t, 300, 0)
+		w.objects = slow{w.objects}
+		n := w.node()
+		n.scanner = scan.New(scan.Config{Catalog: w, Store: n, Archive: archive.New(n), CacheBytes: 1 << 20, IndexBytes: 1 << 20})
+		n.find(t, 1, 1)
+		flood := func(lookups int) (refused int64) {
+			var readers sync.WaitGroup
+			for i := range lookups {
+				readers.Go(func() {
+					r, err := n.scanner.Open(t.Context(), name, scan.Query{Where: []string{"parcel.eq." + parcel(1<<20, i)}, Limit: -1})
+					must(t, err)
+					for _, err := range r.Batches(t.Context()) {
+						if errors.Is(err, table.ErrBusy) {
+							atomic.AddInt64(&refused, 1)
+						} else {
+							must(t, err)
+						}
+					}
+				})
+			}
+			readers.Wait()
+			return refused
+		}
+		if refused := flood(1500); refused < 500 {
+			t.Errorf("only %d of 1,500 lookups were refused while the index was being made", refused)
+		}
+		time.Sleep(time.Minute)
+		if refused := flood(1500); refused > 0 {
+			t.Errorf("%d lookups were refused afterwards", refused)
 		}
 	})
 }

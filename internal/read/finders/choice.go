@@ -51,7 +51,9 @@ func (t *busyTable) candidates(view *member.View, me member.Member, now time.Tim
 		}
 	}
 	for i := range all {
-		all[i].ready = all[i].finds && all[i].indexed >= best-max(lackedRows, best/lackedShare)
+		c := &all[i]
+		wasFinder := c.Incarnation == me.Incarnation && c.indexed > 0 // It may have been out of the view for a moment, and still has the index.
+		c.ready = (c.finds || wasFinder) && c.indexed >= best-max(lackedRows, best/lackedShare)
 	}
 	return all
 }
@@ -105,7 +107,7 @@ func (s *Service) choose(name string) (addresses []string) {
 	if view == nil {
 		return nil
 	}
-	ready := slices.DeleteFunc(t.candidates(view, me, time.Now(), staleAfter), func(c candidate) bool { return !c.ready })
+	ready := slices.DeleteFunc(t.candidates(view, me, time.Now(), staleAfter), func(c candidate) bool { return !c.finds || !c.ready })
 	rand.Shuffle(len(ready), func(i, j int) { ready[i], ready[j] = ready[j], ready[i] })
 	slices.SortStableFunc(ready, func(a, b candidate) int {
 		return cmp.Or(before(a.quick, b.quick), before(a.Address == me.Address, b.Address == me.Address), before(a.Zone == me.Zone, b.Zone == me.Zone))

@@ -33,14 +33,14 @@ func (s *Service) CopyRun(ctx context.Context, name string, key rowindex.Key, en
 	return nil
 }
 
-// sources returns the other finders that have more of the index than this node.
+// sources returns some of the other finders.
 func (s *Service) sources(name string) (addresses []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	view, _, _ := s.standing()
 	if t := s.tables[name]; t != nil && view != nil {
 		for address, o := range t.offers { // in any order, which spreads the work
-			if o.indexed > t.indexed && time.Since(o.heard) <= staleAfter && len(addresses) < mostAsked {
+			if o.indexed > 0 && time.Since(o.heard) <= staleAfter && len(addresses) < mostAsked {
 				addresses = append(addresses, address)
 			}
 		}

@@ -235,6 +235,22 @@ func TestALostFinderCostsOneHedgeAndIsReplacedInItsZone(t *testing.T) {
 	})
 }
 
+func TestAFinderThatWasAwayForAMomentKeepsItsRole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 12, 3, finders.FormatFinders)
+		c.load(100, 15*time.Second)
+		before, view := c.finders(), c.view.Load()
+		without := *view
+		without.Members = slices.DeleteFunc(slices.Clone(view.Members), func(m member.Member) bool { return m.Address == before[0].Address })
+		c.view.Store(&without)
+		c.load(100, 2*time.Second)
+		c.view.Store(view)
+		if c.load(100, 3*time.Second); !slices.Equal(before, c.finders()) {
+			t.Errorf("the finders are others now, in %v", zonesOf(c.finders()))
+		}
+	})
+}
+
 func TestSlowFindersAreNotAskedTwiceAndOneOnABadMachineIsSpared(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 6, 3, finders.FormatFinders)

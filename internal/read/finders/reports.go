@@ -135,7 +135,7 @@ func (s *Service) report(hasListened bool) {
 			t.slow = slow
 			told.Finds, told.IndexedRows, told.Quick = true, t.indexed, t.ownOffer(now).quick
 		} else {
-			t.since, t.indexed, t.unspent = time.Time{}, 0, demand{}
+			t.since, t.unspent = time.Time{}, demand{}
 		}
 		if t.own, t.others = (demand{}), (demand{}); told.Lookups > 0 || told.Finds {
 			report.Tables = append(report.Tables, told)

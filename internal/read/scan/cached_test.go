@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -133,4 +134,39 @@ func TestCachedRowsKeepValuesOfEveryKind(t *testing.T) {
 			t.Errorf("a write with a column of %s is not cached", kind)
 		}
 	}
+}
+
+func TestALookupDoesNotWaitForRowsThatItDoesNotNeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, hung := newWorld(scans, scan.Config{CacheBytes: 64 << 20}), make(chan struct{})
+		total := w.fill(t, 50, 1000)
+		first := w.snap.Tail[0].Writes[0].File.Object
+		w.harm.Store(new(func(key string, _ []byte) {
+			if key == first {
+				<-hung
+			}
+		}))
+		var readers sync.WaitGroup
+		readers.Go(func() { w.expect(t, lookupOf(0), lines(0, 1)) })
+		synctest.Wait()
+		began, q := time.Now(), lookupOf(total-1)
+		q.After = w.snap.Head.Version - 1
+		w.expect(t, q, lines(total-1, total))
+
+		// Later rows are fetched beside the hung ones, and no lookup fetches what another is fetching.
+		w.gets.Store(0)
+		for range 20 {
+			total = w.fill(t, 1, 10)
+			n := total - 1
+			readers.Go(func() { w.expect(t, lookupOf(n), lines(n, n+1)) })
+			synctest.Wait()
+		}
+		if gets := w.gets.Load(); gets < 2 || gets > 10 || time.Since(began) > 0 {
+			t.Errorf("%d of 20 later writes were fetched meanwhile, and %v passed", gets, time.Since(began))
+		}
+		close(hung)
+		if readers.Wait(); w.gets.Load() != 20 {
+			t.Errorf("20 writes took %d requests", w.gets.Load())
+		}
+	})
 }

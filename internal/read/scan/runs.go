@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"hash/fnv"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -30,6 +32,8 @@ import (
 const (
 	// A run is made again once one in worstDeadShare of its rows has been removed. Each of those can cost a request in vain.
 	worstDeadShare = 8
+	// One step makes up to so many runs for each that can be made at once. The next goes by a newer manifest.
+	runsPerCore = 8
 	// The making of a run takes up to so much memory, and all of them together a tenth of the node's.
 	makingBytes, makingShare = 64 << 20, 10
 	runWindow                = 8 << 20
@@ -100,28 +104,32 @@ func (t *tender) tend(ctx context.Context, credit int64) (indexed int64) {
 			return 0
 		}
 	}
+	wanted, most := t.wantedRuns(), runsPerCore*t.indexer.atOnce
+	if wanted = wanted[:min(len(wanted), most)]; t.indexer.index.IsBusy(t.key) {
+		// Nodes that all lack the runs then make different ones first, and copy the others.
+		rand.Shuffle(len(wanted), func(i, j int) { wanted[i], wanted[j] = wanted[j], wanted[i] })
+	}
 	var group contain.Group
-	made, count, bytes := make([]int64, t.indexer.atOnce), 0, int64(0)
-	for _, span := range t.wantedRuns() {
+	var made atomic.Int64
+	group.SetLimit(t.indexer.atOnce)
+	for _, span := range wanted {
 		cost := t.rowsIn(span)
-		if bytes += rowindex.BytesFor(cost); count == len(made) || cost > credit || !t.indexer.index.HasRoom(t.key, span, bytes) {
+		if credit -= cost; credit < 0 {
 			break
 		}
-		its := &made[count]
-		count, credit = count+1, credit-cost
 		group.Go(func() error {
+			if !t.indexer.index.HasRoom(t.key, span, rowindex.BytesFor(cost)) {
+				return nil
+			}
 			run, err := t.makeRun(ctx, span)
 			if err == nil && t.indexer.index.Add(t.key, run) {
-				*its = max(cost, 1)
+				made.Add(max(cost, 1))
 			}
 			return err
 		})
 	}
 	_ = group.Wait()
-	for _, n := range made {
-		indexed += n
-	}
-	return indexed
+	return made.Load()
 }
 
 // wantedRuns returns the spans that should get a new run, newest first.
