@@ -26,6 +26,7 @@ type backendFlags struct {
 	packStores []string
 	catalog    catalogFlags
 	secret     secretFlags
+	onRequest  func(method string, bodyBytes int) // see store.Config
 }
 
 func (b *backendFlags) register(flags *pflag.FlagSet) {
@@ -60,7 +61,7 @@ func (b *backendFlags) open(ctx context.Context) (*backends, error) {
 		if err != nil {
 			return nil, err
 		}
-		return openLocal(ctx, info)
+		return b.openLocal(ctx, info)
 	}
 	if b.store == "" {
 		return nil, errors.New("--catalog needs --store too")
@@ -82,8 +83,8 @@ func (b *backendFlags) local() (info up.Info, err error) {
 	return info, nil
 }
 
-func openLocal(ctx context.Context, info up.Info) (*backends, error) {
-	local := backendFlags{catalog: catalogFlags{urls: info.Catalog.Endpoints}, secret: secretFlags{secret: info.Secret}, packStores: info.URLs(up.RolePackStore)}
+func (b *backendFlags) openLocal(ctx context.Context, info up.Info) (*backends, error) {
+	local := backendFlags{catalog: catalogFlags{urls: info.Catalog.Endpoints}, secret: secretFlags{secret: info.Secret}, packStores: info.URLs(up.RolePackStore), onRequest: b.onRequest}
 	return local.connect(ctx, store.Config{URL: info.Store.Endpoint, AccessKey: info.Store.AccessKey, SecretKey: info.Store.SecretKey})
 }
 
@@ -100,7 +101,7 @@ func (b *backendFlags) connect(ctx context.Context, config store.Config) (*backe
 		return nil, err
 	}
 	config.FallbackAccessKey, config.FallbackSecretKey = trust.StoreKeys()
-	config.LastWait = commandsLastWait
+	config.LastWait, config.OnRequest = commandsLastWait, b.onRequest
 	bucket, err := store.Open(ctx, config)
 	if err == nil {
 		err = bucket.CheckAsMain()

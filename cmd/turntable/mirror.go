@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
@@ -51,6 +52,7 @@ func mirrorCommand() *cobra.Command {
 			config.OpenSource, config.Log = flags.openSource, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			if metrics != "" {
 				registry := prometheus.NewRegistry()
+				registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 				stop, err := serveMetrics(metrics, registry)
 				if err != nil {
 					return err
@@ -89,7 +91,8 @@ func (b *backendFlags) trust() (*trust.Trust, error) {
 	return trust.New(info.Secret)
 }
 
-func (b *backendFlags) openSource(ctx context.Context) (*mirror.Source, error) {
+func (b *backendFlags) openSource(ctx context.Context, onRequest func(method string, bodyBytes int)) (*mirror.Source, error) {
+	b.onRequest = onRequest
 	at, err := b.open(ctx)
 	if err != nil {
 		return nil, err

@@ -82,7 +82,7 @@ func restoreCommand() *cobra.Command {
 					return err
 				}
 				defer local.Stop()
-				open = func(ctx context.Context) (*backends, error) { return openLocal(ctx, local.Info()) }
+				open = func(ctx context.Context) (*backends, error) { return flags.openLocal(ctx, local.Info()) }
 			}
 			at, err := open(cmd.Context())
 			if err != nil {

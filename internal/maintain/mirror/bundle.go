@@ -118,6 +118,7 @@ func (s *session) fill(ctx context.Context, drafts []*draft) {
 		var at int64
 		for _, run := range d.runs {
 			for r := range run.records {
+				run.records[r].Writes = slices.Clone(run.records[r].Writes) // The catalog's client may share them.
 				for j := range run.records[r].Writes {
 					if w := &run.records[r].Writes[j]; isInPack(w) {
 						all = append(all, wanted{w.File, rows[i][at : at+w.File.Length], run.of})

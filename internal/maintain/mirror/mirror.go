@@ -55,7 +55,8 @@ type Source struct {
 // Config says what to copy, and where.
 type Config struct {
 	// OpenSource is called again after any trouble, since the catalog may have been restored or the packs moved.
-	OpenSource func(context.Context) (*Source, error)
+	// It is given the store.Config.OnRequest for the cluster's stores.
+	OpenSource func(_ context.Context, onRequest func(method string, bodyBytes int)) (*Source, error)
 	// To is the mirror's store.
 	To store.Config
 	// SettingsKey and GraveKey come from the cluster's secret.
@@ -100,7 +101,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	m.lease = &lease{ended: running.Done()}
-	c.To.ShortLived, c.To.OnRequest = []string{table.MirrorPrefix}, m.progress.countRequest
+	c.To.ShortLived, c.To.OnRequest = []string{table.MirrorPrefix}, m.progress.countToCopy
 	if m.reader, err = openMirror(ctx, c.To); err != nil {
 		return err
 	}

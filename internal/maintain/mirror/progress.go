@@ -30,8 +30,8 @@ type progress struct {
 func newProgress(r prometheus.Registerer) *progress {
 	p := &progress{
 		started:  time.Now(),
-		requests: metric.Counters(r, "turntable_mirror_store_requests_total", "Requests that a mirror has sent to its store, by method.", "method"),
-		sent:     metric.Counter(r, "turntable_mirror_sent_bytes_total", "Bytes that a mirror has sent to its store."),
+		requests: metric.Counters(r, "turntable_mirror_store_requests_total", "Requests that a mirror has sent to the stores of the cluster and of the copy.", "store", "method"),
+		sent:     metric.Counter(r, "turntable_mirror_sent_bytes_total", "Bytes that a mirror has sent to the store of the copy."),
 	}
 	metric.Gauge(r, "turntable_mirror_lag_seconds", "The age of the oldest acknowledged write that a mirror's copy may lack.", p.lag)
 	metric.Flag(r, "turntable_mirror_erasure_overdue", "1 if a mirror's copy may keep erased values beyond the deadline.", p.isErasureOverdue)
@@ -43,8 +43,12 @@ func newProgress(r prometheus.Registerer) *progress {
 	return p
 }
 
-func (p *progress) countRequest(method string, bodyBytes int) {
-	p.requests.WithLabelValues(method).Inc()
+func (p *progress) countToCluster(method string, _ int) {
+	p.requests.WithLabelValues("cluster", method).Inc()
+}
+
+func (p *progress) countToCopy(method string, bodyBytes int) {
+	p.requests.WithLabelValues("copy", method).Inc()
 	p.sent.Add(float64(bodyBytes))
 }
 

@@ -195,7 +195,7 @@ var errStoreChanged = errors.New("the mirror's store is not as this mirror left 
 
 // openSource returns the head that the source would give a new copy.
 func (s *session) openSource(ctx context.Context) (own head, _ error) {
-	opened, err := s.OpenSource(ctx)
+	opened, err := s.OpenSource(ctx, s.progress.countToCluster)
 	if err != nil {
 		if !s.proven && !errors.Is(err, table.ErrUnavailable) {
 			return own, refusef("%w", err)
