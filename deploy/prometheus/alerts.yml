@@ -96,3 +96,30 @@ groups:
         annotations:
           summary: A pack store is away, and writes will stop if a second one goes.
           description: Run `turntable pack-stores` to see which. Bring it back, or replace it and destroy its data, since erasure cannot reach it.
+
+  # These take the mirrors of each copy to be one job, whose name starts with "mirror".
+  - name: turntable-mirror
+    rules:
+      - alert: TurntableMirrorBehind
+        expr: min by (job) (turntable_mirror_lag_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The copy in the second region lacks writes that are over a minute old.
+          description: If the first region were lost now, clients would have to send those again. The mirror's log says which store or table is in trouble.
+
+      - alert: TurntableMirrorDown
+        expr: max by (job) (up{job=~"mirror.*"}) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No mirror runs, so the copy in the second region gets neither new writes nor erasure.
+          description: Start one. Its log says why it has stopped. If its store has been promoted, stop the first region's nodes.
+
+      - alert: TurntableMirrorErasureOverdue
+        expr: min by (job) (turntable_mirror_erasure_overdue) > 0
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: The copy in the second region may keep erased values beyond the deadline.
+          description: The mirror's log says why it can't copy a table, or can't delete from its store.

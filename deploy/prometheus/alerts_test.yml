@@ -47,3 +47,22 @@ tests:
       - {series: 'up{job="turntable",instance="dead"}', values: 0x5}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="TurntableTakesNoWrites",alertstate="firing"})', eval_time: 5m, exp_samples: [{labels: "{}", value: 1}]}
+
+  - name: a mirror that keeps up raises nothing, even if its standby is dead
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mirror",instance="a"}', values: 1x10}
+      - {series: 'up{job="mirror",instance="dead"}', values: 0x10}
+      - {series: 'turntable_mirror_lag_seconds{job="mirror",instance="a"}', values: 8x8 70 8}
+      - {series: 'turntable_mirror_erasure_overdue{job="mirror",instance="a"}', values: 0x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 10m, exp_samples: []}
+
+  - name: one copy's mirror is stuck, and another's is dead
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mirror-west",instance="dead"}', values: 0x10}
+      - {series: 'turntable_mirror_lag_seconds{job="mirror",instance="a"}', values: 0+60x10}
+      - {series: 'turntable_mirror_erasure_overdue{job="mirror",instance="a"}', values: 1x10}
+    promql_expr_test:
+      - {expr: 'count(count by (alertname) (ALERTS{alertname=~"TurntableMirror.*",alertstate="firing"}))', eval_time: 10m, exp_samples: [{labels: "{}", value: 3}]}

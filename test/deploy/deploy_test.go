@@ -4,12 +4,14 @@ package deploy
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/test/cluster"
@@ -41,8 +43,34 @@ func get(t *testing.T, url string) string {
 	return string(body)
 }
 
+// metricsOfMirror returns only those that are a mirror's own, so that none stands in for a node's.
+func metricsOfMirror(t *testing.T, info up.Info) string {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	free.Close()
+	mirror := exec.CommandContext(t.Context(), cluster.Binary(t), "mirror", "--metrics-listen", free.Addr().String(),
+		"--catalog", info.Catalog.Endpoints[0], "--store", info.Store.Endpoint, "--to", info.Store.Endpoint+"/turntable/copy")
+	mirror.Env = []string{"TURNTABLE_SECRET=" + info.Secret}
+	if err := mirror.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { mirror.Wait() })
+	cluster.Eventually(t, time.Minute, func() error {
+		conn, err := net.Dial("tcp", free.Addr().String())
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	})
+	own := regexp.MustCompile(`(?m)^turntable_mirror_.*\n`)
+	return strings.Join(own.FindAllString(get(t, "http://"+free.Addr().String()+"/metrics"), -1), "")
+}
+
 func TestAlertsAndDashboardUseRealMetrics(t *testing.T) {
-	metrics := get(t, cluster.Start(t, up.Config{Nodes: 1}).Part("node-1").URL+"/metrics")
+	c := cluster.Start(t, up.Config{Nodes: 1})
+	metrics := get(t, c.Part("node-1").URL+"/metrics") + metricsOfMirror(t, c.Info())
 	label := regexp.MustCompile(`(\w+)=~?"([^"]*)"`)
 	for _, file := range []string{"prometheus/alerts.yml", "grafana/dashboard.json"} {
 		for _, use := range find(t, file, `\b((?:turntable|process)_\w+)(\{[^}]*\})?`) {
@@ -57,7 +85,7 @@ func TestAlertsAndDashboardUseRealMetrics(t *testing.T) {
 			}
 			for _, s := range series {
 				if !regexp.MustCompile(`(?m)^` + use[1] + s).MatchString(metrics) {
-					t.Errorf("%s uses %s, but a new node has no %s%s", file, use[0], use[1], s)
+					t.Errorf("%s uses %s, but a new node or mirror has no %s%s", file, use[0], use[1], s)
 				}
 			}
 		}
@@ -83,5 +111,10 @@ func TestManifestsAndUnitsUseRealFlags(t *testing.T) {
 		expect("systemd/"+command+".env", variable, string(help))
 		allHelp += string(help)
 	}
+	help, err := exec.Command(cluster.Binary(t), "mirror", "--help").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect("systemd/mirror.env", variable, string(help))
 	expect("systemd/turntable@.service", variable, allHelp)
 }

@@ -2,17 +2,21 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/bench"
+	"github.com/turntable-db/turntable/internal/store"
 )
 
 // Amazon's list prices in dollars. A listing costs as much as a PUT.
@@ -32,6 +36,7 @@ type watched struct {
 	with, without []span
 	caughtUp      []time.Duration // after each start
 	log           []string
+	kinds         map[string]float64 // the bytes of the steady span
 }
 
 func (r *run) watchMirror(cluster string) (*watched, error) {
@@ -59,6 +64,9 @@ func (r *run) watchMirror(cluster string) (*watched, error) {
 	w.firstBytes = w.before[sentMetric]
 	w.steady, _ = watch(*steady, func(metrics map[string]float64) { w.lags, w.after = append(w.lags, metrics[lagMetric]), metrics })
 	w.with = append(w.with, w.steady)
+	var listing sync.WaitGroup
+	defer listing.Wait()
+	listing.Go(func() { w.kinds = r.bytesByKind(w.steady) })
 	for range *pairs {
 		_ = mirror.Process.Kill()
 		without, _ := watch(*off, func(map[string]float64) {})
@@ -72,6 +80,26 @@ func (r *run) watchMirror(cluster string) (*watched, error) {
 	logged, err := os.ReadFile(filepath.Join(r.dir, "mirror.log"))
 	w.log = slices.DeleteFunc(strings.Split(string(logged), "\n"), func(line string) bool { return !strings.Contains(line, "WARN") })
 	return w, err
+}
+
+// bytesByKind sums the objects that the mirror's store has got in a span, and has not deleted yet, by their keys' ends.
+func (r *run) bytesByKind(s span) map[string]float64 {
+	kinds, ctx := map[string]float64{}, context.Background()
+	far, err := store.Open(ctx, store.Config{URL: "http://" + address(storePort), AccessKey: r.cluster.Store.AccessKey, SecretKey: r.cluster.Store.SecretKey})
+	if err != nil {
+		return nil
+	}
+	defer far.Close()
+	for o, err := range far.List(ctx, "", "") {
+		if err != nil {
+			return nil
+		}
+		if made := time.Now().Add(-o.Age); made.After(s.from) && made.Before(s.to) {
+			top, _, _ := strings.Cut(o.Key, "/")
+			kinds[top+path.Ext(o.Key)] += float64(o.Size)
+		}
+	}
+	return kinds
 }
 
 // scrape returns no metrics if the mirror does not answer.
@@ -128,6 +156,14 @@ func (w *watched) print(report *bench.Report) {
 	fmt.Printf("at %.0f writes/s: %.1f PUTs and listings/s, %.0f GETs/s, %.0f bytes a write, %.2f cores, %.0f MiB\n", writes/seconds, puts/seconds, gets/seconds,
 		during(sentMetric)/writes, during("process_cpu_seconds_total")/seconds, w.after["process_resident_memory_bytes"]/(1<<20))
 	fmt.Printf("bill for a million writes: $%.4f = %.4f PUTs + %.4f GETs + %.4f traffic\n", costs[0]+costs[1]+costs[2], costs[0], costs[1], costs[2])
+	for kind, bytes := range w.kinds {
+		if bytes >= writes {
+			fmt.Printf("%s %.0f; ", kind, bytes/writes)
+		}
+	}
+	// A bucket's replication makes each PUT again, and sends its bytes.
+	ownPuts, ownBytes := report.Counters["puts"]/report.Duration, report.Counters["uploaded_bytes"]/report.Duration
+	fmt.Printf("\nreplicating the bucket instead: %.0f PUTs/s, %.0f bytes a write, $%.4f\n", ownPuts, ownBytes/writes*seconds, (ownPuts*putPrice+ownBytes/1e9*gbPrice)/writes*seconds*1e6)
 	for name, spans := range map[string][]span{"with": w.with, "without": w.without} {
 		fmt.Printf("writers' p99 of each second in ms, median/mean, %s the mirror:", name)
 		for _, s := range spans {

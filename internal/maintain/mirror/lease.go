@@ -48,7 +48,7 @@ func (l *lease) await() error {
 func (l *lease) keep(ctx context.Context, s store.Store) error {
 	for next := time.Now(); sleep(ctx, time.Until(next)); {
 		next = time.Now().Add(tick)
-		if _, err := l.read(ctx, s); errors.Is(err, ErrRefused) {
+		if _, err := l.read(ctx, s); isRefused(err) {
 			l.began.Store(nil)
 			return err
 		}

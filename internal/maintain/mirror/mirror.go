@@ -70,15 +70,20 @@ type Config struct {
 	Metrics prometheus.Registerer // may be nil
 }
 
-// ErrRefused starts the errors that no retry would mend.
-var ErrRefused = errors.New("the mirror stops")
+// refusedError is one that no retry would mend.
+type refusedError struct{ error }
+
+func (e refusedError) Unwrap() error { return e.error }
+
+func refusef(format string, args ...any) error { return refusedError{fmt.Errorf(format, args...)} }
+
+func isRefused(err error) bool {
+	_, refused := errors.AsType[refusedError](err)
+	return refused
+}
 
 // errOvertaken means that the head is no longer the one that a session went by.
 var errOvertaken = errors.New("another mirror has moved the copy on")
-
-func refusef(format string, args ...any) error {
-	return fmt.Errorf("%w: "+format, append([]any{ErrRefused}, args...)...)
-}
 
 // mirror is what outlasts a session.
 type mirror struct {
@@ -115,12 +120,12 @@ func Run(ctx context.Context, c Config) (err error) {
 	go func() { stop(m.lease.keep(running, m.reader)) }()
 
 	err = m.run(running)
-	if cause := context.Cause(running); err != nil && errors.Is(cause, ErrRefused) {
-		return cause
-	} else if ctx.Err() != nil && !c.Once {
+	if cause := context.Cause(running); err != nil && isRefused(cause) {
+		err = cause
+	} else if err == nil || ctx.Err() != nil && !c.Once {
 		return nil
 	}
-	return err
+	return fmt.Errorf("the mirror stops: %w", err)
 }
 
 func openMirror(ctx context.Context, c store.Config) (*store.S3, error) {
@@ -159,7 +164,7 @@ func (m *mirror) run(ctx context.Context) error {
 // isFinal reports whether an error ends the mirror. A store that refuses it at the start was probably named by mistake.
 // Later on that may pass, and the lag's alert calls an operator.
 func (m *mirror) isFinal(err error) bool {
-	return errors.Is(err, ErrRefused) || !m.proven && store.IsRefused(err)
+	return isRefused(err) || !m.proven && store.IsRefused(err)
 }
 
 // standBy returns once the head has stopped moving. Two mirrors that both went on would copy everything twice.

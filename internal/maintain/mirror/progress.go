@@ -9,11 +9,15 @@ import (
 	"github.com/turntable-db/turntable/internal/sys/metric"
 )
 
+// firstAnswerWait is how long a scrape of a mirror that has just started waits, rather than tell of no lag.
+const firstAnswerWait = 3 * time.Second
+
 // progress has what a mirror's metrics tell.
 type progress struct {
 	requests *prometheus.CounterVec
 	sent     prometheus.Counter
 	started  time.Time
+	known    chan struct{} // is closed once whole is
 
 	mu sync.Mutex
 	// whole is a time before which every acknowledged write is in the copy, or zero if none is known.
@@ -30,6 +34,7 @@ type progress struct {
 func newProgress(r prometheus.Registerer) *progress {
 	p := &progress{
 		started:  time.Now(),
+		known:    make(chan struct{}),
 		requests: metric.Counters(r, "turntable_mirror_store_requests_total", "Requests that a mirror has sent to the stores of the cluster and of the copy.", "store", "method"),
 		sent:     metric.Counter(r, "turntable_mirror_sent_bytes_total", "Bytes that a mirror has sent to the store of the copy."),
 	}
@@ -52,8 +57,12 @@ func (p *progress) countToCopy(method string, bodyBytes int) {
 	p.sent.Add(float64(bodyBytes))
 }
 
-// lag errs on the high side. Before the first whole cut it is how long this mirror has run.
+// lag errs on the high side. Only if neither store has answered yet is it how long this mirror has run.
 func (p *progress) lag() float64 {
+	select {
+	case <-p.known:
+	case <-time.After(firstAnswerWait - time.Since(p.started)):
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
@@ -83,6 +92,9 @@ func (p *progress) hasAllBefore(t time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if t.After(p.whole) {
+		if p.whole.IsZero() {
+			close(p.known)
+		}
 		p.whole = t
 	}
 }

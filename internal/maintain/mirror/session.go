@@ -115,6 +115,11 @@ func (s *session) begin(ctx context.Context) (err error) {
 	if err := s.checkOwn(own); err != nil {
 		return err
 	}
+	if s.head.WholeBefore.IsZero() { // No write is older than the cluster.
+		if age, err := rollback.ClusterAge(ctx, s.source.Main); err == nil {
+			s.progress.hasAllBefore(s.progress.now().Add(-age - time.Second))
+		}
+	}
 	if err := s.load(ctx); err != nil {
 		return fmt.Errorf("the mirror's store: %w", err)
 	}

@@ -3,6 +3,7 @@ package rollback
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -19,4 +20,12 @@ func CheckNotMirror(ctx context.Context, s store.Store, markers []Marker) error 
 	}
 	return fmt.Errorf("%w: the store is a mirror that has not been promoted. Check --store. "+
 		"If the first region is lost, run `turntable restore --promote`, which ends the mirror for good", ErrMismatch)
+}
+
+// ClusterAge returns how long a store has had its cluster's id, in whole seconds. That is its first marker, and is never deleted.
+func ClusterAge(ctx context.Context, s store.Store) (time.Duration, error) {
+	for o, err := range s.List(ctx, prefix, "") {
+		return o.Age, err
+	}
+	return 0, store.ErrNotFound
 }
