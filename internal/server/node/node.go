@@ -368,10 +368,11 @@ func (n *Node) connect() (err error) {
 	tails := n.catalog.Tails(tuning.Memory()/16, func(root table.Root) { _, _ = n.archive.Manifest(n.ctx, root) })
 	scanner := scan.New(scan.Config{
 		Catalog: tails, Store: reader, Archive: n.archive, Peers: n.peerCache, CacheBytes: c.CacheBytes - recentBytes, Memory: n.leastMemory, IDRoom: n.archive.IDRoom,
-		ReadID: n.catalog.ReadID, GraveKey: n.graveKey, IndexBytes: c.IndexBytes,
+		ReadID: n.catalog.ReadID, ReadPromptly: tails.ReadPromptly, GraveKey: n.graveKey, IndexBytes: c.IndexBytes,
 	})
 	metric.Gauge(n.metrics.registry, "turntable_lookup_index_bytes", "Memory that the index for lookups takes, of --index-bytes.", scanner.IndexBytes)
 	metric.Gauge(n.metrics.registry, "turntable_read_cache_bytes", "Memory that the caches of rows, indexes and footers take.", scanner.CachedBytes)
+	metric.Total(n.metrics.registry, "turntable_earlier_root_reads_total", "Reads that did not wait for a new checkpoint, and used the files from before it.", tails.EarlierRootReads)
 	n.openLogs(tails, scanner)
 	n.remover = remove.New(remove.Config{
 		Scanner: scanner, Writes: n.writes, Catalog: n.catalog, Archive: n.archive, Store: bucket, Share: n.peerCache.Share, LeaveSpare: n.writes.LeaveSpare,
@@ -428,7 +429,7 @@ func (n *Node) connect() (err error) {
 	n.monitor, n.quotas = n.newMonitor(), n.newMeter()
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: n.catalog, Watch: tails.Watch(follow.PollEvery), Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
-		FirstGroups: n.config.Groups, RaiseGroups: n.raiseGroups, Publisher: exports,
+		Finders: n.newFinders(scanner), FirstGroups: n.config.Groups, RaiseGroups: n.raiseGroups, Publisher: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,
