@@ -145,6 +145,7 @@ type Node struct {
 	schemas    *registry.Client // optional
 	logs       *consume.Logs
 	solitude   solitude
+	lobby      lobby
 
 	awaitingEvidence sync.Mutex // see evident
 }
@@ -288,9 +289,16 @@ func (n *Node) connect() (err error) {
 	n.metrics = newMetrics(n)
 	access, secret := c.Trust.StoreKeys()
 	open := func(url, label string, onThrottled func()) (*store.S3, error) {
+		count := n.metrics.storeRequests(label)
+		onRequest := func(method string, bodyBytes int) {
+			if count(method, bodyBytes); method == http.MethodGet {
+				n.account.Reads.Sent()
+			}
+		}
 		return store.Open(n.ctx, store.Config{
 			URL: url, LocalIP: c.DialFrom, FallbackAccessKey: access, FallbackSecretKey: secret,
-			OnRequest: n.metrics.storeRequests(label), OnThrottled: onThrottled, ShortLived: []string{table.PackPrefix, table.StampPrefix},
+			OnRequest: onRequest, OnThrottled: onThrottled, OnGetThrottled: n.account.Reads.Throttled,
+			ShortLived: []string{table.PackPrefix, table.StampPrefix},
 		})
 	}
 	n.bucket, err = open(c.Store, "main", func() { n.writes.Throttled() })
@@ -342,7 +350,11 @@ func (n *Node) connect() (err error) {
 		Require: n.bucket.Require, Address: n.me.Address, Vet: func(ctx context.Context) error { return rollback.CheckNotNested(ctx, n.bucket) },
 		Position: func() table.Position { return table.Position{Epoch: n.writes.Epoch(), Revision: n.catalog.Revision()} },
 		Ended:    n.liveness.rollCall.allReplaced,
-		Migrate:  n.migrate, Archive: n.archive, Self: func() table.Incarnation { return n.writes.Status().Self },
+		OnAllEnded: func(epoch table.Epoch) {
+			n.door.SetEpoch(epoch)
+			n.lobby.open(n.ctx, func() bool { return n.writes.Ready() == nil })
+		},
+		Migrate: n.migrate, Archive: n.archive, Self: func() table.Incarnation { return n.writes.Status().Self },
 		MakeRoom: sync.OnceFunc(func() {
 			n.background.Go(func() { n.catalog.WatchRoom(catalog.EvenIfHeld(n.ctx), c.CompactCatalog, n.log) })
 		}),
@@ -429,7 +441,7 @@ func (n *Node) connect() (err error) {
 	n.monitor, n.quotas = n.newMonitor(), n.newMeter()
 	n.handler = httpapi.New(httpapi.Config{
 		Writes: n.writes, Account: n.account, Quotas: n.quotas, Catalog: n.catalog, Watch: tails.Watch(follow.PollEvery), Scanner: scanner, Archive: n.archive, View: n.catalog.View, Iceberg: exports,
-		Finders: n.newFinders(scanner), FirstGroups: n.config.Groups, RaiseGroups: n.raiseGroups, Publisher: exports,
+		Finders: n.newFinders(scanner), AwaitCluster: n.lobby.Wait, FirstGroups: n.config.Groups, RaiseGroups: n.raiseGroups, Publisher: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,
