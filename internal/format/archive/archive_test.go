@@ -492,34 +492,6 @@ func FuzzArchive(fuzz *testing.F) {
 	})
 }
 
-// BenchmarkMayHold is a table at 10,000 writes a second: 10 million keys in 50 runs.
-func BenchmarkMayHold(b *testing.B) {
-	f := newFixture(b)
-	for i := range 50 {
-		entries := make([]entry, 256<<10>>(i/38*4))
-		for j := range entries {
-			entries[j].hash = hash{rand.Uint64(), rand.Uint64()}
-		}
-		var out []byte
-		p := Segment{Object: newKey()}
-		writeRun(&out, &p, entries, nil)
-		if err := f.spy.Put(b.Context(), p.Object, out); err != nil {
-			b.Fatal(err)
-		}
-		f.m.Segments[Keys] = append(f.m.Segments[Keys], p)
-	}
-	names := must(f.Names(b.Context(), f.save().Root))
-	names.Prefetch(b.Context())
-	name, maybes := key(0), 0
-	for b.Loop() {
-		if name.Sequence++; names.MayHold(name) {
-			maybes++
-		}
-	}
-	b.ReportMetric(100*float64(maybes)/float64(b.N), "%maybe")
-	b.ReportMetric(float64(f.summaries.bytes)/(1<<20), "MiB")
-}
-
 // BenchmarkAdd archives the history and names of one hot table's checkpoint.
 func BenchmarkAdd(b *testing.B) {
 	f := newFixture(b)
