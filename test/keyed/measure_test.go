@@ -179,16 +179,19 @@ func (l *load) each(name string, times int, do func() error) {
 	fmt.Println(name, took)
 }
 
-func (l *load) cpu() (seconds float64) {
+// total adds up one series of all nodes.
+func (l *load) total(series string) (sum float64) {
 	for i := range l.urls {
-		seconds += l.Metric(fmt.Sprint("node-", i+1), "process_cpu_seconds_total")
+		sum += l.Metric(fmt.Sprint("node-", i+1), series)
 	}
-	return seconds
+	return sum
 }
+
+const cpuSeries, getSeries = "process_cpu_seconds_total", `turntable_store_requests_total{method="GET",store="main"}`
 
 // atRate is an open loop, which times each request from when it was due.
 func (l *load) atRate(name string, rate int, length time.Duration, do func() error) {
-	waits, cpu := make([]time.Duration, int(length.Seconds()*float64(rate))), l.cpu()
+	waits, cpu, gets := make([]time.Duration, int(length.Seconds()*float64(rate))), l.total(cpuSeries), l.total(getSeries)
 	var all sync.WaitGroup
 	var failed atomic.Int64
 	began := time.Now()
@@ -204,6 +207,8 @@ func (l *load) atRate(name string, rate int, length time.Duration, do func() err
 	}
 	if all.Wait(); len(waits) > 0 {
 		slices.Sort(waits)
-		fmt.Printf("%s: p50 %v, p99 %v, %d failed, %.1f cores\n", name, waits[len(waits)/2], waits[len(waits)*99/100], failed.Load(), (l.cpu()-cpu)/time.Since(began).Seconds())
+		seconds := time.Since(began).Seconds()
+		fmt.Printf("%s: p50 %v, p99 %v, %d failed, %.1f cores, %.0f GETs/s\n", name, waits[len(waits)/2], waits[len(waits)*99/100], failed.Load(),
+			(l.total(cpuSeries)-cpu)/seconds, (l.total(getSeries)-gets)/seconds)
 	}
 }
