@@ -7,3 +7,5 @@
 The case `kafka-pythons-loop-gets-records-twice-when-a-node-returns` is unchanged.
 
 `TestABatchWhoseOrderCannotBeKeptIsRefused` had the limit of 4,096 topics as a number. It now takes the constant, which is 32,768.
+
+The case `holds-whatever-a-request-stores-counts-against-its-quota` has gained an example for each of Kafka's admin requests, as it demands. Nothing else in it has changed.

@@ -179,9 +179,9 @@ def test_kafka_topics_and_kafka_configs(tmp_path):
 
         def run(script, *words):
             status, output = server.tool(script, *words)
-            # Ids and leaders differ, and so do the words of an error. Kafka's broker adds settings of its own to a topic's.
+            # Ids and leaders differ, and so do the words of an error. Synonyms name a broker's settings.
             kept = re.findall(r"PartitionCount: \d+|Partition: \d+|(?:cleanup.policy|retention.ms|segment.ms)=\w+(?:,delete\b)?|"
-                              r"^Created topic.*|^Completed.*|^depot\S+$|low_watermark: \d+|errors\.\w+Exception|does not exist", output, re.MULTILINE)
+                              r"^Created topic.*|^Completed.*|^depot\S+$|low_watermark: \d+|errors\.\w+Exception|does not exist", re.sub(r"synonyms=.*", "", output), re.MULTILINE)
             said.append((words, status, sorted(set(kept))))
             return output
 

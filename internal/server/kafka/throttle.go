@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -28,6 +29,14 @@ func (c *conn) throttle(bytes int, timeout time.Duration) (pause time.Duration, 
 			return 0, c.ctx.Err()
 		}
 	}
+}
+
+// throttleChange is throttle for an admin request that may store something. It leaves the request most of its client's 30 s.
+func (c *conn) throttleChange(key kmsg.Key, bytes int) (err error) {
+	if slices.Contains([]kmsg.Key{kmsg.CreateTopics, kmsg.CreatePartitions, kmsg.AlterConfigs, kmsg.IncrementalAlterConfigs}, key) {
+		_, err = c.throttle(bytes, maxThrottle)
+	}
+	return err
 }
 
 // maxCommitThrottle is well within the shortest session, since a heartbeat's answer waits behind a commit's.

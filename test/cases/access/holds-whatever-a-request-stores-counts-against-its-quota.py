@@ -18,7 +18,8 @@ REPEATS = 6
 BASES = ["/iceberg", "/iceberg/rw", "/iceberg/history", "/iceberg/published"]
 # The control: these must be seen to store something.
 STORING = {"POST /v1/tables/{table}/rows", "POST /v1/writes", "PUT /v1/tables/{table}/load-notes/{name}", "PUT /v1/tables/{table}", "POST /v1/tokens",
-           "PUT /v1/topics/{name}", "POST /iceberg/rw/v1/namespaces", "POST /iceberg/rw/v1/namespaces/{namespace}/tables/{table}", "Produce", "OffsetCommit", "SyncGroup"}
+           "PUT /v1/topics/{name}", "POST /iceberg/rw/v1/namespaces", "POST /iceberg/rw/v1/namespaces/{namespace}/tables/{table}", "Produce", "OffsetCommit", "SyncGroup",
+           "CreateTopics", "AlterConfigs", "IncrementalAlterConfigs"}
 
 
 def http_example(c, route, mark):
@@ -125,6 +126,15 @@ def kafka_examples(admin):
         assert commit(admin, name, "")
         return _string(name)
 
+    wait, none, throttled = struct.pack(">i", 30_000), struct.pack(">i", 0), _string("leader.replication.throttled.replicas")
+
+    def create(wire, name):
+        assert wire.ask(19, 0, one(_string(name) + struct.pack(">ih", 1, 1) + none + none) + wait)[-2:] == b"\0\0"
+        return _string(name)
+
+    def topic():
+        return create(admin, os.urandom(6).hex())
+
     first = one(_string("scans") + one(struct.pack(">i", 0)))
     return {
         0: ("Produce", lambda wire, mark: wire.send("busy", batch([{"val": mark}]), timeout=30)),
@@ -142,9 +152,16 @@ def kafka_examples(admin):
         16: ("ListGroups", lambda wire, _: wire.ask(16, 0, b"")),
         17: ("SASLHandshake", lambda *_: None),  # Every connection begins with this one and with SASLAuthenticate.
         18: ("ApiVersions", lambda wire, _: wire.ask(18, 0, b"")),
+        19: ("CreateTopics", create),
+        20: ("DeleteTopics", lambda wire, mark: wire.ask(20, 0, struct.pack(">i", 2) + topic() + _string(mark) + wait)),
+        21: ("DeleteRecords", lambda wire, mark: [wire.ask(21, 0, one(name + one(struct.pack(">iq", 0, -1))) + wait) for name in (topic(), _string(mark))]),
         22: ("InitProducerID", lambda wire, _: wire.new_id()),
+        32: ("DescribeConfigs", lambda wire, mark: wire.ask(32, 0, struct.pack(">i", 2) + b"\2" + topic() + one(_string(mark)) + b"\2" + _string(mark) + none)),
+        33: ("AlterConfigs", lambda wire, mark: wire.ask(33, 0, one(b"\2" + topic() + one(throttled + _string(mark))) + b"\0")),
         36: ("SASLAuthenticate", lambda *_: None),
+        37: ("CreatePartitions", lambda wire, mark: [wire.ask(37, 0, one(name + struct.pack(">ii", 2, -1)) + wait + b"\0") for name in (topic(), _string(mark))]),
         42: ("DeleteGroups", lambda wire, mark: wire.ask(42, 0, struct.pack(">i", 2) + group() + _string(mark))),
+        44: ("IncrementalAlterConfigs", lambda wire, mark: wire.ask(44, 0, one(b"\2" + topic() + one(throttled + b"\0" + _string(mark))) + b"\0")),
         47: ("OffsetDelete", lambda wire, mark: (wire.ask(47, 0, group() + first), wire.ask(47, 0, group() + one(_string(mark) + one(bytes(4)))))),
     }
 
