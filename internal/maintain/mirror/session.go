@@ -115,6 +115,11 @@ func (s *session) begin(ctx context.Context) (err error) {
 	if err := s.checkOwn(own); err != nil {
 		return err
 	}
+	if s.head.WholeBefore.IsZero() { // No write is older than the cluster.
+		if age, err := rollback.ClusterAge(ctx, s.source.Main); err == nil {
+			s.progress.hasAllBefore(s.progress.now().Add(-age - time.Second))
+		}
+	}
 	if err := s.load(ctx); err != nil {
 		return fmt.Errorf("the mirror's store: %w", err)
 	}
@@ -195,7 +200,7 @@ var errStoreChanged = errors.New("the mirror's store is not as this mirror left 
 
 // openSource returns the head that the source would give a new copy.
 func (s *session) openSource(ctx context.Context) (own head, _ error) {
-	opened, err := s.OpenSource(ctx)
+	opened, err := s.OpenSource(ctx, s.progress.countToCluster)
 	if err != nil {
 		if !s.proven && !errors.Is(err, table.ErrUnavailable) {
 			return own, refusef("%w", err)
