@@ -7,6 +7,7 @@ import (
 	"github.com/turntable-db/turntable/internal/read/finders"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
 
 // newFinders starts a service that does nothing until lookups come.
@@ -16,6 +17,7 @@ func (n *Node) newFinders(scanner *scan.Scanner) *finders.Service {
 		Slow: func() bool { return n.writes.Status().Slow || n.writes.Status().BadHost },
 		Send: func(address string, m *pb.LookupMessage) { n.mesh.Send(address, mesh.Lookups, m) },
 	})
+	tuning.SetSteady(scanner.IndexBytes)
 	scanner.CopyRun = service.CopyRun
 	mesh.Handle(n.mesh, mesh.Lookups, service.Receive)
 	n.background.Go(service.Run)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 // Go collects whenever the heap has doubled. That is too often for a node's usual few
@@ -24,7 +25,7 @@ const (
 	// One with very many writes takes all the room below that ceiling, since each collection must
 	// scan them all. Large writes and reads, which can use as much CPU, need that room themselves.
 	strainedFactor  = 3
-	strainedPercent = 75 // of its memory
+	strainedPercent = 75 // of its memory, apart from what SetSteady counts
 	// Changing a setting stops the world, so small changes are skipped.
 	percentStep = 20
 	ceilingStep = 8 << 20
@@ -51,10 +52,10 @@ func (c *collector) fit(strained bool) {
 	percent, ceiling := settings(live, overhead)
 	if strained {
 		percent, _ = settings(live/strainedFactor, 0)
-		ceiling = max(ceiling, uint64(Memory())*strainedPercent/100)
+		ceiling = max(ceiling, highCeiling(Memory(), steadyBytes()))
 	}
 	if c.hungry {
-		percent, ceiling = maxPercent, max(ceiling, uint64(Memory())*strainedPercent/100)
+		percent, ceiling = maxPercent, max(ceiling, highCeiling(Memory(), steadyBytes()))
 	}
 	if percent != c.percent {
 		debug.SetGCPercent(int(percent))
@@ -63,6 +64,23 @@ func (c *collector) fit(strained bool) {
 		debug.SetMemoryLimit(int64(ceiling))
 	}
 	c.percent, c.ceiling = percent, ceiling
+}
+
+var steady atomic.Pointer[func() int64]
+
+// SetSteady names a large part of the heap that never grows suddenly, and so needs no slack above the ceiling.
+func SetSteady(bytes func() int64) { steady.Store(&bytes) }
+
+func steadyBytes() int64 {
+	if bytes := steady.Load(); bytes != nil {
+		return (*bytes)()
+	}
+	return 0
+}
+
+func highCeiling(memory, steady int64) uint64 {
+	steady = min(steady, memory/2) / ceilingStep * ceilingStep
+	return uint64(steady + (memory-steady)*strainedPercent/100)
 }
 
 // settings takes the live heap, and the memory that no collection can free: stacks, and gaps between objects.

@@ -41,3 +41,11 @@ func TestGarbageDoesNotTakeAFullNodePastOneGiB(t *testing.T) {
 		t.Errorf("the ceiling is %d MiB", ceiling>>20)
 	}
 }
+
+func TestAnIndexLeavesABusyNodeMostOfItsRoomForGarbage(t *testing.T) {
+	for steady, want := range map[int64]uint64{0: 6 << 30, 3 << 30: 6<<30 + 3<<28, 9 << 30: 7 << 30} {
+		if got := highCeiling(8<<30, steady); got != want {
+			t.Errorf("with an index of %d MiB the ceiling is %d MiB, not %d", steady>>20, got>>20, want>>20)
+		}
+	}
+}
