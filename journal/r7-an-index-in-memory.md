@@ -28,7 +28,7 @@ An old row then costs one GET of 1.6 MB and 3.7 ms of CPU, over half of it in zs
 - **A run leaves out removed rows.** Otherwise each dead row of a busy key would lead to a row group, which the filters of a live copy used to rule out.
 - **Erasure is noticed by a digest of the files with holes,** and of the ids between files. A count of the holes could stay the same while one row goes and a file's end is cut off.
 - **Lookups pay as they go,** 262,144 rows each, which is about the requests that one makes without the index. So no rule is needed about which columns matter.
-- **The warming of row groups and the filters of pages are gone.** A group that is wanted twice is kept as it is stored, at about 30 bytes a row and with no pointers.
+- **The warming of row groups and the filters of pages are gone.** A group that is wanted three times is kept as it is stored, at about 30 bytes a row and with no pointers. With two, chance alone would keep half a gigabyte of the hour's 14,000 groups.
 - **Fills of the tail go side by side.** On the twelve machines, 139 lookups of a node waited for its one fill, and then for the next. A lookup now claims the rows that no one is fetching, and waits only for fills that have rows of its version.
 
 ## What failed

@@ -155,25 +155,24 @@ func (d *decoder) allDefined(n int) []byte {
 	return d.levels
 }
 
-func (d *decoder) appendFromPage(v *Vector, c *chunk, body []byte, wanted []int32, first int) error {
-	d.pageValues.reset(v.Type)
-	if err := d.appendPage(&d.pageValues, c, body); err != nil {
-		return err
+// openPage returns a page's values, and leaves its levels in d.levels.
+func (d *decoder) openPage(c *chunk, body []byte) ([]byte, error) {
+	body, err := d.decompress(c, body)
+	if err != nil {
+		return nil, err
 	}
-	for _, i := range wanted {
-		v.addFrom(&d.pageValues, int(i)-first)
-	}
-	return nil
+	return d.readPageLevels(c, body)
 }
 
 func (d *decoder) appendPage(v *Vector, c *chunk, body []byte) error {
-	body, err := d.decompress(c, body)
+	body, err := d.openPage(c, body)
 	if err != nil {
 		return err
 	}
-	if body, err = d.readPageLevels(c, body); err != nil {
-		return err
-	}
+	return d.addPage(v, c, body)
+}
+
+func (d *decoder) addPage(v *Vector, c *chunk, body []byte) error {
 	n := len(d.levels)
 	v.reserve(n, len(body))
 	switch encoding := d.header.DataPageHeader.V.Encoding; {
@@ -206,13 +205,11 @@ func runsFit(runs []byte, bits uint64, n int) bool {
 	return true
 }
 
-// addIndexed adds a row for each level: null for a 0, else the dictionary's value at the next index.
-func (d *decoder) addIndexed(v *Vector, body, levels []byte) (err error) {
+// readIndexes leaves in d.indexes one for each of a page's values, and perhaps more.
+func (d *decoder) readIndexes(body, levels []byte) (err error) {
 	values := len(levels) - bytes.Count(levels, []byte{0})
 	if values == 0 {
-		// A page of nulls needs no indexes. The library writes it an empty run, which runsFit refuses.
-		v.padTo(v.Len() + len(levels))
-		return nil
+		return nil // A page of nulls needs no indexes. The library writes it an empty run, which runsFit refuses.
 	}
 	if len(body) > 0 && !runsFit(body[1:], uint64(body[0]), values) {
 		return malformed("dictionary indexes beyond their page")
@@ -221,7 +218,18 @@ func (d *decoder) addIndexed(v *Vector, body, levels []byte) (err error) {
 	if err != nil || len(d.indexes) < values {
 		return malformed("too few dictionary indexes")
 	}
-	next := d.indexes
+	return nil
+}
+
+// addIndexed adds a row for each level: null for a 0, else the dictionary's value at the next index.
+func (d *decoder) addIndexed(v *Vector, body, levels []byte) error {
+	if err := d.readIndexes(body, levels); err != nil {
+		return err
+	}
+	return d.addFromDictionary(v, d.indexes, levels)
+}
+
+func (d *decoder) addFromDictionary(v *Vector, next []int32, levels []byte) error {
 	for _, defined := range levels {
 		if defined == 0 {
 			v.addNull()

@@ -308,37 +308,32 @@ func (r *Reader) wantPage(g *Group, chunks [][]byte, lo int, removed table.RowSe
 	if err := g.pageIDs(&r.pageIDs, chunks, r.wanted); err != nil {
 		return err
 	}
-	if r.Among != nil {
-		r.wantAmong(lo, removed)
-		return nil
-	}
-	// Both lists rise. To ask the set about each row would take as long as to decode a key.
-	ids, kept, i := r.pageIDs.nums, r.wanted[:0], 0
-	for id := range removed.From(table.RowID(ids[0])) {
-		for ; i < len(ids) && ids[i] <= int64(id); i++ {
-			if ids[i] < int64(id) {
-				kept = append(kept, r.wanted[i])
-			}
-		}
-		if i == len(ids) {
-			break
-		}
-	}
-	r.wanted = append(kept, r.wanted[i:]...) //nolint:gocritic // kept is its beginning
-	return nil
-}
-
-// wantAmong is the rest of wantPage if r.Among is set.
-func (r *Reader) wantAmong(lo int, removed table.RowSet) {
 	ids := r.pageIDs.nums
-	r.wanted = r.wanted[:0]
-	for _, span := range r.Among.Overlapping(table.RowSpan{First: table.RowID(ids[0]), End: table.RowID(ids[len(ids)-1] + 1)}) {
-		for i, _ := slices.BinarySearch(ids, int64(span.First)); i < len(ids) && ids[i] < int64(span.End); i++ {
-			if !removed.Has(table.RowID(ids[i])) {
+	if r.Among != nil {
+		r.wanted = r.wanted[:0]
+		for _, span := range r.Among.Overlapping(table.RowSpan{First: table.RowID(ids[0]), End: table.RowID(ids[len(ids)-1] + 1)}) {
+			for i, _ := slices.BinarySearch(ids, int64(span.First)); i < len(ids) && ids[i] < int64(span.End); i++ {
 				r.wanted = append(r.wanted, int32(lo+i))
 			}
 		}
 	}
+	if len(r.wanted) == 0 {
+		return nil
+	}
+	// Both lists rise. To ask the set about each row would take as long as to decode a key.
+	rest, kept := r.wanted, r.wanted[:0]
+	for id := range removed.From(table.RowID(ids[int(rest[0])-lo])) {
+		for ; len(rest) > 0 && ids[int(rest[0])-lo] <= int64(id); rest = rest[1:] {
+			if ids[int(rest[0])-lo] < int64(id) {
+				kept = append(kept, rest[0])
+			}
+		}
+		if len(rest) == 0 {
+			break
+		}
+	}
+	r.wanted = append(kept, rest...) //nolint:gocritic // kept is its beginning
+	return nil
 }
 
 func (r *Reader) findChunks(g *Group) error {

@@ -50,14 +50,17 @@ func (p *plan) isLocatedIn(f *table.DataFile) bool {
 	return p.places.asked
 }
 
-// isWantedAgain notes that a lookup needs some chunks of a row group. It reports whether another has, so lately that they would still be cached.
-func (s *Scanner) isWantedAgain(object string, g *rows.Group, chunks []table.Extent) bool {
+// oftenAfter is how many lookups must have wanted a row group before. With one, chance alone would fill the cache from a very large table.
+const oftenAfter = 2
+
+// isOftenWanted notes that a lookup needs some chunks of a row group. It reports whether others have, so lately that they would still be cached.
+func (s *Scanner) isOftenWanted(object string, g *rows.Group, chunks []table.Extent) bool {
 	key := cacheKey{object, g.Chunks[0]}
-	_, again := s.indexer.wanted.Get(key)
+	before, _ := s.indexer.wanted.Get(key)
 	if size := length(chunks); size <= s.indexer.largestKept {
-		s.indexer.wanted.Add(key, struct{}{}, size)
+		s.indexer.wanted.Add(key, min(before+1, oftenAfter), size)
 	}
-	return again
+	return before == oftenAfter
 }
 
 func (s *Scanner) keepChunks(object string, chunks []table.Extent, data [][]byte) {

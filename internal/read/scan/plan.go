@@ -223,7 +223,7 @@ func (s *Scanner) planGroups(p *plan, o *opened, add func(job[*part]) error) err
 		extents := p.selection.Chunks(g)
 		// Large groups stay out of the cache, unless lookups keep coming back to them: one scan would push out all that those need.
 		cached := p.cached && length(extents) <= maxCachedSize
-		often := !cached && p.isLocatedIn(o.file) && s.isWantedAgain(o.file.Object, g, extents)
+		often := !cached && p.isLocatedIn(o.file) && s.isOftenWanted(o.file.Object, g, extents)
 		err := add(job[*part]{bytes: length(extents), requests: 1, run: func(ctx context.Context) (*part, error) {
 			data, err := s.fetcher.fetch(ctx, o.file.Object, extents, cached)
 			if often && err == nil {

@@ -49,8 +49,8 @@ type indexer struct {
 	// At most atOnce runs are made at a time. That leaves half of the cores to others.
 	atOnce int
 	making *semaphore.Weighted
-	// wanted is the row groups that lookups have needed last, as many as half of the cache of stored bytes could hold.
-	wanted      *lru.Cache[cacheKey, struct{}]
+	// wanted counts the lookups of the row groups that were needed last, as many as half of the cache of stored bytes could hold.
+	wanted      *lru.Cache[cacheKey, int]
 	largestKept int64
 	// asking bounds the requests to lookup indexes for rows that are about to get runs.
 	asking *limit.Limit
@@ -61,7 +61,7 @@ func newIndexer(index *rowindex.Index, extentBytes int64) *indexer {
 	return &indexer{
 		index: index, atOnce: atOnce, making: semaphore.NewWeighted(int64(atOnce)), largestKept: extentBytes / 8,
 		asking: limit.New(maxAsking, askingWait, errBeingIndexed),
-		wanted: lru.New[cacheKey, struct{}](lru.Config{Bytes: extentBytes / 2, MaxIdle: idleLife, Sweeps: true}),
+		wanted: lru.New[cacheKey, int](lru.Config{Bytes: extentBytes / 2, MaxIdle: idleLife, Sweeps: true}),
 	}
 }
 
