@@ -16,7 +16,7 @@ const (
 	leasePoll   = 20 * time.Millisecond
 )
 
-var errEnded = errors.New("the mirror has ended")
+var errNoLease = errors.New("nothing is sent while the mirror can't read its head, since the store may have been promoted")
 
 type lease struct {
 	began atomic.Pointer[time.Time]
@@ -32,12 +32,15 @@ func (l *lease) isHeld() bool {
 	return began != nil && max(time.Since(*began), time.Since(began.Round(0))) < leaseLength
 }
 
-// await returns once the lease is held.
+// await fails unless the lease is held, or soon will be.
 func (l *lease) await() error {
-	for !l.isHeld() {
+	for began := time.Now(); !l.isHeld(); {
+		if time.Since(began) > leaseLength {
+			return errNoLease
+		}
 		select {
 		case <-l.ended:
-			return errEnded
+			return errNoLease
 		case <-time.After(leasePoll):
 		}
 	}

@@ -164,7 +164,8 @@ func (m *mirror) run(ctx context.Context) error {
 // isFinal reports whether an error ends the mirror. A store that refuses it at the start was probably named by mistake.
 // Later on that may pass, and the lag's alert calls an operator.
 func (m *mirror) isFinal(err error) bool {
-	return isRefused(err) || !m.proven && store.IsRefused(err)
+	isDenied := store.IsRefused(err) && !isLost(err) // Garbage collection may take an object at any time.
+	return isRefused(err) || !m.proven && isDenied
 }
 
 // standBy returns once the head has stopped moving. Two mirrors that both went on would copy everything twice.

@@ -265,7 +265,12 @@ func (s *session) run(ctx context.Context) error {
 			err = fmt.Errorf("the mirror's store is full: %w", err)
 			s.sweeper.sweep(ctx, s.head, s.committed, s.timing, true) // The next round shows whether that has helped.
 		}
-		endsSession := errors.Is(err, errOvertaken) || errors.Is(err, errNewLife) || errors.Is(err, errStoreChanged)
+		if err != nil {
+			if _, absent := s.reader.Get(ctx, table.MirrorOpenKey, 0, 0); errors.Is(absent, store.ErrNotFound) {
+				err = errStoreChanged // A new session finds out why.
+			}
+		}
+		endsSession := errors.Is(err, errStoreChanged) || errors.Is(err, errOvertaken) || errors.Is(err, errNewLife)
 		switch {
 		case endsSession || s.isFinal(err):
 			return err

@@ -1,6 +1,6 @@
 # takes: 60
 """docs/second-region.md: a mirror catches up after a stop that outlasts the packs, follows a restore of the first region that gives versions out again,
-and copies again what its own store has lost. A rehearsal leaves it running."""
+and copies again what its own store has lost, even if that is everything. A rehearsal leaves it running."""
 import time
 
 from _durability_parts import (
@@ -9,6 +9,8 @@ from _durability_parts import (
     add_node,
     add_part,
     await_checkpoint,
+    await_store,
+    empty,
     ids,
     keys,
     lose,
@@ -81,6 +83,11 @@ def case() -> None:
     rehearse(c, copy, 1, [1, 2, 3, 4, 5, 8, 9, 10, 11])
     expect(c.is_running("mirror"), f"the mirror has ended: {c.log('mirror')[-400:]}")
 
+    empty(c, "copy")
+    assert await_store(c, "copy")
+    await_copy_of(c, time.time())
+    lose(c, "mirror-open", "copy")
+    await_copy_of(c, time.time())
     stop(c, "mirror")
     for key in listing(c, "copy"):
         if key.endswith((".bundle", ".parquet", ".tokens")):
