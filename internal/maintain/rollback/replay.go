@@ -294,6 +294,8 @@ func (g *Guard) awaitTurns(ctx context.Context, before catalog.Standing, claim c
 	if g.self() == 0 { // A starting node has waited for the members' marker already, and they have made none.
 		patience /= 4
 	}
+	// No one answers for a member whose address another process has.
+	members := slices.DeleteFunc(slices.Clone(view.Members), func(m member.Member) bool { return m.Address == g.Address })
 	for end := time.Now().Add(patience + ackWrites*time.Since(sent)); ; time.Sleep(replayPoll) {
 		now, err := g.Catalog.Recovery(ctx, before)
 		if err != nil || now.Claim != claim {
@@ -303,7 +305,7 @@ func (g *Guard) awaitTurns(ctx context.Context, before catalog.Standing, claim c
 		if len(silent) == 0 {
 			return view, nil
 		}
-		if time.Now().Before(end) {
+		if allEnded := !g.admitted && g.Ended != nil && g.Ended(members); !allEnded && time.Now().Before(end) {
 			continue
 		}
 		next := view.WithoutSilent(silent, g.Address)
