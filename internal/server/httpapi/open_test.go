@@ -17,6 +17,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 // revocable lets any token do anything, but answers testToken with its verdict once it has one.
@@ -137,7 +138,7 @@ func TestRevocationEndsRequestsThatAreWaiting(t *testing.T) {
 
 func TestAStreamSendsNothingMoreOnceItsTokenIsRevoked(t *testing.T) {
 	tokens := new(revocable)
-	h, r := newHandler(Config{Auth: tokens}), httptest.NewRequest(http.MethodGet, "/", nil)
+	h, r := newHandler(Config{Account: admission.New(0, 0), Auth: tokens}), httptest.NewRequest(http.MethodGet, "/", nil)
 	r.Header.Set("Authorization", "Bearer "+testToken)
 	tokens.verdict.Store(&auth.ErrUnauthenticated)
 	w := httptest.NewRecorder()
