@@ -57,10 +57,10 @@ func (j *jitter) lag(now time.Duration) time.Duration {
 }
 
 // jitterWith is the worse jitter of the two ends of the exchanges with a peer.
-// If both have just begun to lag, that is no one pause either, and there is no telling yet how long the waits will get.
+// If this node has just begun to lag, the peer may have too, and there is no telling yet how long the waits will get.
 func (m *Machine) jitterWith(p *peer) time.Duration {
 	worst := max(m.jitter.lag(m.now), p.jitter.lag(m.now))
-	if worst == 0 && m.jitter.isFresh(m.now) && p.jitter.isFresh(m.now) {
+	if worst == 0 && m.jitter.isFresh(m.now) {
 		return jitteryAllowance / jitterFactor
 	}
 	return worst

@@ -41,8 +41,8 @@ func TestJitter(t *testing.T) {
 		"one-wait":            func(r *rig) { longWait(r); goesSoon(r) },
 		"old-waits":           func(r *rig) { longWait(r); longWait(r); r.run(jitterKept); goesSoon(r) },
 		"short-waits":         func(r *rig) { waits(r, 110*ms); waits(r, 110*ms); goesSoon(r) },
-		"both-have-begun-to-wait": func(r *rig) {
-			r.nodes[2].pong.Pace.Lag, r.tick.Late = 30*ms, 40*ms
+		"waits-have-just-begun": func(r *rig) {
+			r.tick.Late = 40 * ms
 			r.run(600 * ms)
 			r.tick.Late = 0
 			goesLate(r)
