@@ -22,6 +22,6 @@ if the node's ticks are 10 ms late and a third of its sampled peers have 25 poin
 ## What it does
 
 In the simulator a holder and then an uploader each lose their roles within 5 s, and four spells of 2 s move nothing (`16-roles-leave-a-host-that-withholds-cpu`, `16-roles-stay-through-a-hosts-bad-moments`).
-In five minutes of the peak day on twelve machines, at least two nodes found their hosts bad, at 50 to 70%. One did so four times in 13 s, which is one rest. **We have not timed a handover from such a host.**
+In five minutes of the peak day on twelve machines, three nodes found their hosts bad, at 50 to 73%. **We have not timed a handover from such a host.**
 
 A starved holder that is no virtual machine, and uses more than a core, still keeps its turn.

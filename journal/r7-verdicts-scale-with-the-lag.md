@@ -13,6 +13,7 @@ Yet healthy nodes were still evicted: when all waited hundreds of milliseconds f
 | Most wrong verdicts of silence came in the first 2 s of a shortage, before waits had recurred. | A judge that has just begun to lag gives the whole 1.5 s. |
 | Later ones were all for being stuck, after 6 to 9 s. | While both ends starve, a stuck peer gets up to 10 s. A healthy judge is as quick as before. |
 | A busy catalog answers one node promptly and another late. | Heartbeats of over 100 ms that recur add five times the longest, up to 2.5 s. |
+| A later run on those machines lost its hot holder for one silent link, with no fault played. | A node that fills a core waits 2.2 s for a link, and not 0.7. We did not find why it was silent, nor for how long. |
 
 | simulated runs of 20 s with an eviction, of 60 | scaled allowance alone | with the next two rules |
 | --- | --- | --- |
@@ -20,7 +21,7 @@ Yet healthy nodes were still evicted: when all waited hundreds of milliseconds f
 | six, up to 700 ms | 3 | 0 |
 | six, up to 1 s | 7 | 1 |
 
-The second rule then needed both ends to lag. The last rule has a test of its own, and had not been tried on separate machines when this was written.
+The second rule then needed both ends to lag. The last two have tests of their own, and had not been tried on separate machines when this was written.
 
 **The gate** took a stall of 1.5 s for an overload, and each refusal added a second's rest. It now asks whether fewer writes finish or more come, and waits 4 s in the first case. So does a paced hot table.
 

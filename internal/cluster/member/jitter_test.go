@@ -69,6 +69,13 @@ func TestJitter(t *testing.T) {
 			r.proposesNothing(1400 * ms)
 			r.evicts(2, BrokenLink, 500*ms)
 		},
+		"a-busy-nodes-silent-link": func(r *rig) {
+			r.tick.Busy = true
+			r.await(2)
+			r.silence(2)
+			r.proposesNothing(2 * sec)
+			r.evicts(2, BrokenLink, 600*ms)
+		},
 		"after-an-outage": func(r *rig) {
 			ownWait(r)
 			ownWait(r)

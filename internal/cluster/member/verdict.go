@@ -291,8 +291,10 @@ func (m *Machine) resolveCut() verdicts {
 
 // onlyOurLink is the quick verdict on a link that writes wait for. It comes a tick after the
 // verdict on a silent peer would have, and only once everyone else has answered the probe.
+// A busy node gives none. Its links are full, so two lost packets in a row are not rare, and a handover under such a load
+// costs all writers more than the wait for linkAfter costs its own.
 func (m *Machine) onlyOurLink(silent *peer) bool {
-	return silent.awaited && silent.refused == never && m.overdue(silent) > TickInterval/2 && !m.mayBeHeldUp(silent) &&
+	return !m.tick.Busy && silent.awaited && silent.refused == never && m.overdue(silent) > TickInterval/2 && !m.mayBeHeldUp(silent) &&
 		!m.anyPeer(func(p *peer) bool { return p != silent && (!m.hears(p) || p.heard-m.probe.began < doubtAfter) })
 }
 

@@ -23,8 +23,9 @@ type liveness struct {
 	catalogError atomic.Value // the text of the last one logged
 	rollCall     *rollCall
 
-	mu      sync.Mutex
-	machine *member.Machine
+	mu         sync.Mutex
+	machine    *member.Machine
+	blamedHost time.Time // in the log
 }
 
 func newLiveness(n *Node) *liveness {
@@ -144,7 +145,8 @@ func (l *liveness) onChanged(status member.Status) {
 	if status.Slow != l.writes.Status().Slow {
 		l.log.Warn("compared its round trips with its peers'; a slow node leaves its turns and uploads to them", "slow", status.Slow)
 	}
-	if status.BadHost && !l.writes.Status().BadHost {
+	if status.BadHost && time.Since(l.blamedHost) > time.Minute {
+		l.blamedHost = time.Now()
 		l.log.Warn("its host is withholding most of its CPU; such a node leaves its turns and uploads to its peers for a minute", "percent", tuning.Withheld())
 	}
 	switch was := l.writes.Status().SlowCatalog; {
