@@ -13,6 +13,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 
 	turntable "github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
@@ -483,4 +485,36 @@ func TestManagedTopicsOutliveTheCatalog(t *testing.T) {
 		m.check(0)
 	}
 	s.call("PATCH", plain.path(), `{"retention": {"column": "_turntable_arrived", "keep": "24h"}}`) // as the restore says to confirm it
+}
+
+// BenchmarkManagedWait sends one record after another to a table, a managed topic and a compacted one, side by side, on S3's latency.
+func BenchmarkManagedWait(b *testing.B) {
+	c := cluster.Start(b, up.Config{Nodes: 3, StoreProfile: "s3", CatalogLatency: 5 * time.Millisecond})
+	c.Caller("node-1", patience).Expect(b, http.StatusCreated, "PUT", "/v1/tables/plain", `{"columns": [{"name": "n", "type": "long"}]}`)
+	for name, policy := range map[string]string{"managed": "delete", "compacted": "compact"} {
+		if _, err := kadm.NewClient(newProducer(b, c)).CreateTopic(b.Context(), 16, 1, config("cleanup.policy="+policy), name); err != nil {
+			b.Fatal(err)
+		}
+	}
+	var sending sync.WaitGroup
+	var reporting sync.Mutex
+	for _, topic := range []string{"plain", "managed", "compacted"} {
+		producer, waits := newProducer(b, c, kgo.ProducerLinger(0)), make([]time.Duration, b.N)
+		sending.Go(func() {
+			for i := range waits {
+				time.Sleep(rand.N(10 * time.Millisecond))
+				began, value := time.Now(), fmt.Appendf(nil, `{"n":%d}`, rand.Int64())
+				if err := producer.ProduceSync(b.Context(), &kgo.Record{Topic: topic, Partition: int32(i % 16), Key: value, Value: value}).FirstErr(); err != nil {
+					b.Error(err)
+				}
+				waits[i] = time.Since(began)
+			}
+			slices.Sort(waits)
+			reporting.Lock()
+			defer reporting.Unlock()
+			b.ReportMetric(waits[b.N/2].Seconds()*1000, topic+"-p50-ms")
+			b.ReportMetric(waits[b.N*99/100].Seconds()*1000, topic+"-p99-ms")
+		})
+	}
+	sending.Wait()
 }

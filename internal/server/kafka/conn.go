@@ -88,6 +88,7 @@ type conn struct {
 	ordering sync.Mutex // see batch
 	commits  openCommits
 	splits   splits
+	patience *time.Timer // Only the answering goroutine uses it.
 
 	mu        sync.Mutex
 	replies   []*reply // the first is being answered
@@ -287,25 +288,35 @@ func (c *conn) answer(r *reply) {
 		if r.later != nil {
 			r.response = r.later()
 		}
-		if failure = c.settle(r); failure == kerr.NotLeaderForPartition && c.idempotent.Load() {
-			c.owedLeaders.Store(true)
+		if len(r.batches) > 0 {
+			c.await(r.batches[0], r.deadline)
 		}
-		if failure == kerr.NotLeaderForPartition && c.kafkaPython.Load() && c.Writes.Ready() != nil && !c.isInOutage() {
-			c.dismiss() // It would stay on this connection, whatever it hears of the leaders. See onefetch.go.
-		}
-		if r.silent && failure != nil || !r.silent && c.send(r) != nil {
-			c.close() // which is how a broker tells a producer that asked for no answers
-		}
-		if c.openItems.Add(-r.items); r.fetch != nil {
-			c.Logs.Sent(r.fetch)
-		}
-		c.room.Release(r.weight)
+		c.stacks.Run(func() { failure = c.deliver(r) })
 	}
 	// Told to ask who leads, the producer would hear the same address, and stay on this connection for
 	// as long as the node refuses. Only a new connection lets a load balancer choose another node.
 	if c.Proxied && failure == kerr.NotLeaderForPartition {
 		c.close()
 	}
+}
+
+// deliver is the rest of answer's work on one reply. It returns what settle does.
+func (c *conn) deliver(r *reply) *kerr.Error {
+	failure := c.settle(r)
+	if failure == kerr.NotLeaderForPartition && c.idempotent.Load() {
+		c.owedLeaders.Store(true)
+	}
+	if failure == kerr.NotLeaderForPartition && c.kafkaPython.Load() && c.Writes.Ready() != nil && !c.isInOutage() {
+		c.dismiss() // It would stay on this connection, whatever it hears of the leaders. See onefetch.go.
+	}
+	if r.silent && failure != nil || !r.silent && c.send(r) != nil {
+		c.close() // which is how a broker tells a producer that asked for no answers
+	}
+	if c.openItems.Add(-r.items); r.fetch != nil {
+		c.Logs.Sent(r.fetch)
+	}
+	c.room.Release(r.weight)
+	return failure
 }
 
 // send takes a reply with no response for an empty frame.

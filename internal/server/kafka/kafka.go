@@ -31,6 +31,7 @@ import (
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/sys/metric"
+	"github.com/turntable-db/turntable/internal/sys/stacks"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
 	"github.com/turntable-db/turntable/internal/write/admission"
@@ -100,12 +101,16 @@ type Config struct {
 // catalogWait leaves time to answer within the 5 s that a cut-off node has.
 const catalogWait = 4 * time.Second
 
+// lentStacks is how many batches can be concluded or answered at once without each new goroutine growing its stack.
+const lentStacks = 64
+
 // Server is safe for concurrent use.
 type Server struct {
 	Config
 	ctx  context.Context
 	stop context.CancelFunc
 
+	stacks       *stacks.Pool
 	ids          producerIDs
 	joins        joins
 	keeping      keeping
@@ -129,7 +134,7 @@ func New(c Config) *Server {
 		c.Clock = time.Now
 	}
 	s := &Server{
-		Config: c, ids: producerIDs{catalog: c.Catalog}, transactions: newTransactions(),
+		Config: c, ids: producerIDs{catalog: c.Catalog}, transactions: newTransactions(), stacks: stacks.NewPool(lentStacks),
 		untold:  lru.New[writeKey, *begun](lru.Config{Bytes: untoldCacheBytes, MaxIdle: untoldFor}),
 		batches: metric.Counters(c.Registerer, "turntable_kafka_batches_total", "Batches from Kafka producers, by the error code that they were answered with.", "code"),
 	}
@@ -164,4 +169,7 @@ func (s *Server) Serve(l net.Listener) {
 }
 
 // Close ends every connection.
-func (s *Server) Close() { s.stop() }
+func (s *Server) Close() {
+	s.stop()
+	s.stacks.Close()
+}

@@ -171,7 +171,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		release = func() { c.keeping.lands(c.client, -1) }
 	}
 	outcome := c.Writes.Submit(&w.Write) // here, so that a stream's batches reach their lane in order
-	go func() {
+	conclude := func() {
 		receipt, err := outcome.Result()
 		release()
 		c.Account.Release(charge, err == nil)
@@ -192,6 +192,10 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		}
 		b.end(receipt, offset, err)
 		close(b.done)
+	}
+	go func() {
+		outcome.Wait()
+		c.stacks.Run(conclude)
 	}()
 	return nil
 }
@@ -225,7 +229,7 @@ func (c *conn) expand(records *kmsg.RecordBatch, charge *admission.Write) ([]byt
 	return body, admit(int64(len(body)))
 }
 
-// settle waits for a reply's batches, fills in their outcomes, and returns the code of one that has
+// settle follows the wait for a reply's first batch. It waits for the others, fills in their outcomes, and returns the code of one that has
 // failed, if any has. That this node does not lead goes before any other.
 func (c *conn) settle(r *reply) (failure *kerr.Error) {
 	if len(r.batches) == 0 {
@@ -236,7 +240,10 @@ func (c *conn) settle(r *reply) (failure *kerr.Error) {
 		for i := range topic.Partitions {
 			p, b := &topic.Partitions[i], rest[0]
 			rest = rest[1:]
-			offset, err := b.await(c.ctx, r.deadline)
+			if b != r.batches[0] {
+				c.await(b, r.deadline)
+			}
+			offset, err := b.tell()
 			c.noteTold(b, err)
 			if err == nil {
 				p.BaseOffset = offset

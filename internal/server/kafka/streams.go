@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -158,15 +157,26 @@ func (b *batch) end(receipt table.Receipt, offset int64, err error) {
 	b.End(receipt, err)
 }
 
-// await returns what to tell the producer. It is called in the order in which the batches came.
-func (b *batch) await(ctx context.Context, deadline time.Time) (offset int64, err error) {
-	b.locked(func() { deadline = b.came.Add(b.Patience(deadline.Sub(b.came))) })
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
+// await returns once the producer must be told of b. It is called in the order in which the batches came, and needs hardly any stack.
+func (c *conn) await(b *batch, deadline time.Time) {
+	b.mu.Lock()
+	wait := time.Until(b.came.Add(b.Patience(deadline.Sub(b.came))))
+	b.mu.Unlock()
+	if c.patience == nil {
+		c.patience = time.NewTimer(wait)
+	} else {
+		c.patience.Reset(wait)
+	}
 	select {
 	case <-b.done:
-	case <-ctx.Done():
+	case <-c.patience.C:
+	case <-c.ctx.Done():
 	}
+	c.patience.Stop()
+}
+
+// tell follows await, and returns what to tell the producer.
+func (b *batch) tell() (offset int64, err error) {
 	if w := b.write; b.rejoined && w.ended() {
 		b.end(table.Receipt{Version: w.receipt.Version, Duplicate: true}, w.offset, w.err)
 	}
