@@ -25,6 +25,7 @@ import (
 	turntable "github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/local/up"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
@@ -245,7 +246,7 @@ func TestWhatCannotBeHonouredIsRefusedAndChangesNothing(t *testing.T) {
 		{drop("t"), kerr.PolicyViolation}, {drop("led"), kerr.PolicyViolation}, {drop("n"), kerr.UnknownTopicOrPartition}, {drop(m.topic().Table), kerr.UnknownTopicOrPartition},
 		{s.alter("m", kadm.AppendConfig, "cleanup.policy=compact"), kerr.InvalidConfig}, {s.alter("m", kadm.AppendConfig, "retention.ms=1"), kerr.InvalidConfig},
 		{s.alter("t", kadm.SetConfig, "retention.ms=1"), kerr.PolicyViolation}, {purged, kerr.PolicyViolation},
-		{m.producer.ProduceSync(ctx, &kgo.Record{Topic: "m", Value: []byte(fmt.Sprint(rand.Perm(200)))}).FirstErr(), kerr.RecordListTooLarge},
+		{m.producer.ProduceSync(ctx, &kgo.Record{Topic: "m", Value: []byte(fmt.Sprint(rand.Perm(200)))}).FirstErr(), kerr.MessageTooLarge},
 		{s.manage("c", 1, "cleanup.policy=compact").producer.ProduceSync(ctx, &kgo.Record{Topic: "c", Value: []byte{1}}).FirstErr(), kerr.InvalidRecord},
 	} {
 		if !errors.Is(c.got, c.want) {
@@ -370,6 +371,23 @@ func TestAnotherNodeFinishesADeletionAndMendsARule(t *testing.T) {
 		return nil
 	})
 	s.awaitBody(lengthened.path(), func(description string) bool { return !strings.Contains(description, "retention") })
+}
+
+func TestASettingThatHasTimedOutDoesNotLandAfterALaterAnswer(t *testing.T) {
+	s := start(t, 1)
+	m := s.manage("m", 1, "retention.ms=3600000")
+	direct, err := catalog.Open(catalog.Config{Endpoints: s.Info().Catalog.Endpoints, TLS: s.Trust().ClientTLS()})
+	s.must(err)
+	defer direct.Close()
+	all, err := direct.Topics(t.Context(), new(catalog.Topics))
+	s.must(err)
+	// This is what a node holds that is paused just before it stores a change.
+	late, began := all.ByName["m"], table.WithStart(t.Context(), table.Start{Revision: direct.StartRevision()})
+	late.Managed.Config["retention.ms"] = "1"
+	s.must(s.alter("m", kadm.SetConfig, "retention.ms=3600000"))
+	_, err = direct.SwapTopic(began, "m", late, nil)
+	s.expectError(err, table.ErrOvertaken)
+	m.expectSettings(1, "retention.ms=3600000")
 }
 
 func TestDeleteRecordsMovesOnePartitionsStartExactly(t *testing.T) {

@@ -1,9 +1,11 @@
 package kafka
 
 import (
+	"fmt"
 	"iter"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/server/kafka/order"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/topics"
 )
@@ -13,7 +15,10 @@ import (
 // batchOverhead is the bytes of a batch before its records. Kafka counts them against max.message.bytes.
 const batchOverhead = 61
 
-var errNoKafkaKey = table.Invalidf("a compacted topic takes no record without a key")
+var (
+	errNoKafkaKey = table.Invalidf("a compacted topic takes no record without a key")
+	errOverTopics = fmt.Errorf("%w for the topic's max.message.bytes", order.ErrTooLarge)
+)
 
 // readAsBytes makes a row of each record without looking into its value, which the Builder keeps.
 func (p *parsing) readAsBytes(out *rows.Records, values iter.Seq[[]byte]) (rows.File, error) {

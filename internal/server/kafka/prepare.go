@@ -12,7 +12,6 @@ import (
 	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
-	"github.com/turntable-db/turntable/internal/server/kafka/order"
 	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
@@ -154,7 +153,7 @@ func (p *parsing) fit() (write.Write, error) {
 	case !now.Has(p.partition):
 		return w, errNoPartition
 	case now.MaxBatch > 0 && batchOverhead+int64(len(p.batch.Records)) > now.MaxBatch:
-		return w, fmt.Errorf("%w: the topic's max.message.bytes is %d", order.ErrTooLarge, now.MaxBatch)
+		return w, fmt.Errorf("%w of %d", errOverTopics, now.MaxBatch)
 	case !lacks || !route.Evolve, route.Debezium && !errors.Is(err, errOutgrown): // Events can't make a keyed table.
 		if w.Former, p.shift = now.Former, now.Shift; err == nil && p.source != "" {
 			err = p.Topics.NoteProducer(ctx, p.topic, p.source)

@@ -23,7 +23,8 @@ type splits []uint32
 // ask reports whether the producer should be told to split a batch that has failed with err.
 func (s *splits) ask(b *batch, err error) bool {
 	isOversized := errors.Is(err, order.ErrTooLarge) || rows.IsOverLimit(err)
-	if !b.divisible || !isOversized || slices.Contains(*s, b.checksum) {
+	mayHelp := b.divisible && isOversized || errors.Is(err, errOverTopics) // Kafka has this code for a topic's own limit.
+	if !mayHelp || slices.Contains(*s, b.checksum) {
 		return false
 	}
 	*s = append((*s)[max(len(*s)+1-maxSplits, 0):], b.checksum)

@@ -43,17 +43,24 @@ type Request struct {
 	// sent says that an earlier try may have stored the change. dropping is the table that such a try has meant to drop.
 	sent     bool
 	dropping table.ID
+	// superseded says that no earlier request's change can land any more.
+	superseded bool
 }
 
 // Changed reports whether a request that has succeeded has stored anything.
 func (q *Request) Changed() bool { return q.sent }
+
+// beginningNow stands in for the revision that HTTP's clients send, so that a later request can supersede this one.
+func (s *Service) beginningNow(ctx context.Context) context.Context {
+	return table.WithStart(ctx, table.Start{Revision: s.config.Catalog.StartRevision()})
+}
 
 // swap is one try at that change.
 func (s *Service) swap(ctx context.Context, q *Request, t catalog.Topic, forget map[string]catalog.Topic) error {
 	if err := q.Stands(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	ctx, cancel := context.WithTimeout(s.beginningNow(ctx), catalogWait)
 	defer cancel()
 	stored, err := s.config.Catalog.SwapTopic(ctx, q.Topic, t, forget)
 	if q.sent = q.sent || stored || errors.Is(err, table.ErrOutcomeUnknown); err == nil && !stored {
@@ -287,6 +294,12 @@ func (s *Service) Configure(ctx context.Context, q *Request, edits []Edit, repla
 	}
 	if t.Managed = &wanted; !maps.Equal(wanted.Config, old.Config) {
 		err = s.swap(ctx, q, t, nil)
+	} else if !q.superseded { // A shorter retention that has timed out could otherwise land after this has been answered.
+		if err := s.supersede(s.beginningNow(ctx), q.Topic); err != nil {
+			return err
+		}
+		q.superseded = true
+		return s.Configure(ctx, q, edits, replace)
 	}
 	// A restore turns the rule off, and a request about something else must not turn it on.
 	namesRule := slices.ContainsFunc(edits, func(e Edit) bool { return e.Name == catalog.RetentionMs || e.Name == catalog.CleanupPolicy })

@@ -45,6 +45,7 @@ type Catalog interface {
 	Topics(ctx context.Context, known *catalog.Topics) (*catalog.Topics, error)
 	SwapTopic(ctx context.Context, name string, topic catalog.Topic, forget map[string]catalog.Topic) (bool, error)
 	Supersede(ctx context.Context, subject catalog.Subject) (catalog.Precedence, error)
+	StartRevision() int64
 	Tenures(ctx context.Context, name string) (catalog.Tenures, error)
 	LastReleased(ctx context.Context, name string) (map[table.ID]int64, error)
 	FreeOffset(ctx context.Context, name string, id table.ID, now table.Epoch) (int64, error)
