@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/read/rowindex"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // This file decides which nodes are a table's finders, and which of them gets a lookup.
@@ -69,9 +71,23 @@ func before(a, b bool) int {
 	return 1
 }
 
+// burdensOf weighs the members' other roles. A hot table's holder and owner count twice.
+func burdensOf(view *member.View, hot placement.Hot) map[table.Incarnation]int {
+	burdens, holders := map[table.Incarnation]int{}, hot.Roles.Holders
+	for _, role := range slices.Concat(holders, hot.Roles.Uploaders) {
+		burdens[role]++
+	}
+	for _, id := range hot.Tables {
+		if burdens[hot.Owner(view, id).Incarnation] += 2; len(holders) > 0 {
+			burdens[holders[id.Group(len(holders))]]++
+		}
+	}
+	return burdens
+}
+
 // shouldFind reports whether this node is among the first of a list that takes one member from each zone in turn.
-// Finders come first in their zones, so that the role moves only when one leaves. The others are in the order of a hash.
-func (t *busyTable) shouldFind(name string, view *member.View, me member.Member, now time.Time) bool {
+// Finders come first in their zones, so that the role moves only when one leaves. The others go by their burdens, and then by a hash.
+func (t *busyTable) shouldFind(name string, view *member.View, me member.Member, burdens map[table.Incarnation]int, now time.Time) bool {
 	score := func(c candidate) uint64 {
 		h := fnv.New64a()
 		_, _ = h.Write([]byte(c.Name + "/" + name))
@@ -79,7 +95,8 @@ func (t *busyTable) shouldFind(name string, view *member.View, me member.Member,
 	}
 	all := t.candidates(view, me, now, forgetAfter)
 	slices.SortFunc(all, func(a, b candidate) int {
-		return cmp.Or(before(a.ready, b.ready), before(a.finds, b.finds), cmp.Compare(score(a), score(b)))
+		return cmp.Or(before(a.ready, b.ready), before(a.finds, b.finds),
+			cmp.Compare(burdens[a.Incarnation], burdens[b.Incarnation]), cmp.Compare(score(a), score(b)))
 	})
 	zones, round := map[string]int{}, map[*member.Member]int{}
 	for _, c := range all {

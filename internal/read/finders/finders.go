@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/read/rowindex"
 	"github.com/turntable-db/turntable/internal/read/scan"
@@ -43,7 +44,11 @@ type Scanner interface {
 type Config struct {
 	// Standing returns the members that can take jobs, and whether this node can. It must not block.
 	Standing func() (view *member.View, self table.Incarnation, active bool)
-	// Slow, if set, reports whether this node is clearly slower than its peers. As a finder, it then gets lookups only if no other is ready.
+	// Hot returns the other roles, which finders keep away from.
+	Hot func() placement.Hot
+	// ShortOfCPU reports whether requests queue for a core.
+	ShortOfCPU func() bool
+	// Slow reports whether this node is clearly slower than its peers. As a finder, it then gets lookups only if no other is ready.
 	Slow func() bool
 	// Send may lose the message, and must not block.
 	Send    func(address string, m *pb.LookupMessage)

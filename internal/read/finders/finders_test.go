@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/format/interchange"
 	"github.com/turntable-db/turntable/internal/format/pb"
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -40,6 +41,7 @@ type cluster struct {
 	*testing.T
 	snap    table.Snapshot
 	objects *store.Memory
+	hot     placement.Hot
 	view    atomic.Pointer[member.View]
 	nodes   sync.Map // by address
 	sent    atomic.Int64
@@ -102,7 +104,8 @@ func (c *cluster) start(address, zone string) {
 	n.Scanner = scan.New(scan.Config{Catalog: c, Store: c.objects, CacheBytes: 1 << 20})
 	ctx, stop := context.WithCancel(c.Context())
 	n.stop, n.Service = stop, finders.New(ctx, finders.Config{
-		Scanner: n, LargeRows: 1, Slow: n.slow.Load, Showing: func(ctx context.Context) context.Context { return ctx },
+		Scanner: n, LargeRows: 1, Slow: n.slow.Load, Hot: func() placement.Hot { return c.hot }, ShortOfCPU: func() bool { return false },
+		Showing:  func(ctx context.Context) context.Context { return ctx },
 		Standing: func() (*member.View, table.Incarnation, bool) { return c.view.Load(), n.Incarnation, true },
 		Send:     func(to string, m *pb.LookupMessage) { c.send(n, to, proto.CloneOf(m)) },
 		Write: func(ctx context.Context, to io.Writer, _ string, r *scan.Result) error {
@@ -247,6 +250,20 @@ func TestAFinderThatWasAwayForAMomentKeepsItsRole(t *testing.T) {
 		c.view.Store(view)
 		if c.load(100, 3*time.Second); !slices.Equal(before, c.finders()) {
 			t.Errorf("the finders are others now, in %v", zonesOf(c.finders()))
+		}
+	})
+}
+
+func TestFindersKeepAwayFromTheRolesThatWritesWaitFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 12, 3, finders.FormatFinders)
+		c.hot.Roles = placement.Roles{Holders: []table.Incarnation{1, 2, 3, 4}, Uploaders: []table.Incarnation{5, 6, 7, 8, 9}}
+		c.load(100, 15*time.Second)
+		c.expectOneInEachZone()
+		for _, finder := range c.finders() {
+			if finder.Incarnation < 10 {
+				t.Errorf("%s has a role, and is a finder too", finder.Name)
+			}
 		}
 	})
 }

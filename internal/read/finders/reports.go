@@ -3,6 +3,7 @@ package finders
 import (
 	"context"
 	"maps"
+	"sync"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/format/pb"
@@ -117,7 +118,8 @@ func (s *Service) hear(from string, report *pb.LookupMessage_Report) {
 
 func (s *Service) report(hasListened bool) {
 	view, me, active := s.standing()
-	report, now, slow := new(pb.LookupMessage_Report), time.Now(), s.config.Slow != nil && s.config.Slow()
+	report, now, slow := new(pb.LookupMessage_Report), time.Now(), s.config.Slow()
+	burdens := sync.OnceValue(func() map[table.Incarnation]int { return burdensOf(view, s.config.Hot()) })
 	s.mu.Lock()
 	for name, t := range s.tables {
 		t.age(now)
@@ -130,7 +132,7 @@ func (s *Service) report(hasListened bool) {
 			told.ByField[int32(field)] = lookups
 			t.unspent.add(field, 0) // They have paid already.
 		}
-		if wanted := active && hasListened && now.Sub(t.wasBusy) < quietAfter; wanted && t.shouldFind(name, view, me, now) {
+		if wanted := active && hasListened && now.Sub(t.wasBusy) < quietAfter; wanted && t.shouldFind(name, view, me, burdens(), now) {
 			s.prepare(name, t, now)
 			t.slow = slow
 			told.Finds, told.IndexedRows, told.Quick = true, t.indexed, t.ownOffer(now).quick

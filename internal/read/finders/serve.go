@@ -61,6 +61,9 @@ func (s *Service) run(l *pb.LookupMessage_Lookup) (*pb.LookupMessage_Answer, err
 		return nil, err
 	}
 	defer release()
+	if s.config.ShortOfCPU() { // Writes go first, as they do before the node's own reads.
+		limit.GiveWay(ctx)
+	}
 	r, err := s.config.Scanner.Open(ctx, l.Table, queryOf(l))
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 func (n *Node) newFinders(scanner *scan.Scanner) *finders.Service {
 	service := finders.New(n.ctx, finders.Config{
 		Standing: n.writes.Standing, Scanner: scanner, Showing: catalog.Showing, Write: httpapi.WriteRows, Registerer: n.metrics.registry,
+		Hot: n.peerCache.Hot, ShortOfCPU: n.account.ShortOfCPU,
 		Slow: func() bool { return n.writes.Status().Slow || n.writes.Status().BadHost },
 		Send: func(address string, m *pb.LookupMessage) { n.mesh.Send(address, mesh.Lookups, m) },
 	})
