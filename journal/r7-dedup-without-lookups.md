@@ -3,9 +3,9 @@
 ## The problem
 
 A holder asks the store about a new name only if a summary in its memory can't rule the name out. Convoys land in order, so all later writes of the table wait for that lookup: two GETs, for the run's index and for a bucket.
-[On twelve machines](r7-where-the-time-goes.md) that stage took 92 to 123 ms at p99 within the first minutes. Reading the code gave three causes, and the benchmarks below show each. We did not tell them apart on those machines.
+[On twelve machines](r7-where-the-time-goes.md) that stage took 92 to 123 ms at p99 within the first minutes. Reading the code gave three causes. Only the first was measured by itself, and we did not tell them apart on those machines.
 
-1. **False hits.** A filter of two cache lines errs 18 times in a million, and a run was final at 262,144 names. The hot table's 41 minutes of keys make 232 runs, and so 100 lookups a second. Its first minutes make some 40 runs, and 35 lookups a second.
+1. **False hits.** A filter of two cache lines errs 18 times in a million, and a run was final at 262,144 names. The hot table's 41 minutes of keys make 232 runs, and so 100 lookups a second. Its first minute already makes 10 a second.
 2. **Summaries that were not loaded yet.** After a checkpoint the holder loads the new ones for at most a second, and then goes on without the rest. It fetched blocks of 64 KiB, eight at a time.
    With 500,000 producers each final run has 16 MB of spans, which is 32 rounds of about 33 ms. Every name that falls into a missing block is a lookup.
 3. **Chains ended at 524,288 producers.** Beyond that, each final run of producers adds a filter for ever.
@@ -21,7 +21,9 @@ A holder asks the store about a new name only if a summary in its memory can't r
 | and a third line | 18 | 18 µs | 264 MiB | 0.43 s |
 | **and runs of two million** | **5** | **2.2 µs** | 264 MiB | 0.36 s |
 
-That store has S3's latency and no limit on bandwidth. At 10 Gbit/s the bytes alone take 0.22 s. The roofline of a name is one cache miss for each run.
+In the first minute of `BenchmarkPeakDay`, 184 to 217 new names in a million needed a lookup before, and 0 to 3 do now.
+
+The table's store has S3's latency and no limit on bandwidth. At 10 Gbit/s the bytes alone take 0.22 s. The roofline of a name is one cache miss for each run.
 The holder now loads the runs' indexes too, so the few lookups that are left take one GET.
 
 **On the twelve machines,** with all of these and the whole peak day for ten minutes, the stage was 0 at p99 in 57 of 59 spells of about 10 s. It was 8 ms in one, and 64 ms in one at about the time when the hot table's holder was evicted. That is one run, on a new cluster.
