@@ -28,6 +28,6 @@ The second rule then needed both ends to lag. The last two have tests of their o
 ## What failed
 
 - **Real nodes that run for 3 ms in every 100** still evicted each other in two runs of three, with the first form of the second rule. One was silent for 2 s. A longer allowance would break the 5 s in which a node that is cut off must refuse writes.
-- At 10 ms in every 100, on a machine with a load average near 100, one run of 13 had an eviction for silence. We did not catch its evidence, and guess that the peer fell silent before it could report a lag. That gave the second rule its present form.
+- At 10 ms in every 100, on a machine with a load average near 100, one run of 13 had an eviction for silence. We did not catch its evidence, and guess that the peer fell silent before it could report a lag. That gave the second rule its present form. With a form that also counted the peer's lag alone, none of 30 runs had one.
 - The limit is imitated with signals. No real quota was tried, and a node does not read its own.
 - One node alone that waits up to 1 s is still evicted, in 54 simulated runs of 60. Its peers are better off without it.
