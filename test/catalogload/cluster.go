@@ -123,6 +123,7 @@ func (c *cluster) start(ctx context.Context) {
 	aging.Wait()
 	c.check(c.nodes[0].ForgetLanded(ctx, c.nodes[0].Revision()))
 	began := c.nodes[0].Revision()
+	c.check(c.nodes[0].Compact(ctx, began)) // or the garbage of ageing would put the next one off
 	for _, h := range holders {
 		go h.upload(ctx)
 		go h.commit(ctx)
@@ -149,8 +150,8 @@ func (c *cluster) start(ctx context.Context) {
 }
 
 func compact(ctx context.Context, node *catalog.Client) {
-	for revision := int64(1); sleep(ctx, catalog.UntilCompaction()); revision = node.Revision() {
-		if node.NeedsCompacting() || node.WorthCompacting() {
+	for revision := int64(0); sleep(ctx, catalog.UntilCompaction()); revision = node.Revision() {
+		if worth := node.NeedsCompacting() || node.WorthCompacting(); worth && revision != 0 {
 			_ = node.Compact(ctx, revision)
 		}
 	}
