@@ -20,6 +20,7 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/finders"
 	"github.com/turntable-db/turntable/internal/read/follow"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -56,6 +57,7 @@ type Account interface {
 	Screen(limit.Client) error
 	Screener() func(limit.Client) error
 	Arriving() *limit.Limit
+	ReadPlaces() *limit.Limit
 	Admit(w *admission.Write, bytes int64) error
 	Begin(context.Context, *admission.Write) error
 	Parse(ctx context.Context, c limit.Client, size int, values int64, expands bool) (done func(), err error)
@@ -104,6 +106,8 @@ type Cluster struct {
 
 // Config is what the handler stands on.
 type Config struct {
+	// AwaitCluster, if set, holds a write up while the whole cluster is starting.
+	AwaitCluster func(context.Context)
 	// Stamped, if set, is write.Service's.
 	Stamped func() int64
 
@@ -113,6 +117,7 @@ type Config struct {
 	Catalog Catalog
 	Watch   follow.Watch // for followers
 	Scanner Scanner
+	Finders *finders.Service // optional
 	Archive Archive
 	Remover Remover
 	Notes   alter.Notes
@@ -158,8 +163,6 @@ const DefaultMaxBody = 16 << 20
 const (
 	// catalogWait leaves time to answer 503 within the 5 s that a cut-off node has.
 	catalogWait = 4 * time.Second
-	// maxReads, for each GiB, bounds the memory that streams hold. A follower counts only while it reads by itself.
-	maxReads = 32
 	// maxDeletes bounds the memory that searches hold.
 	maxDeletes = 16
 )
@@ -194,7 +197,7 @@ func newHandler(c Config) *handler {
 	h := &handler{
 		Config:   c,
 		alterer:  alter.Alterer{Writes: c.Writes, Catalog: c.Catalog, Notes: c.Notes},
-		reads:    admission.Places("reads", tuning.Grown[int64](maxReads)),
+		reads:    c.Account.ReadPlaces(),
 		lists:    admission.Places("lists of tables", maxLists),
 		deletes:  admission.Places("deletes", maxDeletes),
 		pages:    admission.Places("requests for metrics or pages", 1),
