@@ -84,8 +84,8 @@ func (c *Client) definitionsFit(ctx context.Context, share float64) bool {
 	select {
 	case <-w.done:
 		return w.known && w.bytes <= room && c.room.scales.added.Add(keyOverhead) <= limit/allowanceShare
-	case <-ctx.Done():
-		return false
+	case <-ctx.Done(): // Under a heavy load it takes long. But the catalog may just have been small enough with all its tails.
+		return c.room.settled.least() <= room && c.room.scales.added.Add(keyOverhead) <= limit/allowanceShare
 	}
 }
 

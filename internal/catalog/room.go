@@ -132,13 +132,8 @@ func (c *Client) isFull(ctx context.Context, blind func(error)) (bool, error) {
 // mostly left, because 512 MiB of columns already take several times as much of etcd's and the nodes' memory.
 func growthLimit(quota int64) int64 { return min(quota/4, max(quota/16, 512<<20)) }
 
-// RoomUsed returns the share of growthLimit that the catalog had in use when it was last asked.
-func (c *Client) RoomUsed() float64 {
-	last := c.room.last.Load()
-	return float64(last.GetDbSizeInUse()) / float64(growthLimit(quotaOf(last)))
-}
-
-// RoomKept is RoomUsed without the garbage that comes and goes between two compactions. It needs WatchRoom to be running.
+// RoomKept returns the share of growthLimit that the catalog has in use, without the garbage that comes and goes between two compactions.
+// It needs WatchRoom to be running.
 func (c *Client) RoomKept() float64 {
 	return float64(c.room.settled.least()) / float64(growthLimit(quotaOf(c.room.last.Load())))
 }

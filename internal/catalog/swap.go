@@ -107,7 +107,11 @@ func (c *Client) trySwap(ctx context.Context, s *table.Swap, asList bool) (table
 	}
 	if resp.Succeeded {
 		if c.sawSwap(resp.Header.Revision); asList {
-			c.unfolded.keepOwn(tail.DecodeSwap(s.Group, s.Head().Sequence, resp.Header.Revision, list, nil), s.Ticket.Incarnation)
+			// The writes must not wait for the window, which readers share. Until it has the swap, that is only a swap that it lacks.
+			g, head := s.Group, s.Head()
+			go func() {
+				c.unfolded.keepOwn(tail.DecodeSwap(g, head.Sequence, resp.Header.Revision, list, nil), head.Ticket.Incarnation)
+			}()
 		}
 		return table.NotRefused, s.Head(), nil
 	}

@@ -57,5 +57,5 @@ func (h *holder) addPast(ctx context.Context, left map[*tableState]int, versions
 		}
 	}
 	h.send(ctx, s)
-	h.check(h.nodes[h.group].Fold(ctx, h.group, math.MaxInt64))
+	check(h.Fold(ctx, h.group, math.MaxInt64))
 }

@@ -22,7 +22,7 @@ const (
 type tableState struct {
 	id     table.ID
 	name   string
-	landed atomic.Uint64
+	landed *atomic.Uint64
 
 	head table.Head
 	root table.Root
@@ -53,7 +53,7 @@ type checkpoint struct {
 }
 
 type holder struct {
-	*cluster
+	*node
 	group       table.Group
 	head        table.GroupHead
 	packs       chan pack
@@ -93,8 +93,7 @@ func (h *holder) commit(ctx context.Context) {
 		}
 		for _, v := range s.Versions {
 			if v.Root != nil {
-				node := h.nodes[v.Table%nodes]
-				time.AfterFunc(node.TrimDelay(), func() { h.check(node.Trim(ctx, v.Table, v.Root.Through)) })
+				time.AfterFunc(h.TrimDelay(), func() { check(h.Trim(ctx, v.Table, v.Root.Through)) })
 			}
 		}
 	}
@@ -105,9 +104,10 @@ func (h *holder) newSwap() *table.Swap {
 }
 
 func (h *holder) send(ctx context.Context, s *table.Swap) {
-	refusal, head, err := h.nodes[h.group].Swap(ctx, s)
-	if h.head = head; h.check(err) && refusal != table.NotRefused {
-		h.fail(fmt.Errorf("a swap was refused: %s", refusal))
+	refusal, head, err := h.Swap(ctx, s)
+	check(err)
+	if h.head = head; refusal != table.NotRefused {
+		check(fmt.Errorf("a swap was refused: %s", refusal))
 	}
 	h.versions.Add(int64(len(s.Versions)))
 	for _, v := range s.Versions {
@@ -146,11 +146,13 @@ func (h *holder) addPack(ctx context.Context, s *table.Swap, p pack) (total int)
 	return total
 }
 
+// archive stands for the table's owner, whose read costs the catalog the same.
 func (h *holder) archive(ctx context.Context, t *tableState) {
 	const uploads = 300 * time.Millisecond
-	if s, err := h.nodes[t.id%nodes].ReadID(ctx, t.id, 0); h.check(err) && sleep(ctx, uploads) {
-		h.checkpoints <- checkpoint{t, s.Head.Version}
-	}
+	s, err := h.ReadID(ctx, t.id, 0)
+	check(err)
+	time.Sleep(uploads)
+	h.checkpoints <- checkpoint{t, s.Head.Version}
 }
 
 func add(s *table.Swap, t *tableState, change table.Change, writes []table.Write) {

@@ -9,15 +9,22 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"os"
+	"os/exec"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/bench/load"
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/cluster/trust"
+	"github.com/turntable-db/turntable/internal/local/etcd"
+	"github.com/turntable-db/turntable/internal/local/ports"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -35,46 +42,121 @@ var (
 )
 
 func main() {
-	if len(os.Args) > 1 && os.Args[1] == memberCommand {
-		log.Fatal(runMember(os.Args[2:]))
+	if flag.Parse(); os.Getenv(partVariable) != "" {
+		log.Fatal(runPart(os.Getenv(partVariable)))
 	}
-	flag.Parse()
-	if err := run(); err != nil {
-		log.Fatal(err)
-	}
+	check(run())
 }
 
 func run() error {
-	ctx, stop := context.WithCancelCause(context.Background())
-	defer stop(nil)
-	members, err := startMembers()
+	offsets := make([]int, 2*members+nodes)
+	for i := range offsets {
+		offsets[i] = i
+	}
+	port, release, err := ports.Reserve(offsets)
 	if err != nil {
 		return err
 	}
-	defer members.close()
-	c, err := newCluster(ctx, members, stop)
+	defer release()
+	dir, err := os.MkdirTemp("", "catalogload")
 	if err != nil {
 		return err
 	}
-	c.start(ctx)
-	sleep(ctx, *warmup)
-	c.commits.reset()
-	c.reads.reset()
-	c.follows.reset()
-	fromPeers := c.fromPeers.Load()
-	versions, calls, received, before := c.versions.Load(), c.calls.Load(), c.received.Load(), members.cpuSeconds()
-	if !sleep(ctx, *duration) {
-		return context.Cause(ctx)
+	defer func() { _ = os.RemoveAll(dir) }()
+	secret := trust.NewSecret()
+	s, err := openSite(secret, port, dir)
+	if err != nil {
+		return err
 	}
-	seconds, cores := duration.Seconds(), members.cpuSeconds()
+	var (
+		processes []*exec.Cmd
+		client    *catalog.Client
+		reports   = make(chan *report, nodes) // nil for a node that has failed
+	)
+	defer func() {
+		for _, p := range slices.Backward(processes) {
+			_ = p.Process.Kill()
+			_ = p.Wait()
+		}
+	}()
+	for part := range members + nodes {
+		if part == members {
+			if client, err = createTables(s); err != nil {
+				return err
+			}
+		}
+		p, output, err := s.spawn(secret, part)
+		if err != nil {
+			return err
+		}
+		if processes = append(processes, p); output != nil {
+			go func() {
+				var r *report
+				_ = json.NewDecoder(output).Decode(&r)
+				reports <- r
+			}()
+		}
+	}
+	return measure(s, client, processes[:members], reports)
+}
+
+func createTables(s *site) (*catalog.Client, error) {
+	ctx := context.Background()
+	for _, address := range s.memberAddresses() {
+		for began := time.Now(); !etcd.Serving(ctx, address, s.trust) && time.Since(began) < time.Minute; {
+			time.Sleep(pollEvery)
+		}
+	}
+	client, err := catalog.Open(s.catalogConfig())
+	if err != nil {
+		return nil, err
+	}
+	contents := catalog.Contents{View: s.view(), Epoch: 1}
+	for _, t := range newTables(s) {
+		contents.Tables = append(contents.Tables, table.Snapshot{ID: t.id, Root: t.root})
+	}
+	return client, client.Overwrite(ctx, contents)
+}
+
+var errNodeFailed = errors.New("a node has failed")
+
+func measure(s *site, client *catalog.Client, catalogMembers []*exec.Cmd, reports chan *report) error {
+	ctx := context.Background()
+	for ; s.ready.Load() < nodes; time.Sleep(pollEvery) {
+		if len(reports) > 0 {
+			return errNodeFailed
+		}
+	}
+	// The garbage of ageing would put the next compaction off.
+	if err := errors.Join(client.Confirm(ctx), client.ForgetLanded(ctx, client.Revision()), client.Compact(ctx, client.Revision())); err != nil {
+		return err
+	}
+	s.start.Store(uint64(time.Now().UnixNano()))
+	time.Sleep(*warmup)
+	before := cpuSeconds(catalogMembers)
+	var sum report
+	for range nodes {
+		r := <-reports
+		if r == nil {
+			return errNodeFailed
+		}
+		for i, n := range r.Counts {
+			sum.Counts[i] += n
+		}
+		for i, some := range r.Waits {
+			sum.Waits[i] = append(sum.Waits[i], some...)
+		}
+	}
+	seconds, cores := duration.Seconds(), cpuSeconds(catalogMembers)
 	for i := range cores {
 		cores[i] = (cores[i] - before[i]) / seconds
 	}
+	rate := func(i int) float64 { return float64(sum.Counts[i]) / seconds }
+	size, err := client.Size(ctx)
 	fmt.Printf("leader_cores=%.2f follower_cores=%.2f versions_per_s=%.0f calls_per_s=%.0f mb_per_s_out=%.0f mb_per_s_peers=%.0f\n%s %s %s mib=%d\n",
-		slices.Max(cores), slices.Min(cores), float64(c.versions.Load()-versions)/seconds, float64(c.calls.Load()-calls)/seconds,
-		float64(c.received.Load()-received)/seconds/1e6, float64(c.fromPeers.Load()-fromPeers)/seconds/1e6,
-		c.commits.summary("commit"), c.reads.summary("read"), c.follows.summary("follow"), c.size(ctx)>>20)
-	return nil
+		slices.Max(cores), slices.Min(cores), rate(0), rate(1), rate(2)/1e6, rate(3)/1e6,
+		summary("commit", sum.Waits[0]), summary("read", sum.Waits[1]), summary("follow", sum.Waits[2]), size>>20)
+	return err
 }
 
 func sleep(ctx context.Context, d time.Duration) bool {
@@ -96,16 +178,16 @@ func (w *waits) add(since time.Time) {
 	w.all = append(w.all, time.Since(since))
 }
 
-func (w *waits) reset() {
+func (w *waits) take() (all []time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.all = []time.Duration{0}
+	all, w.all = w.all, nil
+	return all
 }
 
-func (w *waits) summary(name string) string {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	slices.Sort(w.all)
-	ms := func(percent int) float64 { return w.all[len(w.all)*percent/100].Seconds() * 1000 }
+func summary(name string, waits []time.Duration) string {
+	waits = append(waits, 0)
+	slices.Sort(waits)
+	ms := func(percent int) float64 { return waits[len(waits)*percent/100].Seconds() * 1000 }
 	return fmt.Sprintf("%s_p50_ms=%.1f %[1]s_p99_ms=%.1[3]f", name, ms(50), ms(99))
 }

@@ -51,10 +51,12 @@ func (e logEnd) walk(log *os.File, r *bufio.Reader, limit int64) (_ logEnd, hasS
 		}
 		e.offset, e.header = at, binary.LittleEndian.Uint64(b)
 		size := 8 + int(e.header&(1<<56-1)) + int(e.header>>56&7) // the header, the record and its padding
-		if _, err := r.Discard(size); err != nil {
-			break
+		// The last record is passed before every send, and a swap's is large. So what is not in the buffer is not read.
+		if at += int64(size); size <= r.Buffered() {
+			_, _ = r.Discard(size)
+		} else {
+			r.Reset(io.NewSectionReader(log, at, math.MaxInt64-at))
 		}
-		at += int64(size)
 	}
 	return e, false
 }

@@ -56,8 +56,8 @@ func newMetrics(n *Node) *metrics {
 		func() float64 { return float64(n.writes.Status().View.Format) })
 	metric.Gauge(r, "turntable_newest_format", "The highest format version that this node's release has.",
 		func() float64 { return float64(n.me.NewestFormat) })
-	metric.Gauge(r, "turntable_catalog_room_used_ratio", "The catalog's size, with its recent writes, as a share of its room for tables, columns and tokens.",
-		func() float64 { return n.catalog.RoomUsed() })
+	metric.Gauge(r, "turntable_catalog_room_used_ratio", "The catalog's least size in the last minute or two, with its recent writes, as a share of its room for tables, columns and tokens.",
+		func() float64 { return n.catalog.RoomKept() })
 	metric.Gauge(r, "turntable_unfolded_swaps", "Swaps whose records are not yet under their tables' keys, as this node last found. Usually those of the last 8 s at most.",
 		func() uint64 { return n.catalog.Unfolded().Swaps })
 	metric.Gauge(r, "turntable_unfolded_bytes", "Memory that holds the unfolded swaps which this node has made or fetched.",
