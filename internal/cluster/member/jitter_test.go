@@ -41,8 +41,8 @@ func TestJitter(t *testing.T) {
 		"one-wait":            func(r *rig) { longWait(r); goesSoon(r) },
 		"old-waits":           func(r *rig) { longWait(r); longWait(r); r.run(jitterKept); goesSoon(r) },
 		"short-waits":         func(r *rig) { waits(r, 110*ms); waits(r, 110*ms); goesSoon(r) },
-		"both-have-begun-to-wait": func(r *rig) {
-			r.nodes[2].pong.Pace.Lag, r.tick.Late = 30*ms, 40*ms
+		"waits-have-just-begun": func(r *rig) {
+			r.tick.Late = 40 * ms
 			r.run(600 * ms)
 			r.tick.Late = 0
 			goesLate(r)
@@ -68,6 +68,13 @@ func TestJitter(t *testing.T) {
 			r.silence(2)
 			r.proposesNothing(1400 * ms)
 			r.evicts(2, BrokenLink, 500*ms)
+		},
+		"a-busy-nodes-silent-link": func(r *rig) {
+			r.tick.Busy = true
+			r.await(2)
+			r.silence(2)
+			r.proposesNothing(2 * sec)
+			r.evicts(2, BrokenLink, 600*ms)
 		},
 		"after-an-outage": func(r *rig) {
 			ownWait(r)
