@@ -274,6 +274,37 @@ func TestEveryReadAgreesWithAModelWhileSwapsAreFolded(t *testing.T) {
 	}
 }
 
+func TestARestoreStoresListsThatSwapsAndTheLogGoOnFrom(t *testing.T) {
+	f := newFleet(t, tail.Format, 1)
+	m := f.tables[0]
+	f.swap(0, slices.Repeat([]next{{modelTable: m, writes: 1}}, 300)...)
+	s, err := f.ReadID(t.Context(), m.id, 0)
+	f.must(nil, err)
+	f.swap(0, next{modelTable: m, writes: 2}) // The restore loses this one.
+	f.must(f.ReadID(t.Context(), m.id, 0))
+	f.must(nil, f.Overwrite(t.Context(), Contents{Cluster: "cluster", Groups: f.groups, Epoch: 1, View: member.View{ID: f.view, Format: tail.Format}, Tables: []table.Snapshot{s}}))
+	if own, swaps := f.keys(versionPrefix), f.keys(swapPrefix); len(own) != 2 || swaps != nil {
+		t.Fatalf("300 records have %d keys, and %d swaps are left", len(own), len(swaps))
+	}
+	m.records, m.revisions, f.nodes[1] = m.records[:300], nil, f.Client
+	f.heads[1].Sequence = 1
+	f.heads[1].Ticket = s.Head.Ticket
+	f.swap(1, next{modelTable: m, writes: 3})
+	m.revisions = nil
+	s, err = f.ReadID(t.Context(), m.id, 0)
+	f.expectSnapshot("a read", m, 0, s, err)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var changes []Changes
+	_ = f.Follow(ctx, 0, func(c Changes) { changes = append(changes, c); cancel() })
+	if !changes[0].Opened {
+		t.Errorf("the log has got %d records, and no gap", len(changes[0].Landings))
+	}
+	if landings, err := f.Landings(t.Context(), m.id, 280, 200); len(landings) != 80 || landings[79].Revision == 0 {
+		t.Errorf("a gap's filler gets %d records (%v)", len(landings), err)
+	}
+}
+
 func TestAQuietTablesKeysAreJoined(t *testing.T) {
 	f := newFleet(t, tail.Format, 1)
 	for range 100 {

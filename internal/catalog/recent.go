@@ -75,7 +75,7 @@ func (c *Client) changedBetween(ctx context.Context, after, last int64) ([]table
 		for _, e := range resp.Events { // An answer has whole revisions.
 			switch seen = e.Kv.ModRevision; {
 			case e.Type != mvccpb.PUT:
-			case isRecordKey(e.Kv.Key):
+			case strings.HasPrefix(string(e.Kv.Key), versionPrefix):
 				changed[tableOfRecords(e.Kv)] = true
 			case strings.HasPrefix(string(e.Kv.Key), swapPrefix):
 				swap := swapIn(e.Kv)

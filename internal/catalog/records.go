@@ -18,7 +18,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// A table's own keys are under versionPrefix. One that is just a versionKey holds that version's record. A fold stores a list instead,
+// A table's own keys are under versionPrefix. One that is just a versionKey holds that version's record. A fold or a restore stores a list instead,
 // under the versionKey of its newest version followed by its oldest. So keys that are equal have equal values.
 
 const versionKeySize = len(versionPrefix) + 16
@@ -70,6 +70,9 @@ func recordsIn(kv *mvccpb.KeyValue) []Landing {
 	}
 	list, _ := tail.Decode(kv.Value)
 	if n := len(list); n > 0 && list[0].Table == id && list[0].Version == oldest && list[n-1].Version == newest {
+		for i := range list {
+			list[i].Revision = cmp.Or(list[i].Revision, kv.ModRevision) // A restore leaves them out.
+		}
 		return list
 	}
 	list = make([]Landing, newest-oldest+1)

@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -123,10 +124,7 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 				puts, written[key] = append(puts, p), true
 			}
 		}
-		for _, record := range t.Tail {
-			record.Anchor = 0 // It is a revision of another catalog.
-			puts = append(puts, putRecord(t.ID, &record))
-		}
+		puts = append(puts, putTail(&t, all.View.Format)...)
 		if head := &heads[t.ID.Group(cmp.Or(all.View.Groups, groups))]; head.Ticket.Less(t.Head.Ticket) {
 			*head = table.GroupHead{Ticket: t.Head.Ticket, Sequence: 1} // so that no table's tickets fall
 		}
@@ -163,6 +161,22 @@ func (c *Client) Overwrite(ctx context.Context, all Contents) error {
 		return err
 	}
 	return inTransactions(append(puts, last...), begins, ours)
+}
+
+// putTail stores a restored table's records, in lists if the format has those.
+func putTail(t *table.Snapshot, format table.Format) (puts []*pb.RequestOp) {
+	var listed tail.Move
+	for _, r := range t.Tail {
+		if r.Anchor = 0; format.Allows(tail.Format) { // The anchor is a revision of another catalog.
+			listed.Records = append(listed.Records, Landing{Table: t.ID, Version: r.Version, Record: table.Marshal(r.CatalogProto())})
+		} else {
+			puts = append(puts, putRecord(t.ID, &r))
+		}
+	}
+	for _, list := range listed.Lists() {
+		puts = append(puts, putList(list))
+	}
+	return puts
 }
 
 // inTransactions sends some puts in order, as many at a time as etcd takes.

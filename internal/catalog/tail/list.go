@@ -16,7 +16,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// Format has swaps store one list. Before it, and in a restore, each record has a key of its own.
+// Format has swaps store one list. Before it, each record has a key of its own.
 const Format = table.FormatContracts
 
 // Landing is a version's record in its stored form, with the revision at which it landed.
