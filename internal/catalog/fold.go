@@ -101,7 +101,7 @@ func (c *Client) Fold(ctx context.Context, g table.Group, revision int64) error 
 		if due == 0 {
 			return nil
 		}
-		f := &fold{Client: c, group: g, marked: at.marked, after: h.swaps[0].Sequence - 1, folded: at.folded}
+		f := &fold{Client: c, group: g, marked: at.marked, after: h.swaps[0].Sequence - 1, folded: at.folded, regrouped: h.swaps[0].Revision < p.raised}
 		if at.damaged {
 			f.folded = h.swaps[0].Revision - 1
 		}
@@ -118,6 +118,8 @@ type fold struct {
 	// These are in the group's mark, which was written at the revision marked.
 	after          uint64
 	folded, marked int64
+	// regrouped says that its tables may have had checkpoints in other groups since, which only their roots show.
+	regrouped bool
 
 	step        []*pb.RequestOp
 	keys, bytes int
@@ -156,7 +158,7 @@ func (f *fold) join(ctx context.Context, moves []tail.Move) ([]*pb.RequestOp, er
 	var reads []*pb.RequestOp
 	var joining []int
 	for i := range moves {
-		if m := &moves[i]; m.MayJoin() {
+		if m := &moves[i]; m.MayJoin() || f.regrouped && len(m.Records) > 0 {
 			lists := getRecords(m.Table, m.Records[0].Version-1, m.Archived, tail.MostJoined)
 			reads, joining = append(reads, lists, get(rootKey(m.Table)+shortRootSuffix)), append(joining, i)
 		}

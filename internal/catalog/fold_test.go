@@ -305,6 +305,19 @@ func TestARestoreStoresListsThatSwapsAndTheLogGoOnFrom(t *testing.T) {
 	}
 }
 
+func TestAFoldOfATablesFormerGroupStoresNothingThatIsArchived(t *testing.T) {
+	f := newFleet(t, tail.Format, 3)
+	m := f.tables[2] // It goes from group 1 to group 0, which is folded first.
+	f.swap(0, next{modelTable: m, writes: 1})
+	f.view, f.groups = f.view+1, 3
+	f.must(f.RaiseGroups(t.Context(), member.View{ID: f.view, Format: tail.Format, Groups: f.groups}))
+	f.swap(0, next{modelTable: m, through: 1})
+	if f.foldAll(); len(f.keys(versionPrefix)) != 1 {
+		t.Errorf("the table has the keys %q", f.keys(versionPrefix))
+	}
+	f.expectAllReads(f.Client, f.Tails(1<<20, func(table.Root) {}), m, 0)
+}
+
 func TestAQuietTablesKeysAreJoined(t *testing.T) {
 	f := newFleet(t, tail.Format, 1)
 	for range 100 {

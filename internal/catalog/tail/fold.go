@@ -48,7 +48,7 @@ func Fold(unfolded []*Swap, through uint64) []Move {
 	}
 	all := make([]Move, 0, len(moves))
 	for _, id := range slices.Sorted(maps.Keys(moves)) {
-		moves[id].leaveOut(moves[id].Archived)
+		moves[id].LeaveOut(0)
 		all = append(all, *moves[id])
 	}
 	return all
@@ -65,8 +65,10 @@ func archivedBy(record []byte) uint64 {
 	return 0
 }
 
-func (m *Move) leaveOut(archived uint64) {
-	m.Records = slices.DeleteFunc(m.Records, func(l Landing) bool { return l.Version <= archived })
+// LeaveOut takes a version that the table's root has archived.
+func (m *Move) LeaveOut(archived uint64) {
+	m.Archived = max(m.Archived, archived)
+	m.Records = slices.DeleteFunc(m.Records, func(l Landing) bool { return l.Version <= m.Archived })
 }
 
 // MayJoin reports whether the table's own lists are worth reading for Join.
@@ -78,7 +80,6 @@ func (m *Move) MayJoin() bool {
 // Join takes the table's newest lists below Records, newest first, and the last version that its root has archived.
 // It returns how many of them it has added to Records. Those should go once Records are stored.
 func (m *Move) Join(lists [][]Landing, archived uint64) (joined int) {
-	m.Archived = max(m.Archived, min(archived, m.Records[0].Version-1))
 	for _, older := range lists {
 		size, own := Size(older), Size(m.Records)
 		adjacent := older[len(older)-1].Version+1 == m.Records[0].Version
@@ -88,7 +89,7 @@ func (m *Move) Join(lists [][]Landing, archived uint64) (joined int) {
 		}
 		m.Records, joined = slices.Concat(older, m.Records), joined+1
 	}
-	m.leaveOut(m.Archived)
+	m.LeaveOut(archived)
 	return joined
 }
 

@@ -4,9 +4,9 @@
 // machine/evidence.go). This package adds one rule: a pack that gets a stamp ends in the records of all versions up to that
 // revision, except for those that are known to be in the store already. So the log costs no request of its own.
 //
-// Whichever node stores the pack takes the records from the catalog, which it watches for as long as it is asked for
-// stamps. They have landed, so the log has no failed write and no repeat. No node owns the log or hands it over: several
-// may store the same record, and one that knows too little only stores more.
+// Whichever node stores the pack watches the catalog for as long as it is asked for stamps. That shows it which swaps have landed,
+// and from format 7 on their holders give it the records. So the log has no failed write and no repeat.
+// No node owns the log or hands it over: several may store the same record, and one that knows too little only stores more.
 //
 // No stamp waits for a table of which the log lacks much, as after an upgrade or a restore. That table gets a gap (see gaps.go).
 //
@@ -327,7 +327,7 @@ func ifCheckpoint(record []byte) []byte {
 	if r, err := table.Unmarshal(record, table.RecordFromProto); err != nil || r.Kind != table.Checkpoint {
 		return nil
 	}
-	return record
+	return slices.Clone(record) // It is kept for long, and may be a small part of its swap's bytes.
 }
 
 func (l *Log) part(versions []*version, stamp int64) Part {
