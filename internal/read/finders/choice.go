@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/read/rowindex"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 // This file decides which nodes are a table's finders, and which of them gets a lookup.
@@ -51,7 +53,9 @@ func (t *busyTable) candidates(view *member.View, me member.Member, now time.Tim
 		}
 	}
 	for i := range all {
-		all[i].ready = all[i].finds && all[i].indexed >= best-max(lackedRows, best/lackedShare)
+		c := &all[i]
+		wasFinder := c.Incarnation == me.Incarnation && c.indexed > 0 // It may have been out of the view for a moment, and still has the index.
+		c.ready = (c.finds || wasFinder) && c.indexed >= best-max(lackedRows, best/lackedShare)
 	}
 	return all
 }
@@ -67,9 +71,23 @@ func before(a, b bool) int {
 	return 1
 }
 
+// burdensOf weighs the members' other roles. A hot table's holder and owner count twice.
+func burdensOf(view *member.View, hot placement.Hot) map[table.Incarnation]int {
+	burdens, holders := map[table.Incarnation]int{}, hot.Roles.Holders
+	for _, role := range slices.Concat(holders, hot.Roles.Uploaders) {
+		burdens[role]++
+	}
+	for _, id := range hot.Tables {
+		if burdens[hot.Owner(view, id).Incarnation] += 2; len(holders) > 0 {
+			burdens[holders[id.Group(len(holders))]]++
+		}
+	}
+	return burdens
+}
+
 // shouldFind reports whether this node is among the first of a list that takes one member from each zone in turn.
-// Finders come first in their zones, so that the role moves only when one leaves. The others are in the order of a hash.
-func (t *busyTable) shouldFind(name string, view *member.View, me member.Member, now time.Time) bool {
+// Finders come first in their zones, so that the role moves only when one leaves. The others go by their burdens, and then by a hash.
+func (t *busyTable) shouldFind(name string, view *member.View, me member.Member, burdens map[table.Incarnation]int, now time.Time) bool {
 	score := func(c candidate) uint64 {
 		h := fnv.New64a()
 		_, _ = h.Write([]byte(c.Name + "/" + name))
@@ -77,7 +95,8 @@ func (t *busyTable) shouldFind(name string, view *member.View, me member.Member,
 	}
 	all := t.candidates(view, me, now, forgetAfter)
 	slices.SortFunc(all, func(a, b candidate) int {
-		return cmp.Or(before(a.ready, b.ready), before(a.finds, b.finds), cmp.Compare(score(a), score(b)))
+		return cmp.Or(before(a.ready, b.ready), before(a.finds, b.finds),
+			cmp.Compare(burdens[a.Incarnation], burdens[b.Incarnation]), cmp.Compare(score(a), score(b)))
 	})
 	zones, round := map[string]int{}, map[*member.Member]int{}
 	for _, c := range all {
@@ -105,7 +124,7 @@ func (s *Service) choose(name string) (addresses []string) {
 	if view == nil {
 		return nil
 	}
-	ready := slices.DeleteFunc(t.candidates(view, me, time.Now(), staleAfter), func(c candidate) bool { return !c.ready })
+	ready := slices.DeleteFunc(t.candidates(view, me, time.Now(), staleAfter), func(c candidate) bool { return !c.finds || !c.ready })
 	rand.Shuffle(len(ready), func(i, j int) { ready[i], ready[j] = ready[j], ready[i] })
 	slices.SortStableFunc(ready, func(a, b candidate) int {
 		return cmp.Or(before(a.quick, b.quick), before(a.Address == me.Address, b.Address == me.Address), before(a.Zone == me.Zone, b.Zone == me.Zone))
