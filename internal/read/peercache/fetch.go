@@ -85,9 +85,7 @@ func (c *Cache) Fetch(ctx context.Context, id table.ID, writes []*table.Write, d
 		w.leaveOut(own)
 		w.take(c.find(id, w.origins, w.serials), nil)
 		c.askPeers(ctx, w)
-		c.missed.Add(float64(len(w.gaps)))
 	}
-	c.missed.Add(float64(len(own.gaps)))
 }
 
 // leaveOut drops the gaps that a part of w has filled, or has asked for in vain.

@@ -73,9 +73,9 @@ type Cache struct {
 	recent recent
 	heat   heat
 
-	flights         flights
-	readers         readers
-	crossed, missed prometheus.Counter
+	flights flights
+	readers readers
+	crossed prometheus.Counter
 
 	allowance *rate.Limiter                  // of bytes served to others
 	requests  sync.Map                       // a request's id → chan [][]byte
@@ -97,7 +97,6 @@ func New(c Config) *Cache {
 		heat:      heat{bytes: map[table.ID]int64{}, age: map[table.ID]int{}},
 		readers:   readers{heard: map[string]*reading{}},
 		crossed:   metric.Counter(c.Registerer, "turntable_peer_cache_cross_zone_bytes_total", "Copies of new rows, and requests for them, that this node has sent to other zones."),
-		missed:    metric.Counter(c.Registerer, "turntable_peer_cache_misses_total", "Small writes of which this node found no copy on any node, and so read from the store."),
 		allowance: rate.NewLimiter(rate.Limit(serveRate), serveRate/4),
 		avoided:   lru.New[tooSlow, time.Time](lru.Config{Bytes: 256 * avoidedBytes}),
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -31,6 +32,8 @@ type fetcher struct {
 	store   store.Store
 	cache   *cache
 	flights singleflight.Group
+
+	smallWrites atomic.Int64 // that it has been asked for
 }
 
 // fetch returns the bytes of each extent, which the caller must not change. Extents may be

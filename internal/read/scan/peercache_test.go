@@ -141,3 +141,42 @@ func TestACompactionUsesACopyUntilItIsReleasedAndOnlyIfItIsRight(t *testing.T) {
 		owner.Release(scansID, w.snap.Tail)
 	}
 }
+
+func TestAReadThatACheckpointHasOvertakenGoesOnInItsFile(t *testing.T) {
+	const writes = 2000
+	for name, c := range map[string]struct {
+		meanwhile func(*testing.T, *world)
+		mostGets  int64
+	}{
+		"a checkpoint": {func(t *testing.T, w *world) { w.checkpoint(t, 0, writes) }, 20},
+		"a short one":  {func(t *testing.T, w *world) { w.checkpoint(t, 0, writes-100) }, 120},
+		"none":         {func(*testing.T, *world) {}, writes},
+		"one that the read can't use": {func(t *testing.T, w *world) {
+			w.checkpoint(t, 0, writes)
+			w.snap.Root.Generation++
+		}, writes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				p := newPeers(nil)
+				w := newWorld(scans, scan.Config{Peers: p.reader})
+				w.fill(t, writes, 2)
+				packs := map[string][]byte{}
+				for _, r := range w.snap.Tail {
+					packs[r.Writes[0].File.Object], _ = w.Store.Get(t.Context(), r.Writes[0].File.Object, 0, r.Writes[0].File.Offset+r.Writes[0].File.Length)
+				}
+				w.share(t, p.reader, w.snap.Tail[:700]) // The owner has dropped the others.
+				r, err := w.Open(t.Context(), "scans", allRows)
+				must(t, err)
+				c.meanwhile(t, w)
+				for key, body := range packs { // They outlive their checkpoint.
+					must(t, w.Store.Put(t.Context(), key, body))
+				}
+				w.gets.Store(0)
+				if got, err := drain(t.Context(), r, func() {}); err != nil || got != lines(0, 2*writes) || w.gets.Load() > c.mostGets {
+					t.Errorf("it read %d bytes with %d requests: %v", len(got), w.gets.Load(), err)
+				}
+			})
+		})
+	}
+}

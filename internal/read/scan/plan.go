@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/rowcache"
@@ -29,6 +30,7 @@ type plan struct {
 	cached         bool           // keep what is fetched in the cache
 	window         int64          // see ahead
 	large          *limit.Limit   // likewise
+	packsUntil     *time.Time     // see archived.go; nil if it always reads packs
 	previewed      *previewed     // may be nil
 	lookup         *lookup        // nil unless it is one
 	removedBy      uint64         // as in a Result
@@ -254,7 +256,7 @@ func (s *Scanner) planTail(ctx context.Context, p *plan, add func(job[*part]) er
 	flush := func() error {
 		next, its := &part{places: places, next: places[len(places)-1].FirstRow + table.RowID(writes[len(writes)-1].Rows)}, writes
 		j := job[*part]{bytes: bytes, requests: int64(min(len(its), partRequests)), run: func(ctx context.Context) (_ *part, err error) {
-			next.data, err = s.fetchWrites(ctx, p.table, its, p.cached, partRequests)
+			next.data, err = s.fetchTailPart(ctx, p, its)
 			return next, err
 		}}
 		places, writes, bytes = nil, nil, 0

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/format/rows"
@@ -56,7 +57,8 @@ type cursor struct {
 	skip    table.RowSets // the removed rows, and after a relocation those below next
 	stuck   int           // relocations since the last part
 	// noCopies says that a live copy may be lost or damaged, so that it reads the files themselves.
-	noCopies bool
+	noCopies   bool
+	packsUntil time.Time // see archived.go
 }
 
 func (c *cursor) run(ctx context.Context) error {
@@ -65,7 +67,8 @@ func (c *cursor) run(ctx context.Context) error {
 	if !archive.IsDamage(err) || !c.source.isKeyed() || !slices.ContainsFunc(c.source.manifest.Files, c.prefersLive) {
 		return err
 	}
-	c.noCopies, c.stuck, c.skip = true, 0, append(slices.Clip(c.removed), c.next.Earlier())
+	c.noCopies, c.stuck = true, 0
+	c.skipYielded()
 	if err := c.readAndRelocate(ctx); err != nil {
 		return err
 	}
@@ -79,34 +82,50 @@ func (c *cursor) run(ctx context.Context) error {
 
 func (c *cursor) readAndRelocate(ctx context.Context) error {
 	for ; ; c.stuck++ {
-		err := c.read(ctx)
+		err := c.readPreferringFiles(ctx)
 		if !errors.Is(err, store.ErrNotFound) || c.stuck == maxRelocations {
 			return err
 		}
-		src, relocating := c.scanner.relocate(ctx, c.source.ID, c.source.Root.Name, c.version-1)
-		if relocating != nil {
+		src, relocating := c.newerSource(ctx)
+		if errors.Is(relocating, errNotReplaced) {
+			return err // the file is lost
+		} else if relocating != nil {
 			return relocating
 		}
-		src = src.of(c.source.content)
-		if GenerationOf(&src.Snapshot) != c.Generation {
-			return ErrAltered // The files that are left may lack a column that has been dropped.
-		}
-		if src.Root.Manifest == c.source.Root.Manifest || src.Head.Version < c.Version {
-			return err // nothing has replaced the file: it is lost
-		}
-		// A search need not find what has been removed since.
-		if c.found == nil && src.manifest.Removed.MayLack(&c.source.manifest.Removed, c.removedBy, c.next) {
-			return errErased
-		}
-		c.source, c.skip = src, append(slices.Clip(c.removed), c.next.Earlier())
+		c.source = src
+		c.skipYielded()
 	}
 }
+
+var errNotReplaced = errors.New("the table still has the same files")
+
+// newerSource returns where the rest of the rows are now.
+func (c *cursor) newerSource(ctx context.Context) (source, error) {
+	src, err := c.scanner.relocate(ctx, c.source.ID, c.source.Root.Name, c.version-1)
+	if err != nil {
+		return src, err
+	}
+	switch src = src.of(c.source.content); {
+	case GenerationOf(&src.Snapshot) != c.Generation:
+		return src, ErrAltered // The files that are left may lack a column that has been dropped.
+	case src.Root.Manifest == c.source.Root.Manifest || src.Head.Version < c.Version:
+		return src, errNotReplaced
+	case c.found == nil && src.manifest.Removed.MayLack(&c.source.manifest.Removed, c.removedBy, c.next): // A search need not find what has been removed since.
+		return src, errErased
+	}
+	return src, nil
+}
+
+func (c *cursor) skipYielded() { c.skip = append(slices.Clip(c.removed), c.next.Earlier()) }
 
 func (c *cursor) read(ctx context.Context) error {
 	p := plan{
 		table: c.source.ID, files: c.withLiveCopies(), tail: c.source.Tail, previewed: c.source.previewed,
 		after: c.version - 1, through: c.Version, selection: c.selection, window: c.window, large: c.scanner.fetched, cached: true,
 		removed: c.skip, removedBy: c.removedBy, lookup: c.lookup, within: c.within,
+	}
+	if c.lookup == nil {
+		p.packsUntil = new(c.packsUntil)
 	}
 	if c.within.End != 0 {
 		p.tail = p.around(c.within).tail
