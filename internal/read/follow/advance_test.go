@@ -67,27 +67,3 @@ func TestNoPieceIsSentAfterOneThatFailed(t *testing.T) {
 		}
 	})
 }
-
-func TestABacklogIsTheSameTextWithOrWithoutSpareCores(t *testing.T) {
-	var texts []string
-	for _, spare := range []int64{0, 1, 8} {
-		inOneWorld(t, true, func(w *world) {
-			w.spareCores = semaphore.NewWeighted(spare)
-			random := rand.New(rand.NewPCG(1, 2))
-			for range 200 { // Some batches are too short to be encoded aside, and some too wide.
-				w.write(0, 1+random.IntN(1<<random.IntN(11)), random.IntN(1<<random.IntN(11)))
-			}
-			resumed, limited := w.request(0, Request{Query: all, Resumes: true, EarlyMarks: true}, 0), w.follow(0, scan.Query{Limit: 5000}, 0)
-			settle()
-			resumed.version = 0 // It has asked for marks below its first answer's version.
-			w.expectAll(resumed)
-			if marks, rows := strings.Count(resumed.got(), table.MarkName), strings.Count(limited.got(), "\n"); marks < 3 || rows != 5000 {
-				t.Errorf("one follower got %d marks, and the other %d rows", marks, rows)
-			}
-			texts = append(texts, resumed.got()+limited.got())
-		})
-	}
-	if texts[0] != texts[1] || texts[0] != texts[2] {
-		t.Error("the texts differ")
-	}
-}

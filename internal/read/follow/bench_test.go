@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"testing"
 	"time"
 
@@ -79,27 +78,6 @@ func BenchmarkFeeds(b *testing.B) {
 				}
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(int64(b.N)*snap.Head.Rows), "ns/row")
-		})
-	}
-}
-
-// BenchmarkBacklog times a follower that reads the hot table's rows by itself, without the sending.
-func BenchmarkBacklog(b *testing.B) {
-	w, peers := peakTable(b)
-	scanner := scan.New(scan.Config{Catalog: w, Store: w, Peers: peers})
-	for _, spare := range []int64{0, 4} {
-		b.Run(fmt.Sprint("spare-cores=", spare), func(b *testing.B) {
-			h := &Hub{spareCores: semaphore.NewWeighted(spare)}
-			for b.Loop() {
-				result, err := scanner.Open(b.Context(), names[0], all)
-				if err == nil {
-					err = (&backlog{hub: h, out: io.Discard}).writeAll(result.Batches(b.Context()))
-				}
-				if err != nil {
-					b.Fatal(err)
-				}
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(int64(b.N)*w.snaps[0].Head.Rows), "ns/row")
 		})
 	}
 }

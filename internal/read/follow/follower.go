@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/format/interchange"
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
@@ -228,12 +231,11 @@ func (f *follower) appended(ctx context.Context, through uint64, divided bool) (
 
 // sendResult sends the rows after f.version, without the bytes that have been sent.
 func (f *follower) sendResult(ctx context.Context, result *scan.Result, divided bool) error {
-	w := &skipper{skip: f.sent, send: f.sendRows}
-	b := &backlog{hub: f.hub, out: w}
+	w, batches := &skipper{skip: f.sent, send: f.sendRows}, result.Batches(ctx)
 	if divided {
-		b.begin = f.marker(w)
+		batches = f.withMarks(batches, w)
 	}
-	if err := b.writeAll(result.Batches(ctx)); err != nil {
+	if err := interchange.WriteNDJSON(w, nil, batches); err != nil {
 		return err
 	}
 	if w.skip > 0 {
@@ -242,16 +244,26 @@ func (f *follower) sendResult(ctx context.Context, result *scan.Result, divided 
 	return f.reach(max(f.version, result.Version))
 }
 
-// marker returns the function that comes before each version's rows. It puts a mark there after every markBytes that w has passed on.
+// withMarks leaves out the batches' last column, and puts a mark between two versions after every markBytes that w has passed on.
 // Otherwise a follower whose streams break sooner than it can catch up would never gain ground.
-func (f *follower) marker(w *skipper) func(version uint64) error {
-	var last uint64
-	return func(version uint64) (err error) {
-		if last != 0 && version > last && w.skip == 0 && f.sent >= markBytes {
-			err = f.reach(last)
+func (f *follower) withMarks(batches iter.Seq2[*rows.Batch, error], w *skipper) iter.Seq2[*rows.Batch, error] {
+	return func(yield func(*rows.Batch, error) bool) {
+		var last uint64
+		for batch, err := range batches {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for version, part := range byVersion(batch) {
+				// WriteNDJSON has written all of a batch before it asks for the next.
+				if last != 0 && version > last && w.skip == 0 && f.sent >= markBytes {
+					err = f.reach(last)
+				}
+				if last = version; !yield(part, err) || err != nil {
+					return
+				}
+			}
 		}
-		last = version
-		return err
 	}
 }
 
