@@ -12,6 +12,7 @@ A prototype of 320 lines showed that gaps in offsets stop none of them. It had n
 
 The retention rule must be in the table, so it is in two places. A node that died between a longer `retention.ms` and its rule would leave records to expire too early. So each expiry first compares the two, and mends the rule.
 A rule that is right makes no version, since MirrorMaker sends all settings again and again, and a new version would end a hold on expiry.
+Such a request stores no topic either, which every node would have to read. It only supersedes the earlier ones, or a shorter retention that had timed out could land after it.
 
 ## How other doors are kept out
 
@@ -42,7 +43,17 @@ An expiry walks back through its rows until it has met each partition. With 48 t
 - **MirrorMaker stopped for good after a node was killed.** Java's admin client caches leaders, and waits for one that is no longer listed (KAFKA-20673, mended after 4.1). Connect asks it for the ends of its own topics.
   Listing the dead node at its own address would only have it dial that for ever. A node now lists the former id with a live address, to that client alone. A node that started later does not know the id.
 - The first draft of the page had the user read MirrorMaker's offsets until they paused. Its heartbeats never let them.
+- `use.defaults.from` works only with the flow's prefix. Without it a topic lost Kafka's default retention in silence, which the test caught.
 - Connect turns idempotence off for its producers, so the page turns it on.
+
+## What it costs
+
+`BenchmarkManagedWait` sent 600 records one by one to each of three topics at once, on S3 latency, in one run on a busy machine.
+
+| ms | a table | a managed topic | a compacted one |
+| --- | --- | --- | --- |
+| median | 94 | 96 | 96 |
+| p99 | 161 | 163 | 162 |
 
 ## Requests that name everything
 
