@@ -16,6 +16,9 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
 
 	"github.com/turntable-db/turntable/internal/bench"
 	"github.com/turntable-db/turntable/internal/bench/load"
@@ -217,4 +220,28 @@ func TestWatchingBadRowsAndHalfTheNodesGo(t *testing.T) {
 	b.photograph("7-half-gone")
 	c.Kill("node-1")
 	b.see("#refused", `^\(hidden\)$`)
+}
+
+func TestWatchingAConsumerGroupsLag(t *testing.T) {
+	c := cluster.Start(t, up.Config{Nodes: 1})
+	admin := c.Caller("node-1", time.Minute)
+	admin.Expect(t, 201, "PUT", "/v1/tables/scans", `{"columns": [{"name": "grams", "type": "int"}]}`)
+	admin.Expect(t, 200, "POST", "/v1/tables/scans/rows", strings.Repeat(`{"grams": 1}`+"\n", 7))
+	client, err := kgo.NewClient(kgo.SeedBrokers(c.Part("node-1").Kafka), kgo.SASL(plain.Auth{User: "any", Pass: c.Info().Token}.AsMechanism()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	var offsets kadm.Offsets
+	for partition := range int32(16) {
+		offsets.AddOffset("scans", partition, 0, -1)
+	}
+	if err := kadm.NewClient(client).CommitAllOffsets(t.Context(), "<b>billing", offsets); err != nil {
+		t.Fatal(err)
+	}
+	b := openTab(t)
+	b.do(chromedp.Navigate(c.Part("node-1").URL))
+	b.signIn(c.Info().Token)
+	b.see("#groups", `^<b>billing\s+scans\s+0\s+7$`)
+	b.photograph("8-consumers")
 }

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -96,8 +97,12 @@ func TestKafkaPythonsConsumerHasOneLeaderAndLeavesItOnlyWithItsConnection(t *tes
 	former.expectLog("t", 0)
 	store.Close()
 	awaitLeaders(1)
-	s.must(former.conn.Send(&kmsg.FetchRequest{Version: 11}))
-	former.expectClosed(patience)
+	cluster.Eventually(t, patience, func() error { // For a node that has just started, this may look like an outage at first.
+		if _, err := former.conn.Call(&kmsg.FetchRequest{Version: 11}); err == nil {
+			return errors.New("the node keeps the consumer")
+		}
+		return nil
+	})
 	producing.send(batch(-1, -1, -1, 1)).expect([]*kerr.Error{kerr.NotLeaderForPartition})
 	producing.expectClosed(patience)
 }

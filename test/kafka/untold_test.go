@@ -13,6 +13,14 @@ import (
 // In a new cluster, coordinators change as the nodes join. A join of before version 4 that was refused so then hung for its own session.
 func TestAFirstJoinThatLosesItsCoordinatorLeavesNoMemberToWaitFor(t *testing.T) {
 	s := start(t, 3)
+	for node := range 3 { // Until then, the coordinator may change by itself.
+		cluster.Eventually(t, patience, func() error {
+			if n := len(ask[*kmsg.MetadataResponse](s.connect(node), &kmsg.MetadataRequest{Version: 8}).Brokers); n < 3 {
+				return errors.New("a node does not know the others")
+			}
+			return nil
+		})
+	}
 	lost := s.connect(0).coordinator("g")
 	c := s.connect((lost + 1) % 3)
 	first, err := c.sit("g")

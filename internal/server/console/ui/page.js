@@ -1,11 +1,13 @@
 // Asks /v1/status once a second and shows it. Text from the cluster only ever becomes text nodes.
 import { longestSpan, plot } from "./plot.js";
 
-const shownTables = 25, shownDepartures = 5, shownWaiters = 3, shownRefusals = 10;
+const shownTables = 25, shownDepartures = 5, shownWaiters = 3, shownRefusals = 10, shownGroups = 25, shownTopics = 3;
+const groupsRest = 10_000; // Their lags take far longer to count than a status does.
 
 const $ = (id) => document.getElementById(id);
 let status; // the latest
 let points = [], marks = [];
+let groupsDue = 0;
 
 function element(name, className, ...children) {
   const e = document.createElement(name);
@@ -154,6 +156,30 @@ function showRefusals() {
   $("refusals").replaceChildren(...shown.map(refusalRow));
 }
 
+function groupRow(g) {
+  const topics = [...new Set(g.positions.map((p) => p.topic))], more = topics.length - shownTopics;
+  return element("tr", "",
+    element("td", "text", g.name),
+    element("td", "text", topics.slice(0, shownTopics).join(", ") + (more > 0 ? ` and ${more} more` : "")),
+    element("td", "", number(g.members.length)), element("td", "", number(g.lag_rows)));
+}
+
+function showGroups({ groups = [], next } = {}) {
+  $("consuming").hidden = groups.length === 0;
+  $("group-count").textContent = next ? `the first ${groups.length} by name` : number(groups.length);
+  $("groups").replaceChildren(...groups.map(groupRow));
+}
+
+// refreshGroups shows none if the node can't tell, since an old lag would mislead.
+async function refreshGroups(token) {
+  if (performance.now() < groupsDue) return;
+  groupsDue = Infinity;
+  const page = await fetch(`v1/consumers?limit=${shownGroups}`, { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(60_000) })
+    .then((answer) => answer.ok ? answer.json() : undefined).catch(() => undefined);
+  groupsDue = performance.now() + groupsRest;
+  if (token === sessionStorage.getItem("token")) showGroups(page);
+}
+
 function showProblem(...parts) {
   $("problem").replaceChildren(...parts);
   $("problem").hidden = parts.length === 0;
@@ -169,6 +195,7 @@ function signOut(...why) {
   sessionStorage.removeItem("token");
   [status, points, marks] = [undefined, [], []];
   showRefusals();
+  showGroups();
   $("health").hidden = true;
   $("source").textContent = "";
   showSignedIn(false);
@@ -197,6 +224,7 @@ async function refresh() {
     showFigures();
     showMembers();
     showTables();
+    refreshGroups(token);
   } else {
     if (status) status.refusals = []; // Their examples are clients' data, which may be due for erasure.
     const others = status?.members.filter((m) => m.name !== status.node).slice(0, 8).map(link) ?? [];
