@@ -5,3 +5,48 @@
 Written before the runs. [The first runs on separate machines](r7-where-the-time-goes.md) found four things that give way. Filters, uploaders, the catalog's compactions, the owner's uploads and the readers' caches have since been changed.
 One machine makes a third of the load, and the hot table's holder and the catalog don't shrink with more nodes. So only separate machines can say:
 **with those changes, what gives way first within 20 minutes of the whole load, and what does without the lookups?** The answer orders the larger changes.
+
+**With the small changes alone, the whole load is held for under five minutes,** and lookups end it. **With one key for each swap and the index as well, it is held for ten,** and the hot group's holder ends it. No run reached 20 minutes.
+
+## The runs
+
+[The rig](r7-a-rig-for-separate-machines.md) ran on 35 virtual machines: twelve nodes of eight cores, three catalog members and eight generators of six, and twelve stores of two, with one copy of each object.
+Nodes had default settings, and so 8 GiB. Each row is one run with no fault. What was lighter than the target, or imitated, is [as before](r7-where-the-time-goes.md#what-was-lighter-than-the-target-or-imitated).
+
+| run | build | load | p50 / p99 in ms while it held | what ended it | check |
+| --- | --- | --- | --- | --- | --- |
+| a | `136b5409`: the small changes | whole | 180-370 / 460-1,900 for each 5 s, from the 80th to the 245th second. Many lookups were refused all along. | Lookups' GETs passed the store's limit, and it collapsed at 290 s. We stopped it. | none |
+| b | `c3da454d`: the same, and the index | no lookups | 160-250 / 400-770 for each 5 s, and one spell of 5 s at p99 | We stopped it after 100 s, since the next build was ready. | none |
+| c | `6ef401c1`: also one key for each swap, and pushes | whole | 162-242 / 397-2,490 for each of the minutes 2 to 10 | The holder, in the eleventh minute. The rig ended the load after 729 s. | No write was wrong. Two followers of the hot table had not caught up 15 s after the end. |
+
+Over all of run c's 729 s, a write waited 211 ms at the median and 19.8 s at p99. Lookups took 121 ms at the median, and 2.4% failed. In the minutes that held, hardly any did, and they made 550 to 1,400 GETs a second.
+The hosts withheld 8% of the nodes' CPU on average, 19% of the worst node's, and half of it in the worst 2 s.
+
+## Where the time goes
+
+These are means and p99s in ms, by the nodes. The limits are those of the earlier entry.
+
+| | limit | before, first minute | run a, seconds 110-250 | run c, minutes 3-5 | run c, minute 11 |
+| --- | --- | --- | --- | --- | --- |
+| **a write's wait,** p50 / p99 | **70 / 98** | 1,237 / 14,287 | 240 / 800 | **164 / 400** | 9,699 / 22,282 |
+| origin's queue | 0 | / 96 | 5 / 80 | 3 / 20 | 10 / 152 |
+| wait for a pack | 0 | / 150 | 5 / 25 | 4 / 11 | 4 / 19 |
+| PUT | 57 / 85 | / 608 | 90 / 320 | **76 / 160** | 100 / 287 |
+| earlier convoys | 0 | / 170 | 10 / 160 | **6 / 80** | 8 / 124 |
+| dedup lookups | 0 | / 122 | 0 / 0 | 0 / 0 | 0 / 0 |
+| wait for the next swap | 0 | / 2,017 | 40 / 320 | **14 / 80** | **630 / 2,650** |
+| swap | 9 | / 252 | 60 / 250 | **31 / 90** | 105 / 484 |
+| wait for a stamp | 0 | / 309 | 20 / 200 | 3 / 85 | 35 / 246 |
+| bytes from the catalog, MB/s | | 120 | 135 | 8 | 10 |
+| one garbage collection | | / 1,584 | 190 / 400 | 150 / 250 | 275 / 642 |
+
+## What gave way
+
+1. **The hot group's holder.** A trace of one swap's goroutine has 1 to 3 ms of encoding, 5.5 of imitated latency, 10 to 18 of waiting for etcd, and up to 4 of decoding. Inside etcd a transaction took about 3, so most of that wait is 200 KB crossing the network twice.
+   The rest of `swap` is the result's wait for the node's one write loop, which was half busy. With one swap at a time, a holder on a slow host has little to spare, and once it is behind, retries keep it there.
+2. **A wave of checkpoints set that off.** Quiet tables that were first written together became due together, and PUTs went from 400 to 1,100 a second for 20 s.
+3. **Healthy nodes were evicted:** seven in run a, because their calls to a busy catalog were late, and in run c the hot holder, for one link that was silent for a moment. Its turn went to the slower node that later fell behind.
+4. **Followers that had fallen behind did not catch up,** and read 13 million writes from packs.
+5. **The first minute is bad in every run.** Each heap grows to 5.7 GB then, and the hosts withheld up to five cores of a node. We suspect that each new page is a fault in the host, since these machines give free pages back. The 128,000 connections are new too.
+
+Run c's bill was $18,900 a month, or $0.073 for a million writes, with its collapse. Traffic between zones was $11,000 of that.
