@@ -15,7 +15,7 @@ import (
 
 const (
 	// Checkpoints get one of so many parts of the budget.
-	partsOfBudget = 6
+	partsOfBudget = 10
 	// checkpointPuts is what a small one costs, with its part of the compactions that follow.
 	checkpointPuts = 4
 	// A budget of ampleBudget is not worth longer tails, and one of half as much is worth twice as long ones.
