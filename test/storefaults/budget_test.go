@@ -62,6 +62,23 @@ func TestThePutBudgetHolds(t *testing.T) {
 	}
 }
 
+func TestALightLoadGetsFewPacksUnlessTheBudgetIsLifted(t *testing.T) {
+	for name, env := range map[string][]string{"default": nil, "lifted": {"TURNTABLE_PUT_BUDGET=0"}} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, env...)
+			r.proxy.set(only("PUT", func(w http.ResponseWriter, req *http.Request, next http.Handler) {
+				time.Sleep(50 * time.Millisecond)
+				honest(w, req, next)
+			}))
+			report := r.run(steadyLoad(100, 8, 10*time.Second))
+			// Each node may step in as an uploader, with what it has saved. Without a limit there is a pack for every write or more.
+			if packs, most := report.Counters["packs"], 50*report.Duration; (packs <= most) != (env == nil) {
+				t.Errorf("%.0f packs for %d writes", packs, report.Counts.Acknowledged)
+			}
+		})
+	}
+}
+
 // The checkpoints of so many tables cannot fit, and the deadline for erasure does not let them wait. It is then the budget that gives way, and not in silence.
 func TestAPutBudgetThatCannotHoldIsReported(t *testing.T) {
 	const budget = 2

@@ -11,6 +11,8 @@ const (
 	chargingLatency = 15 * time.Millisecond
 	// An uploader earns leastPacks a second, and one more for every writesPerPack beyond fewWrites a second.
 	leastPacks, fewWrites, writesPerPack = 20, 250, 5
+	// A write of more than writeBytes counts as several.
+	writeBytes = 4 << 10
 	// It counts the writes of about the last loadLasts, so that it soon follows a burst.
 	loadLasts = 250 * time.Millisecond
 	// It saves at most mostSaved packs. The last few are kept for new writes, and not spent on early copies.
@@ -33,6 +35,8 @@ func (p *purse) refill(now time.Duration) {
 	p.packs = min(p.packs+elapsed*p.rate(), mostSaved)
 	p.writes, p.at = p.writes/(1+elapsed/loadLasts.Seconds()), now
 }
+
+func (p *purse) count(bytes int) { p.writes += max(float64(bytes)/writeBytes, 1) }
 
 func (p *purse) spend() { p.packs = max(p.packs-1, 0) }
 

@@ -51,3 +51,10 @@ func TestASparingClusterDoesWithoutItsUploader(t *testing.T) {
 		c.finish()
 	}
 }
+
+func TestFewWritesWithManyBytesAreNoLightLoad(t *testing.T) {
+	c := newClusterWith(t, 3, Config{Sparing: true}, s3)
+	c.poisson(200, 10*sec, func() { c.submit(c.nodes[c.random.IntN(3)], 30<<10) })
+	c.run(10 * sec)
+	c.expect(&c.figures, c.wait(0.5) <= 70*ms)
+}

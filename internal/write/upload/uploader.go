@@ -101,7 +101,7 @@ func (u *uploader) take(origin string, msg *Message, first, mayRide bool) {
 		return
 	}
 	u.purse.refill(m.now)
-	u.taken, u.purse.writes = u.taken+msg.Load, u.purse.writes+float64(len(msg.Ids))
+	u.taken += msg.Load
 	for i, id := range msg.Ids {
 		size := len(msg.Rows[i])
 		b := u.blockFor(size, id == msg.Unhurried && size == 0)
@@ -114,6 +114,7 @@ func (u *uploader) take(origin string, msg *Message, first, mayRide bool) {
 		b.writes, b.bytes = append(b.writes, r), b.bytes+size
 		u.waitingBytes += size
 		u.spare.earn(size)
+		u.purse.count(size)
 	}
 }
 
