@@ -41,8 +41,8 @@ func TestJitter(t *testing.T) {
 		"one-wait":            func(r *rig) { longWait(r); goesSoon(r) },
 		"old-waits":           func(r *rig) { longWait(r); longWait(r); r.run(jitterKept); goesSoon(r) },
 		"short-waits":         func(r *rig) { waits(r, 110*ms); waits(r, 110*ms); goesSoon(r) },
-		"both-have-begun-to-wait": func(r *rig) {
-			r.nodes[2].pong.Pace.Lag, r.tick.Late = 30*ms, 40*ms
+		"waits-have-just-begun": func(r *rig) {
+			r.tick.Late = 40 * ms
 			r.run(600 * ms)
 			r.tick.Late = 0
 			goesLate(r)
@@ -69,6 +69,13 @@ func TestJitter(t *testing.T) {
 			r.proposesNothing(1400 * ms)
 			r.evicts(2, BrokenLink, 500*ms)
 		},
+		"a-busy-nodes-silent-link": func(r *rig) {
+			r.tick.Busy = true
+			r.await(2)
+			r.silence(2)
+			r.proposesNothing(2 * sec)
+			r.evicts(2, BrokenLink, 600*ms)
+		},
 		"after-an-outage": func(r *rig) {
 			ownWait(r)
 			ownWait(r)
@@ -77,6 +84,18 @@ func TestJitter(t *testing.T) {
 			r.catalog = 5 * ms
 			r.proposesNothing(8 * sec)
 			r.evicts(2, CannotCommit, 3*sec)
+		},
+		"a-busy-catalog": func(r *rig) {
+			for range 2 {
+				r.catalog = 300 * ms
+				r.run(sec)
+				r.catalog = 5 * ms
+				r.run(5 * sec)
+			}
+			r.await(2)
+			r.nodes[2].lost = r.now
+			r.proposesNothing(1900 * ms)
+			r.evicts(2, LostCatalog, sec)
 		},
 		"a-late-heartbeat": func(r *rig) {
 			ownWait(r)

@@ -156,7 +156,7 @@ func (m *Machine) convictions() verdicts {
 	}
 	// Each change of the view has the swaps in flight refused, so peers that hang together go together.
 	for _, p := range m.peers {
-		if anyStuck && gone[p.Incarnation] == "" && m.hears(p) && p.trouble.stuckAlone > stuckFor {
+		if anyStuck && gone[p.Incarnation] == "" && m.hears(p) && p.trouble.stuckAlone > stuckFor+m.catalogScatter(p) {
 			gone[p.Incarnation] = CannotCommit
 		}
 	}
@@ -190,7 +190,7 @@ func (m *Machine) cannotCommit(p *peer) bool {
 	case !p.awaited || !m.storeIsWell():
 		return t.stuckAlone >= recoveryTakes
 	case m.catalogIsWell():
-		return m.age(t.stuck) >= stuckFor+m.starvation(p)
+		return m.age(t.stuck) >= stuckFor+m.starvation(p)+m.catalogScatter(p)
 	case m.age(m.catalog.flowing) >= recoveryTakes:
 		return t.stuckAlone >= sluggishStuckFor
 	default:
@@ -291,8 +291,10 @@ func (m *Machine) resolveCut() verdicts {
 
 // onlyOurLink is the quick verdict on a link that writes wait for. It comes a tick after the
 // verdict on a silent peer would have, and only once everyone else has answered the probe.
+// A busy node gives none. Its links are full, so two lost packets in a row are not rare, and a handover under such a load
+// costs all writers more than the wait for linkAfter costs its own.
 func (m *Machine) onlyOurLink(silent *peer) bool {
-	return silent.awaited && silent.refused == never && m.overdue(silent) > TickInterval/2 && !m.mayBeHeldUp(silent) &&
+	return !m.tick.Busy && silent.awaited && silent.refused == never && m.overdue(silent) > TickInterval/2 && !m.mayBeHeldUp(silent) &&
 		!m.anyPeer(func(p *peer) bool { return p != silent && (!m.hears(p) || p.heard-m.probe.began < doubtAfter) })
 }
 
