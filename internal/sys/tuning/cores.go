@@ -3,7 +3,7 @@
 // Whenever one goroutine hands work to another, Go wakes a thread on an idle core in case
 // that is quicker. A write passes through a dozen such hand-offs of a few microseconds each,
 // and the waking cost a node more than it gained (journal/3-wake-ups.md). So a node runs on
-// one core until it is busy, or starts something long that writes must not queue behind.
+// one core until it is busy, collects garbage often, or starts something long that writes must not queue behind.
 package tuning
 
 import (
@@ -124,6 +124,7 @@ func Run(ctx context.Context) { run(ctx, cpuTime) }
 
 func run(ctx context.Context, cpuTime func() time.Duration) {
 	var heap collector
+	var garbage collecting
 	var machine host
 	var strain, appetite float64
 	var crowdedUntil time.Time
@@ -150,9 +151,10 @@ func run(ctx context.Context, cpuTime func() time.Duration) {
 		if late > crowdedAbove && share > idleBelow {
 			crowdedUntil = now.Add(crowdedFor)
 		}
+		needsCores := garbage.isOften(now, collections()) || pressed || now.Before(crowdedUntil)
 		state.Lock()
 		state.width = widthFor(state.width, share)
-		setNarrow(state.busy == 0 && !pressed && now.After(crowdedUntil) && (share < narrowBelow || state.narrow && share <= widenAbove))
+		setNarrow(state.busy == 0 && !needsCores && (share < narrowBelow || state.narrow && share <= widenAbove))
 		state.Unlock()
 		strain += (min(share, 1) - strain) / strainLooks
 		fillsACore.Store(share > fullAbove)
