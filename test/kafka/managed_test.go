@@ -13,6 +13,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,6 +24,8 @@ import (
 
 	turntable "github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/local/up"
+	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
@@ -243,7 +246,7 @@ func TestWhatCannotBeHonouredIsRefusedAndChangesNothing(t *testing.T) {
 		{drop("t"), kerr.PolicyViolation}, {drop("led"), kerr.PolicyViolation}, {drop("n"), kerr.UnknownTopicOrPartition}, {drop(m.topic().Table), kerr.UnknownTopicOrPartition},
 		{s.alter("m", kadm.AppendConfig, "cleanup.policy=compact"), kerr.InvalidConfig}, {s.alter("m", kadm.AppendConfig, "retention.ms=1"), kerr.InvalidConfig},
 		{s.alter("t", kadm.SetConfig, "retention.ms=1"), kerr.PolicyViolation}, {purged, kerr.PolicyViolation},
-		{m.producer.ProduceSync(ctx, &kgo.Record{Topic: "m", Value: []byte(fmt.Sprint(rand.Perm(200)))}).FirstErr(), kerr.RecordListTooLarge},
+		{m.producer.ProduceSync(ctx, &kgo.Record{Topic: "m", Value: []byte(fmt.Sprint(rand.Perm(200)))}).FirstErr(), kerr.MessageTooLarge},
 		{s.manage("c", 1, "cleanup.policy=compact").producer.ProduceSync(ctx, &kgo.Record{Topic: "c", Value: []byte{1}}).FirstErr(), kerr.InvalidRecord},
 	} {
 		if !errors.Is(c.got, c.want) {
@@ -370,6 +373,23 @@ func TestAnotherNodeFinishesADeletionAndMendsARule(t *testing.T) {
 	s.awaitBody(lengthened.path(), func(description string) bool { return !strings.Contains(description, "retention") })
 }
 
+func TestASettingThatHasTimedOutDoesNotLandAfterALaterAnswer(t *testing.T) {
+	s := start(t, 1)
+	m := s.manage("m", 1, "retention.ms=3600000")
+	direct, err := catalog.Open(catalog.Config{Endpoints: s.Info().Catalog.Endpoints, TLS: s.Trust().ClientTLS()})
+	s.must(err)
+	defer direct.Close()
+	all, err := direct.Topics(t.Context(), new(catalog.Topics))
+	s.must(err)
+	// This is what a node holds that is paused just before it stores a change.
+	late, began := all.ByName["m"], table.WithStart(t.Context(), table.Start{Revision: direct.StartRevision()})
+	late.Managed.Config["retention.ms"] = "1"
+	s.must(s.alter("m", kadm.SetConfig, "retention.ms=3600000"))
+	_, err = direct.SwapTopic(began, "m", late, nil)
+	s.expectError(err, table.ErrOvertaken)
+	m.expectSettings(1, "retention.ms=3600000")
+}
+
 func TestDeleteRecordsMovesOnePartitionsStartExactly(t *testing.T) {
 	for _, policy := range []string{"cleanup.policy=delete", "cleanup.policy=compact,delete"} {
 		t.Run(policy, func(t *testing.T) {
@@ -483,4 +503,36 @@ func TestManagedTopicsOutliveTheCatalog(t *testing.T) {
 		m.check(0)
 	}
 	s.call("PATCH", plain.path(), `{"retention": {"column": "_turntable_arrived", "keep": "24h"}}`) // as the restore says to confirm it
+}
+
+// BenchmarkManagedWait sends one record after another to a table, a managed topic and a compacted one, side by side, on S3's latency.
+func BenchmarkManagedWait(b *testing.B) {
+	c := cluster.Start(b, up.Config{Nodes: 3, StoreProfile: "s3", CatalogLatency: 5 * time.Millisecond})
+	c.Caller("node-1", patience).Expect(b, http.StatusCreated, "PUT", "/v1/tables/plain", `{"columns": [{"name": "n", "type": "long"}]}`)
+	for name, policy := range map[string]string{"managed": "delete", "compacted": "compact"} {
+		if _, err := kadm.NewClient(newProducer(b, c)).CreateTopic(b.Context(), 16, 1, config("cleanup.policy="+policy), name); err != nil {
+			b.Fatal(err)
+		}
+	}
+	var sending sync.WaitGroup
+	var reporting sync.Mutex
+	for _, topic := range []string{"plain", "managed", "compacted"} {
+		producer, waits := newProducer(b, c, kgo.ProducerLinger(0)), make([]time.Duration, b.N)
+		sending.Go(func() {
+			for i := range waits {
+				time.Sleep(rand.N(10 * time.Millisecond))
+				began, value := time.Now(), fmt.Appendf(nil, `{"n":%d}`, rand.Int64())
+				if err := producer.ProduceSync(b.Context(), &kgo.Record{Topic: topic, Partition: int32(i % 16), Key: value, Value: value}).FirstErr(); err != nil {
+					b.Error(err)
+				}
+				waits[i] = time.Since(began)
+			}
+			slices.Sort(waits)
+			reporting.Lock()
+			defer reporting.Unlock()
+			b.ReportMetric(waits[b.N/2].Seconds()*1000, topic+"-p50-ms")
+			b.ReportMetric(waits[b.N*99/100].Seconds()*1000, topic+"-p99-ms")
+		})
+	}
+	sending.Wait()
 }
