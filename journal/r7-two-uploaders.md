@@ -30,6 +30,14 @@ Each node's own cores would be a better measure. But a large uploader would then
 
 **One uploader** for the whole peak day is about as quick in a model. We did not build it: 100,000 writes and 130 MB a second through one node leave no slack.
 
+## On twelve machines
+
+In one run of the whole peak day, two uploaders carried 80,000 and 20,000 writes a second, with 125 packs a second each, for ten minutes. A write took about 80 ms from its first PUT until it was durable, and 200 at p99.
+The busier one stored only 1,000 to 1,400 bytes for a write, its maintenance included, so it probably often made two copies and not three.
+
+We guessed that each stall of the process passes for a queue, since it makes all packs in flight slow. Counting only the packs after those did keep the copies, at 4.3 in place of 3.3 in a model with stalls of 30 ms.
+But p99 went from 210 to 220, and with stalls of 10 ms from 123 to 122. [The stalls themselves](r7-the-last-milliseconds.md#why-a-tenth-of-the-cpu-makes-p99-several-times-as-long) set it, so that change went.
+
 ## Refusals
 
 One `SlowDown` stopped all copies for 3 s. At 250 PUTs a second, 1% of refusals so stopped them for good, just when they would have hidden the retries.
