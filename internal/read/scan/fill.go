@@ -79,11 +79,12 @@ func (s *Scanner) joinFills(ctx context.Context, key rowcache.Key, p *plan) (awa
 		s.fills.byTable = map[rowcache.Key][]*fill{}
 	}
 	s.fills.byTable[key] = append(slices.Clip(underWay), f)
+	earlier := awaited // The return below sets awaited.
 	contain.Go(func() {
 		defer s.endFill(key, f)
 		ctx, cancel := store.WithTimeout(context.WithoutCancel(ctx), s.fetcher.store, requestTimeout)
 		defer cancel()
-		s.fill(ctx, key, p, missing, awaited)
+		s.fill(ctx, key, p, missing, earlier)
 	})
 	return append(slices.Clip(awaited), f), true
 }
