@@ -34,7 +34,7 @@ The members' logs agree: all three were in the middle of a compaction when they 
 | by garbage, one at a time | 90 / 1,434 | 20 / 604 | 17 / 2,021 |
 
 That flatters the new rule: the garbage of ageing had raised the size that must double, so those runs may have had no compaction at all. They are too short to show the growth.
-On the twelve machines, with this and a key for each swap, the catalog's size in use sawed between 410 and 790 MiB after ten minutes, with a compaction about every 35 s.
+On the twelve machines, with this and a key for each swap, the catalog's size in use sawed between 410 and 790 MiB after ten minutes, with a compaction every 40 to 50 s.
 
 ## What we did not do
 
