@@ -66,10 +66,10 @@ func filterBlocks(rows int) int {
 
 // catchUp reads those of c's pieces that are new to x.
 func (x *index) catchUp(c *contents, column table.Column) error {
-	if blocks := filterBlocks(c.rows); blocks > len(x.filter) {
+	if blocks := filterBlocks(max(c.rows, c.expected)); blocks > len(x.filter) {
 		*x = index{field: x.field, filter: make(bloom.SplitBlockFilter, blocks)}
 	}
-	x.fingerprints = slices.Grow(x.fingerprints, fingerprintSize*(c.rows-x.rows()))
+	x.fingerprints = slices.Grow(x.fingerprints, fingerprintSize*(max(c.rows, c.expected+c.expected/spareShare)-x.rows()))
 	for reader := rows.NewKeyReader(column); x.pieces < len(c.marks); x.pieces++ {
 		keys, err := reader.Keys(new(c.piece(x.pieces)))
 		if err != nil {

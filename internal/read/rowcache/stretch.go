@@ -41,10 +41,11 @@ type stretch struct {
 // contents is a stretch's pieces at one moment. It has no pointer for each, which spares Go's collector.
 // Later contents may share its memory, and only append to it.
 type contents struct {
-	first table.RowID
-	rows  int
-	data  []byte
-	marks []mark
+	first    table.RowID
+	rows     int
+	expected int // the rows that it will probably have, or 0
+	data     []byte
+	marks    []mark
 }
 
 // mark is where a piece ends.
@@ -61,6 +62,7 @@ func newStretch(key Key, first table.RowID, before *stretch) *stretch {
 	c := &contents{first: first}
 	if before != nil && s.born.Sub(before.born) < quickFill {
 		like := before.now()
+		c.expected = like.rows
 		c.data, c.marks = make([]byte, 0, len(like.data)+len(like.data)/spareShare), make([]mark, 0, len(like.marks)+len(like.marks)/spareShare)
 	}
 	s.contents.Store(c)
