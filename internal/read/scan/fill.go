@@ -58,11 +58,12 @@ func (s *Scanner) fillTail(ctx context.Context, key rowcache.Key, p *plan) {
 }
 
 // joinFills returns the fills to wait for. Unless all is true, the table has no room for another until those have ended.
-func (s *Scanner) joinFills(ctx context.Context, key rowcache.Key, p *plan) (awaited []*fill, all bool) {
+func (s *Scanner) joinFills(ctx context.Context, key rowcache.Key, p *plan) (_ []*fill, all bool) {
 	s.fills.mu.Lock()
 	defer s.fills.mu.Unlock()
 	wanted, underWay := p.tailRows(), s.fills.byTable[key]
 	missing := s.rows.Missing(key, wanted)
+	var awaited []*fill
 	for _, f := range underWay {
 		if missing.Meet(f.RowSpan) && wanted.First-f.First <= maxUnwantedRows {
 			awaited = append(awaited, f)
