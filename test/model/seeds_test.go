@@ -219,11 +219,16 @@ func (r *run) play() {
 		if i == compactAt {
 			r.step(operation{name: "make files enough to compact", do: (*run).provokeCompaction})
 		}
-		r.step(data.Pick(r.random, choices...))
+		op := data.Pick(r.random, choices...)
+		if r.step(op); op.name == "await a checkpoint" || op.name == "delete" {
+			r.lookUpOften(i)
+		}
 	}
 	r.step(operation{name: "read in every way", do: (*run).readInEveryWay})
 	r.step(operation{name: "await a checkpoint", do: (*run).awaitCheckpoint})
 	r.step(operation{name: "read in every way", do: (*run).readInEveryWay})
+	r.lookUpOften(steps)
+	r.lookUpOften(steps + 1)
 	r.command("verify", r.table)
 	if *exportDir != "" {
 		r.export()
