@@ -58,11 +58,12 @@ func (s *Scanner) fillTail(ctx context.Context, key rowcache.Key, p *plan) {
 }
 
 // joinFills returns the fills to wait for. Unless all is true, the table has no room for another until those have ended.
-func (s *Scanner) joinFills(ctx context.Context, key rowcache.Key, p *plan) (awaited []*fill, all bool) {
+func (s *Scanner) joinFills(ctx context.Context, key rowcache.Key, p *plan) (_ []*fill, all bool) {
 	s.fills.mu.Lock()
 	defer s.fills.mu.Unlock()
 	wanted, underWay := p.tailRows(), s.fills.byTable[key]
 	missing := s.rows.Missing(key, wanted)
+	var awaited []*fill
 	for _, f := range underWay {
 		if missing.Meet(f.RowSpan) && wanted.First-f.First <= maxUnwantedRows {
 			awaited = append(awaited, f)
@@ -79,11 +80,12 @@ func (s *Scanner) joinFills(ctx context.Context, key rowcache.Key, p *plan) (awa
 		s.fills.byTable = map[rowcache.Key][]*fill{}
 	}
 	s.fills.byTable[key] = append(slices.Clip(underWay), f)
+	earlier := awaited // The return below sets awaited.
 	contain.Go(func() {
 		defer s.endFill(key, f)
 		ctx, cancel := store.WithTimeout(context.WithoutCancel(ctx), s.fetcher.store, requestTimeout)
 		defer cancel()
-		s.fill(ctx, key, p, missing, awaited)
+		s.fill(ctx, key, p, missing, earlier)
 	})
 	return append(slices.Clip(awaited), f), true
 }
