@@ -23,7 +23,7 @@ A holder asks the store about a new name only if a summary in its memory can't r
 
 In the first minute of `BenchmarkPeakDay`, 184 to 217 new names in a million needed a lookup before, and 0 to 3 do now.
 
-The table's store has S3's latency and no limit on bandwidth. At 10 Gbit/s the bytes alone take 0.22 s. The roofline of a name is one cache miss for each run.
+The store of `BenchmarkMayHold` has S3's latency and no limit on bandwidth. At 10 Gbit/s the bytes alone take 0.22 s. The roofline of a name is one cache miss for each run.
 The holder now loads the runs' indexes too, so the few lookups that are left take one GET.
 
 **On the twelve machines,** with all of these and the whole peak day for ten minutes, the stage was 0 at p99 in 57 of 59 spells of about 10 s. It was 8 ms in one, and 64 ms in one at about the time when the hot table's holder was evicted. That is one run, on a new cluster.
