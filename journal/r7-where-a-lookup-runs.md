@@ -1,0 +1,47 @@
+# Where a lookup runs
+
+## The problem
+
+[The index in memory](r7-an-index-in-memory.md) takes 3 GB after an hour of the peak day, and the last minute's rows take 0.9 GB. A node that serves lookups also fetches and indexes every new row, which a profile on twelve machines put at 0.2 cores.
+And a node that has just started has no index. A rolling restart gives each node 20 s, and its 417 lookups a second would make 3,900 GETs a second until it had one.
+
+## Getting an index
+
+| | CPU for 900 million rows | time | requests | |
+| --- | --- | --- | --- | --- |
+| Make it from the files (`BenchmarkIndex`) | 93 to 113 s | at least 23 s on four cores | 16,000 GETs, of 7.4 GB | Too slow for a restart. It is what is left when all nodes have been down. |
+| **Copy it from a peer** (`BenchmarkCopyRun`) | 12 to 14 s, for both ends | 8, 8 and 14 s, at 390, 368 and 207 MB/s | none | The copy crosses a zone, for $0.06. |
+| Keep it in the store (not built) | about as a copy | about as a copy | 215 GETs | It would also help after an outage. But it is a new stored form, which erasure, garbage collection, backups and mirrors must all know. |
+
+The times are worked out from runs of a few seconds on a busy machine. Meanwhile the node passes its lookups to one that has the index, so forwarding was needed whichever design won.
+
+## The designs
+
+All three were built on the same forwarding, and differ in which nodes make themselves *finders*. The two that lost are in `67cc2f85`, with the script `test/where.py`.
+
+- **Every node.** A node forwards only while it lacks the index.
+- **One in each zone,** and at least three.
+- **The table's owner and its standby.**
+
+Nine nodes in three zones took 4,000 writes and 800 lookups a second, on S3 latency, with no followers and a hot table of about 7 million rows. These are single runs on a crowded machine, so only the counts say anything.
+
+| | finders | nodes' cores | bytes a write between nodes | from and to the catalog | rows and lookups between zones |
+| --- | --- | --- | --- | --- | --- |
+| every node | 9 | 3.03 | 2,553 | 684 | 356 |
+| one in each zone | 3 | 2.75 | 1,562 | 352 | 369 |
+| owner and standby | 2 | 2.84 | 1,417 | 434 | 291 |
+
+## The choice
+
+**One in each zone.** Three nodes need the memory and not twelve, and no lookup crosses a zone. The owner would add all lookups to its checkpoints, and lose both at once. Two restarts in a row would leave that design without an index.
+
+**It does not lower the peak day's bill.** Relays already bring a row to each zone once. And there every node has a follower of the whole hot table, so it fetches every row whether or not it runs lookups.
+
+The client's node checks the token and holds the client's place, and the finder is told only a hash of the token, by which clients take turns. The finder reads the catalog after the lookup has come, so it sees every write that was acknowledged before.
+A query is sent only if it comes back the same from the message. So a field that queries gain later can't be lost on the way: such reads stay with their node until the message has it.
+
+## What failed
+
+- **To ask a second finder after 100 ms doubled the load** just when the finders were slow. A node now does so only if the first has answered nothing for that long.
+- **Lookups without an index can use up the store's allowance** that the making of the index needs. They now get 64 requests in flight on each node while it is being made, and 429 beyond that. This was reasoned, and is tested only in virtual time.
+- A finder's role first went by a hash alone. It would then go back to a restarted node, which has no index, so a finder now keeps it.
