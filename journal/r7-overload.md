@@ -23,11 +23,10 @@ To keep 90% while refusing four requests in five, one would have to cost a forti
 | cause | change |
 | --- | --- |
 | 8,192 waiting connections counted as a long queue, for their memory. But most had not been read, and held none. | Only requests of which some has been read count, and the bound grows with the node's memory. |
-| Over 2,048 waiting tokens were refused from 400 ms on, [in case they give up after a second](r5-impatient-crowds.md). By arithmetic that would leave a peak day's burst about 60%. | That begins only once 16 clients have given up in quick succession, and lasts a minute. An impatient crowd now loses its first wave. |
 | The queue was a sorted list, and moving it took 15% of a collapsed node's CPU. | It is a heap. |
 | A store that throttles GETs refuses them at random, so lookups took the dedup lookups and checkpoints with them. | The heaviest readers' places halve while it does. In virtual time, under a tenth of the writes' GETs are then refused. It was not tried on real nodes. |
 
-**With many connections the target of 90% is still missed.** These runs had one node and 28,000 writes offered for 15 s, on a machine whose load average was 55 to 95. Each figure is one run, and the queue's three changes were not timed apart.
+**With many connections the target of 90% is still missed.** These runs had one node and 28,000 writes offered for 15 s, on a machine whose load average was 55 to 95. Each figure is one run, and the queue's two changes were not timed apart.
 
 | connections | before | after |
 | --- | --- | --- |
@@ -35,7 +34,20 @@ To keep 90% while refusing four requests in five, one would have to cost a forti
 | 10,000 | 2,786, with 54,632 refusals | 3,471 with 20,018; about 2,100 with 21,977 on a busier machine |
 | 15,000 | 2,460 with 72,659, on the quiet machine | 3,449 with 32,848 |
 
-The refusals that are left are of requests that have waited 3 s. The change for crowds was not timed, and `make crowd` was not run again. Nor was a burst of 60 s.
+The refusals that are left are of requests that have waited 3 s. A burst of 60 s was not timed.
+
+## What failed
+
+Over 2,048 waiting tokens are refused from 400 ms on, [in case they give up after a second](r5-impatient-crowds.md). By arithmetic that leaves a patient crowd, as in a peak day's burst, about 60% of the best rate.
+So `4a505c71` began those refusals only once 16 clients had given up in quick succession. An impatient crowd then got only 92 refusals, and collapsed. We think that its first wave of handshakes leaves too few in the queue to count as a crowd.
+
+| `make crowd CROWD_FLAGS='-run Three -flood 5s -patience 1s'`, once each | of the best rate, in the flood | timeouts |
+| --- | --- | --- |
+| before | 76% | 485 |
+| with that change | 23% | 203,425 |
+| with only the others | 102% | 346 |
+
+It was taken back, so a patient crowd still pays for those refusals.
 
 ## Not solved
 

@@ -27,7 +27,6 @@ func TestOnlyACrowdIsRefusedBeforeItsWaitIsLong(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			l, leave := blocked(t)
-			l.impatientAt = time.Now()
 			// One passes at a time, and the others stay behind it.
 			l.inside.SetSize(1, 0)
 			others, giveUp := context.WithCancel(t.Context())

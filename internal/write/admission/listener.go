@@ -19,12 +19,9 @@ const (
 	// manyWaiting connections hold about 400 MiB if each is in mid-request. A node may have so many for each GiB.
 	manyWaiting = 8192
 	// A crowd is more tokens than a slow machine keeps waiting when its writers are ordinary. If thousands timed out
-	// together, each would come back with a handshake. So an impatient crowd's wait is long from crowdWait on, and too long from swampWait.
+	// together, each would come back with a handshake. So a crowd's wait is long from crowdWait on, and too long from swampWait.
 	// That leaves time to answer clients that give up after a second (journal/r5-impatient-crowds.md).
 	crowd, crowdWait, swampWait = 2048, 400 * time.Millisecond, 500 * time.Millisecond
-	// Clients count as impatient for impatientFor after so many have given up in quick succession. Any others are best left to wait,
-	// since refusals take the CPU from writes (journal/r7-overload.md).
-	manyGone, impatientFor = 16, time.Minute
 )
 
 // Listener keeps a flood of clients from starving the node's own traffic, or other clients.
@@ -56,9 +53,6 @@ type Listener struct {
 	// For a while after a client has given up, a wait that is near its own counts as long.
 	goneAt  time.Time
 	tooLong time.Duration
-	// So many have given up with less than burstTime between them, and that last came to manyGone at impatientAt.
-	goneInARow  int
-	impatientAt time.Time
 }
 
 // NewListener returns a listener with no one waiting.
@@ -92,13 +86,10 @@ func (l *Listener) Pass(ctx context.Context, c limit.Client, begun bool, hungUp 
 	waited := now.Sub(began)
 	gone := waited > burstTime && hungUp()
 	if gone {
-		l.noteGone(now, waited)
+		l.goneAt, l.tooLong = now, waited*2/3 // A write needs the rest to land.
 	}
 	nearToGivingUp := waited > l.tooLong && now.Sub(l.goneAt) < longWait
-	crowded := waited > crowdWait && now.Sub(l.impatientAt) < impatientFor && l.inside.Tokens() > crowd
-	if crowded { // None gives up while the refusals last.
-		l.impatientAt = now
-	}
+	crowded := waited > crowdWait && l.inside.Tokens() > crowd
 	if waited < burstTime {
 		l.quickAt = now
 	}
@@ -113,16 +104,6 @@ func (l *Listener) Pass(ctx context.Context, c limit.Client, begun bool, hungUp 
 	l.pause.Unlock()
 	l.count(waited)
 	return !gone
-}
-
-func (l *Listener) noteGone(now time.Time, waited time.Duration) {
-	if now.Sub(l.goneAt) > burstTime {
-		l.goneInARow = 0
-	}
-	if l.goneInARow++; l.goneInARow >= manyGone {
-		l.impatientAt = now
-	}
-	l.goneAt, l.tooLong = now, waited*2/3 // A write needs the rest to land.
 }
 
 // Busy reports whether a client that came now would have to queue.

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,40 +98,6 @@ func TestRequestsThatAreStillInTheKernelMayBeVeryMany(t *testing.T) {
 		}
 		if synctest.Wait(); l.Wait() != 0 {
 			t.Errorf("the wait is %v", l.Wait())
-		}
-	})
-}
-
-func TestACrowdIsRefusedEarlyOnlyOnceManyHaveGivenUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := NewListener()
-		// In each wave a crowd waits for a second, and so many of it give up.
-		refused := func(gone int) (long bool) {
-			l.paused.Store(true)
-			leave, err := l.inside.Take(t.Context(), int64(tuning.Cores))
-			if err != nil {
-				t.Fatal(err)
-			}
-			waits := make(chan time.Duration)
-			for i := range 2 * crowd {
-				go func() {
-					l.Pass(t.Context(), limit.Client{Token: strconv.Itoa(i)}, false, func() bool { return i < gone })
-					waits <- l.Wait()
-				}()
-			}
-			time.Sleep(sec)
-			leave()
-			for range 2 * crowd {
-				long = <-waits >= longWait || long
-			}
-			time.Sleep(2 * longWait)
-			return long
-		}
-		if refused(0) || !refused(1) || refused(0) || !refused(100) || !refused(0) {
-			t.Error("one client that gives up counts for a moment, and many for longer")
-		}
-		if time.Sleep(impatientFor); refused(0) {
-			t.Error("those are never forgotten")
 		}
 	})
 }
