@@ -55,6 +55,9 @@ An expiry walks back through its rows until it has met each partition. With 48 t
 | median | 94 | 96 | 96 |
 | p99 | 161 | 163 | 162 |
 
+A hundredth of the peak day on two nodes cost 1.06, 1.11 and 1.13 ms of CPU a write before (`8495a048`), and 1.13, 1.08 and 1.02 after (`de1b4636`).
+All six ran at once for 15 s on a busy machine, so their waits say nothing: the p99s were 312 to 418 ms before, and 228 to 598 after.
+
 ## Requests that name everything
 
 A producer of 4,200 tables never sent again after a reconnection, and 2,200 long names did the same: its one Metadata request was over 4,096 topics or 128 KiB. `kafka-topics --describe` and a Produce for many tables had such limits too.
