@@ -16,9 +16,9 @@ So with no assumption at all, the floor is one round of HEADs behind the PUT.
 | One HEAD beside the swap | Not built. One object does not show a snapshot of the last 70 ms. The version would land with its pack on the wrong disk only, and the right disk would then be refused too. And a HEAD's 27 ms are 15 more than a swap's. |
 | One listing in place of the HEADs | Not built. It still follows the PUT, and costs twelve HEADs. |
 | A check that begins with the PUT | Not built. A proxy that fails over sends a PUT on to the old store after the check has passed, and under load some PUT is always in flight. |
-| **Checks all the time while a PUT is in flight. One counts if it began after the PUT was sent, and ended after its answer.** | Chosen. |
+| **Checks all the time while a PUT is in flight. One counts if it began after the PUT was sent, and had all its answers after the PUT's.** | Chosen. |
 
-A store that had gone back before the PUT fails every such check. If it goes back meanwhile, a wrong pass needs two overtakings within half a second: the PUT is sent on to the old store, and that store's answer arrives before the right store's last answer to the check.
+A store that had gone back before the PUT fails every such check. If it goes back meanwhile, a wrong pass needs two overtakings within half a second: the PUT is sent on to the old store, and that store's answer arrives before one of the right store's answers to the check.
 That is a new assumption, and the manual states it. The old check had one too: that no later request reaches the right store while an earlier one reached the old. After half a second, and for all but a write's packs, a check follows the PUT as before.
 
 ## Measured
@@ -38,3 +38,11 @@ We had expected the first change to leave 15 ms, and it left 26: a check of ten 
 A gap of 4 ms would gain about 2 for twice the requests. A light load now makes more requests than before, 21 a write against 12, which costs as much as one more PUT.
 
 Amazon is now known by its own host names in any URL, directory buckets included, and is not checked. That has only been tested on the names.
+
+## What was wrong at first
+
+**Only a check's last answer had to follow the PUT's.** But its HEADs ask for different objects. The right store could answer for the one that a lagging copy lacks, and the copy for the rest, with no overtaking at all.
+The new pack then vouched for all before it, and an acknowledged write was gone. `a-check-that-spans-a-failover-passes-a-snapshot` showed that in two runs of three, and in none of nine once the *first* answer counted.
+That adds the spread of a check's HEADs to a write's wait. **The table above is from before, and the cost has not been measured.**
+
+**A check could take another gateway than its upload.** See [the gateways](r7-a-stores-gateways.md#what-was-wrong-at-first).

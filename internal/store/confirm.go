@@ -33,7 +33,8 @@ func (c Confirmed) List(ctx context.Context, prefix, after string) iter.Seq2[Obj
 
 // read goes by what the bundled store says in the same answer. Any other is asked afterwards, as in create.
 func (c Confirmed) read(ctx context.Context, r request) ([]byte, error) {
-	r.checked = new(string)
+	var answer *exchange
+	r.checked, r.answer = new(string), &answer
 	required := c.requirementOf(r)
 	body, err := c.do(ctx, r)
 	absence := err == nil && r.countedAs() == methodList || errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged)
@@ -42,7 +43,7 @@ func (c Confirmed) read(ctx context.Context, r request) ([]byte, error) {
 	case *r.checked == Lacking:
 		return nil, required.unmet()
 	case *r.checked == "":
-		if doubt := c.askInstead(ctx); doubt != nil {
+		if doubt := answer.gateway.vouching.askInstead(ctx); doubt != nil {
 			return nil, doubt
 		}
 	case strings.HasPrefix(*r.checked, Restarted):

@@ -65,7 +65,14 @@ func (a *attempts) next(ctx context.Context, fallenBack bool) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	a.last = a.gateways.choose(a.last)
+	if g, ok := ctx.Value(gatewayKey{}).(*gateway); ok {
+		a.last = g
+	} else {
+		a.last = a.gateways.choose(a.last)
+	}
+	if a.awaited {
+		defer a.last.vouching.overlap()()
+	}
 	sent := a.send(ctx, a.last, fallenBack)
 	answered, err := a.await(ctx, sent)
 	if answered != sent && !errors.Is(err, context.Canceled) && !sent.awaitsTurn.Load() {

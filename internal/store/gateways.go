@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -28,11 +29,13 @@ type gateway struct {
 	address   string // "" leaves it to the dialer
 	transport *http.Transport
 	silence   silence
+	vouching  vouching
+	sightings sightings
 
 	// These are guarded by gateways.mu.
 	busy      int
 	owesSince time.Time // when the first request since its last answer was sent
-	failed    bool      // its last answer was a failure of its own
+	failed    bool      // its last answer was a failure of its own, or it has given none yet
 	tried     time.Time
 }
 
@@ -40,8 +43,17 @@ func (g *gateway) isPassedOver(now time.Time) bool {
 	return g.failed || !g.owesSince.IsZero() && now.Sub(g.owesSince) > passOverAfter
 }
 
+type gatewayKey struct{}
+
+// through sends all requests with ctx one way.
+func through(ctx context.Context, g *gateway) context.Context {
+	return context.WithValue(ctx, gatewayKey{}, g)
+}
+
 type gateways struct {
-	byName *gateway // is the only one while the name has no two addresses, or a proxy stands between
+	// byName is the only one while the name has no two addresses, or a proxy stands between. Otherwise
+	// it serves while all others are passed over, since its dialer also tries the addresses of the other family.
+	byName *gateway
 	open   func(address string) *gateway
 	// lookUp returns the name's addresses. If rotates is set, those are only some of many, and others stay good.
 	lookUp  func() ([]string, error)
@@ -63,12 +75,19 @@ func (gs *gateways) choose(last *gateway) *gateway {
 		gs.lookedUp = now
 		go gs.refresh()
 	}
+	if len(gs.all) == 0 {
+		return gs.byName
+	}
 	// Equals are taken in the same order, so that a light load keeps a few connections warm.
-	best, least := gs.byName, 0
-	for i, g := range gs.all {
-		const retried, passedOver = 1 << 20, 1 << 21
-		cost := g.busy
-		if g == last {
+	var best *gateway
+	least := 0
+	for i := range len(gs.all) + 1 {
+		const retried, byName, passedOver = 1 << 20, 1 << 21, 1 << 22
+		g, cost := gs.byName, byName
+		if i < len(gs.all) {
+			g, cost = gs.all[i], 0
+		}
+		if cost += g.busy; g == last {
 			cost += retried
 		}
 		if g.isPassedOver(now) {
@@ -97,8 +116,14 @@ func (gs *gateways) ended(g *gateway, e *exchange, hungUp bool) {
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
 	if g.busy--; !hungUp || e.err == nil {
-		g.owesSince, g.failed = time.Time{}, !e.isConclusive() && !isThrottled(e.err)
+		g.owesSince, g.failed = time.Time{}, e.blamesGateway()
 	}
+}
+
+// blamesGateway reports whether another gateway might have done better. One with a wrong clock or old keys refuses quickly, so it would be the least busy.
+func (e *exchange) blamesGateway() bool {
+	refused, ok := errors.AsType[*refusal](e.err)
+	return !e.isConclusive() && !isThrottled(e.err) || ok && refused.Status == http.StatusForbidden
 }
 
 // refresh keeps the gateways that it has if the name can't be looked up.
@@ -125,7 +150,8 @@ func (gs *gateways) refresh() {
 	})
 	for _, address := range addresses {
 		if !alone && len(gs.all) < maxGateways {
-			gs.all = append(gs.all, gs.open(address))
+			g := gs.open(address)
+			g.failed, gs.all = true, append(gs.all, g)
 		}
 	}
 }
@@ -160,7 +186,7 @@ func (s *S3) findGateways(localIP net.IP) {
 		ctx, cancel := context.WithTimeout(s.open, lookUpEvery)
 		defer cancel()
 		found, err := net.DefaultResolver.LookupIPAddr(ctx, target.Hostname())
-		// One machine has an address in each family. The dialer still falls back on the other.
+		// One machine has an address in each family.
 		family := localIP
 		for _, a := range found {
 			if family == nil {

@@ -17,13 +17,17 @@ func gatewaysAt(addresses *[]string, rotates bool) (*gateways, chan *gateway) {
 	}
 	gs.choose(nil)
 	synctest.Wait()
+	for _, g := range gs.all {
+		g.failed = false // as after its first trial
+	}
 	return gs, tried
 }
 
 func TestRequestsAvoidAGatewayThatHangsOrFailsUntilATrialPasses(t *testing.T) {
 	for name, fault := range map[string]func(*gateways, *gateway){
-		"hangs": func(gs *gateways, g *gateway) { gs.ended(g, &exchange{err: errTimeout}, true); time.Sleep(time.Second) },
-		"fails": func(gs *gateways, g *gateway) { gs.ended(g, &exchange{err: &refusal{Status: 502}}, false) },
+		"hangs":   func(gs *gateways, g *gateway) { gs.ended(g, &exchange{err: errTimeout}, true); time.Sleep(time.Second) },
+		"fails":   func(gs *gateways, g *gateway) { gs.ended(g, &exchange{err: &refusal{Status: 502}}, false) },
+		"refuses": func(gs *gateways, g *gateway) { gs.ended(g, &exchange{err: &refusal{Status: 403}}, false) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			gs, tried := gatewaysAt(&[]string{"a", "b", "c"}, false)
@@ -67,7 +71,7 @@ func TestGatewaysFollowTheName(t *testing.T) {
 				synctest.Wait()
 				var got []string
 				for _, g := range gs.all {
-					got = append(got, g.address)
+					got, g.failed = append(got, g.address), false // as after its first trial
 				}
 				if rotates {
 					step.want = step.wantIfRotating
@@ -78,4 +82,21 @@ func TestGatewaysFollowTheName(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRequestsGoByNameUntilAnAddressHasAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		addresses := []string{"a", "b"}
+		gs, tried := gatewaysAt(&addresses, false)
+		addresses = []string{"c", "d"}
+		gs.refresh()
+		if gs.choose(nil) != gs.byName {
+			t.Error("a request goes to an address that has never answered")
+		}
+		g := <-tried
+		gs.sent(g)
+		if gs.ended(g, &exchange{err: &refusal{Status: 404}}, false); gs.choose(nil) != g {
+			t.Error("it is passed over after its trial")
+		}
+	})
 }

@@ -88,8 +88,7 @@ type S3 struct {
 	packBytes      atomic.Int64             // see PackBytes
 	signer         *v4.Signer
 	gateways       gateways
-	sightings      sightings
-	vouching       vouching
+	overlapping    atomic.Int64 // see vouching
 	onRequest      func(method string, bodyBytes int)
 	onThrottled    func()
 	onGetThrottled func()
@@ -132,7 +131,6 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 		reads:      semaphore.NewWeighted(maxReads),
 	}
 	s.open, s.close = context.WithCancel(context.Background())
-	s.vouching.check = func(decided func()) error { return s.checkStore(context.WithValue(s.open, sharedKey{}, true), decided) }
 	var authorities *tls.Config
 	// The SDK has put the authorities of AWS_CA_BUNDLE into a client of its own.
 	if sdk, ok := chain.HTTPClient.(*awshttp.BuildableClient); ok && sdk.GetTransport().TLSClientConfig.RootCAs != nil {
@@ -141,7 +139,8 @@ func Open(ctx context.Context, c Config) (*S3, error) {
 	if err := s.locate(ctx, u, chain); err != nil {
 		return nil, fmt.Errorf("the store's endpoint: %w", err)
 	}
-	s.gateways.open = gatewayOpener(c.LocalIP, authorities, c.BeforeSending)
+	open := gatewayOpener(c.LocalIP, authorities, c.BeforeSending)
+	s.gateways.open = func(address string) *gateway { return s.withChecks(open(address)) }
 	s.gateways.byName = s.gateways.open("")
 	s.findGateways(c.LocalIP)
 	if s.encryption, err = parseEncryption(u.RawQuery); err != nil {

@@ -54,24 +54,21 @@ func (s *S3) create(ctx context.Context, r request) error {
 		return err
 	}
 	var answer *exchange
-	r.answer = &answer
-	awaited, end := ctx.Value(awaitedKey{}) != nil, func() {}
-	if awaited {
-		end = s.vouching.overlap()
-	}
-	_, err := s.do(ctx, r)
-	switch end(); {
-	case err != nil:
+	r.answer, r.awaited = &answer, ctx.Value(awaitedKey{}) != nil
+	if _, err := s.do(ctx, r); err != nil {
 		return err
+	}
+	switch g := answer.gateway; {
 	case answer.header.Get(CheckedHeader) != "":
-		s.vouching.spare()
+		g.vouching.spare()
 		return nil
 	case ctx.Value(probingKey{}) != nil:
-		return s.checkStore(ctx, func() {})
-	case awaited:
-		return s.vouching.await(ctx, answer.began, answer.ended)
+		return s.checkStore(through(ctx, g), func() {})
+	case r.awaited:
+		return g.vouching.await(ctx, answer.began, answer.ended)
+	default:
+		return g.vouching.askInstead(ctx)
 	}
-	return s.askInstead(ctx)
 }
 
 func (s *S3) findRequired(ctx context.Context) error {

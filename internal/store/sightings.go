@@ -9,8 +9,11 @@ import (
 // A check takes as long as the slowest of its HEADs, and the next one asks for much the same objects a moment later.
 // So a HEAD that finds its object also answers those that were sent before it, which hedges them at no cost.
 
-// sharedKey marks the context of a check.
+// sharedKey marks the context of a check, and has its gateway.
 type sharedKey struct{}
+
+// answeredKey has a function to call after each HEAD.
+type answeredKey struct{}
 
 type sightings struct {
 	mu sync.Mutex
@@ -55,12 +58,16 @@ func (s *sightings) look(ctx context.Context, key string, head func() error) err
 
 // head sends r, which asks whether an object is there.
 func (s *S3) head(ctx context.Context, do sender, r request) error {
+	if answered, ok := ctx.Value(answeredKey{}).(func()); ok {
+		defer answered()
+	}
 	ask := func(ctx context.Context) error {
 		_, err := do(ctx, r)
 		return err
 	}
-	if ctx.Value(sharedKey{}) == nil {
+	g, shared := ctx.Value(sharedKey{}).(*gateway)
+	if !shared {
 		return ask(ctx)
 	}
-	return s.sightings.look(ctx, r.key, func() error { return ask(s.open) }) // Hanging up would cost a connection.
+	return g.sightings.look(ctx, r.key, func() error { return ask(through(s.open, g)) }) // Hanging up would cost a connection.
 }

@@ -70,12 +70,9 @@ func gatewayOpener(localIP net.IP, authorities *tls.Config, beforeSending func()
 		g := &gateway{address: address}
 		g.transport = newTransport(authorities.Clone(), inTurn(&g.silence, func(ctx context.Context, network, name string) (net.Conn, error) {
 			if _, port, _ := net.SplitHostPort(name); address != "" {
-				conn, err := dial(ctx, network, net.JoinHostPort(address, port))
-				if failure, ok := errors.AsType[net.Error](err); err == nil || ok && failure.Timeout() {
-					return conn, err
-				}
+				name = net.JoinHostPort(address, port)
 			}
-			return dial(ctx, network, name) // Nothing has been sent, so any address that takes the connection will do.
+			return dial(ctx, network, name)
 		}))
 		return g
 	}

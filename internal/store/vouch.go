@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,9 +13,9 @@ import (
 //
 // The check must show that the store which took the upload was the right one. As a rule it therefore begins after the upload's answer.
 // But on a distant store that doubles a write's wait. So for an Awaited upload a check will also do that began after the upload was
-// sent and ended after its answer, and checks keep being begun meanwhile. A store that had gone back before the upload fails each
-// of those. So does one that went back during it, unless the upload is sent on to the old store and answered from there, all while
-// the right store's last answer to the check is held up on its way. See journal/r7-checking-a-foreign-store.md.
+// sent, and had all its answers after the upload's. Checks keep being begun meanwhile. A store that had gone back before the upload fails
+// each of those. So does one that went back during it, unless the upload is sent on to the old store and answered from there, all while
+// one of the right store's answers to the check is held up on its way. See journal/r7-checking-a-foreign-store.md.
 
 const (
 	// checkGap is the least time between the beginnings of two checks. Where one takes less, none overlaps an upload.
@@ -32,10 +33,12 @@ func Awaited(ctx context.Context) context.Context {
 	return context.WithValue(ctx, awaitedKey{}, true)
 }
 
-// vouching is the checks of one client.
+// vouching is the checks of one gateway. They go through it alone, since another address may lead to another disk.
 type vouching struct {
-	// check calls decided at the moment of the last answer that could show an old store.
+	// check calls decided once, at the first answer that it relies on. An earlier answer may be all that an old store could not have given.
 	check func(decided func()) error
+	// overlapping counts the client's gateways that have Awaited uploads under way. They share one rate of checks.
+	overlapping *atomic.Int64
 
 	mu       sync.Mutex
 	needed   bool          // the last upload needed one
@@ -62,12 +65,16 @@ func (u *unvouched) isJudgedBy(began, decided time.Time) bool {
 func (v *vouching) overlap() (end func()) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.uploads, v.lastSent = v.uploads+1, time.Now()
+	if v.uploads, v.lastSent = v.uploads+1, time.Now(); v.uploads == 1 {
+		v.overlapping.Add(1)
+	}
 	v.advance()
 	return func() {
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		v.uploads--
+		if v.uploads--; v.uploads == 0 {
+			v.overlapping.Add(-1)
+		}
 	}
 }
 
@@ -102,13 +109,14 @@ func (v *vouching) advance() {
 	if !owed && !early || v.flying == maxChecks {
 		return
 	}
-	if v.flying == 0 || now.Sub(v.began) >= checkGap {
+	gap := checkGap * time.Duration(max(v.overlapping.Load(), 1))
+	if v.flying == 0 || now.Sub(v.began) >= gap {
 		v.flying, v.began = v.flying+1, now
 		go v.run(now)
 	}
 	if !v.due {
 		v.due = true
-		time.AfterFunc(checkGap-now.Sub(v.began), func() {
+		time.AfterFunc(gap-now.Sub(v.began), func() {
 			v.mu.Lock()
 			defer v.mu.Unlock()
 			v.due = false
@@ -134,20 +142,29 @@ func (v *vouching) run(began time.Time) {
 }
 
 // askInstead finds out what the bundled store would have said with an answer that has just come.
-func (s *S3) askInstead(ctx context.Context) error {
+func (v *vouching) askInstead(ctx context.Context) error {
 	now := time.Now()
-	return s.vouching.await(ctx, now, now)
+	return v.await(ctx, now, now)
+}
+
+// withChecks returns g, ready to vouch for its uploads.
+func (s *S3) withChecks(g *gateway) *gateway {
+	ctx := context.WithValue(through(s.open, g), sharedKey{}, g)
+	g.vouching.overlapping = &s.overlapping
+	g.vouching.check = func(decided func()) error { return s.checkStore(ctx, decided) }
+	return g
 }
 
 // checkStore asks for the required object, and beside that makes the check of CheckAfterRestarts, which is the keener one.
 func (s *S3) checkStore(ctx context.Context, decided func()) error {
+	decided = sync.OnceFunc(decided)
+	defer decided()
 	if s.restarts.check.Load() == nil {
-		defer decided()
 		return s.findRequired(ctx)
 	}
 	found := make(chan error, 1)
 	go func() { found <- s.findRequired(ctx) }()
-	old := s.restarts.suspect(ctx)
+	old := s.restarts.suspect(context.WithValue(ctx, answeredKey{}, decided))
 	decided()
 	return cmp.Or(<-found, old)
 }

@@ -19,6 +19,7 @@ type distant struct {
 
 func newDistant(t *testing.T, checkTakes time.Duration) *distant {
 	d := &distant{}
+	d.overlapping = new(atomic.Int64)
 	d.check = func(decided func()) error {
 		d.checks.Add(1)
 		time.Sleep(checkTakes)
