@@ -106,12 +106,16 @@ func (a *Archive) NarrowLostRuns(ctx context.Context, m *Manifest, lost func(obj
 	return objects, forgotten, nil
 }
 
-// DamagedManifests returns the objects of earlier manifests, and of m itself, that hold something of m which can be neither
-// read nor made again: history, or a run of the dedup index whose history is gone. Compacted segments are too many bytes to read.
+// DamagedManifests returns the objects of earlier manifests, of m itself, and of checkpoints' pieces, that hold something of m which can be
+// neither read nor made again: history, or a run of the dedup index whose history is gone. Compacted segments are too many bytes to read.
 func (a *Archive) DamagedManifests(ctx context.Context, m *Manifest) (objects []string, _ error) {
+	pieces := map[string]bool{}
+	for _, p := range slices.Concat(m.Segments[Keys], m.Segments[Producers]) {
+		pieces[p.Object] = path.Ext(p.Object) == ".history"
+	}
 	for _, s := range AllSeries {
 		for _, p := range m.Segments[s] {
-			if path.Ext(p.Object) != ".manifest" || s != History && p.First > m.Trimmed {
+			if path.Ext(p.Object) != ".manifest" && !pieces[p.Object] || s != History && p.First > m.Trimmed {
 				continue
 			}
 			if err := a.readAll(ctx, m, s, &p); IsDamage(err) {
