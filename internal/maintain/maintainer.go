@@ -162,10 +162,11 @@ type Maintainer struct {
 	named  sync.Map            // by a table's id, the generation for which this node has seen to its former names
 
 	// mu is taken on the write path, by Notice. No call leaves this package while it is held.
-	mu          sync.Mutex
-	tables      map[table.ID]*tableState
-	checkpoints int // running
-	allowance   allowance
+	mu             sync.Mutex
+	tables         map[table.ID]*tableState
+	checkpoints    int // running
+	allowance      allowance
+	quietAllowance allowance // see wave.go
 	// stirred is the tables that the next tick must look at. The others can only become due with age, which is seen a little later.
 	stirred map[table.ID]*tableState
 	ticks   int
@@ -350,7 +351,8 @@ func (m *Maintainer) table(id table.ID) *tableState {
 func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 	unit := m.EpochLength // in which a tail's age is counted
 	limits := m.Limits.slowedBy(m.Slowdown())
-	if m.Pressed != nil && m.Pressed() {
+	pressed := m.Pressed != nil && m.Pressed()
+	if pressed {
 		unit, limits = unit/haste, &m.Limits
 	}
 	m.mu.Lock()
@@ -373,6 +375,9 @@ func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 		if isDue || t.busy() {
 			m.stirred[t.id] = t
 		}
+	}
+	if !pressed {
+		due = m.breakWave(due, epoch, now)
 	}
 	slices.SortFunc(due, func(a, b *tableState) int {
 		return cmp.Or(cmp.Compare(b.backlog.writes, a.backlog.writes), cmp.Compare(a.id, b.id))
