@@ -16,14 +16,15 @@ A replicated store's name has several addresses. Go's dialer takes the first tha
 "Least busy" alone would favour a gateway that fails quickly. So one that fails, or owes an answer for 0.3 s, is passed over until a HEAD that no caller waits for has passed.
 Equals are taken in a fixed order, which each node draws, so that a light load does not keep eight pools warm. Amazon names other addresses in each answer, so there a gateway stays for as long as it answers.
 
-A name with one address, an IP address and a proxy from the environment all keep the one pool that they had. The case now holds. No real replicated store has been tried.
+An IP address and a proxy from the environment keep the one pool that they had. The case now holds. No real replicated store has been tried.
 
 ## What was wrong at first
 
 | fault | what happened | now |
 | --- | --- | --- |
 | One of three addresses led to a snapshot | A busy PUT sent its check to the other two, where it passed. Acknowledged writes were not in the right store. | Each gateway has its own checks. They share one rate, so with uploads on n gateways a check begins only every 8n ms on each. That wait has not been measured. |
-| Two IPv6 addresses dropped packets, and the IPv4 address worked | The node never reached the store, though the release before did. | The name itself is dialled while all gateways are passed over. A gateway no longer falls back on the name, which mixed disks in one pool. |
+| A name with one address moved to a snapshot, while the right store still answered | One pool had connections to both. Acknowledged writes were lost in two runs of four, and in the release before too. | A single address is a gateway like any other. Nine runs of nine hold. |
+| Two IPv6 addresses dropped packets, and the IPv4 address worked | The node never reached the store, though the release before did. | Both families give gateways. We first fell back on the name, but that pool mixed disks again: the case above then failed twice in six runs. |
 | Two of three answered 403 | They were the least busy, and 131 of 238 writes failed. | A 403 counts as a failure, and a new address gets a trial first. None of 180 failed. |
 
 Over TLS, two of three gateways also hung, hung only for PUTs or HEADs, answered 500, 502 or 429, reset, had another's certificate, or never shook hands. No write failed.

@@ -51,8 +51,7 @@ func through(ctx context.Context, g *gateway) context.Context {
 }
 
 type gateways struct {
-	// byName is the only one while the name has no two addresses, or a proxy stands between. Otherwise
-	// it serves while all others are passed over, since its dialer also tries the addresses of the other family.
+	// byName serves until the name has been looked up, and for an IP address or behind a proxy. Its connections may lead to different addresses.
 	byName *gateway
 	open   func(address string) *gateway
 	// lookUp returns the name's addresses. If rotates is set, those are only some of many, and others stay good.
@@ -75,20 +74,16 @@ func (gs *gateways) choose(last *gateway) *gateway {
 		gs.lookedUp = now
 		go gs.refresh()
 	}
-	if len(gs.all) == 0 {
-		return gs.byName
-	}
 	// Equals are taken in the same order, so that a light load keeps a few connections warm.
-	var best *gateway
-	least := 0
-	for i := range len(gs.all) + 1 {
-		const retried, byName, passedOver = 1 << 20, 1 << 21, 1 << 22
-		g, cost := gs.byName, byName
-		if i < len(gs.all) {
-			g, cost = gs.all[i], 0
-		}
-		if cost += g.busy; g == last {
+	best, least := gs.byName, 0
+	for i, g := range gs.all {
+		const retried, failed, passedOver = 1 << 20, 1 << 21, 1 << 22
+		cost := g.busy
+		if g == last {
 			cost += retried
+		}
+		if g.failed { // One that is only slow is better.
+			cost += failed
 		}
 		if g.isPassedOver(now) {
 			if cost += passedOver; now.Sub(g.tried) > tryEvery {
@@ -135,21 +130,21 @@ func (gs *gateways) refresh() {
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
-	now, alone := time.Now(), len(addresses) < 2 && !gs.rotates
+	now := time.Now()
 	gs.all = slices.DeleteFunc(gs.all, func(g *gateway) bool {
 		listed := slices.Index(addresses, g.address)
 		if listed >= 0 {
 			addresses = slices.Delete(addresses, listed, listed+1)
 		}
 		spare := len(gs.all) == maxGateways && g.isPassedOver(now) && len(addresses) > 0
-		goes := alone || spare || listed < 0 && (!gs.rotates || g.isPassedOver(now))
+		goes := spare || listed < 0 && (!gs.rotates || g.isPassedOver(now))
 		if goes {
 			g.transport.CloseIdleConnections()
 		}
 		return goes
 	})
 	for _, address := range addresses {
-		if !alone && len(gs.all) < maxGateways {
+		if len(gs.all) < maxGateways {
 			g := gs.open(address)
 			g.failed, gs.all = true, append(gs.all, g)
 		}
@@ -186,13 +181,8 @@ func (s *S3) findGateways(localIP net.IP) {
 		ctx, cancel := context.WithTimeout(s.open, lookUpEvery)
 		defer cancel()
 		found, err := net.DefaultResolver.LookupIPAddr(ctx, target.Hostname())
-		// One machine has an address in each family.
-		family := localIP
 		for _, a := range found {
-			if family == nil {
-				family = a.IP
-			}
-			if (a.IP.To4() == nil) == (family.To4() == nil) {
+			if localIP == nil || (a.IP.To4() == nil) == (localIP.To4() == nil) {
 				addresses = append(addresses, a.String())
 			}
 		}

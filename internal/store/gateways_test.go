@@ -63,7 +63,7 @@ func TestGatewaysFollowTheName(t *testing.T) {
 			gs, _ := gatewaysAt(&addresses, rotates)
 			for _, step := range []struct{ named, want, wantIfRotating []string }{
 				{[]string{"b", "c"}, []string{"b", "c"}, []string{"a", "b", "c"}},
-				{[]string{"d"}, nil, []string{"a", "b", "c", "d"}},
+				{[]string{"d"}, []string{"d"}, []string{"a", "b", "c", "d"}},
 			} {
 				addresses = step.named
 				time.Sleep(2 * lookUpEvery)
@@ -84,18 +84,18 @@ func TestGatewaysFollowTheName(t *testing.T) {
 	}
 }
 
-func TestRequestsGoByNameUntilAnAddressHasAnswered(t *testing.T) {
+func TestANewAddressGetsNoRequestUntilItHasAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		addresses := []string{"a", "b"}
+		addresses := []string{"a"}
 		gs, tried := gatewaysAt(&addresses, false)
-		addresses = []string{"c", "d"}
+		addresses = []string{"a", "b"}
 		gs.refresh()
-		if gs.choose(nil) != gs.byName {
+		if gs.sent(gs.all[0]); gs.choose(nil).address != "a" {
 			t.Error("a request goes to an address that has never answered")
 		}
 		g := <-tried
 		gs.sent(g)
-		if gs.ended(g, &exchange{err: &refusal{Status: 404}}, false); gs.choose(nil) != g {
+		if gs.ended(g, &exchange{err: &refusal{Status: 404}}, false); gs.choose(nil).address != "b" {
 			t.Error("it is passed over after its trial")
 		}
 	})

@@ -5,8 +5,8 @@ from harness import *
 
 
 def send(c, first, count):
-    body = "".join('{"_turntable_write":{"table":"t","key":"k%d"}}\n{"id":%d}\n' % (n, n) for n in range(first, first + count))
-    reply = c.call("POST", "/v1/writes", body, headers={"Content-Type": "application/x-ndjson"})
+    body = [line for n in range(first, first + count) for line in ({"_turntable_write": {"table": "t", "key": f"k{n}"}}, {"id": n})]
+    reply = c.call("POST", "/v1/writes", body)
     return reply.status == 200 and all(line["status"] == 200 for line in reply.lines())
 
 
@@ -26,7 +26,7 @@ def case():
     Proxy(c, before)
     start(c)
     for first in range(0, 60_000, 2000):
-        assert wait_until(lambda: send(c, first, 2000), 60)
+        assert wait_until(lambda first=first: send(c, first, 2000), 60)
     held.clear()
     await_checkpoint(c, "t", 120)
     stop(c)
