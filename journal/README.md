@@ -900,37 +900,62 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [What the later fixes cost](r6-what-the-later-fixes-cost.md)
 - [A frame whose columns were all to be rescued was refused](r6-wholly-rescued-frame.md)
 - [A 404 settles a change that waits in a node](r7-a-404-settles-a-waiting-change.md)
+- [A catch-up reads only what has changed](r7-a-catch-up-reads-what-has-changed.md)
 - [A frame's pieces have one series](r7-a-frame-has-one-series.md)
+- [A key for each swap](r7-a-key-for-each-swap.md)
 - [A lost record kept other tables' deleted values](r7-a-lost-record-kept-other-tables-values.md)
+- [A noisy tenant](r7-a-noisy-tenant.md)
 - [A pack store's first note raced the first writes](r7-a-pack-stores-first-note.md)
 - [A restore forgets the names of the writes that it gives up](r7-a-restore-forgets-what-it-gives-up.md)
 - [A rig for separate machines](r7-a-rig-for-separate-machines.md)
+- [A second region](r7-a-second-region.md)
 - [A store that flatters less](r7-a-store-that-flatters-less.md)
+- [One hung gateway stopped all writes](r7-a-stores-gateways.md)
 - [An hour of age in minutes](r7-ageing.md)
+- [An index in memory, from a value to its rows](r7-an-index-in-memory.md)
+- [An owner that keeps up with the hot table](r7-an-owner-that-keeps-up.md)
+- [Caches that the collector need not walk](r7-caches-without-pointers.md)
+- [Checking a foreign store without doubling the wait](r7-checking-a-foreign-store.md)
 - [A copy of a keyed table went stale, with no error](r7-copies-of-keyed-tables.md)
 - [A Debezium table is one ordered stream](r7-debezium-is-one-ordered-stream.md)
 - [Debezium must send whole rows, or its batch is refused](r7-debezium-sends-whole-rows.md)
 - [Debezium's refusals stopped healthy Connects, and missed two breaches](r7-debezium-stops-only-for-a-breach.md)
+- [New names that need no lookup, after an hour too](r7-dedup-without-lookups.md)
 - [Which of engines' wrong answers are theirs, and which can't be fixed](r7-engines-limits.md)
 - [An engine's request is provably right, or is refused](r7-engines-right-or-refused.md)
 - [An erased table keeps its streams' ends](r7-erased-streams-ends.md)
 - [Erasure asks before it leaves copies behind](r7-erasure-asks-about-copies.md)
+- [Everything killed, with 48 nodes](r7-everything-killed.md)
 - [Consumers did not get what was acknowledged](r7-filled-columns.md)
 - [Java's producer gave up a backlog that compressed well](r7-java-splits-a-batch.md)
 - [kafka-python yielded records twice when a partition moved](r7-kafka-pythons-leaders.md)
+- [Kafka's door grew two stacks for each batch](r7-kafkas-door-grew-two-stacks.md)
 - [Digests under the cluster's key](r7-keyed-digests.md)
 - [Keys lapse in two steps](r7-keys-lapse-in-two-steps.md)
 - [A late commit could outlive its coordinator](r7-late-commits-across-coordinators.md)
 - [`load` reads CSV as others do, and leaves out no row that has a name](r7-load-reads-csv-as-others-do.md)
 - [Missing evidence means a refusal](r7-missing-evidence-means-a-refusal.md)
+- [Overload: refuse less](r7-overload.md)
 - [On Ceph, a published table stayed at its first snapshot](r7-publishing-on-ceph.md)
+- [Pushing new rows to followers](r7-pushing-to-followers.md)
+- [Readers need not wait for a checkpoint](r7-readers-and-checkpoints.md)
 - [Behind nginx, a broken read looked whole](r7-reads-through-proxies.md)
+- [One copy of a row for each zone](r7-relays.md)
 - [A request that can remove rows or values names its generation](r7-removals-name-their-generation.md)
+- [Roles leave a host that withholds CPU](r7-roles-leave-a-starving-host.md)
 - [Running only at format 6 and later](r7-run-only-at-format-6.md)
 - [The stages of the wait](r7-stages-of-the-wait.md)
+- [The bill follows the load](r7-the-bill-follows-the-load.md)
+- [The last milliseconds of the standard load, and hosts that take CPU](r7-the-last-milliseconds.md)
+- [The peak day after the small changes](r7-the-peak-day-after-the-small-changes.md)
 - [Three tiers of tests](r7-tiers-of-tests.md)
 - [A tombstone with a plain key removed nothing](r7-tombstones-with-plain-keys.md)
+- [A Kafka installation could not move over](r7-topics-that-kafkas-tools-manage.md)
+- [Two uploaders for the peak day, and hedging beside refusals](r7-two-uploaders.md)
 - [Two ways to mend a keyed table made it worse](r7-undoing-in-keyed-tables.md)
+- [Verdicts scale with the lag](r7-verdicts-scale-with-the-lag.md)
 - [Four listed bugs that no design can fix](r7-what-cannot-be-known-after-a-loss.md)
 - [What the rules cost a write](r7-what-the-rules-cost-a-write.md)
+- [Where a lookup runs](r7-where-a-lookup-runs.md)
 - [Where the time goes on the peak day](r7-where-the-time-goes.md)
+- [Why the catalog grew, and what it sent](r7-why-the-catalog-grew.md)

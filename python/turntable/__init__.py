@@ -5,7 +5,15 @@ whenever it is unsure, and the rows still land once.
 """
 
 from .client import Client
-from .errors import ChangeUnknown, NotKept, OutcomeUnknown, PartlyWritten, Refused, TurntableError, Unavailable
+from .errors import (
+    ChangeUnknown,
+    NotKept,
+    OutcomeUnknown,
+    PartlyWritten,
+    Refused,
+    TurntableError,
+    Unavailable,
+)
 from .receipt import Receipt
 from .resend import Resent
 from .writer import Writer

@@ -2,8 +2,12 @@
 """The lookups of a large table go to one finder in each zone (reading.md). Six nodes in three zones get lookups of old rows, and of rows that were
 acknowledged just before. One finder is paused, one killed and one drained. No lookup through a healthy node may fail or be stale, and the new finders
 must get the index. A finder's answer must be the node's own in every format, after a delete, a rename and a drop too, and only for a token that may read."""
-import itertools, random, signal, threading
+import itertools
+import random
+import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
+
 from harness import Cluster, expect, main, wait_until
 
 BATCH, BATCHES, READERS = 100_000, 44, 6

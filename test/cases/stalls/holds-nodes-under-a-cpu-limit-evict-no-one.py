@@ -1,8 +1,8 @@
 # takes: 45
 """docs/reference/nodes.md: a lack of CPU gets no node evicted. A container's CPU limit lets a process run for a part of every 100 ms
 and freezes it for the rest, which this case imitates with signals. The nodes get a tenth of the time, and far more writes than fit."""
-from harness import *
 from _core_tools import *
+from harness import *
 
 
 def case():
