@@ -43,6 +43,6 @@ The records of versions go between zones too, and are not in these figures.
 
 - **We took a copy to be there before its write lands.** But the uploader tells the holder itself, so a write can land before its origin has shared it. A checkpoint could also release copies that a follower was about to ask for.
   On a crowded machine twelve nodes read 368 and 253 writes from packs in 20 s. Followers now ask again for up to 40 ms, and the owner keeps copies a second longer. It was then 8 and 1.
-- **Small runs hid the worst.** The twelve machines read 1,000 to 20,000 writes a second from packs, and 13 million in all once they were overloaded. Their followers fell behind a few times a minute.
+- **Small runs hid the worst.** The twelve machines read 1,000 to 20,000 writes a second from packs, and up to 200,000 once they were overloaded. Their followers fell behind a few times a minute.
   One that catches up reads the data files first, and comes to the tail seconds later, when a checkpoint has taken those copies. That would be a whole tail from packs each time, which fits the counts.
-  A read that misses 64 copies now looks for a newer root. In `TestAReadThatACheckpointHasOvertakenGoesOnInItsFile` that makes 1,300 GETs under 20. **It has not run on those machines.**
+  A read that misses 64 copies now looks for a newer root. In `TestAReadThatACheckpointHasOvertakenGoesOnInItsFile` such a read takes at most 20 GETs, and not 1,300. **It has not run on those machines.**

@@ -2,7 +2,14 @@
 """A busy table's rows cross to each other zone once, through a relay (storage.md). Six nodes in three zones each have a follower.
 Both nodes of one zone are paused in turn and both of another are killed, so a relay meets each fault. Every follower must get every row once, in the table's order.
 Then the rows are deleted. Once they are erased no node may show one, and none may keep a copy in its memory."""
-import http.client, itertools, json, os, threading, time, urllib.parse
+import http.client
+import itertools
+import json
+import os
+import threading
+import time
+import urllib.parse
+
 from harness import Cluster, expect, main, wait_until
 
 WRITERS = 12
@@ -64,7 +71,7 @@ def case():
         harmed.add(node)
         c.pause(node) if node in paused else c.kill(node)
         writes = len(acknowledged)
-        expect(wait_until(lambda: len(acknowledged) >= writes + 300, 60), f"writes stopped without {node}")
+        expect(wait_until(lambda writes=writes: len(acknowledged) >= writes + 300, 60), f"writes stopped without {node}")
         c.resume(node) if node in paused else c.start(node)
         assert c.await_ready(seconds=60)
         harmed.clear()
