@@ -48,6 +48,11 @@ On three nodes with three groups, a record's median from its write's start, less
 An answer must have every write and delete that was acknowledged before its fetch came, so each fetch needs a call to the catalog, which took at least 5 ms here. A fetch that comes during another's call waits for the next, and its chunk is made only after that.
 A consumer of a busy table is therefore nearly always waiting for such a call. Overlapping the calls, and making the chunk meanwhile, should save a few milliseconds. To answer without the call would weaken the promise. We tried neither.
 
+## Pushes made classic turns slower at first
+
+With classic turns no version is foreseen, so a follower needs a stamp, and a node asks for one at most each 100 ms. A pushed version began that wait at once, and those that landed meanwhile then waited for the next stamp, although the first covered them.
+On six nodes of a busy host, the median from acknowledgment to follower was 147 and 146 ms, against 50 with polls. A pushed record now carries its revision as its anchor, and the hub sends those that a stamp covers before it waits again. That gave 49.
+
 ## What failed
 
 **Encoding a lagging follower's rows on spare cores** (84a9e142). Its own goroutine decoded and sent, and up to three copies of its batches were encoded aside.

@@ -441,7 +441,11 @@ func TestWatchesAreToldOfSwapsThatEnterAZoneOnce(t *testing.T) {
 				var asOf time.Time
 				var err error
 				news, asOf, err = w.Next(t.Context(), []table.TailAfter{{Table: m.id, Version: after}}, nil)
-				if pushed = pushed && asOf.IsZero(); err != nil || news[0].Records != nil && !sameRecords(news[0].Records, m.records[after:]) {
+				want := slices.Clone(m.records[after:])
+				if asOf.IsZero() {
+					want[0].Anchor = f.nodes[0].SwapSeen()
+				}
+				if pushed = pushed && asOf.IsZero(); err != nil || news[0].Records != nil && !sameRecords(news[0].Records, want) {
 					t.Fatalf("the news after %d: %+v (%v)", after, news, err)
 				}
 			}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -88,7 +89,7 @@ func (w *Watch) Next(ctx context.Context, tables []table.TailAfter, hurry <-chan
 		if pushed != nil {
 			news = make([]table.News, len(tables))
 			for i, landings := range pushed {
-				news[i] = decodeNews(landings, tables[i].Version)
+				news[i] = pushedNews(landings, tables[i].Version)
 			}
 			return news, asOf, w.tails.client.Barred()
 		}
@@ -102,6 +103,15 @@ func (w *Watch) Next(ctx context.Context, tables []table.TailAfter, hurry <-chan
 			return nil, asOf, ctx.Err()
 		}
 	}
+}
+
+// pushedNews makes each version that is not foreseen its own anchor, so that the caller can tell whether a stamp covers it.
+func pushedNews(landings []Landing, after uint64) table.News {
+	news := decodeNews(landings, after)
+	for i := range news.Records {
+		news.Records[i].Anchor = cmp.Or(news.Records[i].Anchor, landings[i].Revision)
+	}
+	return news
 }
 
 func (w *Watch) begin(tables []table.TailAfter) {

@@ -39,6 +39,17 @@ func (s *Stamps) Cover(records []table.Record) bool {
 	return anchor != 0 && s.Stamped != nil && anchor <= s.Stamped()
 }
 
+// Ready returns the first of some versions that are covered, or all if none is. Otherwise a busy
+// table's versions would wait for two stamps: for the one that was being awaited when they landed, and for that of later ones.
+func (s *Stamps) Ready(records []table.Record) []table.Record {
+	for n := len(records); n > 0; n-- {
+		if s.Cover(records[:n]) {
+			return records[:n]
+		}
+	}
+	return records
+}
+
 // Await returns once every version that had landed before the call would outlive the catalog.
 func (s *Stamps) Await(ctx context.Context) error {
 	s.mu.Lock()

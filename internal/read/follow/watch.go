@@ -73,7 +73,9 @@ func (h *Hub) round(ctx context.Context, jobs []*job) {
 			h.failLocked(j.feeds, err)
 			continue
 		}
-		j.news = news[i]
+		if j.news = news[i]; asOf.IsZero() {
+			j.news.Records = h.stamps.Ready(j.news.Records) // The others come again at once.
+		}
 		if overdue := time.Since(j.table.checked) > lookAgainAfter; overdue {
 			j.news.Incomplete, j.table.checked = true, time.Now()
 		} else if asOf.After(j.table.checked) {

@@ -92,6 +92,35 @@ func TestNoVersionIsSentBeforeItWouldOutliveTheCatalog(t *testing.T) {
 	})
 }
 
+// With classic turns no version is foreseen, and a busy table always has some that landed while its last stamp was awaited.
+func TestAVersionWaitsOnlyForTheFirstStampThatCoversIt(t *testing.T) {
+	inOneWorld(t, true, func(w *world) {
+		const apart = 7 * time.Millisecond
+		var landed, stamped atomic.Int64
+		w.stamps.Stamped = stamped.Load
+		w.stamps.AwaitStamp = func(context.Context) error {
+			last := landed.Load()
+			time.Sleep(2 * apart)
+			stamped.Store(last)
+			return nil
+		}
+		c := w.follow(0, all, 0)
+		for range 100 {
+			covered := stamped.Load()
+			w.together(func() {
+				w.writeLocked(0, 1, 1)
+				w.snaps[0].Tail[len(w.snaps[0].Tail)-1].Anchor = landed.Add(1)
+			})
+			time.Sleep(apart)
+			synctest.Wait()
+			got := c.got()
+			if sent := int64(strings.Count(got, "\n") - strings.Count(got, table.MarkName)); sent < covered || sent > stamped.Load() {
+				t.Fatalf("%d versions have been sent, and the stamps have gone from %d to %d", sent, covered, stamped.Load())
+			}
+		}
+	})
+}
+
 func TestWaitersShareStampsButNeverOneThatWasAskedForBeforeTheyCame(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const every, takes = 100 * time.Millisecond, 150 * time.Millisecond
