@@ -14,11 +14,18 @@ import (
 // FormatManaged lets a cluster have managed topics: partitions from 16 on, purges, and a topic's settings.
 const FormatManaged = FormatContracts
 
-// managedNamespace holds those tables, and no others.
-const managedNamespace = "turntable_kafka."
+// Such a table's name begins with managedNamespace, and ends with an underscore and hashDigits of hex.
+// The namespace alone is not enough, since format 6 let users have tables there.
+const managedNamespace, hashDigits = "turntable_kafka.", 12
 
 // IsManaged reports whether a canonical name is kept for a managed topic's table.
-func IsManaged(name string) bool { return strings.HasPrefix(name, managedNamespace) }
+func IsManaged(name string) bool {
+	if !strings.HasPrefix(name, managedNamespace) {
+		return false
+	}
+	hash := name[strings.LastIndexByte(name, '_')+1:]
+	return len(hash) == hashDigits && strings.Trim(hash, "0123456789abcdef") == ""
+}
 
 // The positions of the key's columns in a compacted topic's table. Kafka compacts each partition by itself.
 const (
@@ -38,17 +45,17 @@ func managedColumns(compacted bool) Schema {
 
 // ManagedRoot returns that of a managed topic's new table. A topic that is made again gets the same name, so tokens and queries go on working.
 func ManagedRoot(topic string, compacted bool) Root {
-	const hashBytes, mostLetters = 6, 48
+	const mostLetters = 48
 	readable := strings.TrimLeft(strings.NewReplacer(".", "_", "-", "_").Replace(strings.ToLower(topic)), "_")
 	if readable == "" || readable[0] < 'a' {
 		readable = "t" + readable
 	}
 	hash := sha256.Sum256(fmt.Append(nil, topic, " ", compacted))
-	return NewRoot(fmt.Sprintf("%s%.*s_%x", managedNamespace, mostLetters, readable, hash[:hashBytes]), managedColumns(compacted))
+	return NewRoot(fmt.Sprintf("%s%.*s_%x", managedNamespace, mostLetters, readable, hash[:hashDigits/2]), managedColumns(compacted))
 }
 
 // ErrManagedName refuses such a name for any other table.
-var ErrManagedName = Invalidf("the names that begin with %q are kept for the tables of topics that Kafka's tools create", managedNamespace)
+var ErrManagedName = Invalidf("the names that begin with %q and end with %d hex digits are kept for the tables of topics that Kafka's tools create", managedNamespace, hashDigits)
 
 // CheckManaged refuses a new table that has such a name, and other columns.
 func (r *Root) CheckManaged() error {
