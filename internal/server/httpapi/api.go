@@ -148,6 +148,8 @@ type Config struct {
 	Iceberg http.Handler // /iceberg/, for tokens that may read
 	Status  http.Handler // /v1/status, for tokens that may read every table
 	Page    http.Handler // / and /ui/, open to all: it must hold no data itself
+	// AllMetrics takes the place of Metrics for tokens that may read every table. Only it may name tables, topics or groups.
+	AllMetrics http.Handler
 
 	MaxBody    int64                 // of a write; DefaultMaxBody if zero
 	Clock      func() time.Time      // stamps rejects; optional

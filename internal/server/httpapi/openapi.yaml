@@ -896,6 +896,7 @@ paths:
     get:
       operationId: metrics
       summary: Metrics for Prometheus
+      description: Those that name consumer groups and topics come only with a token that may read all tables.
       security: []
       responses:
         "200": {description: The metrics., content: {text/plain: {}}}

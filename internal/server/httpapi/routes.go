@@ -91,7 +91,9 @@ func (h *handler) mounts() (routes []route) {
 			routes = append(routes, route{method, path, right, serve})
 		}
 	}
-	mount(h.Metrics, http.MethodGet, open, "/metrics")
+	if h.Metrics != nil {
+		routes = append(routes, route{http.MethodGet, "/metrics", open, h.metrics})
+	}
 	mount(h.Page, http.MethodGet, open, "/{$}", "/ui/")
 	if h.Status != nil {
 		routes = append(routes, route{http.MethodGet, "/v1/status", auth.Read, h.unlimited(infallible(h.Status))})
@@ -105,6 +107,15 @@ func (h *handler) mounts() (routes []route) {
 		}
 	}
 	return routes
+}
+
+// metrics refuses no token, so that a scraper whose token has ended, or can't be checked, still sees how the node is.
+func (h *handler) metrics(w http.ResponseWriter, r *http.Request) error {
+	shown := h.Metrics
+	if h.AllMetrics != nil && h.Auth.Authorize(bearer(r), auth.Read, auth.AllTables) == nil {
+		shown = h.AllMetrics
+	}
+	return h.inTurn(infallible(shown))(w, r)
 }
 
 // infallible adapts a handler that answers its own errors.

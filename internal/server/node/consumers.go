@@ -41,7 +41,7 @@ func (n *Node) coordinate() *coordinator.Service {
 		Format:  func() table.Format { return n.writes.Status().View.Format },
 		Address: n.me.Address, Send: func(address string, m *pb.GroupMessage) { n.mesh.Send(address, mesh.Consumers, m) },
 	})
-	service.ExportLags(n.ctx, n.consumers)
+	service.ExportLags(n.ctx, n.consumers, n.metrics.naming)
 	mesh.Handle(n.mesh, mesh.Consumers, service.Receive)
 	n.background.Go(func() { service.Run(n.ctx) })
 	return service

@@ -17,6 +17,8 @@ import (
 // metrics is the node's registry, and the counts that belong to none of its parts.
 type metrics struct {
 	registry *prometheus.Registry
+	// naming has the metrics whose labels have users' names, which not everyone may see.
+	naming *prometheus.Registry
 
 	peerMessages, catalogCalls, evictions prometheus.Counter
 	requests, sent                        *prometheus.CounterVec
@@ -27,7 +29,7 @@ type metrics struct {
 }
 
 func newMetrics(n *Node) *metrics {
-	m := &metrics{registry: prometheus.NewRegistry()}
+	m := &metrics{registry: prometheus.NewRegistry(), naming: prometheus.NewRegistry()}
 	ofCollector := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile(`^/cpu/classes/gc/`)})
 	m.registry.MustRegister(collectors.NewGoCollector(ofCollector), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	r := m.registry

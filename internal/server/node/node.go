@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -445,7 +446,8 @@ func (n *Node) connect() (err error) {
 		Finders: n.newFinders(scanner), AwaitCluster: n.lobby.Wait, FirstGroups: n.config.Groups, RaiseGroups: n.raiseGroups, Publisher: exports,
 		FinishUpgrade: n.finishUpgrade, Remover: n.remover, Auth: n.keyring, Tokens: n.keyring, Status: n.monitor, Page: console.Page(),
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
-		MaxBody: c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,
+		AllMetrics: promhttp.HandlerFor(prometheus.Gatherers{n.metrics.registry, n.metrics.naming}, promhttp.HandlerOpts{}),
+		MaxBody:    c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,
 		Process: n.me.Process, Standing: n.writes.Status, Stamped: n.writes.Stamped, Topics: n.topics, Consumers: n.consumers,
 	})
 	return nil

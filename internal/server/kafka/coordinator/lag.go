@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/internal/sys/contain"
@@ -18,7 +19,7 @@ import (
 const (
 	// A scrape waits lagWait for a new count, and otherwise gets the last one, unless that is older than lagLife.
 	lagWait, lagLife = 2 * time.Second, 5 * time.Minute
-	// Anyone may scrape. So after a count there is a rest of lagRests times as long as it took, but of lagLife/2 at most.
+	// Scrapes may come at any rate. So after a count there is a rest of lagRests times as long as it took, but of lagLife/2 at most.
 	lagRests, leastLagRest = 10, 500 * time.Millisecond
 )
 
@@ -34,10 +35,10 @@ type lags struct {
 }
 
 // ExportLags registers that metric. It costs nothing but while it is scraped, and until ctx ends.
-func (s *Service) ExportLags(ctx context.Context, d *Directory) {
+func (s *Service) ExportLags(ctx context.Context, d *Directory, r prometheus.Registerer) {
 	l := &lags{ctx: ctx, service: s, directory: d}
-	metric.Gauges(s.Registerer, "turntable_consumer_lag_records",
-		"Records that a consumer group has yet to commit, as `turntable consumers` shows them. Only the group's coordinator has it.", l.collect, "group", "topic")
+	metric.Gauges(r, "turntable_consumer_lag_records",
+		"Records that a consumer group has yet to commit, as `turntable consumers` shows them. Only the group's coordinator has it, and only for a token that may read all tables.", l.collect, "group", "topic")
 }
 
 func (l *lags) collect(sample func(value float64, labels ...string)) {
