@@ -31,6 +31,9 @@ const (
 // kafkaTimeout is shorter than attemptTimeout, since a write also waits for those before it.
 const kafkaTimeout = 5 * time.Second
 
+// Each node is asked for idsAtOnce producer ids at a time, and for each up to idTries times.
+const idsAtOnce, idTries = 512, 3
+
 // kafkaDoor sends each write as one batch of an idempotent producer. As over HTTP, each attempt
 // has a connection to itself, and goes to any node. So a producer's batches overtake each other
 // far more than a real one's do. Like a real one, it retries only its oldest unanswered batch.
@@ -61,27 +64,63 @@ func (r *run) openKafka() error {
 	}
 	k := &kafkaDoor{run: r, batches: make([]kafkaBatch, len(r.plan.Writes)), idle: make([]idleConns, len(r.Nodes))}
 	r.kafka, k.seen = k, make([]atomic.Uint64, len(r.record.Tables))
-	conn, err := k.connect(0)
-	if err != nil {
-		return fmt.Errorf("connecting to the Kafka door of %s, at %q: %w", r.Nodes[0].Name, r.Nodes[0].Kafka, err)
-	}
-	defer conn.Close()
-	ids, last := map[int32]int64{}, map[[2]int32]int32{}
-	for i, w := range r.plan.Writes {
-		sender := w.Depot % int32(cmp.Or(r.KafkaProducers, load.Depots+1))
-		if _, ok := ids[sender]; !ok {
-			_ = conn.SetDeadline(time.Now().Add(attemptTimeout)) // which fails only if the next call does
-			if ids[sender], err = conn.NewID(); err != nil {
-				return fmt.Errorf("asking for a producer id: %w", err)
-			}
+	senderOf := func(w *load.Write) int32 { return w.Depot % int32(cmp.Or(r.KafkaProducers, load.Depots+1)) }
+	places, last := map[int32]int{}, map[[2]int32]int32{}
+	for i := range r.plan.Writes {
+		if sender := senderOf(&r.plan.Writes[i]); places[sender] == 0 {
+			places[sender] = len(places) + 1
 		}
+	}
+	ids, err := k.newIDs(len(places))
+	if err != nil {
+		return err
+	}
+	for i, w := range r.plan.Writes {
+		sender := senderOf(&w)
 		b, stream := &k.batches[i], [2]int32{sender, w.Table}
-		if b.producer, b.after = ids[sender], last[stream]; b.after != 0 {
+		if b.producer, b.after = ids[places[sender]-1], last[stream]; b.after != 0 {
 			b.sequence = k.batches[b.after-1].sequence + r.plan.Writes[b.after-1].Rows
 		}
 		last[stream] = int32(i) + 1
 	}
 	return nil
+}
+
+// newIDs asks on many connections at once. Each id waits for the store, and those that a node is asked for together share that wait.
+func (k *kafkaDoor) newIDs(count int) ([]int64, error) {
+	ids, askers := make([]int64, count), min(count, idsAtOnce*len(k.Nodes))
+	var asking errgroup.Group
+	for first := range askers {
+		asking.Go(func() (err error) {
+			for i := first; i < count && err == nil; i += askers {
+				for range idTries {
+					if ids[i], err = k.newID(first % len(k.Nodes)); err == nil {
+						break
+					}
+				}
+			}
+			return err
+		})
+	}
+	err := asking.Wait()
+	for node := range k.idle {
+		k.idle[node].closeAll() // The load opens as many as it needs.
+	}
+	return ids, err
+}
+
+func (k *kafkaDoor) newID(node int) (int64, error) {
+	conn, err := k.connect(node)
+	if err != nil {
+		return 0, fmt.Errorf("connecting to the Kafka door of %s, at %q: %w", k.Nodes[node].Name, k.Nodes[node].Kafka, err)
+	}
+	_ = conn.SetDeadline(time.Now().Add(attemptTimeout)) // which fails only if the next call does
+	id, err := conn.NewID()
+	if err != nil {
+		return 0, errors.Join(fmt.Errorf("asking %s for a producer id: %w", k.Nodes[node].Name, err), conn.Close())
+	}
+	k.idle[node].put(conn)
+	return id, nil
 }
 
 func (k *kafkaDoor) connect(node int) (*producer.Conn, error) {
