@@ -18,6 +18,7 @@ Such a request stores no topic either, which every node would have to read. It o
 
 A row over HTTP could fall into a partition that no consumer knows. A property in the root would have to be checked by each door after it has read the table.
 **A reserved name** is checked in the one function that every door asks for a token's rights, with no I/O. The price is that such a table can't be renamed. The prototype's `kafka.` may be in use, so the namespace is `turntable_kafka`.
+That may be in use too, and an upgraded table there took no write and could not be renamed. So only names that also end with the hash's twelve digits are reserved.
 
 A random name for each creation was the first idea, since a late drop could then never hit the next table. But tokens and queries name tables, and Streams' reset tool makes topics again. So the name is fixed, and the topic notes its table's id.
 The drop is the second step of the topic's move, which any node already finishes.
@@ -67,3 +68,12 @@ They are now counted before they are decoded, up to 32,768. An answer was charge
 
 In 5 of 50 new clusters it hung. Coordinators change as nodes join, and before version 4 a client learns its id only from the answer. So it came back under a new id, and the group waited for the old one.
 Not storing a member until its generation begins would miss an answer that is lost after that. A member is now marked until it has shown its id, and a new coordinator drops those. They have no partitions yet.
+
+## Who sees the lag
+
+It was the first metric with users' names, and `/metrics` needs no token. So anyone could learn the tables that a token's list is meant to hide, and how fast they grow. A warning in the manual would have left that as it was.
+Hashed labels are of no use in an alert, and a token for all metrics would stop every scraper at the upgrade. Now only this metric needs a token that reads all tables.
+
+## The benchmark's producers
+
+It asked for their ids one after another, and each waits for a stamp. A fiftieth of the peak day on S3 latency had not begun after ten minutes. With 512 requests at a time on each of three nodes, it began after 7 s, with 400 tables.
