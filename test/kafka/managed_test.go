@@ -280,16 +280,16 @@ func TestOtherDoorsReadAManagedTableAndDeleteItsRowsButCannotChangeIt(t *testing
 	m := s.manage("m", 40, "cleanup.policy=compact,delete", "retention.ms=3600000")
 	kept, gone := &kgo.Record{Partition: 39, Key: []byte("a"), Value: []byte("1")}, &kgo.Record{Partition: 39, Key: []byte("b"), Value: []byte("2")}
 	m.send(kept, gone)
-	admin, name := s.Caller("node-1", patience), m.topic().Table
+	admin, name, reserved := s.Caller("node-1", patience), m.topic().Table, table.ManagedRoot("other", false).Name
 	engines := "/iceberg/v1/namespaces/" + strings.Replace(name, ".", "/tables/", 1)
 	admin.Expect(t, http.StatusOK, "GET", engines, "")
 	admin.Expect(t, http.StatusForbidden, "POST", engines, `{"requirements": [], "updates": [{"action": "set-properties", "updates": {"a": "b"}}]}`)
 	admin.Expect(t, http.StatusForbidden, "POST", m.path()+"/rows", `{"kafka_partition": 1, "kafka_key": "YQ=="}`)
 	for _, q := range [][3]string{
-		{"PATCH", m.path(), `{"name": "other"}`}, {"DELETE", m.path(), ""}, {"PATCH", "/v1/tables/t", `{"name": "` + name + `2"}`},
+		{"PATCH", m.path(), `{"name": "other"}`}, {"DELETE", m.path(), ""}, {"PATCH", "/v1/tables/t", `{"name": "` + reserved + `"}`},
 		{"POST", m.path() + "/columns", `{"name": "x", "type": "int"}`}, {"DELETE", m.path() + "/columns/_turntable_value", ""},
 		{"PATCH", m.path() + "/columns/kafka_key", `{"name": "x"}`}, {"PATCH", m.path(), `{"retention": null}`},
-		{"PUT", m.path() + "2", `{"columns": [{"name": "n", "type": "long"}]}`},
+		{"PUT", "/v1/tables/" + reserved, `{"columns": [{"name": "n", "type": "long"}]}`},
 		{"PUT", "/v1/topics/m", `{"table": "t"}`}, {"PUT", "/v1/topics/second", `{"table": "` + name + `"}`}, {"PUT", "/v1/topics/m", `{"table": "` + name + `", "partitions": 41}`},
 	} {
 		admin.Expect(t, http.StatusBadRequest, q[0], q[1], q[2])
