@@ -22,8 +22,10 @@ var errMayBeArchived = errors.New("the peer cache lacks many of the tail's write
 
 // fetchTailPart fetches some of the writes of p's tail. It may return errMayBeArchived if p.packsUntil is set.
 func (s *Scanner) fetchTailPart(ctx context.Context, p *plan, writes []*table.Write) ([][]byte, error) {
+	// This comes first, since the peers may take longer than packsFor. The read would then never get further.
+	mayLook := p.packsUntil != nil && !time.Now().Before(*p.packsUntil)
 	data, misses := s.fetchFromPeers(ctx, p.table, writes)
-	if misses >= manyMisses && p.packsUntil != nil && !time.Now().Before(*p.packsUntil) {
+	if misses >= manyMisses && mayLook {
 		return nil, errMayBeArchived
 	}
 	return data, s.fetchFromPacks(ctx, p.table, writes, data, p.cached, partRequests)

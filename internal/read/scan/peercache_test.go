@@ -1,6 +1,7 @@
 package scan_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -179,4 +180,27 @@ func TestAReadThatACheckpointHasOvertakenGoesOnInItsFile(t *testing.T) {
 			})
 		})
 	}
+}
+
+// slowPeers takes longer to find nothing than a read goes on with packs.
+type slowPeers struct{ scan.PeerCache }
+
+func (p slowPeers) Fetch(ctx context.Context, id table.ID, writes []*table.Write, data [][]byte) {
+	time.Sleep(2 * time.Second)
+	p.PeerCache.Fetch(ctx, id, writes, data)
+}
+
+func TestAReadComesToThePacksHoweverSlowlyTheOwnerLacksItsWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(scans, scan.Config{Peers: slowPeers{newPeers(nil).reader}})
+		total := w.fill(t, 2000, 2)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		r, err := w.Open(ctx, "scans", allRows)
+		must(t, err)
+		if got, err := drain(ctx, r, func() {}); err != nil || got != lines(0, total) {
+			t.Errorf("it read %d bytes: %v", len(got), err)
+		}
+		time.Sleep(time.Minute) // Fetches that it has given up end meanwhile.
+	})
 }
