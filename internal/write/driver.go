@@ -25,8 +25,6 @@ import (
 // never blocks: each request to the catalog or the store has a goroutine of its own, and its answer is an event.
 
 const (
-	// maxEvents may wait for the machine. Beyond that, whoever has one waits too.
-	maxEvents = 1 << 12
 	// lentStacks is how many requests to the catalog and the store can be under way without each growing a stack anew.
 	lentStacks = 64
 	// storeWait bounds a request for archived names.
@@ -39,17 +37,7 @@ const (
 	logWait = time.Second
 )
 
-func (s *Service) post(event machine.Event) {
-	select {
-	case s.events <- event: // This spares the lock of the context's channel, on which every write waits.
-		return
-	default:
-	}
-	select {
-	case s.events <- event:
-	case <-s.ctx.Done():
-	}
-}
+func (s *Service) post(event machine.Event) { s.events.put(event, s.ctx.Done()) }
 
 // handle makes a channel's messages events.
 func handle[E, M any, P mesh.Message[M]](s *Service, c mesh.Channel, decode func(from string, message P) (E, error)) {
@@ -69,10 +57,8 @@ func (s *Service) Run() {
 	defer s.stacks.Close()
 	var told *member.Status
 	for {
-		var event machine.Event
-		select {
-		case event = <-s.events:
-		case <-s.ctx.Done():
+		event := s.events.take(s.ctx.Done())
+		if event == nil {
 			return
 		}
 		clock := time.Now()
@@ -98,6 +84,12 @@ func (s *Service) Run() {
 func (s *Service) step(now commit.Now, event machine.Event) {
 	effects := s.machine.Step(now, event)
 	s.stamped.Store(s.machine.Stamped())
+	// The next swap must not wait until the last one's results are sent, nor stand in line behind the goroutines that those wake.
+	for _, effect := range effects {
+		if call, ok := effect.(machine.Call); ok {
+			s.beginCall(call)
+		}
+	}
 	for _, effect := range effects {
 		s.carryOut(effect)
 	}
@@ -118,6 +110,7 @@ func (s *Service) step(now commit.Now, event machine.Event) {
 	}
 }
 
+// carryOut leaves calls to beginCall.
 func (s *Service) carryOut(effect machine.Effect) {
 	switch e := effect.(type) {
 	case *machine.Attempt:
@@ -146,13 +139,15 @@ func (s *Service) carryOut(effect machine.Effect) {
 		}()
 	case machine.Probe:
 		go s.probe(e)
-	case machine.Call:
-		call := func() commit.Event { return s.call(e.Effect) }
-		if swap, ok := e.Effect.(commit.Swap); ok {
-			call = s.swap(swap.Swap)
-		}
-		go s.stacks.Run(func() { s.post(machine.Returned{Session: e.Session, Event: call()}) })
 	}
+}
+
+func (s *Service) beginCall(e machine.Call) {
+	call := func() commit.Event { return s.call(e.Effect) }
+	if swap, ok := e.Effect.(commit.Swap); ok {
+		call = s.swap(swap.Swap)
+	}
+	go s.stacks.Run(func() { s.post(machine.Returned{Session: e.Session, Event: call()}) })
 }
 
 func (s *Service) share(attempts []*machine.Attempt) {

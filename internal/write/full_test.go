@@ -47,7 +47,7 @@ func TestAStampThatAFullStoreGetsWithoutTheLogSaysSo(t *testing.T) {
 	})
 	s.log = versionlog.New(t.Context(), oneVersion{}, nil)
 	s.putPack(upload.Put{Epoch: 1, Stamp: 1, Parts: [][]byte{{}}}, table.History{})
-	key := (<-s.events).(upload.Stored).Object
+	key := (<-s.events.others).(upload.Stored).Object
 	if _, hasLog := table.LogOffset(key); table.StampOf(key) != 1 || hasLog || !table.LacksLog(key) {
 		t.Errorf("it has stored %q", key)
 	}

@@ -42,7 +42,7 @@ func TestAFullMainStoreRefusesRowsBeforeAnyUploadAndSaysSo(t *testing.T) {
 	s, metrics := onFullStore(t)
 	s.refusal.Store(new(error))
 	outcome := s.Submit(&Write{Table: 1, File: rows.File{Bytes: []byte("rows")}})
-	if _, refused := (<-s.events).(machine.NoRoom); !refused {
+	if _, refused := (<-s.events.others).(machine.NoRoom); !refused {
 		t.Fatal("the write is on its way to a pack")
 	}
 	if _, err := outcome.Result(); !errors.Is(err, store.ErrFull) || !errors.Is(err, table.ErrUnavailable) {
@@ -74,9 +74,9 @@ func TestAFullStoreTakesThePackOfARemovalThatBringsNoRows(t *testing.T) {
 		go func() {
 			_, _ = s.Commit(commit.Entry{Parts: make([]table.Write, parts), Change: table.Change{Kind: c.kind, Removal: &table.Removal{Graves: "graves"}}})
 		}()
-		a := (<-s.events).(*machine.Attempt)
+		a := (<-s.events.others).(*machine.Attempt)
 		s.putPack(upload.Put{Epoch: 1, Parts: [][]byte{a.Rows}, Frees: a.Frees}, table.History{})
-		if key := (<-s.events).(upload.Stored).Object; (key != "") != want {
+		if key := (<-s.events.others).(upload.Stored).Object; (key != "") != want {
 			t.Errorf("with %d parts, its pack is %q", parts, key)
 		}
 	}

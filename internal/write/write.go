@@ -86,7 +86,7 @@ type Service struct {
 
 	log     *versionlog.Log
 	machine *machine.Machine // only Run touches it
-	events  chan machine.Event
+	events  inbox
 	relays  relays
 	stacks  *stacks.Pool
 	process string // keeps this process's keys apart from all others
@@ -112,7 +112,7 @@ func New(ctx context.Context, c Config) *Service {
 	s := &Service{
 		digests: digests, config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
 		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()}),
-		events:  make(chan machine.Event, maxEvents), Ticked: make(chan member.Tick, 1),
+		events:  newInbox(), Ticked: make(chan member.Tick, 1),
 		relays:  relays{preparing: make(chan struct{}, maxPreparing)},
 		stacks:  stacks.NewPool(lentStacks),
 		schemas: NewSchemas(ctx, c.Catalog),
@@ -152,7 +152,7 @@ func (s *Service) Status() *member.Status { return s.status.Load() }
 func (s *Service) SetStatus(status member.Status) {
 	s.status.Store(&status)
 	select {
-	case s.events <- commit.Wake{}:
+	case s.events.others <- commit.Wake{}:
 	default:
 	}
 }
