@@ -202,6 +202,7 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 		c.entries = r.entriesFor(i, &t.index)
 		for _, w := range c.entries {
 			w.arrived, w.stamp = g.now, g.copies.stamp
+			t.index.ruleOut(w.Write.Name, &w.own) // Now a swap is in flight, and later the next would wait for this.
 			g.queue.board(c, w)
 		}
 		if !sent.Pointer {
