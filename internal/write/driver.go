@@ -84,12 +84,6 @@ func (s *Service) Run() {
 func (s *Service) step(now commit.Now, event machine.Event) {
 	effects := s.machine.Step(now, event)
 	s.stamped.Store(s.machine.Stamped())
-	// The next swap must not wait until the last one's results are sent, nor stand in line behind the goroutines that those wake.
-	for _, effect := range effects {
-		if call, ok := effect.(machine.Call); ok {
-			s.beginCall(call)
-		}
-	}
 	for _, effect := range effects {
 		s.carryOut(effect)
 	}
@@ -110,7 +104,6 @@ func (s *Service) step(now commit.Now, event machine.Event) {
 	}
 }
 
-// carryOut leaves calls to beginCall.
 func (s *Service) carryOut(effect machine.Effect) {
 	switch e := effect.(type) {
 	case *machine.Attempt:
@@ -139,15 +132,15 @@ func (s *Service) carryOut(effect machine.Effect) {
 		}()
 	case machine.Probe:
 		go s.probe(e)
+	case machine.Call:
+		go s.stacks.Run(func() { s.post(machine.Returned{Session: e.Session, Event: s.call(e.Effect)}) })
 	}
 }
 
-func (s *Service) beginCall(e machine.Call) {
-	call := func() commit.Event { return s.call(e.Effect) }
-	if swap, ok := e.Effect.(commit.Swap); ok {
-		call = s.swap(swap.Swap)
-	}
-	go s.stacks.Run(func() { s.post(machine.Returned{Session: e.Session, Event: call()}) })
+// sendSwap is called within a step. So a swap neither waits until the last one's results are sent, nor stands in line behind the goroutines that those wake.
+func (s *Service) sendSwap(session table.Incarnation, swap commit.Swap) {
+	call := s.swap(swap.Swap)
+	go s.stacks.Run(func() { s.post(machine.Returned{Session: session, Event: call()}) })
 }
 
 func (s *Service) share(attempts []*machine.Attempt) {

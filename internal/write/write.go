@@ -111,8 +111,7 @@ func New(ctx context.Context, c Config) *Service {
 	c.Commit.DigestKey = digests.Load
 	s := &Service{
 		digests: digests, config: c, ctx: ctx, started: time.Now(), process: strings.ToLower(rand.Text()[:13]),
-		machine: machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()}),
-		events:  newInbox(), Ticked: make(chan member.Tick, 1),
+		events: newInbox(), Ticked: make(chan member.Tick, 1),
 		relays:  relays{preparing: make(chan struct{}, maxPreparing)},
 		stacks:  stacks.NewPool(lentStacks),
 		schemas: NewSchemas(ctx, c.Catalog),
@@ -120,6 +119,8 @@ func New(ctx context.Context, c Config) *Service {
 		pasts:   lru.New[succession, *pastTable](lru.Config{Bytes: pastCacheBytes}),
 		goneOn:  lru.New[producerIn, uint64](lru.Config{Bytes: tuning.Grown[int64](2 * formerCacheBytes)}),
 	}
+	c.Commit.SendSwap = s.sendSwap
+	s.machine = machine.New(machine.Config{Commit: c.Commit, Upload: c.Upload, Random: mathrand.Uint64()})
 	s.formerRush.Fill = s.fillTenures
 	s.schemas.rush.Fill = func(names []string) {
 		s.schemas.addRead(func() ([]table.Snapshot, error) { return c.Catalog.RootsOf(ctx, names) })

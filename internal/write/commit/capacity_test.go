@@ -56,6 +56,7 @@ func BenchmarkBusyHolder(b *testing.B) {
 	var gap, loop time.Duration
 	var landed, anchored int
 	var left time.Time
+	r.SendSwap = func(table.Incarnation, Swap) { left = time.Now() }
 	for swaps := 0; b.Loop(); swaps++ {
 		if r.log, r.MaxTail.Writes = nil, 1<<20; swaps%swapsInTail == 0 {
 			archive()
@@ -78,10 +79,7 @@ func BenchmarkBusyHolder(b *testing.B) {
 		}
 		began := time.Now()
 		r.Step(Now{Monotonic: r.clock}, Swapped{Swap: s, LastSwap: 1 << 40})
-		if loop += time.Since(began); left.Before(began) {
-			left = time.Now()
-		}
-		gap += left.Sub(began)
+		loop, gap = loop+time.Since(began), gap+left.Sub(began)
 	}
 	b.ReportMetric(float64(gap)/float64(landed), "gap-ns/write")
 	b.ReportMetric(float64(loop)/float64(landed), "loop-ns/write")

@@ -26,6 +26,8 @@ type version struct {
 	oldest table.Position
 	// before is 0 unless it takes a placeholder's place. See standIn.
 	before int64
+	// anchor is that of its entries' results, once it has landed.
+	anchor int64
 }
 
 func appendTo(t *tableCopy) version {

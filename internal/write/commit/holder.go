@@ -175,8 +175,11 @@ func (g *group) onLookedUp(e LookedUp) {
 }
 
 func (g *group) sendSwap() {
-	g.flight.copies++
-	g.emit(Swap{g.flight.Swap})
+	if g.flight.copies++; g.SendSwap != nil {
+		g.SendSwap(g.Self, Swap{g.flight.Swap})
+	} else {
+		g.emit(Swap{g.flight.Swap})
+	}
 }
 
 // chaseSwap sends a swap again if every copy has timed out. It also sends a second copy of one that holds
@@ -217,21 +220,53 @@ func (g *group) onSwapped(e Swapped) {
 	g.advance()
 }
 
+// onLanded first does what the next swap needs of this one, so that the rest can be done while that is in flight.
 func (g *group) onLanded(f *flight, revision int64) {
 	g.copies.apply(f.Swap, revision)
 	g.copies.observe(f.Head(), f.stamp)
-	results := make([]Result, 0, f.entries())
-	for i, v := range f.versions {
-		number, anchor := f.Versions[i].Record.Version, v.table.forAppends(f.Versions[i].Record.Anchor)
-		if v.before != 0 {
+	plain := len(g.holds) == 0
+	for i := range f.versions {
+		v, record := &f.versions[i], f.Versions[i].Record
+		anchor := v.table.forAppends(record.Anchor)
+		if v.anchor = cmp.Or(anchor, revision); v.before != 0 {
 			v.table.standIn = standIn{revision, v.before}
 		} else if anchor == 0 {
 			v.table.standIn = standIn{}
 		}
-		g.timeVersion(&f.versions[i], f.asked)
-		position := f.Versions[i].Record.Position()
+		r := v.entries[0].Change.Removal
+		if plain = plain && r == nil; r != nil && r.Large && !r.Coarse {
+			v.table.index.removals.supply(record.Version, r.Rows)
+		}
+		g.checkBacklog(v.table)
+	}
+	// A draft passes over the entries that have landed, as it would over any in a swap. But holds and placeholders go by their being gone.
+	landed := f.entries()
+	if plain && len(g.queue.entries) > landed && g.keepsSharedTurn() {
+		g.serve()
+	}
+	if landed <= maxMessageWrites {
+		g.landed = f.Swap
+	}
+	g.conclude(g.takeLanded(f, landed))
+	if !g.keepsClassicTurn() {
+		g.turns.onLanded()
+	}
+}
+
+// keepsSharedTurn reports whether this node has the turn, and no one waits for it.
+func (g *group) keepsSharedTurn() bool {
+	return g.Mode == Shared && g.turns.holding() && len(g.turns.Deferred()) == 0 && g.roles.holder(g.id) == g.Self
+}
+
+// takeLanded takes a swap's entries, of which there are so many, out of the queue. It returns their results.
+func (g *group) takeLanded(f *flight, entries int) []Result {
+	results := make([]Result, 0, entries)
+	for i := range f.versions {
+		v, record := &f.versions[i], f.Versions[i].Record
+		g.timeVersion(v, f.asked)
+		position := record.Position()
 		for _, w := range v.entries {
-			results = append(results, Result{Attempt: w.Write.Attempt, Outcome: Landed, Version: number, Anchor: cmp.Or(anchor, revision)})
+			results = append(results, Result{Attempt: w.Write.Attempt, Outcome: Landed, Version: record.Version, Anchor: v.anchor})
 			if position += w.Write.Rows + w.Write.Rejects; w.Write.Name.Kind == table.ByStream {
 				results[len(results)-1].End = position - w.Write.ExtraLines
 			}
@@ -241,18 +276,8 @@ func (g *group) onLanded(f *flight, revision int64) {
 			g.queue.drop(w)
 			g.holds.release(w)
 		}
-		if r := v.entries[0].Change.Removal; r != nil && r.Large && !r.Coarse {
-			v.table.index.removals.supply(number, r.Rows)
-		}
-		g.checkBacklog(v.table)
 	}
-	if len(results) <= maxMessageWrites {
-		g.landed = f.Swap
-	}
-	g.conclude(results)
-	if !g.keepsClassicTurn() {
-		g.turns.onLanded()
-	}
+	return results
 }
 
 // onRefused puts a swap's entries back. An earlier copy of it may be what moved the head;

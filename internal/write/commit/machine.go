@@ -63,6 +63,9 @@ type Config struct {
 	DigestKey func() *table.DigestKey
 	// Stages, unless it is nil, counts what writes wait for on their holder.
 	Stages *stage.Times
+	// SendSwap, unless it is nil, is given each Swap in place of the effect, so that this need not wait for the end of the step.
+	// It must not block, nor touch the machine.
+	SendSwap func(table.Incarnation, Swap)
 }
 
 // membership is what this incarnation may do.
