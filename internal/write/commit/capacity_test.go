@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -85,4 +86,72 @@ func BenchmarkBusyHolder(b *testing.B) {
 	b.ReportMetric(float64(loop)/float64(landed), "loop-ns/write")
 	b.ReportMetric(float64(landed)/float64(b.N), "writes/swap")
 	b.ReportMetric(float64(anchored)/float64(landed), "anchored/write")
+}
+
+func TestTheNextSwapLeavesBeforeTheLastOnesResultsAreMade(t *testing.T) {
+	r := inLane(t)
+	first := r.write(scans)
+	r.submit(first)
+	r.relay(convoyOf(5, 1, r.write(scans, ofPeer)))
+	var sent, queued int
+	r.SendSwap = func(table.Incarnation, Swap) { sent, queued = sent+1, len(r.groups[0].queue.entries) }
+	r.log = nil
+	r.expectVersions("1@0 ")
+	r.check(sent == 1 && len(take[Swap](r)) == 0, "the next swap is not sent exactly once")
+	r.check(queued == 2, "it has waited for the results")
+	r.check(r.outcome(first) == Landed, "the results are lost")
+	r.expectVersions("1@20 ")
+	r.check(len(r.groups[0].queue.entries) == 0, "a write that has landed is still queued")
+}
+
+// behind plays 8 s of an origin whose holder answers all relayed writes in order after a delay, but for those of one tick if lost is not 0.
+// It returns how many writes were forwarded for being overdue, and how long the first lost one had then waited.
+func behind(t *testing.T, delay time.Duration, lost int) (repeated int, waited time.Duration) {
+	r := newRig(t, Shared)
+	r.claimBy(3, 0, 1)
+	late := int(delay / member.TickInterval)
+	var sent [][]Result
+	for tick := range int(8 * time.Second / member.TickInterval) {
+		entries, results := make([]Entry, manyAttempts), make([]Result, manyAttempts)
+		for i := range entries {
+			entries[i] = r.write(scans, func(e *Entry) { e.InLane, e.Relayed = true, true })
+			results[i] = Result{Attempt: entries[i].Write.Attempt, Outcome: Landed, Version: 1}
+		}
+		r.submit(entries...)
+		if sent, r.log = append(sent, results), nil; tick >= late && (lost == 0 || tick-late != lost) {
+			r.do(Message{From: 3, Kind: Results, Results: sent[tick-late]})
+		}
+		r.wait(member.TickInterval)
+		for _, msg := range r.sent(Forward) {
+			if tick < late { // Until its first answer, the holder may as well be deaf.
+				continue
+			}
+			if repeated += len(msg.Entries); lost != 0 && waited == 0 {
+				r.check(msg.Entries[0].Write.Attempt == sent[lost][0].Attempt, "another write is forwarded than the lost one")
+				waited = time.Duration(tick+1-lost) * member.TickInterval
+			}
+		}
+	}
+	return repeated, waited
+}
+
+func TestAHolderThatIsBehindIsNotSentItsBacklogAgain(t *testing.T) {
+	for _, delay := range []time.Duration{600 * time.Millisecond, 1200 * time.Millisecond, 2 * time.Second} {
+		if repeated, _ := behind(t, delay, 0); repeated > 0 {
+			t.Errorf("%v behind, it is sent %d writes again", delay, repeated)
+		}
+	}
+}
+
+func TestAWriteIsForwardedOnceItsHolderHasPassedItOver(t *testing.T) {
+	const delay = time.Second
+	if repeated, waited := behind(t, delay, 15); repeated == 0 || waited > delay+resendAfter {
+		t.Errorf("%d writes of a lost relay are forwarded, after %v", repeated, waited)
+	}
+}
+
+func TestAWriteIsForwardedInTheEndThoughItsHolderIsOnlyBehind(t *testing.T) {
+	if repeated, _ := behind(t, patience+resendAfter, 0); repeated == 0 {
+		t.Error("no write is forwarded")
+	}
 }

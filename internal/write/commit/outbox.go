@@ -2,6 +2,7 @@ package commit
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,7 +41,12 @@ type outbox struct {
 	unheard time.Duration
 	// vacant is since when attempts have gone to successors that have not claimed, or 0.
 	vacant time.Duration
+	// served has the tables for which that node has lately answered relayed attempts that were slow.
+	served map[table.ID]progress
 }
+
+// progress is when a table's last such answer came, and when the newest of those attempts had begun.
+type progress struct{ heard, began time.Duration }
 
 type attemptState uint8
 
@@ -113,7 +119,7 @@ func (o *outbox) direct(to table.Incarnation, vacant bool) bool {
 	if to == o.to {
 		return false
 	}
-	o.to, o.moved, o.unheard = to, o.now, 0
+	o.to, o.moved, o.unheard, o.served = to, o.now, 0, nil
 	for _, a := range o.attempts {
 		a.blocked = false
 	}
@@ -187,9 +193,27 @@ func (o *outbox) hear(from table.Incarnation, results []Result) {
 			a.blocked = true
 		default:
 			assert(r.Outcome != Landed || a.state == exposed, "only an exposed attempt lands")
+			if from == o.to && a.Relayed && o.since(a.began) >= resendAfter/2 {
+				o.noteServed(a)
+			}
 			o.answer(a, r)
 		}
 	}
+}
+
+func (o *outbox) noteServed(a *attempt) {
+	if o.served == nil {
+		o.served = map[table.ID]progress{}
+	}
+	o.served[a.Table] = progress{o.now, max(a.began, o.served[a.Table].began)}
+}
+
+// standsInLine reports whether the holder is working through a table's relays, and has yet to reach an attempt's.
+// Nothing shows that this was lost, and a forward would only add to the work of a holder that is behind.
+func (o *outbox) standsInLine(a *attempt) bool {
+	p, served := o.served[a.Table]
+	const overtaking = resendAfter / 2 // Packs become durable in about the order of their convoys.
+	return served && a.Relayed && a.began+overtaking >= p.began && o.since(a.began) < patience
 }
 
 func (o *outbox) answer(a *attempt, r Result) {
@@ -227,8 +251,9 @@ func (o *outbox) giveUp() (ended []table.Attempt) {
 // overdue returns the attempts to send again. The holder is more likely overloaded than the
 // message lost, so repeats thin out.
 func (o *outbox) overdue() (due []*attempt) {
+	maps.DeleteFunc(o.served, func(_ table.ID, p progress) bool { return o.since(p.heard) >= resendAfter })
 	for _, a := range o.attempts {
-		if o.since(a.sent) >= min(max(resendAfter, a.sent-max(a.began, o.moved)), patience) {
+		if o.since(a.sent) >= min(max(resendAfter, a.sent-max(a.began, o.moved)), patience) && !o.standsInLine(a) {
 			due = append(due, a)
 		}
 	}
