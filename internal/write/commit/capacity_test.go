@@ -120,6 +120,8 @@ func behind(t *testing.T, delay time.Duration, lost int) (repeated int, waited t
 		r.submit(entries...)
 		if sent, r.log = append(sent, results), nil; tick >= late && (lost == 0 || tick-late != lost) {
 			r.do(Message{From: 3, Kind: Results, Results: sent[tick-late]})
+		} else {
+			r.do(Message{From: 3, Kind: Results}) // It is working on them.
 		}
 		r.wait(member.TickInterval)
 		for _, msg := range r.sent(Forward) {
