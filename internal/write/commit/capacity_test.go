@@ -157,3 +157,43 @@ func TestAWriteIsForwardedInTheEndThoughItsHolderIsOnlyBehind(t *testing.T) {
 		t.Error("no write is forwarded")
 	}
 }
+
+// withBacklog returns a holder that has made crowdedAfter swaps in a row that were full of one table's convoys, and has more to make.
+func withBacklog(t *testing.T) *rig {
+	r := inLane(t)
+	convoys := make([]table.Convoy, 7*(crowdedAfter+3))
+	for i := range convoys {
+		entries := make([]Entry, 400)
+		for j := range entries {
+			entries[j] = r.write(scans, ofPeer)
+			entries[j].Write.Name = table.Name{Kind: table.ByKey, Key: fmt.Sprintf("%0250d", r.serial)}
+		}
+		convoys[i] = convoyOf(1<<40, uint64(i+1), entries...)
+	}
+	r.relay(convoys...)
+	for range crowdedAfter {
+		r.versions()
+	}
+	return r
+}
+
+func TestAHotTablesBacklogWaitsForNoStamp(t *testing.T) {
+	r := withBacklog(t)
+	r.check(r.groups[0].full > crowdedAfter, "the swaps are not full")
+	for r.groups[0].flight != nil {
+		r.check(flying(r.Machine).Foreseen() == len(flying(r.Machine).Versions), "a version is an anchor")
+		r.versions()
+	}
+	r.check(len(r.groups[0].queue.entries) == 0, "the backlog has not drained")
+}
+
+func TestAWriteThatIsInNoConvoyGetsItsTurnInABacklog(t *testing.T) {
+	r := withBacklog(t)
+	alone := r.write(scans)
+	r.submit(alone)
+	r.clock += relayWait
+	r.versions()
+	r.versions()
+	r.check(r.outcome(alone) == Landed, "it waits for as long as convoys come")
+	r.check(r.groups[0].flight != nil, "there was no backlog")
+}

@@ -238,13 +238,13 @@ func (d *draft) fillFromConvoys(q *tableQueue, j *judge) {
 		d.lookUpNames(j, c)
 	}
 	cursor, empty, kept := j.cursor, j.empty, q.convoys[:0]
+	catchingUp := d.mergesConvoys(q)
 	for i, c := range q.convoys {
 		if d.mustWait(j, c, cursor.Or(empty.last)) {
 			kept = append(kept, q.convoys[i:]...)
 			break
 		}
-		// When swaps are full, one version for all that waits is the way to catch up. Writes that have overtaken this convoy's need an anchor anyway.
-		catchingUp := d.crowded && len(q.convoys) > 1
+		// Writes that have overtaken this convoy's need an anchor anyway.
 		merging := catchingUp || len(d.writes.entries) > 0 || slices.ContainsFunc(c.entries, func(w *waiting) bool { return q.after(w) != nil })
 		run, next := empty.with(c, cursor)
 		foreseeable, placeholder := !merging && next && d.mayForesee(j, c, run.oldest), c.entries[0].isPlaceholder()
@@ -271,6 +271,16 @@ func (d *draft) fillFromConvoys(q *tableQueue, j *judge) {
 		}
 	}
 	q.convoys = kept
+}
+
+// mergesConvoys reports whether all that waits for a table should go into one version, in order of arrival.
+// That is the way to catch up when swaps have too many versions. When they have too many bytes it lands no more,
+// and makes each write wait for a stamp. It is then only for the sake of entries that never get their turn behind the convoys.
+func (d *draft) mergesConvoys(q *tableQueue) bool {
+	if !d.crowded || len(q.convoys) < 2 {
+		return false
+	}
+	return d.manyVersions || slices.ContainsFunc(q.ready, func(w *waiting) bool { return w.state == ready && d.copies.since(w.arrived) >= relayWait })
 }
 
 // with adds a convoy to the run that follows a cursor, and reports whether a replay would take it next.

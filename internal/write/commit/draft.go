@@ -45,7 +45,8 @@ type draft struct {
 	holds   holds
 	maySwap bool
 	naming  bool
-	crowded bool // the last drafts were full
+	// crowded says that the last drafts were full, and manyVersions that the very last was full of operations.
+	crowded, manyVersions bool
 
 	versions []version
 	results  []Result

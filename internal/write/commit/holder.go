@@ -28,6 +28,8 @@ type holder struct {
 	// again, unless it is 0, is when an entry that the last draft left waiting has waited enough. full counts the last drafts in a row that were so.
 	again time.Duration
 	full  int
+	// manyVersions says that the last had as many operations as a swap may.
+	manyVersions bool
 	// badView is a view in which a swap was refused because a newer one exists.
 	badView uint64
 	// namingDue says that the next draft is for a change of a name. Two are never in a row while anything else waits.
@@ -117,13 +119,13 @@ func (g *group) serve() {
 // next one may be far off. If this node may swap, it also returns the draft of that swap.
 func (g *group) choose(maySwap bool) draft {
 	d := draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: g.namingDue, names: &g.names}
-	d.holds, d.crowded = g.holds, g.full >= crowdedAfter
+	d.holds, d.crowded, d.manyVersions = g.holds, g.full >= crowdedAfter, g.manyVersions
 	d.fill()
 	if len(d.versions) == 0 && d.passedOver { // It is still empty, so it can be of the other sort.
 		d.naming, d.passedOver = !d.naming, false
 		d.fill()
 	}
-	g.namingDue, g.again = !d.naming && d.passedOver, d.again
+	g.namingDue, g.again, g.manyVersions = !d.naming && d.passedOver, d.again, d.operations >= maxSwapOperations
 	if g.full++; d.naming || !d.full() {
 		g.full = 0
 	}
