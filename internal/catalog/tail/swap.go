@@ -18,9 +18,10 @@ type Swap struct {
 // the directory, so that no damage to the one or the other hides whose records the swap had.
 func EncodeSwap(s *table.Swap) (list, directory []byte) {
 	landings := make([]Landing, len(s.Versions))
-	for i, v := range s.Versions {
+	forEachVersion(s, func(i int) {
+		v := &s.Versions[i]
 		landings[i] = Landing{Table: v.Table, Version: v.Record.Version, Record: table.Marshal(v.Record.CatalogProto()), AfterAppend: v.AfterAppend}
-	}
+	})
 	return encode(landings, s.Group, s.Head().Sequence)
 }
 
