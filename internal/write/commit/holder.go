@@ -243,14 +243,16 @@ func (g *group) onLanded(f *flight, revision int64) {
 	}
 	// A draft passes over the entries that have landed, as it would over any in a swap. But holds and placeholders go by their being gone.
 	landed := f.entries()
-	if plain && len(g.queue.entries) > landed && g.keepsSharedTurn() {
+	var later []Effect // Those of the draft still follow the results, which clients wait for.
+	if before := len(g.effects); plain && len(g.queue.entries) > landed && g.keepsSharedTurn() {
 		g.serve()
+		later, g.effects = slices.Clone(g.effects[before:]), slices.Delete(g.effects, before, len(g.effects))
 	}
 	if landed <= maxMessageWrites {
 		g.landed = f.Swap
 	}
 	g.conclude(g.takeLanded(f, landed))
-	if !g.keepsClassicTurn() {
+	if g.effects = append(g.effects, later...); !g.keepsClassicTurn() {
 		g.turns.onLanded()
 	}
 }
