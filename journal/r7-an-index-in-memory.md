@@ -20,6 +20,10 @@ The last line is 0.1 and the false places that `BenchmarkFind -blocks 239` count
 
 `BenchmarkIndex` makes runs from real files: **103 ns of CPU and 8.3 fetched bytes a row,** in one GET for 57,000 rows. The prototype took about 200 ns. Most of what is left is zstd and the copying of values.
 An old row then costs one GET of 1.6 MB and 3.7 ms of CPU, over half of it in zstd for one page of each column. Files say nothing of where their pages are, so to fetch less would need a new format.
+Passing over a page's unwanted values then took that to 3.1 ms, in one run on a busy machine.
+
+**Keyed tables.** `BenchmarkKeys` ran three times with 10 million keys, nodes of 1 GiB, 20,000 changes and 400 lookups a second, on eight cores of a quiet machine.
+Lookups took 19.1, 19.0 and 28.9 ms at p50, and 134, 160 and 309 at p99, with 0.2 to 0.4 GETs each. None failed. The prototype's study had 56 / 177 ms for 4b71e2c3, on another machine.
 
 ## Decisions
 

@@ -31,9 +31,16 @@ Nine nodes in three zones took 4,000 writes and 800 lookups a second, on S3 late
 | one in each zone | 3 | 2.75 | 1,562 | 352 | 369 |
 | owner and standby | 2 | 2.84 | 1,417 | 434 | 291 |
 
+**The waits were not compared.** Lookups took 22 / 184, 141 / over 10,000 and 30 / 670 ms at p50 / p99 in those runs, and writers' medians of 83, 166 and 95 show how the crowding differed. In the second, 233 lookups failed.
+That design took 20 / 193 ms with no failure in another run, on cores that were not fixed. So it may suffer more on starved machines, where one slow finder holds up a third of the lookups.
+Its one run with a killed finder was as crowded, and 709 lookups failed. Three runs of each design on a quiet machine, with and without a kill, all passed the time that we had allowed them, and gave no figures.
+
+What is known about a lost finder is from tests. In virtual time a silent one costs a lookup at most 130 ms, and twelve nodes restart 20 s apart without a lookup that lacks the index.
+On real processes, no lookup of `holds-finders-answer-through-restarts` failed or was stale through a pause, a kill and a drain.
+
 ## The choice
 
-**One in each zone.** Three nodes need the memory and not twelve, and no lookup crosses a zone. The owner would add all lookups to its checkpoints, and lose both at once. Two restarts in a row would leave that design without an index.
+**One in each zone,** by the counts and the memory. Three nodes need the memory and not twelve, and no lookup crosses a zone. The owner would add all lookups to its checkpoints, and lose both at once. Two restarts in a row would leave that design without an index.
 
 **It does not lower the peak day's bill.** Relays already bring a row to each zone once. And there every node has a follower of the whole hot table, so it fetches every row whether or not it runs lookups.
 
