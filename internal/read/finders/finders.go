@@ -70,7 +70,7 @@ type Service struct {
 	questions sync.Map                      // an id → chan *pb.LookupMessage_Answer
 	answered  *lru.Cache[string, time.Time] // when each address last did; each counts as one
 	copying   chan struct{}
-	waiting   chan struct{}
+	waiting   *limit.Limit // for the lookups that have a place, or wait for one
 	lookups   *prometheus.CounterVec
 
 	mu       sync.Mutex
@@ -83,7 +83,8 @@ func New(ctx context.Context, c Config) *Service {
 	c.LargeRows = cmp.Or(c.LargeRows, rowindex.BlockRows)
 	most := tuning.Grown[int64](maxServed)
 	s := &Service{
-		config: c, ctx: ctx, tables: map[string]*busyTable{}, copying: make(chan struct{}, partsAtOnce), waiting: make(chan struct{}, waitingPerPlace*most),
+		config: c, ctx: ctx, tables: map[string]*busyTable{}, copying: make(chan struct{}, partsAtOnce),
+		waiting:  limit.New(waitingPerPlace*most, 0, errBusy).SetSize(waitingPerPlace*most, most),
 		answered: lru.New[string, time.Time](lru.Config{Bytes: maxTables}),
 		places:   limit.New(most, placeWait, errBusy).SetSize(most, 1+most/8),
 		lookups: metric.Counters(c.Registerer, "turntable_forwarded_lookups_total",

@@ -24,6 +24,7 @@ import (
 	"github.com/turntable-db/turntable/internal/read/rowindex"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -401,5 +402,33 @@ func TestANewFinderCopiesRuns(t *testing.T) {
 		if n.Service.CopyRun(t.Context(), name, rowindex.Key{}, run.End) != nil {
 			t.Error("it has taken a part of a run for the whole")
 		}
+	})
+}
+
+// A client that gives up frees its place at its own node at once, so it can send a finder any number of lookups.
+func TestOneTokensFloodGetsNoOtherRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 6, 3, finders.FormatFinders)
+		c.load(100, 15*time.Second)
+		for _, finder := range c.finders() {
+			finder.delay.Store(int64(500 * time.Millisecond))
+		}
+		n := slices.DeleteFunc(c.members(), (*node).finds)[0]
+		noisy := limit.WithRequest(t.Context(), limit.Client{Token: "noisy", Table: name}, nil)
+		var clients sync.WaitGroup
+		for range 20 {
+			for range tuning.Grown(300) {
+				clients.Go(func() { _, _ = n.Ask(noisy, name, query, "") })
+			}
+			time.Sleep(50 * time.Millisecond)
+			clients.Go(func() {
+				if err := c.lookUp(n); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		clients.Wait()
+		time.Sleep(10 * time.Second)
 	})
 }

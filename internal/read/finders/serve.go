@@ -31,15 +31,14 @@ func (s *Service) serve(from string, q *pb.LookupMessage_Question) {
 		reply(s.partOfRun(q.GetRunPart()))
 		return
 	}
-	select {
-	case s.waiting <- struct{}{}:
-	default:
+	hold := &limit.Hold{Client: limit.Client{Token: strconv.FormatUint(q.GetLookup().Client, 36), Table: q.GetLookup().Table}}
+	if s.waiting.Resize(hold, 1) != nil {
 		reply(&pb.LookupMessage_Answer{Outcome: pb.LookupMessage_BUSY})
 		return
 	}
 	go func() {
-		defer func() { <-s.waiting }()
-		a, err := contain.Value(func() (*pb.LookupMessage_Answer, error) { return s.run(q.GetLookup()) })
+		defer func() { _ = s.waiting.Resize(hold, 0) }() // which cannot fail
+		a, err := contain.Value(func() (*pb.LookupMessage_Answer, error) { return s.run(hold.Client, q.GetLookup()) })
 		if errors.Is(err, table.ErrBusy) {
 			a = &pb.LookupMessage_Answer{Outcome: pb.LookupMessage_BUSY}
 		} else if err != nil {
@@ -49,13 +48,13 @@ func (s *Service) serve(from string, q *pb.LookupMessage_Question) {
 	}()
 }
 
-func (s *Service) run(l *pb.LookupMessage_Lookup) (*pb.LookupMessage_Answer, error) {
+func (s *Service) run(client limit.Client, l *pb.LookupMessage_Lookup) (*pb.LookupMessage_Answer, error) {
 	if err := table.CheckKnown(l); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(s.config.Showing(s.ctx), longestWait)
 	defer cancel()
-	ctx = limit.WithRequest(ctx, limit.Client{Token: strconv.FormatUint(l.Client, 36), Table: l.Table}, nil)
+	ctx = limit.WithRequest(ctx, client, nil)
 	release, err := s.places.Take(ctx, 1)
 	if err != nil {
 		return nil, err
