@@ -61,7 +61,9 @@ type UploadMessage struct {
 	// Unless it is 0, splits is the uploaders' choice of this round, in an answer too.
 	Round uint64 `protobuf:"varint,22,opt,name=round,proto3" json:"round,omitempty"`
 	// In a request: one of ids, which has no rows and asks for a stamp that no one waits for.
-	Unhurried     uint64 `protobuf:"fixed64,23,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
+	Unhurried uint64 `protobuf:"fixed64,23,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
+	// In a request, from format 7 on: it asks for a stamp that a client waits for.
+	Awaited       bool `protobuf:"varint,24,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *UploadMessage) GetUnhurried() uint64 {
 		return x.Unhurried
 	}
 	return 0
+}
+
+func (x *UploadMessage) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 type CommitMessage struct {
@@ -1170,7 +1179,7 @@ var File_write_proto protoreflect.FileDescriptor
 
 const file_write_proto_rawDesc = "" +
 	"\n" +
-	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\xeb\x04\n" +
+	"\vwrite.proto\x12\tturntable\x1a\vtable.proto\"\x85\x05\n" +
 	"\rUploadMessage\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12\x16\n" +
@@ -1196,7 +1205,8 @@ const file_write_proto_rawDesc = "" +
 	"\bleft_out\x18\x14 \x03(\bR\aleftOut\x12\x16\n" +
 	"\x06issued\x18\x15 \x01(\x04R\x06issued\x12\x14\n" +
 	"\x05round\x18\x16 \x01(\x04R\x05round\x12\x1c\n" +
-	"\tunhurried\x18\x17 \x01(\x06R\tunhurriedJ\x04\b\x04\x10\x05\"\x89\x0f\n" +
+	"\tunhurried\x18\x17 \x01(\x06R\tunhurried\x12\x18\n" +
+	"\aawaited\x18\x18 \x01(\bR\aawaitedJ\x04\b\x04\x10\x05\"\x89\x0f\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +

@@ -173,12 +173,12 @@ func (m *Machine) uploadNothing(here bool) {
 	e.asked, e.uploads = e.waiting[len(e.waiting)-1].swap, e.uploads+1
 	m.lastID++
 	// Only at a high load is the version log so large that its copies cost more than they gain.
-	hurry := !m.uploads.IsSplit() || m.lanes.opening != nil ||
-		slices.ContainsFunc(e.waiting, func(u unstamped) bool { return u.Caller != (unawaited{}) })
+	awaited := slices.ContainsFunc(e.waiting, func(u unstamped) bool { return u.isAwaited() })
+	hurry := !m.uploads.IsSplit() || m.lanes.opening != nil || awaited
 	if hurry {
 		e.hurried = e.asked
 	}
-	m.stepUploads(upload.Submit{ID: m.lastID, Rows: []byte{}, Here: here, Unhurried: !hurry})
+	m.stepUploads(upload.Submit{ID: m.lastID, Rows: []byte{}, Here: here, Unhurried: !hurry, Awaited: awaited && m.status.View.Format.Allows(upload.FormatAwaited)})
 }
 
 // addStamp has a request to an uploader ask for this node's stamp.

@@ -26,6 +26,8 @@ type (
 		Frees bool
 		// Unhurried is for a stamp that no one waits for. It gets no copy until it is late.
 		Unhurried bool
+		// Awaited is for a stamp that a client waits for. See purse.go.
+		Awaited bool
 		// Description, unless it is nil, lets the write ride in a convoy of Table. See lanes.go.
 		Table       table.ID
 		Description []byte

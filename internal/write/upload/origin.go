@@ -68,7 +68,7 @@ type write struct {
 	id              uint64
 	rows            []byte
 	bulk, unhurried bool
-	frees           bool
+	frees, awaited  bool
 	weight          int // what it takes of the room for writes that are not small
 	state           writeState
 	came, due       time.Duration
@@ -102,7 +102,7 @@ func (w *write) atWork() (n int) {
 
 func (o *origin) submit(e Submit) {
 	assert(o.byID[e.ID] == nil, "an id is used once")
-	w := &write{id: e.ID, came: o.m.now - e.Queued, rows: e.Rows, bulk: e.Here || e.Frees, frees: e.Frees, unhurried: e.Unhurried, table: e.Table, description: e.Description}
+	w := &write{id: e.ID, came: o.m.now - e.Queued, rows: e.Rows, bulk: e.Here || e.Frees, frees: e.Frees, awaited: e.Awaited, unhurried: e.Unhurried, table: e.Table, description: e.Description}
 	if size, room := len(e.Rows), batchBytes*o.thrift(); size > smallRows {
 		w.bulk = e.Frees || o.weight+size > room
 		w.weight = min(size, room/2)
@@ -265,6 +265,7 @@ func (o *origin) ask(w *write, requests *outbox) {
 	if w.unhurried {
 		r.Unhurried = w.id
 	}
+	r.Awaited = r.Awaited || w.awaited
 	describe := w.description != nil && len(w.asked) == 1
 	if describe || len(r.Tables) > 0 {
 		r.Tables, r.Descriptions = padded(r.Tables, len(r.Ids)), padded(r.Descriptions, len(r.Ids))

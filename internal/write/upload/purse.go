@@ -1,6 +1,10 @@
 package upload
 
-import "time"
+import (
+	"time"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
 
 // On a store that charges by the request, a pack every 4 ms costs over $3,000 a month however few writes it has. So unless the operator
 // has set a budget, the packs follow the load: an uploader earns them with time and with its writes, and sends only those that it has earned.
@@ -17,7 +21,11 @@ const (
 	loadLasts = 250 * time.Millisecond
 	// It saves at most mostSaved packs. The last few are kept for new writes, and not spent on early copies.
 	mostSaved, keptForNew = 40, 8
+	packsForStamp         = 4
 )
+
+// FormatAwaited is the format from which a request says that a client waits for its stamp.
+const FormatAwaited = table.FormatContracts
 
 type purse struct {
 	packs  float64 // earned and not sent
@@ -37,6 +45,9 @@ func (p *purse) refill(now time.Duration) {
 }
 
 func (p *purse) count(bytes int) { p.writes += max(float64(bytes)/writeBytes, 1) }
+
+// earnForStamp pays for the packs of a stamp that a client waits for. Those are rare, but each is a second wait for the store, and some requests need many in a row.
+func (p *purse) earnForStamp() { p.packs = min(p.packs+packsForStamp, mostSaved) }
 
 func (p *purse) spend() { p.packs = max(p.packs-1, 0) }
 

@@ -58,3 +58,16 @@ func TestFewWritesWithManyBytesAreNoLightLoad(t *testing.T) {
 	c.run(10 * sec)
 	c.expect(&c.figures, c.wait(0.5) <= 70*ms)
 }
+
+func TestAStampThatAClientWaitsForPaysForItsPacks(t *testing.T) {
+	for _, awaited := range []bool{false, true} {
+		c := newClusterWith(t, 3, Config{Sparing: true}, s3)
+		c.poisson(20, 20*sec, func() {
+			c.lastID++
+			c.pending[c.lastID] = submitted{on: c.nodes[1], then: func(bool) {}}
+			c.step(c.nodes[1], Submit{ID: c.lastID, Rows: []byte{}, Awaited: awaited})
+		})
+		f := c.measure(load{times: 200.0 / harrowgate}, 19*sec)
+		c.expect(f, f.packRate() > 60 == awaited)
+	}
+}

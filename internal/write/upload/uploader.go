@@ -101,7 +101,9 @@ func (u *uploader) take(origin string, msg *Message, first, mayRide bool) {
 		return
 	}
 	u.purse.refill(m.now)
-	u.taken += msg.Load
+	if u.taken += msg.Load; msg.Awaited {
+		u.purse.earnForStamp()
+	}
 	for i, id := range msg.Ids {
 		size := len(msg.Rows[i])
 		b := u.blockFor(size, id == msg.Unhurried && size == 0)
