@@ -24,7 +24,7 @@ The long warm-up lets quiet tables' checkpoints begin. The price is about 35 ms 
 A floor that rises as the store gets quicker would need no threshold, but a store of 25 ms would then cost over $800.
 
 **What it broke.** Origins allow an uploader three times the usual wait, which now has the wait for a pack in it. Two dead uploaders in a row then stalled a write for 503 ms in the simulator, where 500 are allowed.
-An uploader that steps in has packs saved, so it now gets 50 ms less. On the long tail of cloud latency a second uploader also joins in more often: 26 packs a second in place of 20.
+An uploader that steps in has packs saved, so it now gets 75 ms less. With 50, one seed of 24 still had 504; now the worst has 428. On the long tail of cloud latency a second uploader also joins in more often: 26 packs a second in place of 20.
 
 Retries of a Kafka producer after a table's rotation wait for 80 stamps in a row. They took 15.1 to 16.1 s in four runs, where 15 are allowed, against 10.9 to 12.0 with no limit.
 A stamp that a client waits for now earns four packs, from format 7 on, which gave 11.2 to 12.2 in three runs. So a load of mostly anchors pays more than the table says.

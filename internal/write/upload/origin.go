@@ -247,8 +247,8 @@ func (o *origin) ask(w *write, requests *outbox) {
 		m.Stages.Add(stage.Queue, m.now-w.came, 1)
 	}
 	if len(w.asked) > 0 && m.Sparing && !m.IsSplit() {
-		// The usual wait may include one for a pack, but an uploader that steps in has packs saved.
-		w.due = max(w.due-time.Second/leastPacks, m.now+m.MinLate)
+		// The usual wait may include half a gap between packs, but an uploader that steps in has packs saved.
+		w.due = max(w.due-lateFactor*time.Second/leastPacks/2, m.now+m.MinLate)
 	}
 	w.asked = append(w.asked, ask{uploader: to, at: m.now})
 	if w.atWork() >= maxAsks-1 {
