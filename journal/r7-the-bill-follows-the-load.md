@@ -18,6 +18,7 @@ One pack for every ten writes would be cheaper at 1,000 a second, but would slow
 | p50 / p99, ms | 50 / 61 | 49 / 75 | 78 / 133 | 86 / 141 | 67 / 99 | 54 / 74 | 55 / 76 |
 
 **Measured, in one run** of `bench --rate 200 --cloud --store-profile s3 --plain-rate 0 --warmup 200s --duration 200s`: **$479, and a median of 116 ms.** The machine was overloaded by other work, and the minutes' medians were 108 to 127.
+A second run, of 120 s after 170 and with the packs for stamps that are described below, gave $492 and 107 / 175 ms.
 The long warm-up lets quiet tables' checkpoints begin. The price is about 35 ms at the median and 65 at p99 between 20 and 250 writes a second, by the model. A few writers that each wait for their last write get less done, too.
 
 **Which stores charge** is judged by their latency: 15 ms or more. A list of hosts would miss every proxy and most providers, and a wrong guess there costs thousands, where this one costs 35 ms until someone says `--put-budget 0`.

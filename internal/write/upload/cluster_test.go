@@ -390,7 +390,8 @@ func (c *cluster) check(n *node, r Result) {
 		return
 	}
 	o := c.objects[r.Object]
-	if i, ok := slices.BinarySearch(o.offsets, r.Offset); !ok || &o.parts[i][0] != &w.rows[0] || len(o.parts[i]) != len(w.rows) {
+	after, _ := slices.BinarySearch(o.offsets, r.Offset+1) // Requests for stamps have no rows, and so may share the offset.
+	if i := after - 1; i < 0 || o.offsets[i] != r.Offset || &o.parts[i][0] != &w.rows[0] || len(o.parts[i]) != len(w.rows) {
 		c.t.Fatalf("%+v is not where the write's rows are", r)
 	}
 	c.waits = append(c.waits, c.now-w.at)
