@@ -35,6 +35,8 @@ const (
 	stampWait = 10 * time.Second
 	// shortStampWait keeps the answers of a node that has lost its peers, the catalog or the store within 5 s of the loss.
 	shortStampWait = 1500 * time.Millisecond
+	// longestTick is the most that one tick adds to those waits. A node that is short of CPU gets few ticks, but a longer gap is a pause.
+	longestTick = 7 * member.TickInterval
 	// maxConfirms may be in flight, so that a stamp seldom waits for the confirmation of an earlier one.
 	maxConfirms = 4
 )
@@ -56,6 +58,8 @@ type evidence struct {
 	confirms                       int
 	lastDurable                    string      // the object, which many results in a row share
 	waiting                        []unstamped // in the order of their swaps
+
+	ticked time.Duration // when their waits were last counted
 }
 
 // stamps is the highest of some stamps.
@@ -87,7 +91,7 @@ func (s stamps) cover(u unstamped) bool {
 	return u.swap <= s.logged
 }
 
-// unstamped is an attempt that has landed. It counts time in ticks, so that a pause of this process is not held against it.
+// unstamped is an attempt that has landed. It counts its wait at each tick, so that a pause of this process is not held against it.
 type unstamped struct {
 	*Attempt
 	swap   int64
@@ -302,8 +306,9 @@ func (m *Machine) chaseStamps() {
 		limit = shortStampWait
 	}
 	for i := range e.waiting {
-		e.waiting[i].waited += member.TickInterval
+		e.waiting[i].waited += min(m.now.Monotonic-e.ticked, longestTick)
 	}
+	e.ticked = m.now.Monotonic
 	m.giveUp(func(u unstamped) bool {
 		// No stamp can be confirmed without the catalog, and the node has taken seconds to find that lost.
 		hopeless := m.status.NoCatalog && u.Stamp == 0

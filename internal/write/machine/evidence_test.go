@@ -142,6 +142,22 @@ func TestWithoutAStampNothingIsAcknowledged(t *testing.T) {
 	}
 }
 
+func TestAWaitForAStampGoesByTheClockButNotThroughAPause(t *testing.T) {
+	isolated := statusOf(1, 1, 2)
+	isolated.Status.Isolated = true
+	for _, gap := range []time.Duration{shortStampWait / 3, time.Minute} {
+		l := forwarded(table.Append)
+		l.hear(commit.Landed)
+		l.step(isolated)
+		for range 3 {
+			check(t, len(l.answered) == 0, "it gives up early")
+			l.clock += gap
+			l.step(upload.Tick{})
+		}
+		check(t, len(l.answered) == 1 && l.answered[0].Result.Outcome == commit.Unknown, "late ticks put its answer off")
+	}
+}
+
 func TestANodeWithoutTheStoreAsksAPeerForItsStampAgain(t *testing.T) {
 	l := forwarded(table.Append)
 	l.writes = failing
