@@ -9,7 +9,7 @@ One token's flood made the other tokens' p99 2.4 to 3 times as long, although it
 The pacer could allow no less than 192 writes under way for each GiB. At that floor it took the others' slow waits for the usual ones, and then tolerated 1.5 times those.
 [An earlier try](r5-impatient-crowds.md#not-solved) lowered the floor and the tolerance for all, and held back clients that slowed no one.
 
-## The change
+## What was tried
 
 A table that many tokens write to is paced as before, since it may be the cluster's main work. A token that dominates other tokens begins with the same allowance, which may then fall to an eighth, and the others' mean is held to 1.2 times the usual.
 The step is squared, so that a harmless tenant grows as quickly as before. Larger writes keep room for a few at once: without that, 80 of 200 KiB took 9 s to begin.
@@ -36,3 +36,8 @@ The flood then got half as many writes, but twice as many refusals, 4,000 a seco
 That cut its refusals from 34,870 in 12 s to 4,363. The p99 of that pair was 10.5 times the usual before and 15.3 after, at a load average of 94, and a later run of 5 s on shared cores had 3.5.
 
 **So these runs show no gain in the p99, and three pairs of four were worse.** They scatter too widely to show a loss either. It needs a quiet machine, and the whole of `make neighbours` was not run.
+
+## The decision
+
+The stricter pacing and the longer wait are taken out. They are `395ae290` and `2f8fb38a`. Their only gain was in virtual time, for a narrow link, and a tenant on real nodes mostly costs CPU.
+By its arithmetic, a store that slows by a fifth would also shrink the allowance of a harmless heavy token. The fix of the second bug stays.

@@ -6,3 +6,4 @@
 - **`TestAQueueOfVeryManyCountsAsLong`** is the same, for requests of which some has been read. Unread ones no longer count, as `TestRequestsThatAreStillInTheKernelMayBeVeryMany` demands.
 - **`test/neighbours`** has the same loads and limits. With `-timed`, each node and the neighbour now have cores of their own.
 - `TestAStreamSendsNothingMoreOnceItsTokenIsRevoked` only gives its handler an account.
+- **`TestATenantIsHeldBelowItsFirstAllowance`** went with [the stricter pacing](../r7-a-noisy-tenant.md#the-decision) that it tested. Neither was in a release.

@@ -143,16 +143,10 @@ func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
 	a.mu.Lock()
 	for patience := a.gate.Patience(now, w); patience > 0; patience = min(patience, a.gate.pace.aloneFrom().Sub(now)) {
 		aloneFrom := a.gate.pace.aloneFrom()
-		detained := 0
-		if a.gate.pace.strict {
-			detained = 1
-		}
-		a.gate.detained += detained
 		a.mu.Unlock()
 		w.endTurn, err = a.paced.of(w.bytes).TakeWithin(ctx, &limit.Hold{Client: w.Client}, w.bytes, patience)
 		now = time.Now()
 		a.mu.Lock()
-		a.gate.detained -= detained
 		slowsOthers := a.gate.pace.aloneFrom().After(aloneFrom) && !a.gate.queue.stalled(now)
 		if slowsOthers || !errors.Is(err, table.ErrBusy) {
 			break

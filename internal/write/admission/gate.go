@@ -18,8 +18,6 @@ const (
 	longWait = 3 * time.Second
 	// With fewer writes in progress than leastWork, a node refuses none.
 	leastWork = minQueue / 4
-	// tenantWait is how long a noisy tenant's write may wait for its turn.
-	tenantWait = 2500 * time.Millisecond
 )
 
 // These are made once, so that a refusal costs little.
@@ -37,10 +35,8 @@ type Gate struct {
 	room   limit.Room
 	writes int
 	early  int
-	// detained is how many of the writes are a noisy tenant's, and wait for their turn. They are no queue for the others.
-	detained int
-	queue    queue
-	pace     pace
+	queue  queue
+	pace   pace
 
 	overloadedAt time.Time
 	swamped      bool // as the Listener last was; small holders are then refused too
@@ -81,7 +77,7 @@ func (g *Gate) offer(now time.Time, unread time.Duration, c limit.Client) (overl
 	}
 	g.pace.notice(now, c)
 	switch {
-	case g.queue.offer(now, g.writes-g.early-g.detained):
+	case g.queue.offer(now, g.writes-g.early):
 		overload = errBehind
 	case unread >= longWait && g.writes >= leastWork:
 		overload = errNoCPU
@@ -118,9 +114,6 @@ func (g *Gate) Admit(w *Write, bytes int64) error {
 func (g *Gate) Patience(now time.Time, w *Write) time.Duration {
 	if !g.pace.dominates(now, &g.room.Ledger, w.Client) {
 		return 0
-	}
-	if g.pace.strict { // Refusing thousands of its writes a second would slow the others as much as taking them does.
-		return tenantWait + g.queue.slack
 	}
 	return min(queueTime*time.Duration(w.bytes/leastCharge)+g.queue.grace(), placeWait+g.queue.slack)
 }

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -12,24 +11,15 @@ import (
 // under way as leave the others' wait within tolerated times what it is without that client. The rest of
 // its writes wait at the door, which costs no CPU. Writes that are only waiting for their own table
 // slow no one, so for them the allowance grows.
-//
-// A table that many tokens write to may well be the node's main work. One token that slows other tokens is a noisy tenant, and is held
-// more strictly: a mean of tenantTolerated times the usual leaves their p99 about twice it (journal/r7-a-noisy-tenant.md).
 const (
-	tolerated, tenantTolerated = 1.5, 1.2
-	leastAllowance             = minQueue * leastCharge
-	// A tenant begins with the same allowance, but that may fall to so small a part.
-	tenantPart = 8
+	tolerated      = 1.5
+	leastAllowance = minQueue * leastCharge
 )
 
 type pace struct {
 	// The last client, and when a write last came with another token than the one before, or to another table.
 	last                   limit.Client
 	otherToken, otherTable time.Time
-
-	// When a token last dominated, and a table without that. strict says that only the first has lately.
-	byToken, byTable time.Time
-	strict           bool
 
 	othersAt   time.Time // when a window last had some of the others' writes
 	held, peak int64     // by dominant writes, and the most in this window
@@ -55,20 +45,9 @@ func (p *pace) notice(now time.Time, c limit.Client) {
 // dominates reports whether c is a large holder, and its token or its table has a third of all while others write too.
 func (p *pace) dominates(now time.Time, l *limit.Ledger, c limit.Client) bool {
 	most := max(l.Total()/3, p.floor)
-	if l.Total() <= most {
-		return false
-	}
-	asToken := now.Sub(p.otherToken) < placeWait && l.Token(c.Token) > most
-	asTable := now.Sub(p.otherTable) < placeWait && l.Table(c.Table) > most
-	switch {
-	case !asToken && !asTable, !l.Large(c, 0):
-		return false
-	case asToken:
-		p.byToken = now
-	default:
-		p.byTable = now
-	}
-	return true
+	return l.Total() > most &&
+		(now.Sub(p.otherToken) < placeWait && l.Token(c.Token) > most || now.Sub(p.otherTable) < placeWait && l.Table(c.Table) > most) &&
+		l.Large(c, 0)
 }
 
 // aloneFrom is when the last client will have the node to itself, unless another writes first.
@@ -79,14 +58,7 @@ func (p *pace) aloneFrom() time.Time {
 	return p.otherToken.Add(placeWait)
 }
 
-func (p *pace) allowed() int64 { return max(p.allowance, p.lowest()) }
-
-func (p *pace) lowest() int64 {
-	if p.strict {
-		return max(p.least, p.floor) / tenantPart
-	}
-	return max(p.least, p.floor)
-}
+func (p *pace) allowed() int64 { return max(p.allowance, p.least, p.floor) }
 
 func (p *pace) add(bytes int64) {
 	p.held += bytes
@@ -94,35 +66,20 @@ func (p *pace) add(bytes int64) {
 }
 
 func (p *pace) advance(now time.Time, unread time.Duration) {
-	p.allowance, p.strict = p.allowed(), now.Sub(p.byToken) < placeWait && now.Sub(p.byTable) >= placeWait
 	if p.others.n > 0 {
 		p.wait, p.othersAt = max(p.others.mean()+unread, time.Millisecond), now
 		p.learn(now)
 	} else if now.Sub(p.othersAt) >= placeWait { // All who write are paced, so no one is slowed.
 		p.wait = p.quiet
 	}
-	ratio, most := p.ratio(), 2*p.peak
-	if ratio < 1 && p.peak > 0 {
-		p.allowance = min(p.allowance, p.peak)
-	} else {
-		most = max(most, p.least, p.floor)
-	}
-	if p.allowance = min(int64(float64(p.allowed())*ratio), most); p.peak == 0 {
-		p.allowance = most
+	if p.wait > 0 {
+		ratio := tolerated * float64(p.quiet) / float64(p.wait)
+		if ratio < 1 {
+			p.allowance = min(p.allowance, p.peak)
+		}
+		p.allowance = min(int64(float64(p.allowed())*ratio), 2*p.peak)
 	}
 	p.peak, p.others = p.held, waits{}
-}
-
-// ratio is by how much the allowance should change.
-func (p *pace) ratio() float64 {
-	quickness := 1.0
-	if p.wait > 0 {
-		quickness = float64(p.quiet) / float64(p.wait)
-	}
-	if p.strict { // The square lets a tenant that slows no one grow as quickly as a table.
-		return math.Pow(tenantTolerated*quickness, 2)
-	}
-	return tolerated * quickness
 }
 
 // learn lets quiet rise only while no client can be the cause. One that is alone fills the queue unpaced.
@@ -133,7 +90,7 @@ func (p *pace) learn(now time.Time) {
 		p.quiet = p.wait
 	case p.wait < p.quiet || p.peak == 0 && !alone:
 		p.quiet = smooth(p.quiet, p.wait)
-	case p.peak > 0 && p.allowance <= p.lowest():
+	case p.peak > 0 && p.allowance <= max(p.least, p.floor):
 		// It can be given no less, so the store may really have slowed. But a flood's start looks the same.
 		p.quiet = smooth(p.quiet, min(p.wait, p.quiet+p.quiet/4))
 	}

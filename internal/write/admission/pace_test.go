@@ -261,22 +261,6 @@ func TestAHotTableIsNotRefusedDuringAHandover(t *testing.T) {
 	})
 }
 
-// The link is so narrow that the 192 writes with which a client begins would treble the others' wait.
-func TestATenantIsHeldBelowItsFirstAllowance(t *testing.T) {
-	inTown(t, func(ctx context.Context, w *town) {
-		w.rate = 4e6
-		alone := w.depots(3 * sec)
-		landed := w.crowd(ctx, 1000, func(i int) string { return "noisy/t" + strconv.Itoa(i%400) }, 4000, func() { w.send(4000) })
-		w.depots(2 * sec)
-		landed.Store(0)
-		beside := w.depots(20 * sec)
-		used := landed.Load() * 4000 / 20
-		if t.Logf("the depots' p99 went from %v to %v, and the tenant got %d bytes a second", alone, beside, used); beside > 2*alone || used < w.rate*7/10 {
-			t.Fail()
-		}
-	})
-}
-
 func TestTenantsThatAreAllLargeDoNotStayHeldBack(t *testing.T) {
 	inTown(t, func(ctx context.Context, w *town) {
 		w.depots(3 * sec)

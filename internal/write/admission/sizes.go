@@ -28,11 +28,9 @@ func (l *sizeQueues) of(bytes int64) *limit.Limit {
 	return l[i]
 }
 
-// allow leaves each queue room for a few of its writes, up to the first allowance.
 func (l *sizeQueues) allow(bytes int64) {
-	for i, queue := range l {
-		few := min(4*int64(SmallBody)<<(2*i), leastAllowance)
-		queue.SetSize(max(bytes, few), 0)
+	for _, queue := range l {
+		queue.SetSize(bytes, 0)
 	}
 }
 
