@@ -49,3 +49,8 @@ The roofline is a gap of 88 ms, a PUT that no copy can overtake, and a swap of 1
 
 **Still bad:** creating 100 tables and starting a node put the budget in debt, and p99 was about 930 ms for the first 6 s. And longer tails need room. Once the owner's peer cache is 60% full, checkpoints take more of the budget again.
 These runs end after 44 s. Over five minutes of virtual time at 1,000 writes a second, maintenance made 1.1 PUTs a second in place of 6.2.
+
+## An old fault that this showed
+
+With the packs for stamps, 2 of 110 seeds broke the 5 s in which a node that is cut off must have answered all its writes. We suspected membership, but in the seed that we traced the node knew after 2.1 s.
+It held one write that had landed and lacked its stamp. That wait of 1.5 s was counted in ticks, and a node that is short of CPU gets about a third of its ticks. It now goes by the clock, with at most 0.7 s for one tick, and all 110 seeds hold.
