@@ -50,3 +50,8 @@ These are means and p99s in ms, by the nodes. The limits are those of the earlie
 5. **The first minute is bad in every run.** Each heap grows to 5.7 GB then, and the hosts withheld up to five cores of a node. We suspect that each new page is a fault in the host, since these machines give free pages back. The 128,000 connections are new too.
 
 Run c's bill was $18,900 a month, or $0.073 for a million writes, with its collapse. Traffic between zones was $11,000 of that.
+
+## The next questions
+
+Written before the runs. Lookups now go to a finder in each zone, which was only compared at a small size. **Do three or four finders carry 5,000 lookups a second?**
+A node's profile is full of cache misses and new pages, and these machines give a process huge pages only if it asks. **What do huge pages gain?** And, once the holder has been changed: **is the whole load held for 20 minutes?**
