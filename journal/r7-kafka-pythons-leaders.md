@@ -38,3 +38,7 @@ The client's code has a rule that needs none. It has one fetch under way for eac
 The client would stay with a node that refuses writes, so that node hangs up at its next fetch, unless no other serves. The node is listed under its own id too, so that Metadata, whose loss can end this client, takes another connection.
 **The cost** is that one consumer reads through one node, as behind a balancer. If that node is paused, all its partitions wait for the request's timeout, where before some did in every such pause.
 `TestKafkaPythonsConsumerHasOneLeaderAndLeavesItOnlyWithItsConnection` replaces the test above.
+
+**That broke the library's admin client,** which has the consumer's name and `client_id`. It looks a leader up in the brokers of an earlier answer, which had no topics and so no broker 1.
+Listing that broker always would have it list one node's groups twice. Only this client asks for authorized operations, so such a request gets the real ids.
+In a cluster of both this build and `4b71e2c3`, the case above showed one record twice after 19 restarts, since the two tell the consumer of different ids.

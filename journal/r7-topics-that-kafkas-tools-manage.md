@@ -43,6 +43,7 @@ An expiry walks back through its rows until it has met each partition. With 48 t
 - Streams and Connect passed at the first try.
 - **MirrorMaker stopped for good after a node was killed.** Java's admin client caches leaders, and waits for one that is no longer listed (KAFKA-20673, mended after 4.1). Connect asks it for the ends of its own topics.
   Listing the dead node at its own address would only have it dial that for ever. A node now lists the former id with a live address, to that client alone. A node that started later does not know the id.
+  The client keeps that connection when the node returns, and so listed only 15 of 30 groups. Each node now gives it all groups, which it keeps by their names.
 - The first draft of the page had the user read MirrorMaker's offsets until they paused. Its heartbeats never let them.
 - `use.defaults.from` works only with the flow's prefix. Without it a topic lost Kafka's default retention in silence, which the test caught.
 - Connect turns idempotence off for its producers, so the page turns it on.

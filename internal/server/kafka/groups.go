@@ -244,6 +244,7 @@ func (c *conn) findCoordinator(q *kmsg.FindCoordinatorRequest) (kmsg.Response, e
 }
 
 // listGroups shows those that are coordinated at this node's address. Clients ask every broker, and put the lists together.
+// Java's gets all from each, and drops the repeats. It keeps a connection to the node that stood in for another, when that is back. See former.go.
 func (c *conn) listGroups(q *kmsg.ListGroupsRequest) (kmsg.Response, error) {
 	groups, err := c.Directory.List(c.ctx, c.token)
 	isHere := c.Groups.AtThisBroker()
@@ -252,7 +253,7 @@ func (c *conn) listGroups(q *kmsg.ListGroupsRequest) (kmsg.Response, error) {
 	}
 	response := q.ResponseKind().(*kmsg.ListGroupsResponse)
 	for _, g := range groups {
-		if isHere(g.Name) {
+		if c.java.Load() || isHere(g.Name) {
 			response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{Group: g.Name, ProtocolType: g.ProtocolType})
 		}
 	}

@@ -14,7 +14,11 @@ import (
 const onlyLeader = 1
 
 // leadByOneID takes a response in which all partitions have the same leader.
-func leadByOneID(response *kmsg.MetadataResponse) {
+// It leaves that of the library's admin client, which alone asks what it may do. That one looks leaders up in a list of brokers from another answer.
+func leadByOneID(q *kmsg.MetadataRequest, response *kmsg.MetadataResponse) {
+	if q.IncludeTopicAuthorizedOperations {
+		return
+	}
 	leader, only := int32(-1), []int32{onlyLeader}
 	for _, topic := range response.Topics {
 		for i := range topic.Partitions {

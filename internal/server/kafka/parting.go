@@ -149,6 +149,6 @@ func (c *conn) parting(request kmsg.Request) kmsg.Response {
 		}
 		response.Topics = append(response.Topics, topic)
 	}
-	leadByOneID(response)
+	leadByOneID(q, response)
 	return response
 }
