@@ -204,6 +204,9 @@ func (c *conn) describeGroups(q coordinator.Request, asked *kmsg.DescribeGroupsR
 	}) {
 		response.Groups = append(response.Groups, r.(*kmsg.DescribeGroupsResponse).Groups...)
 	}
+	if asked.IncludeAuthorizedOperations {
+		tellGroupRights(response)
+	}
 	return response
 }
 
