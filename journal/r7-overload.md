@@ -24,7 +24,7 @@ To keep 90% while refusing four requests in five, one would have to cost a forti
 | --- | --- |
 | 8,192 waiting connections counted as a long queue, for their memory. But most had not been read, and held none. | Only requests of which some has been read count, and the bound grows with the node's memory. |
 | The queue was a sorted list, and moving it took 15% of a collapsed node's CPU. | It is a heap. |
-| A store that throttles GETs refuses them at random, so lookups took the dedup lookups and checkpoints with them. | The heaviest readers' places halve while it does. In virtual time, under a tenth of the writes' GETs are then refused. It was not tried on real nodes. |
+| A store that throttles GETs refuses them at random, so lookups took the dedup lookups and checkpoints with them. | The heaviest readers' places halve while it does. In virtual time, under a tenth of the writes' GETs are then refused. [On a real node](#readers-places-on-a-real-node) it first held light readers up too. |
 
 **With many connections the target of 90% is still missed.** These runs had one node and 28,000 writes offered for 15 s, on a machine whose load average was 55 to 95. Each figure is one run, and the queue's two changes were not timed apart.
 
@@ -48,6 +48,21 @@ So `4a505c71` began those refusals only once 16 clients had given up in quick su
 | with only the others | 102% | 346 |
 
 It was taken back, so a patient crowd still pays for those refusals.
+
+## Readers' places on a real node
+
+One node ran behind a proxy that answers GETs with `SlowDown`, on an overloaded machine. Each figure is one run.
+
+| the store | measure | no cut | the first form | now |
+| --- | --- | --- | --- | --- |
+| refuses 15% at random | lookups of a light token in 10 s, beside 16 slow streams of another | 2,909 (`4b71e2c3`) | 344 | 2,636 |
+| | those streams that got 429 | 0 of 32 | 7 of 32 | 12 of 32 |
+| takes 200 a second | GETs that it refused, under 40 lookups at once | 4,433 | | 657 |
+| | lookups answered, and answers of 503 | 2,695 and 82 | | 1,717 and 0 |
+| | the longest repeat of a write | 0.5 s | | 0.07 s |
+
+The first form shrank the room and made the rest of it spare. But a read over HTTP gets spare room only after a wait, which the test's reads did not have. Now the room keeps its size, and only large holders must leave part of it free.
+The cut still goes by places and not by GETs, so a token with many slow streams is refused although it reads little from the store.
 
 ## Not solved
 

@@ -45,16 +45,9 @@ func started(ctx context.Context, w http.ResponseWriter, r *http.Request) (conte
 	return table.WithStart(ctx, start), err
 }
 
-// awaitCluster lets a write wait for a cluster that is about to be back. It must know in which epoch it began, since the node may pause meanwhile.
+// awaitCluster lets a write wait for a cluster that is about to be back. Its conn knows in which epoch it began, in case the node pauses meanwhile.
 func (h *handler) awaitCluster(r *http.Request) {
-	c := connOf(r)
-	if c == nil || h.AwaitCluster == nil {
-		return
-	}
-	if c.epoch == 0 && c.server.door.Epoch() == 1 { // There is no earlier one.
-		c.epoch = 1
-	}
-	if c.epoch != 0 {
+	if connOf(r) != nil && h.AwaitCluster != nil {
 		h.AwaitCluster(r.Context())
 	}
 }

@@ -44,6 +44,14 @@ func (l *Limit) SetSize(size, spare int64) *Limit {
 	return l
 }
 
+// SetCut sets Room.Cut.
+func (l *Limit) SetCut(cut int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.room.Cut = cut
+	l.serveLocked()
+}
+
 // SetIdle sets Room.Idle. It must be called before any other method.
 func (l *Limit) SetIdle(idle time.Duration) *Limit {
 	l.room.Idle = idle

@@ -18,6 +18,8 @@ const sampleSize = 256
 type Room struct {
 	// Size is what all may fill. Beyond it there is Spare for those that are not large holders.
 	Size, Spare int64
+	// Cut is the part of Size that large holders must leave free for now.
+	Cut int64
 	// Idle is set where a hold may be kept unused, as a connection is. It gives way once it has been silent so long.
 	Idle time.Duration
 
@@ -47,7 +49,7 @@ type Hold struct {
 // fits reports whether c may have more. Large holders may fill size, and the others all. The ledger
 // has yet to be told of unknown.
 func (r *Room) fits(c Client, more, unknown, size, all int64) bool {
-	if r.used == 0 || r.used+more <= size {
+	if r.used == 0 || r.used+more <= size-r.Cut {
 		return true
 	}
 	if r.used+more > all {

@@ -63,10 +63,12 @@ func busy(why string) error { return fmt.Errorf("%w: %s", table.ErrBusy, why) }
 // Places lets only so many requests do one thing at once. A few more places are spare for those
 // that hold little, so that they need not wait for a long request of a large holder to end.
 func Places(what string, most int64) *limit.Limit {
-	return limit.New(most, placeWait, busy(fmt.Sprintf("it takes only %d %s at once", most, what))).SetSize(most, sparePlaces(most))
+	return places(most, busy(fmt.Sprintf("it takes only %d %s at once", most, what)))
 }
 
-func sparePlaces(most int64) int64 { return 1 + most/8 }
+func places(most int64, full error) *limit.Limit {
+	return limit.New(most, placeWait, full).SetSize(most, 1+most/8)
+}
 
 // ReadPlaces returns those of Reads.
 func (a *Account) ReadPlaces() *limit.Limit { return a.Reads.Limit }

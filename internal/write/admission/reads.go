@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +33,8 @@ type Reads struct {
 
 func newReads() *Reads {
 	most := tuning.Grown[int64](MaxReads)
-	return &Reads{Limit: Places("reads", most), most: most, size: most}
+	full := busy(fmt.Sprintf("it takes only %d reads at once, and fewer while the store throttles them", most))
+	return &Reads{Limit: places(most, full), most: most, size: most}
 }
 
 // Sent counts a GET to the store, whoever it is for.
@@ -53,6 +55,6 @@ func (r *Reads) fit(now time.Time) {
 	}
 	if r.fitted = now; size != r.size {
 		r.size = size
-		r.SetSize(size, r.most-size+sparePlaces(r.most))
+		r.SetCut(r.most - size)
 	}
 }

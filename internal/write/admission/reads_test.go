@@ -27,6 +27,7 @@ func TestReadersLeaveSomeOfAThrottledStoreToWritesAndToOtherTables(t *testing.T)
 			return ok
 		}
 		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
 		var running sync.WaitGroup
 		var served atomic.Int64
 		for i := range 200 {
@@ -56,6 +57,12 @@ func TestReadersLeaveSomeOfAThrottledStoreToWritesAndToOtherTables(t *testing.T)
 			release, err := a.Reads.TakeWithin(ctx, &limit.Hold{Client: limit.Client{Token: "other", Table: "cold"}}, 1, time.Microsecond)
 			if err != nil {
 				t.Fatal("a read of another table had to wait")
+			}
+			release()
+			request, cancel := context.WithTimeout(limit.WithRequest(ctx, limit.Client{Token: "other", Table: "cold"}, new(limit.Request)), time.Microsecond)
+			release, err = a.Reads.Take(request, 1)
+			if cancel(); err != nil {
+				t.Fatal("it had to wait because it came over HTTP, where a client can stall")
 			}
 			release()
 		}
