@@ -22,11 +22,11 @@ func (f filters) MayHold(name table.Name) bool {
 }
 
 // BenchmarkBusyHolder times the holder of the peak day's hot group while it is behind. A fifth of its writes are spread over 2,500 tables.
-// It is the hot table's uploader too, so no other goroutine has looked at the filters.
+// The hot table has a checkpoint after each 100,000 writes.
 //
 // Its capacity goes by gap-ns/write, which is from a swap's answer until the next one leaves. Each write also takes loop-ns/write of the machine's goroutine.
 func BenchmarkBusyHolder(b *testing.B) {
-	const quietTables, hotWrites, quietConvoys, quietWrites, backlog, swapsInTail = 2500, 400, 10, 10, 30_000, 30
+	const quietTables, hotWrites, quietConvoys, quietWrites, backlog, swapsInTail = 2500, 400, 10, 10, 30_000, 18
 	r, random, older := inLane(new(testing.T)), rand.New(rand.NewPCG(1, 2)), filters{new([1 << 25]uint64)}
 	for i := range older.lines {
 		older.lines[i] = 1
@@ -36,11 +36,12 @@ func BenchmarkBusyHolder(b *testing.B) {
 	for g.flight != nil {
 		r.versions()
 	}
-	archive := func() {
-		for _, t := range g.copies.tables {
-			t.root.Through = t.head.Version
-			t.index.adoptOlder(t.root, older)
-		}
+	archive := func(t *tableCopy) {
+		t.root.Through = t.head.Version
+		r.do(NamesLoaded{Table: t.id, Root: t.root, Names: &filters{older.lines}})
+	}
+	for _, t := range g.copies.tables {
+		archive(t)
 	}
 	numbers := map[table.ID]uint64{}
 	convoy := func(id table.ID, writes int) table.Convoy {
@@ -60,14 +61,16 @@ func BenchmarkBusyHolder(b *testing.B) {
 	r.SendSwap = func(table.Incarnation, Swap) { left = time.Now() }
 	for swaps := 0; b.Loop(); swaps++ {
 		if r.log, r.MaxTail.Writes = nil, 1<<20; swaps%swapsInTail == 0 {
-			archive()
+			began := time.Now()
+			archive(g.copies.tables[scans])
+			loop += time.Since(began)
 		}
 		for len(g.queue.entries) < backlog {
 			msg := Message{From: 1, Kind: Convoys, Relay: Relay{Convoys: []table.Convoy{convoy(scans, hotWrites)}}}
 			for range quietConvoys {
 				msg.Relay.Convoys = append(msg.Relay.Convoys, convoy(table.ID(2+random.IntN(quietTables))*scans, quietWrites))
 			}
-			msg.Relay.Prepare(nil)
+			msg.Relay.Prepare(func(id table.ID) table.OlderNames { return map[table.ID]table.OlderNames{scans: r.Archived(scans)}[id] })
 			began := time.Now()
 			r.do(msg)
 			loop += time.Since(began)

@@ -164,8 +164,7 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		}
 		m.groups[e.Load.Group].advance()
 	case NamesLoaded:
-		m.groups[e.Group].copies.onNamesLoaded(e)
-		m.groups[e.Group].advance()
+		m.groups[e.Group].onNamesLoaded(e)
 	case Sifted:
 		m.groups[e.Sift.Group].onSifted(e)
 	case LookedUp:
