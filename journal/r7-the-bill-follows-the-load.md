@@ -18,13 +18,17 @@ One pack for every ten writes would be cheaper at 1,000 a second, but would slow
 | p50 / p99, ms | 50 / 61 | 49 / 75 | 78 / 133 | 86 / 141 | 67 / 99 | 54 / 74 | 55 / 76 |
 
 **Measured, in one run** of `bench --rate 200 --cloud --store-profile s3 --plain-rate 0 --warmup 200s --duration 200s`: **$479, and a median of 116 ms.** The machine was overloaded by other work, and the minutes' medians were 108 to 127.
+A second run, of 120 s after 170 and with the packs for stamps that are described below, gave $492 and 107 / 175 ms.
 The long warm-up lets quiet tables' checkpoints begin. The price is about 35 ms at the median and 65 at p99 between 20 and 250 writes a second, by the model. A few writers that each wait for their last write get less done, too.
 
 **Which stores charge** is judged by their latency: 15 ms or more. A list of hosts would miss every proxy and most providers, and a wrong guess there costs thousands, where this one costs 35 ms until someone says `--put-budget 0`.
 A floor that rises as the store gets quicker would need no threshold, but a store of 25 ms would then cost over $800.
 
 **What it broke.** Origins allow an uploader three times the usual wait, which now has the wait for a pack in it. Two dead uploaders in a row then stalled a write for 503 ms in the simulator, where 500 are allowed.
-An uploader that steps in has packs saved, so it now gets 50 ms less. On the long tail of cloud latency a second uploader also joins in more often: 26 packs a second in place of 20.
+An uploader that steps in has packs saved, so it now gets 75 ms less. With 50, one seed of 24 still had 504; now the worst has 428. On the long tail of cloud latency a second uploader also joins in more often: 26 packs a second in place of 20.
+
+Retries of a Kafka producer after a table's rotation wait for 80 stamps in a row. They took 15.1 to 16.1 s in four runs, where 15 are allowed, against 10.9 to 12.0 with no limit.
+A stamp that a client waits for now earns four packs, from format 7 on, which gave 11.2 to 12.2 in three runs. So a load of mostly anchors pays more than the table says.
 
 ## Under a small budget
 
@@ -45,3 +49,8 @@ The roofline is a gap of 88 ms, a PUT that no copy can overtake, and a swap of 1
 
 **Still bad:** creating 100 tables and starting a node put the budget in debt, and p99 was about 930 ms for the first 6 s. And longer tails need room. Once the owner's peer cache is 60% full, checkpoints take more of the budget again.
 These runs end after 44 s. Over five minutes of virtual time at 1,000 writes a second, maintenance made 1.1 PUTs a second in place of 6.2.
+
+## An old fault that this showed
+
+With the packs for stamps, 2 of 110 seeds broke the 5 s in which a node that is cut off must have answered all its writes. We suspected membership, but in the seed that we traced the node knew after 2.1 s.
+It held one write that had landed and lacked its stamp. That wait of 1.5 s was counted in ticks, and a node that is short of CPU gets about a third of its ticks. It now goes by the clock, with at most 0.7 s for one tick, and all 110 seeds hold.
