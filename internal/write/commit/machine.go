@@ -63,6 +63,9 @@ type Config struct {
 	DigestKey func() *table.DigestKey
 	// Stages, unless it is nil, counts what writes wait for on their holder.
 	Stages *stage.Times
+	// SendSwap, unless it is nil, is given each Swap in place of the effect, so that this need not wait for the end of the step.
+	// It must not block, nor touch the machine.
+	SendSwap func(table.Incarnation, Swap)
 }
 
 // membership is what this incarnation may do.
@@ -161,8 +164,7 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 		}
 		m.groups[e.Load.Group].advance()
 	case NamesLoaded:
-		m.groups[e.Group].copies.onNamesLoaded(e)
-		m.groups[e.Group].advance()
+		m.groups[e.Group].onNamesLoaded(e)
 	case Sifted:
 		m.groups[e.Sift.Group].onSifted(e)
 	case LookedUp:
