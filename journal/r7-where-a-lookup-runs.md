@@ -52,3 +52,6 @@ A query is sent only if it comes back the same from the message. So a field that
 - **To ask a second finder after 100 ms doubled the load** just when the finders were slow. A node now does so only if the first has answered nothing for that long.
 - **Lookups without an index can use up the store's allowance** that the making of the index needs. They now get 64 requests in flight on each node while it is being made, and 429 beyond that. This was reasoned, and is tested only in virtual time.
 - A finder's role first went by a hash alone. It would then go back to a restarted node, which has no index, so a finder now keeps it.
+- **A finder's queue was first come, first served.** A client that gives up frees its place at its own node, while the finder goes on. So one token's impatient, slow lookups filled the queue, and 112 of another token's 221 lookups got 429.
+  4b71e2c3 refused none. The queue now keeps room for tokens that hold little, and none of 248 was refused.
+- **A finder opened a read before it saw that it was no lookup.** In a keyed table of 4.5 million keys, `eq` on a boolean then took 0.68 s at the median, beside 0.31 for the same rows by `ge`. It now declines before it reads keys: 0.28 and 0.31.

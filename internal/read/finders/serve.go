@@ -63,12 +63,11 @@ func (s *Service) run(client limit.Client, l *pb.LookupMessage_Lookup) (*pb.Look
 	if s.config.ShortOfCPU() { // Writes go first, as they do before the node's own reads.
 		limit.GiveWay(ctx)
 	}
-	r, err := s.config.Scanner.Open(ctx, l.Table, queryOf(l))
+	q := queryOf(l)
+	q.LookupOnly = true
+	r, err := s.config.Scanner.Open(ctx, l.Table, q)
 	if err != nil {
 		return nil, err
-	}
-	if fields, _ := r.LookupFields(); len(fields) == 0 {
-		return new(pb.LookupMessage_Answer), nil
 	}
 	s.Count(l.Table, r)
 	var body boundedBody

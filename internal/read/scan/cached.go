@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sort"
@@ -21,6 +22,9 @@ const (
 	// indexedRows bounds the work of the first lookups in a column, which find no index for it.
 	indexedRows = 256 << 10
 )
+
+// ErrNoLookup is the answer to Query.LookupOnly.
+var ErrNoLookup = errors.New("the read is no lookup")
 
 // lookup is a read's dealings with the row cache and the index.
 type lookup struct {

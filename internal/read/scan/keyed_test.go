@@ -2,6 +2,7 @@ package scan_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -70,6 +71,17 @@ func TestKeysThatDoNotFitInMemoryAreTakenInShares(t *testing.T) {
 	w.expect(t, scan.Query{Limit: -1}, w.rowsOf(func(int) bool { return true }))
 	w.change(t, 100_000, 200_000) // With a condition on the key, the number of shares is found by trying.
 	w.expect(t, scan.Query{Limit: -1, Where: []string{"k.ge.5"}}, w.rowsOf(func(k int) bool { return k >= 5 }))
+}
+
+func TestAReadThatMustBeALookupReadsNoKeysIfItIsNone(t *testing.T) {
+	w := newKeyedWorld(t, scan.Config{CacheBytes: 64 << 20})
+	w.change(t, 1000, 100)
+	w.gets.Store(0)
+	many := "k.in." + strings.ReplaceAll(fmt.Sprint(w.random.Perm(300)), " ", ",")
+	if _, err := w.Open(t.Context(), "scans", scan.Query{Limit: -1, Where: []string{many}, LookupOnly: true}); !errors.Is(err, scan.ErrNoLookup) || w.gets.Load() > 0 {
+		t.Errorf("it made %d requests, and gave %v", w.gets.Load(), err)
+	}
+	w.expect(t, scan.Query{Limit: -1, Where: []string{"k.eq.1"}, LookupOnly: true}, w.rowsOf(func(k int) bool { return k == 1 }))
 }
 
 func TestALookupThatGoesOnFromTheLastSeesEveryChange(t *testing.T) {
