@@ -46,3 +46,4 @@ The records of versions go between zones too, and are not in these figures.
 - **Small runs hid the worst.** The twelve machines read 1,000 to 20,000 writes a second from packs, and up to 200,000 once they were overloaded. Their followers fell behind a few times a minute.
   One that catches up reads the data files first, and comes to the tail seconds later, when a checkpoint has taken those copies. That would be a whole tail from packs each time, which fits the counts.
   A read that misses 64 copies now looks for a newer root. In `TestAReadThatACheckpointHasOvertakenGoesOnInItsFile` such a read takes at most 20 GETs, and not 1,300. **It has not run on those machines.**
+  It first went by the time at which the peers had answered. If they took over a second to lack the writes, the read looked again and again, and got no further.
