@@ -8,3 +8,5 @@ They now say `budget 0`, as `--put-budget 0` does, and so play exactly what they
 - `TestSeedsWithAViewAndAnEpochThatGoBack` broke no rule with the default, but forgot only 6 joins where it wants 10. `TestSeedsWithUnnamedWritesAndRollbacksInARow` plays the same kind of script with the default.
 
 **`TestAPutBudgetThatCannotHoldIsReported`** needs checkpoints that don't fit in the budget. They now wait, so the test found that it proved nothing. It sets `--erase-within 5m`, which does not let them wait. Its load and checks are the same.
+
+A second reading found the limits, loads and seeds unchanged. But the seeds with a view and an epoch that go back no longer ran with the default, so they now run both ways.

@@ -7,3 +7,5 @@
 - **`test/neighbours`** has the same loads and limits. With `-timed`, each node and the neighbour now have cores of their own.
 - `TestAStreamSendsNothingMoreOnceItsTokenIsRevoked` only gives its handler an account.
 - **`TestATenantIsHeldBelowItsFirstAllowance`** went with [the stricter pacing](../r7-a-noisy-tenant.md#the-decision) that it tested. Neither was in a release.
+
+A second reading found each replacement as strict. `TestACrowdIsRefusedEarlyOnlyOnceManyHaveGivenUp` also went, with [the change that was taken back](../r7-overload.md#what-failed).

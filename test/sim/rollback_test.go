@@ -51,7 +51,10 @@ func TestSeedsWithAViewAndAnEpochThatGoBack(t *testing.T) {
 	var joins, epochs atomic.Int64
 	onEveryCore(max(*seeds/4, 1), func(n uint64) {
 		o := options(*firstSeed + n)
-		result, err := Run("budget 0; "+drawWithForgottenChanges(o.Seed), o)
+		if _, err := Run(drawWithForgottenChanges(o.Seed), o); err != nil {
+			t.Errorf("seed %d, %s, with packs that follow the load: %v", o.Seed, o.Mode, err)
+		}
+		result, err := Run("budget 0; "+drawWithForgottenChanges(o.Seed), o) // That forgets more.
 		joins.Add(int64(result.Counts[ForgottenJoins]))
 		if epochs.Add(int64(result.Counts[ForgottenEpochs])); err != nil {
 			t.Errorf("seed %d, %s: %v", o.Seed, o.Mode, err)
