@@ -68,7 +68,16 @@ If the answer's wait falls to a few ms, the holder above takes about 60 ms for a
 - **A second swap in flight** is what would give more. It was not built. One table has most of the writes, so the second must be judged against names and a head that have not landed, and a refusal must undo that. Copies are now never wrong, and nothing can undo them.
 - **Larger swaps** would give about a fifth more at twice the size, by a line through the two columns above. A draft counts 116 bytes for a write that takes 32, but a bound that is certain can't count on compressed keys.
 
+## A second look
+
+Full swaps are rare in tests, so these were played with swaps cut to a few writes, in builds that were not kept.
+
+- **In the simulator,** 600 drawn scripts had a slow catalog, short tails, swaps of 600 bytes that left through `SendSwap`, and results and uploads' events held back by up to 40 ms. With 4 broken on purpose they soon had a write land twice.
+  As it is, one run was too slow to land its backlog in 15 s. In 14 a Kafka batch was said to land twice, each time with a catalog that goes back, which the model of producers does not know of.
+- **On real processes,** backlogs of up to 20 s with repeats or deletes gave no wrong answer, nor did paused, killed and drained holders. The race detector found nothing, and the history with replays held.
+
 ## A wrong turn
 
 With 2, a step at first gave the swap's effect before the results. That changed the simulator's draws, and two scripts about uploaders missed their 300 ms by 1 and 2 ms.
-One of them, `17-uploader-paused`, misses it under 19 of 300 seeds without these changes, and did under 20 with them. The effects have their old order again, the scripts are unchanged, and that margin is still too thin.
+One of them, `17-uploader-paused`, misses it under 19 of 300 seeds without these changes, and did under 20 with them. The effects have their old order again, the scripts are unchanged, and that margin was too thin.
+Since [a stand-in gets less patience](r7-the-bill-follows-the-load.md), it holds under 400 seeds.

@@ -26,6 +26,8 @@ A floor that rises as the store gets quicker would need no threshold, but a stor
 
 **What it broke.** Origins allow an uploader three times the usual wait, which now has the wait for a pack in it. Two dead uploaders in a row then stalled a write for 503 ms in the simulator, where 500 are allowed.
 An uploader that steps in has packs saved, so it now gets 75 ms less. With 50, one seed of 24 still had 504; now the worst has 428. On the long tail of cloud latency a second uploader also joins in more often: 26 packs a second in place of 20.
+Four seeds of 200 still had 502 to 505 ms. In the one that was traced, a write sat out a third wait as if it were queued behind others, although both its uploaders were silent and a third was storing those.
+A first uploader that has stored nothing since it was asked no longer counts for that, and 400 seeds pass. Asking the same of every uploader drew 46 of them into a store that throttled, in place of 8.
 
 Retries of a Kafka producer after a table's rotation wait for 80 stamps in a row. They took 15.1 to 16.1 s in four runs, where 15 are allowed, against 10.9 to 12.0 with no limit.
 A stamp that a client waits for now earns four packs, from format 7 on, which gave 11.2 to 12.2 in three runs. So a load of mostly anchors pays more than the table says.

@@ -185,9 +185,13 @@ func (o *origin) sweep() {
 }
 
 // inHand reports whether a late write that has a backup is only queued behind others, which are getting stored.
+// They are not ahead of it at its first uploader, if that has stored nothing since it was asked.
 func (o *origin) inHand(w *write) bool {
-	return w.atWork() > 1 && o.m.now-w.asked[0].at < lostAfter && o.m.now-o.stored < o.patience() &&
-		slices.ContainsFunc(w.asked, func(a ask) bool { return !a.failed && o.peers[a.uploader].avoidFor == 0 })
+	mayHaveIt := func(a ask) bool {
+		p := o.peers[a.uploader]
+		return !a.failed && p.avoidFor == 0 && (a != w.asked[0] || p.won >= a.at)
+	}
+	return w.atWork() > 1 && o.m.now-w.asked[0].at < lostAfter && o.m.now-o.stored < o.patience() && slices.ContainsFunc(w.asked, mayHaveIt)
 }
 
 // excusedUntil returns how long a late write stays with its first uploader, if that has just been slow to store others.

@@ -73,6 +73,21 @@ func TestALostWriteDoesNotWaitForEverBehindOthers(t *testing.T) {
 	s.want(0, true, defaultMinLate+lostAfter+lastResort+25*ms)
 }
 
+// The first uploader's last answer comes after write 2 has left, so being overtaken on that one is not held against it.
+func TestAWriteDoesNotWaitForTwoSilentUploadersWhileAThirdStoresOthers(t *testing.T) {
+	s := newOrigin(t)
+	s.write(1, 1000)
+	s.write(2, 1000)
+	s.answer("a", 1)
+	s.run(20 * ms)
+	s.write(3, 1000)
+	s.run(2*defaultMinLate - 20*ms)
+	s.wantAsked("a", "a", "a", "b", "b", "c")
+	s.answer("c", 2)
+	s.run(20 * ms)
+	s.wantAsked("c")
+}
+
 func TestTrialsOfADeadUploaderGetRarerUpToALimit(t *testing.T) {
 	s := newOrigin(t)
 	for id := range uint64(200) {
