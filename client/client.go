@@ -52,7 +52,7 @@ type Client struct {
 	// silentSince is when the last question began that a node left unanswered. See quicker.go.
 	silentSince time.Time
 	// See start.go.
-	epoch       uint64
+	epoch, told uint64 // the highest, and the last answer's
 	heard       time.Time
 	generations map[string]string // by table
 }

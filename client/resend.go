@@ -72,6 +72,35 @@ func (c *Client) lastEpoch() uint64 {
 	return c.epoch
 }
 
+// freshEpoch is 0 if the client has been quiet, and so will learn the epoch before it sends a write.
+func (c *Client) freshEpoch() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if elapsed(c.heard) >= quietFor {
+		return 0
+	}
+	return c.epoch
+}
+
+// goByLastAnswer forgets any higher epoch, and returns that answer's. A promoted cluster counts on from its copy's epoch, however old that is.
+func (c *Client) goByLastAnswer() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.epoch = c.told
+	return c.epoch
+}
+
+// goBackTo dates no kept write after the cluster's epoch, since that is when the key of a lost one begins to age.
+func (w *Writer) goBackTo(epoch uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i := range w.kept.writes {
+		if k := &w.kept.writes[i]; epoch != 0 {
+			k.epoch = min(k.epoch, epoch)
+		}
+	}
+}
+
 // Resend sends the writes that were acknowledged at or after a time again, under the same names. That time is the resend_from
 // which a restore or a promotion has printed. They go to the cluster of the client to, or of the Writer's own if that is nil.
 //
@@ -98,6 +127,7 @@ func (w *Writer) Resend(ctx context.Context, from time.Time, to *Client) (sent R
 		if _, err := again.client.Columns(ctx, writes[0].table); err != nil && !isRefusal(err) {
 			return sent, err
 		}
+		w.goBackTo(again.client.goByLastAnswer())
 	}
 	slices.SortStableFunc(writes, func(a, b keptWrite) int { return a.taken.Compare(b.taken) })
 	var refused failures

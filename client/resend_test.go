@@ -11,9 +11,12 @@ import (
 )
 
 // landing returns a client of a cluster in some epoch, which lands every request's one write.
-func landing(t *testing.T, epoch int) *Client {
+func landing(t *testing.T, epoch int) *Client { return landingIn(t, &epoch) }
+
+// landingIn is landing for a cluster whose epoch changes.
+func landingIn(t *testing.T, epoch *int) *Client {
 	c, err := New(Config{URLs: []string{"http://node"}, HTTPClient: &http.Client{Transport: answering(func(w http.ResponseWriter) {
-		w.Header().Set(epochHeader, fmt.Sprint(epoch))
+		w.Header().Set(epochHeader, fmt.Sprint(*epoch))
 		w.Header().Set(generationHeader, "1.0")
 		fmt.Fprintln(w, landedLine)
 	})}})
@@ -79,6 +82,39 @@ func TestAnOutageDropsNoKeptWrite(t *testing.T) {
 		writeEach(t, w, 1, 15*time.Minute, Write{})
 		if sent, err := w.Resend(t.Context(), from, nil); sent.Landed != 21 || err != nil {
 			t.Errorf("got %+v and %v, want the 20 writes from before the outage, and the one after it", sent, err)
+		}
+		time.Sleep(2 * time.Hour)
+	})
+}
+
+func TestAWriteAfterAQuietHourIsResent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		epoch := 1
+		w := landingIn(t, &epoch).NewWriter(WriterConfig{Keep: time.Minute})
+		writeEach(t, w, 1, 0, Write{})
+		time.Sleep(time.Hour)
+		from := time.Now()
+		epoch += 120
+		writeEach(t, w, 1, 0, Write{})
+		if sent, err := w.Resend(t.Context(), from, nil); sent.Landed != 1 || err != nil {
+			t.Errorf("got %+v and %v, want the write that was just made", sent, err)
+		}
+		time.Sleep(2 * time.Hour)
+	})
+}
+
+func TestALostKeyAgesFromWhenItIsResent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		epoch := 500
+		w, from := landingIn(t, &epoch).NewWriter(WriterConfig{Keep: time.Minute}), time.Now()
+		writeEach(t, w, 1, 0, Write{})
+		epoch = 10 // of an old copy
+		if sent, err := w.Resend(t.Context(), from, nil); sent.Landed != 1 || err != nil {
+			t.Errorf("got %+v and %v after the promotion", sent, err)
+		}
+		epoch += keyEpochs + 1
+		if sent, err := w.Resend(t.Context(), from, nil); sent.Landed != 0 || !errors.Is(err, ErrNotKept) {
+			t.Errorf("got %+v and %v once the new cluster may have forgotten the key", sent, err)
 		}
 		time.Sleep(2 * time.Hour)
 	})

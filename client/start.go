@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,7 @@ func (c *Client) hear(header http.Header) {
 	defer c.mu.Unlock()
 	// A node that is cut off tells an old epoch, which would get the next attempt refused.
 	epoch, _ := strconv.ParseUint(header.Get(epochHeader), 10, 63)
-	c.heard, c.epoch = time.Now(), max(c.epoch, epoch)
+	c.heard, c.epoch, c.told = time.Now(), max(c.epoch, epoch), cmp.Or(epoch, c.told)
 }
 
 // stamp adds the epoch to an attempt that changes something.

@@ -82,7 +82,7 @@ type Pending struct {
 	period  *failures
 	maker   goroutineID
 	taken   time.Time
-	epoch   uint64 // that the client had heard of by then
+	epoch   uint64 // see Client.freshEpoch
 	ended   chan struct{}
 	mayLand bool
 	receipt Receipt
@@ -128,7 +128,7 @@ func (w *Writer) take(ctx context.Context, out outgoing) (*Pending, error) {
 		w.unreported = append(w.unreported, w.period)
 	}
 	if p.period = w.period; w.config.Keep > 0 {
-		p.taken, p.epoch = time.Now(), w.client.lastEpoch()
+		p.taken, p.epoch = time.Now(), w.client.freshEpoch()
 	}
 	w.open[p], w.bytes = struct{}{}, w.bytes+p.cost()
 	if alone {

@@ -78,7 +78,17 @@ def test_resend_says_when_it_lacks_writes(db):
         none.resend(since)
     with pytest.raises(ValueError, match="needs its zone"):
         whole.resend("2027-01-01T00:00:00")
-    db._nodes._epoch += 100
+    for write in whole._kept._writes:
+        write.epoch = db._nodes._epoch - 1000
     with pytest.raises(turntable.NotKept):
         whole.resend(since)
     assert db.read("resent").num_rows == 10
+
+
+def test_a_write_after_a_quiet_hour_is_resent(db):
+    db.create_table("hourly", {"n": "long"})
+    since = datetime.datetime.now(datetime.timezone.utc)
+    db._nodes._epoch, db._nodes._heard = db._nodes._epoch - 1000, (time.monotonic() - 3600, time.time() - 3600)
+    with db.writer(keep=300) as writer:
+        writer.append("hourly", {"n": 1}).result()
+    assert writer.resend(since) == turntable.Resent(landed=0, duplicates=1)

@@ -27,7 +27,7 @@ class Pending:
     repeat: bool = False  # its caller gave the generation
     recent: bool = False  # it was acknowledged so lately that a cluster which does not know its table has lost that, and not erased it
     may_land: bool = False
-    epoch: int = 0  # that the client had heard of when the write was taken
+    epoch: int = 0  # see Client._fresh_epoch
     taken: float = 0
     acknowledged: float = 0
 

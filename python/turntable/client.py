@@ -438,6 +438,10 @@ class Client:
             return bool(generation)
         return code == "table_erased" and isinstance(error, Refused) and not repeat
 
+    def _fresh_epoch(self) -> int:
+        """Returns 0 if the client has been quiet, and so will learn the epoch before it sends a write."""
+        return self._nodes._epoch if self._nodes.quiet_for() < _QUIET_FOR else 0
+
     def _generation_to_write(self, table, made_up, unless=None):
         """Returns a table's generation, or None if a proxy does not pass the question on. It raises if the piece with the name unless has landed.
 

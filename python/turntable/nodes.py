@@ -64,6 +64,7 @@ class Nodes:
         self._heard_from, self._asked = dict.fromkeys(self._urls, never), dict.fromkeys(self._urls, never)
         self._token = token
         self._epoch, self._heard = 0, None
+        self._told = 0  # the last answer's epoch
         self._try_timeout = try_timeout
         self._retry_for = retry_for
         self._ca_file = ca_file
@@ -176,6 +177,11 @@ class Nodes:
         self._heard_from[url] = time.monotonic()
         return response
 
+    def go_by_last_answer(self) -> int:
+        """Forgets any higher epoch, and returns that answer's. A promoted cluster counts on from its copy's epoch, however old that is."""
+        self._epoch = self._told
+        return self._epoch
+
     def _rest(self, url, seconds):
         with self._own().lock:
             self._rest_until[url] = max(self._rest_until[url], time.monotonic() + seconds)
@@ -200,7 +206,7 @@ class Nodes:
             raise _Passing(str(error), may_land=True) from error
         self._heard = time.monotonic(), time.time()
         if (epoch := response.headers.get("Turntable-Epoch", "")).isdecimal():
-            self._epoch = max(self._epoch, int(epoch))  # A node that is cut off tells an old one.
+            self._epoch, self._told = max(self._epoch, int(epoch)), int(epoch)  # A node that is cut off tells an old one.
         if response.status < 300:
             return response
         is_problem = response.headers.get("Content-Type", "").startswith("application/problem+json")

@@ -83,7 +83,7 @@ class Writer:
                 self._changed.wait()
             if self._closed:
                 raise ValueError("the writer is closed")
-            write.taken, write.epoch = time.monotonic(), self._client._nodes._epoch
+            write.taken, write.epoch = time.monotonic(), self._client._fresh_epoch()
             self._open.add(write)
             self._open_bytes += cost
             if cost > _BUNDLE_BYTES or b"_turntable_write" in write.body:  # Such a row could pass for the start of another write.
@@ -139,6 +139,9 @@ class Writer:
         if writes:
             with contextlib.suppress(Refused):  # Any answer tells the cluster's epoch.
                 self._client._generation_to_write(writes[0].table, False)
+            epoch = self._client._nodes.go_by_last_answer()
+            for write in writes:  # The key of a lost write begins to age now.
+                write.epoch = min(write.epoch, epoch or write.epoch)
         landed, duplicates, refusal = 0, 0, None
         for wave in waves(writes):
             epoch = self._client._nodes._epoch

@@ -75,10 +75,13 @@ func (p *progress) lag() float64 {
 }
 
 // now returns the earlier of this machine's time and the store's.
-func (p *progress) now() time.Time {
+func (p *progress) now() time.Time { return p.adjust(time.Now()) }
+
+// adjust is now for an earlier reading of this machine's clock.
+func (p *progress) adjust(t time.Time) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return time.Now().Add(-p.skew).Round(0).UTC().Truncate(time.Microsecond)
+	return t.Add(-p.skew).Round(0).UTC().Truncate(time.Microsecond)
 }
 
 // compareClocks takes the store's time, which is in whole seconds.

@@ -232,6 +232,7 @@ func (s *session) identifySource(ctx context.Context) (own head, _ error) {
 	if s.timing, err = readTiming(ctx, s.source.Catalog); err != nil {
 		return own, err
 	}
+	s.progress.compareClocks(s.source.Main.Now())
 	own = head{Format: state.Format, Cluster: state.Cluster, Swept: s.progress.now()}
 	if origin, err := readHead(ctx, s.source.Main); err == nil {
 		own.Origin = origin.ID
@@ -298,11 +299,12 @@ func (s *session) step(ctx context.Context) error {
 			return err
 		}
 	}
-	began := s.progress.now()
+	asked := time.Now()
 	now, err := s.look(ctx)
 	if err != nil {
 		return err
 	}
+	began := s.progress.adjust(asked) // The look has compared the clocks.
 	if s.goal == nil {
 		s.goal = &goal{now, began}
 	} else if s.Once && s.hasReachedGoal() {
@@ -315,14 +317,15 @@ func (s *session) step(ctx context.Context) error {
 	}
 	interval := s.timing.interval(s.Interval)
 	// The notes and a few settings change without a swap, and the sweep needs a cut of a recent epoch.
-	if isIdle && time.Since(s.tried) < s.timing.sweepInterval() {
-		if began.Sub(s.head.Began) < interval {
-			return nil
-		}
-		return s.refreshHead(ctx, began)
-	}
-	if time.Since(s.tried) < interval && !s.Once {
+	onlyRefreshes := isIdle && time.Since(s.tried) < s.timing.sweepInterval()
+	if onlyRefreshes && began.Sub(s.head.Began) < interval || !onlyRefreshes && time.Since(s.tried) < interval && !s.Once {
 		return nil
+	}
+	if err := s.checkCatalogInUse(ctx); err != nil {
+		return err
+	}
+	if onlyRefreshes {
+		return s.refreshHead(ctx, began)
 	}
 	s.tried = time.Now()
 	if err := s.checkHead(ctx); err != nil {
@@ -334,6 +337,19 @@ func (s *session) step(ctx context.Context) error {
 	s.startSweep(ctx)
 	err = s.tableFailure()
 	s.proven = s.proven || !errors.Is(err, store.ErrFull)
+	return err
+}
+
+// checkCatalogInUse fails if the cluster has gone on in another catalog. The one that it has left looks like an idle cluster's.
+func (s *session) checkCatalogInUse(ctx context.Context) error {
+	markers, err := rollback.List(ctx, s.source.Main)
+	if err != nil {
+		return err
+	}
+	state, err := s.source.Catalog.State(ctx)
+	if err == nil && rollback.Behind(state, markers) {
+		return errors.New("the catalog is older than the cluster's store. If the cluster has moved to another, give the mirror that as --catalog")
+	}
 	return err
 }
 

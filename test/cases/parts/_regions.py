@@ -10,9 +10,9 @@ from _durability_parts import add_part, get, s3, set_flag, start, tool
 from harness import BINARY, Cluster, expect, wait_until
 
 
-def add_mirror(c: Cluster, name: str, to: str, *flags: str) -> None:
+def add_mirror(c: Cluster, name: str, to: str, *flags: str, binary: str = BINARY) -> None:
     """Starts a mirror as one more part of the cluster."""
-    argv = [BINARY, "mirror", "--to", to, "--catalog", ",".join(c.info["catalog"]["endpoints"]), "--store", c.parts["store"]["url"], *flags]
+    argv = [binary, "mirror", "--to", to, "--catalog", ",".join(c.info["catalog"]["endpoints"]), "--store", c.parts["store"]["url"], *flags]
     c.parts[name] = {"name": name, "role": "extra", "host": "127.0.0.1", "env": [f"TURNTABLE_SECRET={c.info['secret']}"], "argv": argv}
     c.start(name)
 
