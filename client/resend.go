@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -37,6 +38,9 @@ type keptWrite struct {
 }
 
 func (k *keptWrite) cost() int { return len(k.write.Body) + writeCost }
+
+// isRecent reports whether a cluster in some epoch still knows the write's key and its table, unless it has lost them.
+func (k *keptWrite) isRecent(epoch uint64) bool { return k.epoch == 0 || epoch <= k.epoch+keyEpochs }
 
 // kept holds a Writer's last acknowledged writes, oldest first.
 type kept struct {
@@ -132,24 +136,14 @@ func (w *Writer) Resend(ctx context.Context, from time.Time, to *Client) (sent R
 	slices.SortStableFunc(writes, func(a, b keptWrite) int { return a.taken.Compare(b.taken) })
 	var refused failures
 	for len(writes) > 0 {
-		var wave []*Pending
-		n := concurrent(writes)
-		for _, k := range writes[:n] {
-			isRecent := k.epoch == 0 || again.client.lastEpoch() <= k.epoch+keyEpochs
-			if k.write.Key != "" && !isRecent {
-				isWhole = false
-				continue
-			}
-			p, err := again.take(ctx, outgoing{table: k.table, write: k.write, callersName: true, isRecent: isRecent})
-			if err != nil {
-				return sent, err
-			}
-			wave = append(wave, p)
+		n, epoch := concurrent(writes), again.client.lastEpoch()
+		known := slices.DeleteFunc(slices.Clone(writes[:n]), func(k keptWrite) bool { return k.write.Key != "" && !k.isRecent(epoch) })
+		isWhole = isWhole && len(known) == n
+		wave, err := again.sendWave(ctx, known, epoch)
+		if err == nil {
+			err = sent.count(wave, &refused)
 		}
-		if _ = again.Flush(ctx); ctx.Err() != nil { // Each write has its own error.
-			return sent, ctx.Err()
-		}
-		if err := sent.count(wave, &refused); err != nil {
+		if err != nil {
 			return sent, err
 		}
 		writes = writes[n:]
@@ -158,6 +152,51 @@ func (w *Writer) Resend(ctx context.Context, from time.Time, to *Client) (sent R
 		return sent, errors.Join(ErrNotKept, refused.err())
 	}
 	return sent, refused.err()
+}
+
+// sendWave returns once all the writes have ended. One whose table the cluster has lost goes to the table that was made in its place.
+func (w *Writer) sendWave(ctx context.Context, writes []keptWrite, epoch uint64) (wave []*Pending, err error) {
+	wave = make([]*Pending, len(writes))
+	send := func(i int) (err error) {
+		wave[i], err = w.take(ctx, outgoing{table: writes[i].table, write: writes[i].write, callersName: true})
+		return err
+	}
+	for i := range writes {
+		if err := send(i); err != nil {
+			return nil, err
+		}
+	}
+	if _ = w.Flush(ctx); ctx.Err() != nil { // Each write has its own error.
+		return nil, ctx.Err()
+	}
+	present := map[string]Table{}
+	for i, k := range writes {
+		if _, err := wave[i].Wait(); Code(err) != "table_erased" || !isRefusal(err) || !k.isRecent(epoch) {
+			continue
+		}
+		t, asked := present[k.table]
+		if !asked {
+			if t, err = w.client.Columns(ctx, k.table); err != nil && !isRefusal(err) {
+				return nil, err
+			}
+			present[k.table] = t
+		}
+		if isLaterTable(t.Generation, k.write.Generation) {
+			writes[i].write.Generation = t.Generation
+			if err := send(i); err != nil {
+				return nil, err
+			}
+		}
+	}
+	_ = w.Flush(ctx)
+	return wave, ctx.Err()
+}
+
+// isLaterTable compares the ids in two generations. A copy may give a lost table's name to one that had it before.
+func isLaterTable(generation, than string) bool {
+	id, _ := strconv.ParseUint(tableOf(generation), 10, 64)
+	other, _ := strconv.ParseUint(tableOf(than), 10, 64)
+	return id > other
 }
 
 // concurrent returns how many of some writes, which are in the order that they were taken, were taken before any of them was acknowledged.

@@ -133,8 +133,6 @@ type outgoing struct {
 	write       Write
 	callersName bool
 	repeat      bool // its caller gave the generation
-	// isRecent says that the write was acknowledged too lately for its table to have been erased. If a cluster does not know that table, it has lost it.
-	isRecent bool
 }
 
 func named(table string, w Write) (outgoing, error) {
@@ -209,8 +207,7 @@ func (c *Client) judge(out *outgoing, receipt *Receipt, err error, mayLand bool)
 		return false, &UnknownOutcomeError{Write: out.write, Err: err}
 	}
 	out.write.Generation = ""
-	cannotHaveLanded := !out.repeat || out.isRecent
-	return generationIsOver || Code(err) == "table_erased" && cannotHaveLanded, err
+	return generationIsOver || Code(err) == "table_erased" && !out.repeat, err
 }
 
 func tableOf(generation string) string {

@@ -25,7 +25,6 @@ class Pending:
     made_up: bool
     future: concurrent.futures.Future[Receipt] = dataclasses.field(default_factory=concurrent.futures.Future)
     repeat: bool = False  # its caller gave the generation
-    recent: bool = False  # it was acknowledged so lately that a cluster which does not know its table has lost that, and not erased it
     may_land: bool = False
     epoch: int = 0  # see Client._fresh_epoch
     taken: float = 0
@@ -97,7 +96,7 @@ class Bundle:
         if write.may_land:
             cause, error = error, OutcomeUnknown(write.name, error)
             error.__cause__ = cause
-        if self._client._goes_anew(write.table, error, write.repeat and not write.recent, write.name.get("generation")):
+        if self._client._goes_anew(write.table, error, write.repeat, write.name.get("generation")):
             write.name.pop("generation", None)
             self._anew.append(write)
         else:

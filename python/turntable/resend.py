@@ -75,6 +75,12 @@ def seconds_of(moment: datetime.datetime | str) -> float:
     return moment.timestamp()
 
 
+def table_id(generation: str | bytes | None) -> int:
+    """Returns the id with which a generation begins, or 0. A table that was made later has a higher one."""
+    digits = (generation.decode() if isinstance(generation, bytes) else generation or "").partition(".")[0]
+    return int(digits) if digits.isdecimal() else 0
+
+
 def waves(writes: list[KeptWrite]) -> Iterator[list[KeptWrite]]:
     """Yields the writes in groups. A write is in a later group than all that had been acknowledged when it was taken."""
     wave: list[KeptWrite] = []

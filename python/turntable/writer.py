@@ -14,7 +14,7 @@ from .bundle import Bundle, Pending
 from .encode import NDJSON, listed
 from .errors import NotKept, Refused, TurntableError
 from .receipt import Receipt
-from .resend import Kept, KeptWrite, Resent, seconds_of, waves
+from .resend import Kept, KeptWrite, Resent, seconds_of, table_id, waves
 
 if TYPE_CHECKING:
     from .client import Client
@@ -147,10 +147,7 @@ class Writer:
             epoch = self._client._nodes._epoch
             known = [write for write in wave if "key" not in write.name or write.is_recent(epoch)]
             whole = whole and len(known) == len(wave)
-            futures = [self._take(Pending(write.table, write.body, dict(write.name), made_up=False, recent=write.is_recent(epoch))) for write in known]
-            with contextlib.suppress(TurntableError):  # Each future has its own.
-                self.flush()
-            for future in futures:
+            for future in self._send_wave(known, epoch):
                 try:  # Any other error ends the call, since later writes must not overtake one that may yet land.
                     duplicate = future.result().duplicate
                     landed, duplicates = landed + (not duplicate), duplicates + duplicate
@@ -161,6 +158,27 @@ class Writer:
         if refusal:
             raise refusal
         return Resent(landed, duplicates)
+
+    def _send_wave(self, writes: list[KeptWrite], epoch: int) -> list[concurrent.futures.Future[Receipt]]:
+        """Returns once all have ended. A write whose table the cluster has lost goes to the table that was made in its place."""
+        futures = [self._take(Pending(write.table, write.body, dict(write.name), made_up=False)) for write in writes]
+        with contextlib.suppress(TurntableError):  # Each future has its own.
+            self.flush()
+        present: dict[str, str | None] = {}
+        for i, write in enumerate(writes):
+            error = futures[i].exception()
+            if not (isinstance(error, Refused) and error.code == "table_erased" and write.is_recent(epoch)):
+                continue
+            if write.table not in present:
+                present[write.table] = None
+                with contextlib.suppress(Refused):
+                    present[write.table] = self._client._generation_to_write(write.table, False)
+            # A copy may give a lost table's name to one that had it before.
+            if table_id(present[write.table]) > table_id(write.name.get("generation")):
+                futures[i] = self._take(Pending(write.table, write.body, write.name | {"generation": present[write.table]}, made_up=False))
+        with contextlib.suppress(TurntableError):
+            self.flush()
+        return futures
 
     def __enter__(self) -> "Writer":  # noqa: PYI034 - Self needs Python 3.11
         return self
@@ -196,18 +214,8 @@ class Writer:
             Bundle(self._client, writes).send()
 
     def _send_alone(self, write: Pending) -> None:
-        def send() -> Receipt:
-            return self._client._write(write.table, NDJSON, write.body, write.name, made_up=write.made_up)
-
         try:
-            try:
-                receipt = send()
-            except Refused as refusal:
-                if not write.recent or refusal.code != "table_erased":
-                    raise
-                del write.name["generation"]
-                receipt = send()
-            write.acknowledge(receipt)
+            write.acknowledge(self._client._write(write.table, NDJSON, write.body, write.name, made_up=write.made_up))
         except Exception as error:  # noqa: BLE001 - a future raises it
             write.future.set_exception(error)
 

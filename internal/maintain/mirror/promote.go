@@ -30,7 +30,9 @@ func Promote(ctx context.Context, c *catalog.Client, s *store.S3, o backup.Optio
 	}
 	quiet := time.Now().Add(leaseLength + tick)
 	report, err := promoteSealed(ctx, c, s, h, quiet, o)
-	if err != nil {
+	if err != nil && h.Rehearses != "" {
+		return nil, fmt.Errorf("the rehearsal has not finished, and the mirror goes on: %w", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("the mirror has been ended, but the promotion has not finished, so run it again: %w", err)
 	}
 	return report, nil
