@@ -5,7 +5,15 @@ The cluster moves to another catalog, and the old one is left running. So is the
 import time
 
 from _durability_parts import add_part, must, set_flag, start, stop, tool, write
-from _regions import add_mirror, await_copy_of, gauge, head, lose_the_region, promote, seconds
+from _regions import (
+    add_mirror,
+    await_copy_of,
+    gauge,
+    head,
+    lose_the_region,
+    promote,
+    seconds,
+)
 from harness import Cluster, expect, main, wait_until
 
 METRICS = 9150
