@@ -57,7 +57,7 @@ Of the 568 bytes, data files were 276, manifests with their history and names 10
 - A mirror whose store was emptied under it waited for its lease for ever, and one that lost `mirror-open` never put it back. We had taken the bundled store's refusal for `ErrWrongStore`, which it is not.
 - A kept write to a table that was made after the cut got `table_erased`, even once the table had been made again. The new cluster can't tell an id that it never knew from one that it has forgotten. The writers can, since no table is erased within 60 epochs of a write.
 - The lag of a first copy began at zero, which looked like a current copy. It now begins at the cluster's age.
-- `resend_from` was twice later than a lost write. A mirror dated its first cut before it had compared its clock with the store's. And a catalog that the cluster had left looked like an idle cluster's, with no lag. Each cut now compares the catalog with the store's markers, for one more listing.
+- `resend_from` could be later than a lost write. A mirror dated its first cut before it had compared its clock with the store's. And a catalog that the cluster had left, or that had forgotten swaps while the mirror slept, looked like an idle cluster's. A cut now compares a catalog that stands still with the store. The markers alone missed the forgotten swaps.
 - The writers judged a key's age by the highest epoch that they had heard of. That is too high on a cluster from an old copy, and too low for a write after a quiet hour. Both held back writes that were lost.
 - A lost table's writes went to whichever table had its name, even the one that it had replaced. They now go only to one with a higher id.
 

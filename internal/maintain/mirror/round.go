@@ -10,6 +10,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/maintain/backup"
+	"github.com/turntable-db/turntable/internal/maintain/rollback"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -31,6 +32,20 @@ func (s *session) look(ctx context.Context) (look, error) {
 		return now, errors.New("the catalog has gone back, and the copy waits for the nodes to replay what it lacks")
 	}
 	return now, nil
+}
+
+// confirm fails unless the catalog had all acknowledged writes at a look. One that has forgotten some, or that the cluster has left,
+// looks like an idle cluster's. No node goes on with such a one, so only a catalog that stands still is compared with the store.
+func (s *session) confirm(ctx context.Context, earlier look) error {
+	now, err := s.look(ctx)
+	if err != nil || now.Revision > earlier.Revision {
+		return err
+	}
+	if err := rollback.Check(ctx, s.source.Catalog, s.source.Store); err != nil {
+		return err
+	}
+	_, err = s.look(ctx) // A replay may have mended it just before.
+	return err
 }
 
 // newKey names an object of the next cut.
@@ -68,7 +83,7 @@ func (s *session) makeRound(ctx context.Context, now look, began time.Time) erro
 	if err != nil {
 		return err
 	}
-	if _, err := s.look(ctx); err != nil {
+	if err := s.confirm(ctx, now); err != nil {
 		return err
 	}
 	s.adopt()
@@ -299,7 +314,10 @@ func (s *session) commit(ctx context.Context, next head) (err error) {
 }
 
 // refreshHead says that the cut still had everything at a later time.
-func (s *session) refreshHead(ctx context.Context, at time.Time) error {
+func (s *session) refreshHead(ctx context.Context, now look, at time.Time) error {
+	if err := s.confirm(ctx, now); err != nil {
+		return err
+	}
 	if err := s.checkHead(ctx); err != nil {
 		return err
 	}

@@ -317,15 +317,14 @@ func (s *session) step(ctx context.Context) error {
 	}
 	interval := s.timing.interval(s.Interval)
 	// The notes and a few settings change without a swap, and the sweep needs a cut of a recent epoch.
-	onlyRefreshes := isIdle && time.Since(s.tried) < s.timing.sweepInterval()
-	if onlyRefreshes && began.Sub(s.head.Began) < interval || !onlyRefreshes && time.Since(s.tried) < interval && !s.Once {
+	if isIdle && time.Since(s.tried) < s.timing.sweepInterval() {
+		if began.Sub(s.head.Began) < interval {
+			return nil
+		}
+		return s.refreshHead(ctx, now, began)
+	}
+	if time.Since(s.tried) < interval && !s.Once {
 		return nil
-	}
-	if err := s.checkCatalogInUse(ctx); err != nil {
-		return err
-	}
-	if onlyRefreshes {
-		return s.refreshHead(ctx, began)
 	}
 	s.tried = time.Now()
 	if err := s.checkHead(ctx); err != nil {
@@ -337,19 +336,6 @@ func (s *session) step(ctx context.Context) error {
 	s.startSweep(ctx)
 	err = s.tableFailure()
 	s.proven = s.proven || !errors.Is(err, store.ErrFull)
-	return err
-}
-
-// checkCatalogInUse fails if the cluster has gone on in another catalog. The one that it has left looks like an idle cluster's.
-func (s *session) checkCatalogInUse(ctx context.Context) error {
-	markers, err := rollback.List(ctx, s.source.Main)
-	if err != nil {
-		return err
-	}
-	state, err := s.source.Catalog.State(ctx)
-	if err == nil && rollback.Behind(state, markers) {
-		return errors.New("the catalog is older than the cluster's store. If the cluster has moved to another, give the mirror that as --catalog")
-	}
 	return err
 }
 
