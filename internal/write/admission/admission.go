@@ -63,10 +63,12 @@ func busy(why string) error { return fmt.Errorf("%w: %s", table.ErrBusy, why) }
 // Places lets only so many requests do one thing at once. A few more places are spare for those
 // that hold little, so that they need not wait for a long request of a large holder to end.
 func Places(what string, most int64) *limit.Limit {
-	return limit.New(most, placeWait, busy(fmt.Sprintf("it takes only %d %s at once", most, what))).SetSize(most, sparePlaces(most))
+	return places(most, busy(fmt.Sprintf("it takes only %d %s at once", most, what)))
 }
 
-func sparePlaces(most int64) int64 { return 1 + most/8 }
+func places(most int64, full error) *limit.Limit {
+	return limit.New(most, placeWait, full).SetSize(most, 1+most/8)
+}
 
 // ReadPlaces returns those of Reads.
 func (a *Account) ReadPlaces() *limit.Limit { return a.Reads.Limit }
@@ -143,16 +145,10 @@ func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
 	a.mu.Lock()
 	for patience := a.gate.Patience(now, w); patience > 0; patience = min(patience, a.gate.pace.aloneFrom().Sub(now)) {
 		aloneFrom := a.gate.pace.aloneFrom()
-		detained := 0
-		if a.gate.pace.strict {
-			detained = 1
-		}
-		a.gate.detained += detained
 		a.mu.Unlock()
 		w.endTurn, err = a.paced.of(w.bytes).TakeWithin(ctx, &limit.Hold{Client: w.Client}, w.bytes, patience)
 		now = time.Now()
 		a.mu.Lock()
-		a.gate.detained -= detained
 		slowsOthers := a.gate.pace.aloneFrom().After(aloneFrom) && !a.gate.queue.stalled(now)
 		if slowsOthers || !errors.Is(err, table.ErrBusy) {
 			break

@@ -26,6 +26,8 @@ type version struct {
 	oldest table.Position
 	// before is 0 unless it takes a placeholder's place. See standIn.
 	before int64
+	// anchor is that of its entries' results, once it has landed.
+	anchor int64
 }
 
 func appendTo(t *tableCopy) version {
@@ -43,7 +45,8 @@ type draft struct {
 	holds   holds
 	maySwap bool
 	naming  bool
-	crowded bool // the last drafts were full
+	// crowded says that the last drafts were full, and manyVersions that the very last was full of operations.
+	crowded, manyVersions bool
 
 	versions []version
 	results  []Result
