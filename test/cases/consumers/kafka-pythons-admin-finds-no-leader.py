@@ -2,14 +2,16 @@
 """docs/kafka.md: the admin clients work as on Kafka. kafka-python's was told of its consumer's one leader, the broker 1, which its own list of brokers lacks.
 So it could neither list a partition's offsets nor delete records."""
 import kafka
-from _kafka_clients import brokers, producer, send
+from _kafka_clients import brokers, producer, send, settings
+from confluent_kafka.admin import AdminClient
 from harness import Bug, Cluster, expect, main, wait_until
 
 
 def case() -> None:
     c = Cluster("--nodes 2")
+    for address in brokers(c):  # This client does not learn of a broker that joins after it has started.
+        assert wait_until(lambda address=address: len(AdminClient(settings(c, bootstrap_servers=address)).list_topics(timeout=30).brokers) == 2, 30)
     admin = kafka.KafkaAdminClient(bootstrap_servers=brokers(c), security_protocol="SASL_PLAINTEXT", sasl_mechanism="PLAIN", sasl_plain_username="any", sasl_plain_password=c.token)
-    assert wait_until(lambda: all(c.call("GET", "/metrics", node=node).text.count("\nturntable_members 2") for node in c.nodes), 30)
     admin.create_topics({"scans": {"num_partitions": 20}})
     offsets, last = send(producer(c), "scans", [b"a", b"b", b"c"], partition=19), kafka.TopicPartition("scans", 19)
     try:
