@@ -22,8 +22,9 @@ const (
 	leastRate = 20
 	// With three, two may restart one after the other while the third has the index.
 	leastFinders = 3
-	// There is one more finder for each so many lookups a second and core, which take about a quarter of its CPU.
-	ratePerCore = 400
+	// There is one more finder for each so many lookups a second and core. A finder takes its share of the writes too, and those go
+	// first. So its lookups must be a small part of its work, or they starve (journal/r7-where-a-lookup-runs.md).
+	ratePerCore = 50
 	// A finder stays one until the rate is lower by this factor than would make it one.
 	stayFactor = 1.25
 	// A finder that is silent, but still a member, is replaced only after so long. Its successor has gigabytes to copy.
