@@ -902,6 +902,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A 404 settles a change that waits in a node](r7-a-404-settles-a-waiting-change.md)
 - [A catch-up reads only what has changed](r7-a-catch-up-reads-what-has-changed.md)
 - [A frame's pieces have one series](r7-a-frame-has-one-series.md)
+- [A holder that is behind](r7-a-holder-that-is-behind.md)
 - [A key for each swap](r7-a-key-for-each-swap.md)
 - [A lost record kept other tables' deleted values](r7-a-lost-record-kept-other-tables-values.md)
 - [A noisy tenant](r7-a-noisy-tenant.md)
@@ -911,6 +912,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A second region](r7-a-second-region.md)
 - [A store that flatters less](r7-a-store-that-flatters-less.md)
 - [One hung gateway stopped all writes](r7-a-stores-gateways.md)
+- [A wave of quiet tables' checkpoints](r7-a-wave-of-quiet-checkpoints.md)
 - [An hour of age in minutes](r7-ageing.md)
 - [An index in memory, from a value to its rows](r7-an-index-in-memory.md)
 - [An owner that keeps up with the hot table](r7-an-owner-that-keeps-up.md)

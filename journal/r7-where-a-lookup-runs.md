@@ -55,3 +55,10 @@ A query is sent only if it comes back the same from the message. So a field that
 - **A finder's queue was first come, first served.** A client that gives up frees its place at its own node, while the finder goes on. So one token's impatient, slow lookups filled the queue, and 112 of another token's 221 lookups got 429.
   4b71e2c3 refused none. The queue now keeps room for tokens that hold little, and none of 248 was refused.
 - **A finder opened a read before it saw that it was no lookup.** In a keyed table of 4.5 million keys, `eq` on a boolean then took 0.68 s at the median, beside 0.31 for the same rows by `ge`. It now declines before it reads keys: 0.28 and 0.31.
+
+## On twelve machines
+
+**Three finders did not carry the peak day.** A finder was first allowed 400 lookups a second for each core, which gave three. In two runs of [the whole load](r7-the-peak-day-after-the-small-changes.md), 44 and 47% of the lookups failed, and the others took seconds.
+All nodes' places for reads were full of lookups that waited for a finder. One of the three was on a host that withheld 40% of its CPU, and we think that the others' lookups kept giving way to their writes. With the index on every node, on other machines, hardly any had failed.
+
+So a finder now gets 50 a second for each core. A light load still has one in each zone, and the peak day makes every node a finder. A node that has just started still forwards until it has copied the index. No number between the two was tried.
