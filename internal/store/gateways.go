@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -28,11 +29,13 @@ type gateway struct {
 	address   string // "" leaves it to the dialer
 	transport *http.Transport
 	silence   silence
+	vouching  vouching
+	sightings sightings
 
 	// These are guarded by gateways.mu.
 	busy      int
 	owesSince time.Time // when the first request since its last answer was sent
-	failed    bool      // its last answer was a failure of its own
+	failed    bool      // its last answer was a failure of its own, or it has given none yet
 	tried     time.Time
 }
 
@@ -40,8 +43,16 @@ func (g *gateway) isPassedOver(now time.Time) bool {
 	return g.failed || !g.owesSince.IsZero() && now.Sub(g.owesSince) > passOverAfter
 }
 
+type gatewayKey struct{}
+
+// through sends all requests with ctx one way.
+func through(ctx context.Context, g *gateway) context.Context {
+	return context.WithValue(ctx, gatewayKey{}, g)
+}
+
 type gateways struct {
-	byName *gateway // is the only one while the name has no two addresses, or a proxy stands between
+	// byName serves until the name has been looked up, and for an IP address or behind a proxy. Its connections may lead to different addresses.
+	byName *gateway
 	open   func(address string) *gateway
 	// lookUp returns the name's addresses. If rotates is set, those are only some of many, and others stay good.
 	lookUp  func() ([]string, error)
@@ -66,10 +77,13 @@ func (gs *gateways) choose(last *gateway) *gateway {
 	// Equals are taken in the same order, so that a light load keeps a few connections warm.
 	best, least := gs.byName, 0
 	for i, g := range gs.all {
-		const retried, passedOver = 1 << 20, 1 << 21
+		const retried, failed, passedOver = 1 << 20, 1 << 21, 1 << 22
 		cost := g.busy
 		if g == last {
 			cost += retried
+		}
+		if g.failed { // One that is only slow is better.
+			cost += failed
 		}
 		if g.isPassedOver(now) {
 			if cost += passedOver; now.Sub(g.tried) > tryEvery {
@@ -97,8 +111,14 @@ func (gs *gateways) ended(g *gateway, e *exchange, hungUp bool) {
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
 	if g.busy--; !hungUp || e.err == nil {
-		g.owesSince, g.failed = time.Time{}, !e.isConclusive() && !isThrottled(e.err)
+		g.owesSince, g.failed = time.Time{}, e.blamesGateway()
 	}
+}
+
+// blamesGateway reports whether another gateway might have done better. One with a wrong clock or old keys refuses quickly, so it would be the least busy.
+func (e *exchange) blamesGateway() bool {
+	refused, ok := errors.AsType[*refusal](e.err)
+	return !e.isConclusive() && !isThrottled(e.err) || ok && refused.Status == http.StatusForbidden
 }
 
 // refresh keeps the gateways that it has if the name can't be looked up.
@@ -110,22 +130,23 @@ func (gs *gateways) refresh() {
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
-	now, alone := time.Now(), len(addresses) < 2 && !gs.rotates
+	now := time.Now()
 	gs.all = slices.DeleteFunc(gs.all, func(g *gateway) bool {
 		listed := slices.Index(addresses, g.address)
 		if listed >= 0 {
 			addresses = slices.Delete(addresses, listed, listed+1)
 		}
 		spare := len(gs.all) == maxGateways && g.isPassedOver(now) && len(addresses) > 0
-		goes := alone || spare || listed < 0 && (!gs.rotates || g.isPassedOver(now))
+		goes := spare || listed < 0 && (!gs.rotates || g.isPassedOver(now))
 		if goes {
 			g.transport.CloseIdleConnections()
 		}
 		return goes
 	})
 	for _, address := range addresses {
-		if !alone && len(gs.all) < maxGateways {
-			gs.all = append(gs.all, gs.open(address))
+		if len(gs.all) < maxGateways {
+			g := gs.open(address)
+			g.failed, gs.all = true, append(gs.all, g)
 		}
 	}
 }
@@ -160,13 +181,8 @@ func (s *S3) findGateways(localIP net.IP) {
 		ctx, cancel := context.WithTimeout(s.open, lookUpEvery)
 		defer cancel()
 		found, err := net.DefaultResolver.LookupIPAddr(ctx, target.Hostname())
-		// One machine has an address in each family. The dialer still falls back on the other.
-		family := localIP
 		for _, a := range found {
-			if family == nil {
-				family = a.IP
-			}
-			if (a.IP.To4() == nil) == (family.To4() == nil) {
+			if localIP == nil || (a.IP.To4() == nil) == (localIP.To4() == nil) {
 				addresses = append(addresses, a.String())
 			}
 		}
