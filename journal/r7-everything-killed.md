@@ -22,9 +22,25 @@ The machine was half idle throughout. Until the joins, nodes refused 14,000 to 2
   A write must know an epoch before it may wait, or a pause of its node could let it outlive its name. So the door gets the epoch as soon as the catalog has passed the comparisons.
 - **A replay waits for no acknowledgment from those members.** That took 0.4 s in a run of eight nodes.
 
-With eight nodes on a crowded machine, the longest wait ended 1.1 s after the median join without the lobby, and 0.8 s with it, and refusals stopped 1.5 s before the joins. **48 nodes have not been timed since,** so the 5 s are not shown.
+With eight nodes on a crowded machine, the longest wait ended 1.1 s after the median join without the lobby, and 0.8 s with it, and refusals stopped 1.5 s before the joins.
 
 A shorter `Retry-After` was no option, since it counts whole seconds, and 0 would have clients spin. Kafka's producers and nodes that return at new addresses do not get the lobby.
+
+## 48 nodes with the lobby
+
+`da183264` ran three times on a machine of 32 cores that ran nothing else. Every check passed.
+
+```sh
+bin/turntable bench --nodes 48 --cloud --store-profile s3 --plain-rate 0 --warmup 40s --faults kill-all,kill-all
+```
+
+| CPU that the host withheld | the longest stall after the first kill | after the second | attempts that got 503 |
+| --- | --- | --- | --- |
+| 11.6% | 6.7 s | 8.8 s | 73,232 |
+| 17.8% | 6.7 s | 10.2 s | 76,057 |
+| 6.1% | 6.3 s | 7.8 s | 71,800 |
+
+**The 5 s are missed all six times, and these runs show no gain from the lobby,** though none had a quiet host. The second kill came 9 s after the first, as soon as every node was ready. Why it takes longer was not traced.
 
 ## The last of five faults
 

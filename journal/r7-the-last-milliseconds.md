@@ -45,6 +45,25 @@ Two earlier pairs on a quiet host, with nodes that never narrowed and six thread
 
 **Both targets are missed:** the first by 0.2 ms in the one quiet run, and the second by 4 to 9 ms. What is left is a second swap in flight, which would remove the wait for the next one, and a disk for each part.
 
+## With uneven sizes
+
+`deb9ec81`, from before the work for the peak day, and `da183264` ran alternately. Every check passed, and no run was left out. Times are in ms.
+
+```sh
+bin/turntable bench --nodes 48 --cloud --store-profile s3 --plain-rate 0 --traffic uneven --warmup 5s --duration 45s
+```
+
+| | withheld | p50 / p99 / p99.9 | hottest table's p99 | p99 of the PUT; of the swap; of the wait for it | nodes' CPU a write | PUTs a second | bill |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 27.2% | 97 / 246 / 318 | 248 | 121; 65; 50 | 1.93 | 229 | $3,741 |
+| after | 15.5% | 84 / 137 / 342 | 137 | 91; 27; 19 | 1.81 | 244 | $3,919 |
+| before | 2.4% | 77 / 107 / 281 | 103 | 81; 19; 13 | 1.37 | 249 | $3,916 |
+| after | 5.1% | 77 / 114 / 265 | 109 | 81; 19; 14 | 1.64 | 249 | $3,966 |
+| before | 0.9% | 75 / 105 / 287 | 104 | 81; 18; 12 | 1.31 | 250 | $3,917 |
+| after | 0.8% | 74 / 109 / 253 | 111 | 81; 15; 11 | 1.55 | 251 | $3,972 |
+
+**The target is missed in every run, and no gain is shown.** Only the last pair had a quiet host. In it the median and the swap are a little faster, p99 is 3 ms slower, and the nodes use 18% more CPU.
+
 ## What did not help
 
 Each is one run on the local disk, against 17.4.
