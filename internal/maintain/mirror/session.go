@@ -232,6 +232,7 @@ func (s *session) identifySource(ctx context.Context) (own head, _ error) {
 	if s.timing, err = readTiming(ctx, s.source.Catalog); err != nil {
 		return own, err
 	}
+	s.progress.compareClocks(s.source.Main.Now())
 	own = head{Format: state.Format, Cluster: state.Cluster, Swept: s.progress.now()}
 	if origin, err := readHead(ctx, s.source.Main); err == nil {
 		own.Origin = origin.ID
@@ -298,11 +299,12 @@ func (s *session) step(ctx context.Context) error {
 			return err
 		}
 	}
-	began := s.progress.now()
+	asked := time.Now()
 	now, err := s.look(ctx)
 	if err != nil {
 		return err
 	}
+	began := s.progress.adjust(asked) // The look has compared the clocks.
 	if s.goal == nil {
 		s.goal = &goal{now, began}
 	} else if s.Once && s.hasReachedGoal() {
@@ -319,7 +321,7 @@ func (s *session) step(ctx context.Context) error {
 		if began.Sub(s.head.Began) < interval {
 			return nil
 		}
-		return s.refreshHead(ctx, began)
+		return s.refreshHead(ctx, now, began)
 	}
 	if time.Since(s.tried) < interval && !s.Once {
 		return nil
