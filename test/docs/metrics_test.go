@@ -23,7 +23,7 @@ import (
 const (
 	metricsPage  = "../../docs/reference/metrics.md"
 	metricsIntro = "# Metrics\n\n" +
-		"Every node serves these at `/metrics`, in Prometheus's format, with the usual `go_*` and `process_*` metrics. No token is needed.\n" +
+		"Every node serves these at `/metrics`, in Prometheus's format, with the usual `go_*` and `process_*` metrics. Only the consumers' lag needs a token.\n" +
 		"The metrics of Kafka and of the schema registry appear only on nodes that use those. Those named `turntable_mirror_*` are served by [a mirror](../second-region.md#watching-it).\n" +
 		"[Running a cluster](../operating.md#watching-it) says which ones to watch.\n\n" +
 		"| metric | type | labels | meaning |\n| --- | --- | --- | --- |\n"
