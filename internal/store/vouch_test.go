@@ -142,7 +142,8 @@ func TestOnlyALaterHeadThatFindsItsObjectAnswersAnEarlierOne(t *testing.T) {
 			go ask(c.first, c.firstErr, c.want[0])
 			time.Sleep(10 * ms)
 			ask(c.second, c.secondErr, c.want[1])
-			if time.Sleep(time.Second); len(s.asking) != 0 {
+			time.Sleep(time.Second)
+			if synctest.Wait(); len(s.asking) != 0 {
 				t.Error("a key is kept")
 			}
 		})

@@ -5,3 +5,5 @@ Python's `test_resend_says_when_it_lacks_writes` made its kept keys old by raisi
 The test now lowers the epochs of the kept writes instead. It still demands `NotKept`, and that no row lands.
 
 `holds-writers-resend-after-a-promotion` has only given its Go program to a part that other cases share.
+
+A second reader compared the two forms, and found the test as strict as before.
