@@ -22,7 +22,7 @@ An IP address and a proxy from the environment keep the one pool that they had. 
 
 | fault | what happened | now |
 | --- | --- | --- |
-| One of three addresses led to a snapshot | A busy PUT sent its check to the other two, where it passed. Acknowledged writes were not in the right store. | Each gateway has its own checks. They share one rate, so with uploads on n gateways a check begins only every 8n ms on each. That wait has not been measured. |
+| One of three addresses led to a snapshot | A busy PUT sent its check to the other two, where it passed. Acknowledged writes were not in the right store. | Each gateway has its own checks. |
 | A name with one address moved to a snapshot, while the right store still answered | One pool had connections to both. Acknowledged writes were lost in two runs of four, and in the release before too. | A single address is a gateway like any other. Nine runs of nine hold. |
 | Two IPv6 addresses dropped packets, and the IPv4 address worked | The node never reached the store, though the release before did. | Both families give gateways. We first fell back on the name, but that pool mixed disks again: the case above then failed twice in six runs. |
 | Two of three answered 403 | They were the least busy, and 131 of 238 writes failed. | A 403 counts as a failure, and a new address gets a trial first. None of 180 failed. |

@@ -45,8 +45,7 @@ type exchange struct {
 	awaitsTurn atomic.Bool // to dial, so it has nothing to linger for
 
 	done   chan struct{} // is closed once the fields below are set
-	ended  time.Time
-	header http.Header // nil if the store did not answer
+	header http.Header   // nil if the store did not answer
 	body   []byte
 	err    error
 }
@@ -69,9 +68,6 @@ func (a *attempts) next(ctx context.Context, fallenBack bool) ([]byte, error) {
 		a.last = g
 	} else {
 		a.last = a.gateways.choose(a.last)
-	}
-	if a.awaited {
-		defer a.last.vouching.overlap()()
 	}
 	sent := a.send(ctx, a.last, fallenBack)
 	answered, err := a.await(ctx, sent)
@@ -152,8 +148,8 @@ func (a *attempts) send(ctx context.Context, g *gateway, fallenBack bool) *excha
 	go func() {
 		defer close(e.done)
 		e.body, e.err = a.roundTrip(ctx, e, body, fallenBack)
-		if e.ended = time.Now(); e.isConclusive() {
-			a.learn(e, e.ended.Sub(e.began))
+		if e.isConclusive() {
+			a.learn(e, time.Since(e.began))
 		}
 		a.gateways.ended(g, e, ctx.Err() != nil)
 	}()

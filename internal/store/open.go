@@ -88,7 +88,6 @@ type S3 struct {
 	packBytes      atomic.Int64             // see PackBytes
 	signer         *v4.Signer
 	gateways       gateways
-	overlapping    atomic.Int64 // see vouching
 	onRequest      func(method string, bodyBytes int)
 	onThrottled    func()
 	onGetThrottled func()

@@ -51,8 +51,6 @@ type request struct {
 	checked *string
 	// answer, if set, is given the exchange whose answer counts.
 	answer **exchange
-	// awaited has checks run beside each attempt. See vouch.go.
-	awaited bool
 }
 
 // A sender is do, or something built on it.

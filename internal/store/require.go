@@ -54,18 +54,15 @@ func (s *S3) create(ctx context.Context, r request) error {
 		return err
 	}
 	var answer *exchange
-	r.answer, r.awaited = &answer, ctx.Value(awaitedKey{}) != nil
+	r.answer = &answer
 	if _, err := s.do(ctx, r); err != nil {
 		return err
 	}
 	switch g := answer.gateway; {
 	case answer.header.Get(CheckedHeader) != "":
-		g.vouching.spare()
 		return nil
 	case ctx.Value(probingKey{}) != nil:
-		return s.checkStore(through(ctx, g), func() {})
-	case r.awaited:
-		return g.vouching.await(ctx, answer.began, answer.ended)
+		return s.checkStore(through(ctx, g))
 	default:
 		return g.vouching.askInstead(ctx)
 	}

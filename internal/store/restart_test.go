@@ -73,7 +73,7 @@ func TestAStoreThatMayHaveRestartedIsCheckedBeforeAnyChangeCounts(t *testing.T) 
 	}
 }
 
-// The checks beside the upload all pass, since the right store answers them.
+// The store is the right one until the upload has reached the proxy.
 func TestAnUploadThatAProxySendsOnToASnapshotDoesNotCount(t *testing.T) {
 	var behindProxy atomic.Pointer[httputil.ReverseProxy]
 	start := func() *httputil.ReverseProxy {
@@ -83,13 +83,9 @@ func TestAnUploadThatAProxySendsOnToASnapshotDoesNotCount(t *testing.T) {
 		return httputil.NewSingleHostReverseProxy(target)
 	}
 	behindProxy.Store(start())
-	snapshot, passed := start(), make(chan struct{}, 1000)
+	snapshot := start()
 	s, _ := behind(t, "http://unused", math.MaxInt64, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 		if strings.HasSuffix(r.URL.Path, "/held") {
-			select {
-			case <-passed:
-			case <-time.After(time.Second): // On a very busy machine no check overlaps.
-			}
 			behindProxy.Store(snapshot)
 		}
 		plainS3(w, r, behindProxy.Load())
@@ -100,12 +96,10 @@ func TestAnUploadThatAProxySendsOnToASnapshotDoesNotCount(t *testing.T) {
 		if behindProxy.Load() == snapshot {
 			return store.ErrWrongStore
 		}
-		passed <- struct{}{}
 		return ctx.Err()
 	})
 	put(t, s, "first", nil)
-	<-passed
-	if err := s.Put(store.Awaited(t.Context()), "held", nil); !errors.Is(err, store.ErrWrongStore) {
+	if err := s.Put(t.Context(), "held", nil); !errors.Is(err, store.ErrWrongStore) {
 		t.Errorf("the upload gave %v", err)
 	}
 }

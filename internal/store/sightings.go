@@ -12,9 +12,6 @@ import (
 // sharedKey marks the context of a check, and has its gateway.
 type sharedKey struct{}
 
-// answeredKey has a function to call after each HEAD.
-type answeredKey struct{}
-
 type sightings struct {
 	mu sync.Mutex
 	// asking has those who wait to hear of each object, the earliest first.
@@ -58,9 +55,6 @@ func (s *sightings) look(ctx context.Context, key string, head func() error) err
 
 // head sends r, which asks whether an object is there.
 func (s *S3) head(ctx context.Context, do sender, r request) error {
-	if answered, ok := ctx.Value(answeredKey{}).(func()); ok {
-		defer answered()
-	}
 	ask := func(ctx context.Context) error {
 		_, err := do(ctx, r)
 		return err

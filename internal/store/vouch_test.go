@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// distant is a store that is swapped for an old one at some moment. A check's answer comes from whichever is there as it ends.
+// distant is a store that is swapped for an old one at some moment. A check's answer comes from whichever is there as it begins.
 type distant struct {
 	vouching
 	swapped atomic.Bool
@@ -19,43 +19,38 @@ type distant struct {
 
 func newDistant(t *testing.T, checkTakes time.Duration) *distant {
 	d := &distant{}
-	d.overlapping = new(atomic.Int64)
-	d.check = func(decided func()) error {
+	d.check = func() error {
 		d.checks.Add(1)
-		time.Sleep(checkTakes)
-		if decided(); d.swapped.Load() {
+		swapped := d.swapped.Load()
+		if time.Sleep(checkTakes); swapped {
 			return ErrWrongStore
 		}
 		return nil
-	}
-	if _, err := d.upload(t, time.Millisecond); err != nil {
-		t.Fatal(err)
 	}
 	t.Cleanup(func() { time.Sleep(time.Minute) })
 	return d
 }
 
 func (d *distant) upload(t *testing.T, takes time.Duration) (extra time.Duration, _ error) {
-	end, sent := d.overlap(), time.Now()
 	time.Sleep(takes)
-	end()
 	answered := time.Now()
-	err := d.await(t.Context(), sent, answered)
+	err := d.askInstead(t.Context())
 	return time.Since(answered), err
 }
 
-func TestTheCheckOfADistantStoreRunsBesideAnUpload(t *testing.T) {
+func TestAnUploadDoesNotWaitForEarlierChecks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := newDistant(t, 40*time.Millisecond)
-		for takes := 41 * time.Millisecond; takes < 400*time.Millisecond; takes += 7 * time.Millisecond {
-			if extra, err := d.upload(t, takes); err != nil || extra > checkGap {
-				t.Errorf("an upload of %v waited %v more: %v", takes, extra, err)
-			}
+		const checkTakes = 40 * time.Millisecond
+		d := newDistant(t, checkTakes)
+		var all sync.WaitGroup
+		for takes := time.Duration(0); takes < 400*time.Millisecond; takes += 3 * time.Millisecond {
+			all.Go(func() {
+				if extra, err := d.upload(t, takes); err != nil || extra < checkTakes || extra > checkTakes+checkGap {
+					t.Errorf("an upload of %v waited %v more: %v", takes, extra, err)
+				}
+			})
 		}
-		if extra, _ := d.upload(t, maxOverlap); extra < 40*time.Millisecond {
-			t.Errorf("a late upload waited only %v, so no whole check followed it", extra)
-		}
-		time.Sleep(time.Second)
+		all.Wait()
 		before := d.checks.Load()
 		if time.Sleep(time.Minute); d.checks.Load() != before {
 			t.Error("an idle client goes on checking")
@@ -69,18 +64,12 @@ func TestNoUploadCountsIfTheStoreGoesBackBeforeItsAnswer(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				d := newDistant(t, checkTakes)
 				time.AfterFunc(at, func() { d.swapped.Store(true) })
+				go func() { _, _ = d.upload(t, at-time.Millisecond) }() // Its check may pass after the next upload's answer.
 				if _, err := d.upload(t, 60*time.Millisecond); !errors.Is(err, ErrWrongStore) {
 					t.Errorf("with checks of %v and a swap after %v, the upload gave %v", checkTakes, at, err)
 				}
 			})
 		}
-	}
-}
-
-func TestACheckFromBeforeAnUploadDoesNotJudgeIt(t *testing.T) {
-	now := time.Now()
-	if u := (unvouched{sent: now, answered: now.Add(time.Millisecond)}); u.isJudgedBy(now.Add(-1), now.Add(2*time.Millisecond)) {
-		t.Error("it does")
 	}
 }
 

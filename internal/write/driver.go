@@ -167,7 +167,7 @@ func (s *Service) putPack(p upload.Put, askedIn table.History) {
 		part, _ = s.log.Part(ctx, p.Stamp)
 		cancel()
 	}
-	ctx := store.Awaited(s.ctx)
+	ctx := s.ctx
 	if p.Frees {
 		ctx = store.WithPurpose(ctx, store.Freeing)
 	}

@@ -1,5 +1,5 @@
-"""Nothing old takes a write. Of two packs that were in flight together, a lagging copy has one. A proxy fails over to it while a check
-runs beside the next upload, and keeps the answers in order. The right store has answered for the pack that the copy lacks, and the copy
+"""Nothing old takes a write. Of two packs that were in flight together, a lagging copy has one. A proxy fails over to it during the next
+upload, while a check may be running, and keeps the answers in order. The right store has answered for the pack that the copy lacks, and the copy
 answers for the other. The check passes, the new pack vouches for all before it, and an acknowledged write is lost."""
 import types
 
