@@ -77,6 +77,7 @@ func (c *Cache) Fetch(ctx context.Context, id table.ID, writes []*table.Write, d
 	own, others, land := c.flights.join(w)
 	func() {
 		defer land()
+		own.take(c.find(id, own.origins, own.serials), nil) // A flight may have landed since the first look.
 		c.askPeers(ctx, own)
 	}()
 	if len(others) > 0 {
