@@ -68,6 +68,15 @@ We traced the run with 316. After its first nine seconds, in which lookups fetch
 go run ./test/catalogload -aged -gap 8ms -warmup 20s -duration 60s
 ```
 
+We ran each once at `fea88877`, on a machine of 32 cores that ran nothing else. **Its host withheld about half of the CPU that was asked for, so they settle nothing.**
+
+| | withheld | a commit's p50 / p99 | the leader's cores |
+| --- | --- | --- | --- |
+| the whole load | 53% | 352 / 13,073 ms | 1.55 |
+| twice that | 48% | It failed: "the catalog has not answered this client's earlier requests". | |
+
+In the 20 minutes before, under other loads, that host had withheld under 1%. We don't know whether another tenant came, or this program provokes it.
+
 ## Wrong guesses
 
 - **We first blamed etcd for stalls that were the generator's.** With twelve nodes' readers in one heap, a commit's p99 was 232 and 4,194 ms, and 1,201 and 4,097 at twice the load. A third run of each failed on timeouts.

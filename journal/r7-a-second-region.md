@@ -35,7 +35,25 @@ Only the last was built. The others were ruled out by the measured requests and 
 
 `go run ./test/regionload` puts 80 ms between the mirror and its store, and both stores have S3's latency. The load is the peak day's writes, to 10,000 tables, without readers or depots' tokens.
 
-**A third of the peak day, at which the targets are set, has not been measured,** nor has the writers' wait on a quiet machine.
+**A third of the peak day,** at which the targets are set, ran once at `fea88877`, on 32 cores of which the host withheld 0.1%. The benchmark's check passed.
+
+```sh
+TMPDIR=/dev/shm go run ./test/regionload -bench-cores 0-27 -mirror-cores 28-31 -first-copy 100s -off 15s -- --peak-day --scale 0.33 \
+  --depot-tokens=false --probes= --followers 0 --plain-rate 0 --node-cores 6 --cloud --store-profile s3 --age 20m
+```
+
+| | 33,000 writes a second, aged 20 minutes |
+| --- | --- |
+| lag at p50, p99 | 5.9, 14.5 s |
+| the first copy; catching up after 15 s away | 92 s for about 12 GB; 11, 12, 11 s |
+| PUTs and listings a second; GETs | 34.9; 140 |
+| bytes a write | 723, of which data files are 400, indexes 141 and manifests 110 |
+| the mirror's process | 0.30 cores, 652 MiB |
+| **a million writes** | **$0.0214, which misses $0.02:** 0.0145 for traffic, 0.0053 for PUTs and 0.0017 for GETs |
+| the same by replication | $0.103: 271 PUTs a second, and 3,107 bytes a write |
+| the promotion; the first write after its start | 43 s; 50 s |
+| each second's p99 for writers, median / mean in ms, with the mirror | 106 / 111, 112 / 112, 111 / 127, 112 / 113 |
+| the same in the spells between those, without it | 108 / 125, 107 / 110, 112 / 111 |
 
 Two runs at lower rates had a shared machine of 32 cores with a load average of about 100, so only their counts can be trusted. Each column is one run.
 

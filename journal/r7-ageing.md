@@ -82,6 +82,34 @@ Each pair of columns is one command with `--age 1h --drift`, at 30% of the peak 
 
 Every run passed its checks. No real hour at this load confirms these figures, and a real one would have met the collapse sooner, and so have other files by then.
 
+## After the work for the peak day
+
+`fea88877` ran the load with lookups and followers twice. There was no time for a third run, or to alternate with the old build. Both passed their checks, with no failed request and no eviction.
+
+```sh
+TMPDIR=/dev/shm bin/turntable bench --peak-day --scale 0.3 --depot-tokens=false --node-cores 7 --cloud --store-profile s3 \
+  --plain-rate 0 --age 1h --warmup 20s --duration 1m
+```
+
+| ms | first run | second run |
+| --- | --- | --- |
+| writes, p50 / p99 / p99.9 | 86 / 182 / 432 | 81 / 144 / 399 |
+| lookups, p50 / p99 | 14.8 / 106 | 13.9 / 104 |
+| acknowledgment to follower, p50 / p99 | 3.6 / 22 | 4.0 / 24 |
+| PUT, mean / p99 | 62 / 101 | 61 / 98 |
+| earlier convoys | 3.6 / 32 | 1.1 / 16 |
+| dedup lookups; wait for a stamp | 0 / 0; 0 / 0 | 0 / 0; 0.1 / 0 |
+| wait for the next swap | 4.4 / 20 | 2.8 / 11 |
+| swap | 10 / 21 | 8.9 / 17 |
+| a garbage collection | 146 / 250 | 138 / 201 |
+| GETs a second, of every kind | 426 | 352 |
+| nodes' CPU a write | 0.35 | 0.35 |
+| the largest node, MiB | 6,306 | 6,360 |
+| the machine was busy; the host withheld | 55%; 0.1% | 53%; 0.1% |
+
+**The collapse is gone, but the writes' target of 130 ms is missed.** Of the twelve spells of 5 s in each run, the one with the highest p99 had 442 and 411 ms. The others had 118 to 198, and 103 to 174.
+The warm-up is not in these figures, and was worse: its worst 5 s had a p99 of 1,335 and 1,081 ms.
+
 ## Wrong guesses
 
 - A write was expected to take 14 µs to make, and took 29 on a busy machine. The history's one shared compressor would have been the limit on 32 cores, so ageing has its own.
