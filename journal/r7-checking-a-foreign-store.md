@@ -1,5 +1,7 @@
 # Checking a foreign store without doubling the wait
 
+**This failed.** A check beside the upload cost only 11 to 15 ms, but it could lose a write, and was taken out. A check follows its upload again, and costs 58 ms.
+
 ## The problem
 
 An address may come to lead to an old disk. The bundled store says with each answer whether it is the right one, and Amazon has no disk to swap. On any other store, a node checked after each PUT:
@@ -16,10 +18,10 @@ So with no assumption at all, the floor is one round of HEADs behind the PUT.
 | One HEAD beside the swap | Not built. One object does not show a snapshot of the last 70 ms. The version would land with its pack on the wrong disk only, and the right disk would then be refused too. And a HEAD's 27 ms are 15 more than a swap's. |
 | One listing in place of the HEADs | Not built. It still follows the PUT, and costs twelve HEADs. |
 | A check that begins with the PUT | Not built. A proxy that fails over sends a PUT on to the old store after the check has passed, and under load some PUT is always in flight. |
-| **Checks all the time while a PUT is in flight. One counts if it began after the PUT was sent, and had all its answers after the PUT's.** | Chosen. |
+| **Checks all the time while a PUT is in flight. One counts if it began after the PUT was sent, and had all its answers after the PUT's.** | Built, and [taken out](#why-it-was-taken-out). It is in `ec06251f`. |
 
 A store that had gone back before the PUT fails every such check. If it goes back meanwhile, a wrong pass needs two overtakings within half a second: the PUT is sent on to the old store, and that store's answer arrives before one of the right store's answers to the check.
-That is a new assumption, and the manual states it. The old check had one too: that no later request reaches the right store while an earlier one reached the old. After half a second, and for all but a write's packs, a check follows the PUT as before.
+That was a new assumption. The old check had one too: that no later request reaches the right store while an earlier one reached the old. After half a second, and for all but a write's packs, a check follows the PUT as before.
 
 ## Measured
 
@@ -30,12 +32,15 @@ Three nodes, `--cloud --store-profile s3`, on a quiet machine. Each cell is the 
 | the bundled store | 61-64 / 85-98 | 66-67 / 86-89 | 69-72 / 91-98 | 7 |
 | foreign, a check after each PUT | 105-108 / 147-154 | 137-139 / 176-182 | 143-146 / 183-185 | 910 |
 | checks beside the PUT (`3f5736a8`) | 73-79 / 102-112 | 92-95 / 123-131 | 95-98 / 127-136 | 1,100 |
-| **and a later HEAD answers an earlier one** | 73-76 / 100-112 | 79-82 / 107-112 | 84 / 111-115 | 970 |
+| and a later HEAD answers an earlier one | 73-76 / 100-112 | 79-82 / 107-112 | 84 / 111-115 | 970 |
+| **today: checks after the PUT that overlap, and share their HEADs' answers** | | | **125-126 / 154-158** | 900 |
+
+The last row ran later, on a machine with some other work, alternating with the bundled store at 67 / 87-88.
 
 We had expected the first change to leave 15 ms, and it left 26: a check of ten HEADs outlasts the quickest of three PUTs. But the next check asks for the same objects 8 ms later, so its answers are hedges that are already paid for.
 
-**The target was 10 ms more at the median, and it is 11 to 15.** Half of the gap between two checks, or 4 ms, is the floor of this design. The rest is the catalog's 5 ms before the first HEAD, and the slowest HEAD.
-A gap of 4 ms would gain about 2 for twice the requests. A light load now makes more requests than before, 21 a write against 12, which costs as much as one more PUT.
+The target was 10 ms more at the median, and with checks beside the PUT it was 11 to 15. Half of the gap between two checks, or 4 ms, is the floor of this design. The rest is the catalog's 5 ms before the first HEAD, and the slowest HEAD.
+A gap of 4 ms would gain about 2 for twice the requests.
 
 Amazon is now known by its own host names in any URL, directory buckets included, and is not checked. That has only been tested on the names.
 
@@ -43,6 +48,13 @@ Amazon is now known by its own host names in any URL, directory buckets included
 
 **Only a check's last answer had to follow the PUT's.** But its HEADs ask for different objects. The right store could answer for the one that a lagging copy lacks, and the copy for the rest, with no overtaking at all.
 The new pack then vouched for all before it, and an acknowledged write was gone. `a-check-that-spans-a-failover-passes-a-snapshot` showed that in two runs of three, and in none of nine once the *first* answer counted.
-That adds the spread of a check's HEADs to a write's wait. **The table above is from before, and the cost has not been measured.**
 
 **A check could take another gateway than its upload.** See [the gateways](r7-a-stores-gateways.md#what-was-wrong-at-first).
+
+## Why it was taken out
+
+The same case then failed once in the tests, and in 3 of 60 repeats. In the trace, the right store's answer to a HEAD and the old store's answer to the PUT left the proxy within a millisecond, on different connections, and the node read them in the other order.
+We had taken that overtaking for a rare second fault. But with a check every 8 ms, some answer is on its way at every failover, and any pause of the node reorders them. A margin would only make the loss rarer.
+
+So a check again counts only for uploads that were answered before it began. The case then held 200 times of 200. Two gains are left: a check does not wait for the one before it, and a later HEAD answers an earlier one.
+**The target of 10 ms is missed, with 58.** Still untried: one object that vouches for all before it, so that a check is one HEAD; and a store that is told the condition with the PUT, as the bundled one is.

@@ -6,7 +6,7 @@ Written before the runs. [The first runs on separate machines](r7-where-the-time
 One machine makes a third of the load, and the hot table's holder and the catalog don't shrink with more nodes. So only separate machines can say:
 **with those changes, what gives way first within 20 minutes of the whole load, and what does without the lookups?** The answer orders the larger changes.
 
-**With the small changes alone, the whole load is held for under five minutes,** and lookups end it. **With one key for each swap and the index as well, it is held for ten,** and the hot group's holder ends it. No run reached 20 minutes.
+**With the small changes alone, the whole load is held for under five minutes,** and lookups end it. **With one key for each swap and the index as well, it is held for ten,** and the hot group's holder ends it. [Five later runs](#on-worse-machines) had worse machines, and did worse. No run reached 20 minutes.
 
 ## The runs
 
@@ -55,3 +55,28 @@ Run c's bill was $18,900 a month, or $0.073 for a million writes, with its colla
 
 Written before the runs. Lookups now go to a finder in each zone, which was only compared at a small size. **Do three or four finders carry 5,000 lookups a second?**
 A node's profile is full of cache misses and new pages, and these machines give a process huge pages only if it asks. **What do huge pages gain?** And, once the holder has been changed: **is the whole load held for 20 minutes?**
+
+## On worse machines
+
+Runs d to g had a second set of machines of the same sizes, and h a third. On both, the hosts withheld 3 to 5 of the worst node's 8 cores for minutes. **So the first two questions are still open, and the answer to the third is no.**
+
+| run | build | what happened | check |
+| --- | --- | --- | --- |
+| d | `62af36d7`: three finders | Over 150 s, p50 633 ms and p99 29.7 s. 47% of the lookups failed. | No write was wrong. Followers had not caught up. |
+| e | the same, with huge pages always | No gain. It had collapsed at 125 s, and 44% of the lookups failed. | the same |
+| f | `a4b600a4`: the holder's changes, and every node a finder | It was behind from the start, with seven evictions, and was ended at 124 s while it caught up at 135,000 writes a second. | the same |
+| g | `6ef401c1`, the build of run c | **It was behind from the start too,** with a median of 6 s after a minute. | We did not wait for it. |
+| h | `0e22645c`: nearly today's | It caught up after 130 s, and held the rate until the 465th second. For each 5 s the median was 220 to 1,040 ms, and the p99 0.5 to 4.1 s. It then collapsed, and was ended at 600 s. | **Unknown.** The generators' files could not be copied, and we gave the machines back before we had seen that. |
+
+We should have made run g first. We had blamed the finders for d and e, and changed them, before we knew that the old build failed there as well. **Builds can be compared only on the same machines.**
+
+Run h's waits are one generator's. By the nodes' metrics, its means in the minutes that held were 95 to 115 ms for the PUT, 90 to 160 for the next swap and 66 for the swap, against 76, 14 and 31 in run c. No node was evicted until it had collapsed.
+
+- **Nothing moves the catalog's leader off a starved host.** Its host withheld 1.9 to 3.4 of its 6 cores in two samples, and the nodes logged that the catalog was slow for most of the run.
+- **The collapse began when one holder's host withheld over half of its CPU.** That node said so, and called itself slow twice, but held a turn in every sample. We have not traced why.
+- **Quiet tables' checkpoints rose at the same time,** from 335 PUTs a second to 500 and then 640, as the catalog's room passed 0.77.
+- **Nodes that are behind read the unfolded swaps from the catalog,** which then sent up to 119 MB/s in place of 8. That loads the catalog when it can least take it. About 1,300 swaps, or 140 MB, were unfolded at all times.
+- **Memory is short.** Each node was at its ceiling of 6 GiB from the first minute, and collected every 3 to 5 s. In the collapse some did so every 1.5 s. The index had 0.4 GB by then, and will have 2.8 after an hour.
+
+The hosts seem to withhold most from a machine that touches new memory: nodes in their first minute, and the catalog, whose file grows. `test/catalogload` met the same on a machine that had been quiet just before. That is a guess.
+Touching all of a machine's memory before a run would test it. The warm-up could also grow more slowly, since every run began with a backlog.

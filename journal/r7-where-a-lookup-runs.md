@@ -58,7 +58,7 @@ A query is sent only if it comes back the same from the message. So a field that
 
 ## On twelve machines
 
-**Three finders did not carry the peak day.** A finder was first allowed 400 lookups a second for each core, which gave three. In two runs of [the whole load](r7-the-peak-day-after-the-small-changes.md), 44 and 47% of the lookups failed, and the others took seconds.
-All nodes' places for reads were full of lookups that waited for a finder. One of the three was on a host that withheld 40% of its CPU, and we think that the others' lookups kept giving way to their writes. With the index on every node, on other machines, hardly any had failed.
+**Three finders did not carry the peak day, on machines that no build was able to use.** A finder was first allowed 400 lookups a second for each core, which gave three. In two runs of [the whole load](r7-the-peak-day-after-the-small-changes.md), 44 and 47% of the lookups failed, and the others took seconds.
+All nodes' places for reads were full of lookups that waited for a finder. One of the three was on a host that withheld 40% of its CPU, and we think that the others' lookups kept giving way to their writes. With the index on every node, on other machines, hardly any had failed. But that earlier build also fell behind on these, so the runs don't show that three are too few.
 
 So a finder now gets 50 a second for each core. A light load still has one in each zone, and the peak day makes every node a finder. A node that has just started still forwards until it has copied the index. No number between the two was tried.

@@ -398,7 +398,7 @@ func TestANewFinderCopiesRuns(t *testing.T) {
 		if n.Service.CopyRun(t.Context(), name, rowindex.Key{}, run.End-1) != nil || n.Service.CopyRun(t.Context(), name, rowindex.Key{}, 2*run.End) != nil {
 			t.Error("it has got a run of other rows")
 		}
-		time.AfterFunc(3*hop, func() { n.silent.Store(true) })
+		time.AfterFunc(5*hop/2, func() { n.silent.Store(true) }) // after the first part, and before the others are sent
 		if n.Service.CopyRun(t.Context(), name, rowindex.Key{}, run.End) != nil {
 			t.Error("it has taken a part of a run for the whole")
 		}
