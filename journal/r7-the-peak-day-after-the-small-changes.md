@@ -73,7 +73,8 @@ We should have made run g first. We had blamed the finders for d and e, and chan
 Run h's waits are one generator's. By the nodes' metrics, its means in the minutes that held were 95 to 115 ms for the PUT, 90 to 160 for the next swap and 66 for the swap, against 76, 14 and 31 in run c. No node was evicted until it had collapsed.
 
 - **Nothing moves the catalog's leader off a starved host.** Its host withheld 1.9 to 3.4 of its 6 cores in two samples, and the nodes logged that the catalog was slow for most of the run.
-- **The collapse began when one holder's host withheld over half of its CPU.** That node said so, and called itself slow twice, but held a turn in every sample. We have not traced why.
+- **The collapse began when two hosts withheld more:** 4.2 to 4.5 cores of one node, and 1.6 to 3.1 of another, which then took hardly any writes. Neither held a turn or made packs. By the bytes that they stored, they owned the two busiest tables, and went on doing so.
+  The timed stages explain only a tenth of the waits then, so writes waited before them, or were refused. We have not traced which.
 - **Quiet tables' checkpoints rose at the same time,** from 335 PUTs a second to 500 and then 640, as the catalog's room passed 0.77.
 - **Nodes that are behind read the unfolded swaps from the catalog,** which then sent up to 119 MB/s in place of 8. That loads the catalog when it can least take it. About 1,300 swaps, or 140 MB, were unfolded at all times.
 - **Memory is short.** Each node was at its ceiling of 6 GiB from the first minute, and collected every 3 to 5 s. In the collapse some did so every 1.5 s. The index had 0.4 GB by then, and will have 2.8 after an hour.
