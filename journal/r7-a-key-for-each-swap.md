@@ -54,7 +54,7 @@ A node received about 1 MB a second from the catalog, in place of 7 and more.
 | a key for each swap, two runs | 1.4, 1.7 | 18, 14 | 56, 59 |
 | the same at twice the load, two runs | 1.5, 1.6 | 18, 15 | 109, 109 |
 
-**The target of 60 ms for a commit's p99 is not shown,** nor that it keeps up at twice the load. The waits of those runs were spoilt (see below), and the mended program has run only on a machine of 32 cores whose load was 35 to 100:
+**The target of 60 ms for a commit's p99 is met in only one run of the whole load,** and it is not shown to keep up at twice that. The waits of those runs were spoilt (see below), and the mended program first ran on a machine of 32 cores whose load was 35 to 100:
 
 | a commit, in ms | p50 | p99 |
 | --- | --- | --- |
@@ -68,14 +68,15 @@ We traced the run with 316. After its first nine seconds, in which lookups fetch
 go run ./test/catalogload -aged -gap 8ms -warmup 20s -duration 60s
 ```
 
-We ran each once at `fea88877`, on a machine of 32 cores that ran nothing else. **Its host withheld about half of the CPU that was asked for, so they settle nothing.**
+We ran those at `fea88877`, on machines of 32 cores that ran nothing else. **In the first two runs the host withheld about half of the CPU that was asked for.** There was time for only one more.
 
 | | withheld | a commit's p50 / p99 | the leader's cores |
 | --- | --- | --- | --- |
 | the whole load | 53% | 352 / 13,073 ms | 1.55 |
 | twice that | 48% | It failed: "the catalog has not answered this client's earlier requests". | |
+| the whole load, on a fresh machine | 18% | 15.4 / 43.0 ms | 1.96 |
 
-In the 20 minutes before, under other loads, that host had withheld under 1%. We don't know whether another tenant came, or this program provokes it.
+In the 20 minutes before, under other loads, the first host had withheld under 1%. We don't know whether another tenant came, or this program provokes it.
 
 ## Wrong guesses
 
