@@ -6,6 +6,7 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os/exec"
 	"sync"
@@ -167,26 +168,31 @@ func TestRestartsFasterThanDetection(t *testing.T) {
 	underLoad(t, 3, "restart", "restart:random", "restart")
 }
 
-// Not parallel, since it takes all the CPU and file descriptors that it can get.
+// Not parallel, since it takes all the CPU and file descriptors that it can get. What is too much for
+// a cluster depends on the machine, so the load is doubled until it is.
 func TestOverloadEvictsNoOne(t *testing.T) {
 	for _, turns := range modes {
-		t.Run(turns, func(t *testing.T) {
-			shape := slowCluster(3, turns)
-			shape.Env = []string{"GOMAXPROCS=1"}
-			c := cluster.Start(t, shape)
-			config := lightLoad(c)
-			config.Shape.Rate, config.Duration, config.Overload, config.Probes = 25000, 3*time.Second, true, nil
-			report := check(t, config)
-			t.Logf("%+v", report.Counts)
-			if report.Counts.Acknowledged > report.Counts.Due*4/5 {
-				t.Error("the cluster kept up, which proves nothing")
-			}
-			// Asked afterwards, since the benchmark does not wait for an overloaded node's metrics.
-			for _, node := range c.Info().Role(up.RoleNode) {
-				if evictions := c.Metric(node.Name, "turntable_evictions_total"); evictions > 0 {
-					t.Errorf("%s evicted %.0f nodes", node.Name, evictions)
-				}
-			}
-		})
+		for rate, keptUp := 25_000.0, true; keptUp && !t.Failed(); rate *= 2 {
+			keptUp = false // if -run leaves the subtest out
+			t.Run(fmt.Sprintf("%s at %.0f", turns, rate), func(t *testing.T) { keptUp = flood(t, turns, rate) })
+		}
 	}
+}
+
+// flood offers a load to nodes of one core each, none of which may be evicted, and reports whether they kept up.
+func flood(t *testing.T, turns string, rate float64) bool {
+	shape := slowCluster(3, turns)
+	shape.Env = []string{"GOMAXPROCS=1"}
+	c := cluster.Start(t, shape)
+	config := lightLoad(c)
+	config.Shape.Rate, config.Duration, config.Overload, config.Probes = rate, 3*time.Second, true, nil
+	report := check(t, config)
+	t.Logf("%+v", report.Counts)
+	// Asked afterwards, since the benchmark does not wait for an overloaded node's metrics.
+	for _, node := range c.Info().Role(up.RoleNode) {
+		if evictions := c.Metric(node.Name, "turntable_evictions_total"); evictions > 0 {
+			t.Errorf("%s evicted %.0f nodes", node.Name, evictions)
+		}
+	}
+	return report.Counts.Acknowledged > report.Counts.Due*4/5
 }
