@@ -25,6 +25,9 @@ type Query struct {
 	Where   []string // such as "depot.eq.harrowgate"; all must hold
 	Columns []string
 	Limit   int64 // zero means no limit
+	// Newest, if set, gives one of the matching rows for each value of that column, on which Where must have eq or in.
+	// The greatest value of the column By wins, a null loses, and the last to land breaks a tie.
+	Newest, By string
 	// Changes gives every change of a keyed table, and not one row for each key. So does an After above 0.
 	Changes bool
 	// Partial gives the rows that are left of a Version that has lost some to erasure, in place of the error version_expired.
@@ -52,6 +55,12 @@ func (q Query) values() url.Values {
 		v.Set("version", strconv.FormatUint(*q.Version, 10))
 	} else if !q.AsOf.IsZero() {
 		v.Set("as_of", q.AsOf.UTC().Format(time.RFC3339Nano))
+	}
+	if q.Newest != "" {
+		v.Set("newest", q.Newest)
+	}
+	if q.By != "" {
+		v.Set("by", q.By)
 	}
 	if q.Partial {
 		v.Set("partial", "true")

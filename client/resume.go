@@ -106,6 +106,9 @@ func (c *Client) beginFollowing(ctx context.Context, table string, p *progress) 
 	if p.Version != nil || !p.AsOf.IsZero() {
 		return errors.New("a read cannot both follow a table and be fixed at a version")
 	}
+	if p.Newest != "" {
+		return errors.New("a read cannot both follow a table and pick its newest rows")
+	}
 	if p.After == 0 {
 		return nil
 	}

@@ -12,7 +12,7 @@ import (
 
 // typedOnly are the flags that pick a table's rows or version. They are meant for one run of one command, and
 // a variable of such a common name, such as TURNTABLE_VERSION, was most likely set for something else.
-var typedOnly = []string{"where", "columns", "limit", "version", "as-of", "partial", "after", "generation", "made"}
+var typedOnly = []string{"where", "columns", "limit", "newest", "by", "version", "as-of", "partial", "after", "generation", "made"}
 
 // alternatives are flags that say the same thing in another way than the flag that they are listed under. When that
 // one is typed, their variables describe some other cluster, secret or output, and are not read.

@@ -24,6 +24,7 @@ func readCommand() *cobra.Command {
 		Long: "Print a table's rows in the order in which they landed: aligned on a terminal, and as NDJSON elsewhere.\n\n" +
 			"If a node fails meanwhile, aligned and NDJSON output carry on from another.",
 		Example: "  turntable read scans --where parcel=P00042\n" +
+			"  turntable read scans --where parcel=P00042 --newest parcel --by at\n" +
 			"  turntable read scans --where 'grams>=5000' --columns at,parcel --limit 10\n" +
 			"  turntable read scans --version 812 --format csv > scans.csv\n" +
 			"  turntable read scans --after 812 --follow",
@@ -34,6 +35,8 @@ func readCommand() *cobra.Command {
 	flags.StringArrayVarP(&options.Query.Where, "where", "w", nil, whereUsage)
 	flags.StringSliceVarP(&options.Query.Columns, "columns", "c", nil, "only these columns")
 	flags.Int64VarP(&options.Query.Limit, "limit", "n", 0, "at most so many rows; 0 for all")
+	flags.StringVar(&options.Query.Newest, "newest", "", "only one row for each value of this column, whose values --where must name")
+	flags.StringVar(&options.Query.By, "by", "", "with --newest, the column whose greatest value wins (default: the last row to land)")
 	flags.Uint64Var(&version, "version", 0, "read as of this version (default: the newest)")
 	flags.TimeVar(&options.Query.AsOf, "as-of", time.Time{}, []string{time.RFC3339}, "read the version that was the newest at a time, such as 2027-01-31T08:15:00Z")
 	cmd.MarkFlagsMutuallyExclusive("version", "as-of")

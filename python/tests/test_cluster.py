@@ -318,6 +318,14 @@ def test_kafka_columns_are_null_for_what_came_by_http(db):
     assert db.rejects("unkeyed", columns=["version", *nulls]) == [{"version": 1} | nulls]
 
 
+def test_the_newest_row_for_each_value(db):
+    db.create_table("tracked", {"parcel": "string", "at": "long"})
+    db.append("tracked", [{"parcel": "P1", "at": 2}, {"parcel": "P2", "at": 1}, {"parcel": "P1", "at": 1}])
+    both = ['parcel.in.["P1","P2"]']
+    assert db.read("tracked", where=both, newest="parcel", by="at").to_pylist() == [{"parcel": "P1", "at": 2}, {"parcel": "P2", "at": 1}]
+    assert db.read("tracked", where=both, newest="parcel").to_pylist() == [{"parcel": "P2", "at": 1}, {"parcel": "P1", "at": 1}]
+
+
 def test_a_read_as_of_a_time(db):
     db.create_table("timed", {"n": "long"})
     db.append("timed", {"n": 1})

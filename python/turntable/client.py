@@ -477,15 +477,17 @@ class Client:
         """Returns the highest of a producer's sequence numbers that has landed, or 0. Lower ones may be missing."""
         return self._json("GET", f"{_path(table)}/producers/{_segment(producer)}")["last_sequence"]
 
-    def read(self, table, *, where=(), columns=None, version=None, after=None, limit=None, generation=None, partial: bool = False, as_of=None):
+    def read(self, table, *, where=(), columns=None, version=None, after=None, limit=None, generation=None, partial: bool = False, as_of=None,
+             newest: str | None = None, by: str | None = None):
         """Returns a pyarrow.Table, with b"turntable.version" and b"turntable.generation" in its schema's metadata.
 
         Give those back as after and generation to get only what is new in that same table.
         where is filters such as "depot.eq.harrowgate", "note.is.null" or "parcel.in." + json.dumps(parcels), all of which must hold.
         A version that has lost rows to erasure is refused with version_expired. With partial it gives the rows that are left.
         as_of is a datetime with a zone, or its text, and picks the newest version from that time or before.
+        newest gives one row for each value of that column, on which where needs eq or in: that with the greatest by, and then the last to land.
         """
-        query = {"where": where, "version": version, "after": after, "limit": limit}
+        query = {"where": where, "version": version, "after": after, "limit": limit, "newest": newest, "by": by}
         query["as_of"] = as_of.isoformat() if isinstance(as_of, datetime.datetime) else as_of
         if partial:
             query["partial"] = "true"

@@ -403,6 +403,8 @@ type LookupMessage_Lookup struct {
 	Changes       bool                   `protobuf:"varint,8,opt,name=changes,proto3" json:"changes,omitempty"`
 	WithRowId     bool                   `protobuf:"varint,9,opt,name=with_row_id,json=withRowId,proto3" json:"with_row_id,omitempty"`
 	Generation    []byte                 `protobuf:"bytes,10,opt,name=generation,proto3" json:"generation,omitempty"`
+	Newest        []byte                 `protobuf:"bytes,11,opt,name=newest,proto3" json:"newest,omitempty"`
+	By            []byte                 `protobuf:"bytes,12,opt,name=by,proto3" json:"by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +505,20 @@ func (x *LookupMessage_Lookup) GetWithRowId() bool {
 func (x *LookupMessage_Lookup) GetGeneration() []byte {
 	if x != nil {
 		return x.Generation
+	}
+	return nil
+}
+
+func (x *LookupMessage_Lookup) GetNewest() []byte {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
+func (x *LookupMessage_Lookup) GetBy() []byte {
+	if x != nil {
+		return x.By
 	}
 	return nil
 }
@@ -774,7 +790,7 @@ var File_lookup_proto protoreflect.FileDescriptor
 
 const file_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\flookup.proto\x12\tturntable\"\x92\f\n" +
+	"\flookup.proto\x12\tturntable\"\xba\f\n" +
 	"\rLookupMessage\x129\n" +
 	"\x06report\x18\x01 \x01(\v2\x1f.turntable.LookupMessage.ReportH\x00R\x06report\x12?\n" +
 	"\bquestion\x18\x02 \x01(\v2!.turntable.LookupMessage.QuestionH\x00R\bquestion\x129\n" +
@@ -795,7 +811,7 @@ const file_lookup_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x129\n" +
 	"\x06lookup\x18\x02 \x01(\v2\x1f.turntable.LookupMessage.LookupH\x00R\x06lookup\x12=\n" +
 	"\brun_part\x18\x03 \x01(\v2 .turntable.LookupMessage.RunPartH\x00R\arunPartB\x06\n" +
-	"\x04kind\x1a\x8b\x02\n" +
+	"\x04kind\x1a\xb3\x02\n" +
 	"\x06Lookup\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x06R\x06client\x12\x1d\n" +
@@ -810,7 +826,9 @@ const file_lookup_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\n" +
 	" \x01(\fR\n" +
-	"generation\x1a\x96\x01\n" +
+	"generation\x12\x16\n" +
+	"\x06newest\x18\v \x01(\fR\x06newest\x12\x0e\n" +
+	"\x02by\x18\f \x01(\fR\x02by\x1a\x96\x01\n" +
 	"\aRunPart\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\x04R\brestored\x12\x12\n" +

@@ -177,6 +177,9 @@ func (m *model) drawQuery(t *rapid.T) (q scan.Query, want string) {
 			return (r.cell(c) == null) != (test == "is.null")
 		})
 	}
+	if rapid.Bool().Draw(t, "newest") {
+		matches = m.drawNewest(t, &q, columns, matches)
+	}
 	if rapid.Bool().Draw(t, "projected") {
 		columns = rapid.Permutation(columns).Draw(t, "order")[:rapid.IntRange(1, len(columns)).Draw(t, "columns")]
 		for _, c := range columns {
@@ -191,6 +194,29 @@ func (m *model) drawQuery(t *rapid.T) (q scan.Query, want string) {
 		want += m.line(r, columns, q.WithVersion)
 	}
 	return q, want
+}
+
+// drawNewest has q ask for the newest rows of most values of a column, and returns those among its matches.
+func (m *model) drawNewest(t *rapid.T, q *scan.Query, columns []int, matches []modelRow) (winners []modelRow) {
+	c, by := rapid.SampledFrom(columns).Draw(t, "newest of"), rapid.SampledFrom(columns).Draw(t, "by")
+	q.Newest = m.schema()[c].Name
+	q.Where = append(q.Where, q.Newest+".in.["+strings.Join(slices.Concat(m.valuesOf(c)[1:], m.valuesOf(c)[1:2]), ",")+"]")
+	if rapid.Bool().Draw(t, "ranked") {
+		q.By = m.schema()[by].Name
+	} else {
+		by = c
+	}
+	for i, r := range matches {
+		beaten := r.cell(c) < 1
+		for j, other := range matches {
+			better := other.cell(by) > r.cell(by) || other.cell(by) == r.cell(by) && j > i
+			beaten = beaten || other.cell(c) == r.cell(c) && better
+		}
+		if !beaten {
+			winners = append(winners, r)
+		}
+	}
+	return winners
 }
 
 func (m *model) read(t *rapid.T) {

@@ -62,6 +62,9 @@ type cursor struct {
 }
 
 func (c *cursor) run(ctx context.Context) error {
+	if c.newest != nil {
+		return c.runNewest(ctx)
+	}
 	c.skip = c.removed
 	err := c.readAndRelocate(ctx)
 	if !archive.IsDamage(err) || !c.source.isKeyed() || !slices.ContainsFunc(c.source.manifest.Files, c.prefersLive) {

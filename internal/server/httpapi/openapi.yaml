@@ -420,6 +420,14 @@ paths:
           in: query
           description: At most so many.
           schema: *count
+        - name: newest
+          in: query
+          description: Of the rows that match, send one for each value of this column, on which there must be a filter with eq or in. Not for keyed tables, or with follow.
+          schema: {type: string}
+        - name: by
+          in: query
+          description: With newest, the column whose greatest value wins. A null loses. In a tie, or without by, the last row to land wins.
+          schema: {type: string}
         - name: follow
           in: query
           description: Stay open, and send new rows as they land. NDJSON only.

@@ -79,6 +79,15 @@ func (p *parameters) text(name string) (value string, given bool) {
 	return p.values.Get(name), p.values.Has(name)
 }
 
+// column returns a parameter that names one, or "" if it was not given.
+func (p *parameters) column(name string) string {
+	value, given := p.text(name)
+	if given && value == "" {
+		p.fail("%s needs a column's name", name)
+	}
+	return value
+}
+
 // list splits a parameter at the commas that are not escaped.
 func (p *parameters) list(name string) (elements []string) {
 	if _, given := p.text(name); !given {
