@@ -12,14 +12,14 @@ const maxNewestBytes = 1 << 20
 // Newest picks one row for each value that a condition seeks: that with the greatest value in another column, and then the last.
 // It keeps the rows that lead so far, so one pass is enough. If those are too large it keeps only their ids.
 type Newest struct {
-	// Selection is what to read. It has the columns of the Selection that it was made from, and then those of the positions below.
+	// Selection is what to read. It has the columns of the Selection that it was made from, and then any of the three below that it lacked.
 	Selection *Selection
 
 	sought        *condition
 	value, id, by int // by is -1 if the last row wins
 
 	kept    *Batch // rows that have led, in the order in which they came
-	first   int    // kept has no values in the columns before this one
+	onlyIDs bool   // kept has values only in the columns id and by
 	leaders []int  // for each of sought's values, its row in kept, or -1
 }
 
@@ -34,8 +34,14 @@ func (s *Selection) Newest(column, by string) (*Newest, error) {
 	if sought < 0 {
 		return nil, table.Invalidf("newest needs a filter that names the values of %q, with eq or in", column)
 	}
-	n := &Newest{sought: &s.conditions[sought], value: s.asked + 1, id: s.asked + 2, by: -1}
-	columns := append(slices.Clone(s.columns), value, s.ids())
+	columns := slices.Clone(s.columns)
+	place := func(column int) int { // No column is decoded twice.
+		if !slices.Contains(columns, column) {
+			columns = append(columns, column)
+		}
+		return slices.Index(columns, column)
+	}
+	n := &Newest{sought: &s.conditions[sought], value: place(value), id: place(s.ids()), by: -1}
 	if by != "" {
 		rank := named.Index(by)
 		if rank < 0 {
@@ -43,7 +49,7 @@ func (s *Selection) Newest(column, by string) (*Newest, error) {
 		} else if t := named[rank].Type; t.IsNested() || t.Primitive == table.JSON {
 			return nil, table.Invalidf("by can't go by column %q, whose values have no order", by)
 		}
-		n.by, columns = len(columns), append(columns, rank)
+		n.by = place(rank)
 	}
 	n.Selection = (&Selection{source: s.source, fields: s.fields, conditions: s.conditions, columns: columns}).complete()
 	n.kept, n.leaders = NewBatch(n.Selection.output), slices.Repeat([]int{-1}, n.sought.count())
@@ -61,7 +67,7 @@ func (n *Newest) Add(b *Batch) error {
 		return nil
 	}
 	if n.sweep(); n.kept.size() > maxNewestBytes {
-		n.first = n.id
+		n.onlyIDs = true
 		n.sweep()
 	}
 	if n.kept.size() > maxNewestBytes {
@@ -79,18 +85,20 @@ func (n *Newest) overtakes(b *Batch, row, leader int) bool {
 }
 
 func (n *Newest) keep(b *Batch, row int) (at int) {
-	for c := n.first; c < len(n.kept.Columns); c++ {
-		n.kept.Columns[c].addFrom(&b.Columns[c], row)
+	for c := range n.kept.Columns {
+		if !n.onlyIDs || c == n.id || c == n.by {
+			n.kept.Columns[c].addFrom(&b.Columns[c], row)
+		}
 	}
 	n.kept.Rows++
 	return n.kept.Rows - 1
 }
 
-// sweep drops the rows that have been overtaken, and the columns before n.first.
+// sweep drops the rows that have been overtaken, and the values that are no longer kept.
 func (n *Newest) sweep() {
 	old := n.kept
 	rows := slices.DeleteFunc(slices.Clone(n.leaders), func(row int) bool { return row < 0 })
-	if len(rows) == old.Rows && n.first == 0 {
+	if len(rows) == old.Rows && !n.onlyIDs {
 		return
 	}
 	slices.Sort(rows)
@@ -110,7 +118,7 @@ func (n *Newest) Winners(from table.RowID) (*Batch, table.RowSet) {
 	n.sweep()
 	ids := n.kept.Columns[n.id].nums
 	lo, _ := slices.BinarySearch(ids, int64(from))
-	if n.first == 0 {
+	if !n.onlyIDs {
 		return n.kept.Slice(lo, len(ids)), table.RowSet{}
 	}
 	var set table.RowSetBuilder

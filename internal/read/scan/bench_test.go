@@ -126,14 +126,9 @@ func BenchmarkIndex(b *testing.B) {
 	for h.snap.Head.NextRow < rowindex.BlockRows {
 		h.addFile(b, 280)
 	}
-	cpu := func() time.Duration {
-		var usage syscall.Rusage
-		must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
 	var s *scan.Scanner
 	b.Run("making", func(b *testing.B) {
-		began, gets, got := cpu(), h.gets.Load(), h.bytesGot.Load()
+		began, gets, got := cpuTime(b), h.gets.Load(), h.bytesGot.Load()
 		for b.Loop() {
 			s = scan.New(scan.Config{Catalog: h, Store: h, Archive: h, CacheBytes: 16 << 20, IndexBytes: 1 << 30})
 			for ; ; time.Sleep(5 * time.Millisecond) {
@@ -144,16 +139,16 @@ func BenchmarkIndex(b *testing.B) {
 			}
 		}
 		rows := float64(b.N) * float64(h.snap.Head.Rows)
-		b.ReportMetric(float64(cpu()-began)/rows, "cpu-ns/row")
+		b.ReportMetric(float64(cpuTime(b)-began)/rows, "cpu-ns/row")
 		b.ReportMetric(float64(h.bytesGot.Load()-got)/rows, "fetched-bytes/row")
 		b.ReportMetric(rows/float64(h.gets.Load()-gets), "rows/GET")
 	})
 	b.Run("old row", func(b *testing.B) {
-		began, gets, got := cpu(), h.gets.Load(), h.bytesGot.Load()
+		began, gets, got := cpuTime(b), h.gets.Load(), h.bytesGot.Load()
 		for b.Loop() {
 			h.lookUpOne(b, s)
 		}
-		b.ReportMetric(float64(cpu()-began)/float64(b.N), "cpu-ns/op")
+		b.ReportMetric(float64(cpuTime(b)-began)/float64(b.N), "cpu-ns/op")
 		b.ReportMetric(float64(h.bytesGot.Load()-got)/float64(b.N), "fetched-bytes/op")
 		b.ReportMetric(float64(h.gets.Load()-gets)/float64(b.N), "GETs/op")
 	})
@@ -206,4 +201,10 @@ func (h *hotTable) lookUp(b *testing.B, s *scan.Scanner) {
 	b.ReportMetric(waits[b.N*99/100].Seconds()*1000, "p99-ms")
 	b.ReportMetric(float64(h.gets.Load())/float64(b.N), "GETs/op")
 	b.ReportMetric(float64(h.bytesGot.Load())/float64(b.N)/1e6, "MB-fetched/op")
+}
+
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -80,9 +80,11 @@ func BenchmarkNewest(b *testing.B) {
 			for _, q := range []scan.Query{{}, {Newest: "parcel", By: "at"}} {
 				b.Run(fmt.Sprintf("%d parcels of %d scans/%d MiB/newest=%s", c.asked, c.scans, mib, q.Newest), func(b *testing.B) {
 					b.ReportAllocs()
+					began := cpuTime(b)
 					for b.Loop() {
 						lookUp(q)
 					}
+					b.ReportMetric(float64(cpuTime(b)-began)/float64(b.N), "cpu-ns/op")
 				})
 			}
 		}
