@@ -49,6 +49,7 @@ func (s *site) mend(comment string, oldAndNew ...string) {
 	script, _, _ = strings.Cut(script, "```")
 	cmd := exec.CommandContext(s.t.Context(), "sh", "-ec", `turntable() { "$BINARY" "$@"; }`+"\n"+strings.NewReplacer(oldAndNew...).Replace(script))
 	cmd.Dir, cmd.Env = s.t.TempDir(), append(os.Environ(), "BINARY="+cluster.Binary(s.t), "TURNTABLE_DIR="+s.dir)
+	cmd.Stdin = strings.NewReader("y\n")
 	if out, err := cmd.CombinedOutput(); err != nil || !found {
 		s.t.Fatalf("%s: %v: %s", script, err, out)
 	}
