@@ -47,7 +47,7 @@ func rootCommand() *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
-	group("Run a cluster:", upCommand(), nodeCommand(), catalogCommand(), storeCommand())
+	group("Run a cluster:", upCommand(), nodeCommand(), catalogCommand(), storeCommand(), checkStoreCommand())
 	group("Use it:", createCommand(), addColumnCommand(), loadCommand(), readCommand(), sqlCommand(), deleteCommand(), retainCommand(),
 		tablesCommand(), describeCommand(), historyCommand(), rejectsCommand(), lastSequenceCommand(), statusCommand())
 	group("Change a table:", alterCommands()...)

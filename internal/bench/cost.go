@@ -26,6 +26,9 @@ const (
 	packSeconds = 330
 )
 
+// MonthOfPuts returns the list price of so many PUTs a second.
+func MonthOfPuts(perSecond float64) float64 { return perSecond * monthSeconds * putPrice }
+
 // bill returns the parts of what a month would cost that went on as the measured time did.
 // A part whose counters the cluster lacks is named in unmeasured instead.
 func (r *Report) bill() (parts Summary, unmeasured []string) {

@@ -43,6 +43,7 @@ type request struct {
 	method, key, query string // without a key, it is about the bucket
 	header             http.Header
 	body               []byte
+	signedHash         string // if set, it takes the place of the body's; see Probe
 	// patience is added to an attempt's time, for a request that is much work for the store.
 	patience time.Duration
 	// check may refuse a successful answer, which is then asked for again.
@@ -125,6 +126,9 @@ func (s *S3) do(ctx context.Context, r request) ([]byte, error) {
 	}
 	turnedDown := r.method == http.MethodPut && ctx.Value(patientKey{}) == nil // by every attempt so far
 	tries := &attempts{S3: s, request: r, payloadHash: hashOf(r.body)}
+	if r.signedHash != "" {
+		tries.payloadHash = r.signedHash
+	}
 	for attempt := 1; ; attempt++ {
 		fallenBack := s.fallenBack.Load()
 		body, err := tries.next(ctx, fallenBack)

@@ -12,7 +12,7 @@ import (
 
 func TestTheNewestRowGivesWayToTheOneBeforeIt(t *testing.T) {
 	s := start(t, up.Config{Nodes: 2}, 200*time.Millisecond, 120)
-	at := func(hours time.Duration) *time.Time { return new(time.Now().Add(hours * time.Hour)) }
+	at := func(hours int) *time.Time { return new(time.Now().Add(time.Duration(hours) * time.Hour)) }
 	s.awaitArchived(s.append(scan{"P1", 0, 1, at(-2)}, scan{"P2", 0, 2, nil}, scan{"P1", 0, 3, at(-1)}).Version)
 	version := s.append(scan{"P1", 0, 4, at(-3)}, scan{"P1", 0, 5, nil}, scan{"P2", 0, 6, nil}, scan{"P3", 0, 7, at(0)}).Version
 	q := client.Query{Where: []string{`parcel.in.["P1","P2"]`}, Columns: []string{"n"}, Newest: "parcel", By: "at"}

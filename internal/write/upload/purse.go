@@ -38,6 +38,12 @@ func (p *purse) rate() float64 {
 	return leastPacks + max(p.writes/loadLasts.Seconds()-fewWrites, 0)/writesPerPack
 }
 
+// PacksAt estimates the packs a second of a steady load of small writes, with default settings. It is false if the store is too quick to be taken to charge.
+func PacksAt(writesPerSecond float64, put time.Duration) (packs float64, sparing bool) {
+	p := purse{writes: writesPerSecond * loadLasts.Seconds()}
+	return min(p.rate(), 1/defaultGap.Seconds()), put >= chargingLatency
+}
+
 func (p *purse) refill(now time.Duration) {
 	elapsed := (now - p.at).Seconds()
 	p.packs = min(p.packs+elapsed*p.rate(), mostSaved)
