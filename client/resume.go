@@ -41,7 +41,7 @@ func (c *Client) rows(ctx context.Context, table string, p *progress) iter.Seq2[
 		values, header := p.values(), accept(NDJSON)
 		header.Set("Turntable-Row-Ids", "true")
 		if p.nextRow < 0 {
-			return nil, errors.New("the read broke off, and can't be resumed because its rows came without ids; let the header Turntable-Row-Ids through your proxies")
+			return nil, errors.New("the read broke off, and can't be resumed because its rows came without ids; a token with where gets none, and proxies must let the header Turntable-Row-Ids through")
 		} else if p.begun {
 			values.Set("from_row", strconv.FormatInt(p.nextRow, 10))
 		}

@@ -20,10 +20,18 @@ type Token struct {
 	// ExpiresAt, if set, is the time from which the token is as if revoked.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	Quota     Quota     `json:"quota,omitzero"`
+	// Where, if set, confines the token to some rows. It can write and read those, and learn nothing of the others.
+	Where Where `json:"where,omitzero"`
 	// MadeBy is the name of the token that made this one. It is empty if that was not recorded.
 	MadeBy string `json:"made_by,omitempty"`
 	// Secret is what a client sends. Only CreateToken returns it.
 	Secret string `json:"token,omitempty"`
+}
+
+// Where picks the rows that have a value in a column. The value is spelt as in a filter.
+type Where struct {
+	Column string `json:"column"`
+	Value  string `json:"value"`
 }
 
 // Quota limits what a token may write to the whole cluster. The zero value is no limit.
@@ -31,7 +39,7 @@ type Quota struct {
 	BytesPerSecond int64 `json:"bytes_per_second"`
 }
 
-// CreateToken makes a token with t's name, right, tables, producer, expiry and quota. If an answer is lost on the way,
+// CreateToken makes a token with t's name, right, tables, producer, expiry, quota and where. If an answer is lost on the way,
 // it fails with token_exists: revoke that token, whose secret no one has, and call it again.
 func (c *Client) CreateToken(ctx context.Context, t Token) (Token, error) {
 	return callOnName[Token](ctx, c, http.MethodPost, "/v1/tokens", t.asked())

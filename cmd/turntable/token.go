@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 
 func tokenCommand() *cobra.Command {
 	var token client.Token
+	var where []string
 	var create *cobra.Command
 	create = withSession(&cobra.Command{
 		Use:     "create NAME...",
@@ -31,6 +33,14 @@ func tokenCommand() *cobra.Command {
 		if token.Quota.BytesPerSecond < 1 && create.Flags().Changed("bytes-per-second") {
 			return errors.New("--bytes-per-second must be 1 or more: leave it out for no quota")
 		}
+		if create.Flags().Changed("where") {
+			if len(where) == 1 {
+				token.Where.Column, token.Where.Value, _ = strings.Cut(where[0], "=")
+			}
+			if token.Where.Column == "" || token.Where.Value == "" || strings.ContainsAny(token.Where.Column, "!<>") {
+				return errors.New("--where must be one COLUMN=VALUE, such as depot=york")
+			}
+		}
 		if len(args) > 1 {
 			return s.CreateTokens(ctx, token, args)
 		}
@@ -42,6 +52,7 @@ func tokenCommand() *cobra.Command {
 	// yourself (journal/r5-quotas.md).
 	create.Flags().Int64Var(&token.Quota.BytesPerSecond, "bytes-per-second", 0, "its quota for writes to the whole cluster (default: none)")
 	create.Flags().TimeVar(&token.ExpiresAt, "expires-at", time.Time{}, []string{time.RFC3339, time.DateOnly}, "end it at this RFC 3339 time, or as this date begins in UTC (default: never)")
+	create.Flags().StringArrayVar(&where, "where", nil, "confine it to the rows with this COLUMN=VALUE: it can write and read no others (default: all rows)")
 	create.Flags().StringSliceVar(&token.Tables, "tables", nil, "limit it to these tables (default: all)")
 
 	cmd := &cobra.Command{

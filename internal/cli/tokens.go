@@ -72,8 +72,12 @@ func (s *Session) Tokens(ctx context.Context, after string, limit int) (err erro
 			if t.Quota.BytesPerSecond != 0 {
 				quota = fmt.Sprint(t.Quota.BytesPerSecond, " B/s")
 			}
-			return []string{t.Name, t.Right, tablesOf(t), cmp.Or(t.Producer, "any"), t.Created.Format(time.RFC3339), expires, cmp.Or(t.MadeBy, "unknown"), quota}
-		}, "TOKEN", "RIGHT", "TABLES", "PRODUCER", "CREATED", "EXPIRES", "MADE BY", "QUOTA")
+			where := "all"
+			if t.Where.Column != "" {
+				where = t.Where.Column + "=" + t.Where.Value
+			}
+			return []string{t.Name, t.Right, tablesOf(t), cmp.Or(t.Producer, "any"), t.Created.Format(time.RFC3339), expires, cmp.Or(t.MadeBy, "unknown"), quota, where}
+		}, "TOKEN", "RIGHT", "TABLES", "PRODUCER", "CREATED", "EXPIRES", "MADE BY", "QUOTA", "ROWS")
 	})
 }
 

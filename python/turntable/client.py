@@ -550,15 +550,16 @@ class Client:
                 if before.partition(".")[0] != generation.partition(".")[0]:
                     raise
 
-    def create_token(self, name, right="read", *, tables=None, producer=None, expires_at=None, quota=None):
+    def create_token(self, name, right="read", *, tables=None, producer=None, expires_at=None, quota=None, where=None):
         """Makes a token and returns its secret, which cannot be had again.
 
         right is "read", "append" (rows, and nothing else), "write" (both) or "admin". A token with
         a producer can use no other producer's sequence numbers or keys. From expires_at on it is
         as if revoked: that is a datetime with a zone, or a timedelta from now.
         quota, such as {"bytes_per_second": 100_000}, limits what it may write.
+        where, such as {"column": "depot", "value": "york"}, confines it to those rows.
         """
-        token = {"name": name, "right": right, "tables": tables, "producer": producer, "expires_at": expires_at, "quota": quota}
+        token = {"name": name, "right": right, "tables": tables, "producer": producer, "expires_at": expires_at, "quota": quota, "where": where}
         return self._on_name("POST", "/v1/tokens", _asked_token(token))["token"]
 
     def create_tokens(self, tokens: list[dict[str, object]]) -> dict[str, str]:

@@ -33,7 +33,7 @@ func (all Schemas) tombstone(t *tape, out *rows.Records) error {
 	out.Remove(table.LacksNewestBy)
 	err := all.readKey(t, out, key)
 	switch {
-	case err == nil, rows.IsOverLimit(err), errors.Is(err, table.ErrTooManyKeys):
+	case err == nil, rows.IsOverLimit(err), errors.Is(err, table.ErrTooManyKeys), errors.Is(err, table.ErrOutsideWhere):
 		return err
 	case out.RejectsTombstones:
 		return out.Reject(nil, err)

@@ -84,6 +84,7 @@ type Builder struct {
 	kafka             *kafkaSource   // nil unless there are those
 	keyed             *keyedRows     // nil unless the table has a key
 	filled            *filledColumns // nil unless the table has any
+	confined          *confinement   // nil unless the write is Within a Where
 	rows, unfit, data int64
 	// A row counts as width values, and each entry of a list or a map as its type's. rowValues is for the row being made.
 	width, innerValues int64
@@ -108,6 +109,9 @@ func NewBuilder(s table.Schema, options ...Option) *Builder {
 	}
 	if s.IsKeyed() {
 		b.keepChanges()
+	}
+	if b.options.where != nil {
+		b.confined = confine(s, *b.options.where)
 	}
 	return b
 }
@@ -153,6 +157,11 @@ func (b *Builder) EndRow() error {
 			}
 		}
 		data += v.dataSize()
+	}
+	if b.confined != nil {
+		if err := b.confined.checkRow(b); err != nil {
+			return err
+		}
 	}
 	batch.Rows++
 	b.rows++
@@ -202,6 +211,9 @@ func (b *Builder) endBlock(last bool) {
 
 // File returns the rows.
 func (b *Builder) File() (File, error) {
+	if b.confined != nil && b.confined.refusal != nil {
+		return File{}, b.confined.refusal
+	}
 	if b.rows == 0 && b.rejects == nil {
 		return File{}, table.Invalidf("a write needs at least one row")
 	}

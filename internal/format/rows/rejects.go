@@ -14,6 +14,7 @@ type Option struct {
 	intake        table.Intake
 	ignoreUnknown bool
 	onlyRemovals  bool
+	where         *table.Where
 
 	divert, stamps bool
 	token          string
@@ -30,6 +31,8 @@ func (o *Option) add(other *Option) {
 		o.ignoreUnknown = true
 	case other.onlyRemovals:
 		o.onlyRemovals = true
+	case other.where != nil:
+		o.where = other.where
 	case other.stamps:
 		o.divert, o.stamps, o.token, o.receivedAt = o.divert || other.divert, true, other.token, other.receivedAt
 	default:
@@ -54,7 +57,7 @@ func (e overLimit) Unwrap() error { return e.error }
 
 // IsOverLimit reports whether err refuses a write for how much it holds.
 func IsOverLimit(err error) bool {
-	return errors.As(err, new(overLimit)) && !errors.Is(err, table.ErrTooManyKeys)
+	return errors.As(err, new(overLimit)) && !errors.Is(err, table.ErrTooManyKeys) && !errors.Is(err, table.ErrOutsideWhere)
 }
 
 // Diverts reports whether b was made with Divert.
@@ -77,6 +80,9 @@ func (b *Builder) Reject(record []byte, cause error) error {
 func (b *Builder) RejectWithNote(record []byte, cause error, note string) error {
 	if !b.Diverts() || errors.As(cause, new(overLimit)) {
 		return badRow(record, cause)
+	}
+	if b.confined != nil { // No one can tell whose it is.
+		return b.confined.refuse("may leave no rejects, but row %d is bad: %v", b.rows+1, cause)
 	}
 	b.unknownNames = b.unknownNames || errors.Is(cause, ErrUnknownColumn)
 	if b.abandonRow(); b.KeepsValues() {

@@ -32,6 +32,7 @@ func (b *Builder) AddRun(rows int, fill func() bool) bool {
 		taken = v.Len() == end && (!batch.Schema[i].Required || !slices.Contains(v.nulls[batch.Rows:], true))
 		data += v.dataSize()
 	}
+	taken = taken && (b.confined == nil || b.confined.allows(batch, end))
 	b.rows += int64(rows)
 	if !taken || b.checkCount() != nil || end*len(batch.Columns)*valueSize+data >= blockSize {
 		b.rows -= int64(rows)

@@ -3,7 +3,9 @@ package auth
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,11 +33,16 @@ const (
 	Produce
 )
 
+// OwnRows is added to the right that a request needs, by code that holds the request to its token's Where.
+// Without it a token that has a Where is refused, so whatever is added to a door later shows such a token nothing.
+const OwnRows Right = 1 << 7
+
 var rightNames = []string{Read: "read", Append: "append", Write: "write", Admin: "admin"}
 
-func (r Right) String() string { return rightNames[r] }
+func (r Right) String() string { return rightNames[r&^OwnRows] }
 
 func (r Right) includes(needed Right) bool {
+	needed &^= OwnRows
 	return needed == Any || r == needed || r >= Write && r > needed
 }
 
@@ -78,6 +85,8 @@ type Identity struct {
 	Expires  time.Time // zero for never
 	// BytesPerSecond is its quota, or 0 if it has none.
 	BytesPerSecond int64
+	// Where confines it to some rows, unless it is zero.
+	Where table.Where
 }
 
 // FirstTokenName stands for the token that is derived from the secret.
@@ -87,12 +96,12 @@ const FirstTokenName = "first"
 func (id Identity) TokenName() string { return cmp.Or(id.Name, FirstTokenName) }
 
 // Scope returns the name under which this holder's write is known to the table, or refuses it.
-// A bound token can neither use up nor find out any name but those of its own producer.
+// A bound token can neither use up nor find out any name but those of its own producer,
+// and a confined one none but those of its own rows.
 func (id Identity) Scope(name table.Name) (table.Name, error) {
 	switch {
-	case id.Producer == "":
-	case name.Kind == table.ByKey:
-		return table.ProducerKey(id.Producer, name.Key), nil
+	case name.Kind == table.ByKey, name.Kind == table.ByProducer && id.Producer == "":
+		name.Key = id.Series(name.Key)
 	case name.Kind == table.ByProducer && name.Key != id.Producer:
 		return table.Name{}, fmt.Errorf("%w: token %s may number its writes only as the producer %q", ErrForbidden, id.Name, id.Producer)
 	}
@@ -102,10 +111,14 @@ func (id Identity) Scope(name table.Name) (table.Name, error) {
 // Series returns the producer that stands for one of this holder's series. A bound token's series
 // are its producer's own, as its keys are, so they use up none of that producer's numbers.
 func (id Identity) Series(name string) string {
-	if id.Producer == "" {
-		return name
+	switch {
+	case id.Producer != "":
+		return table.ProducerKey(id.Producer, name).Key
+	case !id.Where.IsZero(): // A digest is short and printable, whatever the value.
+		digest := sha256.Sum256([]byte(id.Where.Column + "\n" + id.Where.Value))
+		return table.ProducerKey("where-"+hex.EncodeToString(digest[:10]), name).Key
 	}
-	return table.ProducerKey(id.Producer, name).Key
+	return name
 }
 
 // AdminToken is an Authorizer that knows one token, which may do everything.

@@ -26,7 +26,7 @@ const sameAsName = "\x01"
 // batch is a node's copy of tokens that were made together. It keeps their stored form, so it is quick to
 // load and has no pointer for each token. Only revoked and swept ever change.
 //
-// A token's line has its name, its producer and its tables, with tabs between. Tables that all share are in their kinds instead.
+// A token's line has its name, its producer, its tables and the value of its Where, with tabs between. Tables that all share are in their kinds instead.
 type batch struct {
 	place   string
 	stored  *pb.TokenBatch
@@ -44,14 +44,14 @@ func encodeBatch(tokens []*Token, secrets []string) []byte {
 	var lines strings.Builder
 	for i, t := range tokens {
 		kind, producer, tables := *t, t.Producer, ""
-		kind.Name, kind.Producer, kind.Expires = "", "", time.Time{}
+		kind.Name, kind.Producer, kind.Where.Value, kind.Expires = "", "", "", time.Time{}
 		if ownTables {
 			kind.Tables, tables = nil, strings.Join(t.Tables, ",")
 		}
 		if producer == t.Name {
 			producer = sameAsName
 		}
-		lines.WriteString(strings.TrimRight(t.Name+"\t"+producer+"\t"+tables, "\t") + "\n")
+		lines.WriteString(strings.TrimRight(t.Name+"\t"+producer+"\t"+tables+"\t"+t.Where.Value, "\t") + "\n")
 		value, _ := json.Marshal(record{Token: kind, Makers: t.makers}) // only strings, numbers and the present time
 		key := hash(secrets[i])
 		addToken(stored, kinds, value, key[addressSize:], t.expiry())
@@ -129,8 +129,9 @@ func (b *batch) grant(i int) grant {
 		g.expires = b.stored.Expires[i]
 	}
 	name, rest, _ := strings.Cut(b.line(i), "\t")
-	producer, tables, _ := strings.Cut(rest, "\t")
-	g.names, g.nameSize = name, uint8(len(name))
+	producer, rest, _ := strings.Cut(rest, "\t")
+	tables, value, _ := strings.Cut(rest, "\t")
+	g.names, g.nameSize, g.value = name, uint8(len(name)), value
 	if g.producerAt = g.nameSize; producer == sameAsName {
 		g.producerAt = 0
 	} else if producer != "" {

@@ -32,6 +32,9 @@ func (k *Keyring) CreateAll(ctx context.Context, by string, tokens []*Token) (se
 		}
 		index[t.Name], t.Created, t.makers = i, tokens[0].Created, tokens[0].makers
 	}
+	if err := k.checkFormat(ctx, tokens...); err != nil {
+		return nil, err
+	}
 	var id batchID
 	rand.Read(id[:])
 	sorted := slices.SortedFunc(slices.Values(tokens), func(a, b *Token) int { return cmp.Compare(a.Name, b.Name) })

@@ -37,6 +37,7 @@ type Catalog interface {
 	ShrinkTokenBatch(ctx context.Context, place string, shrink func(record []byte) (smaller []byte, freed []string)) error
 	RevokedSinceStart(ctx context.Context, name string) (hash string, _ error)
 	CheckRoom(ctx context.Context) error
+	RequireFormat(ctx context.Context, needed table.Format, things string) error
 }
 
 // Keyring is an Authorizer that knows the admin token and those made through it, on any node.
@@ -106,13 +107,14 @@ func (k *Keyring) Run(ctx context.Context) {
 
 // Authorize implements Authorizer. It answers table.ErrUnavailable if it cannot tell.
 func (k *Keyring) Authorize(secret string, right Right, tbl string) error {
-	if tbl == table.ConsumerGroups && right != Read {
+	plain := right &^ OwnRows
+	if tbl == table.ConsumerGroups && plain != Read {
 		_, err := k.Identify(secret)
 		return cmp.Or(err, fmt.Errorf("%w: only the nodes change %s", ErrForbidden, tbl))
 	}
-	if right == Produce {
-		right = Append
-	} else if (right == Append || right == Write) && table.IsManaged(tbl) {
+	if plain == Produce {
+		right = Append | right&OwnRows
+	} else if (plain == Append || plain == Write) && table.IsManaged(tbl) {
 		_, err := k.Identify(secret)
 		return cmp.Or(err, fmt.Errorf("%w: %s has a Kafka topic's records, and only that topic's producers write to it", ErrForbidden, tbl))
 	}

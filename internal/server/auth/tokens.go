@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -17,7 +18,7 @@ import (
 const (
 	// maxCopySize bounds a node's copy of single tokens, but for those made since its last refresh. It has
 	// room for about 240,000 depots.
-	maxCopySize = 32 << 20
+	maxCopySize = 36 << 20
 	// maxChanging keeps a rush of new tokens from filling the catalog's queue ahead of swaps.
 	maxChanging = 16
 	sweepEvery  = 5 * time.Second
@@ -40,14 +41,15 @@ var (
 
 // Token describes a token. It does not hold the token's secret.
 type Token struct {
-	Name     string    `json:"name"`
-	Right    Right     `json:"right"`
-	Tables   []string  `json:"tables,omitempty"`   // none means all
-	Producer string    `json:"producer,omitempty"` // none means any
-	Created  time.Time `json:"created"`
-	Expires  time.Time `json:"expires_at,omitzero"` // zero means never
-	MadeBy   string    `json:"made_by,omitempty"`   // the name of the token that asked for it; empty if that was not recorded
-	Quota    Quota     `json:"quota,omitzero"`
+	Name     string      `json:"name"`
+	Right    Right       `json:"right"`
+	Tables   []string    `json:"tables,omitempty"`   // none means all
+	Producer string      `json:"producer,omitempty"` // none means any
+	Created  time.Time   `json:"created"`
+	Expires  time.Time   `json:"expires_at,omitzero"` // zero means never
+	MadeBy   string      `json:"made_by,omitempty"`   // the name of the token that asked for it; empty if that was not recorded
+	Quota    Quota       `json:"quota,omitzero"`
+	Where    table.Where `json:"where,omitzero"`
 	makers   makers
 }
 
@@ -77,6 +79,9 @@ func (t *Token) validate() error {
 		if err := table.CheckName(name); err != nil {
 			return err
 		}
+	}
+	if t.Where != (table.Where{}) {
+		return t.Where.Check()
 	}
 	return nil
 }
@@ -122,9 +127,22 @@ func (k *Keyring) fillIn(by string, t *Token) error {
 	return err
 }
 
+// checkFormat refuses tokens that a node of the cluster would take for wider ones. The format never falls, not even in a restore.
+func (k *Keyring) checkFormat(ctx context.Context, tokens ...*Token) error {
+	if !slices.ContainsFunc(tokens, func(t *Token) bool { return !t.Where.IsZero() }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, MaxAge)
+	defer cancel()
+	return k.catalog.RequireFormat(ctx, table.FormatWhere, "tokens with where")
+}
+
 // Create stores t, with the time filled in, and returns its secret, which no one can learn later.
 func (k *Keyring) Create(ctx context.Context, by string, t *Token) (secret string, err error) {
 	if err := k.fillIn(by, t); err != nil {
+		return "", err
+	}
+	if err := k.checkFormat(ctx, t); err != nil {
 		return "", err
 	}
 	secret = k.key.newSecret()

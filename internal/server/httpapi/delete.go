@@ -51,7 +51,7 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 	// (journal/r7-undoing-in-keyed-tables.md).
 	removeKeys := p.flag("remove_keys")
 	keepCopies := p.flag(keepCopiesParameter)
-	name, err := h.scopedName(r)
+	name, _, err := h.scopedName(r)
 	switch {
 	case p.err != nil:
 		return p.err

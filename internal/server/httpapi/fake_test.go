@@ -63,7 +63,7 @@ func (testTokens) Authorize(token string, right auth.Right, tbl string) error {
 	switch {
 	case token != "reader":
 		return auth.AdminToken(testToken).Authorize(token, right, tbl)
-	case right != auth.Read || tbl != "" && tbl != "scans":
+	case right&^auth.OwnRows != auth.Read || tbl != "" && tbl != "scans":
 		return auth.ErrForbidden
 	}
 	return nil

@@ -1187,6 +1187,11 @@ components:
           required: [bytes_per_second]
           properties: {bytes_per_second: {type: integer, minimum: 1}}
           description: What the token may write to the whole cluster. Left out for no limit.
+        where:
+          type: object
+          required: [column, value]
+          properties: {column: {type: string}, value: {type: string, minLength: 1, maxLength: 256}}
+          description: Confines the token to the rows with this value in this column. Whatever could touch or show other rows gets 403. Left out for all rows.
         made_by: {type: string, readOnly: true, description: The name of the token that made this one. Left out if that was not recorded.}
         token: {type: string, readOnly: true, description: What a client sends as its bearer token.}
     Problem:

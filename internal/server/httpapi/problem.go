@@ -49,6 +49,7 @@ var problemKinds = []problemKind{
 	{table.ErrTooLate, http.StatusServiceUnavailable, "too_late", lateAdvice},
 	{table.ErrUnavailable, http.StatusServiceUnavailable, "unavailable", "wait, or try another node"},
 	{table.ErrCopiesRemain, http.StatusConflict, "copies_remain", ""},
+	{table.ErrOutsideWhere, http.StatusForbidden, "forbidden", ""},
 	{table.ErrInvalid, http.StatusBadRequest, "invalid_request", ""},
 	{errIncomplete, http.StatusBadRequest, "incomplete_body", "send it again"},
 	{auth.ErrUnauthenticated, http.StatusUnauthorized, "unauthorized", "send the header Authorization: Bearer TOKEN"},

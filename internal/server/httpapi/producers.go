@@ -72,7 +72,7 @@ func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
 
 // landed reports whether a write with the name in the request's headers has landed, with any body. It is nil if they have none.
 func (h *handler) landed(r *http.Request, snap *table.Snapshot) (*bool, error) {
-	name, err := h.scopedName(r)
+	name, _, err := h.scopedName(r)
 	if err != nil || name == (table.Name{}) {
 		return nil, err
 	}

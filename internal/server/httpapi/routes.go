@@ -40,13 +40,13 @@ const (
 // routes lists what this package answers itself. A test holds openapi.yaml to it.
 func (h *handler) routes() []route {
 	return []route{
-		{http.MethodPost, rowsPath, auth.Append, h.write},
-		{http.MethodPost, writesPath, auth.Append, h.writeBundle},
-		{http.MethodOptions, "/v1/tables/{table}/rows", auth.Append, h.describeWrites},
-		{http.MethodGet, "/v1/tables/{table}/producers/{producer}", auth.Any, h.lastSequence},
-		{http.MethodGet, "/v1/tables/{table}/load-notes/{name}", auth.Append, h.getNote},
-		{http.MethodPut, "/v1/tables/{table}/load-notes/{name}", auth.Append, h.putNote},
-		{http.MethodGet, "/v1/tables/{table}/rows", auth.Read, h.read},
+		{http.MethodPost, rowsPath, auth.Append | auth.OwnRows, h.write},
+		{http.MethodPost, writesPath, auth.Append | auth.OwnRows, h.writeBundle},
+		{http.MethodOptions, "/v1/tables/{table}/rows", auth.Append | auth.OwnRows, h.describeWrites},
+		{http.MethodGet, "/v1/tables/{table}/producers/{producer}", auth.Any | auth.OwnRows, h.lastSequence},
+		{http.MethodGet, "/v1/tables/{table}/load-notes/{name}", auth.Append | auth.OwnRows, h.getNote},
+		{http.MethodPut, "/v1/tables/{table}/load-notes/{name}", auth.Append | auth.OwnRows, h.putNote},
+		{http.MethodGet, "/v1/tables/{table}/rows", auth.Read | auth.OwnRows, h.read},
 		{http.MethodDelete, "/v1/tables/{table}/rows", auth.Admin, h.meant(h.deleteRows)},
 		{http.MethodGet, "/v1/tables/{table}/rejects", auth.Read, h.readRejects},
 		{http.MethodDelete, "/v1/tables/{table}/rejects", auth.Admin, h.meant(h.deleteRejects)},
@@ -282,7 +282,7 @@ func (h *handler) dispatch(w http.ResponseWriter, r *http.Request, methods map[s
 	}
 	if rt.path != rowsPath && rt.path != writesPath {
 		token := bearer(r)
-		authorize := func() error { return h.Auth.Authorize(token, auth.Any, "") } // A token's rights never change.
+		authorize := func() error { return h.Auth.Authorize(token, auth.Any|auth.OwnRows, "") } // A token's rights never change.
 		return h.holdingJSON(w, r.WithContext(alter.WithAuthorizer(r.Context(), authorize)), rt.serve)
 	}
 	return rt.serve(w, r)

@@ -7,14 +7,14 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// scopeProducerSeries returns the name that a write of a series would have under a token that is bound to its producer.
+// scopedInSeriesFor returns the name that a write of a series would have under a token that is bound to its producer.
 // So any token that may write as the producer can finish a job that another has begun.
-func (h *handler) scopeProducerSeries(token string, given givenName) (table.Name, error) {
-	producer, err := h.scope(token, givenName{key: given.key, producer: given.producer, sequence: given.sequence})
+func (g givenName) scopedInSeriesFor(holder *auth.Identity) (table.Name, error) {
+	producer, err := givenName{key: g.key, producer: g.producer, sequence: g.sequence}.scopedFor(holder)
 	if err != nil {
 		return table.Name{}, err
 	}
-	name, err := givenName{series: given.series, sequence: given.sequence}.parse()
+	name, err := givenName{series: g.series, sequence: g.sequence}.parse()
 	if err != nil {
 		return table.Name{}, err
 	}

@@ -43,15 +43,18 @@ type given[T any] struct {
 
 func (g *given[T]) UnmarshalJSON(text []byte) error {
 	g.present = true
-	return json.Unmarshal(text, &g.value)
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(&g.value)
 }
 
 type askedToken struct {
 	auth.Token
-	Tables   given[[]string] `json:"tables"`
-	Producer given[string]   `json:"producer"`
-	Expires  *time.Time      `json:"expires_at"`
-	Quota    *auth.Quota     `json:"quota"`
+	Tables   given[[]string]    `json:"tables"`
+	Producer given[string]      `json:"producer"`
+	Expires  *time.Time         `json:"expires_at"`
+	Quota    *auth.Quota        `json:"quota"`
+	Where    given[table.Where] `json:"where"`
 }
 
 func (asked *askedToken) token() (*auth.Token, error) {
@@ -62,6 +65,11 @@ func (asked *askedToken) token() (*auth.Token, error) {
 	}
 	if token.Producer = asked.Producer.value; asked.Producer.present && token.Producer == "" {
 		return nil, table.Invalidf("producer is empty: name one, or leave it out to allow any")
+	}
+	if token.Where = asked.Where.value; asked.Where.present {
+		if err := token.Where.Check(); err != nil {
+			return nil, err
+		}
 	}
 	if asked.Quota != nil {
 		if token.Quota = *asked.Quota; token.Quota.BytesPerSecond < 1 {
@@ -120,7 +128,7 @@ func (h *handler) createToken(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	h.Log.Info("made a token", "name", token.Name, "by", token.MadeBy, "right", token.Right, "tables", token.Tables, "producer", token.Producer, "expires", asked.one.Expires)
+	h.Log.Info("made a token", "name", token.Name, "by", token.MadeBy, "right", token.Right, "tables", token.Tables, "producer", token.Producer, "where", token.Where, "expires", asked.one.Expires)
 	sendJSON(w, http.StatusCreated, jsonType, madeToken{token, secret})
 	return nil
 }

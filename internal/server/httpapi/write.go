@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
@@ -26,6 +27,7 @@ type incoming struct {
 	generation string // as the client spelt it, if it named one
 	partition  table.Partition
 	form       *form
+	where      table.Where // its token's
 	body       body
 	// charge says whose write it is, and for which table. It goes on standing for the file that is made from the body.
 	charge admission.Write
@@ -44,7 +46,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	if _, err := tableName(r); err != nil {
 		return err
 	}
-	name, err := h.scopedName(r)
+	name, where, err := h.scopedName(r)
 	if err != nil {
 		return err
 	}
@@ -56,7 +58,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	if err := h.screen(client, h.screenAlone); err != nil {
 		return err
 	}
-	in := &incoming{ctx: r.Context(), name: name, generation: r.Header.Get(generationHeader), form: &form}
+	in := &incoming{ctx: r.Context(), name: name, where: where, generation: r.Header.Get(generationHeader), form: &form}
 	in.charge.Client = client
 	if in.partition, err = h.partitionBeside(r); err != nil {
 		return err
@@ -152,7 +154,7 @@ func (h *handler) submit(in *incoming) (err error) {
 	for acceptedFor := in.prepared.Table; ; {
 		in.parses++
 		in.prepared, err = h.Writes.Prepare(in.meant, in.charge.Client.Table, func(root table.Root) (rows.File, error) {
-			return h.parse(in.ctx, in.charge.Client, *in.form, &root, in.body.bytes)
+			return h.parse(in.ctx, in.charge.Client, in.where, *in.form, &root, in.body.bytes)
 		})
 		found := in.prepared.Table
 		in.prepared.Name, in.prepared.Digest, in.prepared.Partition = in.name, in.digest.wait(), in.partition
@@ -255,7 +257,7 @@ func (h *handler) wouldAdmit(c limit.Client, size int64) error {
 }
 
 // parse makes a costly body wait its turn.
-func (h *handler) parse(ctx context.Context, c limit.Client, f form, root *table.Root, body []byte) (rows.File, error) {
+func (h *handler) parse(ctx context.Context, c limit.Client, where table.Where, f form, root *table.Root, body []byte) (rows.File, error) {
 	// Arrow may claim any number of rows, and the product must not overflow.
 	done, err := h.Account.Parse(ctx, c, len(body), rows.ValuesIn(root.Schema, body, min(f.rows(body), math.MaxInt32)), f.expands)
 	if err != nil {
@@ -272,6 +274,9 @@ func (h *handler) parse(ctx context.Context, c limit.Client, f form, root *table
 		}
 		f.options = append(slices.Clip(f.options), rows.Stamp(sender.TokenName(), h.Clock()))
 	}
+	if !where.IsZero() {
+		f.options = append(slices.Clip(f.options), rows.Within(where))
+	}
 	if root.IsFull() {
 		f.options = append(slices.Clip(f.options), rows.OnlyRemovals)
 	}
@@ -283,24 +288,29 @@ const maxNameSize, seriesHeader = 128, "Turntable-Series"
 // givenName has the values that a client gave for each part of a write's name.
 type givenName struct{ key, producer, series, sequence []string }
 
-// scopedName returns the name of a request's write, as far as its token may choose it.
-func (h *handler) scopedName(r *http.Request) (table.Name, error) {
+// scopedName returns the name of a request's write, as far as its token may choose it, and that token's Where.
+func (h *handler) scopedName(r *http.Request) (table.Name, table.Where, error) {
 	return h.scope(bearer(r), givenName{r.Header["Idempotency-Key"], r.Header["Turntable-Producer"], r.Header[seriesHeader], r.Header["Turntable-Sequence"]})
 }
 
-func (h *handler) scope(token string, given givenName) (table.Name, error) {
-	if given.producer != nil && given.series != nil {
-		return h.scopeProducerSeries(token, given)
-	}
-	name, err := given.parse()
-	if err != nil {
-		return name, err
-	}
+func (h *handler) scope(token string, given givenName) (table.Name, table.Where, error) {
 	holder, err := h.Auth.Identify(token)
 	if err != nil {
+		return table.Name{}, holder.Where, err
+	}
+	name, err := given.scopedFor(&holder)
+	return name, holder.Where, err
+}
+
+func (g givenName) scopedFor(holder *auth.Identity) (table.Name, error) {
+	if g.producer != nil && g.series != nil {
+		return g.scopedInSeriesFor(holder)
+	}
+	name, err := g.parse()
+	if err != nil {
 		return name, err
 	}
-	if given.series != nil {
+	if g.series != nil {
 		name.Key = holder.Series(name.Key)
 		return name, nil
 	}

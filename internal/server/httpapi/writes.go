@@ -170,10 +170,10 @@ func (in *bundled) address(line []byte) error {
 // start takes a write as far as handler.write does before it waits for the version.
 func (h *handler) start(in *bundled) (err error) {
 	client := in.charge.Client
-	if err := h.Auth.Authorize(client.Token, auth.Append, client.Table); err != nil {
+	if err := h.Auth.Authorize(client.Token, auth.Append|auth.OwnRows, client.Table); err != nil {
 		return err
 	}
-	if in.name, err = h.scope(client.Token, in.given); err != nil {
+	if in.name, in.where, err = h.scope(client.Token, in.given); err != nil {
 		return err
 	}
 	if err := h.admitInTurn(in); err != nil {

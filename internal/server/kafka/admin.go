@@ -111,7 +111,7 @@ func (c *conn) stands(needed auth.Right) error {
 	} else if needed == auth.Admin {
 		return cmp.Or(c.Auth.Authorize(c.token, auth.Admin, auth.AllTables), c.serving())
 	}
-	return c.serving()
+	return cmp.Or(c.Auth.Authorize(c.token, needed, ""), c.serving())
 }
 
 func (c *conn) persist(ctx context.Context, q *topics.Request, try func() error) error {

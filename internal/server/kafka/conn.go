@@ -58,6 +58,7 @@ type conn struct {
 	signedIn time.Time
 	// token is set once, by the reading goroutine, and from then on watch checks it.
 	token string
+	where table.Where // the token's
 	watch door.Watch
 	// client is set once, before the first batch is read. See kept.go.
 	client clientKey

@@ -41,6 +41,7 @@ var codes = []struct {
 	{errNoPartition, kerr.UnknownTopicOrPartition},
 	{errDamaged, kerr.CorruptMessage},
 
+	{table.ErrOutsideWhere, kerr.TopicAuthorizationFailed},
 	{table.ErrInvalid, kerr.InvalidRecord},
 	{table.ErrNameReused, kerr.InvalidRecord},
 	{table.ErrSuperseded, kerr.InvalidRecord},

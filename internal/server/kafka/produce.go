@@ -246,7 +246,9 @@ func (c *conn) settle(r *reply) (failure *kerr.Error) {
 			offset, err := b.tell()
 			c.noteTold(b, err)
 			if err == nil {
-				p.BaseOffset = offset
+				if p.BaseOffset = offset; !c.where.IsZero() {
+					p.BaseOffset = -1 // An offset counts everyone's rows.
+				}
 				c.batches.WithLabelValues("NONE").Inc()
 				continue
 			}

@@ -28,8 +28,9 @@ func (c *conn) tellRights(q *kmsg.MetadataRequest, response *kmsg.MetadataRespon
 		topic := &response.Topics[i]
 		topic.AuthorizedOperations = 0
 		if route, err := c.Topics.Route(*topic.Topic); err == nil {
-			topic.AuthorizedOperations = manages | given(auth.Any, route.Table, describes...) |
-				given(auth.Read, route.Table, kmsg.ACLOperationRead) | given(auth.Produce, route.Table, kmsg.ACLOperationWrite)
+			topic.AuthorizedOperations = manages | given(auth.Any, route.Table, describes...) | given(auth.Any|auth.OwnRows, route.Table, kmsg.ACLOperationDescribe) |
+
+				given(auth.Read, route.Table, kmsg.ACLOperationRead) | given(right, route.Table, kmsg.ACLOperationWrite)
 		}
 	}
 }
