@@ -142,6 +142,25 @@ def test_tokens_are_made_listed_and_revoked(own_cluster):
     assert [(t["name"], t["quota"]) for t in db.tokens(after="a", limit=1)] == [("b", quota)]
 
 
+def test_a_confined_token_has_only_its_own_rows(own_cluster):
+    urls = [p["url"] for p in own_cluster["processes"] if p["role"] == "node"]
+    db = turntable.Client(urls, own_cluster["token"])
+    db.create_table("scans", {"depot": "string", "n": "long"})
+    db.append("scans", {"depot": "leeds", "n": 0})
+    where = {"column": "depot", "value": "york"}
+    york, reader = (turntable.Client(urls, db.create_token(right, right, where=where)) for right in ("write", "read"))
+    assert [t["where"] for t in db.tokens()] == [where, where]
+    york.append("scans", {"depot": "york", "n": 1})
+    york.append("scans", pa.table({"depot": ["york"], "n": [2]}), key="k", in_pieces=True)
+    for rows in ({"depot": "leeds", "n": 9}, pa.table({"depot": ["york", "leeds"], "n": [9, 9]})):
+        with pytest.raises(turntable.Refused) as refusal:
+            york.append("scans", rows)
+        assert refusal.value.code == "forbidden"
+    assert reader.read("scans")["n"].to_pylist() == [1, 2]
+    assert [row["n"] for row in reader.follow("scans", limit=2)] == [1, 2]
+    assert db.read("scans")["n"].to_pylist() == [0, 1, 2]
+
+
 def test_a_stolen_tokens_tokens_are_named_and_can_be_revoked(own_cluster):
     urls = [p["url"] for p in own_cluster["processes"] if p["role"] == "node"]
     db = turntable.Client(urls, own_cluster["token"])

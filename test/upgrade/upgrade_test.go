@@ -108,6 +108,7 @@ func (s *site) upgradeAllButNode4() error {
 		err = errors.Join(
 			s.prints(s.old, fmt.Sprintf("at format %d; a newer release runs on", s.oldFormat), "status", "--dir", s.Config().Dir),
 			s.refuses(s.next, "node-4", "finish-upgrade", "--dir", s.Config().Dir),
+			s.refusesConfinedTokens(step.node, step.binary),
 			s.allReady(),
 		)
 		if err != nil {
@@ -121,6 +122,21 @@ func (s *site) upgradeAllButNode4() error {
 	}
 	if swaps == 0 {
 		return errors.New("no node of the next release made a swap, which proves nothing")
+	}
+	return nil
+}
+
+// refusesConfinedTokens checks that no node makes a token whose where another node would ignore.
+func (s *site) refusesConfinedTokens(node, binary string) error {
+	if s.oldFormat.Allows(table.FormatWhere) {
+		return nil
+	}
+	const token = `{"name": "york", "right": "write", "where": {"column": "depot", "value": "york"}}`
+	for _, body := range []string{token, "[" + token + "]"} {
+		a := s.Caller(node, time.Minute).Call("POST", "/v1/tokens", body)
+		if a.Status != 400 || binary == s.next && !strings.Contains(a.Body, "finish-upgrade") {
+			return fmt.Errorf("%s answers a token with where before the upgrade is finished: %v", node, a)
+		}
 	}
 	return nil
 }

@@ -392,21 +392,23 @@ func (*LookupMessage_Question_Lookup) isLookupMessage_Question_Kind() {}
 func (*LookupMessage_Question_RunPart) isLookupMessage_Question_Kind() {}
 
 type LookupMessage_Lookup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Client        uint64                 `protobuf:"fixed64,2,opt,name=client,proto3" json:"client,omitempty"` // a hash of its token, by which clients take turns
-	MediaType     string                 `protobuf:"bytes,3,opt,name=media_type,json=mediaType,proto3" json:"media_type,omitempty"`
-	Where         [][]byte               `protobuf:"bytes,4,rep,name=where,proto3" json:"where,omitempty"`
-	Columns       [][]byte               `protobuf:"bytes,5,rep,name=columns,proto3" json:"columns,omitempty"`
-	After         uint64                 `protobuf:"varint,6,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         int64                  `protobuf:"zigzag64,7,opt,name=limit,proto3" json:"limit,omitempty"`
-	Changes       bool                   `protobuf:"varint,8,opt,name=changes,proto3" json:"changes,omitempty"`
-	WithRowId     bool                   `protobuf:"varint,9,opt,name=with_row_id,json=withRowId,proto3" json:"with_row_id,omitempty"`
-	Generation    []byte                 `protobuf:"bytes,10,opt,name=generation,proto3" json:"generation,omitempty"`
-	Newest        []byte                 `protobuf:"bytes,11,opt,name=newest,proto3" json:"newest,omitempty"`
-	By            []byte                 `protobuf:"bytes,12,opt,name=by,proto3" json:"by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Table          string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Client         uint64                 `protobuf:"fixed64,2,opt,name=client,proto3" json:"client,omitempty"` // a hash of its token, by which clients take turns
+	MediaType      string                 `protobuf:"bytes,3,opt,name=media_type,json=mediaType,proto3" json:"media_type,omitempty"`
+	Where          [][]byte               `protobuf:"bytes,4,rep,name=where,proto3" json:"where,omitempty"`
+	Columns        [][]byte               `protobuf:"bytes,5,rep,name=columns,proto3" json:"columns,omitempty"`
+	After          uint64                 `protobuf:"varint,6,opt,name=after,proto3" json:"after,omitempty"`
+	Limit          int64                  `protobuf:"zigzag64,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	Changes        bool                   `protobuf:"varint,8,opt,name=changes,proto3" json:"changes,omitempty"`
+	WithRowId      bool                   `protobuf:"varint,9,opt,name=with_row_id,json=withRowId,proto3" json:"with_row_id,omitempty"`
+	Generation     []byte                 `protobuf:"bytes,10,opt,name=generation,proto3" json:"generation,omitempty"`
+	Newest         []byte                 `protobuf:"bytes,11,opt,name=newest,proto3" json:"newest,omitempty"`
+	By             []byte                 `protobuf:"bytes,12,opt,name=by,proto3" json:"by,omitempty"`
+	ConfinedColumn string                 `protobuf:"bytes,13,opt,name=confined_column,json=confinedColumn,proto3" json:"confined_column,omitempty"`
+	ConfinedValue  string                 `protobuf:"bytes,14,opt,name=confined_value,json=confinedValue,proto3" json:"confined_value,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupMessage_Lookup) Reset() {
@@ -521,6 +523,20 @@ func (x *LookupMessage_Lookup) GetBy() []byte {
 		return x.By
 	}
 	return nil
+}
+
+func (x *LookupMessage_Lookup) GetConfinedColumn() string {
+	if x != nil {
+		return x.ConfinedColumn
+	}
+	return ""
+}
+
+func (x *LookupMessage_Lookup) GetConfinedValue() string {
+	if x != nil {
+		return x.ConfinedValue
+	}
+	return ""
 }
 
 // RunPart asks for some bytes of the run that ends at a row id.
@@ -790,7 +806,7 @@ var File_lookup_proto protoreflect.FileDescriptor
 
 const file_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\flookup.proto\x12\tturntable\"\xba\f\n" +
+	"\flookup.proto\x12\tturntable\"\x8a\r\n" +
 	"\rLookupMessage\x129\n" +
 	"\x06report\x18\x01 \x01(\v2\x1f.turntable.LookupMessage.ReportH\x00R\x06report\x12?\n" +
 	"\bquestion\x18\x02 \x01(\v2!.turntable.LookupMessage.QuestionH\x00R\bquestion\x129\n" +
@@ -811,7 +827,7 @@ const file_lookup_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x129\n" +
 	"\x06lookup\x18\x02 \x01(\v2\x1f.turntable.LookupMessage.LookupH\x00R\x06lookup\x12=\n" +
 	"\brun_part\x18\x03 \x01(\v2 .turntable.LookupMessage.RunPartH\x00R\arunPartB\x06\n" +
-	"\x04kind\x1a\xb3\x02\n" +
+	"\x04kind\x1a\x83\x03\n" +
 	"\x06Lookup\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x06R\x06client\x12\x1d\n" +
@@ -828,7 +844,9 @@ const file_lookup_proto_rawDesc = "" +
 	" \x01(\fR\n" +
 	"generation\x12\x16\n" +
 	"\x06newest\x18\v \x01(\fR\x06newest\x12\x0e\n" +
-	"\x02by\x18\f \x01(\fR\x02by\x1a\x96\x01\n" +
+	"\x02by\x18\f \x01(\fR\x02by\x12'\n" +
+	"\x0fconfined_column\x18\r \x01(\tR\x0econfinedColumn\x12%\n" +
+	"\x0econfined_value\x18\x0e \x01(\tR\rconfinedValue\x1a\x96\x01\n" +
 	"\aRunPart\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\x04R\brestored\x12\x12\n" +

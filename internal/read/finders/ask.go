@@ -117,6 +117,7 @@ func (s *Service) send(address string, q *pb.LookupMessage_Question, answers cha
 func lookupOf(q scan.Query) (l *pb.LookupMessage_Lookup, ok bool) {
 	l = &pb.LookupMessage_Lookup{After: q.After, Limit: q.Limit, Changes: q.Changes, WithRowId: q.WithRowID, Generation: []byte(q.Generation)}
 	l.Newest, l.By = []byte(q.Newest), []byte(q.By)
+	l.ConfinedColumn, l.ConfinedValue = q.Confined.Column, q.Confined.Value
 	size := len(q.Generation) + len(q.Newest) + len(q.By)
 	for _, text := range q.Where {
 		l.Where, size = append(l.Where, []byte(text)), size+len(text)
@@ -130,6 +131,7 @@ func lookupOf(q scan.Query) (l *pb.LookupMessage_Lookup, ok bool) {
 func queryOf(l *pb.LookupMessage_Lookup) scan.Query {
 	q := scan.Query{After: l.After, Limit: l.Limit, Changes: l.Changes, WithRowID: l.WithRowId, Generation: string(l.Generation)}
 	q.Newest, q.By = string(l.Newest), string(l.By)
+	q.Confined = table.Where{Column: l.ConfinedColumn, Value: l.ConfinedValue}
 	for _, text := range l.Where {
 		q.Where = append(q.Where, string(text))
 	}

@@ -38,6 +38,10 @@ type Named struct {
 // List returns the groups that belong to a token, in the order of their names.
 func (d *Directory) List(ctx context.Context, token string) (own []Named, _ error) {
 	came := time.Now()
+	// A token that is confined to some rows is refused, where one that may only append is shown no groups.
+	if err := d.Access.Auth.Authorize(token, auth.Any, ""); err != nil {
+		return nil, err
+	}
 	all, err := d.all(ctx)
 	if err != nil {
 		return nil, err
