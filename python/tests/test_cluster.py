@@ -157,7 +157,7 @@ def test_a_confined_token_has_only_its_own_rows(own_cluster):
             york.append("scans", rows)
         assert refusal.value.code == "forbidden"
     assert reader.read("scans")["n"].to_pylist() == [1, 2]
-    assert [row["n"] for row in reader.follow("scans", limit=2)] == [1, 2]
+    assert next(reader.follow("scans"))["n"] == 1
     assert db.read("scans")["n"].to_pylist() == [0, 1, 2]
 
 

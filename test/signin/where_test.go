@@ -219,11 +219,12 @@ func TestAConfinedTokenInTheClientAndTheCommand(t *testing.T) {
 	}
 
 	file := filepath.Join(t.TempDir(), "scans.csv")
-	s.must(os.WriteFile(file, []byte("depot,parcel,n\nyork,P1,8\n"), 0o600))
-	s.command(true, made[0].Secret, row("york", 7), "write", "scans")
-	s.command(false, made[0].Secret, row("leeds", 9), "write", "scans")
+	s.must(os.WriteFile(file, []byte("depot,parcel,n\nyork,P1,7\nyork,P1,8\n"), 0o600))
 	s.command(true, made[0].Secret, "", "load", file)
 	s.command(true, made[0].Secret, "", "load", file)
+	other := filepath.Join(t.TempDir(), "scans.ndjson")
+	s.must(os.WriteFile(other, []byte(row("leeds", 9)), 0o600))
+	s.command(false, made[0].Secret, "", "load", other)
 	if rows := s.command(true, made[2].Secret, "", "read", "scans"); !strings.Contains(rows, "york") || strings.Contains(rows, "leeds") {
 		t.Errorf("the command prints %s", rows)
 	}
