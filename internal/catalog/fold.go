@@ -24,8 +24,10 @@ const (
 	foldAfter = CompactEvery / 2
 	// A group whose holder has not folded it for so many rounds is folded by the node that has the cluster's jobs.
 	neglectedRounds = 2
-	// etcd applies no swap while it applies a step, which has at most so many tables, and is full at so many keys or bytes.
-	stepTables, stepKeys, stepBytes = 24, 48, 192 << 10
+	// etcd applies no swap while it applies a step, which is full at so many keys or bytes.
+	stepKeys, stepBytes = 96, 192 << 10
+	// One call reads the short lists of so many tables.
+	joinsInCall = 32
 	// A fold looks at foldBytes of swaps at a time. Its copies need room, so it takes at most one part in foldShare of the quota.
 	foldBytes, foldShare = 64 << 20, 64
 )
@@ -90,7 +92,7 @@ func (c *Client) Fold(ctx context.Context, g table.Group, revision int64) error 
 			return err
 		}
 		at := &p.of[g]
-		h, err := c.haulGroup(ctx, at, haul{most: foldBytes})
+		h, err := c.haulGroup(Urgent(ctx), at, haul{most: foldBytes})
 		if err != nil {
 			return err
 		}
@@ -127,22 +129,24 @@ type fold struct {
 
 // run folds so many of some swaps.
 func (f *fold) run(ctx context.Context, unfolded []*tail.Swap, due int) error {
-	for moves := range slices.Chunk(tail.Fold(unfolded, unfolded[due-1].Sequence), stepTables) {
+	// The calls go one after another, so they are as full as they may be. A fold that is slow leaves more swaps for the next.
+	for moves := tail.Fold(unfolded, unfolded[due-1].Sequence); len(moves) > 0; {
 		joined, err := f.join(ctx, moves)
 		if err != nil {
 			return err
 		}
-		for i := range moves {
+		for i := range joined {
 			if err := f.move(ctx, &moves[i], joined[i]); err != nil {
 				return err
 			}
 		}
-		if err := f.send(ctx); err != nil {
-			return err
-		}
+		moves = moves[len(joined):]
+	}
+	if err := f.send(ctx); err != nil {
+		return err
 	}
 	// etcd deletes keys as slowly as it puts them, so the swaps' go in steps too.
-	for some := range slices.Chunk(unfolded[:due], 2*stepKeys) {
+	for some := range slices.Chunk(unfolded[:due], stepKeys) {
 		last := some[len(some)-1]
 		f.step = append(f.step, remove(swapKey(f.group, f.after+1), swapKey(f.group, last.Sequence+1)))
 		f.after, f.folded = last.Sequence, last.Revision
@@ -153,11 +157,15 @@ func (f *fold) run(ctx context.Context, unfolded []*tail.Swap, due int) error {
 	return nil
 }
 
-// join adds to some moves their tables' short lists. For each it returns what deletes those, or nil.
+// join adds their tables' short lists to as many of the first moves as one call allows. For each of those it returns what deletes the lists, or nil.
 func (f *fold) join(ctx context.Context, moves []tail.Move) ([]*pb.RequestOp, error) {
 	var reads []*pb.RequestOp
 	var joining []int
 	for i := range moves {
+		if len(joining) == joinsInCall {
+			moves = moves[:i]
+			break
+		}
 		if m := &moves[i]; m.MayJoin() || f.regrouped && len(m.Records) > 0 {
 			lists := getRecords(m.Table, m.Records[0].Version-1, m.Archived, tail.MostJoined)
 			reads, joining = append(reads, lists, get(rootKey(m.Table)+shortRootSuffix)), append(joining, i)
@@ -188,20 +196,29 @@ func (f *fold) join(ctx context.Context, moves []tail.Move) ([]*pb.RequestOp, er
 // move stores no list of a table that has been forgotten, since nothing would ever delete that.
 func (f *fold) move(ctx context.Context, m *tail.Move, removeJoined *pb.RequestOp) error {
 	if m.Archived != 0 {
-		f.step = append(f.step, removeThrough(m.Table, m.Archived))
+		if err := f.makeRoom(ctx, 0); err != nil {
+			return err
+		}
+		f.step, f.keys = append(f.step, removeThrough(m.Table, m.Archived)), f.keys+1
 	}
 	hasRoot := exists(rootKey(m.Table))
 	hasRoot.RangeEnd = []byte(rootKey(m.Table + 1))
 	for _, list := range m.Lists() {
-		if f.keys >= stepKeys || f.bytes > 0 && f.bytes+tail.Size(list) > stepBytes {
-			if err := f.send(ctx); err != nil {
-				return err
-			}
+		if err := f.makeRoom(ctx, tail.Size(list)); err != nil {
+			return err
 		}
 		f.step, f.keys, f.bytes = append(f.step, when(hasRoot, putList(list))), f.keys+1, f.bytes+tail.Size(list)
 	}
 	if removeJoined != nil {
 		f.step, f.keys = append(f.step, removeJoined), f.keys+tail.JoinEvery
+	}
+	return nil
+}
+
+// makeRoom sends the step unless another key fits, with so many bytes.
+func (f *fold) makeRoom(ctx context.Context, bytes int) error {
+	if f.keys >= stepKeys || f.bytes > 0 && f.bytes+bytes > stepBytes {
+		return f.send(ctx)
 	}
 	return nil
 }

@@ -377,6 +377,100 @@ func TestReadersGetRecordsFromTheHolderAndElseFromTheCatalog(t *testing.T) {
 	}
 }
 
+// spendRation leaves a node without one for the rest of the test.
+func (f *fleet) spendRation(node int) {
+	u := &f.nodes[node].unfolded
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.ofCatalog.paid = time.Now().Add(time.Hour)
+}
+
+func TestAReaderWithoutARationWaitsForASlowHolderButAWriterDoesNot(t *testing.T) {
+	f := newFleet(t, tail.Format, 1)
+	m := f.tables[0]
+	for range 30 {
+		f.swap(0, next{modelTable: m, writes: 1000})
+	}
+	var lost atomic.Int64
+	f.loses.Store(new(func(from, _ int) bool { return from == 0 && lost.Add(1) <= 2 }))
+	f.spendRation(1)
+	s, err := f.nodes[1].ReadID(t.Context(), m.id, 0)
+	if f.expectSnapshot("a patient read", m, 0, s, err); f.received[1].Load() > 32<<10 {
+		t.Errorf("the catalog sent %d bytes", f.received[1].Load())
+	}
+
+	f.loses.Store(new(func(int, int) bool { return true }))
+	f.spendRation(2)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if _, err := f.nodes[2].ReadID(ctx, m.id, 0); !errors.Is(err, table.ErrUnavailable) || f.nodes[2].Unfolded().FromCatalog > 0 {
+		t.Errorf("a read that gave up: %v, with %d swaps from the catalog", err, f.nodes[2].Unfolded().FromCatalog)
+	}
+	s, err = f.nodes[2].ReadID(Urgent(t.Context()), m.id, 0)
+	f.expectSnapshot("an urgent read", m, 0, s, err)
+}
+
+func TestNoRationHoldsUpSwapsThatNoMemberHas(t *testing.T) {
+	for name, lose := range map[string]func(*fleet){
+		"the holder has left":         func(f *fleet) { f.members.Members = f.members.Members[1:] },
+		"the holder has dropped them": func(f *fleet) { f.nodes[0].unfolded.window.Drop(1, 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, tail.Format, 1)
+			m := f.tables[0]
+			for range 3 {
+				f.swap(0, next{modelTable: m, writes: 1})
+			}
+			lose(f)
+			for node := range 2 {
+				f.spendRation(node)
+				s, err := f.nodes[node].ReadID(t.Context(), m.id, 0)
+				f.expectSnapshot("a read", m, 0, s, err)
+			}
+		})
+	}
+}
+
+func TestSwapsFromTheCatalogSpendTheRation(t *testing.T) {
+	f := newFleet(t, tail.Format, 1)
+	m := f.tables[0]
+	for range 130 { // more than may be spent in advance
+		f.swap(0, next{modelTable: m, writes: 1000})
+	}
+	f.loses.Store(new(func(int, int) bool { return true }))
+	began := time.Now()
+	s, err := f.nodes[1].ReadID(t.Context(), m.id, 0)
+	f.expectSnapshot("a read", m, 0, s, err)
+	allowed := rationBytes*(time.Since(began)+rationAdvance).Seconds() + swapPageBytes*0.6
+	if sent := f.received[1].Load(); sent < 3<<20 || float64(sent) > allowed {
+		t.Errorf("the catalog sent %d bytes in %v", sent, time.Since(began))
+	}
+}
+
+func TestAFoldOfManyQuietTablesTakesFewCalls(t *testing.T) {
+	f := newFleet(t, tail.Format, 480)
+	var versions []next
+	for _, m := range f.tables {
+		if m.id.Group(f.groups) == 0 {
+			versions = append(versions, next{modelTable: m, writes: 1})
+		}
+	}
+	for i := range tail.JoinEvery - 1 { // An eighth of them end up at each version, so that some are joined.
+		f.swap(0, versions[i*len(versions)/tail.JoinEvery:]...)
+		f.foldAll()
+	}
+	f.swap(0, versions...)
+	var calls atomic.Int64
+	f.nodes[0].config.OnCall = func() { calls.Add(1) }
+	if f.must(nil, f.nodes[0].Fold(t.Context(), 0, math.MaxInt64)); calls.Load() > 14 {
+		t.Errorf("%d tables took %d calls", len(versions), calls.Load())
+	}
+	for _, v := range versions {
+		s, err := f.ReadID(t.Context(), v.id, 0)
+		f.expectSnapshot("a read", v.modelTable, 0, s, err)
+	}
+}
+
 func TestWithoutTheHolderAQuietTablesReaderFetchesFewSwaps(t *testing.T) {
 	f := newFleet(t, tail.Format, 3)
 	busy, quiet := f.tables[0], f.tables[2]

@@ -34,8 +34,9 @@ func forReaders(ctx context.Context) context.Context {
 type followers struct {
 	mu  sync.Mutex
 	all []*endpoint
-	// What the leader has sent to readers would have taken until paid, at leaderBytes a second. It may be a second ahead.
-	paid, surveyed time.Time
+	// sent is what the leader has sent to readers, at leaderBytes a second. It may be a second ahead.
+	sent     debt
+	surveyed time.Time
 }
 
 // found takes the members that have a leader, with their terms.
@@ -64,8 +65,7 @@ func (f *followers) charge(resp *pb.TxnResponse) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	ahead := max(time.Until(f.paid), 0) + time.Duration(bytes)*time.Second/leaderBytes
-	f.paid = time.Now().Add(min(ahead, 5*time.Second))
+	f.sent.add(bytes, leaderBytes, 5*time.Second)
 }
 
 // follower returns the member for readers' next call, or nil for the usual one.
@@ -73,7 +73,7 @@ func (r *router) follower() *endpoint {
 	f := &r.followers
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if time.Until(f.paid) < time.Second {
+	if f.sent.left() < time.Second {
 		return nil
 	}
 	if len(f.all) < len(r.config.Endpoints)-1 && time.Since(f.surveyed) > followerSurveys {

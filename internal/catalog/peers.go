@@ -16,7 +16,7 @@ import (
 )
 
 // Nodes give each other the swaps in their windows, which spares the catalog nearly all the bytes that it would send.
-// A peer answers only for swaps that it has without a gap, and only in the asker's history. If it does not, the catalog does.
+// A peer answers only for swaps that it has without a gap, and only in the asker's history. If it does not, the catalog does, within a ration.
 //
 // A node that seldom reads a group asks its holder for just the records that it needs. One that does so often follows the group:
 // it always has a request out for the next swaps. One node of each zone relays those to the others, so they enter a zone once.
@@ -57,8 +57,7 @@ type following struct {
 	until  time.Time
 	turn   context.CancelFunc // makes it ask anew, or is nil if it does not follow
 	cursor uint64             // it asks for the swaps above this one
-	// What reads have wanted would have taken until paid, at pickedBytes a second.
-	paid time.Time
+	wanted debt               // by reads, at pickedBytes a second
 }
 
 // addressOf returns where a member can be asked, or "".
@@ -71,13 +70,18 @@ func (c *Client) addressOf(peer table.Incarnation) string {
 		return ""
 	}
 	m, _ := view.Find(peer)
+	return m.Address
+}
+
+// unlessResting returns an address, or "" if that peer is being left alone.
+func (c *Client) unlessResting(address string) string {
 	c.peers.mu.Lock()
 	defer c.peers.mu.Unlock()
-	if time.Now().Before(c.peers.resting[m.Address]) {
+	if time.Now().Before(c.peers.resting[address]) {
 		return ""
 	}
-	delete(c.peers.resting, m.Address)
-	return m.Address
+	delete(c.peers.resting, address)
+	return address
 }
 
 // relayOf returns the member from which this node should get a holder's swaps, or 0 if that is the holder itself.
@@ -144,11 +148,29 @@ func swapsOf(g table.Group, answer *forms.TailMessage_Answer) (run []*tail.Swap)
 	return run
 }
 
+// askHolder waits long only if h has nowhere else to turn.
+func (c *Client) askHolder(ctx context.Context, h *haul, s span, m *forms.TailMessage_Ask) (answer *forms.TailMessage_Answer) {
+	if address := c.addressOf(s.holder); c.mustWaitForHolder(h, s) {
+		answer = c.ask(ctx, address, m, longPatience)
+	} else {
+		answer = c.ask(ctx, c.unlessResting(address), m, pushWait)
+	}
+	h.dropped = answer.GetThrough() > s.after && len(answer.Lists) == 0
+	return answer
+}
+
 // swapsFromHolder returns the first of some swaps, or nil.
-func (c *Client) swapsFromHolder(ctx context.Context, s span) []*tail.Swap {
-	run := swapsOf(s.group, c.ask(ctx, c.addressOf(s.holder), askFor(s), pushWait))
+func (c *Client) swapsFromHolder(ctx context.Context, h *haul, s span) []*tail.Swap {
+	u := &c.unfolded
+	u.mu.Lock()
+	twice := c.isOnItsWayLocked(s)
+	u.mu.Unlock()
+	run := swapsOf(s.group, c.askHolder(ctx, h, s, askFor(s)))
 	if run == nil || run[0].Sequence != s.after+1 || run[len(run)-1].Sequence > s.through {
 		return nil
+	}
+	for i := 0; twice && i < len(run); i++ {
+		u.spend(&u.ofHolders, len(run[i].List))
 	}
 	return run
 }
@@ -158,7 +180,7 @@ func (c *Client) pickFromHolder(ctx context.Context, h *haul, s span) bool {
 	for _, w := range h.wants {
 		m.Tables, m.Versions, m.Limits = append(m.Tables, uint64(w.Table)), append(m.Versions, w.After), append(m.Limits, uint32(w.Limit))
 	}
-	answer := c.ask(ctx, c.addressOf(s.holder), m, pushWait)
+	answer := c.askHolder(ctx, h, s, m)
 	if answer.GetThrough() <= s.after || answer.Through > s.through || len(answer.Lists) != 1 || len(answer.Revisions) != 1 {
 		return false
 	}
@@ -186,8 +208,7 @@ func (c *Client) noteRead(g table.Group, bytes int) {
 	c.unfolded.mu.Lock()
 	defer c.unfolded.mu.Unlock()
 	state := &c.unfolded.of[g]
-	ahead := max(time.Until(state.paid), 0) + time.Duration(max(bytes, pickBytes))*time.Second/pickedBytes
-	if state.paid = time.Now().Add(min(ahead, followedFor)); ahead > 2*time.Second {
+	if state.wanted.add(max(bytes, pickBytes), pickedBytes, followedFor); state.wanted.left() > 2*time.Second {
 		c.followLocked(g)
 	}
 }
@@ -220,14 +241,15 @@ func (c *Client) followOnce(g table.Group) bool {
 	s, head := span{group: g, after: state.cursor, holder: state.holder, history: u.historyLocked()}, state.head
 	u.mu.Unlock()
 
-	m, address := askFor(s), c.addressOf(s.holder)
+	// A slow holder is not left alone, since no one else has its swaps. And to give up on its answer would only have it send that again.
+	m, address, wait := askFor(s), c.addressOf(s.holder), followWait+longPatience
 	if view, self := c.config.Peers.Standing(); address != "" {
-		if relay := c.addressOf(relayOf(view, self, s.holder, g)); relay != "" {
-			address, m.Head = relay, table.GroupHead{Ticket: table.Ticket{Incarnation: s.holder}, Sequence: head}.Proto()
+		if relay := c.unlessResting(c.addressOf(relayOf(view, self, s.holder, g))); relay != "" {
+			address, wait, m.Head = relay, followWait, table.GroupHead{Ticket: table.Ticket{Incarnation: s.holder}, Sequence: head}.Proto()
 		}
 	}
 	asked := time.Now()
-	run := swapsOf(g, c.ask(ctx, address, m, followWait))
+	run := swapsOf(g, c.ask(ctx, address, m, wait))
 	stillTrusted := c.followed() == known && !c.contact.doubting()
 	if run != nil && run[0].Sequence > s.after && stillTrusted && c.sawChange(known, run[len(run)-1].Revision) == nil {
 		u.keep(s.history, run)
@@ -270,7 +292,8 @@ func (c *Client) serve(ask *forms.TailMessage_Ask) *forms.TailMessage_Answer {
 	for i := range wants {
 		wants[i] = tail.Want{Table: table.ID(ask.Tables[i]), After: ask.Versions[i], Limit: int(ask.Limits[i])}
 	}
-	run, picked := c.awaitRun(ask, wants)
+	run, picked, newest := c.awaitRun(ask, wants)
+	answer.Through = newest // With no list, this says that it is no use asking again.
 	if len(run) > 0 && len(wants) > 0 {
 		last := run[len(run)-1]
 		answer.Through, answer.Lists, answer.Revisions = last.Sequence, [][]byte{tail.Encode(picked)}, []int64{last.Revision}
@@ -284,7 +307,8 @@ func (c *Client) serve(ask *forms.TailMessage_Ask) *forms.TailMessage_Answer {
 }
 
 // awaitRun returns the first of the swaps that a peer asks for, if this node has them or gets them soon, and the wanted records in them.
-func (c *Client) awaitRun(ask *forms.TailMessage_Ask, wants []tail.Want) (run []*tail.Swap, picked []Landing) {
+// newest is the last swap that it has, or 0 if the peer asks for later ones.
+func (c *Client) awaitRun(ask *forms.TailMessage_Ask, wants []tail.Want) (run []*tail.Swap, picked []Landing, newest uint64) {
 	u, g := &c.unfolded, table.Group(ask.Group)
 	after, through, wait := ask.After, ask.Through, pushWait
 	if through == 0 {
@@ -302,7 +326,7 @@ func (c *Client) awaitRun(ask *forms.TailMessage_Ask, wants []tail.Want) (run []
 	for sameHistory() && u.window.Newest(g) <= after && u.awaitLocked(ctx) {
 	}
 	if !sameHistory() || u.window.Newest(g) <= after {
-		return nil, nil
+		return nil, nil, 0
 	}
 	if ask.Through == 0 { // A follower fetches what it skips only if it needs that.
 		after = u.window.Next(g, after) - 1
@@ -312,5 +336,5 @@ func (c *Client) awaitRun(ask *forms.TailMessage_Ask, wants []tail.Want) (run []
 			break
 		}
 	}
-	return slices.Clone(run), picked
+	return slices.Clone(run), picked, u.window.Newest(g)
 }

@@ -20,7 +20,7 @@ import (
 // A client gets the unfolded swaps that a read needs from the first of these that has them:
 //  1. Its own window, which has the swaps that it has made or fetched, and those of the groups that it follows.
 //  2. The node that has made the last of them. See peers.go.
-//  3. The catalog.
+//  3. The catalog, within a ration. See ration.go.
 //
 // What a node has in its window can't be out of date: a swap never changes, and if the catalog forgets one that the node
 // has seen, the node starts afresh. A command's client follows no history, and empties its window when it finds another.
@@ -47,6 +47,8 @@ type unfolded struct {
 	groups  int           // as in the last position
 	of      [table.MaxGroups]groupState
 	swaps   uint64 // that the last position had
+	// ofCatalog is for the swaps that it fetches from there, and ofHolders for those that it fetches although they are on their way.
+	ofCatalog, ofHolders ration
 
 	fromCatalog atomic.Int64
 }
@@ -73,16 +75,23 @@ type groupState struct {
 	// The swaps up to folded were found to be so at foldedSince.
 	folded      uint64
 	foldedSince time.Time
-	// fetching has a value while swaps are being fetched for the window, so that those who lack the same ones share the work.
-	fetching chan struct{}
-	page     uint64 // how many swaps to ask the catalog for
+	// Urgent hauls fetch apart from the others, which may wait long for a holder.
+	urgently, patiently fetcher
 	following
+}
+
+// fetcher gets a group's swaps for the window, for one haul at a time. So those who lack the same ones share the work.
+type fetcher struct {
+	busy      chan struct{} // has a value meanwhile
+	page      uint64        // how many swaps to ask the catalog for
+	pageBytes uint64
 }
 
 func (u *unfolded) init(windowBytes int, followed func() *knownHistory) {
 	u.followsHistory, u.window.MaxBytes, u.grown = followed, cmp.Or(windowBytes, defaultWindowBytes), make(chan struct{})
 	for g := range u.of {
-		u.of[g].fetching, u.of[g].page = make(chan struct{}, 1), firstSwapPage
+		u.of[g].urgently = fetcher{make(chan struct{}, 1), firstSwapPage, swapPageBytes}
+		u.of[g].patiently = fetcher{make(chan struct{}, 1), firstSwapPage, swapPageBytes / 2}
 	}
 }
 
@@ -192,6 +201,8 @@ type haul struct {
 	keeps bool
 	// most, unless it is 0, ends it early once its swaps have so many bytes.
 	most, bytes int
+	// urgent says that writes wait for it just now, and dropped that the holder no longer has its next swap.
+	urgent, dropped bool
 
 	landings []Landing
 	swaps    []*tail.Swap
@@ -220,7 +231,11 @@ func (c *Client) takeFromWindow(ctx context.Context, h *haul, wait bool) (lackin
 	defer u.mu.Unlock()
 	take := func() { h.add(u.window.Run(g, h.rest.after, h.rest.through), u.window.Pick) }
 	if take(); wait && c.isOnItsWayLocked(h.rest) {
-		ctx, cancel := context.WithTimeout(ctx, pushWait)
+		patience := pushWait
+		if !h.urgent && u.ofHolders.isSpent() {
+			patience += peerPatience
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		for c.isOnItsWayLocked(h.rest) && u.awaitLocked(ctx) {
 			take()
@@ -241,12 +256,16 @@ func (c *Client) haul(ctx context.Context, h *haul) error {
 		if h.most > 0 && h.bytes >= h.most {
 			return nil
 		}
+		h.urgent = h.isUrgent(ctx)
 		lacking := c.takeFromWindow(ctx, h, !waited)
 		if waited = lacking.through == h.rest.through; lacking.after == lacking.through || c.pick(ctx, h, lacking) {
 			continue
 		}
 		if err := c.fetchMore(ctx, h); err != nil {
 			return err
+		}
+		if h.rest.after == lacking.after && !sleep(ctx, pushWait) {
+			return fmt.Errorf("%w: the holder did not answer: %w", table.ErrUnavailable, ctx.Err())
 		}
 	}
 	if h.last != h.rest.last {
@@ -255,7 +274,8 @@ func (c *Client) haul(ctx context.Context, h *haul) error {
 	return nil
 }
 
-// pick gets the wanted records in the first of some swaps that h lacks, unless the window should have those. It reports whether it has.
+// pick gets the wanted records in the first of some swaps that h lacks, unless the window should have those.
+// It reports false if h needs the swaps themselves.
 func (c *Client) pick(ctx context.Context, h *haul, s span) bool {
 	c.unfolded.mu.Lock()
 	followed := c.isOnItsWayLocked(s)
@@ -263,7 +283,13 @@ func (c *Client) pick(ctx context.Context, h *haul, s span) bool {
 	if h.wants == nil || h.keeps || followed || c.config.Peers == nil { // A command is likely to read all tables.
 		return false
 	}
-	return c.pickFromHolder(ctx, h, s) || c.pickFromCatalog(ctx, h, s)
+	switch {
+	case c.pickFromHolder(ctx, h, s):
+		return true
+	case c.mustWaitForHolder(h, s):
+		return sleep(ctx, pushWait)
+	}
+	return c.pickFromCatalog(ctx, h, s)
 }
 
 // pickFromCatalog reads only the swaps whose keys show a wanted record, if those are few of many.
@@ -279,6 +305,7 @@ func (c *Client) pickFromCatalog(ctx context.Context, h *haul, s span) bool {
 		}
 		resp, _ := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: operations})
 		for i := range resp.GetResponses() {
+			c.unfolded.spend(&c.unfolded.ofCatalog, bytesOf(resp.Responses[i].GetResponseRange()))
 			for _, kv := range found(resp, i) {
 				swaps = append(swaps, swapIn(kv))
 			}
@@ -317,14 +344,18 @@ func (c *Client) pickFromCatalog(ctx context.Context, h *haul, s span) bool {
 	return true
 }
 
-// fetchMore gets at least the next swap of h's span, and keeps what it fetches.
+// fetchMore gets at least the next swap of h's span, unless it must wait for the holder. It keeps what it fetches.
 func (c *Client) fetchMore(ctx context.Context, h *haul) error {
-	fetching := c.unfolded.of[h.rest.group].fetching
+	u := &c.unfolded
+	f := &u.of[h.rest.group].patiently
+	if h.urgent {
+		f = &u.of[h.rest.group].urgently
+	}
 	patience := time.NewTimer(readPatience)
 	defer patience.Stop()
 	select {
-	case fetching <- struct{}{}:
-		defer func() { <-fetching }()
+	case f.busy <- struct{}{}:
+		defer func() { <-f.busy }()
 	case <-patience.C:
 		return errQueued
 	case <-ctx.Done():
@@ -335,22 +366,21 @@ func (c *Client) fetchMore(ctx context.Context, h *haul) error {
 	if h.rest.after > before {
 		return nil
 	}
-	run := c.swapsFromHolder(ctx, lacking)
-	if run == nil {
+	run := c.swapsFromHolder(ctx, h, lacking)
+	if run == nil && !c.mustWaitForHolder(h, lacking) {
 		var err error
-		if run, err = c.swapsFromCatalog(ctx, lacking); err != nil {
+		if run, err = c.swapsFromCatalog(ctx, f, lacking); err != nil {
 			return err
 		}
 	}
-	c.unfolded.keep(lacking.history, run)
+	u.keep(lacking.history, run)
 	h.add(run, tail.Pick)
 	return nil
 }
 
-// swapsFromCatalog returns the first of some swaps, and at least one. The group's fetching must be held.
-func (c *Client) swapsFromCatalog(ctx context.Context, s span) (run []*tail.Swap, _ error) {
-	page := &c.unfolded.of[s.group].page
-	asked := min(*page, s.through-s.after)
+// swapsFromCatalog returns the first of some swaps, and at least one. f must be busy for the caller.
+func (c *Client) swapsFromCatalog(ctx context.Context, f *fetcher, s span) (run []*tail.Swap, _ error) {
+	asked := min(f.page, s.through-s.after)
 	swaps := getSwaps(s.group, s.after, s.after+asked)
 	swaps.GetRequestRange().Revision = s.readAt
 	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{swaps}})
@@ -359,7 +389,7 @@ func (c *Client) swapsFromCatalog(ctx context.Context, s span) (run []*tail.Swap
 		resp, err = c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{swaps}})
 	}
 	if err != nil {
-		*page = max(asked/4, 1) // The answer may be too large for the time that a call has.
+		f.page = max(asked/4, 1) // The answer may be too large for the time that a call has.
 		return nil, err
 	}
 	for _, kv := range found(resp, 0) {
@@ -374,8 +404,10 @@ func (c *Client) swapsFromCatalog(ctx context.Context, s span) (run []*tail.Swap
 		return nil, lostSwap(s.group)
 	}
 	c.unfolded.fromCatalog.Add(int64(len(run)))
-	fitting := asked * swapPageBytes / uint64(max(bytesOf(resp.Responses[0].GetResponseRange()), 1))
-	*page = min(max(fitting, 1), max(*page, 8*asked), largestSwapPage)
+	bytes := bytesOf(resp.Responses[0].GetResponseRange())
+	c.unfolded.spend(&c.unfolded.ofCatalog, bytes)
+	fitting := asked * f.pageBytes / uint64(max(bytes, 1))
+	f.page = min(max(fitting, 1), max(f.page, 8*asked), largestSwapPage)
 	return run, nil
 }
 

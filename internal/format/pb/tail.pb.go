@@ -216,7 +216,7 @@ func (x *TailMessage_Ask) GetHead() *GroupHead {
 	return nil
 }
 
-// An answer covers consecutive swaps, of which the last is through. That is 0 if the peer has none of them.
+// An answer covers consecutive swaps, of which the last is through. Without any, that is the peer's newest swap, or 0 if it has none so late.
 type TailMessage_Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`

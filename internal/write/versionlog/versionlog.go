@@ -21,6 +21,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
@@ -79,6 +80,7 @@ type Log struct {
 	ctx     context.Context
 	catalog Catalog
 	gaps    *gaps
+	waiting atomic.Int32 // calls of Part
 
 	mu      sync.Mutex
 	changed chan struct{} // is closed and replaced whenever anything below has
@@ -117,7 +119,10 @@ type watch struct {
 
 // New returns a log that works until ctx ends. It makes no request until it is used. store must store a part as a pack without rows.
 func New(ctx context.Context, c Catalog, store func(Part) error) *Log {
-	return &Log{ctx: ctx, catalog: c, window: maxWindow, gaps: newGaps(ctx, c, store), changed: make(chan struct{}), last: map[table.ID][]byte{}}
+	l := &Log{catalog: c, window: maxWindow, gaps: newGaps(catalog.Urgent(ctx), c, store), changed: make(chan struct{}), last: map[table.ID][]byte{}}
+	// Most nodes that watch have stored one pack within the last minute, and no write waits for them.
+	l.ctx = catalog.UrgentWhile(ctx, func() bool { return l.waiting.Load() > 0 })
+	return l
 }
 
 // Enter says that the catalog has been found in a history. No stamp of an earlier one is given from then on.
@@ -137,6 +142,8 @@ func (l *Log) Logged(stamp int64) Part {
 // Part returns the part for a stamp, or for an earlier one if that is too large. Stored or Failed must follow.
 // It fails only when ctx ends, and even then returns the part for as late a stamp as it can.
 func (l *Log) Part(ctx context.Context, stamp int64) (Part, error) {
+	l.waiting.Add(1)
+	defer l.waiting.Add(-1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for ; stamp > l.logged; l.wait(ctx) {
