@@ -138,6 +138,11 @@ func (c *Client) RoomKept() float64 {
 	return float64(c.room.settled.least()) / float64(growthLimit(quotaOf(c.room.last.Load())))
 }
 
+// QuotaKept is RoomKept as a share of a quarter of the quota, which is the same unless the quota is large.
+func (c *Client) QuotaKept() float64 {
+	return float64(c.room.settled.least()) / float64(quotaOf(c.room.last.Load())/4)
+}
+
 // lowWater is the least size in the last one or two periods of lowWaterPeriod.
 type lowWater struct {
 	mu          sync.Mutex

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -272,6 +273,67 @@ func measureCost(t *testing.T, tables, seconds int) {
 	rate := func(n int64) float64 { return float64(n) / float64(seconds/2) }
 	t.Logf("a second: %.1f PUTs (%.1f in the worst ten seconds), %.1f LISTs, %.1f DELETEs, %.1f tails read; at most %d writes in tails",
 		rate(puts), float64(most)/10, rate(c.lists.Load()), rate(c.deletes.Load()), rate(c.tailsRead.Load()), waiting)
+}
+
+// This is a measurement too. It has the peak day's tables but for the 300 busiest, and logs their checkpoints and the age of the oldest pack.
+// The catalog is large from the eighth minute on, or near its quota, or neither.
+func TestCostOfThePeakDaysQuietTables(t *testing.T) {
+	if *costMinutes == 0 {
+		t.Skip("try -cost-minutes 60 -v")
+	}
+	if err := warmUp(); err != nil {
+		t.Fatal(err)
+	}
+	for name, room := range map[string]struct{ large, tight float64 }{"small": {}, "large": {1, 0}, "tight": {1, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { measurePeakDay(t, room.large, room.tight) })
+		})
+	}
+}
+
+func measurePeakDay(t *testing.T, large, tight float64) {
+	const tables, busiest = 10_000, 300
+	c, dice, shares := newInstant(tables), rand.New(rand.NewPCG(1, 0)), []float64{0}
+	for rank := busiest; rank < tables; rank++ {
+		shares = append(shares, shares[len(shares)-1]+17_360*math.Pow(float64(rank), -1.43))
+	}
+	later := func(share float64) func() float64 {
+		return func() float64 { return share * min(math.Floor(time.Since(c.start).Minutes()/8), 1) }
+	}
+	m := New(Config{Node: c, Catalog: c, Store: c, Archive: archive.New(c), Compactor: c, CatalogSize: later(large), RoomUsed: later(tight)})
+	go m.Run(t.Context())
+	var most, puts int64
+	var oldest table.Epoch
+	for second, rate := 1, shares[len(shares)-1]; second <= 60**costMinutes; second++ {
+		pack := fmt.Sprint(table.PackPrefixOf(c.Epoch()), second)
+		_ = c.Memory.Put(t.Context(), pack, nil)
+		for i := range int(rate) {
+			id := table.ID(sort.SearchFloat64s(shares, dice.Float64()*rate))
+			m.Notice(id, 1, 250)
+			c.write(id, fmt.Sprint(second, " ", i), pack)
+		}
+		if time.Sleep(time.Second); second%10 == 0 {
+			n := c.puts.Swap(0)
+			puts, most = puts+n, max(most, n)
+			for o := range c.Memory.List(t.Context(), table.PackPrefix, "") {
+				born, _ := table.EpochOf(o.Key)
+				oldest = max(oldest, c.Epoch()-born)
+				break
+			}
+		}
+		if second%600 == 0 {
+			inTails := 0
+			c.mu.Lock()
+			for i := range c.tables {
+				inTails += len(c.tables[i].Tail)
+			}
+			c.mu.Unlock()
+			t.Logf("until minute %d: %d PUTs a second, and %d in the worst ten; %d versions in tails; packs of up to %v",
+				second/60, puts/600, most/10, inTails, time.Duration(oldest)*table.EpochLength)
+			puts, most, oldest = 0, 0, 0
+		}
+	}
 }
 
 func (*instant) Forget(context.Context, table.ID) error { return nil }

@@ -78,6 +78,9 @@ func newCollector(m *Maintainer) *collector {
 // listingEpochs is how often the tables' objects, and the staged ones, are listed.
 func (c *collector) listingEpochs() table.Epoch { return max(c.Limits.GraceEpochs/marksPerGrace, 1) }
 
+// markEpochs is how often packs are marked. The longer tails wait, the less is gained by doing that often.
+func (c *collector) markEpochs() table.Epoch { return table.Epoch(c.Slowdown()) }
+
 // step takes this epoch's marks, and acts on those that are ripe.
 func (c *collector) step(ctx context.Context) (err error) {
 	owner := OwnsClusterJobs(c.Node)
@@ -88,7 +91,7 @@ func (c *collector) step(ctx context.Context) (err error) {
 	}
 	if !owner && len(c.pending) == 0 {
 		c.heads = nil
-	} else if owner || c.slowdown() == 1 || c.Node.Epoch() >= c.looked+c.slowdown() {
+	} else if owner || c.markEpochs() == 1 || c.Node.Epoch() >= c.looked+c.markEpochs() {
 		err = c.mark(ctx, owner)
 	}
 	now := max(c.Node.Epoch(), c.epoch)
@@ -166,7 +169,7 @@ func (c *collector) mark(ctx context.Context, owner bool) error {
 	for i := range c.pending {
 		c.pending[i].update(snaps)
 	}
-	if n := len(c.pending); owner && (n == 0 || c.pending[n-1].epoch+c.slowdown() <= began) {
+	if n := len(c.pending); owner && (n == 0 || c.pending[n-1].epoch+c.markEpochs() <= began) {
 		p := newPendingMark(began, snaps)
 		for _, id := range unreadable {
 			p.waiting[id] = math.MaxUint64 // Only its records can say which packs it needs.

@@ -127,6 +127,8 @@ type Config struct {
 	Pressed func() bool
 	// RoomUsed, if set, returns how full the catalog or the peer cache is, whichever is fuller. Both hold tails.
 	RoomUsed func() float64
+	// CatalogSize, if set, is the method RoomKept of *catalog.Client.
+	CatalogSize func() float64
 	// Moved, if set, is the method of *catalog.Client. It saves reading idle tables.
 	Moved func(context.Context, []table.TailAfter) ([]table.ID, table.Epoch, error)
 	// TrimDelay, if set, is the method of *catalog.Client.
@@ -377,7 +379,7 @@ func (m *Maintainer) startDue(ctx context.Context, epoch table.Epoch) {
 		}
 	}
 	if !pressed {
-		due = m.breakWave(due, epoch, now)
+		due = m.breakWave(due, limits.slowdown, epoch, now)
 	}
 	slices.SortFunc(due, func(a, b *tableState) int {
 		return cmp.Or(cmp.Compare(b.backlog.writes, a.backlog.writes), cmp.Compare(a.id, b.id))

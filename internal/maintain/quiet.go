@@ -24,6 +24,9 @@ const (
 	partsOfPeriod = 16
 	// Tails age faster again while the room for them fills from the first share to the second.
 	roomy, tight = 0.6, 0.85
+	// fairSlowdown saves three quarters of the PUTs that maxSlowdown does, and packs stay a third as long. It is what is left once
+	// the catalog is large, as a busy cluster's is, but far from its quota (journal/r7-an-hour-of-quiet-tables.md).
+	fairSlowdown = 3
 )
 
 // slowdown returns the most by which any node lets short tails age more slowly.
@@ -39,10 +42,13 @@ func (m *Maintainer) slowdownForTables() table.Epoch {
 // Slowdown returns how many times more slowly this node lets short tails age just now.
 func (m *Maintainer) Slowdown() float64 {
 	most := float64(m.slowdown())
-	if most == 1 || m.RoomUsed == nil {
-		return most
+	downTo := func(least float64, used func() float64) float64 {
+		if most <= least || used == nil {
+			return most
+		}
+		return least + (most-least)*min(max((tight-used())/(tight-roomy), 0), 1)
 	}
-	return 1 + (most-1)*min(max((tight-m.RoomUsed())/(tight-roomy), 0), 1)
+	return min(downTo(1, m.RoomUsed), downTo(fairSlowdown, m.CatalogSize))
 }
 
 // slowedBy returns l for short tails that age so many times more slowly.

@@ -402,7 +402,8 @@ func (n *Node) connect() (err error) {
 		Rows: scanner, Expire: n.expire, EraseWithin: c.EraseWithin, Crowded: crowded, Pressed: func() bool { return n.packs.Degraded() > 0 || crowded() },
 		Indexer: scanner, OnArchived: n.peerCache.ReleaseSoon, Hot: n.peerCache.Hot, LongTails: n.writes.LongTails, EpochLength: c.EpochLength, Registerer: n.metrics.registry, Log: n.log,
 		Narrower: scanner.Narrower, Sort: scanner.Sort,
-		Moved: n.catalog.Moved, RoomUsed: func() float64 { return max(n.catalog.RoomKept(), float64(n.peerCache.Bytes())/float64(peerBytes)) },
+		Moved: n.catalog.Moved, CatalogSize: n.catalog.RoomKept,
+		RoomUsed: func() float64 { return max(n.catalog.QuotaKept(), float64(n.peerCache.Bytes())/float64(peerBytes)) },
 		Deletable: func(ctx context.Context, keys []string) ([]string, error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
