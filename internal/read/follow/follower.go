@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"math"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/format/interchange"
@@ -58,6 +57,7 @@ type follower struct {
 	sent             int64
 	first            uint64 // the version below which there is no mark
 	left             int64  // how many more rows the limit allows; negative for any number
+	behind           bool   // its last step was to read by itself
 }
 
 // errLimit unwinds a follower that has had all the rows it asked for.
@@ -114,7 +114,7 @@ func (f *follower) start(ctx context.Context, r Request) error {
 	case recent:
 	case r.Resumes && (result.Omits() || r.EarlyMarks && f.version < f.first):
 		divided = r.Marks && r.EarlyMarks
-		result, err = f.appended(ctx, f.first, divided)
+		result, err = f.appended(ctx, func(scan.Location) uint64 { return f.first }, divided)
 	case result.Omits() && f.version > 0:
 		err = result.CheckNoneExpired(ctx)
 	}
@@ -147,7 +147,7 @@ func (f *follower) step(ctx context.Context) error {
 		return context.Cause(f.feed.ctx)
 	}
 	if f.version >= f.feed.version {
-		f.feed.waiting[f] = struct{}{}
+		f.feed.waiting[f], f.behind = struct{}{}, false
 		f.hub.mu.Unlock()
 		return f.await(ctx)
 	}
@@ -156,6 +156,7 @@ func (f *follower) step(ctx context.Context) error {
 		f.hub.mu.Unlock()
 		return f.catchUp(ctx)
 	}
+	f.behind = false
 	senders := u.senders
 	senders.Add(1)
 	defer senders.Add(-1)
@@ -187,10 +188,13 @@ func (f *follower) wake() {
 	}
 }
 
-// catchUp reads what the feed no longer has.
+// catchUp reads some of what the feed no longer has.
 func (f *follower) catchUp(ctx context.Context) error {
 	h := f.hub
-	h.caughtUp.Inc()
+	if !f.behind {
+		h.caughtUp.Inc()
+	}
+	f.behind = true
 	if err := f.out.Flush(); err != nil {
 		return err
 	}
@@ -205,20 +209,28 @@ func (f *follower) catchUp(ctx context.Context) error {
 		return err
 	}
 	defer releasePlace()
-	through := uint64(math.MaxUint64)
-	if f.sent > 0 {
-		through = f.through // The same versions always give the same text, so it can carry on in the middle of a row.
-	}
-	result, err := f.appended(ctx, through, f.marks)
+	result, err := f.appended(ctx, f.nextStop, f.marks)
 	if err != nil {
 		return err
 	}
 	return f.sendResult(ctx, result, f.marks)
 }
 
-// appended starts a read of every row that was appended after f.version, up to through or to the head.
+// nextStop returns the version up to which a follower that is behind reads in one go.
+func (f *follower) nextStop(in scan.Location) uint64 {
+	switch {
+	case f.sent > 0: // The same versions always give the same text, so it can carry on in the middle of a row.
+		return f.through
+	case f.version < in.Root.Through:
+		// By the end of the files, today's tail is in the feed or in a file too. Either costs no other node anything, and takes few requests.
+		return in.Root.Through
+	}
+	return in.Head.Version
+}
+
+// appended starts a read of every row that was appended after f.version, up to a version that through chooses, or to the head.
 // If it is to be divided by marks, its last column is the version.
-func (f *follower) appended(ctx context.Context, through uint64, divided bool) (*scan.Result, error) {
+func (f *follower) appended(ctx context.Context, through func(scan.Location) uint64, divided bool) (*scan.Result, error) {
 	in, err := f.feed.query.Locate(ctx, f.version)
 	if err == nil {
 		err = f.feed.query.CheckNoGap(ctx, in, f.version)
@@ -226,7 +238,7 @@ func (f *follower) appended(ctx context.Context, through uint64, divided bool) (
 	if err != nil {
 		return nil, err
 	}
-	return f.feed.query.Read(in, f.version, min(through, in.Head.Version), divided), nil
+	return f.feed.query.Read(in, f.version, min(through(in), in.Head.Version), divided), nil
 }
 
 // sendResult sends the rows after f.version, without the bytes that have been sent.

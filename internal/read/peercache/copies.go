@@ -61,11 +61,11 @@ func (c *copies) get(id table.ID, origins, serials []uint64) [][]byte {
 	return found
 }
 
-func (c *copies) remove(id table.ID, writes []table.Write) {
+func (c *copies) remove(id table.ID, attempts []table.Attempt) {
 	c.change(id, func(s *shelf) {
-		s.places.prefetch(len(writes), func(i int) table.Attempt { return writes[i].Attempt })
-		for i := range writes {
-			s.drop(writes[i].Attempt)
+		s.places.prefetch(len(attempts), func(i int) table.Attempt { return attempts[i] })
+		for _, a := range attempts {
+			s.drop(a)
 		}
 	})
 }

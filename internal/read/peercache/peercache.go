@@ -36,7 +36,9 @@ const (
 
 	// A message ends once it has this many bytes, well within what the mesh carries.
 	messageBytes = 2 << 20
-	releaseAfter = time.Second
+	// Copies outlive their checkpoint by releaseAfter, and a hot table's by hotReleaseAfter while one part in roomyShare of the cache is enough.
+	releaseAfter, hotReleaseAfter = time.Second, 4 * time.Second
+	roomyShare                    = 4
 	// maxAgeEpochs is longer than any tail waits for its checkpoint.
 	maxAgeEpochs = 8
 )
@@ -134,15 +136,36 @@ func (c *Cache) Bytes() int64 {
 
 // ReleaseSoon is Release after a moment, for the sake of the readers that have got those records just before the checkpoint.
 func (c *Cache) ReleaseSoon(id table.ID, records []table.Record) {
-	time.AfterFunc(releaseAfter, func() { c.Release(id, records) })
+	attempts := attemptsOf(records) // The records have many pointers for the collector to follow meanwhile.
+	release := func() { c.release(id, attempts) }
+	time.AfterFunc(releaseAfter, func() {
+		if slices.Contains(c.Hot().Tables, id) && c.Bytes() <= c.copies.limit/roomyShare {
+			time.AfterFunc(hotReleaseAfter-releaseAfter, release)
+		} else {
+			release()
+		}
+	})
 }
 
 // Release drops the copies of records that a checkpoint has archived.
-func (c *Cache) Release(id table.ID, records []table.Record) {
-	for i := range records {
-		c.copies.remove(id, records[i].Writes)
+func (c *Cache) Release(id table.ID, records []table.Record) { c.release(id, attemptsOf(records)) }
+
+func (c *Cache) release(id table.ID, attempts []table.Attempt) {
+	const atOnce = 1024 // New copies wait for the lock meanwhile.
+	for some := range slices.Chunk(attempts, atOnce) {
+		c.copies.remove(id, some)
 	}
 	c.copies.tidy(id, 0)
+}
+
+func attemptsOf(records []table.Record) (attempts []table.Attempt) {
+	for i := range records {
+		attempts = slices.Grow(attempts, len(records[i].Writes))
+		for j := range records[i].Writes {
+			attempts = append(attempts, records[i].Writes[j].Attempt)
+		}
+	}
+	return attempts
 }
 
 // Receive takes a message from another node's Cache, and may keep its bytes. It does not block.

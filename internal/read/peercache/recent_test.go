@@ -163,7 +163,7 @@ func TestCopiesAgreeWithAMap(t *testing.T) {
 				model[serial] = kept{rows, c.now}
 			}
 		case n < 980:
-			c.remove(1, []table.Write{{Attempt: attempt(serial, serial)}})
+			c.remove(1, []table.Attempt{attempt(serial, serial)})
 			delete(model, serial)
 		case n < 995:
 			c.tidy(1, 0)
@@ -223,4 +223,21 @@ func TestCopiesOutlastTheirCheckpointForAMoment(t *testing.T) {
 			t.Errorf("%d bytes are left", node.Bytes())
 		}
 	})
+}
+
+func TestAHotTablesCopiesOutlastTheirCheckpointLongerIfThereIsRoom(t *testing.T) {
+	for room, want := range map[int64]int{1 << 20: 2, 2000: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(1, room)
+			node, writes := c.nodes["0"], c.write(100, 1, 1)
+			node.heat.hear([]uint64{1})
+			node.ReleaseSoon(1, []table.Record{{Writes: writes}})
+			if time.Sleep(hotReleaseAfter - time.Millisecond); node.count(t, 1, writes...) != want {
+				t.Errorf("with %d bytes of room, %d copies are left", room, node.count(t, 1, writes...))
+			}
+			if time.Sleep(2 * time.Millisecond); node.Bytes() != 0 {
+				t.Errorf("%d bytes are left", node.Bytes())
+			}
+		})
+	}
 }

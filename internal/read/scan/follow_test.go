@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/read/follow"
 	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -57,5 +59,65 @@ func TestFollowYieldsEveryRowOnce(t *testing.T) {
 			t.Errorf("a cancelled follower ended with %v", err)
 		}
 		time.Sleep(time.Second) // for the hub's last poll
+	})
+}
+
+// laggard is a client that calls took after each piece.
+type laggard struct {
+	listener
+	took func()
+}
+
+func (l *laggard) Write(text []byte) (int, error) {
+	n, err := l.listener.Write(text)
+	l.took()
+	return n, err
+}
+
+func TestAFollowerThatIsBehindReadsFilesAndThenTheFeedButNoPack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(scans, scan.Config{})
+		hub := follow.New(follow.Config{Watch: w, Scanner: w, Reads: limit.New(1, 0, nil)})
+		w.fill(t, 1, 1)
+		fed := func(versions int) {
+			w.fill(t, versions, 1)
+			time.Sleep(2 * follow.PollEvery)
+		}
+		got := &laggard{listener: listener{idle: func() {}}}
+		got.took = func() {
+			got.took = func() {}
+			fed(20)
+			w.checkpoint(t, 0, len(w.snap.Tail))
+			time.Sleep(10 * time.Second) // The feed forgets those.
+			fed(50)
+			w.gets.Store(0)
+		}
+		must(t, hub.Follow(t.Context(), follow.Request{Table: "scans", Query: scan.Query{Limit: 71}}, got))
+		if got.String() != lines(0, 71) || w.gets.Load() > 3 {
+			t.Errorf("%d requests brought:\n%s", w.gets.Load(), got)
+		}
+		time.Sleep(time.Second) // for the hub's last poll
+	})
+}
+
+// slowStore takes 80 ms for a Get, as the slowest of a few does.
+type slowStore struct{ store.Memory }
+
+func (s *slowStore) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	time.Sleep(80 * time.Millisecond)
+	return s.Memory.Get(ctx, key, offset, length)
+}
+
+func TestABusyTablesPacksAreReadFasterThanThePeakDayWritesThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const packs, each, written = 200, 250, time.Second
+		w := newWorld(scans, scan.Config{Store: new(slowStore)})
+		for pack := range packs {
+			w.write(t, slices.Collect(strings.Lines(lines(pack*each, (pack+1)*each)))...)
+		}
+		began := time.Now()
+		if w.expect(t, allRows, lines(0, packs*each)); time.Since(began) > written*2/3 {
+			t.Errorf("the writes of %v took %v", written, time.Since(began))
+		}
 	})
 }

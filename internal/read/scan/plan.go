@@ -81,6 +81,19 @@ const (
 	partRequests = 64
 )
 
+// requestsFor returns as how many requests a part of the tail counts. A busy table's writes share few packs. If each write counted,
+// its readers would have too few parts in flight ever to catch up. The least keeps them from asking a peer for very much at once.
+func requestsFor(writes []*table.Write) int64 {
+	const least = partRequests / 4
+	packs := 0
+	for i, w := range writes {
+		if i == 0 || w.File.Object != writes[i-1].File.Object {
+			packs++
+		}
+	}
+	return int64(min(max(packs, least), len(writes), partRequests))
+}
+
 // parts yields, in version order, all that may hold a row that p wants.
 func (s *Scanner) parts(ctx context.Context, p plan) iter.Seq2[*part, error] {
 	parts := ahead(ctx, s.spare, p.large, p.window, func(ctx context.Context, add func(job[*part]) error) error {
@@ -255,7 +268,7 @@ func (s *Scanner) planTail(ctx context.Context, p *plan, add func(job[*part]) er
 	var bytes int64
 	flush := func() error {
 		next, its := &part{places: places, next: places[len(places)-1].FirstRow + table.RowID(writes[len(writes)-1].Rows)}, writes
-		j := job[*part]{bytes: bytes, requests: int64(min(len(its), partRequests)), run: func(ctx context.Context) (_ *part, err error) {
+		j := job[*part]{bytes: bytes, requests: requestsFor(its), run: func(ctx context.Context) (_ *part, err error) {
 			next.data, err = s.fetchTailPart(ctx, p, its)
 			return next, err
 		}}
