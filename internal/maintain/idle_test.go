@@ -74,7 +74,7 @@ func TestIdleTablesAreSeldomReadAndOneThatWakesKeepsItsPackUntilItsCheckpoint(t 
 
 func TestALargeCatalogLeavesSomeSlowdownUntilItsQuotaIsNear(t *testing.T) {
 	for _, c := range []struct{ tables, size, used, want float64 }{
-		{10_000, 0.5, 0.1, maxSlowdown}, {10_000, 1.2, 0.3, fairSlowdown}, {10_000, 3.6, 0.9, 1}, {2800, 1.2, 0.3, 2},
+		{10_000, 0.3, 0.1, maxSlowdown}, {10_000, 1.2, 0.3, fairSlowdown}, {10_000, 3.6, 0.9, 1}, {2800, 1.2, 0.3, 2},
 	} {
 		m := New(Config{CatalogSize: func() float64 { return c.size }, RoomUsed: func() float64 { return c.used }})
 		if m.lastID.Store(uint64(c.tables)); m.Slowdown() != c.want {

@@ -25,8 +25,9 @@ const (
 	// Tails age faster again while the room for them fills from the first share to the second.
 	roomy, tight = 0.6, 0.85
 	// fairSlowdown saves three quarters of the PUTs that maxSlowdown does, and packs stay a third as long. It is what is left once
-	// the catalog is large, as a busy cluster's is, but far from its quota (journal/r7-an-hour-of-quiet-tables.md).
-	fairSlowdown = 3
+	// the catalog has grown from small to large, as a busy cluster's does, but is far from its quota (journal/r7-an-hour-of-quiet-tables.md).
+	fairSlowdown               = 3
+	smallCatalog, largeCatalog = 0.4, 0.6
 )
 
 // slowdown returns the most by which any node lets short tails age more slowly.
@@ -42,13 +43,13 @@ func (m *Maintainer) slowdownForTables() table.Epoch {
 // Slowdown returns how many times more slowly this node lets short tails age just now.
 func (m *Maintainer) Slowdown() float64 {
 	most := float64(m.slowdown())
-	downTo := func(least float64, used func() float64) float64 {
+	downTo := func(least float64, used func() float64, from, to float64) float64 {
 		if most <= least || used == nil {
 			return most
 		}
-		return least + (most-least)*min(max((tight-used())/(tight-roomy), 0), 1)
+		return least + (most-least)*min(max((to-used())/(to-from), 0), 1)
 	}
-	return min(downTo(1, m.RoomUsed), downTo(fairSlowdown, m.CatalogSize))
+	return min(downTo(1, m.RoomUsed, roomy, tight), downTo(fairSlowdown, m.CatalogSize, smallCatalog, largeCatalog))
 }
 
 // slowedBy returns l for short tails that age so many times more slowly.

@@ -1,0 +1,28 @@
+# Readers that are behind
+
+## The problem
+
+[On twelve machines](r7-the-peak-day-after-the-small-changes.md) a slow moment fed itself. The catalog sent 119 MB a second in place of 8, and the hot table's followers never caught up.
+The rule that we want: a reader that is behind costs the others no more than one that keeps up, and gains on the load. We found the causes by reading the code against those runs' counts.
+
+## Swaps
+
+A read waited 25 ms for a swap that was on its way, and then asked the holder for it as well. If that took 175 ms, the node left the holder alone for a second, stopped following it, and fetched every swap from etcd.
+Twelve nodes times 10 MB a second is the 119. It was not only readers: a node that has stored one stamped pack watches for the version log for a minute, and so nearly all do.
+
+| option | verdict |
+| --- | --- |
+| More patience for all | A quiet cluster would wait for a frozen holder, where a few KB from etcd hide it. |
+| Ask other peers | They have the swap from the same holder, and no sooner. |
+| **A ration of bytes** | Chosen. 512 KiB a second for each node, so 6 MB for twelve. Beyond it a read waits for the holder. |
+
+A holder's load, a fold, and a version log for which a pack is waiting have no ration. Nor do swaps that no member has. Swaps that are fetched although they are on their way have a second ration, beyond which a read waits 175 ms for them.
+
+**Folds were slow.** 1,300 unfolded swaps were about 20 s of them, where the plan is 2.5 to 7.5. A fold's calls go one after another, and each 24 tables took a read and one or two half-empty steps.
+Steps are now full and twice as large, and one read serves 32 joins. 240 quiet tables take 12 calls in place of 23.
+
+## Followers
+
+- **Packs were read at half of the load's rate.** A part of the tail counted as 64 requests, so four parts of 512 writes were in flight. At 80 ms that is 25,000 writes a second. But a busy table's part lies in three or four packs. It now counts by those, and as 16 at least.
+- **A catch-up read the files and then the tail,** whose copies had gone by then. It now stops where the files end and looks again. By then the rest is in the feed, or in the next file.
+- **A hot table's copies outlive their checkpoint by four seconds** and not one, if that takes under a quarter of the cache. A feed that was a second late had to decode a row group of 65,000 rows for each version of 7,000.
