@@ -41,7 +41,7 @@ const alone = 60
 // leastWeights are for the jobs whose bursts are far above their averages.
 var leastWeights = map[string]float64{
 	"*":                              0.4,
-	"make/test-cuts":                 alone, // its 28 clusters need about a core each
+	"make/test-cuts":                 alone, // it starts a cluster for every three cores
 	"cases/long/joiners-*":           alone, // dozens of nodes must have certain cores to themselves
 	"cases/long/errands*":            3,
 	"make/test-independent-*":        6, // four clusters and their clients
