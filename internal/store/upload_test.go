@@ -10,7 +10,6 @@ import (
 	"path"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,20 +57,37 @@ func TestPartsGoSideBySideWithinTheNodesBudget(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var open atomic.Int64
+	defer bundled.Close()
+	var (
+		mu      sync.Mutex
+		open    = map[string]int{} // by upload
+		refused bool
+	)
+	// Once the first upload has failed it hangs up, and its parts linger here although the node has their buffers back.
+	count := func(key string, change int) (n, most int) {
+		mu.Lock()
+		defer mu.Unlock()
+		if open[key] += change; refused {
+			return open["1"] + open["2"], uploads - 1 + spare
+		}
+		return open["0"] + open["1"] + open["2"], uploads + spare
+	}
 	full := make(chan struct{})
 	filled := sync.OnceFunc(func() { close(full) })
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if number := r.URL.Query().Get("partNumber"); number != "" {
-			if n := open.Add(1); n > uploads+spare {
+			key := path.Base(r.URL.Path)
+			if n, most := count(key, 1); n > most {
 				t.Errorf("%d parts at once", n)
 			} else if n == uploads+spare {
 				filled()
 			}
 			<-full
 			time.Sleep(rand.N(30 * time.Millisecond)) // so that they end in any order
-			open.Add(-1)
-			if path.Base(r.URL.Path) == "0" && number == "3" {
+			if count(key, -1); key == "0" && number == "3" {
+				mu.Lock()
+				refused = true
+				mu.Unlock()
 				w.WriteHeader(http.StatusBadRequest)
 				return
 			}
