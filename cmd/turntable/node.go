@@ -178,7 +178,7 @@ func nodeCommand() *cobra.Command {
 	flags.Float64Var(&config.PutBudget, "put-budget", 0,
 		"the most PUT-priced requests a second for the whole cluster, the same on all nodes; writes wait longer instead; 0 is no limit (default: packs follow the load)")
 	flags.Int64Var(&config.MaxBody, "max-body", httpapi.DefaultMaxBody, "the largest body of a write, in bytes")
-	flags.StringVar(&memory, "memory", "", "how much the node may use, such as 8GiB (default: GOMEMLIMIT, or its container's limit, or a quarter of the machine's)")
+	flags.StringVar(&memory, "memory", "", "how much the node may use, such as 8GiB (default: GOMEMLIMIT, or its container's limit, or half of the machine's)")
 	flags.Int64Var(&config.IndexBytes, "index-bytes", indexBytesFor(tuning.LeastMemory), "the most memory for the index that spares lookups the store, at 3.3 bytes a row; the default is for 1 GiB of --memory, and grows by 40% of any more")
 	flags.Int64Var(&config.CacheBytes, "cache-bytes", 256<<20, "the most memory for rows, indexes and footers that reads have fetched; the default is for 1 GiB of --memory, and grows with that")
 	flags.Int64Var(&config.MaxKeys, "max-keys", table.MaxKeys, "the most keys that a keyed table may have, the same on all nodes")

@@ -161,7 +161,12 @@ func run(ctx context.Context, cpuTime func() time.Duration) {
 		machine.look(now, ReadMachineCPU)
 		strained.Store(strain > strainedAbove)
 		appetite += (float64(writes.Swap(0))/lookEvery.Seconds() - appetite) / strainLooks
-		heap.hungry = appetite > hungryAbove || now.UnixNano() < overloadedUntil.Load()
+		hasRoom := Strained() && Memory() >= roomyMemory
+		if hasRoom || appetite > hungryAbove || now.UnixNano() < overloadedUntil.Load() {
+			heap.hungryFor += lookEvery
+		} else {
+			heap.hungryFor = 0
+		}
 		heap.fit(Strained() || pressed)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
+	"time"
 )
 
 // Go collects whenever the heap has doubled. That is too often for a node's usual few
@@ -25,7 +26,11 @@ const (
 	// One with very many writes takes all the room below that ceiling, since each collection must
 	// scan them all. Large writes and reads, which can use as much CPU, need that room themselves.
 	strainedFactor  = 3
-	strainedPercent = 75 // of its memory, apart from what SetSteady counts
+	strainedPercent = 75              // of its memory, apart from what SetSteady counts
+	roomyMemory     = 4 * LeastMemory // A node with so much has room for both, and takes it whenever it is strained.
+	// It takes that room slowly. Whoever touches a page first waits for it, which on a virtual machine
+	// can take 3 s for each GiB, and the holder's loop is among those (journal/r7-the-first-hour.md).
+	firstGarbageBytes, garbageGrowth = LeastMemory, 24 << 20 // bytes a second
 	// Changing a setting stops the world, so small changes are skipped.
 	percentStep = 20
 	ceilingStep = 8 << 20
@@ -33,7 +38,7 @@ const (
 
 type collector struct {
 	percent, ceiling uint64
-	hungry           bool // the process has lately handled more than hungryAbove writes
+	hungryFor        time.Duration // how long the process has been taking all the room below its ceiling, or 0
 }
 
 func (c *collector) fit(strained bool) {
@@ -54,8 +59,8 @@ func (c *collector) fit(strained bool) {
 		percent, _ = settings(live/strainedFactor, 0)
 		ceiling = max(ceiling, highCeiling(Memory(), steadyBytes()))
 	}
-	if c.hungry {
-		percent, ceiling = maxPercent, max(ceiling, highCeiling(Memory(), steadyBytes()))
+	if c.hungryFor > 0 {
+		percent, ceiling = hungryPercent(live, c.hungryFor), max(ceiling, highCeiling(Memory(), steadyBytes()))
 	}
 	if percent != c.percent {
 		debug.SetGCPercent(int(percent))
@@ -64,6 +69,12 @@ func (c *collector) fit(strained bool) {
 		debug.SetMemoryLimit(int64(ceiling))
 	}
 	c.percent, c.ceiling = percent, ceiling
+}
+
+func hungryPercent(live uint64, hungryFor time.Duration) uint64 {
+	garbage := firstGarbageBytes + garbageGrowth*uint64(hungryFor.Seconds())
+	percent := min(max(100*garbage/(live+1), 100), maxPercent)
+	return percent - percent%percentStep
 }
 
 var steady atomic.Pointer[func() int64]

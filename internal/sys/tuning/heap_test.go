@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+	"time"
 )
 
 var garbage []byte
@@ -46,6 +47,18 @@ func TestAnIndexLeavesABusyNodeMostOfItsRoomForGarbage(t *testing.T) {
 	for steady, want := range map[int64]uint64{0: 6 << 30, 3 << 30: 6<<30 + 3<<28, 9 << 30: 7 << 30} {
 		if got := highCeiling(8<<30, steady); got != want {
 			t.Errorf("with an index of %d MiB the ceiling is %d MiB, not %d", steady>>20, got>>20, want>>20)
+		}
+	}
+}
+
+func TestABusyNodeTakesItsRoomForGarbageSlowly(t *testing.T) {
+	for _, c := range []struct {
+		live  uint64
+		after time.Duration
+		want  uint64
+	}{{100 << 20, 0, 400}, {2 << 30, 0, 100}, {2 << 30, 3 * time.Minute, 260}, {2 << 30, 24 * time.Hour, 400}} {
+		if got := hungryPercent(c.live, c.after); got != c.want {
+			t.Errorf("%d MiB live, after %v: %d%% of garbage, not %d%%", c.live>>20, c.after, got, c.want)
 		}
 	}
 }

@@ -14,7 +14,7 @@ const (
 	// mostGrowth is where those limits stop growing: a longer queue would only make requests wait longer.
 	mostGrowth = 8
 	// A node with no limit of its own takes one of so many parts of its machine, on which other programs may run.
-	machineParts = 4
+	machineParts = 2
 )
 
 var memory atomic.Int64

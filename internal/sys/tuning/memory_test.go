@@ -4,9 +4,9 @@ import "testing"
 
 func TestANodeCountsOnNoMoreMemoryThanItHas(t *testing.T) {
 	for name, c := range map[string]struct{ given, container, machine, want uint64 }{
-		"a machine that may be shared":         {0, 0, 32, 8},
+		"a machine that may be shared":         {0, 0, 32, 16},
 		"a container":                          {0, 2, 32, 2},
-		"a container larger than its machine":  {0, 64, 32, 8},
+		"a container larger than its machine":  {0, 64, 32, 16},
 		"the operator's word":                  {24, 0, 32, 24},
 		"a part of a container":                {1, 2, 32, 1},
 		"more than the container would permit": {24, 2, 32, 2},
