@@ -73,7 +73,7 @@ If the answer's wait falls to a few ms, the holder above takes about 60 ms for a
 Full swaps are rare in tests, so these were played with swaps cut to a few writes, in builds that were not kept.
 
 - **In the simulator,** 1,200 drawn scripts had a slow catalog, short tails, swaps of 600 bytes that left through `SendSwap`, and results and uploads' events held back by up to 40 ms. With 4 broken on purpose they soon had a write land twice.
-  As it is, three runs were still landing their backlog after 15 s. In 14 a Kafka batch was said to land twice, each time with a catalog that goes back, which the model of producers does not know of.
+  As it is, three runs were still landing their backlog after 15 s. In 14 a Kafka batch was said to land twice, each time with a catalog that goes back, which the model of producers did not know of. [That has been settled.](r7-a-batch-that-landed-twice.md)
 - **On real processes,** backlogs of up to 20 s with repeats or deletes gave no wrong answer, nor did paused, killed and drained holders. The race detector found nothing, and the history with replays held.
 
 ## A wrong turn

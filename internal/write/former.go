@@ -131,9 +131,15 @@ func (s *Service) endIn(ctx context.Context, snap *table.Snapshot, name table.Na
 // Landing returns the version in which a stream's write has landed, in its table or in one of the
 // former ones, or else 0. It writes nothing. head is its table's version from before the search.
 // If the stream has passed the write's place without it, the error is the one that Append would give.
+//
+// head is read as for a reader, so it outlives the catalog. A write may resume its stream unless that has had a write since head,
+// and if head's number could be given out again, the write could get it and its repeat would resume the stream a second time.
 func (s *Service) Landing(ctx context.Context, w Write, former []table.ID) (version, head uint64, passed error) {
 	for i, id := range append([]table.ID{w.Table}, former...) {
 		readCtx, cancel := context.WithTimeout(ctx, catalogWait)
+		if i == 0 {
+			readCtx = catalog.Showing(readCtx)
+		}
 		snap, err := s.config.Catalog.ReadID(readCtx, id, catalog.NoTail)
 		cancel()
 		switch {

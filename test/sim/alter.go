@@ -59,7 +59,8 @@ func (c *clients) alter(t *history, p *process) {
 	case c.catalog.named(name) != nil:
 	case dice < 5 && len(c.catalog.tables) < 8:
 		c.catalog.addTable(table.Group(c.rand.IntN(c.groupCount)))
-		c.catalog.tables[len(c.catalog.tables)-1].root.Name = name
+		created := c.catalog.tables[len(c.catalog.tables)-1]
+		created.root.Name, created.first.Name, c.catalog.created = name, name, c.stamps.revision
 	default:
 		// Two tables often want the same name at once.
 		for _, t := range []*history{t, c.catalog.tables[c.rand.IntN(len(c.catalog.tables))]} {

@@ -43,6 +43,7 @@ const (
 	LateSearch     Bug = "a delete claims to have seen a version more than it has"
 	HastyFailure   Bug = "a Kafka producer is told of a failed batch before it has its earlier answers"
 	NoFormerTables Bug = "a Kafka batch is not looked for in the tables that had its topic's name"
+	UnstampedHead  Bug = "a Kafka batch resumes its stream by a version that the catalog may yet forget"
 	BudgetForEach  Bug = "the budget is taken for each node's, not the cluster's"
 
 	SilenceIsConsent    Bug = "a node takes a paused peer to have acknowledged its claim"

@@ -72,6 +72,7 @@ type history struct {
 	head     table.Head
 	root     table.Root
 	records  []table.Record
+	first    table.Root     // before those
 	roots    []table.Root   // after each of those
 	kept     uint64         // the last version that the last rollback has left
 	convoys  []table.Convoy // in all packs that were ever sent
@@ -123,7 +124,7 @@ func (c *catalog) addTable(g table.Group) {
 	name := "t" + strconv.Itoa(n)
 	c.tables = append(c.tables, &history{
 		id: table.ID(n*c.groupCount) + table.ID(g), name: name, landings: map[table.Name]table.Landing{}, ends: map[table.Name][]table.Landing{},
-		root: firstRoot(name),
+		root: firstRoot(name), first: firstRoot(name),
 	})
 }
 

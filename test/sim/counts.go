@@ -78,9 +78,11 @@ const (
 	Forgotten  // versions, by the command go-back
 	Replayed   // versions, by the check of each answer
 
-	ForgottenJoins  // by go-back too
-	ForgottenEpochs // likewise
-	Placeholders    // that the check of an answer has replayed in place of deletes
+	ForgottenJoins       // by go-back too
+	ForgottenEpochs      // likewise
+	ForgottenBatches     // likewise, of Kafka producers
+	ForgottenAlterations // likewise
+	Placeholders         // that the check of an answer has replayed in place of deletes
 	counters
 )
 
@@ -95,7 +97,7 @@ var counterNames = [counters]string{
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
 	"inserts", "updates", "conflicts", "too-late", "failed-looks",
 	"foreseen", "anchors", "lanes", "lanes-moved", "forgotten", "replayed",
-	"forgotten-joins", "forgotten-epochs", "placeholders",
+	"forgotten-joins", "forgotten-epochs", "forgotten-batches", "forgotten-alterations", "placeholders",
 }
 
 func (c Counter) String() string { return counterNames[c] }

@@ -37,9 +37,10 @@ type producer struct {
 	sent, inFlight     int
 	draining, renumber bool
 
-	batches    int
-	lastLanded map[*history]int
-	writes     map[placeIn]*write
+	batches      int
+	landed       map[*history][]*batch // as each table has them now
+	acknowledged []*batch
+	writes       map[placeIn]*write
 }
 
 type placeIn struct {
@@ -53,7 +54,7 @@ type batch struct {
 	serial   int
 	first    table.Place
 	tooLarge bool
-	landedIn *history
+	landedIn []*history // all but the last have been erased
 }
 
 // connection is what a node keeps for one of a producer's.
@@ -79,7 +80,7 @@ type arrival struct {
 func (c *clients) startProducer(perSecond int) {
 	p := &producer{
 		world: c.world, stream: "kafka" + strconv.Itoa(len(c.producers)), topic: c.catalog.tables[0].name, issued: c.catalog.epoch,
-		lastLanded: map[*history]int{}, writes: map[placeIn]*write{},
+		landed: map[*history][]*batch{}, writes: map[placeIn]*write{},
 	}
 	if c.stage.altered {
 		p.topic = c.sharedName()
@@ -143,14 +144,16 @@ func (p *producer) onAnswer(c *connection, b *batch, err error) {
 	}
 	p.inFlight--
 	switch {
-	case err == nil && b.landedIn == nil:
+	case err == nil && len(b.landedIn) == 0:
 		p.violate(ExactlyOnce, "batch %d of %s is acknowledged, and has not landed", b.serial, p.stream)
-	case order.Fails(err) && (b.landedIn != nil || !b.tooLarge):
+	case err == nil:
+		p.acknowledged = append(p.acknowledged, b)
+	case order.Fails(err) && (len(b.landedIn) > 0 || !b.tooLarge):
 		p.violate(TrueAnswers, "batch %d of %s fails with %q", b.serial, p.stream, err)
 	case order.Fails(err):
 		p.draining, p.renumber = true, true
 		p.counts[Renumberings]++
-	case err != nil:
+	default:
 		p.draining = true
 		if errors.Is(err, table.ErrUnavailable) {
 			p.conn = nil // It is sent to another node.
@@ -166,17 +169,34 @@ func (p *producer) onAnswer(c *connection, b *batch, err error) {
 // onLanding counts no landing in a table that has since been erased: those versions are gone, and the batch is in none.
 func (b *batch) onLanding(in *history) {
 	p := b.producer
-	if b.landedIn != nil && !b.landedIn.root.Erased {
+	if slices.ContainsFunc(b.landedIn, func(t *history) bool { return !t.root.Erased }) {
 		p.violate(ExactlyOnce, "batch %d of %s lands twice", b.serial, p.stream)
 	}
 	for _, t := range p.catalog.tables {
-		if b.serial < p.lastLanded[t] && !t.root.Erased {
-			p.violate(InOrder, "batch %d of %s lands after batch %d", b.serial, p.stream, p.lastLanded[t])
+		if all := p.landed[t]; len(all) > 0 && b.serial < all[len(all)-1].serial && !t.root.Erased {
+			p.violate(InOrder, "batch %d of %s lands after batch %d", b.serial, p.stream, all[len(all)-1].serial)
 		}
 	}
 	p.tracef("batch %d of %s lands", b.serial, p.stream)
-	b.landedIn, p.lastLanded[in] = in, b.serial
+	b.landedIn, p.landed[in] = append(b.landedIn, in), append(p.landed[in], b)
 	p.counts[Batches]++
+}
+
+// onForgotten takes back a landing that the catalog has forgotten. A replay or the producer's repeat may then land the batch.
+func (b *batch) onForgotten(in *history) {
+	p := b.producer
+	b.landedIn = slices.DeleteFunc(b.landedIn, func(t *history) bool { return t == in })
+	p.landed[in] = slices.DeleteFunc(p.landed[in], func(other *batch) bool { return other == b })
+	p.counts[ForgottenBatches]++
+}
+
+// checkAcknowledged follows a rollback and its replay.
+func (p *producer) checkAcknowledged() {
+	for _, b := range p.acknowledged {
+		if len(b.landedIn) == 0 {
+			p.violate(Outlives, "batch %d of %s was acknowledged, and is in no table after a replay", b.serial, p.stream)
+		}
+	}
 }
 
 // read starts on the connection's next batch, as the door's reading goroutine does.
@@ -207,10 +227,7 @@ func (c *connection) read() {
 	}
 	former := slices.DeleteFunc(slices.Clone(c.catalog.former[c.topic]), func(f *history) bool { return f == t || c.Bug == NoFormerTables })
 	found := order.Search{Age: c.catalog.epoch - c.issued, Formers: len(former)}
-	if len(former) > 0 {
-		found.Head, former = t.head.Version, append(former, t)
-	}
-	c.search(a, former, found, func(found order.Search) {
+	resume := func(found order.Search) {
 		found.Follows = slices.ContainsFunc(former, func(f *history) bool {
 			ends := f.ends[table.StreamName(c.stream, 0).End()]
 			return !f.root.Erased && len(ends) > 0 && ends[len(ends)-1].End() == a.first
@@ -219,6 +236,18 @@ func (c *connection) read() {
 			c.begin(a, t, generation)
 		} else {
 			c.readNext()
+		}
+	}
+	if len(former) == 0 {
+		resume(found)
+		return
+	}
+	former = append(former, t)
+	c.process.readHead(t, func(head uint64, err error) {
+		if found.Head, found.Err = head, err; err != nil {
+			resume(found)
+		} else {
+			c.search(a, former, found, resume)
 		}
 	})
 }

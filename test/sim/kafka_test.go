@@ -3,6 +3,9 @@
 package sim
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -30,5 +33,27 @@ func TestAClassicNodeTakesWritesInTimeAfterALateFailure(t *testing.T) {
 	const seed = 72005491
 	if _, err := Run(drawWithProducers(seed), options(seed)); err != nil {
 		t.Error(err)
+	}
+}
+
+// drawWithProducersAndRollbacks has a catalog that goes back under the producers. For two seeds in three the holders are behind:
+// their swaps have room for a few writes, and their nodes' other events stand in line.
+func drawWithProducersAndRollbacks(seed uint64) string {
+	dice := rand.New(rand.NewPCG(seed, 28))
+	script := withRollbacks(drawWithProducers(seed), seed)
+	if dice.IntN(3) > 0 {
+		// A few writes for each round trip of a sluggish catalog would be less than the load.
+		script = regexp.MustCompile(`slow catalog \w+`).ReplaceAllString(script, "slow catalog 60ms")
+		script = fmt.Sprintf("swaps %d; line %dms; %s", 600<<dice.IntN(2), dice.IntN(40), script)
+	}
+	return script
+}
+
+func TestSeedsWithKafkaProducersAndRollbacks(t *testing.T) {
+	t.Parallel()
+	total, _ := sweep(t, drawWithProducersAndRollbacks)
+	t.Logf("%d batches landed. The catalog forgot %d of those, and %d alterations", total[Batches], total[ForgottenBatches], total[ForgottenAlterations])
+	if *seeds >= 200 && min(total[ForgottenBatches], total[ForgottenAlterations]) == 0 {
+		t.Error("the runs no longer reach that")
 	}
 }

@@ -129,7 +129,7 @@ func (n *network) sendUploadMessage(from *process, s upload.Send) {
 			p.host.asked = n.now
 		}
 		n.Bug.onUploadMessage(received.Message)
-		p.step(received)
+		p.stepInLine(received)
 	})
 }
 

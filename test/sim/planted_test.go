@@ -54,6 +54,7 @@ var plants = []plant{
 	{StampedAtSubmit, ExactlyOnce, drawWithLateRequests},
 	{HastyFailure, ExactlyOnce, drawWithProducers},
 	{NoFormerTables, ExactlyOnce, drawWithProducers},
+	{UnstampedHead, ExactlyOnce, written("25-a-resumed-batch-and-its-repeat-meet-in-a-replay")},
 	{Unordered, InOrder, Draw},
 
 	// "Unknown" is a third outcome.

@@ -70,6 +70,9 @@ type process struct {
 	incarnations []*incarnation
 	attempts     []*attempt // taken, and not yet answered
 
+	swapsSent []machine.Effect // in this step. They leave in the same instant as its effects, which tell the checks of their writes.
+	line      []machine.Event  // see stepInLine
+
 	dead, paused, draining, leaving bool
 	drainStep                       time.Duration // when the drain, or the leaving, began
 	backlog                         []func()      // what arrived during a pause
@@ -139,11 +142,13 @@ func (w *world) start(h *host, name string) {
 	p := &process{world: w, host: h, id: w.rand.Uint64(), history: w.catalog.histories, timerAt: upload.Never}
 	uploads := upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget), Sparing: !w.budgetGiven}
 	p.account.gate = admission.NewGate(2 * uploads.SlowestGap())
-	p.writes = machine.New(machine.Config{
-		Commit: commit.Config{Name: h.name, Mode: w.Mode, Groups: w.groupCount, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)},
-		Upload: uploads,
-		Random: w.rand.Uint64(),
-	})
+	commits := commit.Config{Name: h.name, Mode: w.Mode, Groups: w.groupCount, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)}
+	if commits.SwapBytes = w.swapBytes; w.swapBytes != 0 {
+		commits.SendSwap = func(self table.Incarnation, s commit.Swap) {
+			p.swapsSent = append(p.swapsSent, machine.Call{Session: self, Effect: s})
+		}
+	}
+	p.writes = machine.New(machine.Config{Commit: commits, Upload: uploads, Random: w.rand.Uint64()})
 	p.members = member.New(member.Member{Process: p.id, Name: name, Address: h.name, Zone: h.zone, NewestFormat: table.NewestFormat()}, w.now)
 	h.process, h.destroyed = p, false
 	var tick func()
@@ -269,7 +274,8 @@ func (p *process) step(event machine.Event) {
 		p.tracef("%s gets %s", p.host.name, describe(event))
 	}
 	// Carrying out an effect can give this process its next event at once.
-	effects := slices.Clone(p.writes.Step(commit.Now{Monotonic: p.now, Wall: (time.Hour + p.now + p.skew).Microseconds()}, event))
+	effects := p.writes.Step(commit.Now{Monotonic: p.now, Wall: (time.Hour + p.now + p.skew).Microseconds()}, event)
+	effects, p.swapsSent = slices.Concat(effects, p.swapsSent), nil
 	p.lastReplays = p.lastReplays[:0]
 	for _, effect := range effects {
 		if p.Trace != nil {
@@ -286,9 +292,29 @@ func (p *process) step(event machine.Event) {
 	}
 }
 
+// stepInLine is step for an event that a holder's events may overtake (write/inbox.go). Such events keep their order.
+func (p *process) stepInLine(event machine.Event) {
+	if p.lineWait == 0 {
+		p.step(event)
+		return
+	}
+	p.line = append(p.line, event)
+	p.after(p.between(0, p.lineWait), func() {
+		p.do(func() {
+			first := p.line[0]
+			p.line = p.line[1:]
+			p.step(first)
+		})
+	})
+}
+
 func (p *process) carryOut(effect machine.Effect) {
 	switch e := effect.(type) {
 	case *machine.Attempt:
+		if done, ok := e.Caller.(stampWaiter); ok {
+			p.after(0, func() { p.do(func() { done(e.Err == nil && e.Result.Outcome == commit.Landed) }) })
+			return
+		}
 		if e.Err != nil && p.Bug == GloomyLane {
 			e.Result.Outcome = commit.NotWritten
 		} else if e.Err != nil {
@@ -409,5 +435,9 @@ func (p *process) receive(e commit.Message) {
 	if session := p.writes.Session(e.To); session != nil && e.Kind == commit.Convoys {
 		e.Relay.Prepare(session.Archived)
 	}
-	p.step(e)
+	if e.Kind == commit.Results {
+		p.stepInLine(e)
+	} else {
+		p.step(e)
+	}
 }

@@ -55,7 +55,7 @@ func (w *world) asOf(t *history, revision int64) table.Snapshot {
 	landed := w.stamps.ofTable[t.id]
 	n := sort.Search(len(landed), func(i int) bool { return landed[i] > revision })
 	if n == 0 {
-		return table.Snapshot{ID: t.id, Root: firstRoot(t.name)}
+		return table.Snapshot{ID: t.id, Root: t.first}
 	}
 	root := t.roots[n-1]
 	return table.Snapshot{ID: t.id, Head: t.records[n-1].Head(), Root: root, Tail: t.records[root.Through:n:n]}

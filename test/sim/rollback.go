@@ -15,6 +15,8 @@ type past struct {
 	// moments has the view and the epoch after each change of either, from the last garbage collection on.
 	// That waits for the version log and for a marker, so no catalog from before it is accepted or restored.
 	moments []snapshot
+	// created is the revision after which the last table was created. The model forgets no table.
+	created int64
 	// histories counts the rollbacks. No request or message of an earlier history is served.
 	histories int
 }
@@ -31,7 +33,7 @@ func (c *catalog) noteMoment() {
 
 // earlierMoment returns one since the last stamp in the store, and forgets those that follow it. Half the time it is the earliest.
 func (c *catalog) earlierMoment() snapshot {
-	revision, anyMoment := max(c.stamps.durable, c.moments[0].revision), c.chance(0.5)
+	revision, anyMoment := max(c.stamps.durable, c.moments[0].revision, c.created), c.chance(0.5)
 	if anyMoment {
 		revision += c.rand.Int64N(c.stamps.revision - revision + 1)
 	}
@@ -75,20 +77,7 @@ func (w *world) goBack() {
 	for g := range c.groups {
 		c.groups[g].lane, c.groups[g].holders = w.stamps.revision, nil
 	}
-	for _, t := range c.tables {
-		told := slices.Clone(t.records[:w.readable(t)])
-		s := w.asOf(t, revision)
-		s.Epoch = then.epoch
-		t.convoys = slices.DeleteFunc(t.convoys, func(c table.Convoy) bool { return w.store.objects[c.Object].deleted })
-		again := w.replay(t, &s, revision) // The model's manifests take their names from the versions, and a real one would not forget them.
-		c.forget(t, &s)
-		c.landReplayed(t, again)
-		for i := range told {
-			if i >= len(t.records) || !sameVersion(&told[i], &t.records[i]) {
-				w.violate(Outlives, "a client may have been told of version %d of %s, which a replay from revision %d has not made again", i+1, t.name, revision)
-			}
-		}
-	}
+	w.replayFrom(revision, then.epoch)
 	maps.DeleteFunc(w.clients.attempts, func(id table.Attempt, t *attempt) bool {
 		if id.Origin > c.view.Issued && t.landedIn != 0 {
 			w.violate(Outlives, "a replay lands attempt %v, whose incarnation will be given out again", id)
@@ -100,6 +89,31 @@ func (w *world) goBack() {
 	}
 	for _, h := range running {
 		w.start(h, h.name)
+	}
+}
+
+// replayFrom puts all tables back before it replays any, since a Kafka producer's batches may be in several.
+func (w *world) replayFrom(revision int64, epoch table.Epoch) {
+	c := &w.catalog
+	told, again := map[*history][]table.Record{}, map[*history][]table.Version{}
+	for _, t := range c.tables {
+		told[t] = slices.Clone(t.records[:w.readable(t)])
+		s := w.asOf(t, revision)
+		s.Epoch = epoch
+		t.convoys = slices.DeleteFunc(t.convoys, func(c table.Convoy) bool { return w.store.objects[c.Object].deleted })
+		again[t] = w.replay(t, &s, revision) // The model's manifests take their names from the versions, and a real one would not forget them.
+		c.forget(t, &s)
+	}
+	for _, t := range c.tables {
+		c.landReplayed(t, again[t])
+		for i := range told[t] {
+			if i >= len(t.records) || !sameVersion(&told[t][i], &t.records[i]) {
+				w.violate(Outlives, "a client may have been told of version %d of %s, which a replay from revision %d has not made again", i+1, t.name, revision)
+			}
+		}
+	}
+	for _, p := range w.clients.producers {
+		p.checkAcknowledged()
 	}
 }
 
@@ -121,18 +135,22 @@ func (w *world) readable(t *history) uint64 {
 	return t.head.Version
 }
 
-// forget puts a table back to a snapshot. Its versions since then must be appends, checkpoints and new columns.
+// forget puts a table back to a snapshot. Its versions since then must remove no rows.
 func (c *catalog) forget(t *history, s *table.Snapshot) {
 	n := s.Head.Version
 	for _, r := range t.records[n:] {
 		for _, w := range r.Writes {
 			attempt := c.clients.attempts[w.Attempt]
-			attempt.write.landed, attempt.landedIn = nil, 0
+			if attempt.write.landed, attempt.landedIn = nil, 0; attempt.write.batch != nil {
+				attempt.write.batch.onForgotten(t)
+			}
 			if delete(t.landings, w.Name); w.Name.Kind == table.ByStream {
 				t.ends[w.Name.End()] = slices.DeleteFunc(t.ends[w.Name.End()], func(l table.Landing) bool { return l.Version > n })
 			}
 		}
-		c.counts[Forgotten]++
+		if c.counts[Forgotten]++; r.Kind.Alters() {
+			c.counts[ForgottenAlterations]++
+		}
 	}
 	t.head, t.root, t.records, t.roots, t.kept = s.Head, s.Root, slices.Clone(t.records[:n]), t.roots[:n], n
 	c.stamps.ofTable[t.id] = c.stamps.ofTable[t.id][:n]

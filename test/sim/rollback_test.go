@@ -11,9 +11,11 @@ import (
 	"testing"
 )
 
-// drawWithRollbacks ends a third of Draw's waits with a rollback. Its expectations, of who stays a member and for how long writes wait, then do not hold.
-func drawWithRollbacks(seed uint64) string {
-	dice, script := rand.New(rand.NewPCG(seed, 25)), regexp.MustCompile(`expect [^;\n]*`).ReplaceAllString(Draw(seed), "")
+func drawWithRollbacks(seed uint64) string { return withRollbacks(Draw(seed), seed) }
+
+// withRollbacks ends a third of a script's waits with a rollback. Its expectations, of who stays a member and for how long writes wait, then do not hold.
+func withRollbacks(script string, seed uint64) string {
+	dice, script := rand.New(rand.NewPCG(seed, 25)), regexp.MustCompile(`expect [^;\n]*`).ReplaceAllString(script, "")
 	return regexp.MustCompile(`wait [^;\n]*`).ReplaceAllStringFunc(script, func(wait string) string {
 		if dice.IntN(3) == 0 {
 			return wait + "; go-back; wait 1s"

@@ -108,6 +108,10 @@ func (a *words) direct(verb string) bool {
 	case "tail":
 		a.maxTail = commit.TailSize{Writes: a.number(), Versions: a.number()}
 		a.clients.maintain()
+	case "swaps":
+		a.swapBytes = a.number()
+	case "line":
+		a.lineWait = a.duration()
 	case "linger":
 		a.clients.linger, a.clients.exactly = a.duration(), a.accept("exactly")
 	case "repeats":
@@ -239,10 +243,27 @@ func (a *words) write(label string, hosts []*host) {
 		before := a.labelled(a.word(), t, table.ByStream)
 		a.labelled(label, t, table.ByStream).follow(before)
 	}
+	if a.accept("resuming") {
+		a.resume(a.labelled(label, t, table.ByStream), hosts)
+		return
+	}
 	a.labelled(label, t, table.ByKey)
 	otherBody := a.accept("changed")
 	for _, h := range hosts {
 		a.stage.attempts[label] = a.clients.send(a.stage.writes[label], h.process, otherBody)
+	}
+}
+
+// resume sends a write from the middle of a stream, as the Kafka door does once a topic has passed to another table.
+func (a *words) resume(w *write, hosts []*host) {
+	w.name = table.StreamName(w.name.Key, table.PlaceOf(0, rowsInAWrite))
+	for _, h := range hosts {
+		h.process.readHead(w.table, func(head uint64, err error) {
+			if t := a.clients.prepare(w, h.process, false); err == nil {
+				t.resumesBefore = head + 1
+				a.clients.start(t)
+			}
+		})
 	}
 }
 

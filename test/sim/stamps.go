@@ -30,10 +30,30 @@ func (p *process) putPack(e upload.Put, body []byte) *object {
 	var o *object
 	o = p.store.putStamped(p, e.Epoch, e.Stamp, body, func(key string) {
 		p.stamps.durable = max(p.stamps.durable, table.StampOf(key))
-		p.step(upload.Stored{Pack: e.Pack, Object: key, Never: p.isTurnedDown(o, key)})
+		p.stepInLine(upload.Stored{Pack: e.Pack, Object: key, Never: p.isTurnedDown(o, key)})
 	})
 	p.noteConvoys(o)
 	return o
+}
+
+// stampWaiter is the Caller of an attempt that only waits for a stamp.
+type stampWaiter func(stamped bool)
+
+// readHead returns a table's version as a reader gets it: once the store has the stamp of its anchor.
+func (p *process) readHead(t *history, done func(version uint64, err error)) {
+	head := t.head.Version
+	anchor := p.anchorOf(t, head)
+	if anchor <= p.stamps.durable || p.Bug == UnstampedHead {
+		done(head, nil)
+		return
+	}
+	p.step(&machine.Attempt{Entry: commit.Entry{Epoch: p.catalog.epoch}, Stamp: anchor, Caller: stampWaiter(func(stamped bool) {
+		if stamped {
+			done(head, nil)
+		} else {
+			done(0, table.ErrUnavailable)
+		}
+	})})
 }
 
 func (p *process) checkStamp(a *machine.Attempt) {

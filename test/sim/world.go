@@ -85,6 +85,8 @@ type world struct {
 	zones, zoneRun int
 	turnLength     time.Duration
 	maxTail        commit.TailSize
+	swapBytes      int
+	lineWait       time.Duration // the most that an event waits in the slower of a node's two lines
 	budget         float64
 	budgetGiven    bool
 

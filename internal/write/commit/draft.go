@@ -68,7 +68,7 @@ type draft struct {
 }
 
 func (d *draft) full() bool {
-	return d.operations >= maxSwapOperations || d.bytes >= maxSwapBytes || d.naming && d.operations > 0
+	return d.operations >= maxSwapOperations || d.bytes >= d.copies.SwapBytes || d.naming && d.operations > 0
 }
 
 // fill goes through the tables in order. Those that it does not reach go first next time.

@@ -195,6 +195,7 @@ type Entry struct {
 	Inquiry bool
 	// ResumesBefore lets a stream's write land in any place, if the stream has had no write in this
 	// version or a later one. So 0 never allows that, and 1 only for a stream that the table does not know.
+	// The version before it must be one that no rollback of the catalog can undo.
 	ResumesBefore uint64
 	// ByConditions marks a removal whose origin has searched the rows below SearchedBelow: for those that a delete must take too,
 	// or for writes that an engine's statement conflicts with. It lands only if the table has no other row.

@@ -59,6 +59,7 @@ type Config struct {
 	Groups     int // until a view raises it
 	TurnLength time.Duration
 	MaxTail    TailSize
+	SwapBytes  int // at which a swap is full
 	// DigestKey, unless it is nil, returns the cluster's, or nil while that is not known.
 	DigestKey func() *table.DigestKey
 	// Stages, unless it is nil, counts what writes wait for on their holder.
@@ -125,7 +126,7 @@ type Machine struct {
 // New returns a machine that is active, and needs a ViewChanged first.
 func New(c Config) *Machine {
 	c.TurnLength, c.MaxTail = cmp.Or(c.TurnLength, DefaultTurnLength), cmp.Or(c.MaxTail, DefaultMaxTail)
-	c.Groups = cmp.Or(c.Groups, table.DefaultGroups)
+	c.Groups, c.SwapBytes = cmp.Or(c.Groups, table.DefaultGroups), cmp.Or(c.SwapBytes, maxSwapBytes)
 	m := &Machine{env: env{Config: c}, leastTail: c.MaxTail}
 	m.roles.env, m.trial.env = &m.env, &m.env
 	m.addGroups()
