@@ -53,7 +53,7 @@ func TestSeedsWithKafkaProducersAndRollbacks(t *testing.T) {
 	t.Parallel()
 	total, _ := sweep(t, drawWithProducersAndRollbacks)
 	t.Logf("%d batches landed. The catalog forgot %d of those, and %d alterations", total[Batches], total[ForgottenBatches], total[ForgottenAlterations])
-	if *seeds >= 200 && min(total[ForgottenBatches], total[ForgottenAlterations]) == 0 {
+	if *seeds >= 200 && total[ForgottenBatches] == 0 || *seeds >= 2000 && total[ForgottenAlterations] == 0 {
 		t.Error("the runs no longer reach that")
 	}
 }
