@@ -34,6 +34,7 @@ const (
 	// Changing a setting stops the world, so small changes are skipped.
 	percentStep = 20
 	ceilingStep = 8 << 20
+	ceilingFall = 2 * ceilingStep // the most that a high ceiling falls at one look
 )
 
 type collector struct {
@@ -62,6 +63,7 @@ func (c *collector) fit(strained bool) {
 	if c.hungryFor > 0 {
 		percent, ceiling = hungryPercent(live, c.hungryFor), max(ceiling, highCeiling(Memory(), steadyBytes()))
 	}
+	ceiling = lowered(c.ceiling, ceiling)
 	if percent != c.percent {
 		debug.SetGCPercent(int(percent))
 	}
@@ -69,6 +71,15 @@ func (c *collector) fit(strained bool) {
 		debug.SetMemoryLimit(int64(ceiling))
 	}
 	c.percent, c.ceiling = percent, ceiling
+}
+
+// lowered returns the next ceiling on the way from one to another. Go gives back all that is over a new ceiling at once,
+// and whoever allocates meanwhile waits. For 12 GB that took seconds, in which the node was evicted.
+func lowered(from, to uint64) uint64 {
+	if from <= LeastMemory {
+		return to
+	}
+	return max(to, from-ceilingFall)
 }
 
 func hungryPercent(live uint64, hungryFor time.Duration) uint64 {

@@ -62,3 +62,19 @@ func TestABusyNodeTakesItsRoomForGarbageSlowly(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatCalmsDownGivesItsMemoryBackInSmallSteps(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	t.Setenv("GOGC", "")
+	c := collector{ceiling: 18 << 30}
+	for range 2000 {
+		before := c.ceiling
+		if c.fit(false); before > LeastMemory && before-c.ceiling > 16<<20 {
+			t.Fatalf("the ceiling fell from %d MiB to %d", before>>20, c.ceiling>>20)
+		}
+	}
+	if c.ceiling >= LeastMemory {
+		t.Errorf("the ceiling stayed at %d MiB", c.ceiling>>20)
+	}
+}
