@@ -9,6 +9,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/turntable-db/turntable/internal/format/pb"
 )
 
@@ -71,10 +73,13 @@ func (s *Snapshot) FirstRootEntry() LogEntry {
 func (l Log) Marshal() []byte {
 	p := &pb.VersionLog{RestoredIn: uint64(l.RestoredIn), Entries: make([]*pb.VersionLog_Entry, len(l.Entries))}
 	p.History, p.Through, p.After, p.AfterEpoch = l.History.Proto(), l.Through, l.After.Revision, uint64(l.After.Epoch)
+	entries := make([]pb.VersionLog_Entry, len(l.Entries))
 	for i, e := range l.Entries {
-		p.Entries[i] = &pb.VersionLog_Entry{Table: uint64(e.Table), Record: e.Record, FirstRoot: e.FirstRoot}
+		p.Entries[i] = &entries[i]
+		entries[i].Table, entries[i].Record, entries[i].FirstRoot = uint64(e.Table), e.Record, e.FirstRoot
 	}
-	b := Marshal(p)
+	// The room spares the checksum a copy of it all. Only a string could fail, and it has none.
+	b, _ := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(make([]byte, 0, proto.Size(p)+4), p)
 	return binary.BigEndian.AppendUint32(b, Checksum(b))
 }
 

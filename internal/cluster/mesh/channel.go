@@ -35,7 +35,7 @@ type Message[M any] interface {
 // handlers must be set before Serve.
 func Handle[M any, P Message[M]](m *Mesh, c Channel, handle func(from string, message P) error) {
 	m.handlers[c] = func(from string, b []byte) error {
-		message := P(new(M))
+		message := P(new(M)) // It gets copies of b's bytes, which will be lent again.
 		if err := proto.Unmarshal(b, message); err != nil {
 			return err
 		}

@@ -3,17 +3,19 @@ package mesh
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
+	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/sys/buffers"
 	"github.com/turntable-db/turntable/internal/sys/delay"
 	"github.com/turntable-db/turntable/internal/sys/socket"
 )
 
 const (
-	keptBuffer  = 16 << 10
 	dialTimeout = 2 * time.Second
 	firstRedial = 5 * time.Millisecond
 	lastRedial  = 200 * time.Millisecond
@@ -73,7 +75,7 @@ func (l *link) dial() (*tls.Conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(l.mesh.ctx, handshakeTimeout)
 	defer cancel()
-	conn := tls.Client(socket.Counted(raw, c.OnSent, nil), c.ClientTLS)
+	conn := tls.Client(&wire{Conn: socket.Counted(raw, c.OnSent, nil)}, c.ClientTLS)
 	if err = conn.HandshakeContext(ctx); err == nil {
 		_, err = conn.Write(appendFrame(nil, []byte(greeting+c.Address)))
 	}
@@ -93,28 +95,47 @@ func (l *link) pump(conn *tls.Conn) {
 		defer ended()
 		_, _ = conn.Read(make([]byte, 1)) // the peer never writes: this returns when it goes
 	}()
-	var buffer []byte
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.queue.ready:
 		}
-		for _, f := range l.queue.take() {
-			buffer = appendFrame(buffer, f)
-		}
-		if len(buffer) == 0 {
+		frames := l.queue.take()
+		if len(frames) == 0 {
 			continue
 		}
 		delay.Sleep(time.Until(l.latest.Load().Add(l.latency())))
-		if _, err := conn.Write(buffer); err != nil {
+		if writeFrames(conn, frames) != nil {
 			return
 		}
-		if cap(buffer) > keptBuffer && len(buffer) < cap(buffer)/8 {
-			buffer = nil
-		}
-		buffer = buffer[:0]
 	}
+}
+
+// wire is a link's connection below TLS.
+type wire struct {
+	net.Conn
+	gatherer socket.Gatherer
+}
+
+func (w *wire) Write(p []byte) (int, error) { return w.gatherer.Write(w.Conn, p) }
+
+// writeFrames gives their memory back.
+func writeFrames(conn *tls.Conn, frames []frame) error {
+	size := 0
+	for _, f := range frames {
+		size += binary.MaxVarintLen32 + len(f)
+	}
+	joined := buffers.Get(size)
+	defer buffers.Put(joined)
+	for _, f := range frames {
+		joined = appendFrame(joined, f)
+		buffers.Put(f)
+	}
+	below := conn.NetConn().(*wire)
+	below.gatherer.Begin(size)
+	_, err := conn.Write(joined)
+	return errors.Join(err, below.gatherer.End(below.Conn))
 }
 
 // latency puts the whole of an imitated round trip on one of its two directions, which

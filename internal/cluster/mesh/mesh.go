@@ -27,6 +27,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/turntable-db/turntable/internal/sys/buffers"
 	"github.com/turntable-db/turntable/internal/sys/socket"
 )
 
@@ -121,7 +122,7 @@ func (m *Mesh) Send(address string, c Channel, message proto.Message) {
 	if size > maxFrame {
 		return
 	}
-	f, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(append(make(frame, 0, size), byte(c)), message)
+	f, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(append(buffers.Get(size), byte(c)), message)
 	if err == nil {
 		l.touch()
 		l.queue.add(f)
@@ -206,6 +207,7 @@ func (m *Mesh) handle(from string, inbox *queue, ended <-chan struct{}) {
 		for _, f := range inbox.take() {
 			m.deliver(from, f)
 			m.unhandled[f.lane()].Add(-f.weight())
+			buffers.Put(f)
 		}
 	}
 }
@@ -224,7 +226,7 @@ func readFrame(in *bufio.Reader) (frame, error) {
 	if size > maxFrame {
 		return nil, errFrameTooLong
 	}
-	f := make(frame, size)
+	f := buffers.Get(int(size))[:size]
 	_, err = io.ReadFull(in, f)
 	return f, err
 }
