@@ -3,8 +3,6 @@ package door
 import (
 	"errors"
 	"net"
-	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,16 +21,12 @@ const nudgeAfter = 2
 
 // inlet is a connection or a listener, on which one goroutine at a time waits.
 type inlet struct {
-	socket      any
-	setDeadline func(time.Time) error
+	deadline
+	socket any
 	// empty is an epoch that had begun before anything that is still to come out of the socket arrived.
 	empty atomic.Uint64
 	// shortened is set while a listener has a short queue: see crowd.go.
 	shortened atomic.Bool
-
-	mu       sync.Mutex
-	deadline time.Time // the one that its user has set
-	nudged   bool      // the socket has a deadline in the past instead
 }
 
 // look returns an epoch that had begun before the next thing in the socket arrived. now must have been known before the call.
@@ -41,26 +35,6 @@ func (in *inlet) look(now table.Epoch) table.Epoch {
 		in.empty.Store(uint64(now))
 	}
 	return table.Epoch(in.empty.Load())
-}
-
-// nudge ends the current wait, or the next one, with an error for which wasNudged is true.
-func (in *inlet) nudge() {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.nudged = true
-	_ = in.setDeadline(time.Unix(1, 0)) // fails only on a closed socket
-}
-
-// wasNudged reports whether a wait that ended with err is to go on.
-func (in *inlet) wasNudged(err error) bool {
-	if err == nil || !errors.Is(err, os.ErrDeadlineExceeded) {
-		return false
-	}
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	was := in.nudged
-	in.nudged = false
-	return was && in.setDeadline(in.deadline) == nil
 }
 
 // Epoch returns the newest that SetEpoch was given.
@@ -87,7 +61,7 @@ func (d *Door) inletOf(socket any, setDeadline func(time.Time) error, empty tabl
 	defer d.mu.Unlock()
 	in := d.inlets[socket]
 	if in == nil {
-		in = &inlet{socket: socket, setDeadline: setDeadline}
+		in = &inlet{socket: socket, deadline: deadline{set: setDeadline}}
 		in.empty.Store(uint64(empty))
 		d.inlets[socket] = in
 	}
@@ -114,7 +88,7 @@ func (d *Door) accept(l net.Listener) (net.Conn, table.Epoch, error) {
 		if errors.Is(err, net.ErrClosed) {
 			d.forget(in)
 		}
-		if !in.wasNudged(err) {
+		if !in.wasEarly(err) {
 			return raw, made, err
 		}
 	}
@@ -122,7 +96,7 @@ func (d *Door) accept(l net.Listener) (net.Conn, table.Epoch, error) {
 
 // awaitBytes returns when there is something to receive. That may be an error, which receive then meets too.
 func (w *wire) awaitBytes() {
-	for nudged := true; nudged; nudged = w.inlet.wasNudged(socket.AwaitBytes(w.Conn)) {
+	for early := true; early; early = w.inlet.wasEarly(socket.AwaitBytes(w.Conn)) {
 		w.inlet.look(w.door.Epoch())
 	}
 }
@@ -139,7 +113,7 @@ func (w *wire) receive(p []byte) (int, error) {
 		} else if n > 0 {
 			w.workOff(n, now)
 		}
-		if n > 0 || !w.inlet.wasNudged(err) {
+		if n > 0 || !w.inlet.wasEarly(err) {
 			return n, err
 		}
 	}
@@ -169,37 +143,6 @@ func (w *wire) workOff(n int, now table.Epoch) {
 			b.left = 0
 		}
 	}
-}
-
-// SetReadDeadline leaves a nudge in force, so that it is not lost.
-func (w *wire) SetReadDeadline(t time.Time) error {
-	w.inlet.mu.Lock()
-	defer w.inlet.mu.Unlock()
-	if w.inlet.deadline = t; w.inlet.nudged {
-		return nil
-	}
-	return w.Conn.SetReadDeadline(t)
-}
-
-// excuse moves the read deadline by the time since began, for which the node has kept the client waiting.
-func (w *wire) excuse(began time.Time) {
-	waited := time.Since(began)
-	if waited < time.Millisecond {
-		return
-	}
-	in := w.inlet
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if !in.deadline.After(began) { // There is none, or it was set to end the wait.
-		return
-	}
-	if in.deadline = in.deadline.Add(waited); !in.nudged {
-		_ = in.setDeadline(in.deadline) // fails only on a closed socket
-	}
-}
-
-func (w *wire) SetDeadline(t time.Time) error {
-	return errors.Join(w.SetReadDeadline(t), w.SetWriteDeadline(t))
 }
 
 // Began returns an epoch that had begun before the request that Await has found was sent. It is never 0.

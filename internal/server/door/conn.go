@@ -2,6 +2,7 @@ package door
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -73,6 +74,9 @@ type wire struct {
 	arrived table.Epoch // had begun before the bytes of the last read arrived
 	backlog backlog
 
+	outlet   outlet
+	gatherer socket.Gatherer
+
 	stranger limit.Client // who is charged for a request without a token
 	use      limit.Request
 	place    limit.Hold
@@ -91,6 +95,7 @@ type wire struct {
 
 func (d *Door) newConn(ctx context.Context, raw net.Conn, made table.Epoch) *Conn {
 	w := &wire{Conn: raw, door: d, stranger: strangerAt(raw.RemoteAddr()), inlet: d.inletOf(raw, raw.SetReadDeadline, made)}
+	w.outlet.socket, w.outlet.set = raw, raw.SetWriteDeadline
 	w.ctx, w.cancel = context.WithCancel(ctx)
 	context.AfterFunc(w.ctx, func() { _ = raw.Close() })
 	w.use.Abort = func(error) { w.cancel() }
@@ -117,6 +122,13 @@ func (c *Conn) CloseWrite() {
 			_ = half.CloseWrite() // fails only if the client has gone
 		}
 	}
+}
+
+// Together sends all that write writes, which is about so many bytes, in as few system calls as it can.
+func (c *Conn) Together(bytes int, write func() error) error {
+	c.wire.gatherer.Begin(bytes)
+	err := write()
+	return cmp.Or(err, c.wire.gatherer.End(&c.wire.outlet))
 }
 
 // Delivered reports whether the client's kernel has all that was written.
@@ -353,7 +365,7 @@ func (w *wire) queueUnread() {
 		limit.GiveWay(w.ctx) // Closing is in no hurry, and thousands may have gone at once.
 	}
 	_ = w.queue(1, false) // If that fails, so does the next read.
-	w.excuse(began)
+	w.inlet.excuse(began)
 }
 
 // Write ends the free reads, since what follows an answer is a new request.
@@ -361,5 +373,5 @@ func (w *wire) Write(p []byte) (int, error) {
 	if w.leaveHandshakes(); !w.greeting {
 		w.reads.Store(0)
 	}
-	return w.Conn.Write(p)
+	return w.gatherer.Write(&w.outlet, p)
 }

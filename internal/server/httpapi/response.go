@@ -21,9 +21,8 @@ type response struct {
 	header  http.Header
 	out     *bufio.Writer
 
-	cancel       func() // ends the request's context
-	unwatch      func() // ends conn.watch, if the request has no body
-	wait, answer func() // see later
+	cancel  func() // ends the request's context
+	unwatch func() // ends conn.watch, if the request has no body
 
 	status int // 0 until the handler's headers have been written to out
 	// length is what the handler has announced or the response has, or -1 until that is known.
@@ -214,6 +213,17 @@ func (w *response) Write(p []byte) (int, error) {
 }
 
 func (w *response) send(p []byte) (n int, err error) {
+	if len(p) <= w.out.Size() || w.framing == bodiless {
+		return w.frame(p)
+	}
+	err = w.conn.Together(w.out.Buffered()+len(p), func() (err error) {
+		n, err = w.frame(p)
+		return err
+	})
+	return n, err
+}
+
+func (w *response) frame(p []byte) (n int, err error) {
 	switch {
 	case w.framing == bodiless || len(p) == 0:
 		return len(p), nil

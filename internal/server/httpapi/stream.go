@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -103,13 +104,18 @@ func (s *stream) flush() error {
 	return s.request.Send(http.NewResponseController(s.w).Flush)
 }
 
+var streamBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, streamBuffer) }}
+
 // send streams what produce writes.
 func (h *handler) send(ctx context.Context, s *stream, produce func(*bufio.Writer) error) error {
 	var err error
 	if s.r.Method != http.MethodHead {
-		buffer := bufio.NewWriterSize(h.whileValid(s.r, s), streamBuffer)
+		buffer := streamBuffers.Get().(*bufio.Writer)
+		buffer.Reset(h.whileValid(s.r, s))
 		if err = produce(buffer); err == nil {
 			err = buffer.Flush()
+			buffer.Reset(nil)
+			streamBuffers.Put(buffer)
 		}
 	}
 	return h.end(ctx, s, err)
