@@ -116,11 +116,10 @@ type conn struct {
 	unwatch   func() bool // the server's shutdown
 	afterPost bool
 	reusable  bool // it can take another request
-	// waiting is the current request's response, from when its handler has called later until it has ended.
-	waiting *response
-	usual   *usualRequest // the memory of the current request, if that is a usual write
-	began   time.Time     // of the current request
-	epoch   table.Epoch   // had begun before that request was sent
+	waiting   waiting
+	usual     *usualRequest // the memory of the current request, if that is a usual write
+	began     time.Time     // of the current request
+	epoch     table.Epoch   // had begun before that request was sent
 
 	// These count what the parser has been given of a request's head, and perhaps of what follows.
 	inHead, tooLong      bool
@@ -175,8 +174,8 @@ func (c *conn) serveRequests() {
 	for c.reusable && c.server.closing.Err() == nil {
 		previous := c.began
 		c.Rest()
-		if c.server.stacks.Run(begin); c.waiting != nil {
-			c.waiting.wait()
+		if c.server.stacks.Run(begin); c.waiting.waiter != nil {
+			c.waiting.await()
 			c.server.stacks.Run(resume)
 		}
 		if c.reusable && c.began.Sub(previous) > seldom {
@@ -221,39 +220,17 @@ func (c *conn) beginRequest() {
 		_ = c.SetReadDeadline(c.began.Add(c.server.ReadTimeout))
 	}
 	whole := c.handle(w, func() { c.server.handler.ServeHTTP(w, r) })
-	if w.wait == nil {
+	if c.waiting.waiter == nil {
 		c.endRequest(w, whole)
-		return
+	} else {
+		c.shedRequest()
 	}
-	c.waiting = w
-	c.Shed()
-}
-
-// later ends a handler with wait and then with answer. If it can, it returns at once, so that the request waits
-// without a borrowed stack or its connection's buffers. wait must do no more than wait, and the body must have been read.
-// Once answer has returned, the request and its headers may become another's.
-func later(w http.ResponseWriter, wait, answer func()) {
-	if own, ok := w.(*response); ok && own.unwatch == nil {
-		own.wait, own.answer = wait, answer
-		return
-	}
-	wait()
-	answer()
-}
-
-func (c *conn) resumeRequest() {
-	w := c.waiting
-	c.waiting = nil
-	c.endRequest(w, c.handle(w, w.answer))
 }
 
 // endRequest takes whether the handler has written its whole response.
 func (c *conn) endRequest(w *response, whole bool) {
 	if c.reusable = whole && w.finish(); w.unwatch != nil {
 		w.unwatch()
-	}
-	if c.usual != nil && w.wait != nil {
-		c.usual.recycle()
 	}
 	c.usual = nil
 	w.cancel()

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
@@ -58,7 +60,10 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 	if err := h.screen(client, h.screenAlone); err != nil {
 		return err
 	}
-	in := &incoming{ctx: r.Context(), name: name, where: where, generation: r.Header.Get(generationHeader), form: &form}
+	lone := loneWrites.Get().(*loneWrite)
+	lone.handler, lone.ownForm, lone.length = h, form, r.ContentLength
+	in := &lone.incoming
+	in.ctx, in.name, in.where, in.generation, in.form = r.Context(), name, where, r.Header.Get(generationHeader), &lone.ownForm
 	in.charge.Client = client
 	if in.partition, err = h.partitionBeside(r); err != nil {
 		return err
@@ -83,18 +88,40 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	submitted = true
-	later(w, in.await, func() { h.answer(w, r, in) })
+	later(w, lone)
 	return nil
 }
 
-// answer ends a write that has a request to itself.
-func (h *handler) answer(w http.ResponseWriter, r *http.Request, in *incoming) {
-	if err := h.conclude(in); err != nil {
-		h.fail(w, r, err)
+// loneWrite is a write that has a request to itself.
+type loneWrite struct {
+	incoming
+	handler *handler
+	ownForm form
+	length  int64 // as its request gave it
+}
+
+var loneWrites = sync.Pool{New: func() any { return new(loneWrite) }}
+
+func (l *loneWrite) answer(w http.ResponseWriter) {
+	if err := l.handler.conclude(&l.incoming); err != nil {
+		l.handler.fail(w, l.request(), err)
 		return
 	}
 	w.Header()["Content-Type"] = jsonHeader
-	_, _ = w.Write(in.appendReceipt(append(make([]byte, 0, 128), '{'))) // a client that has gone will ask again
+	_, _ = w.Write(l.appendReceipt(append(make([]byte, 0, 128), '{'))) // a client that has gone will ask again
+	*l = loneWrite{}
+	loneWrites.Put(l)
+}
+
+// request returns as much of the write's request as a refusal goes by. The request itself is another's by now.
+func (l *loneWrite) request() *http.Request {
+	client := l.charge.Client
+	r := &http.Request{
+		Method: http.MethodPost, Pattern: rowsPath, URL: &url.URL{Path: strings.Replace(rowsPath, "{table}", client.Table, 1)},
+		Header: http.Header{"Authorization": {"Bearer " + client.Token}}, ContentLength: l.length, Body: http.NoBody,
+	}
+	r.SetPathValue("table", client.Table)
+	return r.WithContext(l.ctx)
 }
 
 // screen refuses a write as early as that can be done.
