@@ -1,5 +1,10 @@
 package limit
 
+import (
+	"hash/maphash"
+	"math/bits"
+)
+
 // Client is who is charged for something: a token, working on a table. Either may be empty.
 type Client struct{ Token, Table string }
 
@@ -7,10 +12,23 @@ type Client struct{ Token, Table string }
 // hold some, so the number of tokens does not matter. The zero value is empty.
 type Ledger struct {
 	total          int64
-	tokens, tables map[string]holding
-	clients        map[Client]int64
+	tokens, tables map[key]holding
+	clients        map[key]int64
 	// These are the sums of the squares of what each token holds, and each table.
 	tokenSquares, tableSquares float64
+}
+
+// key stands for a name. To compare the names themselves would take two more misses of the cache for each of a million tokens.
+// No client knows the seed, and two names that had one key by chance would only be charged together.
+type key uint64
+
+var seed = maphash.MakeSeed()
+
+func keyOf(name string) key { return key(maphash.String(seed, name)) }
+
+func (c Client) keys() (token, table, both key) {
+	token, table = keyOf(c.Token), keyOf(c.Table)
+	return token, table, token + key(bits.RotateLeft64(uint64(table), 1))
 }
 
 // holding is what one token holds over all tables, or one table over all tokens.
@@ -22,16 +40,17 @@ type holding struct {
 // Add charges c with n, or gives back that much if n is negative.
 func (l *Ledger) Add(c Client, n int64) {
 	if l.clients == nil {
-		l.tokens, l.tables, l.clients = map[string]holding{}, map[string]holding{}, map[Client]int64{}
+		l.tokens, l.tables, l.clients = map[key]holding{}, map[key]holding{}, map[key]int64{}
 	}
-	before := l.clients[c]
+	token, table, both := c.keys()
+	before := l.clients[both]
 	if before+n == 0 {
-		delete(l.clients, c)
+		delete(l.clients, both)
 	} else {
-		l.clients[c] = before + n
+		l.clients[both] = before + n
 	}
-	l.tokenSquares += add(l.tokens, c.Token, n, growth(before, n))
-	l.tableSquares += add(l.tables, c.Table, n, growth(before, n))
+	l.tokenSquares += add(l.tokens, token, n, growth(before, n))
+	l.tableSquares += add(l.tables, table, n, growth(before, n))
 	l.total += n
 	if l.total == 0 {
 		l.tokenSquares, l.tableSquares = 0, 0 // so that rounding errors do not add up
@@ -39,12 +58,12 @@ func (l *Ledger) Add(c Client, n int64) {
 }
 
 // add returns by how much the square of the holding has grown.
-func add(holdings map[string]holding, key string, n int64, squares float64) float64 {
-	h := holdings[key]
+func add(holdings map[key]holding, of key, n int64, squares float64) float64 {
+	h := holdings[of]
 	if h.held+n == 0 {
-		delete(holdings, key)
+		delete(holdings, of)
 	} else {
-		holdings[key] = holding{h.held + n, h.squares + squares}
+		holdings[of] = holding{h.held + n, h.squares + squares}
 	}
 	return growth(h.held, n)
 }
@@ -55,10 +74,15 @@ func growth(held, n int64) float64 { return float64(n) * float64(2*held+n) }
 func (l *Ledger) Total() int64 { return l.total }
 
 // Token returns what a token holds.
-func (l *Ledger) Token(token string) int64 { return l.tokens[token].held }
+func (l *Ledger) Token(token string) int64 { return l.tokens[keyOf(token)].held }
 
 // Table returns what is held for a table.
-func (l *Ledger) Table(table string) int64 { return l.tables[table].held }
+func (l *Ledger) Table(table string) int64 { return l.tables[keyOf(table)].held }
+
+func (l *Ledger) client(c Client) int64 {
+	_, _, both := c.keys()
+	return l.clients[both]
+}
 
 // Large reports whether c, with n more, is among the largest holders. This is the rule of fairness:
 // when something is short, they wait or are refused, and the others do not.
@@ -71,11 +95,12 @@ func (l *Ledger) Table(table string) int64 { return l.tables[table].held }
 // a large token, a table that holds far less than its others is spared, and so is such a token within a
 // large table. So a flood is told from the other tables of its token, and from the other tokens of its table.
 func (l *Ledger) Large(c Client, n int64) bool {
-	group, squares := l.tokens[c.Token], l.tokenSquares
+	token, table, both := c.keys()
+	group, squares := l.tokens[token], l.tokenSquares
 	if l.tableSquares > squares {
-		group, squares = l.tables[c.Table], l.tableSquares
+		group, squares = l.tables[table], l.tableSquares
 	}
-	own, part := l.clients[c]+n, 0.25
+	own, part := l.clients[both]+n, 0.25
 	if own == 1 {
 		part = 0.75 // No one can hold less than one place, so among a few places that is far less than two.
 	}

@@ -88,7 +88,7 @@ func (r *Room) victim(now time.Time, h *Hold, n int64) (victim *Hold) {
 	var best [3]int64
 	for other := range r.revocable {
 		held, silent := r.Token(other.Client.Token), other.Request.silence(now)
-		rank := [3]int64{held, r.clients[other.Client], int64(silent)}
+		rank := [3]int64{held, r.client(other.Client), int64(silent)}
 		if other != h && (held > wanted || r.yields(other, h, n, silent)) && slices.Compare(rank[:], best[:]) > 0 {
 			victim, best = other, rank
 		}
@@ -149,7 +149,7 @@ func (r *Room) ask(h *Hold, n int64) (granted bool) {
 		return true
 	}
 	r.Add(h.Client, n)
-	h.n, h.turn = n, r.turn+r.clients[h.Client]
+	h.n, h.turn = n, r.turn+r.client(h.Client)
 	if large {
 		h.turn = r.turn + r.Token(h.Client.Token)
 	}

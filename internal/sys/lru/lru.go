@@ -53,7 +53,9 @@ func (c *Cache[K, V]) Get(key K) (value V, ok bool) {
 	if !ok {
 		return value, false
 	}
-	e.used = time.Now()
+	if c.config.MaxIdle > 0 {
+		e.used = time.Now()
+	}
 	return e.value, true
 }
 
