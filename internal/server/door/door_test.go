@@ -187,7 +187,7 @@ func TestTheWaitToBeReadDoesNotCountAgainstADeadline(t *testing.T) {
 		began := time.Now()
 		c.SetReadDeadline(began.Add(time.Second))
 		time.Sleep(time.Minute)
-		c.wire.excuse(began)
+		c.wire.inlet.excuse(began)
 		if _, err := c.Read(make([]byte, 1)); err == nil || time.Since(began) != time.Minute+time.Second {
 			t.Errorf("the read ended after %v with %v", time.Since(began), err)
 		}

@@ -23,8 +23,8 @@ type waiting struct {
 	epoch    []string
 }
 
-// usualWrite stands for the request of a response that is made anew. Nothing may change it.
-var usualWrite = &http.Request{Method: http.MethodPost, URL: &url.URL{Path: rowsPath}, ProtoMajor: 1, ProtoMinor: 1}
+// parkedWrite stands for the request of a response that is made anew. Nothing may change it.
+var parkedWrite = &http.Request{Method: http.MethodPost, URL: &url.URL{Path: rowsPath}, ProtoMajor: 1, ProtoMinor: 1}
 
 // later ends a handler, which must have read its body. If it can, it returns at once.
 func later(w http.ResponseWriter, rest waiter) {
@@ -51,7 +51,7 @@ func (c *conn) shedRequest() {
 func (c *conn) resumeRequest() {
 	rest, w := c.waiting.waiter, c.waiting.response
 	if w == nil {
-		if w = newResponse(c, usualWrite, func() {}); c.waiting.epoch != nil {
+		if w = newResponse(c, parkedWrite, func() {}); c.waiting.epoch != nil {
 			w.header[epochHeader] = c.waiting.epoch
 		}
 	}

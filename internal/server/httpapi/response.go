@@ -220,6 +220,7 @@ func (w *response) send(p []byte) (n int, err error) {
 		n, err = w.frame(p)
 		return err
 	})
+	w.last = w.last || err != nil // out may not have heard of it.
 	return n, err
 }
 
