@@ -57,8 +57,8 @@ func (s *Service) Run() {
 	defer s.stacks.Close()
 	var told *member.Status
 	for {
-		event := s.events.take(s.ctx.Done())
-		if event == nil {
+		events := s.events.take(s.ctx.Done(), s.machine.Gathers())
+		if events == nil {
 			return
 		}
 		clock := time.Now()
@@ -72,8 +72,10 @@ func (s *Service) Run() {
 			told = status
 			s.step(now, member.Changed{Status: *status})
 		}
-		s.step(now, event)
-		if next := s.machine.Next(); next < timerAt || event == (commit.Wake{}) {
+		for _, event := range events {
+			s.step(now, event)
+		}
+		if next := s.machine.Next(); next < timerAt || events[len(events)-1] == (commit.Wake{}) {
 			timerAt = next
 			timer.Reset(next - now.Monotonic)
 		}

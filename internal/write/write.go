@@ -276,7 +276,8 @@ func (s *Service) Submit(w *Write) Outcome {
 		},
 	}}
 	if o.err = cmp.Or(s.keyDigest(&o.attempt.Entry.Write), s.crowdedOut(&o.attempt), s.admit(len(w.Bytes))); o.err == nil {
-		o.done = s.begin(&o.attempt)
+		o.done = caller(&o.attempt)
+		join(s.events.writes, &o.attempt, s.ctx.Done())
 	} else if errors.Is(o.err, store.ErrFull) {
 		s.post(machine.NoRoom{})
 	}
@@ -466,13 +467,16 @@ func (s *Service) crowdedOut(a *machine.Attempt) error {
 	return nil
 }
 
-func (s *Service) await(a *machine.Attempt) (table.Receipt, error) { return s.end(a, s.begin(a)) }
+func (s *Service) await(a *machine.Attempt) (table.Receipt, error) {
+	done := caller(a)
+	s.post(a)
+	return s.end(a, done)
+}
 
-// begin hands an attempt to the machine, which owns it until the channel is closed.
-func (s *Service) begin(a *machine.Attempt) chan struct{} {
+// caller readies an attempt for the machine, which will own it until the channel is closed.
+func caller(a *machine.Attempt) chan struct{} {
 	done := make(chan struct{})
 	a.Caller = done
-	s.post(a)
 	return done
 }
 

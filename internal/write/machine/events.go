@@ -28,6 +28,8 @@ type Attempt struct {
 
 	// Came, unless it is 0, is when a write was handed to the driver, which may be long before the machine gets it.
 	Came time.Duration
+	// Followed is that of upload.Submit.
+	Followed bool
 
 	Uploaded time.Duration // when it began to be committed
 	// Err, unless it is nil, says why the attempt never got that far. Its Result then has an outcome only if that is unknown.

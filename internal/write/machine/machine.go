@@ -269,7 +269,7 @@ func (m *Machine) submit(a *Attempt) {
 		a.taken, a.sent = cmp.Or(a.taken, m.epoch), m.epoch
 		m.uploading[m.lastID] = a
 		queued := m.now.Monotonic - cmp.Or(a.Came, m.now.Monotonic)
-		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows, Queued: queued, Frees: a.Frees, Table: a.Table, Description: m.describe(a)})
+		m.stepUploads(upload.Submit{ID: m.lastID, Rows: a.Rows, Queued: queued, Frees: a.Frees, Table: a.Table, Description: m.describe(a), Followed: a.Followed})
 	}
 }
 
@@ -386,6 +386,9 @@ func (m *Machine) Next() time.Duration {
 	}
 	return m.uploads.Next()
 }
+
+// Gathers reports whether a write that came now would not leave before the next Wake.
+func (m *Machine) Gathers() bool { return m.uploads.Gathers() }
 
 // Stamped returns the highest stamp that the node knows to count.
 func (m *Machine) Stamped() int64 { return m.evidence.confirmed.stored }

@@ -28,6 +28,8 @@ type (
 		Unhurried bool
 		// Awaited is for a stamp that a client waits for. See purse.go.
 		Awaited bool
+		// Followed says that another event comes at the same time, so that nothing need be sent yet. If none does, Next is due.
+		Followed bool
 		// Description, unless it is nil, lets the write ride in a convoy of Table. See lanes.go.
 		Table       table.ID
 		Description []byte

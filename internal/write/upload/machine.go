@@ -103,7 +103,9 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 	m.now, m.effects, m.results = now, m.effects[:0], m.results[:0]
 	switch e := event.(type) {
 	case Submit:
-		m.origin.submit(e)
+		if m.origin.submit(e); e.Followed {
+			return nil
+		}
 	case Received:
 		m.receive(e)
 	case Stored:
@@ -134,6 +136,9 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 
 // Next returns when the machine needs a Wake, unless another event comes first.
 func (m *Machine) Next() time.Duration { return min(m.origin.next(), m.shared.next(), m.bulk.next()) }
+
+// Gathers reports whether some writes wait for the next request to an uploader, which a further one would join.
+func (m *Machine) Gathers() bool { return len(m.origin.unsent) > 0 }
 
 // Busy reports whether the node has rows, its own or others', that are not yet durable.
 func (m *Machine) Busy() bool { return len(m.origin.byID)+len(m.shared.blocks)+len(m.bulk.blocks) > 0 }
