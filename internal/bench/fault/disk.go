@@ -25,12 +25,20 @@ func needStrace(up.Config) error {
 }
 
 func slowCatalogLeader(ctx context.Context, s *strike, _ []string) error {
+	leader, err := s.catalogLeader(ctx)
+	if err != nil {
+		return err
+	}
+	return s.slowDisk(leader)
+}
+
+func (s *strike) catalogLeader(ctx context.Context) (up.Process, error) {
 	for _, p := range s.cluster.Info().Role(up.RoleCatalog) {
 		if etcd.Leading(ctx, strings.TrimPrefix(p.URL, "https://"), s.cluster.Trust()) {
-			return s.slowDisk(p)
+			return p, nil
 		}
 	}
-	return errors.New("no member of the catalog says that it leads")
+	return up.Process{}, errors.New("no member of the catalog says that it leads")
 }
 
 // slowDisk has strace hold up each of a part's syncs.
