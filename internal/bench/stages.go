@@ -22,7 +22,7 @@ const (
 
 // stageTitles lists the stages in the order that they are printed. The indented ones add up to the total.
 var stageTitles = [][2]string{
-	{"parse", "parsing the body"}, {stageTotal, "from then until the answer"},
+	{"unread", "wait to be read"}, {"paced", "wait of a paced client"}, {"parse", "parsing the body"}, {stageTotal, "from then until the answer"},
 	{"queue", "  origin's queue"}, {"pack", "  wait for a pack"}, {"put", "  PUT, until a copy is durable"},
 	{"relay", "  relay to the holder"}, {"earlier_convoys", "  earlier convoys"}, {"lookups", "  dedup lookups"},
 	{"next_swap", "  wait for the next swap"}, {"own_swap", "  swap"}, {"stamp", "  wait for a stamp"},

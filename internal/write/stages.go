@@ -24,7 +24,7 @@ type stageMetric struct {
 func newStageMetric(r prometheus.Registerer) *stageMetric {
 	m := &stageMetric{HistogramVec: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "turntable_write_stage_seconds",
-		Help: "Time in each stage of a write: parse, then upload, then commit. Total is upload and commit. " +
+		Help: "Time in each stage of a write: unread, paced (of those that are), parse, upload, and commit. Total is upload and commit. " +
 			"It also divides into queue, pack, put, relay, earlier_convoys, lookups, next_swap, own_swap and stamp, which are timed by different nodes. " +
 			"Swap is one catalog transaction, and collector about how long one garbage collection ran beside the writes.",
 		Buckets: prometheus.ExponentialBuckets(0.0001, 1.5, 31),
@@ -33,6 +33,11 @@ func newStageMetric(r prometheus.Registerer) *stageMetric {
 		r.MustRegister(m)
 	}
 	return m
+}
+
+// Stage returns what times one of the stages that come before this service has a write.
+func (s *Service) Stage(name string) prometheus.Observer {
+	return s.metrics.stages.WithLabelValues(name)
 }
 
 func (m *stageMetric) show(times *stage.Times) {

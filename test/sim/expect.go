@@ -78,7 +78,7 @@ func (w *world) noteStalls() {
 }
 
 func (a *words) hostTest() func(*host) bool {
-	switch a.word() {
+	switch state := a.word(); state {
 	case "ready":
 		return func(h *host) bool {
 			return h.process != nil && h.process.ready() && a.catalog.alive(h.process.status.Self)
@@ -93,6 +93,16 @@ func (a *words) hostTest() func(*host) bool {
 		return func(h *host) bool { return h.process != nil && h.process.status.Slow }
 	case "quick":
 		return func(h *host) bool { return h.process != nil && !h.process.status.Slow }
+	case "diverting":
+		return func(h *host) bool { return h.process != nil && h.process.status.Diverting }
+	case "keeping":
+		return func(h *host) bool { return h.process != nil && !h.process.status.Diverting }
+	case "resting", "awake":
+		return func(h *host) bool {
+			return !slices.ContainsFunc(a.world.hosts, func(peer *host) bool {
+				return peer.process == nil || slices.Contains(peer.process.writes.Report().Roles.Resting, h.process.status.Self) != (state == "resting")
+			})
+		}
 	case "relieved":
 		return func(h *host) bool {
 			return a.now-h.asked > time.Second/2 && a.turnsOf(func(holder *host) bool { return holder == h }) == 0

@@ -38,6 +38,9 @@ type faults struct {
 	starved   time.Duration // likewise, at most: each wait is drawn anew, and ticks wait too
 	busy      bool          // its process fills a core
 	withheld  uint32        // as in member.Tick
+	arrivals  uint32        // likewise, its Writes
+	unread    time.Duration // likewise
+	filled    bool          // likewise, its FillsCores
 	// These are added each way to its messages, and to its calls to the catalog.
 	farPeers, farCatalog time.Duration
 	drops                float64 // the chance that a packet to or from it is lost, and TCP sends it again
@@ -247,6 +250,7 @@ func (p *process) tick() {
 	p.step(upload.Tick{Requests: p.requests})
 	report := p.writes.Report()
 	report.Late, report.Busy, report.Withheld = p.late, p.host.busy, p.host.withheld
+	report.Writes, report.Unread, report.FillsCores = p.host.arrivals, p.host.unread, p.host.filled
 	p.account.gate.Observe(report.Early, report.Throttled)
 	p.tellMember(report.Tick)
 	switch waited := p.now - p.drainStep; {

@@ -377,6 +377,11 @@ func (a *words) disturb(verb string) {
 		for _, h := range hosts {
 			h.busy, h.withheld = true, uint32(100*share)
 		}
+	case "arrive":
+		hosts, rate, unread, filled := a.hosts(), a.number(), a.duration(), a.accept("filled")
+		for _, h := range hosts {
+			h.arrivals, h.unread, h.filled = uint32(rate), unread, filled
+		}
 	case "drop":
 		hosts, chance := a.hosts(), a.percent()
 		for _, h := range hosts {

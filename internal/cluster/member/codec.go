@@ -90,7 +90,7 @@ func (probe *Probe) Proto() *pb.Probe {
 		Pong: probe.Pong, Process: probe.Process, View: probe.View, Sent: int64(probe.Sent),
 		Stuck: probe.Stuck, CatalogSilence: int64(probe.CatalogSilence),
 		PeerRoundTrip: int64(probe.Pace.Peer), CatalogRoundTrip: int64(probe.Pace.Catalog), Wrote: probe.Pace.Wrote, Lag: int64(probe.Pace.Lag),
-		Withheld: probe.Pace.Withheld,
+		Withheld: probe.Pace.Withheld, Unread: int64(probe.Pace.Unread), Writes: probe.Pace.Writes,
 	}
 	if a := probe.Application; a != nil {
 		p.Applicant, p.Sponsor = a.Applicant.proto(), a.Sponsor
@@ -106,7 +106,7 @@ func ProbeFromProto(p *pb.Probe) (Probe, error) {
 	probe := Probe{
 		Pong: p.Pong, Process: p.Process, View: p.View, Sent: time.Duration(p.Sent),
 		Stuck: p.Stuck, CatalogSilence: time.Duration(p.CatalogSilence),
-		Pace: Pace{time.Duration(p.PeerRoundTrip), time.Duration(p.CatalogRoundTrip), p.Wrote, time.Duration(p.Lag), p.Withheld},
+		Pace: Pace{time.Duration(p.PeerRoundTrip), time.Duration(p.CatalogRoundTrip), p.Wrote, time.Duration(p.Lag), p.Withheld, time.Duration(p.Unread), p.Writes},
 	}
 	if p.Applicant != nil {
 		probe.Application = &Application{Applicant: memberFromProto(p.Applicant), Sponsor: p.Sponsor}

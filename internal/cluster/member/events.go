@@ -14,6 +14,11 @@ type (
 	Tick struct {
 		// Busy says that the process has lately used a whole core or more.
 		Busy bool
+		// FillsCores says that it has lately had nearly all the time of the cores that it runs on.
+		FillsCores bool
+		// Unread is how long the writes since the last tick had waited to be read, on average. Writes is how many came a second.
+		Unread time.Duration
+		Writes uint32
 		// Withheld is how many per cent of the CPU time that its machine has lately asked for its host has kept back.
 		Withheld uint32
 		Awaited  []table.Incarnation // peers that writes are waiting for, in order
@@ -106,6 +111,10 @@ type Status struct {
 	Starved bool
 	// BadHost means that it waits for a CPU because its host withholds them, while many peers' hosts do not.
 	BadHost bool
+	// Contended means that it is busy, and its host has withheld more than many peers' hosts for a while, with or without harm so far.
+	Contended bool
+	// Diverting means that it has lately fallen behind its clients, and that its peers have room for them.
+	Diverting bool
 	// SlowCatalog means that the catalog answers it, but slowly. It is only for operators.
 	SlowCatalog bool
 	// MayHang means that it was lately evicted because its commits hung, and should have no role either.

@@ -19,7 +19,7 @@ var (
 	}
 	sampleProbe = Probe{
 		Pong: true, Process: 2, View: 4, Sent: TickInterval, Unheard: []table.Incarnation{4}, Stuck: true, CatalogSilence: time.Second,
-		Pace: Pace{Peer: 1, Catalog: 2, Wrote: true, Lag: 3, Withheld: 4},
+		Pace: Pace{Peer: 1, Catalog: 2, Wrote: true, Lag: 3, Withheld: 4, Unread: 5, Writes: 6},
 	}
 )
 

@@ -7,40 +7,76 @@ import (
 )
 
 // A node that is late although it uses whole cores may only have a heavy role, and judgeLag leaves it alone. But a virtual machine
-// can see how much CPU time its host withholds, and no role causes that. Most hosts withhold some all the time, and much for a second
-// or two. A handover costs more than such a moment does, so only a spell that lasts counts (journal/r7-roles-leave-a-starving-host.md).
+// can see how much CPU time its host withholds, and no role causes that. Nor does a role make a node fall behind its clients
+// while it leaves its cores unfilled (behind.go), which shows a limit or a crowded host of any kind.
+//
+// Most hosts withhold some all the time, and much for a second or two. Under a light load a handover costs more than such a moment
+// does, so only a spell that lasts counts. Under a heavy one each slow second leaves a backlog (journal/r7-roles-leave-a-starving-host.md).
 
-// formatWithheld adds Pace.Withheld.
-const formatWithheld = table.FormatContracts
+// formatHosts adds Withheld, Unread and Writes to a Pace.
+const formatHosts = table.FormatContracts
 
-const (
-	// A host is bad while it withholds so many per cent, and withheldMargin more than a third of the sampled peers' hosts do.
-	mostlyWithheld, withheldMargin = 50, 25
-	// That does no harm unless it makes the node's ticks so late.
-	harmfulLag = 10 * time.Millisecond
-	// It counts once it has been so for this much longer than it has not.
-	badHostAfter = 3 * time.Second
+// badHost is a rule by which a host is bad: it withholds so many per cent, and margin more than a third of the sampled peers' hosts do,
+// and makes the node's ticks so late. That counts once it has been so for this much longer than it has not.
+type badHost struct {
+	withheld, margin uint32
+	lag, after       time.Duration
+}
+
+var (
+	underLightLoad = badHost{50, 25, 10 * time.Millisecond, 3 * time.Second}
+	underHeavyLoad = badHost{20, 15, 20 * time.Millisecond, time.Second}
 )
 
-func (m *Machine) judgeHost() {
-	if m.pace.Withheld = 0; m.view.Format.Allows(formatWithheld) {
+const (
+	// heavyLoad is in writes a second through this node.
+	heavyLoad = 1000
+	// Some hosts withhold much for minutes, and others hardly any. A node on one of the first kind may be on time until it gets
+	// a role, so it says beforehand that its host is contended. That goes by an average over about contendedTicks.
+	contendedWithheld, contendedTicks = 25, 64
+)
+
+type hostState struct {
+	badFor, behindFor time.Duration
+	usual             float64 // per cent withheld
+	bad, contended    bool
+}
+
+func (m *Machine) judgeHost(behind bool) {
+	if m.pace.Withheld = 0; m.view.Format.Allows(formatHosts) {
 		m.pace.Withheld = m.tick.Withheld
 	}
+	h, rule, heavy := &m.host, underLightLoad, m.pace.Writes >= heavyLoad
+	if heavy {
+		rule = underHeavyLoad
+	}
+	harms := m.pace.Withheld >= rule.withheld && m.pace.Lag >= rule.lag && m.peersHostsAreBetter(m.pace.Withheld, rule.margin)
+	h.bad = sustained(&h.badFor, harms, rule.after)
+	h.bad = sustained(&h.behindFor, behind && !m.tick.FillsCores, underLightLoad.after) || h.bad
+	h.usual += (float64(m.pace.Withheld) - h.usual) / contendedTicks
+	h.contended = heavy && h.usual >= contendedWithheld && m.peersHostsAreBetter(uint32(h.usual), rule.margin)
+}
+
+func (m *Machine) peersHostsAreBetter(withheld, margin uint32) bool {
 	better, others := 0, 0
-	if m.pace.Withheld >= mostlyWithheld && m.pace.Lag >= harmfulLag {
-		for p := range m.sample {
-			switch p.watchUntil = max(p.watchUntil, m.now+probeAfter); {
-			case !m.hears(p):
-			case m.pace.Withheld >= p.pace.Withheld+withheldMargin:
-				better++
-			default:
-				others++
-			}
+	for p := range m.sample {
+		switch p.watchUntil = max(p.watchUntil, m.now+probeAfter); {
+		case !m.hears(p):
+		case withheld >= p.pace.Withheld+margin:
+			better++
+		default:
+			others++
 		}
 	}
-	if better > 0 && 2*better >= others {
-		m.badHostFor = min(m.badHostFor+TickInterval, badHostAfter)
+	return better > 0 && 2*better >= others
+}
+
+// sustained counts one tick up or down, and reports whether a condition has held for so much longer than it has not.
+func sustained(count *time.Duration, holds bool, after time.Duration) bool {
+	if holds {
+		*count = min(*count+TickInterval, after)
 	} else {
-		m.badHostFor = max(m.badHostFor-TickInterval, 0)
+		*count = max(min(*count, after)-TickInterval, 0)
 	}
+	return *count == after
 }

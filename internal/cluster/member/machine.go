@@ -11,6 +11,7 @@
 // crowding.go and sponsor.go keep a large cluster from being swamped by its own probes and joins.
 // jitter.go puts the quick verdicts off on a machine that is crowded by other work.
 // slow.go tells a node that it is alive, but should leave the work to others. host.go does so if its host withholds CPU.
+// behind.go tells it to send clients elsewhere.
 package member
 
 import (
@@ -101,9 +102,10 @@ type Machine struct {
 	crowding   crowding
 	pace       Pace
 	jitter     jitter
+	queueing   queueing
 	behindFor  time.Duration // rises at each tick at which it is slower than its peers, and falls at every other
 	starvedFor time.Duration // see judgeLag
-	badHostFor time.Duration // see judgeHost
+	host       hostState
 	usualLag   time.Duration // like pace.Lag, but over several seconds
 	slowUntil  time.Duration
 }
@@ -303,12 +305,13 @@ func (m *Machine) report() {
 	s := Status{
 		Self: m.me.Incarnation, View: m.view,
 		Isolated: m.isolated != never, NoCatalog: m.now-m.catalog.answered > noCatalogAfter+m.ownStarvation(),
-		Slow: m.isSlow(), Starved: m.starvedFor >= slowAfter, BadHost: m.badHostFor >= badHostAfter, SlowCatalog: m.now < m.catalog.slowUntil,
+		Slow: m.isSlow(), Starved: m.starvedFor >= slowAfter, BadHost: m.host.bad, SlowCatalog: m.now < m.catalog.slowUntil,
 	}
+	s.Diverting, s.Contended = m.queueing.diverting, m.host.contended
 	s.MayHang = m.join.mayHang && m.now-m.join.fenced < forgiveAfter
 	old := m.status
 	if s.View.ID != old.View.ID || s.Isolated != old.Isolated || s.NoCatalog != old.NoCatalog || s.Slow != old.Slow || s.MayHang != old.MayHang ||
-		s.SlowCatalog != old.SlowCatalog || s.Starved != old.Starved || s.BadHost != old.BadHost {
+		s.SlowCatalog != old.SlowCatalog || s.Starved != old.Starved || s.BadHost != old.BadHost || s.Diverting != old.Diverting || s.Contended != old.Contended {
 		m.status = s
 		m.effects = append(m.effects, Changed{Status: s})
 	}

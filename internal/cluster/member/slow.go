@@ -28,14 +28,17 @@ type Pace struct {
 	Wrote   bool          // its latest heartbeat was a write, which waits for the catalog's disks
 	// Lag is how late its ticks have lately been, which shows how short of CPU it is.
 	Lag time.Duration
-	// Withheld is as in Tick, or 0 before formatWithheld.
+	// Withheld is as in Tick, and Unread and Writes are averages over a few ticks. All three are 0 before formatHosts.
 	Withheld uint32
+	Unread   time.Duration
+	Writes   uint32
 }
 
 // bounded keeps a faulty peer's figures from overflowing a sum, or from putting off a verdict on it for ever.
 func (p Pace) bounded() Pace {
 	within := func(d, limit time.Duration) time.Duration { return min(max(d, 0), limit) }
-	return Pace{within(p.Peer, time.Minute), within(p.Catalog, time.Minute), p.Wrote, within(p.Lag, longGap), min(p.Withheld, 100)}
+	p.Peer, p.Catalog, p.Lag, p.Withheld = within(p.Peer, time.Minute), within(p.Catalog, time.Minute), within(p.Lag, longGap), min(p.Withheld, 100)
+	return p
 }
 
 func (m *Machine) isSlow() bool { return m.now < m.slowUntil }
@@ -79,7 +82,7 @@ func (m *Machine) judgePace() {
 		}
 	}
 	m.judgeLag()
-	m.judgeHost()
+	m.judgeHost(m.judgeQueue())
 	// A heartbeat passes through more goroutines than a ping, and so waits for a CPU more often.
 	// A few ticks may be on time by chance, while the heartbeats still wait.
 	behind := m.slowerThanPeers(m.pace.Peer, func(theirs Pace) time.Duration { return theirs.Peer }) ||

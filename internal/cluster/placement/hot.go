@@ -16,6 +16,9 @@ type Roles struct {
 	Holders []table.Incarnation
 	// Uploaders is the first choices for that, whether or not they are fit just now.
 	Uploaders []table.Incarnation
+	// Resting is the members that are too short of CPU to own a hot table, in order. They keep their other tables,
+	// which cost little, and whose tails a new owner would have to read from the store.
+	Resting []table.Incarnation
 }
 
 // shunnedBy returns the members that should not own a hot table, those that matter most to it first.
@@ -25,6 +28,18 @@ func (r Roles) shunnedBy(id table.ID) []table.Incarnation {
 	}
 	own := r.Holders[id.Group(len(r.Holders))]
 	return slices.Concat([]table.Incarnation{own}, r.Uploaders, r.Holders)
+}
+
+// awake returns a view without the members that rest, unless all do.
+func (r Roles) awake(v *member.View) *member.View {
+	if len(r.Resting) == 0 {
+		return v
+	}
+	rests := func(m member.Member) bool { return slices.Contains(r.Resting, m.Incarnation) }
+	if members := slices.DeleteFunc(slices.Clone(v.Members), rests); len(members) > 0 {
+		return &member.View{Members: members, Format: v.Format}
+	}
+	return v
 }
 
 // Hot is the tables whose checkpoints take a good part of a node, and what their owners should keep away from.
@@ -40,6 +55,7 @@ func (h Hot) Owner(v *member.View, id table.ID) member.Member {
 	if !isHot || len(v.Members) == 0 {
 		return Owner(v, id)
 	}
+	v = h.Roles.awake(v)
 	owners := len(v.Members) - spared(len(v.Members))
 	taken := make([]table.Incarnation, 0, 32)
 	for _, before := range h.Tables[at-at%owners : at] {

@@ -92,3 +92,21 @@ func TestAHotTablesOwnerKeepsAwayFromAsManyRolesAsItCan(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyHotTablesLeaveAMemberThatRests(t *testing.T) {
+	v := viewOf(6)
+	v.Format = FormatRoles
+	before := Hot{Tables: []table.ID{1, 2, 3, 4, 5, 6}}
+	for _, m := range v.Members {
+		after := Hot{Tables: before.Tables, Roles: Roles{Resting: []table.Incarnation{m.Incarnation}}}
+		for id := table.ID(1); id < 100; id++ {
+			owner, isHot := after.Owner(v, id), id <= 6
+			if isHot && (owner == m || owner.Incarnation == 0) || !isHot && owner != before.Owner(v, id) {
+				t.Errorf("while %d rests, %d owns table %d", m.Incarnation, owner.Incarnation, id)
+			}
+		}
+	}
+	if all := (Hot{Tables: before.Tables, Roles: Roles{Resting: v.Incarnations()}}); all.Owner(v, 1) != before.Owner(v, 1) {
+		t.Error("if all rest, that must change nothing")
+	}
+}

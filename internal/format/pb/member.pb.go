@@ -208,7 +208,9 @@ type Probe struct {
 	Lag              int64                  `protobuf:"varint,11,opt,name=lag,proto3" json:"lag,omitempty"`
 	Applicant        *View_Member           `protobuf:"bytes,12,opt,name=applicant,proto3" json:"applicant,omitempty"`
 	Sponsor          uint64                 `protobuf:"fixed64,13,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
-	Withheld         uint32                 `protobuf:"varint,14,opt,name=withheld,proto3" json:"withheld,omitempty"` // in per cent; from format 7 on
+	Withheld         uint32                 `protobuf:"varint,14,opt,name=withheld,proto3" json:"withheld,omitempty"` // in per cent; from format 7 on, like the next two
+	Unread           int64                  `protobuf:"varint,15,opt,name=unread,proto3" json:"unread,omitempty"`
+	Writes           uint32                 `protobuf:"varint,16,opt,name=writes,proto3" json:"writes,omitempty"` // a second
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -337,6 +339,20 @@ func (x *Probe) GetSponsor() uint64 {
 func (x *Probe) GetWithheld() uint32 {
 	if x != nil {
 		return x.Withheld
+	}
+	return 0
+}
+
+func (x *Probe) GetUnread() int64 {
+	if x != nil {
+		return x.Unread
+	}
+	return 0
+}
+
+func (x *Probe) GetWrites() uint32 {
+	if x != nil {
+		return x.Writes
 	}
 	return 0
 }
@@ -616,7 +632,7 @@ const file_member_proto_rawDesc = "" +
 	"\bno_store\x18\x03 \x01(\bR\anoStore\x12\x16\n" +
 	"\x06misses\x18\x04 \x03(\aR\x06misses\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05hears\x18\x06 \x03(\aR\x05hears\"\xa0\x03\n" +
+	"\x05hears\x18\x06 \x03(\aR\x05hears\"\xd0\x03\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04pong\x18\x01 \x01(\bR\x04pong\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x12\n" +
@@ -632,7 +648,9 @@ const file_member_proto_rawDesc = "" +
 	"\x03lag\x18\v \x01(\x03R\x03lag\x124\n" +
 	"\tapplicant\x18\f \x01(\v2\x16.turntable.View.MemberR\tapplicant\x12\x18\n" +
 	"\asponsor\x18\r \x01(\x06R\asponsor\x12\x1a\n" +
-	"\bwithheld\x18\x0e \x01(\rR\bwithheld\"\x98\x01\n" +
+	"\bwithheld\x18\x0e \x01(\rR\bwithheld\x12\x16\n" +
+	"\x06unread\x18\x0f \x01(\x03R\x06unread\x12\x16\n" +
+	"\x06writes\x18\x10 \x01(\rR\x06writes\"\x98\x01\n" +
 	"\vQuotaReport\x12I\n" +
 	"\vnanoseconds\x18\x01 \x03(\v2'.turntable.QuotaReport.NanosecondsEntryR\vnanoseconds\x1a>\n" +
 	"\x10NanosecondsEntry\x12\x10\n" +

@@ -507,6 +507,7 @@ type FitnessMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	Fitness       uint32                 `protobuf:"varint,2,opt,name=fitness,proto3" json:"fitness,omitempty"`
+	Resting       bool                   `protobuf:"varint,3,opt,name=resting,proto3" json:"resting,omitempty"` // for want of CPU; from format 7 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +554,13 @@ func (x *FitnessMessage) GetFitness() uint32 {
 		return x.Fitness
 	}
 	return 0
+}
+
+func (x *FitnessMessage) GetResting() bool {
+	if x != nil {
+		return x.Resting
+	}
+	return false
 }
 
 // SchemaMessage tells a node to forget what it has cached under a table's name, or says that it has.
@@ -1274,10 +1282,11 @@ const file_write_proto_rawDesc = "" +
 	"\aBacklog\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\x04R\x06tablesB\x06\n" +
 	"\x04kindJ\x04\b\b\x10\tJ\x04\b\n" +
-	"\x10\v\">\n" +
+	"\x10\v\"X\n" +
 	"\x0eFitnessMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
-	"\afitness\x18\x02 \x01(\rR\afitness\"O\n" +
+	"\afitness\x18\x02 \x01(\rR\afitness\x12\x18\n" +
+	"\aresting\x18\x03 \x01(\bR\aresting\"O\n" +
 	"\rSchemaMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +

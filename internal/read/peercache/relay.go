@@ -126,6 +126,9 @@ func (c *Cache) announceReading() {
 	if len(tables) == 0 || view == nil || c.recent.limit == 0 || !view.Format.Allows(FormatRelays) || !placement.ZonesOf(view).Several() {
 		return
 	}
+	if slices.Contains(c.Hot().Roles.Resting, self) { // It is too short of CPU to be a relay.
+		return
+	}
 	for _, m := range view.Members {
 		if m.Incarnation == self {
 			c.readers.hear(m.Address, tables)

@@ -69,6 +69,7 @@ type wire struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	reads  atomic.Int32 // that it may still make without queueing
+	unread atomic.Int64 // how long it has queued for this request
 
 	inlet   *inlet
 	arrived table.Epoch // had begun before the bytes of the last read arrived
@@ -281,6 +282,9 @@ func (c *Conn) Hold(bytes int) {
 // Pace is called for each write of a request that has many. Now and then it lets the work under way run first, as between requests.
 func (c *Conn) Pace() { c.wire.door.listener.Accepted() }
 
+// Unread returns how long the connection's bytes have waited for their turn to be read, since the last call or answer.
+func (c *Conn) Unread() time.Duration { return time.Duration(c.wire.unread.Swap(0)) }
+
 // Stranger returns who is charged for a request that shows no token.
 func (c *Conn) Stranger() limit.Client { return c.wire.stranger }
 
@@ -350,6 +354,9 @@ func (w *wire) queue(reads int, begun bool) error {
 	w.mu.Lock()
 	client := w.place.Client
 	w.mu.Unlock()
+	if w.door.listener.Busy() {
+		defer func(began time.Time) { w.unread.Add(int64(time.Since(began))) }(time.Now())
+	}
 	if !w.door.listener.Pass(w.ctx, client, begun, func() bool { return socket.HungUp(w.Conn) }) {
 		w.cancel()
 		return errClosed
@@ -372,6 +379,7 @@ func (w *wire) queueUnread() {
 func (w *wire) Write(p []byte) (int, error) {
 	if w.leaveHandshakes(); !w.greeting {
 		w.reads.Store(0)
+		w.unread.Store(0)
 	}
 	return w.gatherer.Write(&w.outlet, p)
 }

@@ -54,6 +54,7 @@ type Writes interface {
 // Account is what requests need of *admission.Account.
 type Account interface {
 	ShortOfCPU() bool
+	Arrived(unread time.Duration) error
 	Screen(limit.Client) error
 	Screener() func(limit.Client) error
 	Arriving() *limit.Limit

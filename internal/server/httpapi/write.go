@@ -45,6 +45,11 @@ type incoming struct {
 
 // write is the main path: screen, read, admit, parse, and wait for the version.
 func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
+	if c := connOf(r); c != nil {
+		if err := h.Account.Arrived(c.Unread()); err != nil {
+			return err
+		}
+	}
 	if _, err := tableName(r); err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
 	"github.com/turntable-db/turntable/internal/format/pb"
@@ -15,7 +17,10 @@ func (n *Node) newFinders(scanner *scan.Scanner) *finders.Service {
 	service := finders.New(n.ctx, finders.Config{
 		Standing: n.writes.Standing, Scanner: scanner, Showing: catalog.Showing, Write: httpapi.WriteRows, Registerer: n.metrics.registry,
 		Hot: n.peerCache.Hot, ShortOfCPU: n.account.ShortOfCPU,
-		Slow: func() bool { return n.writes.Status().Slow || n.writes.Status().BadHost },
+		Slow: func() bool {
+			status := n.writes.Status()
+			return status.Slow || status.BadHost || slices.Contains(n.writes.Report().Roles.Resting, status.Self)
+		},
 		Send: func(address string, m *pb.LookupMessage) { n.mesh.Send(address, mesh.Lookups, m) },
 	})
 	tuning.SetSteady(scanner.IndexBytes)

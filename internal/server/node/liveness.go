@@ -49,6 +49,7 @@ func newLiveness(n *Node) *liveness {
 
 func (l *liveness) run() {
 	tickWithoutWaiting(l.ctx, l.writes.Tick, l.writes.Ticked, func(t member.Tick) {
+		t.Unread, t.Writes = l.account.Arrivals(time.Now())
 		l.step(t)
 		r := l.writes.Report()
 		go l.account.Observe(r.Early, r.Throttled, r.StoreWait) // Clients contend for its lock.
@@ -72,7 +73,7 @@ func tickWithoutWaiting(ctx context.Context, ask func(), reports <-chan member.T
 		case <-time.After(reportPatience):
 			last.Late = time.Since(asked)
 		}
-		last.Busy, last.Withheld = tuning.FillsACore(), tuning.Withheld()
+		last.Busy, last.FillsCores, last.Withheld = tuning.FillsACore(), tuning.FillsItsCores(), tuning.Withheld()
 		step(last)
 		select {
 		case <-ctx.Done():
@@ -147,7 +148,7 @@ func (l *liveness) onChanged(status member.Status) {
 	}
 	if status.BadHost && time.Since(l.blamedHost) > time.Minute {
 		l.blamedHost = time.Now()
-		l.log.Warn("its host is withholding most of its CPU; such a node leaves its turns and uploads to its peers for a minute", "percent", tuning.Withheld())
+		l.log.Warn("it gets too little CPU from its machine; such a node leaves its roles to its peers for a minute or more", "percent_withheld", tuning.Withheld())
 	}
 	switch was := l.writes.Status().SlowCatalog; {
 	case status.SlowCatalog && !was:
@@ -155,6 +156,7 @@ func (l *liveness) onChanged(status member.Status) {
 	case was && !status.SlowCatalog && !status.NoCatalog:
 		l.log.Info("the catalog is no longer slow")
 	}
+	l.account.Divert(status.Diverting)
 	l.stopped.See(status.View)
 	l.writes.SetStatus(status)
 }

@@ -369,6 +369,7 @@ func (n *Node) connect() (err error) {
 		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
 		OnEpoch: n.door.SetEpoch, OnReleased: n.logNamespace, Registerer: n.metrics.registry, Log: n.log,
 	})
+	n.account.Instrument(n.metrics.registry, n.writes.Stage)
 	peerBytes, recentBytes := peercache.BytesFor(tuning.Memory()), c.CacheBytes/8
 	n.peerCache = peercache.New(peercache.Config{
 		Standing: n.writes.Standing, EpochLength: c.EpochLength, Bytes: peerBytes, RecentBytes: recentBytes, Slowdown: func() float64 { return n.maintainer.Slowdown() },

@@ -76,6 +76,9 @@ func (l *Ledger) Total() int64 { return l.total }
 // Token returns what a token holds.
 func (l *Ledger) Token(token string) int64 { return l.tokens[keyOf(token)].held }
 
+// Tokens returns how many tokens hold some.
+func (l *Ledger) Tokens() int { return len(l.tokens) }
+
 // Table returns what is held for a table.
 func (l *Ledger) Table(table string) int64 { return l.tables[keyOf(table)].held }
 

@@ -22,6 +22,7 @@ const (
 	narrowBelow = 0.45
 	fullAbove   = 0.9
 	leastWidth  = 4
+	filledAbove = 0.75 // of all its cores
 	// Over about ten seconds, which one compaction does not fill.
 	strainedAbove, strainLooks = 0.5, 40
 	hungryAbove                = 8000 // writes a second, over the same time
@@ -40,10 +41,13 @@ var strained atomic.Bool
 // Strained reports whether the process has needed much CPU for a good while.
 func Strained() bool { return strained.Load() }
 
-var fillsACore atomic.Bool
+var fillsACore, fillsItsCores atomic.Bool
 
 // FillsACore reports whether the process has used about a whole core, or more, in the last moment.
 func FillsACore() bool { return fillsACore.Load() }
+
+// FillsItsCores reports whether the process has had most of the time of the cores that it runs on, in the last moment.
+func FillsItsCores() bool { return fillsItsCores.Load() }
 
 var writes atomic.Int64
 
@@ -153,7 +157,10 @@ func run(ctx context.Context, cpuTime func() time.Duration) {
 		}
 		needsCores := garbage.isOften(now, collections()) || pressed || now.Before(crowdedUntil)
 		state.Lock()
-		state.width = widthFor(state.width, share)
+		// What a host withholds must not pass for a want of work, or the process would stay on fewer cores just when each gives less.
+		granted := 1 - float64(min(Withheld(), 90))/100
+		fillsItsCores.Store(min(share/float64(state.cores), granted) > filledAbove)
+		state.width = widthFor(state.width, share/granted)
 		setNarrow(state.busy == 0 && !needsCores && (share < narrowBelow || state.narrow && share <= widenAbove))
 		state.Unlock()
 		strain += (min(share, 1) - strain) / strainLooks

@@ -39,6 +39,8 @@ type Account struct {
 	expanding *limit.Limit // places for decoders, whose memory cannot be told from a body's size
 	cores     *limit.Limit // for parsing
 	paced     *sizeQueues  // the bytes that dominant clients have under way
+	arrivals  arrivals
+	metrics   metrics
 
 	mu   sync.Mutex
 	gate Gate
@@ -49,13 +51,15 @@ type Account struct {
 
 // New returns an empty account. slack is how much longer than usual writes are meant to take.
 func New(maxBody int64, slack time.Duration) *Account {
-	return &Account{
+	a := &Account{
 		arriving:  limit.New(2*max(tuning.Grown[int64](maxBytes), 2*maxBody), 0, busy("its room for unfinished requests is full, and this token has the largest share")),
 		expanding: Places("compressed, Arrow or mostly null bodies", 2),
 		cores:     Places("large bodies", int64(max(tuning.Cores-1, 1))), // One core is left for small writes.
 		paced:     newSizeQueues(),
 		Listener:  NewListener(), Reads: newReads(), gate: NewGate(slack),
 	}
+	a.Instrument(nil, untimed)
+	return a
 }
 
 func busy(why string) error { return fmt.Errorf("%w: %s", table.ErrBusy, why) }
@@ -86,7 +90,7 @@ func (a *Account) Screen(c limit.Client) error {
 		time.AfterFunc(queueTime, func() { a.locked(func() { a.gate.Forgive(c) }) })
 		time.Sleep(queueTime - unread)
 	}
-	return a.withRest(err, c)
+	return a.withRest(a.metrics.count(err), c)
 }
 
 // Screener returns what stands for Screen for all the writes of one request. If the node is not overloaded now, that only
@@ -135,13 +139,14 @@ func (a *Account) locked(do func()) {
 // Admit charges w with this many bytes in all. It may be called again, and must be followed by Release.
 func (a *Account) Admit(w *Write, bytes int64) (err error) {
 	a.locked(func() { err = a.gate.Admit(w, bytes) })
-	return err
+	return a.metrics.count(err)
 }
 
 // Begin is called once, when w has its full size. If its client dominates the node, it waits for its turn.
 // It is refused only if another client has written during that wait, and writes are not stalled. Otherwise it waits on, until it has its turn or is alone.
 func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
-	now := time.Now()
+	came := time.Now()
+	now := came
 	a.mu.Lock()
 	for patience := a.gate.Patience(now, w); patience > 0; patience = min(patience, a.gate.pace.aloneFrom().Sub(now)) {
 		aloneFrom := a.gate.pace.aloneFrom()
@@ -157,7 +162,10 @@ func (a *Account) Begin(ctx context.Context, w *Write) (err error) {
 	}
 	a.gate.Begin(now, w)
 	a.mu.Unlock()
-	return a.withRest(err, w.Client)
+	if now.After(came) {
+		a.metrics.paced.Observe(now.Sub(came).Seconds())
+	}
+	return a.withRest(a.metrics.count(err), w.Client)
 }
 
 // Release ends a write, which has landed or not. It may be repeated. A paced write that fails takes as long as a

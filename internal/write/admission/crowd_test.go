@@ -98,3 +98,72 @@ func TestAQueueOfOthersRequestsGetsNoDepotRefused(t *testing.T) {
 		})
 	}
 }
+
+// crowdAt has a crowd of tokens wait at a listener. Its function passes some requests that have each waited so long, of which some are given up.
+func crowdAt(t *testing.T) (l *Listener, pass func(requests, gone int, wait time.Duration) (long bool)) {
+	l = NewListener()
+	l.paused.Store(true)
+	return l, func(requests, gone int, wait time.Duration) bool {
+		l.inside = limit.New(1, 0, nil)
+		leave, err := l.inside.Take(t.Context(), 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		others, giveUp := context.WithCancel(t.Context())
+		defer giveUp()
+		for i := range requests {
+			go l.Pass(t.Context(), limit.Client{Token: "first" + strconv.Itoa(i)}, false, func() bool { return i < gone })
+			synctest.Wait()
+		}
+		time.Sleep(ms)
+		for i := range crowd + 1 {
+			go l.inside.TakeFor(others, limit.Client{Token: strconv.Itoa(i)}, 1)
+		}
+		time.Sleep(wait)
+		l.batchEnds = time.Now().Add(time.Hour)
+		leave()
+		synctest.Wait()
+		return l.Wait() >= longWait
+	}
+}
+
+func TestACrowdThatHasShownPatienceIsLeftToWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, pass := crowdAt(t)
+		if !pass(scouts, 0, sec) {
+			t.Fatal("a crowd is taken to be patient before its scouts are back")
+		}
+		time.Sleep(longWait)
+		if pass(judgedEvery, 0, 2*sec) || pass(judgedEvery, judgedEvery/20, 2*sec) {
+			t.Fatal("a patient crowd is refused, or is so once a few close their connections")
+		}
+		if !pass(judgedEvery, 0, longWait+ms) {
+			t.Fatal("it is not refused after a long wait")
+		}
+		if pass(judgedEvery, judgedEvery/2, sec); !pass(1, 0, sec) {
+			t.Fatal("it is not refused after half have given up")
+		}
+	})
+}
+
+func TestACrowdWhoseScoutsGiveUpIsRefusedEarlyAndTriedAgainLater(t *testing.T) {
+	var p patience
+	now := time.Now()
+	for _, gone := range []int{scouts, scouts / 4, 1} {
+		for range scouts {
+			if !p.wantsScout(now) {
+				t.Fatal("too few scouts")
+			}
+		}
+		for i := range scouts {
+			if p.wantsScout(now) || p.state == shownPatient {
+				t.Fatal("it does not wait for all scouts")
+			}
+			p.scoutIsBack(now, i < gone)
+		}
+		if patient := p.state == shownPatient; patient != (gone == 1) || p.wantsScout(now.Add(scoutAgainAfter-ms)) {
+			t.Fatalf("after %d have given up: %+v", gone, p)
+		}
+		now = now.Add(scoutAgainAfter)
+	}
+}

@@ -24,6 +24,7 @@ const (
 var (
 	errFull   = busy("it has as many writes in progress as it can hold")
 	errBehind = busy("its writes in progress are waiting longer and longer for the store or the catalog")
+	errPaced  = busy("this client's writes are slowing those of others")
 	errNoCPU  = busy("requests are coming faster than it can serve them")
 )
 
@@ -73,7 +74,7 @@ func (g *Gate) Screen(now time.Time, unread time.Duration, c limit.Client) error
 // offer counts a write, and returns how the node is overloaded, if it is.
 func (g *Gate) offer(now time.Time, unread time.Duration, c limit.Client) (overload error) {
 	if g.queue.advance(now, g.writes) {
-		g.pace.advance(now, unread)
+		g.pace.advance(now, unread, g.isCrowd())
 	}
 	g.pace.notice(now, c)
 	switch {
@@ -87,6 +88,9 @@ func (g *Gate) offer(now time.Time, unread time.Duration, c limit.Client) (overl
 	g.overloadedAt = now
 	return overload
 }
+
+// isCrowd reports whether the writes in progress are mostly of different tokens, as those of depots are.
+func (g *Gate) isCrowd() bool { return 2*g.room.Tokens() > g.writes }
 
 // overloaded reports whether an overload was seen lately, and may not have passed.
 func (g *Gate) overloaded(now time.Time) bool {
@@ -121,9 +125,7 @@ func (g *Gate) Patience(now time.Time, w *Write) time.Duration {
 // Begin starts the clock on w.
 func (g *Gate) Begin(now time.Time, w *Write) {
 	w.began = now
-	if w.endTurn != nil {
-		g.pace.add(w.bytes)
-	}
+	g.pace.add(w, 1)
 }
 
 // Held returns how many writes are in progress, and the bytes that are charged for them and for recent refusals.
@@ -138,9 +140,7 @@ func (g *Gate) Release(now time.Time, w *Write, landed bool) {
 	if landed {
 		g.queue.current.finished.add(now.Sub(w.began))
 	}
-	if w.endTurn != nil {
-		g.pace.add(-w.bytes)
-	} else if landed {
+	if g.pace.add(w, -1); landed && w.endTurn == nil {
 		g.pace.others.add(now.Sub(w.began))
 	}
 	g.room.Resize(now, &w.Hold, 0)

@@ -20,7 +20,7 @@ const (
 	manyWaiting = 8192
 	// A crowd is more tokens than a slow machine keeps waiting when its writers are ordinary. If thousands timed out
 	// together, each would come back with a handshake. So a crowd's wait is long from crowdWait on, and too long from swampWait.
-	// That leaves time to answer clients that give up after a second (journal/r5-impatient-crowds.md).
+	// That leaves time to answer clients that give up after a second (journal/r5-impatient-crowds.md). A patient crowd is spared that (patience.go).
 	crowd, crowdWait, swampWait = 2048, 400 * time.Millisecond, 500 * time.Millisecond
 )
 
@@ -51,8 +51,9 @@ type Listener struct {
 	quickAt   time.Time // when someone last passed after a short wait
 	queue     standing
 	// For a while after a client has given up, a wait that is near its own counts as long.
-	goneAt  time.Time
-	tooLong time.Duration
+	goneAt   time.Time
+	tooLong  time.Duration
+	patience patience
 }
 
 // NewListener returns a listener with no one waiting.
@@ -80,16 +81,45 @@ func (l *Listener) Pass(ctx context.Context, c limit.Client, begun bool, hungUp 
 	if err != nil {
 		return false
 	}
-	defer leave()
-	l.pause.Lock()
-	now := time.Now()
-	waited := now.Sub(began)
+	waited := time.Since(began)
 	gone := waited > burstTime && hungUp()
+	isScout := l.note(waited, gone)
+	l.count(waited)
+	leave()
+	if isScout {
+		gone = l.scout(ctx, longWait-waited, hungUp)
+	}
+	return !gone
+}
+
+// scout keeps a request waiting, and reports whether its client has given up by then.
+func (l *Listener) scout(ctx context.Context, wait time.Duration, hungUp func() bool) (gone bool) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(wait):
+	}
+	gone = ctx.Err() != nil || hungUp()
+	l.pause.Lock()
+	defer l.pause.Unlock()
+	l.patience.scoutIsBack(time.Now(), gone)
+	return gone
+}
+
+// note takes the wait of a request that has its turn, and reports whether that should be a scout.
+func (l *Listener) note(waited time.Duration, gone bool) (isScout bool) {
+	l.pause.Lock()
+	defer l.pause.Unlock()
+	now := time.Now()
+	if waited > burstTime {
+		l.patience.notice(now, gone)
+	}
 	if gone {
 		l.goneAt, l.tooLong = now, waited*2/3 // A write needs the rest to land.
 	}
-	nearToGivingUp := waited > l.tooLong && now.Sub(l.goneAt) < longWait
-	crowded := waited > crowdWait && l.inside.Tokens() > crowd
+	impatient := l.patience.state != shownPatient
+	isCrowd := waited > crowdWait && l.inside.Tokens() > crowd
+	nearToGivingUp := impatient && waited > l.tooLong && now.Sub(l.goneAt) < longWait
+	crowded := impatient && isCrowd
 	if waited < burstTime {
 		l.quickAt = now
 	}
@@ -101,9 +131,7 @@ func (l *Listener) Pass(ctx context.Context, c limit.Client, begun bool, hungUp 
 		l.longestAt = now
 		l.longest.Store(int64(waited))
 	}
-	l.pause.Unlock()
-	l.count(waited)
-	return !gone
+	return isCrowd && !gone && l.patience.wantsScout(now)
 }
 
 // Busy reports whether a client that came now would have to queue.

@@ -13,6 +13,7 @@ import (
 // slow no one, so for them the allowance grows.
 const (
 	tolerated      = 1.5
+	crowdsShare    = 2 // times as many writes as all others have in progress
 	leastAllowance = minQueue * leastCharge
 )
 
@@ -24,10 +25,14 @@ type pace struct {
 	othersAt   time.Time // when a window last had some of the others' writes
 	held, peak int64     // by dominant writes, and the most in this window
 	others     waits     // in this window
+	unpaced    int       // how many other writes are in progress
 	// wait is the others' latest, and quiet what it is when no one dominates.
 	wait, quiet time.Duration
 	// least is more than floor on a slow store, where the same rate needs more under way.
 	allowance, least int64
+	// share is what a crowd's table may have in any case. A table that half of all depots write to is the cluster's main work, and
+	// not the cause whenever writes slow down. Held to floor, it would get less than its usual rate, and never catch up.
+	share int64
 	// floor is leastAllowance for each GiB. A large node's hottest table has a thousand writes under way when all is well.
 	floor int64
 }
@@ -58,14 +63,22 @@ func (p *pace) aloneFrom() time.Time {
 	return p.otherToken.Add(placeWait)
 }
 
-func (p *pace) allowed() int64 { return max(p.allowance, p.least, p.floor) }
+func (p *pace) allowed() int64 { return max(p.allowance, p.least, p.floor, p.share) }
 
-func (p *pace) add(bytes int64) {
-	p.held += bytes
+// add counts a write that has begun, or takes it off again.
+func (p *pace) add(w *Write, sign int) {
+	if w.endTurn != nil {
+		p.held += int64(sign) * w.bytes
+	} else if !w.began.IsZero() {
+		p.unpaced += sign
+	}
 	p.peak = max(p.peak, p.held)
 }
 
-func (p *pace) advance(now time.Time, unread time.Duration) {
+func (p *pace) advance(now time.Time, unread time.Duration, crowd bool) {
+	if p.share = 0; crowd {
+		p.share = crowdsShare * int64(p.unpaced) * leastCharge
+	}
 	if p.others.n > 0 {
 		p.wait, p.othersAt = max(p.others.mean()+unread, time.Millisecond), now
 		p.learn(now)

@@ -14,7 +14,7 @@ type sizeQueues [4]*limit.Limit
 func newSizeQueues() *sizeQueues {
 	var l sizeQueues
 	for i := range l {
-		l[i] = limit.New(tuning.Grown[int64](leastAllowance), 0, busy("this client's writes are slowing those of others"))
+		l[i] = limit.New(tuning.Grown[int64](leastAllowance), 0, errPaced)
 	}
 	return &l
 }

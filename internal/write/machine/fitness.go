@@ -22,7 +22,9 @@ const noticeEvery, noticeLasts = 500 * time.Millisecond, 2 * time.Second
 // A starved node rests for restFor. But the want of CPU may come with the role, and a handover only adds to the work.
 // So none begins to rest within restsApart of a peer's becoming unfit. See journal/r5-starved-holders.md.
 // A bad host does not come with the role. Its node rests at once, unless half of the members are unfit already.
-const restFor, restsApart = time.Minute, 20 * time.Second
+// A holder does so until three quarters are, since its whole group waits for it.
+// A node whose host is only contended leaves turns and uploads to others for contendedFor, unless a third are unfit.
+const restFor, restsApart, contendedFor = time.Minute, 20 * time.Second, 30 * time.Second
 
 // Fitness is what a node is good for. The numbers are part of the peer protocol.
 type Fitness uint8
@@ -40,27 +42,31 @@ const (
 type Notice = pb.FitnessMessage
 
 type fitness struct {
-	own   Fitness
-	told  time.Duration
-	peers map[table.Incarnation]heard // those that are not fit
+	own Fitness
+	// resting says that it is unfit for want of CPU. Unlike most other causes that lasts, so it gives up its hot tables too.
+	resting bool
+	told    time.Duration
+	peers   map[table.Incarnation]heard // those that are not fit
 	// neededUntil is a little after the last time at which no peer was fit.
 	neededUntil time.Duration
 	// This node gives its roles away for want of CPU until restUntil. It does not begin to before mayRest.
 	restUntil, mayRest time.Duration
+	contendedUntil     time.Duration
 }
 
 type heard struct {
 	Fitness
 	at       time.Duration
 	believed bool
+	resting  bool
 }
 
 // set takes this node's own fitness, and reports whether it is time to tell the peers.
-func (f *fitness) set(own Fitness, now time.Duration) bool {
-	if own == f.own && (own == Fit || now-f.told < noticeEvery) {
+func (f *fitness) set(own Fitness, resting bool, now time.Duration) bool {
+	if own == f.own && resting == f.resting && (own == Fit || now-f.told < noticeEvery) {
 		return false
 	}
-	f.own, f.told = own, now
+	f.own, f.resting, f.told = own, resting, now
 	return true
 }
 
@@ -75,24 +81,42 @@ func (f *fitness) hear(n *Notice, now time.Duration) bool {
 		f.mayRest = now + restsApart
 	}
 	believed := f.peers[from].believed
-	f.peers[from] = heard{said, now, believed}
+	f.peers[from] = heard{said, now, believed, n.Resting}
 	return !believed
 }
 
 // rests reports whether this node should leave roles to others because it has lately been starved.
-func (f *fitness) rests(s *member.Status, now time.Duration) bool {
+func (f *fitness) rests(s *member.Status, holds bool, now time.Duration) bool {
 	resting := now < f.restUntil
 	starved := s.Starved && (resting || now >= f.mayRest)
-	badHost := s.BadHost && (resting || 2*len(f.peers) < len(s.View.Members))
+	badHost := s.BadHost && (resting || 2*len(f.peers) < len(s.View.Members) || holds && 4*len(f.peers) < 3*len(s.View.Members))
 	if starved || badHost {
 		f.restUntil = now + restFor
 	}
 	return now < f.restUntil
 }
 
+// isContended reports whether this node should leave turns and uploads to peers with better hosts.
+func (f *fitness) isContended(s *member.Status, now time.Duration) bool {
+	if s.Contended && (now < f.contendedUntil || 3*len(f.peers) < len(s.View.Members)) {
+		f.contendedUntil = now + contendedFor
+	}
+	return now < f.contendedUntil
+}
+
+func (m *Machine) holdsATurn() bool {
+	for g := 0; m.current != nil && g < m.current.Groups; g++ {
+		if m.current.Holds(table.Group(g)) {
+			return true
+		}
+	}
+	return false
+}
+
 func (f *fitness) believe() {
 	for p, h := range f.peers {
-		f.peers[p] = heard{h.Fitness, h.at, true}
+		h.believed = true
+		f.peers[p] = h
 	}
 }
 
@@ -118,6 +142,16 @@ func (f *fitness) unfit(self table.Incarnation, view *member.View, now time.Dura
 
 func (f *fitness) refusing() []table.Incarnation {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(f.peers)), func(p table.Incarnation) bool { return f.peers[p].Fitness != Refusing })
+}
+
+// atRest returns the members that rest, in order.
+func (f *fitness) atRest(s *member.Status) (list []table.Incarnation) {
+	for i := range s.View.Members {
+		if p := s.View.Members[i].Incarnation; f.peers[p].resting || p == s.Self && f.resting {
+			list = append(list, p)
+		}
+	}
+	return list
 }
 
 func (m *Machine) anyPeerIsFit() bool {

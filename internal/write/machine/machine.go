@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
 	"github.com/turntable-db/turntable/internal/write/stage"
@@ -201,18 +202,19 @@ func (m *Machine) settle() {
 	} else if state == late || m.status.Slow || spared {
 		own = Unfit
 	}
-	if rests := m.fitness.rests(&m.status, m.now.Monotonic) && m.anyPeerIsFit(); rests || m.reads.unfit > 0 {
+	rests := m.fitness.rests(&m.status, m.holdsATurn(), m.now.Monotonic) && m.anyPeerIsFit()
+	if contended := m.fitness.isContended(&m.status, m.now.Monotonic) && m.anyPeerIsFit(); rests || contended || m.reads.unfit > 0 {
 		own = max(own, Unfit)
 	}
 	if s := m.current; s != nil {
-		m.giveOutRoles(s, own)
+		m.giveOutRoles(s, own, rests && s.view.Format.Allows(placement.FormatRoles))
 	}
 }
 
-func (m *Machine) giveOutRoles(s *Session, own Fitness) {
-	if m.fitness.set(own, m.now.Monotonic) {
+func (m *Machine) giveOutRoles(s *Session, own Fitness, resting bool) {
+	if m.fitness.set(own, resting, m.now.Monotonic) {
 		peers := slices.DeleteFunc(slices.Clone(s.view.Members), func(p member.Member) bool { return p.Incarnation == s.Self })
-		m.emit(Notify{peers, &Notice{From: uint64(s.Self), Fitness: uint32(own)}})
+		m.emit(Notify{peers, &Notice{From: uint64(s.Self), Fitness: uint32(own), Resting: resting}})
 	}
 	if unfit := m.fitness.unfit(s.Self, &s.view, m.now.Monotonic); !slices.Equal(unfit, m.unfit) {
 		m.unfit = unfit
@@ -421,6 +423,7 @@ func (m *Machine) Report() Report {
 	r := Report{Refusing: m.fitness.refusing(), Throttled: m.uploads.IsHeldBack()}
 	if s := m.current; s != nil {
 		r.Health = s.Health()
+		r.Roles.Resting = m.fitness.atRest(&m.status)
 		for g := range table.Group(s.Groups) {
 			r.Turns = append(r.Turns, s.Turn(g))
 		}
