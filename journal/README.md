@@ -900,6 +900,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [What the later fixes cost](r6-what-the-later-fixes-cost.md)
 - [A frame whose columns were all to be rescued was refused](r6-wholly-rescued-frame.md)
 - [A 404 settles a change that waits in a node](r7-a-404-settles-a-waiting-change.md)
+- [A Kafka batch that landed twice](r7-a-batch-that-landed-twice.md)
 - [A catch-up reads only what has changed](r7-a-catch-up-reads-what-has-changed.md)
 - [A frame's pieces have one series](r7-a-frame-has-one-series.md)
 - [A holder that is behind](r7-a-holder-that-is-behind.md)
@@ -914,9 +915,11 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [One hung gateway stopped all writes](r7-a-stores-gateways.md)
 - [A wave of quiet tables' checkpoints](r7-a-wave-of-quiet-checkpoints.md)
 - [An hour of age in minutes](r7-ageing.md)
+- [An hour of quiet tables](r7-an-hour-of-quiet-tables.md)
 - [An index in memory, from a value to its rows](r7-an-index-in-memory.md)
 - [An owner that keeps up with the hot table](r7-an-owner-that-keeps-up.md)
 - [Caches that the collector need not walk](r7-caches-without-pointers.md)
+- [Letting users prove their own bucket](r7-checking-a-bucket.md)
 - [Checking a foreign store without doubling the wait](r7-checking-a-foreign-store.md)
 - [A copy of a keyed table went stale, with no error](r7-copies-of-keyed-tables.md)
 - [A Debezium table is one ordered stream](r7-debezium-is-one-ordered-stream.md)
@@ -941,6 +944,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [On Ceph, a published table stayed at its first snapshot](r7-publishing-on-ceph.md)
 - [Pushing new rows to followers](r7-pushing-to-followers.md)
 - [Readers need not wait for a checkpoint](r7-readers-and-checkpoints.md)
+- [Readers that are behind](r7-readers-that-are-behind.md)
 - [Behind nginx, a broken read looked whole](r7-reads-through-proxies.md)
 - [One copy of a row for each zone](r7-relays.md)
 - [A request that can remove rows or values names its generation](r7-removals-name-their-generation.md)
@@ -948,7 +952,9 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Running only at format 6 and later](r7-run-only-at-format-6.md)
 - [The stages of the wait](r7-stages-of-the-wait.md)
 - [The bill follows the load](r7-the-bill-follows-the-load.md)
+- [The first hour](r7-the-first-hour.md)
 - [The last milliseconds of the standard load, and hosts that take CPU](r7-the-last-milliseconds.md)
+- ["Where is my parcel" needed a keyed table](r7-the-newest-row.md)
 - [The peak day after the small changes](r7-the-peak-day-after-the-small-changes.md)
 - [Three tiers of tests](r7-tiers-of-tests.md)
 - [A tombstone with a plain key removed nothing](r7-tombstones-with-plain-keys.md)
