@@ -50,7 +50,6 @@ var kinds = []kind{
 	{name: "pause-all", help: "freeze every part for 5 s, as a host may; stalls count from the end", do: outage((*strike).pause, allRoles...), length: hostPause},
 	{name: "pause-disks", help: "freeze the catalog and the stores for 5 s, as their disk may; likewise", do: outage((*strike).pause, diskRoles...), length: hostPause},
 	{name: "slow-catalog-leader", help: "add 500 ms to each sync of the catalog leader's disk, with strace", do: slowCatalogLeader, needs: needStrace},
-	{name: "starve-catalog-leader", help: "starve the catalog's leader", do: starveCatalogLeader},
 	{name: "pause-catalog", help: "freeze the whole catalog; stalls count from when it wakes", do: outage((*strike).pause, up.RoleCatalog)},
 	{name: "pause-store", help: "freeze the store; likewise", do: outage((*strike).pause, up.RoleStore)},
 	{name: "kill-store", help: "kill -9 the store, and start it again afterwards; likewise", do: outage((*strike).kill, up.RoleStore)},

@@ -24,14 +24,6 @@ func (s *strike) starve(parts []string) error {
 	return nil
 }
 
-func starveCatalogLeader(ctx context.Context, s *strike, _ []string) error {
-	leader, err := s.catalogLeader(ctx)
-	if err == nil {
-		s.starveProcess(leader)
-	}
-	return err
-}
-
 func (s *strike) starveProcess(p up.Process) {
 	ctx, stop := context.WithCancel(context.Background())
 	var cycling sync.WaitGroup

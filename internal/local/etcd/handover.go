@@ -10,16 +10,22 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
 
-// Every commit and every read waits for the leader's disk, while a follower's slow disk costs nothing. Raft replaces a
-// leader only once it misses its heartbeats. So each member times its own disk, and a leader hands over to a member
-// whose disk is clearly quicker. Only the comparison counts: if all disks are slow, the leader stays.
+// Every commit and every read waits for the leader's disk and CPU, while a slow follower costs nothing. Raft replaces a
+// leader only once it misses its heartbeats. So each member times its own disk and notes what its host withholds, and a leader
+// hands over to a member whose machine is clearly quicker. Only the comparison counts: if all are slow, the leader stays.
 
 const (
 	syncEvery = 100 * time.Millisecond
 	// A disk is clearly slower than another if a sync takes twice as long and syncMargin more.
 	syncMargin = 50 * time.Millisecond
+	// Each per cent more of its CPU that a host withholds counts as so much on a sync. So 25 points move a leader whose disk is as good.
+	perWithheld = syncMargin / 25
+	// That share is an average over about so many syncs, since most hosts withhold much for a second now and then.
+	withheldSyncs = 30
 	// Slowness may come with the role. So a member that has handed over counts as no quicker than it was, for so long.
 	slownessKept = time.Minute
 	// A leader takes no writes while it hands over, so it rests between attempts. The rest doubles while they fail.
@@ -48,31 +54,58 @@ func (t syncTimes) atMost() time.Duration {
 	return t[len(t)-2]
 }
 
+// pace is how slow a member's machine is.
+type pace struct {
+	sync     time.Duration
+	withheld float64
+}
+
+// beside is what a sync takes, with the share of CPU by which another machine is better off, or worse.
+func (p pace) beside(other pace) time.Duration {
+	return p.sync + time.Duration((p.withheld-other.withheld)*float64(perWithheld))
+}
+
 // diskTimer times syncs of its own, since etcd makes none while it is idle, and others on a leader than on a follower.
 type diskTimer struct {
 	mu    sync.Mutex
 	done  syncTimes
 	began time.Time // the sync under way, or zero
 
-	asLeader   time.Duration // what a sync took when the member last handed over
+	withheld float64 // in per cent
+
+	asLeader   pace // when the member last handed over
 	handedOver time.Time
 }
 
-func (d *diskTimer) noteHandOver(took time.Duration) {
+func (d *diskTimer) noteHandOver(own pace) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.asLeader, d.handedOver = took, time.Now()
+	d.asLeader, d.handedOver = own, time.Now()
 }
 
-// asHeir is what a sync would take at most if this member led, or 0 if that is unknown.
-func (d *diskTimer) asHeir() time.Duration {
+// asHeir is what a sync would take at most if this member led, or 0 if that is unknown, and what its host would withhold.
+func (d *diskTimer) asHeir() (sync time.Duration, withheld float64) {
 	took := d.times().atMost()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if took > 0 && time.Since(d.handedOver) < slownessKept {
-		return max(took, d.asLeader)
+		return max(took, d.asLeader.sync), max(d.withheld, d.asLeader.withheld)
 	}
-	return took
+	return took, d.withheld
+}
+
+// own is what a leader is judged by.
+func (d *diskTimer) own() pace {
+	took := d.times().atLeast()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return pace{took, d.withheld}
+}
+
+func (d *diskTimer) noteWithheld(percent uint32) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.withheld += (float64(percent) - d.withheld) / withheldSyncs
 }
 
 // times counts a sync under way once it is late, since it may never end.
@@ -115,8 +148,10 @@ func (d *disk) trialSync() error {
 // keepQuickLeader times the disk, and hands over whenever that is due, until the member closes.
 func (m *Member) keepQuickLeader() {
 	m.chores.Go(func() {
-		for m.pause(syncEvery) {
+		for lookAtHost := tuning.LookAtHost(); m.pause(syncEvery); {
 			m.syncs.measure(m.disk.trialSync)
+			lookAtHost()
+			m.syncs.noteWithheld(tuning.Withheld())
 		}
 	})
 	open, server := m.whileOpen(), m.etcd.Server
@@ -126,9 +161,9 @@ func (m *Member) keepQuickLeader() {
 				rest = handOverRest
 				continue
 			}
-			own, applied := m.syncs.times().atLeast(), server.AppliedIndex()
+			own, applied := m.syncs.own(), server.AppliedIndex()
 			// The pause lets the others apply as much, and notice trouble that they share.
-			if own <= syncMargin || !m.pause(3*syncEvery) {
+			if own.beside(pace{}) <= syncMargin || !m.pause(3*syncEvery) {
 				continue
 			}
 			if heir := chooseHeir(own, applied, m.askOthers(open)); heir != nil {
@@ -147,23 +182,25 @@ func (m *Member) askOthers(ctx context.Context) []*standing {
 	return slices.DeleteFunc(m.askEach(ctx), func(s *standing) bool { return s == nil || s.Catalog != uint64(m.etcd.Server.Cluster().ID()) })
 }
 
-// chooseHeir returns the quickest member that has applied so many entries, if its disk is clearly quicker than the leader's own.
-func chooseHeir(own time.Duration, applied uint64, others []*standing) (heir *standing) {
+// chooseHeir returns the quickest member that has applied so many entries, if its machine is clearly quicker than the leader's own.
+func chooseHeir(own pace, applied uint64, others []*standing) (heir *standing) {
 	for _, s := range others {
 		fit := s.Serving && s.Led && s.Applied >= applied
-		quicker := s.Sync > 0 && own > 2*s.Sync+syncMargin
-		if best := heir == nil || s.Sync < heir.Sync; fit && quicker && best {
+		theirs := pace{s.Sync, s.Withheld}
+		quicker := s.Sync > 0 && own.beside(theirs) > 2*s.Sync+syncMargin
+		if best := heir == nil || theirs.beside(pace{withheld: heir.Withheld}) < heir.Sync; fit && quicker && best {
 			heir = s
 		}
 	}
 	return heir
 }
 
-func (m *Member) handOver(ctx context.Context, own time.Duration, heir *standing) {
+func (m *Member) handOver(ctx context.Context, own pace, heir *standing) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	server := m.etcd.Server
 	m.syncs.noteHandOver(own)
 	err := server.MoveLeader(ctx, uint64(server.MemberID()), heir.ID)
-	m.cfg.Log.Warn("this member's disk is slow, so it hands the catalog's leadership over", "sync", own, "heirs_sync", heir.Sync, "error", err)
+	m.cfg.Log.Warn("this member's disk is slow or its host withholds CPU, so it hands the catalog's leadership over",
+		"sync", own.sync, "heirs_sync", heir.Sync, "percent_withheld", int(own.withheld), "heirs_percent", int(heir.Withheld), "error", err)
 }

@@ -50,6 +50,8 @@ type standing struct {
 	Leads   bool          // it takes itself for the leader
 	Applied uint64        // the last entry that it has applied, if it runs
 	Sync    time.Duration // what a sync of its disk takes at most, or 0 if it does not know
+	// Withheld is how many per cent of its CPU its host has lately withheld.
+	Withheld float64
 
 	// What its own database said at the start. The others are not told.
 	applied    uint64
@@ -243,7 +245,8 @@ func (m *Member) currentStanding() (s standing, err error) {
 		}
 		s.Asked = m.disk.seal() == filled
 		s.Leads = m.etcd.Server.Leader() == m.etcd.Server.MemberID()
-		s.Applied, s.Sync = m.etcd.Server.AppliedIndex(), m.syncs.asHeir()
+		s.Applied = m.etcd.Server.AppliedIndex()
+		s.Sync, s.Withheld = m.syncs.asHeir()
 		// A learner never calls an election, and so never finds that its leader has gone.
 		if s.Led = !s.Copying && m.etcd.Server.Lead() != 0; !s.Led {
 			var l raftLog

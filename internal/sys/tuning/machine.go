@@ -29,6 +29,12 @@ var withheld atomic.Uint32
 // Withheld returns how many per cent of the CPU time that this machine has asked for in the last moment its host has kept back.
 func Withheld() uint32 { return withheld.Load() }
 
+// LookAtHost returns what keeps Withheld up to date in a process that does not call Run. It must be called several times a second.
+func LookAtHost() func() {
+	var h host
+	return func() { h.look(time.Now(), ReadMachineCPU) }
+}
+
 // host follows Withheld.
 type host struct {
 	last MachineCPU
