@@ -120,3 +120,30 @@ func TestAPeerThatAnOutageOfTheStoreKeepsStuckStays(t *testing.T) {
 	}
 	rules{"idle": outage, "awaited": func(r *rig) { r.await(2); outage(r) }}.run(t, 3)
 }
+
+// Nodes under one CPU limit are all stuck now and then. To evict one would only give its work to another that is no better off.
+func TestAStuckPeerIsSparedWhileBothEndsStarve(t *testing.T) {
+	stuckAfterWaits := func(r *rig, own, peers time.Duration) {
+		r.tick.Late, r.nodes[2].pong.Pace.Lag = own, peers
+		r.run(4 * sec)
+		r.tick.Late, r.nodes[2].pong.Pace.Lag = 0, 0
+		r.run(6 * sec)
+		r.await(2)
+		r.nodes[2].pong.Stuck = true
+	}
+	rules{
+		"both": func(r *rig) {
+			stuckAfterWaits(r, 600*ms, 600*ms)
+			r.proposesNothing(9 * sec)
+			r.evicts(2, CannotCommit, 2*sec)
+		},
+		"only-the-peer": func(r *rig) {
+			stuckAfterWaits(r, 0, 600*ms)
+			r.evicts(2, CannotCommit, 2*sec)
+		},
+		"only-the-judge": func(r *rig) {
+			stuckAfterWaits(r, 600*ms, 0)
+			r.evicts(2, CannotCommit, 5*sec)
+		},
+	}.run(t, 3)
+}
