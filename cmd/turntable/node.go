@@ -128,6 +128,7 @@ func nodeCommand() *cobra.Command {
 			if config.Catalog, err = etcd.config(config.Trust); err != nil {
 				return err
 			}
+			tuning.AskForHugePages()
 			go tuning.Run(cmd.Context())
 			return node.Run(cmd.Context(), config)
 		},
