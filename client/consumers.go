@@ -29,6 +29,7 @@ type Consumer struct {
 // ConsumerPosition is an offset that a group has committed.
 type ConsumerPosition struct {
 	Topic     string `json:"topic"`
+	Table     string `json:"table,omitempty"` // that the topic leads to, if any
 	Partition int32  `json:"partition"`
 	Offset    int64  `json:"offset"`
 	// LagRows counts the partition's rows from Offset on. It is nil if the topic no longer leads to a table.

@@ -46,6 +46,17 @@ func (m *stageMetric) show(times *stage.Times) {
 	m.times = *times
 }
 
+// Stages returns, by their names, what this node has timed of each since it started.
+func (s *Service) Stages() map[string]stage.Total {
+	m, totals := s.metrics.stages, map[string]stage.Total{}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i, name := range stage.Names {
+		totals[name] = m.times[i].Total()
+	}
+	return totals
+}
+
 // timeCollector must be called often, since it gives all the collections since the last call the same length.
 func (m *stageMetric) timeCollector() {
 	if n, each := m.collections.Next(); n > 0 {

@@ -244,4 +244,6 @@ func TestWatchingAConsumerGroupsLag(t *testing.T) {
 	b.signIn(c.Info().Token)
 	b.see("#groups", `^<b>billing\s+scans\s+0\s+7$`)
 	b.photograph("8-consumers")
+	b.do(chromedp.Click("#tables a"))
+	b.see("#detail-consumers tbody", `^<b>billing\s+scans\s+0\s+7$`)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/stage"
 )
 
 const (
@@ -26,7 +27,8 @@ type Report struct {
 	Uptime   time.Duration
 	Problem  string // why it refuses writes, if it does
 	Writes   uint64
-	Waits    []Bucket // of answered writes, by rising limit
+	Waits    []Bucket               // of answered writes, by rising limit
+	Stages   map[string]stage.Total // by stage.Names
 	Turns    []commit.Turn
 	Refusals []refusals.Entry
 }

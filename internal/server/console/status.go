@@ -17,6 +17,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/server/refusals"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/stage"
 )
 
 const (
@@ -59,7 +60,7 @@ type Status struct {
 	Departures []Departure `json:"departures"` // newest first
 	// Missing names the members that were evicted, and have been neither restarted nor replaced.
 	Missing  []string         `json:"missing"`
-	Refusals []refusals.Entry `json:"refusals"`          // the most frequent first
+	Refusals []refusals.Entry `json:"refusals"`          // first those that have lately been the most frequent
 	Tables   []Table          `json:"tables"`            // by name
 	Dropped  []string         `json:"dropped,omitempty"` // the names of tables that can still be brought back
 }
@@ -69,6 +70,14 @@ type Load struct {
 	Writes float64 `json:"writes_per_second"`
 	P50    float64 `json:"p50_ms,omitempty"`
 	P99    float64 `json:"p99_ms,omitempty"`
+	// Stages is only in the whole cluster's, since a write's stages are timed by different nodes.
+	Stages []Stage `json:"stages,omitempty"`
+}
+
+// Stage is what one part of the wait adds to a write on average.
+type Stage struct {
+	Name string  `json:"name"`
+	Mean float64 `json:"mean_ms"`
 }
 
 // Member is one member of the view.
@@ -229,7 +238,9 @@ func (m *Monitor) addMembers(s *Status, view member.View, reports map[string]*Re
 		latest[v.Process] = cmp.Or(now, before)
 		s.Members = append(s.Members, shown)
 	}
-	s.Load, m.before = all.load(), latest
+	if s.Load, m.before = all.load(), latest; s.Load != nil {
+		s.Load.Stages = all.meanStages()
+	}
 }
 
 // tally sums what happened on some nodes between two reports of each.
@@ -237,6 +248,7 @@ type tally struct {
 	writes float64            // a second
 	waits  map[float64]uint64 // by limit
 	count  uint64
+	stages [stage.Count]stage.Total
 }
 
 func (t *tally) add(before, now *Report) {
@@ -253,6 +265,24 @@ func (t *tally) add(before, now *Report) {
 		t.waits[b.Limit] += n
 		t.count += n
 	}
+	for i, name := range stage.Names {
+		if from, to := before.Stages[name], now.Stages[name]; to.Writes > from.Writes {
+			t.stages[i].Writes += to.Writes - from.Writes
+			t.stages[i].Seconds += to.Seconds - from.Seconds
+		}
+	}
+}
+
+// meanStages spreads each stage's time over all writes, also those that have skipped it, so that the stages add up to the mean wait.
+func (t *tally) meanStages() (stages []Stage) {
+	writes := slices.MaxFunc(t.stages[:], func(a, b stage.Total) int { return cmp.Compare(a.Writes, b.Writes) }).Writes
+	if writes == 0 {
+		return nil
+	}
+	for i, name := range stage.Names {
+		stages = append(stages, Stage{name, 1000 * t.stages[i].Seconds / float64(writes)})
+	}
+	return stages
 }
 
 func (t *tally) load() *Load {

@@ -19,6 +19,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"
+	"github.com/turntable-db/turntable/internal/write/stage"
 )
 
 // world is three nodes, a, b and c, each taking 100 writes a second. Those of c are slow.
@@ -49,7 +50,12 @@ func newWorld() *world {
 				if me.Name == "c" {
 					waits[0].Count, waits[2].Count = 0, sofar()
 				}
-				return Report{Uptime: time.Since(began), Writes: sofar(), Waits: waits, Turns: w.turns[me.Name]}
+				// Each times its own PUTs, of 60 ms. Only c's writes wait for a stamp, for 30 ms.
+				stages := map[string]stage.Total{"put": {Writes: sofar(), Seconds: 0.06 * float64(sofar())}}
+				if me.Name == "c" {
+					stages["stamp"] = stage.Total{Writes: sofar(), Seconds: 0.03 * float64(sofar())}
+				}
+				return Report{Uptime: time.Since(began), Writes: sofar(), Waits: waits, Stages: stages, Turns: w.turns[me.Name]}
 			},
 			Send: func(to string, message []byte) {
 				if w.messages.Add(1); to != w.silent {
@@ -100,6 +106,9 @@ func TestLoadIsSummedOverTheMembersThatAnswer(t *testing.T) {
 		if s.Load.Writes != 300 || math.Round(s.Load.P99) != 197 || s.Load.P50 != 7.5 || s.Tables[0].VersionRate != 100 ||
 			s.Tables[0].TailBytes != 10*int64(s.Tables[0].Tail) {
 			t.Errorf("got %+v and %+v", s.Load, s.Tables)
+		}
+		if got := s.Load.Stages; math.Round(got[stage.Put].Mean) != 60 || math.Round(got[stage.Stamp].Mean) != 10 || got[stage.Queue] != (Stage{Name: "queue"}) {
+			t.Errorf("the stages are %v", got)
 		}
 		w.silent, w.catalogErr = "c", errors.New("no catalog")
 		if s = w.status(t, time.Second); s.Load.Writes != 200 || s.Members[2].Answered || len(s.Problems) != 1 {

@@ -25,6 +25,7 @@ type Table struct {
 	Name        string  `json:"name"`
 	Version     uint64  `json:"version"`
 	Rows        int64   `json:"rows"`
+	Rejects     int64   `json:"rejects"`
 	VersionRate float64 `json:"versions_per_second"`
 	RowRate     float64 `json:"rows_per_second"`
 	// Behind says that the store has no evidence of the table's last change yet. The figures are then the last for which it had, or 0.
@@ -135,7 +136,7 @@ func (tw *tableWatch) read(ctx context.Context, c *Config) ([]Table, error) {
 	}
 	var stale []*watched
 	for i, s := range snapshots {
-		t := Table{id: s.ID, Name: s.Root.Name, Version: s.Head.Version, Rows: s.Head.Rows, Tail: s.Head.Version - s.Root.Through}
+		t := Table{id: s.ID, Name: s.Root.Name, Version: s.Head.Version, Rows: s.Head.Rows, Rejects: s.Head.Rejects.Held, Tail: s.Head.Version - s.Root.Through}
 		t.KeepSeconds, t.Behind = s.Root.Retention.Keep.Seconds(), tw.shown[s.ID].next != nil
 		clock, _ := table.ParseExpiryClock(expiryClocks[table.ExpiryClockSetting(s.ID)], &s.Root)
 		t.ExpiryHeld = clock.Held

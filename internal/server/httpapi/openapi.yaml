@@ -998,6 +998,7 @@ components:
             required: [topic, partition, offset]
             properties:
               topic: {type: string}
+              table: {type: string, description: "The one that the topic leads to, if any."}
               partition: {type: integer}
               offset: {type: integer, format: int64}
               lag_rows: {type: integer, format: int64, description: "The partition's rows from that offset on. Absent if the topic leads to no table."}

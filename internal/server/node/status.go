@@ -66,7 +66,7 @@ func (n *Node) report() console.Report {
 		r.Problem = err.Error()
 	}
 	writes, waits := n.writes.Written()
-	r.Writes = writes
+	r.Writes, r.Stages = writes, n.writes.Stages()
 	var below uint64
 	for _, b := range waits.GetBucket() {
 		r.Waits = append(r.Waits, console.Bucket{Limit: b.GetUpperBound(), Count: b.GetCumulativeCount() - below})

@@ -2,7 +2,7 @@
 // A clean write never comes here.
 //
 // Clients choose the tables and the reasons, so there is room for only a few entries, and what finds
-// none is counted more coarsely. An entry holds a client's data, and is forgotten soon after its last use.
+// none is counted more coarsely, until it is frequent enough to take another's place. An entry holds a client's data, and is forgotten soon after its last use.
 package refusals
 
 import (
@@ -48,6 +48,10 @@ type Entry struct {
 	Last   time.Time `json:"last"`
 	Error  string    `json:"error"`
 	Record string    `json:"record,omitempty"` // the start of the bad row, if there is one
+	// Recent is Count with less weight for what is older: see weight.go. A Log has it as of Last, and gives it out as of the present.
+	Recent float64 `json:"recent"`
+
+	coarseReason string
 }
 
 // Log is safe for concurrent use. A nil one counts nothing.
@@ -58,6 +62,7 @@ type Log struct {
 	mu       sync.Mutex
 	entries  map[Key]*Entry
 	sweeping bool // a sweep is due
+	waiting  contenders
 }
 
 // New returns a log that keeps no example for much more than half of eraseWithin. A row can only be
@@ -114,15 +119,12 @@ func (l *Log) add(e Entry, coarseReason string) {
 	e.Error, e.Record = clip(e.Error), clip(e.Record)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e.Last = time.Now()
+	e.Last, e.Recent, e.coarseReason = time.Now(), float64(e.Count), coarseReason
 	if l.entries[e.Key] == nil {
 		l.makeRoom(e.Last)
-		e.Key = l.place(e.Key, coarseReason)
+		e.Key = l.place(&e)
 	}
-	if old := l.entries[e.Key]; old != nil {
-		e.Count += old.Count
-	}
-	l.entries[e.Key] = &e
+	l.count(e)
 	if !l.sweeping {
 		l.sweeping = true
 		time.AfterFunc(sweepEvery, l.sweep)
@@ -136,22 +138,63 @@ func (l *Log) makeRoom(now time.Time) {
 	}
 }
 
-// place returns the finest key for which there is room.
-func (l *Log) place(k Key, coarseReason string) Key {
-	held := 0
+// count adds e to the entry of its key, which keeps the newer example.
+func (l *Log) count(e Entry) {
+	if old := l.entries[e.Key]; old != nil {
+		older := *old
+		if e.Last.Before(older.Last) {
+			e, older = older, e
+		}
+		e.Count, e.Recent = e.Count+older.Count, e.Recent+decayed(older.Recent, e.Last.Sub(older.Last))
+	}
+	l.entries[e.Key] = &e
+}
+
+func (e *Entry) coarsest() Key { return Key{Others, Others, e.coarseReason, e.Diverted} }
+
+// place returns the finest key for which there is room, or for which e has won some.
+func (l *Log) place(e *Entry) Key {
+	k, held := e.Key, 0
 	for other := range l.entries {
 		if other.Token == k.Token {
 			held++
 		}
 	}
-	shared := Key{Others, k.Table, k.Reason, k.Diverted}
+	shared, hasShare := Key{Others, k.Table, k.Reason, k.Diverted}, held < maxPerToken
 	switch {
-	case held < maxPerToken && len(l.entries) < maxOwn:
+	case k == e.coarsest():
 		return k
-	case held < maxPerToken && len(l.entries) < maxShared, l.entries[shared] != nil:
+	case hasShare && len(l.entries) < maxOwn:
+		return k
+	case l.displaces(e, k, func(rival Key) bool { return rival.Token == k.Token || hasShare && rival.Token != Others }):
+		return k
+	case hasShare && len(l.entries) < maxShared, l.entries[shared] != nil:
+		return shared
+	case hasShare && l.displaces(e, shared, func(Key) bool { return true }):
 		return shared
 	}
-	return Key{Others, Others, coarseReason, k.Diverted}
+	return e.coarsest()
+}
+
+// displaces counts e towards a key that has no entry. If that now outweighs the lightest of its rivals, it moves that one's count to the coarsest entry.
+func (l *Log) displaces(e *Entry, k Key, isRival func(Key) bool) bool {
+	weight := l.waiting.add(k, e.Recent, e.Last)
+	var lightest *Entry
+	for _, rival := range l.entries {
+		if !isRival(rival.Key) || rival.Key == rival.coarsest() {
+			continue
+		}
+		if needed := displacingFactor * decayed(rival.Recent, e.Last.Sub(rival.Last)); needed < weight {
+			lightest, weight = rival, needed
+		}
+	}
+	if lightest == nil {
+		return false
+	}
+	delete(l.entries, lightest.Key)
+	lightest.Key, e.Recent = lightest.coarsest(), l.waiting.take(k)
+	l.count(*lightest)
+	return true
 }
 
 // sweep runs only while there are entries.
@@ -177,25 +220,28 @@ func clip(s string) string {
 func (l *Log) Entries() (all []Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	now := time.Now()
 	for _, e := range l.entries {
 		all = append(all, *e)
+		all[len(all)-1].Recent = decayed(e.Recent, now.Sub(e.Last))
 	}
 	return all
 }
 
-// Merge adds up several nodes' entries, and returns them with the highest count first.
+// Merge adds up several nodes' entries, and returns them with those first that have lately been the most frequent.
 func Merge(entries []Entry) []Entry {
 	sums := map[Key]Entry{}
 	for _, e := range entries {
 		sum := sums[e.Key]
-		count := sum.Count + e.Count
+		count, recent := sum.Count+e.Count, sum.Recent+e.Recent
 		if !e.Last.Before(sum.Last) {
 			sum = e
 		}
-		sum.Count = count
+		sum.Count, sum.Recent = count, recent
 		sums[e.Key] = sum
 	}
 	return slices.SortedFunc(maps.Values(sums), func(a, b Entry) int {
-		return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Token, b.Token), cmp.Compare(a.Reason, b.Reason))
+		return cmp.Or(cmp.Compare(b.Recent, a.Recent), cmp.Compare(b.Count, a.Count),
+			cmp.Compare(a.Table, b.Table), cmp.Compare(a.Token, b.Token), cmp.Compare(a.Reason, b.Reason))
 	})
 }

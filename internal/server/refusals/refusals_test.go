@@ -112,3 +112,37 @@ func TestTroubleThatIsOverGivesWay(t *testing.T) {
 		}
 	})
 }
+
+func TestALiveFloodTakesTheLineOfOlderRefusals(t *testing.T) {
+	oneToken := func(int) string { return depot.Token }
+	manyTokens := func(i int) string { return fmt.Sprint("depot-", i) }
+	for name, c := range map[string]struct {
+		old, each  int
+		ago        time.Duration
+		of, floods func(int) string
+		wantToken  string
+	}{
+		"of its token, just before":  {maxPerToken, 1, 0, oneToken, oneToken, depot.Token},
+		"of its token, and frequent": {maxPerToken, 5000, 2 * givesWayAfter, oneToken, oneToken, depot.Token},
+		"of others, just before":     {2 * maxShared, 1, time.Second, manyTokens, oneToken, depot.Token},
+		"when many tokens flood":     {2 * maxShared, 3, time.Second, manyTokens, manyTokens, Others},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l, flood := newLog(time.Hour), int64(1000)
+			for i := range c.old * c.each {
+				l.Refused(limit.Client{Token: c.of(i % c.old), Table: fmt.Sprint("old", i%c.old)}, "overloaded", table.ErrBusy)
+			}
+			time.Sleep(c.ago)
+			for i := range int(flood) {
+				l.Refused(limit.Client{Token: c.floods(i), Table: "scans"}, "overloaded", table.ErrBusy)
+			}
+			all, total := Merge(l.Entries()), int64(0)
+			for _, e := range all {
+				total += e.Count
+			}
+			if e := all[0]; e.Token != c.wantToken || e.Table != "scans" || e.Count < flood*9/10 || total != flood+int64(c.old*c.each) || len(all) > maxShared+1 {
+				t.Errorf("%s: %d lines have %d in all, and the first is %+v", name, len(all), total, e)
+			}
+		})
+	}
+}

@@ -55,6 +55,21 @@ func (h *Histogram) Add(d time.Duration, n int) {
 	h.Seconds += max(d, 0).Seconds() * float64(n)
 }
 
+// Total is how many writes have passed a stage, and the time that they have spent in it.
+type Total struct {
+	Writes  uint64  `json:"n"`
+	Seconds float64 `json:"s"`
+}
+
+// Total sums h up.
+func (h *Histogram) Total() Total {
+	total := Total{Seconds: h.Seconds}
+	for _, n := range h.Buckets {
+		total.Writes += n
+	}
+	return total
+}
+
 // Times has a histogram for each stage. A nil one counts nothing.
 type Times [Count]Histogram
 

@@ -1,22 +1,17 @@
 // Asks /v1/status once a second and shows it. Text from the cluster only ever becomes text nodes.
+import { ask, currentToken } from "./ask.js";
+import { closeDetail, showDetail } from "./detail.js";
+import { $, element, keyed, quiet, show } from "./dom.js";
+import { ago, count, duration, number } from "./format.js";
 import { longestSpan, plot } from "./plot.js";
+import { matchesFilter, showTables } from "./tables.js";
 
-const shownTables = 25, shownDepartures = 5, shownWaiters = 3, shownRefusals = 10, shownGroups = 25, shownTopics = 3;
+const shownDepartures = 5, shownRefusals = 10, shownGroups = 25, shownTopics = 3;
 const groupsRest = 10_000; // Their lags take far longer to count than a status does.
 
-const $ = (id) => document.getElementById(id);
 let status; // the latest
 let points = [], marks = [];
 let groupsDue = 0;
-
-function element(name, className, ...children) {
-  const e = document.createElement(name);
-  e.className = className;
-  e.append(...children);
-  return e;
-}
-
-const quiet = (text) => element("span", "quiet", text);
 
 function link(member) {
   const a = element("a", "", member.name);
@@ -24,15 +19,7 @@ function link(member) {
   return a;
 }
 
-const number = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 10 ? 1 : 0 });
-const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
-const duration = (ms) => ms === undefined ? "–" : ms < 1000 ? `${number(ms)} ms` : `${number(ms / 1000)} s`;
 const sum = (items, key) => items.reduce((total, item) => total + item[key], 0);
-
-function size(bytes) {
-  const power = Math.min(4, Math.floor(Math.log2(bytes || 1) / 10));
-  return `${number(bytes / 1024 ** power)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
-}
 
 // remember adds a status to the plots, with a mark for each change of members since the last.
 function remember(next) {
@@ -60,11 +47,27 @@ function showPlots() {
 
 function showFigures() {
   const { load, tables } = status;
-  $("writes").textContent = load ? number(load.writes_per_second) : "–";
-  $("rows").textContent = load ? number(sum(tables, "rows_per_second")) : "–";
-  $("versions").textContent = load ? number(sum(tables, "versions_per_second")) : "–";
-  $("p99").textContent = duration(load?.p99_ms);
-  $("p50").textContent = duration(load?.p50_ms);
+  show($("writes"), load ? number(load.writes_per_second) : "–");
+  show($("rows"), load ? number(sum(tables, "rows_per_second")) : "–");
+  show($("versions"), load ? number(sum(tables, "versions_per_second")) : "–");
+  show($("p99"), duration(load?.p99_ms));
+  show($("p50"), duration(load?.p50_ms));
+}
+
+const stageNames = {
+  queue: "in the queue", pack: "for a pack", put: "in the store's PUT", relay: "on the way", earlier_convoys: "for earlier writes",
+  lookups: "to rule out repeats", next_swap: "for the next swap", own_swap: "in the catalog", stamp: "for a stamp",
+};
+
+// showStages keeps the last figures through a second without writes, so that the page does not jump.
+function showStages() {
+  const stages = status.load?.stages;
+  $("waits").classList.toggle("stale", !stages);
+  if (!stages) return;
+  $("waits").hidden = false;
+  show($("stages"), ...stages.map((s) => Object.assign(element("li", "",
+    element("b", "", duration(s.mean_ms)), Object.assign(element("meter", ""), { max: sum(stages, "mean_ms"), value: s.mean_ms }), quiet(stageNames[s.name] ?? s.name),
+  ), { title: s.name })));
 }
 
 function memberTile(m) {
@@ -72,7 +75,7 @@ function memberTile(m) {
   const [tone, text] = !m.answered ? ["bad", "not answering"] : m.problem ? ["warn", m.problem] : ["good", work];
   const incarnation = quiet(`#${m.incarnation}`);
   incarnation.title = "Its incarnation, which is new each time that it joins";
-  return element("li", tone, link(m), incarnation, element("div", "quiet", [m.zone, text].filter(Boolean).join(" · ")));
+  return keyed(m.name, element("li", tone, link(m), incarnation, element("div", "quiet", [m.zone, text].filter(Boolean).join(" · "))));
 }
 
 const missingTile = (name) => element("li", "bad missing", element("b", "", name), element("div", "quiet", "evicted, and not back"));
@@ -86,7 +89,7 @@ function departure(d) {
 }
 
 function showHealth(tone, text) {
-  Object.assign($("health"), { className: `pill ${tone}`, textContent: text, hidden: false });
+  show(Object.assign($("health"), { className: `pill ${tone}`, hidden: false }), text);
 }
 
 function showMembers() {
@@ -95,93 +98,54 @@ function showMembers() {
   const missing = status.missing ?? [], expected = members.length + missing.length;
   const tone = 2 * ready <= expected ? "bad" : ready < expected ? "warn" : "good";
   showHealth(tone, `${ready} of ${count(expected, "member")} taking writes`);
-  $("view").textContent = `view ${status.view}`;
-  $("members").replaceChildren(...members.map(memberTile), ...missing.map(missingTile));
-  $("departures").replaceChildren(...status.departures.slice(0, shownDepartures).map(departure));
-}
-
-function waiting(t) {
-  const nodes = t.waiting ?? [], parts = nodes.slice(0, shownWaiters);
-  if (nodes.length > shownWaiters) parts.push(`${nodes.length - shownWaiters} more`);
-  if (t.queued) parts.push(count(t.queued, "write"));
-  return parts.join(", ");
-}
-
-function kept(seconds) {
-  const [length, unit] = [[86400, "day"], [3600, "hour"], [60, "minute"]].find(([s]) => seconds % s === 0) ?? [1, "second"];
-  return count(seconds / length, unit);
-}
-
-function tableRow(t) {
-  const figures = [t.rows_per_second, t.versions_per_second, t.version, t.rows, t.tail].map((n) => t.behind && !t.version ? "…" : number(n));
-  figures.push(...(t.merged ? [number(t.merged.files), size(t.merged.bytes + (t.tail_bytes ?? 0))] : ["…", "…"]));
-  return element("tr", "",
-    element("td", "text", t.name, ...(t.keep_seconds ? [quiet(`keeps ${kept(t.keep_seconds)}`)] : []),
-      ...(t.expiry_held ? [quiet("expiry waits for turntable retain")] : []), ...(t.behind ? [quiet("behind")] : [])),
-    element("td", "text", ...(t.holder ? [t.holder, quiet(`ticket ${t.ticket}`)] : ["–"])),
-    element("td", "text", waiting(t)),
-    ...figures.map((f) => element("td", "", f)));
-}
-
-const matchesFilter = (key) => (item) => item[key].includes($("filter").value.trim().toLowerCase());
-
-function showTables() {
-  // By rows rather than by their rate, so that the lines stay still enough to read.
-  const found = status.tables.filter(matchesFilter("name")).sort((a, b) => b.rows - a.rows);
-  const shown = found.slice(0, shownTables), all = status.tables.length;
-  $("table-count").textContent = all === 0 ? "none to show" : shown.length === all ? number(all)
-    : `${shown.length} of ${number(all)}, largest first`;
-  const dropped = status.dropped ?? [], more = dropped.length - shownTables;
-  $("dropped").hidden = dropped.length === 0;
-  $("dropped").textContent = `Dropped, and not yet erased: ${dropped.slice(0, shownTables).join(", ")}${more > 0 ? ` and ${more} more` : ""}.`;
-  $("tables").replaceChildren(...shown.map(tableRow));
+  show($("view"), `view ${status.view}`);
+  show($("members"), ...members.map(memberTile), ...missing.map(missingTile));
+  show($("departures"), ...status.departures.slice(0, shownDepartures).map(departure));
 }
 
 function refusalRow(r) {
   const named = (name, none) => name === "*" ? quiet("various") : name || quiet(none);
-  const seconds = Math.max(0, Math.round((Date.parse(status.time) - Date.parse(r.last)) / 1000));
   const examples = [r.error !== r.reason && r.error, r.record].filter(Boolean);
-  return element("tr", "",
+  return keyed(JSON.stringify([r.table, r.token, r.reason, r.diverted]), element("tr", "",
     element("td", "", named(r.table, "none")),
     element("td", "", named(r.token, "not valid")),
     element("td", "", element("span", `pill ${r.diverted ? "warn" : "bad"}`, r.diverted ? `${count(r.count, "row")} diverted` : `${count(r.count, "write")} refused`)),
-    element("td", "", seconds < 120 ? `${seconds} s ago` : `${Math.round(seconds / 60)} min ago`),
-    element("td", "", r.reason, ...examples.map((text) => element("code", "", text))));
+    element("td", "", ago(r.last, status.time)),
+    element("td", "", r.reason, ...examples.map((text) => element("code", "", text)))));
 }
 
 function showRefusals() {
   const all = status?.refusals ?? [], shown = all.filter(matchesFilter("table")).slice(0, shownRefusals);
   $("refused").hidden = all.length === 0;
-  $("refusal-count").textContent = shown.length === all.length ? "lately" : `${shown.length} of ${number(all.length)}, most frequent first`;
-  $("refusals").replaceChildren(...shown.map(refusalRow));
+  show($("refusal-count"), shown.length === all.length ? "lately" : `${shown.length} of ${number(all.length)}, busiest first`);
+  show($("refusals"), ...shown.map(refusalRow));
 }
 
 function groupRow(g) {
   const topics = [...new Set(g.positions.map((p) => p.topic))], more = topics.length - shownTopics;
-  return element("tr", "",
+  return keyed(g.name, element("tr", "",
     element("td", "text", g.name),
     element("td", "text", topics.slice(0, shownTopics).join(", ") + (more > 0 ? ` and ${more} more` : "")),
-    element("td", "", number(g.members.length)), element("td", "", number(g.lag_rows)));
+    element("td", "", number(g.members.length)), element("td", "", number(g.lag_rows))));
 }
 
 function showGroups({ groups = [], next } = {}) {
   $("consuming").hidden = groups.length === 0;
-  $("group-count").textContent = next ? `the first ${groups.length} by name` : number(groups.length);
-  $("groups").replaceChildren(...groups.map(groupRow));
+  show($("group-count"), next ? `the first ${groups.length} by name` : number(groups.length));
+  show($("groups"), ...groups.map(groupRow));
 }
 
 // refreshGroups shows none if the node can't tell, since an old lag would mislead.
 async function refreshGroups(token) {
   if (performance.now() < groupsDue) return;
   groupsDue = Infinity;
-  const page = await fetch(`v1/consumers?limit=${shownGroups}`, { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(60_000) })
-    .then((answer) => answer.ok ? answer.json() : undefined).catch(() => undefined);
+  const page = await ask(`v1/consumers?limit=${shownGroups}`, 60_000).then((answer) => answer.json()).catch(() => undefined);
   groupsDue = performance.now() + groupsRest;
-  if (token === sessionStorage.getItem("token")) showGroups(page);
+  if (token === currentToken()) showGroups(page);
 }
 
 function showProblem(...parts) {
-  $("problem").replaceChildren(...parts);
+  show($("problem"), ...parts);
   $("problem").hidden = parts.length === 0;
 }
 
@@ -196,40 +160,41 @@ function signOut(...why) {
   [status, points, marks] = [undefined, [], []];
   showRefusals();
   showGroups();
-  $("health").hidden = true;
-  $("source").textContent = "";
+  closeDetail();
+  groupsDue = 0;
+  $("health").hidden = $("waits").hidden = true;
+  show($("source"), "");
   showSignedIn(false);
   showProblem(...why);
 }
 
 async function refresh() {
-  const token = sessionStorage.getItem("token");
+  const token = currentToken();
   if (!token) return;
-  let next;
-  try {
-    const answer = await fetch("v1/status", { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(4000) });
-    if (answer.status === 401) return signOut("That token is wrong, or has been revoked.");
-    if (answer.status === 403) return signOut("That token may not read every table.");
-    if (answer.ok) next = await answer.json();
-  } catch {
-    // Shown below, like an error status.
-  }
-  if (token !== sessionStorage.getItem("token")) return;
+  let failure;
+  const next = await ask("v1/status", 4000).then((answer) => answer.json()).catch((error) => { failure = error; });
+  if (token !== currentToken()) return;
+  if (failure?.status === 401) return signOut("That token is wrong, or has been revoked.");
+  if (failure?.status === 403) return signOut("That token may not read every table.");
   showSignedIn(true);
   document.querySelector("main").classList.toggle("stale", !next);
   if (next) {
     remember(next);
-    $("source").textContent = `as seen by ${status.node}`;
+    show($("source"), `as seen by ${status.node}`);
     showProblem(...status.problems.map((p) => element("div", "", `${status.node}: ${p}`)));
     showFigures();
+    showStages();
     showMembers();
-    showTables();
+    showTables(status);
+    showDetail(status);
     refreshGroups(token);
   } else {
     if (status) status.refusals = []; // Their examples are clients' data, which may be due for erasure.
+    closeDetail();
     const others = status?.members.filter((m) => m.name !== status.node).slice(0, 8).map(link) ?? [];
+    const what = failure?.status ? `has answered ${failure.status}: ${failure.message}.` : "is not answering.";
     showHealth("bad", "no answer");
-    showProblem(`${status?.node ?? "This node"} is not answering.`, others.length ? " Every node serves this page:" : "", ...others);
+    showProblem(`${status?.node ?? "This node"} ${what}`, others.length ? " Every node serves this page:" : "", ...others);
   }
   showRefusals();
   showPlots();
@@ -237,17 +202,18 @@ async function refresh() {
 
 $("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", $("token").value.trim());
+  // Mail and chat programs put a token in quotes, or add characters that can't be seen.
+  const token = $("token").value.replace(/\p{Cf}/gu, "").trim().replace(/^["'“”„‘’«»](.*)["'“”‘’«»]$/, "$1").trim();
   $("token").value = "";
+  if (!/^[ -~]+$/.test(token)) return signOut("That token is wrong: it has a character that no token has, such as a curly quote.");
+  sessionStorage.setItem("token", token);
   refresh();
 });
 $("sign-out").addEventListener("click", () => signOut());
-$("filter").addEventListener("input", () => {
-  if (status) showTables();
-  showRefusals();
-});
+$("filter").addEventListener("input", showRefusals);
+addEventListener("hashchange", () => status && showDetail(status));
 
-if (!sessionStorage.getItem("token")) signOut();
+if (!currentToken()) signOut();
 for (;;) {
   await Promise.all([refresh(), new Promise((resolve) => setTimeout(resolve, 1000))]);
 }

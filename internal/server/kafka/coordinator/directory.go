@@ -96,9 +96,10 @@ type Member struct {
 	Partitions map[string][]int32 `json:"partitions"`
 }
 
-// Position is a committed offset. It has no lag if its topic no longer leads to a table.
+// Position is a committed offset. It has no table and no lag if its topic no longer leads to a table.
 type Position struct {
 	Topic     string `json:"topic"`
+	Table     string `json:"table,omitempty"`
 	Partition int32  `json:"partition"`
 	Offset    int64  `json:"offset"`
 	LagRows   *int64 `json:"lag_rows,omitempty"`
@@ -141,14 +142,14 @@ func (d *Directory) describe(ctx context.Context, g Named) (Description, error) 
 		for partition, o := range g.Offsets[topic] {
 			positions[partition] = o.Offset
 		}
-		lags, err := d.lagsOf(ctx, topic, positions)
+		tableName, lags, err := d.lagsOf(ctx, topic, positions)
 		if err != nil && !errors.Is(err, table.ErrNotFound) {
 			return shown, err
 		}
 		for _, partition := range slices.Sorted(maps.Keys(positions)) {
 			p := Position{Topic: topic, Partition: partition, Offset: positions[partition]}
 			if err == nil {
-				p.LagRows = new(lags[partition])
+				p.Table, p.LagRows = tableName, new(lags[partition])
 			}
 			shown.Positions, shown.LagRows = append(shown.Positions, p), shown.LagRows+lags[partition]
 		}
@@ -156,15 +157,15 @@ func (d *Directory) describe(ctx context.Context, g Named) (Description, error) 
 	return shown, nil
 }
 
-func (d *Directory) lagsOf(ctx context.Context, topic string, positions map[int32]int64) (map[int32]int64, error) {
+func (d *Directory) lagsOf(ctx context.Context, topic string, positions map[int32]int64) (tableName string, lags map[int32]int64, _ error) {
 	route, _ := d.Access.Topics.Route(topic)
 	if route.Table == "" {
-		return nil, table.ErrNotFound
+		return "", nil, table.ErrNotFound
 	}
 	inTable := map[int32]int64{}
 	for partition, offset := range positions {
 		inTable[partition] = max(offset, 0) - route.Shift
 	}
 	lags, _, err := d.Lag(ctx, route.Table, inTable)
-	return lags, err
+	return route.Table, lags, err
 }
