@@ -59,15 +59,12 @@ const stageNames = {
   lookups: "to rule out repeats", next_swap: "for the next swap", own_swap: "in the catalog", stamp: "for a stamp",
 };
 
-// showStages keeps the last figures through a second without writes, so that the page does not jump.
+// showStages names them in a second without writes too, so that the page does not jump.
 function showStages() {
-  const stages = status.load?.stages;
-  $("waits").classList.toggle("stale", !stages);
-  if (!stages) return;
-  $("waits").hidden = false;
-  show($("stages"), ...stages.map((s) => Object.assign(element("li", "",
-    element("b", "", duration(s.mean_ms)), Object.assign(element("meter", ""), { max: sum(stages, "mean_ms"), value: s.mean_ms }), quiet(stageNames[s.name] ?? s.name),
-  ), { title: s.name })));
+  const stages = status.load?.stages ?? Object.keys(stageNames).map((name) => ({ name }));
+  const bar = (ms) => Object.assign(element("meter", ""), { max: sum(stages, "mean_ms") || 1, value: ms ?? 0 });
+  show($("stages"), ...stages.map((s) => Object.assign(
+    element("li", "", element("b", "", duration(s.mean_ms)), bar(s.mean_ms), quiet(stageNames[s.name] ?? s.name)), { title: s.name })));
 }
 
 function memberTile(m) {
@@ -162,7 +159,7 @@ function signOut(...why) {
   showGroups();
   closeDetail();
   groupsDue = 0;
-  $("health").hidden = $("waits").hidden = true;
+  $("health").hidden = true;
   show($("source"), "");
   showSignedIn(false);
   showProblem(...why);
