@@ -400,7 +400,7 @@ def seeker(client):
                 if not one.error() and not ended:
                     got.append(heard_by_librdkafka(client, one))
                 elif one.error() and not ended:
-                    ended = ["end", one.offset()] if one.error().code() == KafkaError._PARTITION_EOF else ["error", str(one.error())]
+                    ended = ["end", one.offset()] if one.error().code() == KafkaError._PARTITION_EOF else ["error", str(one.error()), one.offset()]
         consumer.unassign()
         client.note("stretch", **about, begin=begin, end=now(), offset=offset, records=got, ended=ended)
 

@@ -384,6 +384,9 @@ class Model:
                 check("C1", "stretch-passed-over-rows", not missed and offsets == sorted(set(offsets)) and min(offsets, default=NEVER) >= event["offset"], lambda: f"{brief} {sorted(missed)[:5]} {offsets[:5]}")
                 if ended[0] == "error" and "out of range" in ended[1].lower():
                     onward = max(offsets, default=event["offset"] - 1)
+                    # librdkafka hands a late refusal to the partition's next assignment. That is judged by the offset that was refused.
+                    if ended[2:] and 0 <= ended[2] < event["offset"]:
+                        onward = ended[2] - 1
                     lost = ((self.partition == event["partition"]) | (self.partition < 0)) & (self.position > onward)
                     check("C9", "out-of-range-with-nothing-removed", (lost & (self.died <= high)).any() or name in EXPIRING and self.position[self.expired <= high].max(initial=-1) > onward, lambda: f"{brief}")
                     check("C9", "out-of-range-with-nothing-expired", (lost & (self.expired <= high)).any(), lambda: f"{brief}")
