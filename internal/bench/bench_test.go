@@ -26,6 +26,7 @@ func config(nodes []Node) Config {
 }
 
 // The whole path is under test: what is sent, what is recorded, what is read back, and the checker.
+// No other run is parallel to it, since its fifteen can take all the CPU for longer than a run's second.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
 	var wg sync.WaitGroup

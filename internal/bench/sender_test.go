@@ -108,7 +108,6 @@ func peakDay(nodes []Node) Config {
 }
 
 func TestAThirdOfTheDepotsReconnect(t *testing.T) {
-	t.Parallel()
 	node, connections := behind(t, startFake(t, "none")[0], func() {})
 	c := peakDay([]Node{node})
 	c.Shape.Depots, c.Shape.Reconnect = 300, load.Span{To: time.Second}
@@ -122,7 +121,6 @@ func TestAThirdOfTheDepotsReconnect(t *testing.T) {
 }
 
 func TestThePeakDaysDepotsLeaveASilentNode(t *testing.T) {
-	t.Parallel()
 	nodes, woken := startFake(t, "none"), make(chan struct{})
 	nodes[1], _ = behind(t, nodes[1], func() { <-woken })
 	defer close(woken)
@@ -155,7 +153,6 @@ func TestThePeakDaysDepotsLeaveASilentNode(t *testing.T) {
 }
 
 func TestARecordIsSavedAndLoaded(t *testing.T) {
-	t.Parallel()
 	_, record, err := Run(t.Context(), config(startFake(t, "none")))
 	if err != nil {
 		t.Fatal(err)
