@@ -23,11 +23,14 @@ import (
 	"time"
 )
 
-// Config says where a cluster is. Only URLs and Token are needed.
+// Config says where a cluster is. Only URLs and a token are needed.
 type Config struct {
 	// URLs are nodes, or a load balancer in front of them, such as http://127.0.0.1:7400.
 	URLs  []string
 	Token string
+	// TokenSource, if set, takes the place of Token, for one that is renewed. It is called for each attempt, from any goroutine,
+	// so it should keep its token until shortly before that expires.
+	TokenSource func(context.Context) (string, error)
 	// HTTPClient is for TLS settings and proxies. Leave its Timeout zero: it would end long reads.
 	// Give its TLS settings a NewSessionCache, as the default has.
 	HTTPClient *http.Client

@@ -84,7 +84,7 @@ func (c *Client) do(ctx context.Context, r *request) error {
 			}
 		}
 		began := time.Now()
-		retryAfter, err := c.attempt(ctx, n, r)
+		retryAfter, err := c.attemptSignedIn(ctx, n, r)
 		if err == nil || !passing(err) {
 			c.setRest(n, 0, nil)
 			return err
@@ -174,8 +174,25 @@ func (c *Client) setRest(n *node, retryAfter time.Duration, failure error) {
 	}
 }
 
+// attemptSignedIn tries once more if its token was refused and the source has a newer one, since it may have expired on the way.
+func (c *Client) attemptSignedIn(ctx context.Context, n *node, r *request) (retryAfter time.Duration, err error) {
+	if c.config.TokenSource == nil {
+		return c.attempt(ctx, n, r, c.config.Token)
+	}
+	token, err := c.config.TokenSource(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("getting a token: %w", err)
+	}
+	if retryAfter, err = c.attempt(ctx, n, r, token); Code(err) == "unauthorized" {
+		if newer, failure := c.config.TokenSource(ctx); failure == nil && newer != token {
+			return c.attempt(ctx, n, r, newer)
+		}
+	}
+	return retryAfter, err
+}
+
 // attempt sends r to one node.
-func (c *Client) attempt(ctx context.Context, n *node, r *request) (retryAfter time.Duration, err error) {
+func (c *Client) attempt(ctx context.Context, n *node, r *request, token string) (retryAfter time.Duration, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timeout := c.config.TryTimeout<<r.silences + time.Duration(len(r.body)/slowestUpload)*time.Second
 	timer := time.AfterFunc(timeout, func() { cancel(errSilent) })
@@ -204,7 +221,7 @@ func (c *Client) attempt(ctx context.Context, n *node, r *request) (retryAfter t
 		return 0, err
 	}
 	out.Header = r.header.Clone()
-	out.Header.Set("Authorization", "Bearer "+c.config.Token)
+	out.Header.Set("Authorization", "Bearer "+token)
 	c.stamp(out)
 	askForEnvelope(out)
 	// Without this, net/http may send a keyed write again unseen, and hide the first attempt's outcome.

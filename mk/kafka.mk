@@ -3,6 +3,8 @@ KAFKA := .venv-kafka
 # Java's producer, and what it needs for logging and compression.
 KAFKA_JARS := org.apache.kafka:kafka-clients:4.1.0 org.slf4j:slf4j-api:1.7.36 org.slf4j:slf4j-nop:1.7.36 \
 	com.github.luben:zstd-jni:1.5.6-10 org.lz4:lz4-java:1.8.0 org.xerial.snappy:snappy-java:1.1.10.7
+# What it needs for OAUTHBEARER, with Jackson.
+KAFKA_JARS += org.bitbucket.b_c:jose4j:0.9.6
 # Apache Avro's and Google's own encoders.
 KAFKA_JARS += org.apache.avro:avro:1.12.1 com.google.protobuf:protobuf-java:4.33.5 \
 	$(foreach part,core databind annotations,com.fasterxml.jackson.core:jackson-$(part):2.18.2)
@@ -11,7 +13,7 @@ CI_TARGETS += test-kafka
 
 .PHONY: test-kafka bench-kafka bench-formats compare-kafka
 
-test-kafka: build bin/haproxy $(KAFKA)/Client.class $(KAFKA)/bin/kafkago $(KAFKA)/rsyslog $(KAFKA)/registry $(KAFKA)/consumers ## Send to a real cluster, and read from it, with real Kafka clients
+test-kafka: build bin/haproxy bin/issuer $(KAFKA)/Client.class $(KAFKA)/bin/kafkago $(KAFKA)/rsyslog $(KAFKA)/registry $(KAFKA)/consumers ## Send to a real cluster, and read from it, with real Kafka clients
 	KAFKA_CLASSPATH='$(KAFKA):$(KAFKA)/jars/*' $(KAFKA)/bin/pytest $(PYTEST_FLAGS) test/kafka $(KAFKA_FLAGS)
 
 bench-kafka: build $(KAFKA)/Client.class ## Measure one Java producer with default settings, at cloud latency

@@ -8,7 +8,7 @@ CI_TARGETS += test-readers
 
 .PHONY: test-readers
 
-test-readers: build $(READERS)/installed bin/kit bin/reference ## Read a real cluster with PyIceberg, DuckDB, Spark and ClickHouse, and run the README's commands
+test-readers: build $(READERS)/installed bin/issuer bin/kit bin/reference ## Read a real cluster with PyIceberg, DuckDB, Spark and ClickHouse, and run the README's commands
 	command -v jq >/dev/null || $(APT_INSTALL) jq
 	ICEBERG_JARS=$(READERS)/jars $(READERS)/bin/pytest $(PYTEST_FLAGS) -n $(READERS_AT_ONCE) --dist loadgroup test/readers $(READERS_FLAGS)
 

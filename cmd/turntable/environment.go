@@ -21,12 +21,14 @@ var alternatives = map[string][]string{
 	"cluster":     {"urls"},
 	"secret":      {"secret-file"},
 	"secret-file": {"secret"},
+	"token":       {"token-file"},
+	"token-file":  {"token"},
 	"json":        {"format", "csv"},
 	"csv":         {"json"},
 }
 
 // credentials go with TURNTABLE_URL, if that is set.
-var credentials = []string{"token", "ca-file"}
+var credentials = []string{"token", "token-file", "ca-file"}
 
 func variable(flag string) string {
 	return "TURNTABLE_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))

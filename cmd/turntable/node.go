@@ -17,7 +17,6 @@ import (
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
-	"github.com/turntable-db/turntable/internal/server/iceberg/outside"
 	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/server/node"
 	"github.com/turntable-db/turntable/internal/store/packs"
@@ -38,6 +37,8 @@ func nodeCommand() *cobra.Command {
 		turns     string
 		memory    string
 		profiles  profileFlags
+		oidc      oidcFlags
+		publish   publishFlags
 	)
 	cmd := &cobra.Command{
 		Use:   "node",
@@ -65,10 +66,8 @@ func nodeCommand() *cobra.Command {
 					return fmt.Errorf("--schema-registry: %w", err)
 				}
 			}
-			if address := cmd.Flag("publish-catalog").Value.String(); address != "" {
-				if config.PublishCatalog, err = outside.New(address, cmd.Flag("publish-catalog-token").Value.String()); err != nil {
-					return fmt.Errorf("--publish-catalog: %w", err)
-				}
+			if config.PublishCatalog, err = publish.catalog(); err != nil {
+				return err
 			}
 			if !zoneName.MatchString(config.Zone) {
 				return errors.New("--zone must be up to 63 letters, digits, dots, hyphens and underscores")
@@ -86,6 +85,9 @@ func nodeCommand() *cobra.Command {
 				return errors.New("--file-bytes must be from 1 KiB to 1 GiB")
 			}
 			if err := findMemory(memory); err != nil {
+				return err
+			}
+			if config.Issuer, err = oidc.issuer(); err != nil {
 				return err
 			}
 			if !cmd.Flags().Changed("cache-bytes") {
@@ -149,10 +151,6 @@ func nodeCommand() *cobra.Command {
 	// Makes rows of Avro and Protobuf records, which are otherwise rejects. Off because only you know the address.
 	// Set it if your producers' serializers use a registry (journal/r5-schema-registry.md).
 	flags.String("schema-registry", "", "the URL of a schema registry with Confluent's API, for Kafka records in Avro, Protobuf or JSON Schema (default: none)")
-	// Lets engines find published tables without a node, which is no gain to measure. Off because only you know the address. Set it if your
-	// engines already use another REST catalog (journal/r5-publishing.md).
-	flags.String("publish-catalog", "", "the base URI of an Iceberg REST catalog in which to register the published tables (default: none)")
-	flags.String("publish-catalog-token", "", "its bearer token; better set TURNTABLE_PUBLISH_CATALOG_TOKEN")
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "the address to serve peers on (default: on 127.0.0.1, 600 above the port of --listen)")
 	flags.StringVar(&config.Advertise, "advertise", "127.0.0.1", "the host by which peers and clients reach this node")
 	flags.IPVar(&config.DialFrom, "dial-from", nil, "the local address to dial peers, the catalog and the store from")
@@ -202,6 +200,8 @@ func nodeCommand() *cobra.Command {
 	// overheard. Turn it on behind a proxy that does the TLS. No journal entry covers it: see docs/security.md.
 	flags.BoolVar(&plaintext, "allow-plaintext", false, "serve plain HTTP beyond loopback, where tokens and rows can be overheard")
 	secret.registerMember(flags)
+	oidc.register(flags)
+	publish.register(flags)
 	etcd.register(flags)
 	serving.register(flags)
 	return cmd

@@ -18,6 +18,7 @@ func withSession(cmd *cobra.Command, run func(ctx context.Context, s *cli.Sessio
 	flags := cmd.Flags()
 	flags.StringSliceVar(&options.URLs, "url", nil, "nodes to talk to (default: those of the local cluster)")
 	flags.StringVar(&options.Token, "token", "", "better given as TURNTABLE_TOKEN, which other users can't see")
+	flags.StringVar(&options.TokenFile, "token-file", "", "a file with the token, read for each request, so that it can be renewed")
 	flags.StringVar(&options.CAFile, "ca-file", "", "trust this certificate for https nodes")
 	flags.StringVar(&options.Dir, "dir", up.DefaultDir, "the local cluster's directory, looked for here and above")
 	flags.DurationVar(&options.Wait, "retry-for", 20*time.Second, "how long to keep trying while no node answers")

@@ -4,6 +4,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -14,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/term"
@@ -24,12 +26,14 @@ import (
 
 // Options is the flags that all these commands share.
 type Options struct {
-	URLs   []string
-	Token  string
-	CAFile string
-	Dir    string // of a local cluster; used if there are no URLs
-	JSON   bool
-	Wait   time.Duration // for a cluster that doesn't answer
+	URLs  []string
+	Token string
+	// TokenFile takes the place of Token.
+	TokenFile string
+	CAFile    string
+	Dir       string // of a local cluster; used if there are no URLs
+	JSON      bool
+	Wait      time.Duration // for a cluster that doesn't answer
 }
 
 // Session is a cluster to talk to, and where to show the answers.
@@ -42,9 +46,28 @@ type Session struct {
 	caFile string
 }
 
+func readToken(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	token := strings.TrimSpace(string(text))
+	if err == nil && token == "" {
+		err = fmt.Errorf("%s holds no token", path)
+	}
+	return token, err
+}
+
 // Connect finds the cluster. It sends nothing yet.
 func Connect(o Options, out, errOut io.Writer) (*Session, error) {
 	config := client.Config{URLs: o.URLs, Token: o.Token, RetryFor: o.Wait}
+	if o.TokenFile != "" {
+		if o.Token != "" {
+			return nil, errors.New("give a token or --token-file, but not both")
+		}
+		config.TokenSource = func(context.Context) (string, error) { return readToken(o.TokenFile) }
+		var err error
+		if config.Token, err = readToken(o.TokenFile); err != nil {
+			return nil, err
+		}
+	}
 	if len(o.URLs) == 0 {
 		info, err := up.FindInfo(o.Dir)
 		if errors.Is(err, fs.ErrNotExist) {

@@ -32,7 +32,10 @@ class Client:
     """A cluster, reached through any of the given nodes. Threads may share one, and forked processes may inherit it."""
 
     def __init__(self, urls, token, *, try_timeout=10.0, retry_for=60.0, ca_file=None):
-        """A node may be silent for try_timeout seconds, and a call keeps trying for retry_for."""
+        """A node may be silent for try_timeout seconds, and a call keeps trying for retry_for.
+
+        A token that is renewed is given as a function, which is called for each attempt and returns the present one.
+        """
         self._nodes = Nodes([urls] if isinstance(urls, str) else list(urls), token, try_timeout, retry_for, ca_file)
         self._generations = {}  # by table
 

@@ -101,7 +101,7 @@ class Nodes:
 
         A Refused says in may_land whether an earlier attempt may have landed.
         """
-        headers = {**(headers or {}), "Authorization": f"Bearer {self._token}"}
+        headers, renewed = dict(headers or {}), False
         started = time.monotonic(), time.time()
         may_land, last, rest, timeout = False, None, _FIRST_REST, self._try_timeout
         retry_for, quiet, quota_wait = self._retry_for, FIRST_QUIET, 0
@@ -114,12 +114,16 @@ class Nodes:
             if last and _elapsed(started) > MAX_RETRY_FOR:
                 break
             try:
+                headers["Authorization"] = self._authorization()
                 send = functools.partial(self._send, url, quiet, method, path, headers, timeout, streams)
                 if bundle:
                     return _send_bundle(bundle, send)
                 return _with_receipt(send(body)) if name else send(body)
             except Refused as refusal:
                 refusal.may_land = may_land or refusal.may_land
+                if refusal.code == "unauthorized" and not renewed and self._has_newer_token(headers["Authorization"]):
+                    may_land, renewed = refusal.may_land, True
+                    continue
                 refusal._earlier_failure = last and str(last)
                 if name and refusal.may_land:
                     raise OutcomeUnknown(name, refusal) from refusal
@@ -142,6 +146,18 @@ class Nodes:
         if name and may_land:
             raise OutcomeUnknown(name, last) from last
         raise Unavailable(f"gave up after {_elapsed(started):.1f} s: {last}", may_land) from last
+
+    def _authorization(self):
+        try:
+            return f"Bearer {self._token() if callable(self._token) else self._token}"
+        except Exception as failure:  # An issuer's outage passes like a node's, and must not hide that an earlier attempt may have landed.
+            raise _Passing(f"getting a token: {failure!r}", False) from failure
+
+    def _has_newer_token(self, sent):
+        try:
+            return self._authorization() != sent
+        except _Passing:
+            return False
 
     def _pick(self):
         """Returns the next node that is neither resting nor doubted, or else the one that is likely to answer first."""

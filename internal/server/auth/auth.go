@@ -87,6 +87,8 @@ type Identity struct {
 	BytesPerSecond int64
 	// Where confines it to some rows, unless it is zero.
 	Where table.Where
+	// Issuer is the URL of a JWT's. It is empty for any other token.
+	Issuer string
 }
 
 // FirstTokenName stands for the token that is derived from the secret.
@@ -94,6 +96,15 @@ const FirstTokenName = "first"
 
 // TokenName returns the name by which people know the holder's token.
 func (id Identity) TokenName() string { return cmp.Or(id.Name, FirstTokenName) }
+
+// Principal takes the holder's token, and returns what stands for the holder in things that outlast a request, such as a producer's id.
+// That is a stored token itself, and so a secret. For a JWT it is the issuer and the subject, which a renewal keeps.
+func (id Identity) Principal(token string) string {
+	if id.Issuer == "" {
+		return token
+	}
+	return id.Issuer + "\n" + id.Name
+}
 
 // Scope returns the name under which this holder's write is known to the table, or refuses it.
 // A bound token can neither use up nor find out any name but those of its own producer,
@@ -126,7 +137,7 @@ type AdminToken string
 
 // Authorize takes the same time wherever a wrong token differs.
 func (a AdminToken) Authorize(token string, _ Right, _ string) error {
-	if token == "" || subtle.ConstantTimeCompare([]byte(token), []byte(a)) != 1 {
+	if token == "" || len(token) != len(a) || subtle.ConstantTimeCompare([]byte(token), []byte(a)) != 1 {
 		return ErrUnauthenticated
 	}
 	return nil

@@ -131,7 +131,7 @@ func (b *batch) grant(i int) grant {
 	name, rest, _ := strings.Cut(b.line(i), "\t")
 	producer, rest, _ := strings.Cut(rest, "\t")
 	tables, value, _ := strings.Cut(rest, "\t")
-	g.names, g.nameSize, g.value = name, uint8(len(name)), value
+	g.names, g.nameSize, g.value = name, uint16(len(name)), value
 	if g.producerAt = g.nameSize; producer == sameAsName {
 		g.producerAt = 0
 	} else if producer != "" {

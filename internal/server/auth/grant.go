@@ -16,7 +16,7 @@ type grant struct {
 	shared               unique.Handle[shared]
 	expires              int64  // in Unix microseconds; zero for never
 	created              uint32 // in Unix seconds
-	nameSize, producerAt uint8
+	nameSize, producerAt uint16
 	right                Right
 }
 
@@ -31,7 +31,7 @@ type shared struct {
 
 func grantOf(t *Token) grant {
 	return grant{
-		names: t.Name + t.Producer, nameSize: uint8(len(t.Name)), producerAt: uint8(len(t.Name)), right: t.Right, expires: t.expiry(), created: uint32(t.Created.Unix()),
+		names: t.Name + t.Producer, nameSize: uint16(len(t.Name)), producerAt: uint16(len(t.Name)), right: t.Right, expires: t.expiry(), created: uint32(t.Created.Unix()),
 		shared: unique.Make(shared{strings.Join(t.Tables, ","), t.makers, t.Where.Column, t.MadeBy, t.Quota}), value: t.Where.Value,
 	}
 }
@@ -57,7 +57,7 @@ func (g grant) name() string { return g.names[:g.nameSize] }
 func (g grant) expired(now time.Time) bool { return g.expires != 0 && now.UnixMicro() >= g.expires }
 
 // size is about the most memory that the grant takes, with its place in the map.
-func (g grant) size() int { return 124 + len(g.names) + len(g.value) + len(g.shared.Value().tables) }
+func (g grant) size() int { return 132 + len(g.names) + len(g.value) + len(g.shared.Value().tables) }
 
 func (g grant) identity() Identity {
 	id := Identity{Name: g.name(), Producer: g.names[g.producerAt:]}

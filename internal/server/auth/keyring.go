@@ -53,6 +53,8 @@ type Keyring struct {
 	NoteRevocation func(hash string) error
 	// AwaitLog must succeed before a new token is acknowledged, and AwaitStamp before a revocation is. They may be set before the Keyring is used.
 	AwaitLog, AwaitStamp func(context.Context) error
+	// Issuer, if it is set before the Keyring is used, checks the tokens that are JWTs.
+	Issuer *Issuer
 
 	admin    AdminToken
 	key      markKey
@@ -95,6 +97,9 @@ func ownClock(context.Context) time.Time { return time.Now() }
 
 // Run refreshes the copy until ctx ends, so that no request has to wait for that.
 func (k *Keyring) Run(ctx context.Context) {
+	if k.Issuer != nil {
+		go k.Issuer.Run(ctx)
+	}
 	for ticks := time.Tick(refreshEvery); ; {
 		k.refresh()
 		select {
@@ -134,20 +139,32 @@ func (k *Keyring) Identify(secret string) (Identity, error) {
 		return id, nil
 	}
 	g, err := k.find(secret)
-	return g.identity(), err
+	id := g.identity()
+	if err == nil && k.isJWT(secret) {
+		id.Issuer = k.Issuer.config.URL
+	}
+	return id, err
+}
+
+func (k *Keyring) isJWT(secret string) bool {
+	return k.Issuer != nil && mayBeJWT(secret)
 }
 
 // NameOf returns the name that the copy has for a token, valid or not, or nothing. It never waits.
 func (k *Keyring) NameOf(secret string) string {
 	if _, err := k.admin.Identify(secret); err == nil {
 		return FirstTokenName
+	} else if k.isJWT(secret) {
+		return k.Issuer.nameOf(secret)
 	}
 	g, _, _ := k.lookUp(hash(secret))
 	return g.identity().Name
 }
 
 func (k *Keyring) find(secret string) (grant, error) {
-	if !wellFormed(secret) {
+	if k.isJWT(secret) {
+		return k.Issuer.find(secret)
+	} else if !wellFormed(secret) {
 		return grant{}, ErrUnauthenticated
 	}
 	// The lookup's timing can betray only a hash.

@@ -68,14 +68,14 @@ func wellFormed(secret string) bool {
 func hash(secret string) digest {
 	var buffer [batchSecretSize]byte
 	d := sha256.Sum256(append(buffer[:0], secret...))
-	if len(secret) == batchSecretSize {
+	if len(secret) == batchSecretSize && wellFormed(secret) {
 		clear(d[:addressSize])
 		_, _ = hex.Decode(d[:], buffer[len(secretPrefix):][:addressDigits]) // With a wrong address it is no token.
 	}
 	return d
 }
 
-// IDOf returns a name for a token that, unlike the one that people give it, no other token has had or will have.
+// IDOf takes an Identity.Principal, and returns a name for its token that, unlike the one that people give it, no other token has had or will have.
 // It is no secret.
 func IDOf(secret string) string { return idOf(hash(secret)) }
 

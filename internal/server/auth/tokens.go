@@ -18,7 +18,7 @@ import (
 const (
 	// maxCopySize bounds a node's copy of single tokens, but for those made since its last refresh. It has
 	// room for about 240,000 depots.
-	maxCopySize = 36 << 20
+	maxCopySize = 38 << 20
 	// maxChanging keeps a rush of new tokens from filling the catalog's queue ahead of swaps.
 	maxChanging = 16
 	sweepEvery  = 5 * time.Second
@@ -70,9 +70,7 @@ func (t *Token) validate() error {
 		return table.Invalidf("tables is empty: name some, or leave it out to allow all")
 	case !t.Expires.IsZero() && !t.Expires.After(time.Now()):
 		return table.Invalidf("expires_at has passed already: the time is %s", time.Now().UTC().Format(time.RFC3339))
-	case t.Producer == "":
-	// A header's value loses the spaces around it, so such a producer could never be sent.
-	case !producerName.MatchString(t.Producer) || t.Producer[0] == ' ' || t.Producer[len(t.Producer)-1] == ' ':
+	case t.Producer != "" && !isProducer(t.Producer):
 		return table.Invalidf("a producer must be 1 to 128 printable ASCII characters, with no space at either end")
 	}
 	for _, name := range t.Tables {
@@ -84,6 +82,11 @@ func (t *Token) validate() error {
 		return t.Where.Check()
 	}
 	return nil
+}
+
+// isProducer refuses spaces at either end, which a header's value loses, so that such a producer could never be sent.
+func isProducer(name string) bool {
+	return producerName.MatchString(name) && name[0] != ' ' && name[len(name)-1] != ' '
 }
 
 // record is what the catalog holds of a token.
@@ -121,6 +124,9 @@ func (k *Keyring) fillIn(by string, t *Token) error {
 	holder, err := k.Identify(by)
 	if err != nil {
 		return err
+	}
+	if holder.Issuer != "" {
+		return fmt.Errorf("%w: a JWT can make no token, since that would outlast it", ErrForbidden)
 	}
 	t.MadeBy, t.Created = holder.TokenName(), time.Now().UTC().Truncate(time.Second)
 	t.makers, err = k.makersOfNew(by, holder)
@@ -300,7 +306,7 @@ func (k *Keyring) change(ctx context.Context, by string, nameRefused error, appl
 	var asker catalog.TokenID
 	if holder, err := k.Identify(by); err != nil {
 		return err
-	} else if holder.Name != "" {
+	} else if holder.Name != "" && holder.Issuer == "" {
 		asker = k.idOfHolder(holder.Name, hash(by))
 	}
 	until := time.Now().Add(contendedWait)

@@ -3,10 +3,12 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,7 +19,8 @@ import (
 // every malformed one, is left to net/http. FuzzUsualRequest holds this file to the same results (journal/r5-the-usual-write.md).
 
 // These are about twice what clients send, and bound what a usualRequest keeps of earlier requests.
-const maxUsualHeaders, maxUsualLine = 16, 256
+// The longest line is for a JWT.
+const maxUsualHeaders, maxUsualLine = 16, 4 << 10
 
 // usualRequest is the memory of one request. Its strings are kept for the next, which mostly has the same.
 type usualRequest struct {
@@ -83,6 +86,17 @@ func isWord(b []byte, marks string) bool {
 	return len(b) > 0
 }
 
+// isPrintable takes eight bytes at a time, for the sake of JWTs. A byte that is out of range sets its high bit in one of the three terms.
+func isPrintable(b []byte) bool {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	var outside uint64
+	for ; len(b) >= 8; b = b[8:] {
+		word := binary.LittleEndian.Uint64(b)
+		outside |= word | (word - ' '*ones) | (word + ones)
+	}
+	return outside&highs == 0 && !slices.ContainsFunc(b, func(c byte) bool { return c < ' ' || c > '~' })
+}
+
 // addHeader takes the i-th line of headers, and reports whether it is a usual one.
 func (u *usualRequest) addHeader(i int, line []byte) bool {
 	name, value, found := bytes.Cut(line, []byte(": "))
@@ -97,10 +111,8 @@ func (u *usualRequest) addHeader(i int, line []byte) bool {
 		u.names[i] = http.CanonicalHeaderKey(u.spelt[i])
 	}
 	if string(value) != u.values[i] {
-		for _, c := range value {
-			if c < ' ' || c > '~' {
-				return false
-			}
+		if !isPrintable(value) {
+			return false
 		}
 		u.values[i] = string(value)
 	}

@@ -11,8 +11,10 @@ import (
 type Caller struct {
 	// Name is the token's, for the history.
 	Name string
-	// ID is auth.IDOf the token.
+	// ID is auth.IDOf its holder.
 	ID string
+	// Renews says that the token is a JWT, which its client may replace in the middle of a statement.
+	Renews bool
 	// Authorize returns nil if the token has the right on a table, given by its canonical name, at this moment.
 	Authorize func(right auth.Right, table string) error
 	// Charge, if set, counts bytes against the token's quota, for a request that the door has let in free.

@@ -39,6 +39,8 @@ func (y *try) judgeKeys(ctx context.Context, t *table.Snapshot, change *rebase.C
 	loaded := edit.Read
 	if pin, pinned := pinOf(y.request, t); pinned && change.Refreshes {
 		loaded, _ = versionOf(pin.view)
+	} else if hasLostPin(y.request, t) && !cacheIsOff(y.request) {
+		return errPinLost
 	}
 	edit.ReadIsDoubtful = loaded < edit.Read
 	if err := y.checkSteps(ctx, t, change, edit.Read); err != nil {

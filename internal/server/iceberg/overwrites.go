@@ -201,6 +201,8 @@ func (y *try) mayHaveReadEarlier(ctx context.Context, t *table.Snapshot, target 
 	if pin, pinned := pinOf(y.request, t); pinned {
 		first, _ := versionOf(pin.view)
 		return y.changedBetween(ctx, t, max(first, notes.ofPin.rerunFrom(target.Version)), target.Version, func(table.Name) bool { return true })
+	} else if hasLostPin(y.request, t) && !cacheIsOff(y.request) {
+		return false, errPinLost
 	}
 	return false, nil
 }
@@ -288,7 +290,9 @@ func (s *Server) hasRowOf(ctx context.Context, t *table.Snapshot, rows table.Row
 // loadOfDrop returns the first version that a statement which only drops files can have read, and which of the later writes it may have missed.
 func (y *try) loadOfDrop(ctx context.Context, t *table.Snapshot, head *publication) (from uint64, missed func(table.Name) bool, _ error) {
 	pin, pinned := pinOf(y.request, t)
-	if !pinned {
+	if hasLostPin(y.request, t) {
+		return 0, nil, errPinLost
+	} else if !pinned {
 		notes, err := y.readNotes(ctx, t, 0, 0)
 		return notes.earliestLoad(head.Version), notes.isOthers, err
 	}

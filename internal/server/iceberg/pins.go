@@ -84,6 +84,16 @@ func pinOf(r *http.Request, t *table.Snapshot) (p pin, ok bool) {
 	return p, err == nil && viewName.MatchString(p.view) && p.table == t.ID && p.issued <= t.Epoch && mayPin(r, TableName(r))
 }
 
+// errPinLost refuses the commits that only a pin can tell from those which would lose another thread's rows.
+var errPinLost = table.Invalidf("the engine has renewed its JWT since it loaded the table, so the commit does not say what its statement has read. Nothing has been changed. " +
+	"Load the table again, as Spark's REFRESH TABLE does, and repeat the statement. If it outlasts a JWT, set the catalog's cache-enabled and header." + cacheHeader + " to false")
+
+// hasLostPin reports whether Java's client has put a new JWT in the place of the token that came with its first load of t.
+func hasLostPin(r *http.Request, t *table.Snapshot) bool {
+	_, pinned := pinOf(r, t)
+	return !pinned && fromJava(r) && callerOf(r.Context()).Renews
+}
+
 // newPin returns a token for r's client that names the view p.
 func newPin(r *http.Request, p *publication, now table.Epoch) string {
 	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")

@@ -77,7 +77,7 @@ type outcome struct {
 // administer has work done on each of a request's topics, by its place, and tries it again while a failure may pass.
 // Clients try nothing again that has been answered. So a node that can't serve fails, which hangs up and sends them to another.
 func (c *conn) administer(names []string, needed auth.Right, millis int32, onlyCheck bool, work func(context.Context, *topics.Request, int) error) ([]outcome, error) {
-	holder, err := c.Auth.Identify(c.token)
+	holder, err := c.Auth.Identify(c.token())
 	if err = cmp.Or(err, c.serving()); err != nil {
 		return nil, err
 	}
@@ -109,9 +109,9 @@ func (c *conn) stands(needed auth.Right) error {
 	if c.ctx.Err() != nil || c.wire.HungUp() {
 		return errHungUp
 	} else if needed == auth.Admin {
-		return cmp.Or(c.Auth.Authorize(c.token, auth.Admin, auth.AllTables), c.serving())
+		return cmp.Or(c.Auth.Authorize(c.token(), auth.Admin, auth.AllTables), c.serving())
 	}
-	return cmp.Or(c.Auth.Authorize(c.token, needed, ""), c.serving())
+	return cmp.Or(c.Auth.Authorize(c.token(), needed, ""), c.serving())
 }
 
 func (c *conn) persist(ctx context.Context, q *topics.Request, try func() error) error {

@@ -79,7 +79,7 @@ func (c *conn) settingsOf(ctx context.Context, r *topics.Request, kind kmsg.Conf
 	}
 	settings, err := c.Topics.Settings(ctx, r)
 	route, _ := c.Topics.Route(r.Topic) // Even with an error, it names the table if there is one.
-	if refusal := c.Auth.Authorize(c.token, auth.Any, route.Table); refusal != nil {
+	if refusal := c.Auth.Authorize(c.token(), auth.Any, route.Table); refusal != nil {
 		return nil, refusal
 	} else if err != nil {
 		return nil, err

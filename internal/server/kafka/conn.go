@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -41,7 +40,7 @@ const (
 
 var (
 	errMalformed   = errors.New("the request is malformed, or of a kind or version that was not offered")
-	errNotSignedIn = errors.New("the client must first sign in by SASL/PLAIN, with a token as its password")
+	errNotSignedIn = errors.New("the client must first sign in by SASL/PLAIN with a token as its password, or by OAUTHBEARER")
 	errLongRequest = errors.New("the request is too long")
 )
 
@@ -56,15 +55,15 @@ type conn struct {
 	// serial and signedIn tell a commit that comes late. See group.Call.
 	serial   uint64
 	signedIn time.Time
-	// token is set once, by the reading goroutine, and from then on watch checks it.
-	token string
-	where table.Where // the token's
-	watch door.Watch
+	// session is nil until the client has signed in. Only the reading goroutine sets it, and from then on watch checks its token.
+	session atomic.Pointer[session]
+	watch   door.Watch
 	// client is set once, before the first batch is read. See kept.go.
 	client clientKey
 
 	// Only the reading goroutine uses these.
 	sasl        saslState
+	mechanism   string
 	anonymous   int64 // bytes that it has sent without a token
 	owner       owner
 	parted      time.Time // see parting.go
@@ -126,27 +125,11 @@ func (s *Server) newConn(wire *door.Conn) *conn {
 
 // on returns the context for work that is charged to the connection's token, and to a table if it is about one.
 func (c *conn) on(table string) context.Context {
-	return limit.WithRequest(c.ctx, limit.Client{Token: c.token, Table: table}, nil)
+	return limit.WithRequest(c.ctx, limit.Client{Token: c.token(), Table: table}, nil)
 }
 
 // close does not block. Writes that have begun go on.
 func (c *conn) close() { c.wire.Abort() }
-
-// trust says that the connection has shown a token.
-func (c *conn) trust(token string) {
-	c.token, c.watch = token, door.Watch{Token: token, Failed: c}
-	c.serial, c.signedIn = rand.Uint64(), time.Now()
-	c.wire.Trust(token)
-	c.Watchlist.Add(&c.watch)
-}
-
-// TokenFailed is for door.Watch. Each request checks its token too, so this only takes back what idle
-// connections and unfinished requests hold.
-func (c *conn) TokenFailed(cause error) {
-	if errors.Is(cause, auth.ErrUnauthenticated) {
-		c.close()
-	}
-}
 
 func (c *conn) serve() {
 	c.connections.Add(1)
@@ -172,7 +155,7 @@ func (c *conn) serve() {
 	if c.dismissed.Load() {
 		c.linger()
 	}
-	if c.token != "" {
+	if c.token() != "" {
 		c.Watchlist.Remove(&c.watch)
 	}
 }
@@ -191,7 +174,7 @@ func (c *conn) contain(work func()) {
 
 // next reads one request, and starts on its answer.
 func (c *conn) next() error {
-	if c.token != "" {
+	if c.token() != "" {
 		c.wire.Unused()
 		// Setting a deadline fails only on a closed connection, which the next read reports.
 		_ = c.wire.SetReadDeadline(time.Now().Add(idleWait))
@@ -207,7 +190,7 @@ func (c *conn) next() error {
 		return err
 	}
 	size := int64(binary.BigEndian.Uint32(prefix[:]))
-	if c.token == "" {
+	if c.token() == "" {
 		c.anonymous += int64(len(prefix)) + size
 	}
 	switch {
@@ -215,7 +198,7 @@ func (c *conn) next() error {
 		return errNotSignedIn
 	case size > 2*c.MaxBody+maxOtherRequest: // Up to here, a batch that is too large is told so.
 		return errLongRequest
-	case c.token != "":
+	case c.token() != "":
 		_ = c.wire.SetReadDeadline(time.Now().Add(door.RequestWait + time.Duration(size/admission.SlowestRate)*time.Second))
 	}
 	var upload *limit.Hold
@@ -226,6 +209,10 @@ func (c *conn) next() error {
 	frame, err := c.readFrame(upload, size)
 	if err != nil {
 		return err
+	}
+	if c.hasExpired() {
+		c.dismiss()
+		return auth.ErrExpired
 	}
 	return c.handle(frame)
 }

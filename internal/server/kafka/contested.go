@@ -150,7 +150,7 @@ func (c *conn) sketch(key streamKey, records *kmsg.RecordBatch) (w write.Write, 
 	if err != nil || c.Writes.Ready() != nil {
 		return w, nil, false
 	}
-	charge := &admission.Write{Hold: limit.Hold{Client: limit.Client{Token: c.token, Table: name}}}
+	charge := &admission.Write{Hold: limit.Hold{Client: limit.Client{Token: c.token(), Table: name}}}
 	defer c.Account.Release(charge, false)
 	body, err := c.expand(records, charge)
 	if err != nil {

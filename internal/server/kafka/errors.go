@@ -40,6 +40,7 @@ var codes = []struct {
 	{table.ErrNotFound, kerr.UnknownTopicOrPartition},
 	{errNoPartition, kerr.UnknownTopicOrPartition},
 	{errDamaged, kerr.CorruptMessage},
+	{auth.ErrExpired, kerr.NotLeaderForPartition}, // The connection ends too, and the next one has a new JWT.
 
 	{table.ErrOutsideWhere, kerr.TopicAuthorizationFailed},
 	{table.ErrInvalid, kerr.InvalidRecord},
@@ -63,7 +64,7 @@ func (c *conn) noteRefusal(topic string, err error) {
 
 func (c *conn) noteRefusalAs(topic string, code *kerr.Error, err error) {
 	route, _ := c.Topics.Route(topic)
-	c.Refusals.Refused(limit.Client{Token: c.token, Table: cmp.Or(route.Table, topic)}, code.Message, err)
+	c.Refusals.Refused(limit.Client{Token: c.token(), Table: cmp.Or(route.Table, topic)}, code.Message, err)
 }
 
 // codeOf is the only place where an error becomes a code, but see splits.go and admin.go.

@@ -73,7 +73,7 @@ func (c *conn) stillLeads(topic string, route *topics.Route, g scan.Generation, 
 	if err == nil && (now.Table != route.Table || now.Shift != route.Shift || now.Debezium != route.Debezium) {
 		return errMoved
 	}
-	return cmp.Or(err, c.Auth.Authorize(c.token, auth.Read, route.Table))
+	return cmp.Or(err, c.Auth.Authorize(c.token(), auth.Read, route.Table))
 }
 
 func (c *conn) refreshOnce() func() error {
@@ -128,7 +128,7 @@ type fetchedTopic struct {
 // fetch has no sessions, so each request names all its partitions. There are no transactions, so every record is committed.
 func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
 	f := consume.Fetch{
-		Token: c.token, Unserved: c.unserved, MinBytes: int(q.MinBytes), MaxBytes: min(int(q.MaxBytes), maxFetchBytes),
+		Token: c.token(), Unserved: c.unserved, MinBytes: int(q.MinBytes), MaxBytes: min(int(q.MaxBytes), maxFetchBytes),
 		Wait: min(time.Duration(q.MaxWaitMillis)*time.Millisecond, maxFetchWait), OnlyRecords: c.misreadsControlBatches(q), ByOffset: c.byOffset.Load(),
 	}
 	q.Topics = eachTopicOnce(q.Topics)
@@ -321,7 +321,7 @@ func (c *conn) findOffsets(ctx context.Context, route *topics.Route, partitions 
 	case when == latest:
 		return c.Logs.Ends(ctx, route.Table)
 	case when == earliest:
-		return c.Logs.Starts(ctx, limit.Client{Token: c.token, Table: route.Table}, route.Arrived)
+		return c.Logs.Starts(ctx, limit.Client{Token: c.token(), Table: route.Table}, route.Arrived)
 	case when < 0:
 		return consume.Offsets{}, errOddTime
 	}

@@ -66,13 +66,13 @@ func (c *conn) askGroups(correlation int32, clientID *string, request kmsg.Reque
 		return err
 	}
 	c.holdJoin(request)
-	if err := errors.Join(c.hold(r, min(len(body), maxOtherRequest)/smallestItem), c.knownToken(c.token), c.serving(), c.ctx.Err()); err != nil {
+	if err := errors.Join(c.hold(r, min(len(body), maxOtherRequest)/smallestItem), c.knownToken(c.token()), c.serving(), c.ctx.Err()); err != nil {
 		return err
 	}
 	if request.ReadFrom(body) != nil {
 		return errMalformed
 	}
-	q := coordinator.Request{Body: request, Token: c.token, Connection: c.serial}
+	q := coordinator.Request{Body: request, Token: c.token(), Connection: c.serial}
 	if q.Host, _, _ = net.SplitHostPort(fmt.Sprint(c.wire.RemoteAddr())); clientID != nil {
 		q.ClientID = strings.Clone(*clientID) // or a member would keep the whole frame
 	}
@@ -155,7 +155,7 @@ func (c *conn) checkCommitted(ctx context.Context, topic string, refresh func() 
 		if route.Table == "" {
 			return err
 		}
-		if err = c.Auth.Authorize(c.token, auth.Read, route.Table); err == nil && !route.Evolve {
+		if err = c.Auth.Authorize(c.token(), auth.Read, route.Table); err == nil && !route.Evolve {
 			_, err = c.Writes.Find(ctx, route.Table)
 		}
 		return err
@@ -233,7 +233,7 @@ func (c *conn) findCoordinator(q *kmsg.FindCoordinatorRequest) (kmsg.Response, e
 			return nil, err
 		}
 	}
-	switch err := c.Auth.Authorize(c.token, auth.Read, ""); {
+	switch err := c.Auth.Authorize(c.token(), auth.Read, ""); {
 	case err != nil:
 		r.ErrorCode, r.ErrorMessage = coordinator.CodeOf(err).Code, new(err.Error())
 	case found.Incarnation == 0:
@@ -249,7 +249,7 @@ func (c *conn) findCoordinator(q *kmsg.FindCoordinatorRequest) (kmsg.Response, e
 // listGroups shows those that are coordinated at this node's address. Clients ask every broker, and put the lists together.
 // Java's gets all from each, and drops the repeats. It keeps a connection to the node that stood in for another, when that is back. See former.go.
 func (c *conn) listGroups(q *kmsg.ListGroupsRequest) (kmsg.Response, error) {
-	groups, err := c.Directory.List(c.ctx, c.token)
+	groups, err := c.Directory.List(c.ctx, c.token())
 	isHere := c.Groups.AtThisBroker()
 	if err != nil || isHere == nil {
 		return group.Answer(q, coordinator.CodeOf(err).Code), c.Writes.Ready()

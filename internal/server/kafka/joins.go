@@ -172,7 +172,7 @@ func (s *Server) watchBrokers() {
 
 // follow is for a client that asks for ApiVersions, as every producer library does. Any other may have no way to go elsewhere.
 func (c *conn) follow() {
-	if c.follows || !c.asksVersions || c.token == "" { // A client that is cut off while it signs in may blame its token.
+	if c.follows || !c.asksVersions || c.token() == "" { // A client that is cut off while it signs in may blame its token.
 		return
 	}
 	c.brokers()

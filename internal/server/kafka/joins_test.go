@@ -22,7 +22,7 @@ func growing(t *testing.T, nodes int) (c *conn, resize func(int) *roster) {
 	}
 	near, _ := net.Pipe()
 	c = s.open(near)
-	c.asksVersions, c.token = true, "token"
+	c.asksVersions, c.token() = true, "token"
 	c.follow()
 	return c, func(n int) *roster { nodes = n; return s.brokers() }
 }

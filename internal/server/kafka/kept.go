@@ -122,7 +122,7 @@ func (k keepers) among(all, known *member.View, topic string, partition int32, a
 
 // identify takes the client's id from the first request after it has signed in.
 func (c *conn) identify(id *string) {
-	if c.client != 0 || c.token == "" {
+	if c.client != 0 || c.token() == "" {
 		return
 	}
 	if id == nil {

@@ -19,7 +19,7 @@ const (
 
 // newHold returns a hold that closes the connection if it has to give way.
 func (c *conn) newHold() *limit.Hold {
-	return &limit.Hold{Client: limit.Client{Token: c.token}, Request: &limit.Request{Abort: func(error) { c.close() }}}
+	return &limit.Hold{Client: limit.Client{Token: c.token()}, Request: &limit.Request{Abort: func(error) { c.close() }}}
 }
 
 // charge also notes that the client has made progress.
@@ -33,7 +33,7 @@ func (c *conn) charge(h *limit.Hold, bytes int64) error {
 func (c *conn) hold(r *reply, items int) error {
 	r.items += int64(items)
 	all := c.openItems.Add(int64(items)) + int64(len(c.streams))
-	if all > freeItems && c.token != "" {
+	if all > freeItems && c.token() != "" {
 		if c.share == nil {
 			c.share = c.newHold()
 		}

@@ -52,7 +52,7 @@ func (c *conn) routeFor(ctx context.Context, topic string, needed auth.Right) (t
 func (c *conn) allowedRoute(topic string, needed auth.Right) (topics.Route, error) {
 	route, err := c.Topics.Route(topic)
 	if err == nil {
-		err = c.Auth.Authorize(c.token, needed, route.Table)
+		err = c.Auth.Authorize(c.token(), needed, route.Table)
 	}
 	return route, err
 }
@@ -79,7 +79,7 @@ type parsing struct {
 
 // prepare sets the table and the digest even if the batch has more values than a write may.
 func (c *conn) prepare(topic string, partition int32, name table.Name, records *kmsg.RecordBatch, charge *admission.Write) (w prepared, err error) {
-	p := parsing{conn: c, topic: topic, partition: partition, name: name, batch: records, client: charge.Client, charge: charge, makesDo: !c.where.IsZero()}
+	p := parsing{conn: c, topic: topic, partition: partition, name: name, batch: records, client: charge.Client, charge: charge, makesDo: !c.where().IsZero()}
 	body, err := c.expand(records, charge)
 	if err != nil {
 		return w, err
@@ -92,7 +92,7 @@ func (c *conn) prepare(topic string, partition int32, name table.Name, records *
 		return w, cmp.Or(err, refusal)
 	}
 	w.topic = topic
-	sender, err := c.Auth.Identify(c.token)
+	sender, err := c.Auth.Identify(c.token())
 	if err != nil {
 		return w, err
 	}
@@ -119,8 +119,8 @@ func (p *parsing) fit() (write.Write, error) {
 	if err != nil {
 		return write.Write{}, err
 	}
-	if route.Debezium && !p.where.IsZero() {
-		return write.Write{}, p.where.Refuse("Debezium's events are ordered by their producers, which would hold back the events of others")
+	if route.Debezium && !p.where().IsZero() {
+		return write.Write{}, p.where().Refuse("Debezium's events are ordered by their producers, which would hold back the events of others")
 	}
 	if route.Evolve && p.needs.Columns == nil {
 		if p.needs.Columns = p.schemas.Columns(p.list.values); route.Debezium {
@@ -157,7 +157,7 @@ func (p *parsing) fit() (write.Write, error) {
 		return w, errNoPartition
 	case now.MaxBatch > 0 && batchOverhead+int64(len(p.batch.Records)) > now.MaxBatch:
 		return w, fmt.Errorf("%w of %d", errOverTopics, now.MaxBatch)
-	case !lacks || !route.Evolve || !p.where.IsZero(), route.Debezium && !errors.Is(err, errOutgrown): // Events can't make a keyed table.
+	case !lacks || !route.Evolve || !p.where().IsZero(), route.Debezium && !errors.Is(err, errOutgrown): // Events can't make a keyed table.
 		if w.Former, p.shift = now.Former, now.Shift; err == nil && p.source != "" {
 			err = p.Topics.NoteProducer(ctx, p.topic, p.source)
 		}
@@ -191,8 +191,8 @@ func (p *parsing) parseRecords(root *table.Root, route *topics.Route, rejectsTom
 	if !route.Debezium { // A batch that failed for a bad record would make its producer lose or double good ones.
 		options = append(options, rows.Divert(p.sender, p.Clock()))
 	}
-	if !p.where.IsZero() {
-		options = append(options, rows.Within(p.where))
+	if !p.where().IsZero() {
+		options = append(options, rows.Within(p.where()))
 	}
 	if root.IsFull() {
 		options = append(options, rows.OnlyRemovals)

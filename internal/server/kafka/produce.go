@@ -127,7 +127,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 	if err := c.Writes.Ready(); err != nil {
 		return err
 	}
-	charge := &admission.Write{Hold: limit.Hold{Client: limit.Client{Token: c.token, Table: name}}}
+	charge := &admission.Write{Hold: limit.Hold{Client: limit.Client{Token: c.token(), Table: name}}}
 	if err := c.Account.Screen(charge.Client); err != nil {
 		return err
 	}
@@ -141,7 +141,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 	if err != nil {
 		return err
 	}
-	if err := c.Quotas.TakeRoom(c.token, len(raw)); err != nil {
+	if err := c.Quotas.TakeRoom(c.token(), len(raw)); err != nil {
 		return err
 	}
 	name, w.Name = w.TableName, writeName
@@ -154,7 +154,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		return nil
 	}
 	// The token may have been revoked while the batch waited.
-	if err := c.Auth.Authorize(c.token, right, name); err != nil {
+	if err := c.Auth.Authorize(c.token(), right, name); err != nil {
 		return err
 	}
 	w.ResumesBefore = b.ResumesBefore
@@ -176,7 +176,7 @@ func (c *conn) start(b *batch, topic string, partition int32, raw []byte, refusa
 		release()
 		c.Account.Release(charge, err == nil)
 		if err == nil && !receipt.Duplicate {
-			c.Refusals.Diverted(limit.Client{Token: c.token, Table: name}, w.Bad)
+			c.Refusals.Diverted(limit.Client{Token: c.token(), Table: name}, w.Bad)
 			c.unfit.Add(float64(w.Unfit))
 			if b.gap != "" {
 				c.Log.Warn("a Kafka producer has gone on past batches that no table has: a restore may have lost them",
@@ -246,7 +246,7 @@ func (c *conn) settle(r *reply) (failure *kerr.Error) {
 			offset, err := b.tell()
 			c.noteTold(b, err)
 			if err == nil {
-				if p.BaseOffset = offset; !c.where.IsZero() {
+				if p.BaseOffset = offset; !c.where().IsZero() {
 					p.BaseOffset = -1 // An offset counts everyone's rows.
 				}
 				c.batches.WithLabelValues("NONE").Inc()

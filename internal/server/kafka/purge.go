@@ -60,7 +60,7 @@ func (c *conn) purge(ctx context.Context, r *topics.Request, asked []kmsg.Delete
 	if err != nil {
 		return nil, err
 	}
-	starts, err := c.Logs.Starts(ctx, limit.Client{Token: c.token, Table: route.Table}, route.Arrived)
+	starts, err := c.Logs.Starts(ctx, limit.Client{Token: c.token(), Table: route.Table}, route.Arrived)
 	if err = cmp.Or(err, c.stillLeads(r.Topic, &route, ends.Generation, c.refreshOnce())); err != nil {
 		return nil, err
 	} else if starts.Generation != ends.Generation {

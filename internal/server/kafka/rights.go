@@ -9,7 +9,7 @@ import (
 // tellRights says what the token may do, as Kafka's operations, to a request that has asked. kafka-python 2.3 fails at an answer that does not say.
 func (c *conn) tellRights(q *kmsg.MetadataRequest, response *kmsg.MetadataResponse) {
 	given := func(right auth.Right, tableName string, operations ...kmsg.ACLOperation) (bits int32) {
-		if c.Auth.Authorize(c.token, right, tableName) == nil {
+		if c.Auth.Authorize(c.token(), right, tableName) == nil {
 			for _, operation := range operations {
 				bits |= 1 << operation
 			}

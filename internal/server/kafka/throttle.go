@@ -15,12 +15,12 @@ const maxThrottle = 15 * time.Second
 func (c *conn) throttle(bytes int, timeout time.Duration) (pause time.Duration, _ error) {
 	patience := min(max(timeout, time.Second)/2, maxThrottle)
 	for left := patience; ; {
-		wait := c.Quotas.Take(c.token, bytes)
+		wait := c.Quotas.Take(c.token(), bytes)
 		if wait > 0 && left == 0 {
-			c.Quotas.Overdraw(c.token, bytes)
+			c.Quotas.Overdraw(c.token(), bytes)
 		}
 		if wait = min(wait, left); wait == 0 {
-			return min(c.Quotas.Take(c.token, 0), patience), nil
+			return min(c.Quotas.Take(c.token(), 0), patience), nil
 		}
 		select {
 		case <-time.After(wait):
@@ -45,7 +45,7 @@ const maxCommitThrottle = 2 * time.Second
 // throttleCommit delays the answer to a consumer that commits faster than its quota allows, so that the coordinator need not refuse it.
 // The delay counts from now, so those of commits that are sent without waiting do not add up.
 func (c *conn) throttleCommit(await func() kmsg.Response) func() kmsg.Response {
-	until := time.Now().Add(min(c.Quotas.GroupsWait(c.token), maxCommitThrottle))
+	until := time.Now().Add(min(c.Quotas.GroupsWait(c.token()), maxCommitThrottle))
 	return func() kmsg.Response {
 		response := await()
 		time.Sleep(time.Until(until))

@@ -132,7 +132,7 @@ func (p *parsing) readKeysIn(root *table.Root, columns table.Schema, column int,
 }
 
 func (p *parsing) readKeys(root *table.Root, columns table.Schema, where string, limit int64, each func(*rows.Batch) error) error {
-	q := scan.Query{Where: []string{where}, Limit: limit}.Within(p.where)
+	q := scan.Query{Where: []string{where}, Limit: limit}.Within(p.where())
 	for _, c := range columns {
 		q.Columns = append(q.Columns, c.Name)
 	}

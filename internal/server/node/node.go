@@ -82,7 +82,8 @@ type Config struct {
 	PackStores []string // three, or none
 	EngineRole string   // the ARN of the role whose keys engines are given, if any
 	Trust      *trust.Trust
-	Token      string // defaults to the one that Trust derives
+	Issuer     *auth.Issuer // optional
+	Token      string       // defaults to the one that Trust derives
 
 	Turns          commit.Mode
 	TurnLength     time.Duration
@@ -325,6 +326,7 @@ func (n *Node) connect() (err error) {
 		return err
 	}
 	n.keyring = auth.NewKeyring(auth.AdminToken(cmp.Or(c.Token, c.Trust.AdminToken())), c.Trust.TokenKey(), n.catalog)
+	n.keyring.Issuer = c.Issuer
 	n.watchlist, n.refusals = &door.Watchlist{Auth: n.keyring}, refusals.New(c.EraseWithin, n.keyring.NameOf)
 	n.mesh = mesh.New(mesh.Config{
 		Address: n.me.Address, ServerTLS: c.Trust.ServerTLS(), ClientTLS: c.Trust.ClientTLS(),

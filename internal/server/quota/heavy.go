@@ -27,10 +27,14 @@ type heavy struct {
 
 // TakeRoom counts a write against a nearly full store, or refuses it. The first admin token is the operator's, and is never refused.
 func (m *Meter) TakeRoom(token string, bytes int) error {
-	if m == nil || m.config.Room() >= nearlyFull || m.holder(token).Name == "" {
+	if m == nil || m.config.Room() >= nearlyFull {
 		return nil
 	}
-	return m.heavy.take(idOf(token), int64(bytes), m.config.Room()/roomShares/int64(max(m.config.Nodes(), 1)))
+	holder := m.holder(token)
+	if holder.Name == "" {
+		return nil
+	}
+	return m.heavy.take(idOf(holder.Principal(token)), int64(bytes), m.config.Room()/roomShares/int64(max(m.config.Nodes(), 1)))
 }
 
 func (h *heavy) take(id uint64, bytes, most int64) error {

@@ -13,8 +13,13 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/oauth2"
+	"golang.org/x/oauth2/clientcredentials"
+
+	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -23,12 +28,16 @@ const (
 	timeout = 15 * time.Second
 	// maxAnswer has room for the metadata of the longest history.
 	maxAnswer, maxRefusal = 128 << 20, 1 << 10
+	// statusTokenExpired is in Iceberg's specification.
+	statusTokenExpired = 419
 )
 
 // Catalog is safe for concurrent use.
 type Catalog struct {
 	base, query, token string
 	client             http.Client
+	credentials        *clientcredentials.Config // optional
+	granted            atomic.Pointer[oauth2.Token]
 }
 
 // New takes a catalog's base URI, whose query may name a warehouse, and a bearer token or "".
@@ -40,6 +49,36 @@ func New(address, token string) (*Catalog, error) {
 	c := &Catalog{base: u.Scheme + "://" + u.Host + strings.TrimSuffix(u.EscapedPath(), "/") + "/v1/", query: u.RawQuery, token: token}
 	c.client = http.Client{Timeout: timeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	return c, nil
+}
+
+// SignIn has the catalog's requests carry a token that is got with OAuth2's client credentials, and renewed before it expires.
+// credential is ID:SECRET. Without a tokenURL the catalog itself is asked, as Iceberg's clients do. It must come before any request.
+func (c *Catalog) SignIn(credential, scope, tokenURL string) error {
+	id, secret, _ := strings.Cut(credential, ":")
+	if id == "" || secret == "" {
+		return errors.New("--publish-catalog-credential must be ID:SECRET")
+	}
+	c.credentials = &clientcredentials.Config{ClientID: id, ClientSecret: secret, Scopes: strings.Fields(scope), TokenURL: cmp.Or(tokenURL, c.base+"oauth/tokens")}
+	if err := auth.CheckSignInURL(c.credentials.TokenURL); err != nil {
+		return fmt.Errorf("--publish-catalog-token-url: %w", err)
+	}
+	return nil
+}
+
+// bearer returns the token to send, or "".
+func (c *Catalog) bearer(ctx context.Context) (string, error) {
+	if c.credentials == nil {
+		return c.token, nil
+	}
+	granted := c.granted.Load()
+	if !granted.Valid() {
+		var err error
+		if granted, err = c.credentials.Token(context.WithValue(ctx, oauth2.HTTPClient, &c.client)); err != nil {
+			return "", fmt.Errorf("signing in to the outside catalog: %w", err)
+		}
+		c.granted.Store(granted)
+	}
+	return granted.AccessToken, nil
 }
 
 // refusal is an answer other than 2xx.
@@ -66,14 +105,21 @@ func (c *Catalog) call(ctx context.Context, method, path string, request map[str
 	if err != nil {
 		return err
 	}
-	if r.Header.Set("Content-Type", "application/json"); c.token != "" {
-		r.Header.Set("Authorization", "Bearer "+c.token)
+	token, err := c.bearer(ctx)
+	if err != nil {
+		return err
+	}
+	if r.Header.Set("Content-Type", "application/json"); token != "" {
+		r.Header.Set("Authorization", "Bearer "+token)
 	}
 	response, err := c.client.Do(r)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == statusTokenExpired {
+		c.granted.Store(nil) // It has ended early, or gave no time. The publisher tries again.
+	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusal))
 		return refusal{response.StatusCode, string(text)}

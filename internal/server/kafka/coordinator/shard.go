@@ -149,7 +149,8 @@ func (s *shard) handle(ctx context.Context, c *call) {
 	t := s.term
 	g, known := t.groups[c.name]
 	if !known {
-		g = group.New(auth.IDOf(c.token))
+		holder, _ := s.Access.Auth.Identify(c.token) // The check below refuses a token that is not valid.
+		g = group.New(auth.IDOf(holder.Principal(c.token)))
 	}
 	topics := g.Topics()
 	if join, ok := c.Request.(*kmsg.JoinGroupRequest); ok {

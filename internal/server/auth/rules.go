@@ -1,0 +1,134 @@
+package auth
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// maxRules leaves a rule's index two bytes.
+const maxRules = 10_000
+
+// rule says what the JWTs whose Claim has a value may do.
+type rule struct {
+	Claim  string   `json:"claim"`
+	Has    any      `json:"has"`
+	Right  Right    `json:"right"`
+	Tables []string `json:"tables"`
+	// Where confines such a JWT to the rows that have the value of one of its claims.
+	Where *struct {
+		Column string `json:"column"`
+		Claim  string `json:"claim"`
+	} `json:"where"`
+	// Producer binds such a JWT to the producer that one of its claims names.
+	Producer *struct {
+		Claim string `json:"claim"`
+	} `json:"producer"`
+
+	has  string
+	kind grant // without what differs from one JWT to the next
+}
+
+// parseRules refuses whatever it does not know, since a misspelt or empty limit would otherwise be none.
+func parseRules(text []byte) (rules []rule, _ error) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	decoder.UseNumber()
+	if err := decoder.Decode(&rules); err != nil {
+		return nil, err
+	}
+	var fields []map[string]any
+	if json.Unmarshal(text, &fields) != nil || len(rules) == 0 || len(rules) > maxRules {
+		return nil, fmt.Errorf("they must be one JSON list of 1 to %d rules", maxRules)
+	}
+	for i := range rules {
+		for name, value := range fields[i] {
+			if value == nil {
+				return nil, fmt.Errorf("rule %d: %s is null: give it, or leave it out", i+1, name)
+			}
+		}
+		if err := rules[i].complete(); err != nil {
+			return nil, fmt.Errorf("rule %d: %w", i+1, err)
+		}
+	}
+	return rules, nil
+}
+
+func (r *rule) complete() error {
+	if r.has = textOf(r.Has); r.Claim == "" || r.has == "" {
+		return errors.New("it needs the name of a claim, and a string, a number or a boolean in has")
+	}
+	if r.Producer != nil && r.Producer.Claim == "" {
+		return errors.New("producer needs a claim")
+	}
+	t := Token{Name: "rule", Right: r.Right, Tables: r.Tables}
+	if err := t.validate(); err != nil {
+		return err
+	}
+	for i, name := range t.Tables {
+		t.Tables[i] = table.CanonicalName(name)
+	}
+	if r.Where != nil {
+		if t.Where.Column = r.Where.Column; r.Where.Claim == "" || !table.IsOneLine(r.Where.Column, table.MaxColumnNameSize) {
+			return errors.New("where needs a column and a claim")
+		}
+	}
+	r.kind = grantOf(&t)
+	return nil
+}
+
+// claims is a JWT's payload, with numbers as they were spelt.
+type claims map[string]any
+
+// get also finds a claim inside another by a name with dots, such as realm_access.roles.
+func (c claims) get(name string) any {
+	if value, found := c[name]; found {
+		return value
+	}
+	outer, rest, _ := strings.Cut(name, ".")
+	if inner, isObject := c[outer].(map[string]any); isObject {
+		return claims(inner).get(rest)
+	}
+	return nil
+}
+
+// textOf returns nothing for a null, a list or an object.
+func textOf(value any) string {
+	switch v := value.(type) {
+	case string:
+		return v
+	case json.Number:
+		return v.String()
+	case bool:
+		return strconv.FormatBool(v)
+	}
+	return ""
+}
+
+func (r *rule) matches(c claims) bool {
+	has := func(value any) bool { return textOf(value) == r.has }
+	value := c.get(r.Claim)
+	list, _ := value.([]any)
+	return has(value) || slices.ContainsFunc(list, has)
+}
+
+// limitsOf returns the values that r takes from a JWT's claims. One that lacks them gets nothing, and does not go on to a later rule.
+func (r *rule) limitsOf(c claims) (producer, value string, _ error) {
+	if r.Where != nil {
+		if value = textOf(c.get(r.Where.Claim)); !table.IsOneLine(value, table.MaxWhereValue) {
+			return "", "", fmt.Errorf("%w: its rule needs one value of 1 to %d bytes in the claim %s", ErrForbidden, table.MaxWhereValue, r.Where.Claim)
+		}
+	}
+	if r.Producer != nil {
+		if producer = textOf(c.get(r.Producer.Claim)); !isProducer(producer) {
+			return "", "", fmt.Errorf("%w: its rule needs a producer's name in the claim %s", ErrForbidden, r.Producer.Claim)
+		}
+	}
+	return producer, value, nil
+}
