@@ -161,6 +161,24 @@ def test_a_confined_token_has_only_its_own_rows(own_cluster):
     assert db.read("scans")["n"].to_pylist() == [0, 1, 2]
 
 
+def test_a_token_that_is_renewed_is_asked_for_at_each_attempt(db, directory):
+    db.create_table("renewed", {"n": "long"})
+    urls = [p["url"] for p in json.loads((directory / "cluster.json").read_text())["processes"] if p["role"] == "node"]
+    given = [OSError("the issuer is down"), "expired", db.create_token("renewed", "write")]
+
+    def token():
+        if isinstance(present := given.pop(0) if len(given) > 1 else given[0], Exception):
+            raise present
+        return present
+
+    depot = turntable.Client(urls, token)
+    depot.append("renewed", {"n": 1})
+    assert depot.read("renewed").to_pylist() == [{"n": 1}]
+    given[:] = ["expired", "expired too"]
+    with pytest.raises(turntable.Refused):
+        depot.read("renewed")
+
+
 def test_a_stolen_tokens_tokens_are_named_and_can_be_revoked(own_cluster):
     urls = [p["url"] for p in own_cluster["processes"] if p["role"] == "node"]
     db = turntable.Client(urls, own_cluster["token"])

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,12 +30,15 @@ type Issuer struct {
 	*httptest.Server
 	// Down makes it answer 503.
 	Down atomic.Bool
+	// RenewsForLong gives a client an hour with each JWT but its first.
+	RenewsForLong atomic.Bool
 	// Fetches counts the requests for its keys, and Granted the JWTs that clients have got.
 	Fetches, Granted atomic.Int64
 
-	life time.Duration
-	mu   sync.Mutex
-	keys []jose.JSONWebKey // The last one signs.
+	life    time.Duration
+	clients sync.Map
+	mu      sync.Mutex
+	keys    []jose.JSONWebKey // The last one signs.
 }
 
 // Start serves until Close. The JWTs are valid for life. A client gets one with its id as the subject, and its scope in the claim "scope".
@@ -74,6 +79,22 @@ func (is *Issuer) Sign(subject string, more Claims) string {
 	token, err := jwt.Signed(signer).Claims(map[string]any(claims)).Serialize()
 	must(err)
 	return token
+}
+
+// Verify returns the claims of a JWT that it has signed, or nil.
+func (is *Issuer) Verify(token string) (claims Claims) {
+	signed, err := jwt.ParseSigned(token, []jose.SignatureAlgorithm{jose.RS256})
+	if err != nil || signed.Claims(is.publicKeys(), &claims) != nil {
+		return nil
+	}
+	return claims
+}
+
+// NodeEnv puts rules into a directory, and returns the variables with which nodes take the issuer's JWTs by those.
+func (is *Issuer) NodeEnv(dir, rules string) []string {
+	path := filepath.Join(dir, "rules.json")
+	must(os.WriteFile(path, []byte(rules), 0o600))
+	return []string{"TURNTABLE_OIDC_ISSUER=" + is.URL, "TURNTABLE_OIDC_AUDIENCE=" + Audience, "TURNTABLE_OIDC_RULES=" + path}
 }
 
 func (is *Issuer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -120,7 +141,12 @@ func (is *Issuer) grant(r *http.Request) (int, Claims) {
 		return http.StatusUnauthorized, Claims{"error": "invalid_client"}
 	}
 	is.Granted.Add(1)
-	return http.StatusOK, Claims{"access_token": is.Sign(id, Claims{"scope": r.PostFormValue("scope")}), "token_type": "bearer", "expires_in": int(is.life.Seconds())}
+	life := is.life
+	if _, renews := is.clients.LoadOrStore(id, true); renews && is.RenewsForLong.Load() {
+		life = time.Hour
+	}
+	token := is.Sign(id, Claims{"scope": r.PostFormValue("scope"), "exp": time.Now().Add(life).Unix()})
+	return http.StatusOK, Claims{"access_token": token, "token_type": "bearer", "expires_in": int(life.Seconds())}
 }
 
 func must(err error) {

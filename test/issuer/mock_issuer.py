@@ -25,9 +25,9 @@ class Issuer:
 
 
 @contextlib.contextmanager
-def running(directory: pathlib.Path, life: int, rules: list[dict[str, object]]) -> Iterator[Issuer]:
+def running(directory: pathlib.Path, life: int, rules: list[dict[str, object]], *flags: str) -> Iterator[Issuer]:
     """life is in seconds."""
     (directory / "rules.json").write_text(json.dumps(rules))
-    with subprocess.Popen([BINARY, "-life", f"{life}s"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen([BINARY, "-life", f"{life}s", *flags], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
         assert process.stdout
         yield Issuer(process.stdout.readline().strip(), directory / "rules.json")

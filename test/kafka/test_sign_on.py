@@ -9,7 +9,7 @@ import mock_issuer
 import pytest
 from clients import Cluster, Java, Librdkafka
 
-LIFE = 8
+LIFE = 12
 RULES: list[dict[str, object]] = [{"claim": "scope", "has": "depot", "right": "append", "where": {"column": "depot", "claim": "sub"}}]
 
 
@@ -34,7 +34,7 @@ def settings(client: type, issuer: mock_issuer.Issuer) -> dict[str, str]:
         "sasl.login.callback.handler.class": "org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler",
         "sasl.oauthbearer.client.credentials.client.id": "york",
         "sasl.oauthbearer.client.credentials.client.secret": mock_issuer.SECRET,
-        "sasl.login.refresh.window.factor": "0.5",  # The default would leave a busy machine about a second.
+        "sasl.login.refresh.window.factor": "0.5",  # The default would leave a busy machine only two seconds.
     }
 
 
@@ -64,7 +64,7 @@ def test_a_producer_keeps_its_id_and_its_order_across_renewals(cluster: Any, iss
         p.flush()
     p.close()
     assert [n for n, error in p.answers.items() if error] == [refused]
-    assert "authoriz" in p.answers[refused].lower()
+    assert "invalidrecord" in p.answers[refused].lower().replace("_", "")
     rows = cluster.call("GET", f"/v1/tables/{table}/rows")
     assert {(row["depot"], row["_turntable_writer"]) for row in rows} == {("york", "oidc:york")}
     for partition in range(4):

@@ -11,8 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-var forbidden = []*kerr.Error{kerr.TopicAuthorizationFailed}
-
 // confinedToSeven signs in with an admin's token that has only the rows whose n is 7.
 func (s site) confinedToSeven() client {
 	var made struct{ Token string }
@@ -30,7 +28,7 @@ func TestAConfinedTokenProducesOnlyItsOwnRows(t *testing.T) {
 			t.Errorf("the offset %d counts the others' rows", answer.BaseOffset)
 		}
 	}
-	c.send(batch(id, 0, 2, 7, 8)).expect(forbidden)
+	c.send(batch(id, 0, 2, 7, 8)).expect(invalid)
 	c.send(batch(id, 0, 2, 7)).expect(ok) // as Java's producer goes on
 
 	s.call("PUT", "/v1/tables/bytes", `{"columns": [{"name": "n", "type": "long"}, {"name": "_turntable_value", "type": "binary"}]}`)
@@ -41,7 +39,7 @@ func TestAConfinedTokenProducesOnlyItsOwnRows(t *testing.T) {
 		for _, value := range [][]byte{[]byte(`{"n":8}`), []byte(`{}`), []byte(`no row`), []byte(`{"n":7,"new":1}`), []byte("{\"n\":7}\n{\"n\":8}"), nil} {
 			b := batch(-1, -1, -1)
 			b.Topic, b.Values = topic, [][]byte{value}
-			c.send(b).expect(forbidden)
+			c.send(b).expect(invalid)
 		}
 	}
 	s.expectRows(1, 7, 7, 7)

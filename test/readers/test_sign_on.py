@@ -1,9 +1,7 @@
 """Spark gets JWTs from an issuer by itself, and runs statements that outlast them."""
 
 import json
-import pathlib
 import threading
-import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -14,68 +12,67 @@ import engines
 import local
 
 pytestmark = pytest.mark.xdist_group("sign_on")
-LIFE = 10
-
-
-@pytest.fixture
-def issuer(tmp_path: pathlib.Path) -> Iterator[mock_issuer.Issuer]:
-    with mock_issuer.running(tmp_path, LIFE, [{"claim": "scope", "has": "etl", "right": "admin"}]) as running:
-        yield running
-
-
-@pytest.fixture
-def cluster(issuer: mock_issuer.Issuer, tmp_path: pathlib.Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Any]:
-    for name, value in issuer.node_settings.items():
-        monkeypatch.setenv(name, value)
-    with local.up(tmp_path / "cluster", 0) as running:
-        yield running
-
-
-# It is 0, and takes longer than a JWT lasts.
+# A client's first JWT lasts this long, and its later ones an hour.
+LIFE = 15
+# This is 0, and takes longer than that.
 SLOWLY = f"CAST(coalesce(nullif(reflect('java.lang.Thread', 'sleep', {LIFE * 1200}L), 'null'), '0') AS long)"
 
 
-def signed_on(cluster: Any, issuer: mock_issuer.Issuer, cached: bool) -> tuple[Any, str]:
-    """Returns Spark's session, and the name of a catalog with the manual's settings."""
-    engine = engines.Spark(cluster, cluster.urls[0], tells=not cached)
-    name, cache = "sso_" + engine.catalog, str(cached).lower()
+@pytest.fixture(scope="module")
+def issuer(tmp_path_factory: pytest.TempPathFactory) -> Iterator[mock_issuer.Issuer]:
+    rules: list[dict[str, object]] = [{"claim": "scope", "has": "etl", "right": "admin"}]
+    with mock_issuer.running(tmp_path_factory.mktemp("issuer"), LIFE, rules, "-renews-for-long") as running:
+        yield running
+
+
+@pytest.fixture(scope="module")
+def cluster(issuer: mock_issuer.Issuer, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Any]:
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in issuer.node_settings.items():
+            patch.setenv(name, value)
+        with local.up(tmp_path_factory.mktemp("cluster"), 0) as running:
+            patch.undo()
+            yield running
+
+
+def signed_on(cluster: Any, issuer: mock_issuer.Issuer, name: str, cached: bool) -> tuple[Any, str]:
+    """Returns Spark's session and its name for a new table with the row 1. The table, the catalog and the client all have one name."""
+    cluster.node(0).create(name, [{"name": "n", "type": "long"}, {"name": "_turntable_writer", "type": "string"}])
+    engine, cache = engines.Spark(cluster, cluster.urls[0], "iceberg/rw", tells=not cached), str(cached).lower()
+    engine.spark.sql(f"INSERT INTO {engine.catalog}.default.{name} VALUES (1, NULL)")  # Spark's slow start must not use up the JWT.
     engine.spark.conf.set(f"spark.sql.catalog.{name}", "org.apache.iceberg.spark.SparkCatalog")
     for key, value in {
         "type": "rest", "uri": cluster.urls[0] + "/iceberg/rw", local.DELEGATION: "vended-credentials",
         "cache-enabled": cache, "header.X-Turntable-Cache-Enabled": cache, "cache.expiration-interval-ms": "-1",
-        "rest.auth.type": "oauth2", "oauth2-server-uri": issuer.token_url, "credential": "spark:" + mock_issuer.SECRET, "scope": "etl",
+        "rest.auth.type": "oauth2", "oauth2-server-uri": issuer.token_url, "credential": f"{name}:{mock_issuer.SECRET}", "scope": "etl",
         "token-exchange-enabled": "false",
     }.items():
         engine.spark.conf.set(f"spark.sql.catalog.{name}.{key}", value)
-    return engine.spark, name
+    return engine.spark, f"{name}.default.{name}"
 
 
-def test_a_statement_outlasts_its_jwt(cluster: Any, issuer: mock_issuer.Issuer) -> None:
-    node = cluster.node(0)
-    node.create("t", [{"name": "n", "type": "long"}, {"name": "_turntable_writer", "type": "string"}])
-    spark, catalog = signed_on(cluster, issuer, cached=False)
-    t = catalog + ".default.t"
-    spark.sql(f"INSERT INTO {t} VALUES (1, NULL)")
-    for statement in (f"INSERT INTO {t} SELECT 2 + {SLOWLY}, NULL FROM range(1)", f"UPDATE {t} SET n = 3 + {SLOWLY} WHERE n = 2"):
-        granted, began = issuer.granted(), time.monotonic()
-        depot = threading.Timer(LIFE / 2, node.append, ("t", '{"n": 0}'))
-        depot.start()
-        spark.sql(statement)
-        depot.join()
-        assert time.monotonic() - began > LIFE and issuer.granted() > granted
-    want = [(0, "first"), (0, "first"), (1, "oidc:spark"), (3, "oidc:spark")]
-    assert sorted(tuple(row) for row in spark.sql(f"SELECT * FROM {t}").collect()) == want
-    assert sorted(tuple(json.loads(line).values()) for line in node.call("GET", "/v1/tables/t/rows").splitlines()) == want
+@pytest.mark.parametrize("name, statement, want", [
+    ("inserts", f"INSERT INTO {{}} SELECT 2 + {SLOWLY}, NULL FROM range(1)", [(0, "first"), (1, "first"), (2, "oidc:inserts")]),
+    ("updates", f"UPDATE {{}} SET n = 2 + {SLOWLY} WHERE n = 1", [(0, "first"), (2, "oidc:updates")]),
+], ids=["insert", "update"])
+def test_a_statement_outlasts_its_jwt(cluster: Any, issuer: mock_issuer.Issuer, name: str, statement: str, want: list[tuple[int, str]]) -> None:
+    spark, table = signed_on(cluster, issuer, name, cached=False)
+    granted, depot = issuer.granted(), threading.Timer(LIFE / 2, cluster.node(0).append, (name, '{"n": 0}'))
+    depot.start()
+    spark.sql(statement.format(table))
+    depot.join()
+    assert issuer.granted() >= granted + 2
+    assert sorted(tuple(row) for row in spark.sql(f"SELECT * FROM {table}").collect()) == want
+    assert sorted(tuple(json.loads(line).values()) for line in cluster.node(0).call("GET", f"/v1/tables/{name}/rows").splitlines()) == want
 
 
 def test_a_cached_table_that_has_outlasted_its_jwt_replaces_no_rows_until_it_is_loaded_again(cluster: Any, issuer: mock_issuer.Issuer) -> None:
-    cluster.node(0).create("t", [{"name": "n", "type": "long"}])
-    spark, catalog = signed_on(cluster, issuer, cached=True)
-    t = catalog + ".default.t"
-    spark.sql(f"INSERT INTO {t} SELECT 1 + {SLOWLY} FROM range(1)")
-    for statement in (f"INSERT OVERWRITE {t} VALUES (2)", f"TRUNCATE TABLE {t}"):
+    spark, table = signed_on(cluster, issuer, "caches", cached=True)
+    spark.sql(f"INSERT INTO {table} SELECT 2 + {SLOWLY}, NULL FROM range(1)")
+    for statement in (f"INSERT OVERWRITE {table} VALUES (3, NULL)", f"TRUNCATE TABLE {table}"):
         with pytest.raises(Exception, match="has renewed its JWT"):
             spark.sql(statement)
-    assert [row.n for row in spark.sql(f"SELECT * FROM {t}").collect()] == [1]
-    spark.sql(f"REFRESH TABLE {t}")
-    spark.sql(f"INSERT INTO {t} VALUES (3)")
+    assert spark.sql(f"SELECT * FROM {table}").count() == 2
+    spark.sql(f"REFRESH TABLE {table}")
+    spark.sql(f"TRUNCATE TABLE {table}")
+    assert spark.sql(f"SELECT * FROM {table}").count() == 0

@@ -918,7 +918,7 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer}
+    token: {type: http, scheme: bearer, description: "A token, or a JWT from the nodes' --oidc-issuer."}
 
   parameters:
     Generation:

@@ -42,7 +42,7 @@ var codes = []struct {
 	{errDamaged, kerr.CorruptMessage},
 	{auth.ErrExpired, kerr.NotLeaderForPartition}, // The connection ends too, and the next one has a new JWT.
 
-	{table.ErrOutsideWhere, kerr.TopicAuthorizationFailed},
+	// This covers table.ErrOutsideWhere. After TOPIC_AUTHORIZATION_FAILED, librdkafka would fail the topic's good records too.
 	{table.ErrInvalid, kerr.InvalidRecord},
 	{table.ErrNameReused, kerr.InvalidRecord},
 	{table.ErrSuperseded, kerr.InvalidRecord},
