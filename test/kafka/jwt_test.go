@@ -35,11 +35,11 @@ func TestAProducerKeepsItsIDWithItsSubject(t *testing.T) {
 	s.connectAs(1, van("b", 1)).send(batch(id, 0, 2, 1)).expect([]*kerr.Error{kerr.InvalidProducerIDMapping})
 
 	// From then on the connection has the rights of its new JWT.
-	c = s.connectAs(0, van("a", 1))
-	c.send(batch(id, 0, 2, 1)).expect(ok)
+	c, id = s.connectAs(0, van("a", 1)), c.newID()
+	c.send(batch(id, 0, 0, 1)).expect(ok)
 	c.must(kerr.ErrorForCode(c.signInAsBearer(van("a", 2)).ErrorCode))
-	c.send(batch(id, 0, 3, 1)).expect(invalid)
-	c.send(batch(id, 0, 3, 2)).expect(ok)
+	c.send(batch(id, 0, 1, 1)).expect(invalid)
+	c.send(batch(id, 0, 1, 2)).expect(ok)
 	s.expectRows(1, 1, 1, 2)
 
 	for what, answer := range map[string]*kmsg.SASLAuthenticateResponse{

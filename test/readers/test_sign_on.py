@@ -5,11 +5,10 @@ import threading
 from collections.abc import Iterator
 from typing import Any
 
-import mock_issuer
-import pytest
-
 import engines
 import local
+import mock_issuer
+import pytest
 
 pytestmark = pytest.mark.xdist_group("sign_on")
 # A client's first JWT lasts this long, and its later ones an hour.

@@ -57,7 +57,7 @@ func (g grant) name() string { return g.names[:g.nameSize] }
 func (g grant) expired(now time.Time) bool { return g.expires != 0 && now.UnixMicro() >= g.expires }
 
 // size is about the most memory that the grant takes, with its place in the map.
-func (g grant) size() int { return 132 + len(g.names) + len(g.value) + len(g.shared.Value().tables) }
+func (g grant) size() int { return 140 + len(g.names) + len(g.value) + len(g.shared.Value().tables) }
 
 func (g grant) identity() Identity {
 	id := Identity{Name: g.name(), Producer: g.names[g.producerAt:]}

@@ -18,7 +18,7 @@ import (
 const (
 	// maxCopySize bounds a node's copy of single tokens, but for those made since its last refresh. It has
 	// room for about 240,000 depots.
-	maxCopySize = 38 << 20
+	maxCopySize = 40 << 20
 	// maxChanging keeps a rush of new tokens from filling the catalog's queue ahead of swaps.
 	maxChanging = 16
 	sweepEvery  = 5 * time.Second

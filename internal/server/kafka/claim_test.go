@@ -92,7 +92,8 @@ func TestAJoinMovesNoPartitionBeforeItsFirstBatch(t *testing.T) {
 	d := newDoors(t, 1)
 	a, _ := net.Pipe()
 	c := d.servers["1"].open(a)
-	c.token(), c.owner, c.follows = "token", ownerOf(nil, "token"), true
+	c.session.Store(&session{token: "token"})
+	c.owner, c.follows = ownerOf(nil, "token"), true
 	near, far, _ := dial(t, d.servers["1"])
 	if _, err := far.NewID(); err != nil {
 		t.Fatal(err)

@@ -22,7 +22,8 @@ func growing(t *testing.T, nodes int) (c *conn, resize func(int) *roster) {
 	}
 	near, _ := net.Pipe()
 	c = s.open(near)
-	c.asksVersions, c.token() = true, "token"
+	c.asksVersions = true
+	c.session.Store(&session{token: "token"})
 	c.follow()
 	return c, func(n int) *roster { nodes = n; return s.brokers() }
 }

@@ -238,7 +238,8 @@ func TestOneTokensRefusalsMoveNoPartitionOfAnother(t *testing.T) {
 	s := d.servers["1"]
 	near, c, _ := dial(t, s)
 	d.sendToAll(c, -1, 8)
-	other := &conn{wire: near.wire, token: "other", owner: ownerOf(nil, "other")}
+	other := &conn{wire: near.wire, owner: ownerOf(nil, "other")}
+	other.session.Store(&session{token: "other"})
 	for i := range 20_000 {
 		other.client = 0
 		other.identify(new(fmt.Sprint(i)))

@@ -39,7 +39,8 @@ func TestKafkaPythonsConsumerLosesNoMetadataRequestInAnOutage(t *testing.T) {
 			s.Brokers = func() []member.Member { return serving }
 			return c.respondPatiently(&kmsg.MetadataRequest{Version: 8, Topics: append([]kmsg.MetadataRequestTopic{}, topics...)}, new(reply))
 		}
-		c := &conn{Server: s, ctx: t.Context(), token: "token"}
+		c := &conn{Server: s, ctx: t.Context()}
+		c.session.Store(&session{token: "token"})
 		if _, err := ask(c, all[:1]); err == nil {
 			t.Error("another client keeps its connection")
 		}

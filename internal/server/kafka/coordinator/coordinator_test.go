@@ -92,8 +92,9 @@ func (m *memoryTable) open(_ context.Context, _ string, q scan.Query) (Rows, err
 	return found, nil
 }
 
-type anything struct{ auth.Authorizer }
+type anything struct{}
 
+func (anything) Identify(string) (auth.Identity, error)     { return auth.Identity{}, nil }
 func (anything) Authorize(string, auth.Right, string) error { return nil }
 func (anything) Route(name string) (topics.Route, error)    { return topics.Route{Table: name}, nil }
 func (anything) Refresh(context.Context) error              { return nil }
