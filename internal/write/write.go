@@ -54,6 +54,8 @@ type Config struct {
 	Requests func() uint64
 	// Share is told of writes as they become durable. It must not block.
 	Share func([]table.Copy)
+	// HotOwners, if set, returns the members that own hot tables. It must not block.
+	HotOwners func() []table.Incarnation
 	// OnEpoch, if set, is told of each new epoch before any write can be taken in it.
 	OnEpoch func(table.Epoch)
 	// OnReleased, if set, is told of a name that a table has given up, before that is acknowledged.
@@ -94,6 +96,7 @@ type Service struct {
 
 	looks   [table.MaxGroups]look // that of each group's last swap; only Run touches them
 	standby standby
+	owners  []table.Incarnation // only Tick touches it
 
 	// These show other goroutines what the machine was last told, and what it last said.
 	status   atomic.Pointer[member.Status]
@@ -175,6 +178,12 @@ func (s *Service) SetEpoch(e table.Epoch) {
 
 // Tick must be called every member.TickInterval, but not before the last call's answer has been taken from Ticked.
 func (s *Service) Tick() {
+	if s.config.HotOwners != nil {
+		if owners := s.config.HotOwners(); !slices.Equal(owners, s.owners) {
+			s.owners = owners
+			s.post(machine.HotOwners(owners))
+		}
+	}
 	s.post(upload.Tick{Requests: s.config.Requests()})
 	s.metrics.stages.timeCollector()
 }

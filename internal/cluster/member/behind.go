@@ -9,8 +9,9 @@ import "time"
 // If it stays behind without filling its cores, the cause is its machine and no role of its own. Its host then counts as bad (host.go).
 
 const (
-	// The writes of a node that is behind wait so long on average, and those of a peer with room less than unreadWithRoom.
-	unreadBehind, unreadWithRoom = 40 * time.Millisecond, 10 * time.Millisecond
+	// The writes of a node that is behind wait so long on average, and those of a peer with room less than a quarter of that.
+	// If they wait longer still, so may the peer's, up to mostWithRoom.
+	unreadBehind, mostWithRoom = 40 * time.Millisecond, 30 * time.Millisecond
 	// With fewer writes a second, an average says little.
 	leastWrites = 100
 	// It begins to divert once it has been behind for divertAfter longer than it has not, and needs no new proof for divertFor.
@@ -42,11 +43,11 @@ func (m *Machine) judgeQueue() (behind bool) {
 }
 
 func (m *Machine) peersHaveRoom() bool {
-	with, without := 0, 0
+	with, without, most := 0, 0, min(max(m.pace.Unread, unreadBehind)/4, mostWithRoom)
 	for p := range m.sample {
 		switch p.watchUntil = max(p.watchUntil, m.now+probeAfter); {
 		case !m.hears(p):
-		case p.pace.Unread < unreadWithRoom && p.pace.Writes > m.pace.Writes/2:
+		case p.pace.Unread < most && p.pace.Writes > m.pace.Writes/2:
 			with++
 		default:
 			without++

@@ -64,6 +64,16 @@ func (h Hot) Owner(v *member.View, id table.ID) member.Member {
 	return h.pick(v, id, taken)
 }
 
+// Owners returns the owner of each hot table, once all members would keep turns away from those.
+func (h Hot) Owners(v *member.View) (owners []table.Incarnation) {
+	if v.Format.Allows(FormatRoles) {
+		for _, id := range h.Tables {
+			owners = append(owners, h.Owner(v, id).Incarnation)
+		}
+	}
+	return owners
+}
+
 // pick leaves out the members that are taken, and as many of the roles as it can.
 func (h Hot) pick(v *member.View, id table.ID, taken []table.Incarnation) member.Member {
 	except := slices.Clip(taken)

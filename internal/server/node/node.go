@@ -369,6 +369,10 @@ func (n *Node) connect() (err error) {
 		Catalog: n.catalog, Store: objects, Archive: n.archive, Mesh: n.mesh,
 		Look:     func(ctx context.Context) error { return cmp.Or(n.guard.Look(ctx), n.packs.Ready()) },
 		Requests: n.metrics.putPriced.Load, Share: func(copies []table.Copy) { n.peerCache.Share(copies) },
+		HotOwners: func() []table.Incarnation {
+			view, _, _ := n.writes.Standing()
+			return n.peerCache.Hot().Owners(view)
+		},
 		OnEpoch: n.door.SetEpoch, OnReleased: n.logNamespace, Registerer: n.metrics.registry, Log: n.log,
 	})
 	n.account.Instrument(n.metrics.registry, n.writes.Stage)

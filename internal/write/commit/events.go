@@ -47,8 +47,9 @@ type (
 	}
 	// QuorumChanged says whether the node reaches most of its peers, and the catalog.
 	QuorumChanged struct{ HasQuorum bool }
-	// FitnessChanged names the members that should hold no turn, which may include this node.
-	FitnessChanged struct{ Unfit []table.Incarnation }
+	// FitnessChanged names the members that should hold no turn, which may include this node. The Owners
+	// of hot tables get one only if no other is as good a choice, since those tables would then move too.
+	FitnessChanged struct{ Unfit, Owners []table.Incarnation }
 	// EpochSeen brings the cluster's epoch.
 	EpochSeen struct{ Epoch table.Epoch }
 	// Loaded answers Load, which it repeats.

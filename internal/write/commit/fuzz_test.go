@@ -72,7 +72,7 @@ func FuzzMachine(f *testing.F) {
 		for i, step := range steps {
 			event := []Event{
 				a, b, Submit{[]Entry{sampleEntry(table.Attempt{Origin: 1, Serial: uint64(i)})}}, nil,
-				Tick{}, ViewChanged{ID: 2, Members: []table.Incarnation{1}}, ViewChanged{ID: 3}, FitnessChanged{[]table.Incarnation{2}},
+				Tick{}, ViewChanged{ID: 2, Members: []table.Incarnation{1}}, ViewChanged{ID: 3}, FitnessChanged{Unfit: []table.Incarnation{2}},
 			}[step%8]
 			if event == nil && len(replies) > 0 {
 				event, replies = replies[0], replies[1:]

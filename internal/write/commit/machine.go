@@ -180,7 +180,7 @@ func (m *Machine) Step(now Now, event Event) []Effect {
 	case QuorumChanged:
 		m.onQuorum(e.HasQuorum)
 	case FitnessChanged:
-		m.roles.unfit = e.Unfit
+		m.roles.unfit, m.roles.owners = e.Unfit, e.Owners
 		m.each((*group).relieve)
 	case HistoryBegan:
 		m.overtaken = overtaken{}

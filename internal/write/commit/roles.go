@@ -15,8 +15,8 @@ import (
 // unfit. Nothing depends on their agreeing: claims are served in ticket order.
 type roles struct {
 	*env
-	lines [table.MaxGroups]turn.Line
-	unfit []table.Incarnation
+	lines         [table.MaxGroups]turn.Line
+	unfit, owners []table.Incarnation // as in FitnessChanged
 	// balanced is when this node last took a turn only because its holder had too many.
 	balanced time.Duration
 	// formerZones is where each group's latest holder was before this view.
@@ -71,9 +71,13 @@ func (r *roles) rank(h *holders, p table.Incarnation) int {
 func (r *roles) candidate(h *holders, shunnedZone string) table.Incarnation {
 	members := r.view.Members
 	return slices.MinFunc(slices.Concat(members[1:], members[:1]), func(a, b table.Incarnation) int {
-		return cmp.Or(cmp.Compare(r.rank(h, a), r.rank(h, b)), cmp.Compare(r.zoneRank(h, a, shunnedZone), r.zoneRank(h, b, shunnedZone)))
+		return cmp.Or(cmp.Compare(r.rank(h, a), r.rank(h, b)), cmp.Compare(r.zoneRank(h, a, shunnedZone), r.zoneRank(h, b, shunnedZone)),
+			cmp.Compare(r.owned(a), r.owned(b)))
 	})
 }
+
+// owned is 1 for the owner of a hot table, and otherwise 0.
+func (r *roles) owned(p table.Incarnation) int { return min(slices.Index(r.owners, p)+1, 1) }
 
 // successor returns who should hold a group's turn. Those that have no fit holder are dealt out
 // in order, so that they go to different nodes.
@@ -114,7 +118,9 @@ func (r *roles) balances(holder table.Incarnation) bool {
 // ByRank returns the members in the order in which they should be given other work.
 func (m *Machine) ByRank() []table.Incarnation {
 	h, members := m.roles.staying(), slices.Clone(m.view.Members)
-	slices.SortStableFunc(members, func(a, b table.Incarnation) int { return cmp.Compare(m.roles.rank(&h, a), m.roles.rank(&h, b)) })
+	slices.SortStableFunc(members, func(a, b table.Incarnation) int {
+		return cmp.Or(cmp.Compare(m.roles.rank(&h, a), m.roles.rank(&h, b)), cmp.Compare(m.roles.owned(a), m.roles.owned(b)))
+	})
 	m.view.Zones.Alternate(members[:sort.Search(len(members), func(i int) bool { return !m.roles.fit(members[i]) })])
 	return members
 }

@@ -131,14 +131,14 @@ func TestOnlyTheSuccessorRelievesAnUnfitHolderAndAtOnce(t *testing.T) {
 	for g, relieves := range []bool{true, false} {
 		r := newRig(t, Shared)
 		r.claimBy(3, table.Group(g), 1)
-		r.do(FitnessChanged{[]table.Incarnation{3}})
+		r.do(FitnessChanged{Unfit: []table.Incarnation{3}})
 		r.check(len(r.sent(Claim)) > 0 == relieves, fmt.Sprint("wrong for group ", g))
 	}
 }
 
 func TestAnUnfitHolderDoesNotKeepOriginsFromTakingTheTurn(t *testing.T) {
 	r := newHolder(t)
-	r.do(FitnessChanged{[]table.Incarnation{2}})
+	r.do(FitnessChanged{Unfit: []table.Incarnation{2}})
 	e := r.write(scans, ofPeer)
 	r.forward(e)
 	r.forward(e)

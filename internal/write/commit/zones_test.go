@@ -34,6 +34,17 @@ func TestASuccessorIsInAnotherZone(t *testing.T) {
 	r.check(r.roles.successor(0) == 4, "the turn does not go to the node that got ready")
 }
 
+func TestATurnGoesToAHotTablesOwnerLast(t *testing.T) {
+	r := newRig(t, Shared)
+	r.inZones("aaabbb")
+	r.claimBy(3, 0, 1)
+	r.inZones("aa-bbb")
+	r.do(FitnessChanged{Owners: []table.Incarnation{4}})
+	r.check(r.roles.successor(0) == 5, "the turn goes to an owner, though its neighbour is free")
+	r.do(FitnessChanged{Unfit: []table.Incarnation{1, 2, 5, 6}, Owners: []table.Incarnation{4}})
+	r.check(r.roles.successor(0) == 4, "the turn goes to an unfit node, and not to an owner")
+}
+
 func TestUploadersAlternateBetweenZones(t *testing.T) {
 	for zones, want := range map[string]string{"aaabbbcc": "abcabcab", "aaaab": "abaaa", "aabb ": "aabb "} {
 		r, got := newRig(t, Shared), ""
@@ -42,7 +53,7 @@ func TestUploadersAlternateBetweenZones(t *testing.T) {
 			got += string(zones[p-1])
 		}
 		r.check(got == want, "the order is "+got+", and not "+want)
-		r.do(FitnessChanged{[]table.Incarnation{5}})
+		r.do(FitnessChanged{Unfit: []table.Incarnation{5}})
 		r.check(r.ByRank()[len(zones)-1] == 5, "an unfit node is not the last")
 	}
 }

@@ -49,6 +49,9 @@ type Attempt struct {
 // upload.Tick, which comes every member.TickInterval, or commit.Wake, at the time that Machine.Next returned.
 type Event any
 
+// HotOwners is the members that own hot tables now.
+type HotOwners []table.Incarnation
+
 type (
 	// Throttled says that the store has told one of this node's PUTs, for any purpose, to slow down.
 	Throttled struct{}

@@ -63,6 +63,7 @@ type Machine struct {
 	store   storeHealth
 	reads   namesReads
 	fitness fitness
+	owners  HotOwners
 
 	evidence evidence
 	lanes    lanes
@@ -70,7 +71,7 @@ type Machine struct {
 
 	// These are what settle last concluded.
 	refusal   error
-	unfit     []table.Incarnation
+	roles     commit.FitnessChanged
 	uploaders []table.Incarnation
 
 	now     commit.Now
@@ -152,6 +153,8 @@ func (m *Machine) observe(event Event) {
 	case Throttled:
 		m.store.onThrottled(m.now.Monotonic)
 		m.stepUploads(upload.SlowDown{})
+	case HotOwners:
+		m.owners = e
 	case Drain:
 		m.draining = true
 	case Probed:
@@ -216,9 +219,9 @@ func (m *Machine) giveOutRoles(s *Session, own Fitness, resting bool) {
 		peers := slices.DeleteFunc(slices.Clone(s.view.Members), func(p member.Member) bool { return p.Incarnation == s.Self })
 		m.emit(Notify{peers, &Notice{From: uint64(s.Self), Fitness: uint32(own), Resting: resting}})
 	}
-	if unfit := m.fitness.unfit(s.Self, &s.view, m.now.Monotonic); !slices.Equal(unfit, m.unfit) {
-		m.unfit = unfit
-		m.stepSession(s, commit.FitnessChanged{Unfit: unfit})
+	if unfit := m.fitness.unfit(s.Self, &s.view, m.now.Monotonic); !slices.Equal(unfit, m.roles.Unfit) || !slices.Equal(m.owners, m.roles.Owners) {
+		m.roles = commit.FitnessChanged{Unfit: unfit, Owners: m.owners}
+		m.stepSession(s, m.roles)
 	}
 	uploaders := s.ByRank()
 	// Every uploader is far from a slow node. Without a budget, it can afford packs of its own.

@@ -113,18 +113,18 @@ func TestASlowNodeKeepsSayingSoAndUploadsLast(t *testing.T) {
 	check(t, len(logged[Notify](l)) == 2 && slices.Equal(l.uploaders, []table.Incarnation{2, 1}), "it does not")
 	l.step(&Notice{From: 2, Fitness: uint32(Unfit)})
 	l.wait(member.TickInterval)
-	check(t, l.unfit == nil, "no one is left for the roles")
+	check(t, l.roles.Unfit == nil, "no one is left for the roles")
 }
 
 func TestANoticeCountsOnlyAfterAGoodProbeAndForAWhile(t *testing.T) {
 	l := newPair()
 	l.step(&Notice{From: 2, Fitness: uint32(Refusing)})
 	l.step(Probed{Probe: Probe{Sent: l.Machine.now.Monotonic}, Err: errors.New("503")})
-	check(t, l.unfit == nil && len(l.Report().Refusing) == 1, "the store may have failed for everyone")
+	check(t, l.roles.Unfit == nil && len(l.Report().Refusing) == 1, "the store may have failed for everyone")
 	l.wait(member.TickInterval)
-	check(t, len(l.unfit) == 1, "it is not believed")
+	check(t, len(l.roles.Unfit) == 1, "it is not believed")
 	l.wait(noticeLasts)
-	check(t, l.unfit == nil, "it never lapses")
+	check(t, l.roles.Unfit == nil, "it never lapses")
 }
 
 func TestAThrottlingStoreIsNeitherLostNorProbed(t *testing.T) {

@@ -90,7 +90,7 @@ func TestAnUnfitNodeIsPreferredToOneThatRefusesWrites(t *testing.T) {
 	l.step(slow)
 	l.step(&Notice{From: 2, Fitness: uint32(Refusing)})
 	l.wait(2 * member.TickInterval)
-	check(t, slices.Equal(l.unfit, []table.Incarnation{2}), "a node without the store may get the roles")
+	check(t, slices.Equal(l.roles.Unfit, []table.Incarnation{2}), "a node without the store may get the roles")
 }
 
 func TestUnderClassicTurnsANodeThatCannotLoadALongTailRefusesWrites(t *testing.T) {

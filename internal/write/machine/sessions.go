@@ -70,7 +70,7 @@ func (m *Machine) onStatus(status member.Status) {
 	if m.current == nil {
 		config := m.config.Commit
 		config.Self = status.Self
-		m.current, m.unfit = &Session{Machine: commit.New(config), waiting: map[uint64]*Attempt{}}, nil
+		m.current, m.roles = &Session{Machine: commit.New(config), waiting: map[uint64]*Attempt{}}, commit.FitnessChanged{}
 	}
 	s := m.current
 	s.view = status.View
