@@ -20,4 +20,6 @@
 The first plain run with a cache includes making the index. Without a cache a small lookup costs up to a quarter more, probably because the page of row ids is decoded too.
 The first version decoded `newest` and `by` a second time beside the columns that were asked for, and took 13 to 57% longer than a plain lookup in seven of these eight cases, by the wall clock.
 
+On one node with a million rows, half of the requests being of each kind, the medians over HTTP were 9.0, 11.5 and 10.4 ms plain, and 10.0, 12.1 and 10.7 ms for the newest of ten scans. With a thousand rows both took 2.5 to 2.8 ms.
+
 **A resumed read** must choose among all rows, and only then leave out those before `from_row`. It also needs the whole version: with its winner erased, a loser would come as the next row.

@@ -89,16 +89,13 @@ func TestTheManualUndoesABadDeployInAKeyedTable(t *testing.T) {
 	for _, newestBy := range []string{"", "--newest-by at"} {
 		t.Run(newestBy, func(t *testing.T) {
 			d := startDeploy(t, "parcels", "--key parcel "+newestBy)
-			before := d.write(d.york, "P1,2020,sent P2,2020,sent P3,2020,sent P4,2020,sent P5,2020,sent P6,2020,sent P7,2020,sent")
+			before := d.write(d.york, "P1,2020,sent P2,2020,sent P3,2020,sent P4,2020,sent P5,2020,sent P6,2020,sent P7,2020,sent P9,2020,sent")
 			d.write(d.york, "P5,2021,loaded")
 			d.passes("2027-01-05T08:00:00Z")
 			d.write(d.york, "P1,2021,garbage P2,2099,garbage P3,2021,removed P5,2022,garbage P8,2021,garbage")
 			d.write(d.leeds, "P2,2022,delivered P4,2022,removed")
-			want := map[string]string{"P1": "sent", "P2": "delivered", "P3": "sent", "P5": "loaded", "P6": "delivered", "P7": "sent"}
-			if newestBy == "" { // With it, the manual has a deleted key's lines taken out by hand.
-				must(d.client.Delete(t.Context(), d.table, client.Delete{Where: []string{"parcel.eq.P7"}}))
-				delete(want, "P7")
-			}
+			must(d.client.Delete(t.Context(), d.table, client.Delete{Where: []string{`parcel.in.["P7","P9"]`}}))
+			d.write(d.leeds, "P9,2019,found")
 			d.passes("2027-01-05T09:30:00Z")
 			d.write(d.york, "P6,2023,loaded")
 			d.write(d.leeds, "P6,2023,delivered")
@@ -106,7 +103,12 @@ func TestTheManualUndoesABadDeployInAKeyedTable(t *testing.T) {
 			if out, err := d.command("", "delete", d.table, "--where", "_turntable_writer=york", "--yes"); err == nil || !strings.Contains(out, "undoes no write") {
 				t.Errorf("a delete by the writer: %v: %s", err, out)
 			}
-			d.mend("after a bad deploy, with a key", append(d.times, "811", fmt.Sprint(before), "--newest-by at", newestBy)...)
+			changes := append(d.times, "811", fmt.Sprint(before), "--newest-by at", newestBy) //nolint:gocritic // d.times is not used again
+			if newestBy != "" {
+				changes = append(changes, "turntable load", d.recipe("reference/tables.md", "without tombstones")+"turntable load")
+			}
+			d.mend("after a bad deploy, with a key", changes...)
+			want := map[string]string{"P1": "sent", "P2": "delivered", "P3": "sent", "P5": "loaded", "P6": "delivered", "P9": "found"}
 			d.expectStatuses("mended", client.Query{}, want)
 		})
 	}

@@ -43,14 +43,23 @@ func TestTheHistorySaysWhoAsked(t *testing.T) {
 	}
 }
 
+// recipe returns the commands that a page of the manual gives after a comment.
+func (s *site) recipe(page, comment string) string {
+	_, script, found := strings.Cut(string(must(os.ReadFile("../../docs/"+page))), "# "+comment+"\n")
+	if !found {
+		s.t.Fatalf("%s has no recipe %q", page, comment)
+	}
+	script, _, _ = strings.Cut(script, "```")
+	return script
+}
+
 // mend runs the commands that docs/tables.md gives after a comment, with these numbers in place of its own.
 func (s *site) mend(comment string, oldAndNew ...string) {
-	_, script, found := strings.Cut(string(must(os.ReadFile("../../docs/tables.md"))), "# "+comment+"\n")
-	script, _, _ = strings.Cut(script, "```")
+	script := s.recipe("tables.md", comment)
 	cmd := exec.CommandContext(s.t.Context(), "sh", "-ec", `turntable() { "$BINARY" "$@"; }`+"\n"+strings.NewReplacer(oldAndNew...).Replace(script))
 	cmd.Dir, cmd.Env = s.t.TempDir(), append(os.Environ(), "BINARY="+cluster.Binary(s.t), "TURNTABLE_DIR="+s.dir)
 	cmd.Stdin = strings.NewReader("y\n")
-	if out, err := cmd.CombinedOutput(); err != nil || !found {
+	if out, err := cmd.CombinedOutput(); err != nil {
 		s.t.Fatalf("%s: %v: %s", script, err, out)
 	}
 }

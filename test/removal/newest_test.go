@@ -2,6 +2,8 @@ package removal
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,5 +61,31 @@ func TestTheNewestRowGivesWayToTheOneBeforeIt(t *testing.T) {
 		if err == nil {
 			t.Fatal("a follower has got a newest row")
 		}
+	}
+}
+
+func TestABrokenReadOfNewestRowsGoesOnAfterANodeIsKilled(t *testing.T) {
+	s := start(t, up.Config{Nodes: 3}, 200*time.Millisecond, 0)
+	var parcels []string
+	var rows, got []scan
+	for n := range int32(30) {
+		rows, parcels = append(rows, scan{Parcel: fmt.Sprint("P", n%10), N: n}), append(parcels, fmt.Sprint("P", n%10))
+	}
+	s.awaitArchived(s.append(rows[:24]...).Version)
+	s.append(rows[24:]...)
+	// Each newer row is of a later version than the read's, and so must not count.
+	transport := breaking{func() {
+		if len(got) > 0 {
+			s.append(scan{Parcel: "P9", N: 99})
+		}
+	}}
+	c := must(client.New(client.Config{URLs: s.Info().NodeURLs(), Token: s.Info().Token, RetryFor: patience, HTTPClient: &http.Client{Transport: transport}}))
+	for row, err := range c.Rows(t.Context(), scans, client.Query{Where: []string{must(client.In("parcel", parcels...))}, Newest: "parcel"}) {
+		if got = append(got, decode(must(row, err))...); len(got) == 2 {
+			s.Kill("node-1")
+		}
+	}
+	if !slices.Equal(got, rows[20:]) {
+		t.Errorf("got %v", got)
 	}
 }

@@ -369,6 +369,21 @@ func TestWhatNoFinderRunsIsLeftToTheNode(t *testing.T) {
 	})
 }
 
+func TestAFinderRunsALookupOfTheNewestRow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 6, 3, finders.FormatFinders)
+		c.load(100, 15*time.Second)
+		n, q := slices.DeleteFunc(c.members(), (*node).finds)[0], query
+		// A finder declines a column that does not exist, which shows that each field has reached it.
+		for columns, answered := range map[[2]string]bool{{"n", "n"}: true, {"missing", "n"}: false, {"n", "missing"}: false} {
+			q.Newest, q.By = columns[0], columns[1]
+			if answer, err := n.Ask(t.Context(), name, q, ""); err != nil || (answer != nil) != answered || answered && string(answer.Body) != row {
+				t.Errorf("%v gave %v, %v", columns, answer, err)
+			}
+		}
+	})
+}
+
 func TestNothingIsSentToNodesOfTheFormerRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 6, 3, table.FormatChecked)
