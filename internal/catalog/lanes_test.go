@@ -107,3 +107,27 @@ func TestMoreGroupsEndEveryLaneAndNoneIsOpenedByTheOldNumber(t *testing.T) {
 		t.Errorf("it opens none by the new number: %v", err)
 	}
 }
+
+func TestASwapLandsOnlyRightAfterTheOneThatItIsBehind(t *testing.T) {
+	l := newLaned(t)
+	send := func(parent, serial, behind uint64, want table.Refusal) {
+		t.Helper()
+		s := &table.Swap{
+			Group: l.id.Group(table.DefaultGroups), View: 1, Ticket: table.Ticket{Counter: 1, Incarnation: 1}, Oldest: 1, Serial: serial, Behind: behind,
+			Versions: []table.Version{{Table: l.id, Record: &table.Record{Version: parent + 1}}},
+		}
+		if parent > 0 {
+			s.Parent = table.GroupHead{Ticket: s.Ticket, Sequence: parent}
+		}
+		if refusal, _, err := l.Swap(t.Context(), s); refusal != want || err != nil {
+			t.Fatalf("swap %d behind %d: %v, %v", serial, behind, refusal, err)
+		}
+	}
+	send(1, 2, 1, table.TooEarly)
+	send(0, 3, 0, table.NotRefused) // in place of the first, which never came
+	send(1, 2, 1, table.HeadMoved)
+	send(2, 5, 4, table.TooEarly)
+	send(1, 4, 3, table.NotRefused)
+	send(2, 5, 4, table.NotRefused)
+	send(2, 5, 4, table.HeadMoved)
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -41,11 +42,33 @@ func decodeGroupHead(g table.Group, b []byte) (h table.GroupHead, err error) {
 	return h, nil
 }
 
+// lastSerialKey has the group's last table.Swap.Serial, after the incarnation that gave it.
+func lastSerialKey(g table.Group) string {
+	return Prefix + "landed-serial/" + string(number(uint64(g)))
+}
+
+func encodeSerial(s *table.Swap, serial uint64) []byte {
+	return slices.Concat(number(uint64(s.Ticket.Incarnation)), number(serial))
+}
+
+// decodeSerial returns 0 for one of another holder than the swap's.
+func decodeSerial(s *table.Swap, b []byte) uint64 {
+	if serial := numberAtEnd(b); slices.Equal(b, encodeSerial(s, serial)) {
+		return serial
+	}
+	return 0
+}
+
 // Swap sends a swap once, and returns the group's head afterwards. After an error its outcome
 // is unknown.
 func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.GroupHead, error) {
-	for {
-		if refusal, head, err := c.trySwap(ctx, s, c.listsSwaps.Load()); !errors.Is(err, errOtherFormat) {
+	return c.SwapWhen(ctx, s, func() {})
+}
+
+// SwapWhen is Swap for a caller that keeps several in order. It calls ready once the swap is encoded, and sends it when that returns.
+func (c *Client) SwapWhen(ctx context.Context, s *table.Swap, ready func()) (table.Refusal, table.GroupHead, error) {
+	for ready = sync.OnceFunc(ready); ; {
+		if refusal, head, err := c.trySwap(ctx, s, c.listsSwaps.Load(), ready); !errors.Is(err, errOtherFormat) {
 			return refusal, head, err
 		}
 	}
@@ -69,7 +92,7 @@ func putRecords(s *table.Swap, asList bool) (operations []*pb.RequestOp, list []
 	return []*pb.RequestOp{put(swapKey(s.Group, s.Head().Sequence)+string(directory), list), firstMark}, list
 }
 
-func (c *Client) trySwap(ctx context.Context, s *table.Swap, asList bool) (table.Refusal, table.GroupHead, error) {
+func (c *Client) trySwap(ctx context.Context, s *table.Swap, asList bool, ready func()) (table.Refusal, table.GroupHead, error) {
 	records, list := putRecords(s, asList)
 	inFormat := is(listsSwapsKey, nil)
 	if asList {
@@ -87,9 +110,16 @@ func (c *Client) trySwap(ctx context.Context, s *table.Swap, asList bool) (table
 		Success: append([]*pb.RequestOp{put(headKey, encodeGroupHead(s.Head()))}, records...),
 		Failure: []*pb.RequestOp{
 			get(viewIDKey), get(headKey), get(epochKey), get(storeStartKey), get(laneKey(s.Group)), get(historyKey), getAll(groupPrefix), get(listsSwapsKey),
+			get(lastSerialKey(s.Group)),
 		},
 	}
 	req.Compare = append(req.Compare, inLane(s)...)
+	if s.Behind != 0 {
+		req.Compare = append(req.Compare, is(lastSerialKey(s.Group), encodeSerial(s, s.Behind)))
+	}
+	if s.Serial != 0 {
+		req.Success = append(req.Success, put(lastSerialKey(s.Group), encodeSerial(s, s.Serial)))
+	}
 	if s.Parent.Sequence > 0 {
 		above := table.Ticket{Counter: s.Ticket.Counter, Incarnation: s.Ticket.Incarnation + 1}
 		req.Compare = append(req.Compare, compare(headKey, pb.Compare_LESS, encodeTicket(above)))
@@ -101,6 +131,7 @@ func (c *Client) trySwap(ctx context.Context, s *table.Swap, asList bool) (table
 		}
 	}
 	req.Success = nested(append(req.Success, listLanded(s)...))
+	ready()
 	resp, err := c.txn(ctx, callTimeout, req)
 	if err != nil {
 		return table.NotRefused, s.Head(), err
@@ -127,7 +158,7 @@ func (c *Client) trySwap(ctx context.Context, s *table.Swap, asList bool) (table
 		return table.NotRefused, head, err
 	}
 	refusal := s.Check(numberAtEnd(valueOf(resp, 0)), head, table.Epoch(numberAtEnd(valueOf(resp, 2))))
-	refusal = cmp.Or(refusal, s.CheckLane(lane, lastSwap))
+	refusal = cmp.Or(refusal, s.CheckBehind(decodeSerial(s, valueOf(resp, 8))), s.CheckLane(lane, lastSwap))
 	if starts := c.sawStoreStart(found(resp, 3)); refusal == table.NotRefused && starts > s.StoreRestarts+1 {
 		refusal = table.StoreRestarted
 	} else if refusal == table.NotRefused && claimsName(s) {

@@ -10,7 +10,7 @@ type GroupHead struct {
 // Swap is the one catalog transaction that makes versions, for any tables of one group. A table
 // may get several. It may be sent any number of times: at most one copy lands, and every condition that
 // refuses one copy, once it has failed, fails for ever. So any definite answer settles all
-// earlier copies too.
+// earlier copies too. The one exception is TooEarly, which settles nothing.
 type Swap struct {
 	Group Group
 	// View is the view in which the holder had every peer's acknowledgment, and in which
@@ -29,7 +29,15 @@ type Swap struct {
 	Lane int64
 	// Reach, unless it is 0, is the revision from which a replay might not find the packs of its foreseen versions. See ReplayReach.
 	Reach int64
+	// Serial, unless it is 0, tells it from its holder's other swaps of the group, so that one may be sent behind it. The catalog keeps the last.
+	Serial uint64
+	// Behind, unless it is 0, is the Serial of the swap that is to make Parent, which had no answer yet when this one was drafted.
+	// Should that be refused, the holder's next swap makes the same head with other versions. So the head alone is not enough.
+	Behind uint64
 }
+
+// FormatPipelines has Swap.Serial and Swap.Behind.
+const FormatPipelines = FormatContracts
 
 // Version is one table's part in a swap.
 type Version struct {
@@ -68,10 +76,12 @@ const (
 	StoreRestarted
 	// LaneMoved: the group has another lane than Swap.Lane, or some group has had a swap at Swap.Reach or later. CheckLane covers that.
 	LaneMoved
+	// TooEarly: the swap that it is Behind has not landed, or not yet.
+	TooEarly
 )
 
 func (r Refusal) String() string {
-	return [...]string{"none", "view_moved", "head_moved", "ticket_too_low", "epoch_closed", "name_taken", "store_restarted", "lane_moved"}[r]
+	return [...]string{"none", "view_moved", "head_moved", "ticket_too_low", "epoch_closed", "name_taken", "store_restarted", "lane_moved", "too_early"}[r]
 }
 
 // Check is the swap's condition. The catalog evaluates the same four comparisons
@@ -80,6 +90,8 @@ func (s *Swap) Check(view uint64, head GroupHead, now Epoch) Refusal {
 	switch {
 	case view != s.View:
 		return ViewMoved
+	case s.Behind != 0 && head.Sequence < s.Parent.Sequence:
+		return TooEarly
 	case head != s.Parent:
 		return HeadMoved
 	case s.Ticket.Less(head.Ticket):
@@ -95,6 +107,14 @@ func (s *Swap) CheckLane(lane, lastSwap int64) Refusal {
 	switch {
 	case s.HasCursors() && lane > s.Lane, s.Reach != 0 && lastSwap >= s.Reach:
 		return LaneMoved
+	}
+	return NotRefused
+}
+
+// CheckBehind is the condition that Behind adds, given the last Serial that its holder has landed in the group.
+func (s *Swap) CheckBehind(serial uint64) Refusal {
+	if s.Behind != 0 && s.Behind != serial {
+		return HeadMoved
 	}
 	return NotRefused
 }

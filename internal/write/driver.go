@@ -139,12 +139,6 @@ func (s *Service) carryOut(effect machine.Effect) {
 	}
 }
 
-// sendSwap is called within a step. So a swap neither waits until the last one's results are sent, nor stands in line behind the goroutines that those wake.
-func (s *Service) sendSwap(session table.Incarnation, swap commit.Swap) {
-	call := s.swap(swap.Swap)
-	go s.stacks.Run(func() { s.post(machine.Returned{Session: session, Event: call()}) })
-}
-
 func (s *Service) share(attempts []*machine.Attempt) {
 	copies := make([]table.Copy, 0, len(attempts))
 	for _, a := range attempts {

@@ -5,7 +5,7 @@ import (
 	"github.com/turntable-db/turntable/internal/write/machine"
 )
 
-// A group has one swap at a time, so whatever its answer waits for is taken from the whole group's capacity. And the further
+// A group has only a few swaps in flight, so whatever their answers wait for is taken from the whole group's capacity. And the further
 // a holder falls behind, the more of its own clients' retries stand in line. So a holder's events pass those of the node's other roles.
 
 const (

@@ -94,9 +94,9 @@ type Service struct {
 	process string // keeps this process's keys apart from all others
 	packs   atomic.Uint64
 
-	looks   [table.MaxGroups]look // that of each group's last swap; only Run touches them
-	standby standby
-	owners  []table.Incarnation // only Tick touches it
+	departures [table.MaxGroups]departures // only Run touches them
+	standby    standby
+	owners     []table.Incarnation // only Tick touches it
 
 	// These show other goroutines what the machine was last told, and what it last said.
 	status   atomic.Pointer[member.Status]

@@ -75,6 +75,8 @@ const (
 
 	HastyFold Bug = "a fold deletes its swaps before it has copied them"
 
+	NoSerialCompare Bug = "the catalog takes a swap behind any other that has made its parent"
+
 	TicketOfNewGroup Bug = "a holder overlooks the ticket that a table has from its former group"
 )
 
@@ -87,6 +89,8 @@ func (b Bug) onSwap(s *table.Swap, view uint64, head table.GroupHead) *table.Swa
 		seen.Parent = head
 	case NoLaneCompare:
 		seen.Lane = 1 << 62
+	case NoSerialCompare:
+		seen.Behind = 0
 	case NoReachCompare:
 		seen.Reach = 0
 	case NoEpochCompare:

@@ -62,7 +62,8 @@ type group struct {
 
 	head    table.GroupHead
 	lane    int64
-	holders []*incarnation // those that believe they hold its turn
+	serials map[table.Incarnation]uint64 // the last swap's that had one, by its holder
+	holders []*incarnation               // those that believe they hold its turn
 }
 
 // history is a table, with every version that it ever had.
@@ -341,6 +342,7 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 			c.counts[LateSwaps]++
 		}
 		refusal := c.Bug.onSwap(s, c.view.ID, g.head).Check(c.view.ID, g.head, c.epoch)
+		refusal = cmp.Or(refusal, c.Bug.onSwap(s, c.view.ID, g.head).CheckBehind(g.serials[by.Self]))
 		refusal = cmp.Or(refusal, c.Bug.onSwap(s, c.view.ID, g.head).CheckLane(g.lane, c.stamps.lastSwap()))
 		noted := c.restarts.noted
 		if refusal == table.NotRefused && noted > look.survived {
@@ -352,6 +354,8 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 			c.land(by, s)
 		} else if refusal == table.LaneMoved {
 			c.counts[LanesMoved]++
+		} else if refusal == table.TooEarly {
+			c.counts[TooEarly]++
 		} else {
 			c.tracef("the catalog refuses %s's swap %d of group %d: %s", p.host.name, s.Head().Sequence, s.Group, refusal)
 			if c.counts[Refusals]++; refusal != table.ViewMoved || g.outdated != s {
@@ -376,6 +380,12 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 func (c *catalog) land(by *incarnation, s *table.Swap) {
 	c.watch.onLanding(by, s)
 	c.watch.checkSurvived(s)
+	if s.Serial != 0 {
+		c.groups[s.Group].serials = map[table.Incarnation]uint64{by.Self: s.Serial}
+	}
+	if s.Behind != 0 {
+		c.counts[Pipelined]++
+	}
 	c.apply(by.process.host.name, s)
 	c.stage.happen(momentLanding, by.process)
 }

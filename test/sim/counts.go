@@ -83,6 +83,8 @@ const (
 	ForgottenBatches     // likewise, of Kafka producers
 	ForgottenAlterations // likewise
 	Placeholders         // that the check of an answer has replayed in place of deletes
+	Pipelined            // swaps that landed behind one in flight
+	TooEarly             // those that were refused for overtaking it
 	counters
 )
 
@@ -97,7 +99,7 @@ var counterNames = [counters]string{
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
 	"inserts", "updates", "conflicts", "too-late", "failed-looks",
 	"foreseen", "anchors", "lanes", "lanes-moved", "forgotten", "replayed",
-	"forgotten-joins", "forgotten-epochs", "forgotten-batches", "forgotten-alterations", "placeholders",
+	"forgotten-joins", "forgotten-epochs", "forgotten-batches", "forgotten-alterations", "placeholders", "pipelined", "too-early",
 }
 
 func (c Counter) String() string { return counterNames[c] }

@@ -38,6 +38,9 @@ var plants = []plant{
 	{TornLoad, OneChain, Draw},
 	{PartialSwap, OneChain, Draw},
 
+	// A swap that is sent behind another lands only on that one.
+	{NoSerialCompare, OneChain, drawPipelined},
+
 	// A table has one chain, though it moves to another group.
 	{TicketOfNewGroup, OneChain, drawWithMoreGroups},
 

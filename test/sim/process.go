@@ -86,8 +86,8 @@ type process struct {
 type incarnation struct {
 	process *process
 	Self    table.Incarnation
-	swaps   [table.MaxGroups]*table.Swap // in each group, the one that has had no definite answer
-	acks    map[claim]incarnations       // as delivered by the network
+	swaps   [table.MaxGroups][]*table.Swap // in each group, those that have had no definite answer
+	acks    map[claim]incarnations         // as delivered by the network
 }
 
 type claim struct {
@@ -106,10 +106,18 @@ func (p *process) incarnation(self table.Incarnation) *incarnation {
 
 // step answers one of its calls.
 func (c *incarnation) step(event commit.Event) {
-	if e, ok := event.(commit.Swapped); ok && !e.Unknown && e.Swap == c.swaps[e.Swap.Group] {
-		c.swaps[e.Swap.Group] = nil
+	if e, ok := event.(commit.Swapped); ok && !e.Unknown && slices.Contains(c.swaps[e.Swap.Group], e.Swap) {
+		c.swaps[e.Swap.Group] = slices.DeleteFunc(c.swaps[e.Swap.Group], func(s *table.Swap) bool { return settles(&e, s) })
 	}
 	c.process.step(machine.Returned{Session: c.Self, Event: event})
+}
+
+// settles reports whether an answer is about a swap, shows that it has landed, or shows that it has nothing to land on.
+func settles(e *commit.Swapped, s *table.Swap) bool {
+	if e.Refusal == table.NotRefused {
+		return s.Parent.Sequence <= e.Swap.Parent.Sequence
+	}
+	return s == e.Swap || s.Parent.Sequence > e.Swap.Parent.Sequence && e.Head.Sequence <= e.Swap.Parent.Sequence
 }
 
 func (c *incarnation) turn(g table.Group) (t commit.Turn) {
@@ -146,6 +154,7 @@ func (w *world) start(h *host, name string) {
 	uploads := upload.Config{Self: h.name, Budget: w.Bug.onBudget(w.budget), Sparing: !w.budgetGiven}
 	p.account.gate = admission.NewGate(2 * uploads.SlowestGap())
 	commits := commit.Config{Name: h.name, Mode: w.Mode, Groups: w.groupCount, TurnLength: w.turnLength, MaxTail: w.Bug.onMaxTail(w.maxTail)}
+	commits.PipelineFrom = w.pipelineFrom
 	if commits.SwapBytes = w.swapBytes; w.swapBytes != 0 {
 		commits.SendSwap = func(self table.Incarnation, s commit.Swap) {
 			p.swapsSent = append(p.swapsSent, machine.Call{Session: self, Effect: s})
@@ -367,7 +376,9 @@ func (p *process) call(c *incarnation, request commit.Effect) {
 	case commit.Load:
 		p.catalog.load(c, e)
 	case commit.Swap:
-		c.swaps[e.Group] = e.Swap
+		if !slices.Contains(c.swaps[e.Group], e.Swap) {
+			c.swaps[e.Group] = append(c.swaps[e.Group], e.Swap)
+		}
 		p.catalog.swap(c, e.Swap)
 	case commit.TrialSwap:
 		p.catalog.trialSwap(c, e)

@@ -105,6 +105,8 @@ func (a *words) direct(verb string) bool {
 		a.store.lapses = true
 	case "budget":
 		a.budget, a.budgetGiven = float64(a.number()), true
+	case "pipeline":
+		a.pipelineFrom = a.number()
 	case "tail":
 		a.maxTail = commit.TailSize{Writes: a.number(), Versions: a.number()}
 		a.clients.maintain()

@@ -75,7 +75,7 @@ type watch struct {
 
 func (w *watch) checkHolders(c *incarnation, id table.Group) {
 	g := &w.catalog.groups[id]
-	held := (c.swaps[id] != nil || c.holds(id)) && w.catalog.alive(c.Self)
+	held := (len(c.swaps[id]) > 0 || c.holds(id)) && w.catalog.alive(c.Self)
 	g.holders = slices.DeleteFunc(g.holders, func(h *incarnation) bool { return h == c || !w.catalog.alive(h.Self) })
 	if held {
 		if g.holders = append(g.holders, c); len(g.holders) > 1 {

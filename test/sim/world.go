@@ -87,6 +87,7 @@ type world struct {
 	maxTail        commit.TailSize
 	swapBytes      int
 	lineWait       time.Duration // the most that an event waits in the slower of a node's two lines
+	pipelineFrom   int
 	budget         float64
 	budgetGiven    bool
 

@@ -7,7 +7,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// A group's next swap waits while this one is encoded. So a swap gets one more goroutine for each writesPerHelper, up to maxHelpers.
+// A group's next swap leaves only after this one. So a swap gets one more goroutine for each writesPerHelper, up to maxHelpers.
 const writesPerHelper, maxHelpers = 1500, 3
 
 // forEachVersion calls do with each index of a swap's versions, perhaps several at once. It does not wait for a helper that has found no core.

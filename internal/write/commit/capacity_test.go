@@ -33,7 +33,7 @@ func BenchmarkBusyHolder(b *testing.B) {
 	}
 	r.submit(r.writes(quietTables)...)
 	g := &r.groups[0]
-	for g.flight != nil {
+	for g.inFlight() {
 		r.versions()
 	}
 	archive := func(t *tableCopy) {
@@ -75,7 +75,7 @@ func BenchmarkBusyHolder(b *testing.B) {
 			r.do(msg)
 			loop += time.Since(began)
 		}
-		s := g.flight.Swap
+		s := g.flights[0].Swap
 		for _, v := range s.Versions {
 			if landed += len(v.Record.Writes); v.Record.Anchor == 0 {
 				anchored += len(v.Record.Writes)
@@ -183,7 +183,7 @@ func withBacklog(t *testing.T) *rig {
 func TestAHotTablesBacklogWaitsForNoStamp(t *testing.T) {
 	r := withBacklog(t)
 	r.check(r.groups[0].full > crowdedAfter, "the swaps are not full")
-	for r.groups[0].flight != nil {
+	for r.groups[0].inFlight() {
 		r.check(flying(r.Machine).Foreseen() == len(flying(r.Machine).Versions), "a version is an anchor")
 		r.versions()
 	}
@@ -198,5 +198,5 @@ func TestAWriteThatIsInNoConvoyGetsItsTurnInABacklog(t *testing.T) {
 	r.versions()
 	r.versions()
 	r.check(r.outcome(alone) == Landed, "it waits for as long as convoys come")
-	r.check(r.groups[0].flight != nil, "there was no backlog")
+	r.check(r.groups[0].inFlight(), "there was no backlog")
 }

@@ -27,8 +27,8 @@ func TestAfterACheckpointOnlyWaitingWritesThatMayBeInItAreLookedUp(t *testing.T)
 		r.relay(convoyOf(5, 1, r.write(scans, keyed(c.key))))
 		r.do(NamesLoaded{Table: scans, Root: table.Root{Through: 2}, Names: anyName{}})
 		r.versions()
-		if looks := len(take[Lookup](r)) > 0; looks != c.looks || looks == (r.groups[0].flight != nil) {
-			t.Errorf("%s: looked up: %v; in a swap: %v", name, looks, r.groups[0].flight != nil)
+		if looks := len(take[Lookup](r)) > 0; looks != c.looks || looks == (r.groups[0].inFlight()) {
+			t.Errorf("%s: looked up: %v; in a swap: %v", name, looks, r.groups[0].inFlight())
 		}
 	}
 }

@@ -37,6 +37,8 @@ type convoy struct {
 	entries []*waiting
 	// due is when it has waited long enough for the convoy before it, or for a lookup.
 	due time.Duration
+	// flying says that its version is in a swap in flight.
+	flying bool
 }
 
 // emptyRun is the convoys after a table's last version of which a replay would skip every write. It is zero if there are none.
@@ -200,6 +202,7 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 		needsLoad = needsLoad || !g.copies.follows(t)
 		c := &convoy{uploader: from, cursor: sent.Cursor, voids: sent.Voids, time: sent.Time, pack: named, due: g.now + r.Patience}
 		c.entries = r.entriesFor(i, &t.index)
+		g.pipeline.unjudged += len(c.entries)
 		for _, w := range c.entries {
 			w.arrived, w.stamp = g.now, g.copies.stamp
 			t.index.ruleOut(w.Write.Name, &w.own) // Now a swap is in flight, and later the next would wait for this.
@@ -233,13 +236,22 @@ func (q *queue) board(c *convoy, w *waiting) {
 
 // fillFromConvoys makes a version of each of a table's next convoys that is not empty, and disbands those that can have none.
 func (d *draft) fillFromConvoys(q *tableQueue, j *judge) {
-	q.convoys = slices.DeleteFunc(q.convoys, func(c *convoy) bool { return !c.hasAny(riding) && !c.hasAny(lookingUp) })
+	q.convoys = slices.DeleteFunc(q.convoys, func(c *convoy) bool { return !c.flying && !c.hasAny(riding) && !c.hasAny(lookingUp) })
 	for _, c := range q.convoys {
-		d.lookUpNames(j, c)
+		if !c.flying {
+			d.lookUpNames(j, c)
+		}
 	}
 	cursor, empty, kept := j.cursor, j.empty, q.convoys[:0]
+	if d.after != nil {
+		cursor, empty = d.after.Cursor, emptyRun{}
+	}
 	catchingUp := d.mergesConvoys(q)
 	for i, c := range q.convoys {
+		if c.flying {
+			kept = append(kept, c)
+			continue
+		}
 		if d.mustWait(j, c, cursor.Or(empty.last)) {
 			kept = append(kept, q.convoys[i:]...)
 			break
@@ -262,7 +274,7 @@ func (d *draft) fillFromConvoys(q *tableQueue, j *judge) {
 			d.foresee(j, c, run.oldest)
 			q.release(c)
 			cursor, empty, kept = c.cursor, emptyRun{}, append(kept, c) // It stays, in case the swap is refused.
-		case len(d.foreseen) > 0: // It is empty only if this swap lands, so the next draft judges it again.
+		case d.followsForeseen(): // It is empty only if this swap lands, so the next draft judges it again.
 			empty, kept = run, append(kept, c)
 		default:
 			empty = run
@@ -272,6 +284,9 @@ func (d *draft) fillFromConvoys(q *tableQueue, j *judge) {
 	}
 	q.convoys = kept
 }
+
+// followsForeseen reports whether the table's next version comes behind a foreseen one that has yet to land.
+func (d *draft) followsForeseen() bool { return len(d.foreseen) > 0 || d.after != nil }
 
 // mergesConvoys reports whether all that waits for a table should go into one version, in order of arrival.
 // That is the way to catch up when swaps have too many versions. When they have too many bytes it lands no more,
@@ -345,7 +360,7 @@ func (d *draft) mayForesee(j *judge, c *convoy, oldest table.Position) bool {
 	// A quarter of the reach is left for the swaps that this node has yet to hear of.
 	recent := oldest.Revision+table.ReplayReach(j.Groups)*3/4 > d.copies.revision && !oldest.Epoch.ClosedAt(j.epoch)
 	return c.cursor.Lane == d.copies.lane() && recent &&
-		(len(d.foreseen) > 0 || j.headIsKept()) && !j.tailIsFull(j.MaxTail, j.foreseen+len(c.entries))
+		(d.followsForeseen() || j.headIsKept()) && !j.tailIsFull(j.MaxTail, j.foreseen+len(c.entries))
 }
 
 // headIsKept reports whether the store keeps a table's head, once that is stamped. The version log keeps no table's version 0,

@@ -40,10 +40,10 @@ func (r *rig) relay(convoys ...table.Convoy) {
 
 // versions lands the swap in flight, if any, and gives the number of writes and the anchor of each of its versions.
 func (r *rig) versions() (text string) {
-	f := r.groups[0].flight
-	if f == nil {
+	if !r.groups[0].inFlight() {
 		return ""
 	}
+	f := r.groups[0].flights[0]
 	for _, v := range f.Versions {
 		text += fmt.Sprintf("%d@%d ", len(v.Record.Writes), v.Record.Anchor)
 	}
@@ -173,7 +173,7 @@ func TestAForeseenVersionIsMadeInNoEarlierEpochThanItsPack(t *testing.T) {
 	c := convoyOf(5, 1, r.write(scans, ofPeer))
 	c.Object, c.Entries[0] = table.PackPrefix+table.Position{Epoch: 9, Revision: 5}.String()+"-a", new(r.write(scans, ofPeer)).Describe(9)
 	r.relay(c)
-	if record := r.groups[0].flight.Versions[0].Record; record.Anchor == 0 || record.MadeIn != 9 {
+	if record := r.groups[0].flights[0].Versions[0].Record; record.Anchor == 0 || record.MadeIn != 9 {
 		t.Errorf("it makes %+v", record)
 	}
 }

@@ -241,7 +241,7 @@ func (c *copies) observe(h table.GroupHead, stamp uint64) {
 
 // apply takes the swap after the group's head, which is known to have landed by a revision.
 func (c *copies) apply(s *table.Swap, revision int64) {
-	assert(s.Parent == c.head && !c.swapping, "swaps are applied in order")
+	assert(s.Parent == c.head, "swaps are applied in order")
 	c.head = s.Head()
 	c.known = max(c.known, c.head.Sequence)
 	for _, v := range s.Versions {

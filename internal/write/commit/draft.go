@@ -47,6 +47,8 @@ type draft struct {
 	naming  bool
 	// crowded says that the last drafts were full, and manyVersions that the very last was full of operations.
 	crowded, manyVersions bool
+	// ahead has the versions of the swaps in flight, if it is to be sent behind some.
+	ahead map[table.ID]ahead
 
 	versions []version
 	results  []Result
@@ -56,11 +58,13 @@ type draft struct {
 	// again, unless it is 0, is when an entry that waits for a convoy stops doing so.
 	again time.Duration
 
-	operations, bytes int
+	operations, bytes, entries int
 	// These are of the table at hand: the names that are in the swap, and the versions after its removals.
 	names          *nameSet
 	foreseen       []version
 	writes, change version
+	// after is its last record in flight, or nil.
+	after *table.Record
 	// place has its placeholder, if the convoys have got that far.
 	place version
 	// outdated is its removals that wait for a hold, and go back to their origins once they have one.
@@ -94,6 +98,9 @@ func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
 	d.names.clear()
 	d.outdated, d.foreseen, d.writes, d.change = nil, d.foreseen[:0], appendTo(t), version{table: t}
 	d.place = version{}
+	if !d.resume(q, j) {
+		return
+	}
 	d.fillFromConvoys(q, j)
 	for _, w := range q.ready {
 		for next := w.state == ready; next && !d.full() && d.consider(q, j, w); next = w != nil {
@@ -184,7 +191,7 @@ func (d *draft) add(j *judge, w *waiting, removal *table.Change) bool {
 	d.names.add(w)
 	w.state, d.bytes = swapping, d.bytes+bytesPerItem+len(w.Write.Name.Key)+len(w.Change.By)
 	d.bytes += table.PartsSize(w.Parts) + len(w.Write.Truncation)
-	w.blocked = false
+	w.blocked, d.entries = false, d.entries+1
 	j.note(w)
 	return true
 }
@@ -216,8 +223,11 @@ func (d *draft) swap(ticket table.Ticket) *table.Swap {
 	for i, v := range d.versions {
 		parent, cursor, anchor := v.table.head, v.table.cursor.Or(table.Cursor{Lane: c.lane()}), v.table.anchor
 		afterAppend := v.table.kind == table.Append
+		before := d.ahead[v.table.id].last
 		if i > 0 && d.versions[i-1].table == v.table {
-			before := s.Versions[i-1].Record
+			before = s.Versions[i-1].Record
+		}
+		if before != nil {
 			parent, cursor, anchor = before.Head(), before.Cursor, before.Anchor // After an anchor, the swap's other versions are anchors too.
 			afterAppend = before.Kind == table.Append
 		}

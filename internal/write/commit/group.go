@@ -116,7 +116,7 @@ func (g *group) receive(from table.Incarnation, msg *Message) {
 	case Claim:
 		g.onClaim(from, msg.Ticket)
 	case Ack:
-		if s := msg.Swap; s != nil && g.flight == nil && s.Parent == g.copies.head {
+		if s := msg.Swap; s != nil && !g.inFlight() && s.Parent == g.copies.head {
 			g.copies.apply(s, msg.LastSwap)
 		}
 		g.copies.known = max(g.copies.known, msg.Sequence)
@@ -125,11 +125,11 @@ func (g *group) receive(from table.Incarnation, msg *Message) {
 		if msg.HolderGone {
 			g.turns.takeOver()
 		}
-		if needsLoad := g.enqueue(from, msg.Entries); g.flight != nil && !needsLoad && !msg.HolderGone {
+		if needsLoad := g.enqueue(from, msg.Entries); g.inFlight() && !needsLoad && !msg.HolderGone {
 			return // This is most messages, and the swap's answer is what they wait for.
 		}
 	case Convoys:
-		if needsLoad := g.onRelay(from, msg.Relay); g.flight != nil && !needsLoad {
+		if needsLoad := g.onRelay(from, msg.Relay); g.inFlight() && !needsLoad && !g.mayPipeline() {
 			return
 		}
 	case Coming:
@@ -184,7 +184,7 @@ func (g *group) onView(joined, gone []table.Incarnation) {
 // checked from now on shows for certain which of them did.
 func (g *group) onFenced() {
 	g.turns.Reset()
-	g.flight, g.copies.swapping, g.turns.overtaking = nil, false, nil
+	g.flights, g.copies.swapping, g.turns.overtaking = nil, false, nil
 	for _, w := range g.queue.entries {
 		g.queue.drop(w)
 	}
@@ -194,8 +194,8 @@ func (g *group) onFenced() {
 }
 
 func (g *group) tick() {
-	if g.flight != nil {
-		g.chaseSwap(g.flight)
+	if g.inFlight() {
+		g.chaseSwap(g.flights[0])
 	}
 	if g.catalogWait() >= member.TickInterval && g.membership == active {
 		g.turns.trial.begin()
@@ -256,7 +256,7 @@ func (g *group) advanceClassic() {
 	if g.keepsClassicTurn() {
 		return
 	}
-	if g.flight == nil && (g.membership != active || !g.needsTurn()) {
+	if !g.inFlight() && (g.membership != active || !g.needsTurn()) {
 		g.turns.release()
 	}
 }
@@ -279,7 +279,7 @@ func (g *group) advanceShared() {
 		g.relayAgain()
 	}
 	g.follow()
-	if g.flight == nil && len(g.turns.Deferred()) > 0 {
+	if !g.inFlight() && len(g.turns.Deferred()) > 0 {
 		g.turns.release()
 	}
 	if len(g.queue.entries) > 0 && g.turns.Claims() == 0 {

@@ -10,8 +10,8 @@ type HistoryBegan struct{}
 func (HistoryBegan) event() {}
 
 func (g *group) onNewHistory() {
-	if g.flight != nil {
-		g.flight.outlived = true // Unless it has landed it will be refused, since its lane has ended.
+	for _, f := range g.flights {
+		f.outlived = true // Unless it has landed it will be refused, since its lane has ended.
 	}
 	g.queue.cancelUpTo(g.now)
 	g.forward(g.outbox.attempts, g.outbox.to)

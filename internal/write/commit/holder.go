@@ -19,8 +19,9 @@ const crowdedAfter = 4
 
 // holder is what a group keeps from one swap to the next.
 type holder struct {
-	// flight is the one swap that has had no definite answer yet, or nil.
-	flight *flight
+	// flights is the swaps that have had no definite answer yet, oldest first. Only a busy group has several: see pipeline.go.
+	flights  []*flight
+	pipeline pipeline
 	// landed is the swap that has landed in this step, if it is small enough to pass on with the turn.
 	landed *table.Swap
 	// swapTime is how long the quicker swaps take. gathered, unless it is 0, is when the next may go.
@@ -46,6 +47,8 @@ type flight struct {
 	copies   int           // how many await an answer
 	stamp    uint64
 	outlived bool // its history has ended; see history.go
+	// resent says that it has been sent again for coming too early. setBack says that a copy has failed otherwise, or again. No swap is sent behind it then.
+	resent, setBack bool
 }
 
 func (f *flight) entries() (n int) {
@@ -92,27 +95,54 @@ func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool
 // serve sends the next swap, if there is anything to swap and the turn is ours. While the
 // turn is still to come, or a swap is in flight, it loads what the next one will need.
 func (g *group) serve() {
-	if g.turns.Claims() == 0 || g.flight != nil || g.now < g.gathered {
+	if g.turns.Claims() == 0 || !g.isTimeToDraft() {
 		g.load(false)
 		return
 	}
 	g.gathered = 0
-	g.holds.advance(g.now)
-	g.turns.outbid(g.copies.head.Ticket)
-	g.turns.outbid(g.copies.highest)
+	if !g.inFlight() {
+		g.holds.advance(g.now)
+		g.turns.outbid(g.copies.head.Ticket)
+		g.turns.outbid(g.copies.highest)
+	}
 	d := g.choose(g.turns.holding() && g.membership == active && g.badView != g.view.ID)
 	if len(d.versions) > 0 {
-		g.flight = &flight{Swap: d.swap(g.turns.Held()), versions: d.versions, asked: g.now, stamp: g.copies.nextStamp()}
-		g.copies.swapping = true
-		g.turns.BeginSwap()
-		for _, v := range d.versions {
-			for _, w := range v.entries {
-				g.outbox.expose(w.Write.Attempt)
-			}
-		}
-		g.sendSwap()
+		g.launch(&d)
 	}
 	g.load(d.unchecked)
+}
+
+func (g *group) isTimeToDraft() bool {
+	if g.inFlight() {
+		return g.mayPipeline() && g.now >= g.pipeline.next
+	}
+	return g.now >= g.gathered
+}
+
+func (g *group) inFlight() bool { return len(g.flights) > 0 }
+
+// launch sends a draft's swap.
+func (g *group) launch(d *draft) {
+	f := &flight{Swap: d.swap(g.turns.Held()), versions: d.versions, asked: g.now, stamp: g.copies.nextStamp()}
+	if g.joinPipeline(f); !g.inFlight() {
+		g.turns.BeginSwap()
+	}
+	g.flights, g.copies.swapping = append(g.flights, f), true
+	f.setFlying(true)
+	g.sendSwap(f)
+	for _, v := range d.versions {
+		for _, w := range v.entries {
+			g.outbox.expose(w.Write.Attempt)
+		}
+	}
+}
+
+func (f *flight) setFlying(flying bool) {
+	for i := range f.versions {
+		if c := f.versions[i].convoy; c != nil {
+			c.flying = flying
+		}
+	}
 }
 
 // choose answers the queued entries that must not land, which takes no turn: in a classic line the
@@ -120,8 +150,10 @@ func (g *group) serve() {
 func (g *group) choose(maySwap bool) draft {
 	d := draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: g.namingDue, names: &g.names}
 	d.holds, d.crowded, d.manyVersions = g.holds, g.full >= crowdedAfter, g.manyVersions
+	d.ahead = g.versionsInFlight()
 	d.fill()
-	if len(d.versions) == 0 && d.passedOver { // It is still empty, so it can be of the other sort.
+	g.noteDraft(&d)
+	if len(d.versions) == 0 && d.passedOver && !g.inFlight() { // It is still empty, so it can be of the other sort.
 		d.naming, d.passedOver = !d.naming, false
 		d.fill()
 	}
@@ -176,11 +208,11 @@ func (g *group) onLookedUp(e LookedUp) {
 	g.advance()
 }
 
-func (g *group) sendSwap() {
-	if g.flight.copies++; g.SendSwap != nil {
-		g.SendSwap(g.Self, Swap{g.flight.Swap})
+func (g *group) sendSwap(f *flight) {
+	if f.copies++; g.SendSwap != nil {
+		g.SendSwap(g.Self, Swap{f.Swap})
 	} else {
-		g.emit(Swap{g.flight.Swap})
+		g.emit(Swap{f.Swap})
 	}
 }
 
@@ -193,40 +225,80 @@ func (g *group) chaseSwap(f *flight) {
 	}
 	lost := g.age(f.late) > resendAfter-member.TickInterval/2 && g.turns.trial.passed > f.asked
 	if f.copies == 0 || f.copies == 1 && lost {
-		g.sendSwap()
+		g.sendSwap(f)
 	}
 }
 
 func (g *group) onSwapped(e Swapped) {
-	f := g.flight
-	if f == nil || f.Swap != e.Swap {
+	at := slices.IndexFunc(g.flights, func(f *flight) bool { return f.Swap == e.Swap })
+	if at < 0 {
 		return // Another copy was answered first, or this node has been fenced.
 	}
-	if e.Unknown {
+	if e.Unknown || !g.flights[at].isSettledBy(&e, at == 0) {
 		// Not finding the versions now would prove nothing, since the swap may yet arrive.
 		// It is sent again instead, and the turn kept, until some copy gets an answer.
-		f.copies--
+		g.onSetback(at, &e)
 		return
 	}
-	g.flight, g.copies.swapping = nil, false
-	g.swapTime = min(g.since(f.asked), g.swapTime+g.swapTime/gatherShare+time.Millisecond)
 	g.copies.opened, g.copies.revision = max(g.copies.opened, e.Lane), max(g.copies.revision, e.LastSwap)
 	g.turns.trial.prove()
-	g.turns.tell(g.turns.EndSwap())
-	if e.Refusal == table.NotRefused {
-		g.onLanded(f, e.LastSwap)
-	} else {
-		g.onRefused(f, e)
-		g.dropMoved()
+	switch f := g.flights[0]; {
+	case e.Refusal != table.NotRefused:
+		g.onRefused(g.endFlights(g.doomedBy(&e)), e)
+	case f.Parent != g.copies.head: // The swap before it was refused, although a copy of that had landed.
+		e.Refusal, e.Head = table.HeadMoved, e.Swap.Head()
+		g.onRefused(g.endFlights(at+1), e)
+	default:
+		g.onLanded(g.endFlights(at+1), e.LastSwap) // It has landed on those before it.
 	}
+	g.resendFirst()
 	g.advance()
 }
 
-// onLanded first does what the next swap needs of this one, so that the rest can be done while that is in flight.
-func (g *group) onLanded(f *flight, revision int64) {
+// endFlights takes the oldest n out of the flights, and returns them.
+func (g *group) endFlights(n int) []*flight {
+	ended := slices.Clone(g.flights[:n])
+	g.flights = slices.Delete(g.flights, 0, n)
+	for _, f := range ended {
+		f.setFlying(false)
+	}
+	g.swapTime = min(g.since(ended[n-1].asked), g.swapTime+g.swapTime/gatherShare+time.Millisecond)
+	if g.copies.swapping = g.inFlight(); !g.inFlight() {
+		g.turns.tell(g.turns.EndSwap())
+	}
+	return ended
+}
+
+// onLanded first does what the next swap needs of these, so that the rest can be done while that is in flight.
+func (g *group) onLanded(flights []*flight, revision int64) {
+	plain, landed := len(g.holds) == 0, 0
+	for _, f := range flights {
+		g.applyLanded(f, revision)
+		plain, landed = plain && !f.hasRemoval(), landed+f.entries()
+	}
+	g.pipeline.unjudged = len(g.queue.entries) - landed - g.entriesInFlight()
+	// A draft passes over the entries that have landed, as it would over any in a swap. But holds and placeholders go by their being gone.
+	var later []Effect // Those of the draft still follow the results, which clients wait for.
+	if before := len(g.effects); plain && g.pipeline.unjudged > 0 && g.keepsSharedTurn() {
+		g.serve()
+		later, g.effects = slices.Clone(g.effects[before:]), slices.Delete(g.effects, before, len(g.effects))
+	}
+	if landed <= maxMessageWrites {
+		g.landed = flights[len(flights)-1].Swap
+	}
+	results := make([]Result, 0, landed)
+	for _, f := range flights {
+		results = g.takeLanded(f, results)
+	}
+	g.conclude(results)
+	if g.effects = append(g.effects, later...); !g.keepsClassicTurn() {
+		g.turns.onLanded(g.inFlight())
+	}
+}
+
+func (g *group) applyLanded(f *flight, revision int64) {
 	g.copies.apply(f.Swap, revision)
 	g.copies.observe(f.Head(), f.stamp)
-	plain := len(g.holds) == 0
 	for i := range f.versions {
 		v, record := &f.versions[i], f.Versions[i].Record
 		anchor := v.table.forAppends(record.Anchor)
@@ -235,26 +307,15 @@ func (g *group) onLanded(f *flight, revision int64) {
 		} else if anchor == 0 {
 			v.table.standIn = standIn{}
 		}
-		r := v.entries[0].Change.Removal
-		if plain = plain && r == nil; r != nil && r.Large && !r.Coarse {
+		if r := v.entries[0].Change.Removal; r != nil && r.Large && !r.Coarse {
 			v.table.index.removals.supply(record.Version, r.Rows)
 		}
 		g.checkBacklog(v.table)
 	}
-	// A draft passes over the entries that have landed, as it would over any in a swap. But holds and placeholders go by their being gone.
-	landed := f.entries()
-	var later []Effect // Those of the draft still follow the results, which clients wait for.
-	if before := len(g.effects); plain && len(g.queue.entries) > landed && g.keepsSharedTurn() {
-		g.serve()
-		later, g.effects = slices.Clone(g.effects[before:]), slices.Delete(g.effects, before, len(g.effects))
-	}
-	if landed <= maxMessageWrites {
-		g.landed = f.Swap
-	}
-	g.conclude(g.takeLanded(f, landed))
-	if g.effects = append(g.effects, later...); !g.keepsClassicTurn() {
-		g.turns.onLanded()
-	}
+}
+
+func (f *flight) hasRemoval() bool {
+	return slices.ContainsFunc(f.Versions, func(v table.Version) bool { return v.Record.Change.Removal != nil })
 }
 
 // keepsSharedTurn reports whether this node has the turn, and no one waits for it.
@@ -262,9 +323,8 @@ func (g *group) keepsSharedTurn() bool {
 	return g.Mode == Shared && g.turns.holding() && len(g.turns.Deferred()) == 0 && g.roles.holder(g.id) == g.Self
 }
 
-// takeLanded takes a swap's entries, of which there are so many, out of the queue. It returns their results.
-func (g *group) takeLanded(f *flight, entries int) []Result {
-	results := make([]Result, 0, entries)
+// takeLanded takes a swap's entries out of the queue, and appends their results.
+func (g *group) takeLanded(f *flight, results []Result) []Result {
 	for i := range f.versions {
 		v, record := &f.versions[i], f.Versions[i].Record
 		g.timeVersion(v, f.asked)
@@ -284,16 +344,19 @@ func (g *group) takeLanded(f *flight, entries int) []Result {
 	return results
 }
 
-// onRefused puts a swap's entries back. An earlier copy of it may be what moved the head;
+// onRefused puts the entries of a swap back, and of those behind it. An earlier copy of it may be what moved the head;
 // then the tables are loaded again, and their names are found to have landed.
-func (g *group) onRefused(f *flight, e Swapped) {
+func (g *group) onRefused(flights []*flight, e Swapped) {
+	f := flights[0]
 	if e.Refusal == table.ViewMoved {
 		f.stamp = 0 // It checks no copy, since tables may have left the group.
 	}
 	g.copies.observe(e.Head, f.stamp)
-	for _, v := range f.versions {
-		for _, w := range v.entries {
-			g.queue.restore(w)
+	for _, refused := range flights {
+		for _, v := range refused.versions {
+			for _, w := range v.entries {
+				g.queue.restore(w)
+			}
 		}
 	}
 	switch e.Refusal {
@@ -310,7 +373,10 @@ func (g *group) onRefused(f *flight, e Swapped) {
 		g.giveUpMissing(f, e.Missing)
 	default:
 	}
-	g.dropOutlived(f)
+	for _, refused := range flights {
+		g.dropOutlived(refused)
+	}
+	g.dropMoved()
 }
 
 // giveUpMissing answers the entries that need one of some objects. Another holder may yet find those, so the outcome is unknown.
@@ -346,8 +412,8 @@ func (g *group) reply(origin table.Incarnation, results []Result) {
 
 // catalogWait returns for how long the group's swap, or its loads, have gone unanswered.
 func (g *group) catalogWait() time.Duration {
-	if g.flight == nil {
+	if !g.inFlight() {
 		return g.age(g.copies.loadsAsked)
 	}
-	return max(g.age(g.copies.loadsAsked), g.since(g.flight.asked))
+	return max(g.age(g.copies.loadsAsked), g.since(g.flights[0].asked))
 }

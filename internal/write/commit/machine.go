@@ -14,6 +14,7 @@
 //   - copies.go has what it knows of each table.
 //   - convoys.go has the queue's writes that are to land together, in their lane's order.
 //   - holds.go has the tables whose writes wait for a delete, and placeholders.go gives that a place in the lane.
+//   - pipeline.go has the swaps that a busy group sends behind one in flight.
 //   - backlog.go has the tables that take no more writes.
 //
 // judge.go decides about one write, given its table's copy, and draft.go fills a swap with those that pass.
@@ -56,10 +57,11 @@ type Config struct {
 	Name string
 	Mode Mode
 	// These have their defaults if zero.
-	Groups     int // until a view raises it
-	TurnLength time.Duration
-	MaxTail    TailSize
-	SwapBytes  int // at which a swap is full
+	Groups       int // until a view raises it
+	TurnLength   time.Duration
+	MaxTail      TailSize
+	SwapBytes    int // at which a swap is full
+	PipelineFrom int // see pipeline.go
 	// DigestKey, unless it is nil, returns the cluster's, or nil while that is not known.
 	DigestKey func() *table.DigestKey
 	// Stages, unless it is nil, counts what writes wait for on their holder.
@@ -127,6 +129,7 @@ type Machine struct {
 func New(c Config) *Machine {
 	c.TurnLength, c.MaxTail = cmp.Or(c.TurnLength, DefaultTurnLength), cmp.Or(c.MaxTail, DefaultMaxTail)
 	c.Groups, c.SwapBytes = cmp.Or(c.Groups, table.DefaultGroups), cmp.Or(c.SwapBytes, maxSwapBytes)
+	c.PipelineFrom = cmp.Or(c.PipelineFrom, DefaultPipelineFrom)
 	m := &Machine{env: env{Config: c}, leastTail: c.MaxTail}
 	m.roles.env, m.trial.env = &m.env, &m.env
 	m.addGroups()
@@ -202,9 +205,12 @@ func (m *Machine) Next() time.Duration {
 	for i := range m.groups {
 		g := &m.groups[i]
 		for _, at := range [...]time.Duration{g.gathered, g.again} {
-			if g.flight == nil && at > m.now {
+			if !g.inFlight() && at > m.now {
 				next = min(next, at)
 			}
+		}
+		if g.pipeline.next > m.now && g.mayPipeline() {
+			next = min(next, g.pipeline.next)
 		}
 	}
 	return next

@@ -16,7 +16,7 @@ func hasRoom(own, total, limit int) bool { return own < limit-total }
 
 // queue is the entries that wait for this node's next swap. Dropping one is always safe.
 type queue struct {
-	// entries has them all, those in the swap in flight included.
+	// entries has them all, those in flight included.
 	entries map[table.Attempt]*waiting
 	tables  map[table.ID]*tableQueue
 	// order is the tables, those that have waited longest first.

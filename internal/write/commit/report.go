@@ -30,8 +30,8 @@ func (m *Machine) Health() Health {
 		h.Early += g.outbox.early()
 		h.HalfFull, h.Backlogged = append(h.HalfFull, g.halfFull.tables...), append(h.Backlogged, g.backlog.tables...)
 		h.CatalogWait = max(h.CatalogWait, g.catalogWait())
-		if g.flight != nil {
-			h.HungFor = max(h.HungFor, m.age(g.flight.late))
+		if g.inFlight() {
+			h.HungFor = max(h.HungFor, m.age(g.flights[0].late))
 		}
 		if m.Mode == Shared && g.turns.last() && !m.roles.fit(m.Self) {
 			h.Keeping++

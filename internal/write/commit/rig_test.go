@@ -161,7 +161,9 @@ func (r *rig) land() *table.Swap {
 }
 
 // flying returns the swap in flight for scans.
-func flying(m *Machine) *table.Swap { return m.groups[scans.Group(table.DefaultGroups)].flight.Swap }
+func flying(m *Machine) *table.Swap {
+	return m.groups[scans.Group(table.DefaultGroups)].flights[0].Swap
+}
 
 // store puts a table with these records into the catalog.
 func (r *rig) store(id table.ID, root table.Root, tail ...table.Record) {

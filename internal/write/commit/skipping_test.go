@@ -81,8 +81,8 @@ func TestAHolderAndAReplaySkipTheSameWrites(t *testing.T) {
 			holder.openLane()
 			var made []table.Version
 			for some := range slices.Chunk(convoys, inOneSwap) {
-				if holder.relay(some...); holder.groups[0].flight != nil {
-					made = append(made, holder.groups[0].flight.Versions...)
+				if holder.relay(some...); holder.groups[0].inFlight() {
+					made = append(made, holder.groups[0].flights[0].Versions...)
 					holder.versions()
 				}
 			}

@@ -85,10 +85,12 @@ func (t *turns) outbid(used table.Ticket) {
 
 // onLanded ends the turn, or takes a fresh ticket once its time is up. Swaps go on under the old one
 // until the new is acknowledged, so no writer waits for a renewal, even on a dead peer.
-func (t *turns) onLanded() {
+func (t *turns) onLanded(moreInFlight bool) {
 	switch {
 	case t.Mode == Classic || len(t.Deferred()) > 0:
-		t.release()
+		if !moreInFlight {
+			t.release()
+		}
 	case t.holding() && t.Claims() == 1 && t.since(t.claimed) >= t.TurnLength:
 		t.claim()
 	}
