@@ -65,7 +65,7 @@ func BenchmarkBusyHolder(b *testing.B) {
 			archive(g.copies.tables[scans])
 			loop += time.Since(began)
 		}
-		for len(g.queue.entries) < backlog {
+		for g.queue.entries.len() < backlog {
 			msg := Message{From: 1, Kind: Convoys, Relay: Relay{Convoys: []table.Convoy{convoy(scans, hotWrites)}}}
 			for range quietConvoys {
 				msg.Relay.Convoys = append(msg.Relay.Convoys, convoy(table.ID(2+random.IntN(quietTables))*scans, quietWrites))
@@ -97,14 +97,14 @@ func TestTheNextSwapLeavesBeforeTheLastOnesResultsAreMade(t *testing.T) {
 	r.submit(first)
 	r.relay(convoyOf(5, 1, r.write(scans, ofPeer)))
 	var sent, queued int
-	r.SendSwap = func(table.Incarnation, Swap) { sent, queued = sent+1, len(r.groups[0].queue.entries) }
+	r.SendSwap = func(table.Incarnation, Swap) { sent, queued = sent+1, r.groups[0].queue.entries.len() }
 	r.log = nil
 	r.expectVersions("1@0 ")
 	r.check(sent == 1 && len(take[Swap](r)) == 0, "the next swap is not sent exactly once")
 	r.check(queued == 2, "it has waited for the results")
 	r.check(r.outcome(first) == Landed, "the results are lost")
 	r.expectVersions("1@20 ")
-	r.check(len(r.groups[0].queue.entries) == 0, "a write that has landed is still queued")
+	r.check(r.groups[0].queue.entries.len() == 0, "a write that has landed is still queued")
 }
 
 // behind plays 8 s of an origin whose holder answers all relayed writes in order after a delay, but for those of one tick if lost is not 0.
@@ -187,7 +187,7 @@ func TestAHotTablesBacklogWaitsForNoStamp(t *testing.T) {
 		r.check(flying(r.Machine).Foreseen() == len(flying(r.Machine).Versions), "a version is an anchor")
 		r.versions()
 	}
-	r.check(len(r.groups[0].queue.entries) == 0, "the backlog has not drained")
+	r.check(r.groups[0].queue.entries.len() == 0, "the backlog has not drained")
 }
 
 func TestAWriteThatIsInNoConvoyGetsItsTurnInABacklog(t *testing.T) {

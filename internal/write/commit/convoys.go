@@ -223,7 +223,7 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 // board queues a convoy's entry. If its origin has forwarded it already, it takes that entry's place, unless that is on its way.
 func (q *queue) board(c *convoy, w *waiting) {
 	w.state = dropped
-	if first := q.entries[w.Write.Attempt]; first != nil {
+	if first := q.entries.get(w.Write.Attempt); first != nil {
 		if first.convoy != nil || first.state == swapping {
 			return
 		}

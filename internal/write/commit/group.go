@@ -1,7 +1,7 @@
 package commit
 
 import (
-	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -46,7 +46,7 @@ func newGroup(e *env, id table.Group, r *roles, t *trial) group {
 		env: e, id: id, roles: r,
 		outbox:  outbox{env: e, to: e.Self},
 		turns:   turns{env: e, Line: &r.lines[id], trial: t},
-		queue:   queue{entries: map[table.Attempt]*waiting{}, tables: map[table.ID]*tableQueue{}},
+		queue:   queue{tables: map[table.ID]*tableQueue{}},
 		lookups: lookups{env: e, group: id, tables: map[table.ID]*tableLookups{}},
 		copies:  copies{env: e, group: id, tables: map[table.ID]*tableCopy{}},
 		holder:  holder{holds: holds{}},
@@ -78,8 +78,8 @@ func (g *group) follow() (moved bool) {
 	switch {
 	case vacant && g.outbox.open > 0:
 		to = g.roles.successor(g.id)
-	case !vacant && to != g.Self && g.turns.overtaking == nil && len(g.queue.entries) > 0:
-		g.queue.cancelUpTo(g.now)
+	case !vacant && to != g.Self && g.turns.overtaking == nil && g.queue.entries.len() > 0:
+		g.queue.cancelUpTo(g.now, g.now)
 	}
 	if moved = g.outbox.direct(to, vacant); moved {
 		g.forward(g.outbox.attempts, to)
@@ -185,7 +185,7 @@ func (g *group) onView(joined, gone []table.Incarnation) {
 func (g *group) onFenced() {
 	g.turns.Reset()
 	g.flights, g.copies.swapping, g.turns.overtaking = nil, false, nil
-	for _, w := range g.queue.entries {
+	for w := range g.queue.entries.all() {
 		g.queue.drop(w)
 	}
 	g.outbox.direct(g.Self, false)
@@ -206,7 +206,8 @@ func (g *group) tick() {
 		g.queue.cancel(id)
 	}
 	g.chase()
-	g.queue.cancelUpTo(g.now - writeDeadline) // Their origins have given up by now.
+	g.queue.cancelUpTo(g.now-writeDeadline, g.now) // Their origins have given up by now.
+	g.queue.entries.shrink()
 	for _, q := range g.queue.order {
 		g.queue.wake(q.id)
 	}
@@ -282,7 +283,7 @@ func (g *group) advanceShared() {
 	if !g.inFlight() && len(g.turns.Deferred()) > 0 {
 		g.turns.release()
 	}
-	if len(g.queue.entries) > 0 && g.turns.Claims() == 0 {
+	if g.queue.entries.len() > 0 && g.turns.Claims() == 0 {
 		g.turns.enter()
 		g.follow()
 	}
@@ -303,21 +304,40 @@ func (g *group) tellLine() {
 }
 
 // byOrigin divides results among their origins, in the order of those. Results come in runs of one origin, so this is far quicker than a sort.
-func byOrigin(results []Result) (lists [][]Result) {
-	for len(results) > 0 {
-		origin, n := results[0].Attempt.Origin, 1
-		for n < len(results) && results[n].Attempt.Origin == origin {
-			n++
+func byOrigin(results []Result) [][]Result {
+	var origins []table.Incarnation
+	var counts []int
+	for run := range runsOf(results) {
+		at, found := slices.BinarySearch(origins, run[0].Attempt.Origin)
+		if !found {
+			origins, counts = slices.Insert(origins, at, run[0].Attempt.Origin), slices.Insert(counts, at, 0)
 		}
-		at, found := slices.BinarySearchFunc(lists, origin, func(list []Result, origin table.Incarnation) int { return cmp.Compare(list[0].Attempt.Origin, origin) })
-		if found {
-			lists[at] = append(lists[at], results[:n]...)
-		} else {
-			lists = slices.Insert(lists, at, results[:n:n])
-		}
-		results = results[n:]
+		counts[at] += len(run)
+	}
+	lists, room := make([][]Result, len(origins)), make([]Result, len(results))
+	for i, n := range counts {
+		lists[i], room = room[:0:n], room[n:]
+	}
+	for run := range runsOf(results) {
+		at, _ := slices.BinarySearch(origins, run[0].Attempt.Origin)
+		lists[at] = append(lists[at], run...)
 	}
 	return lists
+}
+
+func runsOf(results []Result) iter.Seq[[]Result] {
+	return func(yield func([]Result) bool) {
+		for rest := results; len(rest) > 0; {
+			n := 1
+			for n < len(rest) && rest[n].Attempt.Origin == rest[0].Attempt.Origin {
+				n++
+			}
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
 }
 
 func (g *group) send(to table.Incarnation, msg Message) {

@@ -13,7 +13,7 @@ func (g *group) onNewHistory() {
 	for _, f := range g.flights {
 		f.outlived = true // Unless it has landed it will be refused, since its lane has ended.
 	}
-	g.queue.cancelUpTo(g.now)
+	g.queue.cancelUpTo(g.now, g.now)
 	g.forward(g.outbox.attempts, g.outbox.to)
 	g.advance()
 }

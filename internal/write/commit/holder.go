@@ -69,7 +69,7 @@ func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool
 		}
 		t := g.copies.get(e.Table)
 		needsLoad = needsLoad || !g.copies.follows(t)
-		if w := g.queue.entries[e.Write.Attempt]; w != nil {
+		if w := g.queue.entries.get(e.Write.Attempt); w != nil {
 			repeated = true
 			if w.state != swapping && (w.blocked || t.troubled()) {
 				blocked = append(blocked, Result{Attempt: e.Write.Attempt, Outcome: Blocked})
@@ -192,7 +192,7 @@ func (g *group) load(check bool) {
 }
 
 func (g *group) onLookedUp(e LookedUp) {
-	if w := g.queue.entries[e.Lookup.Attempt]; w != nil && w.state == lookingUp {
+	if w := g.queue.entries.get(e.Lookup.Attempt); w != nil && w.state == lookingUp {
 		w.lookedUp = g.now
 		if e.Failed && w.convoy != nil && w.isPlaceholder() {
 			g.queue.drop(w)
@@ -276,7 +276,7 @@ func (g *group) onLanded(flights []*flight, revision int64) {
 		g.applyLanded(f, revision)
 		plain, landed = plain && !f.hasRemoval(), landed+f.entries()
 	}
-	g.pipeline.unjudged = len(g.queue.entries) - landed - g.entriesInFlight()
+	g.pipeline.unjudged = g.queue.entries.len() - landed - g.entriesInFlight()
 	// A draft passes over the entries that have landed, as it would over any in a swap. But holds and placeholders go by their being gone.
 	var later []Effect // Those of the draft still follow the results, which clients wait for.
 	if before := len(g.effects); plain && g.pipeline.unjudged > 0 && g.keepsSharedTurn() {

@@ -86,7 +86,7 @@ func TestADeleteWhosePlaceholderIsLateIsAnAnchorForAll(t *testing.T) {
 	r.expectTold("1@0 ", 30)
 	r.relay(r.placeholder(2), convoyOf(5, 3, r.write(scans, ofPeer)))
 	r.expectTold("1@0 ", 40)
-	if n := len(r.groups[0].queue.entries); n > 0 {
+	if n := r.groups[0].queue.entries.len(); n > 0 {
 		t.Errorf("%d entries are left", n)
 	}
 }

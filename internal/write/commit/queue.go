@@ -17,10 +17,12 @@ func hasRoom(own, total, limit int) bool { return own < limit-total }
 // queue is the entries that wait for this node's next swap. Dropping one is always safe.
 type queue struct {
 	// entries has them all, those in flight included.
-	entries map[table.Attempt]*waiting
+	entries byAttempt
 	tables  map[table.ID]*tableQueue
 	// order is the tables, those that have waited longest first.
 	order []*tableQueue
+	// None of the entries arrived before since.
+	since time.Duration
 }
 
 // tableQueue is one table's part of the queue. Its lists may also have entries that were dropped.
@@ -66,8 +68,9 @@ type waiting struct {
 	// blocked says that it was last found to wait for its own table.
 	blocked bool
 	// own and end say what is known of its name, and of its stream's end.
-	own, end archived
-	convoy   *convoy // or nil
+	own, end  archived
+	convoy    *convoy  // or nil
+	sameChain *waiting // see byAttempt
 	Entry
 }
 
@@ -93,10 +96,11 @@ func (q *queue) add(w *waiting) bool {
 		t = &tableQueue{id: w.Table}
 		q.tables[w.Table], q.order = t, append(q.order, t)
 	}
-	if w.LengthensTail() && !hasRoom(t.size, len(q.entries), maxQueued) {
+	if w.LengthensTail() && !hasRoom(t.size, q.entries.len(), maxQueued) {
 		return false
 	}
-	if q.entries[w.Write.Attempt], t.size = w, t.size+1; w.state == ready {
+	q.entries.add(w)
+	if t.size++; w.state == ready {
 		t.ready = append(t.ready, w)
 	}
 	return true
@@ -135,22 +139,27 @@ func (q *queue) restore(w *waiting) {
 
 func (q *queue) drop(w *waiting) {
 	w.state = dropped
-	delete(q.entries, w.Write.Attempt)
+	q.entries.remove(w)
 	q.tables[w.Table].size--
 }
 
 // cancel drops an entry, unless it is too late for that.
 func (q *queue) cancel(id table.Attempt) {
-	if w := q.entries[id]; w != nil && w.state != swapping {
+	if w := q.entries.get(id); w != nil && w.state != swapping {
 		q.drop(w)
 	}
 }
 
 // cancelUpTo cancels all that arrived no later than a time.
-func (q *queue) cancelUpTo(arrived time.Duration) {
-	for id, w := range q.entries {
-		if w.arrived <= arrived {
-			q.cancel(id)
+func (q *queue) cancelUpTo(arrived, now time.Duration) {
+	if q.since <= arrived {
+		q.since = now
+		for w := range q.entries.all() {
+			if w.arrived <= arrived && w.state != swapping {
+				q.drop(w)
+			} else {
+				q.since = min(q.since, w.arrived)
+			}
 		}
 	}
 	q.tidy()

@@ -55,9 +55,9 @@ func (g *group) dropMoved() {
 	if !slices.ContainsFunc(g.queue.order, func(q *tableQueue) bool { return !g.has(q.id) }) {
 		return
 	}
-	for id, w := range g.queue.entries {
+	for w := range g.queue.entries.all() {
 		if !g.has(w.Table) {
-			g.queue.cancel(id)
+			g.queue.cancel(w.Write.Attempt)
 		}
 	}
 	g.queue.tidy()

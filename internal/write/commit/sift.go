@@ -51,7 +51,7 @@ func (g *group) onSifted(e Sifted) {
 	assert(len(t.sifting) == len(e.In), "a sift is answered once, and whole")
 	for i, asked := range t.sifting {
 		switch w := asked.of; {
-		case w.state != lookingUp || g.queue.entries[asked.Attempt] != w:
+		case w.state != lookingUp || g.queue.entries.get(asked.Attempt) != w:
 		case e.In[i] == nil:
 			*w.about(asked.Name) = archived{notUpTo: e.Sift.Through}
 			g.queue.restore(w)
