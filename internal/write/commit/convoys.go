@@ -81,43 +81,48 @@ func (e *Entry) description(last table.Epoch) *pb.CommitMessage_Entry {
 }
 
 // entriesOf returns a convoy's entries, or nil if any is malformed or too old for its pack.
-func entriesOf(c *table.Convoy) []Entry {
-	entries := make([]Entry, len(c.Entries))
-	if !decodeEntries(c, func(i int) *Entry { return &entries[i] }) {
-		return nil
-	}
-	return entries
-}
-
-// decodeEntries is entriesOf for a caller that has a place for each entry.
-func decodeEntries(c *table.Convoy, place func(int) *Entry) (ok bool) {
+func entriesOf(c *table.Convoy) []*waiting {
 	epoch, _ := table.EpochOf(c.Object)
-	p := new(pb.CommitMessage_Entry)
+	all, entries := make([]waiting, len(c.Entries)), make([]*waiting, len(c.Entries))
+	p, write := new(pb.CommitMessage_Entry), new(pb.Write)
 	for i, description := range c.Entries {
-		e, err := place(i), proto.Unmarshal(description, p)
-		if err == nil {
-			*e, err = entryFromProto(p, nil)
+		write.Reset()
+		p.Reset()
+		p.Write = write // which is then not allocated for each
+		if (proto.UnmarshalOptions{Merge: true}).Unmarshal(description, p) != nil || write.Origin == 0 {
+			return nil
 		}
+		e, err := entryFromProto(p, nil)
 		if allowed := e.Change.Kind == table.Append || c.Pointer && e.Change.Kind == table.Checkpoint; err != nil || e.Epoch < epoch || !allowed {
-			return false
+			return nil
 		}
 		if e.Table = c.Table; c.Pointer {
 			e.Epoch, e.Write.File.Object = table.Epoch(p.ObjectsEpoch), p.Object
 		} else {
 			e.Epoch, e.Write.File.Object, e.Write.File.Offset = epoch, c.Object, c.Start+c.Offsets[i]
 		}
+		all[i].terms, entries[i] = e.terms(), &all[i]
 	}
-	orderStreams(len(c.Entries), place)
-	return true
+	orderStreams(entries)
+	return entries
 }
 
 // orderStreams sorts each stream's writes among the places that they have, since they may have overtaken each other on the way to the uploader.
-func orderStreams(n int, place func(int) *Entry) {
-	for i := range n {
-		for k, e := i+1, place(i); k < n && e.Write.Name.Kind == table.ByStream; k++ {
-			later := place(k)
-			if a, b := e.Write.Name, later.Write.Name; a.Kind == b.Kind && a.Key == b.Key && b.Place().Before(a.Place()) {
-				*e, *later = *later, *e
+func orderStreams(entries []*waiting) {
+	if !slices.ContainsFunc(entries, func(w *waiting) bool { return w.Write.Name.Kind == table.ByStream }) {
+		return
+	}
+	// next has the stream's next place, or 0.
+	next, first := make([]int, len(entries)), make(map[string]int, len(entries))
+	for i, w := range slices.Backward(entries) {
+		if name := &w.Write.Name; name.Kind == table.ByStream {
+			next[i], first[name.Key] = first[name.Key], i
+		}
+	}
+	for i := range entries {
+		for k := next[i]; k != 0; k = next[k] {
+			if entries[k].Write.Name.Place().Before(entries[i].Write.Name.Place()) {
+				entries[i], entries[k] = entries[k], entries[i]
 			}
 		}
 	}

@@ -214,11 +214,13 @@ type Entry struct {
 }
 
 // LengthensTail reports whether a table whose tail is too long must do without the entry.
-func (e *Entry) LengthensTail() bool {
-	return e.Change.Kind == table.Append && !e.Inquiry || e.Change.Removal != nil
+func (e *Entry) LengthensTail() bool { return lengthensTail(&e.Change, e.Inquiry) }
+
+func lengthensTail(c *table.Change, inquiry bool) bool {
+	return c.Kind == table.Append && !inquiry || c.Removal != nil
 }
 
-func (e *Entry) namesTable() bool { return e.Change.Name != "" || e.Change.Releases() != "" }
+func (e *terms) namesTable() bool { return e.Change.Name != "" || e.Change.Releases() != "" }
 
 // Outcome is how an attempt ended. All but Landed, Unknown, Forgotten, Outdated and a stream's Superseded mean that it will never land.
 type Outcome uint8

@@ -76,7 +76,7 @@ func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool
 			}
 			continue
 		}
-		w := &waiting{Entry: *e, arrived: g.now, stamp: g.copies.stamp}
+		w := &waiting{terms: e.terms(), arrived: g.now, stamp: g.copies.stamp}
 		// Most of the work of judging it can be done now, while the previous swap is in flight.
 		t.index.ruleOut(e.Write.Name, &w.own)
 		repeated = !g.queue.add(w) || repeated

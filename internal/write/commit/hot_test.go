@@ -55,7 +55,7 @@ func TestRecentNamesAndNameSetsAgreeWithMaps(t *testing.T) {
 	for version := uint64(1); version < 3000; version++ {
 		record, inSet := table.Record{Version: version}, map[table.Name]bool{}
 		for range random.IntN([]int{3, 300}[version/300%2]) { // It is quiet and busy by turns.
-			w := &waiting{Entry: Entry{Write: table.Write{Name: anyName(), Digest: random.Uint64()}}}
+			w := &waiting{terms: terms{Write: table.Write{Name: anyName(), Digest: random.Uint64()}}}
 			name := w.Write.Name
 			if got, _ := recent.find(name, hashOf(name)); set.has(w) != inSet[name] || !inSet[name] && got != landings[name] {
 				t.Fatalf("before version %d, %v has %v and not %v, or the set is wrong", version, name, got, landings[name])

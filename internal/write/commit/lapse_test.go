@@ -37,7 +37,7 @@ func TestAWriteIsNotRefusedForAKeyThatMayBeForgottenWhileItCanLand(t *testing.T)
 		{10 * table.KeyEpochs, 1, Duplicate},
 	} {
 		for _, held := range []*tableCopy{inTail, inArchive} {
-			w := &waiting{Entry: Entry{Epoch: c.epoch, Change: table.Change{Kind: table.Append}}, own: archived{1, table.Landing{Version: 1, Digest: 1}}}
+			w := &waiting{terms: terms{Epoch: c.epoch, rareTerms: plainAppend}, own: archived{1, table.Landing{Version: 1, Digest: 1}}}
 			w.Write = table.Write{Name: first.Name, Digest: c.digest, Attempt: table.Attempt{Origin: 1, Serial: 1}}
 			if got := (&judge{env: new(env), tableCopy: held}).onRepeat(w).outcome; got != c.want {
 				t.Errorf("%+v has the outcome %d, with %d versions archived", c, got, held.root.Through)
@@ -69,7 +69,7 @@ func TestAVeryLateRepeatThatWasCalledADuplicateIsNotReplayed(t *testing.T) {
 		if held.index.adoptOlder(held.root, c.known); c.unseen {
 			held.root.Manifest = "newer"
 		}
-		w := &waiting{Entry: repeat, own: archived{1, first}}
+		w := &waiting{terms: repeat.terms(), own: archived{1, first}}
 		w.Epoch = c.epoch
 		if got := (&judge{env: new(env), tableCopy: held}).onRepeat(w); got.outcome != c.want || (got.action == admit) != (c.want == 0) {
 			t.Errorf("%+v has the ruling %+v", c, got)
@@ -88,7 +88,7 @@ func TestAVeryLateRepeatThatWasCalledADuplicateIsNotReplayed(t *testing.T) {
 func TestALapsedKeyIsLookedUpAgainInNewerNames(t *testing.T) {
 	held := &tableCopy{root: archivedRoot(3)}
 	held.index.adoptOlder(held.root, agedNames{100})
-	w := &waiting{Entry: Entry{Began: 100, Epoch: 100, Change: table.Change{Kind: table.Append}}, own: archived{1, table.Landing{Version: 1}}}
+	w := &waiting{terms: terms{Began: 100, Epoch: 100, rareTerms: plainAppend}, own: archived{1, table.Landing{Version: 1}}}
 	w.Write.Name = table.Name{Kind: table.ByKey, Key: "used"}
 	if got := (&judge{env: new(env), tableCopy: held}).onRepeat(w); got.action != lookUp {
 		t.Errorf("another attempt may have landed in version 2, and the ruling is %+v", got)

@@ -35,13 +35,13 @@ func (c *convoy) holdsPlaceFor(w *waiting) bool {
 }
 
 // isPlaceholder is for a convoy's entry. Any other append has rows.
-func (e *Entry) isPlaceholder() bool {
+func (e *terms) isPlaceholder() bool {
 	return e.Change.Kind == table.Append && e.Write.File.Object == ""
 }
 
 // mayTakePlace reports whether the entry's version adds no rows, leaves the root alone, and can have the placeholder's time.
 // An expiry can't, since some of its rows may have been too young then.
-func (e *Entry) mayTakePlace() bool { return e.Change.Kind == table.Delete && len(e.Parts) == 0 }
+func (e *terms) mayTakePlace() bool { return e.Change.Kind == table.Delete && len(e.Parts) == 0 }
 
 // standIn is a table's last anchor, if that has taken a placeholder's place.
 type standIn struct {

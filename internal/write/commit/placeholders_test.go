@@ -119,7 +119,7 @@ func TestADeleteWaitsForNoPlaceholderOnASlowStore(t *testing.T) {
 // Its version would have the placeholder's time, at which some of its rows may have been too young.
 func TestAnExpiryTakesNoPlace(t *testing.T) {
 	for kind, want := range map[table.Kind]bool{table.Delete: true, table.Expire: false, table.Update: false} {
-		if e := (Entry{Change: table.Change{Kind: kind}}); e.mayTakePlace() != want {
+		if e := (Entry{Change: table.Change{Kind: kind}}); new(e.terms()).mayTakePlace() != want {
 			t.Errorf("%v may take a place: %v", kind, !want)
 		}
 	}

@@ -27,14 +27,9 @@ func (r *Relay) Prepare(archived func(table.ID) table.OlderNames) {
 }
 
 func prepare(c *table.Convoy, older table.OlderNames) prepared {
-	all := make([]waiting, len(c.Entries))
-	p := prepared{entries: make([]*waiting, len(all)), older: older}
-	if !decodeEntries(c, func(i int) *Entry { return &all[i].Entry }) {
-		return prepared{}
-	}
-	for i := range all {
-		w := &all[i]
-		if p.entries[i], w.hash = w, hashOf(w.Write.Name); older != nil && older.MayHold(w.Write.Name) {
+	p := prepared{entries: entriesOf(c), older: older}
+	for i, w := range p.entries {
+		if w.hash = hashOf(w.Write.Name); older != nil && older.MayHold(w.Write.Name) {
 			p.doubtful = append(p.doubtful, i)
 		}
 	}

@@ -71,7 +71,38 @@ type waiting struct {
 	own, end  archived
 	convoy    *convoy  // or nil
 	sameChain *waiting // see byAttempt
-	Entry
+	terms
+}
+
+// terms is what a holder needs of an Entry, whose fields these are. It takes under half the room, of which a hot table's holder fills 100,000 a second.
+type terms struct {
+	Table             table.ID
+	Write             table.Write
+	Epoch, Began      table.Epoch
+	Generation        uint64
+	LastField, Fields table.FieldID
+	ResumesBefore     uint64
+	Inquiry, Relayed  bool
+	*rareTerms
+}
+
+// rareTerms are the same for nearly all entries, which share plainAppend. Nothing may change that.
+type rareTerms struct {
+	Change        table.Change
+	Parts         []table.Write
+	ByConditions  bool
+	SearchedBelow table.RowID
+	Hold          time.Duration
+}
+
+var plainAppend = &rareTerms{Change: table.Change{Kind: table.Append}}
+
+func (e *Entry) terms() terms {
+	t := terms{e.Table, e.Write, e.Epoch, e.Began, e.Generation, e.LastField, e.Fields, e.ResumesBefore, e.Inquiry, e.Relayed, plainAppend}
+	if e.Change.Kind != table.Append || len(e.Parts) > 0 || e.Change.By != "" || e.ByConditions {
+		t.rareTerms = &rareTerms{e.Change, e.Parts, e.ByConditions, e.SearchedBelow, e.Hold}
+	}
+	return t
 }
 
 func (w *waiting) nameHash() uint32 {
@@ -96,7 +127,7 @@ func (q *queue) add(w *waiting) bool {
 		t = &tableQueue{id: w.Table}
 		q.tables[w.Table], q.order = t, append(q.order, t)
 	}
-	if w.LengthensTail() && !hasRoom(t.size, q.entries.len(), maxQueued) {
+	if lengthensTail(&w.Change, w.Inquiry) && !hasRoom(t.size, q.entries.len(), maxQueued) {
 		return false
 	}
 	q.entries.add(w)

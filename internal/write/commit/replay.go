@@ -104,18 +104,17 @@ func (r Replay) Versions() (versions []table.Version, err error) {
 }
 
 // judge returns the version that a convoy's entries make, which may have none of them. It is zero if no holder can have foreseen or passed the convoy.
-func (r Replay) judge(t *tableCopy, entries []Entry, lookup LookupFunc) (version, error) {
+func (r Replay) judge(t *tableCopy, entries []*waiting, lookup LookupFunc) (version, error) {
 	if entries == nil {
 		return version{}, nil
 	}
 	j, v, names := &judge{tableCopy: t}, appendTo(t), new(nameSet)
-	for _, e := range entries {
-		w := &waiting{Entry: e}
-		if v.change = e.Change; r.Restoring && e.Change.Kind == table.Checkpoint {
+	for _, w := range entries {
+		if v.change = w.Change; r.Restoring && w.Change.Kind == table.Checkpoint {
 			w.Change.Base, w.Change.Through = t.root.Manifest, t.root.Through
 			// The base can then no longer show that it has landed. An index that can't be read must not stop it: it may be the repair.
-			if t.index.older.MayHold(e.Write.Name) {
-				w.own.found, _ = lookup(e.Write.Name)
+			if t.index.older.MayHold(w.Write.Name) {
+				w.own.found, _ = lookup(w.Write.Name)
 			}
 		}
 		verdict := j.ruleAfter(names, w)
