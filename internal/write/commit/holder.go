@@ -47,8 +47,7 @@ type flight struct {
 	copies   int           // how many await an answer
 	stamp    uint64
 	outlived bool // its history has ended; see history.go
-	// resent says that it has been sent again for coming too early. setBack says that a copy has failed otherwise, or again. No swap is sent behind it then.
-	resent, setBack bool
+	course   course
 }
 
 func (f *flight) entries() (n int) {

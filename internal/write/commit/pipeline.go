@@ -48,7 +48,7 @@ func (g *group) mayPipeline() bool {
 	}
 	return g.membership == active && g.flights[0].Parent == g.copies.head && !slices.ContainsFunc(g.flights, func(f *flight) bool {
 		doomed := f.outlived || f.View != g.view.ID || f.Lane != g.copies.opened
-		return f.Serial == 0 || f.setBack || doomed
+		return f.Serial == 0 || f.course == followsEarly || f.course == setBack || doomed
 	})
 }
 
@@ -143,21 +143,33 @@ func (g *group) doomedBy(e *Swapped) int {
 	return len(g.flights)
 }
 
-// onSetback takes an answer that settles nothing. A swap that has overtaken the one before it has nearly always done so by a hair.
-// So it goes again at once, with those behind it, which have been refused too. Should that fail, it waits until it is the first.
+// course is how a flight has fared. It only rises.
+type course uint8
+
+const (
+	onCourse course = iota
+	// followsEarly: one before it came too early, so it has probably been refused too. A swap behind it would be as well.
+	followsEarly
+	// resent: it came too early, and has been sent again.
+	resent
+	// setBack: a copy has failed otherwise, or again. It is sent again only as the first, and none is sent behind it.
+	setBack
+)
+
+// onSetback takes an answer that settles nothing. A swap that has overtaken the one before it has nearly always done so by a hair, so it goes again at once.
 func (g *group) onSetback(at int, e *Swapped) {
 	f := g.flights[at]
 	switch f.copies--; {
 	case e.Refusal != table.TooEarly:
-		f.setBack = true
-	case f.copies > 0:
-	case f.resent:
-		f.setBack = true
+		f.course = setBack
+	case f.course >= resent || f.copies > 0:
+		f.course = setBack
 		g.resendFirst()
 	default:
-		for _, behind := range g.flights[at:] {
-			behind.resent = true
-			g.sendSwap(behind)
+		f.course = resent
+		g.sendSwap(f)
+		for _, behind := range g.flights[at+1:] {
+			behind.course = max(behind.course, followsEarly)
 		}
 	}
 }
