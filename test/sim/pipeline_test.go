@@ -23,7 +23,7 @@ func drawPipelined(seed uint64) string {
 		n, _ := strconv.Atoi(strings.TrimPrefix(load, "load "))
 		return fmt.Sprint("load ", max(n, min(4*n, 100)))
 	})
-	if dice.IntN(4) == 0 {
+	if dice.IntN(3) == 0 && !strings.Contains(script, " catalog ") { // A slow catalog could not carry the load in such swaps.
 		script = strings.Replace(script, "nodes ", "swaps 2000; nodes ", 1)
 	}
 	return strings.Replace(script, "nodes ", fmt.Sprintf("turns shared %ds; pipeline 1; budget 0; latency 1ms %dms 10ms; nodes ", 1+dice.IntN(10), 10+dice.IntN(50)), 1)
