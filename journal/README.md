@@ -951,6 +951,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Roles leave a host that withholds CPU](r7-roles-leave-a-starving-host.md)
 - [Running only at format 6 and later](r7-run-only-at-format-6.md)
 - [The stages of the wait](r7-stages-of-the-wait.md)
+- [Swaps behind each other](r7-swaps-behind-each-other.md)
 - [The bill follows the load](r7-the-bill-follows-the-load.md)
 - [The first hour](r7-the-first-hour.md)
 - [The last milliseconds of the standard load, and hosts that take CPU](r7-the-last-milliseconds.md)

@@ -23,6 +23,8 @@ func drawPipelined(seed uint64) string {
 		n, _ := strconv.Atoi(strings.TrimPrefix(load, "load "))
 		return fmt.Sprint("load ", max(n, min(4*n, 100)))
 	})
+	// A swap that is refused for its lane, which needs no fault, has the one behind it refused for its head.
+	script = strings.NewReplacer("expect refusals = 0", "expect view-moved = 0", "expect refusals <=", "expect view-moved <=", "expect head-moved = 0;", "").Replace(script)
 	if dice.IntN(3) == 0 && !strings.Contains(script, " catalog ") { // A slow catalog could not carry the load in such swaps.
 		script = strings.Replace(script, "nodes ", "swaps 2000; nodes ", 1)
 	}
