@@ -143,11 +143,11 @@ func (g *group) doomedBy(e *Swapped) int {
 	return len(g.flights)
 }
 
-// course is how a flight has fared. It only rises.
+// course is how a flight has fared. It is 0 while all is well, and only rises.
 type course uint8
 
 const (
-	onCourse course = iota
+	_ course = iota
 	// followsEarly: one before it came too early, so it has probably been refused too. A swap behind it would be as well.
 	followsEarly
 	// resent: it came too early, and has been sent again.
