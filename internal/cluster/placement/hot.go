@@ -21,6 +21,24 @@ type Roles struct {
 	Resting []table.Incarnation
 }
 
+// Holds reports whether a member holds the turn of a table's group.
+func (r Roles) Holds(id table.ID, m table.Incarnation) bool {
+	return len(r.Holders) > 0 && r.Holders[id.Group(len(r.Holders))] == m
+}
+
+// Weight returns how much a table's writes depend on a member: 0 unless it has a role, and most for the table's own holder.
+func (r Roles) Weight(id table.ID, m table.Incarnation) int {
+	switch {
+	case r.Holds(id, m):
+		return 3
+	case slices.Contains(r.Uploaders, m):
+		return 2
+	case slices.Contains(r.Holders, m):
+		return 1
+	}
+	return 0
+}
+
 // shunnedBy returns the members that should not own a hot table, those that matter most to it first.
 func (r Roles) shunnedBy(id table.ID) []table.Incarnation {
 	if len(r.Holders) == 0 {

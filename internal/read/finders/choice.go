@@ -22,9 +22,9 @@ const (
 	leastRate = 20
 	// With three, two may restart one after the other while the third has the index.
 	leastFinders = 3
-	// There is one more finder for each so many lookups a second and core. A finder takes its share of the writes too, and those go
-	// first. So its lookups must be a small part of its work, or they starve (journal/r7-where-a-lookup-runs.md).
-	ratePerCore = 50
+	// There is one more finder for each so many lookups a second and core, which take about a twentieth of it. A finder takes its share of the
+	// writes too, and those go first. And it gets twice as many if its neighbour is slow (journal/r7-where-a-lookup-runs.md).
+	ratePerCore = 150
 	// A finder stays one until the rate is lower by this factor than would make it one.
 	stayFactor = 1.25
 	// A finder that is silent, but still a member, is replaced only after so long. Its successor has gigabytes to copy.
@@ -109,7 +109,8 @@ func (t *busyTable) shouldFind(name string, view *member.View, me member.Member,
 	if t.finds() {
 		rate *= stayFactor
 	}
-	wanted := max(leastFinders, len(zones), int(math.Ceil(rate/float64(ratePerCore*tuning.Cores))))
+	inZone := int(math.Ceil(rate / float64(len(zones)*ratePerCore*tuning.Cores))) // Lookups stay in their zones.
+	wanted := max(leastFinders, len(zones)*max(inZone, 1))
 	return slices.IndexFunc(all, func(c candidate) bool { return c.Incarnation == me.Incarnation }) < wanted
 }
 

@@ -293,6 +293,19 @@ func TestSlowFindersAreNotAskedTwiceAndOneOnABadMachineIsSpared(t *testing.T) {
 	})
 }
 
+func TestAFinderThatGetsAHotTablesTurnKeepsItsIndexAndRunsNoLookups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, finders.FormatFinders)
+		holder := c.members()[0]
+		c.hot = placement.Hot{Tables: []table.ID{1}, Roles: placement.Roles{Holders: []table.Incarnation{holder.Incarnation}}}
+		c.load(50, time.Minute)
+		c.runners()
+		if c.load(100, time.Second); !holder.finds() || holder.ran.Load() > 0 {
+			t.Errorf("the holder has lost its role, or has run %d lookups", holder.ran.Load())
+		}
+	})
+}
+
 func TestARollingRestartNeverLeavesLookupsWithoutAnIndex(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 12, 3, finders.FormatFinders)
@@ -317,7 +330,7 @@ func TestARollingRestartNeverLeavesLookupsWithoutAnIndex(t *testing.T) {
 
 func TestTheFindersGrowInNumberWithTheLookupsAndGoWithThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, full := newCluster(t, 8, 1, finders.FormatFinders), 50*tuning.Cores
+		c, full := newCluster(t, 8, 1, finders.FormatFinders), 150*tuning.Cores
 		for _, step := range []struct{ rate, seconds, finders int }{{5, 5, 0}, {100, 5, 3}, {full * 9 / 2, 6, 5}, {100, 10, 3}, {5, 70, 0}} {
 			n := c.members()[0]
 			r, _ := n.Open(t.Context(), name, query)

@@ -3,6 +3,7 @@ package finders
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -118,8 +119,10 @@ func (s *Service) hear(from string, report *pb.LookupMessage_Report) {
 
 func (s *Service) report(hasListened bool) {
 	view, me, active := s.standing()
-	report, now, slow := new(pb.LookupMessage_Report), time.Now(), s.config.Slow()
-	burdens := sync.OnceValue(func() map[table.Incarnation]int { return burdensOf(view, s.config.Hot()) })
+	hot := s.config.Hot()
+	holdsHotTurn := slices.ContainsFunc(hot.Tables, func(id table.ID) bool { return hot.Roles.Holds(id, me.Incarnation) })
+	report, now, slow := new(pb.LookupMessage_Report), time.Now(), s.config.Slow() || holdsHotTurn
+	burdens := sync.OnceValue(func() map[table.Incarnation]int { return burdensOf(view, hot) })
 	s.mu.Lock()
 	for name, t := range s.tables {
 		t.age(now)

@@ -120,9 +120,26 @@ func (r *readers) relaysIn(view *member.View) map[table.ID][]member.Member {
 	return r.relays
 }
 
+// leaveToOthers drops the tables that a neighbour reads too, on whom their writes depend less. A relay sends each row three times.
+func (r *readers) leaveToOthers(tables []uint64, view *member.View, self table.Incarnation, roles placement.Roles) []uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	me, _ := view.Find(self)
+	return slices.DeleteFunc(tables, func(id uint64) bool {
+		return slices.ContainsFunc(view.Members, func(m member.Member) bool {
+			said := r.heard[m.Address]
+			return m.Zone == me.Zone && said != nil && slices.Contains(said.tables, id) &&
+				roles.Weight(table.ID(id), m.Incarnation) < roles.Weight(table.ID(id), self)
+		})
+	})
+}
+
 func (c *Cache) announceReading() {
 	tables := c.readers.tick()
 	view, self, _ := c.config.Standing()
+	if view != nil {
+		tables = c.readers.leaveToOthers(tables, view, self, c.Hot().Roles)
+	}
 	if len(tables) == 0 || view == nil || c.recent.limit == 0 || !view.Format.Allows(FormatRelays) || !placement.ZonesOf(view).Several() {
 		return
 	}

@@ -201,3 +201,23 @@ func TestRelayedCopiesNeitherCountAsOwnedNorOutliveAnEpoch(t *testing.T) {
 		}
 	})
 }
+
+func TestTheReaderWithTheLightestRoleIsTheRelay(t *testing.T) {
+	for free := range table.Incarnation(4) {
+		synctest.Test(t, func(t *testing.T) {
+			z := newZones(FormatRelays)
+			var roles placement.Roles
+			for _, m := range z.view.Members {
+				if (m.Incarnation-1)/3 != free { // one of each zone
+					roles.Uploaders = append(roles.Uploaders, m.Incarnation)
+				}
+			}
+			z.live(func(_ int, node *Cache) { node.config.Roles = func() placement.Roles { return roles } })
+			z.play(t, 4+readingFor)
+			relays := z.nodes[0].readers.relaysIn(z.view)[busyTable]
+			if len(relays) != 3 || slices.ContainsFunc(relays, func(m member.Member) bool { return slices.Contains(roles.Uploaders, m.Incarnation) }) {
+				t.Errorf("the relays are %v, although %v upload", relays, roles.Uploaders)
+			}
+		})
+	}
+}
