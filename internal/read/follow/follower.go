@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/format/interchange"
@@ -198,6 +199,7 @@ func (f *follower) catchUp(ctx context.Context) error {
 	if err := f.out.Flush(); err != nil {
 		return err
 	}
+	h.giveWay(ctx)
 	// There is no hurry: waiting only makes the read longer, and being refused would break the stream.
 	releaseTurn, err := h.catchUps.Await(ctx, 1)
 	if err != nil {
@@ -224,6 +226,11 @@ func (f *follower) nextStop(in scan.Location) uint64 {
 	case f.version < in.Root.Through:
 		// By the end of the files, today's tail is in the feed or in a file too. Either costs no other node anything, and takes few requests.
 		return in.Root.Through
+	}
+	f.hub.mu.Lock()
+	defer f.hub.mu.Unlock()
+	if i := slices.IndexFunc(f.feed.updates, func(u *update) bool { return u.after > f.version }); i >= 0 {
+		return f.feed.updates[i].after
 	}
 	return in.Head.Version
 }

@@ -66,6 +66,8 @@ type Config struct {
 	// AwaitStamp and Stamped are optional. See Stamps.
 	AwaitStamp func(context.Context) error
 	Stamped    func() int64
+	// Needed, if set, reports whether the node is short of CPU that other nodes' writes wait for. See way.go.
+	Needed func() bool
 	// Reads is the node's places for reads. A follower has one only while it reads by itself.
 	Reads      *limit.Limit
 	Registerer prometheus.Registerer // optional
@@ -82,6 +84,7 @@ type Hub struct {
 	room   int64 // for updates
 	stamps *Stamps
 	wakes  *rate.Limiter
+	way    way
 
 	// mu also guards every followedTable, feed and update.
 	mu       sync.Mutex
@@ -102,6 +105,9 @@ type followedTable struct {
 
 // New returns a Hub.
 func New(c Config) *Hub {
+	if c.Needed == nil {
+		c.Needed = func() bool { return false }
+	}
 	wakes := wakesPerCore * tuning.Cores
 	h := &Hub{
 		config: c, tables: map[table.ID]*followedTable{}, room: max(keptBytes, tuning.Memory()/keptShare),

@@ -135,6 +135,9 @@ func (h *Hub) advanceTable(j *job) {
 
 func (h *Hub) advance(j *job) error {
 	ctx := context.Background()
+	if h.config.Needed() && h.isHeavy(j.feeds) && h.giveWay(ctx) {
+		j.news = table.News{Incomplete: true} // It is old by now.
+	}
 	if !j.news.Incomplete && !h.stamps.Cover(j.news.Records) {
 		if err := h.stamps.Await(ctx); err != nil {
 			return err

@@ -81,7 +81,7 @@ func TestAFollowerThatIsBehindReadsFilesAndThenTheFeedButNoPack(t *testing.T) {
 		w.fill(t, 1, 1)
 		fed := func(versions int) {
 			w.fill(t, versions, 1)
-			time.Sleep(2 * follow.PollEvery)
+			time.Sleep(4 * follow.PollEvery)
 		}
 		got := &laggard{listener: listener{idle: func() {}}}
 		got.took = func() {

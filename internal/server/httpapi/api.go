@@ -111,6 +111,8 @@ type Config struct {
 	AwaitCluster func(context.Context)
 	// Stamped, if set, is write.Service's.
 	Stamped func() int64
+	// Needed, if set, is as in follow.Config.
+	Needed func() bool
 
 	Writes  Writes
 	Account Account
@@ -210,7 +212,7 @@ func newHandler(c Config) *handler {
 		problems: metric.Counters(c.Registerer, "turntable_http_problems_total", "Requests answered with an error, by the error's code.", "code"),
 	}
 	h.followers = follow.New(follow.Config{
-		Watch: c.Watch, Scanner: c.Scanner, Reads: h.reads, Registerer: c.Registerer,
+		Watch: c.Watch, Scanner: c.Scanner, Reads: h.reads, Needed: c.Needed, Registerer: c.Registerer,
 		AwaitStamp: func(ctx context.Context) error { return c.Writes.AwaitStamp(ctx) }, Stamped: c.Stamped,
 	})
 	h.gaveWay = metric.Counter(c.Registerer, "turntable_stalled_reads_total", "Reads that were broken off because their client had stopped reading while others waited.")

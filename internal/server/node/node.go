@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -456,7 +457,7 @@ func (n *Node) connect() (err error) {
 		Metrics: promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}), Registerer: n.metrics.registry,
 		AllMetrics: promhttp.HandlerFor(prometheus.Gatherers{n.metrics.registry, n.metrics.naming}, promhttp.HandlerOpts{}),
 		MaxBody:    c.MaxBody, Watchlist: n.watchlist, Refusals: n.refusals, Notes: notes, Clock: n.receivedAt, Setting: n.catalog.Setting, LoadNotes: bucket, Log: n.log,
-		Process: n.me.Process, Standing: n.writes.Status, Stamped: n.writes.Stamped, Topics: n.topics, Consumers: n.consumers,
+		Process: n.me.Process, Standing: n.writes.Status, Stamped: n.writes.Stamped, Needed: n.isNeeded, Topics: n.topics, Consumers: n.consumers,
 	})
 	return nil
 }
@@ -467,6 +468,13 @@ func (n *Node) beforeShowing(ctx context.Context, revision int64) error {
 		return nil
 	}
 	return n.guard.AwaitEvidence(ctx, revision, n.writes.AwaitStamp)
+}
+
+// isNeeded reports whether all nodes' writes wait for this one, while its host keeps back more CPU than hosts usually do.
+func (n *Node) isNeeded() bool {
+	const much = 40 // per cent. The peak day's hosts kept 20 to 25 on average, and a holder fell behind from 41 on.
+	roles, self := n.writes.Report().Roles, n.writes.Status().Self
+	return tuning.Withheld() >= much && (slices.Contains(roles.Holders, self) || slices.Contains(roles.Uploaders, self))
 }
 
 // leastMemory is that of the smallest member.
