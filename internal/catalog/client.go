@@ -106,6 +106,7 @@ type Client struct {
 	// listsSwaps is a guess, which each swap checks, at whether the cluster has reached tail.Format.
 	listsSwaps atomic.Bool
 	unfolded   unfolded
+	decoded    *decoded
 	peers      peerCalls
 	open       context.Context // until Close
 	close      context.CancelFunc
@@ -116,7 +117,7 @@ func Open(c Config) (*Client, error) {
 	if len(c.Endpoints) == 0 {
 		return nil, errors.New("no catalog given: pass --catalog URL")
 	}
-	client := &Client{config: c, ids: lru.New[string, table.ID](lru.Config{Bytes: maxRememberedIDs * rememberedIDBytes})}
+	client := &Client{config: c, decoded: newDecoded(), ids: lru.New[string, table.ID](lru.Config{Bytes: maxRememberedIDs * rememberedIDBytes})}
 	var err error
 	if client.router, err = newRouter(c, client.contact.part); err != nil {
 		return nil, err

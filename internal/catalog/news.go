@@ -30,7 +30,7 @@ func (c *Client) News(ctx context.Context, tables []table.TailAfter) ([]table.Ne
 		calls.Go(func() error {
 			reads, _, err := c.readTails(ctx, wants)
 			for i := 0; err == nil && i < len(reads); i++ {
-				news[first+i] = reads[i].news()
+				news[first+i] = reads[i].news(c.decoded)
 			}
 			return err
 		})
@@ -38,20 +38,20 @@ func (c *Client) News(ctx context.Context, tables []table.TailAfter) ([]table.Ne
 	return news, calls.Wait()
 }
 
-func (r *tailRead) news() table.News {
+func (r *tailRead) news(d *decoded) table.News {
 	if r.lost != nil {
 		return table.News{Incomplete: true}
 	}
 	oldestFirst := slices.Clone(r.records)
 	slices.Reverse(oldestFirst)
-	return decodeNews(oldestFirst, r.After)
+	return d.news(oldestFirst, r.After)
 }
 
-// decodeNews leaves a damaged record for Read to report, so that it fails only its own table.
+// news leaves a damaged record for Read to report, so that it fails only its own table.
 // It returns no records that a checkpoint among them has archived, since their packs may have gone.
-func decodeNews(landings []Landing, after uint64) (news table.News) {
+func (d *decoded) news(landings []Landing, after uint64) (news table.News) {
 	for i := range landings {
-		r, err := table.Unmarshal(landings[i].Record, table.RecordFromProto)
+		r, err := d.record(landings[i].Record)
 		archives := r.Kind == table.Checkpoint && r.Change.Through > after
 		if err != nil || r.Version != after+1+uint64(i) || archives {
 			return table.News{Incomplete: true}

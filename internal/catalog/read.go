@@ -117,6 +117,9 @@ func (c *Client) finishRead(ctx context.Context, resp *pb.TxnResponse, id table.
 	if err := c.showTable(ctx, t); err != nil {
 		return s, err
 	}
+	if ctx.Value(forReadersKey{}) != nil {
+		t.shared = c.decoded
+	}
 	return t.snapshot(valueOf(resp, 0), after)
 }
 
@@ -126,6 +129,7 @@ type tableRead struct {
 	root        table.Root
 	rootErr     error
 	rootChanged int64
+	shared      *decoded // nil unless its records may be shared
 }
 
 // tableIn takes the root from the i-th operation, and the table's own keys from the next.
@@ -150,7 +154,7 @@ func (t *tableRead) snapshot(epoch []byte, after uint64) (s table.Snapshot, err 
 			break
 		}
 	}
-	decoded, err := decodeRecords(s.Root.Name, records)
+	decoded, err := t.shared.records(s.Root.Name, records)
 	if err != nil {
 		return s, err
 	}
@@ -176,13 +180,13 @@ func (t *tableRead) snapshot(epoch []byte, after uint64) (s table.Snapshot, err 
 	return s, nil
 }
 
-// decodeRecords decodes the pages of a long tail side by side. Writes wait for a new holder
+// records decodes the pages of a long tail side by side. Writes wait for a new holder
 // to do this.
-func decodeRecords(tableName string, records []Landing) ([]table.Record, error) {
+func (d *decoded) records(tableName string, records []Landing) ([]table.Record, error) {
 	decoded := make([]table.Record, len(records))
 	decode := func(from, to int) (err error) {
 		for i := from; i < to; i++ {
-			if decoded[i], err = table.Unmarshal(records[i].Record, table.RecordFromProto); err != nil {
+			if decoded[i], err = d.record(records[i].Record); err != nil {
 				return damaged(fmt.Sprintf("version %d of table %s", records[i].Version, tableName), err)
 			}
 		}

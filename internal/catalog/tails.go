@@ -203,7 +203,7 @@ func (t *Tails) readTogether(reads []*sharedRead) {
 	const anyTable = "*"
 	tails, resp, err := t.client.readTails(chargedTo(anyTable), wants, roots...)
 	for i, r := range reads {
-		if err != nil || r.kept.continueWith(tails[i], lastChange(resp, 1+i), table.Epoch(numberAtEnd(valueOf(resp, 0)))) {
+		if err != nil || r.kept.continueWith(tails[i], t.client.decoded, lastChange(resp, 1+i), table.Epoch(numberAtEnd(valueOf(resp, 0)))) {
 			t.end(r, err)
 		} else {
 			go t.readAlone(r)
@@ -212,11 +212,11 @@ func (t *Tails) readTogether(reads []*sharedRead) {
 }
 
 // continueWith takes a table's newest records, and the revision of its root. It reports whether those were enough.
-func (k *keptTail) continueWith(read *tailRead, rootChanged int64, epoch table.Epoch) bool {
+func (k *keptTail) continueWith(read *tailRead, d *decoded, rootChanged int64, epoch table.Epoch) bool {
 	if rootChanged == 0 || rootChanged > k.Changed {
 		return false
 	}
-	news := read.news()
+	news := read.news(d)
 	if news.Incomplete {
 		return false
 	}

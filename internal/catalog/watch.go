@@ -89,7 +89,7 @@ func (w *Watch) Next(ctx context.Context, tables []table.TailAfter, hurry <-chan
 		if pushed != nil {
 			news = make([]table.News, len(tables))
 			for i, landings := range pushed {
-				news[i] = pushedNews(landings, tables[i].Version)
+				news[i] = w.tails.client.decoded.pushedNews(landings, tables[i].Version)
 			}
 			return news, asOf, w.tails.client.Barred()
 		}
@@ -106,8 +106,8 @@ func (w *Watch) Next(ctx context.Context, tables []table.TailAfter, hurry <-chan
 }
 
 // pushedNews makes each version that is not foreseen its own anchor, so that the caller can tell whether a stamp covers it.
-func pushedNews(landings []Landing, after uint64) table.News {
-	news := decodeNews(landings, after)
+func (d *decoded) pushedNews(landings []Landing, after uint64) table.News {
+	news := d.news(landings, after)
 	for i := range news.Records {
 		news.Records[i].Anchor = cmp.Or(news.Records[i].Anchor, landings[i].Revision)
 	}

@@ -237,6 +237,9 @@ type RowSets []RowSet
 
 // Within returns the ids from first to end-1 that are in any of the sets.
 func (sets RowSets) Within(first, end RowID) RowSet {
+	if !slices.ContainsFunc(sets, func(s RowSet) bool { return !s.IsEmpty() }) { // as for each write that most reads decode
+		return RowSet{}
+	}
 	var all RowSetBuilder
 	for _, s := range sets {
 		all.AddSet(s.Within(first, end))

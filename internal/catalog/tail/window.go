@@ -9,7 +9,7 @@ import (
 )
 
 // landingBytes is about what a window spends on a record, besides its bytes.
-const landingBytes = 96
+const landingBytes = 104
 
 // Window keeps some recent swaps, and finds a table's records in them. It may lack any swap. The zero value is empty, and has no bound.
 type Window struct {
@@ -23,7 +23,8 @@ type Window struct {
 
 type entry struct {
 	*Landing
-	in *Swap
+	in      *Swap
+	version uint64 // the landing's, which a search then needs no cache miss for
 }
 
 func weightOf(s *Swap) int { return cap(s.List) + (1+len(s.Landings))*landingBytes }
@@ -34,7 +35,10 @@ func (w *Window) above(g table.Group, sequence uint64) int {
 }
 
 func entriesAbove(entries []entry, version uint64) int {
-	return sort.Search(len(entries), func(i int) bool { return entries[i].Version > version })
+	if n := len(entries); n == 0 || entries[n-1].version <= version {
+		return n
+	}
+	return sort.Search(len(entries), func(i int) bool { return entries[i].version > version })
 }
 
 // Add keeps a swap, unless it has that already.
@@ -50,7 +54,7 @@ func (w *Window) Add(s *Swap) {
 	for i := range s.Landings {
 		l := &s.Landings[i]
 		entries := w.byTable[l.Table]
-		w.byTable[l.Table] = slices.Insert(entries, entriesAbove(entries, l.Version), entry{l, s})
+		w.byTable[l.Table] = slices.Insert(entries, entriesAbove(entries, l.Version), entry{l, s, l.Version})
 	}
 	for w.bytes[s.Group] += weightOf(s); w.MaxBytes > 0 && w.Bytes() > w.MaxBytes; {
 		largest := table.Group(slices.Index(w.bytes[:], slices.Max(w.bytes[:])))

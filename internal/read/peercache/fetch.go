@@ -3,6 +3,7 @@ package peercache
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -38,12 +39,14 @@ func (w *wanted) add(i int) {
 	w.gaps, w.origins, w.serials = append(w.gaps, i), append(w.origins, uint64(a.Origin)), append(w.serials, a.Serial)
 }
 
-// take takes those of found that are right, which has an element for each of the first gaps. If keep is not nil, it gets them too.
+// take takes those of found that are right, and clears the others. found has an element for each of the first gaps. If keep is not nil, it gets them too.
 func (w *wanted) take(found [][]byte, keep *recent) {
-	right := make([][]byte, min(len(found), len(w.gaps)))
+	right := found[:min(len(found), len(w.gaps))]
 	for n := range right {
-		if isCopy(found[n], w.writes[w.gaps[n]]) {
-			right[n], w.data[w.gaps[n]] = found[n], found[n]
+		if isCopy(right[n], w.writes[w.gaps[n]]) {
+			w.data[w.gaps[n]] = right[n]
+		} else {
+			right[n] = nil
 		}
 	}
 	if keep != nil {
@@ -71,13 +74,16 @@ func (c *Cache) Fetch(ctx context.Context, id table.ID, writes []*table.Write, d
 		}
 	}
 	c.readers.count(id, bytes)
+	landings := c.flights.landings.Load()
 	if w.take(c.find(id, w.origins, w.serials), nil); len(w.gaps) == 0 {
 		return
 	}
 	own, others, land := c.flights.join(w)
 	func() {
 		defer land()
-		own.take(c.find(id, own.origins, own.serials), nil) // A flight may have landed since the first look.
+		if c.flights.landings.Load() != landings { // since the first look
+			own.take(c.find(id, own.origins, own.serials), nil)
+		}
 		c.askPeers(ctx, own)
 	}()
 	if len(others) > 0 {
@@ -124,6 +130,8 @@ func (c *Cache) Keep(id table.ID, writes []*table.Write, data [][]byte) {
 
 // flights is the writes that this node is asking other nodes for.
 type flights struct {
+	landings atomic.Uint64
+
 	mu     sync.Mutex
 	landed map[table.Attempt]chan struct{} // closed once the answer is among the recent copies, or has failed to come
 }
@@ -148,6 +156,7 @@ func (f *flights) join(w *wanted) (own *wanted, others map[chan struct{}]bool, l
 	return own, others, func() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
+		f.landings.Add(1)
 		for _, key := range asked {
 			delete(f.landed, key)
 		}

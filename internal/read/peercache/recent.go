@@ -17,8 +17,9 @@ const generations = 4
 type recent struct {
 	limit int64
 
-	mu    sync.Mutex
-	parts [generations]generation // the newest first
+	mu     sync.Mutex
+	parts  [generations]generation // the newest first
+	sought []int                   // fill's
 }
 
 type generation struct {
@@ -33,6 +34,9 @@ func (r *recent) add(id table.ID, origins, serials []uint64, rows [][]byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	g, room := &r.parts[0], r.limit/generations
+	if s := g.tables[id]; s != nil {
+		s.places.prefetch(len(rows), func(i int) table.Attempt { return attempt(origins[i], serials[i]) })
+	}
 	for i := range rows {
 		if len(rows[i]) == 0 || int64(len(rows[i])) > room/2 {
 			continue
@@ -66,10 +70,23 @@ func (r *recent) fill(id table.ID, origins, serials []uint64, found [][]byte) {
 	defer r.mu.Unlock()
 	for _, g := range r.parts {
 		s := g.tables[id]
-		for i := 0; s != nil && i < len(found); i++ {
-			if found[i] == nil && serials[i] <= g.highest[origins[i]] {
-				found[i] = s.get(attempt(origins[i], serials[i]))
+		if s == nil {
+			continue
+		}
+		r.sought = r.sought[:0]
+		var highest uint64
+		for i := range found {
+			if i == 0 || origins[i] != origins[i-1] {
+				highest = g.highest[origins[i]]
 			}
+			if found[i] == nil && serials[i] <= highest {
+				r.sought = append(r.sought, i)
+			}
+		}
+		key := func(n int) table.Attempt { return attempt(origins[r.sought[n]], serials[r.sought[n]]) }
+		s.places.prefetch(len(r.sought), key)
+		for n, i := range r.sought {
+			found[i] = s.get(key(n))
 		}
 	}
 }

@@ -8,6 +8,9 @@ const (
 	// A new block has a quarter of the bytes that its shelf has already, up to maxBlockBytes.
 	blockShare, maxBlockBytes = 4, 128 << 10
 
+	// A new block expects copies of at least usualBytes.
+	usualBytes = 256
+
 	// About what the maps and lists take for each copy, each block and each shelf.
 	copyOverhead, blockOverhead, shelfOverhead = 80, 128, 512
 )
@@ -68,7 +71,7 @@ func (s *shelf) put(key table.Attempt, rows []byte, added uint32) {
 	}
 	if size := s.newBlockBytes(len(rows)); size > 0 {
 		s.last++
-		s.blocks[s.last] = &block{data: make([]byte, 0, size), oldest: added}
+		s.blocks[s.last] = &block{data: make([]byte, 0, size), attempts: make([]table.Attempt, 0, size/max(len(rows), usualBytes)), oldest: added}
 		s.bytes += int64(size) + blockOverhead
 	}
 	b := s.blocks[s.last]

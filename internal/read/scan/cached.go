@@ -64,10 +64,16 @@ func isCacheable(w *table.Write) bool {
 	return w.File.Length <= maxCachedWrite && w.Rows*valueSize+w.DataSize <= maxCachedColumn
 }
 
+// wantedTail returns the records of the wanted versions.
+func (p *plan) wantedTail() []table.Record {
+	tail := p.tail[:sort.Search(len(p.tail), func(i int) bool { return p.tail[i].Version > p.through })]
+	return tail[sort.Search(len(tail), func(i int) bool { return tail[i].Version > p.after }):]
+}
+
 // tailRows returns the ids of the rows that the wanted versions of the tail have added.
 func (p *plan) tailRows() rowcache.Range {
-	tail := p.tail[:sort.Search(len(p.tail), func(i int) bool { return p.tail[i].Version > p.through })]
-	if tail = tail[sort.Search(len(tail), func(i int) bool { return tail[i].Version > p.after }):]; len(tail) == 0 {
+	tail := p.wantedTail()
+	if len(tail) == 0 {
 		return rowcache.Range{}
 	}
 	return rowcache.Range{First: tail[0].FirstRow, End: tail[len(tail)-1].Head().NextRow}

@@ -139,6 +139,9 @@ func (s *Scanner) planFill(id table.ID, p *plan, missing table.RowSpans, add fun
 		}})
 	}
 	for _, gap := range missing {
+		if expected := min(countWrites(p.around(gap).tail), fillWrites); pieces == nil {
+			pieces, writes = make([]rows.Piece, 0, expected), make([]*table.Write, 0, expected)
+		}
 		for place, w := range p.around(gap).writes {
 			if place.FirstRow < gap.First || place.FirstRow >= gap.End || !isCacheable(w) {
 				continue

@@ -275,13 +275,17 @@ func (s *Scanner) planTail(ctx context.Context, p *plan, add func(job[*part]) er
 		places, writes, bytes = nil, nil, 0
 		return add(j)
 	}
-	most := partWrites
+	most, left := partWrites, countWrites(p.wantedTail())
 	if p.window <= glanceWindow {
 		most = partRequests
 	}
 	for place, w := range p.writes {
 		if cached, ok := p.cachedPart(&found, place.FirstRow, place.FirstRow+table.RowID(w.Rows), w.Rows); ok && cached == nil {
 			continue
+		}
+		if places == nil && p.lookup == nil {
+			expected := min(left, most)
+			places, writes, left = make([]rows.Place, 0, expected), make([]*table.Write, 0, expected), left-expected
 		}
 		places, writes, bytes = append(places, place), append(writes, w), bytes+w.File.Length
 		if len(writes) == most || bytes >= partBytes {
@@ -294,6 +298,13 @@ func (s *Scanner) planTail(ctx context.Context, p *plan, add func(job[*part]) er
 		return nil
 	}
 	return flush()
+}
+
+func countWrites(records []table.Record) (n int) {
+	for i := range records {
+		n += len(records[i].Writes)
+	}
+	return n
 }
 
 // writes yields the wanted writes of the tail, each with its place.
