@@ -21,3 +21,13 @@ A step from ten to three in the eighth minute made 143 PUTs a second at worst, a
 
 We chose three, and reach it at 60% of the room, so that the peak day is beyond the slope from its first minutes on. It is given up only when the catalog has 60% of a quarter of its quota, or the peer cache is 60% full. With etcd's own default quota of 2 GiB, that is the rule as it was.
 Packs are now marked as often as the present slowdown suggests, and not the largest, so they go in batches of 90 s and not of five minutes. The bound on [a wave](r7-a-wave-of-quiet-checkpoints.md) follows it too.
+
+## What else first happens after the tenth minute
+
+We went through maintenance's code for this. None of it has been seen at the whole load.
+
+- **Once any node has left, each process that first gets the cluster's jobs marks old packs in hindsight.** That read all 10,000 tails, and saved each that had a foreseen version, which is nearly all: 20,000 PUTs, four at a time.
+  By arithmetic that is eight minutes of a ten-minute shift, in which the node takes no other mark, so packs would have stayed for 40 minutes. It now saves only the tails that a mark at that time would have waited for, and in a cluster's first 36 minutes it has nothing to do.
+- **A restart of the node that has those jobs loses its pending marks.** Packs then stay for about 25 minutes, once.
+- **From the 21st minute on, one node sweeps the tables' objects** every 5 to 15 minutes. It reads 10,000 manifests, 16 at a time, and asks the catalog once or twice for each table that has garbage.
+- **At about the 30th, the hot table's lookup indexes are merged** into one of 128 files. That is streamed in slabs of 4 MiB.

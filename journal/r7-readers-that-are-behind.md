@@ -26,3 +26,20 @@ Steps are now full and twice as large, and one read serves 32 joins. 240 quiet t
 - **Packs were read at half of the load's rate.** A part of the tail counted as 64 requests, so four parts of 512 writes were in flight. At 80 ms that is 25,000 writes a second. But a busy table's part lies in three or four packs. It now counts by those, and as 16 at least.
 - **A catch-up read the files and then the tail,** whose copies had gone by then. It now stops where the files end and looks again. By then the rest is in the feed, or in the next file.
 - **A hot table's copies outlive their checkpoint by four seconds** and not one, if that takes under a quarter of the cache. A feed that was a second late had to decode a row group of 65,000 rows for each version of 7,000.
+
+## Readers give way
+
+Two more runs on twelve machines showed one cause for every bad spell. A host caps a machine at about three cores for 10 to 30 s, a node wants over four, and if it is the hot holder all writes wait. Half of that node's work was for readers.
+
+- **The relay is the reader with the lightest role.** A node stops saying that it reads a table if a neighbour with a lighter one says so. No two nodes need to agree for that.
+- **A finder that gets a hot table's turn runs no lookups,** and keeps its index. To pass the role on would copy gigabytes at the worst moment.
+- **Heavy feeds wait** on a holder or an uploader whose host withholds 40%, for up to 15 s and then an eighth of the time. That trades those followers' lag for the writers' wait.
+  To break their streams instead would cost no lag, but a client that knows one node comes straight back. Only virtual machines show this signal, so it is tested only in virtual time.
+
+## Measured
+
+In a run on twelve machines with the rations and the quicker folds, 650 to 1,130 swaps were unfolded, and 1,720 at worst. The run before had 1,220 to 1,950. The four nodes that we looked at each took under two swaps a second from the catalog, through several bad spells. The hosts differ from run to run, and this one had no collapse.
+
+Those machines' profile had a record decoded three times (14% of a node's allocation), and cache misses in the peer cache and the window (3% of its CPU). Those are mended.
+**On one machine that shows no gain.** Six nodes of four cores took a quarter of the peak day, in three alternating runs: a write cost them 445, 449 and 470 µs before, and 451, 467 and 479 after. Writes' p99 was 140, 113 and 117 ms, and then 282, 116 and 126.
+A node there sees a quarter of the hot table's rows, and wake-ups are most of its work. In one of the later runs a follower's stream was broken off once, and we don't know why.

@@ -62,3 +62,9 @@ A query is sent only if it comes back the same from the message. So a field that
 All nodes' places for reads were full of lookups that waited for a finder. One of the three was on a host that withheld 40% of its CPU, and we think that the others' lookups kept giving way to their writes. With the index on every node, on other machines, hardly any had failed. But that earlier build also fell behind on these, so the runs don't show that three are too few.
 
 So a finder now gets 50 a second for each core. A light load still has one in each zone, and the peak day makes every node a finder. A node that has just started still forwards until it has copied the index. No number between the two was tried.
+
+## What a finder costs
+
+Eight nodes' profiles at the whole load, with every node a finder, give **0.33 ms for a lookup, and 0.17 cores for being a finder** at all: fetching the rows into the cache, indexing them, and making runs. A finder also has 1 GB of recent rows, and 2.8 GB of index after an hour.
+So all 5,000 lookups a second take 1.7 cores, in a table of a few minutes. A finder now gets 150 a second for each core, and each zone has as many, which makes six. Each then spends 0.45 cores, or 0.7 while its neighbour is slow.
+Three would do by that count, but a slow one's lookups would all leave its zone. The six nodes that are spared are meant to be the holders, the uploaders and the hot owner.

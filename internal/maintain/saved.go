@@ -94,7 +94,7 @@ func (c *collector) takeOver(ctx context.Context) error {
 func (c *collector) markOldPacks(ctx context.Context) error {
 	began, snaps, err := c.look(ctx)
 	e := began - min(began, c.tailEpochs())
-	if err != nil || snaps == nil || !c.packs.due(e, c.Limits.TailEpochs) {
+	if err != nil || snaps == nil || e == 0 || !c.packs.due(e, c.Limits.TailEpochs) {
 		return err
 	}
 	ended := began

@@ -51,11 +51,21 @@ func (c *collector) announce(ctx context.Context, e table.Epoch) error {
 	return c.Store.Put(ctx, table.CollectedKey(e), nil)
 }
 
+// beganAfter reports whether a look in epoch e would have found the table settled, or seen only versions that are archived by now.
+// A mark that was taken then would not even read its tail. One that a new node takes in hindsight reads all tails, and nearly all are such.
+func beganAfter(snap *table.Snapshot, e table.Epoch) bool {
+	return !slices.ContainsFunc(snap.Tail, func(r table.Record) bool {
+		settles := r.Kind == table.Checkpoint && r.Version == snap.Root.Through+1
+		madeAgain := r.Node == table.Replayer || r.Node == table.Restorer
+		return !settles && (r.MadeIn <= e || madeAgain)
+	})
+}
+
 // saveTail logs a tail again, under its table's prefix, before a mark in epoch e gives up the packs in which it was logged.
 // Keeping those instead would let one table without checkpoints hold on to the rows of all others.
 func (c *collector) saveTail(ctx context.Context, id table.ID, snap *table.Snapshot, e table.Epoch) error {
 	view, _, _ := c.Node.Standing()
-	if view == nil {
+	if view == nil || beganAfter(snap, e) {
 		return nil
 	}
 	var saved, last uint64
