@@ -45,8 +45,8 @@ type draft struct {
 	holds   holds
 	maySwap bool
 	naming  bool
-	// crowded says that the last drafts were full, and manyVersions that the very last was full of operations.
-	crowded, manyVersions bool
+	// afterFull says that the last draft was full, and crowded that several were. manyVersions says that the last was full of operations.
+	afterFull, crowded, manyVersions bool
 	// ahead has the versions of the swaps in flight, if it is to be sent behind some.
 	ahead map[table.ID]ahead
 

@@ -149,7 +149,7 @@ func (f *flight) setFlying(flying bool) {
 func (g *group) choose(maySwap bool) draft {
 	d := draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: g.namingDue, names: &g.names}
 	d.holds, d.crowded, d.manyVersions = g.holds, g.full >= crowdedAfter, g.manyVersions
-	d.ahead = g.versionsInFlight()
+	d.ahead, d.afterFull = g.versionsInFlight(), g.full > 0
 	d.fill()
 	g.noteDraft(&d)
 	if len(d.versions) == 0 && d.passedOver && !g.inFlight() { // It is still empty, so it can be of the other sort.

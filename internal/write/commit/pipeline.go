@@ -11,7 +11,7 @@ import (
 // ever larger. So its holder sends a swap behind those in flight. The catalog takes that only right after the one before it (table.Swap.Behind).
 //
 // Copies still have only what has landed, so a refusal has nothing to undo. Instead, such a draft goes on where those in flight have
-// stopped: it judges a table's entries just as it would behind the same versions in one larger swap. That is simple only if those are foreseen
+// stopped: it judges a table's entries just as it would behind the same versions in one larger swap. That is simple only if those are
 // appends. A table that has anything else in flight, or a removal waiting, stays out until its versions have landed. spec/pipeline.pml is the model.
 
 const (
@@ -86,8 +86,8 @@ func (g *group) entriesInFlight() (n int) {
 type ahead struct {
 	versions []*version
 	last     *table.Record
-	// irregular says that one is no foreseen append.
-	irregular bool
+	// changing says that one is no append.
+	changing bool
 }
 
 func (g *group) versionsInFlight() map[table.ID]ahead {
@@ -98,8 +98,7 @@ func (g *group) versionsInFlight() map[table.ID]ahead {
 	for _, f := range g.flights {
 		for i, v := range f.Versions {
 			a := all[v.Table]
-			irregular := a.irregular || v.Record.Kind != table.Append || v.Record.Anchor == 0
-			all[v.Table] = ahead{append(a.versions, &f.versions[i]), v.Record, irregular}
+			all[v.Table] = ahead{append(a.versions, &f.versions[i]), v.Record, a.changing || v.Record.Kind != table.Append}
 		}
 	}
 	return all
@@ -115,7 +114,9 @@ func (d *draft) resume(q *tableQueue, j *judge) bool {
 	removing := slices.ContainsFunc(q.ready, func(w *waiting) bool { return w.state == ready && w.Change.Removal != nil }) ||
 		slices.ContainsFunc(q.convoys, func(c *convoy) bool { return c.entries[0].isPlaceholder() })
 	idle := len(q.ready) == 0 && !slices.ContainsFunc(q.convoys, func(c *convoy) bool { return !c.flying })
-	if a.irregular || removing || idle {
+	// A version behind an anchor in flight is one too, and that would never end. It is worth it only for a backlog.
+	needlessAnchor := a.last.Anchor == 0 && !d.afterFull
+	if a.changing || removing || idle || needlessAnchor {
 		return false
 	}
 	assert(a.last.Version == j.head.Version+uint64(len(a.versions)), "a current copy is just before the versions in flight")

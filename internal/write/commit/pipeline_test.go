@@ -108,3 +108,26 @@ func TestASwapBehindOneThatMayHaveLandedIsSettledByItself(t *testing.T) {
 	p.holds = is[Load]
 	p.check(len(p.answer(second, table.NotRefused, second.Head())) == 0 && len(take[Load](p.rig)) == 1, "the table is not loaded again")
 }
+
+func TestOnlyABacklogIsSentBehindAnAnchor(t *testing.T) {
+	p := newPiped(t)
+	forward := func(writes int) []Effect {
+		entries := make([]Entry, writes)
+		for i := range entries {
+			entries[i] = p.write(scans, ofPeer)
+		}
+		p.forward(entries...)
+		p.clock += time.Millisecond
+		p.do(Wake{})
+		return take[Swap](p.rig)
+	}
+	first := effectOf[Swap](t, forward(DefaultPipelineFrom)).Swap
+	p.check(len(p.next()) == 0, "a convoy does not wait until it can be foreseen")
+	forward(4 * fullSwapWrites)
+	p.answer(first, table.NotRefused, first.Head())
+	for range MaxFlights {
+		p.clock += time.Second / 100
+		p.do(Wake{})
+	}
+	p.check(len(p.groups[0].flights) > 1, "forwarded writes go one swap at a time")
+}
