@@ -106,16 +106,20 @@ func (p *process) incarnation(self table.Incarnation) *incarnation {
 
 // step answers one of its calls.
 func (c *incarnation) step(event commit.Event) {
-	if e, ok := event.(commit.Swapped); ok && !e.Unknown && slices.Contains(c.swaps[e.Swap.Group], e.Swap) {
-		c.swaps[e.Swap.Group] = slices.DeleteFunc(c.swaps[e.Swap.Group], func(s *table.Swap) bool { return settles(&e, s) })
+	if e, ok := event.(commit.Swapped); ok && !e.Unknown {
+		awaited := slices.Contains(c.swaps[e.Swap.Group], e.Swap)
+		c.swaps[e.Swap.Group] = slices.DeleteFunc(c.swaps[e.Swap.Group], func(s *table.Swap) bool { return settles(&e, awaited, s) })
 	}
 	c.process.step(machine.Returned{Session: c.Self, Event: event})
 }
 
 // settles reports whether an answer is about a swap, shows that it has landed, or shows that it has nothing to land on.
-func settles(e *commit.Swapped, s *table.Swap) bool {
+func settles(e *commit.Swapped, awaited bool, s *table.Swap) bool {
 	if e.Refusal == table.NotRefused {
 		return s.Parent.Sequence <= e.Swap.Parent.Sequence
+	}
+	if mayYetLand := e.Refusal == table.TooEarly && e.Lane <= e.Swap.Lane; mayYetLand || !awaited {
+		return false
 	}
 	return s == e.Swap || s.Parent.Sequence > e.Swap.Parent.Sequence && e.Head.Sequence <= e.Swap.Parent.Sequence
 }
