@@ -24,7 +24,7 @@ const (
 	metricsPage  = "../../docs/reference/metrics.md"
 	metricsIntro = "# Metrics\n\n" +
 		"Every node serves these at `/metrics`, in Prometheus's format, with the usual `go_*` and `process_*` metrics. Only the consumers' lag needs a token.\n" +
-		"The metrics of Kafka and of the schema registry appear only on nodes that use those. Those named `turntable_mirror_*` are served by [a mirror](../second-region.md#watching-it).\n" +
+		"The metrics of Kafka, of the schema registry and of JWTs appear only on nodes that use those. Those named `turntable_mirror_*` are served by [a mirror](../second-region.md#watching-it).\n" +
 		"[Running a cluster](../operating.md#watching-it) says which ones to watch.\n\n" +
 		"| metric | type | labels | meaning |\n| --- | --- | --- | --- |\n"
 )

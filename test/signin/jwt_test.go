@@ -57,6 +57,13 @@ func TestAJWTGoesWhereverATokenDoes(t *testing.T) {
 		t.Errorf("the staging prefix %s does not go by the subject", first)
 	}
 
+	checked := func() float64 { return s.Metric("node-1", "turntable_jwts_checked_total") }
+	van.At(van.URLs[0]).Expect(t, 200, "GET", scans, "")
+	before := checked()
+	if van.At(van.URLs[0]).Expect(t, 200, "POST", scans, row("york", 1), "Idempotency-Key", "k"); before == 0 || checked() != before {
+		t.Errorf("the node had checked %v JWTs, and after a known one %v", before, checked())
+	}
+
 	provider.AddKey()
 	for range admin.URLs {
 		s.as(provider.Sign("van-1", york)).sees("1", scans)

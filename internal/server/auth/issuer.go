@@ -15,6 +15,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 	josejson "github.com/go-jose/go-jose/v4/json"
 	"github.com/go-jose/go-jose/v4/jwt"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -58,6 +59,7 @@ type Issuer struct {
 	keys   atomic.Pointer[keySet]
 	// searches bounds the fetches that JWTs with unknown keys can cause.
 	searches *rate.Limiter
+	checked  prometheus.Counter
 
 	mu       sync.Mutex
 	fetching *flight              // nil unless one is running
@@ -78,7 +80,18 @@ func NewIssuer(c IssuerConfig) (*Issuer, error) {
 	is := &Issuer{config: c, rules: rules, searches: rate.NewLimiter(rate.Every(searchPause), searchBurst), missing: map[string]time.Time{}}
 	is.client = http.Client{Timeout: fetchWait, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	is.keys.Store(&keySet{verified: newVerified(c.CacheBytes)})
+	is.checked = prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "turntable_jwts_checked_total", Help: "JWTs that the node did not remember, and had to check. It should rise about once for each JWT, and not for each request.",
+	})
 	return is, nil
+}
+
+// Collectors returns its metrics.
+func (is *Issuer) Collectors() []prometheus.Collector {
+	began := time.Now()
+	return []prometheus.Collector{is.checked, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "turntable_issuer_keys_age_seconds", Help: "How long the node has been without a fresh list of its --oidc-issuer's keys. It asks every 30 s.",
+	}, func() float64 { return min(time.Since(is.keys.Load().asked), time.Since(began)).Seconds() })}
 }
 
 // mayBeJWT goes by the start of a JSON object in Base64.
@@ -113,6 +126,7 @@ func refuseJWT(reason string) error { return fmt.Errorf("%w: %s", ErrUnauthentic
 
 // verify checks the claims before the signature, so that a JWT which is for someone else causes no search for its key.
 func (is *Issuer) verify(token string, mark mark) (h holder, err error) {
+	is.checked.Inc()
 	signed, err := jose.ParseSignedCompact(token, algorithms)
 	if err != nil {
 		return h, refuseJWT("it is no JWT that is signed with RSA, ECDSA or EdDSA")

@@ -42,7 +42,7 @@ func (s *tokenShelf) PutToken(_ context.Context, _, _ catalog.TokenID, record []
 	return catalog.TokenChanged, nil
 }
 
-// BenchmarkWriteByToken takes a write of five rows from a socket to its submission, each under another of 256 tokens.
+// BenchmarkWriteByToken takes a write of five rows from a socket to its submission, from 256 depots in turn.
 // Its CPU includes the client's. auth's BenchmarkToken shows a million of them.
 func BenchmarkWriteByToken(b *testing.B) {
 	keyring := auth.NewKeyring(testToken, nil, new(tokenShelf))
@@ -81,14 +81,11 @@ func writeWith(b *testing.B, keyring *auth.Keyring, newToken func(name string) s
 	_, config := newFake()
 	config.Writes, config.Auth = nullWrites{config.Writes}, keyring
 	config.Quotas = quota.New(quota.Config{Auth: keyring, Room: func() int64 { return 1 << 50 }})
-	conn, err := net.Dial("tcp", strings.TrimPrefix(listen(b, newServer(New(config))), "http://"))
-	if err != nil {
-		b.Fatal(err)
-	}
-	defer conn.Close()
-	requests, body, answers := make([][]byte, 256), strings.Repeat(`{"parcel":"HG123456789","grams":7}`+"\n", 5), bufio.NewReader(conn)
+	address, conns := strings.TrimPrefix(listen(b, newServer(New(config))), "http://"), make([]net.Conn, 256)
+	requests, body, answers := make([][]byte, len(conns)), strings.Repeat(`{"parcel":"HG123456789","grams":7}`+"\n", 5), bufio.NewReader(nil)
 	write := func(i int) {
-		_, _ = conn.Write(requests[i%len(requests)])
+		_, _ = conns[i%len(conns)].Write(requests[i%len(conns)])
+		answers.Reset(conns[i%len(conns)])
 		if answer, err := answers.ReadSlice('}'); err != nil || !strings.Contains(string(answer[:20]), "200 OK") {
 			b.Fatalf("%s: %v", answer, err)
 		}
@@ -98,6 +95,11 @@ func writeWith(b *testing.B, keyring *auth.Keyring, newToken func(name string) s
 			newToken(fmt.Sprint("depot-", i)), len(body), body)
 	}
 	for i := range requests {
+		conn, err := net.Dial("tcp", address)
+		if conns[i] = conn; err != nil {
+			b.Fatal(err)
+		}
+		b.Cleanup(func() { conn.Close() })
 		write(i)
 	}
 	cpu := func() time.Duration {

@@ -21,6 +21,19 @@ func filled(sent []byte) *bufio.Reader {
 }
 
 // FuzzUsualRequest reads a request into memory that another has used. It must be left alone, or come out as net/http has it.
+func TestIsPrintableSeesEachByteInEachPlace(t *testing.T) {
+	for _, around := range []string{" ", "~"} {
+		for place := range 19 {
+			for c := range 256 {
+				text := []byte(strings.Repeat(around, 19))
+				if text[place] = byte(c); isPrintable(text) != (c >= ' ' && c <= '~') {
+					t.Fatalf("%q", text)
+				}
+			}
+		}
+	}
+}
+
 func FuzzUsualRequest(f *testing.F) {
 	if usualRequests.New().(*usualRequest).read(filled([]byte(usualWrite))) == nil {
 		f.Fatal("a usual write was left to net/http")

@@ -327,7 +327,9 @@ func (n *Node) connect() (err error) {
 		return err
 	}
 	n.keyring = auth.NewKeyring(auth.AdminToken(cmp.Or(c.Token, c.Trust.AdminToken())), c.Trust.TokenKey(), n.catalog)
-	n.keyring.Issuer = c.Issuer
+	if n.keyring.Issuer = c.Issuer; c.Issuer != nil {
+		n.metrics.registry.MustRegister(c.Issuer.Collectors()...)
+	}
 	n.watchlist, n.refusals = &door.Watchlist{Auth: n.keyring}, refusals.New(c.EraseWithin, n.keyring.NameOf)
 	n.mesh = mesh.New(mesh.Config{
 		Address: n.me.Address, ServerTLS: c.Trust.ServerTLS(), ClientTLS: c.Trust.ClientTLS(),
