@@ -19,7 +19,7 @@ const (
 	// pageText is the size of a page's text.
 	pageText = 8 << 10
 	// rememberedCost is about the most that a JWT takes in a shard's index and in its page's list.
-	rememberedCost = 112
+	rememberedCost = 128
 	shards         = 64
 )
 
