@@ -387,6 +387,23 @@ func BenchmarkWrite(b *testing.B) {
 	}
 }
 
+// A node takes 500 writes a second, and then none finishes for 8 s. A holder says only after a second that a write is early.
+func TestWritesThatAreTooNewToBeKnownAsEarlyAreNoQueue(t *testing.T) {
+	const rate = 500
+	for mostEarly, wantRefusals := range map[int]bool{8 * rate: false, rate: true} {
+		g, now := finishing(t, rate)
+		refused := false
+		for n := range 8 * rate {
+			g.Observe(min(max(n-rate, 0), mostEarly), false)
+			now = now.Add(sec / rate)
+			refused = offer(&g, now, 0, "flood", 100) == nil || refused
+		}
+		if refused != wantRefusals {
+			t.Errorf("with up to %d early writes, refused is %v", mostEarly, refused)
+		}
+	}
+}
+
 func TestWritesThatWaitForAnEarlierOneAreNoQueue(t *testing.T) {
 	const waiting = 1000
 	for _, early := range []int{0, waiting} {

@@ -16,6 +16,8 @@ const (
 	// A refusal costs a third of a write, and a flood can take all the CPU. So a node that is short of it lets
 	// the queue hold the clients back, and refuses only once they wait so long that they are near to giving up.
 	longWait = 3 * time.Second
+	// A holder says that a write is early when its origin forwards it again, which is about so long after it began at most.
+	earlyNotice = 1500 * time.Millisecond
 	// With fewer writes in progress than leastWork, a node refuses none.
 	leastWork = minQueue / 4
 )
@@ -78,7 +80,7 @@ func (g *Gate) offer(now time.Time, unread time.Duration, c limit.Client) (overl
 	}
 	g.pace.notice(now, c)
 	switch {
-	case g.queue.offer(now, g.writes-g.early):
+	case g.queue.offer(now, g.writes-g.early-g.soonEarly(now)):
 		overload = errBehind
 	case unread >= longWait && g.writes >= leastWork:
 		overload = errNoCPU
@@ -91,6 +93,14 @@ func (g *Gate) offer(now time.Time, unread time.Duration, c limit.Client) (overl
 
 // isCrowd reports whether the writes in progress are mostly of different tokens, as those of depots are.
 func (g *Gate) isCrowd() bool { return 2*g.room.Tokens() > g.writes }
+
+// soonEarly estimates the writes that are early, but too new for a holder to have said so. There are at most as many again as are known.
+//
+// While streams wait for their missing writes, few finish and the queue's limit is at its least. These alone would pass it. And each
+// write that is then refused is one more that its stream misses, and that its producer can send again only after all before it.
+func (g *Gate) soonEarly(now time.Time) int {
+	return min(g.early, int(g.queue.comingNow(now)*earlyNotice.Seconds()))
+}
 
 // overloaded reports whether an overload was seen lately, and may not have passed.
 func (g *Gate) overloaded(now time.Time) bool {
