@@ -1,6 +1,6 @@
 # Checking a foreign store without doubling the wait
 
-**This failed.** A check beside the upload cost only 11 to 15 ms, but it could lose a write, and was taken out. A check follows its upload again, and costs 58 ms.
+**This failed.** A check beside the upload cost only 11 to 15 ms, but it could lose a write, and was taken out. A check follows its upload again, and costs 58 ms, or about 85 with [a later fix](#a-moment-on-an-old-copy).
 
 ## The problem
 
@@ -58,3 +58,32 @@ We had taken that overtaking for a rare second fault. But with a check every 8 m
 
 So a check again counts only for uploads that were answered before it began. The case then held 200 times of 200. Two gains are left: a check does not wait for the one before it, and a later HEAD answers an earlier one.
 **The target of 10 ms is missed, with 58.** Still untried: one object that vouches for all before it, so that a check is one HEAD; and a store that is told the condition with the PUT, as the bundled one is.
+
+## A moment on an old copy
+
+A second reader played failovers at random, with eight writers on two nodes, and a proxy that delayed each request and each answer by up to 50 and 100 ms.
+A failover that lasted held: 45 of 45 copies that lacked an acknowledged write took none. (That test did not catch the design above in one run either, so it is weaker than the case.)
+
+**But a proxy that failed back lost writes,** in 4 of 35 rounds, and in `4b71e2c3` too. The old copy took the PUT, and the right store answered the check. The write was acknowledged, and the right store was then refused for lacking its pack.
+The check showed that *some* store was right, and nothing tied that to the upload. `a-moment-on-an-old-copy-loses-a-write` shows it every time.
+
+| option | verdict |
+| --- | --- |
+| Refuse an upload if any check has failed since it was sent | Not built. A short failover may meet no check. |
+| A HEAD of the uploaded object beside the check | Not built. It may reach the copy while the check's HEADs reach the right store, so the loss would only be rarer. |
+| One listing, which would show both in one answer | Not built. The last objects lie under several prefixes. |
+| **That HEAD once the check has passed** | Chosen. The upload and that HEAD can both reach the copy only if the address changes four times around one upload. |
+
+None of 32 rounds then lost a write. An object that is said to be missing is likewise asked for again after the check. A listing is not, since two seldom agree.
+A copy that lacks nothing can't be told from the right store at all, so the manual says that a proxy must not fail back by itself.
+
+It costs one more round trip. These are three alternating runs of 10 s at 500 writes a second, with three nodes and `--cloud --store-profile s3`, on a machine that was overloaded, and worst in the third.
+
+| p50 / p99 in ms | | | |
+| --- | --- | --- | --- |
+| the bundled store | 83 / 114 | 89 / 124 | 123 / 232 |
+| foreign, before | 157 / 199 | 144 / 187 | 179 / 276 |
+| foreign, now | 169 / 214 | 175 / 223 | 371 / 1,157 |
+
+**So the target of 10 ms is now missed by more, with about 85.** Neither untried idea can reach it. One vouching object leaves a HEAD behind the PUT, and now a second behind that.
+S3's conditions name only the object that is being put, so no upload can demand another. A check beside the swap comes too late, since the version has then landed with its pack on the wrong disk.

@@ -46,6 +46,9 @@ func (c Confirmed) read(ctx context.Context, r request) ([]byte, error) {
 		if doubt := answer.gateway.vouching.askInstead(ctx); doubt != nil {
 			return nil, doubt
 		}
+		if err != nil { // As in findUploaded, it may not have been the store which passed that said so.
+			return c.do(through(ctx, answer.gateway), r)
+		}
 	case strings.HasPrefix(*r.checked, Restarted):
 		if doubt := c.restarts.follow(ctx, *r.checked); doubt != nil {
 			return nil, doubt

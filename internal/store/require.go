@@ -64,8 +64,21 @@ func (s *S3) create(ctx context.Context, r request) error {
 	case ctx.Value(probingKey{}) != nil:
 		return s.checkStore(through(ctx, g))
 	default:
-		return g.vouching.askInstead(ctx)
+		if err := g.vouching.askInstead(ctx); err != nil {
+			return err
+		}
+		return s.findUploaded(through(ctx, g), r.key)
 	}
+}
+
+// findUploaded follows a check that has passed. The address may have led to an old store just for the upload, and then the right one
+// has answered the check. A look beside the check won't do, since it could still reach the old store while the check's requests don't.
+func (s *S3) findUploaded(ctx context.Context, key string) error {
+	_, err := s.do(ctx, request{method: http.MethodHead, key: key})
+	if errors.Is(err, ErrNotFound) {
+		return fmt.Errorf("the store lacks %s, which it has just taken: its address may lead to more than one disk", key)
+	}
+	return err
 }
 
 func (s *S3) findRequired(ctx context.Context) error {

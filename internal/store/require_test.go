@@ -6,6 +6,9 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,7 +57,11 @@ func TestAnAbsenceCountsOnlyFromAStoreWithTheRequiredObject(t *testing.T) {
 				if _, err := c.Get(t.Context(), "theirs", 0, -1); err != nil {
 					t.Error(err)
 				}
-				if n := requests.Load() - before; n != 6+5*min(meddled, 1) {
+				checks := int64(5)
+				if ofListing == nil { // Once a check has passed, each of the four objects is asked for again.
+					checks += 4
+				}
+				if n := requests.Load() - before; n != 6+checks*min(meddled, 1) {
 					t.Errorf("six reads took %d requests", n)
 				}
 			}
@@ -75,7 +82,7 @@ func TestNoStoreIsTrustedWithUploadsOrDeletesWithoutTheRequiredObject(t *testing
 			s.Require("marker")
 			before := requests.Load()
 			put(t, s, "theirs", nil)
-			if n := requests.Load() - before; n != 1+min(meddled, 1) {
+			if n := requests.Load() - before; n != 1+2*min(meddled, 1) {
 				t.Errorf("a PUT took %d requests", n)
 			}
 
@@ -93,6 +100,29 @@ func TestNoStoreIsTrustedWithUploadsOrDeletesWithoutTheRequiredObject(t *testing
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// The check reaches the right store, and only the request before it has gone astray.
+func TestNoAnswerCountsFromAnOldStoreThatTheAddressLedToForAMoment(t *testing.T) {
+	old, _ := url.Parse(objectstest.Start(t))
+	var astray atomic.Bool
+	s, _ := behind(t, objectstest.Start(t), math.MaxInt64, func(w http.ResponseWriter, r *http.Request, right http.Handler) {
+		if astray.Swap(false) {
+			right = httputil.NewSingleHostReverseProxy(old)
+		}
+		plainS3(w, r, right)
+	})
+	put(t, s, "marker", nil)
+	s.Require("marker")
+	astray.Store(true)
+	if err := s.Put(t.Context(), "lost", nil); err == nil || errors.Is(err, store.ErrNotFound) || store.IsNotStored(err) {
+		t.Errorf("the upload gave %v", err)
+	}
+	put(t, s, "kept", nil)
+	astray.Store(true)
+	if _, err := (store.Confirmed{S3: s}).Get(t.Context(), "kept", 0, -1); err != nil {
+		t.Errorf("the read gave %v", err)
 	}
 }
 

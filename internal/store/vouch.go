@@ -10,7 +10,7 @@ import (
 // Any store but Amazon's and the bundled one must pass a check before an upload to it counts. The uploads of a moment share one.
 //
 // The check must show that the store which took the upload was the right one, so it begins after the upload's answer. One that only
-// ends later won't do, since answers overtake each other. See journal/r7-checking-a-foreign-store.md.
+// ends later won't do, since answers overtake each other. The upload then looks for its own object (findUploaded). See journal/r7-checking-a-foreign-store.md.
 
 const (
 	// checkGap is the least time between the beginnings of two checks that overlap.
