@@ -82,3 +82,10 @@ Of the 568 bytes, data files were 276, manifests with their history and names 10
 ## Not tried
 
 Real regions and real S3, where one connection's rate and the cost of TLS are not ours to choose. A million tokens. Leaving out the middle generations of compaction, which would save perhaps a third of the traffic, and need a manifest of the mirror's own.
+
+## Repeats that no rule can recognize
+
+- **Kafka records that an application produces anew** have a new producer id or new sequence numbers. A node gets the same requests for records that are truly new and have the same values, which it must take.
+- **A delete that the copy lacks** is refused under its old generation, so its repeat is a new delete. Which of the writes that are sent again came before the first one was known only to the lost region.
+
+Both are among the README's known issues.
