@@ -72,7 +72,7 @@ The check showed that *some* store was right, and nothing tied that to the uploa
 | Refuse an upload if any check has failed since it was sent | Not built. A short failover may meet no check. |
 | A HEAD of the uploaded object beside the check | Not built. It may reach the copy while the check's HEADs reach the right store, so the loss would only be rarer. |
 | One listing, which would show both in one answer | Not built. The last objects lie under several prefixes. |
-| **That HEAD once the check has passed** | Chosen. The upload and that HEAD can both reach the copy only if the address changes four times around one upload. |
+| **That HEAD once the check has passed** | Chosen. The upload and that HEAD can both reach the copy only if the address leads to it a second time within one upload. |
 
 None of 32 rounds then lost a write. An object that is said to be missing is likewise asked for again after the check. A listing is not, since two seldom agree.
 A copy that lacks nothing can't be told from the right store at all, so the manual says that a proxy must not fail back by itself.
