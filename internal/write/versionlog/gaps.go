@@ -26,7 +26,8 @@ const (
 	// It keeps the others away twice as long, since they may not be able to store anything.
 	claimLasts = 3 * time.Second
 	storePause = time.Second // after a part could not be stored
-	// A node fills gapsAtOnce gaps, or fewer if nobody waits for them, and of each holds pagesAtOnce pages of about maxPartBytes.
+	pageBytes  = 1 << 20
+	// A node fills gapsAtOnce gaps, or fewer if nobody waits for them, and of each holds pagesAtOnce pages of about pageBytes.
 	gapsAtOnce, idleGapsAtOnce, pagesAtOnce = 16, 4, 4
 	// A page has up to firstPage records, and then four times as many as the last, up to largestPage.
 	firstPage, largestPage = 128, 2048
@@ -225,7 +226,7 @@ func (f *filler) renew(ctx context.Context) {
 // copy stores the versions in a gap, newest first, and what they follow. It reports whether it has got to the end.
 func (f *filler) copy(ctx context.Context, gap *catalog.Gap) bool {
 	root, newest := gap.Root, gap.Head.Version
-	perPage := uint64(min(max(maxPartBytes/max(len(gap.Head.Record), 1), 1), firstPage))
+	perPage := uint64(min(max(pageBytes/max(len(gap.Head.Record), 1), 1), firstPage))
 	for newest > gap.Root.Through && ctx.Err() == nil {
 		pages := f.read(ctx, newest, gap.Root.Through, perPage)
 		logs, largest, done := make([]table.Log, len(pages)), 1, false
@@ -249,7 +250,7 @@ func (f *filler) copy(ctx context.Context, gap *catalog.Gap) bool {
 		if stored := f.storeAll(ctx, gap, logs); !stored || done {
 			return stored
 		}
-		perPage = min(max(perPage*maxPartBytes/uint64(largest), 1), 4*perPage, largestPage)
+		perPage = min(max(perPage*pageBytes/uint64(largest), 1), 4*perPage, largestPage)
 	}
 	return ctx.Err() == nil
 }

@@ -120,7 +120,7 @@ func (s *site) CloseGap(ctx context.Context, id table.ID, revision int64) (close
 func (s *site) node(ctx context.Context) *Log {
 	return New(ctx, s, func(p Part) error {
 		time.Sleep(25 * time.Millisecond)
-		if s.narrow && len(p.Bytes) > maxPartBytes/4 {
+		if s.narrow && len(p.Bytes) > pageBytes/4 {
 			return errTimeout
 		}
 		log, err := table.ParseLog(p.Bytes)
@@ -165,7 +165,7 @@ func TestAFullTailIsLoggedInTimeAndOnlyOnceOnASlowCatalog(t *testing.T) {
 		var nodes sync.WaitGroup
 		for range 48 {
 			nodes.Go(func() {
-				if n := s.acknowledge(s.node(s.ctx), 1, ackWait); n != versions || s.largest > 2*maxPartBytes {
+				if n := s.acknowledge(s.node(s.ctx), 1, ackWait); n != versions || s.largest > 2*pageBytes {
 					t.Errorf("acknowledged with %d records in the store, in parts of up to %d bytes", n, s.largest)
 				}
 			})

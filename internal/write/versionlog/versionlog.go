@@ -30,7 +30,8 @@ import (
 
 const (
 	// maxPartBytes is the most that goes at the end of a pack, unless one swap has more. The pack then gets an earlier stamp.
-	maxPartBytes = 1 << 20
+	// Parts in flight all begin at the same version, so the log advances by one part in the time of a PUT. The peak day's burst needs 1.5 MiB for that.
+	maxPartBytes = 4 << 20
 	// Every pack in flight repeats the versions that are not yet stored, which could choke a narrow store for good. So the parts in flight
 	// have a window of bytes. As in TCP, it halves with each that fails or takes slowAfter, and grows with the others.
 	minWindow, maxWindow = 128 << 10, 8 << 20

@@ -211,7 +211,7 @@ func TestAPartComesAlthoughTheCatalogTakesLongerThanAnyPackWaits(t *testing.T) {
 // The store takes packs only while they have few bytes together.
 func TestANarrowStoreIsNotChokedByPacksThatAllRepeatTheLog(t *testing.T) {
 	inBubble(t, func(t *testing.T, ctx context.Context, f *fake) {
-		l, stamp := New(ctx, f, nil), f.land(100, maxPartBytes/100)
+		l, stamp := New(ctx, f, nil), f.land(100, pageBytes/100)
 		for range 20 {
 			parts, bytes := make([]Part, 4), 0
 			for i := range parts {
@@ -219,7 +219,7 @@ func TestANarrowStoreIsNotChokedByPacksThatAllRepeatTheLog(t *testing.T) {
 				bytes += len(parts[i].Bytes)
 			}
 			for _, p := range parts {
-				if bytes <= maxPartBytes/2 {
+				if bytes <= pageBytes/2 {
 					l.Stored(p)
 				} else {
 					l.Failed(p)
