@@ -24,6 +24,8 @@ const (
 	unacknowledgedLimit = 3 * time.Second
 	// A link that cannot connect is given up once nothing has been sent on it for this long.
 	abandonAfter = 5 * time.Second
+	// Unhurried frames wait until the link has been quiet for so long, unless others take them along.
+	unhurriedGap = 8 * time.Millisecond
 )
 
 // link is the way to one peer: a queue, and a goroutine that keeps a connection and
@@ -95,12 +97,7 @@ func (l *link) pump(conn *tls.Conn) {
 		defer ended()
 		_, _ = conn.Read(make([]byte, 1)) // the peer never writes: this returns when it goes
 	}()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-l.queue.ready:
-		}
+	for written := (time.Time{}); l.await(ctx, written); {
 		frames := l.queue.take()
 		if len(frames) == 0 {
 			continue
@@ -108,6 +105,25 @@ func (l *link) pump(conn *tls.Conn) {
 		delay.Sleep(time.Until(l.latest.Load().Add(l.latency())))
 		if writeFrames(conn, frames) != nil {
 			return
+		}
+		written = time.Now()
+	}
+}
+
+// await returns once the queue's frames should leave, given when the last did. It reports false if ctx has ended.
+func (l *link) await(ctx context.Context, written time.Time) bool {
+	unhurried := l.queue.unhurried
+	var due <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-l.queue.ready:
+			return true
+		case <-due:
+			return true
+		case <-unhurried:
+			unhurried, due = nil, time.After(unhurriedGap-time.Since(written))
 		}
 	}
 }

@@ -109,6 +109,15 @@ func (m *Mesh) Close() {
 // Send queues a message for the peer at address, and does not keep it. One that is larger
 // than MaxMessage is lost.
 func (m *Mesh) Send(address string, c Channel, message proto.Message) {
+	m.send(address, c, message, (*queue).add)
+}
+
+// SendSoon is Send for a message that may wait a few milliseconds, to share a packet with later ones.
+func (m *Mesh) SendSoon(address string, c Channel, message proto.Message) {
+	m.send(address, c, message, (*queue).addUnhurried)
+}
+
+func (m *Mesh) send(address string, c Channel, message proto.Message, add func(*queue, frame) bool) {
 	m.mu.RLock()
 	l := m.links[address]
 	m.mu.RUnlock()
@@ -125,7 +134,7 @@ func (m *Mesh) Send(address string, c Channel, message proto.Message) {
 	f, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(append(buffers.Get(size), byte(c)), message)
 	if err == nil {
 		l.touch()
-		l.queue.add(f)
+		add(l.queue, f)
 	}
 }
 

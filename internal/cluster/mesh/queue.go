@@ -47,6 +47,8 @@ func (f frame) weight() int64 { return int64(len(f)) + 24 }
 // lock is held only to move pointers, so the size of one frame never delays another.
 type queue struct {
 	ready chan struct{} // has a value whenever there are frames to take
+	// unhurried takes its place for frames that can wait.
+	unhurried chan struct{}
 
 	mu    sync.Mutex
 	lanes [lanes]struct {
@@ -55,10 +57,16 @@ type queue struct {
 	}
 }
 
-func newQueue() *queue { return &queue{ready: make(chan struct{}, 1)} }
+func newQueue() *queue {
+	return &queue{ready: make(chan struct{}, 1), unhurried: make(chan struct{}, 1)}
+}
 
 // add drops the frame if its lane is full.
-func (q *queue) add(f frame) (added bool) {
+func (q *queue) add(f frame) (added bool) { return q.put(f, q.ready) }
+
+func (q *queue) addUnhurried(f frame) (added bool) { return q.put(f, q.unhurried) }
+
+func (q *queue) put(f frame, signal chan struct{}) (added bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := &q.lanes[f.lane()]
@@ -66,13 +74,13 @@ func (q *queue) add(f frame) (added bool) {
 		return false
 	}
 	l.frames, l.weight = append(l.frames, f), l.weight+f.weight()
-	q.rouse()
+	rouse(signal)
 	return true
 }
 
-func (q *queue) rouse() {
+func rouse(signal chan struct{}) {
 	select {
-	case q.ready <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
 }
@@ -81,6 +89,10 @@ func (q *queue) rouse() {
 func (q *queue) take() (frames []frame) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	select {
+	case <-q.unhurried:
+	default:
+	}
 	var taken int64
 	for i := range q.lanes {
 		l := &q.lanes[i]
@@ -90,7 +102,7 @@ func (q *queue) take() (frames []frame) {
 			frames, taken = append(frames, f), taken+f.weight()
 		}
 		if len(l.frames) > 0 {
-			q.rouse()
+			rouse(q.ready)
 		}
 	}
 	return frames

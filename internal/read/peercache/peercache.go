@@ -55,6 +55,8 @@ type Config struct {
 	Roles func() placement.Roles
 	// Send may lose the message, and does not keep it.
 	Send func(address string, m *pb.CacheMessage)
+	// SendSoon, if set, is Send for a message that may wait a few milliseconds.
+	SendSoon func(address string, m *pb.CacheMessage)
 	// OnWrites, if set, is told of the writes that are shared with this node, cached or not.
 	OnWrites func(id table.ID, writes int, bytes int64)
 	// RecentBytes bounds the copies that the node keeps for its readers. Zero turns them off.
@@ -199,8 +201,10 @@ func (c *Cache) Receive(from string, message *pb.CacheMessage) error {
 	return nil
 }
 
-func (c *Cache) send(address string, m *pb.CacheMessage) {
-	c.config.Send(address, m)
+func (c *Cache) send(address string, m *pb.CacheMessage) { c.sendBy(c.config.Send, address, m) }
+
+func (c *Cache) sendBy(send func(string, *pb.CacheMessage), address string, m *pb.CacheMessage) {
+	send(address, m)
 	view, self, _ := c.config.Standing()
 	if view == nil {
 		return

@@ -9,6 +9,10 @@ import (
 // copyFraming is at least what a message spends on one copy besides its rows.
 const copyFraming = 40
 
+// A node is busy if so many of its writes become durable at once. It then has a copy or two for every owner each time, and those
+// messages would be half of its packets to peers. So they may wait for each other, which takes less time than their writes' swaps.
+const manyCopies = 8
+
 // recipient is a node in one of its two roles.
 type recipient struct {
 	node    table.Incarnation
@@ -21,6 +25,7 @@ type outbox struct {
 	isRelay bool
 	message *pb.CacheMessage_Copies
 	bytes   int
+	mayWait bool
 }
 
 // Share sends copies of durable writes to their tables' owners and relays. It does not block, and keeps
@@ -59,6 +64,7 @@ func (c *Cache) Share(copies []table.Copy) {
 	}
 	for _, o := range outboxes {
 		if o.message != nil {
+			o.mayWait = len(copies) >= manyCopies && len(o.message.Rows) < manyCopies && c.config.SendSoon != nil
 			c.flush(self, o)
 		}
 	}
@@ -83,13 +89,17 @@ func (o *outbox) add(w *table.Copy) {
 }
 
 func (c *Cache) flush(self table.Incarnation, o *outbox) {
+	send := c.config.Send
+	if o.mayWait {
+		send = c.config.SendSoon
+	}
 	switch {
 	case o.to.Incarnation == self:
 		c.keep(o.message, o.isRelay)
 	case o.isRelay:
-		c.send(o.to.Address, &pb.CacheMessage{Kind: &pb.CacheMessage_Relayed{Relayed: o.message}})
+		c.sendBy(send, o.to.Address, &pb.CacheMessage{Kind: &pb.CacheMessage_Relayed{Relayed: o.message}})
 	default:
-		c.send(o.to.Address, &pb.CacheMessage{Kind: &pb.CacheMessage_Copies_{Copies: o.message}})
+		c.sendBy(send, o.to.Address, &pb.CacheMessage{Kind: &pb.CacheMessage_Copies_{Copies: o.message}})
 	}
 	o.message, o.bytes = nil, 0
 }

@@ -385,6 +385,7 @@ func (n *Node) connect() (err error) {
 		Roles: func() placement.Roles { return n.writes.Report().Roles },
 		Cores: tuning.Cores, Registerer: n.metrics.registry,
 		Send:     func(address string, m *pb.CacheMessage) { n.mesh.Send(address, mesh.Cache, m) },
+		SendSoon: func(address string, m *pb.CacheMessage) { n.mesh.SendSoon(address, mesh.Cache, m) },
 		OnWrites: func(id table.ID, writes int, bytes int64) { n.maintainer.Notice(id, writes, bytes) },
 	})
 	mesh.Handle(n.mesh, mesh.Cache, n.peerCache.Receive)
