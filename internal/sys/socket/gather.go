@@ -10,7 +10,7 @@ import (
 // TLS hands its socket one record of 16 KiB at a time. Each is then a system call, and a packet of its own
 // that wakes the other end. So the records of a long write are gathered below TLS, and leave together.
 const (
-	maxGathered = 64 << 10
+	maxGathered = 128 << 10
 	// recordSlack is more than TLS adds to so many bytes.
 	recordSlack = 1 << 10
 )
