@@ -1,8 +1,10 @@
 package mesh
 
 import (
+	"bytes"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -121,4 +123,31 @@ func TestProbesPassAMessageThatIsBeingEncoded(t *testing.T) {
 	go peer.Send(s.config.Address, Commits, slow)
 	<-slow.began
 	s.expectProbe(peer)
+}
+
+// The receiver keeps them all, while their frames' memory is lent again and again.
+func TestMessagesOfAnySizeAndHurryArriveUnchangedAndInOrder(t *testing.T) {
+	got := make(chan []byte, 1)
+	s := newSite(t, func(_ string, m *wrapperspb.BytesValue) error {
+		got <- m.Value
+		return nil
+	})
+	from := s.peer("peer")
+	var sent, received [][]byte
+	for round := range 8 {
+		for i, size := range []int{0, 300, 1, 5000, 16 << 10, 200 << 10, 600, 600} {
+			send := from.SendSoon
+			if round == i {
+				send = from.Send
+			}
+			sent = append(sent, bytes.Repeat([]byte{byte(len(sent))}, size))
+			send(s.config.Address, Cache, wrapperspb.Bytes(sent[len(sent)-1]))
+		}
+		for len(received) < len(sent) {
+			received = append(received, <-got)
+		}
+	}
+	if !slices.EqualFunc(sent, received, bytes.Equal) {
+		t.Error("what has come is not what was sent")
+	}
 }

@@ -268,3 +268,25 @@ func TestTwoHotTablesDoNotKeepOneOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABusyNodesFewCopiesForAnOwnerMayWait(t *testing.T) {
+	c := newCluster(12, 1<<20)
+	first, mayWait := &c.nodes["0"].config, 0
+	first.SendSoon = func(to string, m *pb.CacheMessage) {
+		mayWait += len(m.GetCopies().Rows)
+		first.Send(to, m)
+	}
+	var ids []table.ID // with other owners than the first node and each other
+	for id := table.ID(1); len(ids) < 2; id++ {
+		if owner := placement.Owner(&c.view, id); owner.Address != "0" && (ids == nil || owner != placement.Owner(&c.view, ids[0])) {
+			ids = append(ids, id)
+		}
+	}
+	if c.write(10, ids...); mayWait != 0 {
+		t.Errorf("%d copies of a quiet node may wait", mayWait)
+	}
+	writes := c.write(10, append(slices.Repeat(ids[:1], manyCopies), ids[1])...)
+	if found := c.nodes["0"].count(t, ids[1], writes[manyCopies]); mayWait != 1 || found != 1 {
+		t.Errorf("%d copies of a busy node may wait, and the quiet table's owner has %d", mayWait, found)
+	}
+}
