@@ -950,6 +950,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A request that can remove rows or values names its generation](r7-removals-name-their-generation.md)
 - [Roles leave a host that withholds CPU](r7-roles-leave-a-starving-host.md)
 - [Running only at format 6 and later](r7-run-only-at-format-6.md)
+- [Tokens for one depot's rows, and JWTs in place of stored tokens](r7-signing-in.md)
 - [The stages of the wait](r7-stages-of-the-wait.md)
 - [Swaps behind each other](r7-swaps-behind-each-other.md)
 - [The bill follows the load](r7-the-bill-follows-the-load.md)
@@ -957,6 +958,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The last milliseconds of the standard load, and hosts that take CPU](r7-the-last-milliseconds.md)
 - ["Where is my parcel" needed a keyed table](r7-the-newest-row.md)
 - [The peak day after the small changes](r7-the-peak-day-after-the-small-changes.md)
+- [The status page lost clicks, and hid what was busy](r7-the-status-page.md)
 - [Three tiers of tests](r7-tiers-of-tests.md)
 - [A tombstone with a plain key removed nothing](r7-tombstones-with-plain-keys.md)
 - [A Kafka installation could not move over](r7-topics-that-kafkas-tools-manage.md)

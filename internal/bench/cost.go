@@ -55,7 +55,11 @@ func (r *Report) bill() (parts Summary, unmeasured []string) {
 	}
 	// The store's CPU is in the price of its requests, and the generator's is the clients'.
 	add("cpu", corePrice*1.0/monthSeconds, "node_cpu_seconds", "catalog_cpu_seconds")
-	add("traffic", crossingShare*gbAcrossPrice/1e9, "peer_bytes", "catalog_bytes")
+	if crossed := r.Counters["cross_zone_bytes"]; crossed > 0 { // Nodes that know their zones keep most of their readers' bytes within them.
+		parts = append(parts, Figure{"traffic", (crossed + crossingShare*r.Counters["catalog_bytes"]) * gbAcrossPrice / 1e9 / months})
+	} else {
+		add("traffic", crossingShare*gbAcrossPrice/1e9, "peer_bytes", "catalog_bytes")
+	}
 	rows := float64(r.Counts.Rows) * float64(r.Shape.Shards) / float64(len(r.Shards))
 	return append(parts, Figure{"storage", rows / months * storedRowBytes / 1e9 * gbMonthPrice}), unmeasured
 }

@@ -41,6 +41,15 @@ func TestTheBill(t *testing.T) {
 	}
 }
 
+func TestOnlyTheBytesThatLeftTheirZonesAreBilledWhereThoseAreKnown(t *testing.T) {
+	r := oneSecond()
+	r.Counters["cross_zone_bytes"] = 1e6 / 3
+	parts, _ := r.bill()
+	if traffic := parts[3]; traffic.Key != "traffic" || math.Abs(traffic.Value-51.84) > 0.01 {
+		t.Errorf("%s costs $%.2f", traffic.Key, traffic.Value)
+	}
+}
+
 func TestTheFullestSummaryIsShort(t *testing.T) {
 	r := oneSecond()
 	for _, class := range classTitles {

@@ -35,6 +35,7 @@ var counters = map[string]string{
 	"turntable_catalog_calls_total":                   "catalog_calls",
 	"turntable_store_sent_bytes_total":                "uploaded_bytes",
 	`turntable_store_sent_bytes_total{store="packs"}`: "pack_bytes",
+	"turntable_peer_cross_zone_bytes_total":           "cross_zone_bytes",
 	"turntable_peer_sent_bytes_total":                 "peer_bytes",
 	"turntable_catalog_sent_bytes_total":              "catalog_bytes",
 	"turntable_catalog_received_bytes_total":          "catalog_bytes",

@@ -77,7 +77,7 @@ func (l *link) dial() (*tls.Conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(l.mesh.ctx, handshakeTimeout)
 	defer cancel()
-	conn := tls.Client(&wire{Conn: socket.Counted(raw, c.OnSent, nil)}, c.ClientTLS)
+	conn := tls.Client(&wire{Conn: socket.Counted(raw, l.count, nil)}, c.ClientTLS)
 	if err = conn.HandshakeContext(ctx); err == nil {
 		_, err = conn.Write(appendFrame(nil, []byte(greeting+c.Address)))
 	}
@@ -86,6 +86,12 @@ func (l *link) dial() (*tls.Conn, error) {
 		return nil, err
 	}
 	return conn, nil
+}
+
+func (l *link) count(bytes int) {
+	if sent := l.mesh.config.OnSent; sent != nil {
+		sent(l.address, bytes)
+	}
 }
 
 // pump writes until the connection ends.

@@ -56,7 +56,7 @@ type Config struct {
 	// Refused says that nothing listens at an address: the quickest sign of a killed peer.
 	Refused func(address string)
 	// OnSent, if set, is told of the bytes written to the connections that this node dialled.
-	OnSent func(bytes int)
+	OnSent func(to string, bytes int)
 	Log    *slog.Logger
 }
 

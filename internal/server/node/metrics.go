@@ -3,11 +3,13 @@ package node
 import (
 	"net/http"
 	"regexp"
+	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/sys/contain"
 	"github.com/turntable-db/turntable/internal/sys/metric"
@@ -25,7 +27,7 @@ type metrics struct {
 	// putPriced counts the requests that the store charges for as it does for a PUT.
 	putPriced atomic.Uint64
 
-	toPeers, toCatalog, fromCatalog func(bytes int)
+	toPeers, toOtherZones, toCatalog, fromCatalog func(bytes int)
 }
 
 func newMetrics(n *Node) *metrics {
@@ -47,6 +49,7 @@ func newMetrics(n *Node) *metrics {
 	metric.Gauge(r, "turntable_pack_stores_degraded", "Pack stores that are away, or may lack packs that are still needed.",
 		func() float64 { return float64(n.packs.Degraded()) })
 	m.toPeers = meter(metric.Counter(r, "turntable_peer_sent_bytes_total", "Bytes sent to peers, with the overhead of TLS."))
+	m.toOtherZones = meter(metric.Counter(r, "turntable_peer_cross_zone_bytes_total", "Those of the bytes sent to peers that went to other zones."))
 	m.toCatalog = meter(metric.Counter(r, "turntable_catalog_sent_bytes_total", "Bytes sent to the catalog, with the overhead of gRPC and TLS."))
 	m.fromCatalog = meter(metric.Counter(r, "turntable_catalog_received_bytes_total", "Bytes received from the catalog, with the overhead of gRPC and TLS."))
 	metric.Gauge(r, "turntable_members", "Members in this node's view.", func() int { return len(n.writes.Status().View.Members) })
@@ -94,5 +97,13 @@ func (m *metrics) storeRequests(label string) func(method string, bodyBytes int)
 		if method != http.MethodGet && method != http.MethodHead && method != http.MethodDelete {
 			m.putPriced.Add(1)
 		}
+	}
+}
+
+// countSent counts bytes that have gone to the peer at an address.
+func (n *Node) countSent(to string, bytes int) {
+	n.metrics.toPeers(bytes)
+	if slices.ContainsFunc(n.writes.Status().View.Members, func(m member.Member) bool { return m.Zone != n.me.Zone && m.Address == to }) {
+		n.metrics.toOtherZones(bytes)
 	}
 }
