@@ -42,6 +42,7 @@ var (
 	errMalformed   = errors.New("the request is malformed, or of a kind or version that was not offered")
 	errNotSignedIn = errors.New("the client must first sign in by SASL/PLAIN with a token as its password, or by OAUTHBEARER")
 	errLongRequest = errors.New("the request is too long")
+	errPanicked    = errors.New("a request has panicked")
 )
 
 // conn is one client's connection. One goroutine reads its requests and starts their writes. While any
@@ -140,9 +141,16 @@ func (c *conn) serve() {
 	defer c.letAllGo()
 	// The handshake's deadline also bounds the signing in.
 	err := c.wire.Handshake("")
+	// This goroutine only waits for requests, as that of an HTTP connection does.
+	read := func() {
+		err = errPanicked
+		c.contain(func() { err = c.next() })
+	}
 	c.contain(func() {
 		for err == nil {
-			err = c.next()
+			if err = c.rest(); err == nil {
+				c.stacks.Run(read)
+			}
 		}
 	})
 	if errors.Is(err, errLongRequest) { // Its client is told nothing, and tries for ever.
@@ -172,8 +180,8 @@ func (c *conn) contain(work func()) {
 	work()
 }
 
-// next reads one request, and starts on its answer.
-func (c *conn) next() error {
+// rest waits until another request may have begun.
+func (c *conn) rest() error {
 	if c.token() != "" {
 		c.wire.Unused()
 		// Setting a deadline fails only on a closed connection, which the next read reports.
@@ -182,6 +190,12 @@ func (c *conn) next() error {
 	if c.follow(); c.dismissed.Load() {
 		return errDismissed
 	}
+	c.wire.Rest()
+	return nil
+}
+
+// next reads one request, and starts on its answer.
+func (c *conn) next() error {
 	if err := c.wire.Await(); err != nil {
 		return err
 	}

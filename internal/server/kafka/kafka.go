@@ -101,8 +101,8 @@ type Config struct {
 // catalogWait leaves time to answer within the 5 s that a cut-off node has.
 const catalogWait = 4 * time.Second
 
-// lentStacks is how many batches can be concluded or answered at once without each new goroutine growing its stack.
-const lentStacks = 64
+// lentStacks is how many batches can be read, concluded or answered at once without each goroutine growing its own stack.
+const lentStacks = 512
 
 // Server is safe for concurrent use.
 type Server struct {
