@@ -107,7 +107,7 @@ func (n *node) connect(ctx context.Context) {
 	address := view.Members[n.index].Address
 	peers := mesh.New(mesh.Config{
 		Address: address, ServerTLS: n.trust.ServerTLS(), ClientTLS: n.trust.ClientTLS(), Log: slog.Default(),
-		OnMessage: func() {}, Refused: func(string) {}, OnSent: func(bytes int) { n.toPeers.Add(int64(bytes)) },
+		OnMessage: func() {}, Refused: func(string) {}, OnSent: func(_ string, bytes int) { n.toPeers.Add(int64(bytes)) },
 	})
 	config := n.catalogConfig()
 	config.Latency, config.OnCall = latency, func() { n.calls.Add(1) }
