@@ -32,7 +32,7 @@ Steps are now full and twice as large, and one read serves 32 joins. 240 quiet t
 Two more runs on twelve machines showed one cause for every bad spell. A host caps a machine at about three cores for 10 to 30 s, a node wants over four, and if it is the hot holder all writes wait. Half of that node's work was for readers.
 
 - **The relay is the reader with the lightest role.** A node stops saying that it reads a table if a neighbour with a lighter one says so. No two nodes need to agree for that.
-- **A finder that gets a hot table's turn runs no lookups,** and keeps its index. To pass the role on would copy gigabytes at the worst moment.
+- **A finder that gets its hot table's turn runs no lookups,** and keeps its index. To pass the role on would copy gigabytes at the worst moment.
 - **Heavy feeds wait** on a holder or an uploader whose host withholds 40%, for up to 15 s and then an eighth of the time. That trades those followers' lag for the writers' wait.
   To break their streams instead would cost no lag, but a client that knows one node comes straight back. Only virtual machines show this signal, so it is tested only in virtual time.
 

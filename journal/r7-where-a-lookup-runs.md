@@ -68,3 +68,6 @@ So a finder now gets 50 a second for each core. A light load still has one in ea
 Eight nodes' profiles at the whole load, with every node a finder, give **0.33 ms for a lookup, and 0.17 cores for being a finder** at all: fetching the rows into the cache, indexing them, and making runs. A finder also has 1 GB of recent rows, and 2.8 GB of index after an hour.
 So all 5,000 lookups a second take 1.7 cores, in a table of a few minutes. A finder now gets 150 a second for each core, and each zone has as many, which makes six. Each then spends 0.45 cores, or 0.7 while its neighbour is slow.
 Three would do by that count, but a slow one's lookups would all leave its zone. The six nodes that are spared are meant to be the holders, the uploaders and the hot owner.
+
+**The first run of that on twelve machines had two faults.** All four holders had some hot table and so ran no lookups, which left one finder in each zone with 1,667 a second. They carried that, but for 10 s in which 2% were refused. Only the table's own holder is now spared.
+And the backlog after a slow moment made three more nodes finders, each of which copied the index. The number now goes by the rate over 20 s.

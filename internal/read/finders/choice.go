@@ -105,7 +105,7 @@ func (t *busyTable) shouldFind(name string, view *member.View, me member.Member,
 		zones[c.Zone]++
 	}
 	slices.SortStableFunc(all, func(a, b candidate) int { return cmp.Compare(round[a.Member], round[b.Member]) })
-	rate := t.rate
+	rate := t.lasting
 	if t.finds() {
 		rate *= stayFactor
 	}

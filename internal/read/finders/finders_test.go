@@ -331,7 +331,7 @@ func TestARollingRestartNeverLeavesLookupsWithoutAnIndex(t *testing.T) {
 func TestTheFindersGrowInNumberWithTheLookupsAndGoWithThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, full := newCluster(t, 8, 1, finders.FormatFinders), 150*tuning.Cores
-		for _, step := range []struct{ rate, seconds, finders int }{{5, 5, 0}, {100, 5, 3}, {full * 9 / 2, 6, 5}, {100, 10, 3}, {5, 70, 0}} {
+		for _, step := range []struct{ rate, seconds, finders int }{{5, 5, 0}, {100, 5, 3}, {full * 9 / 2, 6, 3}, {full * 9 / 2, 60, 5}, {100, 2, 5}, {100, 20, 3}, {5, 70, 0}} {
 			n := c.members()[0]
 			r, _ := n.Open(t.Context(), name, query)
 			for range step.seconds * 5 {

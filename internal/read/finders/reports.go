@@ -18,7 +18,8 @@ const (
 	// A finder gets no lookups once its last report is so old. A node that starts listens for as long before it becomes one.
 	staleAfter = 4 * reportEvery
 	// A table's rate is an average over about rateSpan reports.
-	rateSpan = 8
+	// The number of its finders goes by one over about lastingSpan. A backlog after a stall must not have more nodes copy gigabytes.
+	rateSpan, lastingSpan = 8, 80
 	// A table keeps its finders for so long after its lookups have become few.
 	quietAfter = time.Minute
 	// A finder that has fetched the table's new rows for so long has those that most lookups want.
@@ -30,9 +31,11 @@ const (
 
 // busyTable is what a node knows of a large table that has had lookups lately. Service.mu guards it.
 type busyTable struct {
+	id      table.ID  // 0 until this node has run a lookup
 	own     demand    // the lookups that this node has run since its last report
 	others  demand    // those that it has heard of since then
 	rate    float64   // of all nodes' lookups, a second
+	lasting float64   // likewise
 	used    time.Time // when any was last run
 	wasBusy time.Time // when the rate was last leastRate or more
 
@@ -89,6 +92,7 @@ func (s *Service) Count(name string, r *scan.Result) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if t := s.tableNamed(name); t != nil {
+		t.id = r.Generation.Table
 		t.own.lookups++
 		for _, field := range fields {
 			t.own.add(field, 1)
@@ -120,8 +124,7 @@ func (s *Service) hear(from string, report *pb.LookupMessage_Report) {
 func (s *Service) report(hasListened bool) {
 	view, me, active := s.standing()
 	hot := s.config.Hot()
-	holdsHotTurn := slices.ContainsFunc(hot.Tables, func(id table.ID) bool { return hot.Roles.Holds(id, me.Incarnation) })
-	report, now, slow := new(pb.LookupMessage_Report), time.Now(), s.config.Slow() || holdsHotTurn
+	report, now, slow := new(pb.LookupMessage_Report), time.Now(), s.config.Slow()
 	burdens := sync.OnceValue(func() map[table.Incarnation]int { return burdensOf(view, hot) })
 	s.mu.Lock()
 	for name, t := range s.tables {
@@ -137,7 +140,7 @@ func (s *Service) report(hasListened bool) {
 		}
 		if wanted := active && hasListened && now.Sub(t.wasBusy) < quietAfter; wanted && t.shouldFind(name, view, me, burdens(), now) {
 			s.prepare(name, t, now)
-			t.slow = slow
+			t.slow = slow || slices.Contains(hot.Tables, t.id) && hot.Roles.Holds(t.id, me.Incarnation)
 			told.Finds, told.IndexedRows, told.Quick = true, t.indexed, t.ownOffer(now).quick
 		} else {
 			t.since, t.unspent = time.Time{}, demand{}
@@ -159,7 +162,9 @@ func (s *Service) report(hasListened bool) {
 // age takes one report's time into account.
 func (t *busyTable) age(now time.Time) {
 	lookups := t.own.lookups + t.others.lookups
-	if t.rate += (float64(lookups)/reportEvery.Seconds() - t.rate) / rateSpan; t.rate >= leastRate {
+	latest := float64(lookups) / reportEvery.Seconds()
+	t.lasting += (latest - t.lasting) / lastingSpan
+	if t.rate += (latest - t.rate) / rateSpan; t.rate >= leastRate {
 		t.wasBusy = now
 	}
 	if lookups > 0 {
