@@ -23,7 +23,7 @@ func decayed(weight float64, idle time.Duration) float64 {
 
 // contenders has the weights of keys that have no entry, in constant room and with none of their text.
 // Keys that share a slot wear each other down, so a frequent key keeps it, and many rare ones add up to nothing.
-type contenders [256]struct {
+type contenders [512]struct {
 	hash   uint64
 	weight float64
 	at     time.Time
@@ -31,10 +31,19 @@ type contenders [256]struct {
 
 var seed = maphash.MakeSeed()
 
+// slotOf keeps the keys with a token apart from those without. Each event counts towards one of each, and in one slot neither would ever rise.
+func (c *contenders) slotOf(k Key) (index, hash uint64) {
+	hash, half := maphash.Comparable(seed, k), uint64(len(c)/2)
+	if k.Token == Others {
+		return half + hash%half, hash
+	}
+	return hash % half, hash
+}
+
 // add returns the key's weight, or less.
 func (c *contenders) add(k Key, weight float64, now time.Time) float64 {
-	hash := maphash.Comparable(seed, k)
-	slot := &c[hash%uint64(len(c))]
+	index, hash := c.slotOf(k)
+	slot := &c[index]
 	slot.weight, slot.at = decayed(slot.weight, now.Sub(slot.at)), now
 	switch {
 	case slot.hash == hash:
@@ -50,7 +59,8 @@ func (c *contenders) add(k Key, weight float64, now time.Time) float64 {
 
 // take returns the weight that add has just returned for the key, and frees its slot.
 func (c *contenders) take(k Key) (weight float64) {
-	slot := &c[maphash.Comparable(seed, k)%uint64(len(c))]
+	index, _ := c.slotOf(k)
+	slot := &c[index]
 	weight, slot.weight = slot.weight, 0
 	return weight
 }
