@@ -25,7 +25,7 @@ type badHost struct {
 
 var (
 	underLightLoad = badHost{50, 25, 10 * time.Millisecond, 3 * time.Second}
-	underHeavyLoad = badHost{20, 15, 20 * time.Millisecond, time.Second}
+	underHeavyLoad = badHost{20, 15, 10 * time.Millisecond, time.Second}
 )
 
 const (

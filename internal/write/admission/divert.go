@@ -3,7 +3,6 @@ package admission
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -18,8 +17,6 @@ var errDiverted = fmt.Errorf("%w: it has fallen behind its clients, and its peer
 
 // arrivals has how long the latest writes have waited to be read.
 type arrivals struct {
-	diverting atomic.Bool
-
 	mu    sync.Mutex
 	since time.Time
 	waits waits
@@ -31,7 +28,7 @@ func (a *Account) Arrived(unread time.Duration) error {
 	a.arrivals.mu.Lock()
 	a.arrivals.waits.add(unread)
 	a.arrivals.mu.Unlock()
-	if unread >= divertWait && a.arrivals.diverting.Load() {
+	if unread >= divertWait && a.Listener.diverting.Load() {
 		return a.metrics.count(errDiverted)
 	}
 	return nil
@@ -50,4 +47,4 @@ func (a *Account) Arrivals(now time.Time) (unread time.Duration, rate uint32) {
 }
 
 // Divert says whether writes that have waited should be sent to other nodes.
-func (a *Account) Divert(on bool) { a.arrivals.diverting.Store(on) }
+func (a *Account) Divert(on bool) { a.Listener.diverting.Store(on) }

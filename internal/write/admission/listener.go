@@ -16,6 +16,9 @@ const (
 	// before it, up to longestBatch, so that a compaction or a busy holder leaves the clients about half the time.
 	batchPerCore = 16
 	longestBatch = 10 * time.Millisecond
+	// A node that diverts must refuse as fast as writes come, or its clients wait for their refusals. Its other work, such as
+	// followers, would take most of the little CPU that it has. So its batches have so many times as many requests.
+	divertingBatches = 8
 	// manyWaiting connections hold about 400 MiB if each is in mid-request. A node may have so many for each GiB.
 	manyWaiting = 8192
 	// A crowd is more tokens than a slow machine keeps waiting when its writers are ordinary. If thousands timed out
@@ -41,7 +44,8 @@ type Listener struct {
 	waiting atomic.Int64
 	begun   atomic.Int64 // those of them that are in mid-request
 	// swamped says that a crowd waits far too long, and no one passes quickly. Refusing large holders has not been enough then.
-	swamped atomic.Bool
+	swamped   atomic.Bool
+	diverting atomic.Bool // see Account.Divert
 
 	// pause is held for the whole of the gap between two batches.
 	pause     sync.Mutex
@@ -143,7 +147,11 @@ func (l *Listener) Accepted() { l.count(0) }
 
 // count pauses at the end of a batch.
 func (l *Listener) count(waited time.Duration) {
-	if l.passed.Add(1)%int64(batchPerCore*tuning.Cores) != 0 {
+	batch := int64(batchPerCore * tuning.Cores)
+	if l.diverting.Load() {
+		batch *= divertingBatches
+	}
+	if l.passed.Add(1)%batch != 0 {
 		return
 	}
 	l.pause.Lock()
