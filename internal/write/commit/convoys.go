@@ -20,11 +20,23 @@ import (
 // and gets no version. A replay must then find it to get to the next, which it can only for a few seconds. So if the convoy
 // will always be empty, the holder tells the uploader, whose next convoy declares it void. journal/r5-skipping-repeats.md has the proof.
 
-// relayWait is how long an entry that has overtaken its convoy's relay waits for that.
+// relayWait is how long an entry that has overtaken its convoy's relay waits for that, at least.
 const relayWait = 20 * time.Millisecond
 
 // relaysKept is longer than it takes to replace a holder that was killed.
 const relaysKept = 250 * time.Millisecond
+
+// lastRelay is the last that has come to a holder.
+type lastRelay struct{ at, patience time.Duration }
+
+// wait is longer than relayWait while relays keep coming. On a busy node some are that late each second, and one entry that
+// goes without its convoy makes an anchor, for whose stamp all the table's writes then wait.
+func (r lastRelay) wait(now time.Duration) time.Duration {
+	if now < r.at+busyFor {
+		return min(max(r.patience, relayWait), relaysKept)
+	}
+	return relayWait
+}
 
 // convoy is one that waits in its table's queue.
 type convoy struct {
@@ -197,6 +209,7 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 	if g.copies.opened = max(g.copies.opened, lane.Revision); lane != g.copies.lane() {
 		g.deliver(from, Message{Kind: LaneOver, Lane: lane})
 	}
+	g.lastRelay = lastRelay{g.now, r.Patience}
 	named, _ := table.ParsePosition(strings.TrimPrefix(r.Convoys[0].Object, table.PackPrefix))
 	for i := range r.Convoys {
 		sent := &r.Convoys[i]
@@ -208,10 +221,11 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 		c := &convoy{uploader: from, cursor: sent.Cursor, voids: sent.Voids, time: sent.Time, pack: named, due: g.now + r.Patience}
 		c.entries = r.entriesFor(i, &t.index)
 		g.pipeline.unjudged += len(c.entries)
+		overtaken := false
 		for _, w := range c.entries {
 			w.arrived, w.stamp = g.now, g.copies.stamp
 			t.index.ruleOut(w.Write.Name, &w.own) // Now a swap is in flight, and later the next would wait for this.
-			g.queue.board(c, w)
+			overtaken = g.queue.board(c, w) || overtaken
 		}
 		if !sent.Pointer {
 			g.timeRelay(&r, c)
@@ -220,23 +234,27 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 		if q := g.queue.tables[sent.Table]; c.hasAny(riding) {
 			at, _ := slices.BinarySearchFunc(q.convoys, c, func(a, b *convoy) int { return a.cursor.Compare(b.cursor) })
 			q.convoys = slices.Insert(q.convoys, at, c)
+		} else if overtaken {
+			t.passed = t.passed.Or(c.cursor) // The next must not wait for it.
 		}
 	}
 	return needsLoad
 }
 
 // board queues a convoy's entry. If its origin has forwarded it already, it takes that entry's place, unless that is on its way.
-func (q *queue) board(c *convoy, w *waiting) {
+// It reports whether that has gone into a swap without a convoy.
+func (q *queue) board(c *convoy, w *waiting) (overtaken bool) {
 	w.state = dropped
 	if first := q.entries.get(w.Write.Attempt); first != nil {
 		if first.convoy != nil || first.state == swapping {
-			return
+			return first.convoy == nil
 		}
 		q.drop(first)
 	}
 	if w.state, w.convoy = riding, c; !q.add(w) {
 		w.state = dropped
 	}
+	return false
 }
 
 // fillFromConvoys makes a version of each of a table's next convoys that is not empty, and disbands those that can have none.

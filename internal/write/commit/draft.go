@@ -47,6 +47,8 @@ type draft struct {
 	naming  bool
 	// afterFull says that the last draft was full, and crowded that several were. manyVersions says that the last was full of operations.
 	afterFull, crowded, manyVersions bool
+	// relayWait is how long an entry waits for the relay that it has overtaken.
+	relayWait time.Duration
 	// ahead has the versions of the swaps in flight, if it is to be sent behind some.
 	ahead map[table.ID]ahead
 
@@ -137,7 +139,7 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 	}
 	switch r := j.rule(w); {
 	case r.action == admit:
-		awaitsRelay := w.Relayed && d.waitUntil(w.arrived+relayWait)
+		awaitsRelay := w.Relayed && d.waitUntil(w.arrived+d.relayWait)
 		return d.maySwap && !awaitsRelay && d.add(j, w, r.change)
 	case w.state == parked:
 	case r.action == postpone:

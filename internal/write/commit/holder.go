@@ -20,8 +20,9 @@ const crowdedAfter = 4
 // holder is what a group keeps from one swap to the next.
 type holder struct {
 	// flights is the swaps that have had no definite answer yet, oldest first. Only a busy group has several: see pipeline.go.
-	flights  []*flight
-	pipeline pipeline
+	flights   []*flight
+	pipeline  pipeline
+	lastRelay lastRelay
 	// landed is the swap that has landed in this step, if it is small enough to pass on with the turn.
 	landed *table.Swap
 	// swapTime is how long the quicker swaps take. gathered, unless it is 0, is when the next may go.
@@ -149,7 +150,7 @@ func (f *flight) setFlying(flying bool) {
 func (g *group) choose(maySwap bool) draft {
 	d := draft{queue: &g.queue, copies: &g.copies, lookups: &g.lookups, maySwap: maySwap, naming: g.namingDue, names: &g.names}
 	d.holds, d.crowded, d.manyVersions = g.holds, g.full >= crowdedAfter, g.manyVersions
-	d.ahead, d.afterFull = g.versionsInFlight(), g.full > 0
+	d.ahead, d.afterFull, d.relayWait = g.versionsInFlight(), g.full > 0, g.lastRelay.wait(g.now)
 	d.fill()
 	g.noteDraft(&d)
 	if len(d.versions) == 0 && d.passedOver && !g.inFlight() { // It is still empty, so it can be of the other sort.

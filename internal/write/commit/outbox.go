@@ -134,6 +134,9 @@ func (o *outbox) send(attempts []*attempt, to table.Incarnation) []Entry {
 			continue
 		}
 		entries, a.sent, a.leftToRelay = append(entries, a.Entry), o.now, false
+		if o.moved-a.began > relaysKept { // Its relay went to an earlier holder, and is not sent again.
+			entries[len(entries)-1].Relayed = false
+		}
 		if to != o.Self {
 			a.state, o.unheard = exposed, cmp.Or(o.unheard, o.now)
 		}

@@ -131,3 +131,26 @@ func TestOnlyABacklogIsSentBehindAnAnchor(t *testing.T) {
 	}
 	p.check(len(p.groups[0].flights) > 1, "forwarded writes go one swap at a time")
 }
+
+func TestAnEntryWaitsLongerForItsRelayWhileThoseKeepComing(t *testing.T) {
+	p := newPiped(t)
+	first := p.swap()
+	p.answer(first, table.NotRefused, first.Head())
+	early := p.write(scans, ofPeer, func(e *Entry) { e.Relayed = true })
+	p.forward(early)
+	p.clock += 2 * relayWait
+	p.do(Wake{})
+	p.check(p.swap(early).Foreseen() == 1, "it has gone without its convoy")
+}
+
+func TestNoConvoyWaitsForOneWhoseEntriesHaveGoneAhead(t *testing.T) {
+	r := inLane(t)
+	early := r.write(scans, ofPeer)
+	r.forward(early)
+	r.relay(convoyOf(5, 1, early))
+	r.expectVersions("1@0 ")
+	r.relay(convoyOf(5, 2, r.write(scans, ofPeer)))
+	r.expectVersions("1@0 ")
+	r.relay(convoyOf(5, 3, r.write(scans, ofPeer)))
+	r.expectVersions("1@30 ")
+}
