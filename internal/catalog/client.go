@@ -205,6 +205,7 @@ func (c *Client) sendOnce(ctx context.Context, timeout time.Duration, req *pb.Tx
 		c.config.OnCall()
 	}
 	c.travel()
+	awaitReady(ctx)
 	// A client in doubt refuses its users anyway, and gets out of that only by several answers in a row. So it waits longer for each.
 	if c.contact.doubting() {
 		defer time.AfterFunc(c.router.lateAfter(), c.router.reconsider).Stop()

@@ -62,15 +62,26 @@ func decodeSerial(s *table.Swap, b []byte) uint64 {
 // Swap sends a swap once, and returns the group's head afterwards. After an error its outcome
 // is unknown.
 func (c *Client) Swap(ctx context.Context, s *table.Swap) (table.Refusal, table.GroupHead, error) {
-	return c.SwapWhen(ctx, s, func() {})
-}
-
-// SwapWhen is Swap for a caller that keeps several in order. It calls ready once the swap is encoded, and sends it when that returns.
-func (c *Client) SwapWhen(ctx context.Context, s *table.Swap, ready func()) (table.Refusal, table.GroupHead, error) {
-	for ready = sync.OnceFunc(ready); ; {
-		if refusal, head, err := c.trySwap(ctx, s, c.listsSwaps.Load(), ready); !errors.Is(err, errOtherFormat) {
+	for {
+		if refusal, head, err := c.trySwap(ctx, s, c.listsSwaps.Load()); !errors.Is(err, errOtherFormat) {
 			return refusal, head, err
 		}
+	}
+}
+
+type readyKey struct{}
+
+// SwapWhen is Swap for a caller that keeps several in order. It calls ready once, as the last thing before the swap leaves.
+// Were it to sleep after that, a process that is short of CPU would wake several swaps together, and send them in any order.
+func (c *Client) SwapWhen(ctx context.Context, s *table.Swap, ready func()) (table.Refusal, table.GroupHead, error) {
+	ready = sync.OnceFunc(ready)
+	defer ready()
+	return c.Swap(context.WithValue(ctx, readyKey{}, ready), s)
+}
+
+func awaitReady(ctx context.Context) {
+	if ready, ok := ctx.Value(readyKey{}).(func()); ok {
+		ready()
 	}
 }
 
@@ -92,7 +103,7 @@ func putRecords(s *table.Swap, asList bool) (operations []*pb.RequestOp, list []
 	return []*pb.RequestOp{put(swapKey(s.Group, s.Head().Sequence)+string(directory), list), firstMark}, list
 }
 
-func (c *Client) trySwap(ctx context.Context, s *table.Swap, asList bool, ready func()) (table.Refusal, table.GroupHead, error) {
+func (c *Client) trySwap(ctx context.Context, s *table.Swap, asList bool) (table.Refusal, table.GroupHead, error) {
 	records, list := putRecords(s, asList)
 	inFormat := is(listsSwapsKey, nil)
 	if asList {
@@ -131,7 +142,6 @@ func (c *Client) trySwap(ctx context.Context, s *table.Swap, asList bool, ready 
 		}
 	}
 	req.Success = nested(append(req.Success, listLanded(s)...))
-	ready()
 	resp, err := c.txn(ctx, callTimeout, req)
 	if err != nil {
 		return table.NotRefused, s.Head(), err
