@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/mesh"
 	"github.com/turntable-db/turntable/internal/format/pb"
@@ -19,7 +17,7 @@ func (n *Node) newFinders(scanner *scan.Scanner) *finders.Service {
 		Hot: n.peerCache.Hot, ShortOfCPU: n.account.ShortOfCPU,
 		Slow: func() bool {
 			status := n.writes.Status()
-			return status.Slow || status.BadHost || slices.Contains(n.writes.Report().Roles.Resting, status.Self)
+			return status.Slow || status.BadHost || status.Diverting
 		},
 		Send: func(address string, m *pb.LookupMessage) { n.mesh.Send(address, mesh.Lookups, m) },
 	})
