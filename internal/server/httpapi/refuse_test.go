@@ -16,6 +16,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/door"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/admission"
 )
 
 // screening refuses writes while it is told to.
@@ -121,4 +122,38 @@ func TestARefusedBodyThatNeverComesGetsNoLongerThanAnyOther(t *testing.T) {
 			t.Errorf("after %v: %s", time.Since(began), answer)
 		}
 	})
+}
+
+// behind diverts every write, as if each had waited for long.
+type behind struct{ Account }
+
+func (b behind) Arrived(unread time.Duration) error { return b.Account.Arrived(unread + time.Hour) }
+
+func TestADivertedWriteIsNotWrittenAndMayGoElsewhereAtOnce(t *testing.T) {
+	_, c := newFake()
+	account := admission.New(c.MaxBody, 0)
+	c.Account = behind{account}
+	url := listen(t, NewServer(New(c), door.New(door.Config{})))
+	post := func(path string) (int, string) {
+		request, _ := http.NewRequest(http.MethodPost, url+path, strings.NewReader(oneRow))
+		request.Header.Set("Authorization", "Bearer "+testToken)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		return response.StatusCode, string(body)
+	}
+	rows := strings.TrimPrefix(postRows, "POST ")
+	account.Divert(true)
+	for _, path := range []string{rows, "/v1/writes"} {
+		if status, body := post(path); status != http.StatusServiceUnavailable || !strings.Contains(body, notWritten) {
+			t.Errorf("%s: %d %s", path, status, body)
+		}
+	}
+	account.Divert(false)
+	if status, body := post(rows); status != http.StatusOK {
+		t.Errorf("afterwards: %d %s", status, body)
+	}
 }

@@ -45,10 +45,8 @@ type incoming struct {
 
 // write is the main path: screen, read, admit, parse, and wait for the version.
 func (h *handler) write(w http.ResponseWriter, r *http.Request) error {
-	if c := connOf(r); c != nil {
-		if err := h.Account.Arrived(c.Unread()); err != nil {
-			return err
-		}
+	if err := h.arrived(r); err != nil {
+		return err
 	}
 	if _, err := tableName(r); err != nil {
 		return err
@@ -127,6 +125,14 @@ func (l *loneWrite) request() *http.Request {
 	}
 	r.SetPathValue("table", client.Table)
 	return r.WithContext(l.ctx)
+}
+
+// arrived sends a request's writes to another node, if this one has fallen behind.
+func (h *handler) arrived(r *http.Request) error {
+	if c := connOf(r); c != nil {
+		return h.Account.Arrived(c.Unread())
+	}
+	return nil
 }
 
 // screen refuses a write as early as that can be done.

@@ -56,6 +56,9 @@ type tableQueue struct {
 }
 
 func (h *handler) writeBundle(w http.ResponseWriter, r *http.Request) error {
+	if err := h.arrived(r); err != nil {
+		return err
+	}
 	form, err := h.formOf(r)
 	if mediaType := mediaTypeOf(r); mediaType != "" && mediaType != ndjsonType {
 		return fmt.Errorf("%w: send Content-Type: %s", errMediaType, ndjsonType)
