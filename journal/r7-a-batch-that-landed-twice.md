@@ -10,7 +10,7 @@ In [throwaway runs of the simulator](r7-a-holder-that-is-behind.md#a-second-look
 
 The scripts are gone, so those very runs can't be played again. New draws of that kind gave the same message in about a third of all seeds. The checker remembered a landing that the catalog had forgotten, and so took the replay of that version for a second one.
 Now a rollback takes back a batch's landing, and every acknowledged batch must be in a table after the replay. `TestSeedsWithKafkaProducersAndRollbacks` draws that, with renames that are forgotten too, and for two seeds in three with swaps of 600 or 1,200 bytes and events that stand in line.
-In 3,000 seeds, with 435,000 batches and 13,000 forgotten versions, no batch was doubled, lost or out of order. That was before the fix below.
+In 3,000 seeds, with 435,000 batches and 13,000 forgotten versions, no batch was doubled, lost or out of order. That was before the fix below, and 3,000 more held after it.
 
 ## The real one
 

@@ -23,16 +23,21 @@ Since hardly any write finished, the queue's limit fell to 192. A node got 375 w
 
 ## What it gains
 
-All runs were on an overloaded machine, where a write took 170 to 410 ms before the fault.
+All runs shared an overloaded machine with other work. "Before" is `4b71e2c3` or the code before this change.
 
-| | refused | longest wait in s, in the pause and the restart |
-| --- | --- | --- |
-| before | 29,027 | 22.7 and 33.7 |
-| before, only the pause | 23,219 | 43.5 |
-| now | 252; 1,114 | 18.7 and 39.9; 19.4 and 30.5 |
-| now, with 100 producers at 500 writes a second | 15 | 7.0 and 9.4 |
+| | a write before the fault, p50 in ms | refused | longest wait in s, in the pause and the restart |
+| --- | --- | --- | --- |
+| before | 158 | 2,674 | 8.6 and 9.8 |
+| | 156 | 18,155 | 18.1 and 28.9 |
+| | 181 | 29,027 | 22.7 and 33.7 |
+| now | 157 | 8 | 6.8 and 6.9 |
+| | 129 | 13 | 7.0 and 7.4 |
+| | 130 | 23 | 12.5 and 43.7 |
+| | 373 | 252 | 18.7 and 39.9 |
+| | 412 | 1,114 | 19.4 and 30.5 |
+| now, with 100 producers at 500 writes a second | 255 | 15 | 7.0 and 9.4 |
 
 `batches-behind-a-missing-one-are-refused` had 465 of 2,800 batches refused by `4b71e2c3`, and now has none.
 
-**The refusals are gone, but the 15 s were still missed.** In both runs of the whole load a write took about 400 ms before the fault, which is twice the time between a producer's batches. It has not been run on a quiet machine.
+**The refusals are gone, but three runs of five still missed the 15 s.** In two of those a write took twice the time between a producer's batches, even before the fault. The third was not traced. None was on a quiet machine.
 A stream that falls 10 s behind loses its waiting batches, and must write each again. Keeping them for longer [was tried, and kept other writes out](r4-34-kafka-backlog-drained-one-by-one.md).

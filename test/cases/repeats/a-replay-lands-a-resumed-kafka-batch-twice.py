@@ -67,8 +67,10 @@ def case() -> str:
     for i in range(10, 14):  # The lane opens, and both nodes learn of the new table.
         c.append("live", [{"id": i}], node=i).ok()
         time.sleep(0.5)
-    for i in range(20, 32):  # Either node gets enough to begin a checkpoint, if it is the owner.
-        c.append("live", [{"id": i, "val": os.urandom(7 << 19).hex()}], node=i).ok()
+    for node in 0, 1:  # The table's owner gets enough for one checkpoint. A second would ask for the stamp of the first.
+        if not store.has_manifest.wait(4 * node):
+            for i in range(20, 25):
+                c.append("live", [{"id": i, "val": os.urandom(7 << 19).hex()}], node=node).ok()
     assert store.has_manifest.wait(60)
     time.sleep(2)  # All is stamped, and the checkpoint won't go through the lane.
     store.refusing = True
