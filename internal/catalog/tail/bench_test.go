@@ -13,9 +13,12 @@ import (
 func BenchmarkEncodeSwap(b *testing.B) {
 	for _, shape := range []struct{ versions, writes int }{{50, 1}, {1, 400}, {16, 400}} {
 		s := new(table.Swap)
-		for range shape.versions {
+		var pack string
+		for v := range shape.versions {
 			r := &table.Record{Version: 9000, Kind: table.Append, Time: 1 << 50, Node: "node-7", MadeIn: 18, Writes: make([]table.Write, shape.writes)}
-			pack := fmt.Sprintf("%s%060d", table.PackPrefix, rand.Uint64())
+			if v%25 == 0 || shape.writes > 1 { // A pack has some 25 quiet tables of a group, and their ids are in its name.
+				pack = fmt.Sprintf("%s%0174d", table.PackPrefix, rand.Uint64())
+			}
 			for i := range r.Writes {
 				name := table.Name{Kind: table.ByProducer, Key: fmt.Sprintf("depot-%d-3w5e11264sgsf", rand.N(1_000_000)), Sequence: rand.N[uint64](300)}
 				if rand.N(2) == 0 {

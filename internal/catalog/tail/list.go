@@ -42,9 +42,12 @@ func AreSound(landings []Landing) bool {
 // The directory is the byte listForm, the number of records, four numbers for each, and a checksum. The numbers are its table, its
 // version, its revision or else 0 for that of the list's key, and twice its length plus one if it is AfterAppend. All are varints.
 // The checksums also cover where a thing belongs, so that one which turns up in another place counts as damaged.
+//
+// A swap's list may have sharingForm instead: see sharing.go. The number of shared names follows that byte, and then each with its length
+// before it. Each record has its cut as a fifth number. Its length is that of what is left, and its checksum that of the whole.
 const (
-	listForm     = 1
-	checksumSize = 4
+	listForm, sharingForm = 1, 2
+	checksumSize          = 4
 )
 
 func checksum(b []byte, first, second uint64) uint32 {
@@ -53,40 +56,68 @@ func checksum(b []byte, first, second uint64) uint32 {
 
 // Encode returns the list of some records.
 func Encode(landings []Landing) []byte {
-	list, _ := encode(landings, 0, 0)
+	list, _ := encode(landings, sharing{}, 0, 0)
 	return list
 }
 
-func encode(landings []Landing, g table.Group, sequence uint64) (list, directory []byte) {
+func encode(landings []Landing, shared sharing, g table.Group, sequence uint64) (list, directory []byte) {
 	const usualEntry = 16
-	list = make([]byte, 0, usualEntry+Size(landings)+len(landings)*(usualEntry+checksumSize))
-	list = binary.AppendUvarint(append(list, listForm), uint64(len(landings)))
+	size := usualEntry + len(landings)*(usualEntry+checksumSize)
+	for i := range landings {
+		before, after := shared.leave(i, landings[i].Record)
+		size += len(before) + len(after)
+	}
+	for _, name := range shared.names {
+		size += binary.MaxVarintLen16 + len(name)
+	}
+	if list = append(make([]byte, 0, size), listForm); len(shared.names) > 0 {
+		list[0], list = sharingForm, binary.AppendUvarint(list, uint64(len(shared.names)))
+		for _, name := range shared.names {
+			list = append(binary.AppendUvarint(list, uint64(len(name))), name...)
+		}
+	}
+	list = binary.AppendUvarint(list, uint64(len(landings)))
 	for i := range landings {
 		l := &landings[i]
-		length := 2 * uint64(len(l.Record))
+		before, after := shared.leave(i, l.Record)
+		length := 2 * uint64(len(before)+len(after))
 		if l.AfterAppend {
 			length++
 		}
 		for _, n := range [...]uint64{uint64(l.Table), l.Version, uint64(l.Revision), length} {
 			list = binary.AppendUvarint(list, n)
 		}
+		if len(shared.names) > 0 {
+			list = binary.AppendUvarint(list, uint64(shared.cuts[i]))
+		}
 	}
 	list = binary.BigEndian.AppendUint32(list, checksum(list, uint64(g), sequence))
 	end := len(list)
 	for i := range landings {
 		l := &landings[i]
-		list = binary.BigEndian.AppendUint32(append(list, l.Record...), checksum(l.Record, uint64(l.Table), l.Version))
+		before, after := shared.leave(i, l.Record)
+		list = binary.BigEndian.AppendUint32(append(append(list, before...), after...), checksum(l.Record, uint64(l.Table), l.Version))
 	}
 	return list, list[:end:end]
 }
 
 // Decode is the inverse of Encode, and shares its argument's bytes. It fails only if the directory is damaged.
-func Decode(list []byte) (landings []Landing, ok bool) { return decode(list, list, 0, 0) }
+func Decode(list []byte) (landings []Landing, ok bool) {
+	landings, _, ok = decode(list, list, 0, 0)
+	return landings, ok
+}
 
-// decode reads a list by a directory, which need not be its own copy.
-func decode(directory, list []byte, g table.Group, sequence uint64) (landings []Landing, ok bool) {
-	if len(directory) == 0 || directory[0] != listForm {
-		return nil, false
+// contents is what a directory says.
+type contents struct {
+	landings []Landing // without their records
+	lengths  []uint64
+	shared   sharing
+	size     int // its own
+}
+
+func readDirectory(directory []byte, g table.Group, sequence uint64) (c contents, ok bool) {
+	if len(directory) == 0 || directory[0] != listForm && directory[0] != sharingForm {
+		return c, false
 	}
 	rest, ok := directory[1:], true
 	next := func() uint64 {
@@ -94,33 +125,55 @@ func decode(directory, list []byte, g table.Group, sequence uint64) (landings []
 		rest, ok = rest[max(size, 0):], ok && size > 0
 		return n
 	}
+	shares := directory[0] == sharingForm
+	if shares {
+		c.shared.names = make([][]byte, min(next(), maxSharedNames))
+		for i := range c.shared.names {
+			n := min(next(), maxSharingRecord)
+			n = min(n, uint64(len(rest)))
+			c.shared.names[i], rest = rest[:n], rest[n:]
+		}
+	}
 	count := next()
 	if count > uint64(len(rest)/4) {
-		return nil, false
+		return c, false
 	}
-	landings, lengths := make([]Landing, count), make([]uint64, count)
-	for i := range landings {
-		landings[i] = Landing{Table: table.ID(next()), Version: next(), Revision: int64(next())}
+	c.landings, c.lengths = make([]Landing, count), make([]uint64, count)
+	if shares {
+		c.shared.cuts = make([]cut, count)
+	}
+	for i := range c.landings {
+		c.landings[i] = Landing{Table: table.ID(next()), Version: next(), Revision: int64(next())}
 		length := next()
-		lengths[i], landings[i].AfterAppend = length/2, length%2 == 1
+		if c.lengths[i], c.landings[i].AfterAppend = length/2, length%2 == 1; shares {
+			c.shared.cuts[i] = cut(next())
+		}
 	}
 	end := len(directory) - len(rest)
-	if !ok || len(rest) < checksumSize || binary.BigEndian.Uint32(rest) != checksum(directory[:end], uint64(g), sequence) {
-		return nil, false
+	c.size = end + checksumSize
+	return c, ok && len(rest) >= checksumSize && binary.BigEndian.Uint32(rest) == checksum(directory[:end], uint64(g), sequence)
+}
+
+// decode reads a list by a directory, which need not be its own copy. Records that had a cut take so many bytes beside the list.
+func decode(directory, list []byte, g table.Group, sequence uint64) (landings []Landing, beside int, ok bool) {
+	c, ok := readDirectory(directory, g, sequence)
+	if !ok {
+		return nil, 0, false
 	}
-	rest = list[min(end+checksumSize, len(list)):]
-	for i, n := range lengths {
-		l := &landings[i]
+	rest, room := list[min(c.size, len(list)):], c.shared.roomFor(c.lengths)
+	beside = cap(room)
+	for i, n := range c.lengths {
+		l := &c.landings[i]
 		if l.Record = Damaged; n+checksumSize > uint64(len(rest)) {
 			rest = nil
 			continue
 		}
-		if binary.BigEndian.Uint32(rest[n:]) == checksum(rest[:n], uint64(l.Table), l.Version) {
-			l.Record = rest[:n:n]
+		if record := c.shared.restore(i, rest[:n:n], &room); binary.BigEndian.Uint32(rest[n:]) == checksum(record, uint64(l.Table), l.Version) {
+			l.Record = record
 		}
 		rest = rest[n+checksumSize:]
 	}
-	return landings, true
+	return c.landings, beside, true
 }
 
 // Size returns the bytes of some records.

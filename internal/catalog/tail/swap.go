@@ -12,6 +12,8 @@ type Swap struct {
 	Landings []Landing
 	// List is its stored form, with a sound directory.
 	List []byte
+	// beside is the bytes of the records that are not whole in List.
+	beside int
 }
 
 // EncodeSwap returns a swap's list, and the directory with which that begins. The key repeats
@@ -22,20 +24,20 @@ func EncodeSwap(s *table.Swap) (list, directory []byte) {
 		v := &s.Versions[i]
 		landings[i] = Landing{Table: v.Table, Version: v.Record.Version, Record: table.Marshal(v.Record.CatalogProto()), AfterAppend: v.AfterAppend}
 	})
-	return encode(landings, s.Group, s.Head().Sequence)
+	return encode(landings, sharingOf(s, landings), s.Group, s.Head().Sequence)
 }
 
 // DecodeSwap is the inverse of EncodeSwap. It needs the directory only if the list's own is damaged, and returns nil if both are.
 func DecodeSwap(g table.Group, sequence uint64, revision int64, list, directory []byte) *Swap {
-	landings, ok := decode(list, list, g, sequence)
+	landings, beside, ok := decode(list, list, g, sequence)
 	if !ok {
-		if landings, ok = decode(directory, list, g, sequence); !ok {
+		if landings, beside, ok = decode(directory, list, g, sequence); !ok {
 			return nil
 		}
-		list, _ = encode(landings, g, sequence)
+		list, _ = encode(landings, sharing{}, g, sequence)
 	}
 	for i := range landings {
 		landings[i].Revision = revision
 	}
-	return &Swap{Group: g, Sequence: sequence, Revision: revision, Landings: landings, List: list}
+	return &Swap{Group: g, Sequence: sequence, Revision: revision, Landings: landings, List: list, beside: beside}
 }

@@ -27,7 +27,7 @@ type entry struct {
 	version uint64 // the landing's, which a search then needs no cache miss for
 }
 
-func weightOf(s *Swap) int { return cap(s.List) + (1+len(s.Landings))*landingBytes }
+func weightOf(s *Swap) int { return cap(s.List) + s.beside + (1+len(s.Landings))*landingBytes }
 
 // above returns the place of a group's first swap above a sequence number.
 func (w *Window) above(g table.Group, sequence uint64) int {
