@@ -24,3 +24,16 @@ Google's, R2's and Tigris's faults are known only from their documents, and were
 **A wrong guess.** The first clean-up deleted every key that a check had named. In a bucket with versioning, that left 1,000 delete markers for keys that were gone already. It now ends by deleting the folder's versions.
 
 **The estimates** are a model, and no measurement: the median PUT plus 15 ms, a HEAD and a read of the catalog more on a store that nodes must check, and half the gap between packs.
+
+## The checksum that nodes send
+
+At first SeaweedFS only got a warning and a setting, so by default it acknowledged a body that was damaged on the way.
+
+| option | verdict |
+| --- | --- |
+| Send a CRC-32C and an MD5 | R2 documents no CRC-32C for whole objects, and whether Google takes one is not known. |
+| Find out at each start what the store checks | It means sending damaged bodies on purpose, and an address may lead to several kinds of server. |
+| **Send only an MD5, unless the store is Amazon's or the bundled one** | Chosen. Parts and bulk deletes already went to every store in that way. |
+
+MD5 ran at 400 to 710 MB/s on one core of a busy machine, beside 1,300 to 1,600 for the signature's SHA-256 and about 20,000 for the CRC. So it adds about 0.1 ms to a pack of 64 KiB, and a sixth of a core for each 100 MB/s.
+Such a store no longer gives a CRC back with a whole object, so only the files' own checksums guard a read. With the change, SeaweedFS 4.18 and MinIO refused the damaged body. Ceph was not run again.

@@ -16,7 +16,6 @@ type Probe struct {
 	Body               []byte
 	// Checksummed and Signed, if set, take the place of Body in a PUT's checksum and in the signature, as if it had been damaged on the way.
 	Checksummed, Signed []byte
-	MD5                 bool // a PUT's checksum is that, whatever the AWS configuration says
 }
 
 // Send returns the header and the body of a successful answer.
@@ -35,9 +34,7 @@ func (s *S3) Send(ctx context.Context, p Probe) (header http.Header, body []byte
 	if p.Checksummed == nil {
 		p.Checksummed = p.Body
 	}
-	if p.MD5 {
-		r.header = md5Header(p.Checksummed)
-	} else if p.Method == http.MethodPut {
+	if p.Method == http.MethodPut {
 		r.header = s.checksumOf(p.Checksummed)
 	}
 	if maps.Copy(r.header, p.Header); p.Method == http.MethodPut || p.Method == http.MethodPost {

@@ -41,9 +41,11 @@ func Checksum(crc uint32) string {
 	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc))
 }
 
-// checksumOf falls back on MD5, which every store knows but a directory bucket. Object Lock demands one or the other.
+// checksumOf gives the cheaper CRC only to a store that is known to check it. Any other gets an MD5, which every store knows
+// but a directory bucket: SeaweedFS checks nothing else, not even the signed hash. It gets only that, since a store may refuse the CRC.
 func (s *S3) checksumOf(object []byte) http.Header {
-	if s.sendsCRC || s.service == expressService {
+	checksCRC := s.amazon || s.IsBundled()
+	if s.service == expressService || (s.sendsCRC && checksCRC) {
 		return http.Header{ChecksumHeader: {Checksum(crc32.Checksum(object, castagnoli))}}
 	}
 	return md5Header(object)
@@ -54,7 +56,7 @@ func md5Header(body []byte) http.Header {
 	return http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}}
 }
 
-// Put implements Store. The signature covers the body, so the store refuses one damaged on the way.
+// Put implements Store. The store refuses a body that was damaged on the way: see checksumOf.
 func (s *S3) Put(ctx context.Context, key string, body []byte) error {
 	if segments := "/" + key + "/"; strings.Contains(segments, "/../") || strings.Contains(segments, "/./") {
 		return fmt.Errorf("%.300q is not put, because a store or a proxy could resolve it to another key", key)

@@ -3,9 +3,13 @@ package store_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -88,6 +92,52 @@ func TestPassingFaultsAreRetriedAndLastingOnesReported(t *testing.T) {
 				t.Errorf("under a lasting fault, %d requests ended in %v and %v", requests.Load(), getErr, putErr)
 			}
 		})
+	}
+}
+
+func TestAStoreThatChecksOnlyAnMD5KeepsNoDamagedBody(t *testing.T) {
+	var damaged atomic.Bool
+	s, _ := behind(t, objectstest.Start(t), math.MaxInt64, func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		body, _ := io.ReadAll(r.Body)
+		if r.Method == http.MethodPut && damaged.CompareAndSwap(false, true) {
+			body[0] ^= 1
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		r.Header.Del(store.ChecksumHeader)
+		r.Header.Set("X-Amz-Content-Sha256", fmt.Sprintf("%x", sha256.Sum256(body)))
+		answer := httptest.NewRecorder()
+		plainS3(answer, r, next)
+		maps.Copy(w.Header(), answer.Header())
+		w.Header().Del(store.RoomHeader)
+		w.WriteHeader(answer.Code)
+		w.Write(answer.Body.Bytes())
+	})
+	want := random(6 << 20)
+	for key, send := range map[string]func(key string) error{
+		"put":      func(key string) error { return s.Put(t.Context(), key, want) },
+		"parts":    func(key string) error { return s.Upload(t.Context(), key, bytes.NewReader(want)) },
+		"replaced": func(key string) error { return s.Replace(t.Context(), key, want, nil) },
+	} {
+		damaged.Store(false)
+		if err := send(key); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := s.Get(t.Context(), key, 0, -1); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%s has other bytes, %v", key, err)
+		}
+	}
+}
+
+func TestTheBundledStoreGetsTheCheaperChecksum(t *testing.T) {
+	var last atomic.Value
+	s, _ := behind(t, objectstest.Start(t), math.MaxInt64, func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		last.Store(r.Header.Clone())
+		next.ServeHTTP(w, r)
+	})
+	put(t, s, "its answer shows which store it is", nil)
+	put(t, s, "key", nil)
+	if sent := last.Load().(http.Header); sent.Get(store.ChecksumHeader) == "" || sent.Get("Content-Md5") != "" {
+		t.Errorf("it was sent %v", sent)
 	}
 }
 

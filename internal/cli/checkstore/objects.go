@@ -36,12 +36,6 @@ func (t *trial) firstWrite(ctx context.Context) (_ string, err error) {
 		return "to " + t.s.Location() + " at " + t.s.Endpoint(), nil
 	case status == http.StatusForbidden:
 		return "", fmt.Errorf("%w (keys come from the AWS configuration, or for the bundled store from --secret-file or --dir)", err)
-	case status != 0:
-		put.MD5 = true
-		if _, _, plain := t.s.Send(ctx, put); plain == nil {
-			_, cleaning := t.cleanUp(ctx)
-			return "", errors.Join(fmt.Errorf("the store refuses a CRC-32C checksum, so set AWS_REQUEST_CHECKSUM_CALCULATION=when_required here and for the nodes: %w", err), cleaning)
-		}
 	}
 	return "", err
 }
@@ -146,16 +140,13 @@ func (t *trial) takes(ctx context.Context, put store.Probe) (bool, error) {
 
 func (t *trial) checksums(ctx context.Context) (string, error) {
 	sent, came := random(100), random(100)
-	const harm = "so a body that is damaged on the way would be acknowledged"
-	// Each PUT gives the store one more way to notice.
+	// The second PUT gives the store one more way to notice.
 	for _, try := range []struct {
 		put     store.Probe
 		refused error
 	}{
 		{store.Probe{}, nil},
 		{store.Probe{Signed: sent}, warnf("the store takes a wrong checksum. It does check the signature, which covers the body too")},
-		{store.Probe{Signed: sent, MD5: true}, warnf("the store checks neither a CRC-32C nor the signed hash, %s. "+
-			"It does check an MD5, so give the nodes AWS_REQUEST_CHECKSUM_CALCULATION=when_required", harm)},
 	} {
 		try.put.Key, try.put.Body, try.put.Checksummed = t.key("damaged"), came, sent
 		if taken, err := t.takes(ctx, try.put); err != nil {
@@ -164,7 +155,7 @@ func (t *trial) checksums(ctx context.Context) (string, error) {
 			return "a damaged body is refused", try.refused
 		}
 	}
-	return "", errors.New("the store checks no checksum and no signed hash, " + harm)
+	return "", errors.New("the store checks no checksum and no signed hash, so a body that is damaged on the way would be acknowledged")
 }
 
 func (t *trial) conditions(ctx context.Context) (string, error) {
