@@ -31,3 +31,5 @@ We went through maintenance's code for this. None of it has been seen at the who
 - **A restart of the node that has those jobs loses its pending marks.** Packs then stay for about 25 minutes, once.
 - **From the 21st minute on, one node sweeps the tables' objects** every 5 to 15 minutes. It reads 10,000 manifests, 16 at a time, and asks the catalog once or twice for each table that has garbage.
 - **At about the 30th, the hot table's lookup indexes are merged** into one of 128 files. That is streamed in slabs of 4 MiB.
+
+On twelve machines at the whole load, all tables together made 24 to 57 checkpoints a second from the 4th minute to the 12th, for each 30 s. The catalog had 57 to 67% of its room.

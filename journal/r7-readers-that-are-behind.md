@@ -43,3 +43,11 @@ In a run on twelve machines with the rations and the quicker folds, 650 to 1,130
 Those machines' profile had a record decoded three times (14% of a node's allocation), and cache misses in the peer cache and the window (3% of its CPU). Those are mended.
 **On one machine that shows no gain.** Six nodes of four cores took a quarter of the peak day, in three alternating runs: a write cost them 445, 449 and 470 µs before, and 451, 467 and 479 after. Writes' p99 was 140, 113 and 117 ms, and then 282, 116 and 126.
 A node there sees a quarter of the hot table's rows, and wake-ups are most of its work. In one of the later runs a follower's stream was broken off once, and we don't know why.
+
+In minutes 8 to 11 of a later run on twelve machines, followers had to read by themselves about eight times, and no node read over 2,700 writes a second from packs. No lookup was refused by a finder.
+Most of those reads are finders', whose fills don't wait for a copy that is still on its way, as followers do. We did not try that.
+
+## Not done
+
+**The version log keeps its watch, its catch-up and its gaps.** Holders already give it the records. The watch gives it the order of swaps across groups, which no holder knows. The catch-up and the gaps serve format 6, restores, and a log that is behind the folds.
+**Every node still gets every group's swaps,** about a quarter of the bytes between nodes by arithmetic, since it has followers in every group and watches for the version log.
