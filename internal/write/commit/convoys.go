@@ -101,7 +101,8 @@ func entriesOf(c *table.Convoy) []*waiting {
 		write.Reset()
 		p.Reset()
 		p.Write = write // which is then not allocated for each
-		if (proto.UnmarshalOptions{Merge: true}).Unmarshal(description, p) != nil || write.Origin == 0 {
+		err := proto.UnmarshalOptions{Merge: true}.Unmarshal(description, p)
+		if lacksWrite := write.Origin == 0 && proto.Size(write) == 0; err != nil || lacksWrite {
 			return nil
 		}
 		e, err := entryFromProto(p, nil)
