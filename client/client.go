@@ -257,12 +257,12 @@ func (c *Client) doJSON(ctx context.Context, r *request, in any) (err error) {
 const maxAnswer = 256 << 20
 
 func decodeAnswer(response *http.Response, into any) error {
+	if t, ok := into.(*Table); ok {
+		t.Generation = response.Header.Get(generationHeader)
+	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
 	if err != nil || response.StatusCode == http.StatusNoContent {
 		return err
-	}
-	if t, ok := into.(*Table); ok {
-		t.Generation = response.Header.Get(generationHeader)
 	}
 	return json.Unmarshal(body, into)
 }

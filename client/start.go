@@ -78,7 +78,8 @@ func (c *Client) generationToWrite(ctx context.Context, table string, callersNam
 	if kept && !callersName {
 		return last, nil
 	}
-	t, err := c.Columns(ctx, table)
+	var t Table
+	err := c.do(ctx, &request{method: http.MethodOptions, path: tablePath(table) + "/rows", header: http.Header{"Prefer": {"return=minimal"}}, into: &t})
 	if err != nil && !unsupported(err) {
 		return "", err
 	}

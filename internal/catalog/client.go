@@ -104,12 +104,13 @@ type Client struct {
 	closeRestored func()
 
 	// listsSwaps is a guess, which each swap checks, at whether the cluster has reached tail.Format.
-	listsSwaps atomic.Bool
-	unfolded   unfolded
-	decoded    *decoded
-	peers      peerCalls
-	open       context.Context // until Close
-	close      context.CancelFunc
+	listsSwaps  atomic.Bool
+	unfolded    unfolded
+	decoded     *decoded
+	generations generations
+	peers       peerCalls
+	open        context.Context // until Close
+	close       context.CancelFunc
 }
 
 // Open returns a client without waiting for the catalog to answer.
@@ -118,6 +119,7 @@ func Open(c Config) (*Client, error) {
 		return nil, errors.New("no catalog given: pass --catalog URL")
 	}
 	client := &Client{config: c, decoded: newDecoded(), ids: lru.New[string, table.ID](lru.Config{Bytes: maxRememberedIDs * rememberedIDBytes})}
+	client.generations.kept, client.generations.asked = lru.New[string, keptGeneration](lru.Config{Bytes: maxRememberedIDs * rememberedIDBytes}), map[table.ID]int64{}
 	var err error
 	if client.router, err = newRouter(c, client.contact.part); err != nil {
 		return nil, err

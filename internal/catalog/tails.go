@@ -188,6 +188,9 @@ func (t *Tails) end(r *sharedRead, err error) {
 	close(r.done)
 }
 
+// anyTable is charged for the calls that several tables share.
+const anyTable = "*"
+
 // chargedTo returns a context for calls that count against a table. If they counted against a token, all readers would wait behind that one's other calls.
 func chargedTo(name string) context.Context {
 	return limit.WithRequest(forReaders(context.Background()), limit.Client{Table: name}, nil)
@@ -200,7 +203,6 @@ func (t *Tails) readTogether(reads []*sharedRead) {
 		roots = append(roots, keysOnly(getRoot(r.kept.ID)))
 		wants[i] = tail.Want{Table: r.kept.ID, After: r.kept.Head.Version, Limit: sharedRecords}
 	}
-	const anyTable = "*"
 	tails, resp, err := t.client.readTails(chargedTo(anyTable), wants, roots...)
 	for i, r := range reads {
 		if err != nil || r.kept.continueWith(tails[i], t.client.decoded, lastChange(resp, 1+i), table.Epoch(numberAtEnd(valueOf(resp, 0)))) {

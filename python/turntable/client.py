@@ -454,7 +454,7 @@ class Client:
         if made_up and (kept := self._generations.get(table)) and self._nodes.quiet_for() < _QUIET_FOR:
             return kept
         try:
-            response = self._nodes.request("OPTIONS", _path(table) + "/rows", _headers_of(unless or {}))
+            response = self._nodes.request("OPTIONS", _path(table) + "/rows", _headers_of(unless) if unless else {"Prefer": "return=minimal"})
             if unless and response.json().get("landed"):
                 raise _pieces_have_landed()
             generation = response.headers.get("Turntable-Generation")

@@ -70,6 +70,7 @@ type Catalog interface {
 	Ensure(context.Context, table.Root) (created bool, err error)
 	Read(ctx context.Context, name string, after uint64) (table.Snapshot, error)
 	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
+	Generation(ctx context.Context, name string) (table.ID, uint64, error)
 	StartRevision() int64
 	NamesAfter(ctx context.Context, after string, limit int) ([]catalog.Named, error)
 	Describe(context.Context, []catalog.Named) iter.Seq2[[]table.Snapshot, error]

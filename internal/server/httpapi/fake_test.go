@@ -395,6 +395,11 @@ func (*fake) Topics(_ context.Context, known *catalog.Topics) (*catalog.Topics, 
 
 func (*fake) LastReleased(context.Context, string) (map[table.ID]int64, error) { return nil, nil }
 
+func (f *fake) Generation(ctx context.Context, name string) (table.ID, uint64, error) {
+	s, err := f.Read(ctx, name, noTail)
+	return s.ID, s.Root.Generation, err
+}
+
 func (f *fake) ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error) {
 	f.mu.Lock()
 	name := f.nameOf(id)

@@ -321,7 +321,10 @@ paths:
       operationId: describeWrites
       summary: The columns that a row may have (append)
       description: This describes the table to a writer that may not read it. The answer has the header Turntable-Generation.
+      parameters:
+        - {name: Prefer, in: header, schema: {type: string}, description: "With return=minimal the answer is 204 and has only that header, which costs the cluster far less."}
       responses:
+        "204": {description: The generation alone.}
         "200":
           description: The table's name and columns.
           content:

@@ -47,6 +47,9 @@ func (h *handler) lastSequence(w http.ResponseWriter, r *http.Request) error {
 
 // describeWrites tells a writer what a row may have, and nothing of the rows that are there.
 func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
+	if r.Header.Get("Prefer") == "return=minimal" {
+		return h.tellGeneration(w, r)
+	}
 	snap, err := readTable(r.Context(), h.Catalog, r.PathValue("table"), noTail)
 	if err != nil {
 		return err
@@ -67,6 +70,23 @@ func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
 		Landed   *bool    `json:"landed,omitempty"`
 		Producer string   `json:"producer,omitempty"`
 	}{shapeOf(&snap.Root), snap.Head.Version, snap.Root.Inferred(), landed, holder.Producer})
+	return nil
+}
+
+// tellGeneration is for a writer that needs nothing else, as it may before each write.
+func (h *handler) tellGeneration(w http.ResponseWriter, r *http.Request) error {
+	name, err := tableName(r)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), catalogWait)
+	defer cancel()
+	id, number, err := h.Catalog.Generation(ctx, name)
+	if err != nil {
+		return err
+	}
+	w.Header().Set(generationHeader, scan.Generation{Table: id, Number: number}.String())
+	w.WriteHeader(http.StatusNoContent)
 	return nil
 }
 

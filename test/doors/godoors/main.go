@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/client"
 )
@@ -48,6 +50,7 @@ func run() (err error) {
 	flag.Parse()
 	door := map[string]func(context.Context) error{
 		"append": t.append, "writer": t.write, "produce": t.produce, "rows": t.read, "follow": t.follow, "consume": t.consume,
+		"named": t.writers(rand.Text), "unnamed": t.writers(func() string { return "" }),
 	}[flag.Arg(0)]
 	if door == nil {
 		return fmt.Errorf("there is no door %q", flag.Arg(0))
@@ -103,6 +106,21 @@ func (t *trial) write(ctx context.Context) error {
 		}
 	}
 	return writer.Close(ctx)
+}
+
+// writers gives each small write a request of its own, under a key from a function.
+func (t *trial) writers(key func() string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		var all errgroup.Group
+		all.SetLimit(200)
+		for lines := range slices.Chunk(t.lines, smallWrite) {
+			all.Go(func() error {
+				_, err := t.client.Write(ctx, t.table, client.Write{Body: bytes.Join(lines, []byte("\n")), Key: key()})
+				return err
+			})
+		}
+		return all.Wait()
+	}
 }
 
 func (t *trial) read(ctx context.Context) error {
