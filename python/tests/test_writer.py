@@ -92,3 +92,40 @@ def test_a_write_after_a_quiet_hour_is_resent(db):
     with db.writer(keep=300) as writer:
         writer.append("hourly", {"n": 1}).result()
     assert writer.resend(since) == turntable.Resent(landed=0, duplicates=1)
+
+
+def test_added_rows_share_writes_and_each_lands_once(db):
+    for table in "merged_a", "merged_b":
+        db.create_table(table, {"n": "long", "text": "string", "blob": "binary"})
+    futures = []
+
+    def add(first):
+        row = {}  # A caller may fill one dict anew.
+        for n in range(first, 6000, 3):
+            row.update(n=n, text="_turntable_write" if n % 1000 == 7 else "x" * (600_000 if n == 99 else n % 50), blob=b"\xff" if n == 5 else None)
+            futures.append(writer.add("merged_" + "ab"[n % 2], row))
+
+    with db.writer(linger=60, max_bytes=100_000) as writer:
+        threads = [threading.Thread(target=add, args=[first]) for first in range(3)]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+    assert sum(future.result().rows for future in set(futures)) == 6000 and writer._open_bytes == 0
+    assert [sorted(db.read("merged_" + side)["n"].to_pylist()) for side in "ab"] == [list(range(0, 6000, 2)), list(range(1, 6000, 2))]
+    with pytest.raises(ValueError, match="closed"):
+        writer.add("merged_a", {"n": 0})
+
+
+def test_merged_rows_fail_together_and_flush_says_so(db):
+    db.create_table("merged_c", {"n": "long", "text": "string"})
+    writer = db.writer(linger=60)
+    for unfit in {"n": object()}, {"text": b"bytes"}, {True: 1}:
+        with pytest.raises((TypeError, ValueError)):
+            writer.add("merged_c", unfit)
+    assert writer.add("merged_c", {"n": 1}) is writer.add("merged_c", {"n": []})
+    with pytest.raises(turntable.Refused):
+        writer.flush()
+    writer.add("merged_c", {"n": 2})
+    writer.close()
+    assert db.read("merged_c")["n"].to_pylist() == [2]

@@ -7,7 +7,7 @@ import json
 import re
 import sys
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 NDJSON = "application/x-ndjson"
@@ -19,19 +19,56 @@ _MADE_KEY = re.compile(rb'"(?:null|true|false|NaN|-?Infinity|-?\d+[.e][-+e\d]+)"
 
 def as_ndjson(rows: list[Any]) -> tuple[bytes, bool]:
     """Returns a body for some dicts, and whether respelt may find anything in them. The same rows always give the same body."""
-    has_bytes = False
+    rows = [row if type(row) is dict else dict(row.items()) for row in rows]
+    try:
+        try:
+            body = b"".join([_line(row, _WITHOUT_BYTES) for row in rows])
+        except _HasBytes:
+            return b"".join([_line(row, _WITH_BYTES) for row in rows]), True
+    except RecursionError:
+        raise ValueError("a row contains itself, or is nested too deeply") from None
+    return body, not _has_only_names(body, len(rows), set().union(*rows)) and bool(_MADE_KEY.search(body))
 
-    def plain(v: object) -> object:
-        nonlocal has_bytes
-        if type(v) is datetime.datetime:  # the commonest, and no NaT
-            return v.isoformat()
-        has_bytes = has_bytes or isinstance(v, (bytes, bytearray, memoryview))
-        return _plain(v)
 
-    encode = json.JSONEncoder(ensure_ascii=False, default=plain).encode
-    lines = [_as_utf8(encode(row if type(row) is dict else dict(row.items()))) for row in rows]
-    body = b"\n".join([*lines, b""])
-    return body, has_bytes or bool(_MADE_KEY.search(body))
+def as_plain_line(row: Any) -> bytes | None:
+    """Is as_ndjson for one dict, but quicker. It returns None if that has more to do."""
+    try:
+        line = _line(row, _WITHOUT_BYTES) if type(row) is dict else None
+    except (_HasBytes, RecursionError):
+        return None
+    return line if line and (_has_only_names(line, 1, row) or not _MADE_KEY.search(line)) else None
+
+
+def _line(row: dict[Any, Any], encoder: Any) -> bytes:
+    return _as_utf8("".join(encoder(row, 0)) + "\n")
+
+
+def _has_only_names(body: bytes, rows: int, keys: Iterable[Any]) -> bool:
+    """Returns whether the rows' own keys are strings, and there are no others. That spares most bodies a search."""
+    try:
+        "".join(keys)
+    except TypeError:
+        return False
+    return body.count(b"{") == rows
+
+
+class _HasBytes(Exception):
+    pass
+
+
+def _plain_but_bytes(v: Any) -> Any:
+    if type(v) is datetime.datetime:  # the commonest, and no NaT
+        return v.isoformat()
+    if type(v) is decimal.Decimal:
+        return format(v, "f")
+    if isinstance(v, (bytes, bytearray, memoryview)):
+        raise _HasBytes
+    return _plain(v)
+
+
+def _row_encoder(default: Callable[[Any], Any]) -> Any:
+    """Returns what JSONEncoder makes anew for each call, which takes a third of a row's time. It keeps no state, so threads share it."""
+    return json.encoder.c_make_encoder(None, default, json.encoder.encode_basestring, None, ": ", ", ", False, False, True)  # type: ignore[attr-defined]
 
 
 def respelt(value: Any, path: tuple[str, ...] = ()) -> Iterator[tuple[tuple[str, ...], str]]:
@@ -112,6 +149,7 @@ def _from_longdouble(v: Any) -> int | float:
 
 
 _ENCODER = json.JSONEncoder(ensure_ascii=False, default=_plain)
+_WITH_BYTES, _WITHOUT_BYTES = _row_encoder(_plain), _row_encoder(_plain_but_bytes)
 
 
 def listed(rows: Any) -> list[Any]:

@@ -11,7 +11,7 @@ import uuid
 from typing import TYPE_CHECKING, Any
 
 from .bundle import Bundle, Pending
-from .encode import NDJSON, listed
+from .encode import NDJSON, as_plain_line, listed
 from .errors import NotKept, Refused, TurntableError
 from .receipt import Receipt
 from .resend import Kept, KeptWrite, Resent, seconds_of, table_id, waves
@@ -23,6 +23,10 @@ if TYPE_CHECKING:
 _WRITE_COST, _BUNDLE_BYTES = 1 << 10, 512 << 10
 # While so many requests are under way, as in an outage, the next one goes on gathering.
 _REQUESTS_AT_ONCE = 16
+
+
+def _goes_alone(body: bytes) -> bool:
+    return len(body) + _WRITE_COST > _BUNDLE_BYTES or b"_turntable_write" in body  # Such a row could pass for the start of another write.
 
 
 @dataclasses.dataclass
@@ -45,6 +49,8 @@ class Writer:
         self._places = threading.Semaphore(_REQUESTS_AT_ONCE)
         self._changed = threading.Condition()  # guards all that follows
         self._filling: list[Pending] = []
+        # The writes in _filling that add may still lengthen, and their rows, by table and by the id of their _Caller.
+        self._merging: dict[tuple[str, int], tuple[Pending, list[bytes]]] = {}
         self._open: set[Pending] = set()
         self._filling_bytes = self._open_bytes = 0
         self._failure: BaseException | None = None  # the first since the last flush
@@ -62,8 +68,7 @@ class Writer:
 
         The rows are not durable until then. It waits while the writer holds max_bytes.
         """
-        if os.getpid() != self._process:
-            raise RuntimeError("a forked process needs a writer of its own")
+        self._check_process()
         if hasattr(rows, "columns"):
             raise TypeError("a writer takes dicts: give a frame to Client.append")
         rows = listed(rows)
@@ -71,6 +76,33 @@ class Writer:
         name: dict[str, Any] = {part: value for part, value in given.items() if value is not None}
         body = self._client._encode(table, rows, name, generation)
         return self._take(Pending(table, body, (name or {"key": uuid.uuid4().hex}) | ({"generation": generation} if generation else {}), made_up=not name))
+
+    def add(self, table: str, row: dict[str, Any]) -> concurrent.futures.Future[Receipt]:
+        """Takes one row, and merges it into one write with the rows that this thread has just added to that table.
+
+        That is far quicker than append. The rows of such a write share their future, and land or fail together.
+        """
+        self._check_process()
+        line = as_plain_line(row) or self._client._encode(table, [row], {}, None)
+        place, cost = (table, id(self._caller())), len(line)
+        with self._changed:
+            may_wait = self._closed or self._resending or self._open_bytes + cost > self._max_bytes
+            if place in self._merging and not may_wait and not _goes_alone(line):
+                write, lines = self._merging[place]
+                lines.append(line)
+                write.taken = time.monotonic()
+                self._open_bytes += cost
+                self._fill(cost)
+                return write.future
+            write = Pending(table, line, {"key": uuid.uuid4().hex}, made_up=True)
+            self._take(write)
+            if self._filling and self._filling[-1] is write:
+                self._merging.setdefault(place, (write, [line]))
+            return write.future
+
+    def _check_process(self) -> None:
+        if os.getpid() != self._process:
+            raise RuntimeError("a forked process needs a writer of its own")
 
     def _take(self, write: Pending) -> concurrent.futures.Future[Receipt]:
         write.future.set_running_or_notify_cancel()  # It can't be taken back.
@@ -86,7 +118,7 @@ class Writer:
             write.taken, write.epoch = time.monotonic(), self._client._fresh_epoch()
             self._open.add(write)
             self._open_bytes += cost
-            if cost > _BUNDLE_BYTES or b"_turntable_write" in write.body:  # Such a row could pass for the start of another write.
+            if _goes_alone(write.body):
                 threading.Thread(target=self._send_alone, args=[write]).start()
             else:
                 self._gather(write, cost)
@@ -195,13 +227,18 @@ class Writer:
         if not self._filling:
             threading.Thread(target=self._send, args=[self._filling]).start()
         self._filling.append(write)
+        self._fill(cost)
+
+    def _fill(self, cost: int) -> None:
         self._filling_bytes += cost
         if self._filling_bytes >= _BUNDLE_BYTES:
             self._dispatch()
 
     def _dispatch(self) -> None:
         if self._filling:
-            self._filling, self._filling_bytes = [], 0
+            for write, lines in self._merging.values():
+                write.body = b"".join(lines)
+            self._filling, self._filling_bytes, self._merging = [], 0, {}
             self._changed.notify_all()
 
     def _send(self, writes: list[Pending]) -> None:
