@@ -8,7 +8,6 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/decimal128"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
-	"github.com/apache/arrow-go/v18/arrow/memory"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/table"
@@ -67,17 +66,22 @@ const (
 
 // WriteArrow writes an IPC stream. If it fails, it leaves out the mark that ends a stream.
 func WriteArrow(w io.Writer, schema table.Schema, batches Batches) error {
-	builder := array.NewRecordBuilder(memory.DefaultAllocator, arrowSchema(schema))
-	defer builder.Release()
-	writer := ipc.NewWriter(w, ipc.WithSchema(builder.Schema()))
-	size := 0
+	fields, columns := arrowSchema(schema), make([]arrowColumn, len(schema))
+	for c := range columns {
+		columns[c] = newArrowColumn(schema[c].Type)
+	}
+	writer := ipc.NewWriter(w, ipc.WithSchema(fields))
+	var size, gathered int
 	flush := func() error {
-		if size == 0 {
+		if gathered == 0 {
 			return nil
 		}
-		record := builder.NewRecordBatch()
-		defer record.Release()
-		size = 0
+		arrays := make([]arrow.Array, len(columns))
+		for c := range columns {
+			arrays[c] = columns[c].take()
+		}
+		record := array.NewRecordBatch(fields, arrays, int64(gathered))
+		size, gathered = 0, 0
 		return writer.Write(record)
 	}
 	for batch, err := range batches {
@@ -88,17 +92,15 @@ func WriteArrow(w io.Writer, schema table.Schema, batches Batches) error {
 			if err := flush(); err != nil {
 				return err
 			}
-			if err := writer.Write(largeRecord(builder.Schema(), batch)); err != nil {
+			if err := writer.Write(largeRecord(fields, batch)); err != nil {
 				return err
 			}
 			continue
 		}
 		for c := range batch.Columns {
-			for i := range batch.Rows {
-				size += appendValue(builder.Field(c), &batch.Columns[c], i)
-			}
+			size += columns[c].add(&batch.Columns[c], batch.Rows)
 		}
-		if size >= arrowBatchBytes || builder.Field(0).Len() >= arrowBatchRows {
+		if gathered += batch.Rows; size >= arrowBatchBytes || gathered >= arrowBatchRows {
 			if err := flush(); err != nil {
 				return err
 			}
