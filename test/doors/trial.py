@@ -57,10 +57,17 @@ class Trial:
 
     @contextlib.contextmanager
     def filling(self, keyed: bool = False) -> Iterator[str]:
-        """Gives an empty table, which must have exactly the rows afterwards."""
-        table = self.create(keyed)
+        """Gives a table that is in use, which must have gained exactly the rows afterwards.
+
+        A table's first write takes several times as long as the others, so each node has taken a row for it already.
+        """
+        table, frame = self.create(keyed), self.data.frame
+        firsts = [frame.slice(0, 1).set_column(0, "id", pa.array([i])) for i in range(-len(self.nodes), 0)]
+        for node, first in zip(self.nodes, firsts, strict=True):
+            with turntable.Client(node["url"], self.cluster.token) as client:
+                client.append(table, first)
         yield table
-        self.check(table, self.data.frame)
+        self.check(table, pa.concat_tables([*firsts, frame]))
 
     def filled(self, keyed: bool = False) -> str:
         """Returns a new table whose rows are in data files. In a keyed one, every third row has replaced an older one."""

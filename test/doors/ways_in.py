@@ -1,4 +1,4 @@
-"""The doors by which rows come in. Each fills an empty table, which is then read back."""
+"""The doors by which rows come in. Each fills a table, which is then read back."""
 
 import gzip
 import json
@@ -42,6 +42,8 @@ def post_bundles(trial: Trial) -> None:
                     writes = [sent for sent, answer in zip(writes, answers, strict=True) if json.loads(answer)["status"] == 429]
 
 
+@door("in: Go, 200 writers of ten rows, own keys", "named")
+@door("in: Go, 200 writers of ten rows", "unnamed")
 @door("in: Go writer", "writer")
 @door("in: Go Append", "append")
 @door("in: Kafka", "produce")
@@ -70,6 +72,23 @@ def append_to_writer(trial: Trial) -> None:
     with trial.filling() as table, trial.timed(), trial.client.writer() as writer:
         for i in range(0, len(rows), SMALL_WRITE):
             writer.append(table, rows[i:i + SMALL_WRITE])
+
+
+@door("in: Python writer, merged rows")
+def add_to_writer(trial: Trial) -> None:
+    with trial.filling() as table, trial.timed(), trial.client.writer() as writer:
+        for row in trial.data.rows:
+            writer.add(table, row)
+
+
+@door("in: Python, 200 writes in turn, own keys", True)
+@door("in: Python, 200 writes in turn", False)
+def append_in_turn(trial: Trial, named: bool) -> None:
+    table, rows = trial.create(), trial.data.rows[:200]
+    with trial.timed():
+        for row in rows:
+            trial.client.append(table, row, key=uuid.uuid4().hex if named else None)
+    trial.check(table, trial.data.frame.slice(0, len(rows)))
 
 
 def parquet(data: Data) -> bytes:
