@@ -14,8 +14,9 @@ import sys
 import tempfile
 import traceback
 
+import features  # noqa: F401 - registers its doors
 import local
-import ways_in  # noqa: F401 - registers its doors
+import ways_in  # noqa: F401
 import ways_out  # noqa: F401
 from shapes import SHAPES, Data
 from trial import DOORS, Trial
@@ -55,7 +56,7 @@ def main() -> int:
     parser.add_argument("--megabytes", type=float, default=32)
     parser.add_argument("--seed", type=int, default=1, help="another one gives other rows")
     args = parser.parse_args()
-    doors, size = [name for name in DOORS if re.search(args.doors, name)], int(args.megabytes * 1e6)
+    doors, size = sorted((name for name in DOORS if re.search(args.doors, name)), key=lambda name: not name.startswith("in:")), int(args.megabytes * 1e6)
     columns = [time_shape(shape, doors, [1, size // 8, size], args.seed) for shape in args.shapes]
     for line in [["door", *args.shapes], ["---"] * (len(columns) + 1), *([name, *(cells[name] for cells in columns)] for name in doors)]:
         print("|", " | ".join(line), "|")
