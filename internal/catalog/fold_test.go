@@ -411,17 +411,21 @@ func TestAReaderWithoutARationWaitsForASlowHolderButAWriterDoesNot(t *testing.T)
 }
 
 func TestNoRationHoldsUpSwapsThatNoMemberHas(t *testing.T) {
-	for name, lose := range map[string]func(*fleet){
-		"the holder has left":         func(f *fleet) { f.members.Members = f.members.Members[1:] },
-		"the holder has dropped them": func(f *fleet) { f.nodes[0].unfolded.window.Drop(1, 2) },
-	} {
+	for name, left := range map[string]bool{"the holder has left": true, "the holder has dropped them": false} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, tail.Format, 1)
+			if left {
+				f.members.Members = f.members.Members[1:]
+			}
 			m := f.tables[0]
 			for range 3 {
 				f.swap(0, next{modelTable: m, writes: 1})
 			}
-			lose(f)
+			if u := &f.nodes[0].unfolded; !left {
+				u.mu.Lock()
+				u.window.Drop(1, 2)
+				u.mu.Unlock()
+			}
 			for node := range 2 {
 				f.spendRation(node)
 				s, err := f.nodes[node].ReadID(t.Context(), m.id, 0)

@@ -123,9 +123,9 @@ func (s *Service) hear(from string, report *pb.LookupMessage_Report) {
 
 func (s *Service) report(hasListened bool) {
 	view, me, active := s.standing()
-	hot := s.config.Hot()
+	hot := sync.OnceValue(s.config.Hot)
 	report, now, slow := new(pb.LookupMessage_Report), time.Now(), s.config.Slow()
-	burdens := sync.OnceValue(func() map[table.Incarnation]int { return burdensOf(view, hot) })
+	burdens := sync.OnceValue(func() map[table.Incarnation]int { return burdensOf(view, hot()) })
 	s.mu.Lock()
 	for name, t := range s.tables {
 		t.age(now)
@@ -140,7 +140,7 @@ func (s *Service) report(hasListened bool) {
 		}
 		if wanted := active && hasListened && now.Sub(t.wasBusy) < quietAfter; wanted && t.shouldFind(name, view, me, burdens(), now) {
 			s.prepare(name, t, now)
-			t.slow = slow || slices.Contains(hot.Tables, t.id) && hot.Roles.Holds(t.id, me.Incarnation)
+			t.slow = slow || slices.Contains(hot().Tables, t.id) && hot().Roles.Holds(t.id, me.Incarnation)
 			told.Finds, told.IndexedRows, told.Quick = true, t.indexed, t.ownOffer(now).quick
 		} else {
 			t.since, t.unspent = time.Time{}, demand{}
