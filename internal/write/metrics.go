@@ -20,7 +20,7 @@ type metrics struct {
 	log                 *slog.Logger
 	ofBudget, ofRejects rate.Sometimes
 
-	rejects, foreseen             prometheus.Counter
+	rejects, foreseen, pipelined  prometheus.Counter
 	writes, duplicates, rows      prometheus.Counter
 	swaps, versions, unknownSwaps prometheus.Counter
 	packs, delegated, overBudget  prometheus.Counter
@@ -42,6 +42,7 @@ func newMetrics(s *Service) *metrics {
 		swaps:        metric.Counter(r, "turntable_swaps_total", "Swaps that this node landed. One may make a version of many tables."),
 		versions:     metric.Counter(r, "turntable_versions_total", "Versions that this node made."),
 		foreseen:     metric.Counter(r, "turntable_foreseen_versions_total", "Those of this node's versions that needed no stamp. The writes of the others wait for the store twice."),
+		pipelined:    metric.Counter(r, "turntable_pipelined_swaps_total", "Those of this node's landed swaps that it sent behind one in flight."),
 		unknownSwaps: metric.Counter(r, "turntable_unanswered_swaps_total", "Swaps that got no answer, and were sent again."),
 		packs:        metric.Counter(r, "turntable_packs_total", "Packs that this node sent to the store."),
 		delegated:    metric.Counter(r, "turntable_delegated_uploads_total", "Writes of this node whose rows another node uploaded."),
@@ -100,7 +101,9 @@ func (m *metrics) swapped(s *table.Swap, refusal table.Refusal, err error, began
 	case refusal != table.NotRefused:
 		m.refusals.WithLabelValues(refusal.String()).Inc()
 	default:
-		m.swaps.Inc()
+		if m.swaps.Inc(); s.Behind != 0 {
+			m.pipelined.Inc()
+		}
 		m.versions.Add(float64(len(s.Versions)))
 		m.foreseen.Add(float64(s.Foreseen()))
 		m.swap.Observe(time.Since(began).Seconds())
