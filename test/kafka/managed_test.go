@@ -349,7 +349,8 @@ func TestADeletedTopicComesBackEmptyAndItsOldOneOnlyIfAsked(t *testing.T) {
 
 func TestAnotherNodeFinishesADeletionAndMendsARule(t *testing.T) {
 	s := start(t, 1, "TURNTABLE_EPOCH_LENGTH=1s")
-	deleted, lengthened := s.manage("deleted-topic", 1), s.manage("lengthened", 1, "retention.ms=3600000")
+	// The rule is mended at the owner's next look for expired rows, and those are a 32nd of the retention apart.
+	deleted, lengthened := s.manage("deleted-topic", 1), s.manage("lengthened", 1, "retention.ms=60000")
 	path := deleted.path()
 	direct, err := catalog.Open(catalog.Config{Endpoints: s.Info().Catalog.Endpoints, TLS: s.Trust().ClientTLS()})
 	s.must(err)
