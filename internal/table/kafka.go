@@ -66,11 +66,11 @@ func (id FieldID) IsKafka() bool { return id >= firstKafkaField && id < firstKaf
 func (s Schema) WithKafka() Schema { return slices.Concat(s, KafkaSchema) }
 
 // MayNameKafka is false only if none of a read's columns or conditions names a Kafka column.
-func MayNameKafka(columns, where []string) bool {
+func MayNameKafka(lists ...[]string) bool {
 	names := func(text string) bool {
 		return slices.ContainsFunc(ShownKafkaSchema, func(c Column) bool { return strings.Contains(text, c.Name) })
 	}
-	return slices.ContainsFunc(columns, names) || slices.ContainsFunc(where, names)
+	return slices.ContainsFunc(lists, func(list []string) bool { return slices.ContainsFunc(list, names) })
 }
 
 // HasKafka reports whether f has the Kafka columns, which are its last.

@@ -32,8 +32,9 @@ const (
 
 // NewSelection takes conditions as COLUMN.OP.VALUE, which must all hold. No columns means
 // all of s. Both may name table.VersionColumn, and those of table.ShownKafkaSchema. Errors are table.ErrInvalid.
-func NewSelection(s table.Schema, where, columns []string) (*Selection, error) {
-	return newSelection(s, table.ShownKafkaSchema, where, columns)
+// unshown has the names that Newest will be given.
+func NewSelection(s table.Schema, where, columns []string, unshown ...string) (*Selection, error) {
+	return newSelection(s, table.ShownKafkaSchema, where, columns, unshown...)
 }
 
 // NewKafkaSelection is NewSelection for all rows, and may also name the Kafka columns that no read shows.
@@ -41,17 +42,17 @@ func NewKafkaSelection(s table.Schema, columns []string) (*Selection, error) {
 	return newSelection(s, table.KafkaSchema, nil, columns)
 }
 
-func newSelection(s, kafka table.Schema, where, columns []string) (*Selection, error) {
+func newSelection(s, kafka table.Schema, where, columns []string, unshown ...string) (*Selection, error) {
 	if len(where) > maxConditions {
 		return nil, table.Invalidf("a read may have %d conditions, not %d", maxConditions, len(where))
 	}
 	sel, named := new(Selection), slices.Clip(s.Stored())
-	if table.MayNameKafka(columns, where) {
+	if table.MayNameKafka(columns, where, unshown) {
 		named = append(named, kafka...)
 	}
 	for _, f := range s.StructFields() {
 		tested := slices.ContainsFunc(where, func(text string) bool { return strings.HasPrefix(text, f.Name) })
-		if tested || slices.Contains(columns, f.Name) {
+		if tested || slices.Contains(columns, f.Name) || slices.Contains(unshown, f.Name) {
 			named, sel.fields = append(named, f), append(sel.fields, pathTo(s, f.ID))
 		}
 	}

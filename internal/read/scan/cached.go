@@ -38,7 +38,7 @@ func (s *Scanner) beginLookup(ctx context.Context, snap *table.Snapshot, q *Quer
 	if len(q.Where) == 0 || q.Version != nil || q.AsOf != nil || q.Content != table.OfRows || s.rows.Limit() == 0 {
 		return nil
 	}
-	if table.MayNameKafka(q.Columns, q.Where) {
+	if table.MayNameKafka(q.Columns, q.Where, []string{q.By}) {
 		return nil
 	}
 	selection, err := rows.NewSelection(snap.Root.Schema, q.Where, nil)

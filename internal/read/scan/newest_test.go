@@ -49,6 +49,21 @@ func TestTheNewestRowsAreRightWhateverTheirSizeAndResumeAtAnyRow(t *testing.T) {
 	}
 }
 
+func TestTheNewestRowCanGoByWhatTheReadDoesNotOtherwiseName(t *testing.T) {
+	w := newWorld(table.Schema{column("parcel", "long", false), column("n", "long", false), column("seen", "struct<at:long>", false)}, scan.Config{CacheBytes: 1 << 20})
+	w.write(t, `{"parcel":1,"n":1,"seen":{"at":9}}`+"\n"+`{"parcel":1,"n":2,"seen":{"at":3}}`+"\n"+`{"parcel":1,"n":3}`+"\n")
+	for range 2 {
+		for by, n := range map[string]int{"seen.at": 1, "_turntable_timestamp": 3} {
+			got, err := w.query(t, scan.Query{Where: []string{"parcel.eq.1"}, Columns: []string{"n"}, Newest: "parcel", By: by, Limit: -1})
+			if err != nil || got != fmt.Sprintf(`{"n":%d}`+"\n", n) {
+				t.Errorf("by %s: %v, %s", by, err, got)
+			}
+		}
+		w.write(t, `{"parcel":2}`+"\n")
+		w.checkpoint(t, 0, 1)
+	}
+}
+
 // BenchmarkNewest compares a plain lookup with that of the newest row, among 400,000 rows.
 func BenchmarkNewest(b *testing.B) {
 	const total, files = 400_000, 10
