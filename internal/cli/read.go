@@ -26,7 +26,7 @@ type ReadOptions struct {
 func (s *Session) Read(ctx context.Context, name string, o ReadOptions) error {
 	q := o.Query
 	if len(q.Where) > 0 {
-		t, err := s.Client.Table(ctx, name)
+		t, err := s.columnsOf(ctx, name)
 		if err != nil {
 			return err
 		}
@@ -66,6 +66,17 @@ func (s *Session) Read(ctx context.Context, name string, o ReadOptions) error {
 	return err
 }
 
+// columnsOf also serves a token for some of a table's rows, which is refused the description because that counts all of them.
+func (s *Session) columnsOf(ctx context.Context, name string) (client.Table, error) {
+	t, err := s.Client.Table(ctx, name)
+	if client.Code(err) == "forbidden" {
+		if shape, err := s.Client.Columns(ctx, name); err == nil {
+			return shape, nil
+		}
+	}
+	return t, err
+}
+
 type rowLines = iter.Seq2[json.RawMessage, error]
 
 func printLines(out io.Writer, rows rowLines, live bool) error {
@@ -89,7 +100,7 @@ func (s *Session) printAligned(
 ) error {
 	names, hasRemovals := q.Columns, q.After > 0 || q.Changes || live
 	if len(names) == 0 || hasRemovals {
-		t, err := s.Client.Table(ctx, name)
+		t, err := s.columnsOf(ctx, name)
 		if err != nil {
 			return err
 		}

@@ -319,7 +319,7 @@ paths:
         "504": *unknown
     options:
       operationId: describeWrites
-      summary: The columns that a row may have (append)
+      summary: The columns that a row may have (append, or a token with where)
       description: This describes the table to a writer that may not read it. The answer has the header Turntable-Generation.
       parameters:
         - {name: Prefer, in: header, schema: {type: string}, description: "With return=minimal the answer is 204 and has only that header, which costs the cluster far less."}

@@ -46,7 +46,15 @@ func (h *handler) lastSequence(w http.ResponseWriter, r *http.Request) error {
 }
 
 // describeWrites tells a writer what a row may have, and nothing of the rows that are there.
+// A confined reader may ask too, since it has no other way to learn the columns.
 func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
+	holder, err := h.Auth.Identify(bearer(r))
+	if err == nil && holder.Where.IsZero() {
+		err = h.Auth.Authorize(bearer(r), auth.Append, r.PathValue("table"))
+	}
+	if err != nil {
+		return err
+	}
 	if r.Header.Get("Prefer") == "return=minimal" {
 		return h.tellGeneration(w, r)
 	}
@@ -55,10 +63,6 @@ func (h *handler) describeWrites(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	landed, err := h.landed(r, &snap)
-	if err != nil {
-		return err
-	}
-	holder, err := h.Auth.Identify(bearer(r))
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func (h *handler) routes() []route {
 	return []route{
 		{http.MethodPost, rowsPath, auth.Append | auth.OwnRows, h.write},
 		{http.MethodPost, writesPath, auth.Append | auth.OwnRows, h.writeBundle},
-		{http.MethodOptions, "/v1/tables/{table}/rows", auth.Append | auth.OwnRows, h.describeWrites},
+		{http.MethodOptions, "/v1/tables/{table}/rows", auth.Any | auth.OwnRows, h.describeWrites},
 		{http.MethodGet, "/v1/tables/{table}/producers/{producer}", auth.Any | auth.OwnRows, h.lastSequence},
 		{http.MethodGet, "/v1/tables/{table}/load-notes/{name}", auth.Append | auth.OwnRows, h.getNote},
 		{http.MethodPut, "/v1/tables/{table}/load-notes/{name}", auth.Append | auth.OwnRows, h.putNote},
