@@ -163,10 +163,17 @@ func TestDoubtfulSettingsAreRefused(t *testing.T) {
 		``, `[]`, `{}`, `[null]`, `[{"claim": "c", "right": "read"}]`, `[{"claim": "c", "has": "v"}]`, `[{"has": "v", "right": "read"}]`, begin + `}] []`,
 		begin + `, "table": ["t"]}]`, begin + `, "tables": []}]`, begin + `, "tables": null}]`, begin + `, "tables": ["*"]}]`, begin + `, "where": null}]`,
 		begin + `, "where": {}}]`, begin + `, "where": {"column": "d", "value": "york"}}]`, begin + `, "producer": {}}]`,
+		begin + `, "right": "admin"}]`, begin + `, "Right": "admin"}]`, begin + `, "where": {"column": "d", "claim": "c", "column": "e"}}]`,
 	} {
 		if _, err := parseRules([]byte(rules)); err == nil {
 			t.Errorf("%s is taken", rules)
 		}
+	}
+	if _, err := parseRules([]byte("\ufeff" + begin + "}]\r\n")); err != nil {
+		t.Errorf("a file from Windows: %v", err)
+	}
+	if _, err := parseRules([]byte(begin + "},\n\n]")); err == nil || !strings.Contains(err.Error(), "line 3") {
+		t.Errorf("a comma too many: %v", err)
 	}
 	for address, allowed := range map[string]bool{
 		"https://login.example": true, "http://localhost:1": true, "http://[::1]:1/realm": true,

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	josejson "github.com/go-jose/go-jose/v4/json"
+
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -37,20 +39,28 @@ type rule struct {
 
 // parseRules refuses whatever it does not know, since a misspelt or empty limit would otherwise be none.
 func parseRules(text []byte) (rules []rule, _ error) {
+	text = bytes.TrimPrefix(text, []byte("\ufeff")) // as Windows saves it
+	var fields []map[string]any
+	if err := josejson.Unmarshal(text, &fields); err != nil { // It refuses a field that is given twice.
+		if syntax, ok := errors.AsType[*josejson.SyntaxError](err); ok {
+			err = fmt.Errorf("line %d: %w", 1+bytes.Count(text[:min(syntax.Offset, int64(len(text)))], []byte("\n")), err)
+		}
+		return nil, fmt.Errorf("they must be one JSON list of objects, in UTF-8: %w", err)
+	} else if len(fields) == 0 || len(fields) > maxRules {
+		return nil, fmt.Errorf("there must be 1 to %d rules", maxRules)
+	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	decoder.UseNumber()
 	if err := decoder.Decode(&rules); err != nil {
 		return nil, err
 	}
-	var fields []map[string]any
-	if json.Unmarshal(text, &fields) != nil || len(rules) == 0 || len(rules) > maxRules {
-		return nil, fmt.Errorf("they must be one JSON list of 1 to %d rules", maxRules)
-	}
 	for i := range rules {
 		for name, value := range fields[i] {
 			if value == nil {
 				return nil, fmt.Errorf("rule %d: %s is null: give it, or leave it out", i+1, name)
+			} else if name != strings.ToLower(name) { // The decoder would let "Right" overrule "right".
+				return nil, fmt.Errorf("rule %d: write %s in lower case", i+1, name)
 			}
 		}
 		if err := rules[i].complete(); err != nil {
