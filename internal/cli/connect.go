@@ -22,6 +22,7 @@ import (
 
 	"github.com/turntable-db/turntable/client"
 	"github.com/turntable-db/turntable/internal/local/up"
+	"github.com/turntable-db/turntable/internal/server/auth"
 )
 
 // Options is the flags that all these commands share.
@@ -113,6 +114,10 @@ func Advise(err error) error {
 	case code == "table_exists", code == "column_exists":
 		return errors.New("that exists already, in another shape. `turntable describe TABLE` shows it")
 	case code == "unauthorized":
+		refusal, _ := errors.AsType[*client.Error](err)
+		if reason, _, _ := strings.Cut(refusal.Detail, "; "); reason != auth.ErrUnauthenticated.Error() && reason != "" {
+			return errors.New(reason) // It says what is wrong with a JWT.
+		}
 		return errors.New("the cluster does not know this token. Check TURNTABLE_TOKEN, or leave it unset for a local cluster")
 	case untrusted:
 		return fmt.Errorf("%w\nGive --ca-file, such as the ca.pem that `turntable certs` made", err)
