@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +34,7 @@ func checkStoreCommand() *cobra.Command {
 			if config.FallbackAccessKey, config.FallbackSecretKey, err = bundledKeys(&secret, dir); err != nil {
 				return err
 			}
+			signal.Ignore(syscall.SIGPIPE) // or `| head` would end it before its clean-up
 			report, err := checkstore.Run(cmd.Context(), config, func(c checkstore.Check) {
 				if !asJSON {
 					fmt.Fprintln(out, c)

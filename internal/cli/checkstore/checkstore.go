@@ -93,9 +93,12 @@ func Run(ctx context.Context, config store.Config, seen func(Check)) (*Report, e
 	defer t.s.Close()
 	r := &Report{OK: true}
 	check := func(ctx context.Context, p property) bool {
-		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+		limited, cancel := context.WithTimeout(ctx, checkTimeout)
 		defer cancel()
-		detail, err := p.test(t, ctx)
+		detail, err := p.test(t, limited)
+		if ctx.Err() != nil { // An interruption says nothing of the store.
+			return true
+		}
 		_, warns := errors.AsType[warning](err)
 		if err != nil {
 			detail = err.Error()
@@ -114,8 +117,11 @@ func Run(ctx context.Context, config store.Config, seen func(Check)) (*Report, e
 		}
 	}
 	check(context.WithoutCancel(ctx), property{"clean-up", (*trial).cleanUp})
+	if ctx.Err() != nil {
+		return nil, fmt.Errorf("the check was interrupted: %w", ctx.Err())
+	}
 	r.estimate(t)
-	return r, ctx.Err()
+	return r, nil
 }
 
 // key returns that of an object in the scratch folder, and notes it for the clean-up.

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -248,9 +249,17 @@ func TestAnInterruptedCheckRemovesItsObjects(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	config := store.Config{URL: url, AccessKey: objectstest.Keys.Access, SecretKey: objectstest.Keys.Secret, LastWait: time.Minute}
-	_, err := checkstore.Run(ctx, config, func(c checkstore.Check) {
-		if c.Name == "ranges" {
+	var isTime atomic.Bool
+	config.BeforeSending = func() error { // in the middle of the next check
+		if isTime.CompareAndSwap(true, false) {
 			cancel()
+			return ctx.Err()
+		}
+		return nil
+	}
+	_, err := checkstore.Run(ctx, config, func(c checkstore.Check) {
+		if isTime.Store(c.Name == "ranges"); !c.OK {
+			t.Errorf("the interruption is blamed on the store: %v", c)
 		}
 	})
 	if err == nil {
