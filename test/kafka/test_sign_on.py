@@ -1,16 +1,21 @@
-"""Java's and librdkafka's producers get JWTs from an issuer by themselves, and go on producing while those expire."""
+"""Java's and librdkafka's producers and consumers get JWTs from an issuer by themselves, and go on while those expire."""
 
 import json
+import threading
 import time
 from collections.abc import Iterator
 from typing import Any
 
+import confluent_kafka
 import mock_issuer
 import pytest
-from clients import Cluster, Java, Librdkafka
+from clients import Cluster, Java, Librdkafka, until
 
 LIFE = 12
-RULES: list[dict[str, object]] = [{"claim": "scope", "has": "depot", "right": "append", "where": {"column": "depot", "claim": "sub"}}]
+RULES: list[dict[str, object]] = [
+    {"claim": "scope", "has": "depot", "right": "append", "where": {"column": "depot", "claim": "sub"}},
+    {"claim": "scope", "has": "analyst", "right": "read"},
+]
 
 
 @pytest.fixture(scope="module")
@@ -69,3 +74,42 @@ def test_a_producer_keeps_its_id_and_its_order_across_renewals(cluster: Any, iss
     assert {(row["depot"], row["_turntable_writer"]) for row in rows} == {("york", "oidc:york")}
     for partition in range(4):
         assert [row["n"] for row in rows if row["n"] % 4 == partition] == [n for n in range(partition, p.sent, 4) if n != refused]
+
+
+def test_a_group_of_both_clients_gets_every_record_across_renewals(cluster: Any, issuer: mock_issuer.Issuer, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("JAVA_TOOL_OPTIONS", "-Dorg.apache.kafka.sasl.oauthbearer.allowed.urls=" + issuer.token_url)
+    table = cluster.create("n:long")
+    member = {"group.id": table, "auto.offset.reset": "earliest", "sasl.oauthbearer.scope": "analyst"}
+    java = Java.start(cluster, "consume", table, settings(Java, issuer) | member)
+    other: Any = confluent_kafka.Consumer(Librdkafka.settings(cluster) | settings(Librdkafka, issuer) | member)
+    producer: Any = confluent_kafka.Producer(Librdkafka.settings(cluster) | {"enable.idempotence": True})
+    lines: list[str] = []
+    values: list[bytes] = []
+    shares: list[int] = []
+    sent = 0
+
+    def poll() -> None:
+        for record in other.consume(100, 0.05):
+            assert not record.error(), record.error()
+            values.append(record.value())
+
+    def all_have_come() -> bool:
+        poll()
+        return len({json.loads(value)["n"] for value in [*values, *(line.split()[3] for line in lines[:])]}) == sent
+
+    try:
+        threading.Thread(target=lambda: lines.extend(java.stdout), daemon=True).start()
+        other.subscribe([table], on_assign=lambda _, partitions: shares.append(len(partitions)))
+        until("they share the partitions", lambda: all_have_come() and shares[-1:] == [8])
+        granted, end = issuer.granted(), time.monotonic() + 2 * LIFE
+        while time.monotonic() < end or issuer.granted() < granted + 4:
+            producer.produce(table, f'{{"n":{sent}}}', partition=sent % 16)
+            sent += 1
+            poll()
+        assert producer.flush(60) == 0
+        until("all has come", all_have_come)
+        assert lines and values and java.poll() is None
+    finally:
+        java.kill()
+        java.wait()
+        other.close()

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/turntable-db/turntable/client"
+	"github.com/turntable-db/turntable/internal/server/iceberg"
 )
 
 // confined makes a token for one depot's rows.
@@ -25,7 +26,7 @@ func TestEveryOtherRouteRefusesAConfinedToken(t *testing.T) {
 	var api struct{ Paths map[string]map[string]any }
 	s.must(json.Unmarshal([]byte(s.admin.expect(200, "GET /openapi.json", "").Body), &api))
 	requests := []string{"GET /v1/status", "GET /v1/none", "HEAD /v1/tables/scans"}
-	for _, base := range []string{"/iceberg", "/iceberg/write"} {
+	for _, base := range iceberg.Bases {
 		for _, path := range []string{"/config", "/namespaces", "/namespaces/default/tables", "/namespaces/default/tables/scans", "/namespaces/default/tables/scans/credentials"} {
 			requests = append(requests, "GET "+base+"/v1"+path, "POST "+base+"/v1"+path)
 		}

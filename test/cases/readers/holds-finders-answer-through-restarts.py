@@ -104,6 +104,10 @@ def case():
     expect(alike("where=id.eq.x").status == 400, "a bad value was not refused")
     expect(alike("where=id.eq.5", headers={"Turntable-Generation": "1.999"}).status == 409, "another generation was not refused")
     expect(alike("where=id.eq.5", token=c.new_token("other", "read", tables=["other"])).status == 403, "a token read a table that it may not")
+    depot = c.call("POST", "/v1/tokens", {"name": "depot", "right": "read", "where": {"column": "val", "value": "v5"}}).ok().json()["token"]
+    for token, query, wanted in (None, "", [5, 6, 12]), (depot, "", [5, 12]), (None, "&newest=id", [5, 6, 12]), (depot, "&newest=val&by=id", [12]):
+        got = from_finder("where=id.in.[5,6,12]" + query, token=token, headers={"Turntable-Row-Ids": "true"}).lines()
+        expect([row["id"] for row in got] == wanted and ("_turntable_row" in got[0]) == (token is None), f"{query} gave {got}")
     c.call("DELETE", "/v1/tables/scans/rows?where=id.eq.5").ok()
     expect(from_finder("where=id.in.[5,6]").lines() == [{"id": 6, "val": "v6"}], "a deleted row is shown")
     c.call("PATCH", "/v1/tables/scans/columns/id", {"name": "parcel"}).ok()
