@@ -54,3 +54,18 @@ Nodes could tell each other what they have verified, which was not built.
 The checks that keep one thread's overwrite from losing another's rows need it, so those commits are refused once it is lost. A pin that nodes sign, and that outlasts the JWT, would avoid that, but would also outlast the issuer's say.
 
 **Not done.** A node's shares of memory and connections go by the token's text, so a subject with several valid JWTs has several shares.
+
+## The independent test
+
+Someone who had not written this tried to get, count, change or remove another depot's rows, and could not. `TestNoAnswerToADepotDependsOnAnothersRows` gives York twin tables, of which only one has Leeds's rows, and demands the same answers from both.
+That finds a count or an error's text too, which a search for Leeds's values would miss. These faults were found instead:
+
+| fault | now |
+| --- | --- |
+| `turntable read` got 403 with `--where` or on a terminal, because it asked for the description. | A confined reader may ask for the columns alone. |
+| A rule with `right` twice took the last one. | It is refused. |
+| The walk of all routes had a wrong path for the writing Iceberg endpoint. | It takes the endpoint's own list. |
+
+Letting a confined token ask for its own producers' last numbers was built and taken out again: `--producer` already allows that, and a refusal is simpler to trust.
+
+**Still open.** A confined read fails if its JWT expires or its node dies on the way, since it has no row ids to resume by. Resuming by a count is wrong for a keyed table's changes and for `partial`. Row ids under a keyed permutation would be exact, and were not built.
