@@ -915,6 +915,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A store that flatters less](r7-a-store-that-flatters-less.md)
 - [One hung gateway stopped all writes](r7-a-stores-gateways.md)
 - [A wave of quiet tables' checkpoints](r7-a-wave-of-quiet-checkpoints.md)
+- [A write's garbage and packets](r7-a-writes-garbage-and-packets.md)
 - [An hour of age in minutes](r7-ageing.md)
 - [An hour of quiet tables](r7-an-hour-of-quiet-tables.md)
 - [An index in memory, from a value to its rows](r7-an-index-in-memory.md)
