@@ -37,6 +37,9 @@ turntable bench --peak-day --scale 0.4 --depot-tokens=false --probes= --follower
 
 **The p99 was no better, and in two runs worse.** More writes waited for a stamp, which led to the anchors below. The final form was not timed on a quiet machine, and no run has shown its capacity on a starved host.
 
+On twelve machines at the whole load, a build with it (`a11297db`, without the later changes here) had means of 2 to 7 ms for the next swap and 19 to 23 for the swap, where an earlier one had 14 and 31.
+That build had others' changes too. Each group made 60 to 100 swaps a second, of which up to 3% came too early, and 6 to 14% while roles moved.
+
 In the simulator, with a catalog 24 ms away and 2,000 writes a second, p50/p99 go from 84/113 to 73/94 ms if swaps arrive in order. If a fifth overtake their parents, the p99 is 131 to 140. On a machine far short of CPU, 2 to 9% did.
 
 ## Where the anchors came from
