@@ -26,6 +26,9 @@ func AskForHugePages() {
 // adviseHeap asks for the addresses that the heap will use. Go has no call for that, but it never unmaps its heap,
 // and fills it from the bottom. So one large object claims them, without touching a page, and is dropped.
 func adviseHeap(bytes uint64) {
+	if !mayMapTwice(int(bytes)) {
+		return
+	}
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(1 << 62))
 	var claim strings.Builder // whose room, unlike a slice's, is not cleared
 	claim.Grow(int(bytes))
@@ -33,4 +36,17 @@ func adviseHeap(bytes uint64) {
 	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(claim.String()), bytes), unix.MADV_HUGEPAGE) // Small pages work too.
 	claim.Reset()
 	debug.FreeOSMemory()
+}
+
+// mayMapTwice reports whether Linux would grant such a claim, and leave room besides. Go ends a process whose allocation is refused,
+// as under `ulimit -v`, or with a --memory above what the machine has.
+func mayMapTwice(bytes int) bool {
+	for range 2 {
+		trial, err := unix.Mmap(-1, 0, bytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+		if err != nil {
+			return false
+		}
+		defer func() { _ = unix.Munmap(trial) }() // fails only for what is not mapped
+	}
+	return true
 }

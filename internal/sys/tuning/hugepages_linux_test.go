@@ -10,16 +10,44 @@ import (
 	"unsafe"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
-// It runs in a process of its own, whose heap is as small as that of a node which has just started.
+// hasFreshHeap reports whether a test is in a process of its own, whose heap is as small as that of a node which has just started.
+// If not, it has run the test in one.
+func hasFreshHeap(t *testing.T) bool {
+	if os.Getenv("TEST_FRESH_HEAP") != "" {
+		return true
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), "TEST_FRESH_HEAP=1")
+	if out, err := child.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return false
+}
+
+func TestAProcessWithFewAddressesLivesOnWithoutHugePages(t *testing.T) {
+	if !hasFreshHeap(t) {
+		return
+	}
+	self, _ := procfs.Self()
+	stat, err := self.Stat()
+	if err != nil {
+		t.Fatal(err)
+	}
+	most := uint64(stat.VirtualMemory()) + 4<<30
+	if err := unix.Setrlimit(unix.RLIMIT_AS, &unix.Rlimit{Cur: most, Max: most}); err != nil {
+		t.Fatal(err)
+	}
+	adviseHeap(8 << 30)
+	if !mayMapTwice(1<<30) || mayMapTwice(3<<30) {
+		t.Error("a claim should be made only if it leaves as much again")
+	}
+}
+
 func TestLaterAllocationsLieWhereHugePagesWereAskedFor(t *testing.T) {
-	if os.Getenv("TEST_FRESH_HEAP") == "" {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), "TEST_FRESH_HEAP=1")
-		if out, err := child.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
+	if !hasFreshHeap(t) {
 		return
 	}
 	resident := func() int {
