@@ -17,14 +17,16 @@ import (
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
-// trap stands between one node and the catalog. It passes on everything but the swaps
-// that carry a write whose name has trapped in it: those go to the test.
+// trap stands between one node and the catalog. It passes on everything but the swaps that it catches: those go to the test.
 type trap struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedMaintenanceServer
-	t       *testing.T
-	catalog *grpc.ClientConn
-	swaps   chan *heldSwap
+	pb.UnimplementedWatchServer
+	t         *testing.T
+	node, url string
+	catalog   *grpc.ClientConn
+	catches   func(*pb.TxnRequest) bool
+	swaps     chan *heldSwap
 }
 
 const trapped = "trapped"
@@ -33,16 +35,23 @@ const trapped = "trapped"
 type heldSwap struct {
 	trap    *trap
 	request *pb.TxnRequest
-	reply   chan *pb.TxnResponse
+	reply   chan *pb.TxnResponse // Closing it lets the swap go on its way.
 }
 
-// setTrap restarts a node behind a trap.
+// setTrap catches the swaps that carry a write whose name has trapped in it.
 func setTrap(t *testing.T, c *cluster.Cluster, node string) *trap {
+	return setTrapFor(t, c, node, make(chan *heldSwap), func(r *pb.TxnRequest) bool {
+		return slices.ContainsFunc(r.Success, func(op *pb.RequestOp) bool { return bytes.Contains(op.GetRequestPut().GetValue(), []byte(trapped)) })
+	})
+}
+
+// setTrapFor restarts a node behind a trap.
+func setTrapFor(t *testing.T, c *cluster.Cluster, node string, swaps chan *heldSwap, catches func(*pb.TxnRequest) bool) *trap {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := &trap{t: t, swaps: make(chan *heldSwap)}
+	p := &trap{t: t, node: node, url: "https://" + listener.Addr().String(), catches: catches, swaps: swaps}
 	p.catalog, err = grpc.NewClient("passthrough:///"+strings.TrimPrefix(c.Info().Catalog.Endpoints[0], "https://"),
 		grpc.WithTransportCredentials(credentials.NewTLS(c.Trust().ClientTLS())))
 	if err != nil {
@@ -51,6 +60,7 @@ func setTrap(t *testing.T, c *cluster.Cluster, node string) *trap {
 	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(c.Trust().ServerTLS())))
 	pb.RegisterKVServer(server, p)
 	pb.RegisterMaintenanceServer(server, p)
+	pb.RegisterWatchServer(server, p)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
 		_ = c.Cluster.Kill(node) // it could not drain without its catalog
@@ -59,7 +69,7 @@ func setTrap(t *testing.T, c *cluster.Cluster, node string) *trap {
 	})
 
 	c.Terminate(node)
-	if err := c.Cluster.Restart(node, "--catalog", "https://"+listener.Addr().String()); err != nil {
+	if err := c.Cluster.Restart(node, "--catalog", p.url); err != nil {
 		t.Fatal(err)
 	}
 	c.AwaitReady(history.StallLimit, node)
@@ -70,8 +80,28 @@ func (p *trap) Status(ctx context.Context, r *pb.StatusRequest) (*pb.StatusRespo
 	return pb.NewMaintenanceClient(p.catalog).Status(ctx, r)
 }
 
+func (p *trap) Watch(node pb.Watch_WatchServer) error {
+	catalog, err := pb.NewWatchClient(p.catalog).Watch(node.Context())
+	if err != nil {
+		return err
+	}
+	go func() { _ = passOn(node.Recv, catalog.Send) }() // An error ends the other direction too.
+	return passOn(catalog.Recv, node.Send)
+}
+
+func passOn[M any](receive func() (M, error), send func(M) error) error {
+	for {
+		message, err := receive()
+		if err != nil {
+			return err
+		} else if err := send(message); err != nil {
+			return err
+		}
+	}
+}
+
 func (p *trap) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
-	if !slices.ContainsFunc(r.Success, func(op *pb.RequestOp) bool { return bytes.Contains(op.GetRequestPut().GetValue(), []byte(trapped)) }) {
+	if !p.catches(r) {
 		return pb.NewKVClient(p.catalog).Txn(ctx, r)
 	}
 	swap := &heldSwap{trap: p, request: r, reply: make(chan *pb.TxnResponse, 1)}
@@ -80,7 +110,10 @@ func (p *trap) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, erro
 	case <-ctx.Done():
 	}
 	select {
-	case reply := <-swap.reply:
+	case reply, decided := <-swap.reply:
+		if !decided {
+			return pb.NewKVClient(p.catalog).Txn(ctx, r)
+		}
 		return reply, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
