@@ -20,6 +20,8 @@ const (
 	chunkShare, maxChunkBytes = 16, 16 << 20
 	// chunksAhead is how many are made before a consumer that is behind has come to them.
 	chunksAhead = 4
+	// A delete in a keyed table drops all its chunks. So none is made ahead for steadyDeletes after one, in case more follow.
+	steadyDeletes = time.Second
 	// A chunk is kept for chunkLife. One that has failed answers for failureLife, so that retries do not flood the store.
 	chunkLife, failureLife = 10 * time.Second, 500 * time.Millisecond
 	// A new chunk has the partitions that were fetched within askedFor, which are usually those that this node leads.
@@ -51,15 +53,6 @@ type contents struct {
 	batches          [table.MaxPartitions][]Batch
 	bytes            int64
 	firstRow, endRow table.RowID
-	// In a keyed table, they were made under this manifest and without these rows.
-	manifest string
-	deleted  table.RowSet
-}
-
-// stillHold reports whether a keyed table's contents lack all that a new plan for their positions leaves out.
-// Under another manifest, a row may have been deleted and erased since, and so be in no such set.
-func (c *contents) stillHold(s *source, p *plan) bool {
-	return c.bytes > 0 && s.Root.Keyed && c.manifest == s.Root.Manifest && p.deleted.Without(c.deleted).IsEmpty()
 }
 
 func (c *chunk) finished() bool { return !c.made.IsZero() }
@@ -76,38 +69,6 @@ func (l *log) onRemoval(r *table.Removal) {
 		}
 		return c.finished() && c.mayHave(r)
 	})
-}
-
-// onDeletedKeys outdates every chunk, since the earlier rows of a deleted key may be anywhere. Few of them have any, so they are kept for renew.
-func (l *log) onDeletedKeys() {
-	for _, c := range l.chunks {
-		if c.finished() {
-			c.outdated = true
-		} else {
-			c.meanwhile = append(c.meanwhile, &table.Removal{Large: true})
-		}
-	}
-}
-
-// renewable returns an outdated chunk of a keyed table that has a partition's position, or nil.
-func (l *log) renewable(partition int32, position int64) *chunk {
-	for _, c := range l.later(position) {
-		if l.view.Root.Keyed && c.outdated && c.err == nil && c.from <= position && c.partitions.Has(partition) {
-			return c
-		}
-	}
-	return nil
-}
-
-// renew replaces an outdated chunk. The new one takes over its contents if no delete has touched them, which only the rows' keys need tell.
-func (l *log) renew(client limit.Client, old *chunk) *chunk {
-	c := &chunk{log: l, from: old.from, to: old.to, partitions: old.partitions, checked: l.checked}
-	draft := *c
-	draft.contents = old.contents
-	l.remove(old)
-	l.insert(c)
-	go l.build(client, l.view, c, draft)
-	return c
 }
 
 func (all *Logs) chunkBytes() int64 { return min(all.config.Bytes/chunkShare, maxChunkBytes) }
@@ -157,14 +118,15 @@ func (l *log) insert(c *chunk) {
 // use notes that a consumer has come to a chunk, and has the next ones made if it is behind.
 func (l *log) use(client limit.Client, partition int32, c *chunk, came time.Time) {
 	l.unread, c.unread = l.unread-c.unread, 0
+	if time.Since(l.keysDeleted) < steadyDeletes {
+		return
+	}
 	for range chunksAhead {
 		position := c.to
 		if position+l.span/2 >= min(l.view.tailFrom(), l.view.ends.Positions[partition]) {
 			return
 		} else if c = l.find(partition, position, came); c != nil {
 			continue
-		} else if c = l.renewable(partition, position); c != nil {
-			continue // More deletes may come before its turn does.
 		} else if l.unread > l.config.Bytes/2 {
 			return
 		}
@@ -178,18 +140,16 @@ func (l *log) use(client limit.Client, partition int32, c *chunk, came time.Time
 func (l *log) build(client limit.Client, v *view, c *chunk, made chunk) {
 	ctx, cancel := context.WithTimeout(l.ctx, buildWait)
 	defer cancel()
-	charged, intended := limit.WithRequest(ctx, client, nil), made.to
+	charged, intended, at := limit.WithRequest(ctx, client, nil), made.to, "behind"
 	if made.from < v.tailFrom() || v.deletesKeysAfter(made.from) {
-		made.err = l.read(charged, func(s *source) error { return l.fill(charged, s, &made, "behind") }) // Charged work gives way to writes.
+		made.err = l.read(charged, func(s *source) error { return l.fill(charged, s, &made) }) // Charged work gives way to writes.
 	} else if release, err := l.atHead.Await(charged, 1); err != nil {
 		made.err = err
 	} else {
-		made.err = l.fill(peercache.Patiently(ctx), &source{&l.config, v.Snapshot, new(archive.Manifest)}, &made, "head")
+		made.err, at = l.fill(peercache.Patiently(ctx), &source{&l.config, v.Snapshot, new(archive.Manifest)}, &made), "head"
 		release()
 	}
-	if made.err != nil {
-		made.contents = contents{}
-	}
+	l.encoded.WithLabelValues(at).Add(float64(made.bytes))
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -211,21 +171,17 @@ func (l *log) build(client limit.Client, v *view, c *chunk, made chunk) {
 	l.evict(c.made)
 }
 
-// fill lets a panic fail the chunk, and not the node. at is a label of the metric.
-func (all *Logs) fill(ctx context.Context, s *source, c *chunk, at string) error {
-	return contain.Run(func() error { return all.makeRecords(ctx, s, c, at) })
+// fill lets a panic fail the chunk, and not the node.
+func (all *Logs) fill(ctx context.Context, s *source, c *chunk) error {
+	return contain.Run(func() error { return all.makeRecords(ctx, s, c) })
 }
 
-func (all *Logs) makeRecords(ctx context.Context, s *source, c *chunk, at string) error {
+func (all *Logs) makeRecords(ctx context.Context, s *source, c *chunk) error {
 	p, err := s.plan(ctx, c.from, c.to, func(table.Placed) table.PartitionSet { return c.partitions })
 	if err != nil {
 		return err
 	}
-	if p.deleted, err = s.deleted(ctx, &p); err != nil {
-		return err
-	} else if p.to == c.to && c.stillHold(s, &p) {
-		return nil
-	}
+	p.asDelivered = true
 	e := all.newEncoder(&s.Root, &p, c.partitions)
 	for b, err := range s.rows(ctx, &p, s.Root.Schema) {
 		if err == nil {
@@ -238,8 +194,6 @@ func (all *Logs) makeRecords(ctx context.Context, s *source, c *chunk, at string
 		}
 	}
 	c.contents, c.to = e.finish(), p.to
-	c.manifest, c.deleted, c.bytes = s.Root.Manifest, p.deleted, c.bytes+int64(p.deleted.Size())
-	all.encoded.WithLabelValues(at).Add(float64(c.bytes))
 	return nil
 }
 

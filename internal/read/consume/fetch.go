@@ -247,11 +247,7 @@ func (l *log) answerFrom(a *attempt, p *Partition, from int64) error {
 	for ; more; position, more = v.next(p.Number, position) {
 		c := l.find(p.Number, position, a.asked)
 		if c == nil {
-			if old := l.renewable(p.Number, position); old != nil {
-				c = l.renew(client, old)
-			} else {
-				c = l.begin(client, position)
-			}
+			c = l.begin(client, position)
 		}
 		if c.err != nil && len(p.Batches) == 0 {
 			return c.err

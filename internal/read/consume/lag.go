@@ -160,11 +160,7 @@ func (c *lagCount) unreadIn(ctx context.Context, s *source, stretches ...span) (
 		if stretches = stretches[1:]; len(p.pieces) == maxPieces && p.to < stretch.to {
 			stretches, stretch.to = append(slices.Clip(stretches), span{p.to, stretch.to}), p.to
 		}
-		if s.Head.Position()-stretch.from <= maxLagWrites {
-			if p.deleted, err = s.deleted(ctx, &p); err != nil {
-				return lags, err
-			}
-		}
+		p.asDelivered = s.Head.Position()-stretch.from <= maxLagWrites
 		for b, err := range s.rows(ctx, &p, s.Root.Schema.Key()) {
 			if err != nil {
 				return lags, err

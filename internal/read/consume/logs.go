@@ -98,6 +98,8 @@ type log struct {
 	err             error
 	// updating says that work on the view is under way. Rounds leave the table out meanwhile, so it holds up no other.
 	updating bool
+	// keysDeleted is when the view last changed for a delete in a keyed table.
+	keysDeleted time.Time
 	// watched says that the current round waits for its news.
 	watched bool
 	// awaited says that a fetch waits for checked to rise.
@@ -259,7 +261,8 @@ func (l *log) advance(id table.ID, root *table.Root, records []table.Record, beg
 		if r := &records[i]; r.Removed() > 0 && !root.Keyed {
 			l.onRemoval(r.Change.Removal)
 		} else if r.Deletes() {
-			l.onDeletedKeys()
+			l.keysDeleted = time.Now()
+			l.onRemoval(&table.Removal{Large: true}) // The earlier rows of its keys may be anywhere.
 		}
 	}
 	if len(records) > 0 {

@@ -178,8 +178,8 @@ type plan struct {
 	after, through uint64
 	// withRemoved asks also for the rows that have been removed, as far as they are not being erased.
 	withRemoved bool
-	// deleted is left out too. See source.deleted.
-	deleted table.RowSet
+	// asDelivered leaves out a keyed table's deleted rows too, which takes a look at all later versions.
+	asDelivered bool
 }
 
 func (p *plan) add(r *table.Record, w table.Placed, partitions table.PartitionSet) {
@@ -246,12 +246,17 @@ func (s *source) rows(ctx context.Context, p *plan, columns table.Schema) iter.S
 		}
 		unwanted := table.RowRange(s.firstRowAfter(p.after), s.endRowAt(p.through)).Without(p.rows)
 		gone, err := s.undelivered(ctx, p.withRemoved)
+		if err == nil && p.asDelivered && s.Root.Keyed {
+			var deleted table.RowSets
+			deleted, err = s.Scanner.Deleted(ctx, &s.Snapshot, s.manifest, p.after, p.rows)
+			gone = append(gone, deleted...)
+		}
 		if err != nil {
 			yield(nil, err)
 			return
 		}
 		out, pieces := new(placedRows), p.pieces
-		for b, err := range s.scan(ctx, columns.WithKafka(), nil, nil, scan.Range{After: p.after, Through: p.through, Skip: append(gone, unwanted.Or(p.deleted))}) {
+		for b, err := range s.scan(ctx, columns.WithKafka(), nil, nil, scan.Range{After: p.after, Through: p.through, Skip: append(gone, unwanted)}) {
 			if err != nil {
 				yield(nil, err)
 				return
@@ -285,25 +290,12 @@ func (s *source) endRowAt(version uint64) table.RowID {
 }
 
 // undelivered returns the stored rows that consumers don't get, or with onlyHidden those that no version shows.
-// A keyed table's consumers get every change until it is erased, but see deleted.
+// A keyed table's consumers get every change until it is erased, but see plan.asDelivered.
 func (s *source) undelivered(ctx context.Context, onlyHidden bool) (table.RowSets, error) {
 	if onlyHidden || s.Root.Keyed {
 		return s.Scanner.Removed(ctx, &s.Snapshot, s.manifest, 0)
 	}
 	return s.Scanner.Removed(ctx, &s.Snapshot, s.manifest, s.Head.Version)
-}
-
-// deleted returns those of a plan's rows that a keyed table's deletes keep from consumers. That takes a look at all later versions.
-func (s *source) deleted(ctx context.Context, p *plan) (table.RowSet, error) {
-	if !s.Root.Keyed || len(p.pieces) == 0 {
-		return table.RowSet{}, nil
-	}
-	hidden, err := s.undelivered(ctx, true)
-	if err != nil {
-		return table.RowSet{}, err
-	}
-	deleted, err := s.Scanner.Deleted(ctx, &s.Snapshot, s.manifest, p.after, p.rows)
-	return slices.Concat(hidden, deleted).Within(p.rows.Bounds()), err
 }
 
 // scan adds each row's id as the last column. In a keyed table, table.DeletedColumn comes before that.
