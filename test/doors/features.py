@@ -40,8 +40,10 @@ def append_confined(trial: Trial) -> None:
 @door("feature: the busiest customer's rows", False)
 def read_one_customer(trial: Trial, by_token: bool) -> None:
     table, customer = trial.shared(), busiest_customer(trial.data)
-    with confined(trial, "read", customer) as client, trial.timed():
-        frame = client.read(table) if by_token else trial.client.read(table, where=[f"customer.eq.{customer}"])
+    with confined(trial, "read", customer) as client:
+        client.read(table, limit=1)  # A node has yet to learn of the token.
+        with trial.timed():
+            frame = client.read(table) if by_token else trial.client.read(table, where=[f"customer.eq.{customer}"])
     check_frame(frame, trial.data.frame.filter(pc.field("customer") == customer))
 
 

@@ -99,11 +99,11 @@ class Trial:
         with self.timed():
             return run([local.BINARY, *words, "--dir", self.directory])
 
-    def go(self, name: str, table: str, rows: bytes = b"") -> bytes:
-        """Runs one of godoors' doors, which times itself."""
+    def go(self, name: str, table: str, rows: bytes = b"", count: int = 0) -> bytes:
+        """Runs one of godoors' doors, which times itself. One that reads waits for count rows, or else for all of the trial's."""
         urls, brokers = (",".join(node[key] for node in self.nodes) for key in ("url", "kafka"))
         words = [local.BINARY.with_name("godoors"), "-urls", urls, "-brokers", brokers, "-table", table,
-                 "-rows", str(len(self.data.rows)), "-piece", str(len(self.data.pieces[0].rows)), name]
+                 "-rows", str(count or len(self.data.rows)), "-piece", str(len(self.data.pieces[0].rows)), name]
         with self.timed():
             seconds, _, answer = run(words, input=rows, env=os.environ | {"TURNTABLE_TOKEN": self.cluster.token}).partition(b"\n")
         self.seconds = float(seconds)

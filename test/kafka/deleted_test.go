@@ -10,7 +10,7 @@ import (
 	"github.com/turntable-db/turntable/internal/server/kafka"
 )
 
-// A node keeps a keyed table's chunks across a delete, and serves again those that the delete has not touched.
+// A node keeps the chunks that it has made for consumers.
 // Each key has two rows far apart, so that a delete also touches a chunk which lacks the row that it has removed.
 func TestNoKeptChunkHasAnyRowOfADeletedKey(t *testing.T) {
 	const keys, deletes = 30, 10
