@@ -24,7 +24,10 @@ These are µs or bytes for a write, in the profiles of 15 s of all twelve nodes 
 
 **The wrong guesses** were that fewer wake-ups of the machine would show in the scheduler, and that the connections' deadlines were what the runtime kept sorting.
 
-Three changes came after that run: a busy node's copies for quiet owners wait up to 8 ms to share a packet, packs are written in pieces of 128 KiB, and Kafka's requests are read on borrowed stacks.
+Three changes came after that run: a busy node's copies for quiet owners wait up to 8 ms to share a packet, packs are written in pieces of 128 KiB, and Kafka's requests are read on borrowed stacks. **None of the three has been timed.**
+
+**The alternating runs on a quiet machine gave no comparison.** Their time limit was too short: it ended all three runs of the new build, which had one load more, and one of the old, and their output was lost.
+The old build's other two cost 255 and 253 µs a write by HTTP, and 257 and 291 by Kafka, with 25,000 writes a second on three nodes of eight cores and no reads.
 
 ## What of a PUT is ours
 
