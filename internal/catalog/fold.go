@@ -98,7 +98,7 @@ func (c *Client) Fold(ctx context.Context, g table.Group, revision int64) error 
 		}
 		due, room := 0, quotaOf(c.room.last.Load())/foldShare
 		for ; due < len(h.swaps) && h.swaps[due].Revision <= revision && room > 0; due++ {
-			room -= int64(len(h.swaps[due].List))
+			room -= int64(h.swaps[due].Bytes())
 		}
 		if due == 0 {
 			return nil

@@ -216,7 +216,7 @@ func (h *haul) add(run []*tail.Swap, pick func([]Landing, []*tail.Swap, []tail.W
 	if h.wants == nil {
 		h.swaps = append(h.swaps, run...)
 		for _, s := range run {
-			h.bytes += len(s.List)
+			h.bytes += s.Bytes()
 		}
 	} else {
 		h.landings = pick(h.landings, run, h.wants)

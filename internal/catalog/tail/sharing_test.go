@@ -80,3 +80,12 @@ func TestOneDamagedByteCostsOneRecordAtMost(t *testing.T) {
 		damagedIn(t, tail.DecodeSwap(1, 2, 1, sound[:at], directory), records)
 	}
 }
+
+// A fold's share of the catalog's quota goes by that, and it stores each record whole.
+func TestASwapsBytesCoverItsWholeRecords(t *testing.T) {
+	s, _ := swapFromPacks(slices.Repeat([]int{1}, 100)...)
+	list, _ := tail.EncodeSwap(s)
+	if got := tail.DecodeSwap(1, 2, 1, list, nil); got.Bytes() < len(tail.Encode(got.Landings)) {
+		t.Errorf("it counts as %d bytes, and has %d in its records", got.Bytes(), tail.Size(got.Landings))
+	}
+}

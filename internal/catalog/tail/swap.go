@@ -16,6 +16,9 @@ type Swap struct {
 	beside int
 }
 
+// Bytes is about what it takes once its records are whole, as in a window or after a fold.
+func (s *Swap) Bytes() int { return len(s.List) + s.beside }
+
 // EncodeSwap returns a swap's list, and the directory with which that begins. The key repeats
 // the directory, so that no damage to the one or the other hides whose records the swap had.
 func EncodeSwap(s *table.Swap) (list, directory []byte) {
