@@ -28,10 +28,10 @@ Sharing one question among a client's callers was not built, since one silent no
 ## Python
 
 `JSONEncoder` makes a C encoder for each call. The client now keeps one, and skips the search for made-up keys if the rows are flat and their keys are strings. The bytes are the same, as repeats need.
-The rest is JSON itself: a third is `isoformat`, and much is the spelling of floats. Twice pyarrow's time needs Arrow bodies, which would give repeats other bytes and values other rules. The end-to-end runs scatter too much to show the gain.
+The rest is JSON itself, of which a third is `isoformat`. Twice pyarrow's time needs Arrow bodies, which would give repeats other bytes and values other rules. The end-to-end runs scatter too much to show the gain.
 
 `Writer.add` merges a thread's rows for one table into one write. It takes 11 to 12 µs of CPU a row, and confluent-kafka with `json.dumps` 10 to 11. Encoding alone takes 6 to 8, so twice its rate can't be had with JSON.
-A row is encoded in the call. Copying it and encoding later would be no quicker, and one unfit value would then fail its neighbours.
+A row is encoded in the call. If it were copied and encoded later, one unfit value would fail its neighbours.
 
 ## A read as Arrow
 
