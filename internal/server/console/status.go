@@ -23,8 +23,11 @@ import (
 const (
 	// However many are looking, the cluster is polled at most once in freshFor.
 	freshFor = 900 * time.Millisecond
-	// gatherWait bounds all that one status waits for.
+	// gatherWait bounds all that one status waits for, unless the list of tables is slow.
 	gatherWait = time.Second
+	// A list of 10,000 tables can take longer on a busy cluster. It gets listWait, unless the node knows of a problem,
+	// which the status should then show soon. What depends on the list gets at least afterListWait.
+	listWait, afterListWait = 2500 * time.Millisecond, 300 * time.Millisecond
 	// Rates are between one status and the last, unless that is older than this.
 	maxInterval = 10 * time.Second
 	maxRefusals = 200
@@ -142,8 +145,7 @@ func (m *Monitor) current(ctx context.Context) ([]byte, error) {
 		return m.answer, nil
 	}
 	// Others will be given this answer too, so it must not depend on this client staying.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), gatherWait)
-	defer cancel()
+	ctx = context.WithoutCancel(ctx)
 	if time.Since(m.gathered) > maxInterval {
 		m.before = nil
 	}
@@ -181,7 +183,9 @@ func (m *Monitor) gather(ctx context.Context) Status {
 	var tablesErr error
 	var reading sync.WaitGroup
 	reading.Go(func() { s.Tables, tablesErr = m.tables.read(ctx, &m.config) })
-	reports := m.poll(ctx, self.Address, view.Members)
+	polling, cancel := context.WithTimeout(ctx, gatherWait)
+	defer cancel()
+	reports := m.poll(polling, self.Address, view.Members)
 	reading.Wait()
 
 	if problem := reports[self.Address].Problem; problem != "" {

@@ -28,6 +28,8 @@ type world struct {
 	turns          map[string][]commit.Turn
 	tables         int
 	silent         string
+	problem        string
+	listTime       time.Duration
 	catalogErr     error
 	messages, gets atomic.Int64
 }
@@ -55,14 +57,19 @@ func newWorld() *world {
 				if me.Name == "c" {
 					stages["stamp"] = stage.Total{Writes: sofar(), Seconds: 0.03 * float64(sofar())}
 				}
-				return Report{Uptime: time.Since(began), Writes: sofar(), Waits: waits, Stages: stages, Turns: w.turns[me.Name]}
+				return Report{Uptime: time.Since(began), Writes: sofar(), Waits: waits, Stages: stages, Turns: w.turns[me.Name], Problem: w.problem}
 			},
 			Send: func(to string, message []byte) {
 				if w.messages.Add(1); to != w.silent {
 					w.monitors[to].Receive(me.Address, message)
 				}
 			},
-			Tables: func(context.Context) (all []table.Snapshot, err error) {
+			Tables: func(ctx context.Context) (all []table.Snapshot, err error) {
+				select {
+				case <-time.After(w.listTime):
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
 				for i := 0; i < w.tables && w.catalogErr == nil; i++ {
 					name := fmt.Sprint("t", i)
 					all = append(all, table.Snapshot{ID: table.ID(i + 1), Head: table.Head{Version: 7 + sofar()}, Root: table.Root{Name: name, Manifest: name, Through: 5}})
@@ -117,6 +124,22 @@ func TestLoadIsSummedOverTheMembersThatAnswer(t *testing.T) {
 		w.silent = ""
 		if s = w.status(t, time.Second); s.Load.Writes != 300 {
 			t.Errorf("with c back, got %+v", s.Load)
+		}
+	})
+}
+
+func TestASlowListOfTablesIsAwaitedUnlessTheNodeHasAProblem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld()
+		w.listTime = 2 * time.Second
+		if s := w.status(t, 0); len(s.Tables) != 1 || s.Tables[0].DataFiles == nil || len(s.Problems) > 0 {
+			t.Errorf("got %+v", s)
+		}
+		w.problem = "it cannot reach the catalog"
+		time.Sleep(time.Minute) // The test's clock would stand still while dropStale waited for its lock.
+		began := time.Now()
+		if s := w.status(t, 0); len(s.Problems) != 2 || time.Since(began) > gatherWait {
+			t.Errorf("after %v, got %+v", time.Since(began), s)
 		}
 	})
 }

@@ -113,10 +113,18 @@ type watched struct {
 
 func (tw *tableWatch) read(ctx context.Context, c *Config) ([]Table, error) {
 	tw.dropped = nil
-	all, err := c.Tables(ctx)
+	began, wait := time.Now(), listWait
+	if c.Report().Problem != "" {
+		wait = gatherWait
+	}
+	listing, stop := context.WithTimeout(ctx, wait)
+	defer stop()
+	all, err := c.Tables(listing)
 	if err != nil {
 		return []Table{}, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, max(gatherWait-time.Since(began), afterListWait))
+	defer cancel()
 	evident := c.Evident
 	if evident == nil {
 		evident = func(revision int64) int64 { return revision }

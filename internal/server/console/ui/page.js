@@ -169,7 +169,7 @@ async function refresh() {
   const token = currentToken();
   if (!token) return;
   let failure;
-  const next = await ask("v1/status", 4000).then((answer) => answer.json()).catch((error) => { failure = error; });
+  const next = await ask("v1/status", 6000).then((answer) => answer.json()).catch((error) => { failure = error; });
   if (token !== currentToken()) return;
   if (failure?.status === 401) return signOut("That token is wrong, or has been revoked.");
   if (failure?.status === 403) return signOut("That token may not read every table.");
