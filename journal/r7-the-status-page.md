@@ -17,3 +17,5 @@
 | **Replace it once the newcomer has twice its recent count** | Chosen. Keys without a line are counted in 256 slots, by their hashes. The flood's first few refusals stay under *various*. |
 
 The first two options of each table were judged by reading, and not built. `test/browser` plays each case in Chromium.
+
+**With 10,000 tables,** a status has 1.9 MB, and took 0.14 to 1 s on a busy machine. Once it took longer than its second, and the page showed no table. The list now gets 2.5 s, unless the node knows of a problem.
