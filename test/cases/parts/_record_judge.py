@@ -385,7 +385,7 @@ class Model:
                 if ended[0] == "error" and "out of range" in ended[1].lower():
                     onward = max(offsets, default=event["offset"] - 1)
                     # librdkafka hands a late refusal to the partition's next assignment. That is judged by the offset that was refused.
-                    if ended[2:] and 0 <= ended[2] < event["offset"]:
+                    if ended[2:] and ended[2] is not None and ended[2] < event["offset"]:
                         onward = ended[2] - 1
                     lost = ((self.partition == event["partition"]) | (self.partition < 0)) & (self.position > onward)
                     check("C9", "out-of-range-with-nothing-removed", (lost & (self.died <= high)).any() or name in EXPIRING and self.position[self.expired <= high].max(initial=-1) > onward, lambda: f"{brief}")
