@@ -68,7 +68,7 @@ A swap now has each name once, in its directory, and such a version takes 119 (`
 `TestSwapsBehindEachOtherMeetFaults` holds a busy table's swaps back until it has one and the one behind it, and only then reorders them, loses them, or kills, pauses or drains their holder. So it needs only 400 writes a second.
 A build that sent a swap behind another from one waiting write, and delayed one in eight at random, also went through fault tests, replays and the rolling upgrade. No promise broke.
 
-- **The longer stalls below did not come back.** At that test's load, with a kill and a restart, builds with and without several swaps stalled for 1.0 to 1.2 s side by side. In the simulator, with starved nodes or a stuttering catalog, their longest waits were within 0.5 s of each other.
+- **The longer stalls below did not come back.** At the dropped test's load, a kill or a restart stalled writers for 1.0 to 1.3 s with several swaps and 1.0 to 1.6 with one, in four pairs of runs side by side. That machine was busy but not starved. In the simulator, with starved nodes or a stuttering catalog, their longest waits were within 0.5 s of each other.
 - **Slow swaps can keep a table of many Kafka producers on anchors,** and so on one swap at a time. With swaps of 500 ms and a checkpoint every 2 s, each draft disbanded a convoy, and merged all behind it.
   Probably its names are looked up only by that draft, when the convoy is already overdue. That is not proven, nor mended, and the test has no Kafka load for this reason.
 
