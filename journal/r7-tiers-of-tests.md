@@ -34,3 +34,18 @@ None of those failures was chance. Two were a data race in the new timing of the
 The other four were the commands' reference. We took it for stale and wrote it again, which cost the second run: a new flag's default was the temporary folder, which CI sets.
 
 The release tier has not run as one command. Most of its parts ran by themselves while the code was changing, and found tests that had not been ported, and faults where two changes met, such as [the refused repeats of old Kafka batches](r7-keyed-digests.md).
+
+## `make release` on a crowded machine
+
+On `d93895b8` it took 100 minutes, at a load average of 60 to 270 on 32 cores. 2,874 jobs passed, 87 were skipped and 9 failed. No failure showed a lost or doubled row.
+
+| job | what failed | verdict |
+| --- | --- | --- |
+| `make/test-cuts` | Stalls of 15 to 25 s, and no files left. | Short of CPU. [Its clusters now take turns](changed-tests/r7-the-cut-tests-take-turns.md), and it has passed once since. |
+| `TestRollingUpgradeUnderLoad`, `TestARollingRestart`, `TestAStuckTableIsBoundedAndTakesNoOtherDown` and `TestARehearsalPlaysEveryEventAndJudgesIt`, under the detector | Stalls of 21 and 25 s, an eviction, and a holder that was not found in time. | Probably short of CPU. They passed without the detector, and were not run again with it. |
+| `race/internal/bench` | No answer within a run's one second. | [It ran beside fifteen other loads](changed-tests/r7-the-benchmarks-tests-run-in-turn.md). |
+| `holds-combined-history` | An offset out of range, with nothing expired. | [Most likely the judge's mistake](changed-tests/r7-a-late-refusal-reaches-the-next-assignment.md). |
+| `TestOneRequestMayNameTenThousandTablesWithTheLongestNames`, with and without the detector | A request about 10,000 cold tables timed out. | Short of CPU, and its margin is thin: at a load of 90 its Produce took 58 s of 60. Only its weight was raised. |
+
+**`a-store-at-its-quota-keeps-all-its-old-packs` can fail the merge tier.** Its header excuses a store from which no pack goes. In 2 of 16 loaded runs some went, and the store stayed full all the same. That did not happen in 9 runs of `d93895b8`, but both builds delete their first pack after about 14.8 s, and the case sets its quota after 14.
+A set-up that waited for the first deletion was no cure: the store stayed full in 6 of 48 runs. So the open bug also strikes a store whose packs come and go. It probably needs a ballast, and the case is unchanged.
