@@ -33,7 +33,7 @@ Each is a fresh clone on 32 cores, with the dependencies in Go's cache. The merg
 None of those failures was chance. Two were a data race in the new timing of the garbage collector, and one a missing page.
 The other four were the commands' reference. We took it for stale and wrote it again, which cost the second run: a new flag's default was the temporary folder, which CI sets.
 
-The release tier has not run as one command. Most of its parts ran by themselves while the code was changing, and found tests that had not been ported, and faults where two changes met, such as [the refused repeats of old Kafka batches](r7-keyed-digests.md).
+The release tier had not yet run as one command. Most of its parts ran by themselves while the code was changing, and found tests that had not been ported, and faults where two changes met, such as [the refused repeats of old Kafka batches](r7-keyed-digests.md).
 
 ## `make release` on a crowded machine
 
