@@ -30,3 +30,8 @@ Every later bad spell had the same cause. A host let a machine have about three 
    Go has no call for it. Advising the heap as it grows would come too late for each new page, so a node claims the addresses when it starts.
 
 We had guessed that hosts withhold CPU only from machines that touch new memory. They don't: some machines lost five times as much as others for the whole half hour, whatever they ran.
+
+## The question for the hour
+
+Written before the run. Since run k, roles leave a starved host within seconds, a busy group has several swaps in flight, and a node uses less CPU.
+**Is the whole load now held for an hour, and what gives way after the tenth minute, where no run has been?** There are twelve generators in place of eight, so that a starved one keeps up, and twenty stores. No machine is chosen for its host.

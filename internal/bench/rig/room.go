@@ -12,7 +12,7 @@ import (
 // What one write of the peak day takes, in bytes (journal/r7-a-rig-for-separate-machines.md).
 const (
 	// Its copies in packs stay for packLife, and those in files that compactions replace for replacedLife. The last copy stays for good.
-	packBytes, packLife         = 1500, 11 * time.Minute
+	packBytes, packLife         = 1500, 17 * time.Minute
 	replacedBytes, replacedLife = 700, 28 * time.Minute
 	lastingBytes                = 250
 	// A generator has it in its plan, its record and its checks, and saves it.
