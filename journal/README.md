@@ -942,6 +942,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Keys lapse in two steps](r7-keys-lapse-in-two-steps.md)
 - [A late commit could outlive its coordinator](r7-late-commits-across-coordinators.md)
 - [`load` reads CSV as others do, and leaves out no row that has a name](r7-load-reads-csv-as-others-do.md)
+- [Measured on a quiet machine](r7-measured-on-a-quiet-machine.md)
 - [Missing evidence means a refusal](r7-missing-evidence-means-a-refusal.md)
 - [Overload: refuse less](r7-overload.md)
 - [On Ceph, a published table stayed at its first snapshot](r7-publishing-on-ceph.md)
@@ -957,6 +958,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The stages of the wait](r7-stages-of-the-wait.md)
 - [Swaps behind each other](r7-swaps-behind-each-other.md)
 - [The bill follows the load](r7-the-bill-follows-the-load.md)
+- [The clients' gaps](r7-the-clients-gaps.md)
 - [The first hour](r7-the-first-hour.md)
 - [The last milliseconds of the standard load, and hosts that take CPU](r7-the-last-milliseconds.md)
 - ["Where is my parcel" needed a keyed table](r7-the-newest-row.md)

@@ -54,7 +54,7 @@ turntable bench --peak-day --scale 0.28 --tables 2000 --depots 40000 --nodes 5 -
 | runs that broke promise 4 | 1 | 3 |
 | seconds for which the machine's cores waited for its host, beside about 1,250 of CPU | 6, 408, 128 | 613, 506, 763 |
 
-The last row may explain the rest, but **the comparison was not repeated, so a loss is not ruled out.**
+The last row may explain the rest, and [a repeat with a later build](r7-measured-on-a-quiet-machine.md#a-starved-holder-and-a-pause-of-everything) showed a clear gain.
 One thing was plain in it. The starved node refused at most 2,200 of the 5,600 writes that came a second, so its clients still waited 10 s. That is about one of the listener's batches for each time that it was woken.
 A node that diverts now has batches eight times as large, and that has not been timed.
 
