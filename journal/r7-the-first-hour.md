@@ -86,7 +86,7 @@ A write cost the nodes 312 µs. The bill was $0.072 for a million writes without
 | wait for a stamp | 0 | 16 | 176 |
 
 **Little grows with time.** Minute 57 had a median of 122 ms and a p99 of 373, beside an index of 3 GB. A collection's marking went from 140 ms to 200, and a node's CPU from 2.5 cores to 2.7. The bad minutes are mostly those in which the hosts withheld most.
-Roles left a starved node 51 times, and the catalog's leadership moved 31 times during the load.
+Nodes found their hosts bad 51 times, and the catalog's leadership moved 32 times during the load.
 
 ### What gives way next
 
