@@ -19,6 +19,22 @@ turntable bench --plain-rate 0 --cloud --store-profile s3 --warmup 5s --duration
 
 Every check passed. **The target of 100 ms is met, but the quiet host did that:** the old build nearly meets it too, and [a busier host](r7-the-last-milliseconds.md#with-uneven-sizes) gave 109 to 137. The nodes take a tenth more CPU than they did.
 
+## An aged cluster
+
+This is [30% of the peak day](r7-ageing.md#after-the-work-for-the-peak-day), but with `--age 20m`, since six runs at an hour did not fit.
+
+| | `d93895b8` | `68bea3ff` |
+| --- | --- | --- |
+| seconds for which the cores waited for their host | 1,051; 48; 92 | 43; 2; 547 |
+| writes, p50 in ms | 86, 82, 85 | 79, 77, 90 |
+| writes, p99 | 261, 150, 218 | 111, 115, 209 |
+| lookups, p50 | 15.4, 14.5, 15.0 | 14.6, 13.9, 23.5 |
+| lookups, p99 | 163, 103, 124 | 97, 98, 145 |
+| followers, p99 | 73, 35, 30 | 12; 23; 2,699 |
+| the nodes' CPU for a write, µs | 370, 362, 370 | 307, 300, 333 |
+
+Every check passed. The CPU is 17% less. The waits follow the host, and the two runs with the most alike hosts had p99s of 150 and 111. We did not trace the followers' 2.7 s.
+
 ## A starved holder, and a pause of everything
 
 This repeats [a comparison that a busy host had spoilt](r7-a-slow-machine-costs-its-share.md#what-was-measured), at `--scale 0.24`. The newer build also has the swaps in flight and the other later changes.
