@@ -49,3 +49,9 @@ On `d93895b8` it took 100 minutes, at a load average of 60 to 270 on 32 cores. 2
 
 **`a-store-at-its-quota-keeps-all-its-old-packs` can fail the merge tier.** Its header excuses a store from which no pack goes. In 2 of 16 loaded runs some went, and the store stayed full all the same. That did not happen in 9 runs of `d93895b8`, but both builds delete their first pack after about 14.8 s, and the case sets its quota after 14.
 A set-up that waited for the first deletion was no cure: the store stayed full in 6 of 48 runs. So the open bug also strikes a store whose packs come and go. It probably needs a ballast, and the case is unchanged.
+
+## A test that still fails by chance
+
+`TestASlowNodeLosesItsRoles` failed one of two runs of the merge tier on the same code: the slow holder seemed to have a role again after 18 s, although it had not stopped counting itself slow. **The cause is not known, and the test is unchanged.**
+With 30 of its clusters at once, at a load of 160, that subtest passed 40 of 40 runs, and `uploader 40ms` failed 3 of 40, once by an eviction.
+The test infers that the slow node uploads when both of its peers delegate. Peers whose own uploads are late for a moment do that too, which is our guess. The slow node's own count of packs would tell the two apart.
