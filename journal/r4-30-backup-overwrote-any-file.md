@@ -5,7 +5,7 @@ or the only good backup, with one of a catalog that had been put back to an earl
 
 **The cause.** It never looked.
 
-**The fix.** It replaces only an empty file, a damaged backup, or a backup that the new one supersedes ([replace.go](../internal/maintain/backup/replace.go)). Its temporary file has a random name.
+**The fix.** It replaces only an empty file, a damaged backup, or a backup that the new one supersedes ([replace.go](../internal/recovery/backup/replace.go)). Its temporary file has a random name.
 
 **The cost.** A job that always uses one name fails, and says why, until it is given another. FILE may no longer be a symbolic link. A `backup` that is killed can leave its temporary file.
 

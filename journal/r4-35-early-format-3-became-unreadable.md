@@ -4,7 +4,7 @@
 
 **The cause.** 9145042 added the lineage columns to data files without raising the format. 6c1e029 gave its catalog no id, so it passed for a new cluster's, and its view for a damaged one.
 
-**The fix.** Both are refused before anything is written, with the way to move the rows. While a cluster is at format 3, a node that starts, and each command that opens the store, [reads the footer of one data file](../internal/maintain/rollback/format.go).
+**The fix.** Both are refused before anything is written, with the way to move the rows. While a cluster is at format 3, a node that starts, and each command that opens the store, [reads the footer of one data file](../internal/recovery/rollback/format.go).
 Reading the old files would not have been enough, since the old nodes can't read the new ones. The cost: a listing and a GET at each start, until the upgrade is finished.
 
 **A cluster without a data file** was admitted at first, and became unreadable in the same way. Two things that came after the lineage columns tell it from one of 08d015a: a departure in the view has

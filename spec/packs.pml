@@ -1,5 +1,5 @@
 /*
- * Packs on two of three stores (internal/store/packs). Stores 3 and 4 are spares that may replace 0 and 1.
+ * Packs on two of three stores (internal/recovery/packs). Stores 3 and 4 are spares that may replace 0 and 1.
  * A writer's copy of the list may be as old as its last read of the catalog.
  *
  * The one assumption: a store loses data only while no other listed store lacks any, as far as the

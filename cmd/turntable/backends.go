@@ -13,9 +13,9 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/local/up"
-	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/recovery/packs"
+	"github.com/turntable-db/turntable/internal/recovery/rollback"
 	"github.com/turntable-db/turntable/internal/store"
-	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/table"
 )
 

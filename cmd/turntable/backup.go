@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/turntable-db/turntable/internal/local/up"
-	"github.com/turntable-db/turntable/internal/maintain/backup"
+	"github.com/turntable-db/turntable/internal/recovery/backup"
 )
 
 func backupCommand() *cobra.Command {

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/turntable-db/turntable/internal/cluster/trust"
-	"github.com/turntable-db/turntable/internal/maintain/mirror"
+	"github.com/turntable-db/turntable/internal/recovery/mirror"
 )
 
 func mirrorCommand() *cobra.Command {

@@ -15,11 +15,11 @@ import (
 
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/maintain"
+	"github.com/turntable-db/turntable/internal/recovery/packs"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/httpapi"
 	"github.com/turntable-db/turntable/internal/server/kafka/registry"
 	"github.com/turntable-db/turntable/internal/server/node"
-	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write/commit"

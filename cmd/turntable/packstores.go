@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/turntable-db/turntable/internal/maintain/backup"
-	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/recovery/backup"
+	"github.com/turntable-db/turntable/internal/recovery/rollback"
 )
 
 func packStoresCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/turntable-db/turntable/internal/maintain/backup"
-	"github.com/turntable-db/turntable/internal/maintain/mirror"
+	"github.com/turntable-db/turntable/internal/recovery/backup"
+	"github.com/turntable-db/turntable/internal/recovery/mirror"
 	"github.com/turntable-db/turntable/internal/store"
 )
 

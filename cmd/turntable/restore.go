@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/turntable-db/turntable/internal/local/up"
-	"github.com/turntable-db/turntable/internal/maintain/backup"
-	"github.com/turntable-db/turntable/internal/maintain/rollback"
-	"github.com/turntable-db/turntable/internal/store/packs"
+	"github.com/turntable-db/turntable/internal/recovery/backup"
+	"github.com/turntable-db/turntable/internal/recovery/packs"
+	"github.com/turntable-db/turntable/internal/recovery/rollback"
 )
 
 func restoreCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/maintain"
-	"github.com/turntable-db/turntable/internal/maintain/rollback"
-	"github.com/turntable-db/turntable/internal/maintain/verify"
+	"github.com/turntable-db/turntable/internal/recovery/rollback"
+	"github.com/turntable-db/turntable/internal/recovery/verify"
 )
 
 func verifyCommand() *cobra.Command {

@@ -14,7 +14,7 @@ import (
 
 // A table that gets no checkpoint would keep its packs for ever, and with them values that other tables must erase.
 // So once a pack is a period of erasure old, each write in it that a tail still has is copied to an object of its own.
-// Reads turn to those copies when they miss the pack (see store/packs/salvage.go).
+// Reads turn to those copies when they miss the pack (see recovery/packs/salvage.go).
 //
 // Copying gives up nothing. A later mark that finds a write's copy in the store reaches that instead of the pack, and
 // the pack goes once no mark reaches it and its copies have been read back.

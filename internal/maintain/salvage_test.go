@@ -9,8 +9,8 @@ import (
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/format/archive"
+	"github.com/turntable-db/turntable/internal/recovery/packs"
 	"github.com/turntable-db/turntable/internal/store"
-	"github.com/turntable-db/turntable/internal/store/packs"
 	"github.com/turntable-db/turntable/internal/table"
 )
 

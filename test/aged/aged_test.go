@@ -14,7 +14,7 @@ import (
 	spec "github.com/apache/iceberg-go"
 
 	"github.com/turntable-db/turntable/internal/format/archive"
-	"github.com/turntable-db/turntable/internal/maintain/verify"
+	"github.com/turntable-db/turntable/internal/recovery/verify"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )

@@ -15,7 +15,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/local/up"
 	"github.com/turntable-db/turntable/internal/maintain"
-	"github.com/turntable-db/turntable/internal/maintain/verify"
+	"github.com/turntable-db/turntable/internal/recovery/verify"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"

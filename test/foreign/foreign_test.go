@@ -23,7 +23,7 @@ import (
 	"github.com/turntable-db/turntable/internal/bench/load"
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/local/ports"
-	"github.com/turntable-db/turntable/internal/maintain/verify"
+	"github.com/turntable-db/turntable/internal/recovery/verify"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/test/cluster"
 )

@@ -13,7 +13,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/local/up"
-	"github.com/turntable-db/turntable/internal/maintain/backup"
+	"github.com/turntable-db/turntable/internal/recovery/backup"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/test/cluster"

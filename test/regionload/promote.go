@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/turntable-db/turntable/client"
-	"github.com/turntable-db/turntable/internal/maintain/backup"
+	"github.com/turntable-db/turntable/internal/recovery/backup"
 )
 
 // catalogRoundTrip is what the benchmark's --cloud adds.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/turntable-db/turntable/internal/store/packs"
+	"github.com/turntable-db/turntable/internal/recovery/packs"
 )
 
 // The bugs that are planted in the pack stores' driver.

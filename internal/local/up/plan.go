@@ -18,7 +18,7 @@ import (
 	"github.com/turntable-db/turntable/internal/cluster/trust"
 	"github.com/turntable-db/turntable/internal/local/objects"
 	"github.com/turntable-db/turntable/internal/local/ports"
-	"github.com/turntable-db/turntable/internal/store/packs"
+	"github.com/turntable-db/turntable/internal/recovery/packs"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/turntable-db/turntable/internal/maintain/backup"
-	"github.com/turntable-db/turntable/internal/maintain/settingslog"
+	"github.com/turntable-db/turntable/internal/recovery/backup"
+	"github.com/turntable-db/turntable/internal/recovery/settingslog"
 	"github.com/turntable-db/turntable/internal/table"
 )
 

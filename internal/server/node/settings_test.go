@@ -9,7 +9,7 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/local/etcd/etcdtest"
-	"github.com/turntable-db/turntable/internal/maintain/settingslog"
+	"github.com/turntable-db/turntable/internal/recovery/settingslog"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )

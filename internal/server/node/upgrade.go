@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/turntable-db/turntable/internal/maintain/backup"
-	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/recovery/backup"
+	"github.com/turntable-db/turntable/internal/recovery/rollback"
 	"github.com/turntable-db/turntable/internal/table"
 )
 

@@ -1,6 +1,6 @@
 //go:build cases
 
-// package: internal/maintain/rollback
+// package: internal/recovery/rollback
 
 // Nothing old takes a write. The catalog used to name only the pack of the last swap. Here that
 // swap was held up, so its pack is in a snapshot of the store that lacks the pack of an earlier, acknowledged write.
@@ -9,7 +9,7 @@ package rollback_test
 import (
 	"testing"
 
-	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/recovery/rollback"
 	"github.com/turntable-db/turntable/internal/table"
 )
 

@@ -1,6 +1,6 @@
 //go:build cases
 
-// package: internal/maintain/rollback
+// package: internal/recovery/rollback
 
 // P1. A write is held up between its upload and its swap, for as long as the bundled store takes to restart on a
 // snapshot from before that upload. The snapshot lacks nothing that has landed, and passes. The swap used to land then, and the write got its stamp.
@@ -15,7 +15,7 @@ import (
 	"testing"
 
 	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
-	"github.com/turntable-db/turntable/internal/maintain/rollback"
+	"github.com/turntable-db/turntable/internal/recovery/rollback"
 	"github.com/turntable-db/turntable/internal/table"
 )
 

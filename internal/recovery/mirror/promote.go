@@ -1,0 +1,175 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/recovery/backup"
+	"github.com/turntable-db/turntable/internal/recovery/rollback"
+	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// skippedIDs are left for the tables that were made after the cut. A reader of such a table could take a new one with its name and id for the same.
+const skippedIDs = 100
+
+// maxSeals is how often a promotion begins again because a mirror has just moved the head.
+const maxSeals = 10
+
+// Promote makes a new cluster of the mirror in s, with its catalog in c. It can be run again until a node has started on that.
+func Promote(ctx context.Context, c *catalog.Client, s *store.S3, o backup.Options) (*backup.Report, error) {
+	h, err := seal(ctx, c, s, o)
+	if err != nil {
+		return nil, err
+	}
+	quiet := time.Now().Add(leaseLength + tick)
+	report, err := promoteSealed(ctx, c, s, h, quiet, o)
+	if err != nil && h.Rehearses != "" {
+		return nil, fmt.Errorf("the rehearsal has not finished, and the mirror goes on: %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("the mirror has been ended, but the promotion has not finished, so run it again: %w", err)
+	}
+	return report, nil
+}
+
+// seal ends the mirror, unless the promotion is sure to fail.
+func seal(ctx context.Context, c *catalog.Client, s *store.S3, o backup.Options) (h *head, err error) {
+	for range maxSeals {
+		if h, err = readPromotable(ctx, s, o); err != nil {
+			return nil, err
+		}
+		state, err := c.State(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := checkNoNodeHasRun(ctx, s, h); err != nil {
+			return nil, err
+		}
+		// The first region's own catalog would pass for the newest source.
+		if isOwnAttempt := h.Promoted && state.JustRestored; state.Cluster != "" && !isOwnAttempt {
+			return nil, errors.New("nothing has been changed: a promotion needs an empty catalog, and this one has a cluster. Check --catalog")
+		}
+		if err := backup.CheckTarget(state, h.Cluster, o.Overwrite); err != nil || h.Promoted {
+			return h, err
+		}
+		next := *h
+		next.Promoted = true
+		if h, err = replaceHead(ctx, s, h, next); !errors.Is(err, errOvertaken) {
+			return h, err
+		}
+	}
+	return nil, errors.New("nothing has been changed: a mirror keeps moving the copy on. Stop it, and run this again")
+}
+
+// readPromotable returns the head of a mirror that has every table, and whose tokens can be trusted.
+func readPromotable(ctx context.Context, s *store.S3, o backup.Options) (*head, error) {
+	h, err := readHead(ctx, s)
+	switch {
+	case errors.Is(err, errNoHead):
+		return nil, fmt.Errorf("nothing has been changed: %s at %s is no mirror. To restore a cluster from its own store, leave --promote out", s.Location(), s.Endpoint())
+	case err != nil:
+		return nil, err
+	case h.Index.Object == "":
+		return nil, errors.New("nothing has been changed: the mirror has not copied anything yet")
+	case !slices.ContainsFunc(o.SettingsKeys, h.isSignedBy):
+		return nil, errors.New("nothing has been changed: the mirror is not signed with this secret. Give the first region's, " +
+			"and if that has been changed since the mirror last ran, the former one as --previous-secret-file")
+	case h.WholeBefore.IsZero() && !o.AcceptLoss:
+		return nil, &backup.LossError{Losses: []string{unfinished}}
+	}
+	return h, nil
+}
+
+const unfinished = "the mirror has not finished its first copy, so some tables are left out."
+
+// checkNoNodeHasRun keeps a second promotion from taking the new cluster back to the cut.
+func checkNoNodeHasRun(ctx context.Context, s store.Store, h *head) error {
+	markers, err := rollback.List(ctx, s)
+	if slices.ContainsFunc(markers, func(m rollback.Marker) bool { return m.Revision != 0 }) {
+		return fmt.Errorf("nothing has been changed: this mirror has been promoted already, with all writes from before %s, and nodes have run on it since. "+
+			"If their catalog is lost, restore it without --promote", h.WholeBefore.Format(time.RFC3339))
+	}
+	return err
+}
+
+// promoteSealed may take it that no mirror sends anything after the time quiet.
+func promoteSealed(ctx context.Context, c *catalog.Client, s *store.S3, h *head, quiet time.Time, o backup.Options) (*backup.Report, error) {
+	if err := s.Delete(ctx, []string{table.MirrorOpenKey}); err != nil {
+		return nil, err
+	}
+	last, err := readCut(ctx, s, h)
+	if err != nil {
+		return nil, err
+	}
+	o.Cut = &backup.Cut{WholeBefore: cmp.Or(h.WholeBefore, time.UnixMicro(0)), Until: h.Until}
+	if h.WholeBefore.IsZero() {
+		o.Cut.Losses = append(o.Cut.Losses, unfinished)
+	}
+	b, err := unpackSettings(ctx, s, h, &last, o.Cut)
+	if err != nil {
+		return nil, err
+	}
+	if err := unpackTables(ctx, s, h, &last, b); err != nil {
+		return nil, err
+	}
+	if !sleep(ctx, time.Until(quiet)) {
+		return nil, ctx.Err()
+	}
+	if err := deleteStrays(ctx, s, h, &last); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(rollback.LeaveFormat(ctx, s, h.Format), rollback.Leave(ctx, s, rollback.Marker{Cluster: h.Cluster})); err != nil {
+		return nil, err
+	}
+	return backup.Restore(ctx, c, s, b, o)
+}
+
+// unpackSettings returns the cut as a backup that has no tables yet.
+func unpackSettings(ctx context.Context, s store.Store, h *head, c *cut, promoted *backup.Cut) (*backup.Backup, error) {
+	b, err := backup.Parse(c.settings)
+	if err != nil {
+		return nil, err
+	}
+	b.Time, b.LastTable, b.Position = h.Began, h.LastTable+skippedIDs, table.Position{Epoch: h.Epoch, Revision: h.Revision}
+	switch file, err := c.tokens.get(ctx, s); {
+	case isLost(err):
+		promoted.Losses = append(promoted.Losses, "the mirror's store has lost "+c.tokens.Object+", so only the tokens that the settings log has are kept.")
+	case err != nil:
+		return nil, err
+	default:
+		tokens, err := backup.Parse(file)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(b.Settings, tokens.Settings)
+		b.SettingsRevision = tokens.SettingsRevision
+	}
+	lost, err := c.unpackNotes(ctx, s)
+	for _, key := range lost {
+		promoted.Losses = append(promoted.Losses, "the mirror's store has lost its copy of "+key+".")
+	}
+	return b, err
+}
+
+// deleteStrays deletes the objects of a cut that was never finished. A restore would go on from such a manifest, although that may lack its files.
+func deleteStrays(ctx context.Context, s store.Store, h *head, c *cut) error {
+	v, err := takeInventory(ctx, s, h, c, new(manifestsRead))
+	if err != nil {
+		return err
+	}
+	strays := []string{table.MirrorOpenKey} // which a mirror that was just starting may have put back
+	for id, keys := range v.unneeded {
+		for _, key := range keys {
+			if !c.has(id) || !isMarker(key) {
+				strays = append(strays, key)
+			}
+		}
+	}
+	return s.Delete(ctx, strays)
+}

@@ -1,0 +1,342 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/recovery/backup"
+	"github.com/turntable-db/turntable/internal/recovery/rollback"
+	"github.com/turntable-db/turntable/internal/table"
+)
+
+// look fails with errNewLife if the catalog is no longer in the life in which the session began.
+func (s *session) look(ctx context.Context) (look, error) {
+	last, err := s.source.Catalog.LastSwap(ctx)
+	if err != nil {
+		return look{}, err
+	}
+	s.progress.compareClocks(s.source.Main.Now())
+	now := look{life{last.RestoredIn, last.Lineage.Current().String()}, last.Epoch, last.Revision}
+	if s.life == nil {
+		s.life = &now.life
+	}
+	if *s.life != now.life {
+		return now, errNewLife
+	}
+	if now.life == s.round.life && now.Revision < s.round.Revision {
+		return now, errors.New("the catalog has gone back, and the copy waits for the nodes to replay what it lacks")
+	}
+	return now, nil
+}
+
+// confirm fails unless the catalog had all acknowledged writes at a look. One that has forgotten some, or that the cluster has left,
+// looks like an idle cluster's. No node goes on with such a one, so only a catalog that stands still is compared with the store.
+func (s *session) confirm(ctx context.Context, earlier look) error {
+	now, err := s.look(ctx)
+	if err != nil || now.Revision > earlier.Revision {
+		return err
+	}
+	if err := rollback.Check(ctx, s.source.Catalog, s.source.Store); err != nil {
+		return err
+	}
+	_, err = s.look(ctx) // A replay may have mended it just before.
+	return err
+}
+
+// newKey names an object of the next cut.
+func (s *session) newKey(extension string) string {
+	return table.NewMirrorKey(s.head.Serial+1, s.epoch, extension)
+}
+
+// makeRound copies all that the catalog had at a look, and stores a cut. A table that is slow or fails stays as it was.
+//
+// The order of its reads keeps the cut consistent. A topic leads only to a table that was there before it, so the settings log comes
+// before the tables. A name that a table has given up is noted first, so the other settings come after them.
+func (s *session) makeRound(ctx context.Context, now look, began time.Time) error {
+	s.epoch = now.Epoch
+	if now.life != s.round.life {
+		if err := s.enterLife(ctx, now); err != nil {
+			return err
+		}
+	}
+	logged, err := s.copySettingsLog(ctx)
+	if err != nil {
+		return err
+	}
+	at := moment{began, now.Epoch}
+	ids, changed, err := s.advanceTables(ctx, at)
+	if err != nil {
+		return err
+	}
+	s.awaitAdvances(ctx, max(s.timing.interval(s.Interval)-time.Since(s.tried), tick))
+
+	settings, err := s.takeSettings(ctx)
+	if err != nil {
+		return err
+	}
+	lastTable, _, err := s.source.Catalog.LastID(ctx)
+	if err != nil {
+		return err
+	}
+	if err := s.confirm(ctx, now); err != nil {
+		return err
+	}
+	s.adopt()
+	s.markBehind(ids, changed, at)
+	s.work.settings, s.round.look, s.round.began = settings.Marshal(), now, began
+
+	next := *s.head
+	next.Format = settings.Format
+	next.summary = summary{Index: s.head.Index, Began: began, look: now, LastTable: lastTable, Logged: logged}
+	return s.commit(ctx, next)
+}
+
+// enterLife comes before the first round after a restore of the first region, or after a replay.
+func (s *session) enterLife(ctx context.Context, now look) error {
+	for id := range s.work.tables {
+		s.doubts[id] = max(s.doubts[id], mayDiffer)
+	}
+	if now.RestoredIn == s.round.RestoredIn || s.work.settings == nil {
+		return nil
+	}
+	copied, err := backup.Parse(s.work.settings)
+	if err != nil {
+		return err
+	}
+	present, err := s.takeSettings(ctx)
+	if err != nil {
+		return err
+	}
+	isUnknown := func(restore string) bool { return !slices.Contains(present.Restores(), restore) }
+	if now.RestoredIn < s.round.RestoredIn || slices.ContainsFunc(copied.Restores(), isUnknown) {
+		return refusef("the copy comes from a restore of which this catalog knows nothing, so it may have writes that this cluster lacks. " +
+			"Nothing there has been changed. Check --catalog and --store, or give --to an empty bucket or prefix")
+	}
+	// A restore may bring back objects that were garbage, so what a table did not need before says nothing now.
+	s.round.Epoch, s.work.tokens = 0, stored{}
+	for id, t := range s.work.tables {
+		if t.behind != nil {
+			s.work.tables[id] = t.withBehind(&moment{time: t.behind.time})
+		}
+	}
+	return nil
+}
+
+// copySettingsLog brings the tokens and the notes up to date. It reports whether the log had every change that the catalog has.
+func (s *session) copySettingsLog(ctx context.Context) (logged bool, _ error) {
+	if s.work.tokens.Object == "" {
+		tokens := &backup.Backup{Cluster: s.head.Cluster}
+		var err error
+		if tokens.Settings, tokens.SettingsRevision, err = s.source.Catalog.TokenSettings(ctx); err != nil {
+			return false, err
+		}
+		if s.work.tokens, err = putStored(ctx, s.writer, s.newKey("tokens"), tokens.Marshal()); err != nil {
+			return false, err
+		}
+	}
+	unlogged, err := s.source.Catalog.Unlogged(ctx)
+	if err != nil {
+		return false, err
+	}
+	listed := s.progress.now()
+	notes, err := s.copyNotes(ctx, s.work.notes, s.notesListed)
+	if err != nil {
+		return false, err
+	}
+	s.work.notes, s.notesListed = notes, listed
+	return len(unlogged.Changes) == 0, nil
+}
+
+func (s *session) takeSettings(ctx context.Context) (*backup.Backup, error) {
+	b, err := backup.TakeSettings(ctx, s.source.Catalog, s.head.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	// With an etcd of the user's own, nothing else would show that the copy is signed in vain.
+	if sealed := b.Settings[catalog.SealedGraveKeySetting]; sealed != nil && s.GraveKey.Open(sealed) == nil {
+		if err = errors.New("the secret is not the one with which the nodes run"); !s.proven {
+			err = refusef("%w", err)
+		}
+	}
+	return b, err
+}
+
+// advanceTables begins an advance for each table that has changed, and stores its bundles. It returns all tables, and those that the copy has only in an earlier state.
+func (s *session) advanceTables(ctx context.Context, at moment) (ids []table.ID, changed map[table.ID]bool, _ error) {
+	s.adopt()
+	ids, err := s.source.Catalog.TableIDs(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	advances, gone, err := s.readTables(ctx, slices.DeleteFunc(slices.Clone(ids), func(id table.ID) bool { return s.pending[id] != nil }), at)
+	if err != nil {
+		return nil, nil, err
+	}
+	ids = slices.DeleteFunc(ids, func(id table.ID) bool { return slices.Contains(gone, id) })
+	keepOnly(s.work.tables, ids)
+	keepOnly(s.pending, ids)
+	keepOnly(s.doubts, ids)
+	clear(s.failed)
+	for _, a := range advances {
+		a.doubt, s.pending[a.id] = s.doubts[a.id], a
+		delete(s.doubts, a.id)
+		s.startCopying(ctx, a)
+	}
+	s.bundle(ctx, advances)
+	changed = map[table.ID]bool{}
+	for id, a := range s.pending {
+		changed[id], a.records = true, nil
+	}
+	return ids, changed, ctx.Err()
+}
+
+// keepOnly takes ids that are in order.
+func keepOnly[T any](byTable map[table.ID]T, ids []table.ID) {
+	maps.DeleteFunc(byTable, func(id table.ID, _ T) bool {
+		_, found := slices.BinarySearch(ids, id)
+		return !found
+	})
+}
+
+func (s *session) awaitAdvances(ctx context.Context, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, a := range s.pending {
+		select {
+		case <-a.ready:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// adopt brings the advances that are ready into the next cut.
+func (s *session) adopt() {
+	former := map[*advance]*copied{}
+	for id, a := range s.pending {
+		if !isClosed(a.ready) {
+			continue
+		}
+		delete(s.pending, id)
+		if err := a.failure(); err != nil {
+			s.failed[id] = err
+			s.doubtAgain(a)
+		} else {
+			former[a], s.work.tables[id] = s.work.tables[id], a.next.withBehind(new(a.read))
+		}
+	}
+	// Tables are read at different moments, so one may have taken a name that the cut still gives to another. It waits for the next round.
+	for undone := true; undone; {
+		undone = false
+		holders := s.countNames()
+		for a, was := range former {
+			hadName := was != nil && was.root.Dropped == 0 && was.root.Name == a.next.root.Name
+			if a.next.root.Dropped != 0 || hadName || holders[a.next.root.Name] < 2 {
+				continue
+			}
+			if s.work.tables[a.id] = was; was == nil {
+				delete(s.work.tables, a.id)
+			}
+			delete(former, a)
+			s.doubtAgain(a)
+			undone = true
+		}
+	}
+}
+
+func (s *session) doubtAgain(a *advance) {
+	if a.doubt != 0 {
+		s.doubts[a.id] = max(s.doubts[a.id], a.doubt)
+	}
+}
+
+// countNames passes over the tables that fail, which might hold up their successors for ever. A promotion gives such a table another name.
+func (s *session) countNames() map[string]int {
+	holders := make(map[string]int, len(s.work.tables))
+	for id, t := range s.work.tables {
+		if t.root.Dropped == 0 && s.failed[id] == nil {
+			holders[t.root.Name]++
+		}
+	}
+	return holders
+}
+
+// markBehind notes which tables are older than the round that began at a moment.
+func (s *session) markBehind(ids []table.ID, changed map[table.ID]bool, at moment) {
+	roundBefore := &moment{s.round.began, s.round.Epoch}
+	for _, id := range ids {
+		switch t := s.work.tables[id]; {
+		case t == nil:
+			s.work.tables[id] = &copied{behind: roundBefore}
+		case !changed[id] || t.behind != nil && *t.behind == at:
+			s.work.tables[id] = t.withBehind(nil)
+		case t.behind == nil:
+			s.work.tables[id] = t.withBehind(roundBefore)
+		}
+	}
+}
+
+// commit stores the work as a cut. It completes a head that has that cut's round.
+func (s *session) commit(ctx context.Context, next head) (err error) {
+	next.WholeBefore, next.Until = next.Began, s.progress.now()
+	for _, t := range s.work.tables {
+		if t.behind != nil {
+			if next.Behind++; t.behind.time.Before(next.WholeBefore) {
+				next.WholeBefore = t.behind.time
+			}
+		}
+	}
+	spared := map[string]bool{}
+	for _, a := range s.pending {
+		for _, p := range a.next.pieces {
+			spared[p.bundle] = true
+		}
+	}
+	s.work.spared = slices.Sorted(maps.Keys(spared))
+	if index := s.work.marshal(); s.lostOwn || !next.Index.holds(index) {
+		if next.Index, err = putStored(ctx, s.writer, s.newKey("index"), index); err != nil {
+			return fmt.Errorf("the mirror's store: %w", err)
+		}
+	}
+	wasWhole := !s.head.WholeBefore.IsZero()
+	if err := s.putHead(ctx, next); err != nil {
+		return err
+	}
+	if s.committed, s.lostOwn = s.work.clone(), false; !wasWhole && !next.WholeBefore.IsZero() {
+		s.Log.Info("the copy has every table, and can be promoted from now on", "tables", len(s.work.tables))
+	}
+	return nil
+}
+
+// refreshHead says that the cut still had everything at a later time.
+func (s *session) refreshHead(ctx context.Context, now look, at time.Time) error {
+	if err := s.confirm(ctx, now); err != nil {
+		return err
+	}
+	if err := s.checkHead(ctx); err != nil {
+		return err
+	}
+	next := *s.head
+	next.Began, next.WholeBefore, next.Until = at, at, at
+	if s.round.look == s.head.look {
+		s.round.began = at
+	}
+	return s.putHead(ctx, next)
+}
+
+func (s *session) putHead(ctx context.Context, next head) error {
+	next.Writer, next.Swept, next.SweepDue = s.name, s.swept, s.swept.Add(s.timing.sweepAllowance())
+	next.Signature = next.signature(s.SettingsKey)
+	h, err := replaceHead(ctx, s.writer, s.head, next)
+	if err != nil {
+		return fmt.Errorf("the mirror's store: %w", err)
+	}
+	s.head = h
+	s.progress.noteHead(h)
+	return nil
+}
