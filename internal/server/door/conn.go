@@ -126,7 +126,13 @@ func (c *Conn) CloseWrite() {
 }
 
 // Together sends all that write writes, which is about so many bytes, in as few system calls as it can.
+// That takes a copy, which a client that does not read keeps for as long as it likes. So only some connections make one at a time.
 func (c *Conn) Together(bytes int, write func() error) error {
+	gathering := c.wire.door.gathering
+	if !gathering.TryAcquire(1) {
+		return write()
+	}
+	defer gathering.Release(1)
 	c.wire.gatherer.Begin(bytes)
 	err := write()
 	return cmp.Or(err, c.wire.gatherer.End(&c.wire.outlet))
