@@ -41,4 +41,4 @@ If it was a MERGE that inserts only where the key is missing, that would lose th
 
 The two statements send the same commit, so they get the same answer, and only the 409 loses nothing. We checked that for all three engines: `test_a_merge_that_only_inserts_sends_the_commit_of_an_insert` compares their requirements, updates and summaries.
 
-**The assumption:** an engine's insert never conflicts only in a table without a key. The case `insert-into-a-keyed-table-gets-a-conflict` is expected to fail.
+For a while the guarantees listed this as an assumption. That made promise 5 narrower, so it is a known issue again. The case `insert-into-a-keyed-table-gets-a-conflict` is expected to fail.

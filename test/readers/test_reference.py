@@ -1,4 +1,4 @@
-"""The engines' own faults. Each is the same on Apache Iceberg's reference REST server. When one goes, so must its line in docs/engines.md."""
+"""The engines' own faults. Each is the same on Apache Iceberg's reference REST server. When one goes, so must its line in docs/reference/iceberg.md."""
 
 import contextlib
 import gzip
