@@ -207,12 +207,6 @@ func (d *decoded) records(tableName string, records []Landing) ([]table.Record, 
 	return decoded, cmp.Or(pages.Wait(), err)
 }
 
-// Roots returns every table with its id, its root and the epoch alone, in order of id, from
-// one atomic read. Nothing bounds its size, so it is for commands and not for nodes.
-func (c *Client) Roots(ctx context.Context) ([]table.Snapshot, error) {
-	return c.roots(ctx, getAll(rootPrefix))
-}
-
 func (c *Client) roots(ctx context.Context, which *pb.RequestOp) ([]table.Snapshot, error) {
 	resp, err := c.do(ctx, get(epochKey), which)
 	if err != nil {

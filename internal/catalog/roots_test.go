@@ -126,9 +126,6 @@ func TestEveryReadPutsARootTogetherRightly(t *testing.T) {
 		add("RootsAfter", page...)
 		after = page[len(page)-1].ID
 	}
-	roots, err := c.Roots(ctx)
-	must(t, err)
-	add("Roots", roots...)
 	listed, err := c.Tables(ctx)
 	must(t, err)
 	add("Tables", listed...)

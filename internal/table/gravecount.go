@@ -38,9 +38,6 @@ func (c *GraveCensus) Add(run Graves) {
 
 func (c *GraveCensus) samples(prefix uint64) bool { return prefix <= math.MaxUint64>>c.halvings }
 
-// Graves returns how many the runs have.
-func (c *GraveCensus) Graves() int64 { return c.total }
-
 // Keys returns how many keys the runs have graves of.
 func (c *GraveCensus) Keys() int64 {
 	var sampled int64

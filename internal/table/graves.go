@@ -81,14 +81,6 @@ func (run Graves) Floor(sought *Grave, version uint64) (floor Rank) {
 	return floor
 }
 
-// Highest returns the greatest rank of any grave.
-func (run Graves) Highest() (highest Rank) {
-	for i := range run.Len() {
-		highest = max(highest, run.at(i).rank())
-	}
-	return highest
-}
-
 // search returns the position of the first grave that is not below g.
 func (run Graves) search(g *Grave) int {
 	return sort.Search(run.Len(), func(i int) bool { return bytes.Compare(run.at(i)[:], g[:]) >= 0 })

@@ -164,9 +164,8 @@ func (v Violation) Error() string { return string(v.Broken) + ": " + v.Detail }
 // Fate is how one write ended for its client.
 type Fate struct {
 	// Ended is when it was first acknowledged, or else when its last attempt was over.
-	Ended    time.Duration
-	Version  uint64 // 0 unless it was acknowledged
-	Attempts int32
+	Ended   time.Duration
+	Version uint64 // 0 unless it was acknowledged
 }
 
 // Fates returns the fate of each write.
@@ -174,7 +173,6 @@ func (r *Record) Fates() []Fate {
 	fates := make([]Fate, len(r.Writes))
 	for _, t := range r.Attempts {
 		f := &fates[t.Write]
-		f.Attempts++
 		switch {
 		case t.Outcome.Acknowledged() && (f.Version == 0 || t.Answered < f.Ended):
 			f.Ended, f.Version = t.Answered, t.Version

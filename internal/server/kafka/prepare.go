@@ -70,7 +70,6 @@ type parsing struct {
 	needs     topics.Needs
 	jumps     table.Jumps
 	shift     int64
-	charge    *admission.Write
 	name      table.Name
 	source    table.Source // of its rows, if they are Debezium's events
 	// makesDo says that the table can't evolve now, or not for this token, so the records that it does not fit become rejects.
@@ -79,7 +78,7 @@ type parsing struct {
 
 // prepare sets the table and the digest even if the batch has more values than a write may.
 func (c *conn) prepare(topic string, partition int32, name table.Name, records *kmsg.RecordBatch, charge *admission.Write) (w prepared, err error) {
-	p := parsing{conn: c, topic: topic, partition: partition, name: name, batch: records, client: charge.Client, charge: charge, makesDo: !c.where().IsZero()}
+	p := parsing{conn: c, topic: topic, partition: partition, name: name, batch: records, client: charge.Client, makesDo: !c.where().IsZero()}
 	body, err := c.expand(records, charge)
 	if err != nil {
 		return w, err

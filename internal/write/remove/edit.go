@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// BatchBytes is a good size for one of an edit's batches, once it is encoded.
-	BatchBytes = 4 << 20
 	// MaxBatches and MaxEditBytes bound what one edit adds. Each batch takes room in the version's record.
 	// A version is never split between data files, so one checkpoint has to convert all the bytes.
 	MaxBatches, MaxEditBytes = 1024, 2 << 30
