@@ -6,11 +6,11 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/turntable-db/turntable/internal/catalog/tail"
+	"github.com/turntable-db/turntable/internal/sys/duration"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -40,12 +40,12 @@ func (c *Client) KeepFolding(ctx context.Context, helps func() bool, log *slog.L
 		marks  [table.MaxGroups]int64
 		rounds [table.MaxGroups]int // in which that mark has stood, with swaps to fold
 	)
-	for sleep(ctx, UntilCompaction()) {
+	for duration.Sleep(ctx, UntilCompaction()) {
 		if known := c.Unfolded(); known.Swaps == 0 && known.Bytes == 0 && !helps() {
 			continue
 		}
 		p, err := c.readPosition(ctx)
-		if err != nil || !sleep(ctx, foldAfter) {
+		if err != nil || !duration.Sleep(ctx, foldAfter) {
 			continue
 		}
 		var folds sync.WaitGroup
@@ -64,15 +64,6 @@ func (c *Client) KeepFolding(ctx context.Context, helps func() bool, log *slog.L
 			}
 		}
 		folds.Wait()
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

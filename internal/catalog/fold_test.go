@@ -20,6 +20,7 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog/tail"
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	forms "github.com/turntable-db/turntable/internal/format/pb"
+	"github.com/turntable-db/turntable/internal/sys/duration"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -207,7 +208,7 @@ func TestEveryReadAgreesWithAModelWhileSwapsAreFolded(t *testing.T) {
 	defer stop()
 	for _, node := range f.nodes[:2] {
 		folders.Go(func() {
-			for sleep(ctx, rand.N(200*time.Millisecond)) {
+			for duration.Sleep(ctx, rand.N(200*time.Millisecond)) {
 				brief, cancel := context.WithTimeout(ctx, rand.N(30*time.Millisecond))
 				_ = node.Fold(brief, rand.N[table.Group](3), node.Revision()-rand.N[int64](10))
 				cancel()

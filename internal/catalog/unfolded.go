@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/turntable-db/turntable/internal/catalog/tail"
+	"github.com/turntable-db/turntable/internal/sys/duration"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -264,7 +265,7 @@ func (c *Client) haul(ctx context.Context, h *haul) error {
 		if err := c.fetchMore(ctx, h); err != nil {
 			return err
 		}
-		if h.rest.after == lacking.after && !sleep(ctx, pushWait) {
+		if h.rest.after == lacking.after && !duration.Sleep(ctx, pushWait) {
 			return fmt.Errorf("%w: the holder did not answer: %w", table.ErrUnavailable, ctx.Err())
 		}
 	}
@@ -287,7 +288,7 @@ func (c *Client) pick(ctx context.Context, h *haul, s span) bool {
 	case c.pickFromHolder(ctx, h, s):
 		return true
 	case c.mustWaitForHolder(h, s):
-		return sleep(ctx, pushWait)
+		return duration.Sleep(ctx, pushWait)
 	}
 	return c.pickFromCatalog(ctx, h, s)
 }

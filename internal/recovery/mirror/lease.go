@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/duration"
 )
 
 // A store has no request that depends on another object than its own. So a mirror sends bytes only within leaseLength of
@@ -49,7 +50,7 @@ func (l *lease) await() error {
 
 // keep renews the lease until ctx ends or the store is promoted. It needs nothing of the first region.
 func (l *lease) keep(ctx context.Context, s store.Store) error {
-	for next := time.Now(); sleep(ctx, time.Until(next)); {
+	for next := time.Now(); duration.Sleep(ctx, time.Until(next)); {
 		next = time.Now().Add(tick)
 		if _, err := l.read(ctx, s); isRefused(err) {
 			l.began.Store(nil)

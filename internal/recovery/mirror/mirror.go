@@ -29,6 +29,7 @@ import (
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/recovery/settingslog"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/duration"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -157,7 +158,7 @@ func (m *mirror) run(ctx context.Context) error {
 			}
 			m.Log.Warn("cannot begin to copy", "error", err)
 		}
-		sleep(ctx, tick)
+		duration.Sleep(ctx, tick)
 	}
 }
 
@@ -173,7 +174,7 @@ func (m *mirror) standBy(ctx context.Context) {
 	m.Log.Info("another mirror is at work on this copy, so this one stands by")
 	var serial uint64
 	patience := takeOverIntervals*m.Interval + takeOverSlack
-	for moved := time.Now(); time.Since(moved) < patience && sleep(ctx, tick); {
+	for moved := time.Now(); time.Since(moved) < patience && duration.Sleep(ctx, tick); {
 		if h, err := readHead(ctx, m.reader); err == nil && h.Serial != serial {
 			serial, moved = h.Serial, time.Now()
 			m.progress.noteHead(h)
@@ -185,11 +186,3 @@ func (m *mirror) standBy(ctx context.Context) {
 }
 
 // sleep reports false if ctx has ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

@@ -13,6 +13,7 @@ import (
 	"github.com/turntable-db/turntable/internal/recovery/backup"
 	"github.com/turntable-db/turntable/internal/recovery/rollback"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/duration"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -118,7 +119,7 @@ func promoteSealed(ctx context.Context, c *catalog.Client, s *store.S3, h *head,
 	if err := unpackTables(ctx, s, h, &last, b); err != nil {
 		return nil, err
 	}
-	if !sleep(ctx, time.Until(quiet)) {
+	if !duration.Sleep(ctx, time.Until(quiet)) {
 		return nil, ctx.Err()
 	}
 	if err := deleteStrays(ctx, s, h, &last); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/recovery/rollback"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/duration"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -284,7 +285,7 @@ func (s *session) run(ctx context.Context) error {
 		default:
 			failures = 0
 		}
-		sleep(ctx, min(tick, s.timing.interval(s.Interval))-time.Since(began))
+		duration.Sleep(ctx, min(tick, s.timing.interval(s.Interval))-time.Since(began))
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package duration reads and spells lengths of time for people, who count in days too.
+// Package duration reads and spells lengths of time for people, who count in days too, and waits them out.
 package duration
 
 import (

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/sys/duration"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -213,7 +214,7 @@ func (f *filler) fill(ctx context.Context, claim int64) {
 }
 
 func (f *filler) renew(ctx context.Context) {
-	for last := time.Now(); sleep(ctx, renewAfter); {
+	for last := time.Now(); duration.Sleep(ctx, renewAfter); {
 		if f.progressed.Swap(false) {
 			last = time.Now()
 		}
@@ -266,7 +267,7 @@ func (f *filler) read(ctx context.Context, newest, archived, perPage uint64) [][
 				n = min(n, from-end)
 				if some, err := f.catalog.Landings(ctx, f.id, from, from-n); err == nil {
 					pages[i], from, n = append(pages[i], some...), from-n, 2*n
-				} else if n = max(n/2, 1); !sleep(ctx, retryPause) { // It may have been too large for the time that a call has.
+				} else if n = max(n/2, 1); !duration.Sleep(ctx, retryPause) { // It may have been too large for the time that a call has.
 					return
 				}
 			}
@@ -291,7 +292,7 @@ func (f *filler) storeAll(ctx context.Context, gap *catalog.Gap, logs []table.Lo
 			for rest, n := log.Entries, (len(log.Entries)+1)/2; len(rest) > 0 && ctx.Err() == nil; {
 				if n = min(n, len(rest)); f.put(gap, log, rest[:n]) {
 					rest, n = rest[n:], n+n/2+1
-				} else if sleep(ctx, storePause) {
+				} else if duration.Sleep(ctx, storePause) {
 					n = (n + 1) / 2
 				}
 			}
@@ -313,18 +314,9 @@ func (f *filler) put(gap *catalog.Gap, log table.Log, entries []table.LogEntry) 
 // persist reports whether try has succeeded before ctx ended.
 func persist(ctx context.Context, try func() error) bool {
 	for try() != nil {
-		if !sleep(ctx, retryPause) {
+		if !duration.Sleep(ctx, retryPause) {
 			return false
 		}
 	}
 	return true
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

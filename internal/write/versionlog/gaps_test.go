@@ -11,6 +11,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/store"
+	"github.com/turntable-db/turntable/internal/sys/duration"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -65,7 +66,7 @@ func (s *site) call(ctx context.Context, f func()) error {
 		time.Sleep(2 * time.Second)
 		return errTimeout
 	}
-	if !sleep(ctx, s.latency) {
+	if !duration.Sleep(ctx, s.latency) {
 		return ctx.Err()
 	}
 	s.locked(f)
