@@ -51,7 +51,7 @@ func TestAnAuditBesideACompactionCondemnsNoSoundDatabase(t *testing.T) {
 }
 
 // etcd stops by itself when its member is removed. A read of its closed database panics with a lock held, so a second would never end.
-func TestAMemberClosesAfterEtcdHasStoppedByItself(t *testing.T) {
+func startAlone(t *testing.T) *Member {
 	tr, err := trust.New(trust.NewSecret())
 	if err != nil {
 		t.Fatal(err)
@@ -60,11 +60,16 @@ func TestAMemberClosesAfterEtcdHasStoppedByItself(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer release()
+	t.Cleanup(release)
 	m, err := Start(t.Context(), Config{Dir: t.TempDir(), Listen: ports.Loopback(base), Trust: tr, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}
+	return m
+}
+
+func TestAMemberClosesAfterEtcdHasStoppedByItself(t *testing.T) {
+	m := startAlone(t)
 	m.etcd.Server.HardStop()
 	time.Sleep(4 * pollInterval)
 	closed := make(chan struct{})

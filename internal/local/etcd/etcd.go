@@ -388,7 +388,7 @@ func complainer(log *slog.Logger) func(message string, args ...any) {
 // runs gRPC through net/http, at a far higher cost for each call.
 func (m *Member) serve() {
 	m.grpc = v3rpc.Server(m.etcd.Server, nil, m.auditor.screenCall,
-		grpc.ChainUnaryInterceptor(m.keepPadding().count), grpc.ChainStreamInterceptor(m.auditor.screenStream),
+		grpc.ChainUnaryInterceptor(m.keepPadding().count, m.outliveCompaction), grpc.ChainStreamInterceptor(m.auditor.screenStream),
 		grpc.NumStreamWorkers(256), // their stacks have grown already
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: time.Minute}),
