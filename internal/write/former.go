@@ -31,6 +31,12 @@ func (s *Service) Find(ctx context.Context, name string) (table.ID, error) {
 	return known.ID, err
 }
 
+// Known returns the table and the generation that a write to a name would be prepared for, if the node can tell without the catalog.
+func (s *Service) Known(name string) (_ table.ID, generation uint64, ok bool) {
+	known, ok := s.schemas.known.Get(name)
+	return known.ID, known.Root.Generation, ok
+}
+
 func (s *Service) tenures(ctx context.Context, w *Write) (catalog.Tenures, error) {
 	all, err := s.tenuresOfName(ctx, w)
 	if hasMore := len(w.Former.Tables) > 0 || !w.Former.Forgotten.At.IsZero(); err == nil && hasMore {

@@ -90,6 +90,9 @@ func (c *conn) administer(names []string, needed auth.Right, millis int32, onlyC
 	outcomes := make([]outcome, len(names))
 	var working errgroup.Group
 	working.SetLimit(topicsAtOnce)
+	if needed != auth.Admin { // It changes nothing.
+		working.SetLimit(readsAtOnce)
+	}
 	for i, name := range names {
 		q := &topics.Request{Topic: name, By: holder.TokenName(), OnlyCheck: onlyCheck, Stands: func() error { return c.stands(needed) }}
 		working.Go(func() (failure error) {

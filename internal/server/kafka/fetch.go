@@ -148,6 +148,7 @@ func (c *conn) fetch(q *kmsg.FetchRequest, r *reply) (kmsg.Response, error) {
 			return nil, err
 		}
 		r.fetch, c.unserved = &f, f.Unserved
+		c.meetFetched(f.Tables)
 	}
 	response, refresh := q.ResponseKind().(*kmsg.FetchResponse), c.refreshOnce()
 	for i := range fetched {

@@ -43,6 +43,7 @@ type fake struct {
 func (*fake) Ready() error                                   { return nil }
 func (*fake) Epoch() table.Epoch                             { return 100 }
 func (*fake) Find(context.Context, string) (table.ID, error) { return 1, nil }
+func (*fake) Known(string) (table.ID, uint64, bool)          { return 1, 0, true }
 func (*fake) Names(context.Context) ([]string, error)        { return nil, nil }
 func (*fake) Append(write.Write) (table.Receipt, error)      { return table.Receipt{Version: 1}, nil }
 

@@ -43,6 +43,7 @@ type Writes interface {
 	Ready() error
 	Epoch() table.Epoch
 	Find(ctx context.Context, name string) (table.ID, error)
+	Known(name string) (_ table.ID, generation uint64, ok bool)
 	Prepare(ctx context.Context, name string, parse func(table.Root) (rows.File, error)) (write.Write, error)
 	Submit(*write.Write) write.Outcome
 	FormerTables(ctx context.Context, w *write.Write, since table.Epoch) ([]table.ID, error)

@@ -50,7 +50,10 @@ func (c *conn) produce(correlation int32, version int16, body []byte) error {
 	var refusal error
 	defer c.releaseRest()
 	r.contestable, refusal = c.survey(q, r.deadline)
-	for _, asked := range q.Topics {
+	for i, asked := range q.Topics {
+		if i%meetTogether == 0 {
+			c.meetTables(q.Topics[i:min(i+meetTogether, len(q.Topics))])
+		}
 		topic := kmsg.NewProduceResponseTopic()
 		topic.Topic = strings.Clone(asked.Topic) // so that the frame can be freed
 		for _, p := range asked.Partitions {

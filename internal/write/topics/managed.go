@@ -347,13 +347,18 @@ func ruleFor(root *table.Root, m *catalog.Managed) table.Change {
 
 // Settings returns those of any topic. One that is not managed shows its table's key as compaction, and its rule as retention.ms.
 func (s *Service) Settings(ctx context.Context, q *Request) ([]Setting, error) {
-	_, t, err := s.managed(ctx, q)
-	if err == nil {
-		return s.config.Limits.withDefaults(t.Managed.Config), nil
-	} else if !errors.Is(err, ErrUnmanaged) {
+	all, err := s.settled(ctx, q, false)
+	if err != nil {
 		return nil, err
 	}
+	t := all.ByName[q.Topic]
+	if t.IsManaged() {
+		return s.config.Limits.withDefaults(t.Managed.Config), nil
+	}
 	snap, err := s.holderOf(ctx, leadsTo(q.Topic, &t))
+	if err == nil && t.Table == "" && snap.ID == 0 {
+		return nil, ErrNotFound
+	}
 	own, keep := map[string]string{}, snap.Root.Retention.Keep
 	if keep > 0 {
 		own[catalog.RetentionMs] = strconv.FormatInt(keep.Milliseconds(), 10)

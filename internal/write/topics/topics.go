@@ -209,9 +209,26 @@ func (s *Service) Names() (names []string) {
 	return names
 }
 
+// HasMet reports whether the node has read the topics since a table reached a generation.
+func (s *Service) HasMet(id table.ID, generation uint64) bool {
+	_, met := s.met.Get(tenure{id, generation})
+	return met
+}
+
+// Meet takes generations that tables have reached. It reads the topics once for all of them, where RouteAt would for each.
+// A failure is left for RouteAt to report.
+func (s *Service) Meet(ctx context.Context, generations map[table.ID]uint64) {
+	if len(generations) == 0 || s.Refresh(ctx) != nil {
+		return
+	}
+	for id, generation := range generations {
+		s.met.Add(tenure{id, generation}, struct{}{}, 1)
+	}
+}
+
 // RouteAt is Route for a batch that has been prepared for a generation of a table. The batch may be sent there only if this leads there too.
 func (s *Service) RouteAt(ctx context.Context, name string, id table.ID, generation uint64) (Route, error) {
-	if _, met := s.met.Get(tenure{id, generation}); !met || time.Since(s.known.Load().at) > maxAge {
+	if !s.HasMet(id, generation) || time.Since(s.known.Load().at) > maxAge {
 		if err := s.Refresh(ctx); err != nil {
 			return Route{}, err
 		}
