@@ -31,7 +31,7 @@ func (c *conn) claim(key streamKey) error {
 }
 
 func (c *conn) hasRival(key streamKey) bool {
-	kept := c.ask(c.rivals, c.client, keptWait)
+	kept := c.ask(c.rivals, c.client, keptWait, keepers{})
 	sum, bit := keptAs(key.topic, key.partition)
 	return slices.ContainsFunc(c.rivals(), func(m member.Member) bool {
 		answer := kept[m.Address]

@@ -309,14 +309,14 @@ func (c *conn) keepers() keepers {
 }
 
 func (s *Server) askPeers(client clientKey, wait time.Duration) keepers {
-	return s.ask(func() []member.Member { return s.joins.roster.Load().Members }, client, wait)
+	return s.ask(func() []member.Member { return s.joins.roster.Load().Members }, client, wait, keepers{s.Address: s.answerAbout(client, 0)})
 }
 
 // ask repeats its question until each of the peers has answered or is no longer one. A mute one is asked only once.
-// Otherwise a producer's batches would queue behind one whole wait after another.
-func (s *Server) ask(peers func() []member.Member, client clientKey, wait time.Duration) keepers {
+// Otherwise a producer's batches would queue behind one whole wait after another. The answers are added to those in known.
+func (s *Server) ask(peers func() []member.Member, client clientKey, wait time.Duration, known keepers) keepers {
 	k, ask := &s.keeping, &pb.KeptMessage{Serial: rand.Uint64(), Client: uint64(client)}
-	q := &question{answers: keepers{s.Address: s.answerAbout(client, 0)}, answered: make(chan struct{}, 1)}
+	q := &question{answers: known, answered: make(chan struct{}, 1)}
 	k.mu.Lock()
 	k.questions[ask.Serial] = q
 	k.mu.Unlock()
