@@ -28,6 +28,8 @@ const (
 	strainedFactor  = 3
 	strainedPercent = 75              // of its memory, apart from what SetSteady counts
 	roomyMemory     = 4 * LeastMemory // A node with so much has room for both, and takes it whenever it is strained.
+	// Until it takes all that room, it stays so far below the ceiling. A few long values arrive quicker than a collection ends.
+	burstBytes = 64 << 20
 	// It takes that room slowly. Whoever touches a page first waits for it, which on a virtual machine
 	// can take 3 s for each GiB, and the holder's loop is among those (journal/r7-the-first-hour.md).
 	firstGarbageBytes, garbageGrowth = LeastMemory, 24 << 20 // bytes a second
@@ -58,7 +60,7 @@ func (c *collector) fit(strained bool) {
 	percent, ceiling := settings(live, overhead)
 	if strained {
 		percent, _ = settings(live/strainedFactor, 0)
-		ceiling = max(ceiling, highCeiling(Memory(), steadyBytes()))
+		ceiling = max(ceiling, highCeiling(Memory(), steadyBytes())-burstBytes)
 	}
 	if c.hungryFor > 0 {
 		percent, ceiling = hungryPercent(live, c.hungryFor), max(ceiling, highCeiling(Memory(), steadyBytes()))
