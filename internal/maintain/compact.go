@@ -82,6 +82,9 @@ func (m *Maintainer) startCompactions(ctx context.Context, t *tableState, done *
 	}
 	var small, large []*compaction
 	for _, content := range table.Contents {
+		if m.makingRoom.Load() && done.manifest.Of(content).Removed.Erasing.Since == 0 {
+			continue // The copies would take the checkpoints' room.
+		}
 		moreSmall, moreLarge := m.Limits.forMemory(done.leastMemory).compactionsHiding(done.manifest.Of(content), &done.hidden[content], t.large.through)
 		for _, c := range slices.Concat(moreSmall, moreLarge) {
 			c.content = content

@@ -105,6 +105,8 @@ type Config struct {
 	EachCopy func(context.Context, table.File) ([][]byte, error)
 	Keeper   Keeper // may be nil
 	Bucket   Bucket // may be nil
+	// Quota, if set, is the store that may need ballast.
+	Quota QuotaStore
 	// DropInPackStores, if set, has the pack stores drop what they set aside over so long ago.
 	DropInPackStores func(ctx context.Context, age time.Duration) error
 	// AwaitLog, if set, returns once the version log has every version so far.
@@ -158,6 +160,7 @@ type Maintainer struct {
 	indexSlots, pieceSlots                                     *semaphore.Weighted
 	jobs                                                       sync.WaitGroup
 	expiryFailed                                               atomic.Bool // see tendRemovalsOnJoining
+	makingRoom                                                 atomic.Bool // see ballast.go
 
 	lastID atomic.Uint64       // of any table, as last seen
 	idleAt map[table.ID]uint64 // the poll's own; see idle.go
@@ -288,6 +291,9 @@ func (m *Maintainer) Run(ctx context.Context) {
 	}
 	if m.Crowded != nil {
 		m.jobs.Go(func() { m.watchRoom(ctx) })
+	}
+	if m.Quota != nil {
+		m.jobs.Go(func() { m.tendBallast(ctx) })
 	}
 	for sleep(ctx, m.tick()) {
 		if view, _, active := m.Node.Standing(); active {

@@ -28,7 +28,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	m.overdue = promauto.With(r).NewGauge(prometheus.GaugeOpts{
 		Name: "turntable_erasure_overdue_tables", Help: "Tables whose erasure has missed its deadline. It is 0 on a node that does not collect garbage now.",
 	})
-	for _, task := range []string{"checkpoint", "compaction", "delete", "expiry", "mark", "poll", "repair", "settle", "trim"} {
+	for _, task := range []string{"ballast", "checkpoint", "compaction", "delete", "expiry", "mark", "poll", "repair", "settle", "trim"} {
 		m.failures.WithLabelValues(task) // An alert sees the first failure only if there was a 0 before.
 	}
 	return m

@@ -183,6 +183,9 @@ func (a *attempts) roundTrip(ctx context.Context, e *exchange, body io.ReadClose
 		if region := resp.Header.Get("X-Amz-Bucket-Region"); region != a.region && resp.StatusCode <= http.StatusBadRequest {
 			err.region = region
 		}
+		if err.Is(ErrFull) {
+			a.fullAnswers.Add(1)
+		}
 		if isThrottled(err) && a.method == http.MethodPut && a.onThrottled != nil {
 			a.onThrottled()
 		} else if isThrottled(err) && a.method == http.MethodGet && a.onGetThrottled != nil {

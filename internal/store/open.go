@@ -86,6 +86,8 @@ type S3 struct {
 	date           atomic.Pointer[toldTime] // see Clock
 	room           atomic.Pointer[int64]    // see Room
 	packBytes      atomic.Int64             // see PackBytes
+	fullAnswers    atomic.Uint64            // see FullAnswers
+	noRoom         atomic.Bool              // see SetNoRoom
 	signer         *v4.Signer
 	gateways       gateways
 	onRequest      func(method string, bodyBytes int)

@@ -29,12 +29,13 @@ const (
 )
 
 // ReserveFor returns the reserve that the checkpoints of so many bytes in packs need.
-func ReserveFor(packs int64) int64 { return max(LeastReserve, withSlack(packs)) }
+func ReserveFor(packs int64) int64 { return max(LeastReserve, WithSlack(packs)) }
 
-func withSlack(packs int64) int64 { return packs + packs/checkpointSlack }
+// WithSlack returns the room that the checkpoints of so many bytes in packs take at most.
+func WithSlack(packs int64) int64 { return packs + packs/checkpointSlack }
 
 // RoomFor returns the most room that a pack of so many bytes takes, since the reserve may grow with it.
-func RoomFor(pack int64) int64 { return pack + withSlack(pack) }
+func RoomFor(pack int64) int64 { return pack + WithSlack(pack) }
 
 // Purpose says whether an upload may use the reserve. Without one, the store goes by the key.
 type Purpose string
@@ -70,13 +71,25 @@ func (s *S3) noteRoom(resp *http.Response) {
 	}
 }
 
-// Room returns RoomHeader as the store last gave it. One that gives none has no end.
+// Room returns RoomHeader as the store last gave it. One that gives none has no end, except after SetNoRoom.
 func (s *S3) Room() int64 {
+	if s.noRoom.Load() {
+		return 0
+	}
 	if room := s.room.Load(); room != nil {
 		return *room
 	}
 	return math.MaxInt64
 }
+
+// NeedsBallast reports whether the store may fill up without keeping a reserve. Amazon S3 has no quotas.
+func (s *S3) NeedsBallast() bool { return !s.IsBundled() && !s.IsAmazon() }
+
+// FullAnswers returns how often the store has said that it is full.
+func (s *S3) FullAnswers() uint64 { return s.fullAnswers.Load() }
+
+// SetNoRoom says whether all the room that such a store has is to count as its reserve.
+func (s *S3) SetNoRoom(none bool) { s.noRoom.Store(none) }
 
 // PackBytes returns PacksHeader as the store last gave it, or 0.
 func (s *S3) PackBytes() int64 { return s.packBytes.Load() }

@@ -7,7 +7,7 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-var errStoreFull = fmt.Errorf("%w: %w, and takes no rows through any node until its disk grows or deleted rows are erased", table.ErrUnavailable, store.ErrFull)
+var errStoreFull = fmt.Errorf("%w: %w, and takes no rows through any node until old packs are deleted, deleted rows are erased or it gets more room", table.ErrUnavailable, store.ErrFull)
 
 // roomFor fails if the main store has no room for so many bytes of new rows. With pack stores nothing else would
 // refuse them, and their checkpoints would use up the reserve. Deletes go on, so Ready does not depend on this.

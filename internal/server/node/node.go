@@ -419,7 +419,7 @@ func (n *Node) connect() (err error) {
 			return rollback.Deletable(ctx, n.catalog, keys)
 		},
 		Keeper: n.catalog, AwaitLog: n.writes.AwaitWholeLog, Calendar: n.catalog.Calendar, Clock: n.clusterClock, EachCopy: n.packs.EachCopy,
-		Bucket: n.bucket, DropInPackStores: n.packs.DropSetAside, FirstUnlogged: n.catalog.FirstUnlogged, TrimDelay: n.catalog.TrimDelay,
+		Bucket: n.bucket, Quota: n.bucket, DropInPackStores: n.packs.DropSetAside, FirstUnlogged: n.catalog.FirstUnlogged, TrimDelay: n.catalog.TrimDelay,
 		PutBudget: c.PutBudget, LogEnd: n.logEnd, GraveKey: n.gravesKey.await,
 	})
 	n.archive.OnDamage, n.archive.StandIns = n.maintainer.Repair, true

@@ -1,9 +1,8 @@
 # takes: 70
-# fails: of the quota, 0 of \d+ have gone, and a write gets 503
 """docs/reference/storage.md: a pack goes "about 6 minutes after the upload, once checkpointed". Another store than the bundled one reaches its quota
 under steady writes. It then takes only empty objects until something is deleted. Most of it is packs, whose rows are mostly checkpointed.
 The load stops, so garbage collection must make room, and writes must go on. Short epochs only save time. With CONTROL=1 the load stops 2 s before the quota is reached.
-It holds if some packs are garbage at that moment, as they are on a quiet machine. On a busy one there may be none yet."""
+On a busy machine no pack may be garbage yet at that moment."""
 import concurrent.futures
 import itertools
 import math
