@@ -217,7 +217,7 @@ func (b *ballast) releaseIfFull(ctx context.Context, s stowed) error {
 }
 
 // putBack ends a release once the store has room for the ballast and for as much again in new packs. Only trying can tell that.
-// If it still lacks that room when the old packs must have gone, the ballast and the writes get half each of what there is.
+// If it still lacks that room when the old packs have gone, or should have, the ballast and the writes get half each of what there is.
 func (b *ballast) putBack(ctx context.Context, s stowed) error {
 	if time.Now().Before(b.nextFill) {
 		return nil
@@ -230,10 +230,11 @@ func (b *ballast) putBack(ctx context.Context, s stowed) error {
 			return err
 		}
 	}
+	moreRoomComes := waited <= b.releaseEpochs() && b.mayHavePacks(ctx)
 	bytes := min(s.releasedBytes, mostBallast)
 	pieces, err := b.fill(ctx, 2*bytes, pieceOf(bytes))
 	b.nextFill = time.Now().Add(b.EpochLength)
-	if err != nil && waited <= b.releaseEpochs() {
+	if err != nil && moreRoomComes {
 		if errors.Is(err, store.ErrFull) {
 			err = nil
 		}
@@ -244,4 +245,14 @@ func (b *ballast) putBack(ctx context.Context, s stowed) error {
 	}
 	b.setMakingRoom(false)
 	return nil
+}
+
+// mayHavePacks passes over the empty ones, which are probes.
+func (b *ballast) mayHavePacks(ctx context.Context) bool {
+	for o, err := range b.Quota.List(ctx, table.PackPrefix, "") {
+		if err != nil || o.Size > 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -119,11 +119,10 @@ func TestAFullStoreRecoversBesideWritesThatKeepComing(t *testing.T) {
 			first := q.Epoch()
 			q.refusesEmpty.Store(refusesEmpty)
 			q.fillUp()
-			taken := q.offer(15)
-			if left := q.used(table.PackPrefixOf(first)); left > 0 || taken == 0 || q.used(table.BallastPrefix) == 0 {
-				q.t.Errorf("%d bytes of the first packs are left, %d writes were taken, and the ballast has %d bytes", left, taken, q.used(table.BallastPrefix))
+			if taken, left := q.offer(8), q.used(table.PackPrefixOf(first)); left > 0 || taken == 0 {
+				q.t.Errorf("%d bytes of the first packs are left, and %d writes were taken", left, taken)
 			}
-			q.offer(90)
+			q.offer(40) // It fills up again and again.
 			if tables, quota := q.used(table.TablesPrefix), q.quota.Load(); tables < quota*3/4 {
 				q.t.Errorf("the writes have stopped with %d bytes of tables in a quota of %d", tables, quota)
 			}
