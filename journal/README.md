@@ -921,6 +921,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [An hour of quiet tables](r7-an-hour-of-quiet-tables.md)
 - [An index in memory, from a value to its rows](r7-an-index-in-memory.md)
 - [An owner that keeps up with the hot table](r7-an-owner-that-keeps-up.md)
+- [Ballast for a store at its quota](r7-ballast.md)
 - [Batches behind a missing one were refused](r7-batches-behind-a-missing-one.md)
 - [Caches that the collector need not walk](r7-caches-without-pointers.md)
 - [Letting users prove their own bucket](r7-checking-a-bucket.md)

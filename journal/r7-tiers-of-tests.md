@@ -48,7 +48,7 @@ On `d93895b8` it took 100 minutes, at a load average of 60 to 270 on 32 cores. 2
 | `TestOneRequestMayNameTenThousandTablesWithTheLongestNames`, with and without the detector | A request about 10,000 cold tables timed out. | Short of CPU, and its margin is thin: at a load of 90 its Produce took 58 s of 60. Only its weight was raised. |
 
 **`a-store-at-its-quota-keeps-all-its-old-packs` can fail the merge tier.** Its header excuses a store from which no pack goes. In 2 of 16 loaded runs some went, and the store stayed full all the same. That did not happen in 9 runs of `d93895b8`, but both builds delete their first pack after about 14.8 s, and the case sets its quota after 14.
-A set-up that waited for the first deletion was no cure: the store stayed full in 6 of 48 runs. So the open bug also strikes a store whose packs come and go. It probably needs a ballast, and the case is unchanged.
+A set-up that waited for the first deletion was no cure: the store stayed full in 6 of 48 runs. So the open bug also strikes a store whose packs come and go. It needed [a ballast](r7-ballast.md), and the case is unchanged.
 
 ## A test that still fails by chance
 

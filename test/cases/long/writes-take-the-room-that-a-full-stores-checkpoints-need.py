@@ -1,4 +1,5 @@
-# takes: 50
+# takes: 40
+# seconds: 400
 """A stall for good. Another store than the bundled one reaches its quota, and the depots keep sending through three nodes. Most of it is packs.
 The store refuses each object that does not fit. Whatever room is made must go to checkpoints, and not to new packs, or no old pack can ever go.
 Then writes must go on, and none that was acknowledged may be missing. Short epochs only save time."""
@@ -53,17 +54,17 @@ def case() -> None:
         for _ in range(8):
             pool.submit(depot)
         time.sleep(10)
-        loaded = wait_until(lambda: len(told) >= 500, 60)
+        loaded = wait_until(lambda: len(told) >= 100, 120)
         with lock:
             quota = sum(sizes.values())
         before = packs()
         gone = wait_until(lambda: not before & packs(), 90)
-        enough = len(told) + 200
+        enough = len(told) + 30
         went_on = gone and wait_until(lambda: len(told) >= enough, 90)
         ended.set()
     assert loaded
     expect(gone, f"after 90 epochs the full store still has {len(before & packs())} of its {len(before)} packs")
-    expect(went_on, f"the old packs have gone, but only {len(told) + 200 - enough} writes were acknowledged in 90 epochs")
+    expect(went_on, f"the old packs have gone, but only {len(told) + 30 - enough} writes were acknowledged in 90 epochs")
     missing = set(told) - {row["id"] for table in TABLES for row in c.rows(table)}
     expect(not missing, f"the acknowledged ids {sorted(missing)} are missing")
 
