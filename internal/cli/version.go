@@ -12,13 +12,16 @@ import (
 // linkedCommit is set by `make build`, since Go records no commit under -buildvcs=false.
 var linkedCommit string
 
-// Version prints the module's version, and the commit that was built.
+// linkedVersion is set by `make dist`.
+var linkedVersion string
+
+// Version prints the release's version or else the module's, and the commit that was built.
 func Version(out io.Writer, asJSON bool) error {
 	info, ok := debug.ReadBuildInfo()
 	if !ok {
 		info = &debug.BuildInfo{}
 	}
-	version, commit := cmp.Or(info.Main.Version, "(unknown)"), cmp.Or(linkedCommit, recordedCommit(info), "unknown")
+	version, commit := cmp.Or(linkedVersion, info.Main.Version, "(unknown)"), cmp.Or(linkedCommit, recordedCommit(info), "unknown")
 	platform := runtime.GOOS + "/" + runtime.GOARCH
 	s := Session{Out: out, JSON: asJSON}
 	return s.show(map[string]string{"version": version, "commit": commit, "go": runtime.Version(), "platform": platform}, func() error {
