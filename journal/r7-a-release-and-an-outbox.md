@@ -6,7 +6,7 @@ Every user had to compile Turntable, and `deploy/Dockerfile` had never been buil
 
 | choice | taken | not taken |
 | --- | --- | --- |
-| the builder | About 300 lines in `tools/dist`, on go-containerregistry. | GoReleaser and ko were not tried. ko starts from a base image. |
+| the builder | 340 lines in `tools/dist`, on go-containerregistry. | GoReleaser and ko were not tried. ko starts from a base image. |
 | the image's form | One `docker save` archive for each architecture. | One OCI index for both would need one push less, but older Docker can't load it. |
 | root certificates | Mozilla's, from `x/crypto/x509roots`, pinned in `tools/go.mod`. | The build machine's bundle may hold a private authority, which every user would then trust. |
 | the version | The one in `python/pyproject.toml`, with the commit beside it. | The repository has no tags, and a version from `git describe` would need respelling for the wheel and for the image's tag. |
