@@ -34,7 +34,7 @@ type twins struct {
 	yorks []holder // with a stored token, one of an array, and a JWT
 	leeds holder
 	round int
-	// retried says that a request has been sent again, so that a write may have become a duplicate.
+	// retried says that the last request has been sent again, so that a write may have become a duplicate.
 	retried bool
 	// marks has, for each table, its versions at the end of each round.
 	marks map[string][]uint64
@@ -55,7 +55,7 @@ func (w *twins) alike(york holder, request, body string, headers ...string) (sta
 	w.Helper()
 	for kind := range twinKinds {
 		var told [2]string
-		w.retried = false
+		var retried [2]bool
 		for i, table := range []string{kind + "_" + alone, kind + "_" + mixed} {
 			fill := []string{"@", table}
 			for round, version := range w.marks["/v1/tables/"+table] {
@@ -67,9 +67,13 @@ func (w *twins) alike(york holder, request, body string, headers ...string) (sta
 				a.Header.Del(name)
 			}
 			told[i], status = varying.ReplaceAllString(fmt.Sprint(a.Status, a.Header, a.Body), ""), max(status, a.Status)
+			retried[i] = w.retried
 		}
-		for i := 0; w.retried && i < len(told); i++ {
-			told[i] = strings.Replace(told[i], `"duplicate":true`, `"duplicate":false`, 1)
+		// A twin that was asked only once has no excuse: its duplicate would be of a write by Leeds.
+		for i := range told {
+			if retried[i] && strings.Contains(told[1-i], `"duplicate":false`) {
+				told[i] = strings.Replace(told[i], `"duplicate":true`, `"duplicate":false`, 1)
+			}
 		}
 		if told[0] != told[1] || strings.Contains(told[1], "secret") {
 			w.Errorf("%s %q in round %d, of a %s table: alone York gets\n%.700q\nand beside Leeds\n%.700q", request, headers, w.round, kind, told[0], told[1])
@@ -83,6 +87,7 @@ var later = regexp.MustCompile(`"status":(429|503)`)
 
 func (w *twins) untilServed(h holder, method, path, body string, headers ...string) (a cluster.Answer) {
 	w.Helper()
+	w.retried = false
 	cluster.Eventually(w.T, patience, func() error {
 		if a = h.Call(method, path, body, headers...); a.Status == 0 || later.MatchString(a.Body) || a.Status == 429 || a.Status == 503 {
 			w.retried = true
