@@ -55,3 +55,4 @@ A set-up that waited for the first deletion was no cure: the store stayed full i
 `TestASlowNodeLosesItsRoles` failed one of two runs of the merge tier on the same code: the slow holder seemed to have a role again after 18 s, although it had not stopped counting itself slow. **The cause is not known, and the test is unchanged.**
 With 30 of its clusters at once, at a load of 160, that subtest passed 40 of 40 runs, and `uploader 40ms` failed 3 of 40, once by an eviction.
 The test infers that the slow node uploads when both of its peers delegate. Peers whose own uploads are late for a moment do that too, which is our guess. The slow node's own count of packs would tell the two apart.
+[The causes were found later](r7-a-stall-of-the-store-and-the-slow-node.md).

@@ -50,6 +50,13 @@ func handle[E, M any, P mesh.Message[M]](s *Service, c mesh.Channel, decode func
 	})
 }
 
+func (s *Service) onUploadMessage(from string, m *upload.Message) (upload.Received, error) {
+	if len(m.Rows) > 0 && m.Load > 0 { // In an answer, Load is a rate.
+		s.metrics.askedToUpload.Add(float64(m.Load))
+	}
+	return upload.Receive(from, m)
+}
+
 // Run runs the machine until the service's context ends.
 func (s *Service) Run() {
 	timer, timerAt := time.AfterFunc(upload.Never, func() { s.post(commit.Wake{}) }), upload.Never

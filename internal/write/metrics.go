@@ -24,6 +24,7 @@ type metrics struct {
 	writes, duplicates, rows      prometheus.Counter
 	swaps, versions, unknownSwaps prometheus.Counter
 	packs, delegated, overBudget  prometheus.Counter
+	askedToUpload                 prometheus.Counter
 	refusals                      *prometheus.CounterVec
 
 	stages                             *stageMetric
@@ -35,19 +36,20 @@ func newMetrics(s *Service) *metrics {
 	m := &metrics{
 		log: s.config.Log, ofBudget: rate.Sometimes{Interval: logEvery}, ofRejects: rate.Sometimes{Interval: logEvery},
 
-		rejects:      metric.Counter(r, "turntable_rejected_rows_total", "Bad rows that were kept as rejects, in the writes that landed through this node."),
-		writes:       metric.Counter(r, "turntable_writes_total", "Writes that landed through this node."),
-		duplicates:   metric.Counter(r, "turntable_duplicate_writes_total", "Repeats of writes that had landed before."),
-		rows:         metric.Counter(r, "turntable_rows_total", "Rows in the writes that landed through this node."),
-		swaps:        metric.Counter(r, "turntable_swaps_total", "Swaps that this node landed. One may make a version of many tables."),
-		versions:     metric.Counter(r, "turntable_versions_total", "Versions that this node made."),
-		foreseen:     metric.Counter(r, "turntable_foreseen_versions_total", "Those of this node's versions that needed no stamp. The writes of the others wait for the store twice."),
-		pipelined:    metric.Counter(r, "turntable_pipelined_swaps_total", "Those of this node's landed swaps that it sent behind one in flight."),
-		unknownSwaps: metric.Counter(r, "turntable_unanswered_swaps_total", "Swaps that got no answer, and were sent again."),
-		packs:        metric.Counter(r, "turntable_packs_total", "Packs that this node sent to the store."),
-		delegated:    metric.Counter(r, "turntable_delegated_uploads_total", "Writes of this node whose rows another node uploaded."),
-		overBudget:   metric.Counter(r, "turntable_put_budget_exceeded_total", "Requests to the store that did not fit in --put-budget."),
-		refusals:     metric.Counters(r, "turntable_swap_refusals_total", "Swaps that the catalog refused.", "reason"),
+		rejects:       metric.Counter(r, "turntable_rejected_rows_total", "Bad rows that were kept as rejects, in the writes that landed through this node."),
+		writes:        metric.Counter(r, "turntable_writes_total", "Writes that landed through this node."),
+		duplicates:    metric.Counter(r, "turntable_duplicate_writes_total", "Repeats of writes that had landed before."),
+		rows:          metric.Counter(r, "turntable_rows_total", "Rows in the writes that landed through this node."),
+		swaps:         metric.Counter(r, "turntable_swaps_total", "Swaps that this node landed. One may make a version of many tables."),
+		versions:      metric.Counter(r, "turntable_versions_total", "Versions that this node made."),
+		foreseen:      metric.Counter(r, "turntable_foreseen_versions_total", "Those of this node's versions that needed no stamp. The writes of the others wait for the store twice."),
+		pipelined:     metric.Counter(r, "turntable_pipelined_swaps_total", "Those of this node's landed swaps that it sent behind one in flight."),
+		unknownSwaps:  metric.Counter(r, "turntable_unanswered_swaps_total", "Swaps that got no answer, and were sent again."),
+		packs:         metric.Counter(r, "turntable_packs_total", "Packs that this node sent to the store."),
+		delegated:     metric.Counter(r, "turntable_delegated_uploads_total", "Writes of this node whose rows another node uploaded."),
+		askedToUpload: metric.Counter(r, "turntable_delegated_here_bytes_total", "Bytes of rows that peers sent to this node as their uploader. Backups of late uploads don't count."),
+		overBudget:    metric.Counter(r, "turntable_put_budget_exceeded_total", "Requests to the store that did not fit in --put-budget."),
+		refusals:      metric.Counters(r, "turntable_swap_refusals_total", "Swaps that the catalog refused.", "reason"),
 	}
 	for reason := table.ViewMoved; reason <= table.EpochClosed; reason++ {
 		m.refusals.WithLabelValues(reason.String())

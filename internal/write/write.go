@@ -138,7 +138,7 @@ func New(ctx context.Context, c Config) *Service {
 	s.metrics = newMetrics(s)
 	mesh.Handle(c.Mesh, mesh.Commits, s.onCommitMessage)
 	handle(s, mesh.Fitness, func(_ string, n *machine.Notice) (*machine.Notice, error) { return n, nil })
-	handle(s, mesh.Uploads, upload.Receive)
+	handle(s, mesh.Uploads, s.onUploadMessage)
 	mesh.Handle(c.Mesh, mesh.Schemas, s.onNotice)
 	return s
 }

@@ -76,18 +76,14 @@ func (l *lateNode) Inject(ctx context.Context, target bench.Target) error {
 		return err
 	}
 	l.delay[victim].Store(int64(l.by))
-	// While it is the uploader its two peers delegate all their writes. Afterwards one of them uploads its own.
-	// The other's share alone can look like all of them, since it has the repeats too, and a write counts only once it is answered.
-	const few = 5
+	// While it is the uploader its two peers send it all their rows. Afterwards one of them gets the other's.
+	const delegatedHere = "turntable_delegated_here_bytes_total"
 	var worked time.Duration
-	var writes float64
-	totals := map[string]float64{}
+	var own, others float64
 	for began := time.Now(); time.Since(began) < 20*time.Second; time.Sleep(time.Second / 2) {
-		hadWritten := writes
-		delegated := l.growth("turntable_delegated_uploads_total", victim, totals)
-		writes = l.sum("turntable_writes_total", victim)
-		uploads := delegated[0]+delegated[1] > 0.9*(writes-hadWritten)+few && slices.Min(delegated) > few
-		if uploads || l.Metric(victim, "turntable_held_turns") > 0 {
+		hadOwn, hadOthers := own, others
+		own, others = l.Metric(victim, delegatedHere), l.sum(delegatedHere, victim)
+		if uploads := own-hadOwn > others-hadOthers; uploads || l.Metric(victim, "turntable_held_turns") > 0 {
 			worked = time.Since(began)
 		}
 	}
@@ -105,17 +101,6 @@ func (l *lateNode) sum(series, except string) (total float64) {
 		}
 	}
 	return total
-}
-
-// growth returns what each node but one has added to a counter since its total was last noted.
-func (l *lateNode) growth(series, except string, totals map[string]float64) (added []float64) {
-	for node := range l.delay {
-		if node != except {
-			total := l.Metric(node, series)
-			added, totals[node] = append(added, total-totals[node]), total
-		}
-	}
-	return added
 }
 
 func TestASlowNodeLosesItsRoles(t *testing.T) {

@@ -19,6 +19,11 @@ import (
 // A notice is repeated after noticeEvery, and lapses if several in a row are lost.
 const noticeEvery, noticeLasts = 500 * time.Millisecond, 2 * time.Second
 
+// A moment's stall of the store makes every node unfit that is uploading. That must not give roles back to a node whose trouble lasts.
+// So a node that has been unfit for sidelinedAfter is sidelined: it comes after those that have only just become so.
+// A stall that outlasts this has the nodes refuse writes anyway.
+const sidelinedAfter = lostAfter - 2*lateAfter
+
 // A starved node rests for restFor. But the want of CPU may come with the role, and a handover only adds to the work.
 // So none begins to rest within restsApart of a peer's becoming unfit. See journal/r5-starved-holders.md.
 // A bad host does not come with the role. Its node rests at once, unless half of the members are unfit already.
@@ -42,7 +47,8 @@ const (
 type Notice = pb.FitnessMessage
 
 type fitness struct {
-	own Fitness
+	own   Fitness
+	since time.Duration // when it was last fit
 	// resting says that it is unfit for want of CPU. Unlike most other causes that lasts, so it gives up its hot tables too.
 	resting bool
 	told    time.Duration
@@ -56,13 +62,16 @@ type fitness struct {
 
 type heard struct {
 	Fitness
-	at       time.Duration
-	believed bool
-	resting  bool
+	since, at time.Duration // of the first notice and the latest
+	believed  bool
+	resting   bool
 }
 
 // set takes this node's own fitness, and reports whether it is time to tell the peers.
 func (f *fitness) set(own Fitness, resting bool, now time.Duration) bool {
+	if f.own == Fit {
+		f.since = now
+	}
 	if own == f.own && resting == f.resting && (own == Fit || now-f.told < noticeEvery) {
 		return false
 	}
@@ -80,9 +89,13 @@ func (f *fitness) hear(n *Notice, now time.Duration) bool {
 	if said == Unfit && f.peers[from].Fitness == Fit {
 		f.mayRest = now + restsApart
 	}
-	believed := f.peers[from].believed
-	f.peers[from] = heard{said, now, believed, n.Resting}
-	return !believed
+	h, known := f.peers[from]
+	if !known {
+		h.since = now
+	}
+	h.Fitness, h.at, h.resting = said, now, n.Resting
+	f.peers[from] = h
+	return !h.believed
 }
 
 // rests reports whether this node should leave roles to others because it has lately been starved.
@@ -120,8 +133,17 @@ func (f *fitness) believe() {
 	}
 }
 
-// unfit returns the members that should have no role, in order. If that would be all, it is
-// those that take no writes, and if that is all too, it is none.
+// of returns a member's fitness, and whether it is sidelined.
+func (f *fitness) of(p, self table.Incarnation, now time.Duration) (_ Fitness, sidelined bool) {
+	h := f.peers[p]
+	if p == self {
+		h.Fitness, h.since = f.own, f.since
+	}
+	return h.Fitness, h.Fitness != Fit && now-h.since >= sidelinedAfter
+}
+
+// unfit returns the members that should have no role, in order. If that would be all, it is those that
+// are sidelined or take no writes. If that is all too, it is those that take no writes, or failing that none.
 func (f *fitness) unfit(self table.Incarnation, view *member.View, now time.Duration) (list []table.Incarnation) {
 	maps.DeleteFunc(f.peers, func(_ table.Incarnation, h heard) bool { return now-h.at >= noticeLasts })
 	for i := range view.Members {
@@ -129,10 +151,13 @@ func (f *fitness) unfit(self table.Incarnation, view *member.View, now time.Dura
 			list = append(list, p)
 		}
 	}
-	if len(list) == len(view.Members) {
-		list = slices.DeleteFunc(list, func(p table.Incarnation) bool {
-			return p == self && f.own != Refusing || p != self && f.peers[p].Fitness != Refusing
-		})
+	for _, needsSidelined := range []bool{false, true} {
+		if len(list) == len(view.Members) {
+			list = slices.DeleteFunc(list, func(p table.Incarnation) bool {
+				fitness, sidelined := f.of(p, self, now)
+				return fitness != Refusing && (needsSidelined || !sidelined)
+			})
+		}
 	}
 	if len(list) == 0 || len(list) == len(view.Members) {
 		return nil

@@ -73,6 +73,7 @@ type Machine struct {
 	refusal   error
 	roles     commit.FitnessChanged
 	uploaders []table.Incarnation
+	sidelined int // how many of the last of those are
 
 	now     commit.Now
 	effects []Effect
@@ -223,18 +224,30 @@ func (m *Machine) giveOutRoles(s *Session, own Fitness, resting bool) {
 		m.roles = commit.FitnessChanged{Unfit: unfit, Owners: m.owners}
 		m.stepSession(s, m.roles)
 	}
-	uploaders := s.ByRank()
+	m.rankUploaders(s)
+}
+
+func (m *Machine) rankUploaders(s *Session) {
+	var uploaders, last []table.Incarnation
 	// Every uploader is far from a slow node. Without a budget, it can afford packs of its own.
-	if m.status.Slow && m.config.Upload.Budget == 0 && m.store.state(m.now.Monotonic) == well {
-		uploaders = slices.Insert(slices.DeleteFunc(uploaders, func(p table.Incarnation) bool { return p == s.Self }), 0, s.Self)
+	uploadsItsOwn := m.status.Slow && m.config.Upload.Budget == 0 && m.store.state(m.now.Monotonic) == well
+	for _, p := range s.ByRank() {
+		switch _, sidelined := m.fitness.of(p, s.Self, m.now.Monotonic); {
+		case p == s.Self && uploadsItsOwn:
+			uploaders = slices.Insert(uploaders, 0, p)
+		case sidelined && slices.Contains(m.roles.Unfit, p):
+			last = append(last, p)
+		default:
+			uploaders = append(uploaders, p)
+		}
 	}
-	if !slices.Equal(uploaders, m.uploaders) {
-		m.uploaders = uploaders
+	if uploaders = append(uploaders, last...); !slices.Equal(uploaders, m.uploaders) || len(last) != m.sidelined {
+		m.uploaders, m.sidelined = uploaders, len(last)
 		addresses := make([]string, len(uploaders))
 		for i, p := range uploaders {
 			addresses[i] = s.address(p)
 		}
-		m.stepUploads(upload.MembersChanged{Addresses: addresses})
+		m.stepUploads(upload.MembersChanged{Addresses: addresses, Sidelined: m.sidelined})
 	}
 }
 

@@ -116,6 +116,38 @@ func TestASlowNodeKeepsSayingSoAndUploadsLast(t *testing.T) {
 	check(t, l.roles.Unfit == nil, "no one is left for the roles")
 }
 
+func TestAStallOfTheStoreGivesASlowPeerNoRole(t *testing.T) {
+	l := newLone()
+	l.step(statusOf(2, 1, 2))
+	hearFor := func(d time.Duration) {
+		for range d / member.TickInterval {
+			l.step(&Notice{From: 1, Fitness: uint32(Unfit)})
+			l.wait(member.TickInterval)
+		}
+	}
+	hearFor(2 * sidelinedAfter)
+	l.writes = hanging
+	l.store.writes.began()
+	hearFor(lostAfter - lateAfter)
+	check(t, l.fitness.own == Unfit, "the stall is too short to matter")
+	check(t, slices.Equal(l.roles.Unfit, []table.Incarnation{1}), "the peer may take turns")
+	check(t, slices.Equal(l.uploaders, []table.Incarnation{2, 1}) && l.sidelined == 1, "the peer is the first uploader")
+	hearFor(lateAfter)
+	check(t, slices.Equal(l.roles.Unfit, []table.Incarnation{2}), "a node without the store keeps its roles")
+}
+
+func TestNodesThatHaveAllLongBeenUnfitShareTheRoles(t *testing.T) {
+	l, slow := newPair(), statusOf(1, 1, 2)
+	slow.Status.Slow = true
+	l.step(slow)
+	l.wait(sidelinedAfter)
+	for elapsed := member.TickInterval; elapsed < 2*sidelinedAfter; elapsed += member.TickInterval {
+		l.step(&Notice{From: 2, Fitness: uint32(Unfit)})
+		l.wait(member.TickInterval)
+		check(t, (l.roles.Unfit == nil) == (elapsed >= sidelinedAfter), "they don't, or they do too soon")
+	}
+}
+
 func TestANoticeCountsOnlyAfterAGoodProbeAndForAWhile(t *testing.T) {
 	l := newPair()
 	l.step(&Notice{From: 2, Fitness: uint32(Refusing)})

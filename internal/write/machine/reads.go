@@ -43,6 +43,7 @@ type namesReads struct {
 	// refusing is the same, but counts from when the read was sent. Its fault may have ended right
 	// then, and a client that backs off must still get its write in within 15 s of that.
 	refusing time.Duration
+	missed   *read // the last one that ended undelivered, until a repeat of it is delivered
 }
 
 // flight is how a read that has not ended is doing.
@@ -60,16 +61,19 @@ func (n *namesReads) began(r read) {
 }
 
 func (n *namesReads) ended(r read, undelivered bool) {
-	f := n.flying[r]
+	f, missedBefore := n.flying[r], n.missed != nil && *n.missed == r
 	if undelivered {
 		n.findWanting(f)
+		n.missed = new(r)
+	} else if missedBefore {
+		n.missed = nil
 	}
 	if f.copies--; f.copies > 0 {
 		n.flying[r] = f
 	} else {
 		delete(n.flying, r)
 	}
-	if f.spent && !undelivered {
+	if (f.spent || missedBefore) && !undelivered {
 		n.deliveredAfterAll()
 	}
 }

@@ -119,6 +119,18 @@ func TestARefusalEndsWhenItsReadIsDeliveredAfterAll(t *testing.T) {
 	check(t, l.Ready() == nil, "it refuses writes although it has loaded its long tail")
 }
 
+func TestARefusalEndsWhenARepeatOfItsReadIsDelivered(t *testing.T) {
+	l := newPair()
+	l.config.Commit.Mode = commit.Classic
+	l.step(Returned{Event: commit.NamesLoaded{Undelivered: true}})
+	l.step(Returned{Event: commit.LookedUp{Lookup: commit.Lookup{Table: 1}}})
+	l.wait(member.TickInterval)
+	check(t, l.Ready() != nil, "another read excuses it, which a cache may have answered")
+	l.step(Returned{Event: commit.NamesLoaded{}})
+	l.wait(member.TickInterval)
+	check(t, l.Ready() == nil && l.fitness.own == Unfit, "it still refuses writes, or has its roles back")
+}
+
 func TestARefusalCountsFromWhenItsReadWasSent(t *testing.T) {
 	for name, c := range map[string]struct {
 		takes   time.Duration

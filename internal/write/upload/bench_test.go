@@ -15,7 +15,7 @@ func BenchmarkBusyUploader(b *testing.B) {
 	m, dice := New(Config{Self: "self", Groups: 1}), rand.New(rand.NewPCG(1, 2))
 	m.SetMemory(8 << 30)
 	m.SetLane(0, table.Lane{Revision: 1})
-	m.Step(0, MembersChanged{[]string{"self", "other"}})
+	m.Step(0, MembersChanged{Addresses: []string{"self", "other"}})
 	m.Step(0, HealthChanged{Fit: true})
 	tables := make([]uint64, 1<<16)
 	for i := range tables {

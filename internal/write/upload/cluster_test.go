@@ -182,7 +182,7 @@ func (c *cluster) announce() {
 		}
 	}
 	for _, n := range c.nodes {
-		c.on(n, 0, func() { c.step(n, MembersChanged{addresses}) })
+		c.on(n, 0, func() { c.step(n, MembersChanged{Addresses: addresses}) })
 	}
 }
 

@@ -48,7 +48,10 @@ type (
 		Never  bool // it has failed, and is certain not to appear in the store
 	}
 	// MembersChanged brings the peer addresses of the view's members, the fittest first.
-	MembersChanged struct{ Addresses []string }
+	MembersChanged struct {
+		Addresses []string
+		Sidelined int // so many of the last have been unfit for a while, and are only good as backups
+	}
 	// HealthChanged says whether the node should upload for others, and whether the store is telling it to slow down.
 	HealthChanged struct{ Fit, Throttled bool }
 	// SlowDown says that the store has refused one PUT of this node's, for any purpose, with that answer.

@@ -46,7 +46,7 @@ func FuzzWhateverDecodes(f *testing.F) {
 			return
 		}
 		s := newSolo(t, 60)
-		s.step(MembersChanged{[]string{"a", "self"}})
+		s.step(MembersChanged{Addresses: []string{"a", "self"}})
 		s.write(1, 10)
 		s.step(received)
 		s.run(time.Minute)
@@ -102,7 +102,7 @@ func play(c *cluster, op byte, arg int) {
 				addresses = append(addresses, member.Self)
 			}
 		}
-		c.on(n, 0, func() { c.step(n, MembersChanged{addresses}) })
+		c.on(n, 0, func() { c.step(n, MembersChanged{Addresses: addresses}) })
 	case 7:
 		c.on(n, 0, func() { c.step(n, Abandon{}) })
 	case 8, 9:

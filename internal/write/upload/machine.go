@@ -63,6 +63,7 @@ type Machine struct {
 	Config
 	members []string // the fittest first
 	rank    int      // ours among them, or -1
+	able    int      // how many of them are not sidelined
 	health  HealthChanged
 
 	origin origin
@@ -111,7 +112,7 @@ func (m *Machine) Step(now time.Duration, event Event) []Effect {
 	case Stored:
 		assert(m.shared.onStored(e) || m.bulk.onStored(e), "only a pack in flight ends")
 	case MembersChanged:
-		m.members, m.rank = e.Addresses, slices.Index(e.Addresses, m.Self)
+		m.members, m.rank, m.able = e.Addresses, slices.Index(e.Addresses, m.Self), len(e.Addresses)-e.Sidelined
 		maps.DeleteFunc(m.budget.counts, func(address string, _ count) bool { return m.gone(address) })
 		m.origin.onMembers()
 	case HealthChanged:

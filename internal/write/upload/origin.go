@@ -135,9 +135,14 @@ func (o *origin) choose(w *write) string {
 	if w.description != nil { // All of a group's writes must meet in its lane.
 		first = o.first(int(w.table.Group(m.Groups)))
 	}
+	// After a stall of the store it may be avoiding all the able members, itself included. That is no reason to begin with a sidelined one.
+	ratherHere := len(w.asked) == 0 && first <= m.rank && m.rank < m.able
 	for i := range m.members {
-		candidate := m.members[(first+i)%len(m.members)]
-		if o.peers[candidate].usable(m.now) && w.find(candidate) < 0 {
+		rank := (first + i) % len(m.members)
+		if ratherHere && rank >= m.able {
+			break
+		}
+		if candidate := m.members[rank]; o.peers[candidate].usable(m.now) && w.find(candidate) < 0 {
 			return candidate
 		}
 	}

@@ -8,7 +8,7 @@ import (
 // newOrigin's members never answer unless the test does it for them.
 func newOrigin(t *testing.T, fates ...fate) *solo {
 	s := newSolo(t, 0, fates...)
-	s.step(MembersChanged{[]string{"a", "b", "c", "self"}})
+	s.step(MembersChanged{Addresses: []string{"a", "b", "c", "self"}})
 	return s
 }
 
@@ -41,6 +41,19 @@ func TestALateWriteGoesToTheNextMemberAndAtLastIsUploadedHere(t *testing.T) {
 	s.wantAsked("a", "b", "c")
 }
 
+func TestASidelinedMemberStaysABackupThoughItHasOvertakenTheOthers(t *testing.T) {
+	s := newSolo(t, 0, slices.Repeat([]fate{{takes: sec}}, 20)...)
+	s.step(MembersChanged{Addresses: []string{"a", "self", "slow"}, Sidelined: 1})
+	s.write(1, 1000)
+	s.run(2*defaultMinLate + 10*ms)
+	s.wantAsked("a", "slow")
+	s.answer("slow", 1)
+	s.write(2, 1000)
+	s.wantAsked()
+	s.run(defaultMinLate)
+	s.wantAsked("slow")
+}
+
 func TestARefusedWriteGoesOnAtOnce(t *testing.T) {
 	s := newOrigin(t)
 	s.write(1, 1000)
@@ -55,10 +68,10 @@ func TestARefusedWriteGoesOnAtOnce(t *testing.T) {
 func TestAWriteGoesOnWhenItsUploaderLeavesTheView(t *testing.T) {
 	s := newOrigin(t)
 	s.write(1, 1000)
-	s.step(MembersChanged{[]string{"b", "c", "self"}})
+	s.step(MembersChanged{Addresses: []string{"b", "c", "self"}})
 	s.wantAsked("a", "b")
 	s.answer("b", 1)
-	if s.step(MembersChanged{[]string{"self"}}); len(s.origin.peers) > 0 {
+	if s.step(MembersChanged{Addresses: []string{"self"}}); len(s.origin.peers) > 0 {
 		t.Errorf("it remembers %v", s.origin.peers)
 	}
 }
@@ -157,7 +170,7 @@ func TestSplitsStopAtOneUploaderForEachMember(t *testing.T) {
 
 func TestAFailedWriteWaitsToHearThatItRodeInNoLane(t *testing.T) {
 	s := newSolo(t, 0, slices.Repeat([]fate{{takes: ms, fails: true}}, 100)...)
-	s.step(MembersChanged{[]string{"a", "self"}})
+	s.step(MembersChanged{Addresses: []string{"a", "self"}})
 	for id := range uint64(2) {
 		s.step(Submit{ID: id, Rows: allRows[:1000], Table: 1, Description: []byte{1}})
 	}

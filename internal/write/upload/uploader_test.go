@@ -318,7 +318,7 @@ func TestNothingIsCopiedOnceTheStoreIsGivenUp(t *testing.T) {
 
 func TestAPeersSplitsAreBoundedByTheView(t *testing.T) {
 	s := newSolo(t, 0)
-	s.step(MembersChanged{[]string{"self", "peer"}})
+	s.step(MembersChanged{Addresses: []string{"self", "peer"}})
 	s.step(Received{From: "peer", Message: &Message{Ids: []uint64{1}, Rows: [][]byte{allRows[:10]}, Splits: 64}})
 	if gap := s.shared.gap(); gap != 2*defaultGap {
 		t.Errorf("a gap of %v", gap)
