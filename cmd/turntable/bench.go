@@ -280,8 +280,8 @@ func (f *benchFlags) settle(flags *pflag.FlagSet) (err error) {
 	if !slices.Contains([]string{bench.HTTP, bench.Gateway, bench.Kafka}, c.Door) || c.KafkaProducers < 0 {
 		return errors.New("--door must be http, gateway or kafka, and --kafka-producers not below 0")
 	}
-	if (c.Door == bench.Kafka || c.Consumers.Groups > 0) && f.up.TLS {
-		return errors.New("--door kafka and --consumers can't be used with --tls")
+	if c.Consumers.Groups > 0 && f.up.TLS {
+		return errors.New("--consumers can't be used with --tls")
 	}
 	if c.Duration <= 0 || c.Warmup < 0 || c.ProbeRate <= 0 {
 		return errors.New("--duration and --probe-rate must be above 0, and --warmup not below it")

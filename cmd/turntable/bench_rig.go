@@ -43,6 +43,8 @@ func benchRigCommand() *cobra.Command {
 func registerPlan(flags *pflag.FlagSet, plan *rig.Plan, events []string) {
 	// A run without them shows how a healthy cluster fares. Give them to time stalls (journal/r7-a-rig-for-separate-machines.md).
 	flags.StringSliceVar(&plan.Events, "events", events, "what happens during the load; see `turntable bench rig --help`")
+	// By default all writes come by HTTP, as the depots' do. This mixes the doors (journal/r7-the-hour-with-faults.md).
+	flags.IntVar(&plan.KafkaGenerators, "kafka-generators", 0, "how many of the generators send their writes through Kafka's door")
 	flags.IntVar(&plan.Copies, "copies", 2, "how many stores keep each object; with 2, the run outlives the loss of one")
 	flags.DurationVar(&plan.Collapse, "collapse", 2*time.Minute, "end the load once most writes have waited over a second for so long; 0 for never")
 }

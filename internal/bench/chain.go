@@ -53,15 +53,16 @@ func (r *run) readPage(ctx context.Context, name string, after uint64) (page []h
 		page, err = r.cluster.chain(ctx, node, name, after, more)
 		return err
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, fmt.Errorf("read the history of %s: %w", name, err)
-	case r.kafka != nil:
+	}
+	own := r.plan.MayOwn
+	if r.kafka != nil {
 		dropOwners(page)
-	case r.Shape.Shards > 1:
-		for i := range page {
-			page[i].Writes = foldOthers(page[i].Writes, r.plan.MayOwn)
-		}
+		own = r.kafka.owns
+	}
+	for i := 0; r.Shape.Shards > 1 && i < len(page); i++ {
+		page[i].Writes = foldOthers(page[i].Writes, own)
 	}
 	return page, nil
 }

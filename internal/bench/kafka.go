@@ -42,6 +42,7 @@ type kafkaDoor struct {
 	batches []kafkaBatch    // by write
 	idle    []idleConns     // by node
 	seen    []atomic.Uint64 // by table: a version that a read has shown
+	own     map[string]bool // this shard's producers, as their keys begin
 }
 
 type kafkaBatch struct {
@@ -74,6 +75,10 @@ func (r *run) openKafka() error {
 	ids, err := k.newIDs(len(places))
 	if err != nil {
 		return err
+	}
+	k.own = make(map[string]bool, len(ids))
+	for _, id := range ids {
+		k.own[streamOf(id)] = true
 	}
 	for i, w := range r.plan.Writes {
 		sender := senderOf(&w)
@@ -138,7 +143,9 @@ func (k *kafkaDoor) connect(node int) (*producer.Conn, error) {
 		return nil, err
 	}
 	if u := k.cluster.urls[node]; u.Scheme == "https" {
-		raw = tls.Client(raw, &tls.Config{ServerName: u.Hostname(), MinVersion: tls.VersionTLS12})
+		config := k.cluster.tls.Clone()
+		config.ServerName = u.Hostname()
+		raw = tls.Client(raw, config)
 	}
 	conn := producer.New(raw)
 	if err := cmp.Or(conn.SetDeadline(time.Now().Add(kafkaTimeout)), conn.SignIn(k.Token)); err != nil {
@@ -240,7 +247,15 @@ func (k *kafkaDoor) findVersions(ctx context.Context) error {
 
 // key returns a write's key in the history, after dropOwners.
 func (k *kafkaDoor) key(write int32) string {
-	return fmt.Sprintf("kafka-%d-0/0.%d", k.batches[write].producer, k.batches[write].sequence)
+	return fmt.Sprintf("%s/0.%d", streamOf(k.batches[write].producer), k.batches[write].sequence)
+}
+
+func streamOf(producer int64) string { return fmt.Sprintf("kafka-%d-0", producer) }
+
+// owns reports whether a key, after dropOwners, is that of one of this shard's producers.
+func (k *kafkaDoor) owns(key string) bool {
+	stream, _, _ := strings.Cut(key, "/")
+	return k.own[stream]
 }
 
 // dropOwners takes the part that stands for the token out of Kafka batches' keys. No client can work it out.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/bench"
 	"github.com/turntable-db/turntable/internal/bench/history"
+	"github.com/turntable-db/turntable/internal/bench/load"
 	"github.com/turntable-db/turntable/internal/local/up"
 )
 
@@ -52,6 +53,12 @@ func (m *machine) generate(ctx context.Context) (*Report, error) {
 	}, up.RoleNode)
 	c.Conditions = fmt.Sprintf("%d machines; %d connections; %d stores, each object on %d; %s",
 		len(m.machines), c.Connections*len(m.Generators), len(m.Stores), m.Copies, c.Conditions)
+	if m.KafkaGenerators > 0 {
+		c.Conditions += fmt.Sprintf("; %d of %d generators use Kafka's door", m.KafkaGenerators, len(m.Generators))
+	}
+	if m.place >= len(m.Generators)-m.KafkaGenerators { // Producers share their connections, and so their token.
+		c.Door, c.DepotTokens, c.Shape.Reconnect = bench.Kafka, false, load.Span{}
+	}
 	if len(m.events) > 0 {
 		c.Faults = g
 	}

@@ -37,6 +37,9 @@ func (r *Run) Settle() (_ []Machine, err error) {
 	if r.machines, err = r.Machines(r.Cluster.Zones); err != nil {
 		return nil, err
 	}
+	if c := r.Load; r.KafkaGenerators > 0 && (c.Door != bench.HTTP || c.Age > 0 || c.Shape.OwnConnections > 0) {
+		return nil, errors.New("--kafka-generators can't be used with --door, --age or --real-depots")
+	}
 	r.events, err = r.schedule(r.machines, &r.Load)
 	return r.machines, err
 }

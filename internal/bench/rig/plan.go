@@ -52,6 +52,8 @@ type Plan struct {
 	Catalog    []string `json:"catalog"`
 	Stores     []string `json:"stores"`
 	Generators []string `json:"generators"`
+	// KafkaGenerators is how many of the Generators, counted from the last, send their writes through Kafka's door.
+	KafkaGenerators int `json:"kafka_generators"`
 	// Copies is how many of the Stores keep each object.
 	Copies int `json:"copies"`
 	// Events are spelled as EventsHelp says.
@@ -93,6 +95,8 @@ func (p *Plan) Machines(zones int) (all []Machine, _ error) {
 		return nil, errors.New("a plan needs nodes, generators, and 1, 3 or 5 machines for the catalog")
 	} else if p.Copies < 1 || p.Copies > min(len(p.Stores), 2) {
 		return nil, errors.New("a plan needs stores, and keeps 1 or 2 copies of each object, on different ones")
+	} else if p.KafkaGenerators < 0 || p.KafkaGenerators >= len(p.Generators) {
+		return nil, errors.New("--kafka-generators must be fewer than the generators; for a load that is all Kafka's, give --door kafka after --")
 	}
 	roles := []string{up.RoleNode, up.RoleCatalog, up.RoleStore, RoleGenerator}
 	for i, addresses := range [][]string{p.Nodes, p.Catalog, p.Stores, p.Generators} {
