@@ -153,6 +153,9 @@ func (d *draft) consider(q *tableQueue, j *judge, w *waiting) bool {
 		// A swap proves that the copy was current. For any other ruling that is still to be shown: a
 		// holder may have been replaced without knowing it. The answer to the next swap does, at no cost.
 		d.unchecked = true
+	case r.outOfOrder && !d.queue.strand(w): // Its origin forwards it again.
+		d.results = append(d.results, Result{Attempt: w.Write.Attempt, Outcome: Blocked})
+		d.queue.drop(w)
 	case r.action == block:
 		q.park(w)
 	default:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
 	"github.com/turntable-db/turntable/internal/table"
@@ -145,4 +146,48 @@ func TestASwapHasFewEnoughEdits(t *testing.T) {
 		r.store(e.Table, scansRoot)
 	}
 	r.check(len(r.swapOf(entries...).Versions) < len(entries), "the catalog would refuse a swap of this size")
+}
+
+func TestWritesBehindAMissingOneLeaveRoomForOthersAndForThatOne(t *testing.T) {
+	r := newHolder(t)
+	const many, atOnce = maxQueued/2 + 1000, 1000
+	for first := 0; first < many; first += atOnce {
+		var entries []Entry
+		for i := first; i < min(first+atOnce, many); i++ {
+			entries = append(entries, r.write(scans, ofPeer, atRow(int32(20+20*i))))
+		}
+		r.forward(entries...)
+	}
+	var blocked int
+	for _, m := range r.sent(Results) {
+		for _, result := range m.Results {
+			r.check(result.Outcome == Blocked, "one that found no room got a final answer")
+			blocked++
+		}
+	}
+	r.check(r.Turn(0).Queued[scans] == maxQueued/2 && blocked == many-maxQueued/2, "they have no bound, or their origin was not told")
+	r.submit(r.write(scans))
+	r.check(len(r.land().Versions[0].Record.Writes) == 1, "another client's write was kept out")
+	r.submit(r.write(scans, atRow(0)))
+	r.check(len(r.land().Versions[0].Record.Writes) > 1000, "the missing write was kept out, or those behind it were left")
+	r.wait(writeDeadline + time.Second)
+	r.check(r.groups[0].queue.stranded <= r.groups[0].queue.entries.len(), "writes that have gone are still counted")
+}
+
+func TestManyParkedWritesAreJudgedLessOften(t *testing.T) {
+	for parked, want := range map[int]int{1: 1, wokenPerTick: 1, 3 * wokenPerTick: 3} {
+		q := queue{tables: map[table.ID]*tableQueue{}}
+		own := &tableQueue{id: scans}
+		q.tables[scans], q.order = own, []*tableQueue{own}
+		for range parked {
+			own.park(&waiting{})
+		}
+		ticks := 0
+		for ; len(own.parked) > 0 && ticks < 10; ticks++ {
+			q.tick()
+		}
+		if ticks != want || len(own.ready) != parked {
+			t.Errorf("%d of %d were woken after %d ticks, want all after %d", len(own.ready), parked, ticks, want)
+		}
+	}
 }

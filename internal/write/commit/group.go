@@ -208,9 +208,7 @@ func (g *group) tick() {
 	g.chase()
 	g.queue.cancelUpTo(g.now-writeDeadline, g.now) // Their origins have given up by now.
 	g.queue.entries.shrink()
-	for _, q := range g.queue.order {
-		g.queue.wake(q.id)
-	}
+	g.queue.tick()
 	g.tickBacklog()
 	g.relieve()
 	g.copies.tick(g.turns.Claims() > 0)

@@ -14,6 +14,8 @@ type ruling struct {
 	name    table.Name    // for lookUp
 	change  *table.Change // for admit, if the version is to record another than the entry's
 	replay  inReplay      // for answer and block
+	// outOfOrder, for block, says that an earlier write of its stream is missing.
+	outOfOrder bool
 }
 
 // inReplay is what a replay is certain to do with a write that is not admitted.
@@ -222,7 +224,7 @@ func (j *judge) onAppend(w *waiting) ruling {
 	case w.Generation < j.root.Generation || w.LastField != 0 && w.LastField < j.root.LastField:
 		return stale
 	case w.Write.Name.Kind == table.ByStream && !j.inOrder(w):
-		return ruling{action: block, replay: j.earlyInReplay(w)}
+		return ruling{action: block, outOfOrder: true, replay: j.earlyInReplay(w)}
 	case !j.replaying() && j.tailIsFull(j.MaxTail, j.foreseen):
 		return ruling{action: block}
 	}

@@ -8,7 +8,11 @@ import (
 )
 
 // maxQueued bounds a group's queue. What does not fit is dropped, and its origin forwards it again.
+// Stranded writes have as much room again, apart from the others. Otherwise they could keep out the very writes that they wait for.
 const maxQueued = 1 << 17
+
+// wokenPerTick is how many of a table's parked entries are judged again for each tick. If it has more, that is done less often.
+const wokenPerTick = 8192
 
 // hasRoom is the one rule by which tables share anything bounded: a table may have as much as is
 // still free. One table alone gets half, and however many are greedy there is some left for another.
@@ -23,13 +27,17 @@ type queue struct {
 	order []*tableQueue
 	// None of the entries arrived before since.
 	since time.Duration
+	// stranded is how many of the entries are.
+	stranded int
 }
 
 // tableQueue is one table's part of the queue. Its lists may also have entries that were dropped.
 type tableQueue struct {
-	id            table.ID
-	size          int
-	ready, parked []*waiting
+	id             table.ID
+	size, stranded int
+	ready, parked  []*waiting
+	// slept is how many ticks ago its parked entries were woken.
+	slept int
 	// early is the parked writes of streams, by name, so that one that overtook the write before it
 	// still gets into the same version.
 	early map[table.Name]*waiting
@@ -67,6 +75,8 @@ type waiting struct {
 	stamp uint64
 	// blocked says that it was last found to wait for its own table.
 	blocked bool
+	// stranded says that it has been found to wait for an earlier write of its stream, which only its client can bring.
+	stranded bool
 	// own and end say what is known of its name, and of its stream's end.
 	own, end  archived
 	convoy    *convoy  // or nil
@@ -127,7 +137,7 @@ func (q *queue) add(w *waiting) bool {
 		t = &tableQueue{id: w.Table}
 		q.tables[w.Table], q.order = t, append(q.order, t)
 	}
-	if lengthensTail(&w.Change, w.Inquiry) && !hasRoom(t.size, q.entries.len(), maxQueued) {
+	if lengthensTail(&w.Change, w.Inquiry) && !hasRoom(t.size-t.stranded, q.entries.len()-q.stranded, maxQueued) {
 		return false
 	}
 	q.entries.add(w)
@@ -135,6 +145,14 @@ func (q *queue) add(w *waiting) bool {
 		t.ready = append(t.ready, w)
 	}
 	return true
+}
+
+// strand moves an entry to the room of the stranded ones, and reports whether it found a place there.
+func (q *queue) strand(w *waiting) bool {
+	if t := q.tables[w.Table]; !w.stranded && hasRoom(t.stranded, q.stranded, maxQueued) {
+		w.stranded, t.stranded, q.stranded = true, t.stranded+1, q.stranded+1
+	}
+	return w.stranded
 }
 
 // after returns the parked write that follows w in its stream, or nil.
@@ -171,7 +189,10 @@ func (q *queue) restore(w *waiting) {
 func (q *queue) drop(w *waiting) {
 	w.state = dropped
 	q.entries.remove(w)
-	q.tables[w.Table].size--
+	t := q.tables[w.Table]
+	if t.size--; w.stranded {
+		t.stranded, q.stranded = t.stranded-1, q.stranded-1
+	}
 }
 
 // cancel drops an entry, unless it is too late for that.
@@ -206,6 +227,15 @@ func (q *queue) tidy() {
 	})
 }
 
+// tick wakes the parked entries that are due.
+func (q *queue) tick() {
+	for _, t := range q.order {
+		if t.slept++; t.slept*wokenPerTick >= len(t.parked) {
+			q.wake(t.id)
+		}
+	}
+}
+
 // wake has a table's parked entries judged again. Only a tick or a load of that table does so, and
 // so what they cost does not grow with the rate of swaps, or with other tables' loads.
 func (q *queue) wake(id table.ID) {
@@ -217,6 +247,6 @@ func (q *queue) wake(id table.ID) {
 	for _, w := range woken {
 		w.state = ready
 	}
-	t.ready, t.parked, t.early = append(woken, t.ready...), nil, nil
+	t.ready, t.parked, t.early, t.slept = append(woken, t.ready...), nil, nil, 0
 	t.ready = slices.DeleteFunc(t.ready, func(w *waiting) bool { return w.state != ready })
 }
