@@ -157,7 +157,7 @@ func Run(ctx context.Context, c Config) (*Report, *history.Record, error) {
 			return nil, nil, err
 		}
 	}
-	if r.isFleet() {
+	if r.isFleet() && r.kafka == nil {
 		if err := r.connectFleet(ctx); err != nil {
 			return nil, nil, err
 		}

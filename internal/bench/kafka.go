@@ -175,6 +175,14 @@ func (k *kafkaDoor) leads(write int32) bool {
 	return after == 0 || k.batches[after-1].acknowledged.Load()
 }
 
+// staysBehind reports whether a fleet's new batch is held back, because the one before it is overdue.
+// A real producer would queue it on the connection that is stuck. Sent elsewhere, such batches would fill
+// the connections that all producers share, and the missing ones would find none.
+func (k *kafkaDoor) staysBehind(write int32) bool {
+	const overdue = time.Second
+	return k.isFleet() && !k.leads(write) && k.now()-k.plan.Writes[k.batches[write].after-1].Due > overdue
+}
+
 // exchange records each answer under the HTTP status that means the same.
 func (k *kafkaDoor) exchange(attempt *history.Attempt) {
 	conn, err := k.connect(int(attempt.Node))

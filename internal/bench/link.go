@@ -126,9 +126,9 @@ func (r *run) noteAnswer(attempt history.Attempt) {
 	}
 }
 
-// isFleet reports whether the pools stand for the peak day's depots, which are too many for a connection each.
+// isFleet reports whether shared connections stand for the peak day's depots, which are too many for a connection each.
 func (r *run) isFleet() bool {
-	return r.Shape.PeakDay && r.depots == nil && r.kafka == nil && r.gateways == nil
+	return r.Shape.PeakDay && r.depots == nil && r.gateways == nil
 }
 
 // connectFleet opens all the pools' connections before the load, as a fleet has.
@@ -155,9 +155,10 @@ func (r *run) watchFleet(ctx context.Context) {
 	for node, l := range r.links {
 		r.busy.Go(func() {
 			for r.await(ctx, r.now()+watchGap) && ctx.Err() == nil {
-				if !l.shunned.Load() {
+				switch shunned := l.shunned.Load(); {
+				case !shunned && r.kafka == nil:
 					_ = l.pool.fill(ctx) // If the node is gone, the writes find that out.
-				} else if r.cluster.ready(ctx, node) {
+				case shunned && r.cluster.ready(ctx, node):
 					l.heard.Store(int64(r.now()))
 					l.shunned.Store(false)
 				}

@@ -20,7 +20,8 @@ const (
 	// maxIdleWorkers bounds the goroutines that wait for an attempt to make. Every collection reads their stacks.
 	maxIdleWorkers = 2000
 	// leadGap is how often a Kafka batch looks whether those before it have been acknowledged.
-	leadGap = 2 * time.Millisecond
+	// A fleet's producers write seldom, and a great many may wait at once.
+	leadGap, fleetLeadGap = 2 * time.Millisecond, 50 * time.Millisecond
 )
 
 // sender sees the planned writes through. Only an attempt that is under way has a goroutine. One that
@@ -69,8 +70,12 @@ func (r *run) sendWrites(ctx, loading context.Context) (due int) {
 		if w.Repeat == load.Racing {
 			s.repeat(first.write, first.node)
 		}
-		s.unfinished.Add(1)
-		s.offer(first)
+		if s.unfinished.Add(1); r.kafka != nil && r.kafka.staysBehind(first.write) {
+			first.waited, first.keepsNode = true, true
+			s.retries.add(first)
+		} else {
+			s.offer(first)
+		}
 	}
 	return len(r.plan.Writes)
 }
@@ -181,11 +186,14 @@ func (s *sender) retry(p pending) {
 	switch {
 	case s.ctx.Err() != nil || held && p.at > s.plan.Writes[p.write].Due+s.GiveUp:
 		s.finish(p)
+	case held && s.isFleet():
+		p.at += fleetLeadGap
+		s.retries.add(p)
 	case held:
 		p.at += leadGap
 		s.retries.add(p)
 	default:
-		if !p.keepsNode {
+		if !p.keepsNode || s.links[p.node].shunned.Load() {
 			p.node = int16(s.otherNode(int(p.node)))
 		}
 		s.offer(p)
