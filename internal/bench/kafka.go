@@ -175,12 +175,16 @@ func (k *kafkaDoor) leads(write int32) bool {
 	return after == 0 || k.batches[after-1].acknowledged.Load()
 }
 
-// staysBehind reports whether a fleet's new batch is held back, because the one before it is overdue.
-// A real producer would queue it on the connection that is stuck. Sent elsewhere, such batches would fill
-// the connections that all producers share, and the missing ones would find none.
-func (k *kafkaDoor) staysBehind(write int32) bool {
+// follow returns the node for a fleet's new batch. Like a real producer's, it goes the way of an unanswered one before it,
+// and is held back if that is overdue. Otherwise such batches would fill the connections that all producers share,
+// and the missing ones would find none.
+func (k *kafkaDoor) follow(write int32) (node int16, held bool) {
 	const overdue = time.Second
-	return k.isFleet() && !k.leads(write) && k.now()-k.plan.Writes[k.batches[write].after-1].Due > overdue
+	if k.leads(write) {
+		return k.plan.Writes[write].Node, false
+	}
+	before := &k.plan.Writes[k.batches[write].after-1]
+	return before.Node, k.now()-before.Due > overdue
 }
 
 // exchange records each answer under the HTTP status that means the same.

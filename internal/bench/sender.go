@@ -64,14 +64,17 @@ func (r *run) sendWrites(ctx, loading context.Context) (due int) {
 		if r.open.Load() >= limit || w.Spare {
 			continue
 		}
-		first := pending{at: r.now(), write: int32(i), node: int16(r.unlessShunned(int(w.Node)))}
+		node, held := w.Node, false
+		if r.kafka != nil && r.isFleet() {
+			node, held = r.kafka.follow(int32(i))
+		}
+		first := pending{at: r.now(), write: int32(i), node: int16(r.unlessShunned(int(node))), waited: held, keepsNode: held}
 		r.lateness[i] = first.at - w.Due
 		r.open.Add(1)
 		if w.Repeat == load.Racing {
 			s.repeat(first.write, first.node)
 		}
-		if s.unfinished.Add(1); r.kafka != nil && r.kafka.staysBehind(first.write) {
-			first.waited, first.keepsNode = true, true
+		if s.unfinished.Add(1); held {
 			s.retries.add(first)
 		} else {
 			s.offer(first)
