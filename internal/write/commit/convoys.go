@@ -225,8 +225,9 @@ func (g *group) onRelay(from table.Incarnation, r Relay) (needsLoad bool) {
 		overtaken := false
 		for _, w := range c.entries {
 			w.arrived, w.stamp = g.now, g.copies.stamp
-			t.index.ruleOut(w.Write.Name, &w.own) // Now a swap is in flight, and later the next would wait for this.
-			overtaken = g.queue.board(c, w) || overtaken
+			if overtaken = g.queue.board(c, w) || overtaken; w.state == riding {
+				t.index.ruleOut(w.Write.Name, &w.own) // Now a swap is in flight, and later the next would wait for this.
+			}
 		}
 		if !sent.Pointer {
 			g.timeRelay(&r, c)
@@ -344,6 +345,7 @@ func (d *draft) passEmpty(j *judge, c *convoy, run emptyRun) {
 
 // lookUpNames asks the store about a convoy's names before any of its entries is judged, so that none has to go without the others.
 func (d *draft) lookUpNames(j *judge, c *convoy) {
+	d.seen += len(c.entries)
 	for _, w := range c.entries {
 		if w.state == riding && !j.root.Erased && !j.index.needsNoLookup(w) {
 			if r := j.onRepeat(w); r.action == lookUp {

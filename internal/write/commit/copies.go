@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -292,6 +293,7 @@ func (t *tableCopy) noteHead(r *table.Record, revision int64) {
 func (c *copies) onNamesLoaded(e NamesLoaded) {
 	t := c.tables[e.Table]
 	t.loadingNames, t.restUntil = false, 0
+	t.index.streams.most = tuning.GrownFor(c.view.Memory, maxStreamEnds)
 	if e.Names != nil {
 		t.index.adoptOlder(e.Root, e.Names)
 		return

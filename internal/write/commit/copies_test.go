@@ -233,3 +233,19 @@ func TestALoadThatIsNotSentAgainIsNotTimed(t *testing.T) {
 	r.wait(member.TickInterval)
 	r.check(r.Health().Unanswered == 1 && r.Health().CatalogWait == 0, "it will be evicted while its write waits for its own table")
 }
+
+func TestLargerNodesKeepMoreEndsAndACrowdLosesOnlyItsOldest(t *testing.T) {
+	const most, versions = 4 * maxStreamEnds, 5
+	s := streamEnds{most: most}
+	for v := range uint64(versions) {
+		r := table.Record{Version: v + 1, Epoch: 1}
+		for i := range maxStreamEnds {
+			r.Writes = append(r.Writes, table.Write{Name: table.StreamName(fmt.Sprint(v, "-", i), 0)})
+		}
+		s.remember(&r)
+	}
+	s.forget(versions)
+	if _, oldest := s.ends["0-0"]; len(s.ends) != most || oldest {
+		t.Errorf("%d ends are left, want the newest %d", len(s.ends), most)
+	}
+}

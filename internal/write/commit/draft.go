@@ -61,6 +61,8 @@ type draft struct {
 	again time.Duration
 
 	operations, bytes, entries int
+	// seen is how many entries it has looked at.
+	seen int
 	// These are of the table at hand: the names that are in the swap, and the versions after its removals.
 	names          *nameSet
 	foreseen       []version
@@ -104,12 +106,16 @@ func (d *draft) fillFrom(q *tableQueue, t *tableCopy) {
 		return
 	}
 	d.fillFromConvoys(q, j)
-	for _, w := range q.ready {
+	reached := 0
+	for ; reached < len(q.ready) && !d.full(); reached++ {
+		w := q.ready[reached]
 		for next := w.state == ready; next && !d.full() && d.consider(q, j, w); next = w != nil {
 			w = q.after(w)
 		}
 	}
-	q.ready = slices.DeleteFunc(q.ready, func(w *waiting) bool { return w.state != ready })
+	// Those that it has not reached are not touched, since each would be a cache miss.
+	kept := slices.DeleteFunc(q.ready[:reached], func(w *waiting) bool { return w.state != ready })
+	q.ready, d.seen = slices.Delete(q.ready, len(kept), reached), d.seen+reached
 	if d.maySwap && q.placeDue <= j.now {
 		q.placeDue = 0
 	}

@@ -191,3 +191,23 @@ func TestManyParkedWritesAreJudgedLessOften(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogThatCannotBeSwappedIsNotJudgedForEachEvent(t *testing.T) {
+	r := newRig(t, Shared)
+	r.holds = isClaim
+	var entries []Entry
+	for range 2 * longDraft {
+		entries = append(entries, r.write(scans))
+	}
+	r.submit(entries...)
+	rest := r.Next() - r.clock
+	r.check(rest == 2*longDraft*restPerEntry, fmt.Sprint("it rests for ", rest))
+	r.clock += rest / 2
+	for _, claim := range r.takeIf(isClaim) {
+		r.do(r.reply(claim))
+	}
+	r.check(len(take[Swap](r)) == 0, "it judged them again at once")
+	r.clock = r.Next()
+	r.do(Wake{})
+	r.check(len(r.land().Versions[0].Record.Writes) > longDraft, "they do not land after the rest")
+}

@@ -17,6 +17,10 @@ const gatherShare = 8
 // Convoys are merged into anchors only after crowdedAfter full swaps in a row. A shorter queue is gone sooner than a stamp would come.
 const crowdedAfter = 4
 
+// A draft that has looked at over longDraft entries and made no swap is followed by a rest, of about twice its own time.
+// Otherwise each event would go through the whole backlog, and those that end the wait would be reached ever later.
+const longDraft, restPerEntry = 4096, 500 * time.Nanosecond
+
 // holder is what a group keeps from one swap to the next.
 type holder struct {
 	// flights is the swaps that have had no definite answer yet, oldest first. Only a busy group has several: see pipeline.go.
@@ -77,9 +81,11 @@ func (g *group) enqueue(from table.Incarnation, entries []Entry) (needsLoad bool
 			continue
 		}
 		w := &waiting{terms: e.terms(), arrived: g.now, stamp: g.copies.stamp}
-		// Most of the work of judging it can be done now, while the previous swap is in flight.
-		t.index.ruleOut(e.Write.Name, &w.own)
-		repeated = !g.queue.add(w) || repeated
+		if g.queue.add(w) { // Most of the work of judging it can be done now, while the previous swap is in flight.
+			t.index.ruleOut(e.Write.Name, &w.own)
+		} else {
+			repeated = true
+		}
 		if !e.Relayed { // A relay brings all of a pack's writes at once.
 			g.gathered = cmp.Or(g.gathered, g.now+g.swapTime/gatherShare)
 		}
@@ -108,6 +114,8 @@ func (g *group) serve() {
 	d := g.choose(g.turns.holding() && g.membership == active && g.badView != g.view.ID)
 	if len(d.versions) > 0 {
 		g.launch(&d)
+	} else if d.seen > longDraft && !g.inFlight() {
+		g.gathered = g.now + time.Duration(d.seen)*restPerEntry
 	}
 	g.load(d.unchecked)
 }

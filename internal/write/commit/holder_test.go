@@ -113,7 +113,7 @@ func TestRefusedRenamesCostOtherWritesAtMostEveryOtherSwap(t *testing.T) {
 }
 
 func TestLookupsAreBoundedAndHangingOnesStopNoOtherTable(t *testing.T) {
-	const tables, each = 10, 1000
+	const tables, each = 10, maxLookups
 	var snapshots []table.Snapshot
 	for i := range table.ID(tables) {
 		s := table.Snapshot{ID: (i + 1) * scans, Head: table.Head{Version: 1}, Root: scansRoot, Epoch: 1}

@@ -3,8 +3,9 @@ package commit
 import "github.com/turntable-db/turntable/internal/table"
 
 // maxLookups bounds a group's lookups in flight. Every table may have one besides, so tables
-// whose lookups hang cannot stop another's.
-const maxLookups = 128
+// whose lookups hang cannot stop another's. A new holder looks up the end of each Kafka producer that writes,
+// which may be 10,000 a second while its own events are a tenth of a second late.
+const maxLookups = 2048
 
 // lookups sends each table's lookups in order of arrival.
 type lookups struct {

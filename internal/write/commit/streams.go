@@ -2,6 +2,7 @@ package commit
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -9,7 +10,7 @@ import (
 // The writes of a stream (table/stream.go) land in order. They reach the holder in any order, and
 // each waits in the queue until its stream has got as far as its first row.
 
-// maxStreamEnds bounds the ends that a table's copy keeps although they are archived.
+// maxStreamEnds bounds the ends that a table's copy keeps although they are archived, on the smallest nodes.
 const maxStreamEnds = 1 << 16
 
 // streamEnds has the end of every stream that was written to above index.from, and of some more:
@@ -18,6 +19,8 @@ type streamEnds struct {
 	ends  map[string]streamEnd
 	epoch table.Epoch // of the newest record
 	swept table.Epoch
+	// most is maxStreamEnds for this cluster's nodes, or 0 while that is not known.
+	most int
 }
 
 type streamEnd struct {
@@ -37,15 +40,25 @@ func (s *streamEnds) remember(r *table.Record) {
 	}
 }
 
-// forget drops some of the ends up to an archived version.
+// forget drops those ends up to an archived version that are old, and as many others as exceed the bound.
 func (s *streamEnds) forget(through uint64) {
-	crowded := len(s.ends) > maxStreamEnds
-	if s.swept == s.epoch && !crowded {
+	excess := len(s.ends) - max(s.most, maxStreamEnds)
+	if s.swept == s.epoch && excess <= 0 {
 		return
 	}
 	s.swept = s.epoch
+	// A whole version's ends go or stay together, since the simulator's runs must not depend on a map's order.
+	var crowdedUpTo uint64
+	if excess > 0 {
+		versions := make([]uint64, 0, len(s.ends))
+		for _, e := range s.ends {
+			versions = append(versions, e.Version)
+		}
+		slices.Sort(versions)
+		crowdedUpTo = versions[excess-1]
+	}
 	maps.DeleteFunc(s.ends, func(_ string, e streamEnd) bool {
-		return e.Version <= through && (crowded || e.epoch+table.NameEpochs/2 < s.epoch)
+		return e.Version <= through && (e.Version <= crowdedUpTo || e.epoch+table.NameEpochs/2 < s.epoch)
 	})
 	if len(s.ends) == 0 {
 		s.ends = nil // a map never shrinks
