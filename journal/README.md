@@ -908,11 +908,13 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A lost record kept other tables' deleted values](r7-a-lost-record-kept-other-tables-values.md)
 - [A noisy tenant](r7-a-noisy-tenant.md)
 - [A pack store's first note raced the first writes](r7-a-pack-stores-first-note.md)
+- [A release that can be deployed, and an outbox](r7-a-release-and-an-outbox.md)
 - [A restore forgets the names of the writes that it gives up](r7-a-restore-forgets-what-it-gives-up.md)
 - [A rig for separate machines](r7-a-rig-for-separate-machines.md)
 - [A second region](r7-a-second-region.md)
 - [A shorter manual](r7-a-shorter-manual.md)
 - [A slow machine should cost only its share](r7-a-slow-machine-costs-its-share.md)
+- [A stall of the store, and the slow node](r7-a-stall-of-the-store-and-the-slow-node.md)
 - [A store that flatters less](r7-a-store-that-flatters-less.md)
 - [One hung gateway stopped all writes](r7-a-stores-gateways.md)
 - [A wave of quiet tables' checkpoints](r7-a-wave-of-quiet-checkpoints.md)
@@ -962,6 +964,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The bill follows the load](r7-the-bill-follows-the-load.md)
 - [The clients' gaps](r7-the-clients-gaps.md)
 - [The first hour](r7-the-first-hour.md)
+- [The hour with faults](r7-the-hour-with-faults.md)
 - [The last milliseconds of the standard load, and hosts that take CPU](r7-the-last-milliseconds.md)
 - ["Where is my parcel" needed a keyed table](r7-the-newest-row.md)
 - [The peak day after the small changes](r7-the-peak-day-after-the-small-changes.md)
