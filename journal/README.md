@@ -911,6 +911,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [A release that can be deployed, and an outbox](r7-a-release-and-an-outbox.md)
 - [A restore forgets the names of the writes that it gives up](r7-a-restore-forgets-what-it-gives-up.md)
 - [A rig for separate machines](r7-a-rig-for-separate-machines.md)
+- [A room for recovery](r7-a-room-for-recovery.md)
 - [A second region](r7-a-second-region.md)
 - [A shorter manual](r7-a-shorter-manual.md)
 - [A slow machine should cost only its share](r7-a-slow-machine-costs-its-share.md)
