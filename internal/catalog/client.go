@@ -268,10 +268,22 @@ func (c *Client) retry(ctx context.Context, req *pb.TxnRequest) (*pb.TxnResponse
 		return nil, err
 	}
 	defer release()
+	return c.untilAnswered(ctx, deadline, func(timeout time.Duration) (*pb.TxnResponse, error) { return c.txnAnywhere(ctx, timeout, req) })
+}
+
+// readMore is for the further calls of a read that has had its turn. Like the first, they must outlast the election of a leader.
+func (c *Client) readMore(ctx context.Context, operations ...*pb.RequestOp) (*pb.TxnResponse, error) {
+	return c.untilAnswered(ctx, time.Now().Add(readPatience), func(timeout time.Duration) (*pb.TxnResponse, error) {
+		return c.txn(ctx, timeout, &pb.TxnRequest{Success: operations})
+	})
+}
+
+// untilAnswered repeats a call until it gets an answer, or an error that would only come again.
+func (c *Client) untilAnswered(ctx context.Context, deadline time.Time, call func(timeout time.Duration) (*pb.TxnResponse, error)) (*pb.TxnResponse, error) {
 	for {
-		resp, err := c.txnAnywhere(ctx, min(callTimeout, time.Until(deadline)), req)
+		resp, err := call(min(callTimeout, time.Until(deadline)))
 		if err == nil || ctx.Err() != nil || c.barriers.rewound.Load() != nil || errors.Is(err, errWrongPassword) || errors.Is(err, errFull) ||
-			errors.Is(err, errBrokenSeal) || time.Until(deadline) < 2*retryPause {
+			errors.Is(err, errBrokenSeal) || errors.Is(err, rpctypes.ErrGRPCCompacted) || time.Until(deadline) < 2*retryPause {
 			return resp, err
 		}
 		time.Sleep(retryPause)

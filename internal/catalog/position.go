@@ -157,7 +157,7 @@ func lostSwap(g table.Group) error { return damaged(fmt.Sprint("group ", g), err
 func (c *Client) findUnfolded(ctx context.Context, p *groupPosition) (span, error) {
 	keys := keysOnly(getRange(swapKey(p.group, 0), swapKey(p.group+1, 0)))
 	keys.GetRequestRange().Revision = p.readAt
-	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{keys}})
+	resp, err := c.readMore(ctx, keys)
 	if err != nil {
 		return p.span, err
 	}

@@ -154,7 +154,7 @@ func (c *Client) addPages(ctx context.Context, r *tailRead, resp *pb.TxnResponse
 		last := page.Kvs[len(page.Kvs)-1].Key
 		next.GetRequestRange().Key, next.GetRequestRange().Revision = append(slices.Clip(last), 0), revision
 		rootNow.GetRequestRange().Revision, rootNow.GetRequestRange().KeysOnly = revision, true
-		resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{next, rootNow}})
+		resp, err := c.readMore(ctx, next, rootNow)
 		switch {
 		case revision != 0 && errors.Is(err, rpctypes.ErrGRPCCompacted):
 			if revision = 0; !isRecordKey(last) {

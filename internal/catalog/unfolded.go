@@ -381,16 +381,23 @@ func (c *Client) fetchMore(ctx context.Context, h *haul) error {
 
 // swapsFromCatalog returns the first of some swaps, and at least one. f must be busy for the caller.
 func (c *Client) swapsFromCatalog(ctx context.Context, f *fetcher, s span) (run []*tail.Swap, _ error) {
-	asked := min(f.page, s.through-s.after)
-	swaps := getSwaps(s.group, s.after, s.after+asked)
-	swaps.GetRequestRange().Revision = s.readAt
-	resp, err := c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{swaps}})
-	if errors.Is(err, rpctypes.ErrGRPCCompacted) { // They are still there, unless they have been folded.
-		swaps.GetRequestRange().Revision = 0
-		resp, err = c.txn(ctx, callTimeout, &pb.TxnRequest{Success: []*pb.RequestOp{swaps}})
-	}
+	var asked uint64
+	revision := s.readAt
+	resp, err := c.untilAnswered(ctx, time.Now().Add(readPatience), func(timeout time.Duration) (*pb.TxnResponse, error) {
+		asked = min(f.page, s.through-s.after)
+		swaps := getSwaps(s.group, s.after, s.after+asked)
+		swaps.GetRequestRange().Revision = revision
+		resp, err := c.txn(ctx, timeout, &pb.TxnRequest{Success: []*pb.RequestOp{swaps}})
+		if errors.Is(err, rpctypes.ErrGRPCCompacted) { // They are still there, unless they have been folded.
+			revision, swaps.GetRequestRange().Revision = 0, 0
+			resp, err = c.txn(ctx, timeout, &pb.TxnRequest{Success: []*pb.RequestOp{swaps}})
+		}
+		if err != nil {
+			f.page = max(asked/4, 1) // The answer may be too large for the time that a call has.
+		}
+		return resp, err
+	})
 	if err != nil {
-		f.page = max(asked/4, 1) // The answer may be too large for the time that a call has.
 		return nil, err
 	}
 	for _, kv := range found(resp, 0) {
@@ -399,7 +406,7 @@ func (c *Client) swapsFromCatalog(ctx context.Context, f *fetcher, s span) (run 
 		}
 	}
 	switch {
-	case run == nil && swaps.GetRequestRange().Revision == 0:
+	case run == nil && revision == 0:
 		return nil, errOvertaken
 	case run == nil:
 		return nil, lostSwap(s.group)
