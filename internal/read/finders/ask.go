@@ -25,6 +25,8 @@ const (
 	longestWait = 5 * time.Second
 	// A larger query stays with its node. It would hardly be a lookup.
 	maxQueryBytes = 32 << 10
+	// A lookup that a finder runs holds only its answer here. So it takes none of the node's places for reads, but one of so many times more.
+	passedPerPlace = 2
 )
 
 var errBusy = fmt.Errorf("%w: the nodes that have this table's index have too many lookups", table.ErrBusy)
@@ -34,20 +36,37 @@ type Answer struct {
 	Generation scan.Generation
 	Version    uint64
 	Body       []byte
+	// Release must be called once the body has been sent.
+	Release func()
 }
 
 // Ask has a finder run a read, which the client that ctx names must have the right to. It returns nil if the caller is to run it, and to Count it.
-func (s *Service) Ask(ctx context.Context, name string, q scan.Query, mediaType string) (*Answer, error) {
+func (s *Service) Ask(ctx context.Context, name string, q scan.Query, mediaType string) (answer *Answer, _ error) {
 	if !slices.ContainsFunc(q.Where, func(c string) bool { return strings.Contains(c, ".eq.") || strings.Contains(c, ".in.") }) {
 		return nil, nil
 	}
-	finders := s.choose(name)
+	finders, orItself := s.choose(name)
 	if len(finders) == 0 {
 		return nil, nil
 	}
 	lookup, ok := lookupOf(q)
 	if !ok {
 		return nil, nil
+	}
+	began := time.Now()
+	release, err := s.passedOn.Take(ctx, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if answer == nil {
+			release()
+		}
+	}()
+	if time.Since(began) > lookEvery { // The choice is out of date.
+		if finders, orItself = s.choose(name); len(finders) == 0 {
+			return nil, nil
+		}
 	}
 	client := fnv.New64a()
 	_, _ = client.Write([]byte(limit.ClientOf(ctx).Token))
@@ -58,8 +77,8 @@ func (s *Service) Ask(ctx context.Context, name string, q scan.Query, mediaType 
 		return nil, context.Cause(ctx)
 	case a.GetOutcome() == pb.LookupMessage_DONE:
 		s.lookups.WithLabelValues("answered").Inc()
-		return &Answer{Generation: scan.Generation{Table: table.ID(a.Table), Number: a.Generation}, Version: a.Version, Body: a.Body}, nil
-	case a.GetOutcome() == pb.LookupMessage_BUSY: // Without the index it would cost many times as much here.
+		return &Answer{Generation: scan.Generation{Table: table.ID(a.Table), Number: a.Generation}, Version: a.Version, Body: a.Body, Release: release}, nil
+	case a.GetOutcome() == pb.LookupMessage_BUSY && !orItself: // Without the index it would cost many times as much here.
 		s.lookups.WithLabelValues("busy").Inc()
 		return nil, errBusy
 	}
@@ -72,8 +91,9 @@ func (s *Service) race(ctx context.Context, lookup *pb.LookupMessage_Lookup, fin
 	answers, busy := make(chan *pb.LookupMessage_Answer, len(finders)), 0
 	var ids []uint64
 	defer func() {
-		for _, id := range ids {
+		for i, id := range ids {
 			s.questions.Delete(id)
+			s.owe(finders[i], -1)
 		}
 	}()
 	timer := time.NewTimer(silentAfter)
@@ -82,6 +102,7 @@ func (s *Service) race(ctx context.Context, lookup *pb.LookupMessage_Lookup, fin
 		waited := time.Since(began)
 		overdue := waited >= lostAfter || waited >= silentAfter && !s.hasAnswered(finders[0])
 		if len(ids) < len(finders) && (busy == len(ids) || overdue) {
+			s.owe(finders[len(ids)], 1)
 			ids = append(ids, s.send(finders[len(ids)], &pb.LookupMessage_Question{Kind: &pb.LookupMessage_Question_Lookup{Lookup: lookup}}, answers))
 		} else if waited > longestWait || !s.isHeard(lookup.Table, finders) {
 			return nil

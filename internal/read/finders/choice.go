@@ -31,6 +31,9 @@ const (
 	forgetAfter = 5 * time.Second
 	// A finder gets lookups once it lacks at most a few runs, or one part in lackedShare, of what the best one has.
 	lackedRows, lackedShare = 4 * rowindex.BlockRows, 50
+	// A node prefers itself and its zone among the finders that owe it about as many answers, counted in steps of so many. A finder on
+	// a starved machine then holds up only a few lookups, long before it knows that it is slow. A healthy one owes under a step on the peak day.
+	owedStep = 32
 )
 
 // candidate is a member, with its offer if it is a finder.
@@ -115,29 +118,47 @@ func (t *busyTable) shouldFind(name string, view *member.View, me member.Member,
 }
 
 // choose returns the addresses of the finders to ask about a table, the best first. It is empty if this node should run the lookup.
-func (s *Service) choose(name string) (addresses []string) {
+// orItself says that this node is a ready finder too.
+func (s *Service) choose(name string) (addresses []string, orItself bool) {
+	ownReads := s.config.OwnReads()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.tables[name]
 	if t == nil || len(t.offers) == 0 {
-		return nil
+		return nil, false
 	}
 	view, me, _ := s.standing()
 	if view == nil {
-		return nil
+		return nil, false
+	}
+	steps := func(c candidate) int64 {
+		if c.Address == me.Address {
+			return ownReads / owedStep
+		}
+		return s.owed[c.Address] / owedStep
 	}
 	ready := slices.DeleteFunc(t.candidates(view, me, time.Now(), staleAfter), func(c candidate) bool { return !c.finds || !c.ready })
 	rand.Shuffle(len(ready), func(i, j int) { ready[i], ready[j] = ready[j], ready[i] })
 	slices.SortStableFunc(ready, func(a, b candidate) int {
-		return cmp.Or(before(a.quick, b.quick), before(a.Address == me.Address, b.Address == me.Address), before(a.Zone == me.Zone, b.Zone == me.Zone))
+		return cmp.Or(before(a.quick, b.quick), cmp.Compare(steps(a), steps(b)),
+			before(a.Address == me.Address, b.Address == me.Address), before(a.Zone == me.Zone, b.Zone == me.Zone))
 	})
 	for _, c := range ready {
 		if c.Address == me.Address {
-			break
+			return addresses, true
 		}
 		addresses = append(addresses, c.Address)
 	}
-	return addresses
+	return addresses, false
+}
+
+// owe changes the number of lookups for which this node is waiting on another.
+func (s *Service) owe(address string, more int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.owed[address] += more; s.owed[address] == 0 {
+		delete(s.owed, address)
+	}
 }
 
 // isHeard reports whether any of some nodes still offers to find in a table.

@@ -48,6 +48,8 @@ type Config struct {
 	Hot func() placement.Hot
 	// ShortOfCPU reports whether requests queue for a core.
 	ShortOfCPU func() bool
+	// OwnReads returns how many reads this node is running for its own clients.
+	OwnReads func() int64
 	// Slow reports whether this node is clearly slower than its peers. As a finder, it then gets lookups only if no other is ready.
 	Slow func() bool
 	// Send may lose the message, and must not block.
@@ -71,11 +73,13 @@ type Service struct {
 	answered  *lru.Cache[string, time.Time] // when each address last did; each counts as one
 	copying   chan struct{}
 	waiting   *limit.Limit // for the lookups that have a place, or wait for one
+	passedOn  *limit.Limit // for this node's lookups that finders run
 	lookups   *prometheus.CounterVec
 
 	mu       sync.Mutex
 	tables   map[string]*busyTable
-	reported bool // its last report was not empty
+	owed     map[string]int64 // by address; see owe
+	reported bool             // its last report was not empty
 }
 
 // New returns a Service that works until ctx ends.
@@ -85,6 +89,7 @@ func New(ctx context.Context, c Config) *Service {
 	s := &Service{
 		config: c, ctx: ctx, tables: map[string]*busyTable{}, copying: make(chan struct{}, partsAtOnce),
 		waiting:  limit.New(waitingPerPlace*most, 0, errBusy).SetSize(waitingPerPlace*most, most),
+		passedOn: limit.New(passedPerPlace*most, placeWait, errBusy).SetSize(passedPerPlace*most, most/4), owed: map[string]int64{},
 		answered: lru.New[string, time.Time](lru.Config{Bytes: maxTables}),
 		places:   limit.New(most, placeWait, errBusy).SetSize(most, 1+most/8),
 		lookups: metric.Counters(c.Registerer, "turntable_forwarded_lookups_total",

@@ -47,6 +47,8 @@ type cluster struct {
 	nodes   sync.Map // by address
 	sent    atomic.Int64
 	crossed atomic.Int64 // lookups that went to another zone
+
+	stalledUntil atomic.Pointer[time.Time] // the catalog
 }
 
 type node struct {
@@ -56,16 +58,26 @@ type node struct {
 	stop                context.CancelFunc
 	silent, stuck, slow atomic.Bool
 	delay               atomic.Int64
-	ran                 atomic.Int64
+	ran, reads          atomic.Int64
+	core                chan struct{} // if set, its lookups take turns for their delay
 	prepared, last      atomic.Pointer[time.Time]
 	runs                rowindex.Runs
 }
 
-func (c *cluster) Read(context.Context, string, uint64) (table.Snapshot, error) { return c.snap, nil }
+func (c *cluster) Read(context.Context, string, uint64) (table.Snapshot, error) {
+	if until := c.stalledUntil.Load(); until != nil {
+		time.Sleep(time.Until(*until))
+	}
+	return c.snap, nil
+}
 
 func (n *node) Open(ctx context.Context, name string, q scan.Query) (*scan.Result, error) {
 	if n.ran.Add(1); n.stuck.Load() {
 		return nil, table.ErrBusy
+	}
+	if n.core != nil {
+		n.core <- struct{}{}
+		defer func() { <-n.core }()
 	}
 	time.Sleep(time.Duration(n.delay.Load()))
 	return n.Scanner.Open(ctx, name, q)
@@ -105,7 +117,7 @@ func (c *cluster) start(address, zone string) {
 	n.Scanner = scan.New(scan.Config{Catalog: c, Store: c.objects, CacheBytes: 1 << 20})
 	ctx, stop := context.WithCancel(c.Context())
 	n.stop, n.Service = stop, finders.New(ctx, finders.Config{
-		Scanner: n, LargeRows: 1, Slow: n.slow.Load, Hot: func() placement.Hot { return c.hot }, ShortOfCPU: func() bool { return false },
+		Scanner: n, LargeRows: 1, Slow: n.slow.Load, OwnReads: n.reads.Load, Hot: func() placement.Hot { return c.hot }, ShortOfCPU: func() bool { return false },
 		Showing:  func(ctx context.Context) context.Context { return ctx },
 		Standing: func() (*member.View, table.Incarnation, bool) { return c.view.Load(), n.Incarnation, true },
 		Send:     func(to string, m *pb.LookupMessage) { c.send(n, to, proto.CloneOf(m)) },
@@ -163,9 +175,14 @@ func (c *cluster) lookUp(n *node) error {
 	if answer != nil && (string(answer.Body) != row || answer.Version != 1 || answer.Generation.Table != 1) {
 		c.Errorf("the answer is %+v", answer)
 	}
+	if answer != nil {
+		answer.Release()
+	}
 	if answer != nil || err != nil {
 		return err
 	}
+	n.reads.Add(1)
+	defer n.reads.Add(-1)
 	r, err := n.Open(c.Context(), name, query)
 	if err == nil {
 		n.Count(name, r)
@@ -290,6 +307,31 @@ func TestSlowFindersAreNotAskedTwiceAndOneOnABadMachineIsSpared(t *testing.T) {
 		if c.load(100, time.Second); !bad.finds() || bad.ran.Load() > 0 {
 			t.Errorf("a finder on a bad machine has lost its role, or has run %d lookups", bad.ran.Load())
 		}
+	})
+}
+
+// It answers all the time, and does not know that it is slow. But it runs only half of what its zone asks of it.
+func TestAStarvedFinderHoldsUpFewLookups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 6, 3, finders.FormatFinders)
+		c.load(50, time.Minute)
+		starved := c.finders()[0]
+		starved.core = make(chan struct{}, 1)
+		starved.delay.Store(int64(10 * time.Millisecond))
+		if longest := c.load(600, 10*time.Second); longest > time.Second {
+			t.Errorf("a lookup waited %v", longest)
+		}
+		starved.delay.Store(0)
+		c.expectOneInEachZone()
+	})
+}
+
+func TestNoLookupIsRefusedWhileTheCatalogStallsForTwoSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 12, 3, finders.FormatFinders)
+		c.load(50, time.Minute)
+		c.stalledUntil.Store(new(time.Now().Add(2 * time.Second)))
+		c.load(tuning.Grown(600), 4*time.Second) // The peak day has as many for each GiB.
 	})
 }
 
@@ -446,7 +488,14 @@ func TestOneTokensFloodGetsNoOtherRefused(t *testing.T) {
 		var clients sync.WaitGroup
 		for range 20 {
 			for range tuning.Grown(300) {
-				clients.Go(func() { _, _ = n.Ask(noisy, name, query, "") })
+				clients.Go(func() {
+					impatient, giveUp := context.WithCancel(noisy)
+					giveUp()
+					_, _ = n.Ask(impatient, name, query, "")
+					if answer, _ := n.Ask(noisy, name, query, ""); answer != nil {
+						answer.Release()
+					}
+				})
 			}
 			time.Sleep(50 * time.Millisecond)
 			clients.Go(func() {

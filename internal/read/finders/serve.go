@@ -14,8 +14,9 @@ import (
 
 const (
 	// A finder runs maxServed lookups at once for each GiB. So many more for each of those wait, for up to placeWait.
-	maxServed, waitingPerPlace = 32, 8
-	placeWait                  = time.Second
+	// That outlasts the election of the catalog's leader, or the loss of a holder.
+	maxServed, waitingPerPlace = 32, 16
+	placeWait                  = 3 * time.Second
 	// The client's own node runs a read with a longer answer, since that can stream it.
 	maxAnswerBytes = 256 << 10
 )

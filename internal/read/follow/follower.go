@@ -14,6 +14,7 @@ import (
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/sys/limit"
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -134,7 +135,15 @@ func (f *follower) start(ctx context.Context, r Request) error {
 	if recent {
 		return nil
 	}
+	if r.Resumes {
+		ctx = inStrides(ctx)
+	}
 	return f.sendResult(ctx, result, divided)
+}
+
+// inStrides is for a follower that is behind. Even if such followers have all cores, one comes free for writes every half millisecond.
+func inStrides(ctx context.Context) context.Context {
+	return limit.InStrides(ctx, time.Duration(min(tuning.Cores, 8))*time.Millisecond/2)
 }
 
 // step sends the next block, or waits for one.
@@ -215,7 +224,7 @@ func (f *follower) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return f.sendResult(ctx, result, f.marks)
+	return f.sendResult(inStrides(ctx), result, f.marks)
 }
 
 // nextStop returns the version up to which a follower that is behind reads in one go.

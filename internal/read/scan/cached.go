@@ -6,10 +6,12 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/rowcache"
 	"github.com/turntable-db/turntable/internal/sys/contain"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -125,10 +127,12 @@ func (s *Scanner) findInTail(ctx context.Context, p *plan) rowcache.Found {
 		return rowcache.Found{}
 	}
 	if p.lookup.filled != nil {
+		began := time.Now()
 		select {
 		case <-p.lookup.filled:
 		case <-ctx.Done():
 		}
+		limit.Waited(ctx, began)
 	}
 	// The tail has no filters in the store, so every lookup needs it whether or not it matches.
 	s.rows.Touch(p.lookup.key, p.tailRows())

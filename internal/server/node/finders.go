@@ -14,7 +14,7 @@ import (
 func (n *Node) newFinders(scanner *scan.Scanner) *finders.Service {
 	service := finders.New(n.ctx, finders.Config{
 		Standing: n.writes.Standing, Scanner: scanner, Showing: catalog.Showing, Write: httpapi.WriteRows, Registerer: n.metrics.registry,
-		Hot: n.peerCache.Hot, ShortOfCPU: n.account.ShortOfCPU,
+		Hot: n.peerCache.Hot, ShortOfCPU: n.account.ShortOfCPU, OwnReads: n.account.Reads.Held,
 		Slow: func() bool {
 			status := n.writes.Status()
 			return status.Slow || status.BadHost || status.Diverting

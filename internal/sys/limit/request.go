@@ -35,6 +35,7 @@ type chargedKey struct{}
 type charged struct {
 	Hold
 	yielded atomic.Pointer[time.Time]
+	stride  time.Duration // zero unless it is from InStrides
 }
 
 // WithRequest returns a context with which all that is taken is charged to c, and belongs to r,
@@ -53,8 +54,26 @@ func holdOf(ctx context.Context) *Hold {
 	return new(Hold)
 }
 
-// yielding is the queue for CPU that nothing else wants.
-var yielding = New(1, 0, nil)
+// yielding is the queue for CPU that nothing else wants, and striding is that of InStrides.
+var yielding, striding = New(1, 0, nil), New(1, 0, nil)
+
+// InStrides is for work that must outrun a table's writes. It yields only once in stride, and queues only behind its like.
+// Behind a hundred lookups it would get a millisecond for every hundred of theirs.
+func InStrides(ctx context.Context, stride time.Duration) context.Context {
+	if c, ok := ctx.Value(chargedKey{}).(*charged); ok {
+		return context.WithValue(ctx, chargedKey{}, &charged{Hold: c.Hold, stride: stride})
+	}
+	return ctx
+}
+
+// Waited tells Yield that the time since began was no work. A request that has just waited need not queue for having done so.
+func Waited(ctx context.Context, began time.Time) {
+	if c, ok := ctx.Value(chargedKey{}).(*charged); ok {
+		if last := c.yielded.Load(); last != nil && !last.After(began) {
+			c.yielded.Store(new(last.Add(time.Since(began))))
+		}
+	}
+}
 
 // Yield is called often by work that a client can make as long as it likes, such as a scan. Go has no
 // priorities, and would let each such goroutine run for 10 ms ahead of every step of a write. So after each
@@ -66,17 +85,23 @@ func Yield(ctx context.Context) {
 		return
 	}
 	if last := c.yielded.Load(); last != nil {
-		if time.Since(*last) < time.Millisecond {
+		if time.Since(*last) < max(c.stride, time.Millisecond) {
 			return
 		}
-		GiveWay(ctx)
+		if c.stride > 0 {
+			takeTurn(ctx, striding)
+		} else {
+			GiveWay(ctx)
+		}
 	}
 	c.yielded.Store(new(time.Now()))
 }
 
 // GiveWay is one turn in Yield's queue, for work that is too short to have come to that.
-func GiveWay(ctx context.Context) {
-	if release, err := yielding.TakeFor(ctx, ClientOf(ctx), 1); err == nil {
+func GiveWay(ctx context.Context) { takeTurn(ctx, yielding) }
+
+func takeTurn(ctx context.Context, queue *Limit) {
+	if release, err := queue.TakeFor(ctx, ClientOf(ctx), 1); err == nil {
 		delay.Sleep(time.Nanosecond)
 		release()
 	}
