@@ -33,7 +33,8 @@ const (
 	lackedRows, lackedShare = 4 * rowindex.BlockRows, 50
 	// A node prefers itself and its zone among the finders that owe it about as many answers, counted in steps of so many. A finder on
 	// a starved machine then holds up only a few lookups, long before it knows that it is slow. A healthy one owes under a step on the peak day.
-	owedStep = 32
+	// One that is not quick counts as owing sparedSteps more, so it gets lookups only once the quick ones are far behind.
+	owedStep, sparedSteps = 32, 2
 )
 
 // candidate is a member, with its offer if it is a finder.
@@ -132,15 +133,19 @@ func (s *Service) choose(name string) (addresses []string, orItself bool) {
 		return nil, false
 	}
 	steps := func(c candidate) int64 {
+		owed := s.owed[c.Address]
 		if c.Address == me.Address {
-			return ownReads / owedStep
+			owed = ownReads
 		}
-		return s.owed[c.Address] / owedStep
+		if !c.quick {
+			owed += sparedSteps * owedStep
+		}
+		return owed / owedStep
 	}
 	ready := slices.DeleteFunc(t.candidates(view, me, time.Now(), staleAfter), func(c candidate) bool { return !c.finds || !c.ready })
 	rand.Shuffle(len(ready), func(i, j int) { ready[i], ready[j] = ready[j], ready[i] })
 	slices.SortStableFunc(ready, func(a, b candidate) int {
-		return cmp.Or(before(a.quick, b.quick), cmp.Compare(steps(a), steps(b)),
+		return cmp.Or(cmp.Compare(steps(a), steps(b)), before(a.quick, b.quick),
 			before(a.Address == me.Address, b.Address == me.Address), before(a.Zone == me.Zone, b.Zone == me.Zone))
 	})
 	for _, c := range ready {

@@ -49,6 +49,7 @@ type cluster struct {
 	crossed atomic.Int64 // lookups that went to another zone
 
 	stalledUntil atomic.Pointer[time.Time] // the catalog
+	latency      atomic.Int64              // likewise
 }
 
 type node struct {
@@ -68,6 +69,7 @@ func (c *cluster) Read(context.Context, string, uint64) (table.Snapshot, error) 
 	if until := c.stalledUntil.Load(); until != nil {
 		time.Sleep(time.Until(*until))
 	}
+	time.Sleep(time.Duration(c.latency.Load()))
 	return c.snap, nil
 }
 
@@ -75,12 +77,16 @@ func (n *node) Open(ctx context.Context, name string, q scan.Query) (*scan.Resul
 	if n.ran.Add(1); n.stuck.Load() {
 		return nil, table.ErrBusy
 	}
+	r, err := n.Scanner.Open(ctx, name, q)
+	if err != nil {
+		return nil, err
+	}
 	if n.core != nil {
 		n.core <- struct{}{}
 		defer func() { <-n.core }()
 	}
 	time.Sleep(time.Duration(n.delay.Load()))
-	return n.Scanner.Open(ctx, name, q)
+	return r, nil
 }
 
 func (n *node) PrepareLookups(context.Context, string, map[table.FieldID]int64) (int64, error) {
@@ -332,6 +338,33 @@ func TestNoLookupIsRefusedWhileTheCatalogStallsForTwoSeconds(t *testing.T) {
 		c.load(50, time.Minute)
 		c.stalledUntil.Store(new(time.Now().Add(2 * time.Second)))
 		c.load(tuning.Grown(600), 4*time.Second) // The peak day has as many for each GiB.
+	})
+}
+
+func TestASlowCatalogDoesNotBoundTheRateOfLookups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency = 400 * time.Millisecond
+		c := newCluster(t, 12, 3, finders.FormatFinders)
+		c.load(50, time.Minute)
+		c.latency.Store(int64(latency))
+		if longest := c.load(tuning.Grown(600), 10*time.Second); longest > latency+2*hop {
+			t.Errorf("a lookup waited %v", longest)
+		}
+	})
+}
+
+func TestSparedFindersHelpOneThatIsFarBehind(t *testing.T) {
+	tuning.FindMemory(2 * tuning.LeastMemory) // The smallest node passes too few lookups on for that.
+	defer tuning.FindMemory(tuning.LeastMemory)
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3, finders.FormatFinders)
+		c.load(50, time.Minute)
+		all := c.finders()
+		all[1].slow.Store(true)
+		all[2].slow.Store(true)
+		all[0].core = make(chan struct{}, 1)
+		all[0].delay.Store(int64(5 * time.Millisecond))
+		c.load(400, 20*time.Second) // It runs half as many, and none may be refused.
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/format/pb"
@@ -13,8 +14,8 @@ import (
 )
 
 const (
-	// A finder runs maxServed lookups at once for each GiB. So many more for each of those wait, for up to placeWait.
-	// That outlasts the election of the catalog's leader, or the loss of a holder.
+	// A finder runs maxServed lookups at once for each GiB. So many more for each of those wait for the catalog, and then for up to placeWait.
+	// Those are enough for the election of the catalog's leader, or the loss of a holder.
 	maxServed, waitingPerPlace = 32, 16
 	placeWait                  = 3 * time.Second
 	// The client's own node runs a read with a longer answer, since that can stream it.
@@ -56,16 +57,19 @@ func (s *Service) run(client limit.Client, l *pb.LookupMessage_Lookup) (*pb.Look
 	ctx, cancel := context.WithTimeout(s.config.Showing(s.ctx), longestWait)
 	defer cancel()
 	ctx = limit.WithRequest(ctx, client, nil)
-	release, err := s.places.Take(ctx, 1)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	if s.config.ShortOfCPU() { // Writes go first, as they do before the node's own reads.
-		limit.GiveWay(ctx)
-	}
-	q := queryOf(l)
-	q.LookupOnly = true
+	q, release := queryOf(l), func() {}
+	defer func() { release() }()
+	// Most of a lookup's time goes to waits that it shares with the others. If it held a place meanwhile, a slow catalog would bound their rate.
+	q.LookupOnly, q.Admit = true, sync.OnceValue(func() error {
+		taken, err := s.places.Take(ctx, 1)
+		if err != nil {
+			return err
+		}
+		if release = taken; s.config.ShortOfCPU() { // Writes go first, as they do before the node's own reads.
+			limit.GiveWay(ctx)
+		}
+		return nil
+	})
 	r, err := s.config.Scanner.Open(ctx, l.Table, q)
 	if err != nil {
 		return nil, err

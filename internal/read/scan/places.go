@@ -88,7 +88,7 @@ func (r *Result) LookupFields() (fields []table.FieldID, tableRows int64) {
 // PrepareLookups does for the row cache and the index what so many lookups in each of some columns would.
 // It returns how many rows the index has of the table, over all of its columns.
 func (s *Scanner) PrepareLookups(ctx context.Context, name string, byField map[table.FieldID]int64) (indexedRows int64, err error) {
-	src, err := s.locate(ctx, name, 0, func(*table.Snapshot) {})
+	src, err := s.locate(ctx, name, 0)
 	if err != nil || s.rows.Limit() == 0 {
 		return 0, err
 	}
