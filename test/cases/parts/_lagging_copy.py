@@ -7,6 +7,7 @@ import itertools
 import json
 import math
 import random
+import re
 import threading
 import time
 from collections.abc import Callable
@@ -126,6 +127,17 @@ def restore_on(c: Cluster, n: int, objects: dict[str, bytes], failed_at: float) 
     return report
 
 
+def may_land_again(c: Cluster, report: Any) -> set[tuple[str, int]]:
+    """Returns the surviving writes that the report warns not to send again, since their names may be lost."""
+    nameless = set()
+    for t in report["tables"]:
+        table, losses = t["table"].removeprefix("default."), " ".join(t.get("losses") or [])
+        if warned := re.findall(r"version (\d+)(?:, and a repeat of a write up to there)? may land again", losses):
+            later = {row["id"] for row in c.rows(table, f"?after={max(map(int, warned))}")}
+            nameless |= {(table, n) for n in set(ids(c, table)) - later}
+    return nameless
+
+
 def send_again(c: Cluster, writes: list[Write], report: Any) -> str:
     """Does as the report says, and demands each write once."""
     advice = report["evidence"][0]
@@ -138,11 +150,12 @@ def send_again(c: Cluster, writes: list[Write], report: Any) -> str:
     # The advice has ten seconds for clocks that differ, and here they don't.
     early = [w for w in lacking if w.acknowledged < since + 9]
     expect(not early, f"{len(early)} lost writes were acknowledged before the time from which the restore says to send again")
+    nameless = set() if "resend_from" in advice else may_land_again(c, report)
 
     def repeat(table: str, writer: int) -> list[Write]:
         send, refused = sender(c), []
         for w in writes:
-            if (w.table, w.writer) == (table, writer) and w.acknowledged >= since and (answer := send(w)):
+            if (w.table, w.writer) == (table, writer) and w.acknowledged >= since and (table, w.id) not in nameless and (answer := send(w)):
                 # A stream lands in order, so a batch can't land before one that has survived.
                 overtaken = any(later > w.id and later % WRITERS == writer for later in kept[table])
                 expect(answer == INVALID_RECORD and overtaken and w.id not in kept[table], f"the repeat of {w.id} in {table} gets {answer}")
@@ -155,7 +168,7 @@ def send_again(c: Cluster, writes: list[Write], report: Any) -> str:
         got = collections.Counter(ids(c, table))
         want = collections.Counter(w.id for w in writes if w.table == table and w not in refused)
         expect(got == want, f"{table} lacks {sorted(want - got)[:20]}, and has too many of {sorted(got - want)[:20]}")
-    return f"{len(lacking)} lost, {len(refused)} refused" + ("" if "resend_from" in advice else ", no time")
+    return f"{len(lacking)} lost, {len(refused)} refused" + ("" if "resend_from" in advice else f", no time, {len(nameless)} not to be sent again")
 
 
 def lose_a_region(*lags: Callable[[random.Random, str], float]) -> str:
