@@ -47,6 +47,18 @@ class Load:
         self.retrying = False
         self.running.result()
 
+    def send_the_rest(self, seconds):
+        """After stop, sends the writes again that have no acknowledgment. Each must get one within so long."""
+        async def send():
+            rest = asyncio.gather(*(self.deliver(w) for w in self.writes if not w.version))
+            await asyncio.wait([rest], timeout=seconds)
+            self.retrying = False
+            await rest
+        self.retrying, self.idle = True, {name: [] for name in self.idle}  # The old connections have ended with their loop.
+        asyncio.run(send())
+        left = sum(not w.version for w in self.writes)
+        expect(not left, f"{seconds} s after the fault, {left} writes still have no acknowledgment; last refusal: {self.refusal}")
+
     def overdue(self):
         """Says which writes have waited too long, if any."""
         late = [w for w in self.writes if w.wait > PATIENCE]

@@ -1,8 +1,9 @@
 # seconds: 600
 # takes: 70
-# fails: writes waited over 15 s, and 0 were never acknowledged; 0 evictions; 6 nodes name the cause
+# fails: writes waited over 15 s, and \d+ were never acknowledged; 0 evictions; 6 nodes name the cause
 """The disk of a stock etcd, which hands over to no one, takes 600 ms for each sync, under 100 writes a second. The nodes must
-wait for it: none may be evicted, every write must land, and each node must name the cause."""
+wait for it: none may be evicted, every write must land, and each node must name the cause.
+A stall may outlast the depots' retries. Their writes must then land once the disk is quick again, which is judged before the known bug is."""
 import time
 
 from _slow_disk import slow_disk
@@ -24,8 +25,10 @@ def case():
         evicted = evictions(c) - evicted
     waits = load.overdue() or f"p50 was {percentile(load.writes, 0.5):.1f} s, and the longest wait {percentile(load.writes, 1):.1f} s"
     summary = f"{waits}; {evicted} evictions; {len(named)} nodes name the cause; last refusal: {load.refusal}"
-    expect(not evicted and not load.overdue() and named == c.nodes, summary)
+    in_time = not load.overdue()
+    load.send_the_rest(120)
     load.check()
+    expect(not evicted and in_time and named == c.nodes, summary)
     return summary
 
 
