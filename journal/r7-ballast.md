@@ -29,8 +29,22 @@ This is the bundled store's rule, which keeps a reserve for checkpoints, carried
 
 No safety rule depends on any of it. Garbage collection is unchanged, and nothing refers to ballast.
 
+## Runs
+
+All were on 32 cores at a load average of 190 to 390.
+
+| case | before | with ballast |
+| --- | --- | --- |
+| `a-store-at-its-quota-keeps-all-its-old-packs`, unchanged | see above | 56 of 56 held |
+| `writes-take-the-room-that-a-full-stores-checkpoints-need`: three nodes, and depots that keep sending | 0 of 2 | 50 of 50 |
+| its first draft, with epochs of 1 s in place of 3 s | 0 of 3 | **9 of 15** |
+
+In the draft's failures old packs stayed for 90 s, or in one a read timed out. We traced one such run. The case's mock store was starved of CPU, and took several epochs to answer, which would be minutes with real epochs.
+Checkpoints were still landing when the waits, which count epochs, ran out, and writes took the rest of the room. So the case got longer epochs, and the limit is listed below.
+
 ## What is left
 
+- Nodes stop waiting for checkpoints after 12 to 24 epochs. A store that is full, and too slow for all checkpoints in that time, can stay full.
 - A burst that fills the store within an epoch, or tails whose checkpoints need over 1 GiB, can outrun the ballast.
 - Pack stores get none, and neither does the main store beside them.
 - Where deleted versions count against the quota, deleting ballast frees nothing, and each try to put it back takes room until the lifecycle rule acts.

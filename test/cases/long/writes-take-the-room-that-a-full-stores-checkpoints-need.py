@@ -1,8 +1,8 @@
-# takes: 40
-# seconds: 400
+# takes: 45
+# seconds: 450
 """A stall for good. Another store than the bundled one reaches its quota, and the depots keep sending through three nodes. Most of it is packs.
 The store refuses each object that does not fit. Whatever room is made must go to checkpoints, and not to new packs, or no old pack can ever go.
-Then writes must go on, and none that was acknowledged may be missing. Short epochs only save time."""
+Then writes must go on, and none that was acknowledged may be missing. Short epochs only save time, and must stay well above the time that this store takes to answer."""
 import concurrent.futures
 import itertools
 import math
@@ -20,7 +20,7 @@ TABLES = [f"t{n}" for n in range(30)]
 
 
 def case() -> None:
-    c, quota, lock = Cluster(epoch_length="1s"), math.inf, threading.Lock()
+    c, quota, lock = Cluster(epoch_length="3s"), math.inf, threading.Lock()
     sizes: dict[str, int] = {}
 
     def keep_quota(request: Any) -> None:
@@ -53,18 +53,18 @@ def case() -> None:
     with concurrent.futures.ThreadPoolExecutor(8) as pool:
         for _ in range(8):
             pool.submit(depot)
-        time.sleep(10)
+        time.sleep(15)
         loaded = wait_until(lambda: len(told) >= 100, 120)
         with lock:
             quota = sum(sizes.values())
         before = packs()
-        gone = wait_until(lambda: not before & packs(), 90)
+        gone = wait_until(lambda: not before & packs(), 120)
         enough = len(told) + 30
-        went_on = gone and wait_until(lambda: len(told) >= enough, 90)
+        went_on = gone and wait_until(lambda: len(told) >= enough, 120)
         ended.set()
     assert loaded
-    expect(gone, f"after 90 epochs the full store still has {len(before & packs())} of its {len(before)} packs")
-    expect(went_on, f"the old packs have gone, but only {len(told) + 30 - enough} writes were acknowledged in 90 epochs")
+    expect(gone, f"after 40 epochs the full store still has {len(before & packs())} of its {len(before)} packs")
+    expect(went_on, f"the old packs have gone, but only {len(told) + 30 - enough} writes were acknowledged in 40 epochs")
     missing = set(told) - {row["id"] for table in TABLES for row in c.rows(table)}
     expect(not missing, f"the acknowledged ids {sorted(missing)} are missing")
 
