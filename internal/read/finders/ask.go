@@ -26,7 +26,8 @@ const (
 	// A larger query stays with its node. It would hardly be a lookup.
 	maxQueryBytes = 32 << 10
 	// A lookup that a finder runs holds only its answer here. So it takes none of the node's places for reads, but one of so many times more.
-	passedPerPlace = 2
+	// Each that waits for one holds a connection, which writers may need. On the peak day, a stall then keeps under 1,500 of those.
+	passedPerPlace, passedWait = 2, 2 * time.Second
 )
 
 var errBusy = fmt.Errorf("%w: the nodes that have this table's index have too many lookups", table.ErrBusy)

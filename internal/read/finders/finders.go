@@ -89,7 +89,7 @@ func New(ctx context.Context, c Config) *Service {
 	s := &Service{
 		config: c, ctx: ctx, tables: map[string]*busyTable{}, copying: make(chan struct{}, partsAtOnce),
 		waiting:  limit.New(waitingPerPlace*most, 0, errBusy).SetSize(waitingPerPlace*most, most),
-		passedOn: limit.New(passedPerPlace*most, placeWait, errBusy).SetSize(passedPerPlace*most, most/4), owed: map[string]int64{},
+		passedOn: limit.New(passedPerPlace*most, passedWait, errBusy).SetSize(passedPerPlace*most, most/4), owed: map[string]int64{},
 		answered: lru.New[string, time.Time](lru.Config{Bytes: maxTables}),
 		places:   limit.New(most, placeWait, errBusy).SetSize(most, 1+most/8),
 		lookups: metric.Counters(c.Registerer, "turntable_forwarded_lookups_total",
