@@ -21,8 +21,19 @@ import (
 	"github.com/turntable-db/turntable/test/cluster"
 )
 
-// keptKiB returns a node's heap and stacks just after a collection.
-func keptKiB(t *testing.T, node up.Process) (kiB float64) {
+// keptKiB returns the least of several looks. What connections keep is in all of them, but a checkpoint of their rows is not.
+func keptKiB(t *testing.T, node up.Process) float64 {
+	const looks, apart = 10, 300 * time.Millisecond
+	least := inUseKiB(t, node)
+	for range looks - 1 {
+		time.Sleep(apart)
+		least = min(least, inUseKiB(t, node))
+	}
+	return least
+}
+
+// inUseKiB returns a node's heap and stacks just after a collection.
+func inUseKiB(t *testing.T, node up.Process) (kiB float64) {
 	log, _ := os.ReadFile(node.Log)
 	address := regexp.MustCompile(`serving profiles.* address=(\S+)`).FindSubmatch(log)[1]
 	profile := cluster.NewCaller([]string{"http://" + string(address)}, "", time.Minute).Expect(t, http.StatusOK, http.MethodGet, "/debug/pprof/heap?gc=1&debug=1", "").Body
