@@ -961,7 +961,9 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Running only at format 6 and later](r7-run-only-at-format-6.md)
 - [Tokens for one depot's rows, and JWTs in place of stored tokens](r7-signing-in.md)
 - [The stages of the wait](r7-stages-of-the-wait.md)
+- [Stalled followers kept a copy of their last block](r7-stalled-followers-kept-a-copy.md)
 - [Swaps behind each other](r7-swaps-behind-each-other.md)
+- [Ten thousand tables in one Kafka request](r7-ten-thousand-tables-in-one-request.md)
 - [The bill follows the load](r7-the-bill-follows-the-load.md)
 - [The clients' gaps](r7-the-clients-gaps.md)
 - [The first hour](r7-the-first-hour.md)
