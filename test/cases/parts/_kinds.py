@@ -82,7 +82,7 @@ KINDS = [
 # A live copy is named as a data file is, so `fill` notes which one it is.
 LIVE_COPY = Kind("a live copy", "", Cost.DERIVED)
 
-# These come only with an engine, with pack stores or after another fault, so the cluster here has none.
+# These come only with an engine, with other stores or after another fault, so the cluster here has none.
 NOT_PLAYED = {
     "tables/ID/parts/EPOCH-….rows": "It is read, named and given up as a pack is.",
     "salvage/EPOCH/PACK/OFFSET-LENGTH-CRC": "It is read, named and given up as its pack is.",
@@ -94,6 +94,7 @@ NOT_PLAYED = {
     "revoked-tokens/HASH": "The catalog and its backups have the revocation too.",
     "pack-moves/…": "A restore takes the list from the catalog, a backup or --pack-stores.",
     "main-store/…": "Nodes write it again every two seconds.",
+    "ballast/…": "Nothing refers to it, and nodes make it again.",
     "overwritten-catalogs/…": "It exists only while a restore runs.",
     "set-aside/restore-EPOCH/…": "Only an operator reads it.",
 }
