@@ -12,3 +12,6 @@ That is stricter: it takes over half of the delegated rows, and the old rule too
 | a slow node does not call itself unfit | not run | fails 3 of 3 subtests |
 | it gives up its turns, but its peers ask it first to upload | not run | fails 2 of 3. At 200 ms it is overtaken at once, and avoided. |
 | PUTs stall for 1.2 s, and no node is sidelined | passes 3 of 3, though about 120 writes went to the slow node first | fails 3 of 6 |
+
+**Checked by someone who did not write the change, by reading:** as strict. The counter rises where a write has no other uploader at work, so it also counts a write that comes to the slow node after a refusal. A counter that stayed at 0 would fail `uploader 40ms`, which demands that the role is seen first.
+Only a slow node that won nine tenths of the writes as their backup would fail the old rule and pass the new one, and a backup has no role.
