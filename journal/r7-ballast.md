@@ -25,6 +25,7 @@ This is the bundled store's rule, which keeps a reserve for checkpoints, carried
 - **The ballast must fit twice** before writes resume. It always fits once, in its own room, and the store would be as full as before. No S3 call tells how much room there is, so the owner tries, once an epoch.
 - **If it does not fit twice when the packs have gone,** the tables are really growing into the quota. Ballast and writes then share what is left. With a fixed wait of 12 epochs for that, the unit test's cluster stood idle for eight of them, so the owner now looks whether any pack is left.
 - **Nodes ignore a note** that is twice that wait old, so that a store which refuses deletes cannot keep writes refused after its quota was raised.
+- **It is deleted by version,** as packs are. At first it was not, and in a bucket with versioning the tries to put it back took all the room that garbage collection had freed: `ballast-fills-a-versioned-bucket`.
 - **Compactions wait meanwhile,** except for erasure. Their inputs would stay for 42 epochs.
 
 No safety rule depends on any of it. Garbage collection is unchanged, and nothing refers to ballast.
@@ -47,5 +48,5 @@ Checkpoints were still landing when the waits, which count epochs, ran out, and 
 - Nodes stop waiting for checkpoints after 12 to 24 epochs. A store that is full, and too slow for all checkpoints in that time, can stay full.
 - A burst that fills the store within an epoch, or tails whose checkpoints need over 1 GiB, can outrun the ballast.
 - Pack stores get none, and neither does the main store beside them.
-- Where deleted versions count against the quota, deleting ballast frees nothing, and each try to put it back takes room until the lifecycle rule acts.
+- In a bucket with versioning whose nodes may not delete versions, deleting ballast frees nothing, and each try to put it back takes room until the lifecycle rule acts.
 - It was tested against mocks of a quota, and not on MinIO or Ceph.

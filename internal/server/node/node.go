@@ -301,7 +301,7 @@ func (n *Node) connect() (err error) {
 		return store.Open(n.ctx, store.Config{
 			URL: url, LocalIP: c.DialFrom, FallbackAccessKey: access, FallbackSecretKey: secret,
 			OnRequest: onRequest, OnThrottled: onThrottled, OnGetThrottled: n.account.Reads.Throttled,
-			ShortLived: []string{table.PackPrefix, table.StampPrefix},
+			ShortLived: []string{table.PackPrefix, table.StampPrefix, table.BallastPrefix},
 		})
 	}
 	n.bucket, err = open(c.Store, "main", func() { n.writes.Throttled() })
