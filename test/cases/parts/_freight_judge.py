@@ -74,6 +74,8 @@ class Judge:
         for v in history:
             for entry in [v] if v["kind"] == "delete" else v["writes"]:
                 name = name_in(entry)
+                if v["node"] == "replay" and name not in sent and entry.get("rows") == 0:
+                    continue  # docs/reference/restore.md: a replay may land an empty append where a delete was under way.
                 if not self.check("write-of-no-one", name in sent, table, v) or not self.check("write-doubled", name not in landed, table, name):
                     continue
                 write, landed[name] = sent[name], v["version"]
