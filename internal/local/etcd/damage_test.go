@@ -236,6 +236,14 @@ var harms = map[string]func(*member){
 	"cut database":   func(m *member) { must(m.t, os.Truncate(m.path("member/snap/db"), 8192)) },
 	"no record":      func(m *member) { m.loseRecord(false) },
 	"no old record":  func(m *member) { m.loseRecord(true) },
+	"two records under one revision": func(m *member) {
+		m.start()
+		m.await()
+		_, err := m.client.Txn(m.t.Context()).Then(clientv3.OpPut("first", ""), clientv3.OpPut("second", "")).Commit()
+		must(m.t, err)
+		m.stop()
+		m.rot("\x01\n\x06second") // The last byte of a revision is the record's place in its transaction.
+	},
 	"old log": func(m *member) {
 		old := m.files("member/wal")
 		m.start()

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -102,8 +101,11 @@ func (d *disk) readDatabase(h *holdings) (applied uint64, err error) {
 			})
 			each(schema.MembersRemoved.Name(), func(_, _ []byte) { h.removed++ })
 			each(schema.Key.Name(), func(k, v []byte) { r.revisions, r.values = append(r.revisions, k), append(r.values, v) })
-			if !slices.IsSortedFunc(r.revisions, bytes.Compare) {
-				return fmt.Errorf("%w: its records are out of order", errDamaged)
+			for i := 1; i < len(r.revisions); i++ {
+				// No checksum covers a record's place in its transaction, and etcd panics if two have the same.
+				if bytes.Compare(r.revisions[i-1], r.revisions[i]) >= 0 {
+					return fmt.Errorf("%w: its records are out of order", errDamaged)
+				}
 			}
 			earlier := readSums(d.sumsFile(), h.catalog)
 			fresh, err := earlier.check(r)
