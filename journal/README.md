@@ -971,6 +971,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [The last milliseconds of the standard load, and hosts that take CPU](r7-the-last-milliseconds.md)
 - ["Where is my parcel" needed a keyed table](r7-the-newest-row.md)
 - [The peak day after the small changes](r7-the-peak-day-after-the-small-changes.md)
+- [The record of promises](r7-the-record-of-promises.md)
 - [The status page lost clicks, and hid what was busy](r7-the-status-page.md)
 - [Three tiers of tests](r7-tiers-of-tests.md)
 - [A tombstone with a plain key removed nothing](r7-tombstones-with-plain-keys.md)
