@@ -9,7 +9,7 @@ A heap profile showed 376 MiB in `socket.Gatherer`, which [joins a long write's 
 | --- | --- | --- |
 | `4b71e2c3` | 6 | 661 to 792 |
 | before | 7 | 994 to 1,041 |
-| Only 128 connections for each GiB gather at a time, and the others write straight through. | 7 | 720 to 797 |
+| Only 128 connections for each GiB gather at a time, and the others write straight through. | 9 | 720 to 797 |
 | Also, a strained node's ceiling is 64 MiB lower unless it has very many writes. | 40 | 660 to 791, and over 750 in four |
 | The same, with huge pages asked for the whole heap | 3 | 730 to 761 |
 
