@@ -1,11 +1,14 @@
 package commit
 
-import "github.com/turntable-db/turntable/internal/table"
+import (
+	"github.com/turntable-db/turntable/internal/sys/tuning"
+	"github.com/turntable-db/turntable/internal/table"
+)
 
-// maxLookups bounds a group's lookups in flight. Every table may have one besides, so tables
-// whose lookups hang cannot stop another's. A new holder looks up the end of each Kafka producer that writes,
-// which may be 10,000 a second while its own events are a tenth of a second late.
-const maxLookups = 2048
+// maxLookups bounds a group's lookups in flight on the smallest nodes, since each may take a connection to the store.
+// Every table may have one besides, so tables whose lookups hang cannot stop another's. Larger nodes have more: a new holder looks up
+// the end of each Kafka producer that writes, which may be 10,000 a second while its own events are a tenth of a second late.
+const maxLookups = 256
 
 // lookups sends each table's lookups in order of arrival.
 type lookups struct {
@@ -58,7 +61,7 @@ func (l *lookups) carryOn(id table.ID) {
 }
 
 func (l *lookups) send(t *tableLookups) {
-	for len(t.waiting) > 0 && (t.inFlight == 0 || hasRoom(t.inFlight, l.inFlight, maxLookups)) {
+	for len(t.waiting) > 0 && (t.inFlight == 0 || hasRoom(t.inFlight, l.inFlight, tuning.GrownFor(l.view.Memory, maxLookups))) {
 		next := t.waiting[0]
 		t.waiting[0], t.waiting = lookup{}, t.waiting[1:]
 		if next.of.state == lookingUp {

@@ -230,7 +230,7 @@ func (q *queue) tidy() {
 // tick wakes the parked entries that are due.
 func (q *queue) tick() {
 	for _, t := range q.order {
-		if t.slept++; t.slept*wokenPerTick >= len(t.parked) {
+		if t.slept++; t.slept*wokenPerTick >= min(len(t.parked), maxQueued) { // The list may grow faster than that.
 			q.wake(t.id)
 		}
 	}

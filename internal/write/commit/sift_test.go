@@ -17,7 +17,7 @@ func TestNamesAreSiftedTogetherAndARepeatAmongThemIsStillFound(t *testing.T) {
 	r.submit(r.write(scans))
 	first := take[Sift](r)
 	var entries []Entry
-	for range 1280 {
+	for range 10 * maxLookups {
 		entries = append(entries, r.write(scans))
 		r.submit(entries[len(entries)-1])
 	}

@@ -32,3 +32,46 @@ func TestAStreamGoesOnWhenItsGenerationWrapsAround(t *testing.T) {
 		t.Error("a write from before the wrap lands late")
 	}
 }
+
+func TestTheStoresAnswerAboutAnEndHoldsUntilANewerEndIsDropped(t *testing.T) {
+	name, end := table.StreamName("s", 0).End(), table.Landing{Version: 3}
+	x := indexOf(&table.Snapshot{Root: archivedRoot(5)})
+	x.adoptOlder(archivedRoot(5), anyName{})
+	holds := func(asOf uint64) bool {
+		found, known := x.findEnd(name, &archived{asOf, end})
+		return known && found == end
+	}
+	archive := func(version uint64, epoch table.Epoch, stream string) {
+		x.remember(&table.Record{Version: version, Epoch: epoch, Writes: []table.Write{{Name: table.StreamName(stream, 0), Rows: 1}}})
+		x.adoptOlder(archivedRoot(version), anyName{})
+	}
+	if holds(4) {
+		t.Error("it holds although this copy has never seen version 5")
+	}
+	if archive(6, 1, "other"); !holds(5) {
+		t.Error("a checkpoint has the store asked again")
+	}
+	if archive(7, 1, "s"); holds(5) {
+		t.Error("it holds although the stream has gone on")
+	}
+	if archive(8, 1+table.NameEpochs, "other"); len(x.streams.ends) != 1 || holds(6) {
+		t.Error("it holds although the stream has gone on, and that end has been dropped")
+	}
+}
+
+func TestLargerNodesHaveMoreLookupsInFlight(t *testing.T) {
+	for memory, want := range map[int64]int{1 << 30: maxLookups / 2, 8 << 30: 4 * maxLookups} {
+		r := newRig(t, Shared)
+		r.do(ViewChanged{ID: 2, Members: []table.Incarnation{1, 2, 3}, Memory: memory})
+		r.names = anyName{}
+		r.store(scans, archivedRoot(1))
+		var entries []Entry
+		for range 8 * maxLookups {
+			entries = append(entries, r.write(scans))
+		}
+		r.submit(entries...)
+		if got := len(take[Lookup](r)); got != want {
+			t.Errorf("%d are in flight with %d bytes, want %d", got, memory, want)
+		}
+	}
+}
