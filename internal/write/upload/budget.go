@@ -30,6 +30,8 @@ type budget struct {
 	told     count            // this node's, as last sent
 	ticked   time.Duration
 	warned   time.Duration // when OverBudget was last emitted
+	// Until firstUntil it reports as the first uploader does. Nodes rank each other by notices that may be late, so for a while none may think itself first.
+	firstUntil time.Duration
 	// What has been charged since the last tick, and between that and the one before.
 	spent, spentBefore float64
 }
@@ -83,7 +85,11 @@ func (b *budget) onTick(requests uint64) {
 	}
 	// Only the first of them that is still heard from reports, or each request would be reported several times.
 	heard := func(address string) bool { return m.now-b.counts[address].at < overdraft }
-	if b.balance < -limit && m.rank < len(uploaders) && !slices.ContainsFunc(m.members[:max(m.rank, 0)], heard) {
+	if m.rank == 0 {
+		b.firstUntil = m.now + overdraft
+	}
+	reports := m.now < b.firstUntil || m.rank < len(uploaders) && !slices.ContainsFunc(m.members[:max(m.rank, 0)], heard)
+	if b.balance < -limit && reports {
 		// The overdraft is reported too, which covers requests whose counts have yet to come. In a storm they are more than that.
 		ahead := max(lateTicks*min(b.spent, b.spentBefore)-limit, 0)
 		if untold := b.reported - b.balance + ahead; untold > 0 {

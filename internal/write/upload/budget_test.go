@@ -2,6 +2,7 @@ package upload
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -102,5 +103,24 @@ func TestWhatAStormReportedAheadExcusesNoLaterOverspend(t *testing.T) {
 	spend(120, 56) // which leaves a part of the debt
 	if reported := spend(60, 100); reported < 60*(100-60) {
 		t.Errorf("of 2,400 requests above the budget, %v were reported", reported)
+	}
+}
+
+func TestAnUploaderThatIsNoLongerFirstGoesOnReportingForAWhile(t *testing.T) {
+	s := newSolo(t, 60)
+	s.step(MembersChanged{Addresses: []string{s.Self, "peer"}})
+	s.step(Tick{})
+	s.step(MembersChanged{Addresses: []string{"peer", s.Self}})
+	var requests uint64
+	reportsAfter := func(d time.Duration) bool {
+		s.clock, requests = s.clock+d, requests+1000
+		s.step(Received{From: "peer", Message: &Message{Requests: 1}})
+		return slices.ContainsFunc(s.Step(s.clock, Tick{requests}), func(e Effect) bool { _, is := e.(OverBudget); return is })
+	}
+	if !reportsAfter(sec) {
+		t.Error("it stops before the peer can be sure to know that it is first")
+	}
+	if reportsAfter(overdraft - sec) {
+		t.Error("both go on reporting")
 	}
 }
