@@ -18,4 +18,4 @@ The machine had 32 cores and a load average of 150 to 350. What the lower ceilin
 To charge the buffer to each follower would have halved their number. The price of the bound is that 128 stalled clients end the gathering for the others, whose long answers then take more system calls.
 Each follower still keeps a reader of 8 KiB, only to notice its client leave. That is 48 MiB here, and was left alone, since the reader also dates the next request.
 
-**The other tests** of `test/memory` took at most 529 of their 1,024 MiB, or 383 of 512. The case `large-deletes-in-several-tables-do-not-count-each-other` took 891 of 1,024 in its one run, which was not looked into.
+**The other tests** of `test/memory` took at most 529 of their 1,024 MiB, or 409 of 512. The case `large-deletes-in-several-tables-do-not-count-each-other` took 891 of 1,024 in its one run, which was not looked into.
