@@ -26,4 +26,7 @@ With stalls of 200 ms to 2 s, of the PUTs, the catalog or both, no write in 36 r
 Under classic turns, one read of a dedup index that failed made its node refuse writes for 10 s, even if the repeat was delivered 130 ms later. Three nodes of four did so, and a budget of 26 PUTs a second left too little time for the backlog.
 The refusal now ends when that same read is delivered, as it already did for a read that was only late.
 
-**Still open.** At load averages of 330 to 390 on 32 cores, healthy round trips took 30 to 120 ms, and a node that was 40 ms away was found after 6 to 8 s. [That is known](r6-the-slow-node-test-lacked-cores.md).
+**The soak.** With twelve clusters at once, each in a session of its own, every subtest passed 152 of 152 runs at load averages of 65 to 330 on 32 cores. The slow node last had a role after 2.7 s in the median, and 3.3 s at most. No node was evicted.
+
+**Still open.** Linux shares a full machine out by sessions, and the test's three clusters are usually in one. Run like that at load averages of about 260 to 480, 88 of 276 subtests failed, and so did two of three with the old code and test.
+Where we looked, the verdict came late, since healthy round trips took 30 to 300 ms. [That is known](r6-the-slow-node-test-lacked-cores.md).
