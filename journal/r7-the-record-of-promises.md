@@ -26,14 +26,14 @@ The earlier study's judge read all rows at the end instead, which erasure rules 
 
 All shared 32 cores with other work, at load averages of 170 to 330, on builds from the last day before the release.
 
-| freight history, four seeds each | faults | acknowledged writes | reads | Kafka records | result |
+| freight history, five seeds each | faults | acknowledged writes | reads | Kafka records | result |
 | --- | --- | --- | --- | --- | --- |
-| under faults | 81 | 11,529 | 9,010 | 28,603 | holds |
-| with lost catalogs | 17 | 11,764 | 8,410 | 31,758 | holds |
-| through an upgrade, whose restarts count as faults | 183 | 28,661 | 22,813 | 32,162 | holds |
-| into a second region | 106 | 25,322 | 20,037 | 32,490 | holds. Of 2,846 writes that were sent again, the copy had lacked 901 |
+| under faults | 105 | 16,193 | 12,971 | 37,142 | holds |
+| with lost catalogs | 21 | 14,140 | 10,059 | 40,778 | holds |
+| through an upgrade, whose restarts count as faults | 214 | 35,525 | 28,274 | 40,458 | holds |
+| into a second region | 134 | 34,507 | 29,635 | 40,869 | holds. Of 3,413 writes that were sent again, the copy had lacked 1,128 |
 
-With three seeds, 1,292 answers of the four earlier releases were the same on this build: at once, after `finish-upgrade`, after a checkpoint and after a restore.
+With four seeds, 1,747 answers of the four earlier releases were the same on this build: at once, after `finish-upgrade`, after a checkpoint and after a restore.
 
 `make test-promises` ran once, with the seed 1799596071, and 27 of its 29 jobs passed. Its 14 mixed, keyed and combined histories made 21 million checks. It took 21 minutes and 73 minutes of CPU, and the queue expects 9 minutes on idle cores.
 
