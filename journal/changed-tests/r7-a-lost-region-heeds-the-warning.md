@@ -6,3 +6,5 @@ The restore said so: it gave `resend_unknown`, and warned that "a repeat of a wr
 It now leaves out the writes whose rows have survived in the versions that the warning names, and only if the restore gives no time. All lost writes and all later ones are sent again as before, and each must be there exactly once. With `resend_from`, nothing has changed.
 
 Copies that were made to lack their first manifests and early packs failed the old check, and pass the new one.
+
+A second reader found it as strict as before for all that the manual promises.

@@ -1,9 +1,9 @@
 # seconds: 600
 # takes: 70
-# fails: writes waited over 15 s, and \d+ were never acknowledged; 0 evictions; 6 nodes name the cause
+# fails: writes waited over 15 s, and 0 were never acknowledged; 0 evictions; 6 nodes name the cause
 """The disk of a stock etcd, which hands over to no one, takes 600 ms for each sync, under 100 writes a second. The nodes must
 wait for it: none may be evicted, every write must land, and each node must name the cause.
-A stall may outlast the depots' retries. Their writes must then land once the disk is quick again, which is judged before the known bug is."""
+Writes that the depots gave up must land once the disk is quick again, which is judged before the known bug is."""
 import time
 
 from _slow_disk import slow_disk
