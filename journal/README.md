@@ -980,6 +980,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Two ways to mend a keyed table made it worse](r7-undoing-in-keyed-tables.md)
 - [Verdicts scale with the lag](r7-verdicts-scale-with-the-lag.md)
 - [Four listed bugs that no design can fix](r7-what-cannot-be-known-after-a-loss.md)
+- [What held readers up](r7-what-held-readers-up.md)
 - [What the rules cost a write](r7-what-the-rules-cost-a-write.md)
 - [Where a lookup runs](r7-where-a-lookup-runs.md)
 - [Where the time goes on the peak day](r7-where-the-time-goes.md)
