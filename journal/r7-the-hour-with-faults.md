@@ -7,9 +7,9 @@ Each was written before its run. [The first hour](r7-the-first-hour.md) had no f
 - **Run m:** which of the five events does the whole load not survive, and why? All are played in eleven minutes, since the budget allows only one more hour.
 - **Run n:** with stranded writes in a room of their own, do eight nodes carry the load, and does a burst pass?
 - **Run o:** with both of the holder's faults mended, is the load held for an hour through all five events, and do the promises hold?
-- **Run p:** run o ended in its silent zone, and what is left of the budget buys an hour on half the machines. Does a third of the load pass all five events there? One machine can't keep that hour's data.
+- **Run p:** run o ended in its silent zone. What do the two events that it did not reach, the reconnecting depots and the burst, cost at the whole load?
 
-Runs m to o had the first hour's 47 machines, and what it imitated. Two of the twelve generators sent through Kafka's door, over TLS, as 166,000 idempotent producers.
+All had the first hour's 47 machines, and what it imitated. Two of the twelve generators sent through Kafka's door, over TLS, as 166,000 idempotent producers.
 
 ## Run m: batches behind a missing one filled the holder
 
