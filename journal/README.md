@@ -966,6 +966,7 @@ Each test that this round changed has its record in [changed-tests](changed-test
 - [Ten thousand tables in one Kafka request](r7-ten-thousand-tables-in-one-request.md)
 - [The bill follows the load](r7-the-bill-follows-the-load.md)
 - [The clients' gaps](r7-the-clients-gaps.md)
+- [The final figures](r7-the-final-figures.md)
 - [The first hour](r7-the-first-hour.md)
 - [The hour with faults](r7-the-hour-with-faults.md)
 - [The last milliseconds of the standard load, and hosts that take CPU](r7-the-last-milliseconds.md)
