@@ -24,7 +24,7 @@ Its build was `7042e6f7` with the rig's `--kafka-generators`. The hosts withheld
 | a killed holder | 3.7 s |
 | a silent zone | **a collapse, which outlasted the fault:** 31,000 to 61,000 writes a second, and 13 million given up |
 
-No write that was acknowledged was lost or doubled. Half of the nodes' cores were idle meanwhile.
+No write that was acknowledged was lost or doubled. A tenth to a half of each node's cores were idle meanwhile.
 
 A third of the Kafka batches went to the silent nodes, and their producers' next batches waited at the holder for those. After 40 s each node had about 10,000 such batches, nearly all for the hot table.
 A table may have 65,536 entries in its holder's queue. Once they filled it, the holder dropped all other writes of that table, **and the missing batches too.** Each tick also judged all of them again, which took a third of the holder's one goroutine.
