@@ -27,8 +27,10 @@ const (
 	FormatHistories
 	// FormatChecked adds the records and checks by which more kinds of damage, loss and conflict are noticed.
 	FormatChecked
-	// FormatContracts has everything that is stored or sent since the release 4b71e2c3. Each feature names it by a constant of its own.
+	// FormatContracts has what the release 57518ada stores and sends beyond 4b71e2c3. Each feature names it by a constant of its own.
 	FormatContracts
+	// FormatReceipts has everything that is stored or sent since the release 57518ada. Each feature names it by a constant of its own.
+	FormatReceipts
 )
 
 // FormatLanes begins packs with an index of their convoys, and gives each record a Cursor.
@@ -42,7 +44,7 @@ const FormatConsumers = FormatHistories
 const OldestFormat = FormatChecked
 
 // NewestFormat returns the highest that this build can run at.
-func NewestFormat() Format { return FormatContracts + rehearsedFormats }
+func NewestFormat() Format { return FormatReceipts + rehearsedFormats }
 
 // Allows reports whether a cluster at format f may use what came with feature.
 func (f Format) Allows(feature Format) bool { return f >= feature }

@@ -1,7 +1,7 @@
 // Package formats opens what an earlier release wrote: a cluster's directory, and a backup of it.
 //
 // testdata/format-3.tar.gz was written by 08d015a, format-4.tar.gz by 52f489f5, format-5.tar.gz by 143dcc3b,
-// and format-6.tar.gz by 4b71e2c3. None may ever be written again.
+// format-6.tar.gz by 4b71e2c3, and format-7.tar.gz by 57518ada. None may ever be written again.
 // To add a later release's, build it and run
 //
 //	TEST_TURNTABLE_BINARY=/that/turntable go test ./test/formats -record testdata/format-N.tar.gz

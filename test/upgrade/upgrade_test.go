@@ -36,6 +36,12 @@ func TestRollingUpgradeFromTheReleaseBeforeUnderLoad(t *testing.T) {
 	start(t, old, table.FormatChecked, "next").upgrade()
 }
 
+func TestRollingUpgradeFromTheLastReleaseUnderLoad(t *testing.T) {
+	old := release(t, "57518ada")
+	t.Parallel()
+	start(t, old, table.FormatContracts, "next").upgrade()
+}
+
 func (s *site) checkLoad(report *bench.Report, err error) {
 	t := s.t
 	must(t, err)

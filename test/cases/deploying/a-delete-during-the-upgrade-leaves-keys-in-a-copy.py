@@ -29,7 +29,7 @@ def case() -> None:
     expect(reply.status == 410, f"the changes across a delete at format 6 are {reply.status} {reply.text}")
 
     assert wait_until(lambda: c.cli("finish-upgrade").returncode == 0, 15)
-    assert wait_until(lambda: all("turntable_cluster_format 7" in c.call("GET", "/metrics", node=n).text for n in (0, 1)), 20)
+    assert wait_until(lambda: all("turntable_cluster_format 8" in c.call("GET", "/metrics", node=n).text for n in (0, 1)), 20)
     c.call("DELETE", "/v1/tables/parcels/rows?where=id.eq.2").ok()
     c.kill(*c.nodes)
     lose_catalog(c)

@@ -52,7 +52,7 @@ def case() -> None:
     await_copy_of(c, time.time())
     lose_the_region(c)
 
-    expect(fail_over(c, copy, "--keep-retention")["format"] == 7 and ids(c, "scans") == [1, 2, 3], "the copy has not followed the upgrade")
+    expect(fail_over(c, copy, "--keep-retention")["format"] == 8 and ids(c, "scans") == [1, 2, 3], "the copy has not followed the upgrade")
     admin = AdminClient(settings(c))
     (described,) = admin.describe_configs([ConfigResource("topic", "wide")], request_timeout=60).values()
     got = {key: entry.value for key, entry in described.result().items() if key in CONFIG}

@@ -1,6 +1,6 @@
 # needs: kafka
 # seconds: 900
-# takes: 130
+# takes: 160
 """Stored data opens whole in every later release. Random writes, deletes, alterations, renames and drops fill a cluster of each earlier release, as far as that has them.
 Each answer that it then gives must be the same on this build: at once, after finish-upgrade, after new checkpoints, and after the catalog has been lost.
 SEED chooses the steps, and RELEASES lists the releases. It needs test/upgrade/build-release."""
@@ -17,7 +17,7 @@ from _known_builds import THIS, await_checkpoints, build, migrate, restart
 from _mixed_clients import now, stamp
 from harness import GENERATION, Cluster, expect, main, wait_until
 
-SEED, RELEASES = int(os.environ.get("SEED", "1")), os.environ.get("RELEASES", "08d015a 52f489f5 143dcc3b 4b71e2c3").split()
+SEED, RELEASES = int(os.environ.get("SEED", "1")), os.environ.get("RELEASES", "08d015a 52f489f5 143dcc3b 4b71e2c3 57518ada").split()
 NAMES, STEPS = ["a", "b", "c", "d", "e", "f"], 250
 COLUMNS = {"id": "long", "k": "int", "n": "long", "note": "string", "cost": "decimal(9,2)", "at": "timestamptz", "extra": "json"}
 NESTED = {"name": "place", "type": "struct<x:int,tags:list<string>>"}
@@ -114,7 +114,7 @@ def opens_whole(release: str) -> str:
             at = max(len(os.path.commonprefix([was, now_is])) - 100, 0)
             expect(was == now_is, f"seed {SEED}: {release} answered {question} with {was[at:at + 300]}, and {when} it is {now_is[at:at + 300]}")
 
-    if release == "4b71e2c3":
+    if release in ("4b71e2c3", "57518ada"):
         expect(all(restart(c, part, THIS) for part in [*c.nodes, *c.names("store"), *c.names("catalog")]), "the rolling upgrade stalls")
     else:
         expect(migrate(c), f"the nodes are not ready: {c.log(c.nodes[0])[-300:]}")

@@ -15,7 +15,7 @@ def upgraded(flags):
         assert restart(cluster, name, THIS), name
     if os.environ.get("CONTROL"):
         assert harness.wait_until(lambda: cluster.call("POST", "/v1/cluster/finish-upgrade").status == 200, 30)
-    assert cluster.call("GET", "/v1/cluster").ok().json()["format"] == (7 if os.environ.get("CONTROL") else 6)
+    assert cluster.call("GET", "/v1/cluster").ok().json()["format"] == (8 if os.environ.get("CONTROL") else 6)
     return cluster
 
 
