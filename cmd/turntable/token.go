@@ -35,7 +35,8 @@ func tokenCommand() *cobra.Command {
 		}
 		if create.Flags().Changed("where") {
 			if len(where) == 1 {
-				token.Where.Column, token.Where.Value, _ = strings.Cut(where[0], "=")
+				column, value, _ := strings.Cut(where[0], "=")
+				token.Where.Column, token.Where.Value = strings.TrimSpace(column), cli.Unquote(strings.TrimSpace(value))
 			}
 			if token.Where.Column == "" || token.Where.Value == "" || strings.ContainsAny(token.Where.Column, "!<>") {
 				return errors.New("--where must be one COLUMN=VALUE, such as depot=york")

@@ -83,10 +83,9 @@ func apiFilter(columns []client.Column, filter string) (string, error) {
 // literal returns the value that text stands for. Without quotes it must be one plain word that
 // means nothing else in SQL. An empty one is most likely a shell's variable that was not set.
 func literal(columns []client.Column, text string) (string, error) {
-	if m := quoted.FindStringSubmatch(text); m != nil {
-		return strings.ReplaceAll(m[1], "''", "'"), nil
-	}
 	switch {
+	case quoted.MatchString(text):
+		return Unquote(text), nil
 	case !bare.MatchString(text):
 		return "", fmt.Errorf("the value must be one word, or be in single quotes, as in %s. Give each condition its own --where", `"name='O''Neil & Co'"`)
 	case strings.EqualFold(text, "null"):
@@ -97,6 +96,14 @@ func literal(columns []client.Column, text string) (string, error) {
 		return "", fmt.Errorf("two columns can't be compared. For the text, write %s", quote(text))
 	}
 	return text, nil
+}
+
+// Unquote returns the value of text that is quoted as in SQL, and any other text as it is.
+func Unquote(text string) string {
+	if m := quoted.FindStringSubmatch(text); m != nil {
+		return strings.ReplaceAll(m[1], "''", "'")
+	}
+	return text
 }
 
 // namesColumn reports whether SQL would take a word for a column, a hidden one too, or for a field of one.

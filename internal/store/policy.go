@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"strings"
+	"time"
 )
 
 // The actions of S3 that a Policy can allow.
@@ -23,8 +24,11 @@ type Access struct {
 	Read, Write, Stray []string
 	// Unlisted keeps the names under Read secret, so that an object there can be read or replaced only by one who has been told its name.
 	Unlisted bool
-	// Holder, if set, is the name by which the keys can be revoked. See Vendor.Revoke.
-	Holder string
+	// Holder, if set, is the name by which the keys can be revoked. See Vendor.Revoke. Array, if set, is a second such name,
+	// which the holder shares with the tokens that were made with it.
+	Holder, Array string
+	// Until, if set, is when the holder's token expires.
+	Until time.Time
 }
 
 // Policy is the part of Amazon's policy language that says an Access. The bundled store enforces

@@ -13,12 +13,8 @@ import (
 // stop working. Only the bundled store knows it, and no other is sent it.
 const RevokeParameter = "revoke-sessions"
 
-const (
-	// maxUntold bounds the revocations that wait for the store. It is above the number of tokens that a cluster can have.
-	maxUntold = 1 << 19
-	// revokeBatch keeps a request within the 16 KiB that the store reads.
-	revokeBatch = 200
-)
+// revokeBatch keeps a request within the 16 KiB that the store reads.
+const revokeBatch = 200
 
 // revocation is a holder of whom the store has yet to be told.
 type revocation struct {
@@ -26,16 +22,15 @@ type revocation struct {
 	at     time.Time
 }
 
-// Revoke has the keys that were made for a holder, on any node, stop working if the store can do that. It does not block.
+// Revoke has the keys that were made for a holder or an array, on any node, stop working if the store can do that. It does not block.
 func (v *Vendor) Revoke(holder string) {
 	if v.role != "" || v.store.amazon {
 		return
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if len(v.untold) < maxUntold {
-		v.untold = append(v.untold, revocation{holder, time.Now()})
-	}
+	// None is dropped. Each has cost a transaction in the catalog, and waits for KeyLife at most, which bounds the list.
+	v.untold = append(v.untold, revocation{holder, time.Now()})
 	select {
 	case v.revoked <- struct{}{}:
 	default:

@@ -45,7 +45,7 @@ type Vendor struct {
 	role   string
 	sts    *sts.Client
 	asking singleflight.Group
-	made   *lru.Cache[string, vended] // by policy and session
+	made   *lru.Cache[string, vended] // by sessionRequest
 
 	mu      sync.Mutex
 	untold  []revocation  // oldest first
@@ -76,7 +76,7 @@ func (s *S3) Vendor(role string) *Vendor {
 	}
 }
 
-// Keys returns keys that have the access and no more, and that work for at least half of KeyLife.
+// Keys returns keys that have the access and no more, and that work for at least half of KeyLife, or until the token expires.
 func (v *Vendor) Keys(ctx context.Context, access Access) (aws.Credentials, error) {
 	if v.role == "" && v.store.amazon {
 		return aws.Credentials{}, ErrNoKeys
@@ -85,15 +85,16 @@ func (v *Vendor) Keys(ctx context.Context, access Access) (aws.Credentials, erro
 	if err != nil {
 		return aws.Credentials{}, err
 	}
-	policy, session := string(document), ""
-	if v.role == "" { // Only the bundled store can revoke keys. With a role, like tokens share theirs.
-		session = access.Holder
+	asked := sessionRequest{policy: string(document)}
+	if v.role == "" { // Only the bundled store can revoke keys, or end them within 15 minutes. With a role, like tokens share theirs.
+		asked.holder, asked.array, asked.until = access.Holder, access.Array, access.Until
 	}
-	answer := v.asking.DoChan(policy+session, func() (any, error) {
-		made, ok := v.made.Get(policy + session)
+	name := asked.name()
+	answer := v.asking.DoChan(name, func() (any, error) {
+		made, ok := v.made.Get(name)
 		if !ok || time.Now().After(made.until) {
-			made = v.assumeRole(context.WithoutCancel(ctx), policy, session) // Others may be waiting for it.
-			v.made.Add(policy+session, made, int64(len(policy)+len(made.keys.SessionToken)))
+			made = v.assumeRole(context.WithoutCancel(ctx), asked) // Others may be waiting for it.
+			v.made.Add(name, made, int64(len(name)+len(made.keys.SessionToken)))
 		}
 		return made.keys, made.err
 	})
@@ -126,14 +127,36 @@ func (v *Vendor) sessionPolicy(access Access) ([]byte, error) {
 	}{policy.Version, statements})
 }
 
-func (v *Vendor) assumeRole(ctx context.Context, policy, session string) vended {
+// sessionRequest is what STS is asked for. All but the policy may be zero.
+type sessionRequest struct {
+	policy, holder, array string
+	until                 time.Time
+}
+
+// name is the same for requests that can share their keys. A JWT's renewal has the same holder, and a later end.
+func (q sessionRequest) name() string { return fmt.Sprint(q.policy, q.holder, " ", q.until.UnixMicro()) }
+
+func (q sessionRequest) input(role string) *sts.AssumeRoleInput {
+	life := KeyLife
+	if !q.until.IsZero() {
+		const rounding = 2 * time.Second // The seconds are rounded down here, and the end in the store.
+		life = min(life, max(min(time.Until(q.until), life), 0)+rounding)
+	}
+	input := &sts.AssumeRoleInput{
+		RoleArn: new(cmp.Or(role, "arn:aws:iam::turntable:role/engine")), RoleSessionName: new(cmp.Or(q.holder, "turntable-engine")),
+		Policy: &q.policy, DurationSeconds: new(int32(life.Seconds())),
+	}
+	if q.array != "" {
+		input.SourceIdentity = &q.array
+	}
+	return input
+}
+
+func (v *Vendor) assumeRole(ctx context.Context, q sessionRequest) vended {
 	ctx, cancel := WithTimeout(ctx, v.store, stsTimeout)
 	defer cancel()
 	asked := time.Now()
-	answer, err := v.sts.AssumeRole(ctx, &sts.AssumeRoleInput{
-		RoleArn: new(cmp.Or(v.role, "arn:aws:iam::turntable:role/engine")), RoleSessionName: new(cmp.Or(session, "turntable-engine")),
-		Policy: &policy, DurationSeconds: new(int32(KeyLife.Seconds())),
-	})
+	answer, err := v.sts.AssumeRole(ctx, q.input(v.role))
 	if v.role == "" && fromAnotherStore(answer, err) {
 		return vended{err: ErrNoKeys, until: asked.Add(askAgain)}
 	}

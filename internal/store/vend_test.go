@@ -57,9 +57,10 @@ func TestKeysAreAskedForOnceInHalfTheirLife(t *testing.T) {
 		if err := loads.Wait(); err != nil {
 			t.Fatal(err)
 		}
-		made, _ := v.made.Get(policy)
+		name := sessionRequest{policy: policy}.name()
+		made, _ := v.made.Get(name)
 		made.until = made.until.Add(-KeyLife/2 - time.Second)
-		v.made.Add(policy, made, 1)
+		v.made.Add(name, made, 1)
 	}
 }
 

@@ -37,6 +37,7 @@ type account struct {
 	policy *store.Policy // nil allows everything
 	signer *v4.Signer    // keeps the day's derived key
 	holder string        // the name of a session, if it has one
+	array  string        // its second name, which it shares
 }
 
 func newAccount(k Keys, policy *store.Policy) *account {
@@ -108,7 +109,7 @@ func (s *Server) authenticate(c *call) error {
 		return errSignature
 	case time.Since(claimed.time).Abs() > maxSkew:
 		return errSkew
-	case s.isRevoked(a.holder):
+	case s.isRevoked(a.holder, a.array):
 		return errRevoked
 	}
 	c.policy = a.policy
@@ -120,7 +121,7 @@ func (s *Server) authenticate(c *call) error {
 	}
 	err = c.openBody(a, claimed)
 	if a.holder != "" {
-		c.body = unlessRevoked{c.body, s, a.holder}
+		c.body = unlessRevoked{c.body, s, a}
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package objects
 import (
 	"errors"
 	"io"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -10,7 +11,7 @@ import (
 	"github.com/turntable-db/turntable/internal/store"
 )
 
-// A session is named after the token that it was made for, and nodes tell the store of each token that is revoked.
+// A session is named after the token that it was made for and that token's array, and nodes tell the store of each that is revoked.
 // The store notes that as a hidden, empty object in the form of an upload. So dropAbandoned takes the note away,
 // and by then all keys that were made before it have expired. None are made while it is there.
 
@@ -18,12 +19,15 @@ const _ = uint64(abandonedAfter - store.KeyLife)
 
 func revocationKey(holder string) string { return uploadFolder("revoked-" + holder) }
 
-func (s *Server) isRevoked(holder string) bool {
-	if holder == "" {
-		return false
-	}
-	_, found := s.disk.Stat(revocationKey(holder))
-	return found
+// isRevoked takes the names of one session, of which any may be empty.
+func (s *Server) isRevoked(names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		if name == "" {
+			return false
+		}
+		_, found := s.disk.Stat(revocationKey(name))
+		return found
+	})
 }
 
 // revoke takes the names of sessions, one on each line.
@@ -53,7 +57,7 @@ func (s *Server) revoke(c *call) error {
 type unlessRevoked struct {
 	io.Reader
 	server *Server
-	holder string
+	keys   *account
 }
 
 func (r unlessRevoked) Read(p []byte) (int, error) {
@@ -62,7 +66,7 @@ func (r unlessRevoked) Read(p []byte) (int, error) {
 	case !errors.Is(err, io.EOF):
 	case n > 0:
 		return n, nil // io.ReadFull drops an error that comes with the last bytes.
-	case r.server.isRevoked(r.holder):
+	case r.server.isRevoked(r.keys.holder, r.keys.array):
 		return 0, errRevoked
 	}
 	return n, err

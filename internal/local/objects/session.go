@@ -39,6 +39,7 @@ type session struct {
 	Expires time.Time
 	Policy  store.Policy
 	Holder  string `json:",omitempty"` // its name, by which it can be revoked
+	Array   string `json:",omitempty"` // a second such name, which it shares
 }
 
 func (s *Server) sessionSecret(access, token string) string {
@@ -58,7 +59,7 @@ func (s *Server) sessionAccount(access, token string) (*account, error) {
 		return nil, errExpired
 	}
 	a := newAccount(Keys{access, s.sessionSecret(access, token)}, &claimed.Policy)
-	a.holder = claimed.Holder
+	a.holder, a.array = claimed.Holder, claimed.Array
 	return a, nil
 }
 
@@ -87,8 +88,8 @@ func (s *Server) assumeRole(c *call) error {
 	if err != nil || life > maxSessionLife {
 		return errArgument
 	}
-	made := session{Expires: time.Now().Add(life).UTC().Truncate(time.Second), Holder: form.Get("RoleSessionName")}
-	if s.isRevoked(made.Holder) {
+	made := session{Expires: time.Now().Add(life).UTC().Truncate(time.Second), Holder: form.Get("RoleSessionName"), Array: form.Get("SourceIdentity")}
+	if s.isRevoked(made.Holder, made.Array) {
 		return errRevoked
 	}
 	// What the store does not understand of a policy could be meant to take rights away.

@@ -24,7 +24,7 @@ const MaxBatch = 1000
 const sameAsName = "\x01"
 
 // batch is a node's copy of tokens that were made together. It keeps their stored form, so it is quick to
-// load and has no pointer for each token. Only revoked and swept ever change.
+// load and has no pointer for each token. Only revoked ever changes.
 //
 // A token's line has its name, its producer, its tables and the value of its Where, with tabs between. Tables that all share are in their kinds instead.
 type batch struct {
@@ -33,7 +33,6 @@ type batch struct {
 	starts  []uint32 // of each line, and then the end
 	kinds   []grant
 	size    int
-	swept   time.Time // Sweep has told of the tokens that had expired by then
 	revoked [(MaxBatch + 63) / 64]atomic.Uint64
 }
 

@@ -217,18 +217,29 @@ func (k *Keyring) endInBatch(key digest) bool {
 	if b == nil {
 		return false
 	}
-	var from, to int
-	if i, has := b.find(key); has {
-		from, to = i, i+1
+	if i, has := b.find(key); has && b.live(i) {
+		b.revoke(i)
+		k.noteRevoked(b.hash(i), b.grant(i))
 	} else if key == b.key() {
-		to = b.len()
-		delete(k.batches, id)
-	}
-	for i := from; i < to; i++ {
-		if b.live(i) {
-			b.revoke(i)
-			k.noteRevoked(b.hash(i), b.grant(i))
-		}
+		k.endBatch(b)
 	}
 	return true
+}
+
+// maxNamed bounds the tokens of whole batches that one load also names one by one.
+// A batch's own name ends all keys that have it. Only those from a node or a store of 57518ada lack it.
+const maxNamed = 4096
+
+func (k *Keyring) endBatch(b *batch) {
+	delete(k.batches, b.id())
+	if slices.ContainsFunc(b.kinds, func(g grant) bool { return g.right.includes(Read) }) {
+		k.noteRevoked(b.key(), grant{right: Read})
+	}
+	for i := range b.len() {
+		if b.live(i) && k.named < maxNamed {
+			k.named++
+			k.noteRevoked(b.hash(i), b.grant(i))
+		}
+		b.revoke(i)
+	}
 }

@@ -37,6 +37,8 @@ var ErrExpired = fmt.Errorf("the JWT has expired%.0w", ErrUnauthenticated)
 
 var errNoRule = fmt.Errorf("%w: no rule of --oidc-rules matches its claims", ErrForbidden)
 
+var errLongJWT = refuseJWT(fmt.Sprintf("a JWT may have up to %d KiB, so have its issuer leave some claims out", maxJWT>>10))
+
 // algorithms has none with a shared secret, which a public key could pass for.
 var algorithms = []jose.SignatureAlgorithm{
 	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
@@ -96,11 +98,14 @@ func (is *Issuer) Collectors() []prometheus.Collector {
 
 // mayBeJWT goes by the start of a JSON object in Base64.
 func mayBeJWT(token string) bool {
-	return len(token) > proofDigits && len(token) <= maxJWT && (strings.HasPrefix(token, "ey") || strings.HasPrefix(token, "ew"))
+	return len(token) > proofDigits && (strings.HasPrefix(token, "ey") || strings.HasPrefix(token, "ew"))
 }
 
 // find is Keyring.find for a JWT.
 func (is *Issuer) find(token string) (_ grant, err error) {
+	if len(token) > maxJWT {
+		return grant{}, errLongJWT
+	}
 	mark := markOf(token)
 	h, known := is.keys.Load().verified.get(mark)
 	if !known {
@@ -144,19 +149,18 @@ func (is *Issuer) verify(token string, mark mark) (h holder, err error) {
 	if err != nil {
 		return h, err
 	}
-	for i := range is.rules {
-		if r := &is.rules[i]; r.matches(all) {
-			producer, value, err := r.limitsOf(all)
-			if err != nil {
-				return h, err
-			}
-			name := subjectPrefix + registered.Subject
-			h = holder{names: name + producer, nameSize: uint16(len(name)), value: value, rule: uint16(i), expires: int64(min(*registered.Expiry, latestExpiry)) * 1e6}
-			keys.verified.put(mark, h, time.Now())
-			return h, nil
-		}
+	i, err := firstMatch(is.rules, all)
+	if err != nil {
+		return h, err
 	}
-	return h, errNoRule
+	producer, value, err := is.rules[i].limitsOf(all)
+	if err != nil {
+		return h, err
+	}
+	name := subjectPrefix + registered.Subject
+	h = holder{names: name + producer, nameSize: uint16(len(name)), value: value, rule: uint16(i), expires: int64(min(*registered.Expiry, latestExpiry)) * 1e6}
+	keys.verified.put(mark, h, time.Now())
+	return h, nil
 }
 
 // latestExpiry is in the year 9999, and fits in microseconds.

@@ -38,6 +38,7 @@ var (
 type keySet struct {
 	asked    time.Time
 	keys     map[string]jose.JSONWebKey // by id and thumbprint
+	unusable int                        // how many others the issuer lists for signing
 	verified *verified
 }
 
@@ -166,7 +167,7 @@ func (is *Issuer) fetch(asked time.Time) error {
 		return fmt.Errorf("its jwks_uri: %w", err)
 	}
 	var listed struct {
-		Keys []json.RawMessage `json:"keys"`
+		Keys []map[string]any `json:"keys"`
 	}
 	if err := is.get(discovery.Keys, &listed); err != nil {
 		return err
@@ -175,13 +176,15 @@ func (is *Issuer) fetch(asked time.Time) error {
 	}
 	old := is.keys.Load()
 	next := &keySet{asked: asked, keys: map[string]jose.JSONWebKey{}, verified: old.verified}
-	for _, text := range listed.Keys {
-		var key jose.JSONWebKey
-		if key.UnmarshalJSON(text) != nil || !key.IsPublic() || key.Use != "" && key.Use != "sig" {
-			continue // RFC 7517 has a reader pass over the keys that it can't use.
+	for _, fields := range listed.Keys {
+		if use := fields["use"]; use != nil && use != "" && use != "sig" {
+			continue
 		}
-		if thumbprint, err := key.Thumbprint(crypto.SHA256); err == nil {
-			next.keys[key.KeyID+string(thumbprint)] = key
+		// RFC 7517 has a reader pass over the keys that it can't use.
+		if name, key, err := parseKey(fields); err == nil {
+			next.keys[name] = key
+		} else if next.unusable++; next.unusable > old.unusable {
+			is.config.Log.Warn("one of the issuer's keys can't be used, so the JWTs that it signs are refused", "key", fields["kid"], "error", err)
 		}
 	}
 	isWithdrawn := func(name string) bool { return next.keys[name].Key == nil }
@@ -190,6 +193,24 @@ func (is *Issuer) fetch(asked time.Time) error {
 	}
 	is.keys.Store(next)
 	return nil
+}
+
+// parseKey returns a public key, and a name that is made of its id and its thumbprint. Only the key itself checks
+// signatures, so its certificates are left out: many issuers serve some that Go does not parse.
+func parseKey(fields map[string]any) (name string, key jose.JSONWebKey, _ error) {
+	maps.DeleteFunc(fields, func(field string, _ any) bool { return strings.HasPrefix(field, "x5") })
+	text, err := json.Marshal(fields)
+	if err != nil {
+		return "", key, err
+	}
+	if err := key.UnmarshalJSON(text); err != nil {
+		return "", key, err
+	}
+	if !key.IsPublic() {
+		return "", key, errors.New("it is no public key")
+	}
+	thumbprint, err := key.Thumbprint(crypto.SHA256)
+	return key.KeyID + string(thumbprint), key, err
 }
 
 func (is *Issuer) get(address string, into any) error {

@@ -46,8 +46,8 @@ type Keyring struct {
 	// SlowestClock decides whether an expired token may be deleted, so that one clock that runs ahead
 	// destroys none. It starts as this node's own clock, and may be replaced before the Keyring is used.
 	SlowestClock func(context.Context) time.Time
-	// OnRevoked is told the IDOf each token that could read, once it has left the copy or has expired in a batch. It must not
-	// block, and may be set before the Keyring is used.
+	// OnRevoked is told the IDOf each token that could read, once it has left the copy before its expiry. For a whole batch
+	// it is told the ArrayOf its tokens. It must not block, and may be set before the Keyring is used.
 	OnRevoked func(id string)
 	// NoteRevocation, if it is set before the Keyring is used, is given the hash of each token that a user has or may have revoked through this node.
 	NoteRevocation func(hash string) error
@@ -71,6 +71,7 @@ type Keyring struct {
 	grants  map[digest]grant // of single tokens, which are in no batch
 	size    int              // of grants
 	asked   time.Time        // grants has every change that was made before this
+	named   int              // how many tokens of whole batches the last load has told OnRevoked of
 
 	flightMu sync.Mutex
 	flight   *flight // the refresh that is running, or else the last one
@@ -298,7 +299,7 @@ func (k *Keyring) load(ctx context.Context, t time.Time) error {
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.cursor, k.asked = changes.Cursor, asked
+	k.cursor, k.asked, k.named = changes.Cursor, asked, 0
 	k.updateBatches(batches, &changes)
 	if changes.Whole {
 		for key, g := range k.grants {
@@ -326,8 +327,9 @@ func (k *Keyring) load(ctx context.Context, t time.Time) error {
 	return nil
 }
 
+// noteRevoked leaves out an expired token, whose keys for the store have ended with it.
 func (k *Keyring) noteRevoked(key digest, g grant) {
-	if k.OnRevoked != nil && g.right.includes(Read) {
+	if k.OnRevoked != nil && g.right.includes(Read) && !g.expired(time.Now()) {
 		k.OnRevoked(idOf(key))
 	}
 }

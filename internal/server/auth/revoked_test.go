@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"encoding/hex"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -34,21 +36,36 @@ func TestEveryNodeTellsOfARevokedTokenThatCouldHaveKeys(t *testing.T) {
 	}
 }
 
-func TestEachExpiryInABatchIsToldOnce(t *testing.T) {
-	k, now, told := NewKeyring("admin", nil, nil), time.Now(), 0
-	k.OnRevoked = func(string) { told++ }
-	tokens := []*Token{{Name: "a", Right: Read, Expires: now.Add(time.Minute)}, {Name: "b", Right: Read}, {Name: "c", Right: Write, Expires: now.Add(3 * time.Minute)}}
-	b, err := decodeBatch(catalog.TokenBatch{Record: encodeBatch(tokens, make([]string, len(tokens)))})
-	if err != nil {
-		t.Fatal(err)
-	}
-	k.batches[b.id()] = b
-	for minutes, want := range []int{0, 1, 1, 2, 2} {
-		if at := now.Add(time.Duration(minutes) * time.Minute); k.sweepDue(at) {
-			k.tellOfExpiries(at)
+func TestWholeBatchesAreToldByTheNamesThatTheirTokensShare(t *testing.T) {
+	k, told := NewKeyring("admin", nil, nil), map[string]bool{}
+	k.OnRevoked = func(id string) { told[id] = true }
+	var samples []string
+	for n := range 10 {
+		id, tokens, secrets := batchID{1, byte(n)}, make([]*Token, MaxBatch), make([]string, MaxBatch)
+		for i := range tokens {
+			tokens[i], secrets[i] = &Token{Name: fmt.Sprintf("d%d-%04d", n, i), Right: Read}, k.key.newSecretAt(id, i)
 		}
-		if told != want {
-			t.Fatalf("after %d minutes it has told of %d, not %d", minutes, told, want)
+		b, err := decodeBatch(catalog.TokenBatch{Place: placeOf(id), Record: encodeBatch(tokens, secrets)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		k.batches[id], samples = b, append(samples, secrets[MaxBatch-1])
+		k.endInBatch(b.key())
+	}
+	for _, secret := range samples {
+		if !told[ArrayOf(secret)] {
+			t.Errorf("nothing ends the keys of %s", secret)
 		}
 	}
+	if len(told) != maxNamed+len(samples) || !told[IDOf(samples[0])] || ArrayOf(k.key.newSecret()) != "" {
+		t.Errorf("it has told of %d", len(told))
+	}
+}
+
+func placeOf(id batchID) string {
+	place := hex.EncodeToString(id[:])
+	for len(catalog.BatchID(place)) < catalog.BatchIDDigits {
+		place = "0" + place
+	}
+	return place
 }

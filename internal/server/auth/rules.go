@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
-	"strconv"
 	"strings"
 
 	josejson "github.com/go-jose/go-jose/v4/json"
@@ -91,41 +89,6 @@ func (r *rule) complete() error {
 	}
 	r.kind = grantOf(&t)
 	return nil
-}
-
-// claims is a JWT's payload, with numbers as they were spelt.
-type claims map[string]any
-
-// get also finds a claim inside another by a name with dots, such as realm_access.roles.
-func (c claims) get(name string) any {
-	if value, found := c[name]; found {
-		return value
-	}
-	outer, rest, _ := strings.Cut(name, ".")
-	if inner, isObject := c[outer].(map[string]any); isObject {
-		return claims(inner).get(rest)
-	}
-	return nil
-}
-
-// textOf returns nothing for a null, a list or an object.
-func textOf(value any) string {
-	switch v := value.(type) {
-	case string:
-		return v
-	case json.Number:
-		return v.String()
-	case bool:
-		return strconv.FormatBool(v)
-	}
-	return ""
-}
-
-func (r *rule) matches(c claims) bool {
-	has := func(value any) bool { return textOf(value) == r.has }
-	value := c.get(r.Claim)
-	list, _ := value.([]any)
-	return has(value) || slices.ContainsFunc(list, has)
 }
 
 // limitsOf returns the values that r takes from a JWT's claims. One that lacks them gets nothing, and does not go on to a later rule.

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"strings"
 )
 
@@ -78,6 +79,17 @@ func hash(secret string) digest {
 // IDOf takes an Identity.Principal, and returns a name for its token that, unlike the one that people give it, no other token has had or will have.
 // It is no secret.
 func IDOf(secret string) string { return idOf(hash(secret)) }
+
+// ArrayOf returns a name like IDOf's that a token shares with the others of its batch, or nothing if it is in none.
+func ArrayOf(secret string) string {
+	if len(secret) != batchSecretSize || !wellFormed(secret) {
+		return ""
+	}
+	id, _ := addressOf(hash(secret))
+	var key digest // as batch.key has it
+	copy(key[:], binary.BigEndian.AppendUint16(id[:], math.MaxUint16))
+	return idOf(key)
+}
 
 func idOf(d digest) string {
 	again := sha256.Sum256(d[:])

@@ -252,7 +252,7 @@ func (k *Keyring) expiredBy(now time.Time) func(hash string) bool {
 }
 
 // Sweep takes expired tokens out of the catalog until ctx ends, whenever that is this node's job.
-// That frees their room, and ends their keys for the store. Every node refuses the tokens themselves by its own clock.
+// That frees their room. Every node refuses the tokens themselves by its own clock.
 func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
 	for ticks := time.Tick(sweepEvery); ; {
 		select {
@@ -264,7 +264,6 @@ func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
 			continue
 		}
 		now := k.SlowestClock(ctx)
-		k.tellOfExpiries(now)
 		for _, name := range k.expiredNames(now) {
 			if _, err := k.catalog.RevokeToken(ctx, catalog.TokenID{}, name, k.expiredBy(now)); err != nil {
 				break // until the next sweep
@@ -277,6 +276,11 @@ func (k *Keyring) Sweep(ctx context.Context, isMyJob func() bool) {
 		}
 		k.shrinkBatches(ctx, now)
 	}
+}
+
+func (k *Keyring) sweepDue(now time.Time) bool {
+	all, _ := k.allBatches()
+	return len(k.expiredNames(now)) > 0 || slices.ContainsFunc(all, func(b *batch) bool { return b.ended(now) || b.worthShrinking(now) })
 }
 
 func (k *Keyring) expiredNames(now time.Time) (names []string) {

@@ -181,6 +181,8 @@ func (h *handler) iceberg(w http.ResponseWriter, r *http.Request) error {
 	h.Iceberg.ServeHTTP(w, r.WithContext(iceberg.WithCaller(h.scoped(r.Context(), token), iceberg.Caller{
 		Name:      id.TokenName(),
 		ID:        auth.IDOf(id.Principal(token)),
+		Array:     auth.ArrayOf(token),
+		Expires:   id.Expires,
 		Renews:    id.Issuer != "",
 		Authorize: func(right auth.Right, name string) error { return h.Auth.Authorize(token, right, name) },
 		Charge:    func(bytes int) { h.Quotas.Overdraw(token, bytes) },

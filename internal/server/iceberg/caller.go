@@ -2,6 +2,7 @@ package iceberg
 
 import (
 	"context"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/server/auth"
 )
@@ -11,8 +12,10 @@ import (
 type Caller struct {
 	// Name is the token's, for the history.
 	Name string
-	// ID is auth.IDOf its holder.
-	ID string
+	// ID is auth.IDOf its holder, and Array is auth.ArrayOf the token.
+	ID, Array string
+	// Expires is zero for a token that never does.
+	Expires time.Time
 	// Renews says that the token is a JWT, which its client may replace in the middle of a statement.
 	Renews bool
 	// Authorize returns nil if the token has the right on a table, given by its canonical name, at this moment.

@@ -58,7 +58,7 @@ func (s *Server) keys(r *http.Request, id table.ID, name string, published int) 
 	}
 	caller := callerOf(r.Context())
 	// Any admin's keys can write DuckDB's delete files, and may outlive their token. Only its random name keeps such a file from the others.
-	access := store.Access{Read: table.EnginePrefixes(id), Unlisted: true, Holder: caller.ID}
+	access := store.Access{Read: table.EnginePrefixes(id), Unlisted: true, Holder: caller.ID, Array: caller.Array, Until: caller.Expires}
 	if caller.Authorize(auth.Read, auth.AllTables) != nil {
 		access.Read = readableFiles(id, published)
 	}

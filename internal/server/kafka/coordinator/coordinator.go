@@ -160,7 +160,8 @@ func (s *Service) serve(q Request, size int, done func(group.Reply)) {
 
 // CodeOf returns what a client is told of an error. Unless it is about the token, the client looks for the coordinator and retries.
 func CodeOf(err error) *kerr.Error {
-	if errors.Is(err, auth.ErrForbidden) || errors.Is(err, auth.ErrUnauthenticated) {
+	isAboutToken := errors.Is(err, auth.ErrForbidden) || errors.Is(err, auth.ErrUnauthenticated)
+	if isAboutToken && !errors.Is(err, auth.ErrExpired) { // The client comes back with a new JWT.
 		return kerr.GroupAuthorizationFailed
 	}
 	return kerr.CoordinatorNotAvailable
