@@ -134,7 +134,9 @@ type sessionRequest struct {
 }
 
 // name is the same for requests that can share their keys. A JWT's renewal has the same holder, and a later end.
-func (q sessionRequest) name() string { return fmt.Sprint(q.policy, q.holder, " ", q.until.UnixMicro()) }
+func (q sessionRequest) name() string {
+	return fmt.Sprint(q.policy, q.holder, " ", q.until.UnixMicro())
+}
 
 func (q sessionRequest) input(role string) *sts.AssumeRoleInput {
 	life := KeyLife

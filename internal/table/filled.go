@@ -80,19 +80,29 @@ func (s Schema) checkFilled() error {
 	return nil
 }
 
-// Unfit returns the conditions that pick a table's unfit rows but for tombstones, or nil if it can have none.
-func (s Schema) Unfit() (where []string) {
-	switch {
-	case len(s.Ordinary()) == 0: // Every row is then as good as unfit, and no filter can miss one.
-	case s.Index(ErrorColumn) >= 0:
-		where = []string{ErrorColumn + ".is_not.null", ErrorColumn + ".ne." + TombstoneError}
-	case s.KeepsValues():
-		for _, c := range s.Ordinary() {
-			where = append(where, c.Name+".is.null")
-		}
-		where = append(where, ValueColumn+".is_not.null")
+// maxNullChecks keeps a search for unfit rows within a read's conditions. With fewer columns it can only find more rows.
+const maxNullChecks = 32
+
+// Unfit returns the lists of conditions that together pick a table's unfit rows, tombstones included.
+// ErrorColumn alone can't, since it may be missing or newer than a row.
+func (s Schema) Unfit() (searches [][]string) {
+	ordinary := s.Ordinary()
+	if len(ordinary) == 0 { // Every row is then as good as unfit, and no filter can miss one.
+		return nil
 	}
-	return where
+	if s.Index(ErrorColumn) >= 0 {
+		searches = append(searches, []string{ErrorColumn + isNotNull})
+	}
+	if s.KeepsValues() {
+		var allNull []string
+		for _, c := range ordinary[:min(len(ordinary), maxNullChecks)] {
+			allNull = append(allNull, c.Name+isNull)
+		}
+		for _, kept := range []string{ValueColumn, KafkaSchema[KafkaKey].Name} {
+			searches = append(searches, append(slices.Clip(allNull), kept+isNotNull))
+		}
+	}
+	return searches
 }
 
 // ExpiresUnfit reports whether the table's retention rule needs a second search, for the unfit rows. Those have no value in

@@ -55,6 +55,7 @@ type Alterer struct {
 	Writes  Writes
 	Catalog Catalog
 	Notes   Notes
+	Scanner Scanner
 }
 
 type authorizerKey struct{}
@@ -142,7 +143,7 @@ func (a Alterer) prepare(ctx context.Context, by string, before *table.Root, see
 	}
 	root, err := a.try(ctx, before, change)
 	if err == nil {
-		err = checkCopies(ctx, *seen, &change, root)
+		err = a.checkCopies(ctx, *seen, &change, root)
 	}
 	return change, root, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -14,20 +15,42 @@ func KeepingCopies(ctx context.Context) context.Context {
 	return context.WithValue(ctx, keepCopiesKey{}, true)
 }
 
+// Scanner is what this package needs of *scan.Scanner.
+type Scanner interface {
+	Open(ctx context.Context, name string, q scan.Query) (*scan.Result, error)
+}
+
 // checkCopies judges a change of t by the root that it leaves, since an engine's commit may also drop the rescue column, or set the property.
-func checkCopies(ctx context.Context, t table.Snapshot, change *table.Change, after table.Root) error {
-	if t.Root = after; ctx.Value(keepCopiesKey{}) != nil || after.KeepsCopies() {
+func (a Alterer) checkCopies(ctx context.Context, t table.Snapshot, change *table.Change, after table.Root) error {
+	if ctx.Value(keepCopiesKey{}) != nil {
 		return nil
 	}
+	name := t.Root.Name
+	after.Intake.Renamed = t.Root.Intake.Renamed // The drop forgets its column's earlier names.
+	t.Root = after
+	q := table.Erasing{Drops: true}
 	for _, step := range change.Steps() {
-		if step.Kind != table.DropColumn {
-			continue
-		}
-		if err := t.CopiesOfColumn(&step.Was); err != nil {
-			return err
+		if step.Kind == table.DropColumn {
+			q.Columns = append(q.Columns, step.Was)
 		}
 	}
-	return nil
+	if len(q.Columns) == 0 {
+		return nil
+	}
+	return t.CheckCopies(q, func(where []string) (bool, error) { return a.hasRow(ctx, name, where) })
+}
+
+func (a Alterer) hasRow(ctx context.Context, name string, where []string) (bool, error) {
+	result, err := a.Scanner.Open(ctx, name, scan.Query{Where: where, Columns: []string{table.VersionColumn}, Limit: 1})
+	if err != nil {
+		return false, err
+	}
+	for batch, err := range result.Batches(ctx) {
+		if err != nil || batch.Rows > 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // noteFormerRescue has a change of the rescue column name the one that it ends, which keeps its fields.

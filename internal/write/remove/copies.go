@@ -34,23 +34,21 @@ func (r *Remover) checkCopies(ctx context.Context, id table.ID, removed table.Ro
 	reading, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
 	t, err := r.Catalog.ReadID(reading, id, catalog.NoTail)
-	if err != nil || t.Root.KeepsCopies() {
+	if err != nil {
 		return err
 	}
-	byOrdinaryColumn := where == nil || slices.ContainsFunc(where, func(condition string) bool { return !strings.HasPrefix(condition, "_turntable_") })
-	if err := t.CopiesOfRows(); err != nil || !byOrdinaryColumn || t.Root.Schema.Unfit() == nil {
-		return err
+	var q table.Erasing
+	for _, c := range t.Root.Schema {
+		namesValue := func(condition string) bool { return strings.HasPrefix(condition, c.Name+".") && condition != c.Name+".is.null" }
+		if where == nil || slices.ContainsFunc(where, namesValue) {
+			q.Columns = append(q.Columns, c)
+		}
 	}
-	return r.checkUnfit(ctx, &t, removed)
-}
-
-// checkUnfit refuses to leave unfit rows behind. Their values are only in their bytes, which a filter of an ordinary column does not search.
-func (r *Remover) checkUnfit(ctx context.Context, t *table.Snapshot, removed table.RowSet) error {
-	unfit, err := r.Scanner.Find(ctx, t.Root.Name, scan.GenerationOf(t).String(), table.OfRows, func(root *table.Root) ([]string, error) { return root.Schema.Unfit(), nil })
-	if errors.Is(err, scan.ErrAltered) {
-		return table.ErrStale
-	} else if err != nil || unfit.Rows.Without(removed).IsEmpty() && !unfit.Partial {
-		return err
-	}
-	return table.CopiesError{Where: "the table's unfit rows", Remedy: "To remove them, first delete the rows that have a " + table.ErrorColumn}
+	return t.CheckCopies(q, func(conditions []string) (bool, error) {
+		found, err := r.Scanner.Find(ctx, t.Root.Name, scan.GenerationOf(&t).String(), table.OfRows, func(*table.Root) ([]string, error) { return conditions, nil })
+		if errors.Is(err, scan.ErrAltered) {
+			err = table.ErrStale
+		}
+		return found.Partial || !found.Rows.Without(removed).IsEmpty(), err
+	})
 }
