@@ -17,6 +17,8 @@ type Topic struct {
 	Envelope string `json:"envelope,omitempty"`
 	// SourceTable is the table that those events come from, as TABLE or SCHEMA.TABLE, if the topic's name does not end with it.
 	SourceTable string `json:"source_table,omitempty"`
+	// Keys is how the records' keys name a keyed table's rows, for tombstones: "object", "text", "json", "binary", "framed" or "none".
+	Keys string `json:"keys,omitempty"`
 	// Only a topic that Kafka's tools have made has Partitions, and the Config that is not at its defaults. Those tools change them.
 	Partitions int32             `json:"partitions,omitempty"`
 	Config     map[string]string `json:"config,omitempty"`

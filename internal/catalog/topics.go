@@ -50,8 +50,23 @@ type Topic struct {
 	// Floor is at least the Shift of the deleted topic whose room it has taken.
 	Floor int64 `json:"floor,omitempty"`
 
+	// Keys is the framed.Spelling that an admin has stated. Miskeyed says that a record's key has named another row than its value.
+	// These need no format. A release from before them reads keys in its own way whatever is stored, and drops them if it stores the topic.
+	// Plain keys are then refused until Keys is set again, and the next such record sets Miskeyed.
+	Keys     string    `json:"keys,omitempty"`
+	Miskeyed Miskeying `json:"miskeyed,omitempty"`
+
 	revision int64 // 0 if it is not stored
 }
+
+// Miskeying is a step of topics.Service.NoteMiskeyed.
+type Miskeying string
+
+// After MiskeyedFenced, no tombstone of the topic can land.
+const (
+	MiskeyedSeen   Miskeying = "seen"
+	MiskeyedFenced Miskeying = "fenced"
+)
 
 // IsManaged reports whether Kafka's tools have made the topic, and it has not been deleted.
 func (t *Topic) IsManaged() bool { return t.Managed != nil && table.IsManaged(t.Table) }

@@ -35,8 +35,11 @@ func (s *Session) Topics(ctx context.Context) error {
 	})
 }
 
-// settingsOf is empty unless Kafka's tools have made the topic.
+// settingsOf has the spelling of a topic's keys, or what Kafka's tools have set.
 func settingsOf(t client.Topic) (text string) {
+	if t.Keys != "" {
+		text = "keys=" + t.Keys
+	}
 	if t.Partitions > 0 {
 		text = fmt.Sprint("partitions=", t.Partitions)
 	}

@@ -176,13 +176,21 @@ func (all Schemas) Columns(records iter.Seq[[]byte]) (columns table.Schema) {
 	return columns
 }
 
-// Read gives out a row or a reject for each record, whether it has a frame or not.
+// Read gives out a row or a reject for each record, whether it has a frame or not. It takes no tombstone of a keyed table.
 func (all Schemas) Read(out *rows.Records, records iter.Seq[[]byte]) (rows.File, error) {
+	return all.ReadWithKeys(out, records, None)
+}
+
+// ReadWithKeys is Read for a keyed table, whose rows the records' keys name in a spelling.
+func (all Schemas) ReadWithKeys(out *rows.Records, records iter.Seq[[]byte], keys Spelling) (rows.File, error) {
 	t, bindings := tape{batchLeft: maxBatchCost}, binder{shared: map[*recordType][]byte{}}
 	for record := range records {
 		var err error
+		if record != nil && out.IsKeyed() {
+			all.holdToKey(&t, out, keys)
+		}
 		if record == nil && out.IsKeyed() {
-			err = all.tombstone(&t, out)
+			err = all.tombstone(&t, out, keys)
 		} else if id, framed := ID(record); !framed {
 			err = out.JSON(record)
 		} else if r, body, bad := all.open(id, record[frameSize:]); bad != nil {

@@ -13,7 +13,13 @@ func (t *tape) row(out *rows.Builder, r *recordType, body []byte) error {
 	t.reset()
 	if err := r.decode(t, body); err != nil {
 		return table.Invalidf("%v", err)
-	} else if t.values[0].kind != object {
+	}
+	return t.decodedRow(out)
+}
+
+// decodedRow is row for the record that t has.
+func (t *tape) decodedRow(out *rows.Builder) error {
+	if t.values[0].kind != object {
 		return table.Invalidf("expected a record with fields, but found %.48s", t.json(0))
 	}
 	for at, guess := int32(1), 0; at < t.values[0].end; at = t.values[at].end {

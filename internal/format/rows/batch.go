@@ -70,7 +70,12 @@ func (v *Vector) Float(i int) float64 { return math.Float64frombits(uint64(v.num
 
 // Bytes returns a string, JSON text, a binary, a uuid's 16 bytes, or a decimal's unscaled value as
 // 16 bytes of big-endian two's complement. The caller must not change them.
-func (v *Vector) Bytes(i int) []byte { return v.data[v.offsets[i]:v.offsets[i+1]] }
+func (v *Vector) Bytes(i int) []byte {
+	if v.data == nil { // All values are empty. To a Kafka record, nil is a null.
+		return []byte{}
+	}
+	return v.data[v.offsets[i]:v.offsets[i+1]]
+}
 
 func (v *Vector) reset(t table.Type) {
 	v.Type, v.nulls, v.nums, v.data = t, v.nulls[:0], v.nums[:0], v.data[:0]

@@ -129,14 +129,17 @@ func (b *Builder) Float(column int, f float64) error { return b.Slot(column).Flo
 func (b *Builder) Bytes(column int, value []byte) error { return b.Slot(column).Bytes(value) }
 
 // EndRow completes a row.
-func (b *Builder) EndRow() error {
+func (b *Builder) EndRow() (err error) {
 	if len(b.rescued) > 0 {
 		if err := b.endRescued(); err != nil {
 			return err
 		}
 	}
 	if b.keyed != nil {
-		if err := b.endChange(); err != nil {
+		if held := &b.keyed.held; held.isProbe {
+			held.named, err = b.appendOwnKey(held.named[:0])
+			return err
+		} else if err := b.endChange(); err != nil {
 			return err
 		}
 	}
@@ -239,9 +242,14 @@ func (b *Builder) File() (File, error) {
 		f.DataSize = b.data
 	}
 	if small {
-		b.options, b.names = Option{}, names{}
-		workspaces.Put(b.workspace)
+		b.release()
 	}
 	b.workspace = nil
 	return f, nil
+}
+
+// release gives a small workspace to the next Builder.
+func (b *Builder) release() {
+	b.options, b.names = Option{}, names{}
+	workspaces.Put(b.workspace)
 }

@@ -16,6 +16,7 @@ var OnlyRemovals = Option{onlyRemovals: true}
 type keyedRows struct {
 	first      int // the position of table.ChangeSchema among the columns
 	truncation string
+	held       heldKey
 }
 
 // keepChanges gives b, which has no rows yet, the columns of table.ChangeSchema.
@@ -53,6 +54,8 @@ func removalHas(c *table.Column, lacks int64) bool {
 func (b *Builder) endChange() error {
 	row, deleted := b.batch.Rows, b.change(table.ChangeDeleted)
 	if err := b.Slot(b.keyed.first).fill(row); err != nil {
+		return err
+	} else if err := b.checkHeldKey(); err != nil {
 		return err
 	}
 	if deleted.Int(row) == 0 {

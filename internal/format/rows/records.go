@@ -14,11 +14,13 @@ type Records struct {
 	*Builder
 	// SplitLines lets a record have an object on each line, unless the table KeepsValues.
 	SplitLines bool
-	// RejectsTombstones makes a reject of a keyed table's tombstone whose key is no fitting object. Otherwise a plain key
-	// is read too, and added to PlainKeys, and one that can't be read fails the write.
+	// RejectsTombstones makes a reject of a keyed table's tombstone whose key names no row. Otherwise that fails the write.
 	RejectsTombstones bool
-	PlainKeys         [][]byte
+	// RejectsMiskeyed makes a reject of a record that is Miskeyed.
+	RejectsMiskeyed bool
 
+	schema     table.Schema
+	probe      *Records // see HoldToKey
 	parser     parser
 	extraLines int64
 	source     kafkaSource
@@ -34,7 +36,7 @@ var errRepeated = table.Invalidf("each line of a record gets its key and headers
 func NewRecords(s table.Schema, options ...Option) *Records {
 	p := newParser(s, "record", options)
 	p.exact = true
-	return &Records{Builder: p.out, parser: p}
+	return &Records{Builder: p.out, schema: s, parser: p}
 }
 
 // KeepKafka gives the rows and rejects the Kafka columns. It comes before the first record, and Begin before each.
@@ -49,6 +51,9 @@ func (r *Records) Begin(record *KafkaRecord) {
 	s.KafkaRecord, s.frame, s.nanoseconds, s.hasNanoseconds = *record, nil, s.nanoseconds[:0], false
 	s.position, s.rescuedFields, s.placeLength, s.unfit = s.position+1, 0, 0, ""
 	r.noteHeaderKeys(record.Headers)
+	if r.keyed != nil {
+		r.keyed.held.named = r.keyed.held.named[:0]
+	}
 }
 
 // Key returns that of the record which has begun.
@@ -110,6 +115,7 @@ func (r *Records) Object(object []byte) error { return r.parser.object(object) }
 
 // File is that of the Builder.
 func (r *Records) File() (File, error) {
+	r.releaseProbe()
 	f, err := r.Builder.File()
 	f.ExtraLines, f.Partition = r.extraLines, r.source.partition
 	return f, err

@@ -1015,6 +1015,7 @@ components:
         evolve: {type: boolean, description: "Records may create the table, and add and widen its columns."}
         envelope: {type: string, enum: [debezium], description: "Records are its change events, for a keyed table. A table can have one such topic."}
         source_table: {type: string, description: "The table that those events come from, as `TABLE` or `SCHEMA.TABLE`, if the topic's name does not end with it."}
+        keys: {type: string, enum: [object, text, json, binary, framed, none], description: "How the records' keys name a keyed table's rows. Without it, only tombstones whose keys are objects are taken."}
         partitions: {type: integer, description: "Only for a topic that Kafka's tools have made, and only they change it."}
         config: {type: object, additionalProperties: {type: string}, description: "Such a topic's settings that are not at their defaults, such as `retention.ms`. Only Kafka's tools change them."}
     Column:

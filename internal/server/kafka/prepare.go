@@ -22,8 +22,8 @@ import (
 
 // This file finds a batch's table, and makes rows for it.
 
-// maxFits bounds how often a batch is parsed anew: its topic may have moved, and its table may lack columns, and then a rescue column.
-const maxFits = 4
+// maxFits bounds how often a batch is parsed anew: its topic may have moved, its table may lack columns and then a rescue column, and a record may be miskeyed.
+const maxFits = 6
 
 var (
 	errMoved = fmt.Errorf("%w: the topic or its table has just changed", table.ErrUnavailable)
@@ -74,6 +74,8 @@ type parsing struct {
 	source    table.Source // of its rows, if they are Debezium's events
 	// makesDo says that the table can't evolve now, or not for this token, so the records that it does not fit become rejects.
 	makesDo bool
+	// rejectsMiskeyed says that a record whose key names another row can neither land nor be refused.
+	rejectsMiskeyed bool
 }
 
 // prepare sets the table and the digest even if the batch has more values than a write may.
@@ -121,6 +123,9 @@ func (p *parsing) fit() (write.Write, error) {
 	if route.Debezium && !p.where().IsZero() {
 		return write.Write{}, p.where().Refuse("Debezium's events are ordered by their producers, which would hold back the events of others")
 	}
+	if route.Fencing {
+		return write.Write{}, p.noteMiskeyed(&route)
+	}
 	if route.Evolve && p.needs.Columns == nil {
 		if p.needs.Columns = p.schemas.Columns(p.list.values); route.Debezium {
 			p.needs.Columns = framed.EventColumns(p.needs.Columns)
@@ -137,6 +142,8 @@ func (p *parsing) fit() (write.Write, error) {
 	lacks := errors.Is(err, errOutgrown) || errors.Is(err, table.ErrNotFound)
 	if errors.Is(err, table.ErrTooManyKeys) {
 		return w, errTooManyKeys
+	} else if errors.Is(err, rows.ErrMiskeyed) {
+		return w, p.answerMiskeyed(&route)
 	} else if breaksContract := err != nil && !lacks && route.Debezium; breaksContract || errors.Is(err, framed.ErrTombstone) {
 		return w, p.checkedRefusal(ctx, &route, err)
 	} else if err != nil && !lacks {
@@ -171,19 +178,19 @@ func (p *parsing) fit() (write.Write, error) {
 	return w, errMoved
 }
 
-// parseRecords also returns the plain keys of the tombstones that it has read. See rows.Records for rejectsTombstones.
-func (p *parsing) parseRecords(root *table.Root, route *topics.Route, rejectsTombstones bool) (_ rows.File, plainKeys [][]byte, _ error) {
+// parse makes the batch's rows.
+func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error) {
 	evolves := route.Evolve && !p.makesDo
 	if p.needs.Rescue = false; evolves && !p.needs.MetBy(root) {
-		return rows.File{}, nil, errOutgrown
+		return rows.File{}, errOutgrown
 	}
 	read, err := p.reader(root, route)
 	if err != nil {
-		return rows.File{}, nil, err
+		return rows.File{}, err
 	}
 	done, err := p.Account.Parse(p.ctx, p.client, len(p.list), rows.ValuesIn(root.Schema, p.list, int64(p.batch.NumRecords)), p.schemas != nil)
 	if err != nil {
-		return rows.File{}, nil, err
+		return rows.File{}, err
 	}
 	defer done()
 	options := []rows.Option{rows.WithIntake(root.Intake), rows.Stamp(p.sender, p.Clock())}
@@ -197,13 +204,16 @@ func (p *parsing) parseRecords(root *table.Root, route *topics.Route, rejectsTom
 		options = append(options, rows.OnlyRemovals)
 	}
 	out := rows.NewRecords(root.Schema, options...)
-	out.SplitLines, out.RejectsTombstones = true, rejectsTombstones
+	out.SplitLines, out.RejectsMiskeyed = true, p.rejectsMiskeyed
+	out.RejectsTombstones = p.silent // With acks=0, what is refused would be lost unseen.
 	out.KeepKafka(table.PartitionNumbered(p.partition))
 	out.TrustNotes()
 	file, err := read(out, p.list.valuesFor(out, p.batch.FirstTimestamp))
 	keyHasMore := errors.Is(err, framed.ErrTombstone) && errors.Is(err, rows.ErrUnknownColumn)
 	if p.needs.Rescue = file.UnknownNames || keyHasMore; evolves && p.needs.Rescue && !p.needs.MetBy(root) {
-		return rows.File{}, nil, errOutgrown
+		return rows.File{}, errOutgrown
+	} else if err == nil && out.Miskeyed() {
+		return rows.File{}, rows.ErrMiskeyed
 	}
-	return file, out.PlainKeys, err
+	return file, err
 }

@@ -33,13 +33,15 @@ type Topic struct {
 	Envelope string `json:"envelope,omitempty"`
 	// SourceTable names the table that Debezium's events come from, if the topic's name does not.
 	SourceTable string `json:"source_table,omitempty"`
+	// Keys is a framed.Spelling.
+	Keys string `json:"keys,omitempty"`
 	// Only a managed topic has Partitions, and the Config that is not at its defaults.
 	Partitions int32             `json:"partitions,omitempty"`
 	Config     map[string]string `json:"config,omitempty"`
 }
 
 func defined(name string, t *catalog.Topic) Topic {
-	topic := Topic{Name: name, Table: t.Table, Evolve: t.Evolve, Envelope: t.Envelope, SourceTable: t.SourceTable}
+	topic := Topic{Name: name, Table: t.Table, Evolve: t.Evolve, Envelope: t.Envelope, SourceTable: t.SourceTable, Keys: t.Keys}
 	if t.IsManaged() {
 		topic.Partitions, topic.Config = t.Managed.Partitions, t.Managed.Config
 	}
@@ -48,7 +50,7 @@ func defined(name string, t *catalog.Topic) Topic {
 
 // isStoredIn leaves out what only Kafka's tools set.
 func (w *Topic) isStoredIn(t *catalog.Topic) bool {
-	return w.Table == t.Table && w.Evolve == t.Evolve && w.Envelope == t.Envelope && w.SourceTable == t.SourceTable
+	return w.Table == t.Table && w.Evolve == t.Evolve && w.Envelope == t.Envelope && w.SourceTable == t.SourceTable && w.Keys == t.Keys
 }
 
 // List returns them in the order of their names.
@@ -98,7 +100,7 @@ func (s *Service) supersede(ctx context.Context, name string) error {
 }
 
 func (s *Service) check(ctx context.Context, t Topic) error {
-	if err := table.CheckName(t.Table); err != nil {
+	if err := cmp.Or(table.CheckName(t.Table), checkKeys(t)); err != nil {
 		return err
 	}
 	if err := s.checkEnvelope(ctx, t); err != nil {
@@ -188,6 +190,7 @@ func redefined(all map[string]catalog.Topic, wanted Topic) (_ catalog.Topic, for
 	}
 	from := leadsTo(wanted.Name, &t)
 	t.Table, t.Evolve, t.Envelope, t.SourceTable, t.Changed = wanted.Table, wanted.Evolve, wanted.Envelope, wanted.SourceTable, time.Now().UTC()
+	t.Keys = wanted.Keys
 	switch {
 	case from == leadsTo(wanted.Name, &t):
 		t.Deleted = nil
@@ -205,7 +208,8 @@ func redefined(all map[string]catalog.Topic, wanted Topic) (_ catalog.Topic, for
 func oldestDeleted(all map[string]catalog.Topic) (one map[string]catalog.Topic) {
 	var oldest time.Time
 	for name, t := range all {
-		if deleted := t.Table == "" && t.Leaving == ""; deleted && (one == nil || t.Changed.Before(oldest)) {
+		isInUse := t.Miskeyed != "" && leadsTo(name, &t) != "" // To forget the mark would let its tombstones in.
+		if deleted := t.Table == "" && t.Leaving == "" && !isInUse; deleted && (one == nil || t.Changed.Before(oldest)) {
 			one, oldest = map[string]catalog.Topic{name: t}, t.Changed
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/framed"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
@@ -107,6 +108,9 @@ type Route struct {
 	SourceTable, OtherDebezium string
 	Moving                     bool
 	Former                     catalog.Tenures
+	// Keys is how they name rows. While Fencing, a batch must wait for NoteMiskeyed.
+	Keys    framed.Spelling
+	Fencing bool
 	// BeforeDeletion is the table that a deleted topic led to.
 	BeforeDeletion string
 	// See catalog.Topic for these.
@@ -119,7 +123,8 @@ func (r *Route) Has(partition int32) bool { return 0 <= partition && partition <
 
 // TakesSame reports whether a batch that was prepared for one route suits the other.
 func (r *Route) TakesSame(other *Route) bool {
-	return r.Table == other.Table && r.Evolve == other.Evolve && r.Debezium == other.Debezium && r.SourceTable == other.SourceTable && r.OtherDebezium == other.OtherDebezium
+	return r.Table == other.Table && r.Evolve == other.Evolve && r.Keys == other.Keys && r.Fencing == other.Fencing &&
+		r.Debezium == other.Debezium && r.SourceTable == other.SourceTable && r.OtherDebezium == other.OtherDebezium
 }
 
 var namePattern = regexp.MustCompile(`^[a-zA-Z0-9._-]{1,249}$`)
@@ -171,6 +176,7 @@ func (s *Service) Route(name string) (Route, error) {
 	route := Route{
 		Table: leadsTo(name, &t), Evolve: t.Evolve, Debezium: t.Envelope == Debezium, Moving: t.Leaving != "",
 		Former: t.Former, Shift: t.Shift, Arrived: t.Arrived, formerShifts: t.FormerShifts, Partitions: table.Partitions,
+		Keys: spellingOf(&t), Fencing: t.Keys == "" && t.Miskeyed == catalog.MiskeyedSeen,
 	}
 	if t.IsManaged() {
 		route.Partitions, route.OnlyCompacts = t.Managed.Partitions, t.Managed.Config[catalog.CleanupPolicy] == "compact"
