@@ -1,0 +1,7 @@
+# The tests of tombstones state a spelling
+
+`test/kafka/tombstones_test.go` expected plain keys to be guessed, which [has gone](../r8-a-topic-has-one-spelling-of-keys.md).
+
+- `TestATombstoneRemovesItsRowOrIsRefused` keeps its keys, and tries each in all seven spellings. A key removes its own row in the listed ones, and no row in any other.
+- `TestATombstoneForSomethingElseRemovesNoRow` listed which samples of a table let a plain key through. None does now. It checks instead that a miskeyed record shuts tombstones out on another node at once, and until an admin's word.
+- The tests of `acks=0` and of a key with two columns state their spellings.
