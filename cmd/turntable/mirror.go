@@ -30,8 +30,8 @@ func mirrorCommand() *cobra.Command {
 		Long: "Keep a copy of the cluster in another store, until it is stopped. If the first region is lost, `turntable restore --promote`\n" +
 			"makes a new cluster of that copy, and clients send their last writes again.\n\n" +
 			"The copy always has each table whole up to one version, and the tokens, topics and settings. --to must be empty at first.\n" +
-			"The mirror only reads the cluster, and keeps nothing itself. It may be killed at any time, and a second one stands by.\n" +
-			"Run it in the first region. It ends with an error once its store has been promoted.",
+			"The mirror keeps nothing itself. It may be killed at any time, and a second one stands by.\n" +
+			"Run it in the first region. Once its store has been promoted, it makes the first region's nodes refuse all requests, and ends with an error.",
 		Example: "  turntable mirror --to s3://freight-copy --to-region eu-west-1 --metrics-listen :7450 \\\n" +
 			"    --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
 		Args: cobra.NoArgs,

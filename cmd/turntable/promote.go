@@ -48,9 +48,7 @@ func (p *promotionFlags) run(ctx context.Context, at *backends, options backup.O
 			return nil, fmt.Errorf("--rehearse: %w", err)
 		}
 		defer original.Close()
-		if err := mirror.CopyForRehearsal(ctx, original, at.main, options); err != nil {
-			return nil, err
-		}
+		return mirror.Rehearse(ctx, at.catalog, original, at.main, options)
 	}
 	return mirror.Promote(ctx, at.catalog, at.main, options)
 }

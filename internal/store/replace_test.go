@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -55,6 +57,31 @@ func TestALateReplacementUndoesNoOtherWhereTagsMustBeBare(t *testing.T) {
 		err := late.Replace(t.Context(), "hint", []byte("2"), func(old []byte) bool { return string(old) >= "2" })
 		if got, _ := other.Get(t.Context(), "hint", 0, -1); err != nil || string(got) != want {
 			t.Errorf("overtaken at PUT %d, it has %q: %v", overtakenAt, got, err)
+		}
+	}
+}
+
+func TestAReplacementIsNeverSentWithoutItsCondition(t *testing.T) {
+	url := objectstest.Start(t)
+	if err := objectstest.Client(t, url, objectstest.Keys).Put(t.Context(), "head", []byte("1")); err != nil {
+		t.Fatal(err)
+	}
+	for _, answer := range []struct {
+		status       int
+		code         string
+		noConditions bool
+	}{{501, "NotImplemented", true}, {400, "InvalidArgument", true}, {412, "PreconditionFailed", true}, {400, "KMS.DisabledException", false}} {
+		s, _ := behind(t, url, 100, func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if r.Header.Get("If-Match") == "" {
+				next.ServeHTTP(w, r)
+				return
+			}
+			w.WriteHeader(answer.status)
+			fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", answer.code)
+		})
+		err := s.Replace(t.Context(), "head", []byte("2"), func([]byte) bool { return false })
+		if got, _ := s.Get(t.Context(), "head", 0, -1); err == nil || errors.Is(err, store.ErrNoConditions) != answer.noConditions || string(got) != "1" {
+			t.Errorf("after %s the store has %q: %v", answer.code, got, err)
 		}
 	}
 }

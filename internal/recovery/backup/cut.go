@@ -1,8 +1,12 @@
 package backup
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/recovery/rollback"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -15,6 +19,19 @@ type Cut struct {
 	WholeBefore, Until time.Time
 	// Losses describes what the mirror's store has lost of the cut.
 	Losses []string
+}
+
+// ErrPromotedAlready means that a promotion would take the new cluster back to the cut.
+var ErrPromotedAlready = errors.New("this mirror has been promoted already")
+
+// CheckUnused fails with ErrPromotedAlready if a store's markers show that a node has run on it. c may be nil.
+// A promotion may pause at any time, so it passes every listing of markers that it goes by.
+func (c *Cut) CheckUnused(markers []rollback.Marker) error {
+	if c == nil || !slices.ContainsFunc(markers, func(m rollback.Marker) bool { return m.Revision != 0 }) {
+		return nil
+	}
+	return fmt.Errorf("%w, with all writes from before %s, and nodes have run on it since. Use their catalog. "+
+		"If that is lost, or they refuse it, restore into an empty one without --promote", ErrPromotedAlready, c.WholeBefore.Format(time.RFC3339))
 }
 
 // cutSlackEpochs keeps the allowance for clocks well within the time for which keys are remembered, even if epochs are short.

@@ -22,7 +22,9 @@ func claim(ctx context.Context, s *store.S3, first head) (*head, error) {
 	occupied := checkEmpty(ctx, s)
 	if occupied == nil {
 		first.ID = randomID()
-		if h, err := replaceHead(ctx, s, nil, first); !errors.Is(err, errOvertaken) {
+		if h, err := replaceHead(ctx, s, nil, first); errors.Is(err, store.ErrNoConditions) {
+			return nil, refuseWithoutConditions(s)
+		} else if !errors.Is(err, errOvertaken) {
 			return h, err
 		}
 	}
@@ -67,11 +69,16 @@ func checkConditions(ctx context.Context, s *store.S3, h *head) error {
 		}
 		return looks > 1
 	})
-	if err := errors.Join(err, failed, s.Delete(ctx, []string{key})); err != nil {
+	lacksThem := errors.Is(err, store.ErrNoConditions)
+	if err := errors.Join(err, failed, s.Delete(ctx, []string{key})); err != nil && !lacksThem {
 		return err
 	}
-	if looks == 1 {
-		return refusef("%s does not honour If-Match on a PUT, without which a promotion could not be final. Choose another store", s.Endpoint())
+	if looks == 1 || lacksThem {
+		return refuseWithoutConditions(s)
 	}
 	return nil
+}
+
+func refuseWithoutConditions(s *store.S3) error {
+	return refusef("%s does not honour If-Match on a PUT, without which a promotion could not be final. Choose another store", s.Endpoint())
 }

@@ -19,6 +19,8 @@ import (
 
 	"github.com/turntable-db/turntable/internal/format/pb/pbtest"
 	"github.com/turntable-db/turntable/internal/local/objects/objectstest"
+	"github.com/turntable-db/turntable/internal/recovery/backup"
+	"github.com/turntable-db/turntable/internal/recovery/rollback"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -67,6 +69,56 @@ func TestAHeadKeepsItsFormAndItsSignature(t *testing.T) {
 		}
 		if got.Index.SHA256 = []byte{2}; got.isSignedBy(key) || want.isSignedBy([]byte("another")) {
 			t.Error("the signature fits another index or another key")
+		}
+	}
+}
+
+func TestAPromotedHeadKeepsItsFormAndItsSignature(t *testing.T) {
+	key := []byte("key")
+	want := head{Format: 7, Cluster: "c", ID: "i", Origin: "o", Promoted: true, HandedOver: true, Source: "s3://b at http://s"}
+	want.PromotionSignatures = [][]byte{want.promotionSignature(key)}
+	form, _ := json.Marshal(want)
+	for _, golden := range pbtest.Pinned(t, []string{string(form)}) {
+		var got head
+		if err := json.Unmarshal([]byte(golden), &got); err != nil || !reflect.DeepEqual(got, want) || !got.isPromotedBy(key) {
+			t.Errorf("got %+v and %v, want %+v", got, err, want)
+		}
+		if got.ID = "another"; got.isPromotedBy(key) || want.isPromotedBy([]byte("another")) {
+			t.Error("the signature fits another copy or another key")
+		}
+	}
+}
+
+// The second promotion has read the head before the first handed the store over.
+func TestOnlyTheFirstPromotionDeletesStrays(t *testing.T) {
+	s := newStore(t)
+	h, err := claim(t.Context(), s, head{Format: table.NewestFormat(), Cluster: "c", Promoted: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, isStray := range []bool{true, false} {
+		key := table.NewObjectKey(1, table.DataFolder, 5, "parquet")
+		if err := errors.Join(s.Put(t.Context(), key, nil), handOver(t.Context(), s, h, &cut{})); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := s.Get(t.Context(), key, 0, -1); errors.Is(err, store.ErrNotFound) != isStray {
+			t.Errorf("got %v for an object that is a stray: %v", err, isStray)
+		}
+	}
+}
+
+func TestAPromotionOverwritesNoNoteOfANode(t *testing.T) {
+	s, key := newStore(t), table.LoadNotesPrefix+"1/x"
+	for _, want := range []string{"the cut's", "found"} {
+		if err := s.Put(t.Context(), key, []byte("found")); err != nil {
+			t.Fatal(err)
+		}
+		err := unpackNote(t.Context(), s, &head{}, key, []byte("the cut's"))
+		if got, _ := s.Get(t.Context(), key, 0, -1); string(got) != want || errors.Is(err, backup.ErrPromotedAlready) != (want == "found") {
+			t.Errorf("got %q and %v, want %q", got, err, want)
+		}
+		if err := rollback.Leave(t.Context(), s, rollback.Marker{Position: table.Position{Epoch: 3, Revision: 9}, Cluster: "c"}); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

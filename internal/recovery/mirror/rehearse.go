@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/recovery/backup"
 	"github.com/turntable-db/turntable/internal/store"
 )
@@ -16,9 +17,16 @@ import (
 // maxPasses is how often a rehearsal goes on to a newer cut, because the mirror has swept the one that it was copying.
 const maxPasses = 5
 
-// CopyForRehearsal copies a mirror's newest cut into an empty store, which can then be promoted in its place.
-// It only reads the mirror. If it is cut short, it can be run again.
-func CopyForRehearsal(ctx context.Context, from, to *store.S3, o backup.Options) error {
+// Rehearse copies a mirror's newest cut into an empty store, and promotes that in its place.
+// It only reads the mirror, and signs nothing that could stop the first region. If it is cut short, it can be run again.
+func Rehearse(ctx context.Context, c *catalog.Client, from, to *store.S3, o backup.Options) (*backup.Report, error) {
+	if err := copyForRehearsal(ctx, from, to, o); err != nil {
+		return nil, err
+	}
+	return promote(ctx, c, to, o, nil)
+}
+
+func copyForRehearsal(ctx context.Context, from, to *store.S3, o backup.Options) error {
 	original, err := readPromotable(ctx, from, o)
 	if err != nil {
 		return err

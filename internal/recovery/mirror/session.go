@@ -37,6 +37,8 @@ type session struct {
 	life  *life
 	tried time.Time
 	epoch table.Epoch // at the start of that round
+	// lineage is the catalog's in that life.
+	lineage table.Lineage
 	// notesListed is when the listing of work's notes began.
 	notesListed time.Time
 	// pending has the advances that are not in work yet, and failed has the tables whose last one has failed.
@@ -134,6 +136,13 @@ func (s *session) checkOwn(own head) error {
 	} else if s.head.Origin != own.Origin {
 		return refusef("its store is a mirror of this cluster as it ran in another store, before or beside a promotion. Nothing there has been changed. " +
 			"Give --to an empty bucket or prefix")
+	}
+	// A restore on a copy of the store, as in a rehearsal, looks like one of the first region. So do nodes on copies of the store and the catalog.
+	isElsewhere := s.head.Source != "" && s.head.Source != own.Source && s.head.Index.Object != ""
+	hasTheCut := s.life.RestoredIn == s.head.RestoredIn && s.lineage.Has(table.ParseHistory(s.head.History), s.head.Revision)
+	if isElsewhere && !hasTheCut {
+		return refusef("its store is a mirror of this cluster as it runs in %s, and the one in %s has gone another way since, as a rehearsal does. "+
+			"Nothing there has been changed. Check --catalog and --store, or give --to an empty bucket or prefix", s.head.Source, own.Source)
 	}
 	return nil
 }
@@ -234,13 +243,24 @@ func (s *session) identifySource(ctx context.Context) (own head, _ error) {
 		return own, err
 	}
 	s.progress.compareClocks(s.source.Main.Now())
-	own = head{Format: state.Format, Cluster: state.Cluster, Swept: s.progress.now()}
-	if origin, err := readHead(ctx, s.source.Main); err == nil {
-		own.Origin = origin.ID
-	} else if !errors.Is(err, errNoHead) {
+	own = head{Format: state.Format, Cluster: state.Cluster, Source: s.source.Main.Location() + " at " + s.source.Main.Endpoint(), Swept: s.progress.now()}
+	if own.Origin, err = originOf(ctx, s.source.Source); err != nil {
 		return own, err
 	}
-	return own, nil
+	_, err = s.look(ctx) // for the life, in which the session then stays
+	s.address = own.Source
+	return own, err
+}
+
+// originOf returns the head.Origin of a cluster's copies.
+func originOf(ctx context.Context, source *Source) (string, error) {
+	origin, err := readHead(ctx, source.Main)
+	if errors.Is(err, errNoHead) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	return origin.ID, nil
 }
 
 func (s *session) closeSource() {

@@ -66,6 +66,9 @@ func findRecorded(ctx context.Context, c StateReader, s store.Store) (Marker, er
 			return Marker{}, err
 		}
 		m := recordedIn(state)
+		if err := m.checkNotPromoted(); err != nil {
+			return m, err
+		}
 		if m == missing {
 			return m, replaceLost(ctx, s, m)
 		}
@@ -89,6 +92,9 @@ func replaceLost(ctx context.Context, s store.Store, m Marker) error {
 
 // learn makes m the marker that this node requires of the store, unless it knows of a later one.
 func (g *Guard) learn(m Marker) {
+	if err := m.checkNotPromoted(); err != nil {
+		g.Catalog.Bar(err)
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.required.Cluster == "" || g.required.Less(m.Position) {

@@ -249,6 +249,8 @@ func (g *Guard) Look(ctx context.Context) error {
 	switch {
 	case err == nil:
 		g.Catalog.Release()
+	case errors.Is(err, ErrPromoted):
+		g.Catalog.Bar(err)
 	case errors.Is(err, ErrMismatch) && g.Catalog.Barred() == nil:
 		g.Log.Error("refusing all reads and writes", "error", err)
 		g.Catalog.Hold(store.ErrWrongStore)
@@ -267,6 +269,9 @@ func (g *Guard) compare(ctx context.Context, seen table.Position) ([]Marker, cat
 	}
 	state, err := g.Catalog.State(ctx)
 	if err != nil {
+		return nil, state, err
+	}
+	if err := recordedIn(state).checkNotPromoted(); err != nil {
 		return nil, state, err
 	}
 	for _, m := range markers {
@@ -308,6 +313,8 @@ func (g *Guard) Run(ctx context.Context) {
 		return // the store is no longer this build's to write to
 	} else if errors.Is(err, catalog.ErrReplaced) {
 		return // what this node has seen no longer counts
+	} else if errors.Is(err, ErrPromoted) {
+		g.Log.Error("refusing all reads and writes", "error", ErrPromoted)
 	} else if isVerdict(err) {
 		g.refuse(ctx, err)
 	} else if _, err := g.leaveLast(ctx); err != nil {
@@ -397,7 +404,7 @@ func (g *Guard) settleDoubts(ctx context.Context, doubts <-chan struct{}) {
 		}
 		err := g.settleDoubt(g.Catalog.InOneLife(ctx))
 		// A mismatch may be the store's fault, which Look deals with and which can pass.
-		if again = nil; errors.Is(err, catalog.ErrRewound) {
+		if again = nil; errors.Is(err, catalog.ErrRewound) || errors.Is(err, ErrPromoted) {
 			g.Catalog.Bar(err)
 		} else if err != nil {
 			again = time.After(retryPause)

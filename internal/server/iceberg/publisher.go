@@ -266,7 +266,13 @@ func (s *Server) announce(ctx context.Context, p *published) error {
 		number, _ := strconv.Atoi(string(hint))
 		return number >= p.Number
 	}
-	if err := s.cfg.Replace(ctx, metadataFolder(p.id)+hintFile, []byte(strconv.Itoa(p.Number)), isNoOlder); err != nil || p.Number%keptMetadata != 0 {
+	key, hint := metadataFolder(p.id)+hintFile, []byte(strconv.Itoa(p.Number))
+	err = s.cfg.Replace(ctx, key, hint, isNoOlder)
+	// A plain PUT that comes late puts the hint back until the next publication. Without one it would stay behind for ever.
+	if errors.Is(err, store.ErrNoConditions) || errors.Is(err, store.ErrDamaged) {
+		err = s.cfg.Store.Put(ctx, key, hint)
+	}
+	if err != nil || p.Number%keptMetadata != 0 {
 		return err
 	}
 	return s.deleteMetadata(ctx, p.id, p.Number-keptMetadata)

@@ -1,7 +1,7 @@
 # takes: 45
 """docs/second-region.md: once a mirror is promoted, no mirror changes an object in its store, and each says why it stops. Readers that had gone beyond the cut are told.
 
-The first region lives on throughout. One mirror runs during the promotion, one sleeps through it, one has a PUT held up until after it, and one starts later."""
+The first region lives on, until a mirror stops it. One mirror runs during the promotion, one sleeps through it, one has a PUT held up until after it, and one starts later."""
 import threading
 import time
 from typing import Any
@@ -75,7 +75,8 @@ def case() -> None:
 
     report = promote(c, copy)
     promoted = listing(c, "copy")
-    write(c, "scans", 6)
+    expect(wait_until(lambda: c.call("GET", "/v1/tables/scans/rows").status == 503, 60), "the first region goes on")
+    expect(c.append("scans", [{"id": 6}]).status == 503, "the first region takes a write")
     release.set()
     c.resume("asleep", "late")
     add_mirror(c, "afterwards", copy)
