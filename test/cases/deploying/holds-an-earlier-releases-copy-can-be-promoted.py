@@ -5,7 +5,15 @@ import time
 import harness
 from _durability_parts import add_copy, add_part, await_checkpoint, ids, stop, write
 from _known_builds import THIS, build
-from _regions import add_mirror, await_copy_of, lose_the_region, mirror_once, move_nodes, promote, verify
+from _regions import (
+    add_mirror,
+    await_copy_of,
+    lose_the_region,
+    mirror_once,
+    move_nodes,
+    promote,
+    verify,
+)
 from harness import Cluster, expect, main
 
 

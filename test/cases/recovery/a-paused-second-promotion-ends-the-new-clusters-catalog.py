@@ -2,18 +2,30 @@
 """docs/reference/mirror.md: a promotion "can be run again until a node has started". docs/guarantees.md: an acknowledged write survives.
 
 A promotion has ended, and a second is begun into another empty catalog. That one is held up after its look for nodes, while nodes start on the first
-catalog, take writes and stop. It must not then take the cluster back to the cut. It is held up at its first change, and in a second play at its last listing of the tables."""
+catalog, take writes and stop. It must not then take the cluster back to the cut. It is held up at the start of its restore, and in a second play at its first change, while the table gets a checkpoint."""
 import signal
 import subprocess
 import threading
 import types
 from typing import Any
 
-from _durability_parts import Proxy, add_copy, add_part, await_checkpoint, ids, start, stop, write
+from _durability_parts import (
+    Proxy,
+    add_copy,
+    add_part,
+    await_checkpoint,
+    ids,
+    start,
+    stop,
+    write,
+)
 from _regions import lose_the_region, mirror_once, move_nodes, promote, verify
 from harness import BINARY, Cluster, expect, main
 
-MOMENTS = {"its first change": lambda request: request.command != "GET", "its listing of the tables": lambda request: "prefix=tables" in request.path}
+MOMENTS = {
+    "the start of its restore": lambda request: request.command == "PUT" and "/formats/" in request.path,
+    "its first change": lambda request: request.command != "GET",
+}
 
 
 def play(c: Cluster, n: int, moment: str) -> None:
@@ -31,9 +43,10 @@ def play(c: Cluster, n: int, moment: str) -> None:
                               env={"TURNTABLE_SECRET": c.info["secret"]}, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     assert held.wait(60)
     second.send_signal(signal.SIGSTOP)
-    move_nodes(c, store, catalog=catalog)
+    move_nodes(c, store, "1s" if n else "30s", catalog)
     write(c, "scans", 2)
-    await_checkpoint(c, "scans", 60)
+    if n:
+        await_checkpoint(c, "scans", 60)
     write(c, "scans", 3)
     stop(c)
     release.set()
@@ -47,7 +60,7 @@ def play(c: Cluster, n: int, moment: str) -> None:
 
 
 def case() -> None:
-    c = Cluster("--nodes 1", epoch_length="1s")
+    c = Cluster("--nodes 1")
     copy = add_part(c, "copy", "store", 9100)
     c.create("scans")
     write(c, "scans", 1)
