@@ -334,7 +334,7 @@ func (c *catalog) trialSwap(by *incarnation, e commit.TrialSwap) {
 func (c *catalog) swap(by *incarnation, s *table.Swap) {
 	p, g := by.process, &c.groups[s.Group]
 	c.watch.onSwapSent(s, c.groupsOfView(s.View))
-	look := p.lookFor(s)
+	look, sent := p.lookFor(s), by.sent[s]
 	fail := func() { by.step(c.Bug.onTimeout(s)) }
 	c.newest = c.call(p, callTimeout, p.host.losesSwaps() || p.host.fullSwapsHang, fail, func(r *request) func() {
 		r.writes = true
@@ -363,6 +363,9 @@ func (c *catalog) swap(by *incarnation, s *table.Swap) {
 			}
 			if refusal == table.ViewMoved {
 				g.outdated = s
+			}
+			if !sent.explains(refusal) {
+				c.counts[Needless]++
 			}
 		}
 		reply := commit.Swapped{Swap: s, Refusal: refusal, Head: g.head, Lane: g.lane, Missing: look.missing, LastSwap: c.stamps.lastSwap()}

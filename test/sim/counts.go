@@ -85,6 +85,7 @@ const (
 	Placeholders         // that the check of an answer has replayed in place of deletes
 	Pipelined            // swaps that landed behind one in flight
 	TooEarly             // those that were refused for overtaking it
+	Needless             // Refusals that the swap's holder could have foreseen; see sending
 	counters
 )
 
@@ -99,7 +100,7 @@ var counterNames = [counters]string{
 	"batches", "renumberings", "inquiries", "slow-nodes", "busy",
 	"inserts", "updates", "conflicts", "too-late", "failed-looks",
 	"foreseen", "anchors", "lanes", "lanes-moved", "forgotten", "replayed",
-	"forgotten-joins", "forgotten-epochs", "forgotten-batches", "forgotten-alterations", "placeholders", "pipelined", "too-early",
+	"forgotten-joins", "forgotten-epochs", "forgotten-batches", "forgotten-alterations", "placeholders", "pipelined", "too-early", "needless",
 }
 
 func (c Counter) String() string { return counterNames[c] }

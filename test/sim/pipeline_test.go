@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/turntable-db/turntable/internal/write/commit"
 )
 
 // drawPipelined gives one of the other drawn scripts more load, a far catalog, and a swap for every relay.
@@ -23,8 +25,12 @@ func drawPipelined(seed uint64) string {
 		n, _ := strconv.Atoi(strings.TrimPrefix(load, "load "))
 		return fmt.Sprint("load ", max(n, min(4*n, 100)))
 	})
-	// A swap that is refused for its lane, which needs no fault, has the one behind it refused for its head.
-	script = strings.NewReplacer("expect refusals = 0", "expect view-moved = 0", "expect refusals <=", "expect view-moved <=", "expect head-moved = 0;", "").Replace(script)
+	// Where the other scripts allow a group's one swap in flight to be refused, here it may be all of them. No other may be.
+	script = regexp.MustCompile(`expect refusals (= 0|<= (\d+); expect head-moved = 0)`).ReplaceAllStringFunc(script, func(expectation string) string {
+		var groups int
+		_, _ = fmt.Sscanf(expectation, "expect refusals <= %d", &groups) // It stays 0 if none may be refused.
+		return fmt.Sprintf("expect view-moved <= %d; expect needless = 0", groups*commit.MaxFlights)
+	})
 	if dice.IntN(3) == 0 && !strings.Contains(script, " catalog ") { // A slow catalog could not carry the load in such swaps.
 		script = strings.Replace(script, "nodes ", "swaps 2000; nodes ", 1)
 	}

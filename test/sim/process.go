@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -88,6 +89,18 @@ type incarnation struct {
 	Self    table.Incarnation
 	swaps   [table.MaxGroups][]*table.Swap // in each group, those that have had no definite answer
 	acks    map[claim]incarnations         // as delivered by the network
+	sent    map[*table.Swap]sending        // of those swaps
+}
+
+// sending is what a holder knew when it first sent a swap.
+type sending struct {
+	hadLaterView, isBehind bool
+}
+
+// explains reports whether the holder could not have known that the swap would be refused. A view may change while a swap is
+// in flight, and a swap that is refused for its lane, which needs no fault, has those behind it refused for their heads.
+func (s sending) explains(refusal table.Refusal) bool {
+	return refusal == table.ViewMoved && !s.hadLaterView || refusal == table.HeadMoved && s.isBehind
 }
 
 type claim struct {
@@ -102,6 +115,14 @@ func (p *process) incarnation(self table.Incarnation) *incarnation {
 		p.incarnations = append(p.incarnations, &incarnation{process: p, Self: self, acks: map[claim]incarnations{}})
 	}
 	return p.incarnations[i]
+}
+
+func (c *incarnation) noteSending(s *table.Swap) {
+	if c.sent == nil {
+		c.sent = map[*table.Swap]sending{}
+	}
+	maps.DeleteFunc(c.sent, func(old *table.Swap, _ sending) bool { return !slices.Contains(c.swaps[old.Group], old) })
+	c.sent[s] = sending{hadLaterView: c.process.status.View.ID > s.View, isBehind: len(c.swaps[s.Group]) > 0}
 }
 
 // step answers one of its calls.
@@ -381,6 +402,7 @@ func (p *process) call(c *incarnation, request commit.Effect) {
 		p.catalog.load(c, e)
 	case commit.Swap:
 		if !slices.Contains(c.swaps[e.Group], e.Swap) {
+			c.noteSending(e.Swap)
 			c.swaps[e.Group] = append(c.swaps[e.Group], e.Swap)
 		}
 		p.catalog.swap(c, e.Swap)
