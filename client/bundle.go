@@ -84,6 +84,9 @@ func (b *bundle) tie(ctx context.Context) {
 
 func (b *bundle) post(ctx context.Context) {
 	r := &request{method: http.MethodPost, path: "/v1/writes", header: http.Header{"Content-Type": {string(NDJSON)}}, body: b.body(), into: b}
+	if slices.ContainsFunc(b.writes, func(p *Pending) bool { return p.write.Resendable }) {
+		r.header.Set(resendableHeader, "true")
+	}
 	err := b.client.do(ctx, r)
 	for _, p := range b.writes {
 		if p.mayLand = p.mayLand || r.mayLand; b.unfinished != nil && errors.Is(err, b.unfinished) {

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -17,6 +19,10 @@ const (
 	// keyEpochs is how long a kept key is sent again. A cluster knows one for at least 82 of its epochs, and a call may retry for 20.
 	// No table is erased sooner after its drop.
 	keyEpochs = 60
+
+	resendableHeader = "Turntable-Resendable"
+	// resendMark follows the generation in a Receipt's Resend. Then comes what only nodes read, and last a hyphen and the node's time.
+	resendMark = "~r"
 )
 
 // ErrNotKept is in the error of a Resend that could not send all the writes which it was asked for.
@@ -28,10 +34,35 @@ type Resent struct {
 	Landed, Duplicates int
 }
 
+// isResent reports whether a write with this generation has been acknowledged before.
+func isResent(generation string) bool { return strings.Contains(generation, resendMark) }
+
+// resendOf returns the generation with which a write is sent again. A node of an earlier release gives no Resend.
+func resendOf(write *Write, receipt *Receipt) string {
+	if receipt.Resend != "" || write.Generation == "" {
+		return receipt.Resend
+	}
+	generation, _, _ := strings.Cut(write.Generation, "~")
+	return generation + resendMark
+}
+
+// unknownTime is after every time from which writes are sent again.
+const unknownTime = math.MaxInt64
+
+// nodesTime returns when a node has given a Resend, in milliseconds since 1970.
+func nodesTime(resend string) int64 {
+	at, err := strconv.ParseInt(resend[strings.LastIndexByte(resend, '-')+1:], 10, 64)
+	if err != nil {
+		return unknownTime
+	}
+	return at
+}
+
 // keptWrite is a write that has been acknowledged.
 type keptWrite struct {
-	table               string
-	write               Write // with its name and its generation
+	table string
+	write Write // with its name, and resendOf its last receipt as its generation
+	// These only put a Writer's own writes in order. This machine's calendar may differ from the cluster's.
 	taken, acknowledged time.Time
 	epoch               uint64 // that the client had heard of when the write was taken, or else acknowledged
 	at                  time.Duration
@@ -44,30 +75,76 @@ func (k *keptWrite) isRecent(epoch uint64) bool { return k.epoch == 0 || epoch <
 
 // kept holds a Writer's last acknowledged writes, oldest first.
 type kept struct {
-	writes []keptWrite
+	writes []*keptWrite
 	bytes  int
 	// at is the time for which writes have been acknowledged, and last is when the last was.
 	at   time.Duration
 	last time.Time
-	// droppedUntil is when the last write that is not kept was acknowledged.
-	droppedUntil time.Time
+	// droppedUntil is the latest known nodesTime of the writes that are not kept, or 0.
+	// droppedUndated says that the last of them had none.
+	droppedUntil   int64
+	droppedUndated bool
 }
 
-func (k *kept) add(w keptWrite, config *WriterConfig) {
+// since returns the writes that the nodes have acknowledged at or after a time, and whether none of that time has been dropped.
+func (k *kept) since(from time.Time) (writes []*keptWrite, isWhole bool) {
+	isEarlier := func(w *keptWrite) bool { return nodesTime(w.write.Generation) < from.UnixMilli() }
+	writes = slices.DeleteFunc(slices.Clone(k.writes), isEarlier)
+	// A kept write from before that time shows that the dropped ones are from before it too.
+	mayLackUndated := k.droppedUndated && len(writes) == len(k.writes)
+	return writes, !mayLackUndated && (k.droppedUntil == 0 || k.droppedUntil < from.UnixMilli())
+}
+
+func (k *kept) add(w *keptWrite, config *WriterConfig) {
 	k.at, k.last = k.at+min(w.acknowledged.Sub(k.last), longestPause), w.acknowledged
 	w.at = k.at
 	k.writes, k.bytes = append(k.writes, w), k.bytes+w.cost()
 	for len(k.writes) > 0 && (k.bytes > config.KeepBytes || k.at-k.writes[0].at > config.Keep) {
-		k.bytes, k.droppedUntil = k.bytes-k.writes[0].cost(), k.writes[0].acknowledged
-		k.writes[0], k.writes = keptWrite{}, k.writes[1:]
+		at := nodesTime(k.writes[0].write.Generation)
+		if k.droppedUndated = at == unknownTime; !k.droppedUndated {
+			k.droppedUntil = max(k.droppedUntil, at)
+		}
+		k.bytes -= k.writes[0].cost()
+		k.writes[0], k.writes = nil, k.writes[1:]
 	}
 }
 
 // keep takes a write that has just been acknowledged. It needs mu.
-func (w *Writer) keep(p *Pending) {
+func (w *Writer) keep(p *Pending, receipt Receipt) {
 	if w.config.Keep > 0 {
-		w.kept.add(keptWrite{table: p.table, write: p.write, taken: p.taken, acknowledged: time.Now(), epoch: cmp.Or(p.epoch, w.client.lastEpoch())}, &w.config)
+		k := &keptWrite{table: p.table, write: p.write, taken: p.taken, acknowledged: time.Now(), epoch: cmp.Or(p.epoch, w.client.lastEpoch())}
+		k.write.Generation = resendOf(&p.write, &receipt)
+		w.kept.add(k, &w.config)
 	}
+}
+
+// renew gives the kept writes that a wave has landed their new receipts, since the new cluster may lose them too.
+func (w *Writer) renew(writes []*keptWrite, wave []*Pending) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, p := range wave {
+		if receipt, err := p.Wait(); err == nil && receipt.Resend != "" {
+			writes[i].write.Generation = receipt.Resend
+		}
+	}
+}
+
+// stillKnown returns those of some kept writes whose names a cluster in an epoch would know.
+func (w *Writer) stillKnown(writes []*keptWrite, epoch uint64) []*keptWrite {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(writes), func(k *keptWrite) bool { return k.write.Key != "" && !k.isRecent(epoch) })
+}
+
+// copies returns some kept writes as they are now.
+func (w *Writer) copies(writes []*keptWrite) []keptWrite {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	copies := make([]keptWrite, len(writes))
+	for i, k := range writes {
+		copies[i] = *k
+	}
+	return copies
 }
 
 func (c *Client) lastEpoch() uint64 {
@@ -98,8 +175,8 @@ func (c *Client) goByLastAnswer() uint64 {
 func (w *Writer) goBackTo(epoch uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for i := range w.kept.writes {
-		if k := &w.kept.writes[i]; epoch != 0 {
+	for _, k := range w.kept.writes {
+		if epoch != 0 {
 			k.epoch = min(k.epoch, epoch)
 		}
 	}
@@ -108,6 +185,7 @@ func (w *Writer) goBackTo(epoch uint64) {
 // Resend sends the writes that were acknowledged at or after a time again, under the same names. That time is the resend_from
 // which a restore or a promotion has printed. They go to the cluster of the client to, or of the Writer's own if that is nil.
 //
+// Each lands in its own table and with the meaning that its values had, or else is refused.
 // A write that was made after another's acknowledgment lands after it, and new writes wait until Resend returns.
 // It needs WriterConfig.Keep, works after Close too, and may be called again. It goes on after a write that is refused, and then fails.
 func (w *Writer) Resend(ctx context.Context, from time.Time, to *Client) (sent Resent, _ error) {
@@ -115,8 +193,7 @@ func (w *Writer) Resend(ctx context.Context, from time.Time, to *Client) (sent R
 		return sent, errors.New("the writer keeps no writes, since WriterConfig.Keep is not set")
 	}
 	w.mu.Lock()
-	writes := slices.DeleteFunc(slices.Clone(w.kept.writes), func(k keptWrite) bool { return k.acknowledged.Before(from) })
-	isWhole := w.kept.droppedUntil.IsZero() || w.kept.droppedUntil.Before(from)
+	writes, isWhole := w.kept.since(from)
 	w.resending++
 	w.mu.Unlock()
 	defer func() {
@@ -133,14 +210,15 @@ func (w *Writer) Resend(ctx context.Context, from time.Time, to *Client) (sent R
 		}
 		w.goBackTo(again.client.goByLastAnswer())
 	}
-	slices.SortStableFunc(writes, func(a, b keptWrite) int { return a.taken.Compare(b.taken) })
+	slices.SortStableFunc(writes, func(a, b *keptWrite) int { return a.taken.Compare(b.taken) })
 	var refused failures
 	for len(writes) > 0 {
 		n, epoch := concurrent(writes), again.client.lastEpoch()
-		known := slices.DeleteFunc(slices.Clone(writes[:n]), func(k keptWrite) bool { return k.write.Key != "" && !k.isRecent(epoch) })
+		known := w.stillKnown(writes[:n], epoch)
 		isWhole = isWhole && len(known) == n
-		wave, err := again.sendWave(ctx, known, epoch)
+		wave, err := again.sendWave(ctx, w.copies(known), epoch)
 		if err == nil {
+			w.renew(known, wave)
 			err = sent.count(wave, &refused)
 		}
 		if err != nil {
@@ -182,7 +260,9 @@ func (w *Writer) sendWave(ctx context.Context, writes []keptWrite, epoch uint64)
 			present[k.table] = t
 		}
 		if isLaterTable(t.Generation, k.write.Generation) {
-			writes[i].write.Generation = t.Generation
+			generation, _, _ := strings.Cut(t.Generation, "~")
+			_, rest, _ := strings.Cut(k.write.Generation, resendMark)
+			writes[i].write.Generation = generation + resendMark + rest
 			if err := send(i); err != nil {
 				return nil, err
 			}
@@ -200,7 +280,7 @@ func isLaterTable(generation, than string) bool {
 }
 
 // concurrent returns how many of some writes, which are in the order that they were taken, were taken before any of them was acknowledged.
-func concurrent(writes []keptWrite) (n int) {
+func concurrent(writes []*keptWrite) (n int) {
 	for first := writes[0].acknowledged; n == 0 || n < len(writes) && writes[n].taken.Before(first); n++ {
 		if writes[n].acknowledged.Before(first) {
 			first = writes[n].acknowledged

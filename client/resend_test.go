@@ -5,10 +5,16 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 )
+
+// nodesAhead is how far the nodes' clocks are ahead of the sender's.
+const nodesAhead = time.Hour
+
+func nodesNow() time.Time { return time.Now().Add(nodesAhead) }
 
 // landing returns a client of a cluster in some epoch, which lands every request's one write.
 func landing(t *testing.T, epoch int) *Client { return landingIn(t, &epoch) }
@@ -18,7 +24,7 @@ func landingIn(t *testing.T, epoch *int) *Client {
 	c, err := New(Config{URLs: []string{"http://node"}, HTTPClient: &http.Client{Transport: answering(func(w http.ResponseWriter) {
 		w.Header().Set(epochHeader, fmt.Sprint(*epoch))
 		w.Header().Set(generationHeader, "1.0")
-		fmt.Fprintln(w, landedLine)
+		fmt.Fprintln(w, strings.Replace(landedLine, "}", fmt.Sprintf(`,"resend":"1.0~r5-0-1-%d"}`, nodesNow().UnixMilli()), 1))
 	})}})
 	if err != nil {
 		t.Fatal(err)
@@ -63,7 +69,7 @@ func TestResendSaysWhenItLacksWrites(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				w, from := landing(t, 1).NewWriter(test.config), time.Now()
+				w, from := landing(t, 1).NewWriter(test.config), nodesNow()
 				writeEach(t, w, 30, time.Second, test.write)
 				if sent, err := w.Resend(t.Context(), from, landing(t, test.epoch)); sent.Landed != test.landed || !errors.Is(err, test.err) {
 					t.Errorf("got %+v and %v, want %d and %v", sent, err, test.landed, test.err)
@@ -78,7 +84,7 @@ func TestAnOutageDropsNoKeptWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := landing(t, 1).NewWriter(WriterConfig{Keep: time.Minute})
 		writeEach(t, w, 100, time.Second, Write{})
-		from := time.Now().Add(-19 * time.Second)
+		from := nodesNow().Add(-19 * time.Second)
 		writeEach(t, w, 1, 15*time.Minute, Write{})
 		if sent, err := w.Resend(t.Context(), from, nil); sent.Landed != 21 || err != nil {
 			t.Errorf("got %+v and %v, want the 20 writes from before the outage, and the one after it", sent, err)
@@ -93,7 +99,7 @@ func TestAWriteAfterAQuietHourIsResent(t *testing.T) {
 		w := landingIn(t, &epoch).NewWriter(WriterConfig{Keep: time.Minute})
 		writeEach(t, w, 1, 0, Write{})
 		time.Sleep(time.Hour)
-		from := time.Now()
+		from := nodesNow()
 		epoch += 120
 		writeEach(t, w, 1, 0, Write{})
 		if sent, err := w.Resend(t.Context(), from, nil); sent.Landed != 1 || err != nil {
@@ -106,7 +112,7 @@ func TestAWriteAfterAQuietHourIsResent(t *testing.T) {
 func TestALostKeyAgesFromWhenItIsResent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		epoch := 500
-		w, from := landingIn(t, &epoch).NewWriter(WriterConfig{Keep: time.Minute}), time.Now()
+		w, from := landingIn(t, &epoch).NewWriter(WriterConfig{Keep: time.Minute}), nodesNow()
 		writeEach(t, w, 1, 0, Write{})
 		epoch = 10 // of an old copy
 		if sent, err := w.Resend(t.Context(), from, nil); sent.Landed != 1 || err != nil {
@@ -118,4 +124,43 @@ func TestALostKeyAgesFromWhenItIsResent(t *testing.T) {
 		}
 		time.Sleep(2 * time.Hour)
 	})
+}
+
+// A node of an earlier release gives no time, and ignores all but the generation in what a write says of its first landing.
+func TestAWriteWithoutAResendIsAlwaysSentAndNeverStartsAnew(t *testing.T) {
+	for name, write := range map[string]Write{"in a bundle": {}, "alone": {Divert: true}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				altered, posts := false, 0
+				c, err := New(Config{URLs: []string{"http://node"}, HTTPClient: &http.Client{Transport: roundTrip(func(w http.ResponseWriter, r *http.Request) {
+					w.Header().Set(generationHeader, "1.0")
+					if !altered || r.Method != http.MethodPost {
+						fmt.Fprintln(w, landedLine)
+						return
+					}
+					if posts++; write.Divert {
+						w.Header().Set("Content-Type", "application/problem+json")
+						w.WriteHeader(http.StatusConflict)
+					}
+					fmt.Fprintln(w, `{"status":409,"code":"table_altered","outcome":"not_written"}`)
+				})}})
+				if err != nil {
+					t.Fatal(err)
+				}
+				w := c.NewWriter(WriterConfig{Keep: time.Minute})
+				writeEach(t, w, 1, 0, write)
+				altered = true
+				if sent, err := w.Resend(t.Context(), nodesNow(), nil); sent != (Resent{}) || Code(err) != "table_altered" || posts != 1 {
+					t.Errorf("got %+v and %v after %d attempts, want one that is refused", sent, err, posts)
+				}
+				time.Sleep(2 * time.Hour)
+			})
+		})
+	}
+}
+
+type roundTrip func(http.ResponseWriter, *http.Request)
+
+func (f roundTrip) RoundTrip(r *http.Request) (*http.Response, error) {
+	return answering(func(w http.ResponseWriter) { f(w, r) }).RoundTrip(r)
 }

@@ -46,7 +46,11 @@ type Write struct {
 
 	// Generation is set in an UnknownOutcomeError, and says which table the write was sent to. A repeat
 	// is looked for in that table first, even if another has taken its name. Save it with the write's name.
+	// To send a write again after a restore or a promotion, set it to the Resend of its Receipt.
 	Generation string
+	// Resendable has the Receipt's Resend filled in. A Writer that keeps writes sets it. It is off because it lengthens
+	// each answer. Set it if you keep a log of your writes (journal/r8-a-write-that-is-sent-again-carries-its-receipt.md).
+	Resendable bool
 	// Within ties the parts of one job to one table. It is any generation of that table, and once another
 	// has taken the name, the write fails with the code table_altered.
 	Within string
@@ -69,6 +73,9 @@ type Receipt struct {
 	Former bool `json:"former,omitempty"`
 	// Uncounted means that Rows and Rejected are not known, because that version has left the history.
 	Uncounted bool `json:"uncounted,omitempty"`
+	// Resend is set if the write was Resendable. With that as its Generation, a write that the cluster has lost
+	// lands in the same table and with the same meaning as before, or else is refused.
+	Resend string `json:"resend,omitempty"`
 }
 
 // UnknownOutcomeError means that the client gave up on a write that may have landed. Any
@@ -123,11 +130,11 @@ func (c *Client) Write(ctx context.Context, table string, w Write) (Receipt, err
 	if err != nil {
 		return Receipt{}, err
 	}
-	return c.send(ctx, out)
+	return c.send(ctx, &out)
 }
 
 // outgoing is a write that has a name. All its attempts are tied to one generation of one table. If that
-// is over, and the write is sure not to have landed, it starts anew with the present one.
+// is over, and the write is sure not to have landed, it starts anew with the present one. A write that isResent never does.
 type outgoing struct {
 	table       string
 	write       Write
@@ -147,7 +154,7 @@ func named(table string, w Write) (outgoing, error) {
 }
 
 // send gives a write a request to itself.
-func (c *Client) send(ctx context.Context, out outgoing) (Receipt, error) {
+func (c *Client) send(ctx context.Context, out *outgoing) (Receipt, error) {
 	for range c.restarts {
 		if err := out.tie(func() (string, error) { return c.generationToWrite(ctx, out.table, out.callersName) }); err != nil {
 			c.forgetGeneration(out.table)
@@ -159,7 +166,7 @@ func (c *Client) send(ctx context.Context, out outgoing) (Receipt, error) {
 			r.path += "?bad_rows=divert"
 		}
 		err := c.do(ctx, r)
-		if again, err := c.judge(&out, &receipt, err, r.mayLand); !again {
+		if again, err := c.judge(out, &receipt, err, r.mayLand); !again {
 			return receipt, err
 		}
 	}
@@ -170,6 +177,9 @@ func headerOf(w *Write) http.Header {
 	header := http.Header{"Content-Type": {string(cmp.Or(w.Format, NDJSON))}}
 	if w.Producer+w.Series != "" || w.Sequence != 0 {
 		header.Set("Turntable-Sequence", strconv.FormatUint(w.Sequence, 10))
+	}
+	if w.Resendable {
+		header.Set(resendableHeader, "true")
 	}
 	for name, value := range map[string]string{"Idempotency-Key": w.Key, "Turntable-Producer": w.Producer, "Turntable-Series": w.Series, generationHeader: w.Generation} {
 		if value != "" {
@@ -205,6 +215,9 @@ func (c *Client) judge(out *outgoing, receipt *Receipt, err error, mayLand bool)
 	generationIsOver := Code(err) == "table_altered" && out.write.Generation != ""
 	if mayLand && !generationIsOver {
 		return false, &UnknownOutcomeError{Write: out.write, Err: err}
+	}
+	if isResent(out.write.Generation) {
+		return false, err
 	}
 	out.write.Generation = ""
 	return generationIsOver || Code(err) == "table_erased" && !out.repeat, err

@@ -107,7 +107,7 @@ func AppendTo[Row any](ctx context.Context, w *Writer, table string, rows []Row)
 
 // Write takes a copy of a write, and sends it soon. ctx bounds only the wait for room. After an error, nothing is sent.
 func (w *Writer) Write(ctx context.Context, table string, write Write) (*Pending, error) {
-	write.Body = bytes.Clone(write.Body)
+	write.Body, write.Resendable = bytes.Clone(write.Body), write.Resendable || w.config.Keep > 0
 	out, err := named(table, write)
 	if err != nil {
 		return nil, err
@@ -132,7 +132,7 @@ func (w *Writer) take(ctx context.Context, out outgoing) (*Pending, error) {
 	}
 	w.open[p], w.bytes = struct{}{}, w.bytes+p.cost()
 	if alone {
-		go func() { p.end(w.client.send(context.WithoutCancel(ctx), out)) }()
+		go func() { p.end(w.client.send(context.WithoutCancel(ctx), &p.outgoing)) }()
 		return p, nil
 	}
 	if w.filling == nil {
@@ -262,7 +262,7 @@ func (p *Pending) end(receipt Receipt, err error) {
 	delete(w.open, p)
 	w.bytes -= p.cost()
 	if w.wake(); err == nil {
-		w.keep(p)
+		w.keep(p, receipt)
 	} else {
 		p.period.add(failures{1, err})
 		w.ever.add(failures{1, err})

@@ -10,6 +10,7 @@ from .encode import NDJSON, as_json
 from .errors import OutcomeUnknown, Refused, TurntableError, Unavailable
 from .nodes import _Passing, failure_of
 from .receipt import Receipt, receipt_of
+from .resend import RESENDABLE
 
 if TYPE_CHECKING:
     from .client import Client
@@ -43,8 +44,9 @@ class Pending:
 class Bundle:
     """A write leaves it when it gets a final answer, and the rest are sent again."""
 
-    def __init__(self, client: "Client", writes: list[Pending]) -> None:
+    def __init__(self, client: "Client", writes: list[Pending], resendable: bool = False) -> None:
         self._client, self._writes = client, writes
+        self._headers = {"Content-Type": NDJSON, **(RESENDABLE if resendable else {})}
         self._anew: list[Pending] = []  # are to be sent to their table's next generation
 
     def send(self) -> None:
@@ -87,7 +89,7 @@ class Bundle:
 
     def _post(self) -> None:
         try:
-            self._client._nodes.request("POST", "/v1/writes", {"Content-Type": NDJSON}, bundle=self)
+            self._client._nodes.request("POST", "/v1/writes", self._headers, bundle=self)
         except TurntableError as error:
             for write in self._writes:
                 self._fail(write, error)

@@ -252,13 +252,20 @@ func (nullWrites) Append(write.Write) (table.Receipt, error) {
 	return table.Receipt{Version: 812}, nil
 }
 
-func BenchmarkWrite(b *testing.B) {
+func BenchmarkWrite(b *testing.B) { benchmarkWrite(b, false) }
+
+func BenchmarkResendableWrite(b *testing.B) { benchmarkWrite(b, true) }
+
+func benchmarkWrite(b *testing.B, resendable bool) {
 	_, config := newFake()
 	config.Writes = nullWrites{config.Writes}
 	h, text := New(config), strings.Repeat(oneRow, 20)
 	body := strings.NewReader(text)
 	r, w := httptest.NewRequest(http.MethodPost, "/v1/tables/scans/rows", body), httptest.NewRecorder()
 	r.Header = http.Header{"Authorization": {"Bearer " + testToken}, "Content-Type": {ndjsonType}, "Idempotency-Key": {"k"}}
+	if resendable {
+		r.Header.Set(resendableHeader, "true")
+	}
 	w.Body = nil
 	b.ReportAllocs()
 	for b.Loop() {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"mime"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -43,6 +44,8 @@ type form struct {
 	options []rows.Option
 	diverts bool
 	expands bool // parsing may take far more memory than the body does
+
+	resendable bool // see resend.go
 }
 
 // countLines is at least the number of rows in a body of text.
@@ -53,6 +56,7 @@ func countObjects(body []byte) int64 { return int64(bytes.Count(body, []byte("{"
 
 func (h *handler) formOf(r *http.Request) (f form, err error) {
 	header := r.Header
+	f.resendable = slices.Contains(header[resendableHeader], "true")
 	if err := h.parseOptions(r, &f); err != nil {
 		return f, err
 	}

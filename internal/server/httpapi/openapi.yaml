@@ -268,6 +268,11 @@ paths:
           in: header
           description: A producer in whose partition Kafka's consumers get this write, whatever its own name is. It has no effect on a keyed table, or before format 6.
           schema: *name
+        - &resendable
+          name: Turntable-Resendable
+          in: header
+          description: If true, the receipt has the field resend.
+          schema: {type: boolean}
         - name: Turntable-Sequence
           in: header
           description: Counts from 1 for each producer and table. Sequences may arrive in any order.
@@ -630,7 +635,7 @@ paths:
         Each write begins with a line such as {"_turntable_write": {"table": "scans", "key": "K"}}, and its rows follow.
         That line may have producer or series, and sequence, in place of key, and it may have generation.
         Each write lands or fails by itself, in any order, as if it had been sent to its table's rows.
-      parameters: [{$ref: "#/components/parameters/Epoch"}, *unknownFields, *badRows, *compressed]
+      parameters: [{$ref: "#/components/parameters/Epoch"}, *unknownFields, *badRows, *compressed, *resendable]
       requestBody:
         required: true
         description: At most 16 MiB by default, both as sent and once decompressed.
@@ -1093,6 +1098,7 @@ components:
         rejects: {type: integer, format: int64, description: "Of a delete: how many rejects the table held after it."}
         duplicate: {type: boolean, description: "An earlier attempt had landed, in this version."}
         former: {type: boolean, description: "That was in a table which has given up the name since. table is what it is called now."}
+        resend: {type: string, description: "With Turntable-Resendable: the generation with which to send the write again after a restore or a promotion. It ends with a hyphen and the node's time in milliseconds since 1970."}
         uncounted: {type: boolean, description: "In place of rows, which are not known, because that version has left the history."}
     Reject:
       type: object

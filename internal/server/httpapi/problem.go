@@ -50,6 +50,7 @@ var problemKinds = []problemKind{
 	{table.ErrUnavailable, http.StatusServiceUnavailable, "unavailable", "wait, or try another node"},
 	{table.ErrCopiesRemain, http.StatusConflict, "copies_remain", ""},
 	{table.ErrOutsideWhere, http.StatusForbidden, "forbidden", ""},
+	{errOtherColumns, http.StatusConflict, "table_altered", "repeat the next of the lost changes to the table, and send it again"},
 	{table.ErrInvalid, http.StatusBadRequest, "invalid_request", ""},
 	{errIncomplete, http.StatusBadRequest, "incomplete_body", "send it again"},
 	{auth.ErrUnauthenticated, http.StatusUnauthorized, "unauthorized", "send the header Authorization: Bearer TOKEN"},
