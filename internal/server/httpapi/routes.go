@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/turntable-db/turntable/internal/catalog"
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/iceberg"
 	"github.com/turntable-db/turntable/internal/sys/delay"
@@ -179,7 +180,7 @@ func (h *handler) iceberg(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	h.Iceberg.ServeHTTP(w, r.WithContext(iceberg.WithCaller(h.scoped(r.Context(), token), iceberg.Caller{
-		Name:      id.TokenName(),
+		Sender:    rows.Sender{Name: id.TokenName(), Where: id.Where, Clock: h.Clock},
 		ID:        auth.IDOf(id.Principal(token)),
 		Array:     auth.ArrayOf(token),
 		Expires:   id.Expires,

@@ -4,14 +4,15 @@ import (
 	"context"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
 )
 
 // Caller is whoever sent a request. Before a request gets here, its token has been checked for the right
 // to read the table in its path, if there is one. Whatever needs more asks Authorize.
 type Caller struct {
-	// Name is the token's, for the history.
-	Name string
+	// Sender has the token's name, which is for the history too.
+	rows.Sender
 	// ID is auth.IDOf its holder, and Array is auth.ArrayOf the token.
 	ID, Array string
 	// Expires is zero for a token that never does.

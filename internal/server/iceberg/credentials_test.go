@@ -11,6 +11,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
@@ -24,7 +25,7 @@ func (v spellingVendor) Keys(_ context.Context, access store.Access) (aws.Creden
 }
 
 func askForKeys(ctx context.Context, s *Server, path string, has auth.Right) *httptest.ResponseRecorder {
-	ctx = WithCaller(ctx, Caller{Name: "ann", ID: "ann-1", Authorize: func(needed auth.Right, _ string) error {
+	ctx = WithCaller(ctx, Caller{Sender: rows.Sender{Name: "ann"}, ID: "ann-1", Authorize: func(needed auth.Right, _ string) error {
 		if needed > has {
 			return auth.ErrForbidden
 		}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/table"
 	"github.com/turntable-db/turntable/internal/write"
@@ -47,7 +48,7 @@ func (e *engine) server() (*Server, context.Context) {
 			return map[table.ID]table.Epoch{0: e.restored}, nil
 		},
 	}
-	ctx := WithCaller(e.t.Context(), Caller{Name: "ann", Authorize: func(needed auth.Right, _ string) error {
+	ctx := WithCaller(e.t.Context(), Caller{Sender: rows.Sender{Name: "ann"}, Authorize: func(needed auth.Right, _ string) error {
 		if needed > e.right {
 			return auth.ErrForbidden
 		}

@@ -25,15 +25,17 @@ const rerunAfter = 3 * time.Second
 var errRunAgainSince = errors.New("this commit was held up on its way, and its token has since sent the same rows again")
 
 // digesting returns added, and has it set the try's rowsDigest.
-func (y *try) digesting(added iter.Seq2[rows.File, error]) iter.Seq2[rows.File, error] {
+func (y *try) digesting(columns table.Schema, added iter.Seq2[rows.File, error]) iter.Seq2[rows.File, error] {
 	if _, isMicroBatch := y.microBatch(); added == nil || isMicroBatch { // Its rerun has the same name.
 		return added
 	}
 	return func(yield func(rows.File, error) bool) {
 		y.rowsDigest = 0
 		for batch, err := range added {
-			if batch.Rows > 0 {
-				y.rowsDigest += table.Digest(batch.Bytes)
+			if batch.Rows > 0 && err == nil {
+				var digest uint64
+				digest, err = batch.DigestOfSent(columns)
+				y.rowsDigest += digest
 			}
 			if !yield(batch, err) {
 				return

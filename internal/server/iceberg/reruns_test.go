@@ -12,7 +12,7 @@ import (
 
 // sendRows returns the status of a try that adds one batch, if the holder lands whatever it is sent.
 func (e *engine) sendRows(y *try, batch string) int {
-	y.digesting(func(yield func(rows.File, error) bool) {
+	y.digesting(nil, func(yield func(rows.File, error) bool) {
 		yield(rows.File{Rows: 1, Bytes: []byte(batch)}, nil)
 	})(func(rows.File, error) bool { return true })
 	return status(y, y.send(y.request.Context(), e.snap.Epoch))

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/read/scan"
 	"github.com/turntable-db/turntable/internal/server/auth"
 	"github.com/turntable-db/turntable/internal/server/iceberg/rebase"
@@ -223,7 +222,7 @@ func (y *try) rebase(ctx context.Context, t *table.Snapshot) error {
 	}
 	merges := y.has((*snapshotMetadata).insertsUnmatched) || change.InsertsBeside(removed)
 	edit := remove.Edit{
-		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest, Remove: removed, Add: y.digesting(added),
+		Table: t.ID, TableName: t.Root.Name, Generation: t.Root.Generation, Name: w.Name, Digest: w.Digest, Remove: removed, Add: y.digesting(t.Root.Schema, added),
 		Guards: y.guards(t, change, removed, merges),
 		Authorize: func() (string, error) {
 			if err := y.send(ctx, t.Epoch); err != nil {
@@ -288,7 +287,7 @@ func (y *try) parentOf(ctx context.Context, t *table.Snapshot) (_ rebase.Commit,
 	c := rebase.Commit{
 		Store: y.cfg.Statements.Store, IDs: y.cfg.Statements.IDs, SortedIDs: y.cfg.SortedIDs, Bucket: y.url(""), Table: t.ID,
 		Staging: y.stagingPrefix(ctx, t.ID), List: y.last().ManifestList, Steps: y.steps(), Refreshes: y.last().isJavas(),
-		Sparks: y.has((*snapshotMetadata).isSparks), Stamp: rows.Stamp(callerOf(ctx).Name, time.Now()),
+		Sparks: y.has((*snapshotMetadata).isSparks), Sender: callerOf(ctx).Sender,
 	}
 	name := y.folder
 	if y.table != t.ID || !viewName.MatchString(name) {

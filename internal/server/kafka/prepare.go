@@ -193,15 +193,9 @@ func (p *parsing) parse(root *table.Root, route *topics.Route) (rows.File, error
 		return rows.File{}, err
 	}
 	defer done()
-	options := []rows.Option{rows.WithIntake(root.Intake), rows.Stamp(p.sender, p.Clock())}
+	options := rows.Sender{Name: p.sender, Where: p.where(), Clock: p.Clock}.Options(root)
 	if !route.Debezium { // A batch that failed for a bad record would make its producer lose or double good ones.
 		options = append(options, rows.Divert(p.sender, p.Clock()))
-	}
-	if !p.where().IsZero() {
-		options = append(options, rows.Within(p.where()))
-	}
-	if root.IsFull() {
-		options = append(options, rows.OnlyRemovals)
 	}
 	out := rows.NewRecords(root.Schema, options...)
 	out.SplitLines, out.RejectsMiskeyed = true, p.rejectsMiskeyed

@@ -66,8 +66,8 @@ type Commit struct {
 	// Steps are the engine's snapshots, in order. The last has List.
 	Steps []Step
 
-	// Stamp is the rows.Stamp of the rows that it adds.
-	Stamp rows.Option
+	// Sender is the writer of the rows that it adds.
+	Sender rows.Sender
 
 	// Refreshes says that the engine loads the table again before it commits, so that its files may have been
 	// written for an earlier view than Parent. The caller must then judge the commit by Change.Folders.
@@ -116,6 +116,7 @@ type Change struct {
 
 	// Rows notes the positions of the rows in the commit's own files that it deletes, or that have only survived.
 	deleted, survived positions
+	removedRows       int64
 }
 
 // Compare reads the manifests of c.

@@ -86,6 +86,7 @@ func (c *Change) Rows(ctx context.Context, root *table.Root) (removed table.RowS
 	}
 	c.deleted = deleted
 	removed, err = c.idsAt(ctx, removing)
+	c.removedRows = removed.Len()
 	return removed, added, err
 }
 
@@ -265,16 +266,22 @@ func sizeOf(row []interchange.Value) int {
 	return size
 }
 
+// errBringsValues is for a copy of a topic's records. Only an update may lose them, since its row is then no longer that record.
+var errBringsValues = table.Invalidf("only Kafka's records fill the column %[1]s, so the values that these rows have there would be lost. "+
+	"Give that column another name, as in SELECT %[1]s AS value, or leave it null", table.ValueColumn)
+
 var errEnough = errors.New("no more batches are wanted")
 
 // batches yields the rows of the added files, except those that are deleted, or for which survives is true.
 func (c *Change) batches(ctx context.Context, root *table.Root, deleted positions, survives func(added int, position table.RowID, row []interchange.Value) bool,
 ) iter.Seq2[rows.File, error] {
 	return func(yield func(rows.File, error) bool) {
-		b, size := rows.NewBuilder(root.Schema, c.Stamp), 0
+		options := c.Sender.Options(root)
+		b, size := rows.NewBuilder(root.Schema, options...), 0
+		value, mayDiscard := root.Schema.Index(table.ValueColumn), c.removedRows
 		flush := func() error {
 			batch, err := b.File()
-			b, size = rows.NewBuilder(root.Schema, c.Stamp), 0
+			b, size = rows.NewBuilder(root.Schema, options...), 0
 			if err == nil && !yield(batch, nil) {
 				return errEnough
 			}
@@ -286,6 +293,11 @@ func (c *Change) batches(ctx context.Context, root *table.Root, deleted position
 			err = c.read(ctx, c.added[i], root.Schema, root.LastField, func(position table.RowID, row []interchange.Value) error {
 				if skip.Has(position) || survives != nil && c.added[i].rewrite && survives(i, position, row) {
 					return nil
+				}
+				if value >= 0 && row[value].Present {
+					if mayDiscard--; mayDiscard < 0 {
+						return errBringsValues
+					}
 				}
 				if err := interchange.AddRow(b, root.Schema, row); err != nil {
 					return fmt.Errorf("row %d: %w", position+1, err)
