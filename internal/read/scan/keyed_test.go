@@ -105,18 +105,21 @@ func TestAnExpiryLeavesTheKeysThatAreWrittenAfterItsSearch(t *testing.T) {
 	w.write(t, `{"k":0,"at":5}`, `{"k":1,"at":5}`, `{"k":2,"at":5}`, `{"k":3,"at":9}`)
 	found, err := w.Find(t.Context(), "scans", "", table.OfRows, func(*table.Root) ([]string, error) { return []string{"at.lt.9"}, nil })
 	must(t, err)
-	var ids scan.KeyValues
+	found, err = w.FirstKeys(t.Context(), "scans", found, 1<<20)
+	must(t, err)
 	var made int64
-	must(t, w.Tombstones(t.Context(), "scans", scan.TombstoneRequest{Found: found, Cause: table.Expire, Noted: &ids}, func(f rows.File, _ table.RowSet) error {
+	must(t, w.Tombstones(t.Context(), "scans", scan.TombstoneRequest{Found: found, Cause: table.Expire, Room: allRoom}, func(f rows.File, _ table.RowSet) error {
 		made += f.Rows
 		return nil
 	}))
 	w.write(t, `{"k":0,"at":6}`, `{"k":2,"at":1}`, `{"k":3,"at":9}`)
-	left, err := w.FindUnwritten(t.Context(), "scans", found, &ids)
+	left, err := w.FindUnwritten(t.Context(), "scans", found)
 	if must(t, err); !found.Winners || made != 3 || left.Rows.Len() != 1 || !left.Rows.Has(1) || left.NextRow != 7 {
 		t.Errorf("of %d rows with %d tombstones, %d are left below the id %d", found.Rows.Len(), made, left.Rows.Len(), left.NextRow)
 	}
 }
+
+func allRoom(wanted int64) (int64, error) { return wanted, nil }
 
 func (w *keyedWorld) settle(t *testing.T, found scan.Unsettled) {
 	body := append(found.Rows.Bytes(), found.Graves...)
@@ -170,5 +173,21 @@ func TestASettlementMayHaveGravesAndNoRows(t *testing.T) {
 	removals, err := w.Removals(t.Context(), w.snap.ID, w.snap.Tail)
 	if must(t, err); len(removals) != 1 || !removals[0].Rows.IsEmpty() || removals[0].Graves.Len() != 1 {
 		t.Errorf("got %+v, want one grave and no rows", removals)
+	}
+}
+
+func TestARemovalIsCutWhereItsKeysEndAndNoKeyIsDropped(t *testing.T) {
+	w := newKeyedWorld(t, scan.Config{})
+	w.write(t, `{"k":0,"at":5}`, `{"k":1,"at":5}`, `{"k":2,"at":5}`, `{"k":3,"at":5}`)
+	all, err := w.Find(t.Context(), "scans", "", table.OfRows, func(*table.Root) ([]string, error) { return []string{"at.lt.9"}, nil })
+	must(t, err)
+	w.write(t, `{"k":0,"at":6}`, `{"k":1,"at":6}`, `{"k":2,"at":6}`, `{"k":3,"at":6}`)
+	for bytes, want := range map[int]int64{0: 1, 8: 1, 23: 2, 24: 3, 1000: 4} {
+		step, err := w.FirstKeys(t.Context(), "scans", all, bytes)
+		must(t, err)
+		left, err := w.FindUnwritten(t.Context(), "scans", step)
+		if must(t, err); step.Rows.Len() != want || !step.Rows.Has(0) || !left.Rows.IsEmpty() {
+			t.Errorf("%d bytes have room for %d keys, of which %d are not seen to be written", bytes, step.Rows.Len(), left.Rows.Len())
+		}
 	}
 }

@@ -249,6 +249,8 @@ type Found struct {
 	Winners bool
 	// Watch is nil unless an engine's statement removes them from a keyed table.
 	Watch *Watch
+	// Keys is nil unless FirstKeys has made it. It has each row's id by its key.
+	Keys *KeyValues
 }
 
 // checkSizeEvery is after how many matches, at least, a search packs its result and looks at its size. So
@@ -259,7 +261,38 @@ const checkSizeEvery = 256 << 10
 // for that version's root. It does not read a file whose bounds show that all its rows match.
 // generation is as in a Query. If the conditions do not fit the table, the result still says which that is.
 func (s *Scanner) Find(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (Found, error) {
-	return s.search(ctx, name, generation, content, where, table.MaxRemovalBytes)
+	return s.search(ctx, name, generation, content, where, func(r *Result) (Found, error) { return r.find(ctx, table.MaxRemovalBytes) })
+}
+
+// FindBelow is Find for the records of a managed topic's table that come before a position in each of some partitions.
+// It reads the table once, and only below the highest of those.
+func (s *Scanner) FindBelow(ctx context.Context, name, generation string, positions func(*table.Root) map[int32]int64) (Found, error) {
+	var below [table.MaxPartitions]table.RowID // In such a table a row's id is its position.
+	return s.search(ctx, name, generation, table.OfRows, func(root *table.Root) ([]string, error) {
+		for partition, position := range positions(root) {
+			below[partition] = table.RowID(position)
+		}
+		return nil, nil
+	}, func(r *Result) (Found, error) {
+		found := r.nothingFound()
+		found.NextRow = r.source.Head.NextRow
+		selection, err := rows.NewKafkaSelection(r.source.Root.Schema, []string{table.KafkaSchema[table.KafkaPartition].Name})
+		if err != nil {
+			return found, err
+		}
+		r = r.reading(selection.WithRowID())
+		r.leaveOut(table.RowRange(min(slices.Max(below[:]), found.NextRow), found.NextRow))
+		matches := matches{maxBytes: table.MaxRemovalBytes}
+		err = matches.gather(ctx, r, &found, func(b *rows.Batch) {
+			partitions, ids := &b.Columns[0], &b.Columns[1]
+			for row := range b.Rows {
+				if id := table.RowID(ids.Int(row)); !partitions.IsNull(row) && id < below[partitions.Int(row)] {
+					matches.add(id)
+				}
+			}
+		})
+		return found, err
+	})
 }
 
 func (r *Result) nothingFound() Found {
@@ -288,14 +321,15 @@ func (s *Scanner) checkRoom(ids table.RowSet, removed table.RowSets) error {
 
 // FindAll is Find, but fails rather than stop short. Its result can take a bit for each row of the table.
 func (s *Scanner) FindAll(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error)) (Found, error) {
-	found, err := s.search(ctx, name, generation, content, where, s.memory()/copiesOfNew)
+	found, err := s.search(ctx, name, generation, content, where, func(r *Result) (Found, error) { return r.find(ctx, s.memory()/copiesOfNew) })
 	if err == nil && found.Partial {
 		return Found{}, errTooManyIDs
 	}
 	return found, err
 }
 
-func (s *Scanner) search(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error), maxBytes int,
+func (s *Scanner) search(ctx context.Context, name, generation string, content table.Content, where func(*table.Root) ([]string, error),
+	find func(*Result) (Found, error),
 ) (Found, error) {
 	return again(func() (Found, error) {
 		r, err := s.start(ctx, name, Query{Content: content, Limit: -1, Generation: generation, searching: true})
@@ -319,7 +353,7 @@ func (s *Scanner) search(ctx context.Context, name, generation string, content t
 			r.leaveOut(dead)
 			winners = err == nil
 		}
-		found, err := r.find(ctx, maxBytes)
+		found, err := find(r)
 		found.Winners = winners
 		return found, cmp.Or(err, s.checkRoom(found.Rows, removed))
 	})
@@ -332,7 +366,8 @@ func (r *Result) find(ctx context.Context, maxBytes int) (Found, error) {
 	if err != nil {
 		return found, err
 	}
-	var ids table.RowSetBuilder
+	matches := matches{maxBytes: maxBytes}
+	ids := &matches.ids
 	ids.AddSet(whole.Without(r.removed.Within(whole.Bounds())))
 	var done table.RowSetBuilder // with the ids that erasure has left out, or those files would still be read
 	for i := range r.source.manifest.Files {
@@ -343,37 +378,52 @@ func (r *Result) find(ctx context.Context, maxBytes int) (Found, error) {
 	// The ids of a version are in its record, so one whose pack is lost can still be deleted.
 	for i := range r.source.Tail {
 		record := &r.source.Tail[i]
-		matches, known := r.selection.MatchesVersion(record.Version)
+		isMatch, known := r.selection.MatchesVersion(record.Version)
 		if !known {
 			break
 		}
 		first, end := record.FirstRow, record.Head().NextRow
-		if done.AddRange(first, end); matches {
+		if done.AddRange(first, end); isMatch {
 			ids.AddSet(table.RowRange(first, end).Without(r.removed.Within(first, end)))
 		}
 	}
 	r.removed, r.Schema = append(slices.Clip(r.removed), done.Finish()), r.selection.Schema()
-	matches, checkAt := 0, checkSizeEvery
-	r.found = func(id table.RowID) {
-		ids.Add(id)
-		matches++
-	}
-	for _, err := range r.Batches(ctx) {
+	r.found = matches.add
+	err = matches.gather(ctx, r, &found, func(*rows.Batch) {})
+	return found, err
+}
+
+// matches are the rows that a search has found so far.
+type matches struct {
+	ids      table.RowSetBuilder
+	count    int
+	maxBytes int
+}
+
+func (m *matches) add(id table.RowID) {
+	m.ids.Add(id)
+	m.count++
+}
+
+// gather goes through a read, during which rows are added to m, and puts them into found. It says there if it has stopped short.
+func (m *matches) gather(ctx context.Context, r *Result, found *Found, each func(*rows.Batch)) error {
+	checkAt := checkSizeEvery
+	for b, err := range r.Batches(ctx) {
 		if err != nil {
-			return found, err
+			return err
 		}
-		if matches >= checkAt {
-			size := ids.Size()
-			checkAt, found.Partial = matches+max(checkSizeEvery, size/16), size/2 > maxBytes
+		if each(b); m.count >= checkAt {
+			size := m.ids.Size()
+			checkAt, found.Partial = m.count+max(checkSizeEvery, size/16), size/2 > m.maxBytes
 			if found.Partial {
 				break
 			}
 		}
 	}
-	for found.Rows = ids.Finish(); found.Rows.Size() > maxBytes; found.Partial = true {
+	for found.Rows = m.ids.Finish(); found.Rows.Size() > m.maxBytes; found.Partial = true {
 		found.Rows = found.Rows.Within(0, found.Rows.At(found.Rows.Len()/2))
 	}
-	return found, nil
+	return nil
 }
 
 // Refresh returns those of the rows found that the table's newest version still has.

@@ -126,7 +126,9 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, watch *scan.Watch,
 			return table.Receipt{}, err
 		}
 		e.Change.Kind, found.Watch = table.Append, nil
-		return r.commit(ctx, edit.TableName, found, nil, nil, e)
+		m := r.newRemoval(edit.TableName, found, e)
+		defer m.end()
+		return m.commit(ctx)
 	}
 	e.Change = table.Change{Kind: table.Delete, Removal: &table.Removal{}}
 	if len(e.Parts) > 0 {
@@ -136,7 +138,10 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, watch *scan.Watch,
 	if err != nil {
 		return table.Receipt{}, err
 	}
-	conflict, err := r.conflicts(ctx, edit.TableName, e.Change.Kind, edit.Remove, found)
+	m := r.newRemoval(edit.TableName, found, e)
+	defer m.end()
+	m.tombstones = t
+	conflict, err := m.conflicts(ctx, edit.Remove)
 	if err != nil {
 		return table.Receipt{}, err
 	}
@@ -151,12 +156,11 @@ func (r *Remover) commitEdit(ctx context.Context, edit *Edit, watch *scan.Watch,
 		}
 	}
 	if t != nil && e.Change.Kind == table.Update {
-		if err := r.attachToUpdate(ctx, edit.TableName, found, t, &e); err != nil {
+		if err := m.attachToUpdate(ctx); err != nil {
 			return table.Receipt{}, err
 		}
-		t = nil
 	}
-	receipt, _, err := r.commitMarked(ctx, edit.TableName, found, nil, t, nil, edit.Authorize, e)
+	receipt, _, err := m.commitMarked(ctx, nil, edit.Authorize)
 	return receipt, err
 }
 
