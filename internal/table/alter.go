@@ -32,6 +32,8 @@ func (k Kind) KeepsColumns() bool {
 type Alteration struct {
 	// Was is the column as it was before a RenameColumn, WidenColumn or DropColumn.
 	Was Column
+	// KeepsKeyName has a RenameColumn note Was among Intake.KeyNames, unless the column is there already.
+	KeepsKeyName bool
 	// Name is the table's after a RenameTable or UndropTable. OldName is the one that it had
 	// before any alteration.
 	Name, OldName string

@@ -5,7 +5,7 @@ import (
 )
 
 func (c *Change) alterationProto() *pb.Change {
-	a := &pb.Change_Alteration{Name: c.Name, OldName: c.OldName, FreeAt: c.FreeAt, Epoch: uint64(c.Epoch)}
+	a := &pb.Change_Alteration{Name: c.Name, OldName: c.OldName, FreeAt: c.FreeAt, Epoch: uint64(c.Epoch), KeepsKeyName: c.KeepsKeyName}
 	if c.Column != (Column{}) {
 		a.Column = c.Column.proto()
 	}
@@ -36,7 +36,7 @@ func (c *Change) alterationProto() *pb.Change {
 
 func alterationFromProto(kind Kind, generation uint64, p *pb.Change_Alteration) (c Change, err error) {
 	c = Change{Kind: kind, Generation: generation, Alteration: Alteration{
-		Name: p.GetName(), OldName: p.GetOldName(), FreeAt: p.GetFreeAt(), Epoch: Epoch(p.GetEpoch()),
+		Name: p.GetName(), OldName: p.GetOldName(), FreeAt: p.GetFreeAt(), Epoch: Epoch(p.GetEpoch()), KeepsKeyName: p.GetKeepsKeyName(),
 	}}
 	if p.GetColumn() != nil {
 		if c.Column, err = columnFromProto(p.GetColumn()); err != nil {

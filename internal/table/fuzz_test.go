@@ -25,6 +25,7 @@ func FuzzRecord(f *testing.F) {
 		table.Record{Kind: table.AddColumn, Writes: none, Change: table.Change{Kind: table.AddColumn, Column: price}},
 		table.Record{Kind: table.Checkpoint, Writes: none, Change: table.Change{Kind: table.Checkpoint, Base: "a", Manifest: "b", Through: 9}},
 		table.Record{Kind: table.SetRetention, Writes: none, Change: table.Change{Kind: table.SetRetention, Rules: 3}},
+		table.Record{Kind: table.RenameColumn, Writes: none, Change: table.Change{Kind: table.RenameColumn, Column: price, Alteration: table.Alteration{Was: price, KeepsKeyName: true}}},
 	)
 }
 
@@ -36,7 +37,8 @@ func FuzzHead(f *testing.F) {
 func FuzzRoot(f *testing.F) {
 	pbtest.Fuzz(f, (*table.Root).Proto, table.RootFromProto,
 		table.Root{Name: "depots.scans", Schema: table.Schema{price}, LastField: 4, Manifest: "tables/17/a", Through: 800},
-		table.Root{Name: "scans", Schema: table.Schema{price}, Rules: 3})
+		table.Root{Name: "scans", Schema: table.Schema{price}, Rules: 3},
+		table.Root{Name: "scans", Schema: table.Schema{price}, Intake: table.Intake{KeyNames: []table.EarlierName{{Name: "cost", Field: price.ID}}}})
 }
 
 func TestFieldsOfANewerReleaseAreNotDropped(t *testing.T) {

@@ -23,6 +23,21 @@ type Intake struct {
 	// Dropped has such names of dropped columns, oldest first. An evolving topic does not add them again.
 	// To a write they are unknown like any other name.
 	Dropped []string
+	// KeyNames has the names that renamed columns of the key still have in the Kafka keys which nodes make. See FormatKeyNames.
+	KeyNames []EarlierName
+}
+
+// FormatKeyNames lets a RenameColumn have KeepsKeyName. A consumer's copy goes by a row's Kafka key, so that must never change.
+const FormatKeyNames = FormatReceipts
+
+// KeyName returns the name that a column of the key has in Kafka keys.
+func (in Intake) KeyName(c *Column) string {
+	for _, kept := range in.KeyNames {
+		if kept.Field == c.ID {
+			return kept.Name
+		}
+	}
+	return c.Name
 }
 
 // FormatFormerRescues lets a SetRescue name, as Was, the rescue column that it ends.
@@ -59,7 +74,7 @@ func (in Intake) droppedBytes() (n int) {
 
 // IsZero reports whether there is no rescue column, past or present, and no earlier name.
 func (in Intake) IsZero() bool {
-	return in.Rescue == 0 && len(in.FormerRescues)+len(in.Renamed)+len(in.Dropped) == 0
+	return in.Rescue == 0 && len(in.FormerRescues)+len(in.Renamed)+len(in.Dropped)+len(in.KeyNames) == 0
 }
 
 // After returns what a change that fits the table makes of in.
@@ -72,6 +87,9 @@ func (in Intake) After(c *Change) Intake {
 	case AddColumn:
 		in = in.without(c.Column.Name)
 	case RenameColumn:
+		if c.KeepsKeyName && !slices.ContainsFunc(in.KeyNames, func(kept EarlierName) bool { return kept.Field == c.Was.ID }) {
+			in.KeyNames = append(slices.Clip(in.KeyNames), EarlierName{c.Was.Name, c.Was.ID})
+		}
 		in.Renamed = append(slices.Clip(in.Renamed), EarlierName{c.Was.Name, c.Was.ID})
 		in = in.without(c.Column.Name)
 	case DropColumn:
@@ -83,7 +101,7 @@ func (in Intake) After(c *Change) Intake {
 
 // without forgets a name that a column has taken.
 func (in Intake) without(name string) Intake {
-	left := Intake{Rescue: in.Rescue, FormerRescues: in.FormerRescues}
+	left := Intake{Rescue: in.Rescue, FormerRescues: in.FormerRescues, KeyNames: in.KeyNames}
 	for _, earlier := range in.Renamed {
 		if earlier.Name != name {
 			left.Renamed = append(left.Renamed, earlier)
@@ -98,7 +116,7 @@ func (in Intake) without(name string) Intake {
 }
 
 func (in Intake) afterDrop(c Column) Intake {
-	left := Intake{Dropped: slices.Clip(in.Dropped)}
+	left := Intake{Dropped: slices.Clip(in.Dropped), KeyNames: in.KeyNames}
 	if in.Rescue != c.ID {
 		left.Rescue = in.Rescue
 	}
@@ -152,6 +170,9 @@ func (in Intake) proto() *pb.Intake {
 	for _, earlier := range in.Renamed {
 		p.Renamed = append(p.Renamed, &pb.Column{Id: int32(earlier.Field), Name: earlier.Name})
 	}
+	for _, kept := range in.KeyNames {
+		p.KeyNames = append(p.KeyNames, &pb.Column{Id: int32(kept.Field), Name: kept.Name})
+	}
 	return p
 }
 
@@ -162,6 +183,9 @@ func intakeFromProto(p *pb.Intake) Intake {
 	}
 	for _, earlier := range p.GetRenamed() {
 		in.Renamed = append(in.Renamed, EarlierName{earlier.GetName(), FieldID(earlier.GetId())})
+	}
+	for _, kept := range p.GetKeyNames() {
+		in.KeyNames = append(in.KeyNames, EarlierName{kept.GetName(), FieldID(kept.GetId())})
 	}
 	return in
 }

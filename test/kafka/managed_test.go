@@ -503,7 +503,10 @@ func TestManagedTopicsOutliveTheCatalog(t *testing.T) {
 		m.sendRandom(100)
 		m.check(0)
 	}
+	s.must(s.alter(plain.name, kadm.SetConfig, "cleanup.policy=delete"))
+	plain.expectSettings(40, "cleanup.policy=delete") // The rule is off, and that has not turned it on.
 	s.call("PATCH", plain.path(), `{"retention": {"column": "_turntable_arrived", "keep": "24h"}}`) // as the restore says to confirm it
+	plain.expectSettings(40, "cleanup.policy=delete", "retention.ms=86400000")
 }
 
 // BenchmarkManagedWait sends one record after another to a table, a managed topic and a compacted one, side by side, on S3's latency.

@@ -563,6 +563,7 @@ type Intake struct {
 	Renamed       []*Column              `protobuf:"bytes,2,rep,name=renamed,proto3" json:"renamed,omitempty"` // with only an id and a name
 	Dropped       []string               `protobuf:"bytes,3,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	FormerRescues []int32                `protobuf:"varint,4,rep,packed,name=former_rescues,json=formerRescues,proto3" json:"former_rescues,omitempty"` // from format 7 on
+	KeyNames      []*Column              `protobuf:"bytes,5,rep,name=key_names,json=keyNames,proto3" json:"key_names,omitempty"`                        // from format 8 on; with only an id and a name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +622,13 @@ func (x *Intake) GetDropped() []string {
 func (x *Intake) GetFormerRescues() []int32 {
 	if x != nil {
 		return x.FormerRescues
+	}
+	return nil
+}
+
+func (x *Intake) GetKeyNames() []*Column {
+	if x != nil {
+		return x.KeyNames
 	}
 	return nil
 }
@@ -2203,6 +2211,7 @@ type Change_Alteration struct {
 	OldName       string                 `protobuf:"bytes,4,opt,name=old_name,json=oldName,proto3" json:"old_name,omitempty"`
 	FreeAt        int64                  `protobuf:"varint,5,opt,name=free_at,json=freeAt,proto3" json:"free_at,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	KeepsKeyName  bool                   `protobuf:"varint,7,opt,name=keeps_key_name,json=keepsKeyName,proto3" json:"keeps_key_name,omitempty"` // from format 8 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2277,6 +2286,13 @@ func (x *Change_Alteration) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Change_Alteration) GetKeepsKeyName() bool {
+	if x != nil {
+		return x.KeepsKeyName
+	}
+	return false
 }
 
 type Change_Edit struct {
@@ -2516,12 +2532,13 @@ const file_table_proto_rawDesc = "" +
 	"\x06starts\x18\x01 \x03(\x03R\x06starts\x12\x12\n" +
 	"\x04ends\x18\x02 \x03(\x03R\x04ends\x12\x14\n" +
 	"\x05below\x18\x03 \x01(\x03R\x05below\x12\x14\n" +
-	"\x05ahead\x18\x04 \x01(\fR\x05ahead\"\x8e\x01\n" +
+	"\x05ahead\x18\x04 \x01(\fR\x05ahead\"\xbe\x01\n" +
 	"\x06Intake\x12\x16\n" +
 	"\x06rescue\x18\x01 \x01(\x05R\x06rescue\x12+\n" +
 	"\arenamed\x18\x02 \x03(\v2\x11.turntable.ColumnR\arenamed\x12\x18\n" +
 	"\adropped\x18\x03 \x03(\tR\adropped\x12%\n" +
-	"\x0eformer_rescues\x18\x04 \x03(\x05R\rformerRescues\"\x93\x02\n" +
+	"\x0eformer_rescues\x18\x04 \x03(\x05R\rformerRescues\x12.\n" +
+	"\tkey_names\x18\x05 \x03(\v2\x11.turntable.ColumnR\bkeyNames\"\x93\x02\n" +
 	"\vAnnotations\x12F\n" +
 	"\n" +
 	"properties\x18\x01 \x03(\v2&.turntable.Annotations.PropertiesEntryR\n" +
@@ -2589,7 +2606,7 @@ const file_table_proto_rawDesc = "" +
 	"\tpartition\x18\x11 \x01(\rR\tpartition\x12\x1e\n" +
 	"\n" +
 	"truncation\x182 \x01(\fR\n" +
-	"truncation\"\x96\f\n" +
+	"truncation\"\xbc\f\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -2621,7 +2638,7 @@ const file_table_proto_rawDesc = "" +
 	"\x05rules\x18\x1d \x01(\x04R\x05rules\x12\x0e\n" +
 	"\x02by\x18- \x01(\tR\x02by\x12%\n" +
 	"\x05jumps\x18Z \x03(\v2\x0f.turntable.JumpR\x05jumps\x122\n" +
-	"\fformer_jumps\x18[ \x03(\v2\x0f.turntable.JumpR\vformerJumps\x1a\xba\x01\n" +
+	"\fformer_jumps\x18[ \x03(\v2\x0f.turntable.JumpR\vformerJumps\x1a\xe0\x01\n" +
 	"\n" +
 	"Alteration\x12)\n" +
 	"\x06column\x18\x01 \x01(\v2\x11.turntable.ColumnR\x06column\x12#\n" +
@@ -2629,7 +2646,8 @@ const file_table_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x19\n" +
 	"\bold_name\x18\x04 \x01(\tR\aoldName\x12\x17\n" +
 	"\afree_at\x18\x05 \x01(\x03R\x06freeAt\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x1a\xaf\x01\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12$\n" +
+	"\x0ekeeps_key_name\x18\a \x01(\bR\fkeepsKeyName\x1a\xaf\x01\n" +
 	"\x04Edit\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.turntable.ChangeR\x05steps\x128\n" +
 	"\vannotations\x18\x02 \x01(\v2\x16.turntable.AnnotationsR\vannotations\x12.\n" +
@@ -2767,48 +2785,49 @@ var file_table_proto_depIdxs = []int32{
 	8,  // 5: turntable.Root.annotations:type_name -> turntable.Annotations
 	4,  // 6: turntable.Root.jumps:type_name -> turntable.Jump
 	2,  // 7: turntable.Intake.renamed:type_name -> turntable.Column
-	21, // 8: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
-	22, // 9: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
-	9,  // 10: turntable.Removal.rule:type_name -> turntable.Retention
-	6,  // 11: turntable.Removal.expired:type_name -> turntable.Expired
-	23, // 12: turntable.Settlement.removals:type_name -> turntable.Settlement.Event
-	23, // 13: turntable.Settlement.truncations:type_name -> turntable.Settlement.Event
-	2,  // 14: turntable.Change.add_column:type_name -> turntable.Column
-	26, // 15: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
-	10, // 16: turntable.Change.delete:type_name -> turntable.Removal
-	10, // 17: turntable.Change.expire:type_name -> turntable.Removal
-	9,  // 18: turntable.Change.set_retention:type_name -> turntable.Retention
-	10, // 19: turntable.Change.update:type_name -> turntable.Removal
-	24, // 20: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	24, // 21: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	24, // 22: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	24, // 23: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	24, // 24: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	24, // 25: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	24, // 26: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	24, // 27: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
-	25, // 28: turntable.Change.edit_table:type_name -> turntable.Change.Edit
-	4,  // 29: turntable.Change.jumps:type_name -> turntable.Jump
-	4,  // 30: turntable.Change.former_jumps:type_name -> turntable.Jump
-	0,  // 31: turntable.Record.ticket:type_name -> turntable.Ticket
-	12, // 32: turntable.Record.writes:type_name -> turntable.Write
-	13, // 33: turntable.Record.change:type_name -> turntable.Change
-	16, // 34: turntable.Record.cursor:type_name -> turntable.Cursor
-	15, // 35: turntable.Record.write_columns:type_name -> turntable.WriteColumns
-	16, // 36: turntable.Convoy.cursor:type_name -> turntable.Cursor
-	17, // 37: turntable.PackIndex.convoys:type_name -> turntable.Convoy
-	27, // 38: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
-	2,  // 39: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 40: turntable.Change.Alteration.was:type_name -> turntable.Column
-	13, // 41: turntable.Change.Edit.steps:type_name -> turntable.Change
-	8,  // 42: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
-	8,  // 43: turntable.Change.Edit.former:type_name -> turntable.Annotations
-	19, // 44: turntable.Lineage.Fork.history:type_name -> turntable.History
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	2,  // 8: turntable.Intake.key_names:type_name -> turntable.Column
+	21, // 9: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	22, // 10: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	9,  // 11: turntable.Removal.rule:type_name -> turntable.Retention
+	6,  // 12: turntable.Removal.expired:type_name -> turntable.Expired
+	23, // 13: turntable.Settlement.removals:type_name -> turntable.Settlement.Event
+	23, // 14: turntable.Settlement.truncations:type_name -> turntable.Settlement.Event
+	2,  // 15: turntable.Change.add_column:type_name -> turntable.Column
+	26, // 16: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	10, // 17: turntable.Change.delete:type_name -> turntable.Removal
+	10, // 18: turntable.Change.expire:type_name -> turntable.Removal
+	9,  // 19: turntable.Change.set_retention:type_name -> turntable.Retention
+	10, // 20: turntable.Change.update:type_name -> turntable.Removal
+	24, // 21: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	24, // 22: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	24, // 23: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	24, // 24: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	24, // 25: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	24, // 26: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	24, // 27: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	24, // 28: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	25, // 29: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	4,  // 30: turntable.Change.jumps:type_name -> turntable.Jump
+	4,  // 31: turntable.Change.former_jumps:type_name -> turntable.Jump
+	0,  // 32: turntable.Record.ticket:type_name -> turntable.Ticket
+	12, // 33: turntable.Record.writes:type_name -> turntable.Write
+	13, // 34: turntable.Record.change:type_name -> turntable.Change
+	16, // 35: turntable.Record.cursor:type_name -> turntable.Cursor
+	15, // 36: turntable.Record.write_columns:type_name -> turntable.WriteColumns
+	16, // 37: turntable.Convoy.cursor:type_name -> turntable.Cursor
+	17, // 38: turntable.PackIndex.convoys:type_name -> turntable.Convoy
+	27, // 39: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
+	2,  // 40: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 41: turntable.Change.Alteration.was:type_name -> turntable.Column
+	13, // 42: turntable.Change.Edit.steps:type_name -> turntable.Change
+	8,  // 43: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	8,  // 44: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	19, // 45: turntable.Lineage.Fork.history:type_name -> turntable.History
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }

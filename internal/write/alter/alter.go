@@ -131,7 +131,7 @@ func (a Alterer) prepare(ctx context.Context, by string, before *table.Root, see
 	if change.Kind == table.AddColumn && change.Column.IsFilled() {
 		change = Edit(before, []table.Change{change}) // That ends the generation, so no write can land later with the column unfilled.
 	}
-	if err := a.noteFormerRescue(ctx, before, &change); err != nil {
+	if err := cmp.Or(a.noteFormerRescue(ctx, before, &change), a.keepKeyNames(ctx, &change)); err != nil {
 		return change, table.Root{}, err
 	}
 	change.By, change.Generation = by, before.Generation

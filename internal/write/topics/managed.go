@@ -21,6 +21,7 @@ import (
 //   - A new topic's table comes first. If it is left behind it is empty, and the next try takes it.
 //   - A deleted topic's table is dropped as the second step of its move, which any node finishes.
 //   - The retention rule follows the settings. No expiry goes by it before FollowSettings has compared the two.
+//     While the table has no rule, the topic shows no retention.ms.
 
 // The refusals that Kafka has codes for, besides ErrSetting.
 var (
@@ -292,6 +293,10 @@ func (s *Service) Configure(ctx context.Context, q *Request, edits []Edit, repla
 	} else if q.OnlyCheck {
 		return nil
 	}
+	wasOff, err := s.isRuleOff(ctx, &t)
+	if err != nil {
+		return err
+	}
 	if t.Managed = &wanted; !maps.Equal(wanted.Config, old.Config) {
 		err = s.swap(ctx, q, t, nil)
 	} else if !q.superseded { // A shorter retention that has timed out could otherwise land after this has been answered.
@@ -301,15 +306,27 @@ func (s *Service) Configure(ctx context.Context, q *Request, edits []Edit, repla
 		q.superseded = true
 		return s.Configure(ctx, q, edits, replace)
 	}
-	// A restore turns the rule off, and a request about something else must not turn it on.
-	namesRule := slices.ContainsFunc(edits, func(e Edit) bool { return e.Name == catalog.RetentionMs || e.Name == catalog.CleanupPolicy })
-	if err == nil && (replace || namesRule) {
+	// A request about something else must not turn on a rule that is off, and which its sender has not been shown.
+	names := func(setting string) bool {
+		return slices.ContainsFunc(edits, func(e Edit) bool { return e.Name == setting })
+	}
+	if err == nil && (replace || names(catalog.RetentionMs) || names(catalog.CleanupPolicy) && !wasOff) {
 		err = s.FollowSettings(ctx, q.By, t.Table)
 	}
 	if err != nil {
 		return err
 	}
 	return s.config.AwaitSettings(ctx)
+}
+
+// isRuleOff reports whether a managed topic has a retention that takes no records, since its table has no rule.
+// A restore leaves it so, and so does a crash in the middle of Configure. Any other rule is mended before it takes a record.
+func (s *Service) isRuleOff(ctx context.Context, t *catalog.Topic) (bool, error) {
+	if t.Managed.Keep() == 0 {
+		return false, nil
+	}
+	snap, err := s.holderOf(ctx, t.Table)
+	return snap.Root.Retention.IsZero(), err
 }
 
 // FollowSettings gives a managed topic's table the retention rule that the topic has now. A rule that is right already makes no version,
@@ -353,7 +370,12 @@ func (s *Service) Settings(ctx context.Context, q *Request) ([]Setting, error) {
 	}
 	t := all.ByName[q.Topic]
 	if t.IsManaged() {
-		return s.config.Limits.withDefaults(t.Managed.Config), nil
+		config := maps.Clone(t.Managed.Config)
+		isOff, err := s.isRuleOff(ctx, &t)
+		if isOff {
+			delete(config, catalog.RetentionMs)
+		}
+		return s.config.Limits.withDefaults(config), err
 	}
 	snap, err := s.holderOf(ctx, leadsTo(q.Topic, &t))
 	if err == nil && t.Table == "" && snap.ID == 0 {
