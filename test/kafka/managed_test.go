@@ -504,7 +504,7 @@ func TestManagedTopicsOutliveTheCatalog(t *testing.T) {
 		m.check(0)
 	}
 	s.must(s.alter(plain.name, kadm.SetConfig, "cleanup.policy=delete"))
-	plain.expectSettings(40, "cleanup.policy=delete") // The rule is off, and that has not turned it on.
+	plain.expectSettings(40, "cleanup.policy=delete")                                               // The rule is off, and that has not turned it on.
 	s.call("PATCH", plain.path(), `{"retention": {"column": "_turntable_arrived", "keep": "24h"}}`) // as the restore says to confirm it
 	plain.expectSettings(40, "cleanup.policy=delete", "retention.ms=86400000")
 }

@@ -71,7 +71,6 @@ type conn struct {
 	unserved    time.Time // see consume.Fetch
 	streams     map[streamKey]*stream
 	keptStreams int              // the last time that some were forgotten
-	share       *limit.Hold      // see memory.go
 	turnedAway  []uint32         // see contested.go
 	reserved    map[numbers]bool // see reserved.go
 	noStarts    failedStarts     // see watermarks.go
@@ -95,7 +94,7 @@ type conn struct {
 	replies   []*reply // the first is being answered
 	answering sync.WaitGroup
 	room      *semaphore.Weighted
-	openItems atomic.Int64 // of all unsent replies
+	share     share
 }
 
 // reply is the answer to one request, which may still wait for its batches.
@@ -136,7 +135,7 @@ func (c *conn) serve() {
 	c.connections.Add(1)
 	defer c.connections.Add(-1)
 	defer c.wire.Close()
-	defer c.releaseItems()
+	defer c.releaseShare()
 	defer c.unfollow()
 	defer c.letAllGo()
 	// The handshake's deadline also bounds the signing in.
@@ -314,7 +313,7 @@ func (c *conn) deliver(r *reply) *kerr.Error {
 	if r.silent && failure != nil || !r.silent && c.send(r) != nil {
 		c.close() // which is how a broker tells a producer that asked for no answers
 	}
-	if c.openItems.Add(-r.items); r.fetch != nil {
+	if c.letGo(r); r.fetch != nil {
 		c.Logs.Sent(r.fetch)
 	}
 	c.room.Release(r.weight)

@@ -89,8 +89,9 @@ func (noTopics) Topics(_ context.Context, known *catalog.Topics) (*catalog.Topic
 func newServer(f *fake) *Server {
 	logs := &coordinator.Logs{Writes: f, Open: func(context.Context, string, scan.Query) (coordinator.Rows, error) { return nil, table.ErrNotFound }}
 	return New(Config{
-		Groups: coordinator.New(coordinator.Config{Candidates: func() []member.Member { return nil }}), Directory: &coordinator.Directory{Logs: logs},
-		Writes: f, Account: admission.New(0, 0), Catalog: f, Auth: auth.AdminToken("token"), MaxBody: testMaxBody,
+		Groups:    coordinator.New(coordinator.Config{Candidates: func() []member.Member { return nil }}),
+		Directory: &coordinator.Directory{Logs: logs, Access: &coordinator.Access{Auth: auth.AdminToken("token")}},
+		Writes:    f, Account: admission.New(0, 0), Catalog: f, Auth: auth.AdminToken("token"), MaxBody: testMaxBody,
 		Door: door.New(door.Config{}), Watchlist: &door.Watchlist{Auth: auth.AdminToken("token")},
 		Topics:  topics.New(context.Background(), topics.Config{Catalog: noTopics{}}),
 		Members: func() []member.Member { return nil },

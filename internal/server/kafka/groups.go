@@ -76,7 +76,16 @@ func (c *conn) askGroups(correlation int32, clientID *string, request kmsg.Reque
 	if q.Host, _, _ = net.SplitHostPort(fmt.Sprint(c.wire.RemoteAddr())); clientID != nil {
 		q.ClientID = strings.Clone(*clientID) // or a member would keep the whole frame
 	}
-	r.later = c.begin(q)
+	if bytes := groupListBytes(request); bytes == 0 {
+		r.later = c.begin(q)
+	} else if r.response, err = c.build(r, kmsg.Key(request.Key()), bytes, func() (kmsg.Response, error) {
+		if err := c.serving(); err != nil { // It may have waited.
+			return nil, err
+		}
+		return c.begin(q)(), nil
+	}); err != nil {
+		return err
+	}
 	c.queue(r)
 	return nil
 }

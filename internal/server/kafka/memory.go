@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"sync"
 	"time"
 
 	"github.com/turntable-db/turntable/internal/sys/limit"
@@ -28,24 +29,51 @@ func (c *conn) charge(h *limit.Hold, bytes int64) error {
 	return c.Account.Arriving().Resize(h, bytes)
 }
 
-// hold adds items to a reply, until it has been sent. If there is no room, the client must connect
-// again, which costs it only retries. The connection's share shrinks only at its next request.
-func (c *conn) hold(r *reply, items int) error {
-	r.items += int64(items)
-	all := c.openItems.Add(int64(items)) + int64(len(c.streams))
-	if all > freeItems && c.token() != "" {
-		if c.share == nil {
-			c.share = c.newHold()
-		}
-		return c.charge(c.share, all*itemBytes)
-	}
-	c.releaseItems()
-	return nil
+// share is what a connection is charged for its unsent replies and its streams.
+type share struct {
+	mu             sync.Mutex
+	items, streams int64
+	hold           *limit.Hold // nil while they are free
 }
 
-func (c *conn) releaseItems() {
-	if c.share != nil {
-		_ = c.charge(c.share, 0) // which cannot fail
-		c.share = nil
+// hold adds items to a reply, until it has been sent. If there is no room, the client must connect
+// again, which costs it only retries. Only the reading goroutine may call it.
+func (c *conn) hold(r *reply, items int) error {
+	c.share.mu.Lock()
+	defer c.share.mu.Unlock()
+	r.items += int64(items)
+	c.share.items, c.share.streams = c.share.items+int64(items), int64(len(c.streams))
+	return c.chargeShare()
+}
+
+// letGo gives back what a reply holds, so that an idle connection keeps nothing from others.
+func (c *conn) letGo(r *reply) {
+	if r.items == 0 {
+		return
 	}
+	c.share.mu.Lock()
+	defer c.share.mu.Unlock()
+	c.share.items -= r.items
+	_ = c.chargeShare() // It fails only if the connection is being closed to make room.
+}
+
+// releaseShare comes when the connection has ended, and all its replies with it.
+func (c *conn) releaseShare() {
+	c.share.mu.Lock()
+	defer c.share.mu.Unlock()
+	c.share.items, c.share.streams = 0, 0
+	_ = c.chargeShare() // which cannot fail
+}
+
+func (c *conn) chargeShare() (err error) {
+	s := &c.share
+	if all := s.items + s.streams; all > freeItems && c.token() != "" {
+		if s.hold == nil {
+			s.hold = c.newHold()
+		}
+		return c.charge(s.hold, all*itemBytes)
+	} else if s.hold != nil {
+		err, s.hold = c.charge(s.hold, 0), nil
+	}
+	return err
 }

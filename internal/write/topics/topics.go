@@ -215,6 +215,17 @@ func (s *Service) Names() (names []string) {
 	return names
 }
 
+// Count returns how many topics the node's copy has, deleted ones included, and a bound on their partitions.
+func (s *Service) Count() (topics, partitions int) {
+	all := s.known.Load().ByName
+	for _, t := range all {
+		if partitions += table.Partitions; t.Managed != nil {
+			partitions += max(int(t.Managed.Partitions)-table.Partitions, 0)
+		}
+	}
+	return len(all), partitions
+}
+
 // HasMet reports whether the node has read the topics since a table reached a generation.
 func (s *Service) HasMet(id table.ID, generation uint64) bool {
 	_, met := s.met.Get(tenure{id, generation})
