@@ -37,10 +37,20 @@ func (c *Client) SeriesHasBegun(ctx context.Context, table, series string) (bool
 
 // HasLanded reports whether one write of a series has landed.
 func (c *Client) HasLanded(ctx context.Context, table, series string, sequence uint64) (bool, error) {
-	var answer struct{ Landed bool }
+	answer, err := c.askOfWrite(ctx, table, series, sequence)
+	return answer.Landed, err
+}
+
+// IsKept is HasLanded, but false for a write that keeps its name although the cluster has lost some or all of it.
+func (c *Client) IsKept(ctx context.Context, table, series string, sequence uint64) (bool, error) {
+	answer, err := c.askOfWrite(ctx, table, series, sequence)
+	return answer.Landed && !answer.Lost, err
+}
+
+func (c *Client) askOfWrite(ctx context.Context, table, series string, sequence uint64) (answer struct{ Landed, Lost bool }, _ error) {
 	header := http.Header{"Turntable-Series": {series}, "Turntable-Sequence": {strconv.FormatUint(sequence, 10)}}
 	err := c.do(ctx, &request{method: http.MethodOptions, path: tablePath(table) + "/rows", header: header, into: &answer})
-	return answer.Landed, err
+	return answer, err
 }
 
 func notePath(table, name string) string {

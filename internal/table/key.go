@@ -78,6 +78,11 @@ func (s Schema) KeyNames() (key []string, newestBy string) {
 	return key, newestBy
 }
 
+// LastWriteWins reports whether the table has a key and no newest_by, so that the order of its writes decides which rows it shows.
+func (s Schema) LastWriteWins() bool {
+	return s.IsKeyed() && !slices.ContainsFunc(s, func(c Column) bool { return c.NewestBy })
+}
+
 // Writable returns the columns that a write may name: for a keyed table, DeletedColumn too.
 func (s Schema) Writable() Schema {
 	if !s.IsKeyed() || s[len(s)-1].ID.IsHidden() {

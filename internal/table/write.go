@@ -155,6 +155,10 @@ func Digest(body []byte) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+// LostDigest takes the place of the Digest of a write that has lost rows, and must not land again. No known body
+// has it, so a repeat is refused. Earlier releases gave such a write a random one.
+const LostDigest uint64 = 0x9c1f_4e57_b3a8_d260
+
 // DigestOfPieces is the Digest of the pieces put together.
 func DigestOfPieces(pieces iter.Seq[[]byte]) uint64 {
 	h := sha256.New()

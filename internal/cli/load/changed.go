@@ -102,6 +102,9 @@ func (w *watch) chooseSeries(ctx context.Context, taken bool) (known bool, _ err
 	default:
 		return false, errors.New("it was loaded before, and has other contents now. " + whichAdvice + ". With --as NAME all its rows land, even those that have landed before")
 	}
+	if err := w.checkSkippedAreKept(ctx, last); err != nil {
+		return true, err
+	}
 	return true, w.checkSkipped(ctx, last)
 }
 
@@ -142,7 +145,7 @@ func (w *watch) checkIsUnknown() error {
 }
 
 func (w *watch) carryOn(last visit) {
-	w.now.Producer, w.now.Skipped, w.now.End = last.Producer, last.Skipped, last.End
+	w.now.Producer, w.now.Skipped, w.now.After, w.now.End = last.Producer, last.Skipped, last.After, last.End
 }
 
 // goOnAfter makes the input's load that of the rows after those which a finished load had.
@@ -150,6 +153,7 @@ func (w *watch) goOnAfter(ctx context.Context, last visit) error {
 	landed, err := w.Client.HasLanded(ctx, w.Table, last.End.Series, last.End.Sequence)
 	if w.carryOn(last); landed { // If not, a restore has lost some of them.
 		w.now.Producer, w.now.Skipped = "load-"+hashed(fmt.Sprint(last.End.Series, " after ", last.End.Rows)), last.End.Rows
+		w.now.After = &piecesEnd{last.End.Series, last.End.Sequence}
 	}
 	return err
 }

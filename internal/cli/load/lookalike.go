@@ -30,6 +30,9 @@ type visit struct {
 	Digest string `json:"digest,omitempty"`
 	// Skipped is how many of the file's rows come before those of Producer.
 	Skipped int64 `json:"skipped,omitempty"`
+	// After is the write that had the last of those. LossEpoch is the table's lossEpoch, at which it still had them all.
+	After     *piecesEnd `json:"after,omitempty"`
+	LossEpoch uint64     `json:"loss_epoch,omitempty"`
 	// First is of the first batch.
 	First    sample  `json:"first,omitempty"`
 	Finished bool    `json:"finished,omitempty"`
@@ -84,7 +87,7 @@ const (
 
 // startWatch comes before an input's first write, which b is.
 func (r *run) startWatch(ctx context.Context, in *input, b batch) (*watch, error) {
-	w := &watch{run: r, in: in, now: visit{Producer: r.names.of(in), As: r.As, Location: in.location}}
+	w := &watch{run: r, in: in, now: visit{Producer: r.names.of(in), As: r.As, Location: in.location, LossEpoch: lossEpoch(r.table.Generation)}}
 	w.now.Host, _ = os.Hostname() // Machines without one pass for the same.
 	w.now.Look = w.now.Producer
 	w.name.key = fmt.Sprintf("name %q %q", filepath.Base(in.name), partitionsOf(in.location))

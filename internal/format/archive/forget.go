@@ -12,7 +12,7 @@ import (
 
 // A write whose rows are lost must land if it is sent again, so its name has to leave the dedup index. The index holds
 // nothing that the history does not, and is made again from it. So the write gets a name that no client has, in both.
-// One that may have lost only a part must neither land again nor be called a duplicate. It keeps its name, with an UnmatchedDigest.
+// One that may have lost only a part must neither land again nor be called a duplicate. It keeps its name, with table.LostDigest.
 
 // GivenUp is the archived writes whose rows a restore has given up.
 type GivenUp struct {
@@ -24,9 +24,6 @@ type GivenUp struct {
 	// from which its spans can't be made again. So their names stay as well.
 	Trimmed func(version uint64) bool
 }
-
-// UnmatchedDigest returns one that no body has, so that a repeat of its write is refused.
-func UnmatchedDigest() uint64 { return table.Digest([]byte(rand.Text())) }
 
 // Archived yields m's records of the versions first to last, but for those that are trimmed.
 func (a *Archive) Archived(ctx context.Context, m *Manifest, first, last uint64) iter.Seq2[table.Record, error] {
@@ -95,7 +92,7 @@ func (f *forgetting) rewriteHistory(ctx context.Context, p *Segment) error {
 		}
 		for _, i := range f.lost.Partly[r.Version] {
 			if kept := &r.Writes[i]; !slices.Contains(f.lost.Writes[r.Version], i) {
-				kept.Digest = UnmatchedDigest()
+				kept.Digest = table.LostDigest
 				f.renamed = append(f.renamed, renaming{r.Version, kept.Name, kept.Name, kept.Digest})
 			}
 		}
@@ -177,7 +174,7 @@ func (f *forgetting) rename(entries []entry, renamed []renaming) []entry {
 		if r, ok := names[landing{e.hash, e.Version}]; ok {
 			e.hash, e.Digest = hashOf(r.new), r.digest
 		} else if f.lost.Trimmed != nil && e.Version <= f.before.Trimmed && f.lost.Trimmed(e.Version) && !isStreamsEnd {
-			e.Digest = UnmatchedDigest()
+			e.Digest = table.LostDigest
 		}
 	}
 	return entries

@@ -52,6 +52,8 @@ type damage struct {
 	// These have the writes of lost data files. See lostfile.go.
 	remakes []remake
 	givenUp archive.GivenUp
+	// lostArchived has those of them whose names a repair may forget, in order.
+	lostArchived []lostWrite
 	// lostNames says that it has rows whose writes' names are lost.
 	lostNames bool
 	// namelessUntil, unless it is zero, is at or after the landing of every such write. It is also set if the newest manifest is lost.

@@ -247,7 +247,7 @@ func TestTheTimeToSendAgainIsBeforeEveryLostWrite(t *testing.T) {
 }
 
 // Both parts of an engine's commit are lost, and the rows of one or both had been deleted.
-func TestALostCommitIsRememberedOnlyIfAllItsPartsWereDeleted(t *testing.T) {
+func TestALostCommitIsADuplicateOnlyIfAllItsPartsWereDeleted(t *testing.T) {
 	c := openCatalog(t)
 	for _, archived := range []bool{false, true} {
 		for _, deleted := range [][]table.RowID{{0}, {1}, {0, 1}} {
@@ -257,7 +257,8 @@ func TestALostCommitIsRememberedOnlyIfAllItsPartsWereDeleted(t *testing.T) {
 			for i := range record.Writes {
 				record.Writes[i].Name = name.Part(i)
 			}
-			record.Writes = slices.Insert(record.Writes, 0, table.Write{Name: name, Attempt: table.Attempt{Origin: 1, Serial: 1}})
+			commit := table.Write{Name: name, Attempt: table.Attempt{Origin: 1, Serial: 1}}
+			record.Writes = slices.Insert(record.Writes, 0, commit)
 			for _, row := range deleted {
 				s.delete(row)
 			}
@@ -266,8 +267,8 @@ func TestALostCommitIsRememberedOnlyIfAllItsPartsWereDeleted(t *testing.T) {
 			}
 			s.lose(lost...)
 			s.restore(s.backup(), true)
-			if _, remembered, err := s.restoredNames().Lookup(t.Context(), name); err != nil || remembered != (len(deleted) == 2) {
-				t.Errorf("archived: %v, without the rows %v it is remembered: %v (%v)", archived, deleted, remembered, err)
+			if got, want := s.answer(commit), []string{"refused", "duplicate"}[len(deleted)-1]; got != want {
+				t.Errorf("archived: %v, without the rows %v its repeat: %s, want %s", archived, deleted, got, want)
 			}
 		}
 	}

@@ -38,7 +38,7 @@ func TestALostDataFileCostsOnlyItsRows(t *testing.T) {
 func TestALostPackCostsOnlyItsWriteWhichCanBeSentAgain(t *testing.T) {
 	s := newSite(t, openCatalog(t))
 	packs := s.write(2, 3, 2)
-	s.delete(3)
+	s.delete(1)
 	s.delete(6)
 	s.write(4)
 	s.lose(packs[1])

@@ -13,8 +13,7 @@ import (
 )
 
 // This file accounts for each write in a lost data file that no other file makes up for. If its pack is still there, its rows
-// are taken from that. Otherwise it is given up, and its name is forgotten, so that it lands if it is sent again.
-// If that would double rows that are left, the name stays and its repeat is refused.
+// are taken from that. Otherwise it is given up, and lostwrites.go says what becomes of its name.
 
 // remake is a data file that a repair makes from packs.
 type remake struct {
@@ -44,7 +43,8 @@ func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile
 	if err != nil {
 		return 0, err
 	}
-	if erased.Len() == lost.Holes { // Otherwise erased rows could come back.
+	knowsErased := erased.Len() == lost.Holes
+	if knowsErased { // Otherwise erased rows could come back.
 		if err := r.findInPacks(ctx, t, writes); err != nil {
 			return 0, err
 		}
@@ -54,7 +54,9 @@ func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile
 	for _, w := range writes {
 		all := table.RowRange(w.first, w.first+table.RowID(w.rows))
 		stored := all.Within(lost.FirstRow, lost.EndRow()).Without(erased)
-		sent := withOtherParts(w.record, w.index, all).Within(lost.FirstRow, lost.EndRow()).Without(erased)
+		whole := withOtherParts(w.record, w.index, all)
+		sent := whole.Within(lost.FirstRow, lost.EndRow()).Without(erased)
+		someRemoved := !knowsErased || sent.Len() < whole.Len() || !removed.Within(whole.Bounds()).IsEmpty()
 		switch {
 		case w.File.Object != "" && !stored.IsEmpty():
 			i := slices.IndexFunc(substitutes, func(f table.DataFile) bool { return f.First > w.record.Version })
@@ -65,10 +67,10 @@ func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile
 		case removed.Cover(sent), w.HasTombstones(): // The repeat of a removal would take its keys' later rows.
 		case content == table.OfRejects && w.Rows > 0:
 			withoutRejects = append(withoutRejects, w)
-		default:
-			if t.giveUp(w.record, w.index); !removed.Cover(stored) {
-				t.giveUpPartly(w.record, namedBy(w.record, w.index))
-			}
+			t.loseRejectsOf(w, someRemoved)
+		case !removed.Cover(stored):
+			t.giveUpPartly(w.record, namedBy(w.record, w.index))
+			t.loseRowsOf(w, content, someRemoved)
 		}
 	}
 	t.remakes = append(t.remakes, slices.DeleteFunc(remakes, func(f remake) bool { return f.writes == nil })...)
@@ -96,15 +98,6 @@ func (r *roller) giveUpRejects(ctx context.Context, t *rolled, writes []archived
 
 func hasVersion(files []table.DataFile, version uint64) bool {
 	return slices.ContainsFunc(files, func(f table.DataFile) bool { return f.First <= version && version <= f.Last })
-}
-
-// giveUp notes an archived write whose rows are lost.
-func (t *rolled) giveUp(record *table.Record, index int) {
-	if t.givenUp.Writes == nil {
-		t.givenUp.Writes = map[uint64][]int{}
-	}
-	t.givenUp.Writes[record.Version] = withCommit(record, append(t.givenUp.Writes[record.Version], index))
-	t.lacksWritesFrom(record.Time)
 }
 
 // giveUpPartly notes an archived write whose repeat must be no duplicate.

@@ -119,3 +119,48 @@ func TestARepeatOfAWriteThatHasLostOnlyItsRejectsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatThatWouldBringDeletedRowsBackIsRefused(t *testing.T) {
+	c := openCatalog(t)
+	for _, archived := range []bool{false, true} {
+		s := newSite(t, c)
+		some, all, none := s.writeNamed(0, nil), s.writeNamed(0, nil), s.writeNamed(0, nil)
+		for _, row := range []table.RowID{some.first + 1, all.first, all.first + 1} {
+			s.delete(row)
+		}
+		if archived {
+			s.lose(s.checkpoint(0))
+		}
+		s.lose(some.File.Object, all.File.Object, none.File.Object)
+		s.restore(s.backup(), true)
+		if got := s.read(); len(got) > 0 {
+			t.Errorf("archived: %v, the table has %v", archived, got)
+		}
+		for w, want := range map[named]string{some: "refused", all: "duplicate", none: "lands"} {
+			if got := s.answer(w.Write); got != want {
+				t.Errorf("archived: %v, the repeat of %s: %s, want %s", archived, w.Name, got, want)
+			}
+		}
+	}
+}
+
+func TestARepeatThatWouldDoubleRejectsIsRefused(t *testing.T) {
+	c := openCatalog(t)
+	for want, losesRejects := range map[string]bool{"refused": false, "lands": true} {
+		s := newSite(t, c)
+		s.rejects = true
+		writes := []named{s.writeNamed(0, nil), s.writeNamed(1, nil)}
+		s.checkpoint(0)
+		m, err := s.archive.Manifest(t.Context(), s.snap.Root)
+		must(t, err)
+		if s.lose(m.Files[0].Object, writes[0].File.Object, writes[1].File.Object); losesRejects {
+			s.lose(m.Of(table.OfRejects).Files[0].Object)
+		}
+		s.restore(s.backup(), true)
+		for _, w := range writes {
+			if got := s.answer(w.Write); got != want {
+				t.Errorf("the repeat of %s: %s, want %s", w.Name, got, want)
+			}
+		}
+	}
+}

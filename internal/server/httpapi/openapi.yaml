@@ -341,6 +341,7 @@ paths:
                   name: {type: string}
                   inferred: {type: array, items: {type: string}, description: The columns whose types were inferred and not chosen.}
                   landed: {type: boolean, description: "If the request has a write's name in its headers, whether a write of that name has landed."}
+                  lost: {type: boolean, description: "That write has kept its name, but a restore has lost some or all of it."}
                   producer: {type: string, description: "The one to which the token is bound, if any."}
                   version: {type: integer, description: The table's newest version.}
                   columns: {type: array, items: {$ref: "#/components/schemas/Column"}}

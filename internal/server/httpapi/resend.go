@@ -32,6 +32,8 @@ type acknowledged struct {
 	// restore is the epoch of the last restore before that landing. A restore gives lost versions' numbers to new ones.
 	restore table.Epoch
 	version uint64
+
+	mayBeNameless bool // its version is archived, and a restore since then may have lost that part of the history
 }
 
 // parseAcknowledged returns nil for the generation of a write that is not sent again.
@@ -58,11 +60,28 @@ func (in *incoming) knowsItsColumns() bool { return in.before != nil && in.befor
 func (in *incoming) wantsResend() bool { return in.form.resendable || in.before != nil }
 
 // noteReading takes what a write's body has been parsed into. It refuses one that is sent again, and would now mean something else.
-func (in *incoming) noteReading(columns table.Schema, file *rows.File) (err error) {
-	if in.reading, err = file.Reading(columns); err == nil && in.knowsItsColumns() && in.reading != in.before.reading {
+func (in *incoming) noteReading(root *table.Root, file *rows.File) (err error) {
+	if a := in.before; a != nil {
+		a.mayBeNameless = a.version != 0 && a.version <= root.Through && root.HasLostSince(a.restore)
+	}
+	if in.reading, err = file.Reading(root.Schema); err == nil && in.knowsItsColumns() && in.reading != in.before.reading {
 		return errOtherColumns
 	}
 	return err
+}
+
+var errNameless = fmt.Errorf("%w, or may have: a restore has lost the names of that version's writes, and may have kept their rows", table.ErrNameReused)
+
+// checkResent comes just before a write is submitted. It answers one that is sent again and must not land, with a receipt or an error.
+func (h *handler) checkResent(in *incoming) (answered bool, _ error) {
+	if in.before == nil || !in.before.mayBeNameless {
+		return false, nil
+	}
+	first, err := h.countsOf(in, tableVersion{in.prepared.Table, in.before.version})
+	if err != nil || !first.expired {
+		return false, err
+	}
+	return true, h.recall(in, errNameless)
 }
 
 // noteLanding completes the receipt of a write whose sender may send it again. The time lets the sender do without a clock of its own.

@@ -42,6 +42,7 @@ class Write:
     writer: int
     records: bytes = b""  # as a Kafka batch
     acknowledged: float = math.inf
+    resend: str = ""  # from its receipt
 
 
 @dataclasses.dataclass
@@ -51,7 +52,7 @@ class Change:
     body: bytes | None  # None for a delete
 
 
-def sender(c: Cluster) -> Callable[[Write], int]:
+def sender(c: Cluster, keeps_receipts: bool = False) -> Callable[[Write], int]:
     """Returns a function that sends a write, and gives 0 for an acknowledgment, or else the status or Kafka's code."""
     link = Connection(c)
 
@@ -59,8 +60,11 @@ def sender(c: Cluster) -> Callable[[Write], int]:
         if w.table == "by_stream":
             return int(link.deliver(w.table, w.records))
         sequence = {"Turntable-Producer": f"depot-{w.writer}", "Turntable-Sequence": str(w.id // WRITERS + 1)}
-        status: int = c.append(w.table, [{"id": w.id}], headers={"Idempotency-Key": f"key-{w.id}"} if w.table == "by_key" else sequence).status
-        return 0 if status == 200 else status or -1
+        name = {"Idempotency-Key": f"key-{w.id}"} if w.table == "by_key" else sequence
+        reply = c.append(w.table, [{"id": w.id}], headers=name | ({"Turntable-Generation": w.resend} if w.resend else {"Turntable-Resendable": "true"}))
+        if reply.status == 200 and keeps_receipts:
+            w.resend = reply.json()["resend"]
+        return 0 if reply.status == 200 else reply.status or -1
 
     return send
 
@@ -88,7 +92,7 @@ def write_until_the_region_is_lost(c: Cluster) -> tuple[list[Write], float]:
     lost = threading.Event()
 
     def writer(table: str, n: int) -> None:
-        send, producer = sender(c), Connection(c).new_id()
+        send, producer = sender(c, keeps_receipts=True), Connection(c).new_id()
         for turn in itertools.takewhile(lambda _: not lost.wait(0.03), itertools.count()):
             w = Write(table, turn * WRITERS + n, n, batch([{"id": turn * WRITERS + n}], producer, 0, turn))
             writes.append(w)
@@ -127,15 +131,13 @@ def restore_on(c: Cluster, n: int, objects: dict[str, bytes], failed_at: float) 
     return report
 
 
-def may_land_again(c: Cluster, report: Any) -> set[tuple[str, int]]:
-    """Returns the surviving writes that the report warns not to send again, since their names may be lost."""
-    nameless = set()
+def nameless_through(report: Any) -> dict[str, int]:
+    """Returns for each table the last version whose names, as the report warns, may be lost."""
+    through = {}
     for t in report["tables"]:
-        table, losses = t["table"].removeprefix("default."), " ".join(t.get("losses") or [])
-        if warned := re.findall(r"version (\d+)(?:, and a repeat of a write up to there)? may land again", losses):
-            later = {row["id"] for row in c.rows(table, f"?after={max(map(int, warned))}")}
-            nameless |= {(table, n) for n in set(ids(c, table)) - later}
-    return nameless
+        if warned := re.findall(r"version (\d+)(?:, and a repeat of a write up to there)? may land again", " ".join(t.get("losses") or [])):
+            through[t["table"].removeprefix("default.")] = max(map(int, warned))
+    return through
 
 
 def send_again(c: Cluster, writes: list[Write], report: Any) -> str:
@@ -145,17 +147,25 @@ def send_again(c: Cluster, writes: list[Write], report: Any) -> str:
     since = datetime.datetime.fromisoformat(advice.get("resend_from", "2000-01-01T00:00:00Z")).timestamp()
     for table in set(TABLES) - {t["table"].removeprefix("default.") for t in report["tables"]}:
         c.create(table)
+        generation = c.call("GET", f"/v1/tables/{table}").ok().headers["Turntable-Generation"].partition("~")[0]
+        writes = [dataclasses.replace(w, resend=re.sub("^[^~]+", generation, w.resend)) if w.table == table else w for w in writes]
     kept = {table: set(ids(c, table)) for table in TABLES}
     lacking = [w for w in writes if w.id not in kept[w.table]]
     # The advice has ten seconds for clocks that differ, and here they don't.
     early = [w for w in lacking if w.acknowledged < since + 9]
     expect(not early, f"{len(early)} lost writes were acknowledged before the time from which the restore says to send again")
-    nameless = set() if "resend_from" in advice else may_land_again(c, report)
+    gaps = {} if "resend_from" in advice else nameless_through(report)
+    nameless = {(table, n) for table, last in gaps.items() for n in kept[table] - {row["id"] for row in c.rows(table, f"?after={last}")}}
+    # Only a receipt shows that a write is from such a gap. A Kafka batch has none, nor has a write that got no answer.
+    unsent = {(w.table, w.id) for w in writes if not w.resend} & nameless
 
     def repeat(table: str, writer: int) -> list[Write]:
         send, refused = sender(c), []
         for w in writes:
-            if (w.table, w.writer) == (table, writer) and w.acknowledged >= since and (table, w.id) not in nameless and (answer := send(w)):
+            if (w.table, w.writer) == (table, writer) and w.acknowledged >= since and (table, w.id) not in unsent and (answer := send(w)):
+                if answer == 422 and w.resend and int(w.resend.split("-")[-2]) <= gaps.get(table, 0):
+                    refused += [] if w.id in kept[table] else [w]
+                    continue
                 # A stream lands in order, so a batch can't land before one that has survived.
                 overtaken = any(later > w.id and later % WRITERS == writer for later in kept[table])
                 expect(answer == INVALID_RECORD and overtaken and w.id not in kept[table], f"the repeat of {w.id} in {table} gets {answer}")
@@ -168,7 +178,7 @@ def send_again(c: Cluster, writes: list[Write], report: Any) -> str:
         got = collections.Counter(ids(c, table))
         want = collections.Counter(w.id for w in writes if w.table == table and w not in refused)
         expect(got == want, f"{table} lacks {sorted(want - got)[:20]}, and has too many of {sorted(got - want)[:20]}")
-    return f"{len(lacking)} lost, {len(refused)} refused" + ("" if "resend_from" in advice else f", no time, {len(nameless)} not to be sent again")
+    return f"{len(lacking)} lost, {len(refused)} refused" + ("" if "resend_from" in advice else f", no time, {len(nameless)} may have lost their names, {len(unsent)} of them not sent")
 
 
 def lose_a_region(*lags: Callable[[random.Random, str], float]) -> str:
