@@ -4,7 +4,18 @@ A later pack is lost too. A writer sends all its writes again: none may land twi
 import contextlib
 
 import turntable
-from _durability_parts import LONG, SHORT, await_checkpoint, ids, keys, lose, must, restore_anyway, start, stop
+from _durability_parts import (
+    LONG,
+    SHORT,
+    await_checkpoint,
+    ids,
+    keys,
+    lose,
+    must,
+    restore_anyway,
+    start,
+    stop,
+)
 from harness import Cluster, expect, main
 
 
