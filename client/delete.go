@@ -16,7 +16,10 @@ type Delete struct {
 	// Generation, as a Table or a Stream gave it, keeps the delete from a table that has taken the
 	// name since. If it is empty, the table is described first. A key means nothing to another
 	// table, so whoever saves a Key for a later repeat must save this with it.
+	// To send a delete again after a restore or a promotion, set it to the Resend of its Receipt. It then spares later rows.
 	Generation string
+	// Resendable is as in Write.
+	Resendable bool
 	// Rejects removes rejects instead of rows. Where is then on version, token and received_at.
 	Rejects bool
 	// RemoveKeys lets Where name the version, writer or arrival of a keyed table's rows. Those keys go, and no earlier row of theirs comes back.
@@ -66,6 +69,9 @@ func (c *Client) Delete(ctx context.Context, table string, d Delete) (Receipt, e
 	r := &request{
 		method: http.MethodDelete, path: tablePath(table) + content + query.Encode(),
 		header: http.Header{"Idempotency-Key": {d.Key}, generationHeader: {d.Generation}}, into: &receipt, long: true,
+	}
+	if d.Resendable {
+		r.header.Set(resendableHeader, "true")
 	}
 	err = c.do(ctx, r)
 	// Without a body, net/http may have sent it again unseen, so only a refusal for good proves anything.

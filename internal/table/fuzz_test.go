@@ -22,6 +22,9 @@ func FuzzRecord(f *testing.F) {
 			Version: 812, Kind: table.Append, Change: table.Change{Kind: table.Append}, FirstRow: 90, TableRows: 150,
 			Ticket: table.Ticket{Counter: 9041, Incarnation: 77}, Node: "node-7", Writes: []table.Write{write, other, write},
 		},
+		table.Record{Kind: table.Delete, Writes: []table.Write{{First: table.FirstLanding{Restore: 40, Version: 811}}}, Change: table.Change{
+			Kind: table.Delete, Removal: &table.Removal{GivenUp: &table.GivenUp{Version: 800, Writes: []uint32{0, 2}}},
+		}},
 		table.Record{Kind: table.AddColumn, Writes: none, Change: table.Change{Kind: table.AddColumn, Column: price}},
 		table.Record{Kind: table.Checkpoint, Writes: none, Change: table.Change{Kind: table.Checkpoint, Base: "a", Manifest: "b", Through: 9}},
 		table.Record{Kind: table.SetRetention, Writes: none, Change: table.Change{Kind: table.SetRetention, Rules: 3}},

@@ -38,6 +38,8 @@ type Removal struct {
 	// and says nothing once garbage collection has deleted the marker.
 	Marker    string
 	Predicate uint64
+	// GivenUp is nil unless the delete gives up writes that are lost.
+	GivenUp *GivenUp
 
 	// Expire: under Rule, these rows are too old from the time Due on, in Unix microseconds.
 	Rule Retention
@@ -132,18 +134,18 @@ func (r *Removal) proto() *pb.Removal {
 		Rows: r.Rows.Bytes(), Except: r.Except.Bytes(), Large: r.Large, Count: r.Count, Seen: r.Seen,
 		Marker: r.Marker, Predicate: r.Predicate, Rule: r.Rule.proto(), Due: r.Due, OfRejects: r.Content == OfRejects,
 		Recoverable: r.Recoverable, Coarse: r.Coarse, SettledBelow: int64(r.SettledBelow), SettledThrough: r.SettledThrough, GravesSize: r.GravesSize,
-		Expired: r.Expired.Proto(),
+		Expired: r.Expired.Proto(), GivenUp: r.GivenUp.proto(),
 	}
 }
 
 func removalFromProto(p *pb.Removal) (r *Removal, err error) {
-	if err := CheckKnown(p, p.GetRule()); err != nil {
+	if err := CheckKnown(p, p.GetRule(), p.GetGivenUp()); err != nil {
 		return nil, err
 	}
 	r = &Removal{
 		Large: p.GetLarge(), Count: p.GetCount(), Seen: p.GetSeen(),
 		Marker: p.GetMarker(), Predicate: p.GetPredicate(), Rule: retentionFromProto(p.GetRule()), Due: p.GetDue(),
-		Recoverable: p.GetRecoverable(), Coarse: p.GetCoarse(),
+		Recoverable: p.GetRecoverable(), Coarse: p.GetCoarse(), GivenUp: givenUpFromProto(p.GetGivenUp()),
 		SettledBelow: RowID(p.GetSettledBelow()), SettledThrough: p.GetSettledThrough(), GravesSize: p.GetGravesSize(),
 	}
 	if p.GetOfRejects() {

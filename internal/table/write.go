@@ -102,6 +102,8 @@ type Write struct {
 	DataSize int64
 	// Truncation, unless it is empty, has the last of each origin among its rows. See Truncation.InWrite.
 	Truncation string
+	// First is zero unless the write has been sent again, after a restore had lost it.
+	First FirstLanding
 }
 
 // PartsSize is the most bytes that parts take in a record or a message.

@@ -772,6 +772,7 @@ type Removal struct {
 	SettledThrough uint64                 `protobuf:"varint,51,opt,name=settled_through,json=settledThrough,proto3" json:"settled_through,omitempty"`
 	GravesSize     int64                  `protobuf:"varint,52,opt,name=graves_size,json=gravesSize,proto3" json:"graves_size,omitempty"`
 	Expired        *Expired               `protobuf:"bytes,70,opt,name=expired,proto3" json:"expired,omitempty"`
+	GivenUp        *GivenUp               `protobuf:"bytes,85,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // from format 8 on
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -918,6 +919,65 @@ func (x *Removal) GetExpired() *Expired {
 	return nil
 }
 
+func (x *Removal) GetGivenUp() *GivenUp {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
+}
+
+type GivenUp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Writes        []uint32               `protobuf:"varint,2,rep,packed,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GivenUp) Reset() {
+	*x = GivenUp{}
+	mi := &file_table_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GivenUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GivenUp) ProtoMessage() {}
+
+func (x *GivenUp) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
+func (*GivenUp) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GivenUp) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *GivenUp) GetWrites() []uint32 {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
 type Settlement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Below         int64                  `protobuf:"varint,1,opt,name=below,proto3" json:"below,omitempty"`
@@ -931,7 +991,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1003,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[11]
+	mi := &file_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1016,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{11}
+	return file_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settlement) GetBelow() int64 {
@@ -1015,15 +1075,16 @@ type Write struct {
 	// From format 5 on: how many more rows and rejects a stream's write has than records.
 	ExtraLines int64 `protobuf:"varint,16,opt,name=extra_lines,json=extraLines,proto3" json:"extra_lines,omitempty"`
 	// From format 5 on: one more than its Kafka partition, if its rows have the Kafka columns.
-	Partition     uint32 `protobuf:"varint,17,opt,name=partition,proto3" json:"partition,omitempty"`
-	Truncation    []byte `protobuf:"bytes,50,opt,name=truncation,proto3" json:"truncation,omitempty"`
+	Partition     uint32        `protobuf:"varint,17,opt,name=partition,proto3" json:"partition,omitempty"`
+	Truncation    []byte        `protobuf:"bytes,50,opt,name=truncation,proto3" json:"truncation,omitempty"`
+	First         *FirstLanding `protobuf:"bytes,85,opt,name=first,proto3" json:"first,omitempty"` // from format 8 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1096,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[12]
+	mi := &file_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1109,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{12}
+	return file_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Write) GetNameKind() uint32 {
@@ -1163,6 +1224,65 @@ func (x *Write) GetTruncation() []byte {
 	return nil
 }
 
+func (x *Write) GetFirst() *FirstLanding {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+type FirstLanding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Restore       uint64                 `protobuf:"varint,1,opt,name=restore,proto3" json:"restore,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstLanding) Reset() {
+	*x = FirstLanding{}
+	mi := &file_table_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstLanding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstLanding) ProtoMessage() {}
+
+func (x *FirstLanding) ProtoReflect() protoreflect.Message {
+	mi := &file_table_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstLanding.ProtoReflect.Descriptor instead.
+func (*FirstLanding) Descriptor() ([]byte, []int) {
+	return file_table_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FirstLanding) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
+func (x *FirstLanding) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Change is absent from an append.
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1195,7 +1315,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1327,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[13]
+	mi := &file_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1340,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{13}
+	return file_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -1518,7 +1638,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1650,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[14]
+	mi := &file_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1663,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{14}
+	return file_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1684,7 +1804,7 @@ type WriteColumns struct {
 
 func (x *WriteColumns) Reset() {
 	*x = WriteColumns{}
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1816,7 @@ func (x *WriteColumns) String() string {
 func (*WriteColumns) ProtoMessage() {}
 
 func (x *WriteColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[15]
+	mi := &file_table_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1829,7 @@ func (x *WriteColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteColumns.ProtoReflect.Descriptor instead.
 func (*WriteColumns) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{15}
+	return file_table_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WriteColumns) GetDigests() []uint64 {
@@ -1843,7 +1963,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_table_proto_msgTypes[16]
+	mi := &file_table_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1975,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[16]
+	mi := &file_table_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1988,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{16}
+	return file_table_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cursor) GetRestoredIn() uint64 {
@@ -1908,7 +2028,7 @@ type Convoy struct {
 
 func (x *Convoy) Reset() {
 	*x = Convoy{}
-	mi := &file_table_proto_msgTypes[17]
+	mi := &file_table_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2040,7 @@ func (x *Convoy) String() string {
 func (*Convoy) ProtoMessage() {}
 
 func (x *Convoy) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[17]
+	mi := &file_table_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2053,7 @@ func (x *Convoy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convoy.ProtoReflect.Descriptor instead.
 func (*Convoy) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{17}
+	return file_table_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Convoy) GetTable() uint64 {
@@ -2002,7 +2122,7 @@ type PackIndex struct {
 
 func (x *PackIndex) Reset() {
 	*x = PackIndex{}
-	mi := &file_table_proto_msgTypes[18]
+	mi := &file_table_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2134,7 @@ func (x *PackIndex) String() string {
 func (*PackIndex) ProtoMessage() {}
 
 func (x *PackIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[18]
+	mi := &file_table_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2147,7 @@ func (x *PackIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackIndex.ProtoReflect.Descriptor instead.
 func (*PackIndex) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{18}
+	return file_table_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PackIndex) GetConvoys() []*Convoy {
@@ -2049,7 +2169,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_table_proto_msgTypes[19]
+	mi := &file_table_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2181,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[19]
+	mi := &file_table_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2194,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{19}
+	return file_table_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *History) GetRestoredIn() uint64 {
@@ -2108,7 +2228,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_table_proto_msgTypes[20]
+	mi := &file_table_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2240,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[20]
+	mi := &file_table_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2253,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{20}
+	return file_table_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lineage) GetForks() []*Lineage_Fork {
@@ -2154,7 +2274,7 @@ type Settlement_Event struct {
 
 func (x *Settlement_Event) Reset() {
 	*x = Settlement_Event{}
-	mi := &file_table_proto_msgTypes[23]
+	mi := &file_table_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2286,7 @@ func (x *Settlement_Event) String() string {
 func (*Settlement_Event) ProtoMessage() {}
 
 func (x *Settlement_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[23]
+	mi := &file_table_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2299,7 @@ func (x *Settlement_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement_Event.ProtoReflect.Descriptor instead.
 func (*Settlement_Event) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{11, 0}
+	return file_table_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Settlement_Event) GetRow() int64 {
@@ -2218,7 +2338,7 @@ type Change_Alteration struct {
 
 func (x *Change_Alteration) Reset() {
 	*x = Change_Alteration{}
-	mi := &file_table_proto_msgTypes[24]
+	mi := &file_table_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2350,7 @@ func (x *Change_Alteration) String() string {
 func (*Change_Alteration) ProtoMessage() {}
 
 func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[24]
+	mi := &file_table_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2363,7 @@ func (x *Change_Alteration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Alteration.ProtoReflect.Descriptor instead.
 func (*Change_Alteration) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{13, 0}
+	return file_table_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Change_Alteration) GetColumn() *Column {
@@ -2307,7 +2427,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_table_proto_msgTypes[25]
+	mi := &file_table_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2439,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[25]
+	mi := &file_table_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2452,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{13, 1}
+	return file_table_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *Change_Edit) GetSteps() []*Change {
@@ -2375,7 +2495,7 @@ type Change_Checkpoint struct {
 
 func (x *Change_Checkpoint) Reset() {
 	*x = Change_Checkpoint{}
-	mi := &file_table_proto_msgTypes[26]
+	mi := &file_table_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2507,7 @@ func (x *Change_Checkpoint) String() string {
 func (*Change_Checkpoint) ProtoMessage() {}
 
 func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[26]
+	mi := &file_table_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2520,7 @@ func (x *Change_Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Checkpoint.ProtoReflect.Descriptor instead.
 func (*Change_Checkpoint) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{13, 2}
+	return file_table_proto_rawDescGZIP(), []int{15, 2}
 }
 
 func (x *Change_Checkpoint) GetBase() string {
@@ -2441,7 +2561,7 @@ type Lineage_Fork struct {
 
 func (x *Lineage_Fork) Reset() {
 	*x = Lineage_Fork{}
-	mi := &file_table_proto_msgTypes[27]
+	mi := &file_table_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2573,7 @@ func (x *Lineage_Fork) String() string {
 func (*Lineage_Fork) ProtoMessage() {}
 
 func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_table_proto_msgTypes[27]
+	mi := &file_table_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2586,7 @@ func (x *Lineage_Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Fork.ProtoReflect.Descriptor instead.
 func (*Lineage_Fork) Descriptor() ([]byte, []int) {
-	return file_table_proto_rawDescGZIP(), []int{20, 0}
+	return file_table_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Lineage_Fork) GetHistory() *History {
@@ -2555,7 +2675,7 @@ const file_table_proto_rawDesc = "" +
 	"\x04keep\x18\x02 \x01(\x03R\x04keep\x12\x19\n" +
 	"\bnext_row\x18- \x01(\x03R\anextRow\x12\x1f\n" +
 	"\vnext_reject\x18. \x01(\x03R\n" +
-	"nextReject\"\xdd\x03\n" +
+	"nextReject\"\x8c\x04\n" +
 	"\aRemoval\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x16\n" +
 	"\x06except\x18\x02 \x01(\fR\x06except\x12\x14\n" +
@@ -2574,7 +2694,11 @@ const file_table_proto_rawDesc = "" +
 	"\x0fsettled_through\x183 \x01(\x04R\x0esettledThrough\x12\x1f\n" +
 	"\vgraves_size\x184 \x01(\x03R\n" +
 	"gravesSize\x12,\n" +
-	"\aexpired\x18F \x01(\v2\x12.turntable.ExpiredR\aexpired\"\x9d\x02\n" +
+	"\aexpired\x18F \x01(\v2\x12.turntable.ExpiredR\aexpired\x12-\n" +
+	"\bgiven_up\x18U \x01(\v2\x12.turntable.GivenUpR\agivenUp\";\n" +
+	"\aGivenUp\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06writes\x18\x02 \x03(\rR\x06writes\"\x9d\x02\n" +
 	"\n" +
 	"Settlement\x12\x14\n" +
 	"\x05below\x18\x01 \x01(\x03R\x05below\x12\x18\n" +
@@ -2585,7 +2709,7 @@ const file_table_proto_rawDesc = "" +
 	"\x05Event\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\x03R\x03row\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06source\x18\x03 \x01(\fR\x06source\"\xa8\x03\n" +
+	"\x06source\x18\x03 \x01(\fR\x06source\"\xd7\x03\n" +
 	"\x05Write\x12\x1b\n" +
 	"\tname_kind\x18\x01 \x01(\rR\bnameKind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -2606,7 +2730,11 @@ const file_table_proto_rawDesc = "" +
 	"\tpartition\x18\x11 \x01(\rR\tpartition\x12\x1e\n" +
 	"\n" +
 	"truncation\x182 \x01(\fR\n" +
-	"truncation\"\xbc\f\n" +
+	"truncation\x12-\n" +
+	"\x05first\x18U \x01(\v2\x17.turntable.FirstLandingR\x05first\"B\n" +
+	"\fFirstLanding\x12\x18\n" +
+	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xbc\f\n" +
 	"\x06Change\x122\n" +
 	"\n" +
 	"add_column\x18\x01 \x01(\v2\x11.turntable.ColumnH\x00R\taddColumn\x12>\n" +
@@ -2745,7 +2873,7 @@ func file_table_proto_rawDescGZIP() []byte {
 	return file_table_proto_rawDescData
 }
 
-var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_table_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_table_proto_goTypes = []any{
 	(*Ticket)(nil),            // 0: turntable.Ticket
 	(*GroupHead)(nil),         // 1: turntable.GroupHead
@@ -2758,23 +2886,25 @@ var file_table_proto_goTypes = []any{
 	(*Annotations)(nil),       // 8: turntable.Annotations
 	(*Retention)(nil),         // 9: turntable.Retention
 	(*Removal)(nil),           // 10: turntable.Removal
-	(*Settlement)(nil),        // 11: turntable.Settlement
-	(*Write)(nil),             // 12: turntable.Write
-	(*Change)(nil),            // 13: turntable.Change
-	(*Record)(nil),            // 14: turntable.Record
-	(*WriteColumns)(nil),      // 15: turntable.WriteColumns
-	(*Cursor)(nil),            // 16: turntable.Cursor
-	(*Convoy)(nil),            // 17: turntable.Convoy
-	(*PackIndex)(nil),         // 18: turntable.PackIndex
-	(*History)(nil),           // 19: turntable.History
-	(*Lineage)(nil),           // 20: turntable.Lineage
-	nil,                       // 21: turntable.Annotations.PropertiesEntry
-	nil,                       // 22: turntable.Annotations.CommentsEntry
-	(*Settlement_Event)(nil),  // 23: turntable.Settlement.Event
-	(*Change_Alteration)(nil), // 24: turntable.Change.Alteration
-	(*Change_Edit)(nil),       // 25: turntable.Change.Edit
-	(*Change_Checkpoint)(nil), // 26: turntable.Change.Checkpoint
-	(*Lineage_Fork)(nil),      // 27: turntable.Lineage.Fork
+	(*GivenUp)(nil),           // 11: turntable.GivenUp
+	(*Settlement)(nil),        // 12: turntable.Settlement
+	(*Write)(nil),             // 13: turntable.Write
+	(*FirstLanding)(nil),      // 14: turntable.FirstLanding
+	(*Change)(nil),            // 15: turntable.Change
+	(*Record)(nil),            // 16: turntable.Record
+	(*WriteColumns)(nil),      // 17: turntable.WriteColumns
+	(*Cursor)(nil),            // 18: turntable.Cursor
+	(*Convoy)(nil),            // 19: turntable.Convoy
+	(*PackIndex)(nil),         // 20: turntable.PackIndex
+	(*History)(nil),           // 21: turntable.History
+	(*Lineage)(nil),           // 22: turntable.Lineage
+	nil,                       // 23: turntable.Annotations.PropertiesEntry
+	nil,                       // 24: turntable.Annotations.CommentsEntry
+	(*Settlement_Event)(nil),  // 25: turntable.Settlement.Event
+	(*Change_Alteration)(nil), // 26: turntable.Change.Alteration
+	(*Change_Edit)(nil),       // 27: turntable.Change.Edit
+	(*Change_Checkpoint)(nil), // 28: turntable.Change.Checkpoint
+	(*Lineage_Fork)(nil),      // 29: turntable.Lineage.Fork
 }
 var file_table_proto_depIdxs = []int32{
 	0,  // 0: turntable.GroupHead.ticket:type_name -> turntable.Ticket
@@ -2786,48 +2916,50 @@ var file_table_proto_depIdxs = []int32{
 	4,  // 6: turntable.Root.jumps:type_name -> turntable.Jump
 	2,  // 7: turntable.Intake.renamed:type_name -> turntable.Column
 	2,  // 8: turntable.Intake.key_names:type_name -> turntable.Column
-	21, // 9: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
-	22, // 10: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
+	23, // 9: turntable.Annotations.properties:type_name -> turntable.Annotations.PropertiesEntry
+	24, // 10: turntable.Annotations.comments:type_name -> turntable.Annotations.CommentsEntry
 	9,  // 11: turntable.Removal.rule:type_name -> turntable.Retention
 	6,  // 12: turntable.Removal.expired:type_name -> turntable.Expired
-	23, // 13: turntable.Settlement.removals:type_name -> turntable.Settlement.Event
-	23, // 14: turntable.Settlement.truncations:type_name -> turntable.Settlement.Event
-	2,  // 15: turntable.Change.add_column:type_name -> turntable.Column
-	26, // 16: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
-	10, // 17: turntable.Change.delete:type_name -> turntable.Removal
-	10, // 18: turntable.Change.expire:type_name -> turntable.Removal
-	9,  // 19: turntable.Change.set_retention:type_name -> turntable.Retention
-	10, // 20: turntable.Change.update:type_name -> turntable.Removal
-	24, // 21: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
-	24, // 22: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
-	24, // 23: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
-	24, // 24: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
-	24, // 25: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
-	24, // 26: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
-	24, // 27: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
-	24, // 28: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
-	25, // 29: turntable.Change.edit_table:type_name -> turntable.Change.Edit
-	4,  // 30: turntable.Change.jumps:type_name -> turntable.Jump
-	4,  // 31: turntable.Change.former_jumps:type_name -> turntable.Jump
-	0,  // 32: turntable.Record.ticket:type_name -> turntable.Ticket
-	12, // 33: turntable.Record.writes:type_name -> turntable.Write
-	13, // 34: turntable.Record.change:type_name -> turntable.Change
-	16, // 35: turntable.Record.cursor:type_name -> turntable.Cursor
-	15, // 36: turntable.Record.write_columns:type_name -> turntable.WriteColumns
-	16, // 37: turntable.Convoy.cursor:type_name -> turntable.Cursor
-	17, // 38: turntable.PackIndex.convoys:type_name -> turntable.Convoy
-	27, // 39: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
-	2,  // 40: turntable.Change.Alteration.column:type_name -> turntable.Column
-	2,  // 41: turntable.Change.Alteration.was:type_name -> turntable.Column
-	13, // 42: turntable.Change.Edit.steps:type_name -> turntable.Change
-	8,  // 43: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
-	8,  // 44: turntable.Change.Edit.former:type_name -> turntable.Annotations
-	19, // 45: turntable.Lineage.Fork.history:type_name -> turntable.History
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	11, // 13: turntable.Removal.given_up:type_name -> turntable.GivenUp
+	25, // 14: turntable.Settlement.removals:type_name -> turntable.Settlement.Event
+	25, // 15: turntable.Settlement.truncations:type_name -> turntable.Settlement.Event
+	14, // 16: turntable.Write.first:type_name -> turntable.FirstLanding
+	2,  // 17: turntable.Change.add_column:type_name -> turntable.Column
+	28, // 18: turntable.Change.checkpoint:type_name -> turntable.Change.Checkpoint
+	10, // 19: turntable.Change.delete:type_name -> turntable.Removal
+	10, // 20: turntable.Change.expire:type_name -> turntable.Removal
+	9,  // 21: turntable.Change.set_retention:type_name -> turntable.Retention
+	10, // 22: turntable.Change.update:type_name -> turntable.Removal
+	26, // 23: turntable.Change.rename_column:type_name -> turntable.Change.Alteration
+	26, // 24: turntable.Change.widen_column:type_name -> turntable.Change.Alteration
+	26, // 25: turntable.Change.drop_column:type_name -> turntable.Change.Alteration
+	26, // 26: turntable.Change.rename_table:type_name -> turntable.Change.Alteration
+	26, // 27: turntable.Change.drop_table:type_name -> turntable.Change.Alteration
+	26, // 28: turntable.Change.undrop_table:type_name -> turntable.Change.Alteration
+	26, // 29: turntable.Change.erase_table:type_name -> turntable.Change.Alteration
+	26, // 30: turntable.Change.set_rescue:type_name -> turntable.Change.Alteration
+	27, // 31: turntable.Change.edit_table:type_name -> turntable.Change.Edit
+	4,  // 32: turntable.Change.jumps:type_name -> turntable.Jump
+	4,  // 33: turntable.Change.former_jumps:type_name -> turntable.Jump
+	0,  // 34: turntable.Record.ticket:type_name -> turntable.Ticket
+	13, // 35: turntable.Record.writes:type_name -> turntable.Write
+	15, // 36: turntable.Record.change:type_name -> turntable.Change
+	18, // 37: turntable.Record.cursor:type_name -> turntable.Cursor
+	17, // 38: turntable.Record.write_columns:type_name -> turntable.WriteColumns
+	18, // 39: turntable.Convoy.cursor:type_name -> turntable.Cursor
+	19, // 40: turntable.PackIndex.convoys:type_name -> turntable.Convoy
+	29, // 41: turntable.Lineage.forks:type_name -> turntable.Lineage.Fork
+	2,  // 42: turntable.Change.Alteration.column:type_name -> turntable.Column
+	2,  // 43: turntable.Change.Alteration.was:type_name -> turntable.Column
+	15, // 44: turntable.Change.Edit.steps:type_name -> turntable.Change
+	8,  // 45: turntable.Change.Edit.annotations:type_name -> turntable.Annotations
+	8,  // 46: turntable.Change.Edit.former:type_name -> turntable.Annotations
+	21, // 47: turntable.Lineage.Fork.history:type_name -> turntable.History
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_table_proto_init() }
@@ -2835,7 +2967,7 @@ func file_table_proto_init() {
 	if File_table_proto != nil {
 		return
 	}
-	file_table_proto_msgTypes[13].OneofWrappers = []any{
+	file_table_proto_msgTypes[15].OneofWrappers = []any{
 		(*Change_AddColumn)(nil),
 		(*Change_Checkpoint_)(nil),
 		(*Change_Delete)(nil),
@@ -2858,7 +2990,7 @@ func file_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_table_proto_rawDesc), len(file_table_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

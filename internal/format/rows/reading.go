@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc64"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/turntable-db/turntable/internal/table"
@@ -42,8 +43,21 @@ func (f *File) Reading(s table.Schema) (uint64, error) {
 			text = appendMeaning(text, &s[i])
 		}
 	}
-	return max(crc64.Checksum(text, readingTable), 1), nil
+	return readingOf(text), nil
 }
+
+// ReadingOfWhere is File.Reading for a delete. It covers the columns that its conditions may name.
+func ReadingOfWhere(s table.Schema, where []string) uint64 {
+	var text []byte
+	for i := range s {
+		if slices.ContainsFunc(where, func(condition string) bool { return strings.HasPrefix(condition, s[i].Name+".") }) {
+			text = appendMeaning(text, &s[i])
+		}
+	}
+	return readingOf(text)
+}
+
+func readingOf(text []byte) uint64 { return max(crc64.Checksum(text, readingTable), 1) }
 
 func appendMeaning(text []byte, c *table.Column) []byte {
 	var newestBy byte

@@ -16,7 +16,7 @@ func columnsToRead() table.Schema {
 	}).Schema
 }
 
-func readingOf(t testing.TB, s table.Schema, body string) uint64 {
+func readingOfBody(t testing.TB, s table.Schema, body string) uint64 {
 	file, err := FromNDJSON(s, []byte(body), IgnoreUnknown)
 	if err != nil {
 		t.Fatal(err)
@@ -44,14 +44,14 @@ func TestAReadingCoversTheColumnsThatAWriteFills(t *testing.T) {
 		"one is replaced":    {func(s table.Schema) table.Schema { s[2].ID = 4; return s }, false},
 		"two swap names":     {func(s table.Schema) table.Schema { s[0].Name, s[2].Name = "km", "id"; s[0].Type = s[2].Type; return s }, false},
 	} {
-		if same := readingOf(t, columnsToRead(), body) == readingOf(t, test.change(columnsToRead()), body); same != test.same {
+		if same := readingOfBody(t, columnsToRead(), body) == readingOfBody(t, test.change(columnsToRead()), body); same != test.same {
 			t.Errorf("when %s, the readings are the same: %v", name, same)
 		}
 	}
 }
 
 func TestAReadingIsTheSameInEveryRelease(t *testing.T) {
-	if got := readingOf(t, columnsToRead(), `{"id":2,"km":1.5}`); got != 0x610f7828fbd9aaaa {
+	if got := readingOfBody(t, columnsToRead(), `{"id":2,"km":1.5}`); got != 0x610f7828fbd9aaaa {
 		t.Errorf("got %#x", got)
 	}
 }

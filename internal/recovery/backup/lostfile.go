@@ -69,7 +69,7 @@ func (r *roller) accountFor(ctx context.Context, t *rolled, lost *table.DataFile
 			withoutRejects = append(withoutRejects, w)
 			t.loseRejectsOf(w, someRemoved)
 		case !removed.Cover(stored):
-			t.giveUpPartly(w.record, namedBy(w.record, w.index))
+			t.giveUpPartly(w.record, w.record.NamedBy(w.index))
 			t.loseRowsOf(w, content, someRemoved)
 		}
 	}
@@ -111,17 +111,9 @@ func (t *rolled) giveUpPartly(record *table.Record, index int) {
 	t.lacksWritesFrom(record.Time)
 }
 
-// namedBy returns the place of the write whose name a client repeats. That is i, unless the record's i-th write is a part.
-func namedBy(record *table.Record, i int) int {
-	for i > 0 && record.Writes[i].Name.Kind == table.ByPart {
-		i--
-	}
-	return i
-}
-
 // addsParts reports whether a record's i-th write is an engine's commit that adds rows.
 func addsParts(record *table.Record, i int) bool {
-	if namedBy(record, i) != i {
+	if record.NamedBy(i) != i {
 		return false
 	}
 	for i++; i < len(record.Writes) && record.Writes[i].Name.Kind == table.ByPart; i++ {

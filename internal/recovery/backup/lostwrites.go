@@ -155,7 +155,7 @@ func (t *rolled) loseInTail(deleted table.RowSet) (lost []lostWrite) {
 			if !t.lostWrites[w.File] || w.HasTombstones() || allRemoved(own, rejects, deleted) {
 				continue
 			}
-			record.Writes[namedBy(record, j)].Digest = table.LostDigest
+			record.Writes[record.NamedBy(j)].Digest = table.LostDigest
 			if !addsParts(record, j) { // Otherwise it has lost its removal's ids, and its parts decide.
 				someRemoved := !withOtherParts(record, j, own).Or(rejects).And(deleted).IsEmpty()
 				lost = append(lost, lostWrite{record: record, index: j, rows: own, someRemoved: someRemoved})

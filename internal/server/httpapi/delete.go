@@ -19,6 +19,7 @@ type deleteReceipt struct {
 	Rejects   int64  `json:"rejects"` // that the table holds afterwards
 	Duplicate bool   `json:"duplicate"`
 	Former    bool   `json:"former,omitempty"`
+	Resend    string `json:"resend,omitempty"`
 }
 
 // givesUpVersion reports whether r deletes the rows of just one version, as for a lost pack.
@@ -69,17 +70,24 @@ func (h *handler) delete(w http.ResponseWriter, r *http.Request, content table.C
 	if content == table.OfRejects {
 		where = rejectConditions(where)
 	}
-	result, err := h.deleteInRenewed(r.Context(), remove.Request{
+	q := remove.Request{
 		Table: tbl, Generation: r.Header.Get(generationHeader), Content: content, Where: where, Name: name, RemoveKeys: removeKeys, KeepCopies: keepCopies,
 		Authorize: func() (string, error) { return h.tokenName(r) }, // The token may be revoked during a long search.
-	})
+	}
+	resend, err := h.readyDelete(r, &q)
+	if err != nil {
+		return err
+	}
+	result, err := h.deleteInRenewed(r.Context(), q)
 	// A search takes as long as the table needs. This fails only on a closed connection.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerWait))
 	if err != nil {
 		return err
 	}
-	sendJSON(w, http.StatusOK, jsonType, deleteReceipt{
-		cmp.Or(result.Former, tbl), result.Version, result.Rows, result.Rejects, result.Duplicate, result.Former != "",
-	})
+	answer := deleteReceipt{cmp.Or(result.Former, tbl), result.Version, result.Rows, result.Rejects, result.Duplicate, result.Former != "", ""}
+	if resend != nil {
+		answer.Resend = resend(result.Version)
+	}
+	sendJSON(w, http.StatusOK, jsonType, answer)
 	return nil
 }

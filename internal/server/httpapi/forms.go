@@ -9,7 +9,6 @@ import (
 	"math"
 	"mime"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -56,7 +55,7 @@ func countObjects(body []byte) int64 { return int64(bytes.Count(body, []byte("{"
 
 func (h *handler) formOf(r *http.Request) (f form, err error) {
 	header := r.Header
-	f.resendable = slices.Contains(header[resendableHeader], "true")
+	f.resendable = isResendable(r)
 	if err := h.parseOptions(r, &f); err != nil {
 		return f, err
 	}

@@ -380,6 +380,7 @@ paths:
           schema: *name
         - $ref: "#/components/parameters/Generation"
         - $ref: "#/components/parameters/KeepCopies"
+        - *resendable
       responses:
         "200":
           description: The delete is durable. rows counts those that this version removed.
@@ -1100,7 +1101,7 @@ components:
         rejects: {type: integer, format: int64, description: "Of a delete: how many rejects the table held after it."}
         duplicate: {type: boolean, description: "An earlier attempt had landed, in this version."}
         former: {type: boolean, description: "That was in a table which has given up the name since. table is what it is called now."}
-        resend: {type: string, description: "With Turntable-Resendable: the generation with which to send the write again after a restore or a promotion. It ends with a hyphen and the node's time in milliseconds since 1970."}
+        resend: {type: string, description: "With Turntable-Resendable: the generation with which to send the write or the delete again after a restore or a promotion. It ends with a hyphen and the node's time in milliseconds since 1970."}
         uncounted: {type: boolean, description: "In place of rows, which are not known, because that version has left the history."}
     Reject:
       type: object
@@ -1218,7 +1219,7 @@ components:
           enum:
             [invalid_request, incomplete_body, unauthorized, forbidden, table_not_found, not_found,
              method_not_allowed, table_exists, column_exists, column_not_found, table_altered, catalog_full,
-             body_too_large, unsupported_media_type, needs_http_1_1, too_late, key_forgotten, revocation_not_noted, overtaken, table_erased, generation_required, copies_remain,
+             body_too_large, unsupported_media_type, needs_http_1_1, too_late, key_forgotten, revocation_not_noted, overtaken, later_row, table_erased, generation_required, copies_remain,
              key_reused, version_expired, token_not_found, token_exists, topic_not_found, overloaded, quota_exceeded, unavailable, outcome_unknown]
           x-enumDescriptions:
             invalid_request: Correct the request. A bad row is named by its line or item, and its column. A path with `//`, `.` or `..` is refused, and never redirected.
@@ -1239,6 +1240,7 @@ components:
             generation_required: The request can remove rows or values, so it needs `Turntable-Generation`. The answer has that header for the table as it is now.
             copies_remain: The values may also be in rejects or in the rescue column. Remove those first, or send `keep_copies=true`.
             overtaken: The name may have changed hands since the `Turntable-Revision` that you sent.
+            later_row: A write that is sent again with its receipt would replace a later change to one of its keys.
             table_erased: The table of this `Turntable-Generation` has been erased, so nobody can tell whether the write had landed in it.
             version_expired: Rows of that version have been erased, or retention has trimmed it. Ask for a later one, or read with `partial=true`.
             body_too_large: Split the write.

@@ -68,6 +68,7 @@ var problemKinds = []problemKind{
 	{errNoColumn, http.StatusBadRequest, "column_not_found", "GET the table to see its columns"},
 	{scan.ErrAltered, http.StatusConflict, "table_altered", "GET the table to see what it is now"},
 	{write.ErrWhichTable, http.StatusConflict, "table_altered", "say which table you mean with the header Turntable-Generation, which every read and description gives (the command line has --generation)"},
+	{errLaterRow, http.StatusConflict, "later_row", "if it has other keys, send their rows under a new name"},
 	{errNoGeneration, http.StatusPreconditionRequired, "generation_required", ""},
 	{table.ErrOvertaken, http.StatusConflict, "overtaken", "look at what has the name now"},
 	{alter.ErrColumnExists, http.StatusConflict, "column_exists", "GET the table to see its columns"},

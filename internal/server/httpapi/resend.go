@@ -1,11 +1,18 @@
 package httpapi
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/sys/lru"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -23,17 +30,19 @@ const (
 	resendMark       = "~r"
 )
 
+func isResendable(r *http.Request) bool { return slices.Contains(r.Header[resendableHeader], "true") }
+
 // errOtherColumns is a table.ErrInvalid, so that it is believed only after a look at the catalog and for the write's name.
 var errOtherColumns = table.Invalidf("the write was acknowledged when the columns that it fills were not as they are now")
 
 // acknowledged is what a write that is sent again says of its earlier landing. A part that is not known is 0.
 type acknowledged struct {
 	reading uint64 // see rows.File.Reading
-	// restore is the epoch of the last restore before that landing. A restore gives lost versions' numbers to new ones.
-	restore table.Epoch
-	version uint64
+	table.FirstLanding
 
-	mayBeNameless bool // its version is archived, and a restore since then may have lost that part of the history
+	// These follow from the root by which a write has been parsed.
+	mayBeNameless bool         // its version is archived, and a restore since then may have lost that part of the history
+	key           table.Schema // set if the write would replace later rows of its keys
 }
 
 // parseAcknowledged returns nil for the generation of a write that is not sent again.
@@ -48,7 +57,7 @@ func parseAcknowledged(generation string) (*acknowledged, error) {
 		return a, nil
 	}
 	var at int64
-	if _, err := fmt.Sscanf(text+"\n", "%x-%d-%d-%d\n", &a.reading, &a.restore, &a.version, &at); err != nil {
+	if _, err := fmt.Sscanf(text+"\n", "%x-%d-%d-%d\n", &a.reading, &a.Restore, &a.Version, &at); err != nil {
 		return nil, table.Invalidf("%.200q is not the field resend as a receipt has given it", generation)
 	}
 	return a, nil
@@ -62,7 +71,10 @@ func (in *incoming) wantsResend() bool { return in.form.resendable || in.before 
 // noteReading takes what a write's body has been parsed into. It refuses one that is sent again, and would now mean something else.
 func (in *incoming) noteReading(root *table.Root, file *rows.File) (err error) {
 	if a := in.before; a != nil {
-		a.mayBeNameless = a.version != 0 && a.version <= root.Through && root.HasLostSince(a.restore)
+		mayBeLost := a.Version != 0 && root.HasLostSince(a.Restore)
+		if a.mayBeNameless = mayBeLost && a.Version <= root.Through; mayBeLost && root.Schema.LastWriteWins() {
+			a.key = root.Schema.Key()
+		}
 	}
 	if in.reading, err = file.Reading(root.Schema); err == nil && in.knowsItsColumns() && in.reading != in.before.reading {
 		return errOtherColumns
@@ -70,21 +82,68 @@ func (in *incoming) noteReading(root *table.Root, file *rows.File) (err error) {
 	return err
 }
 
+var errLaterRow = errors.New("one of the write's keys has been changed since the write was first acknowledged, and the write would undo that")
+
 var errNameless = fmt.Errorf("%w, or may have: a restore has lost the names of that version's writes, and may have kept their rows", table.ErrNameReused)
 
 // checkResent comes just before a write is submitted. It answers one that is sent again and must not land, with a receipt or an error.
 func (h *handler) checkResent(in *incoming) (answered bool, _ error) {
-	if in.before == nil || !in.before.mayBeNameless {
+	a := in.before
+	if a == nil {
 		return false, nil
 	}
-	first, err := h.countsOf(in, tableVersion{in.prepared.Table, in.before.version})
-	if err != nil || !first.expired {
+	if a.mayBeNameless {
+		if first, err := h.countsOf(in, tableVersion{in.prepared.Table, a.Version}); err != nil {
+			return false, err
+		} else if first.expired {
+			return true, h.recall(in, errNameless)
+		}
+	}
+	if a.Version == 0 || !h.recordsFirstLandings() {
+		return false, nil
+	}
+	if in.prepared.First = a.FirstLanding; a.key == nil {
+		return false, nil
+	}
+	if later, err := h.hasLaterRow(in); !later || err != nil {
 		return false, err
 	}
-	return true, h.recall(in, errNameless)
+	return true, h.recall(in, errLaterRow)
 }
 
-// noteLanding completes the receipt of a write whose sender may send it again. The time lets the sender do without a clock of its own.
+// recordsFirstLandings is false before finish-upgrade. A write that is sent again then looks like a new one, once it has landed.
+func (h *handler) recordsFirstLandings() bool {
+	return h.Standing != nil && h.Standing().View.Format.Allows(table.FormatFirstLandings)
+}
+
+// laterKeysOf is whose keys a scan.LaterKeys has. The last restore is in it, since a node may outlive one.
+type laterKeysOf struct {
+	table         table.ID
+	restore, last table.Epoch
+}
+
+func newLaterKeys() *lru.Cache[laterKeysOf, *scan.LaterKeys] {
+	return lru.New[laterKeysOf, *scan.LaterKeys](lru.Config{Bytes: 2 * scan.MaxLaterKeys * scan.LaterKeyBytes, MaxIdle: time.Minute, Sweeps: true})
+}
+
+// hasLaterRow does not see a write that lands between this look and the swap of in.
+func (h *handler) hasLaterRow(in *incoming) (bool, error) {
+	ctx, cancel := context.WithTimeout(in.ctx, requestWait)
+	defer cancel()
+	of := laterKeysOf{in.prepared.Table, in.before.Restore, h.lastRestore()}
+	keys, ok := h.laterKeys.Get(of)
+	if !ok {
+		keys = scan.NewLaterKeys(of.table, of.restore)
+		h.laterKeys.Add(of, keys, keys.Bytes())
+	}
+	later, err := h.Scanner.HasLaterRow(ctx, in.prepared.TableName, keys, in.before.key, in.prepared.Bytes, in.before.Version)
+	if h.laterKeys.Add(of, keys, keys.Bytes()); errors.Is(err, table.ErrNotFound) {
+		err = table.ErrStale
+	}
+	return later, err
+}
+
+// noteLanding completes the receipt of a write whose sender may send it again.
 func (h *handler) noteLanding(in *incoming) {
 	if !in.wantsResend() {
 		return
@@ -98,12 +157,17 @@ func (h *handler) noteLanding(in *incoming) {
 	if meant.Table == 0 {
 		meant.Table, meant.Generation = in.prepared.Table, in.prepared.Generation
 	}
-	b := strconv.AppendUint(make([]byte, 0, 64), uint64(meant.Table), 10)
-	b = strconv.AppendUint(append(b, '.'), meant.Generation, 10)
-	b = strconv.AppendUint(append(b, resendMark...), in.reading, 16)
+	in.receipt.resend = h.resendOf(scan.Generation{Table: meant.Table, Number: meant.Generation}, in.reading, in.receipt.Version)
+}
+
+// resendOf spells that field. It ends with the node's time, so that a sender needs no clock of its own.
+func (h *handler) resendOf(g scan.Generation, reading, version uint64) []byte {
+	b := strconv.AppendUint(make([]byte, 0, 64), uint64(g.Table), 10)
+	b = strconv.AppendUint(append(b, '.'), g.Number, 10)
+	b = strconv.AppendUint(append(b, resendMark...), reading, 16)
 	b = strconv.AppendUint(append(b, '-'), uint64(h.lastRestore()), 10)
-	b = strconv.AppendUint(append(b, '-'), in.receipt.Version, 10)
-	in.receipt.resend = strconv.AppendInt(append(b, '-'), h.Clock().UnixMilli(), 10)
+	b = strconv.AppendUint(append(b, '-'), version, 10)
+	return strconv.AppendInt(append(b, '-'), h.Clock().UnixMilli(), 10)
 }
 
 // lastRestore returns the epoch of the cluster's last restore, or 0.

@@ -59,13 +59,21 @@ func (r *recentNames) versionOf(number uint64) *landedVersion {
 	return &r.versions[sort.Search(len(r.versions), func(i int) bool { return r.versions[i].first > number })-1]
 }
 
-// epochOf returns that of a version, if it is here.
-func (r *recentNames) epochOf(version uint64) (table.Epoch, bool) {
+// version returns nil if that one is not here.
+func (r *recentNames) version(version uint64) *landedVersion {
 	i := sort.Search(len(r.versions), func(i int) bool { return r.versions[i].version >= version })
 	if i == len(r.versions) || r.versions[i].version != version {
-		return 0, false
+		return nil
 	}
-	return r.versions[i].epoch, true
+	return &r.versions[i]
+}
+
+// epochOf returns that of a version, if it is here.
+func (r *recentNames) epochOf(version uint64) (table.Epoch, bool) {
+	if v := r.version(version); v != nil {
+		return v.epoch, true
+	}
+	return 0, false
 }
 
 // find returns a name's latest landing.
@@ -113,6 +121,18 @@ func (r *recentNames) add(record *table.Record) {
 	}
 	r.versions = append(r.versions, v)
 	r.link(v)
+	if g := record.GivesUp(); g != nil {
+		r.giveUp(g)
+	}
+}
+
+// giveUp has the repeats of some writes refused, as they will be once those are archived.
+func (r *recentNames) giveUp(g *table.GivenUp) {
+	if v := r.version(g.Version); v != nil {
+		for place := range g.Within(len(v.names)) {
+			v.names[place].digest = table.LostDigest
+		}
+	}
 }
 
 func (r *recentNames) link(v landedVersion) {

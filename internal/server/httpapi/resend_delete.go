@@ -1,0 +1,48 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/turntable-db/turntable/internal/format/rows"
+	"github.com/turntable-db/turntable/internal/read/scan"
+	"github.com/turntable-db/turntable/internal/table"
+	"github.com/turntable-db/turntable/internal/write/remove"
+)
+
+// A delete's receipt has the field resend too (resend.go). With it, a lost delete lands only in the same table, only while
+// the columns of its conditions are the same, and takes no row that was written after it.
+
+// readyDelete prepares a delete that is sent again, or may be. It returns nil if the receipt is to have no resend,
+// and otherwise makes that from the version.
+func (h *handler) readyDelete(r *http.Request, q *remove.Request) (resend func(version uint64) string, _ error) {
+	before, err := parseAcknowledged(q.Generation)
+	if err != nil || before == nil && !isResendable(r) {
+		return nil, err
+	}
+	meant, invalid := scan.ParseGeneration(q.Generation)
+	if invalid != nil {
+		return nil, nil //nolint:nilerr,nilnil // the delete is refused as any other would be
+	}
+	snap, err := readTable(r.Context(), h.Catalog, q.Table, noTail)
+	if err != nil && !errors.Is(err, table.ErrNotFound) {
+		return nil, err
+	}
+	var reading uint64 // stays 0 if the conditions could pick other rows after a restore
+	if present := scan.GenerationOf(&snap); present.Table == meant.Table && !mayNameVersions(q) {
+		now := rows.ReadingOfWhere(snap.Root.Schema, q.Where)
+		switch {
+		case before == nil && present == meant:
+			reading = now
+		case before != nil && before.reading == now && h.recordsFirstLandings():
+			reading, meant, q.Generation, q.First = now, present, present.String(), before.FirstLanding
+		}
+	}
+	if before != nil && reading == 0 && scan.GenerationOf(&snap) == meant {
+		return nil, errDeleteNotRepeatable
+	}
+	return func(version uint64) string { return string(h.resendOf(meant, reading, version)) }, nil
+}
+
+var errDeleteNotRepeatable = table.Invalidf("this delete can't be sent again with its receipt: its conditions are not the same, " +
+	"or name what a restore changes, or the cluster's upgrade is not finished. Look which rows are to go, and send it as a new one")

@@ -1,0 +1,23 @@
+# Requests that are sent again keep their first order
+
+- **Found by** a reading of the manual against the promises.
+- **It showed** after a promotion. In a keyed table without `newest_by`, a write that was sent again replaced a newer row, be that a new write's or another sender's. A delete that was repeated took matching rows that had been written after it.
+  The manual also let new writes in before the old ones were back.
+- **Cause.** Only the lost region knew the order.
+
+**Fix.** [The receipt](r8-a-write-that-is-sent-again-carries-its-receipt.md) has the version, and the record of a request that is sent again keeps it (format 8). So any row can be ranked against any receipt.
+A keyed write is refused with `later_row` if one of its keys has a later change. A delete leaves the later rows out. The manual's steps are in the order that this needs.
+
+| option for the keyed check | verdict |
+| --- | --- |
+| Refuse behind any later write, as a restore must | With two senders, nearly all of the slower one's writes are refused. |
+| Land each as an engine's commit, which watches its keys and holds new rows back | Exact, but one write for each swap. A minute of a busy table would take longer than keys are remembered. Not built. |
+| Search the rows since the restore for each write | Quadratic. Not built. |
+| **Keep the keys since the restore in each node, and read only the new rows** | Chosen. Beyond a million keys, each write reads the rest. |
+| Land the write without the rows that lose | Nothing to mend by hand, but a write would no longer land whole. |
+
+**Not fixed.** The check is no condition of the swap, so it misses a change to the same key that lands while the write is under way. The holder has no keys. A condition on any later row would starve the writes whenever several senders are at work.
+`turntable delete` keeps no receipt, so its repeat still takes later rows.
+
+- **Tests.** `a-write-that-is-sent-again-after-a-promotion-replaces-a-newer-row`, `the-manuals-promotion-takes-rows-that-came-after-a-delete` and `TestLaterKeys…`.
+- **Cost.** A `table.Write` is 16 bytes larger in memory. A record with a write that is sent again is not stored by column.
