@@ -21,7 +21,7 @@ const (
 	keyEpochs = 60
 
 	resendableHeader = "Turntable-Resendable"
-	// resendMark follows the generation in a Receipt's Resend. Then comes what only nodes read, and last a hyphen and the node's time.
+	// resendMark follows the generation in a Receipt's Resend. Then come a digest, a restore, the version and the node's time, with hyphens between.
 	resendMark = "~r"
 )
 
@@ -194,6 +194,7 @@ func (w *Writer) Resend(ctx context.Context, from time.Time, to *Client) (sent R
 	}
 	w.mu.Lock()
 	writes, isWhole := w.kept.since(from)
+	sortAsLanded(writes)
 	w.resending++
 	w.mu.Unlock()
 	defer func() {
@@ -210,7 +211,6 @@ func (w *Writer) Resend(ctx context.Context, from time.Time, to *Client) (sent R
 		}
 		w.goBackTo(again.client.goByLastAnswer())
 	}
-	slices.SortStableFunc(writes, func(a, b *keptWrite) int { return a.taken.Compare(b.taken) })
 	var refused failures
 	for len(writes) > 0 {
 		n, epoch := concurrent(writes), again.client.lastEpoch()
@@ -279,7 +279,43 @@ func isLaterTable(generation, than string) bool {
 	return id > other
 }
 
-// concurrent returns how many of some writes, which are in the order that they were taken, were taken before any of them was acknowledged.
+// landingOf returns the restore and the version in a Resend, or zeros.
+func landingOf(resend string) (landing [2]uint64) {
+	if parts := strings.Split(resend, "-"); len(parts) == 4 {
+		landing[0], _ = strconv.ParseUint(parts[1], 10, 64)
+		landing[1], _ = strconv.ParseUint(parts[2], 10, 64)
+	}
+	return landing
+}
+
+// sortAsLanded puts a write after all that had been acknowledged when it was taken, and after its table's earlier versions.
+// A keyed table would refuse it behind a later one. So it counts as acknowledged no later than any of those.
+func sortAsLanded(writes []*keptWrite) {
+	type placed struct {
+		*keptWrite
+		landing [2]uint64
+		by      time.Time
+	}
+	all := make([]placed, len(writes))
+	for i, k := range writes {
+		all[i] = placed{k, landingOf(k.write.Generation), k.acknowledged}
+	}
+	slices.SortStableFunc(all, func(a, b placed) int { return slices.Compare(a.landing[:], b.landing[:]) })
+	earliest := map[string]time.Time{}
+	for i, p := range slices.Backward(all) {
+		id := tableOf(p.write.Generation)
+		if later, ok := earliest[id]; ok && later.Before(p.by) && later.After(p.taken) {
+			all[i].by = later
+		}
+		earliest[id] = all[i].by
+	}
+	slices.SortStableFunc(all, func(a, b placed) int { return a.by.Compare(b.by) })
+	for i, p := range all {
+		writes[i] = p.keptWrite
+	}
+}
+
+// concurrent returns how many of the first of some writes, which are as from sortAsLanded, were taken before any of them was acknowledged.
 func concurrent(writes []*keptWrite) (n int) {
 	for first := writes[0].acknowledged; n == 0 || n < len(writes) && writes[n].taken.Before(first); n++ {
 		if writes[n].acknowledged.Before(first) {

@@ -164,3 +164,23 @@ type roundTrip func(http.ResponseWriter, *http.Request)
 func (f roundTrip) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answering(func(w http.ResponseWriter) { f(w, r) }).RoundTrip(r)
 }
+
+func TestWritesAreSentAgainInTheOrderOfTheirVersions(t *testing.T) {
+	var writes []*keptWrite
+	for _, w := range []struct {
+		name                         string
+		table, version, taken, ended int64
+	}{{"quick", 2, 1, 0, 2}, {"slow", 1, 12, 1, 6}, {"overtakes", 1, 11, 3, 8}, {"last", 2, 2, 9, 10}} {
+		generation := fmt.Sprintf("%d.0~r1-0-%d-1", w.table, w.version)
+		writes = append(writes, &keptWrite{table: w.name, write: Write{Generation: generation}, taken: time.Unix(w.taken, 0), acknowledged: time.Unix(w.ended, 0)})
+	}
+	var got []string
+	for sortAsLanded(writes); len(writes) > 0; writes, got = writes[concurrent(writes):], append(got, "|") {
+		for _, k := range writes[:concurrent(writes)] {
+			got = append(got, k.table)
+		}
+	}
+	if want := "quick | overtakes slow | last |"; strings.Join(got, " ") != want {
+		t.Errorf("the waves are %v, want %s", got, want)
+	}
+}

@@ -85,6 +85,12 @@ def test_resend_says_when_it_lacks_writes(db):
     assert db.read("resent").num_rows == 10
 
 
+def test_writes_are_sent_again_in_the_order_of_their_versions():
+    writes = [("quick", 2, 1, 0, 2), ("slow", 1, 12, 1, 6), ("overtakes", 1, 11, 3, 8), ("last", 2, 2, 9, 10)]
+    kept = [turntable.resend.KeptWrite(name, b"", {"generation": f"{table}.0~r1-0-{version}-1"}, 0, 0, *times) for name, table, version, *times in writes]
+    assert [[write.table for write in wave] for wave in turntable.resend.waves(kept)] == [["quick"], ["overtakes", "slow"], ["last"]]
+
+
 def test_a_write_after_a_quiet_hour_is_resent(db):
     db.create_table("hourly", {"n": "long"})
     since = datetime.datetime.now(datetime.timezone.utc)

@@ -14,7 +14,7 @@ _LONGEST_PAUSE = 1.0
 # How long a kept key is sent again. A cluster knows one for at least 82 of its epochs, and a call may retry for 20.
 # No table is erased sooner after its drop.
 _KEY_EPOCHS = 60
-# This follows the generation in a Receipt's resend. Then comes what only nodes read, and last a hyphen and the node's time.
+# This follows the generation in a Receipt's resend. Then come a digest, a restore, the version and the node's time, with hyphens between.
 _MARK = "~r"
 # Asks for that field.
 RESENDABLE = {"Turntable-Resendable": "true"}
@@ -46,6 +46,10 @@ class KeptWrite:
         """Returns when a node last acknowledged it, or infinity if that is unknown. This machine's calendar may differ from the cluster's."""
         milliseconds = self.name.get("generation", "").rpartition("-")[2]
         return int(milliseconds) / 1000 if milliseconds.isdecimal() else math.inf
+
+    def landing(self) -> list[int]:
+        """Returns the restore and the version of its last landing, or nothing if those are unknown."""
+        return [int(part) for part in self.name.get("generation", "").split("-")[1:3]]
 
     def is_recent(self, epoch: int) -> bool:
         """Returns whether a cluster in this epoch still knows the write's key and its table, unless it has lost them."""
@@ -120,11 +124,26 @@ def table_id(generation: str | bytes | None) -> int:
     return int(digits) if digits.isdecimal() else 0
 
 
+def _as_landed(writes: list[KeptWrite]) -> list[KeptWrite]:
+    """Puts a write after all that had been acknowledged when it was taken, and after its table's earlier versions.
+
+    A keyed table would refuse it behind a later one. So it counts as acknowledged no later than any of those.
+    """
+    earliest: dict[int, float] = {}
+    placed = []
+    for write in reversed(sorted(writes, key=KeptWrite.landing)):
+        table = table_id(write.name.get("generation"))
+        later = earliest.get(table, math.inf)
+        earliest[table] = min(later, write.acknowledged) if later > write.taken else write.acknowledged
+        placed.append((earliest[table], write))
+    return [write for _, write in sorted(reversed(placed), key=lambda pair: pair[0])]
+
+
 def waves(writes: list[KeptWrite]) -> Iterator[list[KeptWrite]]:
     """Yields the writes in groups. A write is in a later group than all that had been acknowledged when it was taken."""
     wave: list[KeptWrite] = []
     first = float("inf")
-    for write in sorted(writes, key=lambda write: write.taken):
+    for write in _as_landed(writes):
         if write.taken >= first:
             yield wave
             wave, first = [], float("inf")
