@@ -172,6 +172,7 @@ func (all *Logs) try(a *attempt) {
 	for i := range a.Tables {
 		t := a.Tables[(int(first)+i)%len(a.Tables)] // so that none is always last
 		l := t.log
+		l.dropFaded()
 		for _, p := range t.Partitions {
 			p.Answer, l.asked[p.Number] = Answer{Batches: p.Batches[:0], Start: Unknown, End: Unknown}, now
 		}

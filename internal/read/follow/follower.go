@@ -78,6 +78,7 @@ func (h *Hub) Follow(ctx context.Context, r Request, out Output) error {
 	defer release()
 	f := &follower{hub: h, out: out, marks: r.Marks, woken: make(chan struct{}, 1), left: r.Query.Limit}
 	defer h.leave(f)
+	r.Query.Follows = true
 	err = f.start(ctx, r)
 	for err == nil {
 		err = f.step(ctx)

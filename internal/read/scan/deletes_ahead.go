@@ -48,7 +48,7 @@ func newSurveys() *surveys {
 	return &surveys{known: lru.New[string, *survey](lru.Config{Bytes: surveyBytes, MaxIdle: surveyLife, Sweeps: true, KeepNewest: true})}
 }
 
-// Deleted returns sets that have those of a keyed table's rows which deletes have removed, and the earlier rows of their keys.
+// Deleted returns sets that have those of a keyed table's rows which deletes have removed, the earlier rows of their keys, and those that have faded.
 // They are whole only among some rows, which must have landed after a version. See table.Record.Deletes.
 // The manifest may be empty if the snapshot's tail has all versions after that one, and none of them deletes.
 func (s *Scanner) Deleted(ctx context.Context, snap *table.Snapshot, m *archive.Manifest, after uint64, among table.RowSet) (table.RowSets, error) {
@@ -66,7 +66,11 @@ func (s *Scanner) Deleted(ctx context.Context, snap *table.Snapshot, m *archive.
 		return nil, err
 	}
 	deleted, err := s.deletedBy(ctx, src, known.later, after, among)
-	return slices.DeleteFunc(table.RowSets{known.deleted, deleted}, table.RowSet.IsEmpty), err
+	if err != nil {
+		return nil, err
+	}
+	faded, err := s.faded(ctx, src, after, among.Without(deleted).Without(known.deleted))
+	return slices.DeleteFunc(table.RowSets{known.deleted, deleted, faded}, table.RowSet.IsEmpty), err
 }
 
 // surveyOf returns one that reaches from a version to the source's head at least.

@@ -170,7 +170,7 @@ func (r *Result) showChanges(ctx context.Context, q *Query) error {
 		return err
 	}
 	r.partial = q.Partial
-	return r.leaveOutDeleted(ctx)
+	return r.leaveOutDeleted(ctx, !q.Confined.IsZero())
 }
 
 // withSuperseded makes r read every row that has landed after r.after. Unless partial, it fails with table.ErrExpired if any has been erased.

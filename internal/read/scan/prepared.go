@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -24,6 +25,7 @@ type Prepared struct {
 	name       string
 	generation Generation
 	keyed      bool
+	confined   bool
 	selection  *rows.Selection
 }
 
@@ -37,9 +39,9 @@ func (r *Result) Prepare(q Query) *Prepared {
 		selection = selection.OfChanges()
 	}
 	return &Prepared{
-		Table: r.source.ID, Key: sha256.Sum256(fmt.Appendf(nil, "%q %q %#v %v", q.Where, q.Columns, schema, r.Generation)),
+		Table: r.source.ID, Key: sha256.Sum256(fmt.Appendf(nil, "%q %q %#v %v %q", q.Where, q.Columns, schema, r.Generation, q.Confined)),
 		Bytes:   columnBytes*int64(schema.Width()) + r.selection.ConditionBytes(),
-		scanner: r.scanner, name: r.source.Root.Name, selection: selection, generation: r.Generation, keyed: r.source.isKeyed(),
+		scanner: r.scanner, name: r.source.Root.Name, selection: selection, generation: r.Generation, keyed: r.source.isKeyed(), confined: !q.Confined.IsZero(),
 	}
 }
 
@@ -82,7 +84,12 @@ func (p *Prepared) CheckNoGap(ctx context.Context, in Location, after uint64) er
 	if err := p.scanner.checkNoGap(ctx, &in.source, after, in.hidden); err != nil || !p.keyed || after >= in.Head.Version {
 		return err
 	}
-	return p.scanner.eachRecord(ctx, &in.source, after, in.Head.Version, func(r *table.Record) (bool, error) { return true, checkTombstones(r) })
+	return p.scanner.eachRecord(ctx, &in.source, after, in.Head.Version, func(r *table.Record) (bool, error) {
+		if p.confined {
+			return true, cmp.Or(checkTombstones(r), checkNoTruncate(r))
+		}
+		return true, checkTombstones(r)
+	})
 }
 
 // Read starts a read of the versions above after, up to through, which in must cover. With

@@ -38,7 +38,7 @@ func (c *contest) lookUp(ctx context.Context, where []string) error {
 	others := c.Settlement
 	others.Truncations = nil
 	name := fmt.Sprintf("%s%q%v %d %d", c.nameOf("outcome", c.Through), where, others, len(c.Truncations), truncated)
-	s := &share{contest: c, of: 1, room: largeFetch}
+	s := &share{contest: c, of: 1, room: freeRoom()}
 	earlier, known := c.scanner.outcomes.Get(name)
 	if known && earlier.version <= c.Version {
 		s.from, s.slots = *earlier, earlier.slots.clone()

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -30,3 +31,44 @@ const (
 var errNoRoom = fmt.Errorf("%w: other reads of large rows hold all the memory that it has for them", table.ErrBusy)
 
 func newRoom(bytes int64) *limit.Limit { return limit.New(bytes, roomWait, errNoRoom) }
+
+// reservation is the memory that one piece of work has taken from a room, when it can only guess how much it will need.
+type reservation struct {
+	bytes, most int
+	take        func(context.Context, int64) (release func(), _ error)
+	// hurried has ended, so a take with it does not wait.
+	hurried  context.Context
+	releases []func()
+}
+
+// freeRoom is what any read may hold.
+func freeRoom() *reservation { return &reservation{bytes: largeFetch, most: largeFetch} }
+
+// await waits for so many bytes in all. It first gives back what it has, or two could wait for each other.
+func (r *reservation) await(ctx context.Context, bytes int) error {
+	r.release()
+	hurried, end := context.WithCancel(ctx)
+	end()
+	r.hurried = hurried
+	return r.add(ctx, min(bytes, r.most))
+}
+
+// covers reports whether r has more than so many bytes. It takes more, if that is free at once.
+func (r *reservation) covers(bytes int) bool {
+	return bytes < r.bytes || bytes < r.most && r.add(r.hurried, min(bytes+bytes/2, r.most)-r.bytes) == nil
+}
+
+func (r *reservation) add(ctx context.Context, bytes int) error {
+	release, err := r.take(ctx, int64(bytes))
+	if err == nil {
+		r.bytes, r.releases = r.bytes+bytes, append(r.releases, release)
+	}
+	return err
+}
+
+func (r *reservation) release() {
+	for _, release := range r.releases {
+		release()
+	}
+	r.bytes, r.releases = 0, nil
+}
