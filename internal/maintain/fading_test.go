@@ -14,8 +14,8 @@ func TestAKeyedTablesRowFadesAPeriodAfterItsRemovalAndAPeriodBeforeItsErasure(t 
 		}
 		return now
 	}
-	for epochs := range time.Duration(40) {
-		m := &Maintainer{Config: Config{EpochLength: time.Second, EraseWithin: (MinEraseEpochs + epochs) * time.Second * 5 / 4, Calendar: func() table.Calendar { return nil }}}
+	for epochs := range 40 {
+		m := &Maintainer{Config: Config{EpochLength: time.Second, EraseWithin: time.Duration(MinEraseEpochs+epochs) * time.Second * 5 / 4, Calendar: func() table.Calendar { return nil }}}
 		snap := &table.Snapshot{ID: table.ID(epochs), Root: table.Root{Keyed: true}}
 		period, round := m.periods(snap.ID).Length, m.periodsOf(snap).Length
 		for removed := range 3 * period {
