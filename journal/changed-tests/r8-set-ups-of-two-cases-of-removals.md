@@ -1,6 +1,0 @@
-# The set-ups of two cases of removals
-
-Neither case's limits, timing or verdict has changed.
-
-- `a-new-consumer-keeps-a-key-whose-tombstone-is-erased-while-it-reads` sends a tombstone with a plain key to a keyed table. It now first [states that spelling](../r8-a-topic-has-one-spelling-of-keys.md).
-- `a-node-serves-records-that-delete-records-has-taken` has each node cache a start before the purge that it judges. A node may answer its first request for a new topic with `NOT_LEADER_OR_FOLLOWER`, which clients retry. The set-up now retries too.
