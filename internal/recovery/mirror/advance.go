@@ -6,32 +6,23 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/format/archive"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// readsAtOnce bounds the mirror's calls to the catalog, which swaps share.
-const readsAtOnce = 4
-
-// advance brings one table of the copy to a later state. It may outlast its round, so that a large file holds up no other table.
+// advance brings one table of the copy to a later state.
 type advance struct {
 	id   table.ID
 	next copied
-	// read is the start of the round in which the table was read.
-	read moment
 	// records go into bundles.
 	records []table.Record
-	writes  int   // in them
-	doubt   doubt // that it settles
+	writes  int // in them
 	// hasDeletes says that a repeat of a delete may yet need its marker.
 	hasDeletes bool
 	// ready is closed once the store has all objects that the table needs, or the advance has failed.
-	// done is closed once it has those too that nodes could make again.
-	ready, done chan struct{}
-	err         atomic.Pointer[error]
+	ready chan struct{}
+	err   atomic.Pointer[error]
 }
 
 // fail keeps the first error. It takes nil too.
@@ -48,17 +39,8 @@ func (a *advance) failure() error {
 	return nil
 }
 
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
-}
-
-func newAdvance(id table.ID, from *copied, read moment) *advance {
-	a := &advance{id: id, read: read, ready: make(chan struct{}), done: make(chan struct{})}
+func newAdvance(id table.ID, from *copied) *advance {
+	a := &advance{id: id, ready: make(chan struct{})}
 	if from != nil {
 		a.next = *from
 		a.next.pieces, a.next.parts = slices.Clip(from.pieces), slices.Clip(from.parts)
@@ -84,10 +66,10 @@ func (a *advance) addRecords(records []table.Record) {
 		return
 	}
 	t.headDigest = digestOf(records[len(records)-1].Head())
-	if isWholeTail := t.bare == nil && len(t.pieces) == 0; isWholeTail && !slices.ContainsFunc(records, hasBytesInPacks) {
+	if isWholeTail := t.bare == nil && len(t.pieces)+len(a.records) == 0; isWholeTail && !slices.ContainsFunc(records, hasBytesInPacks) {
 		t.bare, t.bareThrough = marshalRecords(records), t.version
 	} else {
-		a.records = records
+		a.records = append(slices.Clip(a.records), records...)
 	}
 }
 
@@ -106,53 +88,6 @@ func (a *advance) setRoot(root *table.Root) {
 	t.parts = slices.DeleteFunc(slices.Clone(t.parts), func(p part) bool { return p.version <= root.Through })
 }
 
-// readTables returns an advance for each of some tables that has changed, and the tables that no longer exist.
-func (s *session) readTables(ctx context.Context, ids []table.ID, at moment) (advances []*advance, gone []table.ID, _ error) {
-	var known []table.TailAfter
-	var others []table.ID
-	for _, id := range ids {
-		if s.work.has(id) && s.doubts[id] == 0 && !s.hasOldBundle(id, at.epoch) {
-			known = append(known, table.TailAfter{Table: id, Version: s.work.tables[id].version})
-		} else {
-			others = append(others, id)
-		}
-	}
-	news, err := s.source.Catalog.News(ctx, known)
-	if err != nil {
-		return nil, nil, err
-	}
-	for i, n := range news {
-		id := known[i].Table
-		if n.Incomplete || slices.ContainsFunc(n.Records, func(r table.Record) bool { return r.Kind != table.Append }) {
-			others = append(others, id)
-		} else if len(n.Records) > 0 {
-			a := newAdvance(id, s.work.tables[id], at)
-			a.addRecords(n.Records)
-			advances = append(advances, a)
-		}
-	}
-	read := make([]*advance, len(others))
-	reads, reading := errgroup.WithContext(ctx)
-	reads.SetLimit(readsAtOnce)
-	for i, id := range others {
-		reads.Go(func() (err error) {
-			read[i], err = s.readTable(reading, id, at)
-			return err
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		return nil, nil, err
-	}
-	for i, a := range read {
-		if a == nil {
-			gone = append(gone, others[i])
-		} else {
-			advances = append(advances, a)
-		}
-	}
-	return advances, gone, nil
-}
-
 // hasOldBundle reports whether a table has gone without a checkpoint for so long that it must be bundled anew.
 // Its oldest bundle has other tables' values, which erasure must reach.
 func (s *session) hasOldBundle(id table.ID, now table.Epoch) bool {
@@ -165,9 +100,9 @@ func (s *session) hasOldBundle(id table.ID, now table.Epoch) bool {
 }
 
 // readTable returns nil for a table that has been erased. The error is nil if the trouble is that table's alone.
-func (s *session) readTable(ctx context.Context, id table.ID, at moment) (*advance, error) {
+func (s *session) readTable(ctx context.Context, id table.ID) (*advance, error) {
 	from := s.work.tables[id]
-	if !s.work.has(id) || s.doubts[id] == tailLost || s.hasOldBundle(id, at.epoch) {
+	if !s.work.has(id) || s.doubts[id] == tailLost || s.hasOldBundle(id, s.epoch) {
 		from = nil
 	}
 	var after uint64
@@ -179,7 +114,7 @@ func (s *session) readTable(ctx context.Context, id table.ID, at moment) (*advan
 		from = nil
 		snap, err = s.source.Catalog.ReadID(ctx, id, 0)
 	}
-	a := newAdvance(id, from, at)
+	a := newAdvance(id, from)
 	switch {
 	case errors.Is(err, table.ErrNotFound) || err == nil && snap.Root.Erased:
 		return nil, nil
@@ -213,12 +148,10 @@ func continues(snap *table.Snapshot, t *copied) bool {
 func (s *session) startCopying(ctx context.Context, a *advance) {
 	if a.failure() != nil || a.next.objects != nil && len(a.next.parts) == 0 && !a.hasDeletes {
 		close(a.ready)
-		close(a.done)
 		return
 	}
 	source, root, parts := s.source, a.next.root, a.next.parts
 	s.background.Go(func() {
-		defer close(a.done)
 		derived, err := s.copyNeeded(ctx, source, a, root, parts)
 		a.fail(err)
 		close(a.ready)

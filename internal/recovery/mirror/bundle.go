@@ -62,7 +62,7 @@ func lengthOf(r *table.Record) (n int64) {
 // bundle stores the advances' records, and gives each its pieces. A failure fails only the advances that it concerns.
 func (s *session) bundle(ctx context.Context, advances []*advance) {
 	// A bundle is garbage only once all its tables have had a checkpoint, so tables that are about as busy share one.
-	slices.SortStableFunc(advances, func(a, b *advance) int { return cmp.Compare(b.writes, a.writes) })
+	slices.SortFunc(advances, func(a, b *advance) int { return cmp.Or(cmp.Compare(b.writes, a.writes), cmp.Compare(a.id, b.id)) })
 	var batch []*draft
 	var weight int64
 	for _, d := range s.draftBundles(advances) {

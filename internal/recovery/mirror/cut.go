@@ -20,7 +20,7 @@ type cut struct {
 	// tokens is a backup file with the tokens as they once were. The settings log, which is among the notes, brings them up to date.
 	tokens stored
 	notes  map[string]note
-	// spared is the bundles of the tables that were still being copied. A later cut may need them.
+	// spared is the bundles that a mirror of an earlier release was still filling. If that one goes on, its next cut needs them.
 	spared []string
 }
 

@@ -228,32 +228,3 @@ func TestASweepSparesWhatALaterCutMayNeed(t *testing.T) {
 		t.Errorf("got %q, want %q", slices.Sorted(maps.Keys(got)), garbage)
 	}
 }
-
-// The tables 1 and 2 were live and next. Then live became old, next became live, and the table 3 was made as next.
-func TestNoCutHasTwoTablesOfOneName(t *testing.T) {
-	for name, test := range map[string]struct {
-		first func(*advance)
-		want  []string
-	}{
-		"all are read":                  {func(a *advance) { close(a.ready) }, []string{"old", "live", "next"}},
-		"the first is slow":             {func(*advance) {}, []string{"live", "next"}},
-		"the first may never be copied": {func(a *advance) { a.fail(store.ErrDamaged); close(a.ready) }, []string{"live", "live", "next"}},
-	} {
-		s := &session{pending: map[table.ID]*advance{}, failed: map[table.ID]error{}, work: cut{tables: map[table.ID]*copied{1: named("live"), 2: named("next")}}}
-		for id, name := range map[table.ID]string{1: "old", 2: "live", 3: "next"} {
-			if s.pending[id] = newAdvance(id, named(name), moment{}); id == 1 {
-				test.first(s.pending[id])
-			} else {
-				close(s.pending[id].ready)
-			}
-		}
-		s.adopt()
-		var got []string
-		for _, id := range slices.Sorted(maps.Keys(s.work.tables)) {
-			got = append(got, s.work.tables[id].root.Name)
-		}
-		if !slices.Equal(got, test.want) {
-			t.Errorf("%s: got %q, want %q", name, got, test.want)
-		}
-	}
-}

@@ -27,7 +27,7 @@ type session struct {
 
 	head      *head
 	committed cut // the head's
-	// work is what the next cut will be. Each of its tables is as of the start of the last round, unless it is marked as behind.
+	// work is what the next cut will be. Each of its tables is at least as new as the last cut's round, unless it is marked as behind.
 	work  cut
 	round struct {
 		look
@@ -41,10 +41,11 @@ type session struct {
 	lineage table.Lineage
 	// notesListed is when the listing of work's notes began.
 	notesListed time.Time
-	// pending has the advances that are not in work yet, and failed has the tables whose last one has failed.
-	pending map[table.ID]*advance
-	failed  map[table.ID]error
-	doubts  map[table.ID]doubt
+	// uncommitted says that the last round has stored no cut. The head must not move without one, or a sweep would take work's bundles.
+	uncommitted bool
+	// failed has the tables whose last advance has.
+	failed map[table.ID]error
+	doubts map[table.ID]doubt
 
 	copier    *copier
 	manifests *semaphore.Weighted // bounds the reads of the source's
@@ -82,7 +83,7 @@ var errNewLife = errors.New("the catalog has been restored, or has begun a new h
 
 func (m *mirror) runSession(ctx context.Context) error {
 	s := &session{
-		mirror: m, pending: map[table.ID]*advance{}, failed: map[table.ID]error{}, doubts: map[table.ID]doubt{},
+		mirror: m, failed: map[table.ID]error{}, doubts: map[table.ID]doubt{},
 		manifests: semaphore.NewWeighted(smallAtOnce),
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -355,28 +356,28 @@ func (s *session) step(ctx context.Context) error {
 		return err
 	}
 	s.startSweep(ctx)
-	err = s.tableFailure()
-	s.proven = s.proven || !errors.Is(err, store.ErrFull)
-	return err
+	s.proven = true
+	return s.tableFailure()
 }
 
 // tableFailure names one of the tables that could not be copied, if there are any.
-func (s *session) tableFailure() (failure error) {
-	for id, err := range s.failed {
-		name := "a new table"
-		if s.work.has(id) {
-			name = s.work.tables[id].root.Name
-		}
-		failure = fmt.Errorf("%d tables could not be copied, such as %s (id %d): %w", len(s.failed), name, id, err)
-		if errors.Is(err, store.ErrFull) {
-			break
-		}
+func (s *session) tableFailure() error {
+	for id := range s.failed {
+		return s.failureOf(id)
 	}
-	return failure
+	return nil
+}
+
+func (s *session) failureOf(id table.ID) error {
+	name := "a new table"
+	if s.work.has(id) {
+		name = s.work.tables[id].root.Name
+	}
+	return fmt.Errorf("%d tables could not be copied, such as %s (id %d): %w", len(s.failed), name, id, s.failed[id])
 }
 
 func (s *session) needsMending() bool {
-	return len(s.doubts) > 0 || s.lostOwn || s.work.tokens.Object == ""
+	return len(s.doubts) > 0 || s.lostOwn || s.uncommitted || s.work.tokens.Object == ""
 }
 
 func (s *session) hasReachedGoal() bool {

@@ -12,6 +12,7 @@ from _durability_parts import (
     lose,
     start,
     stop,
+    tool,
     write,
 )
 from _regions import (
@@ -66,7 +67,9 @@ def case() -> None:
     expect(lag >= written - damaged_at and head(c)["tables_behind"] == 1, f"the lag is {lag} s, and the head says {head(c)}")
     expect(wait_until(lambda: "damaged (id 2)" in c.log("mirror"), 30), "the mirror's log does not name the table")
     lose_the_region(c)
-    report = promote(c, copy)
+    refused = tool(c, "restore", "--promote", catalog=add_part(c, "spare", "catalog", 9110), store=copy, bare=True)
+    expect(refused.returncode == 1 and "--accept-loss" in refused.said and not head(c)["promoted"], f"a cut whose tables are of different times: {refused.said}")
+    report = promote(c, copy, "--accept-loss")
     rows = {t["table"].removeprefix("default."): t["rows"] for t in report["tables"]}
     expect(rows == {"stuck": 1, "damaged": 1, "sound": 2} and seconds(report["resend_from"]) <= damaged_at, f"the promotion gives {report}")
 
