@@ -2,10 +2,13 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +16,7 @@ import (
 	"github.com/turntable-db/turntable/internal/maintain"
 	"github.com/turntable-db/turntable/internal/recovery/rollback"
 	"github.com/turntable-db/turntable/internal/recovery/verify"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 func verifyCommand() *cobra.Command {
@@ -24,6 +28,7 @@ func verifyCommand() *cobra.Command {
 		Use:   "verify [TABLE…]",
 		Short: "Check tables' histories, files and checksums",
 		Long: "Read all of some tables, or of all tables, and name each version or object that is wrong.\n\n" +
+			"Dropped tables are checked too until they are erased, and are named only if they are damaged.\n" +
 			"It goes straight to the catalog and the store, changes nothing, and is safe beside writers.",
 		Example: "  turntable verify scans\n" +
 			"  turntable verify --catalog https://10.0.0.5:7800 --store s3://freight --secret-file /etc/turntable/secret",
@@ -40,8 +45,7 @@ func verifyCommand() *cobra.Command {
 			// Every table of an old catalog may be sound, although acknowledged writes are missing.
 			older := rollback.Check(cmd.Context(), at.catalog, at.store)
 			if older != nil && !errors.Is(older, catalog.ErrRewound) && !errors.Is(older, rollback.ErrMismatch) {
-				fmt.Fprintln(cmd.ErrOrStderr(), "could not check whether the catalog is older than the store:", older)
-				older = nil
+				older = fmt.Errorf("could not check whether the catalog is older than the store: %w", older)
 			}
 			var overdue, unreadable error
 			reports := verify.Tables(cmd.Context(), at.catalog, at.store, names)
@@ -60,20 +64,37 @@ func verifyCommand() *cobra.Command {
 				reports = verify.Listed(cmd.Context(), at.catalog, at.store, all)
 			}
 			checked, damaged := 0, 0
-			for report, err := range reports {
-				if errors.Is(err, verify.ErrDropped) {
-					fmt.Fprintln(cmd.ErrOrStderr(), err)
-					continue
-				} else if err != nil {
-					return err
+			printAll := func(reports iter.Seq2[verify.Report, error]) error {
+				for report, err := range reports {
+					if errors.Is(err, verify.ErrDropped) {
+						fmt.Fprintln(cmd.ErrOrStderr(), err)
+						continue
+					} else if err != nil {
+						return err
+					}
+					checked++
+					if len(report.Problems) > 0 {
+						damaged++
+					} else if report.DroppedID != 0 {
+						continue
+					}
+					if err := printReport(cmd.OutOrStdout(), &report, asJSON); err != nil {
+						return err
+					}
 				}
-				checked++
-				if len(report.Problems) > 0 {
-					damaged++
-				}
-				if err := printReport(cmd.OutOrStdout(), &report, asJSON); err != nil {
-					return err
-				}
+				return nil
+			}
+			if err := printAll(reports); err != nil {
+				return err
+			}
+			dropped, err := droppedTables(cmd.Context(), at.catalog, names)
+			if errors.Is(err, catalog.ErrUnreadable) {
+				unreadable = cmp.Or(unreadable, err)
+			} else if err != nil {
+				return err
+			}
+			if err := printAll(verify.Listed(cmd.Context(), at.catalog, at.store, dropped)); err != nil {
+				return err
 			}
 			if damaged > 0 {
 				return errors.Join(fmt.Errorf("found problems in %d of %d tables", damaged, checked), unreadable, older, overdue)
@@ -86,6 +107,18 @@ func verifyCommand() *cobra.Command {
 	return cmd
 }
 
+// droppedTables returns those that have not been erased yet: all of them, or those that had one of some names.
+func droppedTables(ctx context.Context, c *catalog.Client, names []string) (dropped []table.Snapshot, err error) {
+	if len(names) == 0 {
+		dropped, err = c.DroppedTables(ctx)
+	}
+	for _, name := range names {
+		some, failed := c.DroppedAs(ctx, table.CanonicalName(name))
+		dropped, err = append(dropped, some...), cmp.Or(err, failed)
+	}
+	return slices.DeleteFunc(dropped, func(t table.Snapshot) bool { return t.Root.Erased }), err
+}
+
 func printReport(w io.Writer, r *verify.Report, asJSON bool) error {
 	if asJSON {
 		return json.NewEncoder(w).Encode(r)
@@ -93,6 +126,9 @@ func printReport(w io.Writer, r *verify.Report, asJSON bool) error {
 	verdict := "ok"
 	if len(r.Problems) > 0 {
 		verdict = "DAMAGED"
+	}
+	if r.DroppedID != 0 {
+		verdict += fmt.Sprintf(" (the dropped table with id %d)", r.DroppedID)
 	}
 	text := fmt.Sprintf("%s: %s; %d versions, %d writes, %d rows, %d bytes in %d data files and %d writes in packs\n",
 		r.Table, verdict, r.Versions, r.Writes, r.Rows, r.Bytes, r.DataFiles, r.TailFiles)

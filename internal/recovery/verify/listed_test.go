@@ -101,3 +101,21 @@ func TestAListedTableIsCheckedWhateverBecomesOfItsName(t *testing.T) {
 		}
 	}
 }
+
+func TestADroppedTableIsCheckedUntilItIsErased(t *testing.T) {
+	m := &moving{sample: newSample(t.Context(), nil)}
+	m.alter(table.Change{Kind: table.DropTable, Alteration: table.Alteration{Epoch: 1}})
+	expect := func(problems int, want error) {
+		t.Helper()
+		for report, err := range Listed(t.Context(), m, m, []table.Snapshot{m.snap}) {
+			if !errors.Is(err, want) || len(report.Problems) != problems || err == nil && report.DroppedID != m.snap.ID {
+				t.Errorf("got %+v and %v, want %d problems and %v", report, err, problems, want)
+			}
+		}
+	}
+	expect(0, nil)
+	must(0, m.Delete(t.Context(), []string{"packs/5"}))
+	expect(1, nil)
+	m.snap.Root.Erased = true
+	expect(0, ErrDropped)
+}

@@ -31,10 +31,12 @@ const (
 
 // Report is what was checked of one table, and what was found.
 type Report struct {
-	Table    string `json:"table"`
-	Versions uint64 `json:"versions"`
-	Writes   int64  `json:"writes"`
-	Rows     int64  `json:"rows"`
+	Table string `json:"table"`
+	// DroppedID, unless it is 0, is the id of a table that has been dropped. Its name may be another's by now.
+	DroppedID table.ID `json:"dropped_id,omitempty"`
+	Versions  uint64   `json:"versions"`
+	Writes    int64    `json:"writes"`
+	Rows      int64    `json:"rows"`
 	// DataFiles hold the archived rows. The others are in TailFiles, one to a write.
 	DataFiles int   `json:"merged_files"`
 	TailFiles int   `json:"tail_files"`
@@ -49,7 +51,7 @@ type Catalog interface {
 	ReadID(ctx context.Context, id table.ID, after uint64) (table.Snapshot, error)
 }
 
-// ErrDropped says that a table was dropped after it had been listed, and has not been checked.
+// ErrDropped says that a table was dropped or erased after it had been listed, and has not been checked.
 var ErrDropped = errors.New("not checked, since it has been dropped meanwhile")
 
 type checker struct {
@@ -96,8 +98,8 @@ func Listed(ctx context.Context, catalog Catalog, s store.Store, tables []table.
 	return inOrder(ctx, names, func(ctx context.Context, i int) (Report, error) {
 		report, err := checkListed(ctx, catalog, s, &tables[i])
 		if err != nil || len(report.Problems) > 0 {
-			// The objects of a dropped table may go at any time.
-			if now, failed := catalog.ReadID(ctx, tables[i].ID, math.MaxUint64); errors.Is(failed, table.ErrNotFound) || failed == nil && now.Root.Dropped != 0 {
+			// The objects of an erased table may go at any time.
+			if now, failed := catalog.ReadID(ctx, tables[i].ID, math.MaxUint64); errors.Is(failed, table.ErrNotFound) || failed == nil && now.Root.Erased {
 				return Report{}, ErrDropped
 			}
 		}
@@ -107,6 +109,15 @@ func Listed(ctx context.Context, catalog Catalog, s store.Store, tables []table.
 
 func checkListed(ctx context.Context, catalog Catalog, s store.Store, listed *table.Snapshot) (Report, error) {
 	name := listed.Root.Name
+	if listed.Root.Dropped != 0 { // It can be brought back, and its successor's writes are looked for in it.
+		snap, err := catalog.ReadID(ctx, listed.ID, 0)
+		if err != nil {
+			return Report{}, err
+		} else if snap.Root.Dropped == 0 {
+			return check(ctx, catalog, s, snap.Root.Name, snap)
+		}
+		return checkAs(ctx, catalog, s, Report{Table: snap.Root.Name, DroppedID: snap.ID}, snap)
+	}
 	snap, err := catalog.Read(ctx, name, 0)
 	if err == nil && snap.ID == listed.ID {
 		return check(ctx, catalog, s, name, snap)
@@ -163,11 +174,16 @@ func Table(ctx context.Context, catalog Catalog, s store.Store, name string) (Re
 }
 
 func check(ctx context.Context, catalog Catalog, s store.Store, name string, snap table.Snapshot) (Report, error) {
+	return checkAs(ctx, catalog, s, Report{Table: name}, snap)
+}
+
+// checkAs takes a report that says only which table it is of.
+func checkAs(ctx context.Context, catalog Catalog, s store.Store, of Report, snap table.Snapshot) (Report, error) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	objects := newReplacements(watched{s, giveUp}, catalog, snap.ID)
 	c := &checker{catalog: catalog, store: objects, archive: archive.New(objects), snap: snap}
-	c.report = Report{Table: name, Versions: snap.Head.Version, Rows: snap.Head.Rows, Problems: []string{}}
+	c.report = Report{Table: of.Table, DroppedID: of.DroppedID, Versions: snap.Head.Version, Rows: snap.Head.Rows, Problems: []string{}}
 	m, err := c.archive.Manifest(ctx, snap.Root)
 	// The tail comes next, and then the history, since their objects are the first to be deleted.
 	if err := c.checkTail(ctx); err != nil {
@@ -315,7 +331,8 @@ func (c *checker) checkChain(ctx context.Context, m *archive.Manifest) {
 			c.checkRemembered(ctx, &r)
 		}
 	}
-	if root := &c.snap.Root; root.Generation != generation && !trimmed || root.Name != c.report.Table || root.Dropped != 0 {
+	hasNoName := c.snap.Root.Dropped != 0 && c.report.DroppedID == 0
+	if root := &c.snap.Root; root.Generation != generation && !trimmed || root.Name != c.report.Table || hasNoName {
 		c.problemf("the name leads to the table %q, of generation %d and dropped in epoch %d, whose history has %d alterations",
 			root.Name, root.Generation, root.Dropped, generation)
 	}
