@@ -92,8 +92,9 @@ func (b *backendFlags) trust() (*trust.Trust, error) {
 }
 
 func (b *backendFlags) openSource(ctx context.Context, onRequest func(method string, bodyBytes int)) (*mirror.Source, error) {
-	b.onRequest = onRequest
-	at, err := b.open(ctx)
+	counted := *b // A mirror may open several at once.
+	counted.onRequest = onRequest
+	at, err := counted.open(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -14,31 +14,32 @@ import (
 	"github.com/turntable-db/turntable/internal/table"
 )
 
-// listTables returns the keys under each table's prefix, in order. It makes nine listings side by side, since the store may be far away.
-func listTables(ctx context.Context, s store.Store) (map[table.ID][]string, error) {
+// listTables returns the keys under each table's prefix, in order, and the bytes of all. It makes nine listings side by side, since the store may be far away.
+func listTables(ctx context.Context, s store.Store) (_ map[table.ID][]string, bytes int64, _ error) {
 	var mu sync.Mutex
 	all := map[table.ID][]string{}
 	lists, ctx := errgroup.WithContext(ctx)
 	for digit := 1; digit <= 9; digit++ {
 		lists.Go(func() error {
-			some := map[table.ID][]string{}
+			some, size := map[table.ID][]string{}, int64(0)
 			for o, err := range s.List(ctx, fmt.Sprint(table.TablesPrefix, digit), "") {
 				if err != nil {
 					return err
 				}
 				var id table.ID
 				if _, err := fmt.Sscanf(o.Key, table.TablesPrefix+"%d/", &id); err == nil {
-					some[id] = append(some[id], o.Key)
+					some[id], size = append(some[id], o.Key), size+o.Size
 				}
 			}
 			mu.Lock()
 			defer mu.Unlock()
 			maps.Copy(all, some)
+			bytes += size
 			return nil
 		})
 	}
 	err := lists.Wait()
-	return all, err
+	return all, bytes, err
 }
 
 // inventory holds what a mirror's store has against what a cut needs.
@@ -50,6 +51,8 @@ type inventory struct {
 	// These are the same for the keys under table.MirrorPrefix.
 	unneededOwn []string
 	missingOwn  map[string]bool
+	// objects and bytes count all that was listed.
+	objects, bytes int64
 }
 
 // manifestsRead remembers the objects of each table's last manifest that had to be read from the mirror's store.
@@ -87,10 +90,15 @@ func takeInventory(ctx context.Context, s store.Store, h *head, c *cut, known *m
 			v.unneededOwn = append(v.unneededOwn, o.Key)
 		}
 		delete(v.missingOwn, o.Key)
+		v.objects, v.bytes = v.objects+1, v.bytes+o.Size
 	}
-	var err error
-	if v.unneeded, err = listTables(ctx, s); err != nil {
+	listed, bytes, err := listTables(ctx, s)
+	if err != nil {
 		return v, err
+	}
+	v.unneeded, v.bytes = listed, v.bytes+bytes
+	for _, keys := range listed {
+		v.objects += int64(len(keys))
 	}
 	var mu sync.Mutex
 	manifests := archive.New(s)

@@ -228,3 +228,23 @@ func TestASweepSparesWhatALaterCutMayNeed(t *testing.T) {
 		t.Errorf("got %q, want %q", slices.Sorted(maps.Keys(got)), garbage)
 	}
 }
+
+func TestEachObjectIsScrubbedOnceInALap(t *testing.T) {
+	for _, v := range []inventory{{objects: 9, bytes: 1000}, {objects: 3000}, {objects: 9, bytes: 1 << 30}, {objects: 1 << 30}} {
+		count := sharesOf(&v)
+		if count > maxShares || count < maxShares && (v.bytes/int64(count) > shareBytes || v.objects/int64(count) > shareObjects) {
+			t.Errorf("%+v has %d shares", v, count)
+		}
+		for i := range table.ID(20) {
+			key, turns := table.NewObjectKey(i, table.DataFolder, 1, "parquet"), 0
+			for first := uint64(1000); first < 1000+count; first += 2 {
+				if (shares{first, min(first+1, 999+count), count}).have(key) {
+					turns++
+				}
+			}
+			if turns != 1 {
+				t.Errorf("of %d shares, %d have %s", count, turns, key)
+			}
+		}
+	}
+}

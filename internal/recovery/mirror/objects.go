@@ -35,7 +35,7 @@ type copier struct {
 // newCopier lists the tables' objects that the store has.
 func newCopier(ctx context.Context, to store.Store) (*copier, error) {
 	c := &copier{to: to, small: semaphore.NewWeighted(smallAtOnce), large: semaphore.NewWeighted(largeAtOnce)}
-	listed, err := listTables(ctx, to)
+	listed, _, err := listTables(ctx, to)
 	for _, keys := range listed {
 		for _, key := range keys {
 			c.has.Store(key, true)
@@ -112,14 +112,23 @@ func (c *copier) copyLarge(ctx context.Context, from store.Store, key string) er
 	defer c.large.Release(1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for o, err := range from.List(ctx, key, "") {
+	body, err := openLarge(ctx, from, key)
+	if err != nil {
+		return err
+	}
+	return c.to.Upload(ctx, key, body)
+}
+
+// openLarge reads ahead until ctx ends.
+func openLarge(ctx context.Context, s store.Store, key string) (io.Reader, error) {
+	for o, err := range s.List(ctx, key, "") {
 		if err != nil {
-			return err
+			return nil, err
 		} else if o.Key == key {
-			return c.to.Upload(ctx, key, readAhead(ctx, from, o))
+			return readAhead(ctx, s, o), nil
 		}
 	}
-	return goneError{store.ErrNotFound}
+	return nil, goneError{store.ErrNotFound}
 }
 
 // stream is an object whose next stretches are already being fetched.

@@ -75,7 +75,7 @@ func copyCut(ctx context.Context, from *store.S3, h *head, objects *copier) (isW
 	} else if err != nil {
 		return false, err
 	}
-	listed, err := listTables(ctx, from)
+	listed, _, err := listTables(ctx, from)
 	if err != nil {
 		return false, err
 	}

@@ -50,6 +50,7 @@ type session struct {
 	copier    *copier
 	manifests *semaphore.Weighted // bounds the reads of the source's
 	sweeper   *sweeper
+	scrubber  scrubber
 	// sweepBegan is when the last sweep did, and swept is for head.Swept.
 	sweepBegan, swept time.Time
 	sweeping          atomic.Bool
@@ -392,7 +393,7 @@ func (s *session) hasReachedGoal() bool {
 // finishOnce waits for the objects that no cut waits for, and sweeps.
 func (s *session) finishOnce(ctx context.Context) error {
 	s.background.Wait()
-	s.sweeper.sweep(ctx, s.head, s.committed, s.timing, true)
+	s.scrub(ctx, s.head, s.committed, s.sweeper.sweep(ctx, s.head, s.committed, s.timing, true))
 	if err := s.takeSweep(); err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ type swept struct {
 }
 
 // sweep goes by a head that the store has had, and its cut.
-func (w *sweeper) sweep(ctx context.Context, h *head, c cut, t timing, atOnce bool) {
+func (w *sweeper) sweep(ctx context.Context, h *head, c cut, t timing, atOnce bool) *inventory {
 	w.running.Lock()
 	defer w.running.Unlock()
 	result := new(swept)
@@ -63,6 +63,7 @@ func (w *sweeper) sweep(ctx context.Context, h *head, c cut, t timing, atOnce bo
 		w.log.Warn("erasure may not reach the copy", "error", result.err)
 	}
 	w.last.Store(result)
+	return &result.inventory
 }
 
 func garbageOf(v *inventory, h *head, c *cut) map[string]bool {
@@ -122,13 +123,17 @@ func (s *session) startSweep(ctx context.Context) {
 	s.sweepBegan = s.tried
 	h, c, t := s.head, s.committed, s.timing
 	s.background.Go(func() {
-		defer s.sweeping.Store(false)
-		s.sweeper.sweep(ctx, h, c, t, false)
+		v := s.sweeper.sweep(ctx, h, c, t, false)
+		s.sweeping.Store(false)
+		s.scrub(ctx, h, c, v)
 	})
 }
 
-// takeSweep has the objects copied again that the last sweep has found missing, and returns that sweep's error.
+// takeSweep has the objects copied again that the last sweep has found missing, or the last scrub damaged, and returns that sweep's error.
 func (s *session) takeSweep() error {
+	if damaged := s.scrubber.damagedOwn.Swap(nil); damaged != nil {
+		s.makeAgain(*damaged)
+	}
 	result := s.sweeper.last.Swap(nil)
 	if result == nil {
 		return nil
@@ -140,19 +145,23 @@ func (s *session) takeSweep() error {
 		s.copier.forget(keys)
 		s.doubts[id] = max(s.doubts[id], mayDiffer)
 	}
-	if len(result.missingOwn) == 0 {
-		return result.err
+	if len(result.missingOwn) > 0 {
+		s.makeAgain(result.missingOwn)
 	}
-	s.Log.Warn("the mirror's store has lost objects, which are copied again", "objects", len(result.missingOwn))
+	return result.err
+}
+
+// makeAgain has the next round do without some objects under table.MirrorPrefix.
+func (s *session) makeAgain(lost map[string]bool) {
+	s.Log.Warn("the mirror's store has lost or damaged objects, which are copied again", "objects", len(lost))
 	s.lostOwn = true
 	for id, t := range s.work.tables {
-		if slices.ContainsFunc(t.pieces, func(p piece) bool { return result.missingOwn[p.bundle] }) {
+		if slices.ContainsFunc(t.pieces, func(p piece) bool { return lost[p.bundle] }) {
 			s.doubts[id] = tailLost
 		}
 	}
-	maps.DeleteFunc(s.work.notes, func(_ string, n note) bool { return result.missingOwn[n.stored.Object] })
-	if result.missingOwn[s.work.tokens.Object] {
+	maps.DeleteFunc(s.work.notes, func(_ string, n note) bool { return lost[n.stored.Object] })
+	if lost[s.work.tokens.Object] {
 		s.work.tokens = stored{}
 	}
-	return result.err
 }
