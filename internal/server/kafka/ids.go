@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -63,6 +64,24 @@ func issuedIn(id int64, now table.Epoch) table.Epoch {
 	latest := now + table.NameEpochs
 	age := (latest - table.Epoch(id>>(serialBits+checkBits))) % (1 << epochBits)
 	return latest - min(age, latest)
+}
+
+// epochOfID is issuedIn, but returns 0 for an id from an epoch that the catalog has not reached. That comes from the lost end
+// of a cluster whose mirror has been promoted, so its producer's last batches may never come.
+func (c *conn) epochOfID(ctx context.Context, id int64, now table.Epoch, of table.ID) (table.Epoch, error) {
+	issued := issuedIn(id, now)
+	if issued <= now {
+		return issued, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogWait)
+	defer cancel()
+	present, err := c.Catalog.ReadID(ctx, of, catalog.NoTail) // This node may merely be behind.
+	if err != nil {
+		return issued, fmt.Errorf("%w: %v", table.ErrUnavailable, err) //nolint:errorlint // whatever it was, it is no fault of the batch
+	} else if issued > present.Epoch {
+		return 0, nil
+	}
+	return issued, nil
 }
 
 // owner stands for a token. It tells nothing about the token to those who see it in a history.
