@@ -1,13 +1,17 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -17,6 +21,7 @@ import (
 	"github.com/turntable-db/turntable/internal/recovery/backup"
 	"github.com/turntable-db/turntable/internal/recovery/packs"
 	"github.com/turntable-db/turntable/internal/recovery/rollback"
+	"github.com/turntable-db/turntable/internal/table"
 )
 
 func restoreCommand() *cobra.Command {
@@ -105,7 +110,7 @@ func restoreCommand() *cobra.Command {
 				return printReport(report)
 			}
 			options.PackStores, options.EmptyPackStores = at.enlistPackStores, at.countEmptyPackStores
-			options.Traces, options.OwnStores = at.lastTraces, isLocal
+			options.Traces, options.OwnStores, options.NamesPackStores = at.lastTraces, isLocal, at.packStores != nil
 			if !isLocal { // A local cluster's stores are all in its directory, and have other ports each time.
 				options.PackStores = func(ctx context.Context, cluster, setting string) ([]byte, error) {
 					return at.enlistOwnPackStores(ctx, cluster, setting, take)
@@ -239,8 +244,24 @@ func printRule(w io.Writer, o backup.Outcome) {
 		fmt.Fprintf(w, "\nRetention is on for %s: rows leave once their %s is older than %s.\n", o.Table, rule.Column, rule.Keep)
 	default:
 		fmt.Fprintf(w, "\nRetention is OFF for %s. If its restored rule is still wanted, confirm it:\n"+
-			"  turntable retain %[1]s --column %q --keep %s\n", o.Table, rule.Column, rule.Keep)
+			"  turntable retain %s --column %s --keep %s\n", o.Table, tableForShell(o.Table), forShell(rule.Column), rule.Keep)
 	}
+}
+
+// forShell returns text as one word of a POSIX shell, in which nothing is expanded.
+func forShell(text string) string {
+	if !strings.ContainsAny(text, "\"$`\\!") {
+		return `"` + text + `"`
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}
+
+// tableForShell quotes only a name that no user can have given. A restore takes names from objects that nothing signs.
+func tableForShell(name string) string {
+	if table.CheckName(name) != nil {
+		return forShell(name)
+	}
+	return name
 }
 
 func printRestored(w io.Writer, report *backup.Report) error {
@@ -253,70 +274,84 @@ func printRestored(w io.Writer, report *backup.Report) error {
 		}
 		fmt.Fprintf(columns, "%s\t%s\t%d\t%d\n", o.Table, saved, o.Version, o.Rows)
 	}
+	if len(report.Topics) > 0 {
+		fmt.Fprintln(columns, "\nKafka's producers have lost only the records that were told a higher offset:\nTOPIC\tLAST OFFSET KEPT")
+	}
+	for _, name := range slices.Sorted(maps.Keys(report.Topics)) {
+		fmt.Fprintf(columns, "%s\t%d\n", name, report.Topics[name])
+	}
+	// Only the lists above have columns. A tab in the name of a table's column must stay one.
+	if err := columns.Flush(); err != nil {
+		return err
+	}
+	return printNotes(bufio.NewWriter(w), report)
+}
+
+func printNotes(w *bufio.Writer, report *backup.Report) error {
 	for _, o := range report.Tables {
 		switch {
 		case o.Erased:
-			fmt.Fprintf(columns, "\nThe table %s of the backup has since been dropped and erased, and stays so.\n", o.Table)
+			fmt.Fprintf(w, "\nThe table %s of the backup has since been dropped and erased, and stays so.\n", o.Table)
 		case o.Dropped:
-			fmt.Fprintf(columns, "\nThe table %s at version %d is dropped, and stays so.\n", o.Table, o.Version)
+			fmt.Fprintf(w, "\nThe table %s at version %d is dropped, and stays so.\n", o.Table, o.Version)
 		}
-		printRule(columns, o)
+		printRule(w, o)
 		if o.Rescue != "" && !o.Dropped {
-			fmt.Fprintf(columns, "\nThe rescue column of %s is %s.\n", o.Table, o.Rescue)
+			fmt.Fprintf(w, "\nThe rescue column of %s is %s.\n", o.Table, o.Rescue)
 		}
 		for _, object := range o.LostIndexes {
-			fmt.Fprintf(columns, "\nThe store has lost %s, an index of %s. Nodes make it again when they first need it.\n", object, o.Table)
+			fmt.Fprintf(w, "\nThe store has lost %s, an index of %s. Nodes make it again when they first need it.\n", object, o.Table)
 		}
 	}
 	for _, t := range report.LeftOut {
 		if t.Already {
-			fmt.Fprintf(columns, "\nAs before, %s\n", t)
+			fmt.Fprintf(w, "\nAs before, %s\n", t)
 		}
 	}
 	for _, f := range report.Foreign {
 		if !f.Used {
-			fmt.Fprintf(columns, "\nNote: %s No node had used it.\n", f)
+			fmt.Fprintf(w, "\nNote: %s No node had used it.\n", f)
 		}
 	}
 	for _, e := range report.Evidence {
 		if e.Doubt == "" {
-			fmt.Fprintf(columns, "\nNote: %s\n", e)
+			fmt.Fprintf(w, "\nNote: %s\n", e)
 		}
 		if !e.ResendFrom.IsZero() {
-			fmt.Fprintf(columns, "\nHave clients send their writes since %s again, under the same names: all that were acknowledged after that time, or not at all.\n", e.ResendFrom.Format(time.RFC3339))
+			fmt.Fprintf(w, "\nHave clients send their writes since %s again, under the same names: all that were acknowledged after that time, or not at all.\n", e.ResendFrom.Format(time.RFC3339))
 		} else if e.ResendUnknown {
-			fmt.Fprintln(columns, "\nNo time is known from which clients should send their writes again. Those with a producer and a sequence can be sent again, unless a warning says that they may land again.\n"+
+			fmt.Fprintln(w, "\nNo time is known from which clients should send their writes again. Those with a producer and a sequence can be sent again, unless a warning says that they may land again.\n"+
 				"One with a key may also land twice if it is over 15 minutes older than the failure. Look for the rows of such writes first.")
 		}
 	}
 	if report.Promoted && !report.ResendFrom.IsZero() {
-		fmt.Fprintf(columns, "\nresend_from: %s\n", report.ResendFrom.Format(time.RFC3339))
+		fmt.Fprintf(w, "\nresend_from: %s\n", report.ResendFrom.Format(time.RFC3339))
 	}
 	if report.KeysForgotten {
-		fmt.Fprintln(columns, "\nWARNING: some tables of the mirror had fallen far behind the others, which may have forgotten the keys of that time.\n"+
+		fmt.Fprintln(w, "\nWARNING: some tables of the mirror had fallen far behind the others, which may have forgotten the keys of that time.\n"+
 			"Writes with a producer and a sequence can be sent again. For one with a key that is over 15 minutes older than the mirror's newest evidence, look for its rows first.")
 	}
 	for _, loss := range report.Losses() {
-		fmt.Fprintf(columns, "\nWARNING: %s\n", loss)
+		fmt.Fprintf(w, "\nWARNING: %s\n", loss)
 	}
 	if report.SetAside != "" {
-		fmt.Fprintf(columns, "\nWhat was left out is copied to %s in the store. Copy what you need from there soon:\n"+
+		fmt.Fprintf(w, "\nWhat was left out is copied to %s in the store. Copy what you need from there soon:\n"+
 			"nodes delete it after about an eighth of --erase-within, which is 21 hours by default.\n", report.SetAside)
 	}
 	for _, name := range report.Revoked {
-		fmt.Fprintf(columns, "\nThe token %s of the backup has since been revoked or has expired, and stays so.\n", name)
+		fmt.Fprintf(w, "\nThe token %s of the backup has since been revoked or has expired, and stays so.\n", name)
 	}
 	if report.NoSettingsLog {
-		fmt.Fprintln(columns, "\nThe store has no copy of the tokens and namespaces, as before format 5. Make again any that are newer than the backup.")
+		fmt.Fprintln(w, "\nThe store has no copy of the tokens and namespaces, as before format 5. Make again any that are newer than the backup.")
 	}
 	if report.Migrated {
-		fmt.Fprintf(columns, "\nThe cluster has been raised from format 3 to format %d. Releases without that format are refused.\n", report.Format)
+		fmt.Fprintf(w, "\nThe cluster has been raised from format 3 to format %d. Releases without that format are refused.\n", report.Format)
 	}
 	if report.FormatGuessed {
-		fmt.Fprintf(columns, "\nThe store had lost its note of the format, so the cluster is now at format %d. Releases without that format are refused.\n", report.Format)
+		fmt.Fprintf(w, "\nThe store had lost its note of the format, so the cluster is now at format %d. Releases without that format are refused.\n", report.Format)
 	} else if report.FormatRaised {
-		fmt.Fprintf(columns, "\nThe cluster is now at format %d, which only the store knew of. Releases without that format are refused.\n", report.Format)
+		fmt.Fprintf(w, "\nThe cluster is now at format %d, which only the store knew of. Releases without that format are refused.\n", report.Format)
 	}
-	fmt.Fprintln(columns, "\nStart the nodes.")
-	return columns.Flush()
+	fmt.Fprintln(w, "\nStart the nodes.")
+	return w.Flush()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -33,6 +34,18 @@ type Contents struct {
 	Traces []string
 	// Since, unless it is zero, is the revision at which the catalog was read in order to make these contents.
 	Since int64
+}
+
+// Topics returns those among the settings that can be read.
+func (all *Contents) Topics() map[string]Topic {
+	topics := map[string]Topic{}
+	for key, value := range all.Settings {
+		var topic Topic
+		if name, ok := strings.CutPrefix(settingPrefix+key, topicPrefix); ok && json.Unmarshal(value, &topic) == nil {
+			topics[name] = topic
+		}
+	}
+	return topics
 }
 
 // ErrInUse means that the catalog has changed since a restore read it.

@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/recovery/rollback"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -61,4 +63,31 @@ func adviseResendingAfterCut(report *Report, cut *Cut, all []restored, epochLeng
 		report.KeysForgotten = cut.Until.Sub(evidence.ResendFrom) > table.NameEpochs*epochLength
 	}
 	report.Evidence, report.ResendFrom = []Evidence{evidence}, evidence.ResendFrom
+}
+
+// lastKeptOffsets returns Report.Topics. No node can recognize a record that is produced anew, but its sender was told its offset.
+func (r *roller) lastKeptOffsets(all []restored, topics map[string]catalog.Topic) map[string]int64 {
+	ofTables, kept := map[string]int64{}, map[string]int64{}
+	inCut := map[table.ID]*table.Snapshot{}
+	for i, t := range r.sources.given.Tables {
+		inCut[t.ID] = &r.sources.given.Tables[i]
+	}
+	for _, t := range all {
+		if t.table != nil && !t.Dropped {
+			// An earlier run of the promotion has made the offsets jump at the table's end.
+			end := r.firstUnsurePosition(t.table)
+			if ofTables[t.Table] = t.table.Root.Jumps.Offset(end - 1); inCut[t.id] != nil && inCut[t.id].Head.Position() == end {
+				ofTables[t.Table] = inCut[t.id].EndOffset() - 1
+			}
+			if _, isDefined := topics[t.Table]; !isDefined && !table.IsManaged(t.Table) {
+				kept[t.Table] = ofTables[t.Table]
+			}
+		}
+	}
+	for name, topic := range topics {
+		if offset, ok := ofTables[cmp.Or(topic.Table, table.CanonicalName(name))]; ok {
+			kept[name] = offset + topic.Shift
+		}
+	}
+	return kept
 }

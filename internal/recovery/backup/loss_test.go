@@ -15,6 +15,7 @@ import (
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/recovery/rollback"
+	"github.com/turntable-db/turntable/internal/recovery/settingslog"
 	"github.com/turntable-db/turntable/internal/store"
 	"github.com/turntable-db/turntable/internal/table"
 )
@@ -264,12 +265,15 @@ func TestARestoreGivesWayToANodeThatStartsMeanwhile(t *testing.T) {
 	_, err := Restore(t.Context(), s.catalog, meddled{s.store, table.TablesPrefix, func() {
 		_, err := s.catalog.Create(t.Context(), "meanwhile", table.Schema{id})
 		must(t, err)
-	}}, s.backup(), Options{Overwrite: true})
+	}}, s.backup(), Options{Overwrite: true, SettingsKeys: []settingslog.Key{settingsKey}})
 	if _, lost := s.catalog.Read(t.Context(), "meanwhile", 0); !errors.Is(err, catalog.ErrInUse) || lost != nil || !slices.Equal(s.keys("rollback-markers/"), markers) {
 		t.Errorf("the restore ended with %v, and the table is read with %v", err, lost)
 	}
 	// What it had saved of the catalog is also what a restore that was cut short leaves.
 	s.loseCatalog()
+	if _, err := Restore(t.Context(), s.catalog, s.store, nil, Options{AcceptLoss: true, SettingsKeys: []settingslog.Key{[]byte("another")}}); !strings.Contains(fmt.Sprint(err), "has not signed it") {
+		t.Errorf("with another secret, the restore ends with %v", err)
+	}
 	if report := s.restore(nil, false); len(report.Tables) != 1 || len(s.keys(overwrittenPrefix)) > 0 {
 		t.Errorf("restored %+v", report)
 	}

@@ -22,6 +22,8 @@ type Report struct {
 	Promoted bool `json:"promoted,omitempty"`
 	// LostOfCut is Cut.Losses.
 	LostOfCut []string `json:"lost_of_the_mirror,omitempty"`
+	// Topics has, after a promotion, the offset up to which each topic has all records. Its partitions share one count.
+	Topics map[string]int64 `json:"last_kept_offsets,omitempty"`
 	// KeysForgotten says that some tables of the mirror are so far past ResendFrom that they may have forgotten the keys of that time.
 	KeysForgotten bool `json:"keys_forgotten,omitempty"`
 	// FormatRaised says that only the store knew of that format, so the release before is now refused.
