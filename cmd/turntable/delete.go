@@ -25,11 +25,13 @@ func deleteCommand() *cobra.Command {
 	cmd.Flags().StringArrayVarP(&where, "where", "w", nil, whereUsage)
 	// No gain to measure. Off because it looks like an undo, and is none. Give it if those keys are to go (journal/r7-undoing-in-keyed-tables.md).
 	cmd.Flags().BoolVar(&removeKeys, "remove-keys", false, "in a keyed table, allow a filter on the version, writer or arrival, although no earlier row of those keys comes back")
+	var resend string
+	cmd.Flags().StringVar(&resend, "resend", "", "repeat a delete that a restore or a promotion has lost, and spare later rows: give the field resend that --json printed for it")
 	consent := asksFirst(cmd)
 	var keepCopies bool
 	keepsCopies(cmd, &keepCopies)
 	return withSession(cmd, func(ctx context.Context, s *cli.Session, args []string) error {
-		return s.Delete(ctx, args[0], where, client.Delete{RemoveKeys: removeKeys, KeepCopies: keepCopies}, consent())
+		return s.Delete(ctx, args[0], where, client.Delete{RemoveKeys: removeKeys, KeepCopies: keepCopies, Generation: resend}, consent())
 	})
 }
 

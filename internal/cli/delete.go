@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,8 @@ func (s *Session) Delete(ctx context.Context, name string, filters []string, d c
 	if err != nil {
 		return err
 	}
-	d.Where, d.Generation = where, t.Generation
+	resend := d.Generation
+	d.Where, d.Generation, d.Resendable = where, t.Generation, true
 	if !consent.Yes {
 		matches, err := s.countRows(ctx, name, d)
 		if err == nil {
@@ -37,6 +39,7 @@ func (s *Session) Delete(ctx context.Context, name string, filters []string, d c
 			return err
 		}
 	}
+	d.Generation = cmp.Or(resend, d.Generation)
 	receipt, err := s.Client.Delete(ctx, name, d)
 	if err != nil {
 		return err

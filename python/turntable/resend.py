@@ -131,12 +131,13 @@ def _as_landed(writes: list[KeptWrite]) -> list[KeptWrite]:
     """
     earliest: dict[int, float] = {}
     placed = []
-    for write in reversed(sorted(writes, key=KeptWrite.landing)):
+    for write in sorted(writes, key=KeptWrite.landing)[::-1]:
         table = table_id(write.name.get("generation"))
         later = earliest.get(table, math.inf)
         earliest[table] = min(later, write.acknowledged) if later > write.taken else write.acknowledged
         placed.append((earliest[table], write))
-    return [write for _, write in sorted(reversed(placed), key=lambda pair: pair[0])]
+    placed.reverse()
+    return [write for _, write in sorted(placed, key=lambda pair: pair[0])]
 
 
 def waves(writes: list[KeptWrite]) -> Iterator[list[KeptWrite]]:

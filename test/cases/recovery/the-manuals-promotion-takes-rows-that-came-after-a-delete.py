@@ -4,6 +4,7 @@
 The lost seconds have two senders' writes, a Kafka producer's records, alterations, a new table and deletes. Matching rows come both before and after
 each delete. The operator follows the page's steps, which this checks by their words."""
 import contextlib
+import json
 import pathlib
 import re
 from collections.abc import Callable
@@ -12,7 +13,7 @@ import turntable
 from _copies import keyed
 from _durability_parts import add_part
 from _ingest_kafka import Connection, batch
-from _regions import fail_over, lose_the_region, mirror_once
+from _regions import cli, fail_over, lose_the_region, mirror_once
 from harness import Cluster, expect, main
 
 STEPS = ["Promote the copy", "Start the nodes", "Revoke again", "send their writes again", "one at a time", "let new writes in"]
@@ -81,7 +82,9 @@ def case() -> None:
     change(lambda: db.create_table("returns", {"id": "long"}))
     write(0, "returns", id=1)
     write(0, "scans", id=5, site="leeds")
-    delete("scans", "site.eq.leeds")
+    command = "delete", "scans", "--where", "site=leeds", "--yes", "--json"
+    printed = json.loads(cli(c, *command))
+    change(lambda: cli(c, *command, "--resend", printed["resend"]), made=True)
     write(1, "scans", id=6, site="leeds")
     record(id=4, depot="hull", van="V1")
     change(lambda: None)
