@@ -38,8 +38,7 @@ func (m *Maintainer) startSettling(ctx context.Context, snap *table.Snapshot) {
 	m.start(func() {
 		err := m.settlingSlots.Acquire(ctx, 1)
 		if err == nil {
-			yielding := limit.WithRequest(ctx, limit.Client{}, nil)
-			err = contain.Run(func() error { return m.Settle(yielding, t.id, name) })
+			err = contain.Run(func() error { return m.Settle(limit.Background.With(ctx), t.id, name) })
 			m.settlingSlots.Release(1)
 		}
 		failure := err

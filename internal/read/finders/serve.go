@@ -65,8 +65,8 @@ func (s *Service) run(client limit.Client, l *pb.LookupMessage_Lookup) (*pb.Look
 		if err != nil {
 			return err
 		}
-		if release = taken; s.config.ShortOfCPU() { // Writes go first, as they do before the node's own reads.
-			limit.GiveWay(ctx)
+		if release = taken; s.config.ShortOfCPU() { // It has the same share as the node's own reads.
+			limit.Reads.Turn(ctx)
 		}
 		return nil
 	})

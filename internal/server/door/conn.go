@@ -375,7 +375,7 @@ func (w *wire) queue(reads int, begun bool) error {
 func (w *wire) queueUnread() {
 	began := time.Now()
 	if w.reads.Load() <= 0 && w.door.listener.Busy() && socket.HungUp(w.Conn) {
-		limit.GiveWay(w.ctx) // Closing is in no hurry, and thousands may have gone at once.
+		limit.Partings.Turn(w.ctx) // Thousands may have gone at once.
 	}
 	_ = w.queue(1, false) // If that fails, so does the next read.
 	w.inlet.excuse(began)

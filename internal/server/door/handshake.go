@@ -4,14 +4,13 @@ import (
 	"errors"
 	"time"
 
-	"github.com/turntable-db/turntable/internal/sys/delay"
 	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/sys/socket"
 	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
 
 // A handshake costs as much CPU as a few writes, and when a node dies thousands of its clients arrive at the others together.
-// So handshakes have half of the cores at most, and each lets all work that can run now go first.
+// So handshakes have half of the cores at most, and on a busy node only their share of those.
 //
 // If they were served in order, a queue longer than the clients' patience would never end: each would be answered
 // just as its client gives up, and comes again. So one that has waited for promptFor is late, and newer ones go before it.
@@ -75,7 +74,7 @@ func (w *wire) enterHandshakes() (err error) {
 		defer tuning.Busy()()
 	}
 	if w.endHandshake, err = w.door.handshakes.take(w); err == nil {
-		delay.Sleep(time.Nanosecond) // to the back of the runtime's poller, behind all that can run now
+		limit.Greetings.Pause()
 		// That was its turn to be read too. A client that had to queue again would give up with the handshake's cost spent.
 		w.reads.Store(freeReads)
 		w.door.crowd.greeted.Add(1)

@@ -131,9 +131,9 @@ func (h *handler) landBundle(r *http.Request, form *form, sections []section, pa
 	// Of two writes with one name, the first is to land, and the second to be the repeat.
 	var firsts, repeats []*bundled
 	queues, until, screen := map[string]*tableQueue{}, time.Now().Add(queueWait), h.Account.Screener()
-	overQuota := h.takeQuota(token, 0)
+	overQuota, writing := h.takeQuota(token, 0), limit.Writes.With(r.Context())
 	for i, s := range sections {
-		limit.Yield(r.Context()) // A few compressed bytes can bring thousands, and none has been screened yet.
+		limit.Yield(writing) // A few compressed bytes can bring thousands, and none has been screened yet.
 		in := &all[i]
 		in.form, in.body.bytes, in.charge.Client.Token = form, s.rows, token
 		if in.err = in.address(s.heading); in.err != nil {
@@ -256,14 +256,14 @@ type bundledProblem struct {
 }
 
 func (h *handler) answerBundle(r *http.Request, all []bundled) []byte {
-	answer := make([]byte, 0, 96*len(all))
+	answer, writing := make([]byte, 0, 96*len(all)), limit.Writes.With(r.Context())
 	for i := range all {
 		in := &all[i]
 		if in.err == nil {
 			answer = in.appendReceipt(append(answer, `{"status":200,`...))
 			continue
 		}
-		limit.Yield(r.Context())
+		limit.Yield(writing)
 		p := bundledProblem{problem: h.count(r, in.err).problem(in.err)}
 		if p.Outcome = "unknown"; p.Status != http.StatusGatewayTimeout {
 			p.Outcome = notWritten
