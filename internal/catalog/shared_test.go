@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/turntable-db/turntable/internal/catalog"
 	"github.com/turntable-db/turntable/internal/local/etcd/etcdtest"
@@ -99,6 +100,29 @@ func TestManyReadersOfALongTailCostTheCatalogLittle(t *testing.T) {
 	}
 	if readers.Wait(); received.Load() > first {
 		t.Errorf("the first reader took %d bytes from the catalog, and the next 500 took %d", first, received.Load())
+	}
+}
+
+func TestATailThatOutgrowsTheCacheIsNotReadAgainWhole(t *testing.T) {
+	var received atomic.Int64
+	c, tails := withReaderOf(t, 2, catalog.Config{OnReceived: func(n int) { received.Add(int64(n)) }})
+	writes := make([]table.Write, 2000)
+	for i := range writes {
+		writes[i].Digest = rand.Uint64()
+	}
+	for range 2*(16<<20)/int(unsafe.Sizeof(writes[0]))/len(writes) + 1 {
+		c.land(&c.tables[0], anAppend, writes...)
+	}
+	readBoth := func() int64 {
+		for i, name := range []string{"t0", "t1"} {
+			c.land(&c.tables[i], anAppend)
+			_, err := tails.Read(catalog.Showing(t.Context()), name, 0)
+			must(t, err)
+		}
+		return received.Swap(0)
+	}
+	if first, second := readBoth(), readBoth(); second > first/10 {
+		t.Errorf("the first reads took %d bytes from the catalog, and the next %d", first, second)
 	}
 }
 

@@ -14,9 +14,16 @@ import (
 // A full tail stops a table's writes, and a busy table fills its tail long before a standby looks.
 // An owner can fail in ways that no probe shows, so the rule here goes by results alone: if a long
 // tail has had no checkpoint for reliefAfter, another node makes one. The holder sees the tail
-// first, and so tries first. Once writes are refused every node knows, and they try one by one.
+// first, and so tries first. Once it is nearly full every node knows, and they try one by one.
+//
+// But the usual cause of a late checkpoint is that all nodes are short of CPU. A second attempt would then be as slow as the owner's,
+// ask the owner for every row, and waste one of the two. So a node that is short of CPU itself waits starvedPatience times as long.
+// Meanwhile the table's writers are slowed.
 
-const reliefAfter = 3 * time.Second
+const reliefAfter, starvedPatience = 3 * time.Second, 8
+
+// starvedFor is how long a node counts as short of CPU after it was last seen to be. Slowing the writers gives it a rest.
+const starvedFor = 2 * reliefAfter
 
 // longTail is a tail that has had no checkpoint since this node learned that it is long.
 type longTail struct {
@@ -28,11 +35,15 @@ type longTail struct {
 
 // due reports whether a node should step in, given its place among so many. Its tries thin out,
 // since a damaged table's checkpoints fail on every node, and each reads the whole tail.
-func (l *longTail) due(now time.Time, place, members int) bool {
-	if l.tried.IsZero() {
-		return now.Sub(l.since) >= time.Duration(place+1)*reliefAfter
+func (l *longTail) due(now time.Time, place, members int, starved bool) bool {
+	patience := reliefAfter
+	if starved {
+		patience *= starvedPatience
 	}
-	return now.Sub(l.tried) >= max(time.Duration(members)*reliefAfter, l.tried.Sub(l.since))
+	if l.tried.IsZero() {
+		return now.Sub(l.since) >= time.Duration(place+1)*patience
+	}
+	return now.Sub(l.tried) >= max(time.Duration(members)*patience, l.tried.Sub(l.since))
 }
 
 // placeAfterOwner counts round the view from the member after the owner, which itself comes last.
@@ -51,8 +62,11 @@ func (m *Maintainer) watchLongTails(ctx context.Context) {
 // relieve brings tails up to date, and hurries the checkpoints for which it is this node's turn.
 func (m *Maintainer) relieve(ctx context.Context, tails map[table.ID]*longTail, now time.Time) error {
 	view, self, active := m.Node.Standing()
-	held, refused := m.LongTails()
-	long := slices.Compact(slices.Sorted(slices.Values(slices.Concat(held, refused))))
+	if m.Starved != nil && m.Starved() {
+		m.starvedAt = now
+	}
+	held, full := m.LongTails()
+	long := slices.Compact(slices.Sorted(slices.Values(slices.Concat(held, full))))
 	maps.DeleteFunc(tails, func(id table.ID, l *longTail) bool {
 		if slices.Contains(long, id) {
 			l.seen = now
@@ -69,7 +83,7 @@ func (m *Maintainer) relieve(ctx context.Context, tails map[table.ID]*longTail, 
 		if !slices.Contains(held, id) {
 			place = placeAfterOwner(view, self, hot.Owner(view, id).Incarnation)
 		}
-		if l := tails[id]; l == nil || l.due(now, place, len(view.Members)) {
+		if l := tails[id]; l == nil || l.due(now, place, len(view.Members), now.Sub(m.starvedAt) < starvedFor) {
 			ids = append(ids, id)
 		}
 	}

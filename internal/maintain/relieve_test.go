@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
+	"github.com/turntable-db/turntable/internal/cluster/placement"
+	"github.com/turntable-db/turntable/internal/sys/limit"
 	"github.com/turntable-db/turntable/internal/table"
 )
 
@@ -27,7 +29,7 @@ func (c *oneRoot) Heads(_ context.Context, ids []table.ID) ([]table.Snapshot, er
 }
 
 // reliefs returns the seconds of a minute in which one of three members steps in for a long tail.
-func reliefs(t *testing.T, self table.Incarnation, holder, progress bool) (seconds []int) {
+func reliefs(t *testing.T, self table.Incarnation, holder, progress bool, edits ...func(*Maintainer)) (seconds []int) {
 	catalog, long := new(oneRoot), []table.ID{7}
 	m := New(Config{
 		Node:    standingNode{view: &member.View{Members: []member.Member{{Incarnation: 1}, {Incarnation: 2}, {Incarnation: 3}}}, self: self},
@@ -39,6 +41,9 @@ func reliefs(t *testing.T, self table.Incarnation, holder, progress bool) (secon
 			return nil, long
 		},
 	})
+	for _, edit := range edits {
+		edit(m)
+	}
 	tails := map[table.ID]*longTail{}
 	for second := range 60 {
 		if progress {
@@ -69,6 +74,46 @@ func TestALongTailWithoutCheckpointsIsRelievedByOneNodeAfterAnother(t *testing.T
 	}
 	if slices.Sort(first); !slices.Equal(first, []int{3, 6, 9}) {
 		t.Errorf("the members step in at %v", first)
+	}
+}
+
+func TestANodeThatIsShortOfCPUIsSlowToRedoACheckpoint(t *testing.T) {
+	looks := 0
+	nowAndThen := func(m *Maintainer) { m.Starved = func() bool { looks++; return looks%4 == 1 } }
+	if got := reliefs(t, 1, true, false, nowAndThen); !slices.Equal(got, []int{24}) {
+		t.Errorf("the holder steps in at %v", got)
+	}
+}
+
+// amongTwo is a cluster whose other member makes no checkpoints. It notes in which share rows are compacted.
+type amongTwo struct {
+	*instant
+	share *limit.Share
+}
+
+func (*amongTwo) Standing() (*member.View, table.Incarnation, bool) {
+	return &member.View{Format: table.NewestFormat(), Members: []member.Member{{Incarnation: 1}, {Incarnation: 2}}}, 1, true
+}
+
+func (c *amongTwo) Compact(ctx context.Context, id table.ID, root table.Root, key func() string, files []table.DataFile, tail []table.Record) (table.DataFile, error) {
+	c.share = limit.ShareOf(ctx)
+	return c.instant.Compact(ctx, id, root, key, files, tail)
+}
+
+func TestOnlyItsKeeperCheckpointsAHotTableAndInTheShareOfUpkeep(t *testing.T) {
+	for keeper, want := range map[table.Incarnation]*limit.Share{1: limit.Upkeep, 2: nil} {
+		c := &amongTwo{instant: newInstant(1)}
+		c.write(1, "key", table.PackPrefixOf(c.Epoch()))
+		m := c.maintainer()
+		m.Node, m.Compactor = c, c
+		m.Hot = func() placement.Hot {
+			return placement.Hot{Tables: []table.ID{1}, Keepers: map[table.ID]table.Incarnation{1: keeper}}
+		}
+		m.Notice(1, m.Limits.TailWrites, 0)
+		m.startDue(t.Context(), c.Epoch())
+		if m.jobs.Wait(); c.share != want {
+			t.Errorf("node %d keeps the table, and node 1 has compacted its rows in the share %v", keeper, c.share)
+		}
 	}
 }
 

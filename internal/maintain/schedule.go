@@ -73,6 +73,15 @@ func (l *Limits) exceeded(writes int, bytes int64, age float64) bool {
 	return writes >= l.TailWrites || bytes >= l.TailBytes || age >= float64(l.TailEpochs) || float64(writes)*age >= l.TailWriteEpochs*thrift
 }
 
+// isBusy reports whether a tail has grown so fast that a checkpoint which hung for some seconds would slow its writers.
+func (l *Limits) isBusy(tail []table.Record) bool {
+	writes := 0
+	for i := range tail {
+		writes += len(tail[i].Writes)
+	}
+	return writes >= l.PartWrites
+}
+
 // settled reports whether a table has nothing to archive. A checkpoint cannot cover the
 // version that it makes, so that one version alone is no reason for another.
 func settled(s *table.Snapshot) bool {

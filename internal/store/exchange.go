@@ -57,6 +57,8 @@ type attempts struct {
 	payloadHash string
 	late        *exchange // an earlier one that lingers, or nil
 	last        *gateway  // of the last attempt
+	mayHedge    bool      // see Eager
+	hedged      *exchange // the first, if another was sent before it had timed out
 }
 
 // next sends the request once more. It returns the first answer, to this attempt or to the late one.
@@ -71,7 +73,8 @@ func (a *attempts) next(ctx context.Context, fallenBack bool) ([]byte, error) {
 	}
 	sent := a.send(ctx, a.last, fallenBack)
 	answered, err := a.await(ctx, sent)
-	if answered != sent && !errors.Is(err, context.Canceled) && !sent.awaitsTurn.Load() {
+	lostTheRace := a.hedged != nil && answered == a.hedged
+	if answered != sent && !lostTheRace && !sent.lingers && !errors.Is(err, context.Canceled) && !sent.awaitsTurn.Load() {
 		a.linger(sent)
 	}
 	if sent.loan != nil {
@@ -100,6 +103,10 @@ func (a *attempts) next(ctx context.Context, fallenBack bool) ([]byte, error) {
 func (a *attempts) await(ctx context.Context, sent *exchange) (*exchange, error) {
 	timer := time.NewTimer(attemptTimeout)
 	defer timer.Stop()
+	var hedge <-chan time.Time
+	if a.mayHedge {
+		a.mayHedge, hedge = false, time.After(sent.pace.hedgeAfter(time.Duration(sent.work.Load())))
+	}
 	for {
 		var lateDone chan struct{}
 		if a.late != nil {
@@ -115,6 +122,11 @@ func (a *attempts) await(ctx context.Context, sent *exchange) (*exchange, error)
 			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		case <-hedge:
+			if a.linger(sent); sent.lingers {
+				a.hedged = sent
+				return nil, errHedge
+			}
 		case <-timer.C:
 			allowed := sent.pace.allowance(time.Duration(sent.work.Load()))
 			if a.late != nil {
@@ -126,6 +138,13 @@ func (a *attempts) await(ctx context.Context, sent *exchange) (*exchange, error)
 			}
 			timer.Reset(min(left, recheckEvery))
 		}
+	}
+}
+
+// endRace hangs up on a hedged attempt that has lost. Under SSE-KMS, a part that landed after all would change its ETag.
+func (a *attempts) endRace() {
+	if a.hedged != nil {
+		a.hedged.hangUp()
 	}
 }
 

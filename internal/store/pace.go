@@ -33,6 +33,8 @@ func timeToMove(size int64) time.Duration { return time.Duration(size) * (time.S
 type pace struct {
 	mu      sync.Mutex
 	classes [workClasses]delay
+	// took is like classes, but counts the time that the work has earned too.
+	took [workClasses]delay
 	// guess stands in until a light request has been answered. It is the delay of the store's last answer of any kind.
 	// Without it, the first request of each kind would fail on a slow store, and with it all the work that it is part of.
 	guess delay
@@ -59,8 +61,12 @@ func classOf(work time.Duration) int { return min(bits.Len64(uint64(work/lightWo
 func (p *pace) learn(work, took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	d, extra := &p.classes[classOf(work)], max(took-work, 0)
-	*d = delay{max(extra, (d.current()+extra)/2), time.Now()}
+	p.classes[classOf(work)].learn(max(took-work, 0))
+	p.took[classOf(work)].learn(took)
+}
+
+func (d *delay) learn(latest time.Duration) {
+	*d = delay{max(latest, (d.current()+latest)/2), time.Now()}
 }
 
 // learn is told how long the store has taken to answer an exchange.

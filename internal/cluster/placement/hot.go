@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/turntable-db/turntable/internal/cluster/member"
@@ -9,6 +10,9 @@ import (
 
 // FormatRoles is the format from which hot tables' owners keep away from Roles. Earlier releases would choose other owners.
 const FormatRoles = table.FormatContracts
+
+// FormatKeepers is the format from which a hot table stays with its owner. Earlier releases would choose other owners.
+const FormatKeepers = table.FormatReceipts
 
 // Roles is the members that writes wait for. It may be empty.
 type Roles struct {
@@ -63,7 +67,10 @@ func (r Roles) awake(v *member.View) *member.View {
 // Hot is the tables whose checkpoints take a good part of a node, and what their owners should keep away from.
 type Hot struct {
 	Tables []table.ID // in order
-	Roles  Roles
+	// Keepers has the members that have said that they own some of those, and will go on. A new owner would have none of the tail's
+	// rows and would compete with the old one's checkpoint. A node joins just when the others are behind, so that must not move a table.
+	Keepers map[table.ID]table.Incarnation
+	Roles   Roles
 }
 
 // Owner is the function of that name for any table. The hot ones get different owners for as long as there are enough: by
@@ -75,11 +82,41 @@ func (h Hot) Owner(v *member.View, id table.ID) member.Member {
 	}
 	v = h.Roles.awake(v)
 	owners := len(v.Members) - spared(len(v.Members))
-	taken := make([]table.Incarnation, 0, 32)
-	for _, before := range h.Tables[at-at%owners : at] {
+	first := at - at%owners
+	apart := h.Tables[first:min(first+owners, len(h.Tables))]
+	taken, unkept := make([]table.Incarnation, 0, 32), make([]table.ID, 0, 32)
+	for _, other := range apart {
+		keeper, keeps := h.keeper(v, other)
+		switch {
+		case !keeps || slices.Contains(taken, keeper.Incarnation):
+			unkept = append(unkept, other)
+		case other == id:
+			return keeper
+		default:
+			taken = append(taken, keeper.Incarnation)
+		}
+	}
+	for _, before := range unkept[:slices.Index(unkept, id)] {
 		taken = append(taken, h.pick(v, before, taken).Incarnation)
 	}
 	return h.pick(v, id, taken)
+}
+
+// keeper returns the member that keeps a table, unless it has gone or rests, or all of the table's writes now wait for it.
+func (h Hot) keeper(awake *member.View, id table.ID) (_ member.Member, keeps bool) {
+	keeper, said := h.Keepers[id]
+	if !said || !awake.Format.Allows(FormatKeepers) || h.Roles.Holds(id, keeper) {
+		return member.Member{}, false
+	}
+	return awake.Find(keeper)
+}
+
+// HasBetterOwner reports whether a hot table would go to a member that its writes depend on less, if its owner did not keep it.
+func (h Hot) HasBetterOwner(v *member.View, id table.ID) bool {
+	weight := h.Roles.Weight(id, h.Owner(v, id).Incarnation)
+	h.Keepers = maps.Clone(h.Keepers)
+	delete(h.Keepers, id)
+	return h.Roles.Weight(id, h.Owner(v, id).Incarnation) < weight
 }
 
 // Owners returns the owner of each hot table, once all members would keep turns away from those.

@@ -110,3 +110,23 @@ func TestOnlyHotTablesLeaveAMemberThatRests(t *testing.T) {
 		t.Error("if all rest, that must change nothing")
 	}
 }
+
+func TestAHotTableStaysWithItsKeeperWhileThatCanOwnIt(t *testing.T) {
+	v := viewOf(4)
+	v.Format = FormatKeepers
+	for keeper := table.Incarnation(1); keeper <= 4; keeper++ {
+		hot := Hot{Tables: []table.ID{1, 2, 3}, Keepers: map[table.ID]table.Incarnation{2: keeper, 3: keeper}}
+		owners := hot.Owners(v)
+		if owners[1] != keeper || owners[0] == keeper || owners[2] == keeper || owners[0] == owners[2] {
+			t.Errorf("member %d keeps two of three tables, whose owners are %v", keeper, owners)
+		}
+		for why, roles := range map[string]Roles{"rests": {Resting: []table.Incarnation{keeper}}, "holds its turn": {Holders: []table.Incarnation{keeper}}} {
+			if hot.Roles = roles; hot.Owner(v, 2).Incarnation == keeper {
+				t.Errorf("member %d keeps a table although it %s", keeper, why)
+			}
+		}
+	}
+	if gone := (Hot{Tables: []table.ID{1}, Keepers: map[table.ID]table.Incarnation{1: 9}}); gone.Owner(v, 1) != Owner(v, 1) {
+		t.Error("a member that has gone keeps a table")
+	}
+}

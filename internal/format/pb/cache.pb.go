@@ -221,6 +221,7 @@ func (x *CacheMessage_Reading) GetTables() []uint64 {
 type CacheMessage_Hot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tables        []uint64               `protobuf:"varint,1,rep,packed,name=tables,proto3" json:"tables,omitempty"`
+	Kept          []uint64               `protobuf:"varint,2,rep,packed,name=kept,proto3" json:"kept,omitempty"` // from format 8 on: those of them of which it is to stay the owner
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +259,13 @@ func (*CacheMessage_Hot) Descriptor() ([]byte, []int) {
 func (x *CacheMessage_Hot) GetTables() []uint64 {
 	if x != nil {
 		return x.Tables
+	}
+	return nil
+}
+
+func (x *CacheMessage_Hot) GetKept() []uint64 {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -462,7 +470,7 @@ var File_cache_proto protoreflect.FileDescriptor
 
 const file_cache_proto_rawDesc = "" +
 	"\n" +
-	"\vcache.proto\x12\tturntable\"\xcb\x05\n" +
+	"\vcache.proto\x12\tturntable\"\xdf\x05\n" +
 	"\fCacheMessage\x128\n" +
 	"\x06copies\x18\x01 \x01(\v2\x1e.turntable.CacheMessage.CopiesH\x00R\x06copies\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2\x1f.turntable.CacheMessage.RequestH\x00R\arequest\x128\n" +
@@ -471,9 +479,10 @@ const file_cache_proto_rawDesc = "" +
 	"\areading\x18\x05 \x01(\v2\x1f.turntable.CacheMessage.ReadingH\x00R\areading\x12:\n" +
 	"\arelayed\x18\x06 \x01(\v2\x1e.turntable.CacheMessage.CopiesH\x00R\arelayed\x1a!\n" +
 	"\aReading\x12\x16\n" +
-	"\x06tables\x18\x01 \x03(\x04R\x06tables\x1a\x1d\n" +
+	"\x06tables\x18\x01 \x03(\x04R\x06tables\x1a1\n" +
 	"\x03Hot\x12\x16\n" +
-	"\x06tables\x18\x01 \x03(\x04R\x06tables\x1a\x82\x01\n" +
+	"\x06tables\x18\x01 \x03(\x04R\x06tables\x12\x12\n" +
+	"\x04kept\x18\x02 \x03(\x04R\x04kept\x1a\x82\x01\n" +
 	"\x06Copies\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\x04R\x06tables\x12\x18\n" +
 	"\aorigins\x18\x02 \x03(\x04R\aorigins\x12\x18\n" +

@@ -275,6 +275,7 @@ type CommitMessage struct {
 	//	*CommitMessage_LaneOver
 	//	*CommitMessage_Void_
 	//	*CommitMessage_Coming
+	//	*CommitMessage_Paces_
 	Kind isCommitMessage_Kind `protobuf_oneof:"kind"`
 	// From format 4 on: the catalog's revision at the last swap that the sender knows of.
 	LastSwap      int64    `protobuf:"varint,11,opt,name=last_swap,json=lastSwap,proto3" json:"last_swap,omitempty"`
@@ -423,6 +424,15 @@ func (x *CommitMessage) GetComing() uint64 {
 	return 0
 }
 
+func (x *CommitMessage) GetPaces() *CommitMessage_Paces {
+	if x != nil {
+		if x, ok := x.Kind.(*CommitMessage_Paces_); ok {
+			return x.Paces
+		}
+	}
+	return nil
+}
+
 func (x *CommitMessage) GetLastSwap() int64 {
 	if x != nil {
 		return x.LastSwap
@@ -484,6 +494,10 @@ type CommitMessage_Coming struct {
 	Coming uint64 `protobuf:"varint,17,opt,name=coming,proto3,oneof"` // a table
 }
 
+type CommitMessage_Paces_ struct {
+	Paces *CommitMessage_Paces `protobuf:"bytes,30,opt,name=paces,proto3,oneof"` // Earlier releases ignore it.
+}
+
 func (*CommitMessage_Claim) isCommitMessage_Kind() {}
 
 func (*CommitMessage_Ack_) isCommitMessage_Kind() {}
@@ -501,6 +515,8 @@ func (*CommitMessage_LaneOver) isCommitMessage_Kind() {}
 func (*CommitMessage_Void_) isCommitMessage_Kind() {}
 
 func (*CommitMessage_Coming) isCommitMessage_Kind() {}
+
+func (*CommitMessage_Paces_) isCommitMessage_Kind() {}
 
 // FitnessMessage is repeated to every member while the sender is not fit for any role.
 type FitnessMessage struct {
@@ -1183,6 +1199,118 @@ func (x *CommitMessage_Backlog) GetTables() []uint64 {
 	return nil
 }
 
+type CommitMessage_Paces struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tables        []*CommitMessage_Pace  `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitMessage_Paces) Reset() {
+	*x = CommitMessage_Paces{}
+	mi := &file_write_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitMessage_Paces) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitMessage_Paces) ProtoMessage() {}
+
+func (x *CommitMessage_Paces) ProtoReflect() protoreflect.Message {
+	mi := &file_write_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitMessage_Paces.ProtoReflect.Descriptor instead.
+func (*CommitMessage_Paces) Descriptor() ([]byte, []int) {
+	return file_write_proto_rawDescGZIP(), []int{1, 7}
+}
+
+func (x *CommitMessage_Paces) GetTables() []*CommitMessage_Pace {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+type CommitMessage_Pace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	PerSecond     uint32                 `protobuf:"varint,3,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	NearlyFull    bool                   `protobuf:"varint,4,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitMessage_Pace) Reset() {
+	*x = CommitMessage_Pace{}
+	mi := &file_write_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitMessage_Pace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitMessage_Pace) ProtoMessage() {}
+
+func (x *CommitMessage_Pace) ProtoReflect() protoreflect.Message {
+	mi := &file_write_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitMessage_Pace.ProtoReflect.Descriptor instead.
+func (*CommitMessage_Pace) Descriptor() ([]byte, []int) {
+	return file_write_proto_rawDescGZIP(), []int{1, 8}
+}
+
+func (x *CommitMessage_Pace) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *CommitMessage_Pace) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CommitMessage_Pace) GetPerSecond() uint32 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
+func (x *CommitMessage_Pace) GetNearlyFull() bool {
+	if x != nil {
+		return x.NearlyFull
+	}
+	return false
+}
+
 var File_write_proto protoreflect.FileDescriptor
 
 const file_write_proto_rawDesc = "" +
@@ -1214,7 +1342,7 @@ const file_write_proto_rawDesc = "" +
 	"\x06issued\x18\x15 \x01(\x04R\x06issued\x12\x14\n" +
 	"\x05round\x18\x16 \x01(\x04R\x05round\x12\x1c\n" +
 	"\tunhurried\x18\x17 \x01(\x06R\tunhurried\x12\x18\n" +
-	"\aawaited\x18\x18 \x01(\bR\aawaitedJ\x04\b\x04\x10\x05\"\x89\x0f\n" +
+	"\aawaited\x18\x18 \x01(\bR\aawaitedJ\x04\b\x04\x10\x05\"\xf3\x10\n" +
 	"\rCommitMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
@@ -1227,7 +1355,8 @@ const file_write_proto_rawDesc = "" +
 	"\x05relay\x18\r \x01(\v2\x1e.turntable.CommitMessage.RelayH\x00R\x05relay\x120\n" +
 	"\tlane_over\x18\x0e \x01(\v2\x11.turntable.CursorH\x00R\blaneOver\x123\n" +
 	"\x04void\x18\x0f \x01(\v2\x1d.turntable.CommitMessage.VoidH\x00R\x04void\x12\x18\n" +
-	"\x06coming\x18\x11 \x01(\x04H\x00R\x06coming\x12\x1b\n" +
+	"\x06coming\x18\x11 \x01(\x04H\x00R\x06coming\x126\n" +
+	"\x05paces\x18\x1e \x01(\v2\x1e.turntable.CommitMessage.PacesH\x00R\x05paces\x12\x1b\n" +
 	"\tlast_swap\x18\v \x01(\x03R\blastSwap\x12,\n" +
 	"\ahistory\x18\f \x01(\v2\x12.turntable.HistoryR\ahistory\x12\x16\n" +
 	"\x06groups\x18\x10 \x01(\rR\x06groups\x1a\xbf\x01\n" +
@@ -1280,7 +1409,16 @@ const file_write_proto_rawDesc = "" +
 	"\aanchors\x18\x04 \x03(\x03R\aanchors\x12\x12\n" +
 	"\x04ends\x18\x05 \x03(\x03R\x04ends\x1a!\n" +
 	"\aBacklog\x12\x16\n" +
-	"\x06tables\x18\x01 \x03(\x04R\x06tablesB\x06\n" +
+	"\x06tables\x18\x01 \x03(\x04R\x06tables\x1a>\n" +
+	"\x05Paces\x125\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1d.turntable.CommitMessage.PaceR\x06tables\x1ap\n" +
+	"\x04Pace\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x03 \x01(\rR\tperSecond\x12\x1f\n" +
+	"\vnearly_full\x18\x04 \x01(\bR\n" +
+	"nearlyFullB\x06\n" +
 	"\x04kindJ\x04\b\b\x10\tJ\x04\b\n" +
 	"\x10\v\"X\n" +
 	"\x0eFitnessMessage\x12\x12\n" +
@@ -1304,7 +1442,7 @@ func file_write_proto_rawDescGZIP() []byte {
 	return file_write_proto_rawDescData
 }
 
-var file_write_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_write_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_write_proto_goTypes = []any{
 	(*UploadMessage)(nil),         // 0: turntable.UploadMessage
 	(*CommitMessage)(nil),         // 1: turntable.CommitMessage
@@ -1317,40 +1455,44 @@ var file_write_proto_goTypes = []any{
 	(*CommitMessage_Void)(nil),    // 8: turntable.CommitMessage.Void
 	(*CommitMessage_Results)(nil), // 9: turntable.CommitMessage.Results
 	(*CommitMessage_Backlog)(nil), // 10: turntable.CommitMessage.Backlog
-	(*History)(nil),               // 11: turntable.History
-	(*Ticket)(nil),                // 12: turntable.Ticket
-	(*Cursor)(nil),                // 13: turntable.Cursor
-	(*GroupHead)(nil),             // 14: turntable.GroupHead
-	(*Record)(nil),                // 15: turntable.Record
-	(*Write)(nil),                 // 16: turntable.Write
-	(*Change)(nil),                // 17: turntable.Change
-	(*Convoy)(nil),                // 18: turntable.Convoy
+	(*CommitMessage_Paces)(nil),   // 11: turntable.CommitMessage.Paces
+	(*CommitMessage_Pace)(nil),    // 12: turntable.CommitMessage.Pace
+	(*History)(nil),               // 13: turntable.History
+	(*Ticket)(nil),                // 14: turntable.Ticket
+	(*Cursor)(nil),                // 15: turntable.Cursor
+	(*GroupHead)(nil),             // 16: turntable.GroupHead
+	(*Record)(nil),                // 17: turntable.Record
+	(*Write)(nil),                 // 18: turntable.Write
+	(*Change)(nil),                // 19: turntable.Change
+	(*Convoy)(nil),                // 20: turntable.Convoy
 }
 var file_write_proto_depIdxs = []int32{
-	11, // 0: turntable.UploadMessage.history:type_name -> turntable.History
-	12, // 1: turntable.CommitMessage.claim:type_name -> turntable.Ticket
+	13, // 0: turntable.UploadMessage.history:type_name -> turntable.History
+	14, // 1: turntable.CommitMessage.claim:type_name -> turntable.Ticket
 	4,  // 2: turntable.CommitMessage.ack:type_name -> turntable.CommitMessage.Ack
 	5,  // 3: turntable.CommitMessage.forward:type_name -> turntable.CommitMessage.Forward
 	9,  // 4: turntable.CommitMessage.results:type_name -> turntable.CommitMessage.Results
 	10, // 5: turntable.CommitMessage.backlog:type_name -> turntable.CommitMessage.Backlog
 	7,  // 6: turntable.CommitMessage.relay:type_name -> turntable.CommitMessage.Relay
-	13, // 7: turntable.CommitMessage.lane_over:type_name -> turntable.Cursor
+	15, // 7: turntable.CommitMessage.lane_over:type_name -> turntable.Cursor
 	8,  // 8: turntable.CommitMessage.void:type_name -> turntable.CommitMessage.Void
-	11, // 9: turntable.CommitMessage.history:type_name -> turntable.History
-	12, // 10: turntable.CommitMessage.Ack.ticket:type_name -> turntable.Ticket
-	14, // 11: turntable.CommitMessage.Ack.parent:type_name -> turntable.GroupHead
-	15, // 12: turntable.CommitMessage.Ack.records:type_name -> turntable.Record
-	6,  // 13: turntable.CommitMessage.Forward.entries:type_name -> turntable.CommitMessage.Entry
-	16, // 14: turntable.CommitMessage.Entry.write:type_name -> turntable.Write
-	17, // 15: turntable.CommitMessage.Entry.change:type_name -> turntable.Change
-	16, // 16: turntable.CommitMessage.Entry.parts:type_name -> turntable.Write
-	18, // 17: turntable.CommitMessage.Relay.convoys:type_name -> turntable.Convoy
-	13, // 18: turntable.CommitMessage.Void.last:type_name -> turntable.Cursor
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 9: turntable.CommitMessage.paces:type_name -> turntable.CommitMessage.Paces
+	13, // 10: turntable.CommitMessage.history:type_name -> turntable.History
+	14, // 11: turntable.CommitMessage.Ack.ticket:type_name -> turntable.Ticket
+	16, // 12: turntable.CommitMessage.Ack.parent:type_name -> turntable.GroupHead
+	17, // 13: turntable.CommitMessage.Ack.records:type_name -> turntable.Record
+	6,  // 14: turntable.CommitMessage.Forward.entries:type_name -> turntable.CommitMessage.Entry
+	18, // 15: turntable.CommitMessage.Entry.write:type_name -> turntable.Write
+	19, // 16: turntable.CommitMessage.Entry.change:type_name -> turntable.Change
+	18, // 17: turntable.CommitMessage.Entry.parts:type_name -> turntable.Write
+	20, // 18: turntable.CommitMessage.Relay.convoys:type_name -> turntable.Convoy
+	15, // 19: turntable.CommitMessage.Void.last:type_name -> turntable.Cursor
+	12, // 20: turntable.CommitMessage.Paces.tables:type_name -> turntable.CommitMessage.Pace
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_write_proto_init() }
@@ -1369,6 +1511,7 @@ func file_write_proto_init() {
 		(*CommitMessage_LaneOver)(nil),
 		(*CommitMessage_Void_)(nil),
 		(*CommitMessage_Coming)(nil),
+		(*CommitMessage_Paces_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1376,7 +1519,7 @@ func file_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_write_proto_rawDesc), len(file_write_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -290,3 +290,48 @@ func TestOnlyABusyNodesFewCopiesForAnOwnerMayWait(t *testing.T) {
 		t.Errorf("%d copies of a busy node may wait, and the quiet table's owner has %d", mayWait, found)
 	}
 }
+
+// joinBesideHotTable has a fourth member join, which would own a hot table by chance and by its roles. It returns
+// for how many ticks after that all the others still name the earlier owner.
+func joinBesideHotTable(t *testing.T, format table.Format, roles placement.Roles) (ticks int) {
+	c, id := newCluster(4, 0), table.ID(1)
+	for placement.Owner(&c.view, id).Incarnation != 4 {
+		id++
+	}
+	all := c.view.Members
+	c.view.Format, c.view.Members = format, all[:3]
+	tick := func() (owners []table.Incarnation) {
+		c.write(MaxCopyBytes, slices.Repeat([]table.ID{id}, hotBytes/MaxCopyBytes)...)
+		for _, m := range c.view.Members {
+			c.nodes[m.Address].config.Roles = func() placement.Roles { return roles }
+			c.nodes[m.Address].announceHot()
+		}
+		for _, m := range c.view.Members {
+			owners = append(owners, c.nodes[m.Address].Hot().Owner(&c.view, id).Incarnation)
+		}
+		if owners = slices.Compact(owners); len(owners) > 1 && ticks > 0 {
+			t.Fatalf("the members name the owners %v", owners)
+		}
+		return owners
+	}
+	tick()
+	tick()
+	before := tick()
+	for c.view.Members = all; ticks < 2*betterFor && slices.Equal(tick(), before); {
+		ticks++
+	}
+	return ticks
+}
+
+func TestAHotTableDoesNotMoveBecauseAMemberHasJoined(t *testing.T) {
+	if ticks := joinBesideHotTable(t, placement.FormatKeepers, placement.Roles{}); ticks < 2*betterFor {
+		t.Errorf("it moved after %d ticks", ticks)
+	}
+	busy := placement.Roles{Holders: []table.Incarnation{1}, Uploaders: []table.Incarnation{2, 3}}
+	if ticks := joinBesideHotTable(t, placement.FormatKeepers, busy); ticks != betterFor {
+		t.Errorf("it moved away from an uploader after %d ticks", ticks)
+	}
+	if ticks := joinBesideHotTable(t, placement.FormatKeepers-1, placement.Roles{}); ticks != 0 {
+		t.Errorf("for %d ticks it had another owner than earlier releases would choose", ticks)
+	}
+}

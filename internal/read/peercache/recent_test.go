@@ -230,7 +230,7 @@ func TestAHotTablesCopiesOutlastTheirCheckpointLongerIfThereIsRoom(t *testing.T)
 		synctest.Test(t, func(t *testing.T) {
 			c := newCluster(1, room)
 			node, writes := c.nodes["0"], c.write(100, 1, 1)
-			node.heat.hear([]uint64{1})
+			node.heat.hear(0, &pb.CacheMessage_Hot{Tables: []uint64{1}})
 			node.ReleaseSoon(1, []table.Record{{Writes: writes}})
 			if time.Sleep(hotReleaseAfter - time.Millisecond); node.count(t, 1, writes...) != want {
 				t.Errorf("with %d bytes of room, %d copies are left", room, node.count(t, 1, writes...))

@@ -3,15 +3,16 @@ package limit
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-// blockYielding takes the turn in the queue for idle CPU, so that whoever queues there stays.
+// blockYielding takes all turns in the share of reads, so that whoever queues there stays.
 func blockYielding(t *testing.T) {
-	release, err := yielding.Take(t.Context(), 1)
+	release, err := Reads.inside.Take(t.Context(), math.MaxInt64)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -65,7 +66,7 @@ func BenchmarkYield(b *testing.B) {
 			for range 190 {
 				others.Go(func() {
 					for ctx.Err() == nil {
-						GiveWay(ctx)
+						Reads.Turn(ctx)
 						work(200 * time.Microsecond)
 					}
 				})

@@ -9,7 +9,7 @@ import (
 )
 
 // reasons has the label of each refusal.
-var reasons = map[error]string{errDiverted: "diverted", errNoCPU: "cpu", errBehind: "queue", errFull: "full", errPaced: "paced"}
+var reasons = map[error]string{errDiverted: "diverted", errNoCPU: "cpu", errBehind: "queue", errFull: "full", errPaced: "paced", errLongTail: "tail"}
 
 type metrics struct {
 	unread, paced prometheus.Observer

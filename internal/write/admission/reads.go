@@ -25,6 +25,7 @@ const (
 type Reads struct {
 	*limit.Limit
 	sent, refused atomic.Int64 // GETs, since fitted
+	shedder       shedder
 
 	mu         sync.Mutex
 	most, size int64

@@ -34,8 +34,9 @@ type group struct {
 	lookups lookups
 	copies  copies
 	backlog backlog
-	// halfFull is kept only by the holder of a shared turn, for its own node's maintenance.
+	// halfFull is kept only by the holder of a shared turn, for its own node's maintenance and for the paces.
 	halfFull backlog
+	paces    paces
 	holder
 
 	maySample bool // there has been a tick since this node's last write
@@ -143,6 +144,11 @@ func (g *group) receive(from table.Incarnation, msg *Message) {
 		return
 	case Results:
 		g.outbox.hear(from, msg.Results)
+	case Paces:
+		if !g.turns.holding() {
+			g.paces = paces{msg.Paces, g.now}
+		}
+		return
 	case Backlog:
 		if !g.turns.holding() { // The holder knows better.
 			g.backlog = backlog{msg.Tables, g.now}
@@ -210,6 +216,7 @@ func (g *group) tick() {
 	g.queue.entries.shrink()
 	g.queue.tick()
 	g.tickBacklog()
+	g.tickPaces()
 	g.relieve()
 	g.copies.tick(g.turns.Claims() > 0)
 }

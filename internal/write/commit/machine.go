@@ -15,7 +15,7 @@
 //   - convoys.go has the queue's writes that are to land together, in their lane's order.
 //   - holds.go has the tables whose writes wait for a delete, and placeholders.go gives that a place in the lane.
 //   - pipeline.go has the swaps that a busy group sends behind one in flight.
-//   - backlog.go has the tables that take no more writes.
+//   - pace.go has the tables that take fewer writes, and backlog.go those that take no more.
 //
 // judge.go decides about one write, given its table's copy, and draft.go fills a swap with those that pass.
 // regroup.go moves tables to other groups. replay.go uses both to make again the versions that a catalog has forgotten.

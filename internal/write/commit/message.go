@@ -40,6 +40,7 @@ type Message struct {
 	Lane       table.Lane // LaneOver
 	Void       table.Void // Voided
 	Table      table.ID   // Coming
+	Paces      []Pace     // Paces
 }
 
 // MessageKind is the type of a Message.
@@ -63,6 +64,8 @@ const (
 	Voided
 	// Coming tells the holder that a convoy of a quiet table is on its way to the store.
 	Coming
+	// Paces has the receiver's for all the group's tables whose tails are long.
+	Paces
 )
 
 // Proto returns m's form on the wire.
@@ -101,6 +104,8 @@ func (m *Message) Proto() *pb.CommitMessage {
 		p.Kind = &pb.CommitMessage_LaneOver{LaneOver: table.Cursor{Lane: m.Lane}.Proto()}
 	case Coming:
 		p.Kind = &pb.CommitMessage_Coming{Coming: uint64(m.Table)}
+	case Paces:
+		p.Kind = &pb.CommitMessage_Paces_{Paces: pacesProto(m.Paces)}
 	case Voided:
 		p.Kind = &pb.CommitMessage_Void_{Void: &pb.CommitMessage_Void{Table: uint64(m.Void.Table), Last: m.Void.Last.Proto(), Count: m.Void.Count}}
 	}
@@ -178,6 +183,8 @@ func MessageFromProto(p *pb.CommitMessage) (m Message, err error) {
 		m.Kind, m.Void = Voided, table.Void{Table: table.ID(kind.Void.Table), Last: table.CursorFromProto(kind.Void.Last), Count: kind.Void.Count}
 	case *pb.CommitMessage_Coming:
 		m.Kind, m.Table = Coming, table.ID(kind.Coming)
+	case *pb.CommitMessage_Paces_:
+		m.Kind, m.Paces = Paces, pacesFromProto(kind.Paces)
 	case *pb.CommitMessage_Backlog_:
 		m.Kind = Backlog
 		for _, id := range kind.Backlog.Tables {

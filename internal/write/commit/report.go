@@ -17,6 +17,7 @@ type Health struct {
 	Keeping    int // turns that this node has although it is unfit
 	// HalfFull is the tables of this node's shared turns whose tails are half way to the bound. Backlogged is all that have reached it.
 	HalfFull, Backlogged []table.ID
+	Paces                []Pace
 	Roles                placement.Roles
 }
 
@@ -29,6 +30,7 @@ func (m *Machine) Health() Health {
 		h.Unanswered += g.outbox.open
 		h.Early += g.outbox.early()
 		h.HalfFull, h.Backlogged = append(h.HalfFull, g.halfFull.tables...), append(h.Backlogged, g.backlog.tables...)
+		h.Paces = append(h.Paces, g.paces.tables...)
 		h.CatalogWait = max(h.CatalogWait, g.catalogWait())
 		if g.inFlight() {
 			h.HungFor = max(h.HungFor, m.age(g.flights[0].late))

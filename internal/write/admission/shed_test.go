@@ -1,0 +1,59 @@
+package admission
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/turntable-db/turntable/internal/sys/limit"
+)
+
+// overloadReads sends three times as many reads as the places serve. It returns how long each of the last took to be let in, or to be refused.
+func overloadReads(t *testing.T, a *Account) (served, refused []time.Duration) {
+	const lasts = 200 * ms
+	var running sync.WaitGroup
+	var mu sync.Mutex
+	for began := time.Now(); time.Since(began) < 20*sec; time.Sleep(lasts / 3 / time.Duration(a.Reads.most)) {
+		running.Go(func() {
+			came := time.Now()
+			release, err := a.Reads.enter(limit.WithRequest(t.Context(), limit.Client{Token: "reader"}, nil), a.ShortOfCPU)
+			mu.Lock()
+			if came.Sub(began) >= 10*sec && err == nil {
+				served = append(served, time.Since(came))
+			} else if came.Sub(began) >= 10*sec {
+				refused = append(refused, time.Since(came))
+			}
+			if mu.Unlock(); err == nil {
+				time.Sleep(lasts)
+				release()
+			}
+		})
+	}
+	running.Wait()
+	time.Sleep(sec)
+	return served, refused
+}
+
+func TestANodeThatIsShortOfCPUServesWhatReadsItCanAndRefusesTheRestAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := New(0, 0)
+		a.Listener.longest.Store(int64(100 * ms))
+		served, refused := overloadReads(t, a)
+		if len(refused) == 0 || len(served) < len(refused)*45/100 {
+			t.Fatalf("%d were served, and %d refused", len(served), len(refused))
+		}
+		if slices.Max(served) > shedFrom || slices.Max(refused) > 0 {
+			t.Errorf("reads waited up to %v to be served, and %v to be refused", slices.Max(served), slices.Max(refused))
+		}
+	})
+}
+
+func TestANodeWithCPUToSpareLetsReadsWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if _, refused := overloadReads(t, New(0, 0)); slices.Min(refused) < placeWait {
+			t.Errorf("one was refused after %v", slices.Min(refused))
+		}
+	})
+}
