@@ -1,14 +1,17 @@
 package limit
 
 import (
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/turntable-db/turntable/internal/sys/tuning"
 )
 
-// workDone returns the part of a second that a job spends working, if each round of the poller takes so long.
+// workDone returns the part of its time that a job spends working, if each round of the poller takes so long.
 func workDone(t *testing.T, like *Share, round time.Duration) (part float64, pauses int) {
-	s := newShare(like.weight)
+	s := newShare(like.weight, like.ration)
 	s.sleep = func() time.Duration {
 		pauses++
 		time.Sleep(round)
@@ -29,6 +32,19 @@ func TestWorkKeepsItsShareHoweverBusyTheNodeIs(t *testing.T) {
 				if part, _ := workDone(t, share, round); part < least || part > least+0.1 {
 					t.Errorf("with a weight of %v and rounds of %v, it works for %.2f of the time", share.weight, round, part)
 				}
+			}
+		}
+	})
+}
+
+func TestWhileWritesQueueOnlyWorkThatCanWaitIsRationed(t *testing.T) {
+	defer func(cores int) { tuning.Cores = cores; Ration(false) }(tuning.Cores)
+	tuning.Cores = 2
+	Ration(true)
+	synctest.Test(t, func(t *testing.T) {
+		for share, want := range map[*Share]float64{Upkeep: 1, Partings: 1, Reads: 2 * Reads.ration, Background: 2 * Background.ration} {
+			if part, _ := workDone(t, share, time.Microsecond); math.Abs(part-want) > 0.01 {
+				t.Errorf("it works for %.2f of the time, and not %.2f", part, want)
 			}
 		}
 	})

@@ -57,3 +57,16 @@ func TestANodeWithCPUToSpareLetsReadsWait(t *testing.T) {
 		}
 	})
 }
+
+func TestOtherWorkIsRationedOnlyWhileWritesQueue(t *testing.T) {
+	a, now := New(0, 0), time.Now()
+	if a.Listener.longest.Store(int64(rationFrom)); a.writesQueue(now) {
+		t.Error("reads are rationed on a node that has nothing else to do")
+	}
+	if a.gate.writes = leastWork; !a.writesQueue(now) {
+		t.Error("reads are not rationed")
+	}
+	if a.Listener.longest.Store(0); !a.writesQueue(now.Add(rationFor/2)) || a.writesQueue(now.Add(rationFor)) {
+		t.Error("the ration must outlast a short gap, but then end")
+	}
+}

@@ -69,10 +69,11 @@ func (g *group) tickPaces() {
 }
 
 // divideRate adds a table to each member's paces, unless it has room enough, or its writes are refused anyway.
+// A very low bound would be reached before any node had heard.
 func (g *group) divideRate(t *tableCopy, of map[table.Incarnation][]Pace) {
 	bound := g.MaxTail.Writes
 	room := bound - t.index.recent.countAbove(t.root.Through)
-	if room > bound/2 || t.tailReaches(g.MaxTail) {
+	if tooShort := bound < sampledWrites; tooShort || room > bound/2 || t.tailReaches(g.MaxTail) {
 		return
 	}
 	rate := max(float64(room)/fillTime.Seconds(), float64(bound)/slowestFill.Seconds())
