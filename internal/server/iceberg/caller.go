@@ -2,17 +2,21 @@ package iceberg
 
 import (
 	"context"
+	"time"
 
+	"github.com/turntable-db/turntable/internal/format/rows"
 	"github.com/turntable-db/turntable/internal/server/auth"
 )
 
 // Caller is whoever sent a request. Before a request gets here, its token has been checked for the right
 // to read the table in its path, if there is one. Whatever needs more asks Authorize.
 type Caller struct {
-	// Name is the token's, for the history.
-	Name string
-	// ID is auth.IDOf its holder.
-	ID string
+	// Sender has the token's name, which is for the history too.
+	rows.Sender
+	// ID is auth.IDOf its holder, and Array is auth.ArrayOf the token.
+	ID, Array string
+	// Expires is zero for a token that never does.
+	Expires time.Time
 	// Renews says that the token is a JWT, which its client may replace in the middle of a statement.
 	Renews bool
 	// Authorize returns nil if the token has the right on a table, given by its canonical name, at this moment.
