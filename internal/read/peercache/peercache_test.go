@@ -335,3 +335,9 @@ func TestAHotTableDoesNotMoveBecauseAMemberHasJoined(t *testing.T) {
 		t.Errorf("for %d ticks it had another owner than earlier releases would choose", ticks)
 	}
 }
+
+func TestAKeepersWordKeepsItsBytes(t *testing.T) {
+	if got := table.Marshal(&pb.CacheMessage_Hot{Tables: []uint64{1, 2}, Kept: []uint64{2}}); string(got) != "\x0a\x02\x01\x02\x12\x01\x02" {
+		t.Errorf("they are now %q", got)
+	}
+}

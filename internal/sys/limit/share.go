@@ -41,7 +41,7 @@ var (
 	// Writes is the long steps of requests that write.
 	Writes = newShare(1.0/2, 0)
 	// Reads is all other work for clients, and the default.
-	Reads = newShare(1.0/4, 1.0/8)
+	Reads = newShare(1.0/4, 1.0/16)
 	// Strides is for followers that must outrun a table's writes. See InStrides.
 	Strides = newShare(1.0/4, 0)
 	// Greetings is TLS handshakes, without which the clients of a lost node can't write elsewhere.
@@ -49,7 +49,7 @@ var (
 	// Partings is closing the connections of clients that have gone, which keep others' places until then.
 	Partings = newShare(1.0/8, 0)
 	// Background is maintenance that may fall behind for a while, such as compactions.
-	Background = newShare(1.0/8, 1.0/16)
+	Background = newShare(1.0/8, 1.0/32)
 )
 
 // longestPause bounds what one pause earns, since the whole process may have been stopped.

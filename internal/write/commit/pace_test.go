@@ -53,6 +53,13 @@ func TestACheckpointEndsThePaces(t *testing.T) {
 	r.check(len(told) == 2 && len(told[0].Paces)+len(told[1].Paces)+len(r.Health().Paces) == 0, "each node must be told once that it is free")
 }
 
+func TestPacesKeepTheirBytes(t *testing.T) {
+	const golden = "\x0a\x0d\x08\x04\x12\x05scans\x18\x05\x20\x01"
+	if got := table.Marshal(pacesProto([]Pace{{Table: 4, Name: "scans", PerSecond: 5, NearlyFull: true}})); string(got) != golden {
+		t.Errorf("they are now %q", got)
+	}
+}
+
 func TestAPaceLapsesWithItsHolder(t *testing.T) {
 	r := newRig(t, Shared)
 	r.do(Message{From: 1, Kind: Paces, Paces: []Pace{{Table: scans, Name: "scans", PerSecond: 5}}})
