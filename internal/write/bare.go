@@ -229,7 +229,10 @@ func (s *Service) askFormer(ctx context.Context, w Write, id table.ID, bare bool
 		return Earlier{}, err
 	}
 	earlier, err := s.ask(w, &snap)
-	if err != nil || earlier.Version == 0 {
+	if errors.Is(err, table.ErrUnavailable) && snap.Root.Dropped != 0 {
+		return Earlier{}, fmt.Errorf("%w. The write may be a repeat, and was being looked for in the dropped table with id %d, which had this name. "+
+			"If this goes on, run `turntable verify`", err, id)
+	} else if err != nil || earlier.Version == 0 {
 		return Earlier{}, err
 	}
 	name, err := s.nameAt(ctx, id, earlier.Version)

@@ -1,5 +1,4 @@
-# fails: a new write to the sound table gets 503
-"""docs/guarantees.md: damaged bytes fail what needs them, and other tables go on. A write that is refused for a former table's sake should at least name that table.
+"""docs/guarantees.md: damaged bytes fail what needs them, and other tables go on. A write that is refused for a former table's sake must name that table.
 
 A table is dropped and made again, and the store loses the dropped one's manifest. A restore that gives it up must let the writes land again."""
 from _durability_parts import (
